@@ -1,0 +1,78 @@
+cmake_minimum_required(VERSION 3.28)
+project(dsgd VERSION 0.1.0 LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_SCAN_FOR_MODULES OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_OPTIMIZE_DEPENDENCIES ON)
+set(CMAKE_LINKER_TYPE MOLD)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+set(CMAKE_BUILD_RPATH ${CMAKE_PREFIX_PATH}/lib)
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
+find_program(CCACHE_PROGRAM ccache)
+if(CCACHE_PROGRAM)
+  set(CMAKE_CXX_COMPILER_LAUNCHER ${CMAKE_COMMAND} -E env CCACHE_BASEDIR=${PROJECT_SOURCE_DIR}
+                                  CCACHE_NOHASHDIR=1 ${CCACHE_PROGRAM})
+endif()
+# Bit-identical models require that the compiler never fuses a multiplication and an addition.
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffp-contract=off -fno-math-errno)
+
+find_package(Arrow CONFIG REQUIRED)
+find_package(CLI11 CONFIG REQUIRED)
+find_package(CURL REQUIRED)
+find_package(GTest CONFIG REQUIRED)
+find_package(OpenSSL REQUIRED)
+find_package(Parquet CONFIG REQUIRED)
+find_package(Threads REQUIRED)
+find_package(benchmark CONFIG REQUIRED)
+find_package(hwy CONFIG REQUIRED)
+find_package(nlohmann_json CONFIG REQUIRED)
+find_package(prometheus-cpp CONFIG REQUIRED)
+find_package(protobuf CONFIG REQUIRED)
+find_package(rapidcheck CONFIG REQUIRED)
+find_package(spdlog CONFIG REQUIRED)
+find_library(XXHASH_LIBRARY xxhash REQUIRED)
+
+enable_testing()
+include(GoogleTest)
+include(cmake/modules.cmake)
+file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/generated)
+
+# A module depends only on the modules above it.
+dsgd_add_module(base spdlog::spdlog nlohmann_json::nlohmann_json Threads::Threads ${XXHASH_LIBRARY})
+
+dsgd_add_module(net dsgd_base OpenSSL::SSL OpenSSL::Crypto CURL::libcurl anl)
+
+dsgd_add_module(storage dsgd_base)
+
+dsgd_add_module(model dsgd_base hwy::hwy)
+
+dsgd_add_module(engine dsgd_model)
+
+dsgd_add_module(ingest dsgd_engine dsgd_net Arrow::arrow_shared Parquet::parquet_shared)
+
+dsgd_add_module(worker dsgd_ingest dsgd_storage)
+
+dsgd_add_module(meta dsgd_net dsgd_storage)
+
+dsgd_add_module(coordinator dsgd_worker dsgd_meta prometheus-cpp::core)
+
+dsgd_add_module(client dsgd_ingest dsgd_storage)
+
+dsgd_add_module(node dsgd_coordinator)
+
+dsgd_add_module(cli dsgd_client dsgd_node CLI11::CLI11)
+
+add_executable(dsgd src/cli/main.cc)
+target_compile_definitions(dsgd PRIVATE DSGD_VERSION="${PROJECT_VERSION}")
+target_link_libraries(dsgd PRIVATE dsgd_cli)
+
+dsgd_add_test(simulation_test ${PROJECT_SOURCE_DIR}/tests/simulation dsgd_coordinator)
+
+file(GLOB benchmark_sources CONFIGURE_DEPENDS bench/*.cc)
+foreach(source ${benchmark_sources})
+  cmake_path(GET source STEM target)
+  add_executable(${target} ${source})
+  target_link_libraries(${target} PRIVATE dsgd_worker CLI11::CLI11 benchmark::benchmark)
+endforeach()

@@ -1,0 +1,34 @@
+# dsgd_add_module(NAME LIBRARY...) builds every .cc and .proto file under src/NAME into the static
+# library dsgd_NAME, and every .cc file under tests/unit/NAME into the executable NAME_test.
+function(dsgd_add_module name)
+  set(directory ${PROJECT_SOURCE_DIR}/src/${name})
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${directory}/*.cc)
+  file(GLOB_RECURSE schemas CONFIGURE_DEPENDS ${directory}/*.proto)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+  if(NOT sources)  # TEMPORARY until every module has a source file
+    file(CONFIGURE OUTPUT ${PROJECT_BINARY_DIR}/empty.cc CONTENT "")
+    set(sources ${PROJECT_BINARY_DIR}/empty.cc)
+  endif()
+  add_library(dsgd_${name} STATIC ${sources} ${schemas})
+  target_include_directories(dsgd_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_include_directories(dsgd_${name} SYSTEM PUBLIC ${PROJECT_BINARY_DIR}/generated)
+  target_link_libraries(dsgd_${name} PUBLIC ${ARGN})
+  set_target_properties(dsgd_${name} PROPERTIES LINKER_LANGUAGE CXX)
+  if(schemas)
+    target_link_libraries(dsgd_${name} PUBLIC protobuf::libprotobuf)
+    protobuf_generate(TARGET dsgd_${name} IMPORT_DIRS ${PROJECT_SOURCE_DIR}/src
+                      PROTOC_OUT_DIR ${PROJECT_BINARY_DIR}/generated)
+  endif()
+  dsgd_add_test(${name}_test ${PROJECT_SOURCE_DIR}/tests/unit/${name} dsgd_${name})
+endfunction()
+
+# dsgd_add_test(TARGET DIRECTORY LIBRARY...) builds the .cc files of DIRECTORY as one test program.
+function(dsgd_add_test target directory)
+  file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cc)
+  if(sources)
+    add_executable(${target} ${sources})
+    target_include_directories(${target} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+    target_link_libraries(${target} PRIVATE ${ARGN} GTest::gmock_main rapidcheck)
+    gtest_discover_tests(${target} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+  endif()
+endfunction()

@@ -1,0 +1,57 @@
+#include "base/thread_pool.h"
+
+#include <sched.h>
+#include <sys/resource.h>
+
+#include <utility>
+
+namespace dsgd {
+
+size_t GetAvailableCpuCount() {
+  cpu_set_t cpus;
+  if (sched_getaffinity(0, sizeof(cpus), &cpus) != 0) return std::thread::hardware_concurrency();
+  return CPU_COUNT(&cpus);
+}
+
+ThreadPool::ThreadPool(size_t thread_count, int nice_increment) : thread_count_(thread_count) {
+  for (size_t index = 0; index < thread_count; ++index) {
+    threads_.emplace_back([this, nice_increment] {
+      // On Linux the nice value belongs to the calling thread.
+      setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + nice_increment);
+      RunTasks();
+    });
+  }
+}
+
+ThreadPool::~ThreadPool() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  task_available_.notify_all();
+  for (std::thread& thread : threads_) thread.join();
+}
+
+void ThreadPool::Submit(std::function<void()> task) {
+  {
+    const std::lock_guard lock(mutex_);
+    tasks_.push_back(std::move(task));
+  }
+  task_available_.notify_one();
+}
+
+void ThreadPool::RunTasks() {
+  while (true) {
+    std::function<void()> task;
+    {
+      std::unique_lock lock(mutex_);
+      task_available_.wait(lock, [this] { return is_stopping_ || !tasks_.empty(); });
+      if (is_stopping_) return;
+      task = std::move(tasks_.front());
+      tasks_.pop_front();
+    }
+    task();
+  }
+}
+
+}  // namespace dsgd

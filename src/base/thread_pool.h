@@ -1,0 +1,37 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "base/executor.h"
+
+namespace dsgd {
+
+// Returns the number of CPUs on which this process may run.
+size_t GetAvailableCpuCount();
+
+// Runs tasks in submission order. The destructor waits for running tasks and drops queued ones.
+class ThreadPool : public Executor {
+ public:
+  // A positive `nice_increment` keeps compute threads from delaying heartbeats on a busy host.
+  explicit ThreadPool(size_t thread_count, int nice_increment = 0);
+  ~ThreadPool() override;
+
+  void Submit(std::function<void()> task) override;
+  size_t GetThreadCount() const override { return thread_count_; }
+
+ private:
+  void RunTasks();
+
+  const size_t thread_count_;
+  std::mutex mutex_;
+  std::condition_variable task_available_;
+  std::deque<std::function<void()>> tasks_;
+  bool is_stopping_ = false;
+  std::vector<std::thread> threads_;
+};
+
+}  // namespace dsgd

@@ -1,0 +1,17 @@
+#include <CLI/CLI.hpp>
+
+#include "cli/command.h"
+
+int main(int argc, char** argv) {
+  CLI::App app("Distributed matrix factorization by stratified SGD", "dsgd");
+  app.set_version_flag("--version", DSGD_VERSION);
+  app.require_subcommand(1);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : dsgd::kExitUsage;
+  }
+  return 0;
+}

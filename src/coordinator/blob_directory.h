@@ -1,0 +1,47 @@
+// Knows which nodes hold each blob, from their own reports. It keeps three copies of every
+// referenced blob in different failure domains and deletes unreferenced ones.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/event_loop.h"
+#include "base/hash.h"
+#include "coordinator/membership.h"
+
+namespace dsgd {
+
+// One instance per leadership term, on the event loop. It deletes nothing before its owner has
+// registered the references of all stored versions, which happens before control returns to the
+// loop.
+class BlobDirectory {
+ public:
+  BlobDirectory(EventLoop& loop, Membership& membership);
+  ~BlobDirectory();
+
+  // The blobs are referenced until the returned handle is released. Copying starts after a short
+  // delay unless `is_urgent`, since the replicas of a segment each write a copy themselves.
+  [[nodiscard]] std::shared_ptr<void> AddReference(std::vector<Digest> digests, bool is_urgent);
+
+  // Nothing is deleted until the returned handle is released. It covers blobs that workers are
+  // writing and whose digests are not yet known.
+  [[nodiscard]] std::shared_ptr<void> SuspendDeletion();
+
+  // Whether each blob is fsynced on three live nodes, in as many failure domains as the eligible
+  // nodes allow. A cluster with fewer than three nodes in total needs a copy on each.
+  bool AreDurable(const std::vector<Digest>& digests) const;
+
+  // Returns the live nodes that hold the blob.
+  std::vector<const NodeRecord*> ListHolders(const Digest& digest) const;
+
+  // Calls `listener` after copies were reported, until the returned handle is released.
+  [[nodiscard]] std::shared_ptr<void> AddListener(std::function<void()> listener);
+
+ private:
+  class State;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace dsgd

@@ -1,0 +1,63 @@
+// The coordinator's side of the node sessions (worker/coordinator_link.h), and its failure
+// detector.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/event_loop.h"
+#include "net/network.h"
+#include "worker/node_identity.h"
+
+namespace dsgd {
+
+struct NodeRecord {
+  // Whether the node may be given new work or data.
+  bool IsEligible() const { return is_live && !is_draining && fault.empty(); }
+
+  NodeIdentity identity;
+  bool is_live = false;  // It has a session.
+  bool is_draining = false;
+  std::string fault;  // As reported by CoordinatorLink::SetFault.
+  TimePoint last_heard;
+};
+
+// One instance per leadership term, on the event loop.
+class Membership {
+ public:
+  struct Handler {
+    // A session started or ended, or a node's fault or draining state changed. When a session is
+    // replaced, the node is first reported with is_live false.
+    std::function<void(const NodeRecord&)> on_node_changed;
+    // May throw Error to reject a malformed packet.
+    std::function<void(const NodeRecord&, Packet)> on_packet;
+  };
+
+  Membership(uint64_t term, EventLoop& loop, Network& network);
+  ~Membership();
+
+  void SetHandler(Topic topic, Handler handler);
+
+  // Every node that has had a session in this term, by name.
+  const std::map<std::string, NodeRecord>& GetNodes() const { return nodes_; }
+
+  // Whether the term is old enough that every running node has had time to start a session.
+  bool IsSettled() const;
+
+  // Drops `packet` if the node has no session.
+  void Send(const std::string& name, Topic topic, Packet packet);
+
+  // May be called before the node has a session. The caller persists the setting.
+  void SetDraining(const std::string& name, bool is_draining);
+
+ private:
+  std::map<std::string, NodeRecord> nodes_;
+};
+
+// Returns `nodes` in ring order: sorted by name, then interleaved so that three neighbours are in
+// different failure domains where possible.
+std::vector<const NodeRecord*> OrderRing(std::vector<const NodeRecord*> nodes);
+
+}  // namespace dsgd

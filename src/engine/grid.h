@@ -1,0 +1,33 @@
+// The geometry of the d x d grid and of its division into segments.
+#pragma once
+
+#include <cstdint>
+
+namespace dsgd {
+
+// A row skips at most this many segments minus one, which bounds the connections of a node.
+inline constexpr uint32_t kMaxHopCount = 32;
+
+struct Grid {
+  uint32_t size = 0;           // d: the number of stripes, of columns and of steps in an epoch.
+  uint32_t segment_count = 0;  // In [1, size].
+
+  // Returns the column that `stripe` trains in sub-epoch `step`.
+  uint32_t GetColumn(uint32_t stripe, uint32_t step) const {
+    return (stripe + size - step % size) % size;
+  }
+
+  // `segment` may be segment_count, which gives `size`.
+  uint32_t GetFirstStripe(uint32_t segment) const { return segment * size / segment_count; }
+  uint32_t GetStripeCount(uint32_t segment) const {
+    return GetFirstStripe(segment + 1) - GetFirstStripe(segment);
+  }
+  uint32_t GetSegment(uint32_t stripe) const { return ((stripe + 1) * segment_count - 1) / size; }
+
+  // Returns the steps from the last stripe of `source` to the first stripe of `destination`.
+  uint32_t GetStepGap(uint32_t source, uint32_t destination) const {
+    return (GetFirstStripe(destination) + size - GetFirstStripe(source + 1)) % size + 1;
+  }
+};
+
+}  // namespace dsgd

@@ -1,0 +1,39 @@
+// The immutable data of one segment: what ingest produces and every replica holds.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/buffer.h"
+#include "engine/grid.h"
+#include "model/dataset.h"
+
+namespace dsgd {
+
+// The item rows that stop at a segment, for each column in ascending item index. BlockEntry's item
+// index is a position in this list.
+//
+// A row stops at its home segment, at each segment with a training or validation rating for it,
+// and at relays that keep every hop within kMaxHopCount segments. The hop of a row that stops only
+// at its home segment is segment_count: it returns to the same segment. Because both ends list rows
+// in the same order, rows travel without ids.
+struct Routes {
+  Buffer offsets;        // uint64_t[grid.size + 1]: each column's range in the two arrays below.
+  Buffer previous_hops;  // uint8_t[]: the row comes from segment - hop (mod segment_count).
+  Buffer next_hops;      // uint8_t[]: the row goes to segment + hop (mod segment_count).
+};
+
+struct SegmentData {
+  // The first buffer describes the others, which are shared and not copied. Decode throws
+  // kCorruption.
+  std::vector<Buffer> Encode() const;
+  static SegmentData Decode(const std::vector<Buffer>& buffers);
+
+  Grid grid;
+  uint32_t segment = 0;
+  DatasetSummary summary;
+  Routes routes;
+  std::vector<StripeData> stripes;  // From grid.GetFirstStripe(segment).
+};
+
+}  // namespace dsgd

@@ -1,0 +1,104 @@
+// Runs the passes of one segment replica: a deterministic state machine whose input is item rows.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/error.h"
+#include "base/executor.h"
+#include "engine/segment_data.h"
+#include "model/options.h"
+#include "model/pass.h"
+
+namespace dsgd {
+
+// The rows that the last stripe of `source` passes to `destination` after sub-epoch `step`. The
+// first stripe of `destination` needs them in sub-epoch step + GetStepGap(source, destination),
+// where sub-epoch grid.size is the end of the pass. No parcel is empty, and rows that return to
+// their own segment do not appear as parcels.
+struct Parcel {
+  uint32_t source = 0;
+  uint32_t destination = 0;
+  uint32_t step = 0;
+  Buffer rows;
+};
+
+// The ledger entry of one stripe and pass, counted as its blocks run.
+struct StripeSummary {
+  uint32_t stripe = 0;
+  uint32_t block_count = 0;
+  uint32_t distinct_column_count = 0;
+  uint64_t rating_count = 0;
+  // Covers the stripe's user rows and home column at the end of the pass, and on a segment's last
+  // stripe every parcel that left. It is equal on all correct replicas.
+  uint64_t digest = 0;
+};
+
+struct PassReport {
+  std::vector<StripeSummary> stripes;
+  std::string statistics;  // MergeStatistics over the segment's stripes.
+};
+
+// What has happened since the previous TakeUpdate.
+struct EngineUpdate {
+  // For each stripe, the number of finished sub-epochs of the current pass.
+  std::vector<uint32_t> finished_steps;
+  // In step order for each destination, and complete for the last stripe's finished_steps.
+  std::vector<Parcel> parcels;
+  std::optional<PassReport> report;  // Set once per pass, when it ends.
+  std::optional<Error> error;        // The engine has stopped.
+};
+
+// Thread-safe. Work runs in `executor` tasks, which pick further ready blocks themselves. A block
+// waits only for its stripe's previous block, its item rows and its stripe's step limit. No method
+// does heavy work on the calling thread, except where it says so. The destructor does not wait:
+// running tasks end early and keep what they use alive.
+class SegmentEngine {
+ public:
+  // `on_update` is called from a task, with no lock held, when TakeUpdate has something new. It is
+  // not called again before the next TakeUpdate, and may still be called during or shortly after
+  // the engine's destruction.
+  SegmentEngine(const TrainingOptions& options, std::shared_ptr<const SegmentData> data,
+                Executor& executor, std::function<void()> on_update);
+  ~SegmentEngine();
+
+  // Starts the pass after the previous one has ended, with every step limit at 0. If the first pass
+  // of an engine is not pass 0, its rows come from Pass::RestoreStripe.
+  void StartPass(const PassSpec& spec);
+
+  // The segment's stripe i may start sub-epoch s only if s < limits[i]. A limit may also decrease.
+  // The work before a stripe's first block and after its last block is not limited.
+  void SetStepLimits(const std::vector<uint32_t>& limits);
+
+  // Adds input to the current pass, in any order. Ignores a parcel that was added before. Throws
+  // kCorruption if the routes contain no such parcel or its size is wrong.
+  void AddParcel(Parcel parcel);
+
+  EngineUpdate TakeUpdate();
+
+  // Returns one encoded shard per stripe, holding the rows at the start of `next`. Call it from a
+  // task, between passes; it does the work with RunParallelFor.
+  std::vector<Buffer> EncodeShards(const PassSpec& next);
+
+  // Stops starting work, waits for running work, and calls `done` from a task with a copy of all
+  // mutable state: the current pass, rows, unconsumed parcels and partial ledger entries. Then work
+  // continues. `update` is what TakeUpdate would have returned at that instant: the copy includes
+  // its effects, and TakeUpdate will not return its parcels or report. The caller does not call
+  // TakeUpdate or StartPass until `done` has run.
+  void TakeSnapshot(std::function<void(std::vector<Buffer> snapshot, EngineUpdate update)> done);
+
+  // Continues from `snapshot`, with every step limit at 0. Call it on a new engine only. The engine
+  // takes over the buffers and writes to them. Throws kCorruption.
+  void InstallSnapshot(std::vector<Buffer> snapshot);
+
+ private:
+  class State;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace dsgd

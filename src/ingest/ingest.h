@@ -1,0 +1,69 @@
+// One worker's part in the parallel shuffle that turns input splits into segments.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/event_loop.h"
+#include "base/executor.h"
+#include "engine/segment_data.h"
+#include "ingest/input_source.h"
+#include "model/options.h"
+#include "net/network.h"
+
+namespace dsgd {
+
+struct IngestSpec {
+  TrainingOptions options;
+  std::shared_ptr<const InputSource> source;
+  uint64_t max_skipped_rows = 0;
+  uint32_t worker_count = 1;
+  uint32_t worker_index = 0;
+  // The job fails with the amount that it needs if this many segment replicas, or ingest itself,
+  // would exceed memory_limit_bytes on this worker.
+  uint32_t replicas_per_worker = 1;
+  uint64_t memory_limit_bytes = UINT64_MAX;
+  // If not empty, the job fails unless the input still has this fingerprint.
+  std::string expected_fingerprint;
+  // The shards of a warm start or checkpoint, from any grid. Their rows are matched by id.
+  uint32_t initial_shard_count = 0;
+};
+
+struct IngestResult {
+  DatasetSummary summary;
+  std::string fingerprint;
+  // Segment worker_index of min(worker_count, grid_size); null on a worker beyond that count.
+  std::shared_ptr<const SegmentData> segment;
+};
+
+// All are called on the event loop, and never inside a call to Ingest.
+struct IngestCallbacks {
+  // Delivers `packet` to Ingest::Receive on another worker, reliably and in order. A worker sends
+  // to O(sqrt(worker_count)) peers when worker_count is large.
+  std::function<void(uint32_t worker, Packet packet, std::function<void()> on_delivered)> send;
+  std::function<void(uint32_t shard, std::function<void(Buffer)> on_fetched)> fetch_initial_shard;
+  // The worker must keep this Ingest until all workers have finished, as it may still relay.
+  std::function<void(IngestResult)> on_finished;
+  // The job cannot succeed. Only the worker that found the cause is told.
+  std::function<void(const Error&)> on_failed;
+};
+
+// An I/O-free state machine on `loop`, with all heavy work in `executor` tasks. It does not handle
+// node failures: the coordinator starts a new attempt instead. It may be destroyed at any time,
+// without blocking; its tasks then end early and no further callback runs.
+class Ingest {
+ public:
+  Ingest(IngestSpec spec, EventLoop& loop, Executor& executor, IngestCallbacks callbacks);
+  ~Ingest();
+
+  // Throws kCorruption if `packet` is malformed.
+  void Receive(uint32_t worker, Packet packet);
+
+ private:
+  class State;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace dsgd

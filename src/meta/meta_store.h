@@ -1,0 +1,56 @@
+// The coordinator's view of etcd: leadership, and transactions that are guarded by it.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace dsgd {
+
+// Keys are relative to the cluster's prefix in etcd.
+using KeyValueMap = std::map<std::string, std::string>;
+
+struct MetaWrite {
+  std::string key;
+  std::optional<std::string> value;  // An empty optional deletes the key.
+  bool is_prefix = false;            // Deletes every key that starts with `key`.
+};
+
+// The store as one leader sees it, for one term. Methods and callbacks run on the event loop.
+//
+// Operations take effect, and their callbacks run, in call order. Each is retried until it succeeds
+// or the term ends, so there is no failure callback: when a term ends, pending callbacks are
+// dropped, and of the pending transactions some prefix has taken effect. None takes effect after a
+// later term has read its snapshot.
+class MetaStore {
+ public:
+  virtual ~MetaStore() = default;
+
+  // Higher for every later leader.
+  virtual uint64_t GetTerm() const = 0;
+
+  // Applies `writes` (at most 100, on distinct keys, of at most 8 MB) atomically and durably. With
+  // no writes it confirms that this node was still the leader after the call, which makes a read
+  // of the leader's own state linearizable.
+  virtual void Commit(std::vector<MetaWrite> writes, std::function<void()> on_committed) = 0;
+
+  // Reads the keys that start with `prefix`.
+  virtual void ReadPrefix(std::string prefix, std::function<void(KeyValueMap)> on_read) = 0;
+};
+
+// Keys under this prefix are left out of the snapshot that a new leader loads.
+inline constexpr const char* kArchivePrefix = "archive/";
+
+// Both run on the event loop, alternately. `store` is valid until on_deposed returns.
+struct LeadershipCallbacks {
+  std::function<void(MetaStore& store, KeyValueMap snapshot)> on_elected;
+  // Also called when the lease could not be renewed in time, as on the minority side of a
+  // partition.
+  std::function<void()> on_deposed;
+};
+
+}  // namespace dsgd

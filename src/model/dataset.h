@@ -1,0 +1,148 @@
+// The ratings in the form that ingest produces and training reads.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/json.h"
+#include "model/options.h"
+
+namespace dsgd {
+
+// The column type under which ids are exported.
+enum class IdType : uint8_t { kInt64, kUint64, kString };
+
+// Global statistics, identical on every node. All but the id types, input_row_count and
+// skipped_row_count are functions of the options and the multiset of ratings.
+struct DatasetSummary {
+  uint32_t grid_size = 0;
+  uint64_t input_row_count = 0;
+  uint64_t skipped_row_count = 0;
+  uint64_t duplicate_count = 0;  // Rows merged into another row of the same pair.
+  uint64_t rating_count = 0;     // Distinct pairs in the input, held-out ones included.
+  uint64_t training_count = 0;   // Distinct pairs that are trained.
+  uint64_t validation_count = 0;
+  uint64_t unknown_validation_count = 0;  // Dropped: the user or the item has no row.
+  uint64_t user_count = 0;
+  uint64_t item_count = 0;
+  uint32_t sampled_user_count = 0;  // Users whose ranking is evaluated (plays with validation).
+  double value_mean = 0;            // Of the stored training values.
+  double value_stddev = 0;
+  double mean_sqrt_user_ratings = 0;  // Mean over users of sqrt(training rating count).
+  uint64_t largest_block_ratings = 0;
+  uint64_t forced_block_ratings = 0;  // What the heaviest row and sampling noise force.
+  IdType user_id_type = IdType::kInt64;
+  IdType item_id_type = IdType::kInt64;
+};
+
+void to_json(Json& json, const DatasetSummary& summary);
+void from_json(const Json& json, DatasetSummary& summary);
+
+// Returns the value that is stored for a pair whose merged input value is `value`: the rating
+// itself, or log(1 + plays). The result has the same bits on every machine.
+float ToStoredValue(Objective objective, double value);
+
+// One rating of a block, in 8 bytes. A block's entries are in (item, user) order. The item is an
+// index into the rows of the block's column that visit the segment; it starts at 0 in each block.
+struct BlockEntry {
+  static constexpr int kUserBits = 24;
+  // This user index marks an entry that holds no rating and sets the item index to `item`.
+  static constexpr uint32_t kJumpUser = (1U << kUserBits) - 1;
+  static constexpr uint32_t kMaxItemDelta = 255;
+
+  uint32_t GetUser() const { return user_and_delta & kJumpUser; }
+  uint32_t GetItemDelta() const { return user_and_delta >> kUserBits; }
+
+  uint32_t
+      user_and_delta;  // The user index in the stripe; above it, the increase of the item index.
+  union {
+    float value;
+    uint32_t item;
+  };
+};
+
+// Appends ratings to one block, in (item, user) order.
+class BlockWriter {
+ public:
+  // `output` needs room for two entries per rating in the worst case.
+  explicit BlockWriter(BlockEntry* output) : output_(output) {}
+
+  void Append(uint32_t item, uint32_t user, float value) {
+    uint32_t delta = item - item_;
+    if (delta > BlockEntry::kMaxItemDelta) {
+      *output_++ = {.user_and_delta = BlockEntry::kJumpUser, .item = item};
+      delta = 0;
+    }
+    *output_++ = {.user_and_delta = delta << BlockEntry::kUserBits | user, .value = value};
+    item_ = item;
+  }
+  BlockEntry* GetEnd() const { return output_; }
+
+ private:
+  BlockEntry* output_;
+  uint32_t item_ = 0;
+};
+
+// Calls visit(item, user, value) for each rating of `block`, in order.
+template <typename Visitor>
+void VisitRatings(std::span<const BlockEntry> block, const Visitor& visit) {
+  uint32_t item = 0;
+  for (const BlockEntry& entry : block) {
+    if (entry.GetUser() == BlockEntry::kJumpUser) {
+      item = entry.item;
+    } else {
+      item += entry.GetItemDelta();
+      visit(item, entry.GetUser(), entry.value);
+    }
+  }
+}
+
+// The blocks of one stripe, by column. Both buffers are empty if the stripe has no entry.
+struct BlockTable {
+  std::span<const BlockEntry> GetBlock(uint32_t column) const {
+    if (entries.empty()) return {};
+    const auto bounds = offsets.AsSpan<uint64_t>();
+    return entries.AsSpan<BlockEntry>().subspan(bounds[column],
+                                                bounds[column + 1] - bounds[column]);
+  }
+
+  Buffer offsets;  // uint64_t[grid_size + 1]
+  Buffer entries;  // BlockEntry[]
+};
+
+// A user whose ranking is evaluated. `slot` is in [0, sampled_user_count).
+struct SampledUser {
+  uint32_t slot;
+  uint32_t user;  // Index in the stripe.
+};
+
+// A training or validation pair of a sampled user.
+struct SampledPair {
+  uint32_t slot;
+  uint32_t item;  // Index in the whole column.
+  uint32_t is_validation;
+};
+
+// The immutable data of stripe `index` and of its home column, which has the same index.
+struct StripeData {
+  uint32_t index = 0;
+  uint64_t training_count = 0;
+  Buffer user_ids;            // An encoded IdColumn, by user index.
+  Buffer user_rating_counts;  // uint64_t[]: training ratings of each user.
+  Buffer item_ids;            // An encoded IdColumn: every item of the home column.
+  Buffer item_rating_counts;  // uint64_t[]: training ratings of each item, over all stripes.
+  BlockTable training;
+  BlockTable validation;
+  Buffer sampled_users;  // SampledUser[], by slot.
+  Buffer sampled_pairs;  // SampledPair[] whose item is in the home column, by (slot, item).
+  // The rows of a warm start or checkpoint, as a shard (model/shard.h) whose ids are a subsequence
+  // of this stripe's user ids and item ids. Empty if training starts from random rows.
+  Buffer initial_shard;
+
+  size_t GetUserCount() const { return user_rating_counts.size() / sizeof(uint64_t); }
+  size_t GetItemCount() const { return item_rating_counts.size() / sizeof(uint64_t); }
+};
+
+}  // namespace dsgd

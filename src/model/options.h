@@ -1,0 +1,52 @@
+// The options that, with the multiset of ratings, define a model.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/json.h"
+
+namespace dsgd {
+
+enum class Objective : uint8_t { kRatings, kPlays };
+
+// How users and items are assigned to stripes and columns.
+enum class Partitioning : uint8_t {
+  kBalanced,
+  kEqualWidth,  // Equal numbers of rows, as in textbook DSGD. For comparison only.
+};
+
+// Which item rows visit a segment. It does not affect the model.
+enum class Rotation : uint8_t {
+  kSparse,
+  kWholeColumn,  // Every row visits every segment, as in textbook DSGD. For comparison only.
+};
+
+inline constexpr uint32_t kMaxRank = 1024;
+inline constexpr uint32_t kMaxGridSize = 16384;
+
+// An empty optional selects a default that depends on the objective and the data.
+struct TrainingOptions {
+  Objective objective = Objective::kRatings;
+  uint32_t rank = 128;
+  uint64_t seed = 0;
+  std::optional<uint32_t> epochs;
+  std::optional<uint32_t> grid_size;
+  std::optional<double> learning_rate;
+  std::optional<double> regularization;
+  // The fraction of distinct pairs that is held out, chosen by a hash of (seed, user id, item id).
+  double validation_fraction = 0;
+  // Stop after this many epochs without a better validation metric; 0 disables early stopping.
+  uint32_t early_stopping_epochs = 0;
+  Partitioning partitioning = Partitioning::kBalanced;
+  Rotation rotation = Rotation::kSparse;
+};
+
+// Throws kInvalidArgument, naming the option and its value, if one is out of range.
+void ValidateOptions(const TrainingOptions& options);
+
+// Keys are the field names. from_json keeps defaults for missing keys and rejects unknown ones.
+void to_json(Json& json, const TrainingOptions& options);
+void from_json(const Json& json, TrainingOptions& options);
+
+}  // namespace dsgd

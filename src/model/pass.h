@@ -1,0 +1,81 @@
+// What one pass computes. Training is a sequence of passes, each of which visits every stripe:
+//
+//   BeginStripe, then RunBlock once per column (if the pass rotates), then FinishStripe.
+//
+// The engine decides when and where these calls run. This module defines their results.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/executor.h"
+#include "model/dataset.h"
+#include "model/options.h"
+
+namespace dsgd {
+
+// The input of one pass, identical on every node. It also carries all state of the training
+// schedule, so a pass and the rows at its start are enough to continue training.
+struct PassSpec {
+  // Encode and Decode use one self-contained buffer. Decode throws kCorruption.
+  Buffer Encode() const;
+  static PassSpec Decode(const Buffer& encoded);
+
+  uint32_t index = 0;  // Counts all passes from 0.
+  // The epoch that this pass trains, from 1, or 0 if it trains nothing.
+  uint32_t trained_epoch = 0;
+  bool rotates = false;  // Whether RunBlock is called; true if trained_epoch is not 0.
+  // Training has ended: this pass is never run, and the rows at its start are the model.
+  bool is_final = false;
+  std::string parameters;  // Private to this module.
+};
+
+// Returns the bytes of a row: the factors, the bias and the adaptive step state. Rows hold no
+// pointers or uninitialized bytes, and arrays of rows are contiguous and aligned to 64 bytes.
+size_t GetRowBytes(const TrainingOptions& options);
+
+// The rows that a stripe holds between passes.
+struct StripeRows {
+  Buffer users;
+  Buffer items;  // The whole home column.
+};
+
+// All methods are thread-safe for distinct rows. `executor` lets one call use several threads,
+// with the same result as on one.
+class Pass {
+ public:
+  static std::unique_ptr<Pass> Create(const TrainingOptions& options, const DatasetSummary& summary,
+                                      const PassSpec& spec);
+  virtual ~Pass() = default;
+
+  // Allocates and initializes `rows` in pass 0, and may transform them in place in later passes.
+  virtual void BeginStripe(const StripeData& stripe, StripeRows& rows) const = 0;
+
+  // Runs block (stripe.index, column). `item_rows` are the rows of `column` that visit this
+  // segment. Adds to `statistics`, which is empty before a stripe's first block of the pass.
+  // Returns the number of ratings that it trained.
+  virtual uint64_t RunBlock(const StripeData& stripe, uint32_t column, std::byte* user_rows,
+                            std::byte* item_rows, std::string& statistics,
+                            Executor& executor) const = 0;
+
+  // Completes the stripe's `statistics`, after the home column has returned.
+  virtual void FinishStripe(const StripeData& stripe, const StripeRows& rows,
+                            std::string& statistics) const = 0;
+
+  // Returns the encoded shard (model/shard.h) of the rows at the start of this pass. If a job
+  // resumes at this pass, the shard arrives as StripeData::initial_shard and RestoreStripe turns it
+  // back into the same rows.
+  virtual Buffer EncodeShard(const StripeData& stripe, const StripeRows& rows) const = 0;
+  virtual StripeRows RestoreStripe(const StripeData& stripe) const = 0;
+};
+
+// Combines the statistics of stripes, or of groups of stripes. The result is exact: it does not
+// depend on the order or the grouping. Its size does not grow with the number of stripes.
+std::string MergeStatistics(std::span<const std::string_view> statistics);
+
+}  // namespace dsgd

@@ -1,0 +1,51 @@
+// A shard is the stored form of one stripe: its user rows and the item rows of its home column.
+// Versions and checkpoints both consist of grid_size shards, whose bytes are a function of the
+// seed, the options and the ratings.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "base/buffer.h"
+#include "base/hash.h"
+#include "base/id.h"
+
+namespace dsgd {
+
+enum class Side : uint8_t { kUsers, kItems };
+
+// What is needed to interpret the rows of a shard.
+struct ShardHeader {
+  uint32_t stripe = 0;
+  uint32_t rank = 0;
+  uint32_t row_bytes = 0;
+  uint32_t epoch_count = 0;  // Epochs that these rows have been trained for.
+  float value_scale = 1;     // Converts the rows' scores to the input's units.
+};
+
+struct ShardTable {
+  IdColumn ids;
+  Buffer rows;  // ids.size() rows of row_bytes each.
+};
+
+struct Shard {
+  // Throws kCorruption if `encoded` is malformed or has an unknown format version.
+  static Shard Decode(const Buffer& encoded);
+  Buffer Encode() const;
+
+  const ShardTable& GetTable(Side side) const { return side == Side::kUsers ? users : items; }
+
+  // Converts rows [first, first + biases.size()) to float32 in the input's units, so that
+  // score = global_bias + user bias + item bias + dot product. `features` takes `rank` per row.
+  void ReadFactors(Side side, size_t first, std::span<float> features,
+                   std::span<float> biases) const;
+
+  ShardHeader header;
+  ShardTable users;
+  ShardTable items;
+};
+
+// Returns the digest of a model from the digests of its encoded shards, in stripe order.
+Digest ComputeModelDigest(std::span<const Digest> shard_digests);
+
+}  // namespace dsgd

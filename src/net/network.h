@@ -1,0 +1,69 @@
+// Message passing between nodes. Production uses TCP; the simulator has its own implementation.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/event_loop.h"
+
+namespace dsgd {
+
+// "host:port" of a node's peer listener.
+using Address = std::string;
+
+// Each (sender, receiver, channel) is an independent stream, so bulk data on one channel does not
+// delay another.
+enum class Channel : uint8_t {
+  kToCoordinator,
+  kFromCoordinator,
+  kTraining,  // Item rows and replica progress.
+  kRepair,    // Ratings and snapshots for a new replica.
+  kIngest,
+  kBlobs,
+  kSupervisor,  // Between the etcd supervisors of meta nodes.
+};
+inline constexpr size_t kChannelCount = 7;
+
+struct Packet {
+  std::string header;               // A serialized protobuf message.
+  std::vector<Buffer> attachments;  // Of any size and count; each is received aligned to 64 bytes.
+};
+
+// Every method and callback runs on the node's event loop, and no callback runs inside a call.
+//
+// Packets of one stream arrive intact, in order and exactly once, across broken connections, until
+// either process ends or the sender calls Disconnect. If the receiver restarts, packets that its
+// previous process had not acknowledged may be lost or delivered to the new process.
+class Network {
+ public:
+  // If it throws Error, the packet is logged as malformed and dropped.
+  using Receiver = std::function<void(const Address& sender, Packet packet)>;
+
+  virtual ~Network() = default;
+
+  virtual const Address& GetLocalAddress() const = 0;
+
+  // Packets on a channel whose receiver is empty are acknowledged and dropped.
+  virtual void SetReceiver(Channel channel, Receiver receiver) = 0;
+
+  // Never blocks or refuses: the sender bounds its queue with `on_delivered`, which runs once the
+  // peer has acknowledged the packet. `peer` may be the local address.
+  virtual void Send(const Address& peer, Channel channel, Packet packet,
+                    std::function<void()> on_delivered = {}) = 0;
+
+  // Drops the undelivered packets of this stream, without their callbacks, and stops retrying. A
+  // prefix of them may still arrive, but never after a packet that is sent later.
+  virtual void Disconnect(const Address& peer, Channel channel) = 0;
+
+  // Returns the peers that have packets outstanding on `channel` and have acknowledged no byte for
+  // `timeout`.
+  virtual std::vector<Address> ListStalledPeers(Channel channel, Duration timeout) const = 0;
+
+  // Returns the bytes sent to other nodes on `channel`, including framing.
+  virtual uint64_t GetSentByteCount(Channel channel) const = 0;
+};
+
+}  // namespace dsgd

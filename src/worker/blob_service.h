@@ -1,0 +1,41 @@
+// A node's part in blob storage: it stores shards, reports them to the coordinator, and copies and
+// deletes them on the coordinator's orders. A blob is named by the digest of its content.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/event_loop.h"
+#include "base/executor.h"
+#include "base/hash.h"
+#include "net/network.h"
+#include "worker/coordinator_link.h"
+
+namespace dsgd {
+
+class Disk;
+
+// Every node has one, meta nodes too. It runs on the event loop, with disk work on `disk_executor`.
+// A full or stalled disk is reported with CoordinatorLink::SetFault until it recovers.
+class BlobService {
+ public:
+  BlobService(EventLoop& loop, Network& network, CoordinatorLink& link, Disk& disk,
+              Executor& disk_executor);
+  ~BlobService();
+
+  // Writes `content` in the background and reports it to the coordinator once it is fsynced.
+  void Store(const Digest& digest, Buffer content);
+
+  // Reads a verified copy from this node or any other, retrying until it succeeds or the returned
+  // handle is released. It asks the coordinator where the copies are.
+  [[nodiscard]] std::shared_ptr<void> Fetch(const Digest& digest,
+                                            std::function<void(Buffer)> on_fetched);
+
+ private:
+  class State;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace dsgd

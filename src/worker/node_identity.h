@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "net/network.h"
+
+namespace dsgd {
+
+enum class NodeRole : uint8_t { kMeta, kWorker };
+
+// What a node tells the coordinator about itself.
+struct NodeIdentity {
+  std::string name;
+  NodeRole role = NodeRole::kWorker;
+  std::string failure_domain;  // A rack or host; copies go to different domains where possible.
+  Address address;             // The peer listener.
+  std::string http_address;    // "host:port" of the HTTPS listener.
+  uint64_t incarnation = 0;    // Random, and new for each process.
+  int64_t pid = 0;
+  uint32_t thread_count = 1;
+  uint64_t memory_limit_bytes = UINT64_MAX;
+};
+
+// The services that share the link between a node and the coordinator.
+enum class Topic : uint8_t { kJob, kBlobs };
+
+}  // namespace dsgd
