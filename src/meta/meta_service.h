@@ -1,0 +1,71 @@
+// The metadata layer of one meta node: its etcd member, and its candidacy for leadership.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/event_loop.h"
+#include "meta/meta_store.h"
+#include "net/network.h"
+
+namespace dsgd {
+
+struct MetaNodeAddress {
+  std::string name;
+  Address peer_address;  // Its host part is also the host of the etcd member.
+  uint16_t etcd_client_port = 0;
+  uint16_t etcd_peer_port = 0;
+};
+
+// PEM files for mutual TLS. etcd uses the certificate as both server and client, so it needs both
+// key usages, and a subject alternative name for the host in `peer_address`.
+struct EtcdTlsFiles {
+  std::filesystem::path ca_file;
+  std::filesystem::path certificate_file;
+  std::filesystem::path key_file;
+};
+
+struct MetaServiceConfig {
+  std::string node_name;
+  // Unique to the cluster; prefixes every key.
+  std::string cluster_id = "default";
+  // Owned by the service, which creates it. It may be lost or replaced by an older copy.
+  std::filesystem::path data_directory;
+  // Every meta node, this one included, in the same order on all of them.
+  std::vector<MetaNodeAddress> nodes;
+  std::string listen_host = "127.0.0.1";  // An IP address.
+  EtcdTlsFiles tls;
+  std::filesystem::path etcd_binary;
+  // URLs of an etcd cluster that the operator runs. If there are any, no member is supervised.
+  std::vector<std::string> external_endpoints;
+  // Restarts etcd from the members that are reachable even if that is not provably safe. It
+  // recovers from the permanent loss of too many meta nodes, and may lose acknowledged writes, so
+  // it is off by default. See docs/metadata.md and journal/etcd-supervisor.md.
+  bool force_recovery = false;
+};
+
+// Construct and destroy it on the loop thread, or while the loop is not running. That thread must
+// outlive the service: the etcd child process is killed when the thread that started it exits.
+class MetaService {
+ public:
+  // Takes over Channel::kSupervisor. Throws kInvalidArgument for an unusable `config`.
+  MetaService(MetaServiceConfig config, EventLoop& loop, Network& network,
+              LeadershipCallbacks callbacks);
+  // Stops etcd. Does not call on_deposed: destroy the users of the MetaStore first.
+  ~MetaService();
+
+  // Returns the name of the last known leader, or "". It may be out of date.
+  std::string GetLeaderName() const;
+
+  // Returns one line on what the etcd member is doing or waiting for.
+  std::string DescribeMemberState() const;
+
+ private:
+  struct Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace dsgd
