@@ -1,0 +1,27 @@
+// cluster.json: all that a client needs to reach a cluster.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "net/http_client.h"
+
+namespace dsgd {
+
+// Stored as {"format_version": 1, "meta_http_addresses": [...], "ca_pem": "...", "token": "..."}.
+struct ClusterConfig {
+  // Throws kInvalidArgument if the file is missing or malformed.
+  static ClusterConfig Read(const std::string& path);
+  // Replaces the file atomically, with mode 0600.
+  void Write(const std::string& path) const;
+
+  HttpClientOptions MakeClientOptions() const {
+    return {.tls = {.ca_pem = ca_pem}, .token = token};
+  }
+
+  std::vector<std::string> meta_http_addresses;  // "host:port"
+  std::string ca_pem;
+  std::string token;
+};
+
+}  // namespace dsgd

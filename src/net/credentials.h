@@ -1,0 +1,46 @@
+// A cluster's secrets: its certificate authority, node certificates and the API token.
+#pragma once
+
+#include <string>
+#include <vector>
+
+namespace dsgd {
+
+// An X.509 certificate and its private key, both in PEM format.
+struct CertifiedKey {
+  std::string certificate_pem;
+  std::string private_key_pem;
+};
+
+// What one end of a TLS connection needs. A client without a certificate leaves `identity` empty.
+struct TlsCredentials {
+  std::string ca_pem;
+  CertifiedKey identity;
+};
+
+// The PEM files of TlsCredentials, for programs that take paths (etcd).
+struct TlsFiles {
+  // Returns the paths of ca.pem, certificate.pem and key.pem in `directory`.
+  static TlsFiles InDirectory(const std::string& directory);
+
+  // Both throw Error. Write creates the files with mode 0600.
+  TlsCredentials Read() const;
+  void Write(const TlsCredentials& credentials) const;
+
+  std::string ca_path;
+  std::string certificate_path;
+  std::string private_key_path;
+};
+
+// Returns a new self-signed authority.
+CertifiedKey GenerateCertificateAuthority();
+
+// Returns a certificate for both server and client authentication, valid for each DNS name or IP
+// address in `hosts`. It also serves etcd's client and peer TLS.
+CertifiedKey IssueCertificate(const CertifiedKey& authority, const std::string& common_name,
+                              const std::vector<std::string>& hosts);
+
+// Returns 256 random bits as hexadecimal digits.
+std::string GenerateToken();
+
+}  // namespace dsgd

@@ -1,0 +1,54 @@
+// The HTTPS listener of a node.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "net/credentials.h"
+#include "net/http_message.h"
+
+namespace dsgd {
+
+struct HttpRequest {
+  std::map<std::string, std::string> path_parameters;  // Decoded; by the names in the pattern.
+  std::map<std::string, std::string> query;            // Decoded.
+  Buffer body;
+};
+
+// Runs on a server thread, concurrently with other handlers, and may block. If it throws, the reply
+// is HttpResponse::FromError.
+using HttpHandler = std::function<HttpResponse(const HttpRequest&)>;
+
+struct HttpServerOptions {
+  std::string listen_address;  // "host:port"; port 0 picks a free one.
+  CertifiedKey identity;
+  std::string token;  // Required on every route, as a bearer token or as the Basic password.
+  // An open connection occupies one thread. Threads start on demand and end when idle.
+  size_t max_thread_count = 256;
+  size_t max_request_bytes = size_t{1} << 20;
+};
+
+class HttpServer {
+ public:
+  // Binds the address. Throws Error if it is in use.
+  explicit HttpServer(const HttpServerOptions& options);
+  // Stops listening and waits for running handlers.
+  ~HttpServer();
+
+  // `method` is "GET" or "POST", and `pattern` is a path such as "/v1/jobs/:job/cancel". Routes are
+  // added before Start().
+  void AddRoute(const std::string& method, const std::string& pattern, HttpHandler handler);
+  void Start();
+
+  uint16_t GetPort() const;
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace dsgd
