@@ -19,6 +19,7 @@ class Disk;
 
 // Every node has one, meta nodes too. It runs on the event loop, with disk work on `disk_executor`.
 // A full or stalled disk is reported with CoordinatorLink::SetFault until it recovers.
+// `disk` holds nothing but blobs. About four executor threads keep an SSD busy.
 class BlobService {
  public:
   BlobService(EventLoop& loop, Network& network, CoordinatorLink& link, Disk& disk,
@@ -32,6 +33,10 @@ class BlobService {
   // handle is released. It asks the coordinator where the copies are.
   [[nodiscard]] std::shared_ptr<void> Fetch(const Digest& digest,
                                             std::function<void(Buffer)> on_fetched);
+
+  // Returns this node's copy, verified. It blocks, and may be called from any thread. Throws
+  // kNotFound if there is no intact copy; a damaged one is dropped and reported.
+  Buffer ReadLocalCopy(const Digest& digest);
 
  private:
   class State;

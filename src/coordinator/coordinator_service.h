@@ -1,0 +1,47 @@
+// The coordinator of a meta process: it runs one Coordinator per leadership term, and serves the
+// HTTP API (docs/http-api.md), /metrics and the status page.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/event_loop.h"
+#include "base/executor.h"
+#include "ingest/input_source.h"
+#include "meta/meta_store.h"
+#include "net/network.h"
+#include "worker/coordinator_link.h"
+#include "worker/node_identity.h"
+
+namespace dsgd {
+
+class HttpServer;
+
+struct CoordinatorServiceContext {
+  EventLoop& loop;
+  Executor& executor;
+  Network& network;
+  const CoordinatorLink& link;  // This node's own link, which knows its name and the leader.
+  // Every configured meta node; only `name`, `address` and `http_address` are used.
+  std::vector<NodeIdentity> meta_nodes;
+  AllowedRoots allowed_roots;  // A job with an input outside them is refused.
+};
+
+// Lives as long as the process. Create and destroy it on the loop, or while the loop is not
+// running, and stop the HTTP server first.
+class CoordinatorService {
+ public:
+  explicit CoordinatorService(CoordinatorServiceContext context);
+  ~CoordinatorService();
+
+  LeadershipCallbacks GetLeadershipCallbacks();
+
+  // Call it before the server starts.
+  void RegisterRoutes(HttpServer& server);
+
+ private:
+  class State;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace dsgd

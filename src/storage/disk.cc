@@ -1,0 +1,120 @@
+#include "storage/disk.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <filesystem>
+#include <system_error>
+#include <utility>
+
+#include "base/error.h"
+
+namespace dsgd {
+namespace {
+
+[[noreturn]] void ThrowFileError(const char* operation, const std::string& path,
+                                 int error_number = errno) {
+  ErrorCode code = ErrorCode::kIo;
+  if (error_number == ENOENT) code = ErrorCode::kNotFound;
+  if (error_number == ENOSPC || error_number == EDQUOT) code = ErrorCode::kResourceExhausted;
+  throw Error(code, "cannot {} {}: {}", operation, path,
+              std::generic_category().message(error_number));
+}
+
+class OpenFile {
+ public:
+  OpenFile(const std::string& path, int flags)
+      : descriptor_(open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR)) {
+    if (descriptor_ < 0) ThrowFileError("open", path);
+  }
+  OpenFile(const OpenFile&) = delete;
+  OpenFile& operator=(const OpenFile&) = delete;
+  ~OpenFile() { close(descriptor_); }
+
+  int GetDescriptor() const { return descriptor_; }
+
+ private:
+  int descriptor_;
+};
+
+void SyncPath(const std::string& path) {
+  if (fsync(OpenFile(path, O_RDONLY).GetDescriptor()) != 0) ThrowFileError("sync", path);
+}
+
+void CreateDirectories(const std::filesystem::path& path) {
+  if (access(path.c_str(), F_OK) == 0) return;
+  CreateDirectories(path.parent_path());
+  if (mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) ThrowFileError("create", path);
+  SyncPath(path.parent_path());
+}
+
+}  // namespace
+
+PosixDisk::PosixDisk(std::string directory)
+    : directory_(std::filesystem::absolute(std::move(directory))) {
+  CreateDirectories(directory_);
+}
+
+void PosixDisk::WriteFile(const std::string& name, const Buffer& content) {
+  CreateDirectories(directory_);  // The disk may have been replaced by an empty one.
+  const std::string path = GetPath(name);
+  const OpenFile file(path, O_WRONLY | O_CREAT | O_TRUNC);
+  for (size_t offset = 0; offset < content.size();) {
+    const ssize_t count =
+        write(file.GetDescriptor(), content.data() + offset, content.size() - offset);
+    if (count < 0 && errno != EINTR) ThrowFileError("write", path);
+    offset += std::max<ssize_t>(count, 0);
+  }
+}
+
+// Since Linux 4.17, fsync reports a write-back error that no other descriptor has reported, even if
+// the error preceded the open.
+void PosixDisk::SyncFile(const std::string& name) { SyncPath(GetPath(name)); }
+
+void PosixDisk::RenameFile(const std::string& source, const std::string& target) {
+  const std::string path = GetPath(source);
+  if (rename(path.c_str(), GetPath(target).c_str()) != 0) ThrowFileError("rename", path);
+}
+
+void PosixDisk::RemoveFile(const std::string& name) {
+  const std::string path = GetPath(name);
+  if (unlink(path.c_str()) != 0 && errno != ENOENT) ThrowFileError("remove", path);
+}
+
+void PosixDisk::SyncDirectory() { SyncPath(directory_); }
+
+Buffer PosixDisk::ReadFile(const std::string& name) {
+  const std::string path = GetPath(name);
+  const OpenFile file(path, O_RDONLY);
+  struct stat status{};
+  if (fstat(file.GetDescriptor(), &status) != 0) ThrowFileError("stat", path);
+  Buffer content = Buffer::Allocate(status.st_size);
+  size_t offset = 0;
+  while (offset < content.size()) {
+    const ssize_t count =
+        read(file.GetDescriptor(), content.mutable_data() + offset, content.size() - offset);
+    if (count == 0) break;
+    if (count < 0 && errno != EINTR) ThrowFileError("read", path);
+    offset += std::max<ssize_t>(count, 0);
+  }
+  return content.Slice(0, offset);
+}
+
+std::vector<FileEntry> PosixDisk::ListFiles() {
+  CreateDirectories(directory_);
+  std::vector<FileEntry> files;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(directory_, error)) {
+    std::error_code size_error;  // Set for a subdirectory, or a file that was just removed.
+    const uint64_t size = entry.file_size(size_error);
+    if (!size_error) files.push_back({entry.path().filename(), size});
+  }
+  if (error) ThrowFileError("list", directory_, error.value());
+  std::ranges::sort(files, {}, &FileEntry::name);
+  return files;
+}
+
+}  // namespace dsgd

@@ -1,0 +1,60 @@
+// One directory of whole files. Production uses PosixDisk; the simulator has its own
+// implementation, which loses what was not synced.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
+
+namespace dsgd {
+
+struct FileEntry {
+  std::string name;
+  uint64_t size = 0;
+};
+
+// Methods block and are thread-safe. They throw kNotFound for a missing file, kResourceExhausted
+// for a full disk and kIo otherwise.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  // Creates or replaces the file. Its content is durable after SyncFile.
+  virtual void WriteFile(const std::string& name, const Buffer& content) = 0;
+  virtual void SyncFile(const std::string& name) = 0;
+
+  // Atomically replaces `target`, if it exists.
+  virtual void RenameFile(const std::string& source, const std::string& target) = 0;
+  // Does nothing if the file is missing.
+  virtual void RemoveFile(const std::string& name) = 0;
+  // Makes all earlier creations, renames and removals durable.
+  virtual void SyncDirectory() = 0;
+
+  virtual Buffer ReadFile(const std::string& name) = 0;
+  // Returns the files sorted by name.
+  virtual std::vector<FileEntry> ListFiles() = 0;
+};
+
+// Files are readable by their owner only.
+class PosixDisk : public Disk {
+ public:
+  // Creates `directory` and its parents, durably, if they are missing.
+  explicit PosixDisk(std::string directory);
+
+  void WriteFile(const std::string& name, const Buffer& content) override;
+  void SyncFile(const std::string& name) override;
+  void RenameFile(const std::string& source, const std::string& target) override;
+  void RemoveFile(const std::string& name) override;
+  void SyncDirectory() override;
+  Buffer ReadFile(const std::string& name) override;
+  std::vector<FileEntry> ListFiles() override;
+
+ private:
+  std::string GetPath(const std::string& name) const { return directory_ + "/" + name; }
+
+  std::string directory_;
+};
+
+}  // namespace dsgd
