@@ -24,6 +24,7 @@ enum class Rotation : uint8_t {
 
 inline constexpr uint32_t kMaxRank = 1024;
 inline constexpr uint32_t kMaxGridSize = 16384;
+inline constexpr uint32_t kMaxEpochs = 10000;
 
 // An empty optional selects a default that depends on the objective and the data.
 struct TrainingOptions {

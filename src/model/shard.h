@@ -9,6 +9,7 @@
 #include "base/buffer.h"
 #include "base/hash.h"
 #include "base/id.h"
+#include "base/json.h"
 
 namespace dsgd {
 
@@ -44,6 +45,14 @@ struct Shard {
   ShardTable users;
   ShardTable items;
 };
+
+// These two functions rebuild a shard from an exported model, for a warm start. The first takes
+// model.json and throws kInvalidInput if it lacks a required key.
+ShardHeader CreateShardHeader(const Json& model_metadata);
+// Returns ShardTable::rows for the output of ReadFactors. Throws kInvalidInput if a value is not
+// finite or too large for a row.
+Buffer EncodeFactors(const ShardHeader& header, std::span<const float> features,
+                     std::span<const float> biases);
 
 // Returns the digest of a model from the digests of its encoded shards, in stripe order.
 Digest ComputeModelDigest(std::span<const Digest> shard_digests);

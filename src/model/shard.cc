@@ -1,0 +1,150 @@
+#include "model/shard.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <cstring>
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "model/options.h"
+#include "model/row.h"
+
+namespace dsgd {
+namespace {
+
+constexpr uint64_t kMagic = 0x4452485344475344;  // "DSGDSHRD"
+constexpr uint32_t kFormatVersion = 1;
+constexpr size_t kSectionAlignment = 64;
+
+// The start of an encoded shard. Each section follows at the next multiple of kSectionAlignment.
+struct Preamble {
+  uint64_t magic = kMagic;
+  uint32_t format_version = kFormatVersion;
+  ShardHeader header;
+  std::array<uint64_t, 4> section_sizes{};  // User ids, user rows, item ids, item rows.
+};
+static_assert(sizeof(Preamble) == kSectionAlignment);
+
+size_t AlignSize(size_t size) {
+  return (size + kSectionAlignment - 1) / kSectionAlignment * kSectionAlignment;
+}
+
+bool IsValid(const ShardHeader& header) {
+  return header.rank >= 1 && header.rank <= kMaxRank &&
+         header.row_bytes == RowLayout(header.rank).row_bytes && header.value_scale > 0 &&
+         std::isfinite(header.value_scale);
+}
+
+ShardTable DecodeTable(const Buffer& ids, const Buffer& rows, size_t row_bytes) {
+  ShardTable table{IdColumn::Decode(ids), rows};
+  if (rows.size() != table.ids.size() * row_bytes) {
+    throw Error(ErrorCode::kCorruption, "shard has {} ids but {} bytes of {}-byte rows",
+                table.ids.size(), rows.size(), row_bytes);
+  }
+  return table;
+}
+
+}  // namespace
+
+Shard Shard::Decode(const Buffer& encoded) {
+  Preamble preamble;
+  std::memcpy(&preamble, encoded.Slice(0, sizeof(preamble)).data(), sizeof(preamble));
+  if (preamble.magic != kMagic) throw Error(ErrorCode::kCorruption, "shard has no magic number");
+  if (preamble.format_version != kFormatVersion) {
+    throw Error(ErrorCode::kCorruption, "shard has format version {}, expected {}",
+                preamble.format_version, kFormatVersion);
+  }
+  const ShardHeader& header = preamble.header;
+  if (!IsValid(header)) {
+    throw Error(ErrorCode::kCorruption, "invalid shard header: rank {}, row_bytes {}, scale {}",
+                header.rank, header.row_bytes, header.value_scale);
+  }
+  std::array<Buffer, 4> sections;
+  size_t offset = sizeof(preamble);
+  for (size_t index = 0; index < sections.size(); ++index) {
+    sections[index] = encoded.Slice(offset, preamble.section_sizes[index]);
+    offset += AlignSize(sections[index].size());
+  }
+  if (offset != encoded.size()) {
+    throw Error(ErrorCode::kCorruption, "shard has {} bytes, expected {}", encoded.size(), offset);
+  }
+  return {header, DecodeTable(sections[0], sections[1], header.row_bytes),
+          DecodeTable(sections[2], sections[3], header.row_bytes)};
+}
+
+Buffer Shard::Encode() const {
+  const std::array sections = {users.ids.Encode(), users.rows, items.ids.Encode(), items.rows};
+  Preamble preamble{.header = header};
+  size_t size = sizeof(preamble);
+  for (size_t index = 0; index < sections.size(); ++index) {
+    preamble.section_sizes[index] = sections[index].size();
+    size += AlignSize(sections[index].size());
+  }
+  Buffer encoded = Buffer::Allocate(size);
+  std::memcpy(encoded.mutable_data(), &preamble, sizeof(preamble));
+  std::byte* output = encoded.mutable_data() + sizeof(preamble);
+  for (const Buffer& section : sections) {
+    output = std::copy_n(section.data(), section.size(), output);
+    output = std::fill_n(output, AlignSize(section.size()) - section.size(), std::byte{0});
+  }
+  return encoded;
+}
+
+void Shard::ReadFactors(Side side, size_t first, std::span<float> features,
+                        std::span<float> biases) const {
+  DSGD_CHECK(features.size() == biases.size() * header.rank);
+  const RowLayout layout(header.rank);
+  const Buffer rows =
+      GetTable(side).rows.Slice(first * layout.row_bytes, biases.size() * layout.row_bytes);
+  const float factor_scale = std::sqrt(header.value_scale);
+  for (size_t index = 0; index < biases.size(); ++index) {
+    const std::byte* row = rows.data() + index * layout.row_bytes;
+    for (size_t k = 0; k < header.rank; ++k) {
+      features[index * header.rank + k] =
+          static_cast<float>(reinterpret_cast<const _Float16*>(row)[k]) * factor_scale;
+    }
+    biases[index] = layout.GetState(row).bias * header.value_scale;
+  }
+}
+
+ShardHeader CreateShardHeader(const Json& model_metadata) {
+  ShardHeader header;
+  try {
+    model_metadata.at("options").at("rank").get_to(header.rank);
+    model_metadata.at("value_scale").get_to(header.value_scale);
+  } catch (const Json::exception& error) {
+    throw Error(ErrorCode::kInvalidInput, "invalid model.json: {}", error.what());
+  }
+  header.row_bytes = RowLayout(header.rank).row_bytes;
+  if (!IsValid(header)) {
+    throw Error(ErrorCode::kInvalidInput, "invalid model.json: rank {}, value_scale {}",
+                header.rank, header.value_scale);
+  }
+  return header;
+}
+
+Buffer EncodeFactors(const ShardHeader& header, std::span<const float> features,
+                     std::span<const float> biases) {
+  DSGD_CHECK(features.size() == biases.size() * header.rank);
+  const RowLayout layout(header.rank);
+  Buffer rows = Buffer::Allocate(biases.size() * layout.row_bytes);
+  std::fill_n(rows.mutable_data(), rows.size(), std::byte{0});
+  const float factor_scale = 1 / std::sqrt(header.value_scale);
+  for (size_t index = 0; index < biases.size(); ++index) {
+    std::byte* row = rows.mutable_data() + index * layout.row_bytes;
+    for (size_t k = 0; k < header.rank; ++k) {
+      reinterpret_cast<_Float16*>(row)[k] =
+          static_cast<_Float16>(features[index * header.rank + k] * factor_scale);
+    }
+    layout.GetState(row).bias = biases[index] / header.value_scale;
+  }
+  return rows;
+}
+
+Digest ComputeModelDigest(std::span<const Digest> shard_digests) {
+  return Digest::Compute(
+      {reinterpret_cast<const char*>(shard_digests.data()), shard_digests.size_bytes()});
+}
+
+}  // namespace dsgd
