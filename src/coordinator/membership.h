@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -52,8 +53,44 @@ class Membership {
   // May be called before the node has a session. The caller persists the setting.
   void SetDraining(const std::string& name, bool is_draining);
 
+  // Sends `packet` to every live worker, from the loop and only if the term has not ended by then.
+  void PostToWorkers(Topic topic, Packet packet);
+
+  // Returns a number that is higher than any that an earlier call returned in this term.
+  uint64_t TakeSequenceNumber() { return ++sequence_number_; }
+
+  // How long a node may be silent. It grows while many nodes are late, as on an overloaded host.
+  Duration GetFailureTimeout() const;
+
  private:
+  // A session is offered in reply to a hello, and is live from the node's first packet in it.
+  struct Session {
+    NodeIdentity identity;
+    uint64_t number = 0;
+    bool is_live = false;
+  };
+
+  void RunTick();
+  void ReceiveHeartbeat(const Address& sender, const Packet& packet);
+  void ReceivePayload(const Address& sender, Packet packet);
+  void OfferSession(const Address& sender, NodeIdentity identity);
+  NodeRecord* ConfirmSession(const Address& sender, uint64_t term, uint64_t number);
+  void EndSession(const Address& address);
+  void NotifyHandlers(const NodeRecord& node);
+  Duration GetHeartbeatInterval() const;
+
+  const uint64_t term_;
+  EventLoop& loop_;
+  Network& network_;
+  std::map<Topic, Handler> handlers_;
   std::map<std::string, NodeRecord> nodes_;
+  std::map<Address, Session> sessions_;
+  std::set<std::string> draining_names_;
+  uint64_t sequence_number_ = 0;
+  TimePoint last_tick_;
+  TimePoint settles_at_;
+  Duration typical_silence_{};
+  CallbackScope scope_;
 };
 
 // Returns `nodes` in ring order: sorted by name, then interleaved so that three neighbours are in

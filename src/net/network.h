@@ -17,6 +17,8 @@ using Address = std::string;
 // Each (sender, receiver, channel) is an independent stream, so bulk data on one channel does not
 // delay another.
 enum class Channel : uint8_t {
+  kHeartbeat,
+  kHeartbeatReply,
   kToCoordinator,
   kFromCoordinator,
   kTraining,  // Item rows and replica progress.
@@ -25,7 +27,7 @@ enum class Channel : uint8_t {
   kBlobs,
   kSupervisor,  // Between the etcd supervisors of meta nodes.
 };
-inline constexpr size_t kChannelCount = 7;
+inline constexpr size_t kChannelCount = 9;
 
 struct Packet {
   std::string header;               // A serialized protobuf message.

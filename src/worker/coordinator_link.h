@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/event_loop.h"
@@ -12,6 +13,8 @@
 #include "worker/node_identity.h"
 
 namespace dsgd {
+
+inline constexpr Duration kMinHeartbeatInterval = std::chrono::milliseconds(100);
 
 // Every node has one, meta nodes too. It runs on the event loop.
 //
@@ -43,7 +46,30 @@ class CoordinatorLink {
   void SetFault(std::string reason);
 
  private:
-  NodeIdentity identity_;
+  // Orders sessions: (the leader's term, its session counter). Zero means no session.
+  using SessionId = std::pair<uint64_t, uint64_t>;
+
+  void RunTick();
+  void SendHello(const Address& meta_address);
+  void SendHeartbeat();
+  void ReceiveReply(const Address& sender, const Packet& packet);
+  void StartSession(const Address& leader, SessionId session);
+  void ReceivePayload(Packet packet);
+
+  const NodeIdentity identity_;
+  const std::vector<Address> meta_addresses_;
+  EventLoop& loop_;
+  Network& network_;
+  std::map<Topic, Handler> handlers_;
+  std::string fault_;
+  Address leader_;
+  SessionId session_;
+  Duration heartbeat_interval_ = kMinHeartbeatInterval;
+  int64_t leader_time_ = 0;  // From the newest reply; the next heartbeat echoes it.
+  TimePoint confirmed_at_;   // When this node sent the newest packet that the leader answered.
+  int undelivered_heartbeat_count_ = 0;
+  std::set<Address> undelivered_hellos_;
+  CallbackScope scope_;
 };
 
 }  // namespace dsgd

@@ -1,0 +1,239 @@
+#include "coordinator/membership.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "base/proto.h"
+#include "worker/coordinator_link.h"
+#include "worker/link.pb.h"
+#include "worker/link_payload.h"
+
+namespace dsgd {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTickInterval = 50ms;
+constexpr Duration kHeartbeatIntervalPerNode = 250us;
+constexpr Duration kMinFailureTimeout = 800ms;  // Plus two heartbeat intervals.
+constexpr Duration kMaxFailureTimeout = 6s;
+// A term is settled once it is kMinSettleTime old and no session has started for kQuietTime.
+constexpr Duration kMinSettleTime = 600ms;
+constexpr Duration kQuietTime = 300ms;
+
+NodeIdentity ReadIdentity(const Address& address, const proto::link::Identity& hello) {
+  return {.name = hello.name(),
+          .role = hello.is_meta() ? NodeRole::kMeta : NodeRole::kWorker,
+          .failure_domain = hello.failure_domain(),
+          .address = address,
+          .http_address = hello.http_address(),
+          .incarnation = hello.incarnation(),
+          .pid = hello.pid(),
+          .thread_count = hello.thread_count(),
+          .memory_limit_bytes = hello.memory_limit_bytes()};
+}
+
+// Returns the longest silence after leaving out as many workers as may really have failed.
+Duration GetCommonSilence(std::vector<Duration> silences) {
+  const size_t outlier_count = std::max<size_t>(2, silences.size() / 20);
+  if (silences.size() <= outlier_count) return {};
+  std::ranges::nth_element(silences, silences.begin() + outlier_count, std::greater());
+  return silences[outlier_count];
+}
+
+}  // namespace
+
+Membership::Membership(uint64_t term, EventLoop& loop, Network& network)
+    : term_(term),
+      loop_(loop),
+      network_(network),
+      last_tick_(loop.GetTime()),
+      settles_at_(last_tick_ + kMinSettleTime) {
+  network_.SetReceiver(Channel::kHeartbeat, [this](const Address& sender, const Packet& packet) {
+    ReceiveHeartbeat(sender, packet);
+  });
+  network_.SetReceiver(Channel::kToCoordinator, [this](const Address& sender, Packet packet) {
+    ReceivePayload(sender, std::move(packet));
+  });
+  loop_.Post(scope_.Bind([this] { RunTick(); }));
+}
+
+Membership::~Membership() {
+  network_.SetReceiver(Channel::kHeartbeat, {});
+  network_.SetReceiver(Channel::kToCoordinator, {});
+  handlers_.clear();
+  while (!sessions_.empty()) EndSession(Address(sessions_.begin()->first));
+}
+
+void Membership::SetHandler(Topic topic, Handler handler) { handlers_[topic] = std::move(handler); }
+
+bool Membership::IsSettled() const { return last_tick_ >= settles_at_; }
+
+void Membership::Send(const std::string& name, Topic topic, Packet packet) {
+  const auto node = nodes_.find(name);
+  if (node == nodes_.end() || !node->second.is_live) return;
+  const Address& address = node->second.identity.address;
+  network_.Send(address, Channel::kFromCoordinator,
+                WrapPayload(term_, sessions_.at(address).number, topic, std::move(packet)));
+}
+
+void Membership::PostToWorkers(Topic topic, Packet packet) {
+  loop_.Post(scope_.Bind([this, topic, packet = std::move(packet)] {
+    for (const auto& [name, node] : nodes_) {
+      if (node.identity.role == NodeRole::kWorker) Send(name, topic, packet);
+    }
+  }));
+}
+
+void Membership::SetDraining(const std::string& name, bool is_draining) {
+  if (is_draining) {
+    draining_names_.insert(name);
+  } else {
+    draining_names_.erase(name);
+  }
+  const auto node = nodes_.find(name);
+  if (node == nodes_.end() || node->second.is_draining == is_draining) return;
+  node->second.is_draining = is_draining;
+  NotifyHandlers(node->second);
+}
+
+Duration Membership::GetHeartbeatInterval() const {
+  return std::max(kMinHeartbeatInterval,
+                  kHeartbeatIntervalPerNode * static_cast<int64_t>(sessions_.size()));
+}
+
+Duration Membership::GetFailureTimeout() const {
+  // A healthy node's silence is up to two intervals: one for the reply and one for its echo.
+  const Duration round_trip = 2 * GetHeartbeatInterval();
+  return round_trip +
+         std::clamp(4 * (typical_silence_ - round_trip), kMinFailureTimeout, kMaxFailureTimeout);
+}
+
+void Membership::RunTick() {
+  const TimePoint now = loop_.GetTime();
+  // Time for which this process did not run is no evidence against other nodes.
+  const Duration own_delay = std::max(Duration::zero(), now - last_tick_ - 2 * kTickInterval);
+  if (!IsSettled()) settles_at_ += own_delay;
+  last_tick_ = now;
+
+  std::vector<Duration> silences;
+  for (auto& [name, node] : nodes_) {
+    if (!node.is_live) continue;
+    node.last_heard = std::min(now, node.last_heard + own_delay);
+    if (node.identity.role == NodeRole::kWorker) silences.push_back(now - node.last_heard);
+  }
+  typical_silence_ =
+      std::max({typical_silence_ * 98 / 100, GetCommonSilence(std::move(silences)), own_delay});
+
+  const Duration timeout = GetFailureTimeout();
+  for (const auto& [name, node] : nodes_) {
+    if (!node.is_live || now - node.last_heard <= timeout) continue;
+    spdlog::warn("node {} has been silent for {:.2f} s", name, ToSeconds(now - node.last_heard));
+    EndSession(node.identity.address);
+  }
+  loop_.PostAfter(kTickInterval, scope_.Bind([this] { RunTick(); }));
+}
+
+void Membership::ReceiveHeartbeat(const Address& sender, const Packet& packet) {
+  const auto heartbeat = ParseProto<proto::link::Heartbeat>(packet.header);
+  const TimePoint now = loop_.GetTime();
+  if (heartbeat.has_hello()) {
+    OfferSession(sender, ReadIdentity(sender, heartbeat.hello()));
+  } else if (NodeRecord* node = ConfirmSession(sender, heartbeat.term(), heartbeat.session())) {
+    node->last_heard =
+        std::clamp(TimePoint(Duration(heartbeat.leader_time())), node->last_heard, now);
+    if (node->fault != heartbeat.fault()) {
+      node->fault = heartbeat.fault();
+      NotifyHandlers(*node);
+    }
+  } else {
+    return;
+  }
+  const Session& session = sessions_.at(sender);
+  proto::link::HeartbeatReply reply;
+  reply.set_term(term_);
+  reply.set_session(session.number);
+  reply.set_incarnation(session.identity.incarnation);
+  reply.set_node_time(heartbeat.node_time());
+  reply.set_leader_time(now.time_since_epoch().count());
+  reply.set_heartbeat_interval(GetHeartbeatInterval().count());
+  network_.Send(sender, Channel::kHeartbeatReply, {reply.SerializeAsString()});
+}
+
+void Membership::ReceivePayload(const Address& sender, Packet packet) {
+  const proto::link::Payload payload = UnwrapPayload(packet);
+  const NodeRecord* node = ConfirmSession(sender, payload.term(), payload.session());
+  // A copy, because the call may replace the handler.
+  const auto on_packet = handlers_[static_cast<Topic>(payload.topic())].on_packet;
+  if (node != nullptr && on_packet) on_packet(*node, std::move(packet));
+}
+
+void Membership::OfferSession(const Address& sender, NodeIdentity identity) {
+  if (const auto session = sessions_.find(sender); session != sessions_.end()) {
+    if (session->second.identity.incarnation == identity.incarnation) return;
+    EndSession(sender);
+  }
+  if (!IsSettled()) settles_at_ = std::max(settles_at_, loop_.GetTime() + kQuietTime);
+  sessions_[sender] = {.identity = std::move(identity), .number = TakeSequenceNumber()};
+}
+
+NodeRecord* Membership::ConfirmSession(const Address& sender, uint64_t term, uint64_t number) {
+  const auto entry = sessions_.find(sender);
+  if (term != term_ || entry == sessions_.end() || entry->second.number != number) return nullptr;
+  Session& session = entry->second;
+  NodeRecord& node = nodes_[session.identity.name];
+  if (session.is_live) return &node;
+  if (node.is_live) EndSession(node.identity.address);  // The node has moved to a new address.
+  session.is_live = true;
+  node = {.identity = session.identity,
+          .is_live = true,
+          .is_draining = draining_names_.contains(session.identity.name),
+          .last_heard = loop_.GetTime()};
+  NotifyHandlers(node);
+  return &node;
+}
+
+void Membership::EndSession(const Address& address) {
+  const Session session = std::move(sessions_.extract(address).mapped());
+  network_.Disconnect(address, Channel::kHeartbeatReply);
+  network_.Disconnect(address, Channel::kFromCoordinator);
+  if (!session.is_live) return;
+  NodeRecord& node = nodes_.at(session.identity.name);
+  node.is_live = false;
+  NotifyHandlers(node);
+}
+
+void Membership::NotifyHandlers(const NodeRecord& node) {
+  // A copy, because a call may replace a handler.
+  for (const auto& [topic, handler] : std::map(handlers_)) {
+    if (handler.on_node_changed) handler.on_node_changed(node);
+  }
+}
+
+std::vector<const NodeRecord*> OrderRing(std::vector<const NodeRecord*> nodes) {
+  // Shorter names come first, so that "worker-2" precedes "worker-10".
+  std::ranges::sort(nodes, {}, [](const NodeRecord* node) {
+    return std::pair<size_t, const std::string&>(node->identity.name.size(), node->identity.name);
+  });
+  std::map<std::string, std::vector<size_t>> domains;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    domains[nodes[index]->identity.failure_domain].push_back(index);
+  }
+  // Each domain's nodes are spread evenly over the ring.
+  std::vector<std::tuple<double, size_t, size_t>> positions;
+  for (const auto& [domain, indices] : domains) {
+    for (size_t rank = 0; rank < indices.size(); ++rank) {
+      positions.emplace_back((rank + 0.5) / indices.size(), indices.front(), indices[rank]);
+    }
+  }
+  std::ranges::sort(positions);
+  std::vector<const NodeRecord*> ring;
+  ring.reserve(nodes.size());
+  for (const auto& [position, domain_order, index] : positions) ring.push_back(nodes[index]);
+  return ring;
+}
+
+}  // namespace dsgd

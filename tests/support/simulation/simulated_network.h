@@ -1,0 +1,132 @@
+// A Network over virtual time, with random delays and one-way link failures.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <map>
+#include <memory>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "net/network.h"
+#include "support/simulation/simulator.h"
+
+namespace dsgd {
+
+class SimulatedNetwork;
+
+// The links between all simulated nodes.
+struct SimulatedLinks {
+  // `blocked` holds (sender, receiver). Unlike TCP, the opposite direction keeps delivering.
+  bool IsOpen(const Address& sender, const Address& receiver) const {
+    return !blocked.contains({sender, receiver});
+  }
+  // Most delays are below max_delay; one in fifty is up to twenty times as long.
+  Duration DrawDelay() const {
+    return simulator.DrawDuration(max_delay) * (simulator.DrawBool(0.02) ? 20 : 1);
+  }
+
+  Simulator& simulator;
+  Duration max_delay = std::chrono::milliseconds(1);
+  std::set<std::pair<Address, Address>> blocked;
+  std::map<Address, SimulatedNetwork*> endpoints;
+};
+
+// One process's endpoint. Destroying it loses the packets that it has not yet delivered.
+class SimulatedNetwork : public Network {
+ public:
+  SimulatedNetwork(SimulatedLinks& links, SimulatedProcess& process, Address address)
+      : links_(links), process_(process), address_(std::move(address)) {
+    links_.endpoints[address_] = this;
+  }
+  ~SimulatedNetwork() override { links_.endpoints.erase(address_); }
+
+  const Address& GetLocalAddress() const override { return address_; }
+
+  void SetReceiver(Channel channel, Receiver receiver) override {
+    receivers_[static_cast<size_t>(channel)] = std::move(receiver);
+  }
+
+  void Send(const Address& peer, Channel channel, Packet packet,
+            std::function<void()> on_delivered = {}) override {
+    uint64_t byte_count = packet.header.size();
+    for (Buffer& attachment : packet.attachments) {
+      attachment = Buffer::CopyFrom(attachment.data(), attachment.size());
+      byte_count += attachment.size();
+    }
+    if (peer != address_) sent_byte_counts_[static_cast<size_t>(channel)] += byte_count;
+    const StreamKey key{channel, peer};
+    Stream& stream = streams_[key];
+    stream.queue.push_back(
+        {std::move(packet), std::move(on_delivered), process_.GetTime() + links_.DrawDelay()});
+    if (stream.queue.size() > 1) return;
+    stream.progressed_at = process_.GetTime();
+    ScheduleDelivery(key, stream.queue.front().arrives_at);
+  }
+
+  void Disconnect(const Address& peer, Channel channel) override {
+    streams_.erase({channel, peer});
+  }
+
+  std::vector<Address> ListStalledPeers(Channel channel, Duration timeout) const override {
+    std::vector<Address> peers;
+    for (const auto& [key, stream] : streams_) {
+      if (key.first == channel && !stream.queue.empty() &&
+          process_.GetTime() - stream.progressed_at > timeout) {
+        peers.push_back(key.second);
+      }
+    }
+    return peers;
+  }
+
+  uint64_t GetSentByteCount(Channel channel) const override {
+    return sent_byte_counts_[static_cast<size_t>(channel)];
+  }
+
+ private:
+  static constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
+
+  using StreamKey = std::pair<Channel, Address>;
+  struct QueuedPacket {
+    Packet packet;
+    std::function<void()> on_delivered;
+    TimePoint arrives_at;
+  };
+  struct Stream {
+    std::deque<QueuedPacket> queue;
+    TimePoint progressed_at;
+    CallbackScope scope;
+  };
+
+  void ScheduleDelivery(const StreamKey& key, TimePoint time) {
+    links_.simulator.Schedule(time, streams_.at(key).scope.Bind([this, key] { Deliver(key); }));
+  }
+
+  // A malformed packet ends the test with the receiver's exception.
+  void Deliver(const StreamKey& key) {
+    const auto& [channel, peer] = key;
+    const auto endpoint = links_.endpoints.find(peer);
+    if (endpoint == links_.endpoints.end() || endpoint->second->process_.IsPaused() ||
+        !links_.IsOpen(address_, peer)) {
+      return ScheduleDelivery(key, process_.GetTime() + kRetryInterval);
+    }
+    Stream& stream = streams_.at(key);
+    QueuedPacket delivered = std::move(stream.queue.front());
+    stream.queue.pop_front();
+    stream.progressed_at = process_.GetTime();
+    if (!stream.queue.empty()) ScheduleDelivery(key, stream.queue.front().arrives_at);
+    if (delivered.on_delivered) process_.Post(stream.scope.Bind(std::move(delivered.on_delivered)));
+    const Receiver receiver = endpoint->second->receivers_[static_cast<size_t>(channel)];
+    if (receiver) receiver(Address(address_), std::move(delivered.packet));
+  }
+
+  SimulatedLinks& links_;
+  SimulatedProcess& process_;
+  const Address address_;
+  std::array<Receiver, kChannelCount> receivers_;
+  std::array<uint64_t, kChannelCount> sent_byte_counts_{};
+  std::map<StreamKey, Stream> streams_;
+};
+
+}  // namespace dsgd
