@@ -1,0 +1,45 @@
+#include "net/cluster_config.h"
+
+#include <nlohmann/json.hpp>
+
+#include "net/address.h"
+#include "net/private_file.h"
+
+namespace dsgd {
+namespace {
+
+constexpr int kFormatVersion = 1;
+
+}  // namespace
+
+ClusterConfig ClusterConfig::Read(const std::string& path) {
+  try {
+    // The parser's own message would quote the file, which holds the token.
+    const Json value = Json::parse(ReadConfigFile(path), nullptr, /*allow_exceptions=*/false);
+    if (!value.is_object() || value.value("format_version", 0) != kFormatVersion) {
+      throw Error(ErrorCode::kInvalidArgument,
+                  "{} is not a cluster file: expected a JSON object with format_version {}", path,
+                  kFormatVersion);
+    }
+    ClusterConfig config{value.at("meta_http_addresses"), value.at("ca_pem"), value.at("token")};
+    if (config.meta_http_addresses.empty()) {
+      throw Error(ErrorCode::kInvalidArgument, "{}: meta_http_addresses is empty", path);
+    }
+    for (const std::string& address : config.meta_http_addresses) HostPort::Parse(address);
+    return config;
+  } catch (const Error&) {
+    throw;
+  } catch (const std::exception& error) {
+    throw Error(ErrorCode::kInvalidArgument, "{} is not a cluster file: {}", path, error.what());
+  }
+}
+
+void ClusterConfig::Write(const std::string& path) const {
+  const Json value = {{"format_version", kFormatVersion},
+                      {"meta_http_addresses", meta_http_addresses},
+                      {"ca_pem", ca_pem},
+                      {"token", token}};
+  WritePrivateFile(path, value.dump(2) + "\n");
+}
+
+}  // namespace dsgd

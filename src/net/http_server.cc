@@ -1,0 +1,218 @@
+#include "net/http_server.h"
+
+#define CPPHTTPLIB_OPENSSL_SUPPORT
+#define CPPHTTPLIB_LISTEN_BACKLOG 1024
+#define CPPHTTPLIB_KEEPALIVE_TIMEOUT_CHECK_INTERVAL_USECOND 100000
+#include <httplib.h>
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "net/address.h"
+#include "net/openssl.h"
+
+namespace dsgd {
+namespace {
+
+constexpr size_t kMaxQueuedConnections = 1024;
+constexpr size_t kCopiedBodyBytes = 64 << 10;
+
+// Starts one thread per connection, up to a limit. httplib's own pool can leave a connection queued
+// behind a long poll while it is below its limit.
+class ConnectionThreads : public httplib::TaskQueue {
+ public:
+  explicit ConnectionThreads(size_t max_thread_count) : max_thread_count_(max_thread_count) {}
+
+  bool enqueue(std::function<void()> connection) override {
+    const std::lock_guard lock(mutex_);
+    if (connections_.size() >= kMaxQueuedConnections) return false;
+    if (thread_count_ < max_thread_count_) {
+      try {
+        std::thread([this] { ServeConnections(); }).detach();
+      } catch (const std::system_error&) {
+        return false;
+      }
+      ++thread_count_;
+    }
+    connections_.push_back(std::move(connection));
+    return true;
+  }
+
+  void shutdown() override {
+    std::unique_lock lock(mutex_);
+    thread_ended_.wait(lock, [this] { return thread_count_ == 0; });
+  }
+
+ private:
+  void ServeConnections() {
+    std::unique_lock lock(mutex_);
+    while (!connections_.empty()) {
+      const std::function<void()> connection = std::move(connections_.front());
+      connections_.pop_front();
+      lock.unlock();
+      connection();
+      lock.lock();
+    }
+    OPENSSL_thread_stop();
+    --thread_count_;
+    thread_ended_.notify_all();
+  }
+
+  const size_t max_thread_count_;
+  std::mutex mutex_;
+  std::condition_variable thread_ended_;
+  std::deque<std::function<void()>> connections_;
+  size_t thread_count_ = 0;
+};
+
+// Returns the bearer token or the Basic password of an Authorization header.
+std::string ExtractToken(const std::string& authorization) {
+  const size_t space = authorization.find(' ');
+  const std::string scheme = authorization.substr(0, space);
+  std::string value = authorization.substr(space + 1);
+  if (strcasecmp(scheme.c_str(), "Bearer") == 0) return value;
+  if (strcasecmp(scheme.c_str(), "Basic") != 0) return "";
+  std::string decoded(value.size() + 1, '\0');
+  if (EVP_DecodeBlock(reinterpret_cast<unsigned char*>(decoded.data()),
+                      reinterpret_cast<const unsigned char*>(value.data()),
+                      static_cast<int>(value.size())) < 0) {
+    return "";
+  }
+  decoded.resize(decoded.find('\0'));
+  return decoded.substr(decoded.find(':') + 1);
+}
+
+bool IsAuthorized(const httplib::Request& request, const std::string& token) {
+  const std::string presented = ExtractToken(request.get_header_value("Authorization"));
+  return presented.size() == token.size() &&
+         CRYPTO_memcmp(presented.data(), token.data(), token.size()) == 0;
+}
+
+// A browser attaches stored Basic credentials even to a request that another site made it send.
+bool IsCrossOrigin(const httplib::Request& request) {
+  return request.has_header("Origin") &&
+         request.get_header_value("Origin") != "https://" + request.get_header_value("Host");
+}
+
+void WriteResponse(const HttpResponse& source, httplib::Response& response) {
+  response.status = source.status;
+  for (const auto& [name, value] : source.headers) response.set_header(name, value);
+  if (source.body.size() <= kCopiedBodyBytes) {
+    response.set_content(std::string(source.body.AsText()), source.content_type);
+    return;
+  }
+  response.set_content_provider(
+      source.body.size(), source.content_type,
+      [body = source.body](size_t offset, size_t size, httplib::DataSink& sink) {
+        return sink.write(body.AsText().data() + offset, std::min(size, size_t{1} << 20));
+      });
+}
+
+void WriteError(int status, const std::string& message, httplib::Response& response) {
+  WriteResponse(HttpResponse::FromJson({{"error", message}}, status), response);
+}
+
+// Runs before the request's body is read.
+httplib::Server::HandlerResponse CheckAccess(const std::string& token,
+                                             const httplib::Request& request,
+                                             httplib::Response& response) {
+  if (!IsAuthorized(request, token)) {
+    response.set_header("WWW-Authenticate", "Basic realm=\"dsgd\"");
+    WriteError(401, "the request lacks the cluster's token", response);
+  } else if (IsCrossOrigin(request)) {
+    WriteError(403, "cross-origin requests are not allowed", response);
+  } else {
+    return httplib::Server::HandlerResponse::Unhandled;
+  }
+  return httplib::Server::HandlerResponse::Handled;
+}
+
+HttpResponse CallHandler(const HttpHandler& handler, const httplib::Request& request) {
+  try {
+    return handler({{request.path_params.begin(), request.path_params.end()},
+                    {request.params.begin(), request.params.end()},
+                    Buffer::CopyFrom(request.body)});
+  } catch (...) {
+    return HttpResponse::FromError(GetCurrentError());
+  }
+}
+
+}  // namespace
+
+class HttpServer::State {
+ public:
+  explicit State(const CertifiedKey& identity)
+      : server(httplib::SSLServer::PemMemory{
+            identity.certificate_pem.data(), identity.certificate_pem.size(),
+            identity.private_key_pem.data(), identity.private_key_pem.size()}) {}
+
+  httplib::SSLServer server;
+  int port = 0;
+  std::thread accept_thread;
+};
+
+HttpServer::HttpServer(const HttpServerOptions& options)
+    : state_(std::make_unique<State>(options.identity)) {
+  DSGD_CHECK(!options.token.empty());
+  httplib::Server& server = state_->server;
+  CheckOpenSsl(server.is_valid(), "load the HTTPS certificate");
+  server.new_task_queue = [count = options.max_thread_count] {
+    return new ConnectionThreads(count);
+  };
+  // The default is SO_REUSEPORT, which would let two processes share one port.
+  server.set_socket_options(
+      [](socket_t socket) { httplib::set_socket_opt(socket, SOL_SOCKET, SO_REUSEADDR, 1); });
+  server.set_tcp_nodelay(true);
+  server.set_keep_alive_max_count(100000);
+  server.set_write_timeout(std::chrono::seconds(30));
+  server.set_payload_max_length(options.max_request_bytes);
+  server.set_default_headers({{"X-Content-Type-Options", "nosniff"}});
+  server.set_pre_routing_handler(std::bind_front(CheckAccess, options.token));
+  server.set_error_handler([](const httplib::Request&, httplib::Response& response) {
+    if (response.has_header("Content-Type")) return;
+    WriteError(response.status, httplib::status_message(response.status), response);
+  });
+
+  const HostPort address = HostPort::Parse(options.listen_address);
+  if (address.port == 0) {
+    state_->port = server.bind_to_any_port(address.host);
+  } else if (server.bind_to_port(address.host, address.port)) {
+    state_->port = address.port;
+  }
+  if (state_->port <= 0) throw MakeSystemError("listen on " + options.listen_address);
+}
+
+HttpServer::~HttpServer() {
+  // httplib closes the listening socket only if it is running.
+  if (!state_->accept_thread.joinable()) Start();
+  state_->server.stop();
+  state_->accept_thread.join();
+}
+
+void HttpServer::AddRoute(const std::string& method, const std::string& pattern,
+                          HttpHandler handler) {
+  DSGD_CHECK(method == "GET" || method == "POST", "unsupported method {}", method);
+  const httplib::Server::Handler adapter =
+      [handler = std::move(handler)](const httplib::Request& request, httplib::Response& response) {
+        WriteResponse(CallHandler(handler, request), response);
+        // httplib answers a Range header with status 206 only if the handler left the status unset.
+        if (response.status == 200) response.status = -1;
+      };
+  if (method == "GET") {
+    state_->server.Get(pattern, adapter);
+  } else {
+    state_->server.Post(pattern, adapter);
+  }
+}
+
+void HttpServer::Start() {
+  state_->accept_thread = std::thread([this] { state_->server.listen_after_bind(); });
+  state_->server.wait_until_ready();
+}
+
+uint16_t HttpServer::GetPort() const { return state_->port; }
+
+}  // namespace dsgd
