@@ -14,7 +14,7 @@ struct InputOptions {
   // Each is a file, a directory, an s3:// prefix or a synthetic: source.
   std::vector<std::string> inputs;
   std::vector<std::string> validation_inputs;
-  // A column name or a 0-based index.
+  // A column name or a 0-based index. For plays, the value column "none" makes every value 1.
   std::optional<std::string> user_column;
   std::optional<std::string> item_column;
   std::optional<std::string> value_column;
@@ -24,6 +24,9 @@ struct InputOptions {
 
 // Throws kInvalidArgument if there is no input or one is malformed. It does no I/O.
 void ValidateInputOptions(const InputOptions& options);
+
+// Makes local paths absolute, so that they name the same files in another process.
+void MakeInputPathsAbsolute(InputOptions& options);
 
 // Keys are the field names. from_json keeps defaults for missing keys and rejects unknown ones.
 void to_json(Json& json, const InputOptions& options);

@@ -1,0 +1,35 @@
+// The parameters of a synthetic data set, written as synthetic:KEY=VALUE,KEY=VALUE.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "model/options.h"
+
+namespace dsgd {
+
+struct SyntheticSpec {
+  uint64_t rating_count = 0;  // The exact number of training rows.
+  uint64_t seed = 0;
+  Objective kind = Objective::kRatings;
+  bool is_test_split = false;
+  // The approximate limit on test rows. Below it, there is one per ten training rows.
+  uint64_t test_rating_count = 1'000'000;
+  uint64_t ratings_per_user = 62;
+  uint64_t ratings_per_item = 417;
+  // The standard deviation of the noise in ratings, and so the lowest possible test RMSE.
+  double noise = 0.5;
+  // If positive, one extra item takes this share of the training rows.
+  double hit_share = 0;
+};
+
+bool IsSyntheticInput(std::string_view input);
+
+// Throws kInvalidArgument, naming the key and its value, if one is unknown or out of range.
+SyntheticSpec ParseSyntheticSpec(std::string_view input, Objective default_kind);
+
+// Returns the canonical text of `spec`, with every key.
+std::string FormatSyntheticSpec(const SyntheticSpec& spec);
+
+}  // namespace dsgd
