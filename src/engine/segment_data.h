@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "base/buffer.h"
@@ -18,6 +19,19 @@ namespace dsgd {
 // at its home segment is segment_count: it returns to the same segment. Because both ends list rows
 // in the same order, rows travel without ids.
 struct Routes {
+  uint64_t GetRowCount(uint32_t column) const {
+    const auto bounds = offsets.AsSpan<uint64_t>();
+    return bounds[column + 1] - bounds[column];
+  }
+  std::span<const uint8_t> GetPreviousHops(uint32_t column) const {
+    return previous_hops.AsSpan<uint8_t>().subspan(offsets.AsSpan<uint64_t>()[column],
+                                                   GetRowCount(column));
+  }
+  std::span<const uint8_t> GetNextHops(uint32_t column) const {
+    return next_hops.AsSpan<uint8_t>().subspan(offsets.AsSpan<uint64_t>()[column],
+                                               GetRowCount(column));
+  }
+
   Buffer offsets;        // uint64_t[grid.size + 1]: each column's range in the two arrays below.
   Buffer previous_hops;  // uint8_t[]: the row comes from segment - hop (mod segment_count).
   Buffer next_hops;      // uint8_t[]: the row goes to segment + hop (mod segment_count).
@@ -25,7 +39,7 @@ struct Routes {
 
 struct SegmentData {
   // The first buffer describes the others, which are shared and not copied. Decode throws
-  // kCorruption.
+  // kCorruption; it validates the layout and does not read the ratings.
   std::vector<Buffer> Encode() const;
   static SegmentData Decode(const std::vector<Buffer>& buffers);
 

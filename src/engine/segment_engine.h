@@ -10,6 +10,7 @@
 
 #include "base/buffer.h"
 #include "base/error.h"
+#include "base/event_loop.h"
 #include "base/executor.h"
 #include "engine/segment_data.h"
 #include "model/options.h"
@@ -54,6 +55,19 @@ struct EngineUpdate {
   std::optional<Error> error;        // The engine has stopped.
 };
 
+// Cumulative over the life of an engine. The ratio of the two fields exposes a slow host.
+struct EngineCounters {
+  Duration busy_time{0};      // In blocks, splitting and merging included; summed over threads.
+  uint64_t rating_count = 0;  // Entries of the training blocks that have run.
+};
+
+struct EngineOptions {
+  // Measures EngineCounters::busy_time, which stays 0 without a clock.
+  const EventLoop* clock = nullptr;
+  // If false, `on_update` is called only for parcels, a report or an error.
+  bool notifies_each_step = true;
+};
+
 // Thread-safe. Work runs in `executor` tasks, which pick further ready blocks themselves. A block
 // waits only for its stripe's previous block, its item rows and its stripe's step limit. No method
 // does heavy work on the calling thread, except where it says so. The destructor does not wait:
@@ -64,8 +78,11 @@ class SegmentEngine {
   // not called again before the next TakeUpdate, and may still be called during or shortly after
   // the engine's destruction.
   SegmentEngine(const TrainingOptions& options, std::shared_ptr<const SegmentData> data,
-                Executor& executor, std::function<void()> on_update);
+                Executor& executor, std::function<void()> on_update,
+                EngineOptions engine_options = {});
   ~SegmentEngine();
+  SegmentEngine(const SegmentEngine&) = delete;
+  SegmentEngine& operator=(const SegmentEngine&) = delete;
 
   // Starts the pass after the previous one has ended, with every step limit at 0. If the first pass
   // of an engine is not pass 0, its rows come from Pass::RestoreStripe.
@@ -81,6 +98,8 @@ class SegmentEngine {
 
   EngineUpdate TakeUpdate();
 
+  EngineCounters GetCounters() const;
+
   // Returns one encoded shard per stripe, holding the rows at the start of `next`. Call it from a
   // task, between passes; it does the work with RunParallelFor.
   std::vector<Buffer> EncodeShards(const PassSpec& next);
@@ -89,7 +108,7 @@ class SegmentEngine {
   // mutable state: the current pass, rows, unconsumed parcels and partial ledger entries. Then work
   // continues. `update` is what TakeUpdate would have returned at that instant: the copy includes
   // its effects, and TakeUpdate will not return its parcels or report. The caller does not call
-  // TakeUpdate or StartPass until `done` has run.
+  // TakeUpdate or StartPass until `done` has run. If update.error is set, the snapshot is empty.
   void TakeSnapshot(std::function<void(std::vector<Buffer> snapshot, EngineUpdate update)> done);
 
   // Continues from `snapshot`, with every step limit at 0. Call it on a new engine only. The engine

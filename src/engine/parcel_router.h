@@ -1,0 +1,66 @@
+// Converts between parcels and the contiguous columns that a segment trains.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <vector>
+
+#include "base/buffer.h"
+#include "engine/buffer_pool.h"
+#include "engine/segment_data.h"
+#include "engine/segment_engine.h"
+
+namespace dsgd {
+
+// StartPass, AddParcel and GetUnconsumedParcels need external synchronization. The other methods
+// may run concurrently with AddParcel. Rows that return to their own segment are never copied: they
+// belong to a home column, whose buffer stays in the segment.
+class ParcelRouter {
+ public:
+  ParcelRouter(const SegmentData& data, size_t row_bytes);
+
+  // Expects the input of the first stripe's sub-epochs from `first_step` on.
+  void StartPass(uint32_t first_step);
+
+  // As SegmentEngine::AddParcel.
+  void AddParcel(Parcel parcel);
+  std::vector<Parcel> GetUnconsumedParcels() const;
+
+  // Every parcel has arrived for the first stripe's sub-epochs below the result, which is at most
+  // grid.size + 1.
+  uint32_t GetCompleteStepCount() const {
+    return complete_step_count_.load(std::memory_order_acquire);
+  }
+
+  // Returns uninitialized storage for the rows of `column` that visit the segment.
+  Buffer AllocateColumn(uint32_t column);
+
+  // Copies the parcels of the first stripe's complete sub-epoch `step` to `rows` and drops them.
+  void MergeParcels(uint32_t step, std::byte* rows);
+
+  // Appends the parcels that leave the last stripe after sub-epoch `step`, in hop order.
+  void SplitColumn(uint32_t step, const std::byte* rows, std::vector<Parcel>& parcels);
+
+ private:
+  struct ExpectedParcel {
+    uint32_t hop = 0;
+    uint64_t row_count = 0;
+    Buffer rows;  // Empty until the parcel arrives, and after it is merged.
+  };
+  struct StepInput {
+    bool is_counted = false;
+    std::vector<ExpectedParcel> parcels;
+  };
+
+  // Reads the routes of a column once, on first use, so that no call scans all routes.
+  std::vector<ExpectedParcel>& GetExpectedParcels(uint32_t step);
+  void AdvanceCompleteSteps(uint32_t step);
+
+  const SegmentData& data_;
+  const size_t row_bytes_;
+  BufferPool pool_;
+  std::vector<StepInput> inputs_;  // By sub-epoch of the first stripe, in [0, grid.size].
+  std::atomic<uint32_t> complete_step_count_ = 0;
+};
+
+}  // namespace dsgd

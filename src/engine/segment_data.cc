@@ -1,0 +1,108 @@
+#include "engine/segment_data.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <string_view>
+
+#include "base/error.h"
+#include "base/proto.h"
+#include "engine/engine.pb.h"
+
+namespace dsgd {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+
+// Calls visit(buffer) for each buffer of `data`, in the order of the encoding.
+template <typename Data, typename Visitor>
+void VisitBuffers(Data& data, const Visitor& visit) {
+  visit(data.routes.offsets);
+  visit(data.routes.previous_hops);
+  visit(data.routes.next_hops);
+  for (auto& stripe : data.stripes) {
+    for (auto* buffer :
+         {&stripe.user_ids, &stripe.user_rating_counts, &stripe.item_ids,
+          &stripe.item_rating_counts, &stripe.training.offsets, &stripe.training.entries,
+          &stripe.validation.offsets, &stripe.validation.entries, &stripe.sampled_users,
+          &stripe.sampled_pairs, &stripe.initial_shard}) {
+      visit(*buffer);
+    }
+  }
+}
+
+void RequireValid(bool is_valid, std::string_view field) {
+  if (!is_valid) throw Error(ErrorCode::kCorruption, "segment data has an invalid {}", field);
+}
+
+void ValidateOffsets(const Buffer& offsets, uint32_t grid_size, uint64_t element_count) {
+  const auto bounds = offsets.AsSpan<uint64_t>();
+  RequireValid(bounds.size() == grid_size + 1 && std::ranges::is_sorted(bounds) &&
+                   bounds.back() <= element_count,
+               "offset table");
+}
+
+void ValidateLayout(const SegmentData& data) {
+  const Routes& routes = data.routes;
+  RequireValid(routes.previous_hops.size() == routes.next_hops.size(), "number of hops");
+  ValidateOffsets(routes.offsets, data.grid.size, routes.next_hops.size());
+  for (const StripeData& stripe : data.stripes) {
+    RequireValid(routes.GetRowCount(stripe.index) == stripe.GetItemCount(), "home column size");
+    for (const BlockTable* table : {&stripe.training, &stripe.validation}) {
+      if (table->entries.empty()) continue;
+      ValidateOffsets(table->offsets, data.grid.size, table->entries.size() / sizeof(BlockEntry));
+    }
+  }
+}
+
+DatasetSummary ParseSummary(const std::string& text) {
+  try {
+    return Json::parse(text).get<DatasetSummary>();
+  } catch (const std::exception& error) {
+    throw Error(ErrorCode::kCorruption, "segment data has an invalid summary: {}", error.what());
+  }
+}
+
+}  // namespace
+
+std::vector<Buffer> SegmentData::Encode() const {
+  proto::engine::SegmentHeader header;
+  header.set_format_version(kFormatVersion);
+  header.set_grid_size(grid.size);
+  header.set_segment_count(grid.segment_count);
+  header.set_segment(segment);
+  header.set_summary_json(Json(summary).dump());
+  for (const StripeData& stripe : stripes) header.add_training_counts(stripe.training_count);
+  std::vector<Buffer> buffers = {Buffer::CopyFrom(header.SerializeAsString())};
+  VisitBuffers(*this, [&](const Buffer& buffer) { buffers.push_back(buffer); });
+  return buffers;
+}
+
+SegmentData SegmentData::Decode(const std::vector<Buffer>& buffers) {
+  RequireValid(!buffers.empty(), "number of buffers");
+  const auto header = ParseProto<proto::engine::SegmentHeader>(buffers[0].AsText());
+  RequireValid(header.format_version() == kFormatVersion, "format version");
+  SegmentData data;
+  data.grid = {.size = header.grid_size(), .segment_count = header.segment_count()};
+  data.segment = header.segment();
+  RequireValid(data.segment < data.grid.segment_count &&
+                   data.grid.segment_count <= data.grid.size && data.grid.size <= kMaxGridSize,
+               "grid");
+  data.summary = ParseSummary(header.summary_json());
+  uint32_t stripe = data.grid.GetFirstStripe(data.segment);
+  RequireValid(
+      std::cmp_equal(header.training_counts_size(), data.grid.GetStripeCount(data.segment)),
+      "number of stripes");
+  for (const uint64_t training_count : header.training_counts()) {
+    data.stripes.push_back({.index = stripe++, .training_count = training_count});
+  }
+  size_t next_index = 1;
+  VisitBuffers(data, [&](Buffer& buffer) {
+    RequireValid(next_index < buffers.size(), "number of buffers");
+    buffer = buffers[next_index++];
+  });
+  RequireValid(next_index == buffers.size(), "number of buffers");
+  ValidateLayout(data);
+  return data;
+}
+
+}  // namespace dsgd

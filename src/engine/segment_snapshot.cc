@@ -1,0 +1,140 @@
+// The snapshot format of SegmentState; see SnapshotHeader in engine.proto.
+#include <string_view>
+#include <utility>
+
+#include "base/error.h"
+#include "base/proto.h"
+#include "engine/engine.pb.h"
+#include "engine/segment_state.h"
+
+namespace dsgd {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+
+void RequireValid(bool is_valid, std::string_view field) {
+  if (!is_valid) throw Error(ErrorCode::kCorruption, "the snapshot has an invalid {}", field);
+}
+
+// Returns `rows` with the alignment that the kernels need.
+Buffer AlignRows(Buffer rows) {
+  if (reinterpret_cast<uintptr_t>(rows.data()) % 64 == 0) return rows;
+  return Buffer::CopyFrom(rows.AsText());
+}
+
+void ValidateHeader(const proto::engine::SnapshotHeader& header, const SegmentData& data,
+                    size_t buffer_count) {
+  RequireValid(header.format_version() == kFormatVersion, "format version");
+  RequireValid(header.grid_size() == data.grid.size &&
+                   header.segment_count() == data.grid.segment_count &&
+                   header.segment() == data.segment &&
+                   std::cmp_equal(header.stripes_size(), data.stripes.size()),
+               "grid or segment");
+  RequireValid(buffer_count == 1 + 2 * data.stripes.size() + header.visiting_columns_size() +
+                                   header.parcels_size(),
+               "number of buffers");
+}
+
+}  // namespace
+
+std::vector<Buffer> SegmentState::EncodeSnapshot(
+    const std::vector<Parcel>& unconsumed_parcels) const {
+  proto::engine::SnapshotHeader header;
+  header.set_format_version(kFormatVersion);
+  header.set_grid_size(data_->grid.size);
+  header.set_segment_count(data_->grid.segment_count);
+  header.set_segment(data_->segment);
+  if (spec_) header.set_pass_spec(spec_->Encode().AsText());
+  header.set_restores_rows(restores_rows_);
+  if (merged_statistics_) header.set_merged_statistics(*merged_statistics_);
+
+  std::vector<Buffer> buffers(1);
+  for (const Stripe& stripe : stripes_) {
+    proto::engine::StripeProgress& progress = *header.add_stripes();
+    progress.set_phase(static_cast<uint32_t>(stripe.phase));
+    progress.set_finished_steps(stripe.finished_steps);
+    progress.set_block_count(stripe.summary.block_count);
+    progress.set_rating_count(stripe.summary.rating_count);
+    progress.set_digest(stripe.summary.digest);
+    progress.mutable_visited_columns()->Add(stripe.visited_columns.begin(),
+                                            stripe.visited_columns.end());
+    progress.set_statistics(stripe.statistics);
+    buffers.push_back(stripe.rows.users);
+    buffers.push_back(stripe.rows.items);
+  }
+  for (uint32_t column = 0; column < visiting_columns_.size(); ++column) {
+    if (visiting_columns_[column].empty()) continue;
+    header.add_visiting_columns(column);
+    buffers.push_back(visiting_columns_[column]);
+  }
+  RunParallelFor(executor_, buffers.size(),
+                 [&](size_t index) { buffers[index] = Buffer::CopyFrom(buffers[index].AsText()); });
+
+  // Parcels are immutable, and so are shared.
+  for (const Parcel& parcel : unconsumed_parcels) {
+    proto::engine::ParcelKey& key = *header.add_parcels();
+    key.set_source(parcel.source);
+    key.set_step(parcel.step);
+    buffers.push_back(parcel.rows);
+  }
+  buffers[0] = Buffer::CopyFrom(header.SerializeAsString());
+  return buffers;
+}
+
+void SegmentState::InstallSnapshot(std::vector<Buffer> snapshot) {
+  RequireValid(!snapshot.empty(), "number of buffers");
+  const auto header = ParseProto<proto::engine::SnapshotHeader>(snapshot[0].AsText());
+  ValidateHeader(header, *data_, snapshot.size());
+  if (!header.has_pass_spec()) return;
+  spec_ = PassSpec::Decode(Buffer::CopyFrom(header.pass_spec()));
+  restores_rows_ = header.restores_rows();
+  if (header.has_merged_statistics()) merged_statistics_ = header.merged_statistics();
+
+  auto next = snapshot.begin() + 1;
+  for (uint32_t index = 0; index < stripes_.size(); ++index, next += 2) {
+    InstallStripe(index, header.stripes(index),
+                  {AlignRows(std::move(next[0])), AlignRows(std::move(next[1]))});
+  }
+  for (const uint32_t column : header.visiting_columns()) {
+    RequireValid(column < data_->grid.size && !IsHomeColumn(column) &&
+                     next->size() == data_->routes.GetRowCount(column) * GetRowBytes(options_),
+                 "visiting column");
+    visiting_columns_[column] = AlignRows(std::move(*next++));
+  }
+  if (IsRotating()) {
+    router_.StartPass(GetFinishedSteps(0) + (GetPhase(0) == StripePhase::kFinished ? 1 : 0));
+  }
+  for (const proto::engine::ParcelKey& key : header.parcels()) {
+    AddParcel({key.source(), data_->segment, key.step(), std::move(*next++)});
+  }
+}
+
+void SegmentState::InstallStripe(uint32_t index, const proto::engine::StripeProgress& progress,
+                                 StripeRows rows) {
+  RequireValid(progress.phase() <= static_cast<uint32_t>(StripePhase::kFinished) &&
+                   progress.finished_steps() <= data_->grid.size,
+               "stripe phase");
+  Stripe& stripe = stripes_[index];
+  stripe.phase = static_cast<StripePhase>(progress.phase());
+  const bool is_begun = stripe.phase != StripePhase::kNotBegun;
+  RequireValid(is_begun
+                   ? std::cmp_equal(progress.visited_columns_size(), (data_->grid.size + 63) / 64)
+                   : progress.finished_steps() == 0,
+               "ledger entry");
+  if (is_begun || (spec_->index != 0 && !restores_rows_)) {
+    const size_t row_bytes = GetRowBytes(options_);
+    RequireValid(rows.users.size() == data_->stripes[index].GetUserCount() * row_bytes &&
+                     rows.items.size() == data_->stripes[index].GetItemCount() * row_bytes,
+                 "number of rows");
+  }
+  stripe.finished_steps = progress.finished_steps();
+  stripe.summary = {.block_count = progress.block_count(),
+                    .rating_count = progress.rating_count(),
+                    .digest = progress.digest()};
+  stripe.visited_columns.assign(progress.visited_columns().begin(),
+                                progress.visited_columns().end());
+  stripe.statistics = progress.statistics();
+  stripe.rows = std::move(rows);
+}
+
+}  // namespace dsgd

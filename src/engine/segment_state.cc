@@ -1,0 +1,153 @@
+#include "engine/segment_state.h"
+
+#include <array>
+#include <bit>
+#include <string_view>
+#include <utility>
+
+#include "base/error.h"
+#include "base/hash.h"
+
+namespace dsgd {
+namespace {
+
+void AddToDigest(const Buffer& rows, uint64_t& digest) {
+  digest = HashCounter(digest, HashBytes(rows.data(), rows.size()));
+}
+
+}  // namespace
+
+SegmentState::SegmentState(const TrainingOptions& options, std::shared_ptr<const SegmentData> data,
+                           Executor& executor)
+    : options_(options),
+      data_(std::move(data)),
+      executor_(executor),
+      first_stripe_(data_->grid.GetFirstStripe(data_->segment)),
+      return_step_gap_(data_->grid.GetStepGap(data_->segment, data_->segment)),
+      router_(*data_, GetRowBytes(options)),
+      stripes_(data_->stripes.size()),
+      visiting_columns_(data_->grid.size) {}
+
+void SegmentState::StartPass(const PassSpec& spec) {
+  restores_rows_ = !HasPass() && spec.index != 0;
+  spec_ = spec;
+  for (Stripe& stripe : stripes_) {
+    stripe.phase = StripePhase::kNotBegun;
+    stripe.finished_steps.store(0, std::memory_order_relaxed);
+    stripe.summary = {};
+  }
+  if (spec.rotates) router_.StartPass(0);
+}
+
+void SegmentState::CreatePass() { pass_ = Pass::Create(options_, data_->summary, *spec_); }
+
+void SegmentState::AddParcel(Parcel parcel) {
+  if (!HasPass() || !IsRotating()) {
+    throw Error(ErrorCode::kCorruption,
+                "segment {} received a parcel from segment {} outside a rotating pass",
+                data_->segment, parcel.source);
+  }
+  router_.AddParcel(std::move(parcel));
+}
+
+bool SegmentState::HasInput(uint32_t index) const {
+  const uint32_t step = GetFinishedSteps(index);
+  if (index > 0) return step <= GetFinishedSteps(index - 1);
+  // The parcels of a home column can arrive before the column has left this replica, because they
+  // may derive from the output of a faster replica.
+  return step < router_.GetCompleteStepCount() &&
+         step < GetFinishedSteps(stripes_.size() - 1) + return_step_gap_;
+}
+
+void SegmentState::BeginStripe(uint32_t index) {
+  Stripe& stripe = stripes_[index];
+  if (restores_rows_) stripe.rows = pass_->RestoreStripe(data_->stripes[index]);
+  pass_->BeginStripe(data_->stripes[index], stripe.rows);
+  stripe.visited_columns.assign((data_->grid.size + 63) / 64, 0);
+  stripe.phase = StripePhase::kRunning;
+}
+
+uint64_t SegmentState::RunBlock(uint32_t index, std::vector<Parcel>& parcels) {
+  Stripe& stripe = stripes_[index];
+  const uint32_t step = GetFinishedSteps(index);
+  const uint32_t column = data_->grid.GetColumn(first_stripe_ + index, step);
+  if (index == 0) ReceiveColumn(step);
+  const uint64_t rating_count =
+      pass_->RunBlock(data_->stripes[index], column, stripe.rows.users.mutable_data(),
+                      GetColumnRows(column).mutable_data(), stripe.statistics, executor_);
+  stripe.summary.rating_count += rating_count;
+  ++stripe.summary.block_count;
+  stripe.visited_columns[column / 64] |= uint64_t{1} << (column % 64);
+  if (index + 1 == stripes_.size()) SendColumn(step, parcels);
+  stripe.finished_steps.store(step + 1, std::memory_order_release);
+  return rating_count;
+}
+
+void SegmentState::FinishStripe(uint32_t index) {
+  Stripe& stripe = stripes_[index];
+  if (IsRotating() && index == 0) ReceiveColumn(data_->grid.size);
+  pass_->FinishStripe(data_->stripes[index], stripe.rows, stripe.statistics);
+  AddToDigest(stripe.rows.users, stripe.summary.digest);
+  AddToDigest(stripe.rows.items, stripe.summary.digest);
+  AddStatistics(std::exchange(stripe.statistics, {}));
+  stripe.finished_steps.store(data_->grid.size, std::memory_order_release);
+  stripe.phase = StripePhase::kFinished;
+}
+
+PassReport SegmentState::TakeReport() {
+  PassReport report{.statistics = *std::exchange(merged_statistics_, std::nullopt)};
+  for (uint32_t index = 0; index < stripes_.size(); ++index) {
+    StripeSummary& summary = report.stripes.emplace_back(stripes_[index].summary);
+    summary.stripe = first_stripe_ + index;
+    for (const uint64_t word : stripes_[index].visited_columns) {
+      summary.distinct_column_count += std::popcount(word);
+    }
+  }
+  return report;
+}
+
+std::vector<Buffer> SegmentState::EncodeShards(const PassSpec& next) const {
+  const std::unique_ptr<Pass> pass = Pass::Create(options_, data_->summary, next);
+  std::vector<Buffer> shards(stripes_.size());
+  RunParallelFor(executor_, shards.size(), [&](size_t index) {
+    const StripeData& data = data_->stripes[index];
+    shards[index] =
+        pass->EncodeShard(data, HasPass() ? stripes_[index].rows : pass->RestoreStripe(data));
+  });
+  return shards;
+}
+
+Buffer& SegmentState::GetColumnRows(uint32_t column) {
+  return IsHomeColumn(column) ? stripes_[column - first_stripe_].rows.items
+                              : visiting_columns_[column];
+}
+
+void SegmentState::ReceiveColumn(uint32_t step) {
+  const uint32_t column = data_->grid.GetColumn(first_stripe_, step);
+  if (!IsHomeColumn(column)) visiting_columns_[column] = router_.AllocateColumn(column);
+  router_.MergeParcels(step, GetColumnRows(column).mutable_data());
+}
+
+void SegmentState::SendColumn(uint32_t step, std::vector<Parcel>& parcels) {
+  const uint32_t column = data_->grid.GetColumn(data_->stripes.back().index, step);
+  const size_t first_parcel = parcels.size();
+  router_.SplitColumn(step, GetColumnRows(column).data(), parcels);
+  for (size_t index = first_parcel; index < parcels.size(); ++index) {
+    AddToDigest(parcels[index].rows, stripes_.back().summary.digest);
+  }
+  visiting_columns_[column] = {};
+}
+
+// Merges outside the lock, so that stripes that finish together merge in parallel.
+void SegmentState::AddStatistics(std::string statistics) {
+  std::unique_lock lock(statistics_mutex_);
+  while (merged_statistics_) {
+    const std::string other = *std::exchange(merged_statistics_, std::nullopt);
+    lock.unlock();
+    statistics = MergeStatistics(std::array<std::string_view, 2>{statistics, other});
+    lock.lock();
+  }
+  merged_statistics_ = std::move(statistics);
+}
+
+}  // namespace dsgd

@@ -1,0 +1,105 @@
+// The mutable state of one segment replica, and the operations that a pass consists of.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/executor.h"
+#include "engine/parcel_router.h"
+#include "engine/segment_data.h"
+#include "engine/segment_engine.h"
+#include "model/pass.h"
+
+namespace dsgd {
+
+namespace proto::engine {
+class StripeProgress;
+}
+
+enum class StripePhase : uint8_t { kNotBegun, kRunning, kFinished };
+
+// A stripe is named by its `index` in the segment. Operations on distinct stripes may run
+// concurrently with each other and with AddParcel; they hand columns over through atomic step
+// counts. All other calls need external synchronization.
+class SegmentState {
+ public:
+  SegmentState(const TrainingOptions& options, std::shared_ptr<const SegmentData> data,
+               Executor& executor);
+
+  void StartPass(const PassSpec& spec);
+  // The expensive part of starting a pass. It precedes every operation on a stripe.
+  void CreatePass();
+  void AddParcel(Parcel parcel);
+
+  bool HasPass() const { return spec_.has_value(); }
+  bool IsRotating() const { return spec_->rotates; }
+  StripePhase GetPhase(uint32_t index) const { return stripes_[index].phase; }
+  // Thread-safe.
+  uint32_t GetFinishedSteps(uint32_t index) const {
+    return stripes_[index].finished_steps.load(std::memory_order_acquire);
+  }
+  // Returns whether the item rows of the stripe's next sub-epoch are available. After its last
+  // block, those are its home column.
+  bool HasInput(uint32_t index) const;
+
+  void BeginStripe(uint32_t index);
+  // Runs the stripe's next block, and appends the rows that leave the segment to `parcels`.
+  // Returns the number of ratings that it trained.
+  uint64_t RunBlock(uint32_t index, std::vector<Parcel>& parcels);
+  void FinishStripe(uint32_t index);
+
+  // Call it once per pass, after every stripe has finished.
+  PassReport TakeReport();
+
+  std::vector<Buffer> EncodeShards(const PassSpec& next) const;
+
+  // A snapshot is taken in two calls, so that AddParcel may continue during the second.
+  std::vector<Parcel> GetUnconsumedParcels() const { return router_.GetUnconsumedParcels(); }
+  std::vector<Buffer> EncodeSnapshot(const std::vector<Parcel>& unconsumed_parcels) const;
+  // Throws kCorruption.
+  void InstallSnapshot(std::vector<Buffer> snapshot);
+
+ private:
+  struct Stripe {
+    // Read by the thread of the next stripe, and so on its own cache line.
+    alignas(64) std::atomic<uint32_t> finished_steps = 0;
+    alignas(64) StripePhase phase = StripePhase::kNotBegun;
+    StripeSummary summary;
+    std::vector<uint64_t> visited_columns;  // A bit set.
+    std::string statistics;
+    alignas(64) StripeRows rows;
+  };
+
+  bool IsHomeColumn(uint32_t column) const { return column - first_stripe_ < stripes_.size(); }
+  Buffer& GetColumnRows(uint32_t column);
+  void ReceiveColumn(uint32_t step);
+  void SendColumn(uint32_t step, std::vector<Parcel>& parcels);
+  void AddStatistics(std::string statistics);
+  void InstallStripe(uint32_t index, const proto::engine::StripeProgress& progress,
+                     StripeRows rows);
+
+  const TrainingOptions options_;
+  const std::shared_ptr<const SegmentData> data_;
+  Executor& executor_;
+  const uint32_t first_stripe_;
+  // The steps that a home column takes from the last stripe back to the first.
+  const uint32_t return_step_gap_;
+  ParcelRouter router_;
+
+  std::optional<PassSpec> spec_;
+  std::unique_ptr<Pass> pass_;
+  bool restores_rows_ = false;  // This pass resumes a job from a checkpoint.
+  std::vector<Stripe> stripes_;
+  std::vector<Buffer> visiting_columns_;  // By column; empty unless it is inside the segment.
+
+  std::mutex statistics_mutex_;
+  std::optional<std::string> merged_statistics_;  // Of the finished stripes.
+};
+
+}  // namespace dsgd
