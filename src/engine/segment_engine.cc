@@ -41,8 +41,8 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
         data_(data),
         executor_(executor),
         on_update_(std::move(on_update)),
-        engine_options_(engine_options),
-        segment_(options, std::move(data), executor),
+        engine_options_(std::move(engine_options)),
+        segment_(options, std::move(data), executor, engine_options_.create_pass),
         step_limits_(stripe_count_),
         slots_(stripe_count_) {
     update_.finished_steps.resize(stripe_count_);
@@ -367,7 +367,7 @@ SegmentEngine::SegmentEngine(const TrainingOptions& options,
                              std::shared_ptr<const SegmentData> data, Executor& executor,
                              std::function<void()> on_update, EngineOptions engine_options)
     : state_(std::make_shared<State>(options, std::move(data), executor, std::move(on_update),
-                                     engine_options)) {}
+                                     std::move(engine_options))) {}
 
 SegmentEngine::~SegmentEngine() { state_->Stop(); }
 

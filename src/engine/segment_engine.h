@@ -61,11 +61,14 @@ struct EngineCounters {
   uint64_t rating_count = 0;  // Entries of the training blocks that have run.
 };
 
+using PassFactory = std::function<decltype(Pass::Create)>;
+
 struct EngineOptions {
   // Measures EngineCounters::busy_time, which stays 0 without a clock.
   const EventLoop* clock = nullptr;
   // If false, `on_update` is called only for parcels, a report or an error.
   bool notifies_each_step = true;
+  PassFactory create_pass = Pass::Create;
 };
 
 // Thread-safe. Work runs in `executor` tasks, which pick further ready blocks themselves. A block

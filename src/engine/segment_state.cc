@@ -18,10 +18,11 @@ void AddToDigest(const Buffer& rows, uint64_t& digest) {
 }  // namespace
 
 SegmentState::SegmentState(const TrainingOptions& options, std::shared_ptr<const SegmentData> data,
-                           Executor& executor)
+                           Executor& executor, PassFactory create_pass)
     : options_(options),
       data_(std::move(data)),
       executor_(executor),
+      create_pass_(std::move(create_pass)),
       first_stripe_(data_->grid.GetFirstStripe(data_->segment)),
       return_step_gap_(data_->grid.GetStepGap(data_->segment, data_->segment)),
       router_(*data_, GetRowBytes(options)),
@@ -39,7 +40,7 @@ void SegmentState::StartPass(const PassSpec& spec) {
   if (spec.rotates) router_.StartPass(0);
 }
 
-void SegmentState::CreatePass() { pass_ = Pass::Create(options_, data_->summary, *spec_); }
+void SegmentState::CreatePass() { pass_ = create_pass_(options_, data_->summary, *spec_); }
 
 void SegmentState::AddParcel(Parcel parcel) {
   if (!HasPass() || !IsRotating()) {
@@ -107,7 +108,7 @@ PassReport SegmentState::TakeReport() {
 }
 
 std::vector<Buffer> SegmentState::EncodeShards(const PassSpec& next) const {
-  const std::unique_ptr<Pass> pass = Pass::Create(options_, data_->summary, next);
+  const std::unique_ptr<Pass> pass = create_pass_(options_, data_->summary, next);
   std::vector<Buffer> shards(stripes_.size());
   RunParallelFor(executor_, shards.size(), [&](size_t index) {
     const StripeData& data = data_->stripes[index];

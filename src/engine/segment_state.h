@@ -30,7 +30,7 @@ enum class StripePhase : uint8_t { kNotBegun, kRunning, kFinished };
 class SegmentState {
  public:
   SegmentState(const TrainingOptions& options, std::shared_ptr<const SegmentData> data,
-               Executor& executor);
+               Executor& executor, PassFactory create_pass);
 
   void StartPass(const PassSpec& spec);
   // The expensive part of starting a pass. It precedes every operation on a stripe.
@@ -87,6 +87,7 @@ class SegmentState {
   const TrainingOptions options_;
   const std::shared_ptr<const SegmentData> data_;
   Executor& executor_;
+  const PassFactory create_pass_;
   const uint32_t first_stripe_;
   // The steps that a home column takes from the last stripe back to the first.
   const uint32_t return_step_gap_;

@@ -15,6 +15,7 @@ using Names = std::array<std::string_view, 2>;
 constexpr Names GetNames(Objective) { return {"ratings", "plays"}; }
 constexpr Names GetNames(Partitioning) { return {"balanced", "equal_width"}; }
 constexpr Names GetNames(Rotation) { return {"sparse", "whole_column"}; }
+constexpr Names GetNames(Scheduling) { return {"dataflow", "barrier"}; }
 
 template <typename Options, typename Visitor>
 void VisitFields(Options& options, const Visitor& visit) {
@@ -29,6 +30,7 @@ void VisitFields(Options& options, const Visitor& visit) {
   visit("early_stopping_epochs", options.early_stopping_epochs);
   visit("partitioning", options.partitioning);
   visit("rotation", options.rotation);
+  visit("scheduling", options.scheduling);
 }
 
 template <typename Value>

@@ -22,6 +22,14 @@ enum class Rotation : uint8_t {
   kWholeColumn,  // Every row visits every segment, as in textbook DSGD. For comparison only.
 };
 
+// When `dsgd train` starts a block. It does not affect the model, and clusters ignore it.
+enum class Scheduling : uint8_t {
+  kDataflow,
+  // A barrier after each sub-epoch, as in textbook DSGD. It is slower, and for comparison only
+  // (journal/block-scheduling.md).
+  kBarrier,
+};
+
 inline constexpr uint32_t kMaxRank = 1024;
 inline constexpr uint32_t kMaxGridSize = 16384;
 inline constexpr uint32_t kMaxEpochs = 10000;
@@ -41,6 +49,7 @@ struct TrainingOptions {
   uint32_t early_stopping_epochs = 0;
   Partitioning partitioning = Partitioning::kBalanced;
   Rotation rotation = Rotation::kSparse;
+  Scheduling scheduling = Scheduling::kDataflow;
 };
 
 // Throws kInvalidArgument, naming the option and its value, if one is out of range.
