@@ -54,7 +54,7 @@ dsgd_add_module(ingest dsgd_engine dsgd_net Arrow::arrow_shared Parquet::parquet
 
 dsgd_add_module(worker dsgd_ingest dsgd_storage)
 
-dsgd_add_module(meta dsgd_net dsgd_storage)
+dsgd_add_module(meta dsgd_net dsgd_storage absl::crc32c absl::strings)
 
 dsgd_add_module(coordinator dsgd_worker dsgd_meta prometheus-cpp::core)
 

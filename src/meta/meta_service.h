@@ -9,6 +9,7 @@
 
 #include "base/event_loop.h"
 #include "meta/meta_store.h"
+#include "net/credentials.h"
 #include "net/network.h"
 
 namespace dsgd {
@@ -20,14 +21,6 @@ struct MetaNodeAddress {
   uint16_t etcd_peer_port = 0;
 };
 
-// PEM files for mutual TLS. etcd uses the certificate as both server and client, so it needs both
-// key usages, and a subject alternative name for the host in `peer_address`.
-struct EtcdTlsFiles {
-  std::filesystem::path ca_file;
-  std::filesystem::path certificate_file;
-  std::filesystem::path key_file;
-};
-
 struct MetaServiceConfig {
   std::string node_name;
   // Unique to the cluster; prefixes every key.
@@ -37,7 +30,9 @@ struct MetaServiceConfig {
   // Every meta node, this one included, in the same order on all of them.
   std::vector<MetaNodeAddress> nodes;
   std::string listen_host = "127.0.0.1";  // An IP address.
-  EtcdTlsFiles tls;
+  // etcd uses the certificate as both server and client; it must name the host of `peer_address`.
+  // The paths may be empty if `external_endpoints` use plain HTTP.
+  TlsFiles tls;
   std::filesystem::path etcd_binary;
   // URLs of an etcd cluster that the operator runs. If there are any, no member is supervised.
   std::vector<std::string> external_endpoints;
@@ -47,12 +42,11 @@ struct MetaServiceConfig {
   bool force_recovery = false;
 };
 
-// Construct and destroy it on the loop thread, or while the loop is not running. That thread must
-// outlive the service: the etcd child process is killed when the thread that started it exits.
+// Use it on the loop thread, or while the loop is not running.
 class MetaService {
  public:
   // Takes over Channel::kSupervisor. Throws kInvalidArgument for an unusable `config`.
-  MetaService(MetaServiceConfig config, EventLoop& loop, Network& network,
+  MetaService(const MetaServiceConfig& config, EventLoop& loop, Network& network,
               LeadershipCallbacks callbacks);
   // Stops etcd. Does not call on_deposed: destroy the users of the MetaStore first.
   ~MetaService();

@@ -1,0 +1,147 @@
+#include "meta/election.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "net/credentials.h"
+
+namespace dsgd {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kHeartbeatInterval = 150ms;
+constexpr Duration kPollInterval = 75ms;
+constexpr Duration kElectionTimeout = 1s;
+// A leader steps down later than followers campaign, so that an etcd election alone ends no term.
+constexpr int kLeaseInElectionTimeouts = 2;
+// After etcd was unavailable, a live leader gets this long to deliver its pending heartbeat.
+constexpr Duration kGracePeriod = 250ms;
+// Each term beyond kToleratedTermCount within kChurnWindow doubles the election timeout.
+constexpr Duration kChurnWindow = 30s;
+constexpr int64_t kToleratedTermCount = 4;
+constexpr int64_t kMaxDoublingCount = 3;
+
+}  // namespace
+
+Election::Election(EventLoop& loop, TransactionClient& client, ClusterKeys keys,
+                   std::string node_name, LeadershipCallbacks callbacks)
+    : loop_(loop),
+      client_(client),
+      keys_(std::move(keys)),
+      node_name_(std::move(node_name)),
+      callbacks_(std::move(callbacks)) {
+  PollHeartbeat();
+}
+
+void Election::PollHeartbeat() {
+  request_ = client_.Execute(MakeTransaction({}, {MakeGet(keys_.leader), MakeGet(keys_.heartbeat)}),
+                             [this, start_time = loop_.GetTime()](const Json& response) {
+                               HandlePoll(response, loop_.GetTime() - start_time);
+                             });
+}
+
+void Election::HandlePoll(const Json& response, Duration latency) {
+  const TimePoint now = loop_.GetTime();
+  const EtcdEntry leader = GetEntry(response, 0);
+  RecordTerm(leader.revision, leader.value.substr(0, leader.value.rfind(' ')));
+  if (const uint64_t revision = GetEntry(response, 1).revision; revision != heartbeat_revision_) {
+    heartbeat_revision_ = revision;
+    heartbeat_time_ = now;
+  }
+  // Consecutive slow polls extend the grace period once, or a slow cluster would never campaign.
+  const bool is_slow = latency > kGracePeriod;
+  if (is_slow && !was_last_poll_slow_) earliest_campaign_time_ = now + kGracePeriod;
+  was_last_poll_slow_ = is_slow;
+
+  const bool is_vacant = term_ == 0 || leader_name_ == node_name_;
+  const bool has_expired = now - heartbeat_time_ >= GetElectionTimeout();
+  if (is_vacant || (has_expired && now >= earliest_campaign_time_)) return Campaign();
+  loop_.PostAfter(kPollInterval, scope_.Bind([this] { PollHeartbeat(); }));
+}
+
+void Election::Campaign() {
+  // The token identifies this campaign if the answer comes from a duplicate of the request.
+  const std::string candidate = node_name_ + " " + GenerateToken();
+  const Json get_leader = MakeGet(keys_.leader);
+  request_ = client_.Execute(
+      MakeTransaction({MakeRevisionComparison(keys_.heartbeat, heartbeat_revision_)},
+                      {MakePut(keys_.leader, candidate), MakePut(keys_.heartbeat, ""),
+                       MakePut(keys_.sequence, "0"), get_leader},
+                      {get_leader}),
+      [this, candidate](const Json& response) {
+        const EtcdEntry leader = GetEntry(response, response.at("responses").size() - 1);
+        if (leader.value == candidate) return StartTerm(leader.revision);
+        PollHeartbeat();
+      });
+}
+
+void Election::StartTerm(uint64_t term) {
+  spdlog::info("{} is the leader in term {}", node_name_, term);
+  RecordTerm(term, node_name_);
+  heartbeat_revision_ = term;
+  heartbeat_time_ = loop_.GetTime();
+  store_ = std::make_unique<EtcdMetaStore>(client_, keys_, term,
+                                           [this] { StepDown("another node was elected"); });
+  store_->ReadSnapshot([this](KeyValueMap snapshot) {
+    has_announced_term_ = true;
+    callbacks_.on_elected(*store_, std::move(snapshot));
+  });
+  SendHeartbeat();
+  StepDownIfLeaseExpired();
+}
+
+// Comparing the heartbeat's own revision keeps delayed copies from prolonging a dead leader's term.
+void Election::SendHeartbeat() {
+  const Json get_heartbeat = MakeGet(keys_.heartbeat);
+  request_ = client_.Execute(
+      MakeTransaction({MakeRevisionComparison(keys_.leader, term_),
+                       MakeRevisionComparison(keys_.heartbeat, heartbeat_revision_)},
+                      {MakePut(keys_.heartbeat, ""), get_heartbeat},
+                      {MakeGet(keys_.leader), get_heartbeat}),
+      [this, send_time = loop_.GetTime()](const Json& response) {
+        if (!HasSucceeded(response) && GetEntry(response, 0).revision != term_) {
+          return StepDown("another node was elected");
+        }
+        heartbeat_revision_ = GetEntry(response, 1).revision;
+        heartbeat_time_ = loop_.GetTime();
+        loop_.PostAfter(std::max(Duration(0), send_time + kHeartbeatInterval - heartbeat_time_),
+                        scope_.Bind([this] { SendHeartbeat(); }));
+      });
+}
+
+void Election::StepDownIfLeaseExpired() {
+  const Duration remaining =
+      heartbeat_time_ + GetElectionTimeout() * kLeaseInElectionTimeouts - loop_.GetTime();
+  if (remaining <= Duration(0)) return StepDown("etcd acknowledged no heartbeat in time");
+  loop_.PostAfter(remaining, scope_.Bind([this] { StepDownIfLeaseExpired(); }));
+}
+
+void Election::StepDown(const char* reason) {
+  spdlog::warn("{} is no longer the leader of term {}: {}", node_name_, term_, reason);
+  scope_.CancelAll();
+  leader_name_.clear();
+  if (std::exchange(has_announced_term_, false)) callbacks_.on_deposed();
+  store_.reset();
+  PollHeartbeat();
+}
+
+void Election::RecordTerm(uint64_t term, std::string leader_name) {
+  leader_name_ = std::move(leader_name);
+  if (std::exchange(term_, term) == term) return;
+  recent_term_start_times_.push_back(loop_.GetTime());
+  if (std::ssize(recent_term_start_times_) > kToleratedTermCount + kMaxDoublingCount) {
+    recent_term_start_times_.pop_front();
+  }
+}
+
+Duration Election::GetElectionTimeout() const {
+  const TimePoint window_start = loop_.GetTime() - kChurnWindow;
+  const int64_t term_count = std::ranges::count_if(
+      recent_term_start_times_, [&](TimePoint time) { return time > window_start; });
+  return kElectionTimeout * (1 << std::max<int64_t>(0, term_count - kToleratedTermCount));
+}
+
+}  // namespace dsgd

@@ -1,0 +1,55 @@
+// Elects one coordinator. The leader keeps rewriting a heartbeat key; a follower that sees it
+// unchanged for the election timeout replaces the leader with a compare-and-swap on that key.
+// Clocks decide only when to try. journal/leader-election.md says why this is not an etcd lease.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <string>
+
+#include "base/event_loop.h"
+#include "meta/etcd_meta_store.h"
+
+namespace dsgd {
+
+class Election {
+ public:
+  Election(EventLoop& loop, TransactionClient& client, ClusterKeys keys, std::string node_name,
+           LeadershipCallbacks callbacks);
+
+  bool IsLeader() const { return store_ != nullptr; }
+  // Returns the last known leader, or "".
+  const std::string& GetLeaderName() const { return leader_name_; }
+
+ private:
+  void PollHeartbeat();
+  void HandlePoll(const Json& response, Duration latency);
+  void Campaign();
+  void StartTerm(uint64_t term);
+  void SendHeartbeat();
+  void StepDownIfLeaseExpired();
+  void StepDown(const char* reason);
+  void RecordTerm(uint64_t term, std::string leader_name);
+  Duration GetElectionTimeout() const;
+
+  EventLoop& loop_;
+  TransactionClient& client_;
+  const ClusterKeys keys_;
+  const std::string node_name_;
+  const LeadershipCallbacks callbacks_;
+
+  uint64_t term_ = 0;
+  std::string leader_name_;
+  std::deque<TimePoint> recent_term_start_times_;
+  uint64_t heartbeat_revision_ = 0;
+  TimePoint heartbeat_time_;  // When the latest heartbeat was seen or acknowledged.
+  TimePoint earliest_campaign_time_;
+  bool was_last_poll_slow_ = false;
+
+  std::unique_ptr<EtcdMetaStore> store_;  // Set while this node leads.
+  bool has_announced_term_ = false;
+  RequestHandle request_;
+  CallbackScope scope_;
+};
+
+}  // namespace dsgd

@@ -1,0 +1,139 @@
+#include "meta/etcd_client.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <utility>
+
+namespace dsgd {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Three request streams, each with up to kTimeoutInHedgeDelays blocking calls.
+constexpr size_t kThreadCount = 40;
+constexpr int kTimeoutInHedgeDelays = 12;
+constexpr Duration kInitialHedgeDelay = 150ms;
+constexpr Duration kHedgeDelayPerRequestByte = 100ns;
+constexpr Duration kMaxHedgeDelay = 2s;
+// The delay grows only after a raft election would have ended.
+constexpr Duration kHedgeBackoffStart = 2s;
+constexpr Duration kWarningInterval = 10s;
+
+}  // namespace
+
+class EtcdClient::HedgedRequest {
+ public:
+  HedgedRequest(EtcdClient& client, std::string body, std::function<void(const Json&)> on_response)
+      : client_(client),
+        body_(std::make_shared<const std::string>(std::move(body))),
+        on_response_(std::move(on_response)),
+        next_index_(client.preferred_index_),
+        start_time_(client.loop_.GetTime()),
+        warning_time_(start_time_) {
+    Hedge();
+  }
+
+ private:
+  Duration GetHedgeDelay() const {
+    const Duration overdue = client_.loop_.GetTime() - start_time_ - kHedgeBackoffStart;
+    return std::clamp(overdue / 4, kInitialHedgeDelay, kMaxHedgeDelay) +
+           kHedgeDelayPerRequestByte * static_cast<int64_t>(body_->size());
+  }
+
+  void Hedge() {
+    immediate_retries_left_ = client_.endpoints_.size() - 1;
+    SendToNextEndpoint();
+    client_.loop_.PostAfter(GetHedgeDelay(), scope_.Bind([this] { Hedge(); }));
+  }
+
+  void SendToNextEndpoint() {
+    const size_t index = next_index_++ % client_.endpoints_.size();
+    const size_t attempt = next_index_;
+    const Duration delay = GetHedgeDelay();
+    const TimePoint retry_deadline = client_.loop_.GetTime() + delay;
+    attempts_[attempt] = client_.Post(
+        client_.endpoints_[index] + "/v3/kv/txn", body_, delay * kTimeoutInHedgeDelays,
+        [=, this](const Json& response, const std::string& error) {
+          attempts_.erase(attempt);
+          if (!response.is_null()) return Finish(index, response);
+          WarnPeriodically(error);
+          if (immediate_retries_left_ > 0 && client_.loop_.GetTime() < retry_deadline) {
+            --immediate_retries_left_;
+            SendToNextEndpoint();
+          }
+        });
+  }
+
+  void Finish(size_t endpoint_index, const Json& response) {
+    client_.preferred_index_ = endpoint_index;
+    attempts_.clear();
+    scope_.CancelAll();
+    std::exchange(on_response_, nullptr)(response);  // May destroy this object.
+  }
+
+  void WarnPeriodically(const std::string& error) {
+    const TimePoint now = client_.loop_.GetTime();
+    if (now - warning_time_ < kWarningInterval) return;
+    warning_time_ = now;
+    spdlog::warn("etcd has not answered for {:.0f} s: {}", ToSeconds(now - start_time_), error);
+  }
+
+  EtcdClient& client_;
+  const std::shared_ptr<const std::string> body_;
+  std::function<void(const Json&)> on_response_;
+  size_t next_index_;
+  size_t immediate_retries_left_ = 0;
+  const TimePoint start_time_;
+  TimePoint warning_time_;
+  std::map<size_t, RequestHandle> attempts_;
+  CallbackScope scope_;
+};
+
+EtcdClient::EtcdClient(EventLoop& loop, std::vector<std::string> endpoints, TlsCredentials tls)
+    : loop_(loop),
+      endpoints_(std::move(endpoints)),
+      http_client_({.tls = std::move(tls)}),
+      thread_pool_(kThreadCount) {}
+
+RequestHandle EtcdClient::Execute(const Json& transaction,
+                                  std::function<void(const Json&)> on_response) {
+  return std::make_shared<HedgedRequest>(*this, transaction.dump(), std::move(on_response));
+}
+
+RequestHandle EtcdClient::CallOnce(std::string url, const Json& request, Duration timeout,
+                                   ResultCallback on_result) {
+  return Post(std::move(url), std::make_shared<const std::string>(request.dump()), timeout,
+              std::move(on_result));
+}
+
+RequestHandle EtcdClient::Post(std::string url, std::shared_ptr<const std::string> body,
+                               Duration timeout, ResultCallback on_result) {
+  auto handle = std::make_shared<char>();
+  auto response = std::make_shared<Json>();
+  const auto is_cancelled = [token = std::weak_ptr(handle)] { return token.expired(); };
+  RunInBackground(
+      thread_pool_, loop_,
+      [=, this, url = std::move(url), body = std::move(body)] {
+        if (is_cancelled()) return;
+        const HttpResponse reply = http_client_.Send(
+            {.method = "POST",
+             .url = url,
+             .body = *body,
+             .timeout = std::chrono::duration_cast<std::chrono::milliseconds>(timeout),
+             .is_cancelled = is_cancelled});
+        if (reply.status != 200) {
+          throw Error(ErrorCode::kUnavailable, "{} returned status {}: {:?}", url, reply.status,
+                      reply.body.AsText().substr(0, 200));
+        }
+        *response = reply.ParseJson();
+      },
+      [=, on_result = std::move(on_result)](const std::optional<Error>& error) {
+        if (!is_cancelled()) on_result(*response, error ? error->what() : "");
+      });
+  return handle;
+}
+
+}  // namespace dsgd

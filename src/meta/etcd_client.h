@@ -1,0 +1,63 @@
+// A client of etcd's JSON gateway. Methods and callbacks run on the event loop.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/event_loop.h"
+#include "base/json.h"
+#include "base/thread_pool.h"
+#include "net/http_client.h"
+
+namespace dsgd {
+
+// Destroying the handle drops the callback and stops retries. The request may still take effect.
+using RequestHandle = std::shared_ptr<void>;
+
+class TransactionClient {
+ public:
+  virtual ~TransactionClient() = default;
+
+  // Sends `transaction` until one copy is answered. Other copies may execute before that one or at
+  // any later time, so its comparisons must make it idempotent.
+  [[nodiscard]] virtual RequestHandle Execute(const Json& transaction,
+                                              std::function<void(const Json&)> on_response) = 0;
+};
+
+// Hedges transactions: one that is not answered promptly is also sent to the next endpoint, and the
+// first answer wins. A paused member thus costs little time, and a slow cluster causes no failure.
+// The client must outlive its request handles.
+class EtcdClient : public TransactionClient {
+ public:
+  // `response` is null if the call failed; `error` then has the reason.
+  using ResultCallback = std::function<void(const Json& response, const std::string& error)>;
+
+  // `endpoints` are URLs, which are first tried in this order.
+  EtcdClient(EventLoop& loop, std::vector<std::string> endpoints, TlsCredentials tls);
+
+  RequestHandle Execute(const Json& transaction,
+                        std::function<void(const Json&)> on_response) override;
+
+  // Posts `request` to `url` without retrying.
+  [[nodiscard]] RequestHandle CallOnce(std::string url, const Json& request, Duration timeout,
+                                       ResultCallback on_result);
+
+  // Returns the endpoint that answered the latest transaction.
+  const std::string& GetPreferredEndpoint() const { return endpoints_[preferred_index_]; }
+
+ private:
+  class HedgedRequest;
+
+  RequestHandle Post(std::string url, std::shared_ptr<const std::string> body, Duration timeout,
+                     ResultCallback on_result);
+
+  EventLoop& loop_;
+  const std::vector<std::string> endpoints_;
+  size_t preferred_index_ = 0;
+  HttpClient http_client_;
+  ThreadPool thread_pool_;
+};
+
+}  // namespace dsgd

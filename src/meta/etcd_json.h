@@ -1,0 +1,50 @@
+// Builds and reads the messages of etcd's JSON gateway, where bytes are base64, 64-bit integers are
+// strings and fields with default values are omitted.
+#pragma once
+
+#include <cstdint>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/json.h"
+
+namespace dsgd {
+
+// The keys in [begin, end).
+struct KeyRange {
+  std::string begin;
+  std::string end;
+};
+
+struct EtcdEntry {
+  std::string key;
+  std::string value;
+  uint64_t revision = 0;  // Of the last modification; 0 for a missing key.
+};
+
+// `prefix` must have a byte other than 0xff.
+KeyRange GetPrefixRange(std::string_view prefix);
+
+Json MakeRevisionComparison(std::string_view key, uint64_t revision);
+Json MakeValueComparison(std::string_view key, std::string_view value);
+
+Json MakeGet(std::string_view key);
+Json MakeGet(const KeyRange& range, size_t limit);
+Json MakePut(std::string_view key, std::string_view value);
+Json MakeDelete(std::string_view key);
+Json MakeDelete(const KeyRange& range);
+
+// Executes `on_success` if all `comparisons` hold, and `on_failure` otherwise. etcd answers a
+// transaction without any operation from local state, which may be stale.
+Json MakeTransaction(std::vector<Json> comparisons, std::vector<Json> on_success,
+                     std::vector<Json> on_failure = {});
+
+uint64_t GetInteger(const Json& object, const char* field);
+bool HasSucceeded(const Json& response);
+// Return the result of the transaction's operation `operation_index`, which is a MakeGet.
+std::vector<EtcdEntry> GetEntries(const Json& response, size_t operation_index);
+EtcdEntry GetEntry(const Json& response, size_t operation_index);
+
+}  // namespace dsgd

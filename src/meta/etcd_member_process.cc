@@ -1,0 +1,239 @@
+#include "meta/etcd_member_process.h"
+
+#include <absl/strings/numbers.h>
+#include <fcntl.h>
+#include <fmt/ranges.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <numeric>
+#include <span>
+#include <utility>
+
+#include "meta/etcd_wal.h"
+#include "storage/disk.h"
+
+namespace dsgd {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kGenerationFile = "generation";
+constexpr uint64_t kMaxLogBytes = 16 << 20;
+// etcd writes the initial membership in this raft term; the first leader has a later one.
+constexpr uint64_t kBootstrapTerm = 1;
+
+std::string FormatUrl(const MetaNodeAddress& node, uint16_t port) {
+  return fmt::format("https://{}:{}", node.peer_address.substr(0, node.peer_address.rfind(':')),
+                     port);
+}
+
+std::string FormatListenUrl(const std::string& host, uint16_t port) {
+  const bool is_ipv6 = host.find(':') != std::string::npos;
+  return fmt::format("https://{}:{}", is_ipv6 ? "[" + host + "]" : host, port);
+}
+
+// Otherwise etcd would keep this process's sockets open. Async-signal-safe.
+void CloseInheritedDescriptors() {
+  constexpr int kCloseRangeSyscall = 436;  // Since Linux 5.9.
+  if (syscall(kCloseRangeSyscall, STDERR_FILENO + 1, ~0U, 0) == 0) return;
+  const int limit = getdtablesize();
+  for (int descriptor = STDERR_FILENO + 1; descriptor < limit; ++descriptor) close(descriptor);
+}
+
+// The child is killed when the calling thread exits. Its environment has no ETCD_* variables, which
+// etcd would read as options.
+pid_t SpawnProcess(std::vector<std::string> arguments, const fs::path& log_path) {
+  std::vector<char*> argument_pointers;
+  argument_pointers.reserve(arguments.size() + 1);
+  for (std::string& argument : arguments) argument_pointers.push_back(argument.data());
+  argument_pointers.push_back(nullptr);
+  std::string thread_limit = "GOMAXPROCS=4";
+  const std::array<char*, 2> environment = {thread_limit.data(), nullptr};
+  const pid_t parent = getpid();
+  const pid_t child = fork();
+  if (child < 0) throw MakeSystemError("fork");
+  if (child > 0) return child;
+
+  const int log = open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600);
+  if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent &&
+      dup2(log, STDOUT_FILENO) >= 0 && dup2(log, STDERR_FILENO) >= 0) {
+    CloseInheritedDescriptors();
+    execve(argument_pointers[0], argument_pointers.data(), environment.data());
+  }
+  _exit(127);
+}
+
+// The newest file may have no entry yet, so the one before it is scanned too.
+WalScanner ScanWal(const fs::path& wal_directory) {
+  WalScanner scanner;
+  if (!fs::exists(wal_directory)) return scanner;
+  PosixDisk disk(wal_directory);
+  std::vector<FileEntry> files = disk.ListFiles();
+  std::erase_if(files, [](const FileEntry& file) { return !file.name.ends_with(".wal"); });
+  for (const FileEntry& file : std::span(files).last(std::min<size_t>(files.size(), 2))) {
+    scanner.ScanFile(disk.ReadFile(file.name).AsText());
+  }
+  return scanner;
+}
+
+uint64_t ReadGeneration(const fs::path& directory) {
+  uint64_t generation = 0;
+  const bool is_valid =
+      fs::exists(directory / kGenerationFile) &&
+      absl::SimpleAtoi(PosixDisk(directory).ReadFile(kGenerationFile).AsText(), &generation);
+  return is_valid ? generation : 0;
+}
+
+}  // namespace
+
+std::string GetEtcdClientUrl(const MetaNodeAddress& node) {
+  return FormatUrl(node, node.etcd_client_port);
+}
+
+std::string GetEtcdPeerUrl(const MetaNodeAddress& node) {
+  return FormatUrl(node, node.etcd_peer_port);
+}
+
+EtcdMemberProcess::EtcdMemberProcess(MetaServiceConfig config, size_t node_index)
+    : config_(std::move(config)),
+      node_(config_.nodes[node_index]),
+      directory_(config_.data_directory / "etcd"),
+      log_path_(config_.data_directory / "etcd.log") {}
+
+EtcdMemberProcess::~EtcdMemberProcess() { Stop(); }
+
+proto::meta::DiskState EtcdMemberProcess::StopAndInspect() {
+  Stop();
+  const fs::path wal_directory = directory_ / "member" / "wal";
+  const WalScanner scanner = ScanWal(wal_directory);
+  const LogPosition position = scanner.GetLastPosition();
+  proto::meta::DiskState disk;
+  disk.set_has_history(position.term > kBootstrapTerm || scanner.HasFoundDamage());
+  disk.set_generation(position.index > 0 ? ReadGeneration(directory_) : 0);
+  disk.set_last_term(position.term);
+  disk.set_last_index(position.index);
+  return disk;
+}
+
+void EtcdMemberProcess::Bootstrap(uint64_t generation) {
+  DiscardDirectory();
+  WriteGeneration(generation);
+  std::vector<size_t> node_indices(config_.nodes.size());
+  std::iota(node_indices.begin(), node_indices.end(), 0);
+  Start({"--initial-cluster-state=new", FormatInitialCluster(node_indices),
+         fmt::format("--initial-cluster-token={}-{}", config_.cluster_id, generation)});
+}
+
+void EtcdMemberProcess::JoinAsLearner(const std::vector<size_t>& member_node_indices) {
+  DiscardDirectory();
+  Start({"--initial-cluster-state=existing", FormatInitialCluster(member_node_indices)});
+}
+
+// "existing" keeps etcd from bootstrapping if the directory has vanished since it was inspected.
+void EtcdMemberProcess::Restart() { Start({"--initial-cluster-state=existing"}); }
+
+void EtcdMemberProcess::ForceNewCluster(uint64_t generation) {
+  WriteGeneration(generation);
+  Start({"--initial-cluster-state=existing", "--force-new-cluster"});
+}
+
+void EtcdMemberProcess::WriteGeneration(uint64_t generation) {
+  PosixDisk disk(directory_);
+  fs::permissions(directory_, fs::perms::owner_all);
+  const std::string temporary_name = fmt::format("{}.tmp", kGenerationFile);
+  disk.WriteFile(temporary_name, Buffer::CopyFrom(std::to_string(generation)));
+  disk.SyncFile(temporary_name);
+  disk.RenameFile(temporary_name, kGenerationFile);
+  disk.SyncDirectory();
+}
+
+void EtcdMemberProcess::CheckRunning() {
+  int status = 0;
+  if (pid_ && waitpid(*pid_, &status, WNOHANG) != 0) pid_.reset();
+  if (!pid_) {
+    throw Error(ErrorCode::kUnavailable, "etcd exited with {} {}; see {}",
+                WIFSIGNALED(status) ? "signal" : "status",
+                WIFSIGNALED(status) ? WTERMSIG(status) : WEXITSTATUS(status), log_path_.string());
+  }
+  std::error_code ignored;
+  if (fs::file_size(log_path_, ignored) > kMaxLogBytes) fs::resize_file(log_path_, 0, ignored);
+}
+
+void EtcdMemberProcess::Start(const std::vector<std::string>& extra_arguments) {
+  std::vector<std::string> arguments = GetCommonArguments();
+  arguments.insert(arguments.end(), extra_arguments.begin(), extra_arguments.end());
+  pid_ = SpawnProcess(std::move(arguments), log_path_);
+}
+
+// etcd syncs what it acknowledges, and its orderly shutdown can take seconds without a quorum.
+void EtcdMemberProcess::Stop() {
+  if (!pid_) return;
+  kill(*pid_, SIGKILL);
+  TEMP_FAILURE_RETRY(waitpid(*pid_, nullptr, 0));
+  pid_.reset();
+}
+
+// The last directory that belonged to a voter is kept for the operator.
+void EtcdMemberProcess::DiscardDirectory() {
+  PosixDisk parent(config_.data_directory);
+  if (fs::exists(directory_ / kGenerationFile)) {
+    const fs::path discarded = config_.data_directory / "etcd.discarded";
+    fs::remove_all(discarded);
+    fs::rename(directory_, discarded);
+  }
+  fs::remove_all(directory_);
+  fs::create_directory(directory_);
+  fs::permissions(directory_, fs::perms::owner_all);
+  parent.SyncDirectory();
+}
+
+std::string EtcdMemberProcess::FormatInitialCluster(const std::vector<size_t>& node_indices) const {
+  std::vector<std::string> members;
+  members.reserve(node_indices.size());
+  for (const size_t index : node_indices) {
+    members.push_back(config_.nodes.at(index).name + "=" + GetEtcdPeerUrl(config_.nodes[index]));
+  }
+  return fmt::format("--initial-cluster={}", fmt::join(members, ","));
+}
+
+std::vector<std::string> EtcdMemberProcess::GetCommonArguments() const {
+  std::vector<std::string> arguments = {
+      config_.etcd_binary,
+      "--name=" + node_.name,
+      "--data-dir=" + directory_.string(),
+      "--listen-client-urls=" + FormatListenUrl(config_.listen_host, node_.etcd_client_port),
+      "--listen-peer-urls=" + FormatListenUrl(config_.listen_host, node_.etcd_peer_port),
+      "--advertise-client-urls=" + GetEtcdClientUrl(node_),
+      "--initial-advertise-peer-urls=" + GetEtcdPeerUrl(node_),
+      // A peer's source address need not be the address in its certificate.
+      "--experimental-peer-skip-client-san-verification",
+      "--heartbeat-interval=50",
+      "--election-timeout=500",
+      "--pre-vote",
+      // The check refuses to add a member while any other is down. PlanMembershipChange keeps the
+      // quorum instead.
+      "--strict-reconfig-check=false",
+      // Above MetaStore's limit, and below the 10 MiB that etcd can read back from its log.
+      "--max-request-bytes=9437184",
+      "--quota-backend-bytes=8589934592",
+      "--auto-compaction-mode=revision",
+      "--auto-compaction-retention=1000",
+      "--snapshot-count=5000",
+      "--max-wals=2",
+      "--logger=zap",
+      "--log-level=warn",
+  };
+  for (const std::string prefix : {"--", "--peer-"}) {
+    arguments.push_back(prefix + "client-cert-auth");
+    arguments.push_back(prefix + "trusted-ca-file=" + config_.tls.ca_path);
+    arguments.push_back(prefix + "cert-file=" + config_.tls.certificate_path);
+    arguments.push_back(prefix + "key-file=" + config_.tls.private_key_path);
+  }
+  return arguments;
+}
+
+}  // namespace dsgd

@@ -1,0 +1,56 @@
+// The etcd child process of a meta node, and its data directory.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "meta/meta_service.h"
+#include "meta/supervisor.pb.h"
+
+namespace dsgd {
+
+std::string GetEtcdClientUrl(const MetaNodeAddress& node);
+std::string GetEtcdPeerUrl(const MetaNodeAddress& node);
+
+// Methods block and throw Error. Call them on one thread: etcd is killed when that thread exits.
+class EtcdMemberProcess {
+ public:
+  EtcdMemberProcess(MetaServiceConfig config, size_t node_index);
+  ~EtcdMemberProcess();
+
+  // Kills etcd, if it runs, and returns what its disk holds.
+  proto::meta::DiskState StopAndInspect();
+
+  // These two start from an empty directory.
+  void Bootstrap(uint64_t generation);
+  void JoinAsLearner(const std::vector<size_t>& member_node_indices);
+  // These two start from the existing directory.
+  void Restart();
+  void ForceNewCluster(uint64_t generation);
+
+  // Marks the directory as that of a voter of `generation`.
+  void WriteGeneration(uint64_t generation);
+
+  // Throws if etcd has exited. Also bounds the size of its log file.
+  void CheckRunning();
+
+ private:
+  void Start(const std::vector<std::string>& extra_arguments);
+  void Stop();
+  void DiscardDirectory();
+  std::string FormatInitialCluster(const std::vector<size_t>& node_indices) const;
+  std::vector<std::string> GetCommonArguments() const;
+
+  const MetaServiceConfig config_;
+  const MetaNodeAddress node_;
+  const std::filesystem::path directory_;
+  const std::filesystem::path log_path_;
+  std::optional<pid_t> pid_;
+};
+
+}  // namespace dsgd

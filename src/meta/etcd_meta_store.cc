@@ -1,0 +1,138 @@
+#include "meta/etcd_meta_store.h"
+
+#include <utility>
+
+namespace dsgd {
+namespace {
+
+constexpr size_t kMaxWriteCount = 100;
+constexpr size_t kMaxCommitBytes = 8 << 20;
+constexpr size_t kPageEntryCount = 256;
+
+// etcd rejects such transactions on every retry, which would block the queue for ever.
+void CheckWrites(const std::vector<MetaWrite>& writes) {
+  DSGD_CHECK(writes.size() <= kMaxWriteCount, "{} writes", writes.size());
+  size_t byte_count = 0;
+  for (const MetaWrite& write : writes) {
+    byte_count += write.key.size() + (write.value ? write.value->size() : 0);
+    if (!write.value || write.is_prefix) continue;
+    for (const MetaWrite& other : writes) {
+      const bool overlaps =
+          other.is_prefix ? write.key.starts_with(other.key) : write.key == other.key;
+      DSGD_CHECK(&write == &other || !overlaps, "two writes cover key {}", write.key);
+    }
+  }
+  DSGD_CHECK(byte_count <= kMaxCommitBytes, "{} bytes", byte_count);
+}
+
+Json EncodeWrite(const std::string& data_prefix, const MetaWrite& write) {
+  const std::string key = data_prefix + write.key;
+  if (write.is_prefix) return MakeDelete(GetPrefixRange(key));
+  return write.value ? MakePut(key, *write.value) : MakeDelete(key);
+}
+
+}  // namespace
+
+EtcdMetaStore::EtcdMetaStore(TransactionClient& client, ClusterKeys keys, uint64_t term,
+                             std::function<void()> on_superseded)
+    : client_(client),
+      keys_(std::move(keys)),
+      term_(term),
+      on_superseded_(std::move(on_superseded)) {}
+
+void EtcdMetaStore::Commit(std::vector<MetaWrite> writes, std::function<void()> on_committed) {
+  CheckWrites(writes);
+  Operation operation{.on_done = [on_committed = std::move(on_committed)](const KeyValueMap&) {
+    if (on_committed) on_committed();
+  }};
+  for (const MetaWrite& write : writes) {
+    operation.writes.push_back(EncodeWrite(keys_.data_prefix, write));
+  }
+  Enqueue(std::move(operation));
+}
+
+void EtcdMetaStore::ReadPrefix(std::string prefix, std::function<void(KeyValueMap)> on_read) {
+  Enqueue({.unread_ranges = {GetPrefixRange(keys_.data_prefix + prefix)},
+           .on_done = std::move(on_read)});
+}
+
+void EtcdMetaStore::ReadSnapshot(std::function<void(KeyValueMap)> on_read) {
+  const KeyRange data = GetPrefixRange(keys_.data_prefix);
+  const KeyRange archive = GetPrefixRange(keys_.data_prefix + kArchivePrefix);
+  Enqueue({.unread_ranges = {{data.begin, archive.begin}, {archive.end, data.end}},
+           .on_done = std::move(on_read)});
+}
+
+void EtcdMetaStore::Enqueue(Operation operation) {
+  operations_.push_back(std::move(operation));
+  if (!request_) StartNextOperation();
+}
+
+void EtcdMetaStore::StartNextOperation() {
+  if (operations_.empty()) return;
+  if (operations_.front().unread_ranges.empty()) {
+    SendCommit();
+  } else {
+    ReadNextPage();
+  }
+}
+
+void EtcdMetaStore::SendCommit() {
+  // This request is sent after the queued leadership checks were made, so it also answers them.
+  size_t operation_count = 1;
+  while (operation_count < operations_.size() && operations_[operation_count].writes.empty() &&
+         operations_[operation_count].unread_ranges.empty()) {
+    ++operation_count;
+  }
+  std::vector<Json> comparisons = {MakeRevisionComparison(keys_.leader, term_)};
+  std::vector<Json> writes = std::move(operations_.front().writes);
+  if (!writes.empty()) {
+    comparisons.push_back(MakeValueComparison(keys_.sequence, std::to_string(sequence_number_)));
+    writes.push_back(MakePut(keys_.sequence, std::to_string(++sequence_number_)));
+  }
+  request_ = client_.Execute(
+      MakeTransaction(std::move(comparisons), std::move(writes), {MakeGet(keys_.leader)}),
+      [this, operation_count](const Json& response) {
+        // Within the term, only another copy of this request can have advanced the sequence key.
+        if (HasSucceeded(response) || GetEntry(response, 0).revision == term_) {
+          FinishOperations(operation_count);
+        } else {
+          std::function{on_superseded_}();
+        }
+      });
+}
+
+// The pages form one snapshot without pinning a revision, which could be compacted: no other node
+// writes while the term lasts, and this node's writes wait in the queue.
+void EtcdMetaStore::ReadNextPage() {
+  request_ = client_.Execute(
+      MakeTransaction({MakeRevisionComparison(keys_.leader, term_)},
+                      {MakeGet(operations_.front().unread_ranges.back(), kPageEntryCount)}),
+      [this](const Json& response) {
+        if (!HasSucceeded(response)) return std::function{on_superseded_}();
+        Operation& operation = operations_.front();
+        std::vector<EtcdEntry> page = GetEntries(response, 0);
+        for (EtcdEntry& entry : page) {
+          operation.entries[entry.key.substr(keys_.data_prefix.size())] = std::move(entry.value);
+        }
+        if (page.size() == kPageEntryCount) {
+          operation.unread_ranges.back().begin = page.back().key + '\0';
+        } else {
+          operation.unread_ranges.pop_back();
+        }
+        if (operation.unread_ranges.empty()) return FinishOperations(1);
+        ReadNextPage();
+      });
+}
+
+void EtcdMetaStore::FinishOperations(size_t operation_count) {
+  for (size_t index = 0; index < operation_count; ++index) {
+    Operation operation = std::move(operations_.front());
+    operations_.pop_front();
+    operation.on_done(std::move(operation.entries));
+  }
+  request_.reset();
+  StartNextOperation();
+}
+
+}  // namespace dsgd

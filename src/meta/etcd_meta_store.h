@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "meta/etcd_client.h"
+#include "meta/etcd_json.h"
+#include "meta/meta_store.h"
+
+namespace dsgd {
+
+// The keys of one cluster in etcd.
+struct ClusterKeys {
+  explicit ClusterKeys(const std::string& cluster_id)
+      : leader("/dsgd/" + cluster_id + "/leader"),
+        heartbeat("/dsgd/" + cluster_id + "/heartbeat"),
+        sequence("/dsgd/" + cluster_id + "/sequence"),
+        data_prefix("/dsgd/" + cluster_id + "/data/") {}
+
+  std::string leader;       // Written once per term; its revision is the term.
+  std::string heartbeat;    // Rewritten continually by the leader.
+  std::string sequence;     // The number of transactions that this term has committed.
+  std::string data_prefix;  // Precedes the keys of MetaStore.
+};
+
+// Runs one operation at a time. Each is guarded by the term, and each write also by the sequence
+// key, so a duplicate or delayed copy of a request has no effect.
+class EtcdMetaStore : public MetaStore {
+ public:
+  // `on_superseded` runs when a later term is found, and must destroy the store.
+  EtcdMetaStore(TransactionClient& client, ClusterKeys keys, uint64_t term,
+                std::function<void()> on_superseded);
+
+  uint64_t GetTerm() const override { return term_; }
+  void Commit(std::vector<MetaWrite> writes, std::function<void()> on_committed) override;
+  void ReadPrefix(std::string prefix, std::function<void(KeyValueMap)> on_read) override;
+
+  // Reads every key outside kArchivePrefix.
+  void ReadSnapshot(std::function<void(KeyValueMap)> on_read);
+
+ private:
+  // A read if it has `unread_ranges`, a write if it has `writes`, or else a leadership check.
+  struct Operation {
+    std::vector<Json> writes;
+    std::vector<KeyRange> unread_ranges;
+    KeyValueMap entries;
+    std::function<void(KeyValueMap)> on_done;
+  };
+
+  void Enqueue(Operation operation);
+  void StartNextOperation();
+  void SendCommit();
+  void ReadNextPage();
+  void FinishOperations(size_t operation_count);
+
+  TransactionClient& client_;
+  const ClusterKeys keys_;
+  const uint64_t term_;
+  const std::function<void()> on_superseded_;
+  uint64_t sequence_number_ = 0;
+  std::deque<Operation> operations_;
+  RequestHandle request_;  // Set while an operation runs.
+};
+
+}  // namespace dsgd

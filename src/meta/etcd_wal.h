@@ -1,0 +1,39 @@
+// Finds the end of a stopped etcd member's raft log.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <string_view>
+
+namespace dsgd {
+
+// Ordered as raft orders logs: a greater position is more up to date.
+struct LogPosition {
+  uint64_t term = 0;
+  uint64_t index = 0;
+
+  auto operator<=>(const LogPosition&) const = default;
+};
+
+class WalScanner {
+ public:
+  // Scans the next file of the log. Records from the first damaged one on are ignored, as etcd
+  // discards them too.
+  void ScanFile(std::string_view content);
+
+  LogPosition GetLastPosition() const;
+  bool HasFoundDamage() const { return has_found_damage_; }
+
+ private:
+  // Returns false if `bytes` is not a valid record.
+  bool ScanRecord(std::string_view bytes);
+
+  uint32_t checksum_ = 0;
+  LogPosition last_entry_;
+  LogPosition last_snapshot_;
+  LogPosition committed_snapshot_;
+  uint64_t commit_index_ = 0;
+  bool has_found_damage_ = false;
+};
+
+}  // namespace dsgd

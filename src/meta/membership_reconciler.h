@@ -1,0 +1,43 @@
+// Applies PlanMembershipChange to etcd. It runs on the coordinator's node, so one node at a time
+// changes the membership.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "meta/etcd_client.h"
+#include "meta/meta_service.h"
+#include "meta/supervisor_policy.h"
+
+namespace dsgd {
+
+class MembershipReconciler {
+ public:
+  MembershipReconciler(EventLoop& loop, EtcdClient& client, std::vector<MetaNodeAddress> nodes,
+                       std::function<NodeReports()> get_reports);
+
+  // Returns the admission for the learner that was added last; its nonce is 0 if there is none.
+  const proto::meta::Admission& GetAdmission() const { return admission_; }
+
+ private:
+  void Reconcile();
+  void ListMembers();
+  void ApplyChange(MembershipChange change, const EtcdMembers& members, uint64_t nonce);
+  void CallEndpoint(const std::string& method, const Json& request,
+                    std::function<void(const Json&)> on_response);
+  void ReconcileAfter(Duration delay);
+  EtcdMembers ParseMembers(const Json& response) const;
+
+  EventLoop& loop_;
+  EtcdClient& client_;
+  const std::vector<MetaNodeAddress> nodes_;
+  const std::function<NodeReports()> get_reports_;
+  proto::meta::Admission admission_;
+  std::string endpoint_;
+  TimePoint next_audit_time_;
+  RequestHandle request_;
+  CallbackScope scope_;
+};
+
+}  // namespace dsgd

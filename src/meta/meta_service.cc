@@ -1,0 +1,80 @@
+#include "meta/meta_service.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "meta/election.h"
+#include "meta/supervisor.h"
+
+namespace dsgd {
+namespace {
+
+size_t FindNodeIndex(const MetaServiceConfig& config) {
+  const auto node = std::ranges::find(config.nodes, config.node_name, &MetaNodeAddress::name);
+  if (node == config.nodes.end()) {
+    throw Error(ErrorCode::kInvalidArgument, "{} is not a meta node", config.node_name);
+  }
+  return node - config.nodes.begin();
+}
+
+void ValidateSupervisorConfig(const MetaServiceConfig& config) {
+  // With an even number, replacing a member would shrink the quorum.
+  if (config.nodes.size() % 2 == 0) {
+    throw Error(ErrorCode::kInvalidArgument, "the number of meta nodes must be odd, but is {}",
+                config.nodes.size());
+  }
+  if (access(config.etcd_binary.c_str(), X_OK) != 0) {
+    throw Error(ErrorCode::kInvalidArgument, "etcd_binary {} is not executable",
+                config.etcd_binary.string());
+  }
+}
+
+// The local member comes first.
+std::vector<std::string> ListEndpoints(const MetaServiceConfig& config) {
+  if (!config.external_endpoints.empty()) return config.external_endpoints;
+  const size_t node_index = FindNodeIndex(config);
+  std::vector<std::string> endpoints;
+  endpoints.reserve(config.nodes.size());
+  for (size_t offset = 0; offset < config.nodes.size(); ++offset) {
+    endpoints.push_back(
+        GetEtcdClientUrl(config.nodes[(node_index + offset) % config.nodes.size()]));
+  }
+  return endpoints;
+}
+
+}  // namespace
+
+struct MetaService::Components {
+  Components(const MetaServiceConfig& config, EventLoop& loop, LeadershipCallbacks callbacks)
+      : client(loop, ListEndpoints(config),
+               config.tls.ca_path.empty() ? TlsCredentials{} : config.tls.Read()),
+        election(loop, client, ClusterKeys(config.cluster_id), config.node_name,
+                 std::move(callbacks)) {}
+
+  EtcdClient client;
+  Election election;
+  std::optional<Supervisor> supervisor;
+};
+
+MetaService::MetaService(const MetaServiceConfig& config, EventLoop& loop, Network& network,
+                         LeadershipCallbacks callbacks) {
+  const bool is_supervised = config.external_endpoints.empty();
+  if (is_supervised) ValidateSupervisorConfig(config);
+  components_ = std::make_unique<Components>(config, loop, std::move(callbacks));
+  if (!is_supervised) return;
+  components_->supervisor.emplace(config, FindNodeIndex(config), loop, network, components_->client,
+                                  [this] { return components_->election.IsLeader(); });
+}
+
+MetaService::~MetaService() = default;
+
+std::string MetaService::GetLeaderName() const { return components_->election.GetLeaderName(); }
+
+std::string MetaService::DescribeMemberState() const {
+  return components_->supervisor ? components_->supervisor->DescribeState() : "external";
+}
+
+}  // namespace dsgd

@@ -1,0 +1,294 @@
+#include "meta/supervisor.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <random>
+#include <utility>
+
+#include "base/proto.h"
+#include "meta/etcd_json.h"
+
+namespace dsgd {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTickInterval = 100ms;
+constexpr Duration kReportTimeout = 2s;
+constexpr Duration kStatusTimeout = 1s;
+// How long a forced recovery waits for other nodes to start.
+constexpr Duration kForcedRecoveryDelay = 5s;
+// After a failure the node stays UNAVAILABLE for a delay that doubles, so that a member that cannot
+// run does not keep others from being replaced.
+constexpr Duration kInitialFailureDelay = 100ms;
+constexpr int kMaxFailureDoublingCount = 7;
+constexpr Duration kStableRunDuration = 10s;
+constexpr uint64_t kDefragmentationThresholdBytes = uint64_t{1} << 30;
+constexpr Duration kDefragmentationTimeout = 60s;
+
+uint64_t GenerateNonce() {
+  std::random_device device;
+  return std::uniform_int_distribution<uint64_t>(1)(device);
+}
+
+// etcd reuses the pages that compaction frees, so this happens only after a burst of large writes.
+bool IsDatabaseSparse(const Json& status) {
+  const uint64_t file_size = GetInteger(status, "dbSize");
+  return file_size > kDefragmentationThresholdBytes &&
+         GetInteger(status, "dbSizeInUse") < file_size / 4;
+}
+
+std::string DescribeWait(const std::vector<MetaNodeAddress>& nodes, const NodeReports& reports,
+                         const std::string& reason) {
+  if (std::ranges::any_of(reports, &NodeReport::has_raft_leader)) {
+    return "waiting to rejoin as a learner";
+  }
+  std::vector<std::string> absent_names;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    if (reports[index].phase() == NodeReport::UNAVAILABLE)
+      absent_names.push_back(nodes[index].name);
+  }
+  return fmt::format("waiting: {} (absent: [{}]; docs/metadata.md describes forced recovery)",
+                     reason, fmt::join(absent_names, ", "));
+}
+
+}  // namespace
+
+Supervisor::Supervisor(const MetaServiceConfig& config, size_t node_index, EventLoop& loop,
+                       Network& network, EtcdClient& client, std::function<bool()> is_leader)
+    : nodes_(config.nodes),
+      node_index_(node_index),
+      loop_(loop),
+      network_(network),
+      client_(client),
+      is_leader_(std::move(is_leader)),
+      peer_reports_(nodes_.size()),
+      peer_report_times_(nodes_.size()),
+      creation_time_(loop.GetTime()),
+      is_recovery_forced_(config.force_recovery),
+      process_(config, node_index) {
+  network_.SetReceiver(Channel::kSupervisor,
+                       [this](const Address&, const Packet& packet) { ReceiveReport(packet); });
+  report_.set_node_index(node_index);
+  StopMember();
+  Tick();
+}
+
+Supervisor::~Supervisor() { network_.SetReceiver(Channel::kSupervisor, {}); }
+
+void Supervisor::Tick() {
+  if (!is_leader_()) {
+    reconciler_.reset();
+  } else if (!reconciler_) {
+    reconciler_ = std::make_unique<MembershipReconciler>(loop_, client_, nodes_,
+                                                         [this] { return GetReports(); });
+  }
+  for (const Address& peer : network_.ListStalledPeers(Channel::kSupervisor, kReportTimeout)) {
+    network_.Disconnect(peer, Channel::kSupervisor);
+  }
+  BroadcastReport();
+  StartMemberIfPermitted();
+  loop_.PostAfter(kTickInterval, scope_.Bind([this] { Tick(); }));
+}
+
+void Supervisor::ReceiveReport(const Packet& packet) {
+  auto report = ParseProto<NodeReport>(packet.header);
+  const size_t index = report.node_index();
+  if (index >= nodes_.size()) {
+    throw Error(ErrorCode::kCorruption, "node_index {} is not below {}", index, nodes_.size());
+  }
+  peer_reports_[index] = std::move(report);
+  peer_report_times_[index] = loop_.GetTime();
+  StartMemberIfPermitted();
+}
+
+void Supervisor::BroadcastReport() {
+  report_.clear_admission();
+  if (reconciler_) *report_.mutable_admission() = reconciler_->GetAdmission();
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    if (index == node_index_) continue;
+    network_.Send(nodes_[index].peer_address, Channel::kSupervisor, {report_.SerializeAsString()});
+  }
+}
+
+NodeReports Supervisor::GetReports() const {
+  NodeReports reports = peer_reports_;
+  for (size_t index = 0; index < reports.size(); ++index) {
+    if (loop_.GetTime() - peer_report_times_[index] > kReportTimeout) reports[index].Clear();
+  }
+  reports[node_index_] = report_;
+  return reports;
+}
+
+void Supervisor::StopMember() {
+  EnterPhase(NodeReport::UNAVAILABLE);
+  SetStateDescription("inspecting the data directory");
+  auto disk = std::make_shared<proto::meta::DiskState>();
+  RunProcessTask([this, disk] { *disk = process_.StopAndInspect(); },
+                 [this, disk] {
+                   report_.set_nonce(GenerateNonce());
+                   *report_.mutable_disk() = *disk;
+                   report_.set_unix_milliseconds(loop_.GetUnixMilliseconds());
+                   report_.set_failed_round_count(failed_round_count_);
+                   report_.set_is_forced(is_recovery_forced_);
+                   report_.clear_round();
+                   EnterPhase(NodeReport::STOPPED);
+                   StartMemberIfPermitted();
+                 });
+}
+
+void Supervisor::StartMemberIfPermitted() {
+  if (report_.phase() != NodeReport::STOPPED) return;
+  NodeReports reports = GetReports();
+  if (JoinIfAdmitted(reports)) return;
+  const std::vector<uint64_t> round = ProposeRound(reports, node_index_);
+  // A forced round leaves out only silent nodes, so it never competes with a visible quorum.
+  const bool awaits_peer =
+      std::ranges::count(round, 0) > 0 &&
+      (loop_.GetTime() - creation_time_ < kForcedRecoveryDelay ||
+       std::ranges::count(round, 0) >
+           std::ranges::count(reports, NodeReport::UNAVAILABLE, &NodeReport::phase));
+  if (!awaits_peer && !std::ranges::equal(report_.round(), round)) {
+    report_.mutable_round()->Assign(round.begin(), round.end());
+    reports[node_index_] = report_;
+    BroadcastReport();
+  }
+  const RestartPlan plan = PlanRestart(reports, round);
+  if (plan.action == RestartPlan::Action::kWait) {
+    if (loop_.GetTime() - phase_start_time_ < kReportTimeout) return;  // Peers may be starting.
+    SetStateDescription(DescribeWait(nodes_, reports, plan.wait_reason));
+  } else if (!awaits_peer && IsRoundAgreed(reports, round)) {
+    ExecutePlan(plan);
+  }
+}
+
+bool Supervisor::JoinIfAdmitted(const NodeReports& reports) {
+  const auto issuer = std::ranges::find(reports, report_.nonce(), [](const NodeReport& report) {
+    return report.admission().nonce();
+  });
+  const uint64_t generation =
+      std::ranges::max(reports, {}, &NodeReport::running_generation).running_generation();
+  if (issuer == reports.end() || generation == 0) return false;
+  const auto& indices = issuer->admission().member_node_indices();
+  report_.clear_round();
+  SetStateDescription("catching up as a learner");
+  StartMember(NodeReport::CATCHING_UP, generation,
+              [this, members = std::vector<size_t>(indices.begin(), indices.end())] {
+                process_.JoinAsLearner(members);
+              });
+  return true;
+}
+
+void Supervisor::ExecutePlan(const RestartPlan& plan) {
+  if (std::ranges::count(plan.node_indices, node_index_) == 0) {
+    return SetStateDescription("waiting to rejoin as a learner");
+  }
+  ++failed_round_count_;  // Until a raft leader is seen.
+  const uint64_t generation = plan.generation;
+  if (plan.action == RestartPlan::Action::kBootstrap) {
+    SetStateDescription("bootstrapping a new cluster");
+    StartMember(NodeReport::RUNNING, generation, [=, this] { process_.Bootstrap(generation); });
+  } else if (plan.action == RestartPlan::Action::kRestart) {
+    SetStateDescription("restarting from the data directory");
+    StartMember(NodeReport::RUNNING, generation, [this] { process_.Restart(); });
+  } else {
+    SetStateDescription("forcing a new cluster from the data directory");
+    StartMember(NodeReport::RUNNING, generation,
+                [=, this] { process_.ForceNewCluster(generation); });
+  }
+}
+
+void Supervisor::StartMember(NodeReport::Phase phase, uint64_t generation,
+                             std::function<void()> start) {
+  report_.set_running_generation(generation);
+  EnterPhase(phase);
+  RunProcessTask(std::move(start), [this] {
+    raft_leader_time_ = loop_.GetTime();
+    MonitorMember();
+  });
+}
+
+void Supervisor::MonitorMember() {
+  RunProcessTask([this] { process_.CheckRunning(); },
+                 [this] {
+                   member_request_ = client_.CallOnce(
+                       GetEtcdClientUrl(nodes_[node_index_]) + "/v3/maintenance/status",
+                       Json::object(), kStatusTimeout,
+                       [this](const Json& status, const std::string&) { HandleStatus(status); });
+                 });
+}
+
+void Supervisor::HandleStatus(const Json& status) {
+  const TimePoint now = loop_.GetTime();
+  const bool has_raft_leader = !status.is_null() && GetInteger(status, "leader") != 0;
+  // etcd answers only after it has applied an entry that it proposed at its start.
+  if (has_raft_leader && report_.phase() == NodeReport::CATCHING_UP) {
+    return PermitPromotion();
+  }
+  report_.set_has_raft_leader(has_raft_leader);
+  if (has_raft_leader) {
+    raft_leader_time_ = now;
+    failed_round_count_ = 0;
+    is_recovery_forced_ = false;
+    if (now - phase_start_time_ > kStableRunDuration) failure_count_ = 0;
+    if (!status.value("isLearner", false)) SetStateDescription("voting");
+    if (IsDatabaseSparse(status)) return Defragment();
+  } else if (ShouldStopMember(GetReports(), node_index_, now - raft_leader_time_)) {
+    return StopMember();
+  } else if (state_description_ == "voting") {
+    SetStateDescription("waiting for a raft leader");
+  }
+  loop_.PostAfter(kTickInterval, phase_scope_.Bind([this] { MonitorMember(); }));
+}
+
+// A learner may be promoted only after its directory durably counts as a voter's in restart rounds.
+void Supervisor::PermitPromotion() {
+  RunProcessTask(
+      [this, generation = report_.running_generation()] { process_.WriteGeneration(generation); },
+      [this] {
+        EnterPhase(NodeReport::RUNNING);
+        MonitorMember();
+      });
+}
+
+void Supervisor::Defragment() {
+  SetStateDescription("defragmenting");
+  member_request_ = client_.CallOnce(
+      GetEtcdClientUrl(nodes_[node_index_]) + "/v3/maintenance/defragment", Json::object(),
+      kDefragmentationTimeout, [this](const Json&, const std::string&) {
+        loop_.PostAfter(kStatusTimeout, phase_scope_.Bind([this] { MonitorMember(); }));
+      });
+}
+
+void Supervisor::RunProcessTask(std::function<void()> work, std::function<void()> on_done) {
+  RunInBackground(
+      process_thread_, loop_, std::move(work),
+      phase_scope_.Bind([this, on_done = std::move(on_done)](const std::optional<Error>& error) {
+        if (!error) return on_done();
+        EnterPhase(NodeReport::UNAVAILABLE);
+        SetStateDescription(fmt::format("failed: {}", error->what()));
+        failure_count_ = std::min(failure_count_ + 1, kMaxFailureDoublingCount);
+        loop_.PostAfter(kInitialFailureDelay * (1 << failure_count_),
+                        phase_scope_.Bind([this] { StopMember(); }));
+      }));
+}
+
+void Supervisor::EnterPhase(NodeReport::Phase phase) {
+  phase_scope_.CancelAll();
+  member_request_.reset();
+  phase_start_time_ = loop_.GetTime();
+  report_.set_phase(phase);
+  report_.set_has_raft_leader(false);
+  if (phase == NodeReport::UNAVAILABLE) report_.clear_running_generation();
+  BroadcastReport();
+}
+
+void Supervisor::SetStateDescription(std::string description) {
+  if (description == state_description_) return;
+  state_description_ = std::move(description);
+  spdlog::info("etcd member {}: {}", nodes_[node_index_].name, state_description_);
+}
+
+}  // namespace dsgd

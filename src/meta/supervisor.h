@@ -1,0 +1,75 @@
+// Runs this node's etcd member. No disk is trusted after a stop, since an old copy looks valid: the
+// member either is replaced by a learner with a new id, or restarts in a round with all other
+// nodes.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/thread_pool.h"
+#include "meta/etcd_client.h"
+#include "meta/etcd_member_process.h"
+#include "meta/membership_reconciler.h"
+#include "meta/supervisor_policy.h"
+
+namespace dsgd {
+
+class Supervisor {
+ public:
+  // `is_leader` returns whether this node's coordinator leads.
+  Supervisor(const MetaServiceConfig& config, size_t node_index, EventLoop& loop, Network& network,
+             EtcdClient& client, std::function<bool()> is_leader);
+  ~Supervisor();
+
+  const std::string& DescribeState() const { return state_description_; }
+
+ private:
+  void Tick();
+  void ReceiveReport(const Packet& packet);
+  void BroadcastReport();
+  NodeReports GetReports() const;
+
+  void StopMember();
+  void StartMemberIfPermitted();
+  bool JoinIfAdmitted(const NodeReports& reports);
+  void ExecutePlan(const RestartPlan& plan);
+  void StartMember(NodeReport::Phase phase, uint64_t generation, std::function<void()> start);
+  void MonitorMember();
+  void HandleStatus(const Json& status);
+  void PermitPromotion();
+  void Defragment();
+
+  // Runs `work` on the process thread, then `on_done`. If it throws, the member is stopped.
+  void RunProcessTask(std::function<void()> work, std::function<void()> on_done);
+  void EnterPhase(NodeReport::Phase phase);
+  void SetStateDescription(std::string description);
+
+  const std::vector<MetaNodeAddress> nodes_;
+  const size_t node_index_;
+  EventLoop& loop_;
+  Network& network_;
+  EtcdClient& client_;
+  const std::function<bool()> is_leader_;
+
+  NodeReport report_;
+  NodeReports peer_reports_;
+  std::vector<TimePoint> peer_report_times_;
+  const TimePoint creation_time_;
+  TimePoint phase_start_time_;
+  TimePoint raft_leader_time_;  // When the member started or last knew a raft leader.
+  bool is_recovery_forced_;
+  uint32_t failed_round_count_ = 0;
+  int failure_count_ = 0;
+  std::string state_description_;
+
+  std::unique_ptr<MembershipReconciler> reconciler_;
+  RequestHandle member_request_;
+  CallbackScope phase_scope_;
+  CallbackScope scope_;
+  EtcdMemberProcess process_;
+  ThreadPool process_thread_{1};
+};
+
+}  // namespace dsgd

@@ -1,0 +1,67 @@
+// The supervisor's decisions, as pure functions. docs/metadata.md argues why they are safe.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/event_loop.h"
+#include "meta/supervisor.pb.h"
+
+namespace dsgd {
+
+using proto::meta::NodeReport;
+// One report per meta node, by node index. That of a silent node is UNAVAILABLE.
+using NodeReports = std::vector<NodeReport>;
+
+inline size_t GetQuorumSize(size_t node_count) { return (node_count / 2) + 1; }
+
+// Returns the round that the STOPPED node `self` proposes: the nonces of the nodes that are stopped
+// or were started by a round with `self`, and 0 for the others.
+std::vector<uint64_t> ProposeRound(const NodeReports& reports, size_t self);
+
+// Returns true if every node in `round` reports that same round. All of them were then stopped at
+// one instant, with the disks that they report.
+bool IsRoundAgreed(const NodeReports& reports, const std::vector<uint64_t>& round);
+
+struct RestartPlan {
+  enum class Action : uint8_t { kWait, kBootstrap, kRestart, kForceNewCluster };
+
+  Action action = Action::kWait;
+  std::vector<size_t> node_indices;  // Those that start; the others are replaced afterwards.
+  uint64_t generation = 0;
+  std::string wait_reason;
+};
+
+RestartPlan PlanRestart(const NodeReports& reports, const std::vector<uint64_t>& round);
+
+// Returns true if node `self` should stop its etcd member, which has known no raft leader for
+// `leaderless_duration`, to take part in a restart round or to be replaced.
+bool ShouldStopMember(const NodeReports& reports, size_t self, Duration leaderless_duration);
+
+struct EtcdMember {
+  uint64_t id = 0;
+  bool is_learner = false;
+};
+// By node index.
+using EtcdMembers = std::vector<std::optional<EtcdMember>>;
+
+struct MembershipChange {
+  // A placeholder is a voter with a new id that never starts. It restores the number of voters
+  // while a node is away, and is replaced like any other member when the node returns.
+  enum class Action : uint8_t { kRemove, kAddLearner, kPromote, kAddPlaceholder };
+
+  Action action = Action::kRemove;
+  size_t node_index = 0;
+
+  bool operator==(const MembershipChange&) const = default;
+};
+
+// Returns the next step towards a running voter for every node. A voter is removed only while all
+// nodes have one, so the quorum size never shrinks. `admission` is the latest one issued.
+std::optional<MembershipChange> PlanMembershipChange(const NodeReports& reports,
+                                                     const EtcdMembers& members,
+                                                     const proto::meta::Admission& admission);
+
+}  // namespace dsgd
