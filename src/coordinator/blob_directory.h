@@ -10,6 +10,7 @@
 #include "base/event_loop.h"
 #include "base/hash.h"
 #include "coordinator/membership.h"
+#include "meta/meta_store.h"
 
 namespace dsgd {
 
@@ -18,26 +19,35 @@ namespace dsgd {
 // loop.
 class BlobDirectory {
  public:
-  BlobDirectory(EventLoop& loop, Membership& membership);
+  BlobDirectory(EventLoop& loop, Membership& membership, MetaStore& store);
   ~BlobDirectory();
 
   // The blobs are referenced until the returned handle is released. Copying starts after a short
   // delay unless `is_urgent`, since the replicas of a segment each write a copy themselves.
   [[nodiscard]] std::shared_ptr<void> AddReference(std::vector<Digest> digests, bool is_urgent);
 
-  // Nothing is deleted until the returned handle is released. It covers blobs that workers are
-  // writing and whose digests are not yet known.
+  // No unreferenced blob is deleted until the returned handle is released. It covers blobs that
+  // workers are writing and whose digests are not yet known.
   [[nodiscard]] std::shared_ptr<void> SuspendDeletion();
 
   // Whether each blob is fsynced on three live nodes, in as many failure domains as the eligible
   // nodes allow. A cluster with fewer than three nodes in total needs a copy on each.
   bool AreDurable(const std::vector<Digest>& digests) const;
 
-  // Returns the live nodes that hold the blob.
+  // Returns the live nodes that hold the blob, those with a disk fault last.
   std::vector<const NodeRecord*> ListHolders(const Digest& digest) const;
 
   // Calls `listener` after copies were reported, until the returned handle is released.
   [[nodiscard]] std::shared_ptr<void> AddListener(std::function<void()> listener);
+
+  // Sets the number of nodes that are not draining, including those without a session in this term.
+  void SetClusterSize(size_t node_count);
+
+  // Returns the number of referenced blobs that are not durable.
+  size_t CountUnderReplicatedBlobs() const;
+
+  // Returns the number of copies on a live node.
+  size_t CountCopies(const std::string& node_name) const;
 
  private:
   class State;

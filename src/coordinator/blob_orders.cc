@@ -1,0 +1,98 @@
+#include "coordinator/blob_orders.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "worker/blob_key.h"
+
+namespace dsgd {
+namespace {
+
+// Per target node. A replication starts while both are below their limit.
+constexpr size_t kMaxActiveReplications = 32;
+constexpr uint64_t kMaxActiveBytes = 128 << 20;
+
+constexpr std::chrono::seconds kReplicationTimeout(10);
+constexpr uint64_t kSlowestBytesPerSecond = 8 << 20;
+constexpr int kMaxTimeoutMultiplier = 64;
+
+}  // namespace
+
+proto::blob::Orders& BlobOrders::GetOutbox(const std::string& node) {
+  return ScheduleFlush(node).outbox;
+}
+
+void BlobOrders::AddReplication(const std::string& node, const Digest& digest, uint64_t size,
+                                bool is_urgent) {
+  Target& target = ScheduleFlush(node);
+  target.queued_sizes.emplace(digest, size);
+  target.queue.insert(is_urgent ? target.queue.begin() : target.queue.end(), digest);
+}
+
+void BlobOrders::RemoveReplication(const std::string& node, const Digest& digest) {
+  Target& target = ScheduleFlush(node);
+  target.queued_sizes.erase(digest);
+  if (const auto active = target.active_sizes.extract(digest)) {
+    target.active_bytes -= active.mapped();
+    target.last_progress = loop_.GetTime();
+    EncodeBlobKey(digest, target.outbox.add_cancel_replication());
+  }
+}
+
+std::vector<Digest> BlobOrders::ListReplications(const std::string& node) const {
+  std::vector<Digest> digests;
+  const auto target = targets_.find(node);
+  if (target == targets_.end()) return digests;
+  for (const auto* sizes : {&target->second.active_sizes, &target->second.queued_sizes}) {
+    for (const auto& [digest, size] : *sizes) digests.push_back(digest);
+  }
+  return digests;
+}
+
+std::vector<std::string> BlobOrders::TakeStalledNodes() {
+  std::vector<std::string> nodes;
+  for (auto& [name, target] : targets_) {
+    const Duration timeout =
+        (kReplicationTimeout + std::chrono::seconds(target.active_bytes / kSlowestBytesPerSecond)) *
+        target.timeout_multiplier;
+    if (loop_.GetTime() - target.last_progress <= timeout) continue;
+    if (target.active_sizes.empty()) {
+      target.timeout_multiplier = 1;
+    } else {
+      target.timeout_multiplier = std::min(target.timeout_multiplier * 2, kMaxTimeoutMultiplier);
+      nodes.push_back(name);
+    }
+  }
+  return nodes;
+}
+
+BlobOrders::Target& BlobOrders::ScheduleFlush(const std::string& node) {
+  if (unflushed_nodes_.empty()) loop_.Post(scope_.Bind([this] { Flush(); }));
+  unflushed_nodes_.insert(node);
+  return targets_[node];
+}
+
+void BlobOrders::StartReplications(Target& target) {
+  if (target.active_sizes.empty()) target.last_progress = loop_.GetTime();
+  while (!target.queue.empty() && target.active_sizes.size() < kMaxActiveReplications &&
+         target.active_bytes < kMaxActiveBytes) {
+    auto queued = target.queued_sizes.extract(target.queue.front());
+    target.queue.pop_front();
+    if (!queued) continue;
+    EncodeBlobKey(queued.key(), target.outbox.add_replicate());
+    target.active_bytes += queued.mapped();
+    target.active_sizes.insert(std::move(queued));
+  }
+}
+
+void BlobOrders::Flush() {
+  for (const std::string& node : std::exchange(unflushed_nodes_, {})) {
+    const auto target = targets_.find(node);
+    if (target == targets_.end()) continue;
+    StartReplications(target->second);
+    std::string header = std::exchange(target->second.outbox, {}).SerializeAsString();
+    if (!header.empty()) membership_.Send(node, Topic::kBlobs, {.header = std::move(header)});
+  }
+}
+
+}  // namespace dsgd

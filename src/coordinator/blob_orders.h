@@ -1,0 +1,60 @@
+// The coordinator's orders to the nodes' blob services: it batches them, and bounds the
+// replications that are in flight to each node.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/event_loop.h"
+#include "base/hash.h"
+#include "coordinator/membership.h"
+#include "worker/blob.pb.h"
+
+namespace dsgd {
+
+class BlobOrders {
+ public:
+  BlobOrders(EventLoop& loop, Membership& membership) : loop_(loop), membership_(membership) {}
+
+  // Returns the node's next message, which is sent when control returns to the loop.
+  proto::blob::Orders& GetOutbox(const std::string& node);
+
+  // An urgent replication goes ahead of those that are queued.
+  void AddReplication(const std::string& node, const Digest& digest, uint64_t size, bool is_urgent);
+  // Ends a replication, whether queued, in flight or complete.
+  void RemoveReplication(const std::string& node, const Digest& digest);
+  std::vector<Digest> ListReplications(const std::string& node) const;
+
+  // Returns the nodes that have completed no replication within their timeout, which then doubles.
+  std::vector<std::string> TakeStalledNodes();
+
+  // Drops all orders for a node whose session has ended.
+  void RemoveNode(const std::string& node) { targets_.erase(node); }
+
+ private:
+  struct Target {
+    proto::blob::Orders outbox;
+    std::deque<Digest> queue;  // May also hold digests that are no longer in `queued_sizes`.
+    std::map<Digest, uint64_t> queued_sizes;
+    std::map<Digest, uint64_t> active_sizes;
+    uint64_t active_bytes = 0;
+    TimePoint last_progress;
+    int timeout_multiplier = 1;
+  };
+
+  Target& ScheduleFlush(const std::string& node);
+  void StartReplications(Target& target);
+  void Flush();
+
+  EventLoop& loop_;
+  Membership& membership_;
+  std::map<std::string, Target> targets_;
+  std::set<std::string> unflushed_nodes_;
+  CallbackScope scope_;
+};
+
+}  // namespace dsgd

@@ -1,0 +1,78 @@
+#include "coordinator/blob_placement.h"
+
+#include <algorithm>
+
+namespace dsgd {
+namespace {
+
+constexpr size_t kCopyCount = 3;
+
+bool IsWorker(const NodeRecord* node) { return node->identity.role == NodeRole::kWorker; }
+
+bool ContainsDomainOf(const NodeList& nodes, const NodeRecord* node) {
+  return std::ranges::any_of(nodes, [&](const NodeRecord* other) {
+    return other->identity.failure_domain == node->identity.failure_domain;
+  });
+}
+
+// Returns the first node of each failure domain, at most `limit` in all.
+NodeList SelectDistinctDomains(const NodeList& nodes, size_t limit) {
+  NodeList selected;
+  for (const NodeRecord* node : nodes) {
+    if (selected.size() < limit && !ContainsDomainOf(selected, node)) selected.push_back(node);
+  }
+  return selected;
+}
+
+}  // namespace
+
+void BlobPlacement::SetNodes(const std::map<std::string, NodeRecord>& nodes, size_t cluster_size) {
+  candidates_.clear();
+  for (const auto& [name, node] : nodes) {
+    if (node.IsEligible()) candidates_.push_back(&node);
+  }
+  rule_.uses_meta_nodes = std::ranges::count_if(candidates_, IsWorker) < ptrdiff_t{kCopyCount};
+  std::erase_if(candidates_, [this](const NodeRecord* node) { return !IsCandidate(*node); });
+  rule_.copy_count = std::clamp<size_t>(cluster_size, 1, kCopyCount);
+  rule_.domain_count = SelectDistinctDomains(candidates_, rule_.copy_count).size();
+}
+
+bool BlobPlacement::IsSufficient(const NodeList& nodes) const {
+  return nodes.size() >= rule_.copy_count &&
+         SelectDistinctDomains(nodes, rule_.domain_count).size() == rule_.domain_count;
+}
+
+NodeList BlobPlacement::SelectKeepers(NodeList holders) const {
+  std::erase_if(holders, [this](const NodeRecord* node) { return !IsCandidate(*node); });
+  if (rule_.uses_meta_nodes) std::ranges::stable_partition(holders, IsWorker);
+  NodeList keepers = SelectDistinctDomains(holders, rule_.copy_count);
+  for (const NodeRecord* node : holders) {
+    if (keepers.size() < rule_.copy_count && std::ranges::count(keepers, node) == 0) {
+      keepers.push_back(node);
+    }
+  }
+  return keepers;
+}
+
+const NodeRecord* BlobPlacement::ChooseTarget(const NodeList& holders) {
+  const NodeList keepers = SelectKeepers(holders);
+  if (IsSufficient(keepers)) return nullptr;
+  const bool needs_new_domain =
+      SelectDistinctDomains(keepers, rule_.domain_count).size() < rule_.domain_count;
+  const NodeRecord* meta_node = nullptr;
+  for (size_t step = 0; step < candidates_.size(); ++step) {
+    const NodeRecord* node = candidates_[next_candidate_index_++ % candidates_.size()];
+    if (std::ranges::count(holders, node) > 0) continue;
+    if (needs_new_domain && ContainsDomainOf(keepers, node)) continue;
+    if (IsWorker(node)) return node;
+    if (meta_node == nullptr) meta_node = node;
+  }
+  ++next_candidate_index_;  // After a whole turn, the next search would start at the same node.
+  return meta_node;
+}
+
+bool BlobPlacement::IsCandidate(const NodeRecord& node) const {
+  return node.IsEligible() && (rule_.uses_meta_nodes || IsWorker(&node));
+}
+
+}  // namespace dsgd

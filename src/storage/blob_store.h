@@ -1,0 +1,111 @@
+// The blobs on one node's disk, one file each, named by the digest of the content.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/event_loop.h"
+#include "base/hash.h"
+#include "storage/disk.h"
+
+namespace dsgd {
+
+struct BlobCopy {
+  Digest digest;
+  // New for each write, so that an order to delete an older copy cannot delete this one.
+  uint64_t id = 0;
+  uint64_t size = 0;
+};
+
+// Runs on the event loop, with disk work on `executor`. `disk` must outlive the executor's tasks.
+// It scrubs its files and probes the disk in the background.
+class BlobStore {
+ public:
+  struct Handler {
+    // The copies are durable. They were just written, or found on the disk.
+    std::function<void(const std::vector<BlobCopy>&)> on_added;
+    // The copy is corrupt, missing or unreadable.
+    std::function<void(const Digest&)> on_lost;
+    // The disk is full, failing or stalled; an empty reason means that it works again.
+    std::function<void(const std::string& reason)> on_fault_changed;
+  };
+
+  BlobStore(EventLoop& loop, Disk& disk, Executor& executor, Handler handler);
+
+  // Retries until the write succeeds. It replaces an existing copy, which may be silently corrupt.
+  void Write(const Digest& digest, Buffer content);
+
+  // Does nothing unless `copy_id` names the current copy.
+  void Remove(const Digest& digest, uint64_t copy_id);
+
+  // Calls `on_read`, from the loop, with the verified content of the durable copy, if there is one.
+  void Read(const Digest& digest, std::function<void(std::optional<Buffer>)> on_read);
+
+  std::vector<BlobCopy> ListCopies() const;
+
+  // Blocks, and may be called from any thread. Throws kCorruption or the disk's error.
+  static Buffer ReadVerifiedFile(Disk& disk, const Digest& digest);
+
+ private:
+  struct StoredCopy {
+    uint64_t id = 0;
+    uint64_t size = 0;
+    bool is_readable = true;
+  };
+
+  // Unfinished disk tasks of one kind.
+  struct Activity {
+    size_t task_count = 0;
+    uint64_t byte_count = 0;
+    int64_t seconds_without_progress = 0;
+  };
+
+  void RunDiskTask(Activity& activity, uint64_t byte_count, std::function<void()> work,
+                   std::function<void(std::optional<Error>)> done);
+  void LoadInventory();
+  void WriteTemporaryFile(const Digest& digest);
+  void UpdateDirectory();
+  void ProbeDisk();
+  BlobCopy AddCopy(const Digest& digest, uint64_t size);
+  void RecordReadOutcome(const Digest& digest, uint64_t copy_id, const std::optional<Error>& error);
+  void RecordWriteError(const Error& error);
+  void Tick();
+  void ResumeWrites();
+  void UpdateFault();
+  void ScrubNextCopy();
+
+  EventLoop& loop_;
+  Disk& disk_;
+  Executor& executor_;
+  Handler handler_;
+
+  bool is_loaded_ = false;
+  std::map<Digest, StoredCopy> copies_;
+  uint64_t next_copy_id_ = 1;
+
+  std::map<Digest, Buffer> pending_writes_;
+  std::vector<Digest> pending_renames_;  // Their temporary files are synced.
+  std::set<Digest> pending_removals_;
+  bool is_updating_directory_ = false;
+
+  Activity reads_;
+  Activity writes_;
+  std::string write_error_;
+  std::string fault_;
+  uint64_t tick_count_ = 0;
+
+  bool is_scrub_cycle_running_ = false;
+  bool is_scrub_read_running_ = false;
+  std::optional<Digest> scrub_cursor_;  // The last copy that the cycle has read.
+  int64_t scrub_budget_bytes_ = 0;
+
+  CallbackScope scope_;
+};
+
+}  // namespace dsgd
