@@ -90,6 +90,7 @@ class BlobDirectory::State {
     const auto blob = blobs_.find(digest);
     if (blob == blobs_.end()) return {};
     NodeList holders = blob->second.ListHolders();
+    std::erase_if(holders, [](const auto* node) { return !node->is_live; });
     std::ranges::stable_partition(holders, [](const auto* node) { return node->fault.empty(); });
     return holders;
   }
@@ -105,10 +106,19 @@ class BlobDirectory::State {
     return inventory == inventories_.end() ? 0 : inventory->second.size();
   }
 
+  bool HasReferencedCopies(const std::string& node_name) const {
+    const auto inventory = inventories_.find(node_name);
+    return inventory != inventories_.end() &&
+           std::ranges::any_of(inventory->second, [this](const Digest& digest) {
+             return blobs_.at(digest).reference_count > 0;
+           });
+  }
+
  private:
   bool IsDurable(const Blob& blob) const {
     NodeList holders = blob.ListHolders();
-    std::erase_if(holders, [](const NodeRecord* node) { return !node->fault.empty(); });
+    // Another handler may ask before this one has heard of a node's death.
+    std::erase_if(holders, [](const auto* node) { return !node->is_live || !node->fault.empty(); });
     return placement_.IsSufficient(holders);
   }
 
@@ -392,6 +402,10 @@ size_t BlobDirectory::CountUnderReplicatedBlobs() const {
 
 size_t BlobDirectory::CountCopies(const std::string& node_name) const {
   return state_->CountCopies(node_name);
+}
+
+bool BlobDirectory::HasReferencedCopies(const std::string& node_name) const {
+  return state_->HasReferencedCopies(node_name);
 }
 
 }  // namespace dsgd

@@ -48,6 +48,7 @@ class BlobDirectory {
 
   // Returns the number of copies on a live node.
   size_t CountCopies(const std::string& node_name) const;
+  bool HasReferencedCopies(const std::string& node_name) const;
 
  private:
   class State;

@@ -28,7 +28,7 @@ struct CoordinatorServiceContext {
 };
 
 // Lives as long as the process. Create and destroy it on the loop, or while the loop is not
-// running, and stop the HTTP server first.
+// running. Destroy it after StopRequests and the end of the HTTP server.
 class CoordinatorService {
  public:
   explicit CoordinatorService(CoordinatorServiceContext context);
@@ -38,6 +38,9 @@ class CoordinatorService {
 
   // Call it before the server starts.
   void RegisterRoutes(HttpServer& server);
+
+  // Ends long polls and refuses further requests, so that the server stops quickly. Thread-safe.
+  void StopRequests();
 
  private:
   class State;

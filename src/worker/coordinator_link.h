@@ -34,6 +34,8 @@ class CoordinatorLink {
   ~CoordinatorLink();
 
   const NodeIdentity& GetIdentity() const { return identity_; }
+  // The peer address of the leader of the newest session; empty before the first.
+  const Address& GetLeaderAddress() const { return leader_; }
   void SetHandler(Topic topic, Handler handler);
 
   // Drops `packet` if there is no session.

@@ -1,0 +1,221 @@
+#include "coordinator/coordinator.h"
+
+#include <list>
+#include <map>
+#include <utility>
+
+#include "coordinator/blob_directory.h"
+#include "coordinator/job_queue.h"
+#include "coordinator/job_run.h"
+#include "coordinator/membership.h"
+#include "coordinator/node_registry.h"
+#include "coordinator/version_catalog.h"
+
+namespace dsgd {
+namespace {
+
+// A job's end wakes its long polls at once. Its progress is polled, less often on a large cluster,
+// whose status is expensive.
+constexpr Duration kProgressPollInterval = std::chrono::milliseconds(10);
+constexpr Duration kProgressPollIntervalPerNode = std::chrono::microseconds(100);
+
+CoordinatorResult CaptureResult(const std::function<Json()>& compute) {
+  try {
+    return compute();
+  } catch (...) {
+    return GetCurrentError();
+  }
+}
+
+}  // namespace
+
+class Coordinator::State {
+ public:
+  State(EventLoop& loop, Executor& executor, Network& network, MetaStore& store,
+        const KeyValueMap& snapshot, const std::vector<std::string>& meta_names)
+      : membership(store.GetTerm(), loop, network),
+        blobs(loop, membership, store),
+        context{loop, executor, store, membership, blobs},
+        nodes(context, network.GetLocalAddress(), snapshot, meta_names),
+        versions(loop, store, blobs, snapshot),
+        jobs(context, versions, snapshot, [this] { WakeWaiters(); }) {}
+
+  void Respond(Reply reply, const std::function<Json()>& compute) {
+    Deliver(std::move(reply), CaptureResult(compute));
+  }
+
+  // `compute` returns a job status, to which the archive adds the details of a finished job.
+  void RespondWithJob(Reply reply, const std::function<Json()>& compute) {
+    CoordinatorResult result = CaptureResult(compute);
+    const Json* status = std::get_if<Json>(&result);
+    if (status == nullptr || !jobs.GetHistory().GetJobs().contains(status->at("job_id"))) {
+      return Deliver(std::move(reply), std::move(result));
+    }
+    // A final status never changes, so leadership needs no confirmation.
+    jobs.GetHistory().ReadStatus(status->at("job_id"), scope_.Bind(std::move(reply)));
+  }
+
+  void ReadLedger(const std::string& job_id, Reply reply) {
+    CoordinatorResult result = CaptureResult([&] {
+      const auto& finished = jobs.GetHistory().GetJobs();
+      if (finished.contains(job_id) && !finished.at(job_id).is_archived) {
+        throw Error(ErrorCode::kNotFound, "the ledger of {} is gone: only the last {} are kept",
+                    job_id, kArchivedJobCount);
+      }
+      return jobs.DescribeJob(job_id);
+    });
+    if (std::holds_alternative<Error>(result)) return Deliver(std::move(reply), std::move(result));
+    context.store.ReadPrefix(
+        GetLedgerPrefix(job_id),
+        scope_.Bind([this, reply = std::move(reply)](const KeyValueMap& entries) {
+          Respond(reply, [&] { return DescribeLedger(entries); });
+        }));
+  }
+
+  void AddWaiter(const std::string& job_id, uint64_t revision, Duration timeout, Reply reply) {
+    waiters_.push_back({job_id, revision, context.loop.GetTime() + timeout, std::move(reply)});
+    WakeWaiters();
+  }
+
+  // A new leader learns where the shards are only as the nodes start their sessions.
+  Json DescribeManifest(const ModelVersion& version) const {
+    if (!membership.IsSettled()) {
+      for (const Digest& shard : version.shards) {
+        if (!blobs.ListHolders(shard).empty()) continue;
+        throw Error(ErrorCode::kUnavailable, "the new leader is still locating the shards");
+      }
+    }
+    return versions.DescribeManifest(version);
+  }
+
+  Membership membership;
+  BlobDirectory blobs;
+  CoordinatorContext context;
+  NodeRegistry nodes;
+  VersionCatalog versions;
+  JobQueue jobs;
+
+ private:
+  struct Waiter {
+    std::string job_id;
+    uint64_t revision = 0;
+    TimePoint deadline;
+    Reply reply;
+  };
+
+  void Deliver(Reply reply, CoordinatorResult result) {
+    auto shared_result = std::make_shared<CoordinatorResult>(std::move(result));
+    context.store.Commit({}, scope_.Bind([reply = std::move(reply), shared_result] {
+      reply(std::move(*shared_result));
+    }));
+  }
+
+  void WakeWaiters() {
+    std::map<std::string, CoordinatorResult> statuses;
+    waiters_.remove_if([&](Waiter& waiter) {
+      const auto describe_job = [&] { return jobs.DescribeJob(waiter.job_id); };
+      const auto [entry, is_new] = statuses.try_emplace(waiter.job_id);
+      if (is_new) entry->second = CaptureResult(describe_job);
+      const Json* status = std::get_if<Json>(&entry->second);
+      if (status != nullptr && status->at("revision") == waiter.revision &&
+          context.loop.GetTime() < waiter.deadline) {
+        return false;
+      }
+      RespondWithJob(std::move(waiter.reply), describe_job);
+      return true;
+    });
+    if (waiters_.empty() || std::exchange(is_poll_scheduled_, true)) return;
+    const auto node_count = static_cast<int64_t>(membership.GetNodes().size());
+    context.loop.PostAfter(kProgressPollInterval + kProgressPollIntervalPerNode * node_count,
+                           scope_.Bind([this] {
+                             is_poll_scheduled_ = false;
+                             WakeWaiters();
+                           }));
+  }
+
+  std::list<Waiter> waiters_;
+  bool is_poll_scheduled_ = false;
+  CallbackScope scope_;
+};
+
+Coordinator::Coordinator(EventLoop& loop, Executor& executor, Network& network, MetaStore& store,
+                         const KeyValueMap& snapshot, const std::vector<std::string>& meta_names)
+    : state_(std::make_unique<State>(loop, executor, network, store, snapshot, meta_names)) {}
+
+Coordinator::~Coordinator() = default;
+
+void Coordinator::SubmitJob(const JobRequest& request, Reply reply) {
+  state_->RespondWithJob(std::move(reply),
+                         [&] { return state_->jobs.DescribeJob(state_->jobs.Submit(request)); });
+}
+
+void Coordinator::ListJobs(Reply reply) {
+  state_->Respond(std::move(reply), [&] { return state_->jobs.ListJobs(); });
+}
+
+void Coordinator::GetJob(const std::string& job_id, Reply reply) {
+  state_->RespondWithJob(std::move(reply), [&] { return state_->jobs.DescribeJob(job_id); });
+}
+
+void Coordinator::WaitForJob(const std::string& job_id, uint64_t revision, Duration timeout,
+                             Reply reply) {
+  state_->AddWaiter(job_id, revision, timeout, std::move(reply));
+}
+
+void Coordinator::CancelJob(const std::string& job_id, Reply reply) {
+  state_->RespondWithJob(std::move(reply), [&] {
+    state_->jobs.Cancel(job_id);
+    return state_->jobs.DescribeJob(job_id);
+  });
+}
+
+void Coordinator::GetLedger(const std::string& job_id, Reply reply) {
+  state_->ReadLedger(job_id, std::move(reply));
+}
+
+void Coordinator::ListModels(Reply reply) {
+  state_->Respond(std::move(reply), [&] { return state_->versions.ListModels(); });
+}
+
+void Coordinator::ListVersions(const std::string& model, Reply reply) {
+  state_->Respond(std::move(reply), [&] { return state_->versions.ListVersions(model); });
+}
+
+void Coordinator::GetManifest(const std::string& model, std::optional<uint64_t> version,
+                              Reply reply) {
+  state_->Respond(std::move(reply), [&] {
+    return state_->DescribeManifest(state_->versions.GetVersion(model, version));
+  });
+}
+
+void Coordinator::LeaseVersion(const std::string& model, std::optional<uint64_t> version,
+                               const std::string& lease_id, Reply reply) {
+  state_->Respond(std::move(reply), [&] {
+    return state_->DescribeManifest(state_->versions.LeaseVersion(model, version, lease_id));
+  });
+}
+
+void Coordinator::RollBackModel(const std::string& model, uint64_t version,
+                                const std::string& request_id, Reply reply) {
+  state_->Respond(std::move(reply),
+                  [&] { return state_->versions.RollBack(model, version, request_id).Describe(); });
+}
+
+void Coordinator::DescribeCluster(Reply reply) {
+  state_->Respond(std::move(reply), [&] {
+    const JobRun* run = state_->jobs.GetRun();
+    const size_t segment_count = run != nullptr ? run->CountUnderReplicatedSegments() : 0;
+    return Json{{"nodes", state_->nodes.ListNodes(run)},
+                {"under_replicated", state_->blobs.CountUnderReplicatedBlobs() + segment_count},
+                {"term", state_->context.store.GetTerm()}};
+  });
+}
+
+void Coordinator::SetDraining(const std::string& node_name, bool is_draining, Reply reply) {
+  state_->Respond(std::move(reply), [&] {
+    state_->nodes.SetDraining(node_name, is_draining);
+    return state_->nodes.DescribeNode(node_name, state_->jobs.GetRun());
+  });
+}
+
+}  // namespace dsgd

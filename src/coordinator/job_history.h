@@ -1,0 +1,53 @@
+// The most recently finished jobs. A summary of each is in the leader's snapshot; the whole status
+// and the ledger are in the archive, and are kept for fewer jobs.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+#include "base/json.h"
+#include "meta/meta_store.h"
+
+namespace dsgd {
+
+inline constexpr size_t kFinishedJobCount = 2000;
+inline constexpr size_t kArchivedJobCount = 100;
+
+struct FinishedJob {
+  uint64_t sequence = 0;  // The order of submission.
+  std::string request_id;
+  std::string request_digest;
+  Json status;
+  bool is_archived = true;
+};
+
+// Returns a job status without the fields that grow with the epochs or the workers.
+Json SummarizeStatus(Json status);
+
+class JobHistory {
+ public:
+  JobHistory(MetaStore& store, const KeyValueMap& snapshot);
+
+  // By job id. Each `status` is a summary.
+  const std::map<std::string, FinishedJob>& GetJobs() const { return jobs_; }
+
+  // Appends the job's writes, and those that forget older jobs, to `writes`, which the caller
+  // commits before it returns to the loop.
+  void AddJob(FinishedJob job, std::vector<MetaWrite>& writes);
+
+  // Calls `on_read` with all that is kept of the job's status, after every queued transaction.
+  void ReadStatus(const std::string& job_id, std::function<void(Json)> on_read) const;
+
+ private:
+  MetaStore& store_;
+  std::map<std::string, FinishedJob> jobs_;
+  std::deque<std::string> finish_order_;
+  uint64_t finished_count_ = 0;
+};
+
+}  // namespace dsgd

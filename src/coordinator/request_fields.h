@@ -1,0 +1,40 @@
+// Validation of what clients send. Every function throws kInvalidArgument and names the field.
+#pragma once
+
+#include <cstdint>
+#include <initializer_list>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/json.h"
+
+namespace dsgd {
+
+// Accepts 1 to 128 letters, digits, '.', '_' and '-', starting with a letter or digit. Such a name
+// is safe in a key, path, page and log line.
+void ValidateName(std::string_view field, std::string_view name);
+
+// Accepts up to 256 printable ASCII characters. A request id is only ever stored as a JSON string.
+void ValidateRequestId(std::string_view request_id);
+
+// Parses a request body, whose nesting depth is limited.
+Json ParseRequestBody(std::string_view body);
+
+// The fields of a JSON object, which must outlive the reader. A null field counts as missing.
+class RequestFields {
+ public:
+  RequestFields(const Json& object, std::string_view description,
+                std::initializer_list<std::string_view> known_keys);
+
+  const Json* Find(const char* key) const;
+  std::optional<std::string> GetString(const char* key) const;
+  std::optional<bool> GetBool(const char* key) const;
+  std::optional<uint64_t> GetInteger(const char* key, uint64_t min, uint64_t max) const;
+  std::optional<double> GetNumber(const char* key, double min, double max) const;
+
+ private:
+  const Json& object_;
+};
+
+}  // namespace dsgd

@@ -1,0 +1,28 @@
+// The form in which jobs, versions, leases and nodes are kept in the meta store: a JSON object with
+// a format version.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/json.h"
+#include "meta/meta_store.h"
+
+namespace dsgd {
+
+std::string EncodeRecord(Json record);
+
+// Calls `load` for each record whose key starts with `prefix`. Throws kCorruption, naming the key,
+// if a record has another format version or `load` throws.
+void LoadRecords(const KeyValueMap& values, const std::string& prefix,
+                 const std::function<void(const Json&)>& load);
+
+// Commits independent writes in as many transactions as the store's limit requires.
+void CommitInBatches(MetaStore& store, const std::vector<MetaWrite>& writes);
+
+// Returns the time in RFC 3339 form, in UTC.
+std::string FormatTimestamp(int64_t unix_milliseconds);
+
+}  // namespace dsgd

@@ -1,0 +1,90 @@
+// The committed versions of all models, their readers' leases, and retention.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/event_loop.h"
+#include "base/hash.h"
+#include "base/json.h"
+#include "coordinator/blob_directory.h"
+#include "meta/meta_store.h"
+
+namespace dsgd {
+
+struct ModelVersion {
+  // Returns the entry of `dsgd model versions`.
+  Json Describe() const;
+
+  std::string model;
+  uint64_t number = 0;
+  std::string digest;
+  std::string job_id;
+  Json validation = Json::object();
+  std::string metadata;  // The content of model.json.
+  std::vector<Digest> shards;
+  int64_t committed_at_ms = 0;
+  // Lower versions are retired from this one's commit on: only existing leases can read them.
+  uint64_t first_retained_number = 1;
+  std::optional<uint64_t> rolled_back_to;
+  std::string request_id;  // Of the rollback.
+};
+
+// State changes in memory when its transaction is queued; see Coordinator. A model's newest version
+// is never deleted, so numbers are never reused. Methods throw kNotFound for an unknown or retired
+// version; an empty `number` means the newest.
+class VersionCatalog {
+ public:
+  VersionCatalog(EventLoop& loop, MetaStore& store, BlobDirectory& blobs,
+                 const KeyValueMap& snapshot);
+
+  // Returns null if the model has no version.
+  const ModelVersion* FindNewest(const std::string& model) const;
+  const ModelVersion& GetVersion(const std::string& model, std::optional<uint64_t> number) const;
+
+  // Gives `version` the next number, and appends its write to `writes`, which the caller commits
+  // before it returns to the loop.
+  const ModelVersion& AddVersion(ModelVersion version, std::optional<uint64_t> keep_versions,
+                                 std::vector<MetaWrite>& writes);
+
+  // Throws kConflict if `request_id` was used to roll back to another version.
+  const ModelVersion& RollBack(const std::string& model, uint64_t number,
+                               const std::string& request_id);
+
+  // Takes or renews a lease. Leases are stored, and a new leader gives each its full duration.
+  const ModelVersion& LeaseVersion(const std::string& model, std::optional<uint64_t> number,
+                                   const std::string& lease_id);
+
+  Json ListModels() const;
+  Json ListVersions(const std::string& model) const;
+  Json DescribeManifest(const ModelVersion& version) const;
+
+ private:
+  using VersionId = std::pair<std::string, uint64_t>;
+  using LeaseId = std::pair<VersionId, std::string>;
+
+  struct Entry {
+    ModelVersion version;
+    std::shared_ptr<void> reference;
+  };
+
+  const ModelVersion& InsertVersion(ModelVersion version);
+  void DeleteExpiredRecords();
+
+  EventLoop& loop_;
+  MetaStore& store_;
+  BlobDirectory& blobs_;
+  std::map<std::string, std::map<uint64_t, Entry>> models_;
+  std::set<VersionId> retired_versions_;  // They are deleted once they have no lease.
+  std::map<LeaseId, TimePoint> lease_expiries_;
+  CallbackScope scope_;
+};
+
+}  // namespace dsgd

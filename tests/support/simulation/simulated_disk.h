@@ -1,0 +1,105 @@
+// A Disk in memory that loses what was not synced. It outlives the simulated processes that use it.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "storage/disk.h"
+#include "support/simulation/simulator.h"
+
+namespace dsgd {
+
+class SimulatedDisk : public Disk {
+ public:
+  explicit SimulatedDisk(Simulator& simulator) : simulator_(simulator) {}
+
+  void WriteFile(const std::string& name, const Buffer& content) override {
+    std::shared_ptr<File>& file = files_[name];
+    if (!file) file = std::make_shared<File>();
+    file->content = {};
+    if (is_full_) throw Error(ErrorCode::kResourceExhausted, "no space left for {}", name);
+    file->content = content;
+  }
+
+  void SyncFile(const std::string& name) override {
+    File& file = *FindFile(name);
+    if (!ignores_sync_) file.synced_content = file.content;
+  }
+
+  void RenameFile(const std::string& source, const std::string& target) override {
+    files_[target] = FindFile(source);
+    files_.erase(source);
+  }
+
+  void RemoveFile(const std::string& name) override { files_.erase(name); }
+
+  void SyncDirectory() override {
+    if (!ignores_sync_) synced_files_ = files_;
+  }
+
+  Buffer ReadFile(const std::string& name) override {
+    const File& file = *FindFile(name);
+    if (fails_reads_) throw Error(ErrorCode::kIo, "cannot read {}", name);
+    return file.content;
+  }
+
+  std::vector<FileEntry> ListFiles() override {
+    std::vector<FileEntry> entries;
+    entries.reserve(files_.size());
+    for (const auto& [name, file] : files_) entries.push_back({name, file->content.size()});
+    return entries;
+  }
+
+  // Reverts unsynced changes. Now and then the names survive although the content does not.
+  void LosePower() {
+    if (simulator_.DrawBool(0.75)) files_ = synced_files_;
+    synced_files_ = files_;
+    for (const auto& [name, file] : files_) file->content = file->synced_content;
+  }
+
+  // Replaces the disk with an empty one.
+  void Erase() {
+    files_.clear();
+    synced_files_.clear();
+  }
+
+  // Durably flips one random bit of the file, unless it is empty.
+  void CorruptFile(const std::string& name) {
+    File& file = *FindFile(name);
+    if (file.content.empty()) return;
+    Buffer damaged = Buffer::CopyFrom(file.content.AsText());
+    damaged.mutable_data()[simulator_.DrawInteger(damaged.size())] ^=
+        std::byte{1} << simulator_.DrawInteger(8);
+    file.content = file.synced_content = damaged;
+  }
+
+  void SetFull(bool is_full) { is_full_ = is_full; }
+  void SetFailsReads(bool fails_reads) { fails_reads_ = fails_reads; }
+  // A planted bug: syncs succeed without making anything durable.
+  void SetIgnoresSync(bool ignores_sync) { ignores_sync_ = ignores_sync; }
+
+ private:
+  struct File {
+    Buffer content;
+    Buffer synced_content;
+  };
+
+  std::shared_ptr<File> FindFile(const std::string& name) const {
+    const auto file = files_.find(name);
+    if (file == files_.end()) throw Error(ErrorCode::kNotFound, "no file {}", name);
+    return file->second;
+  }
+
+  Simulator& simulator_;
+  std::map<std::string, std::shared_ptr<File>> files_;
+  std::map<std::string, std::shared_ptr<File>> synced_files_;
+  bool is_full_ = false;
+  bool fails_reads_ = false;
+  bool ignores_sync_ = false;
+};
+
+}  // namespace dsgd
