@@ -8,13 +8,17 @@
 
 #include "base/release_handle.h"
 #include "coordinator/request_fields.h"
+#include "ingest/sources/location.h"
+#include "ingest/sources/synthetic_spec.h"
 
 namespace dsgd {
 namespace {
 
 constexpr uint64_t kMaxWaitMilliseconds = 60'000;
 // A long poll occupies a server thread, so half of the threads stay free for other requests.
+// Further polls wait briefly and then give up their connection.
 constexpr ptrdiff_t kMaxLongPolls = 128;
+constexpr std::chrono::milliseconds kShortenedWait(100);
 
 uint64_t ParseInteger(std::string_view field, std::string_view text) {
   uint64_t value = 0;
@@ -37,6 +41,14 @@ std::optional<uint64_t> GetVersionParameter(const HttpRequest& request) {
   return ParseInteger("version", text);
 }
 
+// Workers check again as they read; this refuses the job before it is queued.
+void CheckRoots(const std::vector<std::string>& inputs, const AllowedRoots& roots) {
+  if (roots.empty()) return;
+  for (const std::string& input : inputs) {
+    if (!IsSyntheticInput(input)) ResolveLocation(input, roots);
+  }
+}
+
 // Calls a Coordinator method with copies of `arguments`.
 template <typename Method, typename... Arguments>
 HttpResponse CallMethod(CoordinatorGateway& gateway, Method method, const Arguments&... arguments) {
@@ -50,28 +62,30 @@ HttpResponse GetJob(CoordinatorGateway& gateway, std::counting_semaphore<>& long
                     const HttpRequest& request) {
   const std::string& job_id = request.path_parameters.at("job");
   const uint64_t revision = GetQueryInteger(request, "revision");
-  const std::chrono::milliseconds wait(
+  std::chrono::milliseconds wait(
       std::min(GetQueryInteger(request, "wait_ms"), kMaxWaitMilliseconds));
   if (wait.count() == 0) return CallMethod(gateway, &Coordinator::GetJob, job_id);
-  if (!long_poll_slots.try_acquire()) {
-    HttpResponse response = HttpResponse::FromError(
-        Error(ErrorCode::kUnavailable, "{} long polls are already waiting", kMaxLongPolls));
-    response.headers["Connection"] = "close";
-    return response;
+  std::shared_ptr<void> slot;
+  if (long_poll_slots.try_acquire()) {
+    slot = MakeReleaseHandle([&] { long_poll_slots.release(); });
+  } else {
+    wait = std::min(wait, kShortenedWait);
   }
-  const auto slot = MakeReleaseHandle([&] { long_poll_slots.release(); });
-  return HttpResponse::FromJson(gateway.Call(
+  HttpResponse response = HttpResponse::FromJson(gateway.Call(
       [job_id, revision, wait](Coordinator& coordinator, Coordinator::Reply reply) {
         coordinator.WaitForJob(job_id, revision, wait, std::move(reply));
       },
       wait));
+  if (!slot) response.headers["Connection"] = "close";
+  return response;
 }
 
 void RegisterJobRoutes(HttpServer& server, CoordinatorGateway& gateway,
                        const AllowedRoots& allowed_roots) {
   server.AddRoute("POST", "/v1/jobs", [&gateway, allowed_roots](const HttpRequest& request) {
     const JobRequest job = JobRequest::Parse(ParseRequestBody(request.body.AsText()));
-    CHECK_ROOTS
+    CheckRoots(job.input.inputs, allowed_roots);
+    CheckRoots(job.input.validation_inputs, allowed_roots);
     return CallMethod(gateway, &Coordinator::SubmitJob, job);
   });
   server.AddRoute("GET", "/v1/jobs", [&gateway](const HttpRequest&) {

@@ -45,12 +45,12 @@ void JobHistory::AddJob(FinishedJob job, std::vector<MetaWrite>& writes) {
   const std::string job_id = job.status.at("job_id");
   writes.push_back({GetArchivedStatusKey(job_id), EncodeRecord(job.status)});
   job.status = SummarizeStatus(std::move(job.status));
-  writes.push_back({GetSummaryKey(finished_count_),
-                    EncodeRecord({{"finish_index", finished_count_},
-                                  {"sequence", job.sequence},
-                                  {"request_id", job.request_id},
-                                  {"request_digest", job.request_digest},
-                                  {"status", job.status}})});
+  writes.push_back(
+      {GetSummaryKey(finished_count_), EncodeRecord({{"finish_index", finished_count_},
+                                                     {"sequence", job.sequence},
+                                                     {"request_id", job.request_id},
+                                                     {"request_digest", job.request_digest},
+                                                     {"status", job.status}})});
   ++finished_count_;
   jobs_[job_id] = std::move(job);
   finish_order_.push_back(job_id);

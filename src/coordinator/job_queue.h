@@ -77,7 +77,7 @@ class JobQueue {
   std::unique_ptr<JobRun> run_;  // That of the first job of the queue.
   // A run that has reported its result. It cannot be destroyed inside that callback.
   std::unique_ptr<JobRun> finished_run_;
-  CallbackScope run_scope_;      // Cancelled when the first job finishes.
+  CallbackScope run_scope_;  // Cancelled when the first job finishes.
   CallbackScope scope_;
 };
 

@@ -12,20 +12,6 @@ constexpr uint32_t kMaxReplicaCount = 3;
 constexpr double kMinSeconds = 0.001;
 constexpr double kMaxSeconds = 365 * 24 * 3600;
 
-// Job records are stored and shown, so they must not contain "s3://KEY:SECRET@bucket".
-void RejectCredentials(const std::vector<std::string>& locations) {
-  for (const std::string& location : locations) {
-    const size_t scheme_end = location.find("://");
-    if (scheme_end == std::string::npos) continue;
-    const std::string_view rest = std::string_view(location).substr(scheme_end + 3);
-    // A secret key may contain a slash, so the '@' can follow what looks like the bucket.
-    if (rest.find('@') != std::string::npos && rest.find_first_of(":@") < rest.find('/')) {
-      throw Error(ErrorCode::kInvalidArgument,
-                  "an input URL must not contain credentials; set them in the nodes' environment");
-    }
-  }
-}
-
 WarmStart ParseWarmStart(const Json& json, const std::string& default_model) {
   const RequestFields fields(json, "warm_start", {"model", "version"});
   WarmStart warm_start{fields.GetString("model").value_or(default_model),
@@ -66,9 +52,7 @@ JobRequest JobRequest::Parse(const Json& json) {
   } catch (const Json::exception& error) {
     throw Error(ErrorCode::kInvalidArgument, "malformed input or options: {}", error.what());
   }
-  RejectCredentials(request.input.inputs);
-  RejectCredentials(request.input.validation_inputs);
-  ValidateInputOptions(request.input);
+  ValidateInputOptions(request.input);  // It also keeps credentials out of the stored record.
   ValidateOptions(request.options);
 
   request.replica_count =

@@ -29,11 +29,10 @@ class BlobService::State {
                 .on_fault_changed = [&link](const std::string& reason) { link.SetFault(reason); }}),
         exchange_(loop, network, executor, store_,
                   [this](const std::vector<Digest>& digests) { RequestLocations(digests); }) {
-    link_.SetHandler(Topic::kBlobs,
-                     {.on_session_started = scope_.Bind([this] { StartSession(); }),
-                      .on_packet = scope_.Bind([this](const Packet& packet) {
-                        ApplyOrders(ParseProto<proto::blob::Orders>(packet.header));
-                      })});
+    link_.SetHandler(Topic::kBlobs, {.on_session_started = scope_.Bind([this] { StartSession(); }),
+                                     .on_packet = scope_.Bind([this](const Packet& packet) {
+                                       ApplyOrders(ParseProto<proto::blob::Orders>(packet.header));
+                                     })});
   }
 
   BlobStore& GetStore() { return store_; }

@@ -72,8 +72,8 @@ class SimulatedDisk : public Disk {
     File& file = *FindFile(name);
     if (file.content.empty()) return;
     Buffer damaged = Buffer::CopyFrom(file.content.AsText());
-    damaged.mutable_data()[simulator_.DrawInteger(damaged.size())] ^=
-        std::byte{1} << simulator_.DrawInteger(8);
+    damaged.mutable_data()[simulator_.DrawInteger(damaged.size())] ^= std::byte{1}
+                                                                      << simulator_.DrawInteger(8);
     file.content = file.synced_content = damaged;
   }
 
