@@ -1,11 +1,13 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/command.h"
+#include "cli/generate_command.h"
 
 int main(int argc, char** argv) {
   CLI::App app("Distributed matrix factorization by stratified SGD", "dsgd");
   app.set_version_flag("--version", DSGD_VERSION);
   app.require_subcommand(1);
+  dsgd::AddGenerateCommand(app);
   try {
     app.parse(argc, argv);
   } catch (const CLI::RuntimeError& error) {

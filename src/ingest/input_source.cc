@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "ingest/sources/split.pb.h"
+#include "ingest/sources/file_source.h"
 #include "ingest/sources/synthetic_dataset.h"
 
 namespace dsgd {
@@ -38,14 +38,9 @@ class CombinedSource : public InputSource {
 
   InputListing ListSplits() const override {
     InputListing listing;
-    for (const bool is_validation : {false, true}) {
-      for (const std::string& input :
-           is_validation ? options_.validation_inputs : options_.inputs) {
-        if (!IsSyntheticInput(input))
-          throw Error(ErrorCode::kInvalidInput, "{}: not synthetic", input);
-        ListSyntheticSplits(ParseSyntheticSpec(input, objective_), is_validation, listing);
-      }
-    }
+    ListInputs(options_.inputs, /*is_validation=*/false, listing);
+    listing.fingerprint += "validation\n";
+    ListInputs(options_.validation_inputs, /*is_validation=*/true, listing);
     listing.fingerprint = Digest::Compute(listing.fingerprint).ToHex();
     return listing;
   }
@@ -56,6 +51,9 @@ class CombinedSource : public InputSource {
     if (!descriptor.ParseFromString(split.descriptor)) {
       throw Error(ErrorCode::kCorruption, "malformed split descriptor");
     }
+    if (!IsSyntheticInput(descriptor.location())) {
+      return ReadFileSplit(descriptor, options_, objective_, roots_, consume);
+    }
     const SyntheticDataset dataset(ParseSyntheticSpec(descriptor.location(), objective_));
     for (uint64_t chunk = descriptor.begin(); chunk < descriptor.end(); ++chunk) {
       consume(dataset.GenerateChunk(chunk));
@@ -64,6 +62,19 @@ class CombinedSource : public InputSource {
   }
 
  private:
+  void ListInputs(const std::vector<std::string>& inputs, bool is_validation,
+                  InputListing& listing) const {
+    std::vector<std::string> locations;
+    for (const std::string& input : inputs) {
+      if (IsSyntheticInput(input)) {
+        ListSyntheticSplits(ParseSyntheticSpec(input, objective_), is_validation, listing);
+      } else {
+        locations.push_back(input);
+      }
+    }
+    ListFileSplits(locations, is_validation, roots_, listing);
+  }
+
   InputOptions options_;
   Objective objective_;
   AllowedRoots roots_;

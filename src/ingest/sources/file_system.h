@@ -2,6 +2,7 @@
 #pragma once
 
 #include <arrow/filesystem/filesystem.h>
+#include <arrow/memory_pool.h>
 #include <arrow/result.h>
 
 #include <memory>

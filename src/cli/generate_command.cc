@@ -1,0 +1,103 @@
+#include "cli/generate_command.h"
+
+#include <CLI/CLI.hpp>
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "base/thread_pool.h"
+#include "ingest/sources/synthetic_dataset.h"
+#include "ingest/sources/synthetic_writer.h"
+
+namespace dsgd {
+namespace {
+
+struct GenerateArguments {
+  // The keys of a synthetic: source, which validates them. An empty value selects the default.
+  std::map<std::string, std::string> parameters;
+  std::string output_directory;
+  std::string format = "parquet";
+  std::pair<uint32_t, uint32_t> shard = {0, 1};
+  size_t thread_count = GetAvailableCpuCount();
+};
+
+SyntheticSpec MakeSpec(const GenerateArguments& arguments) {
+  std::string input = "synthetic:split=train";
+  for (const auto& [key, value] : arguments.parameters) {
+    if (!value.empty()) input += fmt::format(",{}={}", key, value);
+  }
+  return ParseSyntheticSpec(input, Objective::kRatings);
+}
+
+int RunGenerate(const GenerateArguments& arguments, const Output& output) {
+  const auto [shard_index, shard_count] = arguments.shard;
+  if (shard_index >= shard_count) {
+    throw Error(ErrorCode::kInvalidArgument, "--shard is {}/{}; expected I/N with 0 <= I < N",
+                shard_index, shard_count);
+  }
+  const SyntheticSpec spec = MakeSpec(arguments);
+  ThreadPool threads(arguments.thread_count);
+  const auto write_split = [&](bool is_test) {
+    SyntheticSpec split_spec = spec;
+    split_spec.is_test_split = is_test;
+    const auto directory =
+        std::filesystem::path(arguments.output_directory) / (is_test ? "test" : "train");
+    return WriteSyntheticShard(
+        split_spec,
+        {directory, arguments.format == "csv", arguments.shard.first, arguments.shard.second},
+        threads);
+  };
+  const uint64_t training_count = write_split(false);
+  const uint64_t test_count = write_split(true);
+
+  const SyntheticDataset dataset(spec);
+  const bool has_noise_floor = spec.kind == Objective::kRatings;
+  output.Print(
+      {{"source", FormatSyntheticSpec(spec)},
+       {"train_rating_count", training_count},
+       {"test_rating_count", test_count},
+       {"user_count", dataset.GetUserCount()},
+       {"item_count", dataset.GetItemCount()},
+       {"noise_rmse", has_noise_floor ? Json(spec.noise) : Json()}},
+      fmt::format(
+          "Wrote {} training and {} test rows to {}\nThe data set has {} users and {} items{}",
+          training_count, test_count, arguments.output_directory, dataset.GetUserCount(),
+          dataset.GetItemCount(),
+          has_noise_floor ? fmt::format("; its noise floor is RMSE {}", spec.noise) : ""));
+  return 0;
+}
+
+}  // namespace
+
+void AddGenerateCommand(CLI::App& app) {
+  auto arguments = std::make_shared<GenerateArguments>();
+  CLI::App* command =
+      AddCommand(app, "generate", "Write skewed synthetic data to DIR/train and DIR/test",
+                 [arguments](const Output& output) { return RunGenerate(*arguments, output); });
+  const auto add_parameter = [&](const std::string& key, const char* type, const char* help) {
+    std::string flag = "--" + key;
+    std::ranges::replace(flag, '_', '-');
+    return command->add_option(flag, arguments->parameters[key], help)->type_name(type);
+  };
+  add_parameter("ratings", "N", "Number of training rows")->required();
+  command->add_option("--output", arguments->output_directory, "Directory or s3:// prefix")
+      ->type_name("DIR")
+      ->required();
+  add_parameter("kind", "ratings|plays", "Kind of values (default: ratings)");
+  command->add_option("--format", arguments->format, "File format")
+      ->check(CLI::IsMember({"parquet", "csv"}))
+      ->capture_default_str();
+  add_parameter("seed", "S", "Random seed (default: 0)");
+  command->add_option("--shard", arguments->shard, "Write only part I (0-based) of N")
+      ->delimiter('/')
+      ->type_name("I/N");
+  command->add_option("--threads", arguments->thread_count, "Threads (default: one per CPU)")
+      ->check(CLI::Range(1, 1024));
+  add_parameter("test_ratings", "N", "Approximate limit on test rows (default: 1000000)");
+  add_parameter("ratings_per_user", "N", "Mean ratings per user (default: 62)");
+  add_parameter("ratings_per_item", "N", "Mean ratings per item (default: 417)");
+  add_parameter("noise", "X", "Standard deviation of the noise in ratings (default: 0.5)");
+  add_parameter("hit_share", "X", "Share of the rows that one extra item takes (default: 0)");
+}
+
+}  // namespace dsgd
