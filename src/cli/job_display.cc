@@ -1,0 +1,114 @@
+#include "cli/job_display.h"
+
+#include <fmt/format.h>
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <nlohmann/json.hpp>
+
+#include "cli/text_format.h"
+
+namespace dsgd {
+namespace {
+
+constexpr size_t kBarWidth = 16;
+
+// Returns 0 for a field that the job has not reported yet.
+double GetNumber(const Json& status, const char* path) {
+  const Json value = status.value(Json::json_pointer(path), Json());
+  return value.is_number() ? value.get<double>() : 0;
+}
+
+size_t GetTerminalWidth() {
+  winsize size{};
+  return ioctl(STDERR_FILENO, TIOCGWINSZ, &size) == 0 && size.ws_col > 0 ? size.ws_col : 100;
+}
+
+std::string FormatBar(const Json& status) {
+  const double fraction =
+      GetNumber(status, "/epochs_committed") / std::max(1.0, GetNumber(status, "/epochs_planned"));
+  return fmt::format("[{:.<{}}]", std::string(std::min(fraction, 1.0) * kBarWidth, '#'), kBarWidth);
+}
+
+}  // namespace
+
+void AddProgressOption(CLI::App& command, ProgressFormat& format) {
+  const std::vector<std::string> names = {"auto", "bar", "plain", "json", "none"};
+  const auto set_format = [names, &format](const std::string& name) {
+    format = static_cast<ProgressFormat>(std::ranges::find(names, name) - names.begin());
+  };
+  command.add_option_function<std::string>("--progress", set_format, "Format of progress on stderr")
+      ->check(CLI::IsMember(names))
+      ->default_str("auto");
+}
+
+ProgressDisplay::ProgressDisplay(ProgressFormat format) : format_(format) {
+  if (format == ProgressFormat::kAuto) {
+    format_ = isatty(STDERR_FILENO) != 0 ? ProgressFormat::kBar : ProgressFormat::kPlain;
+  }
+}
+
+ProgressDisplay::~ProgressDisplay() {
+  if (format_ == ProgressFormat::kBar && !shown_step_.empty()) std::fputc('\n', stderr);
+}
+
+void ProgressDisplay::Update(const Json& status) {
+  const std::string step =
+      fmt::format("{} {}", status.value("state", ""), GetNumber(status, "/epochs_committed"));
+  const bool is_new_step = std::exchange(shown_step_, step) != step;
+  std::string text;
+  if (format_ == ProgressFormat::kBar) {
+    const std::string line = FormatBar(status) + " " + DescribeJobProgress(status);
+    text = fmt::format("\r{:.{}}\x1b[K", line, GetTerminalWidth() - 1);
+  } else if (format_ == ProgressFormat::kPlain && is_new_step) {
+    text = DescribeJobProgress(status) + "\n";
+  } else if (format_ == ProgressFormat::kJson && is_new_step) {
+    text = status.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
+  }
+  std::fputs(text.c_str(), stderr);  // Unlike fmt::print, it does not throw if stderr is closed.
+}
+
+std::string DescribeJobProgress(const Json& status) {
+  const std::string state = status.value("state", "");
+  const double planned = GetNumber(status, "/epochs_planned");
+  const double committed = GetNumber(status, "/epochs_committed");
+  const double train_seconds = GetNumber(status, "/seconds/train");
+  std::string line = state;
+  if (planned > 0) line += fmt::format("  epoch {}/{}", committed, planned);
+  if (const Json validation = status.value("validation", Json()); !validation.empty()) {
+    line += "  " + FormatValue(validation);
+  } else if (const Json history = status.value("history", Json()); !history.empty()) {
+    line += "  loss " + FormatValue(history.back().value("training_loss", Json()));
+  }
+  if (committed > 0 && train_seconds > 0) {
+    const double epoch_seconds = train_seconds / committed;
+    line += fmt::format("  {} ratings/s",
+                        FormatCount(GetNumber(status, "/rating_count") / epoch_seconds));
+    if (state == "training" && planned > committed) {
+      line += "  ETA " + FormatDuration((planned - committed) * epoch_seconds);
+    }
+  }
+  return line;
+}
+
+int PrintJobStatus(const Json& status, const Output& output) {
+  std::string text;
+  for (const char* key : {"job_id", "state", "model", "version", "output", "digest", "rating_count",
+                          "grid_size", "epochs_committed", "validation", "seconds"}) {
+    if (const Json value = status.value(key, Json()); !value.empty()) {
+      text += fmt::format("{:18}{}\n", key, FormatValue(value));
+    }
+  }
+  for (const char* key : {"duplicate_count", "skipped_row_count", "unknown_validation_count"}) {
+    if (const double count = GetNumber(status, (std::string("/dataset/") + key).c_str())) {
+      text += fmt::format("{:17} {:.0f}\n", key, count);
+    }
+  }
+  output.Print(status, text);
+  if (status.at("state") != "failed") return 0;
+  fmt::print(stderr, "error: {}\n", FormatValue(status.value("error", Json())));
+  return kExitFailure;
+}
+
+}  // namespace dsgd

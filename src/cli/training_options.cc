@@ -1,0 +1,80 @@
+#include "cli/training_options.h"
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/thread_pool.h"
+
+namespace dsgd {
+namespace {
+
+constexpr size_t kMaxThreadCount = 4096;
+
+// Adds --`key`, whose first choice is the default. TrainingOptions' JSON form maps names to values.
+void AddChoiceOption(CLI::App& command, const std::string& key,
+                     const std::vector<std::string>& choices, const std::string& description,
+                     TrainingOptions& options) {
+  const auto set_choice = [key, &options](std::string choice) {
+    std::ranges::replace(choice, '-', '_');
+    from_json(Json::object({{key, choice}}), options);
+  };
+  command.add_option_function<std::string>("--" + key, set_choice, description)
+      ->transform(CLI::IsMember(choices, CLI::ignore_case))
+      ->default_str(choices.front());
+}
+
+}  // namespace
+
+void AddColumnOptions(CLI::App& command, InputOptions& input) {
+  CLI::App& group = *command.add_option_group("Input");
+  group.add_option("--user-column", input.user_column, "Name or 0-based index (default: user_id)");
+  group.add_option("--item-column", input.item_column, "Name or 0-based index (default: item_id)");
+  group.add_option("--value-column", input.value_column, "Name or 0-based index (default: value)");
+  group.add_option("--max-skipped-rows", input.max_skipped_rows,
+                   "Malformed rows that may be skipped before the command fails")
+      ->capture_default_str();
+}
+
+void AddTrainingOptions(CLI::App& command, InputOptions& input, TrainingOptions& options) {
+  command
+      .add_option("INPUT", input.inputs,
+                  "A file, a directory, an s3:// prefix or synthetic:ratings=N,seed=S")
+      ->required();
+  AddColumnOptions(command, input);
+
+  CLI::App& training = *command.add_option_group("Training");
+  AddChoiceOption(training, "objective", {"ratings", "plays"},
+                  "Explicit ratings, or play counts to rank by", options);
+  training.add_option("--rank", options.rank, "Factors per row")->capture_default_str();
+  training.add_option("--epochs", options.epochs, "Passes over the data (default: by the data)");
+  training.add_option("--seed", options.seed, "Seed of all random choices")->capture_default_str();
+  training.add_option("--grid-size", options.grid_size,
+                      "Number of user stripes and item columns (default: by the data)");
+  training.add_option("--learning-rate", options.learning_rate,
+                      "Step size (default: by the objective)");
+  training.add_option("--regularization", options.regularization,
+                      "L2 penalty (default: by the objective)");
+  training
+      .add_option("--validation", input.validation_inputs,
+                  "Held-out input, whose metric is reported per epoch; may be repeated")
+      ->allow_extra_args(false);
+  training.add_option("--validation-fraction", options.validation_fraction,
+                      "Fraction of the input's pairs to hold out");
+  training.add_option("--early-stopping", options.early_stopping_epochs,
+                      "Stop after this many epochs without a better validation metric");
+
+  CLI::App& comparison = *command.add_option_group("Textbook DSGD, for comparison");
+  AddChoiceOption(comparison, "partitioning", {"balanced", "equal-width"},
+                  "equal-width gives each block the same number of rows", options);
+  AddChoiceOption(comparison, "rotation", {"sparse", "whole-column"},
+                  "whole-column sends every item row to every worker", options);
+}
+
+void AddThreadsOption(CLI::App& command, size_t& thread_count) {
+  thread_count = GetAvailableCpuCount();
+  command.add_option("--threads", thread_count, "Threads to use (default: one per CPU)")
+      ->check(CLI::Range(size_t{1}, kMaxThreadCount));
+}
+
+}  // namespace dsgd

@@ -1,0 +1,54 @@
+// Read access to the rows of one model version, wherever it is stored.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/executor.h"
+#include "base/id.h"
+#include "base/json.h"
+#include "model/shard.h"
+
+namespace dsgd {
+
+// Consecutive rows of one part, as float32 in the input's units. It is valid during one visit.
+struct FactorBatch {
+  size_t size() const { return biases.size(); }
+  IdView GetId(size_t row) const { return (*ids)[first_id + row]; }
+
+  const IdColumn* ids = nullptr;
+  size_t first_id = 0;
+  std::span<const float> features;  // `rank` values per row.
+  std::span<const float> biases;
+};
+
+using IdFilter = std::function<bool(IdView)>;
+using BatchVisitor = std::function<void(const FactorBatch&)>;
+
+// Thread-safe. A method returns rows of the version that GetMetadata describes, or throws.
+class FactorSource {
+ public:
+  virtual ~FactorSource() = default;
+
+  // The content of model.json.
+  virtual const Json& GetMetadata() const = 0;
+  virtual uint32_t GetPartCount() const = 0;
+
+  // Visits the rows of `part` in order, in batches that fit in the CPU's cache. If `is_needed` is
+  // set, it may skip rows whose ids do not satisfy it.
+  virtual void ScanPart(Side side, uint32_t part, const IdFilter& is_needed,
+                        const BatchVisitor& visit) const = 0;
+};
+
+// Opens a model directory, local or on S3. Throws kNotFound if `location` has no model.json.
+std::unique_ptr<FactorSource> OpenModelDirectory(const std::string& location);
+
+// Returns the encoded shards of `source`, for a warm start.
+std::vector<Buffer> RebuildShards(const FactorSource& source, Executor& executor);
+
+}  // namespace dsgd

@@ -1,0 +1,24 @@
+// The names in a model directory (docs/formats.md).
+#pragma once
+
+#include <fmt/format.h>
+
+#include <cstdint>
+#include <string>
+
+#include "model/shard.h"
+
+namespace dsgd {
+
+inline constexpr const char* kMetadataFileName = "model.json";
+
+inline std::string GetTableName(Side side) {
+  return side == Side::kUsers ? "users.parquet" : "items.parquet";
+}
+
+// Returns the path of a stripe's part, relative to the model directory.
+inline std::string GetPartPath(Side side, uint32_t stripe) {
+  return fmt::format("{}/part-{:05}.parquet", GetTableName(side), stripe);
+}
+
+}  // namespace dsgd
