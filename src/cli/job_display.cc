@@ -38,7 +38,8 @@ void AddProgressOption(CLI::App& command, ProgressFormat& format) {
   const auto set_format = [names, &format](const std::string& name) {
     format = static_cast<ProgressFormat>(std::ranges::find(names, name) - names.begin());
   };
-  command.add_option_function<std::string>("--progress", set_format, "Format of progress on stderr")
+  command
+      .add_option_function<std::string>("--progress", set_format, "Format of progress on stderr")
       ->check(CLI::IsMember(names))
       ->default_str("auto");
 }

@@ -8,9 +8,9 @@
 
 namespace dsgd {
 
-std::string FormatCount(double count);        // "12.3M"
-std::string FormatBytes(double byte_count);   // "1.50 GB"
-std::string FormatDuration(double seconds);   // "0.42s", "3m05s", "2h10m"
+std::string FormatCount(double count);       // "12.3M"
+std::string FormatBytes(double byte_count);  // "1.50 GB"
+std::string FormatDuration(double seconds);  // "0.42s", "3m05s", "2h10m"
 
 // Returns one line. An object becomes "key value" pairs, and control characters are escaped.
 std::string FormatValue(const Json& value);

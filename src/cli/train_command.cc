@@ -1,11 +1,10 @@
-#include "cli/train_command.h"
-
 #include <CLI/CLI.hpp>
 #include <chrono>
 #include <nlohmann/json.hpp>
 
 #include "base/event_loop.h"
 #include "base/thread_pool.h"
+#include "cli/client_commands.h"
 #include "cli/job_display.h"
 #include "cli/training_options.h"
 #include "client/factor_source.h"

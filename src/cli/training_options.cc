@@ -31,8 +31,9 @@ void AddColumnOptions(CLI::App& command, InputOptions& input) {
   group.add_option("--user-column", input.user_column, "Name or 0-based index (default: user_id)");
   group.add_option("--item-column", input.item_column, "Name or 0-based index (default: item_id)");
   group.add_option("--value-column", input.value_column, "Name or 0-based index (default: value)");
-  group.add_option("--max-skipped-rows", input.max_skipped_rows,
-                   "Malformed rows that may be skipped before the command fails")
+  group
+      .add_option("--max-skipped-rows", input.max_skipped_rows,
+                  "Malformed rows that may be skipped before the command fails")
       ->capture_default_str();
 }
 

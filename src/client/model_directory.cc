@@ -1,5 +1,6 @@
 // Reads the Parquet parts of a model directory.
 #include <arrow/io/interfaces.h>
+#include <arrow/memory_pool.h>
 #include <arrow/util/key_value_metadata.h>
 #include <parquet/column_page.h>
 #include <parquet/column_reader.h>

@@ -22,7 +22,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Throws unless WriteModel could have created `relative_path`.
+// Throws unless a model writer could have created `relative_path`.
 void RequireModelEntry(const std::string& location, const std::string& relative_path,
                        bool is_directory) {
   static const std::regex directory_pattern(R"((users|items)\.parquet)");
@@ -36,6 +36,13 @@ void RequireModelEntry(const std::string& location, const std::string& relative_
 
 ModelOutput::WriteContent MakeTextWriter(const std::string& text) {
   return [&text](const auto& sink) { ThrowIfFailed(sink->Write(text), kMetadataFileName); };
+}
+
+bool IsMountPoint(const fs::path& directory) {
+  constexpr uint64_t kMountRootAttribute = 0x2000;  // STATX_ATTR_MOUNT_ROOT, since Linux 5.8.
+  struct statx status{};
+  return statx(AT_FDCWD, directory.c_str(), 0, 0, &status) == 0 &&
+         (status.stx_attributes & kMountRootAttribute) != 0;
 }
 
 // An advisory lock on a directory, which the kernel releases when the process dies.
@@ -63,7 +70,8 @@ class LocalOutput : public ModelOutput {
   explicit LocalOutput(fs::path target)
       : target_(std::move(target)),
         staging_prefix_(fmt::format(".{}.dsgd-partial-", target_.filename().string())),
-        staging_(target_.parent_path() / (staging_prefix_ + std::to_string(std::random_device()()))) {
+        staging_(target_.parent_path() /
+                 (staging_prefix_ + std::to_string(std::random_device()()))) {
     RequireReplaceableTarget();
     std::error_code error;
     fs::create_directories(staging_, error);
@@ -109,11 +117,10 @@ class LocalOutput : public ModelOutput {
     if (!fs::is_directory(target_)) {
       throw Error(ErrorCode::kConflict, "the output {} exists and is not a directory", location);
     }
-    struct statx status{};
-    if (statx(AT_FDCWD, target_.c_str(), 0, 0, &status) == 0 &&
-        (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0) {
+    if (IsMountPoint(target_) || fs::equivalent(target_, ".")) {
       throw Error(ErrorCode::kConflict,
-                  "the output {} is a mount point, which cannot be renamed; use a subdirectory",
+                  "the output {} is a mount point or the working directory, which cannot be "
+                  "replaced atomically; choose a subdirectory",
                   location);
     }
     for (const auto& entry : fs::recursive_directory_iterator(target_)) {

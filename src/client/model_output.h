@@ -17,7 +17,8 @@ class ModelOutput {
   using WriteContent = std::function<void(const std::shared_ptr<arrow::io::OutputStream>&)>;
 
   // Fails at once, with kConflict or kIo, if `location` is not writable or holds anything but a
-  // model. A local model is replaced on commit. One on S3 is refused, since S3 has no atomic rename.
+  // model. A local model is replaced on commit. One on S3 is refused, since S3 has no atomic
+  // rename.
   static std::unique_ptr<ModelOutput> Open(const std::string& location);
 
   // Discards what was written but not committed.

@@ -2,6 +2,7 @@
 
 #include <arrow/buffer.h>
 #include <arrow/io/interfaces.h>
+#include <arrow/memory_pool.h>
 #include <arrow/util/key_value_metadata.h>
 #include <parquet/column_page.h>
 #include <parquet/column_writer.h>
@@ -125,7 +126,8 @@ class PartWriter {
       values[row] = static_cast<int64_t>(id.bits);
       const bool is_negative = id_type_ == IdType::kInt64 && values[row] < 0;
       if (id.kind != (is_negative ? IdKind::kNegative : IdKind::kUnsigned)) {
-        throw Error(ErrorCode::kCorruption, "id {:?} does not fit the model's id type", id.ToText());
+        throw Error(ErrorCode::kCorruption, "id {:?} does not fit the model's id type",
+                    id.ToText());
       }
     }
     return WriteColumn<parquet::Int64Writer>(values, chunk);

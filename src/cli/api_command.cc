@@ -1,0 +1,38 @@
+#include "cli/api_command.h"
+
+#include <CLI/CLI.hpp>
+
+namespace dsgd {
+
+void ClusterArguments::AddOptions(CLI::App& command) {
+  command.add_option("--cluster", config_path, "The cluster's cluster.json")
+      ->envname("DSGD_CLUSTER");
+  command
+      .add_option("--cluster-timeout", timeout_seconds,
+                  "Seconds without a leader after which the command exits with code 3")
+      ->envname("DSGD_CLUSTER_TIMEOUT")
+      ->check(CLI::Range(0.01, 1e6))
+      ->capture_default_str();
+}
+
+std::unique_ptr<ApiClient> ClusterArguments::Connect() const {
+  if (config_path.empty()) {
+    throw Error(ErrorCode::kInvalidArgument,
+                "no cluster was given; pass --cluster FILE or set DSGD_CLUSTER");
+  }
+  return std::make_unique<ApiClient>(ClusterConfig::Read(config_path),
+                                     Milliseconds(static_cast<int64_t>(timeout_seconds * 1000)));
+}
+
+CLI::App& AddApiCommand(CLI::App& parent, const std::string& name, const std::string& description,
+                        std::function<int(ApiClient&, const Output&)> run) {
+  auto cluster = std::make_shared<ClusterArguments>();
+  CLI::App& command =
+      *AddCommand(parent, name, description, [cluster, run = std::move(run)](const Output& output) {
+        return run(*cluster->Connect(), output);
+      });
+  cluster->AddOptions(command);
+  return command;
+}
+
+}  // namespace dsgd

@@ -1,0 +1,27 @@
+// What the commands that call a cluster share.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "cli/command.h"
+#include "client/api_client.h"
+
+namespace dsgd {
+
+struct ClusterArguments {
+  // Adds --cluster and --cluster-timeout. This object must outlive `command`.
+  void AddOptions(CLI::App& command);
+  // Throws kInvalidArgument if no cluster was named.
+  std::unique_ptr<ApiClient> Connect() const;
+
+  std::string config_path;
+  double timeout_seconds = 15;
+};
+
+// As AddCommand, for a command that always needs a cluster.
+CLI::App& AddApiCommand(CLI::App& parent, const std::string& name, const std::string& description,
+                        std::function<int(ApiClient&, const Output&)> run);
+
+}  // namespace dsgd

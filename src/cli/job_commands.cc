@@ -1,0 +1,172 @@
+#include <CLI/CLI.hpp>
+#include <nlohmann/json.hpp>
+
+#include "cli/api_command.h"
+#include "cli/client_commands.h"
+#include "cli/job_display.h"
+#include "cli/text_format.h"
+#include "cli/training_options.h"
+#include "client/cluster_model.h"
+
+namespace dsgd {
+namespace {
+
+// A job outlives an outage, so a wait tolerates one this many times longer than other calls do.
+constexpr int kWaitTimeoutFactor = 20;
+
+struct SubmitArguments {
+  InputOptions input;
+  TrainingOptions options;
+  Json request = Json::object();  // The fields of the job request that were given as options.
+  std::string warm_start;
+  bool should_wait = false;
+  ProgressFormat progress_format = ProgressFormat::kAuto;
+};
+
+Json FollowJob(ApiClient& client, Json status, ProgressFormat format) {
+  ProgressDisplay display(format);
+  return WaitForJob(client, std::move(status), kWaitTimeoutFactor * client.GetTimeout(),
+                    [&](const Json& update) { display.Update(update); });
+}
+
+Json CreateJobRequest(SubmitArguments arguments) {
+  ValidateOptions(arguments.options);
+  MakeInputPathsAbsolute(arguments.input);
+  Json request = std::move(arguments.request);
+  request["input"] = arguments.input;
+  request["options"] = arguments.options;
+  request.emplace("request_id", GenerateRequestId());
+  if (!arguments.warm_start.empty()) {
+    const auto reference = ModelReference::Parse(arguments.warm_start);
+    request["warm_start"]["model"] = reference.name;
+    if (reference.version) request["warm_start"]["version"] = *reference.version;
+  }
+  return request;
+}
+
+int RunSubmit(const SubmitArguments& arguments, ApiClient& client, const Output& output) {
+  const Json request = CreateJobRequest(arguments);
+  try {
+    Json status = client.Post("/v1/jobs", request);
+    if (arguments.should_wait) status = FollowJob(client, status, arguments.progress_format);
+    return PrintJobStatus(status, output);
+  } catch (const Error& error) {
+    if (error.GetCode() != ErrorCode::kUnavailable) throw;
+    throw Error(error.GetCode(), "{}; the outcome is unknown, so retry with --request-id {}",
+                error.what(), FormatValue(request.at("request_id")));
+  }
+}
+
+// Adds an option that sets the field at `path` of `request`. The coordinator validates the value
+// and knows the default.
+template <typename Value>
+CLI::Option* AddRequestField(CLI::App& command, const std::string& name, const std::string& path,
+                             const std::string& description, Json& request) {
+  const auto set_field = [path, &request](const Value& value) {
+    if constexpr (std::is_floating_point_v<Value>) {
+      if (!std::isfinite(value)) throw CLI::ValidationError(path.substr(1), "must be finite");
+    }
+    request[Json::json_pointer(path)] = value;
+  };
+  return command.add_option_function<Value>(name, set_field, description);
+}
+
+void AddSubmitCommand(CLI::App& app) {
+  auto arguments = std::make_shared<SubmitArguments>();
+  CLI::App& command = AddApiCommand(app, "submit", "Train on a cluster and commit a model version",
+                                    [arguments](ApiClient& client, const Output& output) {
+                                      return RunSubmit(*arguments, client, output);
+                                    });
+  Json& request = arguments->request;
+  AddRequestField<std::string>(command, "--model", "/model", "Name of the model", request)
+      ->required();
+  command.add_flag("--wait", arguments->should_wait, "Return when the job is committed or failed");
+  AddProgressOption(command, arguments->progress_format);
+  AddTrainingOptions(command, arguments->input, arguments->options);
+
+  CLI::App& job = *command.add_option_group("Job");
+  AddRequestField<std::string>(job, "--request-id", "/request_id",
+                               "A repeated id returns the first job (default: random)", request);
+  AddRequestField<uint32_t>(job, "--replicas", "/replicas",
+                            "Copies of each segment during training (default: 3)", request);
+  job.add_option("--warm-start", arguments->warm_start,
+                 "Start from the rows of NAME or NAME@VERSION, matched by id");
+  AddRequestField<double>(job, "--deadline", "/deadline_seconds",
+                          "Fail the job this many seconds after submission", request);
+  AddRequestField<double>(job, "--checkpoint-interval", "/checkpoint_interval_seconds",
+                          "Seconds between disk checkpoints", request);
+  AddRequestField<double>(job, "--quality-threshold", "/quality_gate/threshold",
+                          "Fail if the validation RMSE is above, or NDCG@10 below, this", request);
+  AddRequestField<double>(job, "--max-regression", "/quality_gate/max_regression",
+                          "Fail if that metric is worse than the current version's by more than "
+                          "this fraction",
+                          request);
+  AddRequestField<uint32_t>(job, "--keep-versions", "/keep_versions",
+                            "After the commit, delete all but this many versions", request);
+}
+
+// Adds a command whose one argument is a job id. `run` receives the job's API path.
+CLI::App& AddJobCommand(CLI::App& group, const std::string& name, const std::string& description,
+                        std::function<int(const std::string&, ApiClient&, const Output&)> run) {
+  auto job_id = std::make_shared<std::string>();
+  CLI::App& command =
+      AddApiCommand(group, name, description,
+                    [job_id, run = std::move(run)](ApiClient& client, const Output& output) {
+                      return run(GetJobPath(*job_id), client, output);
+                    });
+  command.add_option("JOB", *job_id, "The job id that submit printed")->required();
+  return command;
+}
+
+int ListJobs(ApiClient& client, const Output& output) {
+  const Json jobs = client.Get("/v1/jobs");
+  output.Print(jobs, FormatTable(jobs, {"job_id", "state", "model", "version", "epochs_committed",
+                                        "validation", "error"}));
+  return 0;
+}
+
+// The query itself succeeds whatever the job's state.
+int ShowJob(const std::string& path, ApiClient& client, const Output& output) {
+  PrintJobStatus(client.Get(path), output);
+  return 0;
+}
+
+int CancelJob(const std::string& path, ApiClient& client, const Output& output) {
+  const Json status = client.Post(path + "/cancel", Json::object());
+  if (status.at("state") == "committed") {
+    throw Error(ErrorCode::kConflict, "the job has already committed version {}",
+                FormatValue(status.at("version")));
+  }
+  output.Print(status, fmt::format("{}: {}", FormatValue(status.at("state")),
+                                   FormatValue(status.at("error"))));
+  return 0;
+}
+
+int ShowLedger(const std::string& path, ApiClient& client, const Output& output) {
+  const Json ledger = client.Get(path + "/ledger");
+  std::string text;
+  for (const Json& epoch : ledger.at("epochs")) text += FormatValue(epoch) + "\n";
+  output.Print(ledger, text);
+  return 0;
+}
+
+}  // namespace
+
+void AddJobCommands(CLI::App& app) {
+  AddSubmitCommand(app);
+  CLI::App& group = GetCommandGroup(app, "job", "Inspect and control jobs");
+  AddApiCommand(group, "list", "List jobs, oldest first", ListJobs);
+  AddJobCommand(group, "status", "Show a job", ShowJob);
+  auto format = std::make_shared<ProgressFormat>(ProgressFormat::kAuto);
+  const auto wait_for_job = [format](const std::string& path, ApiClient& client,
+                                     const Output& output) {
+    return PrintJobStatus(FollowJob(client, client.Get(path), *format), output);
+  };
+  AddProgressOption(
+      AddJobCommand(group, "wait", "Wait until a job is committed or failed", wait_for_job),
+      *format);
+  AddJobCommand(group, "cancel", "Fail a queued or running job", CancelJob);
+  AddJobCommand(group, "ledger", "Show what each committed epoch trained", ShowLedger);
+}
+
+}  // namespace dsgd

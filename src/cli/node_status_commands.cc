@@ -1,0 +1,46 @@
+#include <CLI/CLI.hpp>
+#include <nlohmann/json.hpp>
+
+#include "cli/api_command.h"
+#include "cli/client_commands.h"
+#include "cli/text_format.h"
+
+namespace dsgd {
+namespace {
+
+struct DrainArguments {
+  std::string node;
+  bool should_undo = false;
+};
+
+int ShowCluster(ApiClient& client, const Output& output) {
+  const Json cluster = client.Get("/v1/cluster");
+  output.Print(cluster, fmt::format("{}\n\nunder-replicated shards: {}",
+                                    FormatTable(cluster.at("nodes"),
+                                                {"name", "role", "state", "pid", "is_leader"}),
+                                    FormatValue(cluster.at("under_replicated"))));
+  return 0;
+}
+
+int DrainNode(const DrainArguments& arguments, ApiClient& client, const Output& output) {
+  const Json node = client.Post("/v1/nodes/" + EncodeUrlComponent(arguments.node) + "/drain",
+                                {{"draining", !arguments.should_undo}});
+  output.Print(node, FormatValue(node));
+  return 0;
+}
+
+}  // namespace
+
+void AddNodeStatusCommands(CLI::App& app) {
+  CLI::App& group = GetCommandGroup(app, "cluster", "Run and inspect a cluster");
+  AddApiCommand(group, "status", "List the nodes, with workers in ring order", ShowCluster);
+  auto arguments = std::make_shared<DrainArguments>();
+  CLI::App& drain = AddApiCommand(group, "drain", "Move work and shards off a node",
+                                  [arguments](ApiClient& client, const Output& output) {
+                                    return DrainNode(*arguments, client, output);
+                                  });
+  drain.add_option("NODE", arguments->node, "Name of the node")->required();
+  drain.add_flag("--undo", arguments->should_undo, "Return the node to service");
+}
+
+}  // namespace dsgd

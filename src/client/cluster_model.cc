@@ -1,0 +1,172 @@
+#include "client/cluster_model.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/event_loop.h"
+
+namespace dsgd {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr Milliseconds kLeaseRenewalInterval = 15s;
+constexpr Milliseconds kLeaseRenewalTimeout = 3s;
+constexpr Milliseconds kRetryInterval = 200ms;
+// It doubles with each round over the holders, so a slow disk delays a read but does not fail it.
+constexpr Milliseconds kFirstStallTimeout = 1s;
+constexpr Milliseconds kMaxStallTimeout = 30s;
+// A query scans users and then items. This much of the model is downloaded only once.
+constexpr size_t kCacheBytes = size_t{128} << 20;
+constexpr size_t kBatchValueCount = size_t{64} << 10;
+
+}  // namespace
+
+ModelReference ModelReference::Parse(const std::string& text) {
+  const size_t separator = text.find('@');
+  ModelReference reference{text.substr(0, separator)};
+  if (separator == std::string::npos || text.substr(separator) == "@latest") return reference;
+  const IdView version = IdView::FromText(std::string_view(text).substr(separator + 1));
+  if (version.kind != IdKind::kUnsigned || version.bits == 0) {
+    throw Error(ErrorCode::kInvalidArgument, "expected NAME or NAME@VERSION, got {:?}", text);
+  }
+  reference.version = version.bits;
+  return reference;
+}
+
+ClusterModel::ClusterModel(ApiClient& client, const ModelReference& reference)
+    : client_(client), name_(reference.name) {
+  const Json manifest =
+      AcquireLease(reference.version ? std::to_string(*reference.version) : "latest", std::nullopt);
+  version_ = manifest.at("version");
+  metadata_ = std::make_unique<Json>(manifest.at("metadata"));
+  for (const Json& shard : manifest.at("shards")) {
+    shard_digests_.push_back(Digest::ParseHex(shard.at("digest").get<std::string>()));
+  }
+  if (ComputeModelDigest(shard_digests_).ToHex() != metadata_->at("digest").get<std::string>()) {
+    throw Error(ErrorCode::kCorruption, "the shards of {}@{} do not match its digest", name_,
+                version_);
+  }
+  StoreHolders(manifest);
+  renewal_thread_ = std::jthread([this](const std::stop_token& stop) {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any stopped;
+    while (!stopped.wait_for(lock, stop, kLeaseRenewalInterval,
+                             [&] { return stop.stop_requested(); })) {
+      RenewLease();
+    }
+  });
+}
+
+ClusterModel::~ClusterModel() = default;
+
+Json ClusterModel::AcquireLease(const std::string& version,
+                                std::optional<Milliseconds> timeout) const {
+  return client_.Send({.method = "POST",
+                       .path = fmt::format("{}/versions/{}/leases", GetModelPath(name_), version),
+                       .body = Json{{"lease_id", lease_id_}}.dump(),
+                       .timeout = timeout});
+}
+
+void ClusterModel::StoreHolders(const Json& manifest) const {
+  std::vector<std::vector<std::string>> holders(shard_digests_.size());
+  for (size_t stripe = 0; stripe < holders.size(); ++stripe) {
+    manifest.at("shards").at(stripe).at("holders").get_to(holders[stripe]);
+  }
+  const std::lock_guard lock(mutex_);
+  holders_ = std::move(holders);
+}
+
+// Threads that fail together share one request.
+void ClusterModel::RenewLease() const {
+  const std::lock_guard lock(renewal_mutex_);
+  if (Clock::now() - renewal_time_ < kRetryInterval) return;
+  try {
+    StoreHolders(AcquireLease(std::to_string(version_), kLeaseRenewalTimeout));
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
+    // The known holders serve shards without a leader. If they fail too, FetchShard reports it.
+  }
+  renewal_time_ = Clock::now();
+}
+
+std::vector<std::string> ClusterModel::RankHolders(uint32_t stripe) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::string> holders = holders_[stripe];
+  // The hash spreads the shards of one reader, and the readers of one shard, over the holders.
+  const uint64_t seed = HashBytes(lease_id_.data(), lease_id_.size(), stripe);
+  std::ranges::sort(holders, {}, [&](const std::string& holder) {
+    return std::pair(failure_counts_[holder], HashBytes(holder.data(), holder.size(), seed));
+  });
+  return holders;
+}
+
+Buffer ClusterModel::DownloadShard(uint32_t stripe, const std::string& holder,
+                                   Milliseconds stall_timeout) const {
+  const Digest& digest = shard_digests_[stripe];
+  const HttpResponse response = client_.GetHttpClient().Send(
+      {.url = fmt::format("https://{}/v1/blobs/{}", holder, digest.ToHex()),
+       .timeout = 0ms,
+       .stall_timeout = stall_timeout});
+  response.ThrowIfFailed();
+  if (Digest::Compute(response.body.AsText()) != digest) {
+    throw Error(ErrorCode::kCorruption, "its bytes do not match the digest {}", digest.ToHex());
+  }
+  return response.body;
+}
+
+Buffer ClusterModel::FetchShard(uint32_t stripe) const {
+  const TimePoint deadline = Clock::now() + 2 * client_.GetTimeout();
+  std::string failure = "no node holds it";
+  for (auto stall_timeout = kFirstStallTimeout; Clock::now() < deadline;
+       stall_timeout = std::min(2 * stall_timeout, kMaxStallTimeout)) {
+    for (const std::string& holder : RankHolders(stripe)) {
+      try {
+        return DownloadShard(stripe, holder, stall_timeout);
+      } catch (const Error& error) {
+        failure = fmt::format("{}: {}", holder, error.what());
+        const std::lock_guard lock(mutex_);
+        ++failure_counts_[holder];
+      }
+    }
+    std::this_thread::sleep_for(kRetryInterval);
+    RenewLease();
+  }
+  throw Error(ErrorCode::kUnavailable, "cannot read shard {} of {}@{}: {}", stripe, name_, version_,
+              failure);
+}
+
+Buffer ClusterModel::FetchCachedShard(uint32_t stripe) const {
+  std::unique_lock lock(mutex_);
+  if (cached_shards_.contains(stripe)) return cached_shards_[stripe];
+  lock.unlock();
+  Buffer shard = FetchShard(stripe);
+  lock.lock();
+  if (cached_bytes_ + shard.size() <= kCacheBytes && cached_shards_.emplace(stripe, shard).second) {
+    cached_bytes_ += shard.size();
+  }
+  return shard;
+}
+
+void ClusterModel::ScanPart(Side side, uint32_t part, const IdFilter& is_needed,
+                            const BatchVisitor& visit) const {
+  const Shard shard = Shard::Decode(FetchCachedShard(part));
+  const IdColumn& ids = shard.GetTable(side).ids;
+  const size_t rank = shard.header.rank;
+  std::vector<float> biases(kBatchValueCount / rank);
+  std::vector<float> features(biases.size() * rank);
+  for (size_t first = 0; first < ids.size();) {
+    if (is_needed && !is_needed(ids[first])) {
+      ++first;
+      continue;
+    }
+    const auto batch_biases = std::span(biases).first(std::min(biases.size(), ids.size() - first));
+    const auto batch_features = std::span(features).first(batch_biases.size() * rank);
+    shard.ReadFactors(side, first, batch_features, batch_biases);
+    visit({&ids, first, batch_features, batch_biases});
+    first += batch_biases.size();
+  }
+}
+
+}  // namespace dsgd

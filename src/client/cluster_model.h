@@ -1,0 +1,69 @@
+// One committed version, read from the nodes that hold its shards.
+#pragma once
+
+#include <condition_variable>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "client/api_client.h"
+#include "client/factor_source.h"
+
+namespace dsgd {
+
+// "NAME" or "NAME@VERSION".
+struct ModelReference {
+  // Throws kInvalidArgument if the version is not a positive number or "latest".
+  static ModelReference Parse(const std::string& text);
+
+  std::string name;
+  std::optional<uint64_t> version;  // The newest if empty.
+};
+
+// Pins the version with a lease for as long as it exists, so that retention keeps the shards.
+class ClusterModel : public FactorSource {
+ public:
+  // `client` must outlive this object. Throws kNotFound for an unknown model or version.
+  ClusterModel(ApiClient& client, const ModelReference& reference);
+  ~ClusterModel() override;
+
+  uint64_t GetVersion() const { return version_; }
+
+  // Returns the shard after verifying its digest. It tries every holder and asks the leader for new
+  // ones, and throws kUnavailable once that has failed for twice the client's timeout.
+  Buffer FetchShard(uint32_t stripe) const;
+
+  const Json& GetMetadata() const override { return *metadata_; }
+  uint32_t GetPartCount() const override { return shard_digests_.size(); }
+  void ScanPart(Side side, uint32_t part, const IdFilter& is_needed,
+                const BatchVisitor& visit) const override;
+
+ private:
+  Json AcquireLease(const std::string& version, std::optional<Milliseconds> timeout) const;
+  void StoreHolders(const Json& manifest) const;
+  void RenewLease() const;
+  // Returns the holders of `stripe`, those that failed least often first.
+  std::vector<std::string> RankHolders(uint32_t stripe) const;
+  Buffer DownloadShard(uint32_t stripe, const std::string& holder,
+                       Milliseconds stall_timeout) const;
+  Buffer FetchCachedShard(uint32_t stripe) const;
+
+  ApiClient& client_;
+  const std::string name_;
+  const std::string lease_id_ = GenerateRequestId();
+  uint64_t version_ = 0;
+  std::unique_ptr<Json> metadata_;
+  std::vector<Digest> shard_digests_;
+
+  mutable std::mutex mutex_;
+  mutable std::vector<std::vector<std::string>> holders_;   // By stripe.
+  mutable std::map<std::string, uint64_t> failure_counts_;  // By holder.
+  mutable std::map<uint32_t, Buffer> cached_shards_;
+  mutable size_t cached_bytes_ = 0;
+  mutable std::mutex renewal_mutex_;
+  mutable std::chrono::steady_clock::time_point renewal_time_;
+  std::jthread renewal_thread_;
+};
+
+}  // namespace dsgd
