@@ -1,5 +1,6 @@
 #include <CLI/CLI.hpp>
 
+#include "cli/client_commands.h"
 #include "cli/command.h"
 #include "cli/generate_command.h"
 
@@ -8,6 +9,10 @@ int main(int argc, char** argv) {
   app.set_version_flag("--version", DSGD_VERSION);
   app.require_subcommand(1);
   dsgd::AddGenerateCommand(app);
+  dsgd::AddTrainCommand(app);
+  dsgd::AddJobCommands(app);
+  dsgd::AddModelCommands(app);
+  dsgd::AddNodeStatusCommands(app);
   try {
     app.parse(argc, argv);
   } catch (const CLI::RuntimeError& error) {

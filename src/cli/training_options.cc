@@ -70,6 +70,8 @@ void AddTrainingOptions(CLI::App& command, InputOptions& input, TrainingOptions&
                   "equal-width gives each block the same number of rows", options);
   AddChoiceOption(comparison, "rotation", {"sparse", "whole-column"},
                   "whole-column sends every item row to every worker", options);
+  AddChoiceOption(comparison, "scheduling", {"dataflow", "barrier"},
+                  "barrier makes `train` wait for all blocks after each sub-epoch", options);
 }
 
 void AddThreadsOption(CLI::App& command, size_t& thread_count) {
