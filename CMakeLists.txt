@@ -47,6 +47,8 @@ dsgd_add_module(net dsgd_base OpenSSL::SSL OpenSSL::Crypto CURL::libcurl anl)
 dsgd_add_module(storage dsgd_base)
 
 dsgd_add_module(model dsgd_base hwy::hwy)
+# Vectorizes element-wise loops, which leaves their results unchanged.
+target_compile_options(dsgd_model PRIVATE -fvect-cost-model=dynamic)
 
 dsgd_add_module(engine dsgd_model)
 

@@ -10,6 +10,10 @@ namespace dsgd {
 // The logical vector width that fixes the order of every sum, whatever the instruction set.
 inline constexpr uint32_t kLaneCount = 16;
 
+constexpr size_t PadToLanes(size_t count) {
+  return (count + kLaneCount - 1) / kLaneCount * kLaneCount;
+}
+
 struct RowState {
   float bias;                // Always 0 for plays.
   float inverse_sqrt_count;  // 1 / sqrt(training ratings of the row).
@@ -20,7 +24,7 @@ struct RowState {
 struct RowLayout {
   explicit constexpr RowLayout(uint32_t factor_count)
       : rank(factor_count),
-        padded_rank((factor_count + kLaneCount - 1) / kLaneCount * kLaneCount),
+        padded_rank(PadToLanes(factor_count)),
         row_bytes(padded_rank * sizeof(uint16_t) + sizeof(RowState)) {}
 
   RowState& GetState(std::byte* row) const {

@@ -1,0 +1,181 @@
+#include "model/basis.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/error.h"
+#include "model/matrix.h"
+#include "model/row_math.h"
+#include "model/statistics.h"
+
+namespace dsgd {
+namespace {
+
+using PaddedMatrix = google::protobuf::RepeatedField<float>;
+
+// The Gramians are an epoch old when they are used; averaging damps the resulting oscillation.
+constexpr double kPreviousGramianWeight = 0.3;
+// The ridge keeps Gramians invertible when there are fewer rows than dimensions.
+constexpr double kRelativeRidge = 1e-4;
+constexpr double kMinRidge = 1e-6;
+
+// Returns the averaged Gramian with its ridge. The previous one is diag(previous_spectrum).
+Matrix ReadGramian(size_t rank, std::span<const int64_t> triangle,
+                   std::span<const double> previous_spectrum) {
+  if (triangle.size() != rank * (rank + 1) / 2) {
+    throw Error(ErrorCode::kCorruption, "Gramian of {} values does not match rank {}",
+                triangle.size(), rank);
+  }
+  const double weight = previous_spectrum.empty() ? 1 : 1 - kPreviousGramianWeight;
+  Matrix gramian(rank);
+  double trace = 0;
+  for (size_t row = 0, index = 0; row < rank; ++row) {
+    for (size_t column = 0; column <= row; ++column) {
+      gramian[row][column] = gramian[column][row] = weight * FromFixedPoint(triangle[index++]);
+    }
+    if (!previous_spectrum.empty()) {
+      gramian[row][row] += kPreviousGramianWeight * previous_spectrum[row];
+    }
+    trace += gramian[row][row];
+  }
+  const double ridge = std::max(kRelativeRidge * trace / static_cast<double>(rank), kMinRidge);
+  for (size_t row = 0; row < rank; ++row) gramian[row][row] += ridge;
+  return gramian;
+}
+
+void WriteTransform(const RowLayout& layout, const Matrix& matrix, PaddedMatrix& transform) {
+  transform.Clear();
+  transform.resize(layout.padded_rank * layout.padded_rank, 0);
+  for (size_t row = 0; row < layout.rank; ++row) {
+    std::copy_n(matrix[row], layout.rank, transform.begin() + row * layout.padded_rank);
+  }
+}
+
+Matrix ReadAccumulatedBasis(const RowLayout& layout, const proto::model::WarmStart& warm_start) {
+  Matrix basis = Matrix::CreateIdentity(layout.rank);
+  std::ranges::copy(warm_start.basis(), basis.values.begin());
+  return basis;
+}
+
+// Returns the square roots of `values`, which rounding errors may have made negative.
+std::vector<double> ComputeRoots(std::vector<double> values) {
+  for (double& value : values) value = std::sqrt(std::max(value, kMinRidge * kMinRidge));
+  return values;
+}
+
+std::vector<double> ComputeReciprocals(std::vector<double> values) {
+  for (double& value : values) value = 1 / value;
+  return values;
+}
+
+std::span<float> AllocateFloats(size_t count, Buffer& storage) {
+  storage = Buffer::Allocate(count * sizeof(float));
+  const std::span<float> floats = storage.AsMutableSpan<float>();
+  std::ranges::fill(floats, 0);
+  return floats;
+}
+
+}  // namespace
+
+std::vector<int64_t> SumGramian(const RowLayout& layout, const Buffer& rows,
+                                double mean_sqrt_count) {
+  constexpr size_t kTileRows = 256;  // Summed in single precision, and then in double precision.
+  const size_t width = layout.padded_rank;
+  const size_t row_count = rows.size() / layout.row_bytes;
+  Buffer tile_storage;
+  Buffer product_storage;
+  const std::span<float> tile = AllocateFloats(kTileRows * width, tile_storage);
+  const std::span<float> product = AllocateFloats(width * width, product_storage);
+  std::vector<double> sums(layout.rank * (layout.rank + 1) / 2);
+  for (size_t first = 0; first < row_count; first += kTileRows) {
+    const size_t count = std::min(kTileRows, row_count - first);
+    const std::byte* tile_rows = rows.data() + first * layout.row_bytes;
+    UnpackFactors(layout, tile_rows, count, tile.data());
+    for (size_t row = 0; mean_sqrt_count > 0 && row < count; ++row) {
+      const RowState& state = layout.GetState(tile_rows + row * layout.row_bytes);
+      const auto scale =
+          static_cast<float>(1 / std::sqrt(state.inverse_sqrt_count * mean_sqrt_count));
+      for (float& factor : tile.subspan(row * width, width)) factor *= scale;
+    }
+    MultiplyMatrices({.row_count = width,
+                      .inner_count = count,
+                      .column_count = width,
+                      .left = tile.data(),
+                      .is_left_transposed = true,
+                      .right = tile.data(),
+                      .output = product.data(),
+                      .is_lower_triangle = true});
+    double* sum = sums.data();
+    for (size_t row = 0; row < layout.rank; sum += ++row) {
+      for (size_t column = 0; column <= row; ++column) sum[column] += product[row * width + column];
+    }
+  }
+  std::vector<int64_t> triangle(sums.size());
+  std::ranges::transform(sums, triangle.begin(), ToFixedPoint);
+  return triangle;
+}
+
+void TransformRows(const RowLayout& layout, std::span<const float> transform, Buffer& rows) {
+  constexpr size_t kTileRows = 32;
+  const size_t width = layout.padded_rank;
+  DSGD_CHECK(transform.size() == width * width);
+  const size_t row_count = rows.size() / layout.row_bytes;
+  const Buffer aligned_transform = Buffer::CopyFrom(transform.data(), transform.size_bytes());
+  Buffer tile_storage;
+  Buffer product_storage;
+  const std::span<float> tile = AllocateFloats(kTileRows * width, tile_storage);
+  const std::span<float> product = AllocateFloats(kTileRows * width, product_storage);
+  for (size_t first = 0; first < row_count; first += kTileRows) {
+    const size_t count = std::min(kTileRows, row_count - first);
+    std::byte* tile_rows = rows.mutable_data() + first * layout.row_bytes;
+    UnpackFactors(layout, tile_rows, count, tile.data());
+    MultiplyMatrices({.row_count = PadToLanes(count),
+                      .inner_count = width,
+                      .column_count = width,
+                      .left = tile.data(),
+                      .right = aligned_transform.AsSpan<float>().data(),
+                      .output = product.data()});
+    PackFactors(layout, product.data(), count, tile_rows);
+  }
+}
+
+// With the user Gramian C C^T and C^T (item Gramian) C = X S^2 X^T, the user transform is
+// C^-T X S^(1/2) and the item transform is C X S^(-1/2). Both Gramians become S.
+void PlanBasisChange(const RowLayout& layout, const proto::model::Statistics& statistics,
+                     proto::model::Schedule& schedule) {
+  const Matrix factor = FactorCholesky(
+      ReadGramian(layout.rank, statistics.user_gramian(), schedule.spectrum()), kMinRidge);
+  const Matrix items = ReadGramian(layout.rank, statistics.item_gramian(), schedule.spectrum());
+  const Matrix transposed_factor = Transpose(factor);
+  const auto [squares, vectors] = DecomposeSymmetric(
+      Multiply(transposed_factor, Transpose(Multiply(transposed_factor, items))));
+  const std::vector<double> spectrum = ComputeRoots(squares);
+  const std::vector<double> roots = ComputeRoots(spectrum);
+  WriteTransform(layout, ScaleColumns(SolveTransposed(factor, vectors), roots),
+                 *schedule.mutable_user_transform());
+  WriteTransform(layout, ScaleColumns(Multiply(factor, vectors), ComputeReciprocals(roots)),
+                 *schedule.mutable_item_transform());
+  schedule.mutable_spectrum()->Assign(spectrum.begin(), spectrum.end());
+}
+
+void RecordBasisChange(const RowLayout& layout, proto::model::Schedule& schedule) {
+  Matrix transform(layout.rank);
+  for (size_t row = 0; row < layout.rank; ++row) {
+    std::copy_n(schedule.user_transform().begin() + row * layout.padded_rank, layout.rank,
+                transform[row]);
+  }
+  const Matrix basis = Multiply(ReadAccumulatedBasis(layout, schedule.warm_start()), transform);
+  schedule.mutable_warm_start()->mutable_basis()->Assign(basis.values.begin(), basis.values.end());
+}
+
+// With the accumulated basis U D V^T, the rotation is V U^T = V D^-1 V^T basis^T.
+void PlanBasisRestoration(const RowLayout& layout, proto::model::Schedule& schedule) {
+  const Matrix basis = ReadAccumulatedBasis(layout, schedule.warm_start());
+  const auto [squares, vectors] = DecomposeSymmetric(Multiply(Transpose(basis), basis));
+  const Matrix rotation = Multiply(ScaleColumns(vectors, ComputeReciprocals(ComputeRoots(squares))),
+                                   Transpose(Multiply(basis, vectors)));
+  WriteTransform(layout, rotation, *schedule.mutable_user_transform());
+  *schedule.mutable_item_transform() = schedule.user_transform();
+}
+
+}  // namespace dsgd

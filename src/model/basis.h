@@ -1,0 +1,33 @@
+// The change of basis between epochs of the plays objective. It leaves every score unchanged and
+// makes both Gramians diagonal, so the penalty on all pairs becomes a decay per dimension.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/buffer.h"
+#include "model/row.h"
+#include "model/training.pb.h"
+
+namespace dsgd {
+
+// Returns the lower triangle of the sum of row^T row, in fixed point. With a positive
+// `mean_sqrt_count`, each row has the weight sqrt(its rating count) / mean_sqrt_count.
+std::vector<int64_t> SumGramian(const RowLayout& layout, const Buffer& rows,
+                                double mean_sqrt_count);
+
+// Multiplies each row's factors by `transform`, which is padded_rank x padded_rank.
+void TransformRows(const RowLayout& layout, std::span<const float> transform, Buffer& rows);
+
+// Sets the transforms and the spectrum of `schedule` from the Gramians in `statistics`.
+void PlanBasisChange(const RowLayout& layout, const proto::model::Statistics& statistics,
+                     proto::model::Schedule& schedule);
+
+// Adds the user transform of `schedule` to the accumulated basis of its warm start.
+void RecordBasisChange(const RowLayout& layout, proto::model::Schedule& schedule);
+
+// Sets both transforms to the rotation that is closest to undoing the accumulated basis.
+void PlanBasisRestoration(const RowLayout& layout, proto::model::Schedule& schedule);
+
+}  // namespace dsgd

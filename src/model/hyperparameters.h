@@ -1,0 +1,55 @@
+// Defaults and step sizes, as functions of the options, the data and the epochs so far.
+// journal/step-schedule.md and journal/plays-objective.md have the measurements behind them.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "model/dataset.h"
+#include "model/kernel.h"
+#include "model/options.h"
+#include "model/training.pb.h"
+
+namespace dsgd {
+
+// score in the input's units = global_bias + value_scale * score of the rows.
+struct ValueScale {
+  float global_bias = 0;
+  float value_scale = 1;
+};
+ValueScale GetValueScale(Objective objective, const DatasetSummary& summary);
+
+// Returns `options` with epochs, grid_size, learning_rate and regularization set.
+TrainingOptions ResolveOptions(TrainingOptions options, const DatasetSummary& summary,
+                               bool is_warm_start);
+
+// Returns alpha, the weight of the squared scores of all pairs in the plays objective.
+double GetUnobservedWeight(const DatasetSummary& summary);
+
+struct InitialValues {
+  float factor_norm = 0;
+  float factor_accumulator = 0;
+  float bias_accumulator = 0;
+  // What a row of a warm start adds to its accumulators for each of its ratings.
+  float warm_factor_accumulator = 0;
+  float warm_bias_accumulator = 0;
+};
+InitialValues GetInitialValues(Objective objective);
+
+// The parameters of the epoch after schedule.history(), with the arrays that they point to.
+class EpochParameters {
+ public:
+  EpochParameters(const TrainingOptions& options, const DatasetSummary& summary,
+                  const proto::model::Schedule& schedule);
+  EpochParameters(const EpochParameters&) = delete;
+  EpochParameters& operator=(const EpochParameters&) = delete;
+
+  const KernelParameters& GetKernelParameters() const { return kernel_; }
+
+ private:
+  KernelParameters kernel_;
+  std::vector<float> user_penalties_;
+  std::vector<float> item_penalties_;
+};
+
+}  // namespace dsgd

@@ -1,0 +1,122 @@
+// A vector of kLaneCount floats whose operations give the same bits on every Highway target.
+// Highway includes this file once per target, hence the toggling include guard.
+#if defined(DSGD_MODEL_LANES_INL_H_) == defined(HWY_TARGET_TOGGLE)
+#ifdef DSGD_MODEL_LANES_INL_H_
+#undef DSGD_MODEL_LANES_INL_H_
+#else
+#define DSGD_MODEL_LANES_INL_H_
+#endif
+
+#include <hwy/highway.h>
+
+#include <cmath>
+#include <cstddef>
+
+#include "model/row.h"
+
+// Arrays of vectors stay in registers only if every loop over them is unrolled.
+#define DSGD_UNROLL _Pragma("GCC unroll 16")
+
+HWY_BEFORE_NAMESPACE();
+namespace dsgd::HWY_NAMESPACE {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+using FloatTag = hn::CappedTag<float, kLaneCount>;
+using HalfTag = hn::Rebind<hwy::float16_t, FloatTag>;
+inline constexpr size_t kPartLanes = hn::MaxLanes(FloatTag());
+inline constexpr size_t kPartCount = kLaneCount / kPartLanes;
+
+struct Lanes {
+  hn::Vec<FloatTag> parts[kPartCount];
+};
+
+#define DSGD_RETURN_LANES(expression)                                                           \
+  Lanes result;                                                                                 \
+  DSGD_UNROLL for (size_t part = 0; part < kPartCount; ++part) result.parts[part] = expression; \
+  return result
+
+HWY_INLINE Lanes BroadcastLanes(float value) { DSGD_RETURN_LANES(hn::Set(FloatTag(), value)); }
+
+HWY_INLINE Lanes LoadFloats(const float* source) {
+  DSGD_RETURN_LANES(hn::LoadU(FloatTag(), source + part * kPartLanes));
+}
+
+HWY_INLINE void StoreFloats(const Lanes& lanes, float* target) {
+  DSGD_UNROLL for (size_t part = 0; part < kPartCount; ++part) {
+    hn::StoreU(lanes.parts[part], FloatTag(), target + part * kPartLanes);
+  }
+}
+
+// Returns factors [index * kLaneCount, (index + 1) * kLaneCount) of `row`.
+HWY_INLINE Lanes LoadFactors(const std::byte* row, size_t index) {
+  const auto* source = reinterpret_cast<const hwy::float16_t*>(row) + index * kLaneCount;
+  DSGD_RETURN_LANES(hn::PromoteTo(FloatTag(), hn::LoadU(HalfTag(), source + part * kPartLanes)));
+}
+
+// Rounds to the nearest half-precision value, ties to even.
+HWY_INLINE void StoreFactors(const Lanes& lanes, std::byte* row, size_t index) {
+  auto* target = reinterpret_cast<hwy::float16_t*>(row) + index * kLaneCount;
+  DSGD_UNROLL for (size_t part = 0; part < kPartCount; ++part) {
+    hn::StoreU(hn::DemoteTo(HalfTag(), lanes.parts[part]), HalfTag(), target + part * kPartLanes);
+  }
+}
+
+HWY_INLINE Lanes AddLanes(const Lanes& left, const Lanes& right) {
+  DSGD_RETURN_LANES(hn::Add(left.parts[part], right.parts[part]));
+}
+
+HWY_INLINE Lanes SubtractLanes(const Lanes& left, const Lanes& right) {
+  DSGD_RETURN_LANES(hn::Sub(left.parts[part], right.parts[part]));
+}
+
+HWY_INLINE Lanes MultiplyLanes(const Lanes& left, const Lanes& right) {
+  DSGD_RETURN_LANES(hn::Mul(left.parts[part], right.parts[part]));
+}
+
+HWY_INLINE Lanes DivideLanes(const Lanes& left, const Lanes& right) {
+  DSGD_RETURN_LANES(hn::Div(left.parts[part], right.parts[part]));
+}
+
+// Returns left * right + addend with one rounding.
+HWY_INLINE Lanes MultiplyAdd(const Lanes& left, const Lanes& right, const Lanes& addend) {
+#if HWY_NATIVE_FMA
+  DSGD_RETURN_LANES(hn::MulAdd(left.parts[part], right.parts[part], addend.parts[part]));
+#else
+  // hn::MulAdd rounds twice on this target. IEEE 754 defines the result of std::fma exactly.
+  float values[3][kLaneCount];
+  StoreFloats(left, values[0]);
+  StoreFloats(right, values[1]);
+  StoreFloats(addend, values[2]);
+  for (size_t lane = 0; lane < kLaneCount; ++lane) {
+    values[2][lane] = std::fma(values[0][lane], values[1][lane], values[2][lane]);
+  }
+  return LoadFloats(values[2]);
+#endif
+}
+
+template <typename Tag>
+HWY_INLINE float SumPart(Tag /*tag*/, hn::Vec<Tag> vector) {
+#if HWY_TARGET != HWY_SCALAR
+  if constexpr (hn::MaxLanes(Tag()) > 1) {
+    const hn::Half<Tag> half;
+    return SumPart(half, hn::Add(hn::LowerHalf(half, vector), hn::UpperHalf(half, vector)));
+  }
+#endif
+  return hn::GetLane(vector);
+}
+
+// Adds the upper half of the lanes to the lower half until one lane is left.
+HWY_INLINE float SumLanes(Lanes lanes) {
+  DSGD_UNROLL for (size_t width = kPartCount / 2; width > 0; width /= 2) {
+    DSGD_UNROLL for (size_t part = 0; part < width; ++part) {
+      lanes.parts[part] = hn::Add(lanes.parts[part], lanes.parts[part + width]);
+    }
+  }
+  return SumPart(FloatTag(), lanes.parts[0]);
+}
+
+}  // namespace dsgd::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

@@ -1,0 +1,177 @@
+#include "model/pass.h"
+
+#include <cstring>
+
+#include "base/proto.h"
+#include "model/basis.h"
+#include "model/hyperparameters.h"
+#include "model/initial_rows.h"
+#include "model/kernel.h"
+#include "model/ranking.h"
+#include "model/row_math.h"
+#include "model/shard.h"
+#include "model/statistics.h"
+#include "model/training.pb.h"
+
+namespace dsgd {
+namespace {
+
+namespace schema = proto::model;
+
+constexpr uint32_t kPassFormatVersion = 1;
+
+// A stripe's statistics until FinishStripe. Its blocks run in a fixed order, so these sums are
+// reproducible without fixed point.
+struct StripeErrors {
+  static StripeErrors Read(const std::string& statistics) {
+    StripeErrors errors;
+    if (statistics.empty()) return errors;
+    DSGD_CHECK(statistics.size() == sizeof(errors));
+    std::memcpy(&errors, statistics.data(), sizeof(errors));
+    return errors;
+  }
+  void Write(std::string& statistics) const {
+    statistics.assign(reinterpret_cast<const char*>(this), sizeof(*this));
+  }
+
+  double training = 0;
+  double validation = 0;
+};
+
+class ScheduledPass final : public Pass {
+ public:
+  ScheduledPass(const TrainingOptions& options, const DatasetSummary& summary, const PassSpec& spec)
+      : options_(options),
+        summary_(summary),
+        layout_(options.rank),
+        is_first_(spec.index == 0),
+        schedule_(ParseProto<schema::Schedule>(spec.parameters)),
+        epoch_(options, summary, schedule_) {}
+
+  void BeginStripe(const StripeData& stripe, StripeRows& rows) const override {
+    if (is_first_) {
+      rows = CreateInitialRows(options_, stripe, GetValueScale(options_.objective, summary_),
+                               schedule_.warm_start().global_bias());
+    } else if (IsPlays() && schedule_.kind() != schema::PASS_KIND_EVALUATE) {
+      TransformRows(layout_, schedule_.user_transform(), rows.users);
+      TransformRows(layout_, schedule_.item_transform(), rows.items);
+    }
+  }
+
+  uint64_t RunBlock(const StripeData& stripe, uint32_t column, std::byte* user_rows,
+                    std::byte* item_rows, std::string& statistics,
+                    Executor& executor) const override {
+    const KernelParameters& parameters = epoch_.GetKernelParameters();
+    StripeErrors errors = StripeErrors::Read(statistics);
+    BlockLoss loss;
+    if (schedule_.kind() == schema::PASS_KIND_TRAIN) {
+      loss =
+          TrainBlock(parameters, stripe.training.GetBlock(column), user_rows, item_rows, executor);
+      errors.training += loss.squared_error;
+    }
+    if (const auto block = stripe.validation.GetBlock(column); !IsPlays() && !block.empty()) {
+      errors.validation += EvaluateBlock(parameters, block, user_rows, item_rows).squared_error;
+    }
+    errors.Write(statistics);
+    return loss.rating_count;
+  }
+
+  void FinishStripe(const StripeData& stripe, const StripeRows& rows,
+                    std::string& statistics) const override {
+    const StripeErrors errors = StripeErrors::Read(statistics);
+    schema::Statistics result;
+    result.set_training_error(ToFixedPoint(errors.training));
+    result.set_validation_error(ToFixedPoint(errors.validation));
+    result.set_diverged_row_count(
+        CountDivergedRows(layout_, rows.users.data(), stripe.GetUserCount()) +
+        CountDivergedRows(layout_, rows.items.data(), stripe.GetItemCount()));
+    if (IsPlays()) AddPlaysStatistics(stripe, rows, result);
+    statistics = result.SerializeAsString();
+  }
+
+  Buffer EncodeShard(const StripeData& stripe, const StripeRows& rows) const override {
+    const ShardHeader header{
+        .stripe = stripe.index,
+        .rank = layout_.rank,
+        .row_bytes = static_cast<uint32_t>(layout_.row_bytes),
+        .epoch_count = static_cast<uint32_t>(schedule_.history_size()),
+        .value_scale = GetValueScale(options_.objective, summary_).value_scale};
+    return Shard{header,
+                 {IdColumn::Decode(stripe.user_ids), rows.users},
+                 {IdColumn::Decode(stripe.item_ids), rows.items}}
+        .Encode();
+  }
+
+  StripeRows RestoreStripe(const StripeData& stripe) const override {
+    return RestoreRows(options_, stripe);
+  }
+
+ private:
+  bool IsPlays() const { return options_.objective == Objective::kPlays; }
+
+  void AddPlaysStatistics(const StripeData& stripe, const StripeRows& rows,
+                          schema::Statistics& result) const {
+    const bool is_training = schedule_.kind() == schema::PASS_KIND_TRAIN;
+    const bool has_next_epoch =
+        static_cast<uint32_t>(schedule_.history_size()) + 1 < schedule_.epochs_planned();
+    if (is_first_ || (is_training && has_next_epoch)) {
+      const auto users = SumGramian(layout_, rows.users, summary_.mean_sqrt_user_ratings);
+      const auto items = SumGramian(layout_, rows.items, 0);
+      result.mutable_user_gramian()->Assign(users.begin(), users.end());
+      result.mutable_item_gramian()->Assign(items.begin(), items.end());
+    }
+    if (is_training) {
+      for (const SampledUser& user : stripe.sampled_users.AsSpan<SampledUser>()) {
+        schema::SampledRow& sampled = *result.add_sampled_rows();
+        sampled.set_slot(user.slot);
+        sampled.set_row(
+            rows.users.Slice(user.user * layout_.row_bytes, layout_.row_bytes).AsText());
+      }
+    } else if (schedule_.kind() == schema::PASS_KIND_EVALUATE) {
+      *result.mutable_ranking() =
+          RankByScore(layout_, stripe, rows.items, schedule_.sampled_user_rows());
+      if (!schedule_.has_popularity()) {
+        *result.mutable_popularity() = RankByPopularity(stripe, summary_.sampled_user_count);
+      }
+    }
+  }
+
+  const TrainingOptions options_;
+  const DatasetSummary summary_;
+  const RowLayout layout_;
+  const bool is_first_;
+  const schema::Schedule schedule_;
+  const EpochParameters epoch_;
+};
+
+}  // namespace
+
+Buffer PassSpec::Encode() const {
+  schema::PassSpec message;
+  message.set_format_version(kPassFormatVersion);
+  message.set_index(index);
+  message.set_trained_epoch(trained_epoch);
+  message.set_rotates(rotates);
+  message.set_is_final(is_final);
+  message.set_parameters(parameters);
+  return Buffer::CopyFrom(message.SerializeAsString());
+}
+
+PassSpec PassSpec::Decode(const Buffer& encoded) {
+  auto message = ParseProto<schema::PassSpec>(encoded.AsText());
+  if (message.format_version() != kPassFormatVersion) {
+    throw Error(ErrorCode::kCorruption, "pass has format version {}, expected {}",
+                message.format_version(), kPassFormatVersion);
+  }
+  return {message.index(), message.trained_epoch(), message.rotates(), message.is_final(),
+          std::move(*message.mutable_parameters())};
+}
+
+size_t GetRowBytes(const TrainingOptions& options) { return RowLayout(options.rank).row_bytes; }
+
+std::unique_ptr<Pass> Pass::Create(const TrainingOptions& options, const DatasetSummary& summary,
+                                   const PassSpec& spec) {
+  return std::make_unique<ScheduledPass>(options, summary, spec);
+}
+
+}  // namespace dsgd

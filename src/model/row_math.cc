@@ -1,0 +1,123 @@
+#include "model/row_math.h"
+
+#include <algorithm>
+
+#include "model/simd_targets.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "model/row_math.cc"
+#include <hwy/foreach_target.h>
+
+#include "model/lanes-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace dsgd::HWY_NAMESPACE {
+namespace {
+
+void UnpackFactorsOnTarget(RowLayout layout, const std::byte* rows, size_t count, float* factors) {
+  for (; count > 0; --count, rows += layout.row_bytes) {
+    for (size_t index = 0; index < layout.padded_rank / kLaneCount; ++index) {
+      StoreFloats(LoadFactors(rows, index), factors);
+      factors += kLaneCount;
+    }
+  }
+}
+
+void PackFactorsOnTarget(RowLayout layout, const float* factors, size_t count, std::byte* rows) {
+  for (; count > 0; --count, rows += layout.row_bytes) {
+    for (size_t index = 0; index < layout.padded_rank / kLaneCount; ++index) {
+      StoreFactors(LoadFloats(factors), rows, index);
+      factors += kLaneCount;
+    }
+  }
+}
+
+uint64_t CountDivergedRowsOnTarget(RowLayout layout, const std::byte* rows, size_t count) {
+  // Scores are normalized to about 1, and the largest half-precision value is 65504.
+  constexpr float kMaxSquaredNorm = 1e8;
+  uint64_t diverged_count = 0;
+  for (; count > 0; --count, rows += layout.row_bytes) {
+    Lanes squares = BroadcastLanes(0);
+    for (size_t index = 0; index < layout.padded_rank / kLaneCount; ++index) {
+      const Lanes factors = LoadFactors(rows, index);
+      squares = MultiplyAdd(factors, factors, squares);
+    }
+    const RowState& state = layout.GetState(rows);
+    const bool is_usable = SumLanes(squares) < kMaxSquaredNorm && std::isfinite(state.bias) &&
+                           std::isfinite(state.factor_accumulator);
+    diverged_count += is_usable ? 0 : 1;
+  }
+  return diverged_count;
+}
+
+// A tile's sums fill half of the vector registers.
+constexpr size_t kTileRows = kPartCount == 1 ? 8 : 4;
+constexpr size_t kMaxTileVectors = kPartCount == 1 ? 2 : 1;
+
+template <size_t kTileVectors>
+HWY_INLINE void MultiplyTile(const MatrixProduct& product, size_t first_row, size_t first_column) {
+  const size_t row_stride = product.is_left_transposed ? 1 : product.inner_count;
+  const size_t inner_stride = product.is_left_transposed ? product.row_count : 1;
+  const float* left = product.left + first_row * row_stride;
+  const float* right = product.right + first_column;
+  Lanes sums[kTileRows * kTileVectors];
+  DSGD_UNROLL for (Lanes& sum : sums) sum = BroadcastLanes(0);
+  for (size_t inner = 0; inner < product.inner_count; ++inner) {
+    DSGD_UNROLL for (size_t index = 0; index < kTileRows * kTileVectors; ++index) {
+      sums[index] = MultiplyAdd(BroadcastLanes(left[index / kTileVectors * row_stride]),
+                                LoadFloats(right + index % kTileVectors * kLaneCount), sums[index]);
+    }
+    left += inner_stride;
+    right += product.column_count;
+  }
+  float* output = product.output + first_row * product.column_count + first_column;
+  DSGD_UNROLL for (size_t index = 0; index < kTileRows * kTileVectors; ++index) {
+    StoreFloats(sums[index], output + index / kTileVectors * product.column_count +
+                                 index % kTileVectors * kLaneCount);
+  }
+}
+
+void MultiplyMatricesOnTarget(MatrixProduct product) {
+  constexpr size_t kTileColumns = kMaxTileVectors * kLaneCount;
+  for (size_t column = 0; column < product.column_count; column += kTileColumns) {
+    const size_t first_row = product.is_lower_triangle ? column : 0;
+    for (size_t row = first_row; row < product.row_count; row += kTileRows) {
+      if (column + kTileColumns <= product.column_count) {
+        MultiplyTile<kMaxTileVectors>(product, row, column);
+      } else {
+        MultiplyTile<1>(product, row, column);
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace dsgd::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace dsgd {
+
+HWY_EXPORT(UnpackFactorsOnTarget);
+HWY_EXPORT(PackFactorsOnTarget);
+HWY_EXPORT(CountDivergedRowsOnTarget);
+HWY_EXPORT(MultiplyMatricesOnTarget);
+
+void UnpackFactors(const RowLayout& layout, const std::byte* rows, size_t count, float* factors) {
+  HWY_DYNAMIC_DISPATCH(UnpackFactorsOnTarget)(layout, rows, count, factors);
+}
+
+void PackFactors(const RowLayout& layout, const float* factors, size_t count, std::byte* rows) {
+  HWY_DYNAMIC_DISPATCH(PackFactorsOnTarget)(layout, factors, count, rows);
+}
+
+uint64_t CountDivergedRows(const RowLayout& layout, const std::byte* rows, size_t count) {
+  return HWY_DYNAMIC_DISPATCH(CountDivergedRowsOnTarget)(layout, rows, count);
+}
+
+void MultiplyMatrices(const MatrixProduct& product) {
+  HWY_DYNAMIC_DISPATCH(MultiplyMatricesOnTarget)(product);
+}
+
+}  // namespace dsgd
+#endif

@@ -1,0 +1,33 @@
+// Bulk arithmetic on rows. Every result has the same bits on every instruction set.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "model/row.h"
+
+namespace dsgd {
+
+// Convert between `count` rows and a float matrix with layout.padded_rank columns.
+void UnpackFactors(const RowLayout& layout, const std::byte* rows, size_t count, float* factors);
+void PackFactors(const RowLayout& layout, const float* factors, size_t count, std::byte* rows);
+
+// Returns the number of rows with a value that is not finite, or so large that training cannot
+// have converged.
+uint64_t CountDivergedRows(const RowLayout& layout, const std::byte* rows, size_t count);
+
+// output = left * right. Each element is a chain of fused multiply-adds in ascending inner index.
+// row_count and column_count are multiples of kLaneCount; `right` and `output` are row-major.
+struct MatrixProduct {
+  size_t row_count = 0;
+  size_t inner_count = 0;
+  size_t column_count = 0;
+  const float* left = nullptr;
+  bool is_left_transposed = false;  // Whether `left` is stored as inner_count x row_count.
+  const float* right = nullptr;
+  float* output = nullptr;
+  bool is_lower_triangle = false;  // Whether elements above the diagonal may be left unwritten.
+};
+void MultiplyMatrices(const MatrixProduct& product);
+
+}  // namespace dsgd
