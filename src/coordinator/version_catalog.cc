@@ -66,6 +66,7 @@ Json ModelVersion::Describe() const {
                       {"digest", digest},
                       {"job_id", job_id},
                       {"committed_at", FormatTimestamp(committed_at_ms)},
+                      {"committed_at_ms", committed_at_ms},
                       {"validation", validation}};
   if (rolled_back_to) description["rolled_back_to"] = *rolled_back_to;
   return description;

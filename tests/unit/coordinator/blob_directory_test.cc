@@ -1,0 +1,223 @@
+#include "coordinator/blob_directory.h"
+
+#include <gmock/gmock.h>
+
+#include "unit/coordinator/storage_cluster.h"
+
+namespace dsgd {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+using testing::StartsWith;
+
+const std::vector<std::string> kFirstWorkers = {"worker-0", "worker-1", "worker-2"};
+
+std::set<std::string> ListDomains(StorageCluster& cluster, const Digest& digest) {
+  std::set<std::string> domains;
+  for (const auto& name : cluster.ListIntactCopies(digest))
+    domains.insert(cluster.domains.at(name));
+  return domains;
+}
+
+TEST(BlobDirectoryTest, ReplicatesEvenlyAcrossFailureDomains) {
+  StorageCluster cluster(9, 3);
+  std::vector<Digest> digests(300);
+  for (size_t index = 0; index < digests.size(); ++index) {
+    digests[index] = cluster.Store(std::to_string(index), {fmt::format("worker-{}", index % 9)});
+  }
+  BlobDirectory& blobs = cluster.leader->blobs;
+  const auto reference = blobs.AddReference(digests, true);
+  EXPECT_EQ(blobs.CountUnderReplicatedBlobs(), 300);
+  bool is_durable = false;
+  const auto listener = blobs.AddListener([&] { is_durable = blobs.AreDurable(digests); });
+  ASSERT_TRUE(cluster.simulator.RunUntil([&] { return is_durable; }, 900ms));
+  EXPECT_EQ(blobs.CountUnderReplicatedBlobs(), 0);
+  for (const Digest& digest : digests) {
+    EXPECT_THAT(cluster.ListIntactCopies(digest), SizeIs(3));
+    EXPECT_THAT(ListDomains(cluster, digest), SizeIs(3));
+  }
+  for (int index = 0; index < 9; ++index) {
+    EXPECT_NEAR(blobs.CountCopies(fmt::format("worker-{}", index)), 100, 25);
+  }
+}
+
+TEST(BlobDirectoryTest, ThreeCopiesInTwoOfThreeDomainsAreNotDurable) {
+  StorageCluster cluster(6, 3);
+  const Digest digest = cluster.Store("shard", {"worker-0", "worker-1", "worker-3"});
+  const auto reference = cluster.leader->blobs.AddReference({digest}, false);
+  cluster.simulator.RunFor(500ms);
+  EXPECT_FALSE(cluster.leader->blobs.AreDurable({digest}));
+  cluster.simulator.RunFor(15s);
+  EXPECT_THAT(cluster.ListIntactCopies(digest), SizeIs(3));
+  EXPECT_THAT(ListDomains(cluster, digest), SizeIs(3));
+}
+
+TEST(BlobDirectoryTest, MetaNodesStandInUntilThereAreThreeWorkers) {
+  StorageCluster cluster(1, 1);
+  const Digest digest = cluster.Store("shard", {"worker-0"});
+  const auto reference = cluster.leader->blobs.AddReference({digest}, true);
+  cluster.simulator.RunFor(1s);
+  EXPECT_THAT(cluster.ListIntactCopies(digest),
+              ElementsAre(StartsWith("meta"), StartsWith("meta"), "worker-0"));
+  cluster.AddNode("worker-1", 1);
+  cluster.AddNode("worker-2", 2);
+  cluster.simulator.RunFor(15s);
+  EXPECT_EQ(cluster.ListIntactCopies(digest), kFirstWorkers);
+}
+
+TEST(BlobDirectoryTest, RepairsACorruptCopyAndALostDisk) {
+  StorageCluster cluster(4, 4);
+  const Digest digest = cluster.Store("shard", kFirstWorkers);
+  const auto reference = cluster.leader->blobs.AddReference({digest}, false);
+  cluster.simulator.RunFor(1s);
+  cluster.disks.at("worker-0").CorruptFile(digest.ToHex() + ".blob");
+  cluster.processes.erase("worker-1");
+  cluster.disks.at("worker-1").Erase();
+  cluster.simulator.RunFor(15s);
+  EXPECT_THAT(cluster.ListIntactCopies(digest), ElementsAre("worker-0", "worker-2", "worker-3"));
+}
+
+TEST(BlobDirectoryTest, ASurplusCopyIsNotDeletedInFavourOfCorruptOnes) {
+  StorageCluster cluster(4, 4);
+  const Digest digest = cluster.Store("shard", kFirstWorkers);
+  const auto reference = cluster.leader->blobs.AddReference({digest}, false);
+  cluster.simulator.RunFor(100ms);
+  for (const auto& name : kFirstWorkers)
+    cluster.disks.at(name).CorruptFile(digest.ToHex() + ".blob");
+  cluster.Store("shard", {"worker-3"});
+  cluster.simulator.RunFor(30s);
+  EXPECT_THAT(cluster.ListIntactCopies(digest), testing::AllOf(SizeIs(3), Contains("worker-3")));
+}
+
+TEST(BlobDirectoryTest, DeletesUnreferencedBlobsUnlessSuspended) {
+  StorageCluster cluster(3, 3);
+  auto suspension = cluster.leader->blobs.SuspendDeletion();
+  const Digest digest = cluster.Store("shard", kFirstWorkers);
+  cluster.simulator.RunFor(30s);
+  EXPECT_THAT(cluster.ListIntactCopies(digest), SizeIs(3));
+  suspension.reset();
+  cluster.simulator.RunFor(5s);
+  EXPECT_THAT(cluster.ListIntactCopies(digest), IsEmpty());
+}
+
+TEST(BlobDirectoryTest, ADeposedLeaderDeletesNothing) {
+  StorageCluster cluster(3, 3);
+  cluster.etcd.StartTerm();
+  const Digest digest = cluster.Store("shard", kFirstWorkers);
+  cluster.simulator.RunFor(60s);
+  EXPECT_THAT(cluster.ListIntactCopies(digest), SizeIs(3));
+}
+
+TEST(BlobDirectoryTest, ADeletionInFlightSparesANewWriteOfTheSameBlob) {
+  for (uint64_t seed = 0; seed < 50; ++seed) {
+    StorageCluster cluster(3, 3, seed);
+    BlobDirectory& blobs = cluster.leader->blobs;
+    const Digest digest = cluster.Store("shard", kFirstWorkers);
+    cluster.simulator.RunFor(1s);
+    cluster.links.max_delay = 5ms;
+    ASSERT_TRUE(cluster.simulator.RunUntil([&] { return blobs.ListHolders(digest).empty(); }, 5s));
+    const auto reference = blobs.AddReference({digest}, false);
+    cluster.Store("shard", kFirstWorkers);
+    ASSERT_TRUE(cluster.simulator.RunUntil([&] { return blobs.AreDurable({digest}); }, 900ms));
+    EXPECT_FALSE(
+        cluster.simulator.RunUntil([&] { return cluster.ListIntactCopies(digest).size() < 3; }, 5s))
+        << "seed " << seed;
+  }
+}
+
+TEST(BlobDirectoryTest, CopiesLeaveDrainingAndFullNodes) {
+  StorageCluster cluster(5, 5);
+  const Digest digest = cluster.Store("shard", kFirstWorkers);
+  const auto reference = cluster.leader->blobs.AddReference({digest}, false);
+  cluster.simulator.RunFor(1s);
+  cluster.leader->membership.SetDraining("worker-0", true);
+  cluster.disks.at("worker-1").SetFull(true);
+  EXPECT_TRUE(cluster.leader->blobs.HasReferencedCopies("worker-0"));
+  EXPECT_FALSE(
+      cluster.simulator.RunUntil([&] { return cluster.ListIntactCopies(digest).size() < 3; }, 30s));
+  EXPECT_THAT(cluster.ListIntactCopies(digest), ElementsAre("worker-2", "worker-3", "worker-4"));
+  EXPECT_FALSE(cluster.leader->blobs.HasReferencedCopies("worker-0"));
+  EXPECT_THAT(cluster.leader->membership.GetNodes().at("worker-1").fault, StartsWith("disk full"));
+}
+
+TEST(BlobDirectoryTest, ChoosesAnotherTargetIfOneCannotReachTheSource) {
+  StorageCluster cluster(4, 4);
+  cluster.links.blocked = {{"worker-2", "worker-0"}, {"worker-2", "worker-1"}};
+  const Digest digest = cluster.Store("shard", {"worker-0", "worker-1"});
+  cluster.simulator.RunFor(100ms);
+  const auto reference = cluster.leader->blobs.AddReference({digest}, true);
+  cluster.simulator.RunFor(5s);
+  ASSERT_FALSE(cluster.leader->blobs.AreDurable({digest}));
+  cluster.simulator.RunFor(10s);
+  EXPECT_THAT(cluster.ListIntactCopies(digest), ElementsAre("worker-0", "worker-1", "worker-3"));
+}
+
+TEST(BlobDirectoryTest, AFetchSkipsCorruptAndDeadSources) {
+  for (uint64_t seed = 0; seed < 6; ++seed) {
+    StorageCluster cluster(4, 4, seed);
+    const std::string text = fmt::format("shard {}", seed);
+    const Digest digest = cluster.Store(text, kFirstWorkers);
+    const auto suspension = cluster.leader->blobs.SuspendDeletion();
+    cluster.simulator.RunFor(100ms);
+    cluster.disks.at("worker-0").CorruptFile(digest.ToHex() + ".blob");
+    cluster.processes.erase("worker-1");
+    std::string fetched;
+    const auto fetch =
+        cluster.processes.at("worker-3").blobs.Fetch(digest, [&](const Buffer& content) {
+          fetched = content.AsText();
+        });
+    cluster.simulator.RunFor(4s);
+    EXPECT_EQ(fetched, text);
+  }
+}
+
+// Between repairs, two nodes fail in a random way and the leader may change.
+TEST(BlobDirectoryTest, NoTwoFailuresLoseAVersion) {
+  for (uint64_t seed = 0; seed < 30; ++seed) {
+    StorageCluster cluster(2 + seed % 5, 1 + seed % 4, seed);
+    Simulator& simulator = cluster.simulator;
+    ModelVersion version{.model = "model"};
+    for (int index = 0; index < 5; ++index) {
+      version.shards.push_back(cluster.Store(std::to_string(index), {"worker-0"}));
+    }
+    std::vector<MetaWrite> writes;
+    cluster.leader->versions.AddVersion(version, std::nullopt, writes);
+    cluster.leader->store.Commit(writes, [] {});
+    const auto is_repaired = [&] {
+      return std::ranges::all_of(version.shards, [&](const Digest& shard) {
+        return cluster.ListIntactCopies(shard).size() >= 3;
+      });
+    };
+    for (int round = 0; round < 8; ++round) {
+      simulator.RunFor(simulator.DrawDuration(5s));
+      ASSERT_TRUE(simulator.RunUntil(is_repaired, 60s)) << "seed " << seed << " round " << round;
+      std::set<std::string> victims;
+      while (victims.size() < 2) {
+        victims.insert(fmt::format("worker-{}", simulator.DrawInteger(2 + seed % 5)));
+      }
+      for (const std::string& name : victims) {
+        cluster.processes.erase(name);
+        SimulatedDisk& disk = cluster.disks.at(name);
+        disk.LosePower();
+        if (simulator.DrawBool(0.3)) disk.Erase();
+        for (const FileEntry& file : disk.ListFiles()) {
+          if (simulator.DrawBool(0.2)) disk.CorruptFile(file.name);
+        }
+      }
+      if (simulator.DrawBool(0.5)) cluster.ElectLeader(fmt::format("meta-{}", round % 3));
+      simulator.RunFor(simulator.DrawDuration(5s));
+      for (const std::string& name : victims) cluster.StartNode(name);
+    }
+    simulator.RunFor(60s);
+    for (const Digest& shard : version.shards) {
+      EXPECT_THAT(cluster.ListIntactCopies(shard), SizeIs(3)) << "seed " << seed;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace dsgd

@@ -1,0 +1,95 @@
+#include "coordinator/version_catalog.h"
+
+#include <gmock/gmock.h>
+
+#include "unit/coordinator/storage_cluster.h"
+
+namespace dsgd {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class VersionCatalogTest : public testing::Test {
+ protected:
+  VersionCatalog& GetVersions() { return cluster.leader->versions; }
+
+  // The version has one shard, whose content is `text`.
+  Digest CommitVersion(const std::string& text, std::optional<uint64_t> keep_versions = {}) {
+    const Digest shard = cluster.Store(text, {"worker-0", "worker-1", "worker-2"});
+    std::vector<MetaWrite> writes;
+    GetVersions().AddVersion({.model = "m", .digest = text, .metadata = "{}", .shards = {shard}},
+                             keep_versions, writes);
+    cluster.leader->store.Commit(writes, [] {});
+    cluster.simulator.RunFor(100ms);
+    return shard;
+  }
+
+  std::vector<uint64_t> ListNumbers() {
+    std::vector<uint64_t> numbers;
+    for (const Json& version : GetVersions().ListVersions("m"))
+      numbers.push_back(version["version"]);
+    return numbers;
+  }
+
+  StorageCluster cluster{3, 3};
+};
+
+TEST_F(VersionCatalogTest, RetentionDeletesShardsAndNeverReusesNumbers) {
+  const Digest first = CommitVersion("first");
+  CommitVersion("second");
+  CommitVersion("third", 2);
+  EXPECT_THAT(ListNumbers(), ElementsAre(2, 3));
+  EXPECT_THROW(GetVersions().GetVersion("m", 1), Error);
+  CommitVersion("fourth", 1);
+  cluster.simulator.RunFor(10s);
+  EXPECT_THAT(cluster.ListIntactCopies(first), IsEmpty());
+  EXPECT_THAT(cluster.etcd.values, SizeIs(1));
+  cluster.ElectLeader("meta-1");
+  CommitVersion("fifth", 10);
+  EXPECT_THAT(ListNumbers(), ElementsAre(4, 5));
+}
+
+TEST_F(VersionCatalogTest, ALeaseOutlastsRetentionAndChangesOfLeader) {
+  const Digest first = CommitVersion("first");
+  EXPECT_EQ(GetVersions().LeaseVersion("m", std::nullopt, "reader").number, 1);
+  CommitVersion("second", 1);
+  for (const char* leader : {"meta-1", "meta-2", "meta-0"}) {
+    cluster.ElectLeader(leader);
+    cluster.simulator.RunFor(50s);
+    EXPECT_EQ(GetVersions().LeaseVersion("m", 1, "reader").digest, "first");
+    EXPECT_THROW(GetVersions().LeaseVersion("m", 1, "new-reader"), Error);
+    cluster.simulator.RunFor(50s);
+    EXPECT_THAT(cluster.ListIntactCopies(first), SizeIs(3));
+  }
+  cluster.simulator.RunFor(20s);
+  EXPECT_THAT(cluster.ListIntactCopies(first), IsEmpty());
+  EXPECT_THROW(GetVersions().LeaseVersion("m", 1, "reader"), Error);
+  EXPECT_THAT(cluster.etcd.values, SizeIs(1));
+}
+
+TEST_F(VersionCatalogTest, ARollbackIsANewVersionAndIsIdempotent) {
+  const Digest first = CommitVersion("first");
+  CommitVersion("second");
+  EXPECT_EQ(GetVersions().RollBack("m", 1, "undo").number, 3);
+  cluster.simulator.RunFor(100ms);
+  cluster.ElectLeader("meta-1");
+  EXPECT_EQ(GetVersions().RollBack("m", 1, "undo").number, 3);
+  EXPECT_THROW(GetVersions().RollBack("m", 2, "undo"), Error);
+  CommitVersion("fourth", 2);
+  cluster.simulator.RunFor(10s);
+  EXPECT_EQ(GetVersions().GetVersion("m", 3).digest, "first");
+  EXPECT_THAT(cluster.ListIntactCopies(first), SizeIs(3));
+}
+
+TEST_F(VersionCatalogTest, RefusesARecordOfAnotherFormatVersion) {
+  CommitVersion("first");
+  cluster.etcd.values.begin()->second = R"({"format_version": 2})";
+  EXPECT_THAT([&] { cluster.ElectLeader("meta-1"); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("format version is 2")));
+}
+
+}  // namespace
+}  // namespace dsgd
