@@ -9,6 +9,8 @@
 #include <parquet/arrow/schema.h>
 #include <parquet/metadata.h>
 
+#include <numeric>
+
 #include "ingest/sources/columns.h"
 #include "ingest/sources/file_system.h"
 
@@ -16,7 +18,7 @@ namespace dsgd {
 namespace {
 
 // Decoded columns of this many rows stay in the L2 cache.
-constexpr int64_t kDecodeRows = 8192;
+constexpr int64_t kDecodeRows = 32768;
 // Per column. It bounds memory for any row group size, and is the size of an S3 request.
 constexpr int64_t kReadBufferBytes = 4 << 20;
 // Larger floating-point ids may have been rounded into each other.
@@ -77,7 +79,7 @@ class DecodedColumn {
   }
 
   double GetNumber(int64_t index) const {
-    if (type_ == arrow::Type::DOUBLE) return array_->data()->GetValuesSafe<double>(1)[index];
+    if (type_ == arrow::Type::DOUBLE) return reinterpret_cast<const double*>(values_)[index];
     return type_ == arrow::Type::INT64 ? static_cast<double>(static_cast<int64_t>(values_[index]))
                                        : static_cast<double>(values_[index]);
   }
@@ -98,6 +100,26 @@ class DecodedColumn {
     return IdView::FromSigned(static_cast<int64_t>(GetNumber(index)));
   }
 
+  // Returns the whole column if it has only non-negative integers.
+  std::optional<IdColumn> TryGetUnsignedIds() const {
+    if (has_nulls_ || !arrow::is_integer(type_)) return std::nullopt;
+    const std::span ids(values_, array_->length());
+    if (type_ == arrow::Type::INT64 &&
+        std::reduce(ids.begin(), ids.end(), uint64_t{0}, std::bit_or()) >> 63) {
+      return std::nullopt;
+    }
+    return IdColumn({ids.begin(), ids.end()});
+  }
+
+  // Returns the whole column if it has only numbers.
+  std::optional<std::vector<float>> TryGetValues() const {
+    if (has_nulls_ || HoldsText()) return std::nullopt;
+    std::vector<float> values(array_->length());
+    for (size_t index = 0; index < values.size(); ++index)
+      values[index] = RoundValue(GetNumber(index));
+    return values;
+  }
+
   std::string DescribeInvalidId(int64_t index, std::string_view role) const {
     if (IsNull(index)) return fmt::format("the {} id is null", role);
     return fmt::format("the {} id {} is not an exact integer", role, GetNumber(index));
@@ -110,6 +132,17 @@ class DecodedColumn {
   const uint64_t* values_;
 };
 
+// The usual case, several times faster than row by row. `values` is empty if all are 1.
+bool TryAppendColumns(const DecodedColumn& users, const DecodedColumn& items,
+                      const std::optional<DecodedColumn>& values, RowCollector& collector) {
+  auto user_ids = users.TryGetUnsignedIds();
+  auto item_ids = user_ids ? items.TryGetUnsignedIds() : std::nullopt;
+  if (!item_ids) return false;
+  auto numbers = values ? values->TryGetValues() : std::vector<float>(user_ids->size(), 1);
+  return numbers && collector.TryAppendBatch(
+                        {std::move(*user_ids), std::move(*item_ids), std::move(*numbers)});
+}
+
 // The columns of `batch` are the user, the item and optionally the value.
 void AppendBatch(const arrow::RecordBatch& batch, uint64_t first_row, const std::string& location,
                  RowCollector& collector) {
@@ -117,6 +150,7 @@ void AppendBatch(const arrow::RecordBatch& batch, uint64_t first_row, const std:
   const DecodedColumn items(*batch.column(1), location);
   std::optional<DecodedColumn> values;
   if (batch.num_columns() > 2) values.emplace(*batch.column(2), location);
+  if (TryAppendColumns(users, items, values, collector)) return;
   for (int64_t index = 0; index < batch.num_rows(); ++index) {
     const uint64_t row = first_row + index;
     if (!users.IsValidId(index)) {

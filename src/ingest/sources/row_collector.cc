@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <cmath>
 
 #include "base/error.h"
 
@@ -47,7 +48,7 @@ std::string QuoteText(std::string_view text) {
 RowCollector::RowCollector(const ReadRequest& request, RowFormatter format_row)
     : request_(request),
       format_row_(std::move(format_row)),
-      min_value_(request.objective == Objective::kPlays ? 0 : -INFINITY) {
+      min_value_(request.objective == Objective::kPlays ? 0 : -FLT_MAX) {
   arrow::util::InitializeUTF8();
 }
 
@@ -58,6 +59,15 @@ void RowCollector::AppendRow(uint64_t row, IdView user, IdView item, std::string
                              value_text.find(',') == std::string_view::npos
                                  ? ""
                                  : "; use a decimal point and no thousands separator"));
+}
+
+bool RowCollector::TryAppendBatch(const RatingBatch& batch) {
+  if (!std::ranges::all_of(batch.values, [&](float value) { return IsValidValue(value); }))
+    return false;
+  Flush();
+  request_.consume(batch);
+  has_flushed_ = true;
+  return true;
 }
 
 void RowCollector::RejectRow(uint64_t row, std::string_view cause) {
@@ -75,7 +85,7 @@ void RowCollector::RejectRow(uint64_t row, std::string_view cause) {
 }
 
 SplitSummary RowCollector::Finish() {
-  if (!batch_.values.empty()) Flush();
+  Flush();
   return summary_;
 }
 
@@ -101,6 +111,7 @@ bool RowCollector::CheckTextId(uint64_t row, std::string_view role, std::string_
 }
 
 void RowCollector::Flush() {
+  if (batch_.values.empty()) return;
   request_.consume(batch_);
   has_flushed_ = true;
   const size_t row_count = batch_.values.size();

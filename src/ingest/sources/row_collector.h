@@ -1,7 +1,7 @@
 // Validates the rows of one split, counts the skipped ones and passes the others on in batches.
 #pragma once
 
-#include <cmath>
+#include <cfloat>
 #include <cstdint>
 #include <functional>
 #include <optional>
@@ -37,6 +37,10 @@ std::string_view TrimSpaces(std::string_view text);
 // could be a thousands separator.
 std::optional<double> ParseValue(std::string_view text);
 
+// Every value passes through a double, so that all formats round alike. Adding 0 turns -0 into 0,
+// which not every writer keeps apart.
+inline float RoundValue(double value) { return static_cast<float>(value) + 0.0F; }
+
 // Returns the start of `text`, quoted and escaped for a message.
 std::string QuoteText(std::string_view text);
 
@@ -48,9 +52,8 @@ class RowCollector {
   RowCollector(const ReadRequest& request, RowFormatter format_row);
 
   void AppendRow(uint64_t row, IdView user, IdView item, double value) {
-    // Adding 0 turns -0 into 0, which not every writer keeps apart.
-    const float rounded = static_cast<float>(value) + 0.0F;
-    if (!std::isfinite(rounded) || rounded < min_value_) [[unlikely]] {
+    const float rounded = RoundValue(value);
+    if (!IsValidValue(rounded)) [[unlikely]] {
       return RejectValue(row, value);
     }
     if (user.kind == IdKind::kText && !CheckTextId(row, "user", user.text)) return;
@@ -63,6 +66,9 @@ class RowCollector {
 
   void AppendRow(uint64_t row, IdView user, IdView item, std::string_view value_text);
 
+  // Passes on `batch`, whose ids must be integers, unless one of its values is invalid.
+  bool TryAppendBatch(const RatingBatch& batch);
+
   // Counts `row` as skipped. Throws kInvalidInput if that exceeds max_skipped_rows.
   void RejectRow(uint64_t row, std::string_view cause);
 
@@ -74,6 +80,7 @@ class RowCollector {
  private:
   static constexpr size_t kBatchRows = 65536;
 
+  bool IsValidValue(float value) const { return value >= min_value_ && value <= FLT_MAX; }
   void RejectValue(uint64_t row, double value);
   bool CheckTextId(uint64_t row, std::string_view role, std::string_view text);
   void Flush();

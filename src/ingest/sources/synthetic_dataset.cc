@@ -51,7 +51,7 @@ uint64_t ScaleByFraction(uint64_t value, uint64_t numerator, uint64_t denominato
 }
 
 // Returns a uniform value in (0, 1).
-double ToUniform(uint64_t bits) { return (static_cast<double>(bits >> 32) + 0.5) * 0x1p-32; }
+double ToUniform(uint64_t bits) { return (static_cast<uint32_t>(bits >> 32) + 0.5) * 0x1p-32; }
 
 // Returns a nearly normal value with mean 0 and variance 1: a sum of four uniform values.
 float ToNormal(uint64_t bits) {
@@ -139,29 +139,33 @@ uint64_t ComputeItemCount(const SyntheticSpec& spec, uint64_t user_count) {
 
 }  // namespace
 
-// The distinct items of one user, in insertion order.
+// The distinct items of one user, in insertion order. An item whose slot is taken by another is
+// dropped too, which affects few draws and avoids an unpredictable branch. Items below the slot
+// count never share a slot, so a user can always fill the set.
 class SyntheticDataset::ItemSet {
  public:
-  void Reset(size_t capacity) {
-    items_.clear();
-    slots_.assign(std::bit_ceil(8 * capacity), 0);
+  // Afterwards the set can hold 2 * training_count items.
+  void Reset(size_t training_count) {
+    size_ = 0;
+    items_.resize(std::max(items_.size(), 2 * training_count));
+    slots_.assign(std::bit_ceil(32 * training_count), Slot::kFree);
   }
 
   void Insert(uint64_t item) {
-    size_t slot = ReduceToRange(item * 0x9e3779b97f4a7c15, slots_.size());
-    for (; slots_[slot] != 0; slot = (slot + 1) & (slots_.size() - 1)) {
-      if (items_[slots_[slot] - 1] == item) return;
-    }
-    items_.push_back(item);
-    slots_[slot] = items_.size();
+    Slot& slot = slots_[(item ^ item >> std::countr_zero(slots_.size())) & (slots_.size() - 1)];
+    items_[size_] = item;
+    size_ += slot == Slot::kFree;
+    slot = Slot::kUsed;
   }
 
-  const std::vector<uint64_t>& GetItems() const { return items_; }
+  std::span<const uint64_t> GetItems() const { return {items_.data(), size_}; }
 
  private:
-  static_assert(2 * kMaxUserRows < UINT16_MAX);
+  enum class Slot : uint8_t { kFree, kUsed };
+
+  uint32_t size_ = 0;
   std::vector<uint64_t> items_;
-  std::vector<uint16_t> slots_;  // 1 + an index into items_, or 0.
+  std::vector<Slot> slots_;
 };
 
 SyntheticDataset::SyntheticDataset(const SyntheticSpec& spec)
@@ -230,19 +234,19 @@ uint64_t SyntheticDataset::GetUserCluster(uint64_t user) const {
   return ReduceToRange(GetRandomBits(key_, kCluster, user), cluster_count_);
 }
 
-// An item's index is its popularity rank, and the low bits of the index are its cluster. The
-// result may be item_count_ or more.
-uint64_t SyntheticDataset::DrawItem(uint64_t random_bits, uint64_t cluster) const {
+// An item's index is its popularity rank, and the low bits of the index are its cluster.
+inline uint64_t SyntheticDataset::DrawItem(uint64_t random_bits, uint64_t cluster) const {
   const double* quantile = &rank_quantiles_[random_bits >> (64 - kQuantileBits)];
   const double fraction = ToUniform(random_bits << kQuantileBits);
   const uint64_t rank = static_cast<int64_t>(quantile[0] + fraction * (quantile[1] - quantile[0]));
   const uint64_t mask = (cluster_count_ - 1) * ((random_bits & 255) < kOwnClusterDrawsIn256);
-  return (rank & ~mask) | (cluster & mask);
+  const uint64_t item = (rank & ~mask) | (cluster & mask);
+  return item < item_count_ ? item : std::min(rank, item_count_ - 1);
 }
 
 void SyntheticDataset::DrawUserItems(uint64_t user, uint32_t training_count, uint32_t count,
                                      ItemSet& items) const {
-  items.Reset(count);
+  items.Reset(training_count);
   // This puts every item in the training split.
   if (user < item_count_) items.Insert(user);
   const double hit_probability = spec_.hit_share * spec_.rating_count / user_count_;
@@ -253,8 +257,7 @@ void SyntheticDataset::DrawUserItems(uint64_t user, uint32_t training_count, uin
   const uint64_t cluster = GetUserCluster(user);
   const uint64_t draw_key = GetRandomBits(key_, kDraws, user);
   for (uint64_t draw = 0; items.GetItems().size() < count; ++draw) {
-    const uint64_t item = DrawItem(HashCounter(draw_key, draw), cluster);
-    if (item < item_count_) items.Insert(item);
+    items.Insert(DrawItem(HashCounter(draw_key, draw), cluster));
   }
 }
 
@@ -280,7 +283,7 @@ RatingBatch SyntheticDataset::GenerateChunk(uint64_t chunk) const {
     const UserTaste taste(user_row, PlantedRow(key_, kCentroid, GetUserCluster(user)));
     const uint64_t noise_key = GetRandomBits(key_, kNoise, user);
     user_ids.insert(user_ids.end(), end - begin, user_row.GetId(user, kUserIdStride));
-    for (const uint64_t item : std::span(items.GetItems()).subspan(begin)) {
+    for (const uint64_t item : items.GetItems().subspan(begin)) {
       const PlantedRow item_row(key_, kItem, item);
       item_ids.push_back(item_row.GetId(item, kItemIdStride));
       values.push_back(

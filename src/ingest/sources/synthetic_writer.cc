@@ -55,7 +55,7 @@ uint64_t WriteParquet(const ChunkRange& chunks,
   const auto properties = parquet::WriterProperties::Builder()
                               .memory_pool(arrow::system_memory_pool())
                               ->compression(arrow::Compression::SNAPPY)
-                              ->disable_dictionary("item_id")
+
                               ->enable_page_checksum()
                               ->build();
   const auto writer = parquet::ParquetFileWriter::Open(
