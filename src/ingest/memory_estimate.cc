@@ -1,0 +1,45 @@
+#include "ingest/memory_estimate.h"
+
+#include "base/error.h"
+#include "model/dataset.h"
+#include "model/pass.h"
+
+namespace dsgd {
+namespace {
+
+// Measured with bench/ingest_benchmark.cc.
+constexpr uint64_t kIngestBytesPerRating = 24;
+constexpr uint64_t kIngestBytesPerRow = 64;
+// The id and the rating count of a row.
+constexpr uint64_t kRowMetadataBytes = 16;
+constexpr uint64_t kRouteBytesPerStop = 2;
+
+}  // namespace
+
+MemoryEstimate EstimateWorkerMemory(const JobSize& size) {
+  const uint64_t stripe_count = (size.grid_size + size.worker_count - 1) / size.worker_count;
+  const auto get_share = [&](uint64_t count) {
+    return (count * stripe_count + size.grid_size - 1) / size.grid_size;
+  };
+  const uint64_t rating_count = get_share(size.rating_count);
+  const uint64_t row_count = get_share(size.user_count + size.item_count);
+  const uint64_t replica_bytes =
+      rating_count * sizeof(BlockEntry) +
+      row_count * (GetRowBytes({.rank = size.rank}) + kRowMetadataBytes) +
+      std::min(rating_count, size.item_count) * kRouteBytesPerStop +
+      stripe_count * size.grid_size * sizeof(uint64_t);
+  // One eighth is for rows in transit and for allocator overhead.
+  return {.ingest_bytes = rating_count * kIngestBytesPerRating + row_count * kIngestBytesPerRow,
+          .training_bytes = (replica_bytes + replica_bytes / 8) * size.replicas_per_worker};
+}
+
+void CheckMemoryLimit(uint64_t required_bytes, uint64_t limit_bytes) {
+  if (required_bytes <= limit_bytes) return;
+  constexpr double kMebibyte = 1 << 20;
+  throw Error(ErrorCode::kResourceExhausted,
+              "not enough memory: the job needs at least {:.1f} MiB per worker, but the limit is "
+              "{:.1f} MiB; add workers or memory, or lower the rank or the replica count",
+              required_bytes / kMebibyte, limit_bytes / kMebibyte);
+}
+
+}  // namespace dsgd

@@ -1,0 +1,32 @@
+// The memory that a job needs on one worker.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+namespace dsgd {
+
+struct JobSize {
+  uint64_t rating_count = 0;  // Training and validation ratings.
+  uint64_t user_count = 0;    // 0 if unknown, which gives a lower bound.
+  uint64_t item_count = 0;
+  uint32_t rank = 0;
+  uint32_t grid_size = 1;
+  uint32_t worker_count = 1;
+  uint32_t replicas_per_worker = 1;
+};
+
+struct MemoryEstimate {
+  uint64_t GetPeakBytes() const { return std::max(ingest_bytes, training_bytes); }
+
+  uint64_t ingest_bytes = 0;
+  uint64_t training_bytes = 0;  // Of all replicas.
+};
+
+// Estimates the memory of a worker that has the largest segment, for integer ids.
+MemoryEstimate EstimateWorkerMemory(const JobSize& size);
+
+// Throws kResourceExhausted, naming both amounts, if `required_bytes` exceeds `limit_bytes`.
+void CheckMemoryLimit(uint64_t required_bytes, uint64_t limit_bytes);
+
+}  // namespace dsgd

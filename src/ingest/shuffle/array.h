@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstddef>
+#include <cstring>
+#include <span>
+
+#include "base/buffer.h"
+
+namespace dsgd::shuffle {
+
+// A fixed-size array of trivial values. Unlike std::vector it is not initialized, and a large one
+// uses huge pages and returns to the operating system when it is destroyed.
+template <typename T>
+class Array {
+ public:
+  Array() = default;
+  explicit Array(size_t size) : buffer_(Buffer::Allocate(size * sizeof(T))) {}
+
+  static Array CreateZeroed(size_t size) {
+    Array array(size);
+    if (size > 0) std::memset(static_cast<void*>(array.data()), 0, size * sizeof(T));
+    return array;
+  }
+
+  size_t size() const { return buffer_.size() / sizeof(T); }
+  T* data() { return reinterpret_cast<T*>(buffer_.mutable_data()); }
+  const T* data() const { return reinterpret_cast<const T*>(buffer_.data()); }
+  T& operator[](size_t index) { return data()[index]; }
+  const T& operator[](size_t index) const { return data()[index]; }
+  T* begin() { return data(); }
+  T* end() { return data() + size(); }
+  const T* begin() const { return data(); }
+  const T* end() const { return data() + size(); }
+
+  // Keeps the first `size` values. It copies them if that releases much memory.
+  void Truncate(size_t size) {
+    const bool should_copy = size < this->size() - this->size() / 8;
+    buffer_ = should_copy ? Buffer::CopyFrom(data(), size * sizeof(T))
+                          : buffer_.Slice(0, size * sizeof(T));
+  }
+
+  const Buffer& GetBuffer() const { return buffer_; }
+
+ private:
+  Buffer buffer_;
+};
+
+}  // namespace dsgd::shuffle

@@ -1,0 +1,40 @@
+// The unit of all-to-all traffic. A piece is a byte stream for one key (a stripe, a column or an
+// item bucket), and a bundle is one buffer of pieces for one worker.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string_view>
+#include <vector>
+
+#include "base/buffer.h"
+
+namespace dsgd::shuffle {
+
+struct Bundle {
+  uint32_t destination = 0;
+  Buffer bytes;
+};
+
+// Sends bundles in the current round. Thread-safe.
+using Outbox = std::function<void(std::vector<Bundle>)>;
+
+// The pieces of one key, in no defined order. Each is aligned to 8 bytes and followed by
+// kPaddingBytes readable bytes.
+using Pieces = std::vector<Buffer>;
+
+struct OutgoingPiece {
+  uint32_t destination = 0;
+  uint32_t key = 0;
+  std::string_view bytes;
+};
+
+// Copies `pieces`, in which equal destinations are adjacent, into bundles and sends them.
+void SendPieces(const std::vector<OutgoingPiece>& pieces, const Outbox& outbox);
+
+// Returns the pieces of each key in [first_key, first_key + key_count). Throws kCorruption if a
+// bundle is malformed or has another key.
+std::vector<Pieces> UnpackBundles(std::vector<Buffer> bundles, uint32_t first_key,
+                                  uint32_t key_count);
+
+}  // namespace dsgd::shuffle

@@ -1,0 +1,159 @@
+// The variable-length encoding of ids and counts that the shuffle holds in memory and sends.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstdint>
+#include <cstring>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "base/id.h"
+
+namespace dsgd::shuffle {
+
+// Every stream is followed by this many readable bytes. A field is then one 8-byte load or store,
+// and a reader checks its bounds once per record.
+inline constexpr size_t kPaddingBytes = 32;
+
+// An id is stored as a 3-bit code, which the record keeps in its tag byte, and a payload.
+inline constexpr int kIdCodeBits = 3;
+inline constexpr uint32_t kIdCodeMask = 7;
+inline constexpr uint32_t kNegativeIdCode = 6;
+inline constexpr uint32_t kTextIdCode = 7;
+// For text, the bytes of the length that precedes it.
+inline constexpr std::array<uint8_t, 8> kIdPayloadBytes = {2, 3, 4, 5, 6, 8, 8, 2};
+
+// Writes the low `byte_count` bytes of `value`, and may overwrite up to 8 bytes.
+inline void WriteInteger(char*& output, uint64_t value, size_t byte_count) {
+  static_assert(std::endian::native == std::endian::little);
+  std::memcpy(output, &value, sizeof(value));
+  output += byte_count;
+}
+
+// Writes the payload of `id` and returns its code.
+inline uint32_t WriteId(char*& output, const IdView& id) {
+  if (id.kind == IdKind::kText) {
+    WriteInteger(output, id.text.size(), kIdPayloadBytes[kTextIdCode]);
+    output = std::ranges::copy(id.text, output).out;
+    return kTextIdCode;
+  }
+  static constexpr std::array<uint8_t, 8> kCodeByTopByte = {0, 0, 1, 2, 3, 4, 5, 5};
+  const uint32_t code =
+      kCodeByTopByte[(std::bit_width(id.bits | 1) - 1) / 8] + (id.kind == IdKind::kNegative);
+  WriteInteger(output, id.bits, kIdPayloadBytes[code]);
+  return code;
+}
+
+class ByteWriter {
+ public:
+  // Returns the end of the stream, with room for `size` bytes and the padding.
+  char* Reserve(size_t size) {
+    const size_t required = size_ + size + kPaddingBytes;
+    if (required > bytes_.size()) [[unlikely]] {
+      bytes_.resize(required + size_ / 2);
+    }
+    return bytes_.data() + size_;
+  }
+  // Ends the stream at `end`, which is within the last reservation.
+  void Commit(const char* end) { size_ = end - bytes_.data(); }
+
+  void AppendUint32(uint32_t value) {
+    char* output = Reserve(sizeof(value));
+    WriteInteger(output, value, sizeof(value));
+    Commit(output);
+  }
+
+  // Appends a record that ByteReader::ReadCountedId reads.
+  void AppendCountedId(const IdView& id, uint64_t count) {
+    char* const tag = Reserve(1 + 2 * sizeof(uint64_t) + id.text.size());
+    char* output = tag + 1;
+    const uint32_t top_byte = (std::bit_width(count | 1) - 1) / 8;
+    *tag = static_cast<char>(WriteId(output, id) | top_byte << kIdCodeBits);
+    WriteInteger(output, count, top_byte + 1);
+    Commit(output);
+  }
+
+  void Clear() { size_ = 0; }
+  size_t size() const { return size_; }
+  std::string_view GetBytes() const { return {bytes_.data(), size_}; }
+
+ private:
+  std::vector<char> bytes_;
+  size_t size_ = 0;
+};
+
+struct CountedId {
+  IdView id;
+  uint64_t count = 0;
+};
+
+// Reads a padded stream. It throws kCorruption instead of reading beyond the padding, provided that
+// each record starts with ReadTag.
+class ByteReader {
+ public:
+  explicit ByteReader(std::string_view bytes)
+      : position_(bytes.data()), end_(bytes.data() + bytes.size()) {}
+
+  bool IsAtEnd() const { return position_ == end_; }
+
+  uint32_t ReadTag() {
+    RequireBytes(1);
+    return static_cast<uint8_t>(*position_++);
+  }
+
+  // `byte_count` is in [1, 8].
+  uint64_t ReadInteger(size_t byte_count) {
+    uint64_t value = 0;
+    std::memcpy(&value, position_, sizeof(value));
+    position_ += byte_count;
+    return value & (UINT64_MAX >> (64 - 8 * byte_count));
+  }
+
+  uint32_t ReadUint32() {
+    RequireBytes(sizeof(uint32_t));
+    return ReadInteger(sizeof(uint32_t));
+  }
+
+  std::string_view ReadBytes(size_t size) {
+    RequireBytes(size);
+    position_ += size;
+    return {position_ - size, size};
+  }
+
+  IdView ReadId(uint32_t code) {
+    const uint64_t payload = ReadInteger(kIdPayloadBytes[code]);
+    if (code == kTextIdCode) return {IdKind::kText, 0, ReadBytes(payload)};
+    return {code == kNegativeIdCode ? IdKind::kNegative : IdKind::kUnsigned, payload, {}};
+  }
+
+  CountedId ReadCountedId() {
+    const uint32_t tag = ReadTag();
+    const IdView id = ReadId(tag & kIdCodeMask);
+    return {id, ReadInteger((tag >> kIdCodeBits & 7) + 1)};
+  }
+
+ private:
+  void RequireBytes(size_t size) const {
+    if (end_ - position_ < static_cast<ptrdiff_t>(size)) [[unlikely]] {
+      ThrowTruncated();
+    }
+  }
+  [[noreturn, gnu::noinline]] static void ThrowTruncated() {
+    throw Error(ErrorCode::kCorruption, "an ingest record is truncated");
+  }
+
+  const char* position_;
+  const char* end_;
+};
+
+// Throws kCorruption, naming `subject`, unless `condition` holds for data from another worker.
+inline void RequireValid(bool condition, std::string_view subject) {
+  if (!condition) [[unlikely]] {
+    throw Error(ErrorCode::kCorruption, "malformed ingest data: invalid {}", subject);
+  }
+}
+
+}  // namespace dsgd::shuffle

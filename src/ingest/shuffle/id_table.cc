@@ -1,0 +1,62 @@
+#include "ingest/shuffle/id_table.h"
+
+#include <hwy/contrib/sort/vqsort.h>
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+namespace dsgd::shuffle {
+
+IdTable::IdTable(size_t expected_count)
+    : slots_(Array<Slot>::CreateZeroed(std::bit_ceil(expected_count / 5 * 8 + 16))),
+      mask_(slots_.size() - 1) {
+  ids_.reserve(expected_count);
+}
+
+IdColumn IdTable::TakeIds() {
+  slots_ = {};
+  return std::move(ids_);
+}
+
+void IdTable::Grow() {
+  const Array<Slot> old_slots = std::exchange(slots_, Array<Slot>::CreateZeroed(2 * slots_.size()));
+  mask_ = slots_.size() - 1;
+  for (const Slot& slot : old_slots) {
+    if (!slot.is_used) continue;
+    size_t position = slot.hash & mask_;
+    while (slots_[position].is_used) position = (position + 1) & mask_;
+    slots_[position] = slot;
+  }
+}
+
+IdTable IndexIds(const IdColumn& ids, uint64_t hash_key) {
+  IdTable table(ids.size());
+  for (size_t index = 0; index < ids.size(); ++index) {
+    table.Insert(ids[index], ids[index].ComputeHash(hash_key));
+  }
+  return table;
+}
+
+std::vector<uint32_t> SortIds(const IdColumn& ids, uint64_t hash_key) {
+  // The index replaces the low bits of the hash. The rare ties in the other bits are sorted again.
+  const uint64_t index_mask = std::bit_ceil(ids.size()) - 1;
+  std::vector<uint64_t> keys(ids.size());
+  for (size_t index = 0; index < ids.size(); ++index) {
+    keys[index] = (ids[index].ComputeHash(hash_key) & ~index_mask) | index;
+  }
+  hwy::VQSort(keys.data(), keys.size(), hwy::SortAscending());
+  std::vector<uint32_t> order(ids.size());
+  for (size_t first = 0, end = 0; first < keys.size(); first = end) {
+    for (; end < keys.size() && (keys[end] ^ keys[first]) <= index_mask; ++end) {
+      order[end] = keys[end] & index_mask;
+    }
+    if (end - first == 1) continue;
+    std::ranges::sort(order.data() + first, order.data() + end, {}, [&](uint32_t index) {
+      return std::pair(ids[index].ComputeHash(hash_key), ids[index]);
+    });
+  }
+  return order;
+}
+
+}  // namespace dsgd::shuffle

@@ -1,0 +1,284 @@
+#include "ingest/shuffle/item_routes.h"
+
+#include <algorithm>
+#include <bit>
+#include <numeric>
+#include <span>
+#include <utility>
+
+namespace dsgd::shuffle {
+namespace {
+
+// A reply is a 32-bit count, that many stops, and a counted id for each stop in a home column.
+struct Stop {
+  uint32_t column : 14;
+  uint32_t is_listed : 1;  // The item is the next one in the segment's list.
+  uint32_t has_row : 1;    // If not, only is_listed applies.
+  uint32_t previous_hop : 8;
+  uint32_t next_hop : 8;
+};
+static_assert(sizeof(Stop) == sizeof(uint32_t) && kMaxGridSize <= 1 << 14);
+
+struct Visit {
+  uint32_t segment;
+  bool is_listed;
+};
+
+// The segments that listed each item of a bucket, in ascending order.
+class ListingSegments {
+ public:
+  explicit ListingSegments(const ItemBucket& bucket)
+      : offsets_(bucket.items.ids.size() + 2), segments_(bucket.items.indices.size()) {
+    const MergedItems& items = bucket.items;
+    for (const uint32_t item : items.indices) ++offsets_[item + 2];
+    std::partial_sum(offsets_.begin(), offsets_.end(), offsets_.begin());
+    for (size_t list = 0, record = 0; list < bucket.segments.size(); ++list) {
+      for (; record < items.list_offsets[list + 1]; ++record) {
+        segments_[offsets_[items.indices[record] + 1]++] = bucket.segments[list];
+      }
+    }
+  }
+
+  std::span<const uint16_t> GetSegments(size_t item) const {
+    return {segments_.data() + offsets_[item], segments_.data() + offsets_[item + 1]};
+  }
+
+ private:
+  std::vector<size_t> offsets_;
+  std::vector<uint16_t> segments_;
+};
+
+// Returns the distance around the ring, in [1, segment_count].
+uint32_t GetHop(uint32_t from, uint32_t to, uint32_t segment_count) {
+  return to > from ? to - from : to + segment_count - from;
+}
+
+// Sets `route` to the segments at which a row stops, in ring order from `home`.
+void PlanRoute(std::span<const uint16_t> listing_segments, uint32_t home, uint32_t segment_count,
+               uint32_t max_hop, std::vector<Visit>& route) {
+  route.assign(1, {home, false});
+  const auto add_relays_before = [&](uint32_t segment) {
+    const uint32_t from = route.back().segment;
+    const uint32_t gap = GetHop(from, segment, segment_count);
+    if (gap <= max_hop) return;
+    const uint32_t hop_count = (gap + max_hop - 1) / max_hop;
+    for (uint32_t hop = 1; hop < hop_count; ++hop) {
+      route.push_back({(from + gap * hop / hop_count) % segment_count, false});
+    }
+  };
+  const size_t split = std::ranges::lower_bound(listing_segments, home) - listing_segments.begin();
+  for (const auto segments : {listing_segments.subspan(split), listing_segments.first(split)}) {
+    for (const uint32_t segment : segments) {
+      if (segment == home) {
+        route[0].is_listed = true;
+      } else {
+        add_relays_before(segment);
+        route.push_back({segment, true});
+      }
+    }
+  }
+  add_relays_before(home);
+}
+
+// The reply to one segment, while it is written.
+struct ReplyWriter {
+  ByteWriter Encode() const {
+    ByteWriter bytes;
+    bytes.AppendUint32(stops.size());
+    const std::string_view stop_bytes(reinterpret_cast<const char*>(stops.data()),
+                                      stops.size() * sizeof(Stop));
+    for (const std::string_view part : {stop_bytes, home_items.GetBytes()}) {
+      bytes.Commit(std::ranges::copy(part, bytes.Reserve(part.size())).out);
+    }
+    return bytes;
+  }
+
+  std::vector<Stop> stops;
+  ByteWriter home_items;
+};
+
+struct Reply {
+  explicit Reply(const Pieces& pieces) {
+    if (pieces.empty()) return;
+    RequireValid(pieces.size() == 1, "reply count");
+    home_items = ByteReader(pieces[0].AsText());
+    const size_t count = home_items.ReadUint32();
+    stops = {reinterpret_cast<const Stop*>(home_items.ReadBytes(count * sizeof(Stop)).data()),
+             count};
+  }
+
+  std::span<const Stop> stops;
+  ByteReader home_items{{}};
+};
+
+// A counting sort of the stops by column, with one task for each range of buckets.
+class RouteBuilder {
+ public:
+  RouteBuilder(const std::vector<Pieces>& replies, Grid grid, uint32_t segment, size_t range_count)
+      : replies_(replies),
+        grid_(grid),
+        first_home_(grid.GetFirstStripe(segment)),
+        home_count_(grid.GetStripeCount(segment)),
+        positions_(range_count, std::vector<uint64_t>(grid.size)),
+        offsets_(grid.size + 1) {
+    result_.stops.resize(grid.size);
+    result_.home_columns.resize(home_count_);
+  }
+
+  SegmentRoutes Build(Executor& executor) {
+    RunParallelFor(executor, positions_.size(), [&](size_t range) { CountStops(range); });
+    AllocateStops();
+    RunParallelFor(executor, positions_.size(), [&](size_t range) { WriteStops(range); });
+    RunParallelFor(executor, home_count_, [&](size_t index) { CopyHomeColumn(index); });
+    result_.routes = {Buffer::FromVector(std::move(offsets_)), previous_hops_.GetBuffer(),
+                      next_hops_.GetBuffer()};
+    return std::move(result_);
+  }
+
+ private:
+  size_t GetFirstBucket(size_t range) const { return range * grid_.size / positions_.size(); }
+
+  void CountStops(size_t range) {
+    for (size_t bucket = GetFirstBucket(range); bucket < GetFirstBucket(range + 1); ++bucket) {
+      for (const Stop stop : Reply(replies_[bucket]).stops) {
+        RequireValid(stop.column < grid_.size, "column");
+        positions_[range][stop.column] += stop.has_row;
+      }
+    }
+  }
+
+  void AllocateStops() {
+    uint64_t count = 0;
+    for (uint32_t column = 0; column < grid_.size; ++column) {
+      for (auto& positions : positions_) count += std::exchange(positions[column], count);
+      offsets_[column + 1] = count;
+    }
+    if (count >= kNoStop) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "{} items visit one segment, but the limit is {}; add workers", count,
+                  kNoStop - 1);
+    }
+    previous_hops_ = Array<uint8_t>(count);
+    next_hops_ = Array<uint8_t>(count);
+    home_items_ = Array<CountedId>(offsets_[first_home_ + home_count_] - offsets_[first_home_]);
+  }
+
+  void WriteStops(size_t range) {
+    for (size_t bucket = GetFirstBucket(range); bucket < GetFirstBucket(range + 1); ++bucket) {
+      Reply reply(replies_[bucket]);
+      std::vector<uint32_t>& listed_stops = result_.stops[bucket];
+      listed_stops.reserve(reply.stops.size());
+      for (const Stop stop : reply.stops) {
+        const uint64_t position = stop.has_row ? positions_[range][stop.column]++ : kNoStop;
+        if (stop.is_listed) listed_stops.push_back(position);
+        if (!stop.has_row) continue;
+        previous_hops_[position] = stop.previous_hop;
+        next_hops_[position] = stop.next_hop;
+        if (stop.column >= first_home_ && stop.column < first_home_ + home_count_) {
+          home_items_[position - offsets_[first_home_]] = reply.home_items.ReadCountedId();
+        }
+      }
+    }
+  }
+
+  void CopyHomeColumn(size_t index) {
+    const uint64_t* bounds = &offsets_[first_home_ + index];
+    const std::span items(home_items_.data() + (bounds[0] - offsets_[first_home_]),
+                          bounds[1] - bounds[0]);
+    HomeColumn& column = result_.home_columns[index];
+    column.ids.reserve(items.size());
+    column.rating_counts.reserve(items.size());
+    for (const CountedId& item : items) {
+      column.ids.Append(item.id);
+      column.rating_counts.push_back(item.count);
+    }
+  }
+
+  const std::vector<Pieces>& replies_;
+  const Grid grid_;
+  const uint32_t first_home_;
+  const uint32_t home_count_;
+  std::vector<std::vector<uint64_t>> positions_;  // By range and column; counts at first.
+  std::vector<uint64_t> offsets_;
+  Array<uint8_t> previous_hops_;
+  Array<uint8_t> next_hops_;
+  Array<CountedId> home_items_;
+  SegmentRoutes result_;
+};
+
+}  // namespace
+
+void SendItemList(const MergedItems& items, uint32_t bucket, Grid grid, uint32_t segment,
+                  const Outbox& outbox) {
+  if (items.counts.empty()) return;
+  ByteWriter list;
+  list.AppendUint32(segment);
+  for (size_t item = 0; item < items.counts.size(); ++item) {
+    list.AppendCountedId(items.ids[item], items.counts[item]);
+  }
+  SendPieces({{grid.GetSegment(bucket), bucket, list.GetBytes()}}, outbox);
+}
+
+ItemBucket MergeItemBucket(const Pieces& pieces, Grid grid, uint64_t hash_key) {
+  std::vector<std::string_view> lists_by_segment(grid.segment_count);
+  for (const Buffer& piece : pieces) {
+    const uint32_t segment = ByteReader(piece.AsText()).ReadUint32();
+    RequireValid(segment < grid.segment_count && lists_by_segment[segment].empty(), "segment");
+    lists_by_segment[segment] = piece.AsText().substr(sizeof(segment));
+  }
+  ItemBucket bucket;
+  std::vector<std::string_view> lists;
+  for (uint32_t segment = 0; segment < grid.segment_count; ++segment) {
+    if (lists_by_segment[segment].empty()) continue;
+    bucket.segments.push_back(segment);
+    lists.push_back(lists_by_segment[segment]);
+  }
+  bucket.items = MergeItemLists(lists, hash_key);
+  return bucket;
+}
+
+void SendStops(const ItemBucket& items, uint32_t bucket, Grid grid, const Partition& columns,
+               const TrainingOptions& options, const Outbox& outbox) {
+  const uint64_t hash_key = GetHashKey(options.seed, Side::kItems);
+  const uint32_t max_hop = options.rotation == Rotation::kWholeColumn ? 1 : kMaxHopCount;
+  const ListingSegments listing(items);
+  std::vector<ReplyWriter> replies(grid.segment_count);
+  std::vector<Visit> route;
+  for (size_t item = 0; item < items.items.counts.size(); ++item) {
+    if (items.items.counts[item] == 0) {
+      for (const uint32_t segment : listing.GetSegments(item)) {
+        replies[segment].stops.push_back({.is_listed = true});
+      }
+      continue;
+    }
+    const IdView id = items.items.ids[item];
+    const uint32_t column = columns.GetPart(id, id.ComputeHash(hash_key));
+    const uint32_t home = grid.GetSegment(column);
+    replies[home].home_items.AppendCountedId(id, items.items.counts[item]);
+    PlanRoute(listing.GetSegments(item), home, grid.segment_count, max_hop, route);
+    uint32_t previous_hop = GetHop(route.back().segment, home, grid.segment_count);
+    for (size_t index = 0; index < route.size(); ++index) {
+      const auto [segment, is_listed] = route[index];
+      const uint32_t next = index + 1 < route.size() ? route[index + 1].segment : home;
+      const uint32_t next_hop = GetHop(segment, next, grid.segment_count);
+      replies[segment].stops.push_back({column, is_listed, true, previous_hop, next_hop});
+      previous_hop = next_hop;
+    }
+  }
+  std::vector<ByteWriter> encoded(grid.segment_count);
+  std::vector<OutgoingPiece> pieces;
+  for (uint32_t segment = 0; segment < grid.segment_count; ++segment) {
+    if (replies[segment].stops.empty()) continue;
+    encoded[segment] = std::exchange(replies[segment], {}).Encode();
+    pieces.push_back({segment, bucket, encoded[segment].GetBytes()});
+  }
+  SendPieces(pieces, outbox);
+}
+
+SegmentRoutes BuildRoutes(const std::vector<Pieces>& replies, Grid grid, uint32_t segment,
+                          Executor& executor) {
+  const size_t range_count = std::min<size_t>(grid.size, executor.GetThreadCount());
+  return RouteBuilder(replies, grid, segment, range_count).Build(executor);
+}
+
+}  // namespace dsgd::shuffle

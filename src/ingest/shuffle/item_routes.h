@@ -1,0 +1,52 @@
+// Routes of item rows. The worker of an item bucket knows which segments have rated each item, and
+// replies to every segment with its stops in (hash, id) order. That is also the index order within
+// a column, so a segment builds its routes without the ids of the rows that it only relays.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/executor.h"
+#include "engine/segment_data.h"
+#include "ingest/shuffle/bundle.h"
+#include "ingest/shuffle/item_lists.h"
+#include "ingest/shuffle/partitioner.h"
+
+namespace dsgd::shuffle {
+
+// All items of one bucket. List i of `items` came from segments[i], which ascend.
+struct ItemBucket {
+  MergedItems items;
+  std::vector<uint32_t> segments;
+};
+
+// Sends a segment's merged list of `bucket` to the bucket's worker.
+void SendItemList(const MergedItems& items, uint32_t bucket, Grid grid, uint32_t segment,
+                  const Outbox& outbox);
+
+// Merges the pieces that SendItemList sent for one bucket. Throws kCorruption.
+ItemBucket MergeItemBucket(const Pieces& pieces, Grid grid, uint64_t hash_key);
+
+void SendStops(const ItemBucket& items, uint32_t bucket, Grid grid, const Partition& columns,
+               const TrainingOptions& options, const Outbox& outbox);
+
+// The stop of an item that has no training rating, and so no row.
+inline constexpr uint32_t kNoStop = UINT32_MAX;
+
+struct HomeColumn {
+  IdColumn ids;
+  std::vector<uint64_t> rating_counts;
+};
+
+struct SegmentRoutes {
+  Routes routes;
+  std::vector<HomeColumn> home_columns;  // From the segment's first stripe.
+  // For each bucket and each item of the segment's list, its index in the arrays of `routes`.
+  std::vector<std::vector<uint32_t>> stops;
+};
+
+// `replies` holds the pieces from SendStops, by bucket. Throws kCorruption.
+SegmentRoutes BuildRoutes(const std::vector<Pieces>& replies, Grid grid, uint32_t segment,
+                          Executor& executor);
+
+}  // namespace dsgd::shuffle

@@ -1,0 +1,70 @@
+#include "ingest/shuffle/totals.h"
+
+#include <algorithm>
+#include <cmath>
+#include <vector>
+
+#include "ingest/shuffle/byte_stream.h"
+#include "ingest/shuffle/partitioner.h"
+
+namespace dsgd::shuffle {
+
+using proto::ingest::StripeStatistics;
+
+void MergeTotals(const Totals& totals, Totals& sum) {
+  sum.set_input_row_count(sum.input_row_count() + totals.input_row_count());
+  sum.set_validation_row_count(sum.validation_row_count() + totals.validation_row_count());
+  sum.set_skipped_row_count(sum.skipped_row_count() + totals.skipped_row_count());
+  if (!totals.skip_reason().empty() &&
+      (sum.skip_reason().empty() || totals.skip_reason() < sum.skip_reason())) {
+    sum.set_skip_reason(totals.skip_reason());
+  }
+  sum.set_has_string_users(sum.has_string_users() || totals.has_string_users());
+  sum.set_has_string_items(sum.has_string_items() || totals.has_string_items());
+  sum.set_rating_count(sum.rating_count() + totals.rating_count());
+  sum.set_training_count(sum.training_count() + totals.training_count());
+  sum.set_held_out_count(sum.held_out_count() + totals.held_out_count());
+  if (totals.has_weights()) MergeRowWeights(totals.weights(), *sum.mutable_weights());
+  sum.mutable_stripes()->MergeFrom(totals.stripes());
+  sum.mutable_sample_candidates()->MergeFrom(totals.sample_candidates());
+  if (!totals.empty_initial_shard().empty()) {
+    sum.set_empty_initial_shard(totals.empty_initial_shard());
+  }
+}
+
+IdType ChooseIdType(const RowWeights& weights, bool is_declared_as_string) {
+  if (is_declared_as_string || weights.has_text_id() ||
+      (weights.has_negative_id() && weights.has_id_above_int64())) {
+    return IdType::kString;
+  }
+  return weights.has_id_above_int64() ? IdType::kUint64 : IdType::kInt64;
+}
+
+void SummarizeStripes(const Totals& totals, DatasetSummary& summary) {
+  std::vector<StripeStatistics> stripes(totals.stripes().begin(), totals.stripes().end());
+  RequireValid(stripes.size() == summary.grid_size, "stripe count");
+  std::ranges::sort(stripes, {}, &StripeStatistics::stripe);
+  uint64_t count = 0;
+  double squared_deviation_sum = 0;
+  double root_sum = 0;
+  for (const StripeStatistics& stripe : stripes) {
+    if (stripe.training_count() == 0) continue;
+    // The pairwise update of Chan, Golub and LeVeque.
+    const double shift = stripe.value_mean() - summary.value_mean;
+    const double share = static_cast<double>(stripe.training_count()) /
+                         static_cast<double>(count + stripe.training_count());
+    summary.value_mean += shift * share;
+    squared_deviation_sum +=
+        stripe.squared_deviation_sum() + shift * shift * share * static_cast<double>(count);
+    count += stripe.training_count();
+    root_sum += stripe.sqrt_user_ratings_sum();
+    summary.validation_count += stripe.validation_count();
+    summary.largest_block_ratings =
+        std::max(summary.largest_block_ratings, stripe.largest_block_ratings());
+  }
+  RequireValid(count == summary.training_count, "training count");
+  summary.value_stddev = std::sqrt(squared_deviation_sum / static_cast<double>(count));
+  summary.mean_sqrt_user_ratings = root_sum / static_cast<double>(summary.user_count);
+}
+
+}  // namespace dsgd::shuffle

@@ -1,0 +1,31 @@
+// The users whose ranking is evaluated: those with validation pairs that have the smallest hashes.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/executor.h"
+#include "engine/segment_data.h"
+#include "ingest/shuffle/item_routes.h"
+#include "ingest/shuffle/shuffle.pb.h"
+
+namespace dsgd::shuffle {
+
+using SampleCandidates = google::protobuf::RepeatedPtrField<proto::ingest::SampleCandidate>;
+
+// Returns the stripe's users that have validation pairs and may be in the sample.
+SampleCandidates ListSampleCandidates(const StripeData& stripe, uint32_t grid_size, uint64_t seed);
+
+// Sorts `candidates` and keeps those in the sample. A candidate's index is then its slot.
+void SelectSample(SampleCandidates& candidates, uint32_t grid_size);
+
+// Sets the sampled users of each stripe, and sends their pairs to the items' home columns.
+// `item_ids` are the segment's lists by bucket, to which routes.stops refers.
+void SendSampledPairs(const SampleCandidates& sample, const std::vector<IdColumn>& item_ids,
+                      const SegmentRoutes& routes, SegmentData& segment, Executor& executor,
+                      const Outbox& outbox);
+
+// Returns StripeData::sampled_pairs from the pieces sent to one home column.
+Buffer CollectSampledPairs(const Pieces& pieces, const StripeData& stripe, uint64_t seed);
+
+}  // namespace dsgd::shuffle
