@@ -52,7 +52,7 @@ target_compile_options(dsgd_model PRIVATE -fvect-cost-model=dynamic)
 
 dsgd_add_module(engine dsgd_model)
 
-dsgd_add_module(ingest dsgd_engine dsgd_net Arrow::arrow_shared Parquet::parquet_shared)
+dsgd_add_module(ingest dsgd_engine dsgd_net hwy::hwy_contrib Arrow::arrow_shared Parquet::parquet_shared)
 
 dsgd_add_module(worker dsgd_ingest dsgd_storage)
 
