@@ -1,5 +1,7 @@
 #include "ingest/ingest.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <iterator>
 #include <mutex>
@@ -133,6 +135,7 @@ class Ingest::State : public std::enable_shared_from_this<State> {
 
   void StartRound(std::vector<Buffer> bundles, const Buffer& totals) {
     phase_ = Phase::kRunning;
+    round_start_ = loop_.GetTime();
     started_task_count_ = 0;
     StartTask([round = round_, bundles = std::move(bundles), totals](Pipeline& pipeline,
                                                                      const Outbox& outbox) mutable {
@@ -192,6 +195,8 @@ class Ingest::State : public std::enable_shared_from_this<State> {
   }
 
   void FinishRound() {
+    spdlog::debug("ingest round {} took {:.3f} s on worker {}", round_,
+                  ToSeconds(loop_.GetTime() - round_start_), spec_.worker_index);
     if (round_ + 1 == pipeline_->GetRounds().size()) {
       phase_ = Phase::kFinished;
       callbacks_.on_finished(pipeline_->TakeResult());
@@ -225,6 +230,7 @@ class Ingest::State : public std::enable_shared_from_this<State> {
   shuffle::Collective collective_;
   const std::shared_ptr<BundleQueue> bundle_queue_ = std::make_shared<BundleQueue>();
   uint32_t round_ = 0;
+  TimePoint round_start_;
   Phase phase_ = Phase::kIdle;
   size_t started_task_count_ = 0;  // Splits or shards of this round.
   size_t running_task_count_ = 0;

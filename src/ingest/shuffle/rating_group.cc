@@ -87,7 +87,7 @@ class RecordIndexer {
         user_hash_ = record.user_hash;
         user_ = users_.Insert(record.user, user_hash_);
       }
-      uint32_t role = is_validation ? kValidationInput : kTraining;
+      Role role = is_validation ? kValidationInput : kTraining;
       if (held_out_bound_ > 0 && !is_validation) {
         role = HashCounter(user_hash_, record.item_hash) >> 11 < held_out_bound_ ? kHeldOut : role;
       }

@@ -1,0 +1,124 @@
+// Times ingest from the input to finished segments. All workers run in this process and pass
+// packets in memory, so the figures leave out the network but count its bytes.
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/thread_pool.h"
+#include "ingest/ingest.h"
+#include "net/asio_event_loop.h"
+
+namespace dsgd {
+namespace {
+
+struct BenchmarkOptions {
+  InputOptions input;
+  TrainingOptions training;
+  uint32_t worker_count = 1;
+  size_t thread_count = GetAvailableCpuCount();
+};
+
+struct Measurement {
+  std::vector<IngestResult> results;
+  uint64_t sent_bytes = 0;
+  double seconds = 0;
+};
+
+Measurement RunIngest(const BenchmarkOptions& options) {
+  AsioEventLoop loop;
+  ThreadPool pool(options.thread_count);
+  Measurement measurement = {.results = std::vector<IngestResult>(options.worker_count)};
+  std::vector<std::unique_ptr<Ingest>> workers;
+  uint32_t finished_count = 0;
+  std::optional<Error> failure;
+  const auto source = OpenInputSource(options.input, options.training.objective, {});
+  for (uint32_t index = 0; index < options.worker_count; ++index) {
+    IngestCallbacks callbacks;
+    callbacks.send = [&, index](uint32_t peer, Packet packet, std::function<void()> on_delivered) {
+      measurement.sent_bytes += packet.header.size();
+      for (const Buffer& bytes : packet.attachments) measurement.sent_bytes += bytes.size();
+      workers[peer]->Receive(index, std::move(packet));
+      loop.Post(std::move(on_delivered));
+    };
+    callbacks.on_finished = [&, index](IngestResult result) {
+      measurement.results[index] = std::move(result);
+      if (++finished_count == options.worker_count) loop.Stop();
+    };
+    callbacks.on_failed = [&](const Error& error) {
+      failure = error;
+      loop.Stop();
+    };
+    workers.push_back(std::make_unique<Ingest>(IngestSpec{.options = options.training,
+                                                          .source = source,
+                                                          .worker_count = options.worker_count,
+                                                          .worker_index = index},
+                                               loop, pool, std::move(callbacks)));
+  }
+  const TimePoint start = loop.GetTime();
+  loop.Run();
+  measurement.seconds = ToSeconds(loop.GetTime() - start);
+  if (failure) throw *failure;
+  return measurement;
+}
+
+// Covers every user and training rating, so it shows that runs on any cluster agree.
+uint64_t ComputeChecksum(const std::vector<IngestResult>& results, uint64_t& entry_count) {
+  uint64_t checksum = 0;
+  for (const IngestResult& result : results) {
+    if (!result.segment) continue;
+    for (const StripeData& stripe : result.segment->stripes) {
+      checksum = HashBytes(stripe.user_ids.data(), stripe.user_ids.size(), checksum);
+      checksum = HashBytes(stripe.item_ids.data(), stripe.item_ids.size(), checksum);
+      const auto entries = stripe.training.entries.AsSpan<BlockEntry>();
+      entry_count += entries.size();
+      VisitRatings(entries, [&](uint32_t, uint32_t user, float value) {
+        checksum = checksum * 31 + (uint64_t{user} << 32 | std::bit_cast<uint32_t>(value));
+      });
+    }
+  }
+  return checksum;
+}
+
+void PrintReport(const Measurement& measurement) {
+  rusage usage;
+  getrusage(RUSAGE_SELF, &usage);
+  const double user_seconds = usage.ru_utime.tv_sec + usage.ru_utime.tv_usec * 1e-6;
+  const double system_seconds = usage.ru_stime.tv_sec + usage.ru_stime.tv_usec * 1e-6;
+  const DatasetSummary& summary = measurement.results[0].summary;
+  const auto row_count = static_cast<double>(summary.input_row_count);
+  uint64_t entry_count = 0;
+  const uint64_t checksum = ComputeChecksum(measurement.results, entry_count);
+  fmt::print("{} ratings, {} users, {} items, grid size {}, checksum {:016x}\n",
+             summary.rating_count, summary.user_count, summary.item_count, summary.grid_size,
+             checksum);
+  fmt::print("largest block {}, forced {}, jumps {}\n", summary.largest_block_ratings,
+             summary.forced_block_ratings, entry_count - summary.training_count);
+  fmt::print("bytes per row: {:.1f} peak resident, {:.1f} sent\n",
+             usage.ru_maxrss * 1024.0 / row_count, measurement.sent_bytes / row_count);
+  fmt::print("{:.3f} s, {:.2f} s user, {:.2f} s system, {:.1f}M rows per CPU second\n",
+             measurement.seconds, user_seconds, system_seconds,
+             row_count / 1e6 / (user_seconds + system_seconds));
+}
+
+}  // namespace
+}  // namespace dsgd
+
+int main(int argc, char** argv) {
+  dsgd::BenchmarkOptions options;
+  CLI::App app("Times ingest");
+  app.add_option("input", options.input.inputs)->required();
+  app.add_option("--workers", options.worker_count)->check(CLI::PositiveNumber);
+  app.add_option("--threads", options.thread_count, "Shared by all workers");
+  app.add_option("--grid-size", options.training.grid_size);
+  app.add_option("--validation-fraction", options.training.validation_fraction);
+  app.add_flag_callback("--plays", [&] { options.training.objective = dsgd::Objective::kPlays; });
+  app.add_flag_callback("--equal-width",
+                        [&] { options.training.partitioning = dsgd::Partitioning::kEqualWidth; });
+  app.add_flag_callback("--log-rounds", [] { spdlog::set_level(spdlog::level::debug); });
+  CLI11_PARSE(app, argc, argv);
+  dsgd::PrintReport(dsgd::RunIngest(options));
+}
