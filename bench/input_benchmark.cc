@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "ingest/input_source.h"
+#include "ingest/sources/file_system.h"
 
 namespace dsgd {
 namespace {
@@ -49,6 +50,7 @@ void RunBenchmark(const InputOptions& options, Objective objective) {
 }  // namespace dsgd
 
 int main(int argc, char** argv) {
+  const dsgd::S3ShutdownGuard s3_shutdown_guard;
   CLI::App app("Reads an input on one core");
   dsgd::InputOptions options;
   bool is_plays = false;

@@ -3,8 +3,10 @@
 #include "cli/client_commands.h"
 #include "cli/command.h"
 #include "cli/generate_command.h"
+#include "ingest/sources/file_system.h"
 
 int main(int argc, char** argv) {
+  const dsgd::S3ShutdownGuard s3_shutdown_guard;
   CLI::App app("Distributed matrix factorization by stratified SGD", "dsgd");
   app.set_version_flag("--version", DSGD_VERSION);
   app.require_subcommand(1);

@@ -43,8 +43,8 @@ Sample ParseSample(std::string_view text, char separator, const std::string& loc
     arrow::csv::BlockParser parser(arrow::system_memory_pool(), sample.parse_options,
                                    /*num_cols=*/-1, /*first_row=*/-1, /*max_num_rows=*/1);
     uint32_t size = 0;
-    ThrowIfFailed(parser.Parse(text.substr(offset), &size), location, ErrorCode::kInvalidInput);
-    if (size == 0) break;
+    // It fails if the row does not end within `text`.
+    if (!parser.Parse(text.substr(offset), &size).ok() || size == 0) break;
     offset += size;
     if (IsBlankRow(text.substr(offset - size, size), separator)) continue;
     SampleRow& row = sample.rows.emplace_back(SampleRow{.end_offset = offset, .number = number});
@@ -110,8 +110,10 @@ bool InferHeader(std::span<const SampleRow> rows, const ReadRequest& request) {
       return column < row.fields.size() && row.fields[column] == fields[column];
     };
     if (std::ranges::any_of(rows.subspan(1), repeats_field)) return false;
-    if (IsMostlyNumeric(rows.subspan(1), column) && !IsMissingValue(fields[column])) {
-      has_text_above_numbers = true;
+    if (!IsMissingValue(fields[column])) {
+      has_text_above_numbers |= IsMostlyNumeric(rows.subspan(1), column);
+    } else if (column > 0 || !fields[column].empty()) {  // pandas leaves its index unnamed.
+      return false;
     }
     has_digits |= fields[column].find_first_of("0123456789") != std::string::npos;
   }
@@ -186,6 +188,7 @@ CsvLayout DetectCsvLayout(std::string_view head, const ReadRequest& request) {
   const SampleRow* header = header_index ? &sample.rows[*header_index] : nullptr;
   const auto data_rows = std::span(sample.rows).subspan(header ? *header_index + 1 : 0);
   layout.parse_options = sample.parse_options;
+  layout.row_terminator = head[sample.rows.front().end_offset - 1];
   layout.column_count = header ? header->fields.size() : sample.column_count;
   layout.has_padding = !data_rows.empty() && HasPadding(data_rows.front());
 

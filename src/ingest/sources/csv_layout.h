@@ -14,6 +14,7 @@ namespace dsgd {
 
 struct CsvLayout {
   arrow::csv::ParseOptions parse_options;
+  char row_terminator = '\n';  // CR only if rows end with CR alone.
   int column_count = 0;
   ColumnSelection columns;
   // The header's user and item fields, which recur in concatenated files; empty without a header.

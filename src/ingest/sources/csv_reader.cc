@@ -211,7 +211,7 @@ class CsvRangeReader {
     TextFile file = OpenText();
     for (; offset < file.GetStoredSize(); offset += kWindowBytes) {
       const std::string window = file.ReadWindow(offset);
-      const char terminator = window.find('\n') == std::string::npos ? '\r' : '\n';
+      const char terminator = layout_.row_terminator;
       const size_t first = window.find(terminator) + 1;
       if (first == 0) continue;
       size_t candidate = window.find('"') == std::string::npos ? 0 : first;
@@ -233,7 +233,7 @@ class CsvRangeReader {
     RowParser parser(layout_, request_.location);
     ScanRows(OpenText(), layout_.data_offset, begin_, [&](std::string_view text) {
       const size_t size = text.rfind('\n') + 1;
-      if (size > 0 && text.find('"') == std::string_view::npos) {
+      if (layout_.row_terminator == '\n' && text.find('"') == std::string_view::npos) {
         row += std::ranges::count(text, '\n');
         return size;
       }

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <filesystem>
 #include <map>
 #include <set>
 
@@ -34,17 +35,6 @@ class InputFile {
       : location_(location), path_(OpenFileSystem(location, roots)) {}
 
   FileInfo GetInfo() const { return Unwrap(path_.file_system->GetFileInfo(path_.path)); }
-
-  // Returns everything under this directory, with paths replaced by locations.
-  std::vector<FileInfo> ListDescendants() const {
-    arrow::fs::FileSelector selector;
-    selector.base_dir = path_.path;
-    selector.recursive = true;
-    std::vector<FileInfo> entries = Unwrap(path_.file_system->GetFileInfo(selector));
-    for (FileInfo& entry : entries)
-      entry.set_path(location_ + entry.path().substr(path_.path.size()));
-    return entries;
-  }
 
   std::shared_ptr<arrow::io::RandomAccessFile> Open() const {
     return Unwrap(path_.file_system->OpenInputFile(path_.path));
@@ -100,8 +90,43 @@ void CheckDataFile(const FileInfo& file) {
   if (file.size() == 0) throw Error(kInvalid, "{}: the file is empty", file.path());
 }
 
+// Returns the objects under the prefix `directory`, with their URIs as paths.
+std::vector<FileInfo> ListS3Entries(const std::string& directory, const AllowedRoots& roots) {
+  const FileSystemPath path = OpenFileSystem(directory, roots);
+  arrow::fs::FileSelector selector;
+  selector.base_dir = path.path;
+  selector.recursive = true;
+  auto entries = GetValueOrThrow(path.file_system->GetFileInfo(selector), directory, kInvalid);
+  for (FileInfo& entry : entries) entry.set_path(std::string(kS3Prefix) + entry.path());
+  return entries;
+}
+
+// Arrow's listing would omit dangling symbolic links and follow others out of `roots`.
+std::vector<FileInfo> ListLocalEntries(const std::string& directory, const AllowedRoots& roots) {
+  const auto file_system = OpenFileSystem(directory, roots).file_system;
+  std::vector<FileInfo> entries;
+  try {
+    std::filesystem::recursive_directory_iterator iterator(
+        directory, std::filesystem::directory_options::follow_directory_symlink);
+    for (const auto& entry : iterator) {
+      const std::string path = entry.path();
+      if (IsHidden(path.substr(directory.size()))) {
+        iterator.disable_recursion_pending();
+        entries.emplace_back(path);
+        continue;
+      }
+      if (entry.is_symlink()) ResolveLocation(path, roots);
+      entries.push_back(GetValueOrThrow(file_system->GetFileInfo(path), path, kInvalid));
+    }
+  } catch (const std::filesystem::filesystem_error& error) {
+    throw Error(kInvalid, "{}: {}", directory, error.what());
+  }
+  return entries;
+}
+
 std::vector<FileInfo> ListDataFiles(const std::string& directory, const AllowedRoots& roots) {
-  std::vector<FileInfo> files = InputFile(directory, roots).ListDescendants();
+  std::vector<FileInfo> files = IsS3Location(directory) ? ListS3Entries(directory, roots)
+                                                        : ListLocalEntries(directory, roots);
   const auto get_relative_path = [&](const FileInfo& file) {
     return std::string_view(file.path()).substr(directory.size());
   };
@@ -218,7 +243,6 @@ void ListFileSplits(const std::vector<std::string>& inputs, bool is_validation,
     info.set_path(location);
     const auto files = info.IsDirectory() ? ListDataFiles(location, roots) : std::vector{info};
     for (const FileInfo& file : files) {
-      if (!roots.empty()) ResolveLocation(file.path(), roots);
       CheckDataFile(file);
       if (!locations.insert(file.path()).second) {
         throw Error(kInvalid, "{}: more than one input includes this file", file.path());

@@ -46,8 +46,7 @@ std::string GetEnvironmentValue(std::initializer_list<const char*> names) {
 
 std::shared_ptr<arrow::fs::FileSystem> CreateS3FileSystem() {
   ThrowIfFailed(arrow::fs::EnsureS3Initialized(), "initializing S3");
-  // Arrow requires finalization before its static objects are destroyed.
-  std::atexit([] { arrow::fs::EnsureS3Finalized().Warn(); });
+
   auto options = arrow::fs::S3Options::Defaults();
   options.region = GetEnvironmentValue({"AWS_REGION", "AWS_DEFAULT_REGION"});
   options.endpoint_override = GetEnvironmentValue({"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"});
@@ -68,6 +67,10 @@ FileSystemPath OpenFileSystem(const std::string& location, const std::vector<std
     return {s3_file_system, resolved.substr(kS3Prefix.size())};
   }
   return {std::make_shared<arrow::fs::LocalFileSystem>(GetIoContext()), std::move(resolved)};
+}
+
+S3ShutdownGuard::~S3ShutdownGuard() {
+  if (arrow::fs::IsS3Initialized()) arrow::fs::EnsureS3Finalized().Warn();
 }
 
 void ThrowIfFailed(const arrow::Status& status, std::string_view context, ErrorCode code) {

@@ -26,6 +26,11 @@ struct FileSystemPath {
 FileSystemPath OpenFileSystem(const std::string& location,
                               const std::vector<std::string>& roots = {});
 
+// main holds one, since Arrow must finalize S3 before exit and does not support an atexit handler.
+struct S3ShutdownGuard {
+  ~S3ShutdownGuard();
+};
+
 // Throws "`context`: cause" with `code` (kResourceExhausted if out of memory) unless `status` is
 // OK.
 void ThrowIfFailed(const arrow::Status& status, std::string_view context,

@@ -13,14 +13,17 @@ using testing::HasSubstr;
 class CsvReaderTest : public InputTest {
  protected:
   TextRows ReadText(const std::string& text) { return ReadRows(WriteFile("input.csv", text)); }
-  std::string GetTextError(const std::string& text) { return GetReadError(WriteFile("input.csv", text)); }
+  std::string GetTextError(const std::string& text) {
+    return GetReadError(WriteFile("input.csv", text));
+  }
 };
 
 std::string CompressGzip(const std::string& text) {
   const auto codec = *arrow::util::Codec::Create(arrow::Compression::GZIP);
   const auto* input = reinterpret_cast<const uint8_t*>(text.data());
   std::string output(codec->MaxCompressedLen(text.size(), input), '\0');
-  output.resize(*codec->Compress(text.size(), input, output.size(), reinterpret_cast<uint8_t*>(output.data())));
+  output.resize(*codec->Compress(text.size(), input, output.size(),
+                                 reinterpret_cast<uint8_t*>(output.data())));
   return output;
 }
 
@@ -31,7 +34,8 @@ TEST_F(CsvReaderTest, ReadsVariantsLikeTheCleanFile) {
            "user_id,item_id,value\r\n1,10,3.5\r\n2,20,4\r\n",
            "user_id,item_id,value\r1,10,3.5\r2,20,4\r",
            "\xEF\xBB\xBF\"user_id\",\"item_id\",\"value\"\n\"1\",\"10\",\"3.5\"\n2,20,4\n",
-           "\xEF\xBB\xBF" "1,10,3.5\n2,20,4\n",
+           "\xEF\xBB\xBF"
+           "1,10,3.5\n2,20,4\n",
            "User ID;Item ID;VALUE\n1;10;3,5\n2;20;4\n",
            "1;10;3,5\n2;20;4,0\n",
            "1\t10\t35e-1\n2\t20\t+4\n",
@@ -92,7 +96,10 @@ TEST_F(CsvReaderTest, RejectsEmptyAndUnreadableFiles) {
   EXPECT_THAT(GetTextError("\n \n"), HasSubstr("empty"));
   EXPECT_THAT(GetTextError("user_id,item_id,value\n"), HasSubstr("no data rows"));
   EXPECT_THAT(GetTextError("1::2::3\n"), HasSubstr("no separator"));
-  EXPECT_THAT(GetTextError(std::string("\xFF\xFE" "1\0", 4)), HasSubstr("UTF-16"));
+  EXPECT_THAT(GetTextError(std::string("\xFF\xFE"
+                                       "1\0",
+                                       4)),
+              HasSubstr("UTF-16"));
   const std::string compressed = CompressGzip("1,2,3\n4,5,6\n");
   EXPECT_THAT(GetTextError(compressed.substr(0, compressed.size() - 10)), HasSubstr("Truncated"));
   EXPECT_THAT(ReadText(compressed + compressed), testing::SizeIs(4));
@@ -111,7 +118,8 @@ TEST_F(CsvReaderTest, SkipsACountedNumberOfRows) {
 TEST_F(CsvReaderTest, SelectsColumnsByNameOrIndex) {
   EXPECT_THAT(GetTextError("1,2,3,4\n"), HasSubstr("the user column is ambiguous"));
   EXPECT_THAT(GetTextError("user,track,artist,value\n1,2,3,4\n"), HasSubstr("--item-column"));
-  EXPECT_THAT(GetTextError("user_id,item_id,timestamp\n1,2,3\n"), HasSubstr("value column is missing"));
+  EXPECT_THAT(GetTextError("user_id,item_id,timestamp\n1,2,3\n"),
+              HasSubstr("value column is missing"));
   options = {.user_column = "3", .item_column = "0", .value_column = "1"};
   EXPECT_THAT(ReadText("1,2,3,4\n"), ElementsAre("4|1|2"));
   EXPECT_THAT(ReadText("a,b,c,d\n1,2,3,4\n"), ElementsAre("4|1|2"));
@@ -139,7 +147,8 @@ TEST_F(CsvReaderTest, CountsAPlayWithoutAValueAsOne) {
 // The quoted notes hold lines that look like rows.
 TEST_F(CsvReaderTest, RangesYieldEachRowOnceAndExactRowNumbers) {
   constexpr int kRowCount = 150'000;
-  const std::vector<std::string> quoted_notes = {"", "\"a\n7,7,7,b\"", "\"\n7,7,7,\n\"", "\"\"\"\n\""};
+  const std::vector<std::string> quoted_notes = {"", "\"a\n7,7,7,b\"", "\"\n7,7,7,\n\"",
+                                                 "\"\"\"\n\""};
   for (const char* terminator : {"\n", "\r\n", "\r"}) {
     for (const auto& notes : {std::vector<std::string>{"note"}, quoted_notes}) {
       std::mt19937 random(1);
@@ -151,8 +160,9 @@ TEST_F(CsvReaderTest, RangesYieldEachRowOnceAndExactRowNumbers) {
       }
       for (const int range_count : {1, 13}) {
         EXPECT_TRUE(ReadRanges(WriteFile("input.csv", text), range_count) == expected);
-        EXPECT_THAT(CatchError([&] { ReadRanges(WriteFile("input.csv", text + "1,2,x,"), range_count); }),
-                    HasSubstr(fmt::format("row {}: ", kRowCount + 2)));
+        EXPECT_THAT(
+            CatchError([&] { ReadRanges(WriteFile("input.csv", text + "1,2,x,"), range_count); }),
+            HasSubstr(fmt::format("row {}: ", kRowCount + 2)));
       }
     }
   }

@@ -50,9 +50,11 @@ TEST_F(FileSourceTest, MarksValidationSplits) {
 TEST_F(FileSourceTest, DetectsAChangeBeforeOrDuringARead) {
   const std::string path = directory / "a.csv";
   const std::vector<std::function<void()>> changes = {
-      [&] { std::filesystem::remove(path); },
-      [&] { WriteFile("a.csv", "1,2,3\n4,5"); },
-      [&] { std::filesystem::last_write_time(path, std::filesystem::last_write_time(path) - std::chrono::hours(1)); }};
+      [&] { std::filesystem::remove(path); }, [&] { WriteFile("a.csv", "1,2,3\n4,5"); },
+      [&] {
+        std::filesystem::last_write_time(
+            path, std::filesystem::last_write_time(path) - std::chrono::hours(1));
+      }};
   WriteFile("b.csv", "1,2,3\n");
   const auto source = OpenSource(directory);
   for (const auto& change : changes) {
@@ -75,13 +77,17 @@ TEST_F(FileSourceTest, ReadsOnlyUnderTheAllowedRoots) {
   EXPECT_THAT(ReadRows(directory / "root"), ElementsAre("1|2|3"));
   std::filesystem::create_symlink(outside, directory / "root/data/link.csv");
   std::filesystem::create_directory_symlink(directory / "root-other", directory / "root/link");
-  for (const char* path : {"root-other", "root/../root-other/b.csv", "root/data/link.csv", "root/data",
-                           "root/link/b.csv", "root/missing/../link/b.csv", "missing"}) {
-    EXPECT_THAT(GetReadError(directory / path, ErrorCode::kPermissionDenied), HasSubstr("allowed roots"));
+  for (const char* path :
+       {"root-other", "root/../root-other/b.csv", "root/data/link.csv", "root/data",
+        "root/link/b.csv", "root/missing/../link/b.csv", "missing"}) {
+    EXPECT_THAT(GetReadError(directory / path, ErrorCode::kPermissionDenied),
+                HasSubstr("allowed roots"));
   }
-  CatchError([&] { OpenSource(inside)->ReadSplit(outside_split, [](auto&) {}); }, ErrorCode::kPermissionDenied);
+  CatchError([&] { OpenSource(inside)->ReadSplit(outside_split, [](auto&) {}); },
+             ErrorCode::kPermissionDenied);
   EXPECT_EQ(ResolveLocation("s3://bucket/prefix/a/", roots), "s3://bucket/prefix/a");
-  CatchError([&] { ResolveLocation("s3://bucket/prefix-other", roots); }, ErrorCode::kPermissionDenied);
+  CatchError([&] { ResolveLocation("s3://bucket/prefix-other", roots); },
+             ErrorCode::kPermissionDenied);
 }
 
 TEST_F(FileSourceTest, RejectsMalformedInputsWithoutRepeatingSecrets) {
@@ -90,17 +96,22 @@ TEST_F(FileSourceTest, RejectsMalformedInputsWithoutRepeatingSecrets) {
                             "ftp://key:hunter2@host/a", "synthetic:", "synthetic:ratings=1e3",
                             "synthetic:ratings=9,ratings=9", "synthetic:ratings=9,size=1",
                             "synthetic:ratings=9,hit_share=0.5", "synthetic:ratings=9,noise=nan"}) {
-    EXPECT_THAT(CatchError([&] { ValidateInputOptions({.inputs = {input}}); }, ErrorCode::kInvalidArgument),
-                testing::Not(HasSubstr("hunter2"))) << input;
+    EXPECT_THAT(
+        CatchError([&] { ValidateInputOptions({.inputs = {input}}); }, ErrorCode::kInvalidArgument),
+        testing::Not(HasSubstr("hunter2")))
+        << input;
   }
 }
 
 TEST_F(FileSourceTest, ConvertsOptionsToAndFromJson) {
-  const Json json = {{"inputs", {"a"}}, {"validation_inputs", {"b"}}, {"user_column", "0"},
+  const Json json = {{"inputs", {"a"}},
+                     {"validation_inputs", {"b"}},
+                     {"user_column", "0"},
                      {"max_skipped_rows", 5}};
   EXPECT_EQ(Json(json.get<InputOptions>()), json);
   EXPECT_EQ(Json::parse(R"({"item_column": 2})").get<InputOptions>().item_column, "2");
-  for (const char* text : {"[]", R"({"input": []})", R"({"inputs": "a"})", R"({"max_skipped_rows": -1})"}) {
+  for (const char* text :
+       {"[]", R"({"input": []})", R"({"inputs": "a"})", R"({"max_skipped_rows": -1})"}) {
     CatchError([&] { Json::parse(text).get<InputOptions>(); }, ErrorCode::kInvalidArgument);
   }
 }

@@ -31,7 +31,8 @@ std::vector<Rating> GenerateRatings(const SyntheticSpec& spec) {
   return ratings;
 }
 
-std::map<uint64_t, uint64_t> CountRatings(const std::vector<Rating>& ratings, uint64_t Rating::* id) {
+std::map<uint64_t, uint64_t> CountRatings(const std::vector<Rating>& ratings,
+                                          uint64_t Rating::* id) {
   std::map<uint64_t, uint64_t> counts;
   for (const Rating& rating : ratings) ++counts[rating.*id];
   return counts;
@@ -57,9 +58,13 @@ void CheckCountsAndPairs(SyntheticSpec spec) {
 }
 
 TEST_F(SyntheticSourceTest, HasExactCountsAndDistinctPairsAtEverySize) {
-  for (const auto& [per_user, per_item] : {std::pair(62UL, 417UL), {2, 2}, {2, 1'000'000}, {1000, 1000}, {1000, 1'000'000}}) {
+  for (const auto& [per_user, per_item] :
+       {std::pair(62UL, 417UL), {2, 2}, {2, 1'000'000}, {1000, 1000}, {1000, 1'000'000}}) {
     for (uint64_t count = 2; count < 400'000; count += 1 + count / 2) {
-      CheckCountsAndPairs({.rating_count = count, .seed = count, .ratings_per_user = per_user, .ratings_per_item = per_item});
+      CheckCountsAndPairs({.rating_count = count,
+                           .seed = count,
+                           .ratings_per_user = per_user,
+                           .ratings_per_item = per_item});
     }
   }
 }
@@ -69,9 +74,10 @@ TEST_F(SyntheticSourceTest, ProducesFixedRows) {
   const auto compute_digest = [&](const std::string& input) {
     return Digest::Compute(fmt::format("{}", fmt::join(ReadRows(input), "\n"))).ToHex();
   };
-  EXPECT_EQ(compute_digest("synthetic:ratings=200000,seed=1"), "DIGEST1");
+  EXPECT_EQ(compute_digest("synthetic:ratings=200000,seed=1"), "ad6a1ea6a9e84ed8df14f7bdd855d3cf");
   objective = Objective::kPlays;
-  EXPECT_EQ(compute_digest("synthetic:ratings=200000,seed=2,split=test"), "DIGEST2");
+  EXPECT_EQ(compute_digest("synthetic:ratings=200000,seed=2,split=test"),
+            "e196e421114f1a9507fbaa992aa1cb71");
 }
 
 TEST_F(SyntheticSourceTest, ScalesPastThirtyTwoBits) {
@@ -109,7 +115,8 @@ TEST_F(SyntheticSourceTest, AddsNoiseOfTheGivenDeviation) {
   const auto clean = GenerateRatings({.rating_count = 100'000, .noise = 0});
   const auto noisy = GenerateRatings({.rating_count = 100'000, .noise = 0.25});
   double sum = 0;
-  for (size_t row = 0; row < clean.size(); ++row) sum += std::pow(noisy[row].value - clean[row].value, 2);
+  for (size_t row = 0; row < clean.size(); ++row)
+    sum += std::pow(noisy[row].value - clean[row].value, 2);
   EXPECT_NEAR(std::sqrt(sum / clean.size()), 0.25, 0.003);
 }
 
@@ -119,12 +126,16 @@ TEST_F(SyntheticSourceTest, WritesTheSameRowsInEveryFormatAndShardCount) {
   ThreadPool threads(2);
   for (const bool is_csv : {false, true}) {
     for (const uint64_t shard_count : {1, 5}) {
-      SyntheticOutput output = {directory / fmt::format("{}-{}", is_csv, shard_count), is_csv, 0, shard_count};
+      SyntheticOutput output = {directory / fmt::format("{}-{}", is_csv, shard_count), is_csv, 0,
+                                shard_count};
       WriteSyntheticShard(spec, output, threads);
-      for (; output.shard_index < shard_count; ++output.shard_index) WriteSyntheticShard(spec, output, threads);
+      for (; output.shard_index < shard_count; ++output.shard_index)
+        WriteSyntheticShard(spec, output, threads);
       EXPECT_TRUE(ReadRows(output.directory) == expected);
-      EXPECT_THAT(CatchError([&] { WriteSyntheticShard({.rating_count = 9}, {output.directory}, threads); }, ErrorCode::kConflict),
-                  testing::HasSubstr("another data set"));
+      EXPECT_THAT(
+          CatchError([&] { WriteSyntheticShard({.rating_count = 9}, {output.directory}, threads); },
+                     ErrorCode::kConflict),
+          testing::HasSubstr("another data set"));
     }
   }
 }
