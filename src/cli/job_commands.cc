@@ -7,6 +7,7 @@
 #include "cli/text_format.h"
 #include "cli/training_options.h"
 #include "client/cluster_model.h"
+#include "client/dry_run.h"
 
 namespace dsgd {
 namespace {
@@ -20,6 +21,8 @@ struct SubmitArguments {
   Json request = Json::object();  // The fields of the job request that were given as options.
   std::string warm_start;
   bool should_wait = false;
+  bool is_dry_run = false;
+  DryRunAssumptions assumptions;
   ProgressFormat progress_format = ProgressFormat::kAuto;
 };
 
@@ -44,8 +47,33 @@ Json CreateJobRequest(SubmitArguments arguments) {
   return request;
 }
 
+std::string FormatEstimate(const Json& estimate) {
+  const Json& limit = estimate.at("memory_limit_bytes");
+  const Json& seconds = estimate.at("seconds");
+  return fmt::format(
+      "input    about {} ratings, assuming {} users and {} items\n"
+      "plan     {} epochs, grid size {}, {} workers, {} replicas\n"
+      "memory   {} per worker (limit: {}){}\n"
+      "traffic  {} during training\n"
+      "time     {} (ingest {}, train {}, commit {})",
+      FormatCount(estimate.at("rating_count")), FormatCount(estimate.at("user_count")),
+      FormatCount(estimate.at("item_count")), FormatValue(estimate.at("epochs")),
+      FormatValue(estimate.at("grid_size")), FormatValue(estimate.at("worker_count")),
+      FormatValue(estimate.at("replicas")), FormatBytes(estimate.at("memory_bytes_per_worker")),
+      limit.is_null() ? "none" : FormatBytes(limit),
+      estimate.at("fits_in_memory") == true ? "" : ", so the job would fail",
+      FormatBytes(estimate.at("training_bytes_sent")), FormatDuration(seconds.at("total")),
+      FormatDuration(seconds.at("ingest")), FormatDuration(seconds.at("train")),
+      FormatDuration(seconds.at("commit")));
+}
+
 int RunSubmit(const SubmitArguments& arguments, ApiClient& client, const Output& output) {
   const Json request = CreateJobRequest(arguments);
+  if (arguments.is_dry_run) {
+    const Json estimate = EstimateJob(request, client.Get("/v1/cluster"), arguments.assumptions);
+    output.Print(estimate, FormatEstimate(estimate));
+    return 0;
+  }
   try {
     Json status = client.Post("/v1/jobs", request);
     if (arguments.should_wait) status = FollowJob(client, status, arguments.progress_format);
@@ -71,6 +99,21 @@ CLI::Option* AddRequestField(CLI::App& command, const std::string& name, const s
   return command.add_option_function<Value>(name, set_field, description);
 }
 
+void AddDryRunOptions(CLI::App& command, SubmitArguments& arguments) {
+  CLI::App& group = *command.add_option_group("Estimate");
+  CLI::Option* dry_run = group.add_flag("--dry-run", arguments.is_dry_run,
+                                        "Estimate memory, traffic and time; submit nothing");
+  DryRunAssumptions& assumptions = arguments.assumptions;
+  group.add_option("--expected-users", assumptions.user_count, "Default: one per 62 ratings")
+      ->needs(dry_run);
+  group.add_option("--expected-items", assumptions.item_count, "Default: one per 417 ratings")
+      ->needs(dry_run);
+  group.add_option("--link-gbit", assumptions.link_gbit_per_second, "Each worker's link, in Gbit/s")
+      ->check(CLI::Range(1e-3, 1e6))
+      ->capture_default_str()
+      ->needs(dry_run);
+}
+
 void AddSubmitCommand(CLI::App& app) {
   auto arguments = std::make_shared<SubmitArguments>();
   CLI::App& command = AddApiCommand(app, "submit", "Train on a cluster and commit a model version",
@@ -88,7 +131,8 @@ void AddSubmitCommand(CLI::App& app) {
   AddRequestField<std::string>(job, "--request-id", "/request_id",
                                "A repeated id returns the first job (default: random)", request);
   AddRequestField<uint32_t>(job, "--replicas", "/replicas",
-                            "Copies of each segment during training (default: 3)", request);
+                            "Copies of each segment during training (default: 3)", request)
+      ->check(CLI::Range(1, 3));
   job.add_option("--warm-start", arguments->warm_start,
                  "Start from the rows of NAME or NAME@VERSION, matched by id");
   AddRequestField<double>(job, "--deadline", "/deadline_seconds",
@@ -103,6 +147,7 @@ void AddSubmitCommand(CLI::App& app) {
                           request);
   AddRequestField<uint32_t>(job, "--keep-versions", "/keep_versions",
                             "After the commit, delete all but this many versions", request);
+  AddDryRunOptions(command, *arguments);
 }
 
 // Adds a command whose one argument is a job id. `run` receives the job's API path.
@@ -133,10 +178,6 @@ int ShowJob(const std::string& path, ApiClient& client, const Output& output) {
 
 int CancelJob(const std::string& path, ApiClient& client, const Output& output) {
   const Json status = client.Post(path + "/cancel", Json::object());
-  if (status.at("state") == "committed") {
-    throw Error(ErrorCode::kConflict, "the job has already committed version {}",
-                FormatValue(status.at("version")));
-  }
   output.Print(status, fmt::format("{}: {}", FormatValue(status.at("state")),
                                    FormatValue(status.at("error"))));
   return 0;

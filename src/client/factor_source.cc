@@ -1,5 +1,8 @@
 #include "client/factor_source.h"
 
+#include <mutex>
+#include <nlohmann/json.hpp>
+
 namespace dsgd {
 namespace {
 
@@ -15,6 +18,31 @@ ShardTable RebuildTable(const FactorSource& source, const ShardHeader& header, S
 }
 
 }  // namespace
+
+ModelInfo ModelInfo::Parse(const Json& metadata) {
+  const auto options = metadata.at("options").get<TrainingOptions>();
+  return {options.objective, options.rank, metadata.at("global_bias"), metadata.at("dataset")};
+}
+
+std::map<IdView, FactorRow> FindRows(const FactorSource& source, Side side,
+                                     const std::set<IdView>& ids, Executor& executor) {
+  std::mutex mutex;
+  std::map<IdView, FactorRow> rows;
+  const auto collect_rows = [&](const FactorBatch& batch) {
+    for (size_t row = 0; row < batch.size(); ++row) {
+      if (const auto id = ids.find(batch.GetId(row)); id != ids.end()) {
+        const auto features = batch.GetFeatures(row);
+        const std::lock_guard lock(mutex);
+        rows[*id] = {{features.begin(), features.end()}, batch.biases[row]};
+      }
+    }
+  };
+  RunParallelFor(executor, source.GetPartCount(), [&](size_t part) {
+    if (const std::lock_guard lock(mutex); rows.size() == ids.size()) return;
+    source.ScanPart(side, part, [&](IdView id) { return ids.contains(id); }, collect_rows);
+  });
+  return rows;
+}
 
 std::vector<Buffer> RebuildShards(const FactorSource& source, Executor& executor) {
   std::vector<Buffer> shards(source.GetPartCount());

@@ -3,7 +3,9 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -12,19 +14,39 @@
 #include "base/executor.h"
 #include "base/id.h"
 #include "base/json.h"
+#include "model/dataset.h"
 #include "model/shard.h"
 
 namespace dsgd {
 
-// Consecutive rows of one part, as float32 in the input's units. It is valid during one visit.
+// One or more consecutive rows of one part, as float32 in the input's units. It is valid during one visit.
 struct FactorBatch {
   size_t size() const { return biases.size(); }
+  size_t GetRank() const { return features.size() / biases.size(); }
   IdView GetId(size_t row) const { return (*ids)[first_id + row]; }
+  std::span<const float> GetFeatures(size_t row) const {
+    return features.subspan(row * GetRank(), GetRank());
+  }
 
   const IdColumn* ids = nullptr;
   size_t first_id = 0;
   std::span<const float> features;  // `rank` values per row.
   std::span<const float> biases;
+};
+
+struct FactorRow {
+  std::vector<float> features;
+  float bias = 0;
+};
+
+// What scoring needs from model.json.
+struct ModelInfo {
+  static ModelInfo Parse(const Json& metadata);
+
+  Objective objective = Objective::kRatings;
+  uint32_t rank = 0;
+  double global_bias = 0;
+  DatasetSummary dataset;
 };
 
 using IdFilter = std::function<bool(IdView)>;
@@ -47,6 +69,10 @@ class FactorSource {
 
 // Opens a model directory, local or on S3. Throws kNotFound if `location` has no model.json.
 std::unique_ptr<FactorSource> OpenModelDirectory(const std::string& location);
+
+// Returns the rows of those `ids` that the model has. The keys borrow their text from `ids`.
+std::map<IdView, FactorRow> FindRows(const FactorSource& source, Side side,
+                                     const std::set<IdView>& ids, Executor& executor);
 
 // Returns the encoded shards of `source`, for a warm start.
 std::vector<Buffer> RebuildShards(const FactorSource& source, Executor& executor);

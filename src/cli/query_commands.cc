@@ -1,0 +1,227 @@
+#include <CLI/CLI.hpp>
+#include <filesystem>
+#include <nlohmann/json.hpp>
+
+#include "base/thread_pool.h"
+#include "cli/api_command.h"
+#include "cli/client_commands.h"
+#include "cli/text_format.h"
+#include "cli/training_options.h"
+#include "client/cluster_model.h"
+#include "client/evaluate.h"
+#include "client/fold_in.h"
+#include "client/model_layout.h"
+#include "client/recommend.h"
+
+namespace dsgd {
+namespace {
+
+struct QueryArguments {
+  std::string model;
+  std::optional<uint64_t> version;
+  ClusterArguments cluster;
+  size_t thread_count = 0;
+
+  ItemQuery query;
+  std::optional<std::string> id;
+  std::vector<std::string> item_values;
+  InputOptions rated_input;
+  EvaluationOptions evaluation;
+};
+
+// The model that NAME_OR_DIR names, and the threads that read it.
+class QueryContext {
+ public:
+  explicit QueryContext(const QueryArguments& arguments) : pool_(arguments.thread_count) {
+    const std::string& name = arguments.model;
+    if (!arguments.version &&
+        (arguments.cluster.config_path.empty() || name.find('/') != std::string::npos ||
+         std::filesystem::exists(std::filesystem::path(name) / kMetadataFileName))) {
+      model_ = OpenDirectory(name);
+      return;
+    }
+    auto reference = ModelReference::Parse(name);
+    if (arguments.version) reference.version = arguments.version;
+    client_ = arguments.cluster.Connect();
+    auto model = std::make_unique<ClusterModel>(*client_, reference);
+    version_ = model->GetVersion();
+    model_ = std::move(model);
+  }
+
+  const FactorSource& GetModel() const { return *model_; }
+  ModelInfo GetInfo() const { return ModelInfo::Parse(model_->GetMetadata()); }
+  Executor& GetExecutor() { return pool_; }
+
+  // Adds the fields that say which version gave `result`.
+  Json AddVersion(Json result) const {
+    result["digest"] = model_->GetMetadata().at("digest");
+    if (version_) result["version"] = *version_;
+    return result;
+  }
+
+ private:
+  static std::unique_ptr<FactorSource> OpenDirectory(const std::string& name) {
+    if (name.find('/') == std::string::npos && !std::filesystem::exists(name)) {
+      throw Error(ErrorCode::kInvalidArgument,
+                  "{:?} is not a directory; for a model on a cluster, pass --cluster FILE or set "
+                  "DSGD_CLUSTER",
+                  name);
+    }
+    return OpenModelDirectory(name);
+  }
+
+  ThreadPool pool_;
+  std::unique_ptr<ApiClient> client_;
+  std::unique_ptr<FactorSource> model_;
+  std::optional<uint64_t> version_;
+};
+
+// Ids have the JSON type that matches the exported column.
+Json ConvertId(const std::string& text, IdType type) {
+  if (type == IdType::kString) return text;
+  const uint64_t bits = IdView::FromText(text).bits;
+  return type == IdType::kInt64 ? Json(static_cast<int64_t>(bits)) : Json(bits);
+}
+
+int PrintItems(const RankedItems& ranked, Json result, const QueryContext& context,
+               const Output& output) {
+  if (ranked.is_fallback) {
+    fmt::print(stderr, "warning: the id is not in the model; ranking items for the mean user\n");
+  }
+  const IdType id_type = context.GetInfo().dataset.item_id_type;
+  Json items = Json::array();
+  for (const auto& [id, score] : ranked.items) {
+    items.push_back({{"id", ConvertId(id, id_type)}, {"score", score}});
+  }
+  const std::string text = output.is_json ? "" : FormatTable(items, {"id", "score"});
+  result["items"] = std::move(items);
+  result["fallback"] = ranked.is_fallback;
+  output.Print(context.AddVersion(std::move(result)), text);
+  return 0;
+}
+
+int RecommendForNewUser(const QueryArguments& arguments, QueryContext& context,
+                        const Output& output) {
+  const Objective objective = context.GetInfo().objective;
+  ItemQuery query = arguments.query;
+  std::vector<ItemValue> values;
+  for (const std::string& text : arguments.item_values) {
+    values.push_back(ItemValue::Parse(text, objective));
+    query.excluded_ids.push_back(values.back().item_id);
+  }
+  const auto [user, unknown_ids] = FoldInUser(context.GetModel(), values, context.GetExecutor());
+  for (const std::string& id : unknown_ids) {
+    fmt::print(stderr, "warning: item {:?} is not in the model\n", id);
+  }
+  Json result = {{"unknown_items", unknown_ids}, {"user", nullptr}};
+  if (user) result["user"] = {{"features", user->features}, {"bias", user->bias}};
+  return PrintItems(
+      RecommendForRow(context.GetModel(), user ? &*user : nullptr, query, context.GetExecutor()),
+      result, context, output);
+}
+
+int RunRecommend(const QueryArguments& arguments, const Output& output) {
+  if (!arguments.id && arguments.item_values.empty()) {
+    throw Error(ErrorCode::kInvalidArgument, "recommend needs --user or --fold-in");
+  }
+  QueryContext context(arguments);
+  if (!arguments.id) return RecommendForNewUser(arguments, context, output);
+  ItemQuery query = arguments.query;
+  if (!arguments.rated_input.inputs.empty()) {
+    std::ranges::move(ReadRatedItems(arguments.rated_input, context.GetInfo().objective,
+                                     *arguments.id, context.GetExecutor()),
+                      std::back_inserter(query.excluded_ids));
+  }
+  return PrintItems(
+      RecommendForUser(context.GetModel(), *arguments.id, query, context.GetExecutor()), {}, context,
+      output);
+}
+
+int RunSimilar(const QueryArguments& arguments, const Output& output) {
+  QueryContext context(arguments);
+  return PrintItems(
+      FindSimilarItems(context.GetModel(), *arguments.id, arguments.query, context.GetExecutor()),
+      {}, context, output);
+}
+
+int RunEvaluate(const QueryArguments& arguments, const Output& output) {
+  QueryContext context(arguments);
+  const Json metrics =
+      EvaluateModel(context.GetModel(), arguments.evaluation, context.GetExecutor());
+  Json rows = Json::array();
+  for (const auto& [name, value] : metrics.items()) {
+    if (name.starts_with("popularity_")) continue;
+    rows.push_back({{"metric", name},
+                    {"model", value},
+                    {"popularity", metrics.value("popularity_" + name, Json())}});
+  }
+  output.Print(context.AddVersion(metrics), FormatTable(rows, {"metric", "model", "popularity"}));
+  return 0;
+}
+
+const CLI::Range kPositiveCount(uint64_t{1}, uint64_t{INT64_MAX}, "POSITIVE");
+
+void AddItemQueryOptions(CLI::App& command, ItemQuery& query) {
+  command.add_option("--top-k", query.top_k, "Number of items")
+      ->check(kPositiveCount)
+      ->capture_default_str();
+  command.add_option("--exclude", query.excluded_ids, "Item ids to leave out");
+}
+
+void AddRecommendOptions(CLI::App& command, QueryArguments& arguments) {
+  CLI::Option* user = command.add_option("--user", arguments.id, "Id of the user");
+  command
+      .add_option("--fold-in", arguments.item_values,
+                  "ITEM=VALUE pairs of a new user, whose items are left out")
+      ->excludes(user);
+  AddItemQueryOptions(command, arguments.query);
+  command
+      .add_option("--exclude-rated", arguments.rated_input.inputs,
+                  "Leave out the items that the user has in this input")
+      ->needs(user);
+  AddColumnOptions(command, arguments.rated_input);
+}
+
+void AddEvaluateOptions(CLI::App& command, EvaluationOptions& options) {
+  command.add_option("--test", options.input.validation_inputs, "Held-out input")->required();
+  command
+      .add_option("--train", options.input.inputs,
+                  "Training input, which gives popularity and the items to leave out")
+      ->required();
+  command.add_option("--top-k", options.cutoffs, "Each k of recall@k and NDCG@k")
+      ->check(kPositiveCount)
+      ->capture_default_str();
+  command.add_option("--sample-users", options.max_ranked_user_count, "Rank at most this many users")
+      ->check(kPositiveCount)
+      ->capture_default_str();
+  command.add_option("--seed", options.seed, "Seed of the sample")->capture_default_str();
+  AddColumnOptions(command, options.input);
+}
+
+}  // namespace
+
+void AddQueryCommands(CLI::App& app) {
+  auto arguments = std::make_shared<QueryArguments>();  // Only one command runs.
+  const auto add_command = [&](const char* name, const char* description, auto run) -> CLI::App& {
+    CLI::App& command = *AddCommand(app, name, description, [arguments, run](const Output& output) {
+      return run(*arguments, output);
+    });
+    command
+        .add_option("NAME_OR_DIR", arguments->model,
+                    "A model directory, or NAME or NAME@VERSION on a cluster")
+        ->required();
+    command.add_option("--version", arguments->version, "The version (default: the newest)");
+    arguments->cluster.AddOptions(command);
+    AddThreadsOption(command, arguments->thread_count);
+    return command;
+  };
+  AddRecommendOptions(add_command("recommend", "List a user's best items", RunRecommend),
+                      *arguments);
+  CLI::App& similar = add_command("similar", "List an item's nearest items by cosine", RunSimilar);
+  similar.add_option("--item", arguments->id, "Id of the item")->required();
+  AddItemQueryOptions(similar, arguments->query);
+  AddEvaluateOptions(add_command("evaluate", "Compute held-out metrics", RunEvaluate),
+                     arguments->evaluation);
+}
+
+}  // namespace dsgd

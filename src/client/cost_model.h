@@ -1,0 +1,28 @@
+// Predicts a job's traffic and time from its size. It does no I/O.
+#pragma once
+
+#include <cstdint>
+
+#include "ingest/memory_estimate.h"
+#include "model/options.h"
+
+namespace dsgd {
+
+struct JobShape {
+  JobSize size;
+  Objective objective = Objective::kRatings;
+  uint32_t epochs = 1;
+  uint32_t threads_per_worker = 1;
+  double link_bytes_per_second = 1;
+};
+
+struct CostEstimate {
+  double training_bytes_sent = 0;  // By all workers in all epochs, standbys included.
+  double ingest_seconds = 0;
+  double train_seconds = 0;
+  double commit_seconds = 0;
+};
+
+CostEstimate EstimateCost(const JobShape& job);
+
+}  // namespace dsgd

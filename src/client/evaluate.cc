@@ -1,0 +1,314 @@
+#include "client/evaluate.h"
+
+#include <atomic>
+#include <cmath>
+#include <mutex>
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "client/factor_table.h"
+#include "client/scoring.h"
+#include "ingest/input_source.h"
+#include "model/row_math.h"
+
+namespace dsgd {
+namespace {
+
+// One matrix product scores a block of users against a tile of items, all within the L2 cache.
+constexpr size_t kBlockUserCount = 128;
+constexpr size_t kTileItemCount = 128;
+constexpr uint32_t kNotRanked = UINT32_MAX;
+
+struct Pair {
+  uint32_t user;
+  uint32_t item;
+};
+
+struct RankedUser {
+  uint32_t row = 0;
+  std::vector<uint32_t> training_items;  // Both are sorted and distinct once all rows are read.
+  std::vector<uint32_t> test_items;
+};
+
+struct Candidate {
+  float score;
+  uint32_t item;
+};
+
+struct IsCandidateBetter {
+  bool operator()(Candidate left, Candidate right) const {
+    if (left.score != right.score) return left.score > right.score;
+    return IsIdLess(items->GetId(left.item), items->GetId(right.item), id_type);
+  }
+
+  const FactorTable* items;
+  IdType id_type;
+};
+
+using TopCandidates = TopEntries<Candidate, IsCandidateBetter>;
+
+// Sums over users, by metric name.
+using MetricSums = std::map<std::string, double>;
+
+// The loop has no branch, so that it vectorizes.
+bool HasCandidate(const float* dots, const float* biases, float threshold) {
+  int count = 0;
+  for (size_t index = 0; index < kTileItemCount; ++index) {
+    count += static_cast<int>(dots[index] + biases[index] >= threshold);
+  }
+  return count > 0;
+}
+
+void SortDistinct(std::vector<uint32_t>& values) {
+  std::ranges::sort(values);
+  values.erase(std::ranges::unique(values).begin(), values.end());
+}
+
+class Evaluation {
+ public:
+  Evaluation(const FactorSource& model, const EvaluationOptions& options, Executor& executor)
+      : options_(options),
+        executor_(executor),
+        info_(ModelInfo::Parse(model.GetMetadata())),
+        source_(OpenInputSource(options.input, info_.objective, {})),
+        splits_(source_->ListSplits().splits),
+        users_(model, Side::kUsers, executor),
+        items_(model, Side::kItems, executor),
+        is_better_{&items_, info_.dataset.item_id_type},
+        max_cutoff_(std::ranges::max(options.cutoffs)) {}
+
+  Json Run() {
+    Json result;
+    SelectUsers(ReadTestRows(result));
+    ReadTrainingRows();
+    TransposeItems();
+    std::vector<MetricSums> sums((ranked_users_.size() + kBlockUserCount - 1) / kBlockUserCount);
+    RunParallelFor(executor_, sums.size(), [&](size_t block) {
+      const auto rest = std::span(ranked_users_).subspan(block * kBlockUserCount);
+      sums[block] = EvaluateUsers(rest.first(std::min(rest.size(), kBlockUserCount)));
+    });
+    MetricSums totals;
+    for (const MetricSums& block_sums : sums) {
+      for (const auto& [name, sum] : block_sums) totals[name] += sum;
+    }
+    for (const auto& [name, total] : totals) result[name] = total / ranked_users_.size();
+    result["ranked_user_count"] = ranked_users_.size();
+    return result;
+  }
+
+ private:
+  // Calls visit(pair, value) for each row of `split` whose ids the model has, and returns the
+  // number of other rows.
+  template <typename Visitor>
+  uint64_t VisitKnownRows(const InputSplit& split, const Visitor& visit) const {
+    uint64_t unknown_count = 0;
+    source_->ReadSplit(split, [&](const RatingBatch& batch) {
+      for (size_t row = 0; row < batch.values.size(); ++row) {
+        const auto user = users_.FindRow(batch.users[row]);
+        const auto item = items_.FindRow(batch.items[row]);
+        if (user && item) {
+          visit(Pair{*user, *item}, batch.values[row]);
+        } else {
+          ++unknown_count;
+        }
+      }
+    });
+    return unknown_count;
+  }
+
+  // Returns the pairs of each split, and adds the RMSE and the row counts to `result`.
+  std::vector<std::vector<Pair>> ReadTestRows(Json& result) const {
+    std::vector<std::vector<Pair>> pairs(splits_.size());
+    std::vector<double> squared_errors(splits_.size());
+    std::atomic<uint64_t> row_count = 0;
+    std::atomic<uint64_t> unknown_count = 0;
+    RunParallelFor(executor_, splits_.size(), [&](size_t split) {
+      if (!splits_[split].is_validation) return;
+      std::vector<Pair> split_pairs;
+      double squared_error = 0;
+      unknown_count += VisitKnownRows(splits_[split], [&](Pair pair, float value) {
+        const double error =
+            info_.global_bias + users_.GetBias(pair.user) + items_.GetBias(pair.item) +
+            ComputeDot(users_.GetFeatures(pair.user), items_.GetFeatures(pair.item)) - value;
+        squared_error += error * error;
+        split_pairs.push_back(pair);
+      });
+      row_count += split_pairs.size();
+      pairs[split] = std::move(split_pairs);
+      squared_errors[split] = squared_error;
+    });
+    if (row_count == 0) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "none of the {} test rows has both its user and its item in the model",
+                  unknown_count.load());
+    }
+    const double squared_error = std::accumulate(squared_errors.begin(), squared_errors.end(), 0.0);
+    result["rmse"] = std::sqrt(squared_error / row_count);
+    result["test_row_count"] = row_count.load();
+    result["skipped_test_row_count"] = unknown_count.load();
+    return pairs;
+  }
+
+  void SelectUsers(const std::vector<std::vector<Pair>>& test_pairs) {
+    std::vector<bool> has_test_row(users_.size());
+    for (const auto& pairs : test_pairs) {
+      for (const Pair pair : pairs) has_test_row[pair.user] = true;
+    }
+    std::vector<std::pair<uint64_t, uint32_t>> order;
+    for (size_t row = 0; row < users_.size(); ++row) {
+      if (!has_test_row[row]) continue;
+      order.emplace_back(users_.GetId(row).ComputeHash(HashCounter(options_.seed, 0)), row);
+    }
+    ranked_users_.resize(std::min(order.size(), options_.max_ranked_user_count));
+    std::ranges::partial_sort(order, order.begin() + ranked_users_.size());
+    ranked_indices_.assign(users_.size(), kNotRanked);
+    for (size_t index = 0; index < ranked_users_.size(); ++index) {
+      ranked_users_[index].row = order[index].second;
+      ranked_indices_[order[index].second] = index;
+    }
+    for (const auto& pairs : test_pairs) AddItems(pairs, &RankedUser::test_items);
+  }
+
+  void AddItems(const std::vector<Pair>& pairs, std::vector<uint32_t> RankedUser::* list) {
+    for (const Pair pair : pairs) {
+      const uint32_t index = ranked_indices_[pair.user];
+      if (index != kNotRanked) (ranked_users_[index].*list).push_back(pair.item);
+    }
+  }
+
+  void ReadTrainingRows() {
+    std::mutex mutex;
+    std::vector<uint64_t> row_counts(items_.size());
+    RunParallelFor(executor_, splits_.size(), [&](size_t split) {
+      if (splits_[split].is_validation) return;
+      std::vector<Pair> ranked_pairs;
+      absl::flat_hash_map<uint32_t, uint64_t> split_counts;  // Hit items would contend otherwise.
+      VisitKnownRows(splits_[split], [&](Pair pair, float) {
+        ++split_counts[pair.item];
+        if (ranked_indices_[pair.user] != kNotRanked) ranked_pairs.push_back(pair);
+      });
+      const std::lock_guard lock(mutex);
+      for (const auto& [item, count] : split_counts) row_counts[item] += count;
+      AddItems(ranked_pairs, &RankedUser::training_items);
+    });
+    for (uint32_t item = 0; item < items_.size(); ++item) {
+      popular_items_.push_back({static_cast<float>(row_counts[item]), item});
+    }
+    std::ranges::sort(popular_items_, is_better_);
+  }
+
+  // Stores each tile as a rank x kTileItemCount matrix followed by the biases. The padding of the
+  // last tile scores NaN, which is never a candidate.
+  void TransposeItems() {
+    tiles_.resize((items_.size() + kTileItemCount - 1) / kTileItemCount);
+    RunParallelFor(executor_, tiles_.size(), [&](size_t index) {
+      tiles_[index] = Buffer::Allocate((info_.rank + 1) * kTileItemCount * sizeof(float));
+      const auto tile = tiles_[index].AsMutableSpan<float>();
+      std::ranges::fill(tile, std::numeric_limits<float>::quiet_NaN());
+      const size_t first = index * kTileItemCount;
+      for (size_t column = 0; column < std::min(kTileItemCount, items_.size() - first); ++column) {
+        const auto features = items_.GetFeatures(first + column);
+        for (size_t k = 0; k < info_.rank; ++k) tile[k * kTileItemCount + column] = features[k];
+        tile[info_.rank * kTileItemCount + column] = items_.GetBias(first + column);
+      }
+    });
+  }
+
+  std::vector<TopCandidates> RankByScore(std::span<const RankedUser> users) const {
+    std::vector<float> block(kBlockUserCount * info_.rank);
+    for (size_t index = 0; index < users.size(); ++index) {
+      std::ranges::copy(users_.GetFeatures(users[index].row), &block[index * info_.rank]);
+    }
+    Buffer product = Buffer::Allocate(kBlockUserCount * kTileItemCount * sizeof(float));
+    std::vector best(users.size(), TopCandidates(max_cutoff_, is_better_));
+    for (size_t tile = 0; tile < tiles_.size(); ++tile) {
+      const float* features = tiles_[tile].AsSpan<float>().data();
+      const float* biases = features + info_.rank * kTileItemCount;
+      float* dots = product.AsMutableSpan<float>().data();
+      MultiplyMatrices({.row_count = kBlockUserCount,
+                        .inner_count = info_.rank,
+                        .column_count = kTileItemCount,
+                        .left = block.data(),
+                        .right = features,
+                        .output = dots});
+      for (size_t index = 0; index < users.size(); ++index, dots += kTileItemCount) {
+        if (!HasCandidate(dots, biases, best[index].GetThreshold())) continue;
+        for (size_t column = 0; column < kTileItemCount; ++column) {
+          const Candidate candidate{dots[column] + biases[column],
+                                    static_cast<uint32_t>(tile * kTileItemCount + column)};
+          if (candidate.score >= best[index].GetThreshold() &&
+              !std::ranges::binary_search(users[index].training_items, candidate.item)) {
+            best[index].Add(candidate);
+          }
+        }
+      }
+    }
+    return best;
+  }
+
+  std::vector<Candidate> RankByPopularity(const RankedUser& user) const {
+    std::vector<Candidate> ranking;
+    for (const Candidate candidate : popular_items_) {
+      if (ranking.size() == max_cutoff_) break;
+      if (!std::ranges::binary_search(user.training_items, candidate.item)) {
+        ranking.push_back(candidate);
+      }
+    }
+    return ranking;
+  }
+
+  void AddMetrics(const RankedUser& user, const std::vector<Candidate>& ranking,
+                  std::string_view prefix, MetricSums& sums) const {
+    for (const size_t cutoff : std::set(options_.cutoffs.begin(), options_.cutoffs.end())) {
+      double hit_count = 0;
+      double gain = 0;
+      double ideal_gain = 0;
+      for (size_t index = 0; index < std::min(cutoff, ranking.size()); ++index) {
+        if (!std::ranges::binary_search(user.test_items, ranking[index].item)) continue;
+        ++hit_count;
+        gain += 1 / std::log2(index + 2);
+      }
+      for (size_t index = 0; index < std::min(cutoff, user.test_items.size()); ++index) {
+        ideal_gain += 1 / std::log2(index + 2);
+      }
+      sums[fmt::format("{}ndcg_at_{}", prefix, cutoff)] += gain / ideal_gain;
+      sums[fmt::format("{}recall_at_{}", prefix, cutoff)] += hit_count / user.test_items.size();
+    }
+  }
+
+  MetricSums EvaluateUsers(std::span<RankedUser> users) const {
+    for (RankedUser& user : users) {
+      SortDistinct(user.training_items);
+      SortDistinct(user.test_items);
+    }
+    std::vector<TopCandidates> best = RankByScore(users);
+    MetricSums sums;
+    for (size_t index = 0; index < users.size(); ++index) {
+      AddMetrics(users[index], std::move(best[index]).TakeSorted(), "", sums);
+      AddMetrics(users[index], RankByPopularity(users[index]), "popularity_", sums);
+    }
+    return sums;
+  }
+
+  const EvaluationOptions& options_;
+  Executor& executor_;
+  const ModelInfo info_;
+  const std::shared_ptr<const InputSource> source_;
+  const std::vector<InputSplit> splits_;
+  const FactorTable users_;
+  const FactorTable items_;
+  const IsCandidateBetter is_better_;
+  const size_t max_cutoff_;
+  std::vector<RankedUser> ranked_users_;
+  std::vector<uint32_t> ranked_indices_;  // By user row: the index in ranked_users_.
+  std::vector<Candidate> popular_items_;  // Best first.
+  std::vector<Buffer> tiles_;
+};
+
+}  // namespace
+
+Json EvaluateModel(const FactorSource& model, const EvaluationOptions& options, Executor& executor) {
+  return Evaluation(model, options, executor).Run();
+}
+
+}  // namespace dsgd

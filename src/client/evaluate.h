@@ -1,0 +1,27 @@
+// Held-out metrics of a model. docs/cli.md defines them.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/executor.h"
+#include "base/json.h"
+#include "client/factor_source.h"
+#include "ingest/input_options.h"
+
+namespace dsgd {
+
+struct EvaluationOptions {
+  // `inputs` are the training rows, and `validation_inputs` the test rows.
+  InputOptions input;
+  std::vector<uint32_t> cutoffs = {10, 20};  // Each k of recall@k and NDCG@k.
+  // If more users have test rows, a sample chosen by `seed` is ranked. RMSE uses every test row.
+  uint64_t max_ranked_user_count = 100000;
+  uint64_t seed = 0;
+};
+
+// Holds the model, the test rows and the ranked users' training rows in memory. Test rows with an id
+// that the model lacks are skipped and counted. The result does not depend on the thread count.
+Json EvaluateModel(const FactorSource& model, const EvaluationOptions& options, Executor& executor);
+
+}  // namespace dsgd

@@ -1,0 +1,53 @@
+// All rows of one side of a model, in memory and indexed by id.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "base/executor.h"
+#include "client/factor_source.h"
+
+namespace dsgd {
+
+// The order of the rows is unspecified.
+class FactorTable {
+ public:
+  FactorTable(const FactorSource& model, Side side, Executor& executor);
+  FactorTable(const FactorTable&) = delete;
+  FactorTable& operator=(const FactorTable&) = delete;
+
+  size_t size() const { return ids_.size(); }
+  IdView GetId(size_t row) const { return ids_[row]; }
+  float GetBias(size_t row) const { return biases_[row]; }
+  std::span<const float> GetFeatures(size_t row) const {
+    return features_.AsSpan<float>().subspan(row * rank_, rank_);
+  }
+
+  std::optional<uint32_t> FindRow(IdView id) const {
+    if (id.kind == IdKind::kUnsigned) return FindIn(unsigned_rows_, id.bits);
+    return FindIn(other_rows_, id);
+  }
+
+ private:
+  struct IdHash {
+    size_t operator()(IdView id) const { return id.ComputeHash(MixBits(1)); }
+  };
+
+  template <typename Map>
+  static std::optional<uint32_t> FindIn(const Map& rows, const typename Map::key_type& key) {
+    const auto entry = rows.find(key);
+    return entry != rows.end() ? std::optional(entry->second) : std::nullopt;
+  }
+
+  size_t rank_;
+  IdColumn ids_;
+  Buffer features_;
+  std::vector<float> biases_;
+  absl::flat_hash_map<uint64_t, uint32_t> unsigned_rows_;
+  absl::flat_hash_map<IdView, uint32_t, IdHash> other_rows_;
+};
+
+}  // namespace dsgd

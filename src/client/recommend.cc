@@ -1,0 +1,111 @@
+#include "client/recommend.h"
+
+#include <cmath>
+#include <mutex>
+
+#include "client/scoring.h"
+#include "ingest/input_source.h"
+
+namespace dsgd {
+namespace {
+
+// Stripes are random samples of the users, so the first few give the mean closely enough.
+constexpr uint64_t kMeanUserSampleSize = 10000;
+
+template <typename ComputeScore>
+std::vector<ScoredItem> RankItems(const FactorSource& model, const ItemQuery& query,
+                                  Executor& executor, const ComputeScore& compute_score) {
+  const IdType id_type = ModelInfo::Parse(model.GetMetadata()).dataset.item_id_type;
+  const auto is_better = [id_type](const ScoredItem& left, const ScoredItem& right) {
+    if (left.score != right.score) return left.score > right.score;
+    return IsIdLess(IdView::FromText(left.id), IdView::FromText(right.id), id_type);
+  };
+  std::set<IdView> excluded_ids;
+  for (const std::string& id : query.excluded_ids) excluded_ids.insert(IdView::FromText(id));
+
+  std::mutex mutex;
+  TopEntries<ScoredItem, decltype(is_better)> best(query.top_k, is_better);
+  const auto rank_batch = [&](const FactorBatch& batch) {
+    std::vector<double> scores(batch.size());
+    for (size_t row = 0; row < batch.size(); ++row) {
+      scores[row] = compute_score(batch.GetFeatures(row), batch.biases[row]);
+    }
+    const std::lock_guard lock(mutex);
+    for (size_t row = 0; row < batch.size(); ++row) {
+      if (scores[row] >= best.GetThreshold() && !excluded_ids.contains(batch.GetId(row))) {
+        best.Add({batch.GetId(row).ToText(), scores[row]});
+      }
+    }
+  };
+  RunParallelFor(executor, model.GetPartCount(),
+                 [&](size_t part) { model.ScanPart(Side::kItems, part, nullptr, rank_batch); });
+  return std::move(best).TakeSorted();
+}
+
+FactorRow ComputeMeanUser(const FactorSource& model, size_t rank) {
+  std::vector<double> sums(rank + 1);
+  uint64_t row_count = 0;
+  for (uint32_t part = 0; part < model.GetPartCount() && row_count < kMeanUserSampleSize; ++part) {
+    model.ScanPart(Side::kUsers, part, nullptr, [&](const FactorBatch& batch) {
+      for (size_t row = 0; row < batch.size(); ++row, ++row_count) {
+        std::ranges::transform(batch.GetFeatures(row), sums, sums.begin(), std::plus());
+        sums[rank] += batch.biases[row];
+      }
+    });
+  }
+  for (double& sum : sums) sum /= std::max<uint64_t>(row_count, 1);
+  return {{sums.begin(), sums.end() - 1}, static_cast<float>(sums[rank])};
+}
+
+}  // namespace
+
+RankedItems RecommendForUser(const FactorSource& model, const std::string& user_id,
+                             const ItemQuery& query, Executor& executor) {
+  const auto rows = FindRows(model, Side::kUsers, {IdView::FromText(user_id)}, executor);
+  return RecommendForRow(model, rows.empty() ? nullptr : &rows.begin()->second, query, executor);
+}
+
+RankedItems RecommendForRow(const FactorSource& model, const FactorRow* user,
+                            const ItemQuery& query, Executor& executor) {
+  const ModelInfo info = ModelInfo::Parse(model.GetMetadata());
+  const FactorRow row = user != nullptr ? *user : ComputeMeanUser(model, info.rank);
+  const auto compute_score = [&](std::span<const float> features, float bias) {
+    return info.global_bias + row.bias + bias + ComputeDot(row.features, features);
+  };
+  return {RankItems(model, query, executor, compute_score), user == nullptr};
+}
+
+RankedItems FindSimilarItems(const FactorSource& model, const std::string& item_id, ItemQuery query,
+                             Executor& executor) {
+  const auto rows = FindRows(model, Side::kItems, {IdView::FromText(item_id)}, executor);
+  if (rows.empty()) return RecommendForRow(model, nullptr, query, executor);
+  const std::vector<float>& target = rows.begin()->second.features;
+  const double squared_target_norm = ComputeDot(target, target);
+  const auto compute_cosine = [&](std::span<const float> features, float) {
+    const double norms = std::sqrt(squared_target_norm * ComputeDot(features, features));
+    return norms > 0 ? std::clamp(ComputeDot(target, features) / norms, -1.0, 1.0) : 0;
+  };
+  query.excluded_ids.push_back(item_id);
+  return {RankItems(model, query, executor, compute_cosine)};
+}
+
+std::vector<std::string> ReadRatedItems(const InputOptions& input, Objective objective,
+                                        const std::string& user_id, Executor& executor) {
+  const IdView user = IdView::FromText(user_id);
+  const auto source = OpenInputSource(input, objective, {});
+  const std::vector<InputSplit> splits = source->ListSplits().splits;
+  std::mutex mutex;
+  std::vector<std::string> item_ids;
+  RunParallelFor(executor, splits.size(), [&](size_t split) {
+    source->ReadSplit(splits[split], [&](const RatingBatch& batch) {
+      for (size_t row = 0; row < batch.values.size(); ++row) {
+        if (batch.users[row] != user) continue;
+        const std::lock_guard lock(mutex);
+        item_ids.push_back(batch.items[row].ToText());
+      }
+    });
+  });
+  return item_ids;
+}
+
+}  // namespace dsgd

@@ -1,0 +1,46 @@
+// Exact top-k queries. They stream over the model, so memory grows with k and not with its size.
+#pragma once
+
+#include <cstddef>
+#include <string>
+#include <vector>
+
+#include "base/executor.h"
+#include "client/factor_source.h"
+#include "ingest/input_options.h"
+
+namespace dsgd {
+
+struct ScoredItem {
+  std::string id;
+  double score = 0;
+};
+
+struct ItemQuery {
+  size_t top_k = 10;
+  std::vector<std::string> excluded_ids;
+};
+
+struct RankedItems {
+  // Exactly min(top_k, eligible items), by descending score and then ascending id.
+  std::vector<ScoredItem> items;
+  // The model does not know the query's user or item, so `items` is the ranking for a mean user.
+  bool is_fallback = false;
+};
+
+// Scores are global_bias + user bias + item bias + dot product.
+RankedItems RecommendForUser(const FactorSource& model, const std::string& user_id,
+                             const ItemQuery& query, Executor& executor);
+// A null `user` selects the fallback.
+RankedItems RecommendForRow(const FactorSource& model, const FactorRow* user,
+                            const ItemQuery& query, Executor& executor);
+
+// Scores are cosine similarities of features. The item itself is not eligible.
+RankedItems FindSimilarItems(const FactorSource& model, const std::string& item_id, ItemQuery query,
+                             Executor& executor);
+
+// Returns the ids of the items that `user_id` has in `input`.
+std::vector<std::string> ReadRatedItems(const InputOptions& input, Objective objective,
+                                        const std::string& user_id, Executor& executor);
+
+}  // namespace dsgd
