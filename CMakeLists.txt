@@ -69,7 +69,6 @@ dsgd_add_module(cli dsgd_client dsgd_node CLI11::CLI11)
 add_executable(dsgd src/cli/main.cc)
 target_compile_definitions(dsgd PRIVATE DSGD_VERSION="${PROJECT_VERSION}")
 target_link_libraries(dsgd PRIVATE dsgd_cli)
-target_link_options(dsgd PRIVATE LINKER:--warn-unresolved-symbols)  # TEMPORARY until ingest and model link
 
 dsgd_add_test(simulation_test ${PROJECT_SOURCE_DIR}/tests/simulation dsgd_coordinator)
 

@@ -9,6 +9,6 @@ void AddTrainCommand(CLI::App& app);
 void AddJobCommands(CLI::App& app);         // submit, job ...
 void AddModelCommands(CLI::App& app);       // model ...
 void AddNodeStatusCommands(CLI::App& app);  // cluster status, cluster drain
-void AddQueryCommands(CLI::App& app);  // recommend, similar, evaluate
+void AddQueryCommands(CLI::App& app);       // recommend, similar, evaluate
 
 }  // namespace dsgd

@@ -108,7 +108,8 @@ void AddDryRunOptions(CLI::App& command, SubmitArguments& arguments) {
       ->needs(dry_run);
   group.add_option("--expected-items", assumptions.item_count, "Default: one per 417 ratings")
       ->needs(dry_run);
-  group.add_option("--link-gbit", assumptions.link_gbit_per_second, "Each worker's link, in Gbit/s")
+  group
+      .add_option("--link-gbit", assumptions.link_gbit_per_second, "Each worker's link, in Gbit/s")
       ->check(CLI::Range(1e-3, 1e6))
       ->capture_default_str()
       ->needs(dry_run);

@@ -14,6 +14,7 @@ int main(int argc, char** argv) {
   dsgd::AddTrainCommand(app);
   dsgd::AddJobCommands(app);
   dsgd::AddModelCommands(app);
+  dsgd::AddQueryCommands(app);
   dsgd::AddNodeStatusCommands(app);
   try {
     app.parse(argc, argv);

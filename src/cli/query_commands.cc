@@ -133,8 +133,8 @@ int RunRecommend(const QueryArguments& arguments, const Output& output) {
                       std::back_inserter(query.excluded_ids));
   }
   return PrintItems(
-      RecommendForUser(context.GetModel(), *arguments.id, query, context.GetExecutor()), {}, context,
-      output);
+      RecommendForUser(context.GetModel(), *arguments.id, query, context.GetExecutor()), {},
+      context, output);
 }
 
 int RunSimilar(const QueryArguments& arguments, const Output& output) {
@@ -191,7 +191,8 @@ void AddEvaluateOptions(CLI::App& command, EvaluationOptions& options) {
   command.add_option("--top-k", options.cutoffs, "Each k of recall@k and NDCG@k")
       ->check(kPositiveCount)
       ->capture_default_str();
-  command.add_option("--sample-users", options.max_ranked_user_count, "Rank at most this many users")
+  command
+      .add_option("--sample-users", options.max_ranked_user_count, "Rank at most this many users")
       ->check(kPositiveCount)
       ->capture_default_str();
   command.add_option("--seed", options.seed, "Seed of the sample")->capture_default_str();

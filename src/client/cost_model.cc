@@ -66,8 +66,8 @@ CostEstimate EstimateCost(const JobShape& job) {
                             rating_count / kIngestedRatingsPerSecond / job.threads_per_worker +
                             shuffled_bytes / job.link_bytes_per_second,
           .train_seconds = (kPhaseSeconds + epoch_seconds) * job.epochs,
-          .commit_seconds = kPhaseSeconds +
-                            stored_bytes / std::min(kDiskBytesPerSecond, job.link_bytes_per_second)};
+          .commit_seconds = kPhaseSeconds + stored_bytes / std::min(kDiskBytesPerSecond,
+                                                                    job.link_bytes_per_second)};
 }
 
 }  // namespace dsgd

@@ -46,8 +46,10 @@ JobShape CreateJobShape(const Json& request, const WorkerCapacity& workers,
     size.rating_count += split.estimated_row_count;
     if (!split.is_validation) summary.training_count += split.estimated_row_count;
   }
-  summary.user_count = assumptions.user_count.value_or(summary.training_count / kRatingsPerUser + 1);
-  summary.item_count = assumptions.item_count.value_or(summary.training_count / kRatingsPerItem + 1);
+  summary.user_count =
+      assumptions.user_count.value_or(summary.training_count / kRatingsPerUser + 1);
+  summary.item_count =
+      assumptions.item_count.value_or(summary.training_count / kRatingsPerItem + 1);
   summary.grid_size = options.grid_size.value_or(GetDefaultGridSize(summary.training_count));
   size.user_count = summary.user_count;
   size.item_count = summary.item_count;

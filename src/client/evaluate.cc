@@ -307,7 +307,8 @@ class Evaluation {
 
 }  // namespace
 
-Json EvaluateModel(const FactorSource& model, const EvaluationOptions& options, Executor& executor) {
+Json EvaluateModel(const FactorSource& model, const EvaluationOptions& options,
+                   Executor& executor) {
   return Evaluation(model, options, executor).Run();
 }
 

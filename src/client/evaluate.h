@@ -20,8 +20,8 @@ struct EvaluationOptions {
   uint64_t seed = 0;
 };
 
-// Holds the model, the test rows and the ranked users' training rows in memory. Test rows with an id
-// that the model lacks are skipped and counted. The result does not depend on the thread count.
+// Holds the model, the test rows and the ranked users' training rows in memory. Test rows with an
+// id that the model lacks are skipped and counted. The result does not depend on the thread count.
 Json EvaluateModel(const FactorSource& model, const EvaluationOptions& options, Executor& executor);
 
 }  // namespace dsgd

@@ -19,7 +19,8 @@
 
 namespace dsgd {
 
-// One or more consecutive rows of one part, as float32 in the input's units. It is valid during one visit.
+// One or more consecutive rows of one part, as float32 in the input's units. It is valid during one
+// visit.
 struct FactorBatch {
   size_t size() const { return biases.size(); }
   size_t GetRank() const { return features.size() / biases.size(); }

@@ -12,7 +12,8 @@
 namespace dsgd {
 namespace {
 
-// Partial sums over fixed groups of parts and rows keep the Gramian independent of the thread count.
+// Partial sums over fixed groups of parts and rows keep the Gramian independent of the thread
+// count.
 constexpr size_t kGramianGroupCount = 32;
 constexpr size_t kGramianBlockRows = 256;
 // Makes the system regular if the model was trained without regularization.
@@ -112,7 +113,8 @@ FactorRow SolveRatings(const ModelInfo& info, const Json& weights,
     item.features.push_back(1);
     problem.AddObservation(item.features, value - info.global_bias - item.bias, 1);
   }
-  const double penalty = weights.at("regularization").get<double>() * std::sqrt(observations.size());
+  const double penalty =
+      weights.at("regularization").get<double>() * std::sqrt(observations.size());
   for (size_t index = 0; index < info.rank; ++index) problem.AddPenalty(index, penalty);
   problem.AddPenalty(info.rank, weights.at("bias_regularization"));
   const std::vector<float> solution = std::move(problem).Solve();

@@ -77,7 +77,8 @@ void ScanRowGroup(parquet::RowGroupReader& group, size_t rank, const IdFilter& i
     if (page == nullptr) throw Error(ErrorCode::kCorruption, "the features column ends early");
     ReadFeaturePage(*page, features);
     const size_t row_count = features.size() / rank;
-    if (row_count == 0 || features.size() % rank != 0 || first + row_count > std::min(ids.size(), biases.size())) {
+    if (row_count == 0 || features.size() % rank != 0 ||
+        first + row_count > std::min(ids.size(), biases.size())) {
       throw Error(ErrorCode::kCorruption, "the columns do not match rank {}", rank);
     }
     visit({&ids, first, features, std::span(biases).subspan(first, row_count)});

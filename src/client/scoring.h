@@ -39,8 +39,8 @@ inline bool IsIdLess(IdView left, IdView right, IdType type) {
   return left.ToText() < right.ToText();
 }
 
-// Keeps the `capacity` best entries, in memory that grows with the number kept. Entry has a `score`,
-// and IsBetter is a total order that prefers higher scores.
+// Keeps the `capacity` best entries, in memory that grows with the number kept. Entry has a
+// `score`, and IsBetter is a total order that prefers higher scores.
 template <typename Entry, typename IsBetter>
 class TopEntries {
  public:
