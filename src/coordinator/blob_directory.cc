@@ -1,16 +1,16 @@
 #include "coordinator/blob_directory.h"
 
 #include <algorithm>
+#include <deque>
 #include <map>
 #include <optional>
-#include <set>
 #include <utility>
 
 #include "base/proto.h"
 #include "base/release_handle.h"
 #include "coordinator/blob_orders.h"
 #include "coordinator/blob_placement.h"
-#include "coordinator/digest_schedule.h"
+#include "coordinator/blob_table.h"
 #include "worker/blob_key.h"
 
 namespace dsgd {
@@ -21,30 +21,7 @@ constexpr Duration kReplicationDelay = std::chrono::seconds(1);
 constexpr Duration kDeletionDelay = std::chrono::seconds(3);
 // A surplus copy is deleted only if the remaining ones were read this recently.
 constexpr Duration kVerificationLifetime = std::chrono::seconds(60);
-constexpr size_t kMaxBlobsPerTick = 8192;
-
-struct Copy {
-  const NodeRecord* node = nullptr;
-  uint64_t id = 0;
-  uint64_t report_number = 0;  // Orders the copy relative to confirmations of leadership.
-  std::optional<TimePoint> verified_at;
-};
-
-struct Blob {
-  NodeList ListHolders() const {
-    NodeList holders;
-    holders.reserve(copies.size());
-    for (const Copy& copy : copies) holders.push_back(copy.node);
-    return holders;
-  }
-
-  uint64_t size = 0;
-  uint32_t reference_count = 0;
-  uint32_t urgent_reference_count = 0;
-  bool is_under_replicated = false;
-  std::vector<Copy> copies;  // On live nodes.
-  NodeList targets;          // Nodes that are ordered to make a copy.
-};
+constexpr size_t kMaxBlobsPerTick = 32768;
 
 }  // namespace
 
@@ -58,7 +35,7 @@ class BlobDirectory::State {
         Topic::kBlobs,
         {.on_node_changed = scope_.Bind([this](const NodeRecord& node) { UpdateNode(node); }),
          .on_packet = scope_.Bind([this](const NodeRecord& node, const Packet& packet) {
-           ApplyReport(node, ParseProto<proto::blob::Report>(packet.header));
+           QueueReport(node, ParseProto<proto::blob::Report>(packet.header));
          })});
     loop_.PostAfter(kTickInterval, scope_.Bind([this] { Tick(); }));
   }
@@ -99,6 +76,7 @@ class BlobDirectory::State {
     if (std::exchange(cluster_size_, node_count) != node_count) UpdatePlacement();
   }
 
+  bool IsSettled() const { return is_settled_; }
   size_t CountUnderReplicatedBlobs() const { return under_replicated_count_; }
 
   size_t CountCopies(const std::string& node_name) const {
@@ -115,7 +93,7 @@ class BlobDirectory::State {
   }
 
  private:
-  bool IsDurable(const Blob& blob) const {
+  bool IsDurable(const BlobEntry& blob) const {
     NodeList holders = blob.ListHolders();
     // Another handler may ask before this one has heard of a node's death.
     std::erase_if(holders, [](const auto* node) { return !node->is_live || !node->fault.empty(); });
@@ -124,21 +102,22 @@ class BlobDirectory::State {
 
   void ChangeReferenceCounts(const std::vector<Digest>& digests, bool is_urgent, int change) {
     for (const Digest& digest : digests) {
-      Blob& blob = blobs_[digest];
+      BlobEntry& blob = blobs_[digest];
       blob.reference_count += change;
       if (is_urgent) blob.urgent_reference_count += change;
-      deletions_.Remove(digest);
-      Review(digest);
+      blob.deletion_due.reset();
+      Review(digest, blob);
     }
   }
 
   void UpdateNode(const NodeRecord& node) {
     const std::string& name = node.identity.name;
-    std::set<Digest> affected = inventories_[name];
+    DigestSet affected = inventories_[name];
     if (!node.IsEligible()) affected.merge(CancelReplicationsTo(node));
     if (!node.is_live) {
       for (const Digest& digest : std::exchange(inventories_[name], {})) RemoveCopy(node, digest);
       orders_.RemoveNode(name);
+      std::erase_if(reports_, [&](const auto& report) { return report.first == &node; });
     }
     UpdatePlacement();
     if (node.IsEligible()) affected.merge(std::exchange(blobs_without_target_, {}));
@@ -154,12 +133,45 @@ class BlobDirectory::State {
     // Until the term has settled, a small cluster cannot be told from one whose nodes are late.
     placement_.SetNodes(nodes, is_settled_ ? std::max(seen_count, cluster_size_) : SIZE_MAX);
     if (placement_.GetRule() == previous) return;
-    for (auto blob = blobs_.begin(); blob != blobs_.end();) Review(Digest(blob++->first));
+    // The rule changes several times as the first nodes of a term arrive.
+    if (is_settled_) StartFullReview();
     NotifyListeners();
   }
 
+  void StartFullReview() {
+    unreviewed_.clear();
+    for (const auto& [digest, blob] : blobs_) unreviewed_.push_back(digest);
+    ContinueFullReview();
+  }
+
+  void ContinueFullReview() {
+    for (size_t count = 0; count < kMaxBlobsPerTick && !unreviewed_.empty(); ++count) {
+      Review(unreviewed_.back());
+      unreviewed_.pop_back();
+    }
+  }
+
+  // Reports are applied one per turn of the loop. The inventories of a large cluster take seconds,
+  // which must not delay heartbeats or the renewal of the leader's lease.
+  void QueueReport(const NodeRecord& node, proto::blob::Report report) {
+    reports_.emplace_back(&node, std::move(report));
+    ScheduleNextReport();
+  }
+
+  void ScheduleNextReport() {
+    if (reports_.empty() || std::exchange(is_report_scheduled_, true)) return;
+    loop_.Post(scope_.Bind([this] {
+      is_report_scheduled_ = false;
+      if (reports_.empty()) return;
+      ApplyReport(*reports_.front().first, reports_.front().second);
+      reports_.pop_front();
+      ScheduleNextReport();
+    }));
+  }
+
   void ApplyReport(const NodeRecord& node, const proto::blob::Report& report) {
-    for (const auto& copy : report.added()) AddCopy(node, copy);
+    DigestSet& inventory = inventories_[node.identity.name];
+    for (const auto& copy : report.added()) AddCopy(node, inventory, copy);
     for (const auto& key : report.lost()) {
       RemoveCopy(node, DecodeBlobKey(key));
       Review(DecodeBlobKey(key));
@@ -167,7 +179,7 @@ class BlobDirectory::State {
     for (const auto& key : report.verified()) {
       const auto blob = blobs_.find(DecodeBlobKey(key));
       if (blob == blobs_.end()) continue;
-      for (Copy& copy : blob->second.copies) {
+      for (ReportedCopy& copy : blob->second.copies) {
         if (copy.node == &node) copy.verified_at = loop_.GetTime();
       }
     }
@@ -175,21 +187,23 @@ class BlobDirectory::State {
     if (!report.added().empty()) NotifyListeners();
   }
 
-  void AddCopy(const NodeRecord& node, const proto::blob::Copy& added) {
+  void AddCopy(const NodeRecord& node, DigestSet& inventory, const proto::blob::Copy& added) {
     const Digest digest = DecodeBlobKey(added.key());
-    RemoveCopy(node, digest);
-    Blob& blob = blobs_[digest];
+    BlobEntry& blob = blobs_[digest];
+    std::erase_if(blob.copies, [&](const ReportedCopy& copy) { return copy.node == &node; });
+    blob.copies.reserve(placement_.GetRule().copy_count);
     blob.size = std::max(blob.size, added.size());
     blob.copies.push_back({&node, added.id(), ++report_count_});
-    inventories_[node.identity.name].insert(digest);
+    inventory.insert(digest);
     if (std::erase(blob.targets, &node) > 0) orders_.RemoveReplication(node.identity.name, digest);
-    Review(digest);
+    Review(digest, blob);
   }
 
   void RemoveCopy(const NodeRecord& node, const Digest& digest) {
     const auto blob = blobs_.find(digest);
     if (blob == blobs_.end()) return;
-    std::erase_if(blob->second.copies, [&](const Copy& copy) { return copy.node == &node; });
+    std::erase_if(blob->second.copies,
+                  [&](const ReportedCopy& copy) { return copy.node == &node; });
     inventories_[node.identity.name].erase(digest);
   }
 
@@ -203,11 +217,13 @@ class BlobDirectory::State {
     }
   }
 
-  // Schedules whatever the blob needs after a change to its references, copies or their nodes.
   void Review(const Digest& digest) {
-    const auto found = blobs_.find(digest);
-    if (found == blobs_.end()) return;
-    Blob& blob = found->second;
+    if (const auto blob = blobs_.find(digest); blob != blobs_.end()) Review(digest, blob->second);
+  }
+
+  // Schedules whatever the blob needs after a change to its references, copies or their nodes. It
+  // may erase `blob`.
+  void Review(const Digest& digest, BlobEntry& blob) {
     const bool is_referenced = blob.reference_count > 0;
     under_replicated_count_ -= blob.is_under_replicated;
     blob.is_under_replicated = is_referenced && !IsDurable(blob);
@@ -218,20 +234,20 @@ class BlobDirectory::State {
         is_referenced ? placement_.SelectKeepers(blob.ListHolders()) : NodeList();
     if (is_referenced && !blob.copies.empty() && !placement_.IsSufficient(keepers)) {
       if (blob.urgent_reference_count > 0) return OrderReplications(digest, blob);
-      return replications_.Add(digest, loop_.GetTime() + kReplicationDelay);
+      return replications_.Add(digest, blob, loop_.GetTime());
     }
-    replications_.Remove(digest);
+    blob.replication_due.reset();
     for (const NodeRecord* target : std::exchange(blob.targets, {})) {
       orders_.RemoveReplication(target->identity.name, digest);
     }
     if (blob.copies.size() > keepers.size()) {
-      deletions_.Add(digest, loop_.GetTime() + kDeletionDelay);
+      deletions_.Add(digest, blob, loop_.GetTime());
     } else if (!is_referenced) {
-      blobs_.erase(found);
+      blobs_.erase(digest);
     }
   }
 
-  void OrderReplications(const Digest& digest, Blob& blob) {
+  void OrderReplications(const Digest& digest, BlobEntry& blob) {
     NodeList planned = blob.ListHolders();
     planned.insert(planned.end(), blob.targets.begin(), blob.targets.end());
     // The last copy of a blob goes ahead of routine repair, like the blobs of a waiting commit.
@@ -247,8 +263,8 @@ class BlobDirectory::State {
   }
 
   // Returns the blobs concerned, which the caller reviews.
-  std::set<Digest> CancelReplicationsTo(const NodeRecord& node) {
-    std::set<Digest> digests;
+  DigestSet CancelReplicationsTo(const NodeRecord& node) {
+    DigestSet digests;
     for (const Digest& digest : orders_.ListReplications(node.identity.name)) {
       orders_.RemoveReplication(node.identity.name, digest);
       std::erase(blobs_.at(digest).targets, &node);
@@ -265,11 +281,13 @@ class BlobDirectory::State {
       }
     }
     if (!is_settled_) {
-      is_settled_ = membership_.IsSettled();
+      is_settled_ = membership_.IsSettled() && reports_.empty();
       if (!is_settled_) return;
       UpdatePlacement();
+      StartFullReview();
     }
-    for (const Digest& digest : replications_.TakeDue(loop_.GetTime(), kMaxBlobsPerTick)) {
+    ContinueFullReview();
+    for (const Digest& digest : replications_.TakeDue(blobs_, loop_.GetTime(), kMaxBlobsPerTick)) {
       OrderReplications(digest, blobs_.at(digest));
     }
     StartDeletions();
@@ -280,11 +298,9 @@ class BlobDirectory::State {
   // its node leaves this session, which drops the order.
   void StartDeletions() {
     if (is_confirming_leadership_) return;
-    std::vector<Digest> digests = deletions_.TakeDue(loop_.GetTime(), kMaxBlobsPerTick);
+    std::vector<Digest> digests = deletions_.TakeDue(blobs_, loop_.GetTime(), kMaxBlobsPerTick);
     std::erase_if(digests, [this](const Digest& digest) {
-      const auto blob = blobs_.find(digest);
-      if (blob == blobs_.end()) return true;
-      if (blob->second.reference_count > 0 || suspension_count_ == 0) return false;
+      if (blobs_.at(digest).reference_count > 0 || suspension_count_ == 0) return false;
       Review(digest);
       return true;
     });
@@ -302,8 +318,8 @@ class BlobDirectory::State {
   void DeleteSurplusCopies(const Digest& digest, uint64_t last_report_number) {
     const auto found = blobs_.find(digest);
     // A blob that is scheduled again has changed since leadership was confirmed.
-    if (found == blobs_.end() || deletions_.Contains(digest)) return;
-    Blob& blob = found->second;
+    if (found == blobs_.end() || found->second.deletion_due) return;
+    BlobEntry& blob = found->second;
     NodeList keepers;
     if (blob.reference_count > 0) {
       keepers = placement_.SelectKeepers(blob.ListHolders());
@@ -312,7 +328,7 @@ class BlobDirectory::State {
     } else if (suspension_count_ > 0) {
       return;
     }
-    for (const Copy& copy : std::vector(blob.copies)) {
+    for (const ReportedCopy& copy : std::vector(blob.copies)) {
       if (std::ranges::count(keepers, copy.node) > 0) continue;
       if (copy.report_number > last_report_number) continue;
       proto::blob::Copy* removal = orders_.GetOutbox(copy.node->identity.name).add_remove();
@@ -323,10 +339,10 @@ class BlobDirectory::State {
   }
 
   // Returns whether any keeper has yet to verify its copy.
-  bool RequestMissingVerifications(const Digest& digest, const Blob& blob,
+  bool RequestMissingVerifications(const Digest& digest, const BlobEntry& blob,
                                    const NodeList& keepers) {
     bool is_any_missing = false;
-    for (const Copy& copy : blob.copies) {
+    for (const ReportedCopy& copy : blob.copies) {
       if (std::ranges::count(keepers, copy.node) == 0) continue;
       if (copy.verified_at && loop_.GetTime() - *copy.verified_at < kVerificationLifetime) continue;
       EncodeBlobKey(digest, orders_.GetOutbox(copy.node->identity.name).add_verify());
@@ -354,14 +370,17 @@ class BlobDirectory::State {
   size_t cluster_size_ = 0;
   bool is_settled_ = false;
 
-  std::map<Digest, Blob> blobs_;  // Those with a reference or a copy.
-  std::map<std::string, std::set<Digest>> inventories_;
+  BlobTable blobs_;  // Those with a reference or a copy.
+  std::map<std::string, DigestSet> inventories_;
   size_t under_replicated_count_ = 0;
   uint64_t report_count_ = 0;
+  std::deque<std::pair<const NodeRecord*, proto::blob::Report>> reports_;
+  bool is_report_scheduled_ = false;
 
-  DigestSchedule replications_;
-  std::set<Digest> blobs_without_target_;  // They wait for a node to become eligible.
-  DigestSchedule deletions_;
+  std::vector<Digest> unreviewed_;  // Since the placement rule changed.
+  BlobSchedule replications_{&BlobEntry::replication_due, kReplicationDelay};
+  DigestSet blobs_without_target_;  // They wait for a node to become eligible.
+  BlobSchedule deletions_{&BlobEntry::deletion_due, kDeletionDelay};
   size_t suspension_count_ = 0;
   bool is_confirming_leadership_ = false;
 
@@ -395,6 +414,8 @@ std::shared_ptr<void> BlobDirectory::AddListener(std::function<void()> listener)
 }
 
 void BlobDirectory::SetClusterSize(size_t node_count) { state_->SetClusterSize(node_count); }
+
+bool BlobDirectory::IsSettled() const { return state_->IsSettled(); }
 
 size_t BlobDirectory::CountUnderReplicatedBlobs() const {
   return state_->CountUnderReplicatedBlobs();

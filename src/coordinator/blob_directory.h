@@ -43,6 +43,9 @@ class BlobDirectory {
   // Sets the number of nodes that are not draining, including those without a session in this term.
   void SetClusterSize(size_t node_count);
 
+  // Whether the nodes that were running when the term began have reported their copies.
+  bool IsSettled() const;
+
   // Returns the number of referenced blobs that are not durable.
   size_t CountUnderReplicatedBlobs() const;
 

@@ -18,6 +18,7 @@ bool ContainsDomainOf(const NodeList& nodes, const NodeRecord* node) {
 // Returns the first node of each failure domain, at most `limit` in all.
 NodeList SelectDistinctDomains(const NodeList& nodes, size_t limit) {
   NodeList selected;
+  selected.reserve(limit);
   for (const NodeRecord* node : nodes) {
     if (selected.size() < limit && !ContainsDomainOf(selected, node)) selected.push_back(node);
   }
@@ -44,6 +45,7 @@ bool BlobPlacement::IsSufficient(const NodeList& nodes) const {
 
 NodeList BlobPlacement::SelectKeepers(NodeList holders) const {
   std::erase_if(holders, [this](const NodeRecord* node) { return !IsCandidate(*node); });
+  if (holders.size() <= rule_.copy_count) return holders;
   if (rule_.uses_meta_nodes) std::ranges::stable_partition(holders, IsWorker);
   NodeList keepers = SelectDistinctDomains(holders, rule_.copy_count);
   for (const NodeRecord* node : holders) {

@@ -51,7 +51,6 @@ class Coordinator::State {
     if (status == nullptr || !jobs.GetHistory().GetJobs().contains(status->at("job_id"))) {
       return Deliver(std::move(reply), std::move(result));
     }
-    // A final status never changes, so leadership needs no confirmation.
     jobs.GetHistory().ReadStatus(status->at("job_id"), scope_.Bind(std::move(reply)));
   }
 
@@ -79,7 +78,7 @@ class Coordinator::State {
 
   // A new leader learns where the shards are only as the nodes start their sessions.
   Json DescribeManifest(const ModelVersion& version) const {
-    if (!membership.IsSettled()) {
+    if (!blobs.IsSettled()) {
       for (const Digest& shard : version.shards) {
         if (!blobs.ListHolders(shard).empty()) continue;
         throw Error(ErrorCode::kUnavailable, "the new leader is still locating the shards");

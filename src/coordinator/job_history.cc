@@ -44,6 +44,7 @@ JobHistory::JobHistory(MetaStore& store, const KeyValueMap& snapshot) : store_(s
 void JobHistory::AddJob(FinishedJob job, std::vector<MetaWrite>& writes) {
   const std::string job_id = job.status.at("job_id");
   writes.push_back({GetArchivedStatusKey(job_id), EncodeRecord(job.status)});
+  newest_status_ = job.status;
   job.status = SummarizeStatus(std::move(job.status));
   writes.push_back(
       {GetSummaryKey(finished_count_), EncodeRecord({{"finish_index", finished_count_},
@@ -69,6 +70,10 @@ void JobHistory::AddJob(FinishedJob job, std::vector<MetaWrite>& writes) {
 }
 
 void JobHistory::ReadStatus(const std::string& job_id, std::function<void(Json)> on_read) const {
+  if (newest_status_.value("job_id", "") == job_id) {
+    return store_.Commit(
+        {}, [status = newest_status_, on_read = std::move(on_read)] { on_read(status); });
+  }
   store_.ReadPrefix(GetArchivedStatusKey(job_id),
                     [status = jobs_.at(job_id).status,
                      on_read = std::move(on_read)](const KeyValueMap& values) mutable {

@@ -48,6 +48,8 @@ class JobHistory {
   std::map<std::string, FinishedJob> jobs_;
   std::deque<std::string> finish_order_;
   uint64_t finished_count_ = 0;
+  // The whole status of the last job that finished in this term, which all its waiters ask for.
+  Json newest_status_ = Json::object();
 };
 
 }  // namespace dsgd

@@ -139,7 +139,7 @@ std::string NodeRegistry::GetState(const std::string& name, const JobRun* run) c
   if (!node.is_live) return "dead";
   if (!node.fault.empty()) return "faulty";
   if (!node.is_draining) return "live";
-  const bool is_needed = !membership.IsSettled() || context_.blobs.HasReferencedCopies(name) ||
+  const bool is_needed = !context_.blobs.IsSettled() || context_.blobs.HasReferencedCopies(name) ||
                          (run != nullptr && run->IsWorkerInUse(name));
   return is_needed ? "draining" : "drained";
 }
