@@ -14,6 +14,7 @@
 #include <utility>
 
 #include "meta/etcd_wal.h"
+#include "net/address.h"
 #include "storage/disk.h"
 
 namespace dsgd {
@@ -26,14 +27,8 @@ constexpr uint64_t kMaxLogBytes = 16 << 20;
 // etcd writes the initial membership in this raft term; the first leader has a later one.
 constexpr uint64_t kBootstrapTerm = 1;
 
-std::string FormatUrl(const MetaNodeAddress& node, uint16_t port) {
-  return fmt::format("https://{}:{}", node.peer_address.substr(0, node.peer_address.rfind(':')),
-                     port);
-}
-
-std::string FormatListenUrl(const std::string& host, uint16_t port) {
-  const bool is_ipv6 = host.find(':') != std::string::npos;
-  return fmt::format("https://{}:{}", is_ipv6 ? "[" + host + "]" : host, port);
+std::string FormatUrl(const std::string& host, uint16_t port) {
+  return "https://" + HostPort{host, port}.ToString();
 }
 
 // Otherwise etcd would keep this process's sockets open. Async-signal-safe.
@@ -91,11 +86,11 @@ uint64_t ReadGeneration(const fs::path& directory) {
 }  // namespace
 
 std::string GetEtcdClientUrl(const MetaNodeAddress& node) {
-  return FormatUrl(node, node.etcd_client_port);
+  return FormatUrl(HostPort::Parse(node.peer_address).host, node.etcd_client_port);
 }
 
 std::string GetEtcdPeerUrl(const MetaNodeAddress& node) {
-  return FormatUrl(node, node.etcd_peer_port);
+  return FormatUrl(HostPort::Parse(node.peer_address).host, node.etcd_peer_port);
 }
 
 EtcdMemberProcess::EtcdMemberProcess(MetaServiceConfig config, size_t node_index)
@@ -205,8 +200,8 @@ std::vector<std::string> EtcdMemberProcess::GetCommonArguments() const {
       config_.etcd_binary,
       "--name=" + node_.name,
       "--data-dir=" + directory_.string(),
-      "--listen-client-urls=" + FormatListenUrl(config_.listen_host, node_.etcd_client_port),
-      "--listen-peer-urls=" + FormatListenUrl(config_.listen_host, node_.etcd_peer_port),
+      "--listen-client-urls=" + FormatUrl(config_.listen_host, node_.etcd_client_port),
+      "--listen-peer-urls=" + FormatUrl(config_.listen_host, node_.etcd_peer_port),
       "--advertise-client-urls=" + GetEtcdClientUrl(node_),
       "--initial-advertise-peer-urls=" + GetEtcdPeerUrl(node_),
       // A peer's source address need not be the address in its certificate.

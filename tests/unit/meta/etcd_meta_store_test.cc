@@ -1,0 +1,158 @@
+#include "meta/etcd_meta_store.h"
+
+#include <gmock/gmock.h>
+
+#include "meta/election.h"
+#include "meta/etcd_member_process.h"
+#include "unit/meta/local_meta_cluster.h"
+
+namespace dsgd {
+namespace {
+
+// Executes each transaction twice and delivers the second answer, as when the first one is lost.
+class DuplicatingClient : public TransactionClient {
+ public:
+  explicit DuplicatingClient(TransactionClient& client) : client_(client) {}
+
+  RequestHandle Execute(const Json& transaction,
+                        std::function<void(const Json&)> on_response) override {
+    transactions.push_back(transaction);
+    auto handle = std::make_shared<RequestHandle>();
+    *handle = client_.Execute(transaction, [=, this, &slot = *handle](const Json&) {
+      slot = client_.Execute(transaction, on_response);
+    });
+    return handle;
+  }
+
+  std::vector<Json> transactions;
+
+ private:
+  TransactionClient& client_;
+};
+
+class EtcdMetaStoreTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster_.StartAll();
+    StartTerm();
+  }
+
+  // Replaces the election with that of a restarted node, and waits until it leads.
+  void StartTerm() {
+    election_.emplace(loop_, duplicating_client_, keys_, "node",
+                      LeadershipCallbacks{[this](MetaStore& store, KeyValueMap snapshot) {
+                                            store_ = &store;
+                                            snapshot_ = std::move(snapshot);
+                                            loop_.Stop();
+                                          },
+                                          [this] { loop_.Stop(); }});
+    loop_.Run();
+  }
+
+  void Commit(std::vector<MetaWrite> writes) {
+    store_->Commit(std::move(writes), [this] { loop_.Stop(); });
+    loop_.Run();
+  }
+
+  KeyValueMap ReadPrefix(const std::string& prefix) {
+    KeyValueMap result;
+    store_->ReadPrefix(prefix, [&](KeyValueMap entries) {
+      result = std::move(entries);
+      loop_.Stop();
+    });
+    loop_.Run();
+    return result;
+  }
+
+  void ReplayTransactionsInReverse() {
+    for (std::vector<Json> transactions = duplicating_client_.transactions; !transactions.empty();
+         transactions.pop_back()) {
+      const auto request = client_.Execute(transactions.back(), [&](const Json&) { loop_.Stop(); });
+      loop_.Run();
+    }
+  }
+
+  LocalMetaCluster cluster_{1};
+  AsioEventLoop loop_;
+  // The first endpoint is a port of the cluster that does not serve the gateway.
+  EtcdClient client_{loop_,
+                     {GetEtcdPeerUrl(cluster_.GetConfig(0).nodes[0]),
+                      GetEtcdClientUrl(cluster_.GetConfig(0).nodes[0])},
+                     cluster_.GetConfig(0).tls.Read()};
+  DuplicatingClient duplicating_client_{client_};
+  ClusterKeys keys_{"store-test"};
+  std::optional<Election> election_;
+  MetaStore* store_ = nullptr;
+  KeyValueMap snapshot_;
+};
+
+TEST_F(EtcdMetaStoreTest, RunsOperationsInCallOrder) {
+  std::vector<std::string> events;
+  const auto record = [&](const char* event) { return [&, event] { events.emplace_back(event); }; };
+  store_->Commit({{"a/1", "x"}, {"a/2", ""}, {"b", "y"}}, record("put"));
+  store_->Commit({}, record("check"));
+  store_->ReadPrefix("a/", [&](const KeyValueMap& entries) {
+    EXPECT_EQ(entries, (KeyValueMap{{"a/1", "x"}, {"a/2", ""}}));
+    store_->Commit({{"c", "nested"}}, [&] { loop_.Stop(); });
+    events.emplace_back("read");
+  });
+  store_->Commit({{.key = "a/", .is_prefix = true}, {.key = "b"}}, record("delete"));
+  loop_.Run();
+  EXPECT_THAT(events, testing::ElementsAre("put", "check", "read", "delete"));
+  EXPECT_EQ(ReadPrefix(""), (KeyValueMap{{"c", "nested"}}));
+}
+
+TEST_F(EtcdMetaStoreTest, DelayedRequestsHaveNoEffect) {
+  Commit({{"key", "first"}});
+  Commit({{"key", "second"}});
+  ReplayTransactionsInReverse();
+  EXPECT_EQ(ReadPrefix(""), (KeyValueMap{{"key", "second"}}));
+  const uint64_t term = store_->GetTerm();
+  StartTerm();
+  ReplayTransactionsInReverse();
+  EXPECT_GT(store_->GetTerm(), term);
+  EXPECT_EQ(ReadPrefix(""), (KeyValueMap{{"key", "second"}}));
+}
+
+TEST_F(EtcdMetaStoreTest, EarlierTermCannotWriteOrConfirm) {
+  const uint64_t term = store_->GetTerm();
+  StartTerm();
+  for (const auto& writes : {std::vector<MetaWrite>{{"key", "stale"}}, std::vector<MetaWrite>{}}) {
+    EtcdMetaStore stale_store(client_, keys_, term, [&] { loop_.Stop(); });
+    stale_store.Commit(writes, [&] {
+      ADD_FAILURE() << "a superseded term committed";
+      loop_.Stop();
+    });
+    loop_.Run();
+  }
+  EXPECT_THAT(ReadPrefix(""), testing::IsEmpty());
+}
+
+TEST_F(EtcdMetaStoreTest, SnapshotSpansPagesAndOmitsArchive) {
+  KeyValueMap expected = {{"archive", "before"}, {"archive0", "after"}, {"\xff\xff", "last"}};
+  for (int index = 0; index < 600; ++index) {
+    expected[fmt::format("job/{}", index)] = std::string(index % 7, '\0');
+  }
+  std::vector<MetaWrite> writes = {{"archive/job", "archived"}};
+  for (const auto& [key, value] : expected) {
+    writes.push_back({key, value});
+    if (writes.size() == 100) Commit(std::exchange(writes, {}));
+  }
+  Commit(writes);
+  StartTerm();
+  EXPECT_EQ(snapshot_, expected);
+  EXPECT_EQ(ReadPrefix(kArchivePrefix), (KeyValueMap{{"archive/job", "archived"}}));
+  EXPECT_EQ(ReadPrefix("\xff"), (KeyValueMap{{"\xff\xff", "last"}}));
+}
+
+TEST_F(EtcdMetaStoreTest, LargestTransactionSurvivesRestartOfEtcd) {
+  const std::string value((8 << 20) - 3, 'v');
+  Commit({{"key", value}});
+  cluster_.KillAll();
+  cluster_.StartAll();
+  StartTerm();
+  EXPECT_TRUE(snapshot_["key"] == value);
+}
+
+}  // namespace
+}  // namespace dsgd

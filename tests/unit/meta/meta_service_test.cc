@@ -1,0 +1,236 @@
+// Failures of meta nodes with real etcd members, under a continuous write load.
+#include "meta/meta_service.h"
+
+#include <gmock/gmock.h>
+
+#include "meta/etcd_member_process.h"
+#include "net/http_client.h"
+#include "unit/meta/local_meta_cluster.h"
+
+namespace dsgd {
+namespace {
+
+using ::testing::IsEmpty;
+
+// Checks the final state through the snapshot of one more term.
+void ExpectNoLostWrite(LocalMetaCluster& cluster) {
+  const uint64_t term_count = cluster.GetTermCount();
+  const size_t leader = cluster.WaitForWrite();
+  cluster.Kill(leader);
+  cluster.Start(leader);
+  WaitUntil("a new term starts", [&] { return cluster.GetTermCount() > term_count; });
+  cluster.WaitForWrite();
+  EXPECT_THAT(cluster.GetLostKeys(), IsEmpty());
+}
+
+class ClusterSizeTest : public testing::TestWithParam<size_t> {};
+
+TEST_P(ClusterSizeTest, KeepsWritesAcrossCrashesOfAllNodes) {
+  LocalMetaCluster cluster(GetParam());
+  cluster.StartAll();
+  for (int round = 0; round < 2; ++round) {
+    cluster.KillAll();
+    cluster.StartAll();
+  }
+  ExpectNoLostWrite(cluster);
+}
+
+TEST_P(ClusterSizeTest, RestartsEtcdAfterItExits) {
+  LocalMetaCluster cluster(GetParam());
+  cluster.StartAll();
+  cluster.SignalEtcd(0, SIGKILL);
+  WaitUntil("the exit is noticed", [&] { return cluster.GetState(0) != "voting"; });
+  cluster.StartAll();
+  ExpectNoLostWrite(cluster);
+}
+
+INSTANTIATE_TEST_SUITE_P(NodeCounts, ClusterSizeTest, testing::Values(1, 3, 5));
+
+enum class DiskFault : uint8_t { kEmpty, kOld };
+
+class DiskFaultTest : public testing::TestWithParam<DiskFault> {
+ protected:
+  void SetUp() override {
+    cluster_.StartAll();
+    cluster_.BackUpDisk(3);
+    cluster_.BackUpDisk(4);
+    cluster_.WaitForWrite();
+  }
+
+  void DamageDisk(size_t index) {
+    if (GetParam() == DiskFault::kEmpty) return cluster_.WipeDisk(index);
+    cluster_.RestoreDisk(index);
+  }
+
+  // Leaves every node stopped, with the latest writes on nodes 2, 3 and 4 only.
+  void WriteToThreeNodesAndStop() {
+    cluster_.Kill(0);
+    cluster_.Kill(1);
+    cluster_.WaitForWrite();
+    cluster_.KillAll();
+  }
+
+  // Starts a node, and expects that the running ones wait instead of forming a quorum.
+  void ExpectToWaitAfterStart(size_t index) {
+    const uint64_t term_count = cluster_.GetTermCount();
+    cluster_.Start(index);
+    cluster_.WaitForState(index, "waiting: a restart without a running quorum needs every");
+    EXPECT_EQ(cluster_.GetTermCount(), term_count);
+  }
+
+  LocalMetaCluster cluster_{5};
+};
+
+// With etcd alone, nodes 0, 1 and 4 elect a leader that lacks the writes.
+TEST_P(DiskFaultTest, DamagedNodeFormsNoQuorumWithLaggingNodes) {
+  WriteToThreeNodesAndStop();
+  DamageDisk(4);
+  cluster_.Start(0);
+  cluster_.Start(1);
+  ExpectToWaitAfterStart(4);
+  cluster_.StartAll();
+  ExpectNoLostWrite(cluster_);
+}
+
+TEST_P(DiskFaultTest, RecoversWritesFromTheirOnlyRemainingCopy) {
+  WriteToThreeNodesAndStop();
+  DamageDisk(3);
+  DamageDisk(4);
+  for (const size_t index : {0, 1, 3}) cluster_.Start(index);
+  ExpectToWaitAfterStart(4);
+  cluster_.StartAll();
+  ExpectNoLostWrite(cluster_);
+}
+
+TEST_P(DiskFaultTest, TwoDamagedNodesRegainFullFaultTolerance) {
+  for (const size_t index : {3, 4}) cluster_.Kill(index);
+  for (const size_t index : {3, 4}) DamageDisk(index);
+  cluster_.StartAll();
+  for (const size_t index : {0, 1}) cluster_.Kill(index);
+  cluster_.WaitForWrite();
+  cluster_.StartAll();
+  ExpectNoLostWrite(cluster_);
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, DiskFaultTest,
+                         testing::Values(DiskFault::kEmpty, DiskFault::kOld));
+
+class FiveNodeTest : public testing::Test {
+ protected:
+  void SetUp() override { cluster_.StartAll(); }
+
+  void StartForced(size_t index) {
+    MetaServiceConfig config = cluster_.GetConfig(index);
+    config.force_recovery = true;
+    cluster_.Start(index, config);
+  }
+
+  LocalMetaCluster cluster_{5};
+};
+
+TEST_F(FiveNodeTest, ReplacesMemberWhileAnotherIsDown) {
+  cluster_.Kill(0);
+  cluster_.Kill(1);
+  cluster_.WipeDisk(1);
+  cluster_.Start(1);
+  cluster_.WaitForState(1, "voting");
+  cluster_.Kill(2);
+  cluster_.WaitForWrite();
+  EXPECT_THAT(cluster_.GetLostKeys(), IsEmpty());
+}
+
+TEST_F(FiveNodeTest, ReplacesMemberWhileAnotherIsPaused) {
+  cluster_.SetPaused(0, true);
+  cluster_.Kill(1);
+  cluster_.WipeDisk(1);
+  cluster_.Start(1);
+  cluster_.WaitForState(1, "voting");
+  cluster_.SetPaused(0, false);
+  ExpectNoLostWrite(cluster_);
+}
+
+TEST_F(FiveNodeTest, PausedLeaderIsReplacedAndStepsDown) {
+  const size_t leader = cluster_.WaitForWrite();
+  cluster_.SetPaused(leader, true);
+  EXPECT_NE(cluster_.WaitForWrite(), leader);
+  cluster_.SetPaused(leader, false);
+  WaitUntil("the old leader steps down", [&] { return !cluster_.IsLeader(leader); });
+  ExpectNoLostWrite(cluster_);
+}
+
+TEST_F(FiveNodeTest, LeaderWithoutQuorumStepsDown) {
+  const size_t leader = cluster_.WaitForWrite();
+  for (const size_t offset : {1, 2, 3}) cluster_.SetPaused((leader + offset) % 5, true);
+  WaitUntil("the leader steps down", [&] { return !cluster_.IsLeader(leader); });
+  for (const size_t offset : {1, 2, 3}) cluster_.SetPaused((leader + offset) % 5, false);
+  ExpectNoLostWrite(cluster_);
+}
+
+TEST_F(FiveNodeTest, RunningMinorityJoinsRestartOfMajority) {
+  for (const size_t index : {0, 1, 2}) cluster_.Kill(index);
+  cluster_.WipeDisk(0);
+  cluster_.StartAll();
+  ExpectNoLostWrite(cluster_);
+}
+
+TEST_F(FiveNodeTest, ForcedRecoveryRestartsThreeNodes) {
+  cluster_.KillAll();
+  cluster_.Start(0);
+  cluster_.Start(1);
+  StartForced(2);
+  cluster_.WaitForWrite();
+  cluster_.StartAll();
+  EXPECT_THAT(cluster_.GetLostKeys(), IsEmpty());
+}
+
+TEST_F(FiveNodeTest, EmptyMajorityWaitsForForcedRecovery) {
+  const uint64_t early_write_count = cluster_.GetWriteCount();
+  WaitUntil("more writes", [&] { return cluster_.GetWriteCount() > early_write_count + 20; });
+  const uint64_t term_count = cluster_.GetTermCount();
+  cluster_.KillAll();
+  for (const size_t index : {0, 1, 2}) cluster_.WipeDisk(index);
+  for (size_t index = 0; index < 5; ++index) cluster_.Start(index);
+  cluster_.WaitForState(0, "waiting: only 2 meta nodes have a usable disk");
+  EXPECT_EQ(cluster_.GetTermCount(), term_count);
+  cluster_.Kill(0);
+  StartForced(0);
+  cluster_.StartAll();
+  // A forced new cluster may drop the last writes, whose commit its disk had not recorded.
+  EXPECT_LT(cluster_.GetLostKeys().size(), 20);
+  cluster_.KillAll();
+  cluster_.StartAll();
+}
+
+TEST(MetaServiceTest, UsesExternalEndpoints) {
+  LocalMetaCluster provider(1);
+  provider.StartAll();
+  LocalMetaCluster user(2);
+  const MetaServiceConfig provider_config = provider.GetConfig(0);
+  for (const size_t index : {0, 1}) {
+    MetaServiceConfig config = user.GetConfig(index);
+    config.cluster_id = "other";
+    config.tls = provider_config.tls;
+    config.external_endpoints = {GetEtcdClientUrl(provider_config.nodes[0])};
+    user.Start(index, config);
+  }
+  const size_t leader = user.WaitForWrite();
+  user.Kill(leader);
+  EXPECT_NE(user.WaitForWrite(), leader);
+  EXPECT_THAT(user.GetLostKeys(), IsEmpty());
+  EXPECT_EQ(provider.WaitForWrite(), 0);
+}
+
+TEST(MetaServiceTest, EtcdPortsRequireClientCertificate) {
+  LocalMetaCluster cluster(1);
+  cluster.StartAll();
+  const MetaServiceConfig config = cluster.GetConfig(0);
+  HttpClient trusted({.tls = config.tls.Read()});
+  HttpClient anonymous({.tls = {.ca_pem = config.tls.Read().ca_pem}});
+  for (const auto& url : {GetEtcdClientUrl(config.nodes[0]), GetEtcdPeerUrl(config.nodes[0])}) {
+    EXPECT_EQ(trusted.Send({.url = url + "/version"}).status, 200);
+    EXPECT_THROW(anonymous.Send({.url = url + "/version"}), Error);
+  }
+}
+
+}  // namespace
+}  // namespace dsgd

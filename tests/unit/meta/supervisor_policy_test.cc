@@ -1,0 +1,197 @@
+#include "meta/supervisor_policy.h"
+
+#include <gmock/gmock.h>
+#include <rapidcheck.h>
+#include <rapidcheck/gtest.h>
+
+#include <algorithm>
+
+namespace dsgd {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::ElementsAre;
+using ::testing::UnorderedElementsAre;
+using enum RestartPlan::Action;
+using enum MembershipChange::Action;
+
+constexpr int kAbsent = -1;
+constexpr int kEmpty = 0;
+
+// Returns the reports of stopped nodes whose logs end at `last_indices`.
+NodeReports MakeStoppedReports(const std::vector<int>& last_indices) {
+  NodeReports reports(last_indices.size());
+  for (size_t index = 0; index < reports.size(); ++index) {
+    if (last_indices[index] == kAbsent) continue;
+    reports[index].set_phase(NodeReport::STOPPED);
+    reports[index].set_nonce(index + 1);
+    if (last_indices[index] == kEmpty) continue;
+    proto::meta::DiskState& disk = *reports[index].mutable_disk();
+    disk.set_has_history(true);
+    disk.set_generation(1);
+    disk.set_last_term(2);
+    disk.set_last_index(last_indices[index]);
+  }
+  return reports;
+}
+
+RestartPlan PlanFor(const NodeReports& reports) {
+  return PlanRestart(reports, ProposeRound(reports, 0));
+}
+
+TEST(PlanRestartTest, BootstrapsOnlyIfEveryNodeReportsAnEmptyDisk) {
+  EXPECT_EQ(PlanFor(MakeStoppedReports({kEmpty, kEmpty, kEmpty})).action, kBootstrap);
+  EXPECT_EQ(PlanFor(MakeStoppedReports({kEmpty, kEmpty, 9})).action, kWait);
+  NodeReports reports = MakeStoppedReports({kEmpty, kEmpty, kAbsent});
+  EXPECT_EQ(PlanFor(reports).action, kWait);
+  reports[0].set_is_forced(true);
+  EXPECT_EQ(PlanFor(reports).action, kWait);
+}
+
+TEST(PlanRestartTest, OrdersLogsByGenerationThenTermThenIndex) {
+  NodeReports reports = MakeStoppedReports({90, 80, 70, 10, 99});
+  for (const size_t index : {0, 1, 2, 3}) reports[index].mutable_disk()->set_generation(2);
+  reports[3].mutable_disk()->set_last_term(3);
+  EXPECT_THAT(PlanFor(reports).node_indices, ElementsAre(3, 0, 1));
+  reports[4].set_failed_round_count(1);
+  EXPECT_THAT(PlanFor(reports).node_indices, ElementsAre(3, 1, 2));
+}
+
+TEST(PlanRestartTest, ForcedRecoveryUsesTheReachableDisks) {
+  NodeReports reports = MakeStoppedReports({5, 7, 6, kAbsent, kAbsent});
+  EXPECT_EQ(PlanFor(reports).action, kWait);
+  reports[0].set_is_forced(true);
+  EXPECT_THAT(PlanFor(reports).node_indices, UnorderedElementsAre(0, 1, 2));
+  reports[2].clear_disk();
+  const RestartPlan plan = PlanFor(reports);
+  EXPECT_EQ(plan.action, kForceNewCluster);
+  EXPECT_THAT(plan.node_indices, ElementsAre(1));
+  EXPECT_GT(plan.generation, 1);
+}
+
+RC_GTEST_PROP(PlanRestartTest, NoQuorumOfStartedNodesLacksAnAcknowledgedWrite, ()) {
+  constexpr int kWriteIndex = 4;
+  const size_t node_count = *rc::gen::element(1, 3, 5, 7);
+  const size_t quorum_size = GetQuorumSize(node_count);
+  // A quorum held the write, and all but one of those disks may have become old or empty.
+  std::vector<int> last_indices(node_count);
+  for (int& last_index : last_indices) last_index = *rc::gen::element(kAbsent, 0, 1, 2, 3, 3, 4, 5);
+  last_indices[*rc::gen::inRange<size_t>(0, node_count)] = *rc::gen::element(kAbsent, 4, 5, 6);
+  NodeReports reports = MakeStoppedReports(last_indices);
+  reports[0].set_failed_round_count(*rc::gen::inRange(0, 9));
+
+  const RestartPlan plan = PlanFor(reports);
+  const bool can_restart =
+      std::ranges::count(last_indices, kAbsent) == 0 &&
+      node_count - std::ranges::count(last_indices, kEmpty) >= quorum_size;
+  RC_ASSERT(plan.action == (can_restart ? kRestart : kWait));
+  RC_ASSERT(!can_restart || plan.node_indices.size() >= quorum_size);
+  const size_t lacking_count = std::ranges::count_if(
+      plan.node_indices, [&](size_t index) { return last_indices[index] < kWriteIndex; });
+  RC_ASSERT(lacking_count < quorum_size);
+}
+
+TEST(RoundTest, AgreementSurvivesAStartButNotARestart) {
+  NodeReports reports = MakeStoppedReports({1, 1, 1});
+  const std::vector<uint64_t> round = ProposeRound(reports, 0);
+  for (NodeReport& report : reports) {
+    EXPECT_FALSE(IsRoundAgreed(reports, round));
+    report.mutable_round()->Assign(round.begin(), round.end());
+  }
+  reports[1].set_phase(NodeReport::RUNNING);
+  EXPECT_EQ(ProposeRound(reports, 0), round);
+  EXPECT_TRUE(IsRoundAgreed(reports, round));
+  reports[0].set_nonce(99);
+  EXPECT_THAT(ProposeRound(reports, 0), ElementsAre(99, 0, 3));
+  EXPECT_FALSE(IsRoundAgreed(reports, ProposeRound(reports, 0)));
+}
+
+TEST(ShouldStopMemberTest, StopsOnlyIfARoundCanForm) {
+  NodeReports reports = MakeStoppedReports({1, 1, 1, 1, kAbsent});
+  reports[0].set_phase(NodeReport::RUNNING);
+  EXPECT_FALSE(ShouldStopMember(reports, 0, 1h));
+  reports[4].set_phase(NodeReport::STOPPED);
+  EXPECT_FALSE(ShouldStopMember(reports, 0, 0s));
+  EXPECT_TRUE(ShouldStopMember(reports, 0, 2s));
+  for (NodeReport& report : reports) report.set_phase(NodeReport::RUNNING);
+  EXPECT_FALSE(ShouldStopMember(reports, 0, 1h));
+}
+
+// A model of five nodes, whose membership follows PlanMembershipChange.
+class MembershipModel {
+ public:
+  MembershipModel() {
+    for (NodeReport& report : reports_) report.set_phase(NodeReport::RUNNING);
+  }
+
+  void Crash(size_t index) { reports_[index].Clear(); }
+
+  void AdvanceNode(size_t index) {
+    NodeReport& report = reports_[index];
+    if (report.phase() == NodeReport::UNAVAILABLE) {
+      report.set_phase(NodeReport::STOPPED);
+      report.set_nonce(++last_id_);
+    } else if (report.phase() == NodeReport::CATCHING_UP) {
+      report.set_phase(NodeReport::RUNNING);
+    } else if (report.phase() == NodeReport::STOPPED && report.nonce() == admission_.nonce()) {
+      report.set_phase(NodeReport::CATCHING_UP);
+    }
+  }
+
+  void ChangeLeader() { admission_.Clear(); }
+
+  void Reconcile() {
+    const auto change = PlanMembershipChange(reports_, members_, admission_);
+    if (!change) return;
+    std::optional<EtcdMember>& member = members_[change->node_index];
+    const NodeReport& report = reports_[change->node_index];
+    RC_ASSERT(member.has_value() == (change->action == kRemove || change->action == kPromote));
+    RC_ASSERT((change->action == kPromote) == (report.phase() == NodeReport::RUNNING));
+    member = EtcdMember{++last_id_, change->action == kAddLearner};
+    if (change->action == kRemove) member.reset();
+    admission_.set_nonce(change->action == kAddLearner ? report.nonce() : 0);
+  }
+
+  size_t CountVoters() const {
+    return std::ranges::count_if(members_,
+                                 [](const auto& member) { return member && !member->is_learner; });
+  }
+  size_t CountRunningNodes() const {
+    return std::ranges::count(reports_, NodeReport::RUNNING, &NodeReport::phase);
+  }
+
+ private:
+  NodeReports reports_{5};
+  EtcdMembers members_{5, EtcdMember{}};
+  proto::meta::Admission admission_;
+  uint64_t last_id_ = 0;
+};
+
+RC_GTEST_PROP(PlanMembershipChangeTest, KeepsQuorumSizeAndConverges, ()) {
+  MembershipModel model;
+  for (int step = 0; step < 200; ++step) {
+    const size_t index = *rc::gen::element(0, 1, 2, 3, 4);
+    const int event = *rc::gen::resize(100, rc::gen::inRange(0, 12));
+    if (event == 0) model.Crash(index);
+    if (event == 1) model.ChangeLeader();
+    if (event >= 2 && event < 8) model.AdvanceNode(index);
+    if (event >= 8) model.Reconcile();
+    RC_ASSERT(model.CountVoters() >= 4U);
+  }
+  // One node stays away, which must not keep the others from returning.
+  model.Crash(*rc::gen::element(0, 4));
+  for (int step = 0; step < 40; ++step) {
+    for (const size_t index : {1, 2, 3}) model.AdvanceNode(index);
+    model.Reconcile();
+  }
+  RC_ASSERT(model.CountRunningNodes() >= 3U);
+  for (int step = 0; step < 40; ++step) {
+    for (size_t index = 0; index < 5; ++index) model.AdvanceNode(index);
+    model.Reconcile();
+  }
+  RC_ASSERT(model.CountVoters() == 5U);
+  RC_ASSERT(model.CountRunningNodes() == 5U);
+}
+
+}  // namespace
+}  // namespace dsgd
