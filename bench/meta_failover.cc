@@ -31,7 +31,7 @@ void MoveRaftLeader(const LocalMetaCluster& cluster, size_t index) {
   };
   WaitUntil("raft leadership has moved", [&] {
     const Json status = call(config.nodes[index], "status", Json::object()).ParseJson();
-    const Json& id = status.at("header").at("member_id");
+    const std::string id = status.at("header").at("member_id");
     if (status.value("leader", "") == id) return true;
     for (const auto& node : config.nodes) call(node, "transfer-leadership", {{"targetID", id}});
     return false;

@@ -214,13 +214,14 @@ std::vector<std::string> EtcdMemberProcess::GetCommonArguments() const {
       "--strict-reconfig-check=false",
       // Above MetaStore's limit, and below the 10 MiB that etcd can read back from its log.
       "--max-request-bytes=9437184",
+      "--max-txn-ops=1024",
       "--quota-backend-bytes=8589934592",
       "--auto-compaction-mode=revision",
       "--auto-compaction-retention=1000",
       "--snapshot-count=5000",
       "--max-wals=2",
       "--logger=zap",
-      "--log-level=warn",
+      "--log-level=error",  // At "warn", etcd logs a line for every gateway request.
   };
   for (const std::string prefix : {"--", "--peer-"}) {
     arguments.push_back(prefix + "client-cert-auth");

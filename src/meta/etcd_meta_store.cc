@@ -1,5 +1,7 @@
 #include "meta/etcd_meta_store.h"
 
+#include <absl/strings/str_replace.h>
+
 #include <utility>
 
 namespace dsgd {
@@ -7,13 +9,21 @@ namespace {
 
 constexpr size_t kMaxWriteCount = 100;
 constexpr size_t kMaxCommitBytes = 8 << 20;
-constexpr size_t kPageEntryCount = 256;
+constexpr size_t kMaxKeyBytes = 2048;
+// The gateway cannot return more than 4 MiB, and etcd limits a page only by its number of entries.
+// So values are stored in chunks.
+constexpr size_t kChunkBytes = 16 << 10;
+constexpr size_t kPageEntryCount = 200;
+constexpr std::string_view kZeroByte("\0", 1);
+constexpr std::string_view kChunkSeparator("\0\0", 2);
+constexpr std::string_view kEscapedZeroByte("\0\1", 2);
 
 // etcd rejects such transactions on every retry, which would block the queue for ever.
 void CheckWrites(const std::vector<MetaWrite>& writes) {
   DSGD_CHECK(writes.size() <= kMaxWriteCount, "{} writes", writes.size());
   size_t byte_count = 0;
   for (const MetaWrite& write : writes) {
+    DSGD_CHECK(write.key.size() <= kMaxKeyBytes, "a key of {} bytes", write.key.size());
     byte_count += write.key.size() + (write.value ? write.value->size() : 0);
     if (!write.value || write.is_prefix) continue;
     for (const MetaWrite& other : writes) {
@@ -25,10 +35,36 @@ void CheckWrites(const std::vector<MetaWrite>& writes) {
   DSGD_CHECK(byte_count <= kMaxCommitBytes, "{} bytes", byte_count);
 }
 
-Json EncodeWrite(const std::string& data_prefix, const MetaWrite& write) {
-  const std::string key = data_prefix + write.key;
-  if (write.is_prefix) return MakeDelete(GetPrefixRange(key));
-  return write.value ? MakePut(key, *write.value) : MakeDelete(key);
+// Escapes zero bytes, so that the chunks of a key directly follow it and no other key is between.
+std::string EncodeKey(const std::string& data_prefix, std::string_view key) {
+  return data_prefix + absl::StrReplaceAll(key, {{kZeroByte, kEscapedZeroByte}});
+}
+
+// Chunk 0 has the key itself.
+std::string GetChunkKey(const std::string& key, size_t chunk_index) {
+  return chunk_index == 0 ? key : fmt::format("{}{}{:03}", key, kChunkSeparator, chunk_index);
+}
+
+void AppendWrite(const std::string& data_prefix, const MetaWrite& write,
+                 std::vector<Json>& operations) {
+  const std::string key = EncodeKey(data_prefix, write.key);
+  if (write.is_prefix) return operations.push_back(MakeDelete(GetPrefixRange(key)));
+  size_t chunk_count = 0;
+  if (write.value) {
+    const std::string_view value = *write.value;
+    for (; chunk_count == 0 || chunk_count * kChunkBytes < value.size(); ++chunk_count) {
+      operations.push_back(MakePut(GetChunkKey(key, chunk_count),
+                                   value.substr(chunk_count * kChunkBytes, kChunkBytes)));
+    }
+  }
+  operations.push_back(
+      MakeDelete(KeyRange{GetChunkKey(key, chunk_count), key + std::string(kEscapedZeroByte)}));
+}
+
+void AppendChunk(const std::string& data_prefix, const EtcdEntry& chunk, KeyValueMap& entries) {
+  const std::string_view key = std::string_view(chunk.key).substr(data_prefix.size());
+  entries[absl::StrReplaceAll(key.substr(0, key.find(kChunkSeparator)),
+                              {{kEscapedZeroByte, kZeroByte}})] += chunk.value;
 }
 
 }  // namespace
@@ -45,14 +81,12 @@ void EtcdMetaStore::Commit(std::vector<MetaWrite> writes, std::function<void()> 
   Operation operation{.on_done = [on_committed = std::move(on_committed)](const KeyValueMap&) {
     if (on_committed) on_committed();
   }};
-  for (const MetaWrite& write : writes) {
-    operation.writes.push_back(EncodeWrite(keys_.data_prefix, write));
-  }
+  for (const MetaWrite& write : writes) AppendWrite(keys_.data_prefix, write, operation.writes);
   Enqueue(std::move(operation));
 }
 
 void EtcdMetaStore::ReadPrefix(std::string prefix, std::function<void(KeyValueMap)> on_read) {
-  Enqueue({.unread_ranges = {GetPrefixRange(keys_.data_prefix + prefix)},
+  Enqueue({.unread_ranges = {GetPrefixRange(EncodeKey(keys_.data_prefix, prefix))},
            .on_done = std::move(on_read)});
 }
 
@@ -111,10 +145,9 @@ void EtcdMetaStore::ReadNextPage() {
       [this](const Json& response) {
         if (!HasSucceeded(response)) return std::function{on_superseded_}();
         Operation& operation = operations_.front();
-        std::vector<EtcdEntry> page = GetEntries(response, 0);
-        for (EtcdEntry& entry : page) {
-          operation.entries[entry.key.substr(keys_.data_prefix.size())] = std::move(entry.value);
-        }
+        const std::vector<EtcdEntry> page = GetEntries(response, 0);
+        for (const EtcdEntry& chunk : page)
+          AppendChunk(keys_.data_prefix, chunk, operation.entries);
         if (page.size() == kPageEntryCount) {
           operation.unread_ranges.back().begin = page.back().key + '\0';
         } else {

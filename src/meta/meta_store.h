@@ -33,7 +33,8 @@ class MetaStore {
   // Higher for every later leader.
   virtual uint64_t GetTerm() const = 0;
 
-  // Applies `writes` (at most 100, on distinct keys, of at most 8 MB) atomically and durably. With
+  // Applies `writes` (at most 100, on distinct keys, of at most 8 MB) atomically and durably. A key
+  // has at most 2048 bytes, and no written key may be under a prefix that the call deletes. With
   // no writes it confirms that this node was still the leader after the call, which makes a read
   // of the leader's own state linearizable.
   virtual void Commit(std::vector<MetaWrite> writes, std::function<void()> on_committed) = 0;

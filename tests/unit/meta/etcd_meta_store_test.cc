@@ -145,6 +145,22 @@ TEST_F(EtcdMetaStoreTest, SnapshotSpansPagesAndOmitsArchive) {
   EXPECT_EQ(ReadPrefix("\xff"), (KeyValueMap{{"\xff\xff", "last"}}));
 }
 
+TEST_F(EtcdMetaStoreTest, OverwritesAndDeletesEveryChunkOfAValue) {
+  const std::string neighbor(
+      "key\0\0"
+      "001",
+      8);
+  std::string value;
+  for (const size_t size : {200'000, 16'385, 16'384, 0, 40'000}) {
+    for (value.clear(); value.size() < size;) value += std::to_string(value.size());
+    value.resize(size);
+    Commit({{"key", value}, {neighbor, "neighbor"}});
+    EXPECT_TRUE(ReadPrefix("key") == (KeyValueMap{{"key", value}, {neighbor, "neighbor"}})) << size;
+  }
+  Commit({{.key = "key"}});
+  EXPECT_EQ(ReadPrefix(""), (KeyValueMap{{neighbor, "neighbor"}}));
+}
+
 TEST_F(EtcdMetaStoreTest, LargestTransactionSurvivesRestartOfEtcd) {
   const std::string value((8 << 20) - 3, 'v');
   Commit({{"key", value}});

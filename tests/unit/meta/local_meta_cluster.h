@@ -220,10 +220,9 @@ class LocalMetaCluster {
       }
       leader_index_ = index;
       ++write_count_;
-      node.loop.PostAfter(std::chrono::milliseconds(10),
-                          node.term_scope.Bind([=, this, &node, &store] {
-                            WriteContinually(node, index, store);
-                          }));
+      node.loop.PostAfter(
+          std::chrono::milliseconds(10),
+          node.term_scope.Bind([=, this, &node, &store] { WriteContinually(node, index, store); }));
     });
   }
 

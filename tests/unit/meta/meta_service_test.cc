@@ -173,6 +173,25 @@ TEST_F(FiveNodeTest, RunningMinorityJoinsRestartOfMajority) {
   ExpectNoLostWrite(cluster_);
 }
 
+// Faults also strike during replacements and restart rounds. --gtest_shuffle varies the seed.
+TEST_F(FiveNodeTest, SurvivesRandomCrashesWithTwoUnreliableDisks) {
+  std::mt19937 random(GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed()
+                                              : 1);
+  for (int round = 0; round < 12; ++round) {
+    std::vector<size_t> indices = {0, 1, 2, 3, 4};
+    std::ranges::shuffle(indices, random);
+    indices.resize(std::array{1, 1, 2, 2, 3, 5}[random() % 6]);
+    for (const size_t index : indices) cluster_.Kill(index);
+    for (const size_t index : indices) {
+      if (index >= 3 && random() % 2 == 0) cluster_.WipeDisk(index);
+      cluster_.Start(index);
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(random() % 2000));
+  }
+  cluster_.StartAll();
+  ExpectNoLostWrite(cluster_);
+}
+
 TEST_F(FiveNodeTest, ForcedRecoveryRestartsThreeNodes) {
   cluster_.KillAll();
   cluster_.Start(0);

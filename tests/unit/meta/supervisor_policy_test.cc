@@ -81,9 +81,8 @@ RC_GTEST_PROP(PlanRestartTest, NoQuorumOfStartedNodesLacksAnAcknowledgedWrite, (
   reports[0].set_failed_round_count(*rc::gen::inRange(0, 9));
 
   const RestartPlan plan = PlanFor(reports);
-  const bool can_restart =
-      std::ranges::count(last_indices, kAbsent) == 0 &&
-      node_count - std::ranges::count(last_indices, kEmpty) >= quorum_size;
+  const bool can_restart = std::ranges::count(last_indices, kAbsent) == 0 &&
+                           node_count - std::ranges::count(last_indices, kEmpty) >= quorum_size;
   RC_ASSERT(plan.action == (can_restart ? kRestart : kWait));
   RC_ASSERT(!can_restart || plan.node_indices.size() >= quorum_size);
   const size_t lacking_count = std::ranges::count_if(
@@ -178,8 +177,9 @@ RC_GTEST_PROP(PlanMembershipChangeTest, KeepsQuorumSizeAndConverges, ()) {
     if (event >= 8) model.Reconcile();
     RC_ASSERT(model.CountVoters() >= 4U);
   }
-  // One node stays away, which must not keep the others from returning.
-  model.Crash(*rc::gen::element(0, 4));
+  // Two nodes stay away, which must not keep the others from returning.
+  model.Crash(0);
+  model.Crash(4);
   for (int step = 0; step < 40; ++step) {
     for (const size_t index : {1, 2, 3}) model.AdvanceNode(index);
     model.Reconcile();
