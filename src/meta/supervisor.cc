@@ -222,18 +222,18 @@ void Supervisor::MonitorMember() {
 
 void Supervisor::HandleStatus(const Json& status) {
   const TimePoint now = loop_.GetTime();
-  const bool has_raft_leader = !status.is_null() && GetInteger(status, "leader") != 0;
   // etcd answers only after it has applied an entry that it proposed at its start.
-  if (has_raft_leader && report_.phase() == NodeReport::CATCHING_UP) {
-    return PermitPromotion();
-  }
+  if (!status.is_null() && report_.phase() == NodeReport::CATCHING_UP) return PermitPromotion();
+  // A learner never campaigns, so it keeps naming a leader that is gone.
+  const bool has_raft_leader =
+      !status.is_null() && GetInteger(status, "leader") != 0 && !status.value("isLearner", false);
   report_.set_has_raft_leader(has_raft_leader);
   if (has_raft_leader) {
     raft_leader_time_ = now;
     failed_round_count_ = 0;
     is_recovery_forced_ = false;
     if (now - phase_start_time_ > kStableRunDuration) failure_count_ = 0;
-    if (!status.value("isLearner", false)) SetStateDescription("voting");
+    SetStateDescription("voting");
     if (IsDatabaseSparse(status)) return Defragment();
   } else if (ShouldStopMember(GetReports(), node_index_, now - raft_leader_time_)) {
     return StopMember();
