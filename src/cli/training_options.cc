@@ -71,6 +71,8 @@ void AddTrainingOptions(CLI::App& command, InputOptions& input, TrainingOptions&
   AddChoiceOption(comparison, "rotation", {"sparse", "whole-column"},
                   "whole-column sends every item row to every worker", options);
   AddChoiceOption(comparison, "scheduling", {"dataflow", "barrier"},
+                  "barrier ends each sub-epoch of `train` with a barrier", options);
+  AddChoiceOption(comparison, "scheduling", {"dataflow", "barrier"},
                   "barrier makes `train` wait for all blocks after each sub-epoch", options);
 }
 

@@ -69,9 +69,9 @@ void ParcelRouter::AddParcel(Parcel parcel) {
   if (expected == parcels.end() || expected->row_count * row_bytes_ != parcel.rows.size()) {
     throw MakeUnexpectedParcelError(parcel, data_.segment);
   }
-  if (step < GetCompleteStepCount() || !expected->rows.empty()) return;
+  if (step < complete_step_count_ || !expected->rows.empty()) return;
   expected->rows = std::move(parcel.rows);
-  AdvanceCompleteSteps(GetCompleteStepCount());
+  AdvanceCompleteSteps(complete_step_count_);
 }
 
 std::vector<Parcel> ParcelRouter::GetUnconsumedParcels() const {
@@ -147,7 +147,7 @@ void ParcelRouter::AdvanceCompleteSteps(uint32_t step) {
   while (step <= data_.grid.size && std::ranges::none_of(GetExpectedParcels(step), is_missing)) {
     ++step;
   }
-  complete_step_count_.store(step, std::memory_order_release);
+  complete_step_count_ = step;
 }
 
 }  // namespace dsgd

@@ -1,7 +1,6 @@
 // Converts between parcels and the contiguous columns that a segment trains.
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <vector>
 
@@ -12,9 +11,9 @@
 
 namespace dsgd {
 
-// StartPass, AddParcel and GetUnconsumedParcels need external synchronization. The other methods
-// may run concurrently with AddParcel. Rows that return to their own segment are never copied: they
-// belong to a home column, whose buffer stays in the segment.
+// AllocateColumn, MergeParcels and SplitColumn may run concurrently with each other and with
+// AddParcel; all other calls need external synchronization. Rows that return to their own segment
+// are never copied: they belong to a home column, whose buffer stays in the segment.
 class ParcelRouter {
  public:
   ParcelRouter(const SegmentData& data, size_t row_bytes);
@@ -28,9 +27,7 @@ class ParcelRouter {
 
   // Every parcel has arrived for the first stripe's sub-epochs below the result, which is at most
   // grid.size + 1.
-  uint32_t GetCompleteStepCount() const {
-    return complete_step_count_.load(std::memory_order_acquire);
-  }
+  uint32_t GetCompleteStepCount() const { return complete_step_count_; }
 
   // Returns uninitialized storage for the rows of `column` that visit the segment.
   Buffer AllocateColumn(uint32_t column);
@@ -60,7 +57,7 @@ class ParcelRouter {
   const size_t row_bytes_;
   BufferPool pool_;
   std::vector<StepInput> inputs_;  // By sub-epoch of the first stripe, in [0, grid.size].
-  std::atomic<uint32_t> complete_step_count_ = 0;
+  uint32_t complete_step_count_ = 0;
 };
 
 }  // namespace dsgd

@@ -1,10 +1,11 @@
-// The scheduler: decides which stripe each executor task advances.
+// Runs the operations of SegmentState in executor tasks, in the order that StripeQueue gives.
 #include "engine/segment_engine.h"
+
+#include <hwy/cache_control.h>
 
 #include <algorithm>
 #include <atomic>
 #include <mutex>
-#include <set>
 #include <utility>
 
 #include "engine/segment_state.h"
@@ -13,20 +14,38 @@ namespace dsgd {
 namespace {
 
 // Work is measured in bytes of rows accessed, because the simulator allows no real clock. One core
-// handles about 10 MB per millisecond.
-constexpr uint64_t kTaskBytes = 10 << 20;  // Then a task returns its thread to the executor.
-constexpr uint64_t kBatchBytes = 1 << 20;  // Then a task takes the lock and publishes its progress.
+// handles about 8 MB per millisecond.
+constexpr uint64_t kTaskBytes = 8 << 20;     // Then a task returns its thread to the executor.
+constexpr uint64_t kBatchBytes = 512 << 10;  // Then a task takes the lock to publish its progress.
 constexpr uint64_t kBlockOverheadBytes = 2 << 10;
-
-constexpr uint32_t kNoStripe = UINT32_MAX;
 
 using SnapshotCallback = std::function<void(std::vector<Buffer>, EngineUpdate)>;
 
-// The result of consecutive operations on one stripe.
+// Consecutive operations on one stripe, between two acquisitions of the lock.
 struct Batch {
+  uint32_t index = 0;
+  uint32_t step_bound = 0;
+  uint64_t limit_version = 0;
+
   uint64_t work_bytes = 0;
   EngineCounters counters;
   std::vector<Parcel> parcels;
+};
+
+// Spins before it sleeps, because waking a thread takes far longer than a critical section.
+class SpinningMutex {
+ public:
+  void lock() {
+    for (int attempt = 0; attempt < 100; ++attempt) {
+      if (mutex_.try_lock()) return;
+      for (int pause = 0; pause < 16; ++pause) hwy::Pause();
+    }
+    mutex_.lock();
+  }
+  void unlock() { mutex_.unlock(); }
+
+ private:
+  std::mutex mutex_;
 };
 
 }  // namespace
@@ -43,15 +62,11 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
         on_update_(std::move(on_update)),
         engine_options_(std::move(engine_options)),
         segment_(options, std::move(data), executor, engine_options_.create_pass),
-        step_limits_(stripe_count_),
-        slots_(stripe_count_) {
-    update_.finished_steps.resize(stripe_count_);
-  }
+        queue_(grid_, data_->segment) {}
 
   void Stop() {
     const std::lock_guard lock(mutex_);
     is_destroyed_ = true;
-    is_interrupted_ = true;
   }
 
   void StartPass(const PassSpec& spec) {
@@ -67,9 +82,7 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
     DSGD_CHECK(limits.size() == stripe_count_);
     Lock lock(mutex_);
     for (uint32_t index = 0; index < stripe_count_; ++index) {
-      if (step_limits_[index].load(std::memory_order_relaxed) == limits[index]) continue;
-      step_limits_[index] = limits[index];
-      EnqueueIfReady(index);
+      if (queue_.SetStepLimit(index, limits[index])) ++limit_version_;
     }
     SubmitTasksAndUnlock(lock);
   }
@@ -78,7 +91,7 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
     Lock lock(mutex_);
     if (update_.error) return;
     segment_.AddParcel(std::move(parcel));
-    EnqueueIfReady(0);
+    queue_.SetCompleteStepCount(segment_.GetCompleteStepCount());
     SubmitTasksAndUnlock(lock);
   }
 
@@ -100,7 +113,6 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
     Lock lock(mutex_);
     DSGD_CHECK(!snapshot_callback_);
     snapshot_callback_ = std::move(done);
-    is_interrupted_ = true;
     SubmitTasksAndUnlock(lock);
   }
 
@@ -115,65 +127,39 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
   }
 
  private:
-  using Lock = std::unique_lock<std::mutex>;
+  using Lock = std::unique_lock<SpinningMutex>;
 
-  struct Slot {
-    bool is_queued = false;
-    bool is_running = false;
-  };
+  // Creating a pass may be expensive, so a task does it before any stripe runs.
+  enum class PassStatus : uint8_t { kNeeded, kCreating, kCreated };
 
   // The methods from here to RunBatch are called with mutex_ held.
 
   void LoadPassProgress() {
+    queue_.StartPass(segment_.IsRotating());
+    queue_.SetCompleteStepCount(segment_.GetCompleteStepCount());
     for (uint32_t index = 0; index < stripe_count_; ++index) {
-      step_limits_[index].store(0, std::memory_order_relaxed);
-      update_.finished_steps[index] = segment_.GetFinishedSteps(index);
+      queue_.Release(index, segment_.GetPhase(index), segment_.GetFinishedSteps(index));
       if (segment_.GetPhase(index) != StripePhase::kFinished) ++unfinished_count_;
     }
-    is_pass_created_ = false;
-    needs_pass_ = unfinished_count_ > 0;
+    if (unfinished_count_ > 0) pass_status_ = PassStatus::kNeeded;
   }
 
   EngineUpdate TakeUpdateLocked() {
     has_update_ = false;
     is_notified_ = false;
-    return {.finished_steps = update_.finished_steps,
-            .parcels = std::exchange(update_.parcels, {}),
-            .report = std::exchange(update_.report, std::nullopt),
-            .error = update_.error};
-  }
-
-  // Returns the stripe's key in ready_, where the lowest key runs first. The low half is `index`.
-  uint64_t GetPriority(uint32_t index) const {
-    const uint32_t step = update_.finished_steps[index];
-    // A single segment runs the lower triangle of the grid stripe by stripe and then the upper one,
-    // so user rows are loaded into the cache twice per pass (journal/block-scheduling.md). In a
-    // ring, the oldest sub-epoch holds up other nodes, and its last stripe produces their input.
-    const uint64_t rank = grid_.segment_count == 1 ? (step > index ? 1 : 0)
-                                                   : 2 * step + (index + 1 < stripe_count_ ? 1 : 0);
-    return rank << 32 | index;
-  }
-
-  void EnqueueIfReady(uint32_t index) {
-    Slot& slot = slots_[index];
-    if (!is_pass_created_ || slot.is_queued || slot.is_running || !IsReady(index)) return;
-    slot.is_queued = true;
-    ready_.insert(GetPriority(index));
-  }
-
-  // Returns `preferred` if it is ready, or else the ready stripe with the lowest key.
-  uint32_t ClaimStripe(uint32_t preferred) {
-    while (!is_interrupted_ && !ready_.empty()) {
-      const bool is_preferred = preferred != kNoStripe && slots_[preferred].is_queued;
-      const uint64_t key = is_preferred ? GetPriority(preferred) : *ready_.begin();
-      const auto index = static_cast<uint32_t>(key);
-      ready_.erase(key);
-      slots_[index].is_queued = false;
-      if (!IsReady(index)) continue;  // Its step limit has decreased.
-      slots_[index].is_running = true;
-      return index;
+    EngineUpdate update = std::exchange(update_, {.error = update_.error});
+    update.finished_steps.resize(stripe_count_);
+    for (uint32_t index = 0; index < stripe_count_; ++index) {
+      update.finished_steps[index] = queue_.GetFinishedSteps(index);
     }
-    return kNoStripe;
+    return update;
+  }
+
+  // Returns the number of tasks that could start to work on the pass now.
+  size_t CountReadyWork() const {
+    if (is_destroyed_ || update_.error || snapshot_callback_ || is_taking_snapshot_) return 0;
+    if (pass_status_ == PassStatus::kCreated) return queue_.GetReadyCount();
+    return pass_status_ == PassStatus::kNeeded ? 1 : 0;
   }
 
   bool IsSnapshotDue() const { return snapshot_callback_ && running_count_ == 0; }
@@ -182,7 +168,7 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
   // Accounts for the tasks that the available work needs, and returns their number.
   size_t ReserveTasks() {
     if (is_destroyed_) return 0;
-    size_t work_count = is_interrupted_ ? 0 : ready_.size() + (needs_pass_ ? 1 : 0);
+    size_t work_count = CountReadyWork();
     if (work_count == 0 && (IsSnapshotDue() || IsNotificationDue())) work_count = 1;
     const size_t target = std::min(executor_.GetThreadCount(), running_count_ + work_count);
     const size_t new_count = target - std::min(target, task_count_);
@@ -216,19 +202,19 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
     if (error && !update_.error) {
       update_.error = error;
       has_update_ = true;
-      is_interrupted_ = true;
     }
     return !error;
   }
 
   void CreatePass(Lock& lock) {
-    needs_pass_ = false;
-    is_pass_created_ = RunUnlocked(lock, [&] { segment_.CreatePass(); });
-    for (uint32_t index = 0; index < stripe_count_; ++index) EnqueueIfReady(index);
+    pass_status_ = PassStatus::kCreating;
+    RunUnlocked(lock, [&] { segment_.CreatePass(); });
+    pass_status_ = PassStatus::kCreated;
   }
 
   void DeliverSnapshot(Lock& lock) {
     const SnapshotCallback done = std::exchange(snapshot_callback_, nullptr);
+    is_taking_snapshot_ = true;
     EngineUpdate update = TakeUpdateLocked();
     const std::vector<Parcel> parcels = segment_.GetUnconsumedParcels();
     std::vector<Buffer> snapshot;
@@ -236,72 +222,63 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
     update.error = update_.error;
     // Work resumes after `done`, so that no update overtakes the snapshot.
     if (!is_destroyed_) RunUnlocked(lock, [&] { done(std::move(snapshot), std::move(update)); });
-    is_interrupted_ = is_destroyed_ || update_.error || snapshot_callback_;
+    is_taking_snapshot_ = false;
   }
 
-  void PublishBatch(uint32_t index, Batch& batch) {
+  void PublishBatch(Batch& batch, StripePhase phase, uint32_t finished_steps) {
     counters_.busy_time += batch.counters.busy_time;
     counters_.rating_count += batch.counters.rating_count;
-    const uint32_t step = segment_.GetFinishedSteps(index);
-    const bool has_advanced = std::exchange(update_.finished_steps[index], step) != step;
+    const bool has_advanced = finished_steps != queue_.GetFinishedSteps(batch.index);
     if ((has_advanced && engine_options_.notifies_each_step) || !batch.parcels.empty()) {
       has_update_ = true;
     }
     std::ranges::move(batch.parcels, std::back_inserter(update_.parcels));
-    if (segment_.GetPhase(index) == StripePhase::kFinished && --unfinished_count_ == 0) {
+    if (phase == StripePhase::kFinished && --unfinished_count_ == 0) {
       update_.report = segment_.TakeReport();
       has_update_ = true;
     }
-    slots_[index].is_running = false;
-    EnqueueIfReady(index);
-    EnqueueIfReady((index + 1) % stripe_count_);
+    queue_.Release(batch.index, phase, finished_steps);
   }
 
-  // The remaining methods need no lock, provided that no other thread runs stripe `index`.
-
-  Batch RunBatch(uint32_t index) {
-    const StripeData& stripe = data_->stripes[index];
-    const uint64_t stripe_bytes = (stripe.GetUserCount() + stripe.GetItemCount()) * row_bytes_;
-    Batch batch;
-    if (segment_.GetPhase(index) == StripePhase::kNotBegun) {
-      segment_.BeginStripe(index);
-      batch.work_bytes += stripe_bytes;
-    } else if (!HasRemainingBlocks(index)) {
-      segment_.FinishStripe(index);
-      batch.work_bytes += stripe_bytes;
-    } else {
-      RunBlocks(index, batch);
+  // Returns the work that it did, in bytes.
+  uint64_t AdvanceStripe(Lock& lock, uint32_t index) {
+    Batch batch{index, queue_.GetStepBound(index), limit_version_};
+    if (RunUnlocked(lock, [&] { RunBatch(batch); })) {
+      PublishBatch(batch, segment_.GetPhase(index), segment_.GetFinishedSteps(index));
     }
-    return batch;
+    return batch.work_bytes;
   }
 
-  void RunBlocks(uint32_t index, Batch& batch) {
+  // The remaining methods are called without the lock.
+
+  void RunBatch(Batch& batch) {
+    const StripeData& stripe = data_->stripes[batch.index];
+    if (segment_.GetPhase(batch.index) == StripePhase::kNotBegun) {
+      segment_.BeginStripe(batch.index);
+    } else if (segment_.IsRotating() && segment_.GetFinishedSteps(batch.index) < grid_.size) {
+      RunBlocks(batch);
+      return;
+    } else {
+      segment_.FinishStripe(batch.index);
+    }
+    batch.work_bytes = (stripe.GetUserCount() + stripe.GetItemCount()) * row_bytes_;
+  }
+
+  void RunBlocks(Batch& batch) {
     const EventLoop* clock = engine_options_.clock;
     const TimePoint start_time = clock ? clock->GetTime() : TimePoint();
-    const StripeData& stripe = data_->stripes[index];
+    const StripeData& stripe = data_->stripes[batch.index];
+    uint32_t step = segment_.GetFinishedSteps(batch.index);
     do {
-      const uint32_t column = grid_.GetColumn(stripe.index, segment_.GetFinishedSteps(index));
+      const uint32_t column = grid_.GetColumn(stripe.index, step);
       const size_t training_count = stripe.training.GetBlock(column).size();
       const size_t entry_count = training_count + stripe.validation.GetBlock(column).size();
-      segment_.RunBlock(index, batch.parcels);
+      segment_.RunBlock(batch.index, batch.parcels);
       batch.counters.rating_count += training_count;
       batch.work_bytes += entry_count * row_bytes_ + kBlockOverheadBytes;
-    } while (batch.work_bytes < kBatchBytes && batch.parcels.empty() && !is_interrupted_ &&
-             HasRemainingBlocks(index) && IsReady(index));
+    } while (++step < batch.step_bound && batch.work_bytes < kBatchBytes && batch.parcels.empty() &&
+             batch.limit_version == limit_version_);
     if (clock) batch.counters.busy_time = clock->GetTime() - start_time;
-  }
-
-  bool HasRemainingBlocks(uint32_t index) const {
-    return segment_.IsRotating() && segment_.GetFinishedSteps(index) < grid_.size;
-  }
-
-  // Returns whether the stripe's next operation may start.
-  bool IsReady(uint32_t index) const {
-    const StripePhase phase = segment_.GetPhase(index);
-    if (phase != StripePhase::kRunning) return phase == StripePhase::kNotBegun;
-    if (!segment_.IsRotating()) return true;
-    return segment_.HasInput(index) &&
-           (!HasRemainingBlocks(index) || segment_.GetFinishedSteps(index) < step_limits_[index]);
   }
 
   void SubmitTask(uint32_t preferred) {
@@ -314,15 +291,14 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
     while (!is_destroyed_ && work_bytes < kTaskBytes) {
       if (IsSnapshotDue()) {
         DeliverSnapshot(lock);
-      } else if (needs_pass_ && !is_interrupted_) {
-        CreatePass(lock);
-      } else if (const uint32_t index = ClaimStripe(preferred); index != kNoStripe) {
-        Batch batch;
-        if (RunUnlocked(lock, [&] { batch = RunBatch(index); })) PublishBatch(index, batch);
-        work_bytes += batch.work_bytes;
-        if (grid_.segment_count == 1) preferred = index;
-      } else {
+      } else if (CountReadyWork() == 0) {
         break;
+      } else if (pass_status_ == PassStatus::kNeeded) {
+        CreatePass(lock);
+      } else {
+        const uint32_t index = queue_.Claim(preferred);
+        work_bytes += AdvanceStripe(lock, index);
+        if (grid_.segment_count == 1) preferred = index;
       }
     }
     const bool notifies = !is_destroyed_ && IsNotificationDue();
@@ -343,22 +319,20 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
   const EngineOptions engine_options_;
   SegmentState segment_;
 
-  // Written under mutex_, and read between blocks without it.
-  std::vector<std::atomic<uint32_t>> step_limits_;
-  std::atomic<bool> is_interrupted_ = false;  // By a snapshot, an error or the destructor.
+  // Increases when a step limit decreases, which ends the running batches.
+  alignas(64) std::atomic<uint64_t> limit_version_ = 0;
 
-  alignas(64) std::mutex mutex_;  // Guards all fields below.
-  std::vector<Slot> slots_;
-  std::set<uint64_t> ready_;
+  alignas(64) SpinningMutex mutex_;  // Guards all fields below.
+  StripeQueue queue_;
   size_t task_count_ = 0;          // Tasks that are queued in the executor or running.
   size_t running_count_ = 0;       // Tasks inside RunUnlocked.
   uint32_t unfinished_count_ = 0;  // Stripes that have not finished the current pass.
-  bool needs_pass_ = false;        // No task has started CreatePass for the current pass.
-  bool is_pass_created_ = false;
+  PassStatus pass_status_ = PassStatus::kCreated;
+  bool is_taking_snapshot_ = false;
   bool is_destroyed_ = false;
   bool has_update_ = false;
   bool is_notified_ = false;
-  EngineUpdate update_;
+  EngineUpdate update_;  // Without finished_steps, which queue_ holds.
   EngineCounters counters_;
   SnapshotCallback snapshot_callback_;
 };

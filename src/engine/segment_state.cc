@@ -24,7 +24,6 @@ SegmentState::SegmentState(const TrainingOptions& options, std::shared_ptr<const
       executor_(executor),
       create_pass_(std::move(create_pass)),
       first_stripe_(data_->grid.GetFirstStripe(data_->segment)),
-      return_step_gap_(data_->grid.GetStepGap(data_->segment, data_->segment)),
       router_(*data_, GetRowBytes(options)),
       stripes_(data_->stripes.size()),
       visiting_columns_(data_->grid.size) {}
@@ -34,7 +33,7 @@ void SegmentState::StartPass(const PassSpec& spec) {
   spec_ = spec;
   for (Stripe& stripe : stripes_) {
     stripe.phase = StripePhase::kNotBegun;
-    stripe.finished_steps.store(0, std::memory_order_relaxed);
+    stripe.finished_steps = 0;
     stripe.summary = {};
   }
   if (spec.rotates) router_.StartPass(0);
@@ -51,15 +50,6 @@ void SegmentState::AddParcel(Parcel parcel) {
   router_.AddParcel(std::move(parcel));
 }
 
-bool SegmentState::HasInput(uint32_t index) const {
-  const uint32_t step = GetFinishedSteps(index);
-  if (index > 0) return step <= GetFinishedSteps(index - 1);
-  // The parcels of a home column can arrive before the column has left this replica, because they
-  // may derive from the output of a faster replica.
-  return step < router_.GetCompleteStepCount() &&
-         step < GetFinishedSteps(stripes_.size() - 1) + return_step_gap_;
-}
-
 void SegmentState::BeginStripe(uint32_t index) {
   Stripe& stripe = stripes_[index];
   if (restores_rows_) stripe.rows = pass_->RestoreStripe(data_->stripes[index]);
@@ -68,20 +58,18 @@ void SegmentState::BeginStripe(uint32_t index) {
   stripe.phase = StripePhase::kRunning;
 }
 
-uint64_t SegmentState::RunBlock(uint32_t index, std::vector<Parcel>& parcels) {
+void SegmentState::RunBlock(uint32_t index, std::vector<Parcel>& parcels) {
   Stripe& stripe = stripes_[index];
   const uint32_t step = GetFinishedSteps(index);
   const uint32_t column = data_->grid.GetColumn(first_stripe_ + index, step);
   if (index == 0) ReceiveColumn(step);
-  const uint64_t rating_count =
+  stripe.summary.rating_count +=
       pass_->RunBlock(data_->stripes[index], column, stripe.rows.users.mutable_data(),
                       GetColumnRows(column).mutable_data(), stripe.statistics, executor_);
-  stripe.summary.rating_count += rating_count;
   ++stripe.summary.block_count;
   stripe.visited_columns[column / 64] |= uint64_t{1} << (column % 64);
   if (index + 1 == stripes_.size()) SendColumn(step, parcels);
-  stripe.finished_steps.store(step + 1, std::memory_order_release);
-  return rating_count;
+  stripe.finished_steps = step + 1;
 }
 
 void SegmentState::FinishStripe(uint32_t index) {
@@ -91,7 +79,7 @@ void SegmentState::FinishStripe(uint32_t index) {
   AddToDigest(stripe.rows.users, stripe.summary.digest);
   AddToDigest(stripe.rows.items, stripe.summary.digest);
   AddStatistics(std::exchange(stripe.statistics, {}));
-  stripe.finished_steps.store(data_->grid.size, std::memory_order_release);
+  stripe.finished_steps = data_->grid.size;
   stripe.phase = StripePhase::kFinished;
 }
 

@@ -1,7 +1,6 @@
 // The mutable state of one segment replica, and the operations that a pass consists of.
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <mutex>
@@ -14,6 +13,7 @@
 #include "engine/parcel_router.h"
 #include "engine/segment_data.h"
 #include "engine/segment_engine.h"
+#include "engine/stripe_queue.h"
 #include "model/pass.h"
 
 namespace dsgd {
@@ -22,11 +22,9 @@ namespace proto::engine {
 class StripeProgress;
 }
 
-enum class StripePhase : uint8_t { kNotBegun, kRunning, kFinished };
-
-// A stripe is named by its `index` in the segment. Operations on distinct stripes may run
-// concurrently with each other and with AddParcel; they hand columns over through atomic step
-// counts. All other calls need external synchronization.
+// A stripe is named by its `index` in the segment. Operations on distinct stripes that StripeQueue
+// has found ready may run concurrently with each other and with AddParcel. All other calls need
+// external synchronization.
 class SegmentState {
  public:
   SegmentState(const TrainingOptions& options, std::shared_ptr<const SegmentData> data,
@@ -40,18 +38,12 @@ class SegmentState {
   bool HasPass() const { return spec_.has_value(); }
   bool IsRotating() const { return spec_->rotates; }
   StripePhase GetPhase(uint32_t index) const { return stripes_[index].phase; }
-  // Thread-safe.
-  uint32_t GetFinishedSteps(uint32_t index) const {
-    return stripes_[index].finished_steps.load(std::memory_order_acquire);
-  }
-  // Returns whether the item rows of the stripe's next sub-epoch are available. After its last
-  // block, those are its home column.
-  bool HasInput(uint32_t index) const;
+  uint32_t GetFinishedSteps(uint32_t index) const { return stripes_[index].finished_steps; }
+  uint32_t GetCompleteStepCount() const { return router_.GetCompleteStepCount(); }
 
   void BeginStripe(uint32_t index);
   // Runs the stripe's next block, and appends the rows that leave the segment to `parcels`.
-  // Returns the number of ratings that it trained.
-  uint64_t RunBlock(uint32_t index, std::vector<Parcel>& parcels);
+  void RunBlock(uint32_t index, std::vector<Parcel>& parcels);
   void FinishStripe(uint32_t index);
 
   // Call it once per pass, after every stripe has finished.
@@ -67,13 +59,12 @@ class SegmentState {
 
  private:
   struct Stripe {
-    // Read by the thread of the next stripe, and so on its own cache line.
-    alignas(64) std::atomic<uint32_t> finished_steps = 0;
-    alignas(64) StripePhase phase = StripePhase::kNotBegun;
+    StripePhase phase = StripePhase::kNotBegun;
+    uint32_t finished_steps = 0;
     StripeSummary summary;
     std::vector<uint64_t> visited_columns;  // A bit set.
     std::string statistics;
-    alignas(64) StripeRows rows;
+    alignas(64) StripeRows rows;  // Other stripes read rows.items, so it has its own cache line.
   };
 
   bool IsHomeColumn(uint32_t column) const { return column - first_stripe_ < stripes_.size(); }
@@ -89,8 +80,6 @@ class SegmentState {
   Executor& executor_;
   const PassFactory create_pass_;
   const uint32_t first_stripe_;
-  // The steps that a home column takes from the last stripe back to the first.
-  const uint32_t return_step_gap_;
   ParcelRouter router_;
 
   std::optional<PassSpec> spec_;

@@ -2,10 +2,11 @@
 
 #include <algorithm>
 #include <chrono>
+#include <condition_variable>
 #include <memory>
+#include <mutex>
 #include <nlohmann/json.hpp>
 #include <optional>
-#include <semaphore>
 #include <utility>
 
 #include "base/hash.h"
@@ -67,6 +68,24 @@ std::shared_ptr<const SegmentData> IngestSegment(const LocalTrainingSpec& spec,
   return segment;
 }
 
+class AutoResetEvent {
+ public:
+  void Set() {
+    const std::lock_guard lock(mutex_);
+    is_set_ = true;
+    changed_.notify_one();
+  }
+  void Wait() {
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, [this] { return std::exchange(is_set_, false); });
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  bool is_set_ = false;
+};
+
 // Runs the passes of a single segment while the calling thread waits.
 class BlockingEngine {
  public:
@@ -74,7 +93,7 @@ class BlockingEngine {
                  Executor& executor)
       : grid_size_(segment->grid.size),
         uses_barriers_(options.scheduling == Scheduling::kBarrier),
-        engine_(options, segment, executor, [updates = updates_] { updates->release(); },
+        engine_(options, segment, executor, [updates = updates_] { updates->Set(); },
                 {.notifies_each_step = uses_barriers_}) {}
 
   // Returns the merged statistics of all stripes.
@@ -84,7 +103,7 @@ class BlockingEngine {
     while (true) {
       engine_.SetStepLimits(
           std::vector<uint32_t>(grid_size_, uses_barriers_ ? common_steps + 1 : grid_size_));
-      updates_->acquire();
+      updates_->Wait();
       EngineUpdate update = engine_.TakeUpdate();
       if (update.error) throw *update.error;
       if (update.report) return std::move(update.report->statistics);
@@ -97,8 +116,7 @@ class BlockingEngine {
  private:
   const uint32_t grid_size_;
   const bool uses_barriers_;
-  const std::shared_ptr<std::counting_semaphore<>> updates_ =
-      std::make_shared<std::counting_semaphore<>>(0);
+  const std::shared_ptr<AutoResetEvent> updates_ = std::make_shared<AutoResetEvent>();
   SegmentEngine engine_;
 };
 

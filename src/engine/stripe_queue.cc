@@ -1,0 +1,95 @@
+#include "engine/stripe_queue.h"
+
+#include <algorithm>
+
+#include "model/options.h"
+
+namespace dsgd {
+namespace {
+
+constexpr uint32_t kNotReady = UINT32_MAX;
+static_assert(kMaxGridSize <= UINT16_MAX / 2, "step counts and ranks must fit in 16 bits");
+
+}  // namespace
+
+StripeQueue::StripeQueue(const Grid& grid, uint32_t segment)
+    : grid_(grid),
+      return_step_gap_(grid.GetStepGap(segment, segment)),
+      slots_(grid.GetStripeCount(segment)),
+      keys_(slots_.size(), kNotReady) {}
+
+void StripeQueue::StartPass(bool rotates) {
+  rotates_ = rotates;
+  std::ranges::fill(slots_, Slot());
+}
+
+bool StripeQueue::SetStepLimit(uint32_t index, uint32_t limit) {
+  limit = std::min(limit, grid_.size);
+  const uint32_t previous_limit = slots_[index].step_limit;
+  if (limit == previous_limit) return false;
+  slots_[index].step_limit = limit;
+  UpdateKey(index);
+  return limit < previous_limit;
+}
+
+void StripeQueue::SetCompleteStepCount(uint32_t step_count) {
+  complete_step_count_ = step_count;
+  UpdateKey(0);
+}
+
+uint32_t StripeQueue::GetStepBound(uint32_t index) const {
+  return std::min<uint32_t>(slots_[index].step_limit, GetInputStepCount(index));
+}
+
+uint32_t StripeQueue::Claim(uint32_t preferred) {
+  if (ready_count_ == 0) return kNoStripe;
+  const bool is_preferred_ready = preferred != kNoStripe && keys_[preferred] != kNotReady;
+  const uint32_t index = is_preferred_ready ? preferred : std::ranges::min(keys_) & UINT16_MAX;
+  slots_[index].is_claimed = true;
+  UpdateKey(index);
+  return index;
+}
+
+void StripeQueue::Release(uint32_t index, StripePhase phase, uint32_t finished_steps) {
+  Slot& slot = slots_[index];
+  slot.phase = phase;
+  slot.finished_steps = finished_steps;
+  slot.is_claimed = false;
+  UpdateKey(index);
+  UpdateKey((index + 1) % slots_.size());
+}
+
+// The stripe has the item rows of the sub-epochs below the result.
+uint32_t StripeQueue::GetInputStepCount(uint32_t index) const {
+  if (index > 0) return slots_[index - 1].finished_steps + 1;
+  // The parcels of a home column can arrive before the column has left this replica, because they
+  // may derive from the output of a faster replica.
+  return std::min(complete_step_count_, slots_.back().finished_steps + return_step_gap_);
+}
+
+bool StripeQueue::IsReady(uint32_t index) const {
+  const Slot& slot = slots_[index];
+  if (slot.is_claimed || slot.phase == StripePhase::kFinished) return false;
+  if (slot.phase == StripePhase::kNotBegun || !rotates_) return true;
+  // After its last block, a stripe waits for its home column as the input of sub-epoch grid.size.
+  const uint32_t step = slot.finished_steps;
+  return step < (step < grid_.size ? GetStepBound(index) : GetInputStepCount(index));
+}
+
+uint32_t StripeQueue::ComputeRank(uint32_t index) const {
+  const uint32_t step = slots_[index].finished_steps;
+  // A single segment runs the lower triangle of the grid stripe by stripe and then the upper one,
+  // so user rows are loaded into a cache twice per pass.
+  if (grid_.segment_count == 1) return step > index ? 1 : 0;
+  // In a ring the oldest sub-epoch delays other nodes, and the last stripe produces their input.
+  return 2 * step + (index + 1 == slots_.size() ? 0 : 1);
+}
+
+void StripeQueue::UpdateKey(uint32_t index) {
+  const uint32_t key = IsReady(index) ? ComputeRank(index) << 16 | index : kNotReady;
+  if (key == keys_[index]) return;
+  ready_count_ += (key != kNotReady ? 1 : 0) - (keys_[index] != kNotReady ? 1 : 0);
+  keys_[index] = key;
+}
+
+}  // namespace dsgd

@@ -1,0 +1,62 @@
+// Decides which stripe of a segment runs next. journal/block-scheduling.md has the measurements.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "engine/grid.h"
+
+namespace dsgd {
+
+enum class StripePhase : uint8_t { kNotBegun, kRunning, kFinished };
+
+inline constexpr uint32_t kNoStripe = UINT32_MAX;
+
+// Stripes are named by their index in the segment. A stripe is ready if no task has claimed it and
+// its next operation (its beginning, a block or its end) may start. The queue needs a lock, under
+// which a cache miss delays all threads; so it keeps its own compact copy of the stripes' progress.
+class StripeQueue {
+ public:
+  StripeQueue(const Grid& grid, uint32_t segment);
+
+  // Sets every step limit to 0. Each stripe counts as claimed until its first Release.
+  void StartPass(bool rotates);
+
+  // Returns whether the limit has decreased.
+  bool SetStepLimit(uint32_t index, uint32_t limit);
+  // The first stripe has the parcels of its sub-epochs below `step_count`.
+  void SetCompleteStepCount(uint32_t step_count);
+
+  uint32_t GetReadyCount() const { return ready_count_; }
+  uint32_t GetFinishedSteps(uint32_t index) const { return slots_[index].finished_steps; }
+
+  // The stripe may run the blocks of the sub-epochs below the result.
+  uint32_t GetStepBound(uint32_t index) const;
+
+  // Returns `preferred` if it is ready, or else the most urgent ready stripe, or else kNoStripe.
+  uint32_t Claim(uint32_t preferred);
+  void Release(uint32_t index, StripePhase phase, uint32_t finished_steps);
+
+ private:
+  struct Slot {
+    uint16_t finished_steps = 0;
+    uint16_t step_limit = 0;
+    StripePhase phase = StripePhase::kNotBegun;
+    bool is_claimed = true;
+  };
+
+  uint32_t GetInputStepCount(uint32_t index) const;
+  bool IsReady(uint32_t index) const;
+  uint32_t ComputeRank(uint32_t index) const;
+  void UpdateKey(uint32_t index);
+
+  const Grid grid_;
+  const uint32_t return_step_gap_;
+  bool rotates_ = false;
+  uint32_t complete_step_count_ = 0;
+  uint32_t ready_count_ = 0;
+  std::vector<Slot> slots_;
+  std::vector<uint32_t> keys_;  // (rank, index) for a ready stripe; the lowest runs first.
+};
+
+}  // namespace dsgd

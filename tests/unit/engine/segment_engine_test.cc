@@ -1,0 +1,210 @@
+#include "engine/segment_engine.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <array>
+
+#include "unit/engine/engine_ring.h"
+#include "unit/engine/hashing_pass.h"
+#include "unit/engine/random_matrix.h"
+
+namespace dsgd {
+namespace {
+
+using ::testing::Each;
+using ::testing::ElementsAre;
+using ::testing::Property;
+using ::testing::Throws;
+
+constexpr uint32_t kGridSize = 6;
+const PassSpec kTrainingPass{.trained_epoch = 1, .rotates = true};
+
+auto ThrowsCorruption() { return Throws<Error>(Property(&Error::GetCode, ErrorCode::kCorruption)); }
+
+RandomMatrix CreateDenseMatrix() {
+  for (uint64_t seed = 0;; ++seed) {
+    RandomMatrix matrix(seed, kGridSize);
+    if (matrix.GetRatings().size() >= 200) return matrix;
+  }
+}
+
+class SegmentEngineTest : public ::testing::Test {
+ protected:
+  std::unique_ptr<SegmentEngine> CreateEngine(uint32_t segment, uint32_t segment_count,
+                                              PassFactory create_pass = HashingPass::GetFactory()) {
+    return std::make_unique<SegmentEngine>(
+        TrainingOptions{.rank = 16}, matrix.BuildSegments(segment_count)[segment], executor,
+        [this] { ++notification_count; }, EngineOptions{.create_pass = std::move(create_pass)});
+  }
+
+  EngineUpdate RunUntilBlocked(SegmentEngine& engine, const std::vector<uint32_t>& limits) {
+    engine.SetStepLimits(limits);
+    executor.RunAllTasks();
+    return engine.TakeUpdate();
+  }
+
+  std::vector<Buffer> TakeSnapshot(SegmentEngine& engine) {
+    std::vector<Buffer> result;
+    engine.TakeSnapshot(
+        [&](std::vector<Buffer> snapshot, const EngineUpdate&) { result = std::move(snapshot); });
+    executor.RunAllTasks();
+    return result;
+  }
+
+  // Returns the first parcel from segment 0 to segment 1 of 2.
+  Parcel CreateParcel() {
+    const auto source = CreateEngine(0, 2);
+    source->StartPass(kTrainingPass);
+    return RunUntilBlocked(*source, {1, 1, 1}).parcels.at(0);
+  }
+
+  const RandomMatrix matrix = CreateDenseMatrix();
+  ManualExecutor executor;
+  int notification_count = 0;
+};
+
+TEST_F(SegmentEngineTest, BlockWaitsOnlyForItsLimitAndItsItemRows) {
+  const auto engine = CreateEngine(0, 1);
+  engine->StartPass(kTrainingPass);
+  EXPECT_THAT(RunUntilBlocked(*engine, {0, 6, 6, 1, 6, 6}).finished_steps,
+              ElementsAre(0, 1, 2, 1, 2, 3));
+  const EngineUpdate update = RunUntilBlocked(*engine, {6, 6, 6, 6, 6, 6});
+  EXPECT_TRUE(update.report);
+  EXPECT_TRUE(update.parcels.empty());
+  EXPECT_EQ(engine->GetCounters().rating_count, matrix.GetRatings().size());
+}
+
+TEST_F(SegmentEngineTest, DecreasedLimitStopsAQueuedBlock) {
+  const auto engine = CreateEngine(0, 1);
+  engine->StartPass(kTrainingPass);
+  RunUntilBlocked(*engine, {1, 1, 1, 1, 1, 1});
+  engine->SetStepLimits({6, 6, 6, 6, 6, 6});
+  EXPECT_THAT(RunUntilBlocked(*engine, {0, 0, 0, 0, 0, 0}).finished_steps, Each(1));
+}
+
+TEST_F(SegmentEngineTest, NotifiesOnceUntilTheUpdateIsTaken) {
+  const auto engine = CreateEngine(0, 1);
+  engine->StartPass(kTrainingPass);
+  RunUntilBlocked(*engine, {3, 3, 3, 3, 3, 3});
+  EXPECT_EQ(notification_count, 1);
+  RunUntilBlocked(*engine, {3, 3, 3, 3, 3, 3});
+  EXPECT_EQ(notification_count, 1);
+  RunUntilBlocked(*engine, {6, 6, 6, 6, 6, 6});
+  EXPECT_EQ(notification_count, 2);
+}
+
+TEST_F(SegmentEngineTest, NonRotatingPassIgnoresLimitsAndOtherSegments) {
+  const auto engine = CreateEngine(1, 2);
+  engine->StartPass({});
+  const EngineUpdate update = RunUntilBlocked(*engine, {0, 0, 0});
+  EXPECT_THAT(update.finished_steps, Each(kGridSize));
+  ASSERT_TRUE(update.report);
+  EXPECT_EQ(update.report->stripes[0].block_count, 0);
+  EXPECT_THAT([&] { engine->AddParcel(CreateParcel()); }, ThrowsCorruption());
+}
+
+TEST_F(SegmentEngineTest, RejectsParcelsThatTheRoutesDoNotContain) {
+  const Parcel valid = CreateParcel();
+  const auto engine = CreateEngine(1, 2);
+  engine->StartPass(kTrainingPass);
+  for (const Parcel& parcel : std::vector<Parcel>{{1, 1, 0, valid.rows},
+                                                  {2, 1, 0, valid.rows},
+                                                  {0, 0, 0, valid.rows},
+                                                  {0, 1, kGridSize, valid.rows},
+                                                  {0, 1, 0, valid.rows.Slice(0, 1)},
+                                                  {0, 1, 0, {}}}) {
+    EXPECT_THAT([&] { engine->AddParcel(parcel); }, ThrowsCorruption());
+  }
+  EXPECT_THAT(RunUntilBlocked(*engine, {6, 6, 6}).finished_steps, ElementsAre(1, 2, 3));
+  engine->AddParcel(valid);
+  EXPECT_THAT(RunUntilBlocked(*engine, {6, 6, 6}).finished_steps, ElementsAre(2, 3, 4));
+}
+
+// A replica may receive a whole pass of input that derives from a faster replica's output.
+TEST_F(SegmentEngineTest, LateReplicaReportsTheSameDigestsUnlessItsInputDiffers) {
+  const std::array engines = {CreateEngine(0, 2), CreateEngine(1, 2)};
+  for (const auto& engine : engines) engine->StartPass(kTrainingPass);
+  std::vector<Parcel> input;
+  std::optional<PassReport> expected;
+  for (size_t segment = 0; !expected; segment ^= 1) {
+    const EngineUpdate update = RunUntilBlocked(*engines[segment], {6, 6, 6});
+    for (const Parcel& parcel : update.parcels) engines[segment ^ 1]->AddParcel(parcel);
+    if (segment == 0) std::ranges::copy(update.parcels, std::back_inserter(input));
+    if (segment == 1) expected = update.report;
+  }
+  const auto count_matching_digests = [&] {
+    const auto replica = CreateEngine(1, 2);
+    replica->StartPass(kTrainingPass);
+    for (const Parcel& parcel : input) replica->AddParcel(parcel);
+    EXPECT_THAT(RunUntilBlocked(*replica, {6, 6, 0}).finished_steps, ElementsAre(4, 5, 0));
+    const PassReport report = RunUntilBlocked(*replica, {6, 6, 6}).report.value();
+    return std::ranges::count_if(std::array{0, 1, 2}, [&](int index) {
+      return report.stripes[index].digest == expected->stripes[index].digest;
+    });
+  };
+  EXPECT_EQ(count_matching_digests(), 3);
+  input[0].rows.mutable_data()[20] ^= std::byte{1};  // A byte that affects no other row.
+  EXPECT_EQ(count_matching_digests(), 2);
+}
+
+TEST_F(SegmentEngineTest, ReportsTheErrorOfAPassAndStillAnswersASnapshotRequest) {
+  const auto engine = CreateEngine(0, 1, [](const auto&...) -> std::unique_ptr<Pass> {
+    throw Error(ErrorCode::kResourceExhausted, "out of memory");
+  });
+  engine->StartPass(kTrainingPass);
+  const EngineUpdate update = RunUntilBlocked(*engine, {6, 6, 6, 6, 6, 6});
+  EXPECT_EQ(notification_count, 1);
+  EXPECT_EQ(update.error.value().GetCode(), ErrorCode::kResourceExhausted);
+  bool has_error = false;
+  engine->TakeSnapshot([&](const auto&, const EngineUpdate& last) { has_error = !!last.error; });
+  executor.RunAllTasks();
+  EXPECT_TRUE(has_error);
+}
+
+TEST_F(SegmentEngineTest, QueuedTasksOfADestroyedEngineDoNothing) {
+  auto engine = CreateEngine(0, 1);
+  engine->StartPass({});
+  engine.reset();
+  executor.RunAllTasks();
+  EXPECT_EQ(notification_count, 0);
+}
+
+TEST_F(SegmentEngineTest, SnapshotBeforeTheFirstPassGivesANewEngine) {
+  const auto engine = CreateEngine(0, 1);
+  engine->InstallSnapshot(TakeSnapshot(*CreateEngine(0, 1)));
+  engine->StartPass(kTrainingPass);
+  EXPECT_TRUE(RunUntilBlocked(*engine, {6, 6, 6, 6, 6, 6}).report);
+}
+
+TEST_F(SegmentEngineTest, RejectsMalformedSnapshots) {
+  const auto engine = CreateEngine(0, 2);
+  engine->StartPass(kTrainingPass);
+  RunUntilBlocked(*engine, {1, 1, 1});
+  const std::vector<Buffer> valid = TakeSnapshot(*engine);
+  EXPECT_THAT([&] { CreateEngine(1, 2)->InstallSnapshot(valid); }, ThrowsCorruption());
+  EXPECT_THAT([&] { CreateEngine(0, 2)->InstallSnapshot({}); }, ThrowsCorruption());
+  for (size_t index = 0; index < valid.size(); ++index) {
+    std::vector<Buffer> snapshot = valid;
+    snapshot[index] = valid[index].Slice(0, valid[index].size() - 1);
+    EXPECT_THAT([&] { CreateEngine(0, 2)->InstallSnapshot(snapshot); }, ThrowsCorruption());
+  }
+}
+
+TEST_F(SegmentEngineTest, SegmentDataSharesItsBuffersAndRejectsMalformedOnes) {
+  const auto data = matrix.BuildSegments(2)[1];
+  const std::vector<Buffer> valid = data->Encode();
+  EXPECT_EQ(SegmentData::Decode(valid).stripes[2].training.entries.data(),
+            data->stripes[2].training.entries.data());
+  EXPECT_THAT([&] { SegmentData::Decode({valid.begin(), valid.end() - 1}); }, ThrowsCorruption());
+  // The header, the routes, and the first stripe's item counts, block offsets and entries.
+  for (const size_t index : {0, 1, 2, 3, 7, 8, 9}) {
+    std::vector<Buffer> buffers = valid;
+    buffers[index] = valid[index].Slice(0, valid[index].size() - 1);
+    EXPECT_THAT([&] { SegmentData::Decode(buffers); }, ThrowsCorruption()) << index;
+  }
+}
+
+}  // namespace
+}  // namespace dsgd
