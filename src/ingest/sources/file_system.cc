@@ -10,7 +10,7 @@
 namespace dsgd {
 namespace {
 
-constexpr int kS3MaxAttempts = 6;
+constexpr int kS3MaxRetries = 8;
 constexpr double kS3ConnectTimeoutSeconds = 5;
 constexpr double kS3StallTimeoutSeconds = 30;
 
@@ -53,7 +53,7 @@ std::shared_ptr<arrow::fs::FileSystem> CreateS3FileSystem() {
   options.tls_ca_file_path = GetEnvironmentValue({"AWS_CA_BUNDLE", "SSL_CERT_FILE"});
   options.connect_timeout = kS3ConnectTimeoutSeconds;
   options.request_timeout = kS3StallTimeoutSeconds;
-  options.retry_strategy = arrow::fs::S3RetryStrategy::GetAwsDefaultRetryStrategy(kS3MaxAttempts);
+  options.retry_strategy = arrow::fs::S3RetryStrategy::GetAwsDefaultRetryStrategy(kS3MaxRetries);
   options.background_writes = false;
   return GetValueOrThrow(arrow::fs::S3FileSystem::Make(options, GetIoContext()), "opening S3");
 }
@@ -70,7 +70,7 @@ FileSystemPath OpenFileSystem(const std::string& location, const std::vector<std
 }
 
 S3ShutdownGuard::~S3ShutdownGuard() {
-  if (arrow::fs::IsS3Initialized()) arrow::fs::EnsureS3Finalized().Warn();
+  if (arrow::fs::IsS3Initialized()) ARROW_WARN_NOT_OK(arrow::fs::FinalizeS3(), "finalizing S3");
 }
 
 void ThrowIfFailed(const arrow::Status& status, std::string_view context, ErrorCode code) {
