@@ -209,8 +209,8 @@ CsvLayout DetectCsvLayout(std::string_view head, const ReadRequest& request) {
 }
 
 bool IsBlankRow(std::string_view text, char separator) {
-  return std::ranges::all_of(text, [&](unsigned char character) {
-    return character == separator || std::isspace(character);
+  return std::ranges::all_of(text, [&](char character) {
+    return character == separator || std::isspace(static_cast<unsigned char>(character));
   });
 }
 

@@ -34,8 +34,7 @@ TEST_F(CsvReaderTest, ReadsVariantsLikeTheCleanFile) {
            "user_id,item_id,value\r\n1,10,3.5\r\n2,20,4\r\n",
            "user_id,item_id,value\r1,10,3.5\r2,20,4\r",
            "\xEF\xBB\xBF\"user_id\",\"item_id\",\"value\"\n\"1\",\"10\",\"3.5\"\n2,20,4\n",
-           "\xEF\xBB\xBF"
-           "1,10,3.5\n2,20,4\n",
+           "\uFEFF1,10,3.5\n2,20,4\n",
            "User ID;Item ID;VALUE\n1;10;3,5\n2;20;4\n",
            "1;10;3,5\n2;20;4,0\n",
            "1\t10\t35e-1\n2\t20\t+4\n",
