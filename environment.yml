@@ -45,6 +45,7 @@ dependencies:
   - scipy
   - psutil
   - tqdm
+  - faiss-cpu
   - pip
   - hatchling
   # Linters

@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "model/options.h"
 #include "model/row.h"
+#include "model/row_math.h"
 
 namespace dsgd {
 namespace {
@@ -98,12 +99,16 @@ void Shard::ReadFactors(Side side, size_t first, std::span<float> features,
   const Buffer rows =
       GetTable(side).rows.Slice(first * layout.row_bytes, biases.size() * layout.row_bytes);
   const float factor_scale = std::sqrt(header.value_scale);
+  std::vector<float> factors(layout.padded_rank);
   for (size_t index = 0; index < biases.size(); ++index) {
     const std::byte* row = rows.data() + index * layout.row_bytes;
-    for (size_t k = 0; k < header.rank; ++k) {
-      features[index * header.rank + k] =
-          static_cast<float>(reinterpret_cast<const _Float16*>(row)[k]) * factor_scale;
+    UnpackFactors(layout, row, 1, factors.data());
+    for (size_t first_lane = 0; first_lane < layout.padded_rank; first_lane += kLaneCount) {
+      for (float& factor : std::span(factors).subspan(first_lane).first<kLaneCount>()) {
+        factor *= factor_scale;
+      }
     }
+    std::copy_n(factors.begin(), header.rank, &features[index * header.rank]);
     biases[index] = layout.GetState(row).bias * header.value_scale;
   }
 }

@@ -1,0 +1,125 @@
+"""Jobs and model versions on a cluster."""
+
+import tempfile
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any, Unpack, cast
+
+from dsgd._command import ClusterUnavailableError, JobFailedError, run_command
+from dsgd._factors import Factors, load_factors
+from dsgd._inputs import Ratings, StagedInputs
+from dsgd._model import Model
+from dsgd._types import JobOptions, JobStatus, Location
+
+
+class Job:
+    """A submitted job. It keeps running if this process ends."""
+
+    def __init__(
+        self, job_id: str, cluster_options: Mapping[str, object], staged: StagedInputs
+    ) -> None:
+        self.job_id = job_id
+        self._cluster_options = cluster_options
+        self._staged = staged
+
+    def get_status(self) -> JobStatus:
+        """Return the current status."""
+        return self._run_job_command("status")
+
+    def wait(self, progress: bool = True) -> JobStatus:
+        """Return the status once the version is committed, or raise JobFailedError."""
+        return self._run_job_command("wait", progress)
+
+    def cancel(self) -> JobStatus:
+        """Fail the job, unless it has committed."""
+        return self._run_job_command("cancel")
+
+    def _run_job_command(self, command: str, progress: bool = False) -> JobStatus:
+        try:
+            status: JobStatus = run_command(
+                ["job", command, self.job_id], self._cluster_options, progress
+            )
+        except JobFailedError:
+            self._staged.remove_files()
+            raise
+        if status["state"] in ("committed", "failed"):
+            self._staged.remove_files()
+        return status
+
+
+class Cluster:
+    """The cluster that `config_path`, by default $DSGD_CLUSTER, describes.
+
+    A DataFrame or matrix is written to `staging_directory`, which every worker must be able to
+    read. The default, the temporary directory, suits a cluster on this machine.
+    """
+
+    def __init__(
+        self,
+        config_path: Location | None = None,
+        *,
+        staging_directory: Location | None = None,
+        timeout: float | None = None,
+    ) -> None:
+        path = None if config_path is None else Path(config_path).absolute()
+        self._options = {"cluster": path, "cluster_timeout": timeout}
+        self._staging_directory = staging_directory
+
+    def submit(
+        self,
+        ratings: Ratings,
+        model: str,
+        *,
+        validation: Ratings | None = None,
+        request_id: str | None = None,
+        **options: Unpack[JobOptions],
+    ) -> Job:
+        """Return the job once it is durable. A repeated `request_id` returns the first job."""
+        staged = StagedInputs(self._staging_directory, request_id)
+        try:
+            status = self._run(
+                "submit",
+                *staged.add_input(ratings),
+                model=model,
+                validation=staged.add_input(validation),
+                request_id=request_id,
+                **options,
+            )
+        except ClusterUnavailableError:
+            raise  # The job may exist and need its input.
+        except Exception:
+            staged.remove_new_files()
+            raise
+        return Job(status["job_id"], self._options, staged)
+
+    def get_job(self, job_id: str) -> Job:
+        """Return a job that was submitted earlier."""
+        return Job(job_id, self._options, StagedInputs())
+
+    def get_model(self, name: str, version: int | None = None) -> Model:
+        """Return a version to query; by default, whichever is the newest at each query."""
+        return Model(f"{name}@{version or 'latest'}", self._options)
+
+    def list_versions(self, name: str) -> list[dict[str, Any]]:
+        """Return the versions of model `name`, oldest first."""
+        return cast(list[dict[str, Any]], self._run("model", "versions", name))
+
+    def roll_back(self, name: str, version: int) -> int:
+        """Commit `version` again, and return its new version number."""
+        return int(self._run("model", "rollback", name, version=version)["version"])
+
+    def export(
+        self, name: str, output: Location, version: int | None = None, shard: str | None = None
+    ) -> int:
+        """Write a version, or its shard "I/N", to a directory or s3://, and return its number."""
+        result = self._run("model", "export", name, output=output, version=version, shard=shard)
+        return int(result["version"])
+
+    def load_factors(self, name: str, version: int | None = None) -> Factors:
+        """Return a version as NumPy arrays, by way of a temporary export."""
+        with tempfile.TemporaryDirectory(prefix="dsgd-") as directory:
+            self.export(name, Path(directory, "model"), version)
+            return load_factors(Path(directory, "model"))
+
+    def _run(self, *arguments: str, **options: object) -> Any:
+        return run_command(arguments, {**self._options, **options})

@@ -1,0 +1,107 @@
+"""Turns paths, data frames and sparse matrices into the INPUT arguments of a command."""
+
+import hashlib
+import os
+import tempfile
+import uuid
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any, Protocol, Self, TypeAlias
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from dsgd._types import Location
+
+
+class DataFrame(Protocol):
+    """A pandas or Polars DataFrame, or an Arrow table."""
+
+    def __arrow_c_stream__(self, requested_schema: Any = None) -> object: ...
+
+
+class SparseMatrix(Protocol):
+    """A SciPy sparse matrix or array, with users as rows and items as columns."""
+
+    def tocoo(self) -> Any: ...
+
+
+Ratings: TypeAlias = Location | Sequence[Location] | DataFrame | SparseMatrix
+
+
+def convert_to_table(ratings: Any) -> Any:
+    """Return an Arrow table. A matrix's stored entries are the ratings and its indices the ids."""
+    if hasattr(ratings, "iloc"):
+        return pa.Table.from_pandas(ratings, preserve_index=False)
+    if hasattr(ratings, "__arrow_c_stream__"):
+        return pa.table(ratings)
+    if hasattr(ratings, "tocoo"):
+        matrix = ratings.tocoo()
+        values = matrix.data.astype("float32")
+        return pa.table({"user_id": matrix.row, "item_id": matrix.col, "value": values})
+    raise TypeError(
+        f"expected a path, a DataFrame or a SciPy sparse matrix, got {type(ratings).__name__}"
+    )
+
+
+def format_location(location: Location) -> str:
+    """Return `location` in a form that cannot be taken for an option or a model name."""
+    text = os.fspath(location)
+    return text if "://" in text or text.startswith("synthetic:") else os.path.abspath(text)
+
+
+class StagedInputs:
+    """Parquet copies of in-memory ratings, which exist until remove_files is called.
+
+    A file's name depends only on `key` and its content, so a repeated submit names the same file.
+    """
+
+    def __init__(self, directory: Location | None = None, key: str | None = None) -> None:
+        self._directory = Path(directory or tempfile.gettempdir()).absolute()
+        # Workers that read a directory of the caller's choice may run as another user.
+        self._mode = 0o600 if directory is None else 0o666
+        self._key = key or uuid.uuid4().hex
+        self._paths: list[Path] = []
+        self._new_paths: list[Path] = []
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.remove_files()
+
+    def add_input(self, ratings: Ratings | None) -> list[str]:
+        """Return the INPUT arguments for `ratings`."""
+        if ratings is None:
+            return []
+        if isinstance(ratings, str | os.PathLike):
+            return [format_location(ratings)]
+        if isinstance(ratings, Sequence):
+            return [format_location(location) for location in ratings]
+        return [str(self._write_table(convert_to_table(ratings)))]
+
+    def remove_files(self) -> None:
+        """Delete the copies."""
+        for path in self._paths:
+            path.unlink(missing_ok=True)
+
+    def remove_new_files(self) -> None:
+        """Delete the copies except those that an earlier submit wrote, whose job may need them."""
+        for path in self._new_paths:
+            path.unlink(missing_ok=True)
+
+    def _write_table(self, table: Any) -> Path:
+        partial_path = self._directory / f".dsgd-{uuid.uuid4().hex}"
+        try:
+            partial_path.touch(self._mode, exist_ok=False)
+            pq.write_table(table, partial_path, use_dictionary=False)
+            with partial_path.open("rb") as file:
+                digest = hashlib.file_digest(file, lambda: hashlib.sha256(self._key.encode()))
+            path = self._directory / f"dsgd-{digest.hexdigest()[:32]}.parquet"
+            # A running job would take a rewritten file for changed input.
+            if not path.exists():
+                self._new_paths.append(partial_path.rename(path))
+        finally:
+            partial_path.unlink(missing_ok=True)
+        self._paths.append(path)
+        return path

@@ -1,0 +1,29 @@
+"""Training on this machine."""
+
+from typing import Unpack, cast
+
+from dsgd._command import run_command
+from dsgd._inputs import Ratings, StagedInputs
+from dsgd._types import JobStatus, Location, TrainingOptions
+
+
+def train(
+    ratings: Ratings,
+    output: Location,
+    *,
+    validation: Ratings | None = None,
+    threads: int | None = None,
+    memory_limit: int | str | None = None,
+    progress: bool = True,
+    **options: Unpack[TrainingOptions],
+) -> JobStatus:
+    """Write a model to the directory `output`, with the same bits that a cluster would give."""
+    with StagedInputs() as staged:
+        arguments = ["train", *staged.add_input(ratings)]
+        local_options = {
+            "output": output,
+            "validation": staged.add_input(validation),
+            "threads": threads,
+            "memory_limit": memory_limit,
+        }
+        return cast(JobStatus, run_command(arguments, {**local_options, **options}, progress))

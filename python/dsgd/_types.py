@@ -1,0 +1,75 @@
+"""Options and results. An option `some_name` is the CLI's --some-name (docs/cli.md)."""
+
+import os
+from typing import Literal, TypeAlias, TypedDict
+
+Location: TypeAlias = str | os.PathLike[str]
+Id: TypeAlias = int | str
+
+
+class ColumnOptions(TypedDict, total=False):
+    """How to read an input."""
+
+    user_column: str | int
+    item_column: str | int
+    value_column: str | int
+    max_skipped_rows: int
+
+
+class TrainingOptions(ColumnOptions, total=False):
+    """Options of both local and cluster training."""
+
+    objective: Literal["ratings", "plays"]
+    rank: int
+    epochs: int
+    seed: int
+    grid_size: int
+    learning_rate: float
+    regularization: float
+    validation_fraction: float
+    early_stopping: int
+    warm_start: Location
+
+
+class JobOptions(TrainingOptions, total=False):
+    """Options of a cluster job."""
+
+    replicas: int
+    deadline: float
+    checkpoint_interval: float
+    quality_threshold: float
+    max_regression: float
+    keep_versions: int
+
+
+class JobStatus(TypedDict):
+    """What `dsgd job status --json` prints."""
+
+    job_id: str
+    state: Literal["queued", "ingesting", "training", "committing", "committed", "failed"]
+    error: str | None
+    model: str | None
+    version: int | None
+    digest: str | None
+    rating_count: int
+    grid_size: int
+    epochs_committed: int
+    max_sub_epochs_repeated: int
+    seconds: dict[str, float]
+    training_bytes_sent: int
+    validation: dict[str, float]
+
+
+class ScoredItem(TypedDict):
+    """One item of a ranking."""
+
+    id: Id
+    score: float
+
+
+class RankedItems(TypedDict):
+    """Items, best first. `fallback` is true if the model does not know the queried id."""
+
+    items: list[ScoredItem]
+    fallback: bool
+    digest: str
