@@ -72,8 +72,6 @@ void AddTrainingOptions(CLI::App& command, InputOptions& input, TrainingOptions&
                   "whole-column sends every item row to every worker", options);
   AddChoiceOption(comparison, "scheduling", {"dataflow", "barrier"},
                   "barrier ends each sub-epoch of `train` with a barrier", options);
-  AddChoiceOption(comparison, "scheduling", {"dataflow", "barrier"},
-                  "barrier makes `train` wait for all blocks after each sub-epoch", options);
 }
 
 void AddThreadsOption(CLI::App& command, size_t& thread_count) {
