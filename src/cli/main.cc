@@ -4,6 +4,7 @@
 #include "cli/command.h"
 #include "cli/generate_command.h"
 #include "ingest/sources/file_system.h"
+#include "cli/node_commands.h"
 
 int main(int argc, char** argv) {
   const dsgd::S3ShutdownGuard s3_shutdown_guard;
@@ -15,6 +16,7 @@ int main(int argc, char** argv) {
   dsgd::AddJobCommands(app);
   dsgd::AddModelCommands(app);
   dsgd::AddQueryCommands(app);
+  dsgd::AddClusterCommands(app);
   dsgd::AddNodeStatusCommands(app);
   try {
     app.parse(argc, argv);

@@ -1,0 +1,179 @@
+#include <CLI/CLI.hpp>
+#include <nlohmann/json.hpp>
+
+#include "cli/node_commands.h"
+#include "ingest/sources/location.h"
+#include "node/host_cluster.h"
+#include "node/local_cluster.h"
+
+namespace dsgd {
+namespace {
+
+constexpr int kMaxWorkersPerHost = 1000;
+
+// Adds a subcommand of `cluster` whose `run` gets the directory named by --directory.
+CLI::App& AddDirectoryCommand(CLI::App& app, const std::string& name,
+                              const std::string& description, bool may_create,
+                              std::function<void(ClusterDirectory&, const Output&)> run) {
+  const auto path = std::make_shared<std::string>();
+  CLI::App& command =
+      *AddCommand(GetCommandGroup(app, "cluster", "Manage a cluster"), name, description,
+                  [path, may_create, run = std::move(run)](const Output& output) {
+                    ClusterDirectory directory(*path, may_create);
+                    run(directory, output);
+                    return 0;
+                  });
+  command.add_option("--directory", *path, "The cluster's directory")->required();
+  return command;
+}
+
+void AddSettingsOptions(CLI::App& command, ClusterSettings& settings) {
+  const auto make_absolute = [](const std::string& root) {
+    try {
+      ValidateLocation(root);
+    } catch (const Error& error) {
+      throw CLI::ValidationError(error.what());
+    }
+    return IsS3Location(root) ? root : std::filesystem::absolute(root).string();
+  };
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--allowed-root", [&settings](const auto& roots) { settings.allowed_roots = roots; },
+          "Directories and s3:// prefixes that jobs may read")
+      ->transform(make_absolute);
+  AddWorkerResourceOptions(command, settings.worker_thread_count,
+                           settings.worker_memory_limit_bytes);
+  command.add_flag("--encrypt-loopback", settings.encrypt_loopback,
+                   "Encrypt traffic between nodes on one host too");
+}
+
+Json DescribeCluster(const ClusterDirectory& directory) {
+  Json nodes = Json::array();
+  for (const NodeConfig& node : directory.GetNodes()) {
+    nodes.push_back({{"name", node.name},
+                     {"role", node.role == NodeRole::kMeta ? "meta" : "worker"},
+                     {"address", node.address},
+                     {"http_address", node.http_address},
+                     {"failure_domain", node.failure_domain},
+                     {"config", node.GetPath()}});
+  }
+  return {{"cluster", directory.GetClusterFile()}, {"nodes", nodes}};
+}
+
+void AddStartCommand(CLI::App& app) {
+  const auto options = std::make_shared<LocalClusterOptions>();
+  const auto run = [options](ClusterDirectory& directory, const Output& output) {
+    StartLocalCluster(directory, *options);
+    output.Print(
+        DescribeCluster(directory),
+        fmt::format("{} meta nodes and {} workers are {}.\nexport DSGD_CLUSTER={}",
+                    directory.CountNodes(NodeRole::kMeta), directory.CountNodes(NodeRole::kWorker),
+                    options->should_only_configure ? "configured" : "ready",
+                    directory.GetClusterFile().string()));
+  };
+  CLI::App& command = AddDirectoryCommand(
+      app, "start", "Start a cluster of local processes, and wait until it is ready", true, run);
+  command.add_option("--workers", options->worker_count, "Workers (default: as before, or 3)")
+      ->check(CLI::Range(1, kMaxWorkersPerHost));
+  command
+      .add_option("--meta-nodes", options->meta_count, "Meta nodes of a new cluster (default: 5)")
+      ->check(CLI::IsMember({1, 3, 5, 7}));
+  command
+      .add_option("--base-port", options->base_port,
+                  "The first port; a meta node takes 4 and a worker 2 (default: free ports)")
+      ->check(CLI::Range(1, 65535));
+  command.add_option("--timeout", options->timeout, "Seconds to wait (default: 300)")
+      ->check(CLI::Range(1, 86400));
+  command.add_flag("--configure-only", options->should_only_configure,
+                   "Write the configuration, but start nothing");
+  AddSettingsOptions(command, options->settings);
+}
+
+void AddStopCommand(CLI::App& app) {
+  AddDirectoryCommand(app, "stop", "Stop a local cluster, keeping its data", false,
+                      [](const ClusterDirectory& directory, const Output& output) {
+                        const size_t count = StopLocalCluster(directory);
+                        output.Print({{"stopped", count}}, fmt::format("Stopped {} nodes.", count));
+                      });
+}
+
+void AddRestartCommand(CLI::App& app) {
+  const auto name = std::make_shared<std::string>();
+  const auto run = [name](const ClusterDirectory& directory, const Output& output) {
+    const int pid = RestartLocalNode(directory, *name);
+    output.Print({{"name", *name}, {"pid", pid}}, fmt::format("{} runs as pid {}.", *name, pid));
+  };
+  AddDirectoryCommand(app, "restart-node", "Restart one node of a local cluster", false, run)
+      .add_option("NODE", *name, "The node's name, such as worker-0")
+      ->required();
+}
+
+std::string FormatCopyInstructions(const ClusterDirectory& directory) {
+  std::string text = "Copy each directory to its host, as /etc/dsgd/NODE:\n";
+  for (const NodeConfig& node : directory.GetNodes()) {
+    text += fmt::format("  {}  {}\n", node.directory.string(), node.address);
+  }
+  return text + "Clients need only " + directory.GetClusterFile().string();
+}
+
+void AddInitCommand(CLI::App& app) {
+  const auto options = std::make_shared<HostClusterOptions>();
+  const auto etcd_files = std::make_shared<TlsFiles>();
+  const auto run = [options, etcd_files](ClusterDirectory& directory, const Output& output) {
+    if (!etcd_files->ca_path.empty()) options->foundation.etcd_credentials = etcd_files->Read();
+    InitializeHostCluster(directory, *options);
+    output.Print(DescribeCluster(directory), FormatCopyInstructions(directory));
+  };
+  CLI::App& command = AddDirectoryCommand(
+      app, "init", "Write configuration and credentials for real hosts, or add workers", true, run);
+  command.add_option("--meta", options->meta_hosts, "HOST[@RACK] of each meta node; use five")
+      ->delimiter(',');
+  command.add_option("--worker", options->worker_hosts, "HOST[@RACK] of each worker host")
+      ->delimiter(',');
+  command
+      .add_option("--workers-per-host", options->workers_per_host, "Workers on each worker host")
+      ->check(CLI::Range(1, kMaxWorkersPerHost))
+      ->capture_default_str();
+  command.add_option("--base-port", options->base_port, "The first port on each host")
+      ->check(CLI::Range(1, 65535))
+      ->capture_default_str();
+  command
+      .add_option("--data-directory", options->foundation.data_root,
+                  "The parent of the nodes' data directories on each host")
+      ->capture_default_str();
+  AddSettingsOptions(command, options->settings);
+  CLI::Option* endpoints = command.add_option("--etcd-endpoint", options->foundation.etcd_endpoints,
+                                              "URLs of your own etcd cluster");
+  CLI::Option* ca = command.add_option("--etcd-ca", etcd_files->ca_path, "Its authority (PEM)");
+  CLI::Option* certificate = command.add_option("--etcd-certificate", etcd_files->certificate_path,
+                                                "A client certificate for it (PEM)");
+  CLI::Option* key = command.add_option("--etcd-key", etcd_files->private_key_path,
+                                        "That certificate's key (PEM)");
+  endpoints->delimiter(',');
+  ca->needs(endpoints, certificate, key);
+  certificate->needs(ca);
+  key->needs(ca);
+}
+
+}  // namespace
+
+void AddWorkerResourceOptions(CLI::App& command, std::optional<uint32_t>& thread_count,
+                              std::optional<uint64_t>& memory_limit_bytes) {
+  command
+      .add_option("--threads", thread_count,
+                  "Compute threads per worker (default: the host's CPUs divided among its workers)")
+      ->check(CLI::Range(1, 4096));
+  command
+      .add_option("--memory-limit", memory_limit_bytes,
+                  "Memory per worker, such as 48GiB (default: 85% of the host's, divided likewise)")
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true));
+}
+
+void AddClusterCommands(CLI::App& app) {
+  AddStartCommand(app);
+  AddStopCommand(app);
+  AddRestartCommand(app);
+  AddInitCommand(app);
+}
+
+}  // namespace dsgd

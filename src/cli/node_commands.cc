@@ -1,0 +1,55 @@
+#include "cli/node_commands.h"
+
+#include <CLI/CLI.hpp>
+
+#include "node/node_main.h"
+
+namespace dsgd {
+namespace {
+
+struct NodeArguments {
+  void AddOptions(CLI::App& command) {
+    command.add_option("--config", config_path, "The node's node.json")->required();
+    command.add_option("--data-directory", data_directory, "Overrides data_directory");
+  }
+
+  NodeConfig ReadConfig(NodeRole role) const {
+    NodeConfig config = NodeConfig::Read(config_path);
+    if (config.role != role) {
+      throw Error(ErrorCode::kInvalidArgument, "{} has another role: use `dsgd {}`", config.name,
+                  config.role == NodeRole::kMeta ? "meta" : "worker");
+    }
+    if (!data_directory.empty()) config.data_directory = std::filesystem::absolute(data_directory);
+    config.thread_count = thread_count.value_or(config.thread_count);
+    config.memory_limit_bytes = memory_limit_bytes.value_or(config.memory_limit_bytes);
+    return config;
+  }
+
+  std::string config_path;
+  std::string data_directory;
+  std::optional<uint32_t> thread_count;
+  std::optional<uint64_t> memory_limit_bytes;
+  bool force_recovery = false;
+};
+
+}  // namespace
+
+void AddNodeCommands(CLI::App& app) {
+  const auto arguments = std::make_shared<NodeArguments>();
+  CLI::App& meta = *AddCommand(
+      app, "meta", "Run a meta node in the foreground", [arguments](const Output&) -> int {
+        RunMetaNode(arguments->ReadConfig(NodeRole::kMeta), arguments->force_recovery);
+      });
+  arguments->AddOptions(meta);
+  meta.add_flag("--force-recovery", arguments->force_recovery,
+                "Restart etcd after the loss of too many meta nodes; may lose acknowledged jobs");
+
+  CLI::App& worker = *AddCommand(app, "worker", "Run a worker in the foreground",
+                                 [arguments](const Output&) -> int {
+                                   RunWorkerNode(arguments->ReadConfig(NodeRole::kWorker));
+                                 });
+  arguments->AddOptions(worker);
+  AddWorkerResourceOptions(worker, arguments->thread_count, arguments->memory_limit_bytes);
+}
+
+}  // namespace dsgd

@@ -1,0 +1,171 @@
+#include "node/cluster_directory.h"
+
+#include <algorithm>
+#include <asio/ip/address.hpp>
+#include <map>
+
+#include "base/thread_pool.h"
+#include "net/address.h"
+#include "net/private_file.h"
+#include "storage/disk.h"
+
+namespace dsgd {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kWriterThreadCount = 16;  // They mostly wait for fsync.
+
+fs::path PrepareDirectory(const fs::path& path, bool may_create) {
+  if (path.empty()) throw Error(ErrorCode::kInvalidArgument, "the cluster directory is empty text");
+  if (may_create) {
+    fs::create_directories(path);
+  } else if (!fs::exists(path / "cluster.json")) {
+    throw Error(ErrorCode::kInvalidArgument, "{} holds no cluster: cluster.json is missing",
+                path.string());
+  }
+  return fs::canonical(path);
+}
+
+std::string MakeNodeName(NodeRole role, size_t index) {
+  return fmt::format("{}-{}", role == NodeRole::kMeta ? "meta" : "worker", index);
+}
+
+std::string GetHost(const NodeConfig& config) { return HostPort::Parse(config.address).host; }
+
+// A name may resolve differently on its own host, so such a node listens on every interface.
+std::string ChooseListenHost(const std::string& host) {
+  std::error_code error;
+  asio::ip::make_address(host, error);
+  return error ? "0.0.0.0" : host;
+}
+
+void ApplySettings(const ClusterSettings& settings, NodeConfig& config) {
+  config.allowed_roots = settings.allowed_roots.value_or(config.allowed_roots);
+  config.encrypt_loopback = settings.encrypt_loopback.value_or(config.encrypt_loopback);
+  if (config.role != NodeRole::kWorker) return;
+  config.thread_count = settings.worker_thread_count.value_or(config.thread_count);
+  config.memory_limit_bytes =
+      settings.worker_memory_limit_bytes.value_or(config.memory_limit_bytes);
+}
+
+void WriteCredentials(const CertifiedKey& authority, const NodeConfig& config) {
+  fs::create_directories(config.directory);
+  std::vector<std::string> hosts = {GetHost(config)};
+  // etcd's JSON gateway connects to its own member through loopback.
+  for (const char* loopback : {"127.0.0.1", "localhost"}) {
+    if (hosts.front() != loopback) hosts.emplace_back(loopback);
+  }
+  config.GetTlsFiles().Write(
+      {authority.certificate_pem, IssueCertificate(authority, config.name, hosts)});
+}
+
+}  // namespace
+
+ClusterDirectory::ClusterDirectory(const fs::path& path, bool may_create)
+    : path_(PrepareDirectory(path, may_create)), lock_(path_ / "lock", /*should_wait=*/true) {
+  if (!fs::exists(GetClusterFile())) return;
+  for (const fs::directory_entry& entry : fs::directory_iterator(path_ / "config")) {
+    // An interrupted command may have left a directory without the file.
+    const fs::path file = entry.path() / "node.json";
+    if (fs::exists(file)) nodes_.push_back(NodeConfig::Read(file));
+  }
+  std::ranges::sort(nodes_, {}, [](const NodeConfig& node) {
+    return std::tuple(node.role, node.name.size(), node.name);
+  });
+  if (CountNodes(NodeRole::kMeta) == 0) {
+    throw Error(ErrorCode::kInvalidArgument, "{}/config holds no meta node", path_.string());
+  }
+}
+
+size_t ClusterDirectory::CountNodes(NodeRole role) const {
+  return std::ranges::count(nodes_, role, &NodeConfig::role);
+}
+
+void ClusterDirectory::Create(const ClusterFoundation& foundation,
+                              const std::vector<NodePlan>& plans, const ClusterSettings& settings) {
+  if (fs::exists(path_ / "config")) {
+    throw Error(ErrorCode::kConflict,
+                "{} has config/ but no cluster.json: restore that file, or use another directory",
+                path_.string());
+  }
+  NodeConfig common{.cluster_id = GenerateToken().substr(0, 16),
+                    .token = GenerateToken(),
+                    .data_directory = fs::path(foundation.data_root) / "",
+                    .etcd_endpoints = foundation.etcd_endpoints};
+  for (const NodePlan& plan : plans) {
+    if (plan.role != NodeRole::kMeta) break;
+    const auto get_port = [&](int offset) { return uint16_t(plan.first_port + offset); };
+    common.meta_nodes.push_back({MakeNodeName(plan.role, common.meta_nodes.size()),
+                                 HostPort{plan.host, get_port(0)}.ToString(), get_port(2),
+                                 get_port(3)});
+    common.meta_http_addresses.push_back(HostPort{plan.host, get_port(1)}.ToString());
+  }
+  for (const NodePlan& plan : plans) AddNode(plan, common);
+
+  const CertifiedKey authority = GenerateCertificateAuthority();
+  fs::create_directories(path_ / "authority");
+  WritePrivateFile(path_ / "authority/ca.pem", authority.certificate_pem);
+  WritePrivateFile(path_ / "authority/key.pem", authority.private_key_pem);
+  WriteNodes(authority, 0, settings);
+  for (const NodeConfig& node : nodes_) {
+    if (node.role != NodeRole::kMeta || !foundation.etcd_credentials) break;
+    fs::create_directories(fs::path(node.GetEtcdTlsFiles().ca_path).parent_path());
+    node.GetEtcdTlsFiles().Write(*foundation.etcd_credentials);
+  }
+  ClusterConfig{common.meta_http_addresses, authority.certificate_pem, common.token}.Write(
+      GetClusterFile());
+  for (const char* name : {"authority", "config", "."}) PosixDisk(path_ / name).SyncDirectory();
+}
+
+void ClusterDirectory::Update(const std::vector<NodePlan>& worker_plans,
+                              const ClusterSettings& settings) {
+  const size_t first_new_index = nodes_.size();
+  for (const NodePlan& plan : worker_plans) AddNode(plan, nodes_.front());
+  WriteNodes(worker_plans.empty() ? CertifiedKey() : ReadAuthority(), first_new_index, settings);
+}
+
+void ClusterDirectory::AddNode(const NodePlan& plan, NodeConfig config) {
+  const bool follows_same_role = !nodes_.empty() && nodes_.back().role == plan.role;
+  size_t index = CountNodes(plan.role);
+  do {
+    config.name = MakeNodeName(plan.role, index++);
+  } while (std::ranges::count(nodes_, config.name, &NodeConfig::name) > 0);
+  config.directory = path_ / "config" / config.name;
+  config.role = plan.role;
+  config.failure_domain = plan.failure_domain.empty() ? config.name : plan.failure_domain;
+  config.data_directory = fs::path(config.data_directory).replace_filename(config.name);
+  const std::string listen_host = ChooseListenHost(plan.host);
+  const uint16_t http_port = plan.first_port + 1;
+  config.address = HostPort{plan.host, plan.first_port}.ToString();
+  config.http_address = HostPort{plan.host, http_port}.ToString();
+  config.listen_address = HostPort{listen_host, plan.first_port}.ToString();
+  config.http_listen_address = HostPort{listen_host, http_port}.ToString();
+  config.dial_addresses.clear();
+  config.thread_count = follows_same_role ? nodes_.back().thread_count : 0;
+  config.memory_limit_bytes = follows_same_role ? nodes_.back().memory_limit_bytes : 0;
+  nodes_.push_back(std::move(config));
+}
+
+void ClusterDirectory::WriteNodes(const CertifiedKey& authority, size_t first_new_index,
+                                  const ClusterSettings& settings) {
+  std::map<std::string, uint32_t> host_worker_counts;
+  for (const NodeConfig& node : nodes_) {
+    host_worker_counts[GetHost(node)] += node.role == NodeRole::kWorker;
+  }
+  ThreadPool pool(kWriterThreadCount);
+  RunParallelFor(pool, nodes_.size(), [&](size_t index) {
+    NodeConfig& node = nodes_[index];
+    ApplySettings(settings, node);
+    node.host_worker_count = std::max(1U, host_worker_counts.at(GetHost(node)));
+    if (index >= first_new_index) WriteCredentials(authority, node);
+    node.Write();
+    PosixDisk(node.directory).SyncDirectory();
+  });
+}
+
+CertifiedKey ClusterDirectory::ReadAuthority() const {
+  return {ReadConfigFile(path_ / "authority/ca.pem"), ReadConfigFile(path_ / "authority/key.pem")};
+}
+
+}  // namespace dsgd

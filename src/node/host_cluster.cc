@@ -1,0 +1,102 @@
+#include "node/host_cluster.h"
+
+#include <map>
+#include <regex>
+
+#include "net/address.h"
+
+namespace dsgd {
+namespace {
+
+constexpr size_t kMaxHostSpecBytes = 255;
+
+NodePlan ParseHost(NodeRole role, const std::string& text) {
+  static const std::regex kPattern(
+      R"(([A-Za-z0-9][A-Za-z0-9._-]*|[0-9A-Fa-f]*:[0-9A-Fa-f]*:[0-9A-Fa-f:.]*)(?:@([\w./-]+))?)");
+  std::smatch match;
+  if (text.size() > kMaxHostSpecBytes || !std::regex_match(text, match, kPattern)) {
+    throw Error(
+        ErrorCode::kInvalidArgument,
+        "expected HOST or HOST@RACK, with a DNS name or an IP address and no port, got {:?}", text);
+  }
+  return {role, match[1], match[match[2].matched ? 2 : 1]};
+}
+
+// Gives each host's nodes consecutive ports, after those of its existing nodes.
+class HostPlanner {
+ public:
+  HostPlanner(const std::vector<NodeConfig>& nodes, uint16_t base_port) : base_port_(base_port) {
+    for (const NodeConfig& node : nodes) {
+      const HostPort address = HostPort::Parse(node.address);
+      Record(node.role, address.host, address.port);
+    }
+  }
+
+  uint32_t CountWorkers(const std::string& host) { return hosts_[host].worker_count; }
+  const std::vector<NodePlan>& GetPlans() const { return plans_; }
+
+  void Add(NodePlan plan) {
+    const uint32_t port = std::max<uint32_t>(hosts_[plan.host].end_port, base_port_);
+    Record(plan.role, plan.host, port);
+    if (hosts_[plan.host].end_port > UINT16_MAX + 1) {
+      throw Error(ErrorCode::kInvalidArgument, "the ports on {} would exceed 65535", plan.host);
+    }
+    plan.first_port = port;
+    plans_.push_back(std::move(plan));
+  }
+
+ private:
+  struct Host {
+    uint32_t end_port = 0;
+    uint32_t worker_count = 0;
+  };
+
+  void Record(NodeRole role, const std::string& name, uint32_t first_port) {
+    Host& host = hosts_[name];
+    const bool is_worker = role == NodeRole::kWorker;
+    host.worker_count += is_worker;
+    host.end_port =
+        std::max(host.end_port, first_port + (is_worker ? kWorkerPortCount : kMetaPortCount));
+  }
+
+  uint16_t base_port_;
+  std::map<std::string, Host> hosts_;
+  std::vector<NodePlan> plans_;
+};
+
+void ValidateNewCluster(const HostClusterOptions& options) {
+  if (options.meta_hosts.empty() || !options.settings.allowed_roots) {
+    throw Error(ErrorCode::kInvalidArgument, "a new cluster requires --meta and --allowed-root");
+  }
+  if (!std::filesystem::path(options.foundation.data_root).is_absolute()) {
+    throw Error(ErrorCode::kInvalidArgument, "--data-directory must be an absolute path, got {:?}",
+                options.foundation.data_root);
+  }
+}
+
+}  // namespace
+
+void InitializeHostCluster(ClusterDirectory& directory, const HostClusterOptions& options) {
+  const bool is_new = directory.GetNodes().empty();
+  if (is_new) {
+    ValidateNewCluster(options);
+  } else if (!options.meta_hosts.empty() || !options.foundation.etcd_endpoints.empty()) {
+    throw Error(ErrorCode::kInvalidArgument,
+                "{} already holds a cluster, whose meta nodes and etcd cannot change: omit --meta "
+                "and --etcd-endpoint to add workers",
+                directory.GetPath().string());
+  }
+  HostPlanner planner(directory.GetNodes(), options.base_port);
+  for (const std::string& host : options.meta_hosts) planner.Add(ParseHost(NodeRole::kMeta, host));
+  for (const std::string& host : options.worker_hosts) {
+    const NodePlan plan = ParseHost(NodeRole::kWorker, host);
+    while (planner.CountWorkers(plan.host) < options.workers_per_host) planner.Add(plan);
+  }
+  if (is_new) {
+    directory.Create(options.foundation, planner.GetPlans(), options.settings);
+  } else {
+    directory.Update(planner.GetPlans(), options.settings);
+  }
+}
+
+}  // namespace dsgd

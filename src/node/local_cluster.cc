@@ -1,0 +1,239 @@
+#include "node/local_cluster.h"
+
+#include <algorithm>
+#include <fstream>
+#include <functional>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "net/address.h"
+#include "node/detached_process.h"
+#include "node/port_reservation.h"
+#include "node/process_setup.h"
+
+namespace dsgd {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+using Processes = std::map<std::string, ProcessHandle>;  // By node name.
+
+constexpr const char* kLoopbackHost = "127.0.0.1";
+constexpr const char* kDataRoot = "../..";  // From config/NODE, so that the directory can move.
+constexpr size_t kDefaultWorkerCount = 3;
+constexpr size_t kDefaultMetaCount = 5;
+constexpr auto kRestartTimeout = 60s;
+// A restarted node may be unable to reach the leader, as in a partition.
+constexpr auto kRejoinTimeout = 3s;
+
+fs::path GetLogPath(const ClusterDirectory& directory, const std::string& name) {
+  return directory.GetPath() / "logs" / (name + ".log");
+}
+
+fs::path GetPidPath(const ClusterDirectory& directory, const std::string& name) {
+  return directory.GetPath() / "run" / (name + ".pid");
+}
+
+void CheckIsLocal(const ClusterDirectory& directory) {
+  for (const NodeConfig& node : directory.GetNodes()) {
+    if (HostPort::Parse(node.listen_address).host == kLoopbackHost) continue;
+    throw Error(
+        ErrorCode::kInvalidArgument,
+        "{} listens on {}, so it is not local: run `dsgd meta` or `dsgd worker` on its host",
+        node.name, node.listen_address);
+  }
+}
+
+ProcessHandle StartNode(const ClusterDirectory& directory, const NodeConfig& node) {
+  for (const char* name : {"logs", "run"}) fs::create_directories(directory.GetPath() / name);
+  ProcessHandle process =
+      ProcessHandle::Spawn({GetExecutablePath(), node.role == NodeRole::kMeta ? "meta" : "worker",
+                            "--config", node.GetPath()},
+                           GetLogPath(directory, node.name));
+  try {
+    process.Save(GetPidPath(directory, node.name));
+  } catch (const Error&) {
+    StopProcesses({process});
+    throw;
+  }
+  return process;
+}
+
+void CheckAreRunning(const ClusterDirectory& directory, const Processes& processes) {
+  for (const auto& [name, process] : processes) {
+    if (process.IsRunning()) continue;
+    std::ifstream log(GetLogPath(directory, name));
+    std::string last_line;
+    for (std::string line; std::getline(log, line);) last_line = line;
+    throw Error(ErrorCode::kIo, "{} has exited. The last line of {} is: {}", name,
+                GetLogPath(directory, name).string(), last_line);
+  }
+}
+
+// Asks the nodes of a starting cluster what they see.
+class ClusterObserver {
+ public:
+  explicit ClusterObserver(const ClusterDirectory& directory)
+      : config_(ClusterConfig::Read(directory.GetClusterFile())),
+        client_(config_.MakeClientOptions()) {}
+
+  std::optional<HttpResponse> RequestCluster(const std::string& http_address) {
+    try {
+      return client_.Send({.url = "https://" + http_address + "/v1/cluster", .timeout = 1s});
+    } catch (const Error&) {
+      return std::nullopt;
+    }
+  }
+
+  // Returns the names of `processes` that have no session with the leader, if there is a leader.
+  std::optional<std::vector<std::string>> ListAbsentNodes(Processes processes) {
+    std::vector<std::string>& addresses = config_.meta_http_addresses;
+    for (std::string& address : addresses) {
+      const std::optional<HttpResponse> response = RequestCluster(address);
+      if (!response || response->status != 200) continue;
+      std::swap(address, addresses.front());
+      const Json cluster = response->ParseJson();
+      for (const Json& node : cluster.at("nodes")) {
+        const auto process = processes.find(node.at("name"));
+        if (process != processes.end() && node.at("pid") == process->second.GetPid() &&
+            node.at("state") != "dead" && node.at("state") != "unknown") {
+          processes.erase(process);
+        }
+      }
+      std::vector<std::string> names;
+      for (const auto& [name, process] : processes) names.push_back(name);
+      return names;
+    }
+    return std::nullopt;
+  }
+
+ private:
+  ClusterConfig config_;
+  HttpClient client_;
+};
+
+// Returns false on a timeout, and throws if one of `processes` exits.
+bool WaitUntil(const ClusterDirectory& directory, const Processes& processes,
+               std::chrono::seconds timeout, const std::function<bool()>& is_done) {
+  const auto deadline = Clock::now() + timeout;
+  // The leader's reply grows with the node count.
+  const auto interval = 20ms + processes.size() * 250us;
+  while (!is_done()) {
+    CheckAreRunning(directory, processes);
+    if (Clock::now() > deadline) return false;
+    std::this_thread::sleep_for(interval);
+  }
+  return true;
+}
+
+void WaitForLeaderToSee(const ClusterDirectory& directory, const Processes& processes,
+                        std::chrono::seconds timeout) {
+  ClusterObserver observer(directory);
+  std::optional<std::vector<std::string>> absent;
+  const auto is_ready = [&] {
+    absent = observer.ListAbsentNodes(processes);
+    return absent && absent->empty();
+  };
+  if (WaitUntil(directory, processes, timeout, is_ready)) return;
+  throw Error(ErrorCode::kUnavailable, "the cluster is not ready after {} s: {}. See {}/logs",
+              timeout.count(),
+              absent ? fmt::format("{} nodes have not joined, among them {}", absent->size(),
+                                   absent->front())
+                     : "there is no leader",
+              directory.GetPath().string());
+}
+
+// Writes the configuration, and returns the reservation of the new nodes' ports.
+std::unique_ptr<PortReservation> Configure(ClusterDirectory& directory,
+                                           const LocalClusterOptions& options) {
+  const bool is_new = directory.GetNodes().empty();
+  const size_t old_metas = directory.CountNodes(NodeRole::kMeta);
+  const size_t old_workers = directory.CountNodes(NodeRole::kWorker);
+  const size_t metas = options.meta_count.value_or(is_new ? kDefaultMetaCount : old_metas);
+  const size_t workers = options.worker_count.value_or(is_new ? kDefaultWorkerCount : old_workers);
+  if (!is_new && (metas != old_metas || workers < old_workers)) {
+    throw Error(ErrorCode::kInvalidArgument,
+                "{} holds {} meta nodes and {} workers with their data; only workers can be added",
+                directory.GetPath().string(), old_metas, old_workers);
+  }
+  std::optional<size_t> first_port = options.base_port;
+  if (first_port) *first_port += old_metas * kMetaPortCount + old_workers * kWorkerPortCount;
+  auto ports = std::make_unique<PortReservation>(
+      (metas - old_metas) * kMetaPortCount + (workers - old_workers) * kWorkerPortCount,
+      first_port);
+
+  std::vector<NodePlan> plans;
+  uint16_t port = ports->GetFirstPort();
+  for (size_t index = old_metas + old_workers; index < metas + workers; ++index) {
+    const bool is_meta = index < metas;
+    plans.push_back({is_meta ? NodeRole::kMeta : NodeRole::kWorker, kLoopbackHost, "", port});
+    port += is_meta ? kMetaPortCount : kWorkerPortCount;
+  }
+  if (is_new) {
+    directory.Create({.data_root = kDataRoot}, plans, options.settings);
+  } else {
+    directory.Update(plans, options.settings);
+  }
+  return ports;
+}
+
+}  // namespace
+
+void StartLocalCluster(ClusterDirectory& directory, const LocalClusterOptions& options) {
+  CheckIsLocal(directory);
+  RaiseDescriptorLimit();
+  const std::unique_ptr<PortReservation> ports = Configure(directory, options);
+  if (options.should_only_configure) return;
+  Processes processes;
+  std::vector<ProcessHandle> started;
+  try {
+    for (const NodeConfig& node : directory.GetNodes()) {
+      std::optional<ProcessHandle> process = ProcessHandle::Load(GetPidPath(directory, node.name));
+      if (!process) process = started.emplace_back(StartNode(directory, node));
+      processes.emplace(node.name, *process);
+    }
+    WaitForLeaderToSee(directory, processes, options.timeout);
+  } catch (...) {
+    StopProcesses(started);
+    throw;
+  }
+}
+
+size_t StopLocalCluster(const ClusterDirectory& directory) {
+  std::vector<ProcessHandle> processes;
+  for (const NodeConfig& node : directory.GetNodes()) {
+    if (const auto process = ProcessHandle::Load(GetPidPath(directory, node.name))) {
+      processes.push_back(*process);
+    }
+  }
+  StopProcesses(processes);
+  fs::remove_all(directory.GetPath() / "run");
+  return processes.size();
+}
+
+int RestartLocalNode(const ClusterDirectory& directory, const std::string& name) {
+  CheckIsLocal(directory);
+  const auto node = std::ranges::find(directory.GetNodes(), name, &NodeConfig::name);
+  if (node == directory.GetNodes().end()) {
+    throw Error(ErrorCode::kNotFound, "{} has no node {:?}", directory.GetPath().string(), name);
+  }
+  if (const auto process = ProcessHandle::Load(GetPidPath(directory, name))) {
+    StopProcesses({*process});
+  }
+  const Processes processes = {{name, StartNode(directory, *node)}};
+  ClusterObserver observer(directory);
+  if (!WaitUntil(directory, processes, kRestartTimeout,
+                 [&] { return observer.RequestCluster(node->http_address).has_value(); })) {
+    throw Error(ErrorCode::kUnavailable, "{} does not answer after {} s. See {}", name,
+                kRestartTimeout.count(), GetLogPath(directory, name).string());
+  }
+  WaitUntil(directory, processes, kRejoinTimeout, [&] {
+    const auto absent = observer.ListAbsentNodes(processes);
+    return !absent || absent->empty();
+  });
+  return processes.at(name).GetPid();
+}
+
+}  // namespace dsgd

@@ -1,0 +1,38 @@
+// A cluster of processes on this machine. Its ClusterDirectory also holds:
+//
+//   NODE/            the node's data, which may be lost or rolled back while it is down
+//   logs/NODE.log
+//   run/NODE.pid
+#pragma once
+
+#include <chrono>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "node/cluster_directory.h"
+
+namespace dsgd {
+
+struct LocalClusterOptions {
+  // Each defaults to the existing count, or for a new cluster to 3 workers and 5 meta nodes.
+  std::optional<size_t> worker_count;
+  std::optional<size_t> meta_count;
+  std::optional<size_t> base_port;  // Defaults to free ports.
+  ClusterSettings settings;
+  bool should_only_configure = false;
+  std::chrono::seconds timeout{300};
+};
+
+// Creates or extends the cluster, starts the nodes that are not running, and returns when a leader
+// sees every node. If that fails, it stops the nodes that it started, and throws.
+void StartLocalCluster(ClusterDirectory& directory, const LocalClusterOptions& options);
+
+// Returns the number of nodes that were running.
+size_t StopLocalCluster(const ClusterDirectory& directory);
+
+// Stops the node if it is running, starts it and returns its pid. It waits until the leader sees
+// the node, or only until the node answers if there is no leader.
+int RestartLocalNode(const ClusterDirectory& directory, const std::string& name);
+
+}  // namespace dsgd

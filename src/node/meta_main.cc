@@ -1,0 +1,54 @@
+#include "coordinator/coordinator_service.h"
+#include "meta/meta_service.h"
+#include "net/address.h"
+#include "node/node_main.h"
+#include "node/node_runtime.h"
+#include "node/process_setup.h"
+
+namespace dsgd {
+namespace {
+
+std::vector<NodeIdentity> ListMetaIdentities(const NodeConfig& config) {
+  std::vector<NodeIdentity> identities(config.meta_nodes.size());
+  for (size_t index = 0; index < identities.size(); ++index) {
+    identities[index] = {.name = config.meta_nodes[index].name,
+                         .role = NodeRole::kMeta,
+                         .address = config.meta_nodes[index].peer_address,
+                         .http_address = config.meta_http_addresses[index]};
+  }
+  return identities;
+}
+
+MetaServiceConfig MakeMetaServiceConfig(const NodeConfig& config, bool force_recovery) {
+  const bool has_etcd_credentials = std::filesystem::exists(config.GetEtcdTlsFiles().ca_path);
+  const TlsFiles tls = has_etcd_credentials ? config.GetEtcdTlsFiles() : config.GetTlsFiles();
+  return {.node_name = config.name,
+          .cluster_id = config.cluster_id,
+          .data_directory = config.GetDataDirectory() / "meta",
+          .nodes = config.meta_nodes,
+          .listen_host = HostPort::Parse(config.listen_address).host,
+          .tls = {tls.ca_path, tls.certificate_path, tls.private_key_path},
+          // Both the build and the bundle put it there.
+          .etcd_binary = GetExecutablePath().replace_filename("etcd"),
+          .external_endpoints = config.etcd_endpoints,
+          .force_recovery = force_recovery};
+}
+
+}  // namespace
+
+void RunMetaNode(const NodeConfig& config, bool force_recovery) {
+  SetUpNodeProcess(config.name);
+  NodeRuntime runtime(config);
+  CoordinatorService coordinator({.loop = runtime.loop,
+                                  .executor = runtime.compute_pool,
+                                  .network = runtime.network,
+                                  .link = runtime.link,
+                                  .meta_nodes = ListMetaIdentities(config),
+                                  .allowed_roots = config.allowed_roots});
+  coordinator.RegisterRoutes(runtime.http_server);
+  const MetaService meta(MakeMetaServiceConfig(config, force_recovery), runtime.loop,
+                         runtime.network, coordinator.GetLeadershipCallbacks());
+  runtime.Serve();
+}
+
+}  // namespace dsgd

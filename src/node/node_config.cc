@@ -1,0 +1,86 @@
+#include "node/node_config.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/json.h"
+#include "net/address.h"
+#include "net/private_file.h"
+
+namespace dsgd {
+
+NLOHMANN_JSON_SERIALIZE_ENUM(NodeRole, {{NodeRole::kWorker, "worker"}, {NodeRole::kMeta, "meta"}})
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MetaNodeAddress, name, peer_address, etcd_client_port,
+                                   etcd_peer_port)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeConfig, name, role, cluster_id, token, failure_domain,
+                                   data_directory, address, http_address, listen_address,
+                                   http_listen_address, dial_addresses, encrypt_loopback,
+                                   meta_nodes, meta_http_addresses, etcd_endpoints, allowed_roots,
+                                   thread_count, memory_limit_bytes, host_worker_count)
+
+namespace {
+
+constexpr int kFormatVersion = 1;
+constexpr uint32_t kMaxThreadCount = 4096;
+
+Json Encode(const NodeConfig& config) {
+  Json value = config;
+  value["format_version"] = kFormatVersion;
+  return value;
+}
+
+NodeConfig Decode(const Json& value) {
+  if (!value.is_object() || value.value("format_version", 0) != kFormatVersion) {
+    throw Error(ErrorCode::kInvalidArgument, "expected a JSON object with format_version {}",
+                kFormatVersion);
+  }
+  NodeConfig config = value;
+  // The round trip finds misspelled fields, and values that the conversion has changed.
+  const Json encoded = Encode(config);
+  for (const auto& [key, field] : value.items()) {
+    if (!encoded.contains(key)) throw Error(ErrorCode::kInvalidArgument, "unknown field {:?}", key);
+    if (encoded[key] != field) throw Error(ErrorCode::kInvalidArgument, "invalid {}", key);
+  }
+  return config;
+}
+
+void Validate(const NodeConfig& config) {
+  for (const std::string& address :
+       {config.address, config.http_address, config.listen_address, config.http_listen_address}) {
+    HostPort::Parse(address);
+  }
+  if (config.name.empty() || config.token.empty() || config.data_directory.empty()) {
+    throw Error(ErrorCode::kInvalidArgument, "name, token and data_directory must not be empty");
+  }
+  if (config.meta_nodes.empty() || config.meta_nodes.size() != config.meta_http_addresses.size()) {
+    throw Error(ErrorCode::kInvalidArgument,
+                "meta_nodes and meta_http_addresses must have the same positive length");
+  }
+  if (config.host_worker_count == 0 || config.thread_count > kMaxThreadCount) {
+    throw Error(ErrorCode::kInvalidArgument,
+                "host_worker_count must be positive, and thread_count at most {}", kMaxThreadCount);
+  }
+}
+
+}  // namespace
+
+NodeConfig NodeConfig::Read(const std::filesystem::path& path) {
+  try {
+    // The parser's own message would quote the file, which holds the token.
+    NodeConfig config =
+        Decode(Json::parse(ReadConfigFile(path), nullptr, /*allow_exceptions=*/false));
+    config.directory = std::filesystem::canonical(path).parent_path();
+    Validate(config);
+    return config;
+  } catch (const std::exception& error) {
+    throw Error(ErrorCode::kInvalidArgument, "cannot read the node configuration {}: {}",
+                path.string(), error.what());
+  }
+}
+
+void NodeConfig::Write() const { WritePrivateFile(GetPath(), Encode(*this).dump(2) + "\n"); }
+
+std::filesystem::path NodeConfig::GetDataDirectory() const {
+  return (directory / data_directory).lexically_normal();
+}
+
+}  // namespace dsgd

@@ -1,0 +1,56 @@
+// node.json: all that one node process needs. docs/operations.md describes the fields.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "meta/meta_service.h"
+#include "net/credentials.h"
+#include "worker/node_identity.h"
+
+namespace dsgd {
+
+struct NodeConfig {
+  // Throws kInvalidArgument if the file is missing or malformed, or has an unknown field.
+  static NodeConfig Read(const std::filesystem::path& path);
+  // Writes node.json in `directory`, with mode 0600.
+  void Write() const;
+
+  std::filesystem::path GetPath() const { return directory / "node.json"; }
+  std::filesystem::path GetDataDirectory() const;
+  TlsFiles GetTlsFiles() const { return TlsFiles::InDirectory(directory); }
+  // The credentials for an external etcd.
+  TlsFiles GetEtcdTlsFiles() const { return TlsFiles::InDirectory(directory / "etcd"); }
+
+  // The directory of node.json and the PEM files. It is not stored.
+  std::filesystem::path directory;
+
+  std::string name;
+  NodeRole role = NodeRole::kWorker;
+  std::string cluster_id;
+  std::string token;
+  std::string failure_domain;
+  std::string data_directory;  // Absolute, or relative to `directory`.
+
+  Address address;  // As other nodes and clients reach this one.
+  std::string http_address;
+  std::string listen_address;
+  std::string http_listen_address;
+  std::map<Address, std::string> dial_addresses;  // See TcpNetworkOptions.
+  bool encrypt_loopback = false;                  // See TcpNetworkOptions.
+
+  std::vector<MetaNodeAddress> meta_nodes;
+  std::vector<std::string> meta_http_addresses;  // In the order of `meta_nodes`.
+  std::vector<std::string> etcd_endpoints;       // Of an external etcd.
+  std::vector<std::string> allowed_roots;        // Empty allows any location.
+
+  // 0 selects the host's CPUs or memory, divided by `host_worker_count`.
+  uint32_t thread_count = 0;
+  uint64_t memory_limit_bytes = 0;
+  uint32_t host_worker_count = 1;
+};
+
+}  // namespace dsgd

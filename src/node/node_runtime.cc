@@ -1,0 +1,89 @@
+#include "node/node_runtime.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <random>
+
+#include "node/process_setup.h"
+#include "worker/blob_routes.h"
+
+namespace dsgd {
+namespace {
+
+constexpr int kComputeNiceIncrement = 5;
+constexpr uint32_t kMetaThreadCount = 2;
+constexpr size_t kMaxDiskThreadCount = 4;
+// The rest is for the kernel, socket buffers and meta nodes.
+constexpr double kWorkerMemoryFraction = 0.85;
+
+uint32_t ChooseThreadCount(const NodeConfig& config) {
+  if (config.thread_count != 0) return config.thread_count;
+  if (config.role == NodeRole::kMeta) return kMetaThreadCount;
+  return std::max<size_t>(1, GetAvailableCpuCount() / config.host_worker_count);
+}
+
+uint64_t ChooseMemoryLimit(const NodeConfig& config) {
+  if (config.memory_limit_bytes != 0) return config.memory_limit_bytes;
+  return static_cast<uint64_t>(GetHostMemoryBytes() * kWorkerMemoryFraction) /
+         config.host_worker_count;
+}
+
+NodeIdentity MakeIdentity(const NodeConfig& config) {
+  std::random_device device;
+  return {.name = config.name,
+          .role = config.role,
+          .failure_domain = config.failure_domain,
+          .address = config.address,
+          .http_address = config.http_address,
+          .incarnation = std::uniform_int_distribution<uint64_t>(1)(device),
+          .pid = getpid(),
+          .thread_count = ChooseThreadCount(config),
+          .memory_limit_bytes = ChooseMemoryLimit(config)};
+}
+
+std::vector<Address> ListMetaAddresses(const NodeConfig& config) {
+  std::vector<Address> addresses(config.meta_nodes.size());
+  std::ranges::transform(config.meta_nodes, addresses.begin(), &MetaNodeAddress::peer_address);
+  return addresses;
+}
+
+}  // namespace
+
+NodeRuntime::NodeRuntime(const NodeConfig& config)
+    : blob_disk(config.GetDataDirectory() / "blobs"),
+      data_directory_lock(config.GetDataDirectory() / "lock", /*should_wait=*/false),
+      identity(MakeIdentity(config)),
+      credentials(config.GetTlsFiles().Read()),
+      network(loop, {.listen_address = config.listen_address,
+                     .advertised_address = config.address,
+                     .credentials = credentials,
+                     .dial_addresses = config.dial_addresses,
+                     .encrypt_loopback = config.encrypt_loopback}),
+      // A meta node's background work is part of the control plane, so it keeps its priority.
+      compute_pool(identity.thread_count,
+                   config.role == NodeRole::kWorker ? kComputeNiceIncrement : 0),
+      disk_pool(std::min<size_t>(identity.thread_count + 1, kMaxDiskThreadCount)),
+      link(identity, ListMetaAddresses(config), loop, network),
+      blobs(loop, network, link, blob_disk, disk_pool),
+      http_server({config.http_listen_address, credentials.identity, config.token}) {
+  RegisterBlobRoutes(http_server, blobs);
+  TrimHeapWhenIdle(loop, disk_pool);
+}
+
+void NodeRuntime::Serve() {
+  http_server.Start();
+  spdlog::info("started: pid {}, address {}, HTTP address {}, {} threads, memory limit {} bytes",
+               identity.pid, identity.address, identity.http_address, identity.thread_count,
+               identity.memory_limit_bytes);
+  try {
+    loop.Run();
+  } catch (...) {
+    spdlog::critical("a callback on the event loop failed: {}", GetCurrentError().what());
+  }
+  // Other threads still use the services, so no destructor may run.
+  _exit(EXIT_FAILURE);
+}
+
+}  // namespace dsgd

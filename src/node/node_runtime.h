@@ -1,0 +1,36 @@
+#pragma once
+
+#include "base/thread_pool.h"
+#include "net/asio_event_loop.h"
+#include "net/http_server.h"
+#include "net/tcp_network.h"
+#include "node/file_lock.h"
+#include "node/node_config.h"
+#include "storage/disk.h"
+#include "worker/blob_service.h"
+#include "worker/coordinator_link.h"
+
+namespace dsgd {
+
+// The services that both roles have. A process has one, and it lasts until the process exits.
+struct NodeRuntime {
+  // Locks the data directory and binds both ports, or throws.
+  explicit NodeRuntime(const NodeConfig& config);
+
+  // Starts the HTTP server and runs the event loop on the calling thread.
+  [[noreturn]] void Serve();
+
+  PosixDisk blob_disk;
+  FileLock data_directory_lock;
+  const NodeIdentity identity;
+  const TlsCredentials credentials;
+  AsioEventLoop loop;
+  TcpNetwork network;
+  ThreadPool compute_pool;
+  ThreadPool disk_pool;
+  CoordinatorLink link;
+  BlobService blobs;
+  HttpServer http_server;
+};
+
+}  // namespace dsgd

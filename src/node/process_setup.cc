@@ -1,0 +1,110 @@
+#include "node/process_setup.h"
+
+#include <malloc.h>
+#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "node/json_log.h"
+
+namespace dsgd {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTrimInterval = 1s;
+// An interval with less CPU time is idle. Heartbeats alone stay below it.
+constexpr Duration kIdleCpuTime = 10ms;
+
+void ConfigureAllocator() {
+  // Each arena keeps up to the trim threshold of free memory, which malloc_trim does not release.
+  // Left to itself, glibc raises that threshold to 64 MB and uses 8 arenas per CPU.
+  mallopt(M_ARENA_MAX, 8);
+  mallopt(M_TRIM_THRESHOLD, 2 << 20);
+  mallopt(M_MMAP_THRESHOLD, 2 << 20);
+  // Arrow's own allocator keeps tens of megabytes after a read.
+  setenv("ARROW_DEFAULT_MEMORY_POOL", "system", /*overwrite=*/0);
+}
+
+void ScheduleTrim(EventLoop& loop, Executor& executor, Duration cpu_time_at_trim) {
+  loop.PostAfter(kTrimInterval, [&loop, &executor, cpu_time_at_trim, start = GetProcessCpuTime()] {
+    const Duration now = GetProcessCpuTime();
+    const bool should_trim = now - start < kIdleCpuTime && now - cpu_time_at_trim > kIdleCpuTime;
+    if (should_trim) executor.Submit([] { malloc_trim(0); });
+    ScheduleTrim(loop, executor, should_trim ? now : cpu_time_at_trim);
+  });
+}
+
+// Returns the lowest number in the files `name` of `group` and its ancestors.
+uint64_t ReadLowestLimit(const std::filesystem::path& root, std::filesystem::path group,
+                         const char* name) {
+  uint64_t lowest = UINT64_MAX;
+  for (group = group.relative_path();; group = group.parent_path()) {
+    uint64_t limit = 0;
+    if (std::ifstream(root / group / name) >> limit) lowest = std::min(lowest, limit);
+    if (group.empty()) return lowest;
+  }
+}
+
+}  // namespace
+
+void SetUpNodeProcess(const std::string& node_name) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("node"));
+  spdlog::set_formatter(MakeJsonLogFormatter(node_name));
+  spdlog::cfg::load_env_levels();
+  std::signal(SIGPIPE, SIG_IGN);
+  for (const int number : {SIGTERM, SIGINT}) std::signal(number, [](int) { _exit(0); });
+  RaiseDescriptorLimit();
+  ConfigureAllocator();
+}
+
+void RaiseDescriptorLimit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+void TrimHeapWhenIdle(EventLoop& loop, Executor& executor) { ScheduleTrim(loop, executor, 0s); }
+
+uint64_t GetHostMemoryBytes(const std::filesystem::path& cgroup_file,
+                            const std::filesystem::path& cgroup_root) {
+  uint64_t bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  std::ifstream file(cgroup_file);
+  // Each line is ID:CONTROLLERS:PATH, and version 2 lists no controllers.
+  for (std::string id, controllers, group; std::getline(file, id, ':') &&
+                                           std::getline(file, controllers, ':') &&
+                                           std::getline(file, group);) {
+    if (controllers.empty()) {
+      bytes = std::min(bytes, ReadLowestLimit(cgroup_root, group, "memory.max"));
+    } else if (controllers == "memory") {
+      bytes =
+          std::min(bytes, ReadLowestLimit(cgroup_root / "memory", group, "memory.limit_in_bytes"));
+    }
+  }
+  return bytes;
+}
+
+uint64_t GetResidentBytes() {
+  uint64_t total_pages = 0;
+  uint64_t resident_pages = 0;
+  std::ifstream("/proc/self/statm") >> total_pages >> resident_pages;
+  return resident_pages * sysconf(_SC_PAGESIZE);
+}
+
+Duration GetProcessCpuTime() {
+  timespec time{};
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+std::filesystem::path GetExecutablePath() {
+  return std::filesystem::read_symlink("/proc/self/exe");
+}
+
+}  // namespace dsgd

@@ -1,0 +1,32 @@
+// Process-wide settings of a node, and the resources of its host.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+
+#include "base/event_loop.h"
+
+namespace dsgd {
+
+// Sets up logging, signals, the descriptor limit and the allocator. SIGTERM and SIGINT then exit at
+// once: a node must survive a crash at any point anyway, so a separate shutdown path would only add
+// a way to hang.
+void SetUpNodeProcess(const std::string& node_name);
+
+// Raises RLIMIT_NOFILE to its hard limit.
+void RaiseDescriptorLimit();
+
+// From now on, returns free heap memory to the system whenever the process becomes idle.
+void TrimHeapWhenIdle(EventLoop& loop, Executor& executor);
+
+// Returns the host's RAM, or the lowest limit of this process's cgroups if that is less. The
+// parameters are for tests.
+uint64_t GetHostMemoryBytes(const std::filesystem::path& cgroup_file = "/proc/self/cgroup",
+                            const std::filesystem::path& cgroup_root = "/sys/fs/cgroup");
+
+uint64_t GetResidentBytes();
+Duration GetProcessCpuTime();
+std::filesystem::path GetExecutablePath();
+
+}  // namespace dsgd

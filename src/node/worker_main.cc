@@ -1,0 +1,22 @@
+#include "node/node_main.h"
+#include "node/node_runtime.h"
+#include "node/process_setup.h"
+#include "node/worker_metrics.h"
+#include "worker/worker.h"
+
+namespace dsgd {
+
+void RunWorkerNode(const NodeConfig& config) {
+  SetUpNodeProcess(config.name);
+  NodeRuntime runtime(config);
+  const Worker worker({.loop = runtime.loop,
+                       .network = runtime.network,
+                       .executor = runtime.compute_pool,
+                       .link = runtime.link,
+                       .blobs = runtime.blobs,
+                       .allowed_roots = config.allowed_roots});
+  RegisterWorkerMetricsRoute(runtime);
+  runtime.Serve();
+}
+
+}  // namespace dsgd

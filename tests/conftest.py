@@ -1,0 +1,27 @@
+import contextlib
+import itertools
+
+import pytest
+
+from support.local_cluster import LocalCluster
+
+
+@pytest.fixture
+def start_cluster(tmp_path):
+    """Returns a function that starts a LocalCluster, which is stopped after the test."""
+    indices = itertools.count()
+    with contextlib.ExitStack() as clusters:
+
+        def start(worker_count=3, *start_options, **options):
+            directory = tmp_path / f"cluster-{next(indices)}"
+            cluster = LocalCluster(directory, worker_count, *start_options, **options)
+            return clusters.enter_context(cluster)
+
+        yield start
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(tmp_path_factory):
+    """A cluster of three workers, for the tests of one module that inject no fault."""
+    with LocalCluster(tmp_path_factory.mktemp("cluster"), 3) as cluster:
+        yield cluster
