@@ -2,7 +2,6 @@ import contextlib
 import itertools
 
 import pytest
-
 from support.local_cluster import LocalCluster
 
 

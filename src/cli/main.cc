@@ -3,8 +3,8 @@
 #include "cli/client_commands.h"
 #include "cli/command.h"
 #include "cli/generate_command.h"
-#include "ingest/sources/file_system.h"
 #include "cli/node_commands.h"
+#include "ingest/sources/file_system.h"
 
 int main(int argc, char** argv) {
   const dsgd::S3ShutdownGuard s3_shutdown_guard;
@@ -18,6 +18,7 @@ int main(int argc, char** argv) {
   dsgd::AddQueryCommands(app);
   dsgd::AddClusterCommands(app);
   dsgd::AddNodeStatusCommands(app);
+  dsgd::AddNodeCommands(app);
   try {
     app.parse(argc, argv);
   } catch (const CLI::RuntimeError& error) {

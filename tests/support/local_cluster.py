@@ -13,7 +13,6 @@ import urllib.request
 from pathlib import Path
 
 import psutil
-
 from support.partition_proxy import PartitionProxy
 
 REPOSITORY = Path(__file__).resolve().parents[2]
@@ -135,7 +134,9 @@ class LocalCluster:
         config = json.loads(self.cluster_file.read_text())
         opener = urllib.request.build_opener(
             urllib.request.ProxyHandler({}),
-            urllib.request.HTTPSHandler(context=ssl.create_default_context(cadata=config["ca_pem"])),
+            urllib.request.HTTPSHandler(
+                context=ssl.create_default_context(cadata=config["ca_pem"])
+            ),
         )
         if headers is None:
             headers = {"Authorization": f"Bearer {config['token']}"}
