@@ -6,10 +6,13 @@ JOBS ?= $(shell nproc)
 BUILD_DIRECTORY ?= build/release
 CMAKE_OPTIONS ?=
 
-.PHONY: build environment configure test lint format
+.PHONY: build bundle environment configure test lint format
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target dsgd
+
+bundle: build
+	scripts/create-bundle $(BUILD_DIRECTORY) dist
 
 environment:
 	@scripts/create-environment

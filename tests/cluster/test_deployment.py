@@ -1,0 +1,92 @@
+"""cluster init, the systemd unit and the bundle. Loopback addresses stand in for hosts."""
+
+import contextlib
+import json
+import re
+import shlex
+import shutil
+import socket
+import subprocess
+
+import psutil
+import pytest
+
+from support.local_cluster import DSGD_BINARY, REPOSITORY, run_dsgd, run_dsgd_json, wait_until
+
+
+def run_init(directory, *arguments, **options):
+    return run_dsgd_json("cluster", "init", "--directory", directory, *arguments, **options)
+
+
+def get_unit_command(bundle_directory, config_directory):
+    """Returns ExecStart after systemd's unescaping, with the two installation paths replaced."""
+    unit = (bundle_directory / "share/dsgd@.service").read_text()
+    command = re.search("^ExecStart=(.*)$", unit, re.MULTILINE)[1]
+    command = command.replace("$$", "$").replace("%%", "%")
+    command = command.replace("/opt/dsgd", str(bundle_directory))
+    return shlex.split(command.replace("/etc/dsgd", str(config_directory)))
+
+
+def test_init_assigns_ports_and_failure_domains_and_adds_workers(tmp_path):
+    hosts = ["--meta", "a.invalid@r1", "--worker", "a.invalid@r1,b.invalid"]
+    run_init(tmp_path, *hosts, "--allowed-root", "s3://bucket/ratings")
+    cluster_file = (tmp_path / "cluster.json").read_text()
+    nodes = run_init(tmp_path, "--worker", "b.invalid", "--workers-per-host", 2)["nodes"]
+    assert [(node["name"], node["address"], node["failure_domain"]) for node in nodes] == [
+        ("meta-0", "a.invalid:7400", "r1"),
+        ("worker-0", "a.invalid:7404", "r1"),
+        ("worker-1", "b.invalid:7400", "b.invalid"),
+        ("worker-2", "b.invalid:7402", "b.invalid"),
+    ]
+    config = json.loads((tmp_path / "config/worker-2/node.json").read_text())
+    assert config["allowed_roots"] == ["s3://bucket/ratings"]
+    assert (config["data_directory"], config["host_worker_count"]) == ("/var/lib/dsgd/worker-2", 2)
+    assert (tmp_path / "cluster.json").read_text() == cluster_file
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        (["--meta", "a.invalid"], "--allowed-root"),
+        (["--meta", "a.invalid:7400", "--allowed-root", "/data"], "HOST@RACK"),
+        (["--meta", "a.invalid", "--allowed-root", "/data", "--base-port", 65534], "65535"),
+        (["--meta", "a.invalid", "--allowed-root", "/data", "--data-directory", "x"], "absolute"),
+    ],
+)
+def test_init_refuses_bad_options_and_writes_nothing(tmp_path, arguments, message):
+    assert message in run_init(tmp_path, *arguments, expected_exit_code=2)["error"]
+    assert not (tmp_path / "config").exists()
+
+
+def test_the_moved_bundle_runs_initialized_nodes_with_an_empty_environment(tmp_path):
+    script = REPOSITORY / "scripts/create-bundle"
+    subprocess.run([script, DSGD_BINARY.parent, tmp_path], check=True)
+    subprocess.run(["tar", "xf", *tmp_path.glob("dsgd-*.tar.gz")], cwd=tmp_path, check=True)
+    bundle = next(tmp_path.glob("dsgd-*/")).rename(tmp_path / "moved")
+    with socket.create_server(("127.0.0.2", 0)) as listener:
+        base_port = min(listener.getsockname()[1], 65000)
+    run_init(
+        tmp_path / "admin",
+        *("--meta", "127.0.0.2@r1", "--worker", "127.0.0.3@r2", "--base-port", base_port),
+        *("--allowed-root", tmp_path / "input", "--data-directory", tmp_path / "data"),
+    )
+    shutil.copytree(tmp_path / "admin/config", tmp_path / "etc")
+    shutil.rmtree(tmp_path / "admin/config")
+
+    def list_live_nodes():
+        arguments = ["cluster", "status", "--json", "--cluster", tmp_path / "admin/cluster.json"]
+        result = run_dsgd(*arguments, binary=bundle / "bin/dsgd", env={}, expected_exit_code=None)
+        nodes = json.loads(result.stdout).get("nodes", [])
+        return [node["failure_domain"] for node in nodes if node["state"] == "live"]
+
+    with contextlib.ExitStack() as cleanup:
+        command = get_unit_command(bundle, tmp_path / "etc")
+        nodes = []
+        for name in ("meta-0", "worker-0"):
+            nodes.append(cleanup.enter_context(psutil.Popen(command, env={"DSGD_NODE": name})))
+            cleanup.callback(nodes[-1].terminate)
+        wait_until(lambda: list_live_nodes() == ["r1", "r2"], "both nodes")
+        environment = str((REPOSITORY / ".env").resolve())
+        for process in nodes + nodes[0].children():
+            assert not [item for item in process.memory_maps() if item.path.startswith(environment)]
+    assert [node.returncode for node in nodes] == [0, 0]
