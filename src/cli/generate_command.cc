@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/thread_pool.h"
+#include "ingest/sources/location.h"
 #include "ingest/sources/synthetic_dataset.h"
 #include "ingest/sources/synthetic_writer.h"
 
@@ -35,6 +36,7 @@ int RunGenerate(const GenerateArguments& arguments, const Output& output) {
     throw Error(ErrorCode::kInvalidArgument, "--shard is {}/{}; expected I/N with 0 <= I < N",
                 shard_index, shard_count);
   }
+  ValidateLocation(arguments.output_directory);
   const SyntheticSpec spec = MakeSpec(arguments);
   ThreadPool threads(arguments.thread_count);
   const auto write_split = [&](bool is_test) {
