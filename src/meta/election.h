@@ -17,7 +17,6 @@ class Election {
   Election(EventLoop& loop, TransactionClient& client, ClusterKeys keys, std::string node_name,
            LeadershipCallbacks callbacks);
 
-  bool IsLeader() const { return store_ != nullptr; }
   // Returns the last known leader, or "".
   const std::string& GetLeaderName() const { return leader_name_; }
 

@@ -7,10 +7,12 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <numeric>
 #include <span>
+#include <thread>
 #include <utility>
 
 #include "meta/etcd_wal.h"
@@ -23,6 +25,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kGenerationFile = "generation";
+constexpr const char* kWalDirectory = "member/wal";
 constexpr uint64_t kMaxLogBytes = 16 << 20;
 // etcd writes the initial membership in this raft term; the first leader has a later one.
 constexpr uint64_t kBootstrapTerm = 1;
@@ -62,17 +65,33 @@ pid_t SpawnProcess(std::vector<std::string> arguments, const fs::path& log_path)
   _exit(127);
 }
 
-// The newest file may have no entry yet, so the one before it is scanned too.
-WalScanner ScanWal(const fs::path& wal_directory) {
+struct ScannedWal {
   WalScanner scanner;
-  if (!fs::exists(wal_directory)) return scanner;
+  std::string last_file_name;
+  Buffer last_file_records;  // The valid prefix of that file.
+};
+
+// The newest file may have no entry yet, so the one before it is scanned too.
+ScannedWal ScanWal(const fs::path& wal_directory) {
+  ScannedWal wal;
+  if (!fs::exists(wal_directory)) return wal;
   PosixDisk disk(wal_directory);
   std::vector<FileEntry> files = disk.ListFiles();
   std::erase_if(files, [](const FileEntry& file) { return !file.name.ends_with(".wal"); });
   for (const FileEntry& file : std::span(files).last(std::min<size_t>(files.size(), 2))) {
-    scanner.ScanFile(disk.ReadFile(file.name).AsText());
+    const Buffer content = disk.ReadFile(file.name);
+    wal.last_file_name = file.name;
+    wal.last_file_records = content.Slice(0, wal.scanner.ScanFile(content.AsText()));
   }
-  return scanner;
+  return wal;
+}
+
+void ReplaceFile(const fs::path& directory, const std::string& name, std::string_view content) {
+  PosixDisk disk(directory);
+  disk.WriteFile(name + ".tmp", Buffer::CopyFrom(content));
+  disk.SyncFile(name + ".tmp");
+  disk.RenameFile(name + ".tmp", name);
+  disk.SyncDirectory();
 }
 
 uint64_t ReadGeneration(const fs::path& directory) {
@@ -103,12 +122,12 @@ EtcdMemberProcess::~EtcdMemberProcess() { Stop(); }
 
 proto::meta::DiskState EtcdMemberProcess::StopAndInspect() {
   Stop();
-  const fs::path wal_directory = directory_ / "member" / "wal";
-  const WalScanner scanner = ScanWal(wal_directory);
+  const WalScanner scanner = ScanWal(directory_ / kWalDirectory).scanner;
   const LogPosition position = scanner.GetLastPosition();
   proto::meta::DiskState disk;
   disk.set_has_history(position.term > kBootstrapTerm || scanner.HasFoundDamage());
   disk.set_generation(position.index > 0 ? ReadGeneration(directory_) : 0);
+  disk.set_is_present(fs::exists(directory_));
   disk.set_last_term(position.term);
   disk.set_last_index(position.index);
   return disk;
@@ -117,6 +136,11 @@ proto::meta::DiskState EtcdMemberProcess::StopAndInspect() {
 void EtcdMemberProcess::Bootstrap(uint64_t generation) {
   DiscardDirectory();
   WriteGeneration(generation);
+  // A new member first queries its peers in URL order until one answers, and loses a second on each
+  // that is starting too. So the first in that order starts early.
+  if (std::ranges::min(config_.nodes, {}, GetEtcdPeerUrl).name != node_.name) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+  }
   std::vector<size_t> node_indices(config_.nodes.size());
   std::iota(node_indices.begin(), node_indices.end(), 0);
   Start({"--initial-cluster-state=new", FormatInitialCluster(node_indices),
@@ -131,19 +155,20 @@ void EtcdMemberProcess::JoinAsLearner(const std::vector<size_t>& member_node_ind
 // "existing" keeps etcd from bootstrapping if the directory has vanished since it was inspected.
 void EtcdMemberProcess::Restart() { Start({"--initial-cluster-state=existing"}); }
 
+// etcd would drop the entries after the commit index on its disk, which lags acknowledged writes.
 void EtcdMemberProcess::ForceNewCluster(uint64_t generation) {
+  const ScannedWal wal = ScanWal(directory_ / kWalDirectory);
+  if (wal.last_file_records.empty()) {
+    throw Error(ErrorCode::kCorruption, "the log in {} is damaged", directory_.string());
+  }
+  ReplaceFile(directory_ / kWalDirectory, wal.last_file_name,
+              std::string(wal.last_file_records.AsText()) + wal.scanner.EncodeCommitFrame());
   WriteGeneration(generation);
   Start({"--initial-cluster-state=existing", "--force-new-cluster"});
 }
 
 void EtcdMemberProcess::WriteGeneration(uint64_t generation) {
-  PosixDisk disk(directory_);
-  fs::permissions(directory_, fs::perms::owner_all);
-  const std::string temporary_name = fmt::format("{}.tmp", kGenerationFile);
-  disk.WriteFile(temporary_name, Buffer::CopyFrom(std::to_string(generation)));
-  disk.SyncFile(temporary_name);
-  disk.RenameFile(temporary_name, kGenerationFile);
-  disk.SyncDirectory();
+  ReplaceFile(directory_, kGenerationFile, std::to_string(generation));
 }
 
 void EtcdMemberProcess::CheckRunning() {

@@ -9,20 +9,32 @@
 #include "meta/etcd_wal.pb.h"
 
 namespace dsgd {
+namespace {
+
+uint32_t ExtendChecksum(uint32_t checksum, std::string_view data) {
+  return static_cast<uint32_t>(absl::ExtendCrc32c(absl::crc32c_t{checksum}, data));
+}
+
+}  // namespace
 
 // A frame is a little-endian word, a record and padding. The word has the record's size in its low
-// 56 bits and the padding's size in the next 3. Zeros follow the last frame.
-void WalScanner::ScanFile(std::string_view content) {
+// 56 bits and the padding's size in the next 3; its top bit marks padding. Zeros follow the last
+// frame.
+size_t WalScanner::ScanFile(std::string_view content) {
+  size_t valid_size = 0;
   uint64_t header = 0;
   while (!has_found_damage_ && content.size() >= sizeof(header)) {
     std::memcpy(&header, content.data(), sizeof(header));
-    if (header == 0) return;
+    if (header == 0) break;
     content.remove_prefix(sizeof(header));
     const uint64_t record_size = header & ((uint64_t{1} << 56) - 1);
     const uint64_t padded_size = record_size + ((header >> 56) & 7);
     has_found_damage_ = padded_size > content.size() || !ScanRecord(content.substr(0, record_size));
-    if (!has_found_damage_) content.remove_prefix(padded_size);
+    if (has_found_damage_) break;
+    content.remove_prefix(padded_size);
+    valid_size += sizeof(header) + padded_size;
   }
+  return valid_size;
 }
 
 bool WalScanner::ScanRecord(std::string_view bytes) {
@@ -30,7 +42,7 @@ bool WalScanner::ScanRecord(std::string_view bytes) {
   Record record;
   if (!record.ParseFromString(bytes) || !record.has_type()) return false;
   if (record.type() == Record::CHECKSUM_SEED) checksum_ = record.checksum();
-  checksum_ = static_cast<uint32_t>(absl::ExtendCrc32c(absl::crc32c_t{checksum_}, record.data()));
+  checksum_ = ExtendChecksum(checksum_, record.data());
   if (checksum_ != record.checksum()) return false;
 
   if (record.type() == Record::ENTRY) {
@@ -41,11 +53,28 @@ bool WalScanner::ScanRecord(std::string_view bytes) {
     const auto snapshot = ParseProto<proto::wal::Snapshot>(record.data());
     last_snapshot_ = {snapshot.term(), snapshot.index()};
   } else if (record.type() == Record::HARD_STATE) {
-    commit_index_ = ParseProto<proto::wal::HardState>(record.data()).commit_index();
+    const auto state = ParseProto<proto::wal::HardState>(record.data());
+    commit_index_ = state.commit_index();
+    current_term_ = state.term();
   }
   // etcd ignores a snapshot until a hard state covers it.
   if (last_snapshot_.index <= commit_index_) committed_snapshot_ = last_snapshot_;
   return true;
+}
+
+std::string WalScanner::EncodeCommitFrame() const {
+  proto::wal::HardState state;
+  state.set_term(std::max(current_term_, GetLastPosition().term));
+  state.set_commit_index(GetLastPosition().index);
+  proto::wal::Record record;
+  record.set_type(proto::wal::Record::HARD_STATE);
+  record.set_data(state.SerializeAsString());
+  record.set_checksum(ExtendChecksum(checksum_, record.data()));
+  const std::string bytes = record.SerializeAsString();
+  const uint64_t padding_size = (8 - (bytes.size() % 8)) % 8;
+  const uint64_t header = bytes.size() | (padding_size == 0 ? 0 : (0x80 | padding_size) << 56);
+  return std::string(reinterpret_cast<const char*>(&header), sizeof(header)) + bytes +
+         std::string(padding_size, '\0');
 }
 
 LogPosition WalScanner::GetLastPosition() const {

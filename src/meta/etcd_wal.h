@@ -3,6 +3,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <string>
 #include <string_view>
 
 namespace dsgd {
@@ -18,11 +19,14 @@ struct LogPosition {
 class WalScanner {
  public:
   // Scans the next file of the log. Records from the first damaged one on are ignored, as etcd
-  // discards them too.
-  void ScanFile(std::string_view content);
+  // discards them too. Returns the size of the valid prefix of `content`.
+  size_t ScanFile(std::string_view content);
 
   LogPosition GetLastPosition() const;
   bool HasFoundDamage() const { return has_found_damage_; }
+
+  // Returns the frame that, written after the last valid one, marks the whole log as committed.
+  std::string EncodeCommitFrame() const;
 
  private:
   // Returns false if `bytes` is not a valid record.
@@ -33,6 +37,7 @@ class WalScanner {
   LogPosition last_snapshot_;
   LogPosition committed_snapshot_;
   uint64_t commit_index_ = 0;
+  uint64_t current_term_ = 0;
   bool has_found_damage_ = false;
 };
 

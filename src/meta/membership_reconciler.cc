@@ -22,9 +22,14 @@ constexpr Duration kCallTimeout = 2s;
 
 MembershipReconciler::MembershipReconciler(EventLoop& loop, EtcdClient& client,
                                            std::vector<MetaNodeAddress> nodes,
-                                           std::function<NodeReports()> get_reports)
-    : loop_(loop), client_(client), nodes_(std::move(nodes)), get_reports_(std::move(get_reports)) {
-  ReconcileAfter(kStepInterval);
+                                           std::function<NodeReports()> get_reports,
+                                           std::function<void()> on_redundant)
+    : loop_(loop),
+      client_(client),
+      nodes_(std::move(nodes)),
+      get_reports_(std::move(get_reports)),
+      on_redundant_(std::move(on_redundant)) {
+  Reconcile();
 }
 
 void MembershipReconciler::Reconcile() {
@@ -42,8 +47,10 @@ void MembershipReconciler::ListMembers() {
   CallEndpoint("list", Json::object(), [this](const Json& response) {
     const EtcdMembers members = ParseMembers(response);
     const NodeReports reports = get_reports_();
-    const bool is_complete = std::ranges::all_of(
+    const size_t voter_count = std::ranges::count_if(
         members, [](const auto& member) { return member && !member->is_learner; });
+    if (on_redundant_ && voter_count + 1 >= members.size()) std::exchange(on_redundant_, nullptr)();
+    const bool is_complete = voter_count == members.size();
     const auto change = PlanMembershipChange(reports, members, admission_);
     next_audit_time_ = loop_.GetTime() + (is_complete && !change ? kAuditInterval : Duration(0));
     if (!change) return ReconcileAfter(kStepInterval);

@@ -14,8 +14,11 @@ namespace dsgd {
 
 class MembershipReconciler {
  public:
+  // `on_redundant` runs once, when etcd has enough voters for its full quorum size. That takes long
+  // only while a new cluster grows from one member.
   MembershipReconciler(EventLoop& loop, EtcdClient& client, std::vector<MetaNodeAddress> nodes,
-                       std::function<NodeReports()> get_reports);
+                       std::function<NodeReports()> get_reports,
+                       std::function<void()> on_redundant);
 
   // Returns the admission for the learner that was added last; its nonce is 0 if there is none.
   const proto::meta::Admission& GetAdmission() const { return admission_; }
@@ -33,6 +36,7 @@ class MembershipReconciler {
   EtcdClient& client_;
   const std::vector<MetaNodeAddress> nodes_;
   const std::function<NodeReports()> get_reports_;
+  std::function<void()> on_redundant_;
   proto::meta::Admission admission_;
   std::string endpoint_;
   TimePoint next_audit_time_;

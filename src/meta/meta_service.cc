@@ -48,12 +48,31 @@ std::vector<std::string> ListEndpoints(const MetaServiceConfig& config) {
 }  // namespace
 
 struct MetaService::Components {
-  Components(const MetaServiceConfig& config, EventLoop& loop, LeadershipCallbacks callbacks)
-      : client(loop, ListEndpoints(config),
+  Components(const MetaServiceConfig& config, EventLoop& loop, LeadershipCallbacks user_callbacks)
+      : callbacks(std::move(user_callbacks)),
+        client(loop, ListEndpoints(config),
                config.tls.ca_path.empty() ? TlsCredentials{} : config.tls.Read()),
         election(loop, client, ClusterKeys(config.cluster_id), config.node_name,
-                 std::move(callbacks)) {}
+                 {std::bind_front(&Components::StartTerm, this),
+                  std::bind_front(&Components::EndTerm, this)}) {}
 
+  // No write may be acknowledged while etcd has fewer voters than the promised redundancy.
+  void StartTerm(MetaStore& store, KeyValueMap snapshot) {
+    auto announce_term = [this, &store, snapshot = std::move(snapshot)]() mutable {
+      has_announced_term = true;
+      callbacks.on_elected(store, std::move(snapshot));
+    };
+    if (!supervisor) return announce_term();
+    supervisor->StartReconciling(std::move(announce_term));
+  }
+
+  void EndTerm() {
+    if (supervisor) supervisor->StopReconciling();
+    if (std::exchange(has_announced_term, false)) callbacks.on_deposed();
+  }
+
+  const LeadershipCallbacks callbacks;
+  bool has_announced_term = false;
   EtcdClient client;
   Election election;
   std::optional<Supervisor> supervisor;
@@ -65,8 +84,8 @@ MetaService::MetaService(const MetaServiceConfig& config, EventLoop& loop, Netwo
   if (is_supervised) ValidateSupervisorConfig(config);
   components_ = std::make_unique<Components>(config, loop, std::move(callbacks));
   if (!is_supervised) return;
-  components_->supervisor.emplace(config, FindNodeIndex(config), loop, network, components_->client,
-                                  [this] { return components_->election.IsLeader(); });
+  components_->supervisor.emplace(config, FindNodeIndex(config), loop, network,
+                                  components_->client);
 }
 
 MetaService::~MetaService() = default;

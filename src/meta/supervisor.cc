@@ -57,13 +57,13 @@ std::string DescribeWait(const std::vector<MetaNodeAddress>& nodes, const NodeRe
 }  // namespace
 
 Supervisor::Supervisor(const MetaServiceConfig& config, size_t node_index, EventLoop& loop,
-                       Network& network, EtcdClient& client, std::function<bool()> is_leader)
+                       Network& network, EtcdClient& client)
     : nodes_(config.nodes),
       node_index_(node_index),
       loop_(loop),
       network_(network),
       client_(client),
-      is_leader_(std::move(is_leader)),
+
       peer_reports_(nodes_.size()),
       peer_report_times_(nodes_.size()),
       creation_time_(loop.GetTime()),
@@ -78,13 +78,12 @@ Supervisor::Supervisor(const MetaServiceConfig& config, size_t node_index, Event
 
 Supervisor::~Supervisor() { network_.SetReceiver(Channel::kSupervisor, {}); }
 
+void Supervisor::StartReconciling(std::function<void()> on_redundant) {
+  reconciler_ = std::make_unique<MembershipReconciler>(
+      loop_, client_, nodes_, [this] { return GetReports(); }, std::move(on_redundant));
+}
+
 void Supervisor::Tick() {
-  if (!is_leader_()) {
-    reconciler_.reset();
-  } else if (!reconciler_) {
-    reconciler_ = std::make_unique<MembershipReconciler>(loop_, client_, nodes_,
-                                                         [this] { return GetReports(); });
-  }
   for (const Address& peer : network_.ListStalledPeers(Channel::kSupervisor, kReportTimeout)) {
     network_.Disconnect(peer, Channel::kSupervisor);
   }
@@ -194,7 +193,7 @@ void Supervisor::ExecutePlan(const RestartPlan& plan) {
     SetStateDescription("restarting from the data directory");
     StartMember(NodeReport::RUNNING, generation, [this] { process_.Restart(); });
   } else {
-    SetStateDescription("forcing a new cluster from the data directory");
+    SetStateDescription("starting a new cluster from the data directory");
     StartMember(NodeReport::RUNNING, generation,
                 [=, this] { process_.ForceNewCluster(generation); });
   }

@@ -18,10 +18,13 @@ namespace dsgd {
 
 class Supervisor {
  public:
-  // `is_leader` returns whether this node's coordinator leads.
   Supervisor(const MetaServiceConfig& config, size_t node_index, EventLoop& loop, Network& network,
-             EtcdClient& client, std::function<bool()> is_leader);
+             EtcdClient& client);
   ~Supervisor();
+
+  // The node manages etcd's membership between these calls. See MembershipReconciler.
+  void StartReconciling(std::function<void()> on_redundant);
+  void StopReconciling() { reconciler_.reset(); }
 
   const std::string& DescribeState() const { return state_description_; }
 
@@ -51,7 +54,6 @@ class Supervisor {
   EventLoop& loop_;
   Network& network_;
   EtcdClient& client_;
-  const std::function<bool()> is_leader_;
 
   NodeReport report_;
   NodeReports peer_reports_;

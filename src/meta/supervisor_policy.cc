@@ -15,8 +15,8 @@ constexpr Duration kMinorityTimeout = 1s;
 constexpr Duration kRaftElectionTimeout = 10s;
 constexpr Duration kCatchUpTimeout = 120s;
 constexpr uint32_t kMaxDoublingCount = 4;
-// A forced recovery keeps the membership unless this many rounds have failed with it.
-constexpr uint32_t kForcedRestartRoundCount = 2;
+// A restart keeps the membership unless this many rounds have failed with it.
+constexpr uint32_t kMaxRestartRoundCount = 2;
 
 size_t CountPhase(const NodeReports& reports, NodeReport::Phase phase) {
   return std::ranges::count(reports, phase, &NodeReport::phase);
@@ -44,6 +44,15 @@ std::vector<size_t> SelectVoters(const NodeReports& reports, const std::vector<s
     selected.push_back(lagging[(failed_round_count + offset) % lagging.size()]);
   }
   return selected;
+}
+
+// Returns one of the most up-to-date `candidates`.
+size_t SelectSeed(const NodeReports& reports, const std::vector<size_t>& candidates,
+                  uint32_t failed_round_count) {
+  const size_t freshest_count =
+      std::ranges::count(candidates, GetFreshness(reports[candidates[0]]),
+                         [&](size_t index) { return GetFreshness(reports[index]); });
+  return candidates[failed_round_count % freshest_count];
 }
 
 std::optional<MembershipChange> PlanLearnerChange(const NodeReport& report, size_t node_index,
@@ -102,21 +111,24 @@ RestartPlan PlanRestart(const NodeReports& reports, const std::vector<uint64_t>&
                 "only copy of an acknowledged write may be on an absent one"};
   }
 
+  const size_t lost_count = std::ranges::count_if(
+      candidates, [&](size_t index) { return !reports[index].disk().is_present(); });
   std::ranges::stable_sort(candidates, std::greater(),
                            [&](size_t index) { return GetFreshness(reports[index]); });
-  const size_t freshest = candidates.front();
-  const uint64_t generation = reports[freshest].disk().generation();
-  std::erase_if(candidates, [&](size_t index) {
-    return generation == 0 || reports[index].disk().generation() != generation;
-  });
+  const uint64_t generation = reports[candidates.front()].disk().generation();
   const size_t quorum_size = GetQuorumSize(reports.size());
-  if (is_forced &&
-      (candidates.size() < quorum_size || failed_round_count >= kForcedRestartRoundCount)) {
-    return {kForceNewCluster, {freshest}, new_generation};
+  if (!is_forced && (lost_count >= quorum_size || generation == 0)) {
+    return {.wait_reason =
+                "too many meta nodes have lost their disks, so an acknowledged write may "
+                "have no copy"};
   }
-  if (candidates.size() < quorum_size) {
-    return {.wait_reason = fmt::format("only {} meta nodes have a usable disk, and {} are needed",
-                                       candidates.size(), quorum_size)};
+  std::erase_if(candidates,
+                [&](size_t index) { return reports[index].disk().generation() != generation; });
+  // The disks may hold no quorum of members, if a replacement was interrupted.
+  const bool has_failed = failed_round_count >= kMaxRestartRoundCount && reports.size() > 1;
+  if (generation == 0 || candidates.size() < quorum_size || has_failed) {
+    return {
+        kForceNewCluster, {SelectSeed(reports, candidates, failed_round_count)}, new_generation};
   }
   return {kRestart, SelectVoters(reports, candidates, failed_round_count), generation};
 }
@@ -160,7 +172,7 @@ std::optional<MembershipChange> PlanMembershipChange(const NodeReports& reports,
   }
   if (stopped_nonmember) return MembershipChange{kAddLearner, *stopped_nonmember};
   if (absent_nonmember) {
-    // After a forced recovery there may be so few voters that a placeholder would end the quorum.
+    // A new cluster may have so few voters that a placeholder would end the quorum.
     if (voter_count < GetQuorumSize(members.size())) return std::nullopt;
     return MembershipChange{kAddPlaceholder, *absent_nonmember};
   }

@@ -192,6 +192,17 @@ TEST_F(FiveNodeTest, SurvivesRandomCrashesWithTwoUnreliableDisks) {
   ExpectNoLostWrite(cluster_);
 }
 
+TEST_F(FiveNodeTest, RecoversFromTwoLostDisksDuringAReplacement) {
+  cluster_.Kill(0);
+  cluster_.Kill(1);
+  cluster_.WaitForWrite();
+  cluster_.KillAll();
+  for (const size_t index : {0, 1, 2}) cluster_.WipeDisk(index);
+  std::filesystem::create_directories(cluster_.GetConfig(2).data_directory / "etcd");
+  cluster_.StartAll();
+  ExpectNoLostWrite(cluster_);
+}
+
 TEST_F(FiveNodeTest, ForcedRecoveryRestartsThreeNodes) {
   cluster_.KillAll();
   cluster_.Start(0);
@@ -203,19 +214,20 @@ TEST_F(FiveNodeTest, ForcedRecoveryRestartsThreeNodes) {
 }
 
 TEST_F(FiveNodeTest, EmptyMajorityWaitsForForcedRecovery) {
-  const uint64_t early_write_count = cluster_.GetWriteCount();
-  WaitUntil("more writes", [&] { return cluster_.GetWriteCount() > early_write_count + 20; });
+  // The latest writes are then on both remaining disks.
+  cluster_.Kill(0);
+  cluster_.Kill(1);
+  cluster_.WaitForWrite();
   const uint64_t term_count = cluster_.GetTermCount();
   cluster_.KillAll();
   for (const size_t index : {0, 1, 2}) cluster_.WipeDisk(index);
   for (size_t index = 0; index < 5; ++index) cluster_.Start(index);
-  cluster_.WaitForState(0, "waiting: only 2 meta nodes have a usable disk");
+  cluster_.WaitForState(0, "waiting: too many meta nodes have lost their disks");
   EXPECT_EQ(cluster_.GetTermCount(), term_count);
   cluster_.Kill(0);
   StartForced(0);
   cluster_.StartAll();
-  // A forced new cluster may drop the last writes, whose commit its disk had not recorded.
-  EXPECT_LT(cluster_.GetLostKeys().size(), 20);
+  EXPECT_THAT(cluster_.GetLostKeys(), IsEmpty());
   cluster_.KillAll();
   cluster_.StartAll();
 }

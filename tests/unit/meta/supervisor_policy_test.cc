@@ -27,6 +27,7 @@ NodeReports MakeStoppedReports(const std::vector<int>& last_indices) {
     reports[index].set_nonce(index + 1);
     if (last_indices[index] == kEmpty) continue;
     proto::meta::DiskState& disk = *reports[index].mutable_disk();
+    disk.set_is_present(true);
     disk.set_has_history(true);
     disk.set_generation(1);
     disk.set_last_term(2);
@@ -57,6 +58,14 @@ TEST(PlanRestartTest, OrdersLogsByGenerationThenTermThenIndex) {
   EXPECT_THAT(PlanFor(reports).node_indices, ElementsAre(3, 1, 2));
 }
 
+TEST(PlanRestartTest, DiskEmptiedForALearnerDoesNotCountAsLost) {
+  NodeReports reports = MakeStoppedReports({5, 7, kEmpty, kEmpty, kEmpty});
+  EXPECT_EQ(PlanFor(reports).action, kWait);
+  reports[2].mutable_disk()->set_is_present(true);
+  EXPECT_EQ(PlanFor(reports).action, kForceNewCluster);
+  EXPECT_THAT(PlanFor(reports).node_indices, ElementsAre(1));
+}
+
 TEST(PlanRestartTest, ForcedRecoveryUsesTheReachableDisks) {
   NodeReports reports = MakeStoppedReports({5, 7, 6, kAbsent, kAbsent});
   EXPECT_EQ(PlanFor(reports).action, kWait);
@@ -78,16 +87,17 @@ RC_GTEST_PROP(PlanRestartTest, NoQuorumOfStartedNodesLacksAnAcknowledgedWrite, (
   for (int& last_index : last_indices) last_index = *rc::gen::element(kAbsent, 0, 1, 2, 3, 3, 4, 5);
   last_indices[*rc::gen::inRange<size_t>(0, node_count)] = *rc::gen::element(kAbsent, 4, 5, 6);
   NodeReports reports = MakeStoppedReports(last_indices);
-  reports[0].set_failed_round_count(*rc::gen::inRange(0, 9));
+  reports[0].set_failed_round_count(*rc::gen::element(0, 1, 2, 3));
 
   const RestartPlan plan = PlanFor(reports);
   const bool can_restart = std::ranges::count(last_indices, kAbsent) == 0 &&
                            node_count - std::ranges::count(last_indices, kEmpty) >= quorum_size;
-  RC_ASSERT(plan.action == (can_restart ? kRestart : kWait));
-  RC_ASSERT(!can_restart || plan.node_indices.size() >= quorum_size);
+  RC_ASSERT(plan.action != kBootstrap);
+  RC_ASSERT((plan.action != kWait) == can_restart);
+  RC_ASSERT(plan.action != kRestart || plan.node_indices.size() >= quorum_size);
   const size_t lacking_count = std::ranges::count_if(
       plan.node_indices, [&](size_t index) { return last_indices[index] < kWriteIndex; });
-  RC_ASSERT(lacking_count < quorum_size);
+  RC_ASSERT(lacking_count < (plan.action == kRestart ? quorum_size : 1));
 }
 
 TEST(RoundTest, AgreementSurvivesAStartButNotARestart) {
