@@ -98,7 +98,8 @@ class Ingest::State : public std::enable_shared_from_this<State> {
     is_advance_scheduled_ = false;
     if (is_stopped_) return;
     try {
-      CheckMemoryLimit(collective_.GetReceivedByteCount(round_), spec_.memory_limit_bytes);
+      CheckMemoryLimit(EstimateIngestBytes(collective_.GetReceivedByteCount(round_), 0),
+                       spec_.memory_limit_bytes);
       AdvanceRound();
     } catch (const Error& error) {
       error_ = error;

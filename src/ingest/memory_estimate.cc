@@ -7,8 +7,8 @@
 namespace dsgd {
 namespace {
 
-// Measured with bench/ingest_benchmark.cc.
-constexpr uint64_t kIngestBytesPerRating = 24;
+// A record of sorted input with small integer ids.
+constexpr uint64_t kMinRecordBytes = 6;
 constexpr uint64_t kIngestBytesPerRow = 64;
 // The id and the rating count of a row.
 constexpr uint64_t kRowMetadataBytes = 16;
@@ -29,8 +29,14 @@ MemoryEstimate EstimateWorkerMemory(const JobSize& size) {
       std::min(rating_count, size.item_count) * kRouteBytesPerStop +
       stripe_count * size.grid_size * sizeof(uint64_t);
   // One eighth is for rows in transit and for allocator overhead.
-  return {.ingest_bytes = rating_count * kIngestBytesPerRating + row_count * kIngestBytesPerRow,
+  return {.ingest_bytes = EstimateIngestBytes(rating_count * kMinRecordBytes, rating_count) +
+                          row_count * kIngestBytesPerRow,
           .training_bytes = (replica_bytes + replica_bytes / 8) * size.replicas_per_worker};
+}
+
+// Fitted to the peaks that bench/ingest_benchmark.cc reports for integer and text ids.
+uint64_t EstimateIngestBytes(uint64_t record_bytes, uint64_t record_count) {
+  return record_bytes + record_bytes / 2 + record_count * 16;
 }
 
 void CheckMemoryLimit(uint64_t required_bytes, uint64_t limit_bytes) {

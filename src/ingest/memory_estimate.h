@@ -26,6 +26,9 @@ struct MemoryEstimate {
 // Estimates the memory of a worker that has the largest segment, for integer ids.
 MemoryEstimate EstimateWorkerMemory(const JobSize& size);
 
+// Estimates the peak of ingest on a worker that has received these records, with any type of id.
+uint64_t EstimateIngestBytes(uint64_t record_bytes, uint64_t record_count);
+
 // Throws kResourceExhausted, naming both amounts, if `required_bytes` exceeds `limit_bytes`.
 void CheckMemoryLimit(uint64_t required_bytes, uint64_t limit_bytes);
 

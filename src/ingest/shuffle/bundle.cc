@@ -45,6 +45,7 @@ std::vector<Pieces> UnpackBundles(std::vector<Buffer> bundles, uint32_t first_ke
                                   uint32_t key_count) {
   std::vector<Pieces> pieces(key_count);
   for (const Buffer& bundle : std::exchange(bundles, {})) {
+    RequireValid(bundle.size() % 8 == 0, "bundle size");
     const Buffer content = bundle.Slice(0, bundle.size() - kPaddingBytes);
     for (size_t offset = 0; offset < content.size();) {
       const uint64_t header = content.Slice(offset, kHeaderBytes).AsSpan<uint64_t>()[0];

@@ -23,8 +23,10 @@ inline constexpr int kIdCodeBits = 3;
 inline constexpr uint32_t kIdCodeMask = 7;
 inline constexpr uint32_t kNegativeIdCode = 6;
 inline constexpr uint32_t kTextIdCode = 7;
-// For text, the bytes of the length that precedes it.
-inline constexpr std::array<uint8_t, 8> kIdPayloadBytes = {2, 3, 4, 5, 6, 8, 8, 2};
+
+// For text, the bytes of the length that precedes it. The table is a constant with one digit per
+// code, since a load would lengthen the dependency chain from one record to the next.
+constexpr uint32_t GetIdPayloadBytes(uint32_t code) { return 0x28865432 >> (4 * code) & 15; }
 
 // Writes the low `byte_count` bytes of `value`, and may overwrite up to 8 bytes.
 inline void WriteInteger(char*& output, uint64_t value, size_t byte_count) {
@@ -34,16 +36,16 @@ inline void WriteInteger(char*& output, uint64_t value, size_t byte_count) {
 }
 
 // Writes the payload of `id` and returns its code.
-inline uint32_t WriteId(char*& output, const IdView& id) {
+[[gnu::always_inline]] inline uint32_t WriteId(char*& output, const IdView& id) {
   if (id.kind == IdKind::kText) {
-    WriteInteger(output, id.text.size(), kIdPayloadBytes[kTextIdCode]);
+    WriteInteger(output, id.text.size(), GetIdPayloadBytes(kTextIdCode));
     output = std::ranges::copy(id.text, output).out;
     return kTextIdCode;
   }
   static constexpr std::array<uint8_t, 8> kCodeByTopByte = {0, 0, 1, 2, 3, 4, 5, 5};
   const uint32_t code =
       kCodeByTopByte[(std::bit_width(id.bits | 1) - 1) / 8] + (id.kind == IdKind::kNegative);
-  WriteInteger(output, id.bits, kIdPayloadBytes[code]);
+  WriteInteger(output, id.bits, GetIdPayloadBytes(code));
   return code;
 }
 
@@ -67,7 +69,7 @@ class ByteWriter {
   }
 
   // Appends a record that ByteReader::ReadCountedId reads.
-  void AppendCountedId(const IdView& id, uint64_t count) {
+  [[gnu::always_inline]] void AppendCountedId(const IdView& id, uint64_t count) {
     char* const tag = Reserve(1 + 2 * sizeof(uint64_t) + id.text.size());
     char* output = tag + 1;
     const uint32_t top_byte = (std::bit_width(count | 1) - 1) / 8;
@@ -124,7 +126,7 @@ class ByteReader {
   }
 
   IdView ReadId(uint32_t code) {
-    const uint64_t payload = ReadInteger(kIdPayloadBytes[code]);
+    const uint64_t payload = ReadInteger(GetIdPayloadBytes(code));
     if (code == kTextIdCode) return {IdKind::kText, 0, ReadBytes(payload)};
     return {code == kNegativeIdCode ? IdKind::kNegative : IdKind::kUnsigned, payload, {}};
   }

@@ -18,13 +18,13 @@ class IdTable {
   void Prefetch(uint64_t hash) const { __builtin_prefetch(&slots_[hash & mask_]); }
 
   // Returns the index of `id`, which is size() before the call if it is new.
-  uint32_t Insert(const IdView& id, uint64_t hash) {
+  [[gnu::always_inline]] uint32_t Insert(const IdView& id, uint64_t hash) {
     Slot& slot = slots_[FindSlot(id, hash)];
     if (slot.is_used) return slot.index;
     const auto index = static_cast<uint32_t>(ids_.size());
     slot = {.hash = hash, .index = index, .kind = id.kind, .is_used = true};
     ids_.Append(id);
-    if (index >= mask_ / 8 * 5) [[unlikely]] {
+    if (index >= mask_ / 4 * 3) [[unlikely]] {
       Grow();
     }
     return index;
@@ -50,7 +50,7 @@ class IdTable {
 
   // It probes from the low bits, because the ids of one table often share the high ones. Integers
   // of one kind have distinct hashes, so only text needs a comparison.
-  size_t FindSlot(const IdView& id, uint64_t hash) const {
+  [[gnu::always_inline]] size_t FindSlot(const IdView& id, uint64_t hash) const {
     for (size_t position = hash & mask_;; position = (position + 1) & mask_) {
       const Slot& slot = slots_[position];
       if (!slot.is_used || (slot.hash == hash && slot.kind == id.kind &&

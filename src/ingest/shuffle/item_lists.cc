@@ -8,6 +8,9 @@
 namespace dsgd::shuffle {
 namespace {
 
+constexpr size_t kPrefetchDistance = 24;
+constexpr size_t kMinRecordBytes = 4;
+
 Array<uint32_t> CountItems(const RatingGroup& group, const UserRatings& ratings) {
   auto counts = Array<uint32_t>::CreateZeroed(group.items.size());
   for (const uint32_t user : group.active_users) {
@@ -54,6 +57,11 @@ GroupItems ListGroupItems(const RatingGroup& group, uint32_t bucket_count, uint6
   items.list_offsets = {0};
   for (uint32_t bucket = 0, record = 0; bucket < bucket_count; ++bucket) {
     for (; record < items.record_offsets[bucket + 1]; ++record) {
+      if (record + kPrefetchDistance < items.group_indices.size()) {
+        const uint32_t later_item = items.group_indices[record + kPrefetchDistance];
+        __builtin_prefetch(&group.items.GetUnsignedIds()[later_item]);
+        __builtin_prefetch(&items.training_counts[later_item]);
+      }
       const uint32_t item = items.group_indices[record];
       items.lists.AppendCountedId(group.items[item], items.training_counts[item]);
     }
@@ -64,10 +72,15 @@ GroupItems ListGroupItems(const RatingGroup& group, uint32_t bucket_count, uint6
 
 MergedItems MergeItemLists(const std::vector<std::string_view>& lists, uint64_t hash_key) {
   size_t max_list_bytes = 0;
-  for (const std::string_view list : lists) max_list_bytes = std::max(max_list_bytes, list.size());
+  size_t total_bytes = 0;
+  for (const std::string_view list : lists) {
+    max_list_bytes = std::max(max_list_bytes, list.size());
+    total_bytes += list.size();
+  }
   IdTable table(max_list_bytes / 2);
   std::vector<uint64_t> counts;
   MergedItems merged = {.list_offsets = {0}};
+  merged.indices.reserve(total_bytes / kMinRecordBytes);
   for (const std::string_view list : lists) {
     for (ByteReader reader(list); !reader.IsAtEnd();) {
       const CountedId item = reader.ReadCountedId();

@@ -1,6 +1,7 @@
 #include "ingest/shuffle/partitioner.h"
 
 #include <algorithm>
+#include <array>
 #include <functional>
 #include <numeric>
 #include <set>
@@ -67,8 +68,15 @@ class PartLoads {
   }
 
   bool TryAdd(uint32_t part, uint64_t cost) {
-    if (loads_[part] > 0 && loads_[part] + cost > capacity_) return false;
+    if (loads_[part] + cost > capacity_) return false;
     loads_[part] += cost;
+    return true;
+  }
+
+  // An empty part also takes a row that exceeds the capacity.
+  bool TryAddRow(uint32_t part, uint64_t cost) {
+    if (loads_[part] > 0) return TryAdd(part, cost);
+    loads_[part] = cost;
     return true;
   }
 
@@ -93,15 +101,19 @@ class PartLoads {
 // Returns the buckets that do not fit into their own part, by descending cost. Each part keeps its
 // most costly buckets, so that the small ones fill the gaps elsewhere.
 std::vector<uint32_t> FillOwnParts(const std::vector<uint64_t>& costs, PartLoads& loads) {
-  std::vector<uint32_t> buckets(costs.size());
-  std::iota(buckets.begin(), buckets.end(), 0);
-  std::ranges::stable_sort(buckets, std::greater(), [&](uint32_t bucket) { return costs[bucket]; });
+  const auto get_priority = [&](uint32_t bucket) { return std::pair(~costs[bucket], bucket); };
   std::vector<uint32_t> remaining;
-  for (const uint32_t bucket : buckets) {
-    if (costs[bucket] > 0 && !loads.TryAdd(bucket / kBucketsPerPart, costs[bucket])) {
-      remaining.push_back(bucket);
+  for (uint32_t part = 0; part < costs.size() / kBucketsPerPart; ++part) {
+    const auto own_costs = costs.begin() + part * kBucketsPerPart;
+    if (loads.TryAdd(part, std::reduce(own_costs, own_costs + kBucketsPerPart))) continue;
+    std::array<uint32_t, kBucketsPerPart> buckets;
+    std::iota(buckets.begin(), buckets.end(), part * kBucketsPerPart);
+    std::ranges::sort(buckets, {}, get_priority);
+    for (const uint32_t bucket : buckets) {
+      if (costs[bucket] > 0 && !loads.TryAdd(part, costs[bucket])) remaining.push_back(bucket);
     }
   }
+  std::ranges::sort(remaining, {}, get_priority);
   return remaining;
 }
 
@@ -174,8 +186,8 @@ Partition::Partition(const RowWeights& weights, uint32_t grid_size, uint64_t has
   for (const HeavyRow& row : heavy_rows) {
     const uint32_t own_part = ReduceToRange(row.hash, grid_size);
     heavy_ids_.Insert(row.id, row.hash);
-    heavy_parts_.push_back(loads.TryAdd(own_part, row.cost) ? own_part
-                                                            : loads.AddToLightest(row.cost));
+    heavy_parts_.push_back(loads.TryAddRow(own_part, row.cost) ? own_part
+                                                               : loads.AddToLightest(row.cost));
   }
   for (const uint32_t bucket : FillOwnParts(costs, loads)) {
     bucket_parts_[bucket] = loads.AddToLightest(costs[bucket]);

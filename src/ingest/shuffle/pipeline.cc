@@ -19,6 +19,18 @@ namespace {
 // Below this many ratings per worker, trimming the heap costs more than it gains.
 constexpr uint64_t kMinRatingsToTrim = 1 << 20;
 
+uint64_t EstimateGroupingBytes(const std::vector<Pieces>& stripes) {
+  uint64_t record_bytes = 0;
+  uint64_t record_count = 0;
+  for (const Pieces& pieces : stripes) {
+    for (const Buffer& piece : pieces) {
+      record_bytes += piece.size();
+      record_count += RecordReader(piece).GetRecordCount();
+    }
+  }
+  return EstimateIngestBytes(record_bytes, record_count);
+}
+
 }  // namespace
 
 Pipeline::Pipeline(IngestSpec spec, Executor& executor)
@@ -58,8 +70,8 @@ void Pipeline::AcceptAssignment(RoundInput& input, const Outbox& /*outbox*/) {
 }
 
 void Pipeline::ReadSplit(size_t index, const Outbox& outbox) {
-  AddTotals(SendSplit(
-      spec_, assignment_.splits(index), grid_, [this] { ThrowIfCancelled(); }, outbox));
+  AddTotals(
+      SendSplit(spec_, assignment_.splits(index), grid_, [this] { ThrowIfCancelled(); }, outbox));
   const std::lock_guard lock(totals_mutex_);
   CheckSkippedRows(totals_);
 }
@@ -75,6 +87,7 @@ void Pipeline::GroupRatings(RoundInput& input, const Outbox& /*outbox*/) {
   }
   CheckMemory(summary_.input_row_count + input.totals.validation_row_count());
   std::vector<Pieces> pieces = UnpackByStripe(input);
+  CheckMemoryLimit(EstimateGroupingBytes(pieces), spec_.memory_limit_bytes);
   groups_.resize(stripe_count_);
   RunParallel(stripe_count_, [&](size_t index) {
     const RatingGroup& group = groups_[index] =
@@ -85,7 +98,7 @@ void Pipeline::GroupRatings(RoundInput& input, const Outbox& /*outbox*/) {
     totals.set_held_out_count(group.validation.entries.size());
     AddTotals(totals);
   });
-  if (summary_.input_row_count / spec_.worker_count >= kMinRatingsToTrim) malloc_trim(0);
+  ReleaseFreeMemory();
 }
 
 void Pipeline::WeighUsers(RoundInput& input, const Outbox& /*outbox*/) {
@@ -122,14 +135,14 @@ void Pipeline::MoveUsers(RoundInput& input, const Outbox& outbox) {
   max_row_ratings_ = weights.max_rating_count();
   CheckStripeUserCount(summary_.user_count / grid_.size);
   CheckMemory(summary_.training_count + held_out_count_);
+  if (!NeedsPartitions()) return;
   user_partition_.emplace(weights, grid_.size, GetKey(Side::kUsers), spec_.options.partitioning);
   parts_.resize(stripe_count_);
   RunParallel(groups_.size(), [&](size_t index) {
     RatingGroup group = std::move(groups_[index]);
-    MoveGroupUsers(group,
-                   has_predicted_grid_ ? std::optional<uint32_t>(first_stripe_ + index)
-                                       : std::nullopt,
-                   outbox);
+    MoveGroupUsers(
+        group, has_predicted_grid_ ? std::optional<uint32_t>(first_stripe_ + index) : std::nullopt,
+        outbox);
     if (!group.active_users.empty()) parts_[index].push_back({.group = std::move(group)});
   });
   groups_.clear();
@@ -226,6 +239,7 @@ void Pipeline::RouteItems(RoundInput& input, const Outbox& outbox) {
   summary_.forced_block_ratings = ComputeForcedBlockRatings(
       summary_.training_count, std::max(max_row_ratings_, weights.max_rating_count()), grid_.size);
   CheckMemory(summary_.training_count + held_out_count_);
+  if (!NeedsPartitions()) return;
   item_partition_.emplace(weights, grid_.size, GetKey(Side::kItems), spec_.options.partitioning);
   RunParallel(stripe_count_, [&](size_t index) {
     SendStops(std::exchange(item_buckets_[index], {}), first_stripe_ + index, grid_,
@@ -310,7 +324,7 @@ void Pipeline::Finish(RoundInput& input, const Outbox& /*outbox*/) {
   segment_.summary = summary_;
   result_ = {.summary = summary_, .fingerprint = assignment_.fingerprint()};
   if (stripe_count_ > 0) result_.segment = std::make_shared<SegmentData>(std::move(segment_));
-  if (summary_.input_row_count / spec_.worker_count >= kMinRatingsToTrim) malloc_trim(0);
+  ReleaseFreeMemory();
 }
 
 Buffer Pipeline::ReduceTotals(const std::vector<Buffer>& child_totals) {
@@ -326,6 +340,10 @@ void Pipeline::SetGrid(uint64_t rating_count) {
   const bool has_segment = spec_.worker_index < grid_.segment_count;
   first_stripe_ = has_segment ? grid_.GetFirstStripe(spec_.worker_index) : 0;
   stripe_count_ = has_segment ? grid_.GetStripeCount(spec_.worker_index) : 0;
+}
+
+bool Pipeline::NeedsPartitions() const {
+  return stripe_count_ > 0 || !groups_.empty() || spec_.worker_index < spec_.initial_shard_count;
 }
 
 // The user and item counts are 0 until they are known.
@@ -351,6 +369,12 @@ void Pipeline::CheckSkippedRows(const Totals& totals) const {
 void Pipeline::AddTotals(const Totals& totals) {
   const std::lock_guard lock(totals_mutex_);
   MergeTotals(totals, totals_);
+}
+
+// In a task of its own, so that the next round does not wait for it.
+void Pipeline::ReleaseFreeMemory() {
+  if (summary_.input_row_count / spec_.worker_count < kMinRatingsToTrim) return;
+  executor_.Submit([] { malloc_trim(0); });
 }
 
 void Pipeline::ThrowIfCancelled() const {

@@ -72,9 +72,11 @@ class Pipeline {
   void MoveGroupUsers(RatingGroup& group, std::optional<uint32_t> own_stripe, const Outbox& outbox);
   void MergeSegmentItems(uint32_t bucket, const Outbox& outbox);
   void SetGrid(uint64_t rating_count);
+  bool NeedsPartitions() const;
   void CheckMemory(uint64_t rating_count) const;
   void CheckSkippedRows(const Totals& totals) const;
   void AddTotals(const Totals& totals);
+  void ReleaseFreeMemory();
   void ThrowIfCancelled() const;
   void RunParallel(size_t count, const std::function<void(size_t)>& body);
   std::vector<Pieces> UnpackByStripe(RoundInput& input) const;

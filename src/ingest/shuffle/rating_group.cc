@@ -28,7 +28,7 @@ class RecordIndexer {
         held_out_bound_(static_cast<uint64_t>(options.validation_fraction * 0x1p53)),
         users_(record_count / 64),
         items_(record_count / 6),
-        record_users_(record_count),
+        runs_(record_count + 1),
         entries_(record_count) {}
 
   void AddPiece(const Buffer& piece) {
@@ -47,11 +47,17 @@ class RecordIndexer {
     group.items = items_.TakeIds();
     // While the entries are distributed, offsets[user + 1] is the user's write position.
     std::vector<uint32_t> offsets(group.users.size() + 2);
-    for (const uint32_t user : record_users_) ++offsets[user + 2];
+    runs_[run_count_].start = size_;
+    for (size_t run = 0; run < run_count_; ++run) {
+      offsets[runs_[run].user + 2] += runs_[run + 1].start - runs_[run].start;
+    }
     std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
     Array<ItemValue> sorted(size_);
-    for (size_t index = 0; index < size_; ++index) {
-      sorted[offsets[record_users_[index] + 1]++] = entries_[index];
+    for (size_t run = 0; run < run_count_; ++run) {
+      uint32_t& position = offsets[runs_[run].user + 1];
+      position = std::copy(entries_.data() + runs_[run].start,
+                           entries_.data() + runs_[run + 1].start, sorted.data() + position) -
+                 sorted.data();
     }
     offsets.pop_back();
     return {std::move(offsets), std::move(sorted)};
@@ -60,6 +66,12 @@ class RecordIndexer {
  private:
   // The table slots of a batch are prefetched together.
   static constexpr size_t kBatchSize = 64;
+
+  // Consecutive entries of one user. Input that is sorted by user leaves most of runs_ untouched.
+  struct Run {
+    uint32_t user;
+    uint32_t start;
+  };
 
   struct HashedRecord : Record {
     uint64_t user_hash = 0;
@@ -85,14 +97,13 @@ class RecordIndexer {
     for (const HashedRecord& record : std::span(batch_).first(count)) {
       if (!record.is_same_user) {
         user_hash_ = record.user_hash;
-        user_ = users_.Insert(record.user, user_hash_);
+        runs_[run_count_++] = {users_.Insert(record.user, user_hash_), size_};
       }
       Role role = is_validation ? kValidationInput : kTraining;
       if (held_out_bound_ > 0 && !is_validation) {
         role = HashCounter(user_hash_, record.item_hash) >> 11 < held_out_bound_ ? kHeldOut : role;
       }
       const uint32_t item = items_.Insert(record.item, record.item_hash);
-      record_users_[size_] = user_;
       entries_[size_++] = {item << kRoleBits | role, record.value};
     }
   }
@@ -102,10 +113,10 @@ class RecordIndexer {
   const uint64_t held_out_bound_;  // Of a 53-bit pair hash.
   IdTable users_;
   IdTable items_;
-  Array<uint32_t> record_users_;
+  Array<Run> runs_;
   Array<ItemValue> entries_;
-  size_t size_ = 0;
-  uint32_t user_ = 0;
+  size_t run_count_ = 0;
+  uint32_t size_ = 0;
   uint64_t user_hash_ = 0;
   std::array<HashedRecord, kBatchSize> batch_;
 };
@@ -168,9 +179,10 @@ class PairMerger {
       while (end < entries.size() && entries[end].item == item) value += entries[end++].value;
       if (objective_ == Objective::kRatings) value /= static_cast<double>(end - first);
       if (!(std::abs(value) <= std::numeric_limits<float>::max())) {
-        throw Error(ErrorCode::kInvalidInput,
-                    "the values of user {:?} and item {:?} sum to {}, which is not a finite float32",
-                    group_.users[user].ToText(), group_.items[item >> kRoleBits].ToText(), value);
+        throw Error(
+            ErrorCode::kInvalidInput,
+            "the values of user {:?} and item {:?} sum to {}, which is not a finite float32",
+            group_.users[user].ToText(), group_.items[item >> kRoleBits].ToText(), value);
       }
       if ((item & kRoleMask) == kHeldOut && end < entries.size() && entries[end].item == item + 1) {
         ++group_.input_pair_count;

@@ -24,8 +24,8 @@ class RecordWriter {
   RecordWriter(Grid grid, bool is_validation, const Outbox& outbox);
 
   // `is_same_user` states that the previous call had the same user and stripe.
-  void Append(uint32_t stripe, const IdView& user, bool is_same_user, const IdView& item,
-              float value) {
+  [[gnu::always_inline]] void Append(uint32_t stripe, const IdView& user, bool is_same_user,
+                                     const IdView& item, float value) {
     Stream& stream = streams_[stripe];
     if (stream.record_count == 0) [[unlikely]] {
       stream.bytes.AppendUint32(0);

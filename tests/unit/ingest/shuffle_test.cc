@@ -1,0 +1,145 @@
+// The parts of the shuffle, at sizes and with inputs that a whole ingest cannot reach in a test.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <random>
+
+#include "ingest/grid_size.h"
+#include "ingest/memory_estimate.h"
+#include "ingest/shuffle/collective.h"
+#include "ingest/shuffle/stripe_builder.h"
+#include "ingest/shuffle/totals.h"
+
+namespace dsgd::shuffle {
+namespace {
+
+using proto::ingest::PacketHeader;
+
+TEST(GridSizeTest, GrowsWithSquareRootOfRatingCount) {
+  EXPECT_EQ(GetDefaultGridSize(1), 1);
+  EXPECT_EQ(GetDefaultGridSize(1024), 16);
+  EXPECT_EQ(GetDefaultGridSize(1'000'000), 16);
+  EXPECT_EQ(GetDefaultGridSize(100'000'000), 128);
+  EXPECT_EQ(GetDefaultGridSize(2'000'000'000), 576);
+  EXPECT_EQ(GetDefaultGridSize(25'000'000'000), 2048);
+  EXPECT_EQ(GetDefaultGridSize(UINT64_MAX), kMaxGridSize);
+}
+
+TEST(MemoryEstimateTest, CoversRatingsAndRowsOfLargeJob) {
+  const MemoryEstimate estimate =
+      EstimateWorkerMemory({25'000'000'000, 400'000'000, 60'000'000, 128, 2048, 64, 3});
+  const double replica_bytes = (25e9 * 8 + 460e6 * 256) / 64;
+  EXPECT_GT(estimate.training_bytes, 3 * replica_bytes);
+  EXPECT_LT(estimate.GetPeakBytes(), 1.3 * 3 * replica_bytes);
+}
+
+TEST(StripeLimitTest, RefusesIndicesThatDoNotFit) {
+  EXPECT_NO_THROW(CheckStripeUserCount((1 << 24) - 1));
+  EXPECT_THAT([] { CheckStripeUserCount(1 << 24); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("increase grid_size")));
+  EXPECT_THROW(CheckStripeRatingCount(uint64_t{1} << 32), Error);
+}
+
+TEST(IdTableTest, SeparatesIdsWithEqualHashes) {
+  IdTable table;
+  const std::vector<IdView> ids = {IdView::FromText("a"), IdView::FromText("b"),
+                                   IdView::FromSigned(-1), IdView::FromUnsigned(UINT64_MAX)};
+  for (int repeat = 0; repeat < 2; ++repeat) {
+    for (uint32_t index = 0; index < ids.size(); ++index)
+      EXPECT_EQ(table.Insert(ids[index], 7), index);
+  }
+  EXPECT_FALSE(table.Find(IdView::FromText("c"), 7));
+}
+
+TEST(IdTableTest, SortsCollidingIdsById) {
+  const IdView negative = IdView::FromSigned(-1);
+  const uint64_t key = MixBits(1);
+  const IdView colliding = IdView::FromUnsigned(negative.bits ^ ~key * 3 ^ key);
+  ASSERT_EQ(negative.ComputeHash(key), colliding.ComputeHash(key));
+  IdColumn ids;
+  ids.Append(negative);
+  ids.Append(colliding);
+  EXPECT_THAT(SortIds(ids, key), testing::ElementsAre(1, 0));
+}
+
+TEST(ItemListTest, SumsCountsBeyond32Bits) {
+  ByteWriter list;
+  list.AppendCountedId(IdView::FromUnsigned(5), 3'000'000'000);
+  list.AppendCountedId(IdView::FromText("hit"), 25'000'000'000);
+  EXPECT_THAT(MergeItemLists({list.GetBytes(), list.GetBytes()}, 1).counts,
+              testing::UnorderedElementsAre(6'000'000'000, 50'000'000'000));
+}
+
+TEST(PartitionTest, BalancesZipfCountsBeyond32Bits) {
+  constexpr uint32_t kGridSize = 256;
+  constexpr uint64_t kItemCount = 200'000;
+  const uint64_t key = GetHashKey(0, Side::kItems);
+  const auto get_count = [](uint64_t item) { return 20'000'000'000 / (item + 1); };
+  uint64_t training_count = 0;
+  for (uint64_t item = 0; item < kItemCount; ++item) training_count += get_count(item);
+  RowWeights weights;
+  for (uint64_t first = 0; first < 2; ++first) {
+    RowWeigher weigher(Side::kItems, kGridSize, training_count);
+    for (uint64_t item = first; item < kItemCount; item += 2) {
+      const IdView id = IdView::FromUnsigned(item);
+      weigher.AddRow(id, id.ComputeHash(key), get_count(item));
+    }
+    MergeRowWeights(weigher.Finish(), weights);
+  }
+  EXPECT_EQ(weights.max_rating_count(), get_count(0));
+  const Partition partition(weights, kGridSize, key, Partitioning::kBalanced);
+  std::vector<std::vector<uint64_t>> columns(kGridSize);
+  for (uint64_t item = 0; item < kItemCount; ++item) {
+    const IdView id = IdView::FromUnsigned(item);
+    columns[partition.GetPart(id, id.ComputeHash(key))].push_back(get_count(item));
+  }
+  for (const std::vector<uint64_t>& counts : columns) {
+    if (counts.size() == 1) continue;
+    EXPECT_LE(std::reduce(counts.begin(), counts.end()), training_count / kGridSize);
+  }
+}
+
+TEST(CollectiveTest, RejectsMalformedPackets) {
+  const auto receive = [](uint32_t sender, PacketHeader::Kind kind, uint32_t round,
+                          uint32_t destination, size_t attachment_count) {
+    PacketHeader header;
+    auto& entry = *header.add_entries();
+    entry.set_kind(kind);
+    entry.set_round(round);
+    entry.set_destination(destination);
+    Collective(3, 1, 4).Receive(
+        sender, {header.SerializeAsString(),
+                 std::vector(attachment_count, Buffer::CopyFrom(std::string(64, '\0')))});
+  };
+  EXPECT_NO_THROW(receive(0, PacketHeader::BUNDLE, 3, 1, 1));
+  EXPECT_THROW(receive(3, PacketHeader::BUNDLE, 3, 1, 1), Error);
+  EXPECT_THROW(receive(0, PacketHeader::BUNDLE, 4, 1, 1), Error);
+  EXPECT_THROW(receive(0, PacketHeader::BUNDLE, 3, 2, 1), Error);
+  EXPECT_THROW(receive(0, PacketHeader::BUNDLE, 3, 1, 2), Error);
+  EXPECT_THROW(receive(0, PacketHeader::KIND_UNSPECIFIED, 3, 1, 1), Error);
+  EXPECT_THROW(receive(2, PacketHeader::GLOBAL_TOTALS, 3, 1, 1), Error);
+  EXPECT_THROW(Collective(3, 1, 4).Receive(0, {"\xff\xff"}), Error);
+}
+
+// Random bytes are decoded as some ratings or rejected; a sanitizer build checks the reads.
+TEST(RatingGroupTest, SurvivesRandomRecords) {
+  std::mt19937 random(1);
+  int rejected_count = 0;
+  for (int attempt = 0; attempt < 3000; ++attempt) {
+    const size_t size = 4 + random() % 60;
+    std::string bytes(size + kPaddingBytes, '\0');
+    std::generate(bytes.begin() + 4, bytes.end(), std::ref(random));
+    bytes[0] = static_cast<char>(random() % 8);
+    try {
+      const RatingGroup group = BuildRatingGroup({Buffer::CopyFrom(bytes).Slice(0, size)}, {});
+      EXPECT_LE(group.training.entries.size() + group.validation.entries.size(), bytes[0] / 2);
+    } catch (const Error&) {
+      ++rejected_count;
+    }
+  }
+  EXPECT_GT(rejected_count, 0);
+}
+
+}  // namespace
+}  // namespace dsgd::shuffle
