@@ -1,0 +1,24 @@
+#include "client/cost_model.h"
+
+#include <gtest/gtest.h>
+
+#include "model/pass.h"
+
+namespace dsgd {
+namespace {
+
+double EstimateRowsPerWorker(uint64_t rating_count, uint64_t item_count, uint32_t worker_count) {
+  const JobSize size{rating_count, 1000, item_count, 128, 2000, worker_count, 1};
+  return EstimateCost({.size = size}).training_bytes_sent / worker_count / GetRowBytes({});
+}
+
+TEST(CostModelTest, TrafficIsBoundedByItemsAndByRatings) {
+  EXPECT_EQ(EstimateRowsPerWorker(1'000'000, 1000, 1), 0);
+  EXPECT_NEAR(EstimateRowsPerWorker(100'000'000, 1000, 8), 1000, 1);
+  const double sparse_rows = EstimateRowsPerWorker(25'000'000'000, 60'000'000, 500);
+  EXPECT_GT(sparse_rows, 60'000'000 / 500);
+  EXPECT_LT(sparse_rows, 25'000'000'000 / 500);
+}
+
+}  // namespace
+}  // namespace dsgd
