@@ -11,6 +11,8 @@
 #include "net/network.h"
 #include "worker/blob_service.h"
 #include "worker/coordinator_link.h"
+#include "worker/metered_executor.h"
+#include "worker/progress_event.h"
 
 namespace dsgd {
 
@@ -21,12 +23,20 @@ struct WorkerContext {
   CoordinatorLink& link;
   BlobService& blobs;
   AllowedRoots allowed_roots;
+  std::function<void(const ProgressEvent&)> on_progress;  // May be empty.
+  std::function<decltype(OpenInputSource)> open_input = OpenInputSource;
+  std::function<Duration()> get_cpu_time = GetProcessCpuTime;
 };
 
+// It runs on the event loop. The executor must have stopped before the worker is destroyed.
 class Worker {
  public:
   explicit Worker(WorkerContext context);
   ~Worker();
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
 };
 
 }  // namespace dsgd

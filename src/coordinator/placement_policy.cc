@@ -1,0 +1,128 @@
+#include "coordinator/placement_policy.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace dsgd {
+namespace {
+
+bool IsEqual(const Member& left, const Member& right) {
+  return left.node() == right.node() && left.stage() == right.stage() &&
+         left.since_generation() == right.since_generation();
+}
+
+bool IsMemberInSync(const Member& member) { return member.stage() == Member::IN_SYNC; }
+
+// Returns the members that still work, each moved to its next stage if it is ready for it. If none
+// of them is in sync, returns none and marks the segment in `plan`.
+std::vector<Member> AdvanceMembers(const PlacementInput& input, uint32_t segment,
+                                   PlacementPlan& plan) {
+  const auto& current = input.current.segments(segment).members();
+  std::vector<Member> members;
+  bool may_recover = false;
+  for (Member member : current) {
+    const NodeHealth health = input.health[member.node()];
+    const ReplicaContent content = input.get_content(segment, member);
+    const ReplicaContent required_content =
+        IsMemberInSync(member) ? ReplicaContent::kRows : ReplicaContent::kRatings;
+    if (health == NodeHealth::kGone ||
+        (member.stage() != Member::COPYING && content != ReplicaContent::kUnknown &&
+         content < required_content)) {
+      continue;
+    }
+    if (health == NodeHealth::kUnreachable) {
+      may_recover |= IsMemberInSync(member);
+      continue;
+    }
+    if (member.stage() == Member::JOINING && content == ReplicaContent::kRows) {
+      member.set_stage(Member::IN_SYNC);
+    } else if (member.stage() == Member::COPYING && content >= ReplicaContent::kRatings) {
+      member.set_stage(Member::JOINING);
+    } else if (!IsMemberInSync(member)) {
+      plan.has_waiting_member = true;
+    }
+    members.push_back(std::move(member));
+  }
+  if (std::ranges::any_of(members, IsMemberInSync)) {
+    plan.removes_failed_member |= std::cmp_less(members.size(), current.size());
+    return members;
+  }
+  (may_recover ? plan.has_unreachable_segment : plan.has_lost_segment) = true;
+  return {};
+}
+
+void ApplyTargets(const PlacementInput& input, const std::vector<uint32_t>& targets,
+                  std::vector<Member>& members) {
+  const auto get_rank = [&](const Member& member) -> size_t {
+    return std::ranges::find(targets, member.node()) - targets.begin();
+  };
+  for (const uint32_t node : targets) {
+    if (std::ranges::find(members, node, &Member::node) != members.end()) continue;
+    Member& member = members.emplace_back();
+    member.set_node(node);
+    member.set_since_generation(input.current.generation() + 1);
+  }
+  const bool are_targets_in_sync =
+      !targets.empty() && std::ranges::all_of(members, [&](const Member& member) {
+        return get_rank(member) == targets.size() || IsMemberInSync(member);
+      });
+  std::erase_if(members, [&](const Member& member) {
+    return get_rank(member) == targets.size() && (are_targets_in_sync || !IsMemberInSync(member));
+  });
+  std::ranges::stable_sort(members, {}, [&](const Member& member) {
+    return std::tuple(!IsMemberInSync(member), get_rank(member), input.health[member.node()]);
+  });
+}
+
+}  // namespace
+
+std::vector<std::vector<uint32_t>> ComputeTargets(std::span<const uint32_t> ring,
+                                                  std::span<const NodeHealth> health,
+                                                  uint32_t replica_count) {
+  const size_t size = ring.size();
+  std::vector<std::vector<uint32_t>> targets(size);
+  const auto is_healthy = [&](uint32_t node) { return health[node] == NodeHealth::kHealthy; };
+  const size_t healthy_count = std::ranges::count_if(ring, is_healthy);
+  if (healthy_count == 0) return targets;
+  const size_t target_count = std::min<size_t>(replica_count, healthy_count);
+  std::vector<size_t> loads(size);
+  const auto fill = [&](size_t max_distance, size_t max_load) {
+    for (size_t segment = 0; segment < size; ++segment) {
+      std::vector<uint32_t>& nodes = targets[segment];
+      for (size_t distance = 0; distance < max_distance && nodes.size() < target_count;
+           ++distance) {
+        const size_t position = (segment + size - distance) % size;
+        if (is_healthy(ring[position]) && loads[position] < max_load &&
+            std::ranges::find(nodes, ring[position]) == nodes.end()) {
+          nodes.push_back(ring[position]);
+          ++loads[position];
+        }
+      }
+    }
+  };
+  const size_t even_load = (size * target_count + healthy_count - 1) / healthy_count;
+  fill(target_count, size);
+  fill(size, even_load);
+  fill(size, even_load + 1);
+  fill(size, size);
+  return targets;
+}
+
+PlacementPlan PlanPlacement(const PlacementInput& input) {
+  PlacementPlan plan{.next = input.current};
+  plan.next.set_generation(input.current.generation() + 1);
+  const auto targets = ComputeTargets(input.ring, input.health, input.replica_count);
+  for (uint32_t segment = 0; segment < targets.size(); ++segment) {
+    std::vector<Member> members = AdvanceMembers(input, segment, plan);
+    if (members.empty()) continue;
+    ApplyTargets(input, targets[segment], members);
+    plan.has_unfinished_member |= !std::ranges::all_of(members, IsMemberInSync);
+    auto& planned = *plan.next.mutable_segments(segment)->mutable_members();
+    if (std::ranges::equal(members, planned, IsEqual)) continue;
+    planned.Assign(members.begin(), members.end());
+    plan.is_changed = true;
+  }
+  return plan;
+}
+
+}  // namespace dsgd

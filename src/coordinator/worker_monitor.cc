@@ -1,0 +1,170 @@
+#include "coordinator/worker_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace dsgd {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kFirstExclusion = 10s;  // It doubles with each repetition.
+constexpr Duration kMaxExclusion = 5min;
+constexpr double kSpeedWindowSeconds = 0.35;
+constexpr double kSlowSpeedRatio = 0.4;
+constexpr int kSlowWindowCount = 2;
+
+bool IsEqual(const proto::job::ReplicaStatus& left, const proto::job::ReplicaStatus& right) {
+  return left.segment() == right.segment() && left.has_ratings() == right.has_ratings() &&
+         left.has_rows() == right.has_rows();
+}
+
+WorkerMonitor::Node DescribeNode(const NodeRecord& record) {
+  WorkerMonitor::Node node;
+  node.set_name(record.identity.name);
+  node.set_address(record.identity.address);
+  node.set_incarnation(record.identity.incarnation);
+  return node;
+}
+
+}  // namespace
+
+WorkerMonitor::WorkerMonitor(EventLoop& loop, const Membership& membership)
+    : loop_(loop), membership_(membership) {}
+
+bool WorkerMonitor::RecordStatus(const NodeRecord& node, Status status) {
+  const auto [entry, is_first] = workers_.try_emplace(node.identity.name);
+  Observation& worker = entry->second;
+  const bool is_changed = is_first || status.ingest_state() != worker.status.ingest_state() ||
+                          !std::ranges::equal(status.replicas(), worker.status.replicas(), IsEqual);
+  std::map<uint32_t, TimePoint> stalled_since;
+  for (const uint32_t peer : status.stalled_nodes()) {
+    stalled_since[peer] = worker.stalled_since.try_emplace(peer, loop_.GetTime()).first->second;
+  }
+  worker.stalled_since = std::move(stalled_since);
+  worker.incarnation = node.identity.incarnation;
+  worker.status = std::move(status);
+  MeasureSpeed(worker, node.identity.thread_count);
+  return is_changed;
+}
+
+void WorkerMonitor::MeasureSpeed(Observation& worker, uint32_t thread_count) {
+  if (!worker.window_start) worker.window_start = worker.status;
+  const double elapsed = worker.status.elapsed_seconds() - worker.window_start->elapsed_seconds();
+  if (elapsed < kSpeedWindowSeconds) return;
+  const double task_seconds = worker.status.task_seconds() - worker.window_start->task_seconds();
+  const double cpu_seconds = worker.status.cpu_seconds() - worker.window_start->cpu_seconds();
+  const double busy_fraction = task_seconds / (elapsed * thread_count);
+  // A worker that hardly ran keeps its last speed.
+  if (busy_fraction > 0.02) worker.speed = thread_count * std::min(1.0, cpu_seconds / task_seconds);
+  worker.is_saturated = busy_fraction > 0.5;
+  worker.is_speed_new = true;
+  worker.window_start = worker.status;
+}
+
+const WorkerMonitor::Status* WorkerMonitor::FindStatus(const Node& node) const {
+  const auto worker = workers_.find(node.name());
+  if (worker == workers_.end() || worker->second.incarnation != node.incarnation()) return nullptr;
+  return &worker->second.status;
+}
+
+NodeHealth WorkerMonitor::GetHealth(const Node& node) const {
+  const auto entry = membership_.GetNodes().find(node.name());
+  if (entry == membership_.GetNodes().end()) return NodeHealth::kUnreachable;
+  const NodeRecord& record = entry->second;
+  if (record.identity.incarnation != node.incarnation()) return NodeHealth::kGone;
+  const auto exclusion = exclusions_.find(node.name());
+  if (!record.is_live ||
+      (exclusion != exclusions_.end() && loop_.GetTime() < exclusion->second.ends_at)) {
+    return NodeHealth::kUnreachable;
+  }
+  return record.IsEligible() && !IsSlow(node) ? NodeHealth::kHealthy : NodeHealth::kRetiring;
+}
+
+ReplicaContent WorkerMonitor::GetContent(const Node& node, uint32_t segment,
+                                         const Member& member) const {
+  const Status* status = FindStatus(node);
+  if (status == nullptr || status->generation() < member.since_generation()) {
+    return ReplicaContent::kUnknown;
+  }
+  for (const auto& replica : status->replicas()) {
+    if (replica.segment() != segment || !replica.has_ratings()) continue;
+    return replica.has_rows() ? ReplicaContent::kRows : ReplicaContent::kRatings;
+  }
+  return ReplicaContent::kNothing;
+}
+
+std::vector<WorkerMonitor::Node> WorkerMonitor::ListHealthyWorkers() const {
+  std::vector<const NodeRecord*> records;
+  for (const auto& [name, record] : membership_.GetNodes()) {
+    if (record.identity.role == NodeRole::kWorker &&
+        GetHealth(DescribeNode(record)) == NodeHealth::kHealthy) {
+      records.push_back(&record);
+    }
+  }
+  std::vector<Node> nodes;
+  for (const NodeRecord* record : OrderRing(std::move(records))) {
+    nodes.push_back(DescribeNode(*record));
+  }
+  return nodes;
+}
+
+void WorkerMonitor::DetectBrokenLinks(const Placement& placement) {
+  const TimePoint now = loop_.GetTime();
+  const auto is_reachable = [&](const Node& node) {
+    return GetHealth(node) <= NodeHealth::kRetiring;
+  };
+  // The node with the most broken links is excluded; of two, the one that does not answer.
+  std::map<std::string, int> scores;
+  bool is_overdue = false;
+  for (const Node& node : placement.nodes()) {
+    if (FindStatus(node) == nullptr || !is_reachable(node)) continue;
+    for (const auto& [index, since] : workers_.at(node.name()).stalled_since) {
+      if (std::cmp_greater_equal(index, placement.nodes_size())) continue;
+      const Node& peer = placement.nodes(index);
+      if (!is_reachable(peer)) continue;
+      is_overdue |= now - since > membership_.GetFailureTimeout();
+      scores[node.name()] += 2;
+      scores[peer.name()] += 3;
+    }
+  }
+  if (!is_overdue) return;
+  const std::string& name =
+      std::ranges::max_element(scores, {}, &decltype(scores)::value_type::second)->first;
+  Exclusion& exclusion = exclusions_[name];
+  exclusion.duration = std::clamp(2 * exclusion.duration, kFirstExclusion, kMaxExclusion);
+  exclusion.ends_at = now + exclusion.duration;
+  spdlog::warn("worker {} has a broken link to another worker and is excluded for {:.0f} s", name,
+               ToSeconds(exclusion.duration));
+}
+
+void WorkerMonitor::DetectStragglers(uint32_t replica_count) {
+  std::vector<double> speeds;
+  for (const auto& [name, worker] : workers_) {
+    if (worker.speed && !slow_incarnations_.contains(worker.incarnation)) {
+      speeds.push_back(*worker.speed);
+    }
+  }
+  // Retiring a worker must not reduce the number of replicas, or cascade on an overloaded host.
+  if (speeds.size() <= std::max(replica_count, 2U) ||
+      slow_incarnations_.size() > speeds.size() / 10) {
+    return;
+  }
+  std::ranges::nth_element(speeds, speeds.begin() + speeds.size() / 2);
+  const double median = speeds[speeds.size() / 2];
+  for (auto& [name, worker] : workers_) {
+    if (!std::exchange(worker.is_speed_new, false)) continue;
+    const bool is_slow = worker.is_saturated && worker.speed < kSlowSpeedRatio * median;
+    worker.slow_window_count = is_slow ? worker.slow_window_count + 1 : 0;
+    if (worker.slow_window_count >= kSlowWindowCount &&
+        slow_incarnations_.insert(worker.incarnation).second) {
+      spdlog::warn("worker {} gets {:.2f} cores against a median of {:.2f} and is being replaced",
+                   name, *worker.speed, median);
+      return;
+    }
+  }
+}
+
+}  // namespace dsgd

@@ -1,0 +1,50 @@
+#include "worker/metered_executor.h"
+
+#include <ctime>
+#include <mutex>
+#include <utility>
+
+namespace dsgd {
+
+Duration GetProcessCpuTime() {
+  timespec time{};
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+// Integrates the number of running tasks over time.
+class MeteredExecutor::Meter {
+ public:
+  explicit Meter(EventLoop& clock) : clock_(clock) {}
+
+  // Returns the integral up to now.
+  Duration AddRunningTasks(int count) {
+    const std::lock_guard lock(mutex_);
+    const TimePoint now = clock_.GetTime();
+    task_time_ += (now - std::exchange(updated_at_, now)) * running_count_;
+    running_count_ += count;
+    return task_time_;
+  }
+
+ private:
+  EventLoop& clock_;
+  std::mutex mutex_;
+  TimePoint updated_at_;
+  Duration task_time_{};
+  int running_count_ = 0;
+};
+
+MeteredExecutor::MeteredExecutor(Executor& executor, EventLoop& clock)
+    : executor_(executor), meter_(std::make_shared<Meter>(clock)) {}
+
+void MeteredExecutor::Submit(std::function<void()> task) {
+  executor_.Submit([meter = meter_, task = std::move(task)] {
+    meter->AddRunningTasks(1);
+    task();
+    meter->AddRunningTasks(-1);
+  });
+}
+
+Duration MeteredExecutor::GetTaskTime() const { return meter_->AddRunningTasks(0); }
+
+}  // namespace dsgd

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/event_loop.h"
+#include "base/executor.h"
+
+namespace dsgd {
+
+// Returns the CPU time that this process has used.
+Duration GetProcessCpuTime();
+
+// Forwards tasks and measures their wall time. Compared with CPU time, it shows a throttled worker.
+class MeteredExecutor : public Executor {
+ public:
+  MeteredExecutor(Executor& executor, EventLoop& clock);
+
+  void Submit(std::function<void()> task) override;
+  size_t GetThreadCount() const override { return executor_.GetThreadCount(); }
+
+  // Returns the wall time in tasks so far, running ones included, summed over threads.
+  Duration GetTaskTime() const;
+
+ private:
+  class Meter;
+
+  Executor& executor_;
+  std::shared_ptr<Meter> meter_;
+};
+
+}  // namespace dsgd

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+namespace dsgd {
+
+// A replica has finished blocks. Traces of these events let a test count repeated sub-epochs.
+struct ProgressEvent {
+  std::string_view job_id;
+  uint64_t run_term = 0;  // With run_sequence, names the attempt.
+  uint64_t run_sequence = 0;
+  uint64_t generation = 0;
+  uint32_t segment = 0;
+  bool is_owner = false;
+  uint32_t pass = 0;
+  std::span<const uint32_t> finished_steps;  // For each stripe of the segment.
+};
+
+}  // namespace dsgd

@@ -1,0 +1,107 @@
+#include "worker/worker.h"
+
+#include <spdlog/spdlog.h>
+
+#include <deque>
+#include <utility>
+
+#include "base/proto.h"
+#include "worker/worker_run.h"
+
+namespace dsgd {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A run that a new session's coordinator does not confirm within this time belongs to a job that
+// ended while this worker was unreachable.
+constexpr Duration kConfirmationTimeout = 10s;
+constexpr std::array kPeerChannels = {Channel::kIngest, Channel::kTraining, Channel::kRepair};
+
+}  // namespace
+
+// Starts and ends runs, and delivers each message to the run that it belongs to.
+class Worker::State {
+ public:
+  explicit State(WorkerContext context)
+      : context_(std::move(context)), executor_(context_.executor, context_.loop) {
+    context_.link.SetHandler(Topic::kJob,
+                             {[this] { AwaitConfirmation(); },
+                              [this](const Packet& packet) { ReceiveCommand(packet); }});
+    for (const Channel channel : kPeerChannels) {
+      context_.network.SetReceiver(channel, [this](const Address&, Packet packet) {
+        ReceiveFromPeer(
+            {ParseProto<proto::job::PeerMessage>(packet.header), std::move(packet.attachments)});
+      });
+    }
+  }
+
+  ~State() {
+    context_.link.SetHandler(Topic::kJob, {});
+    for (const Channel channel : kPeerChannels) context_.network.SetReceiver(channel, {});
+  }
+
+ private:
+  void AwaitConfirmation() {
+    confirmation_scope_.CancelAll();
+    context_.loop.PostAfter(kConfirmationTimeout, confirmation_scope_.Bind([this] {
+      if (!context_.link.HasLease()) return AwaitConfirmation();
+      run_.reset();
+      early_batches_.clear();
+    }));
+  }
+
+  void ReceiveCommand(const Packet& packet) {
+    const auto command = ParseProto<proto::job::Command>(packet.header);
+    const Buffer body = packet.attachments.empty() ? Buffer() : packet.attachments.front();
+    const auto order = GetRunOrder(command.run());
+    if (order < run_order_) return;
+    if (command.kind() == proto::job::Command::START) {
+      StartRun(command.run(), ParseProto<proto::job::RunDefinition>(body.AsText()));
+    } else if (command.kind() == proto::job::Command::RELEASE) {
+      run_.reset();
+      AdvanceRunOrder(order);
+    } else if (run_ && order == run_order_) {
+      run_->ReceiveCommand(command, body);
+    }
+  }
+
+  void StartRun(const proto::job::RunId& id, proto::job::RunDefinition definition) {
+    confirmation_scope_.CancelAll();
+    if (GetRunOrder(id) == run_order_) {
+      if (run_) return run_->ResendReports();
+      definition.clear_ingest_nodes();  // This worker's part of the shuffle cannot be repeated.
+    }
+    spdlog::info("starting job {}", definition.job_id());
+    run_.reset();
+    run_ = std::make_unique<WorkerRun>(context_, executor_, id, std::move(definition));
+    AdvanceRunOrder(GetRunOrder(id));
+  }
+
+  void AdvanceRunOrder(std::pair<uint64_t, uint64_t> order) {
+    run_order_ = order;
+    for (PeerBatch& batch : std::exchange(early_batches_, {})) ReceiveFromPeer(std::move(batch));
+  }
+
+  void ReceiveFromPeer(PeerBatch batch) {
+    const auto order = GetRunOrder(batch.message.run());
+    if (order > run_order_) {
+      early_batches_.push_back(std::move(batch));
+    } else if (run_ && order == run_order_) {
+      run_->ReceiveFromPeer(std::move(batch));
+    }
+  }
+
+  const WorkerContext context_;
+  MeteredExecutor executor_;
+  std::pair<uint64_t, uint64_t> run_order_;  // Of the newest run that was started or released.
+  std::unique_ptr<WorkerRun> run_;
+  std::deque<PeerBatch> early_batches_;  // Of runs whose start is still on its way.
+  CallbackScope confirmation_scope_;
+};
+
+Worker::Worker(WorkerContext context) : state_(std::make_unique<State>(std::move(context))) {}
+
+Worker::~Worker() = default;
+
+}  // namespace dsgd
