@@ -11,6 +11,7 @@
 #include <fstream>
 
 #include "node/json_log.h"
+#include "worker/metered_executor.h"
 
 namespace dsgd {
 namespace {
@@ -95,12 +96,6 @@ uint64_t GetResidentBytes() {
   uint64_t resident_pages = 0;
   std::ifstream("/proc/self/statm") >> total_pages >> resident_pages;
   return resident_pages * sysconf(_SC_PAGESIZE);
-}
-
-Duration GetProcessCpuTime() {
-  timespec time{};
-  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
 std::filesystem::path GetExecutablePath() {

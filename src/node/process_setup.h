@@ -26,7 +26,6 @@ uint64_t GetHostMemoryBytes(const std::filesystem::path& cgroup_file = "/proc/se
                             const std::filesystem::path& cgroup_root = "/sys/fs/cgroup");
 
 uint64_t GetResidentBytes();
-Duration GetProcessCpuTime();
 std::filesystem::path GetExecutablePath();
 
 }  // namespace dsgd

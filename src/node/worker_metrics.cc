@@ -6,6 +6,7 @@
 #include <prometheus/text_serializer.h>
 
 #include "node/process_setup.h"
+#include "worker/metered_executor.h"
 
 namespace dsgd {
 namespace {
