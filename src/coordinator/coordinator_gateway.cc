@@ -9,7 +9,6 @@ namespace dsgd {
 namespace {
 
 constexpr Duration kReplyTimeout = std::chrono::seconds(10);
-constexpr Duration kStopCheckInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -50,12 +49,8 @@ Json CoordinatorGateway::WaitForReply(std::function<void(Coordinator::Reply)> st
   loop_.Post(scope_.Bind([start = std::move(start), promise = std::move(promise)] {
     start([promise](CoordinatorResult result) { promise->set_value(std::move(result)); });
   }));
-  const TimePoint deadline = loop_.GetTime() + wait + kReplyTimeout;
-  while (future.wait_for(kStopCheckInterval) != std::future_status::ready) {
-    if (is_stopped_) throw Error(ErrorCode::kUnavailable, "this node is stopping");
-    if (loop_.GetTime() > deadline) {
-      throw Error(ErrorCode::kUnavailable, "the meta store did not answer in time");
-    }
+  if (future.wait_for(wait + kReplyTimeout) != std::future_status::ready) {
+    throw Error(ErrorCode::kUnavailable, "the meta store did not answer in time");
   }
   try {
     CoordinatorResult result = future.get();

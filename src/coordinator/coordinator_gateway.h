@@ -1,7 +1,6 @@
 // Lets HTTP threads call the Coordinator of the current term, which lives on the event loop.
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -29,16 +28,12 @@ class CoordinatorGateway {
   // Returns the result of `compute`, which runs on the loop, whether or not this node leads.
   Json CallOnLoop(std::function<Json()> compute);
 
-  // Makes current and future calls throw kUnavailable. Thread-safe.
-  void Stop() { is_stopped_ = true; }
-
  private:
   Json WaitForReply(std::function<void(Coordinator::Reply)> start, Duration wait);
 
   EventLoop& loop_;
   std::unique_ptr<Coordinator> coordinator_;
   std::optional<Error> start_error_;
-  std::atomic<bool> is_stopped_ = false;
   CallbackScope scope_;
 };
 

@@ -107,6 +107,4 @@ void CoordinatorService::RegisterRoutes(HttpServer& server) {
                   [this](const HttpRequest& request) { return state_->ServeStatusPage(request); });
 }
 
-void CoordinatorService::StopRequests() { state_->gateway.Stop(); }
-
 }  // namespace dsgd

@@ -27,8 +27,8 @@ struct CoordinatorServiceContext {
   AllowedRoots allowed_roots;  // A job with an input outside them is refused.
 };
 
-// Lives as long as the process. Create and destroy it on the loop, or while the loop is not
-// running. Destroy it after StopRequests and the end of the HTTP server.
+// Lives as long as the process; it must outlive the HTTP server's threads. Create it on the loop,
+// or before the loop runs.
 class CoordinatorService {
  public:
   explicit CoordinatorService(CoordinatorServiceContext context);
@@ -38,9 +38,6 @@ class CoordinatorService {
 
   // Call it before the server starts.
   void RegisterRoutes(HttpServer& server);
-
-  // Ends long polls and refuses further requests, so that the server stops quickly. Thread-safe.
-  void StopRequests();
 
  private:
   class State;
