@@ -4,7 +4,6 @@ import json
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-
 from support.local_cluster import wait_until
 
 SMALL_JOB = {
