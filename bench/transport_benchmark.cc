@@ -1,12 +1,15 @@
 // Measures TcpNetwork between two event loops over loopback, with and without TLS.
 // Usage: transport_benchmark [--benchmark_repetitions=3]
 #include <benchmark/benchmark.h>
+#include <linux/filter.h>
 #include <malloc.h>
+#include <netinet/in.h>
 
 #include <atomic>
 #include <cstring>
 #include <thread>
 
+#include "net/address.h"
 #include "net/tcp_network.h"
 
 namespace dsgd {
@@ -143,6 +146,43 @@ void MeasureConnections(benchmark::State& state) {
   state.counters["heap_bytes"] = 1.0 * (mallinfo().uordblks - heap_bytes) / connection_count;
 }
 
+// Makes the kernel drop or accept every IP packet for this process's sockets on `port`.
+void SetPacketLoss(uint16_t port, bool is_lost) {
+  sock_filter verdict = BPF_STMT(BPF_RET | BPF_K, is_lost ? 0 : UINT32_MAX);
+  const sock_fprog program{1, &verdict};
+  for (int descriptor = 0; descriptor < 256; ++descriptor) {
+    sockaddr_in address{};
+    socklen_t size = sizeof(address);
+    if (getsockname(descriptor, reinterpret_cast<sockaddr*>(&address), &size) == 0 &&
+        address.sin_family == AF_INET && ntohs(address.sin_port) == port) {
+      setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof(program));
+    }
+  }
+}
+
+// The time from the end of a partition until a packet that was sent at its start is delivered.
+void MeasurePartitionRecovery(benchmark::State& state) {
+  NodePair nodes(/*is_encrypted=*/true);
+  const uint16_t port = HostPort::Parse(nodes.receiver.GetLocalAddress()).port;
+  for ([[maybe_unused]] auto iteration : state) {
+    nodes.Transfer({}, 1, 1);
+    SetPacketLoss(port, true);
+    const std::chrono::milliseconds duration(state.range(0));
+    const TimePoint heal_time = nodes.sender_loop.GetTime() + duration;
+    nodes.sender_loop.PostAfter(duration, [port] { SetPacketLoss(port, false); });
+    nodes.Transfer({}, 1, 1);
+    state.SetIterationTime(ToSeconds(nodes.sender_loop.GetTime() - heal_time));
+  }
+}
+
+BENCHMARK(MeasurePartitionRecovery)
+    ->ArgName("partition_ms")
+    ->Arg(700)
+    ->Arg(3650)
+    ->Arg(7000)
+    ->Iterations(1)
+    ->Unit(benchmark::kMillisecond)
+    ->UseManualTime();
 BENCHMARK(MeasureThroughput)
     ->ArgNames({"tls", "bytes"})
     ->ArgsProduct({{0, 1}, {64, 16 << 10, 1 << 20, 256 << 20}})

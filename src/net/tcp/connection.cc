@@ -167,8 +167,14 @@ void Connection::WaitUntilWritable() {
 
 void Connection::HandleWritable() {
   is_write_scheduled_ = false;
-  if (!backlog_.empty()) SendOrBuffer(std::exchange(backlog_, {}));
-  if (!backlog_.empty() || !std::exchange(is_write_requested_, false)) return;
+  if (!backlog_.empty()) {
+    backlog_offset_ +=
+        Send(std::array{ToRange(std::string_view(backlog_).substr(backlog_offset_))});
+    if (backlog_offset_ < backlog_.size()) return;
+    std::string().swap(backlog_);
+    backlog_offset_ = 0;
+  }
+  if (!std::exchange(is_write_requested_, false)) return;
   if (handlers_.on_writable()) RequestWrite();
 }
 

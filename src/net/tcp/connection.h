@@ -75,7 +75,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   asio::ip::tcp::socket socket_;
   OpenSslPointer<SSL> tls_;
   Handlers handlers_;
-  std::string backlog_;  // Accepted bytes that the socket has not taken yet.
+  std::string backlog_;  // Accepted bytes; the socket has taken those before `backlog_offset_`.
+  size_t backlog_offset_ = 0;
   bool is_secured_ = false;
   bool is_drained_ = false;  // The last read was short, so the next one would block.
   bool is_write_requested_ = false;

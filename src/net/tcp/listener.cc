@@ -15,8 +15,8 @@ using asio::ip::tcp;
 // Shorter pieces are read many at a time through a shared buffer, and then copied.
 constexpr size_t kMinDirectReadBytes = 8 << 10;
 constexpr size_t kReadBufferBytes = 32 << 10;
-constexpr size_t kMaxDirectReadBytes = 256 << 10;
-constexpr size_t kBytesPerTurn = 512 << 10;
+constexpr size_t kMaxDirectReadBytes = 1 << 20;
+constexpr size_t kBytesPerTurn = 1 << 20;
 constexpr Duration kTimePerTurn = 1ms;
 
 constexpr Duration kAcknowledgementDelay = 20ms;

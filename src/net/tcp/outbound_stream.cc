@@ -12,7 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 using asio::ip::tcp;
 
-constexpr size_t kWriteBytes = 256 << 10;
+constexpr size_t kWriteBytes = 1 << 20;
 
 // While the peer's kernel does not answer, a new dial starts at this interval: the kernel's own
 // exponential backoff would notice a healed partition only after seconds. Earlier dials stay open,
