@@ -9,7 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psutil
 import pytest
-
 from support.local_cluster import has_exited, run_dsgd, wait_until
 
 ONE_META_NODE = ("--meta-nodes", 1)

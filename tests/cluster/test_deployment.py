@@ -10,7 +10,6 @@ import subprocess
 
 import psutil
 import pytest
-
 from support.local_cluster import DSGD_BINARY, REPOSITORY, run_dsgd, run_dsgd_json, wait_until
 
 
