@@ -6,13 +6,16 @@ JOBS ?= $(shell nproc)
 BUILD_DIRECTORY ?= build/release
 CMAKE_OPTIONS ?=
 
-.PHONY: build bundle environment configure test lint format
+.PHONY: build bundle demo environment configure test lint format
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target dsgd
 
 bundle: build
 	scripts/create-bundle $(BUILD_DIRECTORY) dist
+
+demo: build
+	@scripts/demo $(BUILD_DIRECTORY)/dsgd build/demo
 
 environment:
 	@scripts/create-environment
