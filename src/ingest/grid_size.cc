@@ -11,8 +11,8 @@ namespace dsgd {
 namespace {
 
 constexpr double kBlockRatings = 6000;
-// Coarse steps let an estimated row count predict the grid size, which saves a second shuffle.
-constexpr uint32_t kGridSizeStep = 16;
+constexpr uint32_t kMinGridSize = 16;
+constexpr uint64_t kStepsPerOctave = 8;
 
 // The leading terms of the expected maximum. It avoids std::log, whose bits vary between machines.
 double EstimatePoissonMaximum(double mean, uint64_t sample_count) {
@@ -24,8 +24,12 @@ double EstimatePoissonMaximum(double mean, uint64_t sample_count) {
 
 uint32_t GetDefaultGridSize(uint64_t rating_count) {
   const auto count = static_cast<double>(rating_count);
-  const double minimum = std::clamp<double>(std::sqrt(count) / 2, 1, kGridSizeStep);
-  const double size = std::round(std::sqrt(count / kBlockRatings) / kGridSizeStep) * kGridSizeStep;
+  const double minimum = std::clamp<double>(std::sqrt(count) / 2, 1, kMinGridSize);
+  const double ideal = std::sqrt(count / kBlockRatings);
+  // Coarse steps let an estimated row count predict the grid size, which saves a second shuffle.
+  const double step = std::max<uint64_t>(
+      kMinGridSize, std::bit_floor(static_cast<uint64_t>(ideal)) / kStepsPerOctave);
+  const double size = std::round(ideal / step) * step;
   return static_cast<uint32_t>(std::clamp<double>(size, minimum, kMaxGridSize));
 }
 

@@ -5,7 +5,7 @@
 
 namespace dsgd {
 
-// Returns the default grid size for `rating_count` distinct pairs: the multiple of 16 that gives
+// Returns the default grid size for `rating_count` distinct pairs: a multiple of 16 that gives
 // blocks of about 6,000 ratings, and less than 16 only below 1,024 ratings.
 uint32_t GetDefaultGridSize(uint64_t rating_count);
 

@@ -128,12 +128,17 @@ void Collective::SendMessage(uint32_t peer, Message message) {
   if (peer == worker_index_) return HandleMessage(peer, std::move(message));
   undelivered_bytes_ += message.bytes.size();
   peers_[peer].queue.push_back(std::move(message));
+  queued_peers_.insert(peer);
 }
 
 std::vector<Collective::Transmission> Collective::TakeTransmissions() {
   std::vector<Transmission> transmissions;
-  for (auto& [index, peer] : peers_) {
-    if (peer.queue.empty() || peer.in_flight_bytes >= kPeerWindowBytes) continue;
+  for (const uint32_t index : std::exchange(queued_peers_, {})) {
+    Peer& peer = peers_[index];
+    if (peer.in_flight_bytes >= kPeerWindowBytes) {
+      queued_peers_.insert(index);
+      continue;
+    }
     Transmission& transmission = transmissions.emplace_back(Transmission{.peer = index});
     PacketHeader header;
     for (Message& message : std::exchange(peer.queue, {})) {

@@ -88,6 +88,7 @@ class Collective {
   uint32_t source_count_ = 0;  // The workers for which this one is a relay, itself included.
   std::vector<Round> rounds_;
   std::map<uint32_t, Peer> peers_;
+  std::set<uint32_t> queued_peers_;
   uint64_t undelivered_bytes_ = 0;
 };
 

@@ -73,13 +73,6 @@ class PartLoads {
     return true;
   }
 
-  // An empty part also takes a row that exceeds the capacity.
-  bool TryAddRow(uint32_t part, uint64_t cost) {
-    if (loads_[part] > 0) return TryAdd(part, cost);
-    loads_[part] = cost;
-    return true;
-  }
-
   uint32_t AddToLightest(uint64_t cost) {
     // TryAdd leaves outdated entries, which are too low.
     while (true) {
@@ -184,10 +177,8 @@ Partition::Partition(const RowWeights& weights, uint32_t grid_size, uint64_t has
       ComputeFillLevel(heavy_rows, std::reduce(costs.begin(), costs.end()), grid_size);
   PartLoads loads(grid_size, level + level / kBucketsPerPart);
   for (const HeavyRow& row : heavy_rows) {
-    const uint32_t own_part = ReduceToRange(row.hash, grid_size);
     heavy_ids_.Insert(row.id, row.hash);
-    heavy_parts_.push_back(loads.TryAddRow(own_part, row.cost) ? own_part
-                                                               : loads.AddToLightest(row.cost));
+    heavy_parts_.push_back(loads.AddToLightest(row.cost));
   }
   for (const uint32_t bucket : FillOwnParts(costs, loads)) {
     bucket_parts_[bucket] = loads.AddToLightest(costs[bucket]);

@@ -40,9 +40,9 @@ class RowWeigher {
 // Adds the weights of other rows to `total`.
 void MergeRowWeights(const RowWeights& weights, RowWeights& total);
 
-// A function from id to part. Heavy rows are assigned one by one, and the others by hash bucket.
-// Either stays in the part ReduceToRange(hash, grid_size) unless that is full, so few users move
-// after the first shuffle.
+// A function from id to part. Heavy rows go to the lightest part, by descending cost. The others
+// are assigned by hash bucket, and a bucket stays in the part ReduceToRange(hash, grid_size) unless
+// that is full, so few users move after the first shuffle.
 class Partition {
  public:
   // `weights` covers all rows; the order in which they were merged has no effect.
