@@ -84,8 +84,10 @@ void AddJobMetrics(Registry& registry, const Json& job) {
     const prometheus::Labels worker_labels = {{"node", worker.at("name")}};
     AddGauge(registry, "worker_progress", "The worker's progress through the current pass.",
              worker_labels, worker.at("progress"));
-    AddGauge(registry, "worker_waiting_seconds", "Time the worker waited for others in the job.",
+    AddGauge(registry, "worker_waiting_seconds", "Idle time of the worker's average thread.",
              worker_labels, worker.at("waiting_seconds"));
+    AddGauge(registry, "worker_is_slow", "1 if the worker is a straggler.", worker_labels,
+             worker.at("is_slow") ? 1 : 0);
   }
 }
 

@@ -133,34 +133,27 @@ std::string RenderCurves(const Json& history) {
   return html;
 }
 
-// The other workers wait for a straggler, so it is the one that waits far less than they do.
 std::string RenderWorkers(const Json& workers, double training_seconds) {
   if (workers.empty()) return "";
-  std::vector<double> waits;
-  for (const Json& worker : workers) waits.push_back(worker.at("waiting_seconds"));
-  std::ranges::sort(waits);
-  const double median_wait = waits[waits.size() / 2];
-  const bool is_wait_significant = median_wait > std::max(1.0, 0.25 * training_seconds);
   std::vector<std::string> stragglers;
   std::string rows;
   for (const Json& worker : workers) {
     const double wait = worker.at("waiting_seconds");
     const double progress = worker.at("progress");
-    const bool is_straggler = is_wait_significant && wait < median_wait / 2;
+    const bool is_straggler = worker.at("is_slow");
     if (is_straggler) stragglers.push_back(EscapeHtml(worker.at("name")));
-    rows += RenderRow({EscapeHtml(worker.at("name")), EscapeHtml(worker.at("segments")),
-                       RenderBar(progress, fmt::format("{:.0f}%", 100 * progress)),
-                       RenderBar(wait / std::max(waits.back(), training_seconds + 1e-9),
-                                 fmt::format("{:.1f} s", wait))},
-                      is_straggler ? "straggler" : "");
+    rows += RenderRow(
+        {EscapeHtml(worker.at("name")), EscapeHtml(worker.at("segments")),
+         RenderBar(progress, fmt::format("{:.0f}%", 100 * progress)),
+         RenderBar(wait / std::max(training_seconds, 1e-9), fmt::format("{:.1f} s", wait))},
+        is_straggler ? "straggler" : "");
   }
   const std::string alert =
-      stragglers.empty()
-          ? ""
-          : fmt::format("<p class=\"alert\">The other workers are waiting for {}.</p>",
-                        fmt::join(stragglers, ", "));
+      stragglers.empty() ? ""
+                         : fmt::format("<p class=\"alert\">Slower than the other workers: {}.</p>",
+                                       fmt::join(stragglers, ", "));
   return "<h2>Workers</h2>" + alert +
-         RenderTable("workers", {"Worker", "Segments", "Progress", "Waiting for others"}, rows);
+         RenderTable("workers", {"Worker", "Segments", "Progress", "Waiting"}, rows);
 }
 
 std::string RenderJob(const Json& job) {

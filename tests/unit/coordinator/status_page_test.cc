@@ -17,20 +17,20 @@ ClusterOverview MakeOverview() {
       "seconds": {"ingest": 1, "train": 10, "commit": 0, "total": 11}, "validation": {"rmse": 0.5},
       "history": [{"epoch": 1, "training_loss": 2.0, "validation": {"rmse": 0.5}},
                   {"epoch": 2, "training_loss": 1.0, "validation": {"rmse": 0.5}}],
-      "workers": [{"name": "a", "segments": 1, "progress": 0.5, "waiting_seconds": 7.5},
-                  {"name": "b", "segments": 1, "progress": 0.4, "waiting_seconds": 0.5},
-                  {"name": "c", "segments": 1, "progress": 0.5, "waiting_seconds": 7.0}]})");
+      "workers": [
+        {"name": "a", "segments": [0], "progress": 0.5, "waiting_seconds": 7.5, "is_slow": false},
+        {"name": "b", "segments": [1], "progress": 0.4, "waiting_seconds": 0.5, "is_slow": true}]})");
   const Json cluster = Json::parse(R"({"term": 4, "under_replicated": 2, "nodes": [
       {"name": "a\"<b>\n", "role": "worker", "state": "faulty", "fault": "<script>",
        "is_leader": false, "failure_domain": "&", "threads": 1, "blob_count": 3}]})");
   return {cluster, Json::array(), Json::array({job}), job};
 }
 
-TEST(StatusPageTest, NamesTheWorkerThatOthersWaitFor) {
+TEST(StatusPageTest, NamesASlowWorker) {
   ClusterOverview overview = MakeOverview();
-  EXPECT_THAT(RenderStatusPage(overview), HasSubstr("waiting for b."));
-  overview.job["workers"][1]["waiting_seconds"] = 6.0;
-  EXPECT_THAT(RenderStatusPage(overview), Not(HasSubstr("waiting for ")));
+  EXPECT_THAT(RenderStatusPage(overview), HasSubstr("other workers: b."));
+  overview.job["workers"][1]["is_slow"] = false;
+  EXPECT_THAT(RenderStatusPage(overview), Not(HasSubstr("other workers")));
 }
 
 TEST(StatusPageTest, EscapesTextAndDrawsAFlatCurve) {
