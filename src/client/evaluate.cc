@@ -103,11 +103,11 @@ class Evaluation {
   uint64_t VisitKnownRows(const InputSplit& split, const Visitor& visit) const {
     uint64_t unknown_count = 0;
     source_->ReadSplit(split, [&](const RatingBatch& batch) {
+      const std::vector<uint32_t> users = users_.FindRows(batch.users);
+      const std::vector<uint32_t> items = items_.FindRows(batch.items);
       for (size_t row = 0; row < batch.values.size(); ++row) {
-        const auto user = users_.FindRow(batch.users[row]);
-        const auto item = items_.FindRow(batch.items[row]);
-        if (user && item) {
-          visit(Pair{*user, *item}, batch.values[row]);
+        if (users[row] != FactorTable::kNoRow && items[row] != FactorTable::kNoRow) {
+          visit(Pair{users[row], items[row]}, batch.values[row]);
         } else {
           ++unknown_count;
         }
@@ -179,16 +179,19 @@ class Evaluation {
   void ReadTrainingRows() {
     std::mutex mutex;
     std::vector<uint64_t> row_counts(items_.size());
-    RunParallelFor(executor_, splits_.size(), [&](size_t split) {
-      if (splits_[split].is_validation) return;
+    std::atomic<size_t> next_split = 0;
+    RunParallelFor(executor_, std::min(executor_.GetThreadCount(), splits_.size()), [&](size_t) {
       std::vector<Pair> ranked_pairs;
-      absl::flat_hash_map<uint32_t, uint64_t> split_counts;  // Hit items would contend otherwise.
-      VisitKnownRows(splits_[split], [&](Pair pair, float) {
-        ++split_counts[pair.item];
-        if (ranked_indices_[pair.user] != kNotRanked) ranked_pairs.push_back(pair);
-      });
+      std::vector<uint64_t> thread_counts(items_.size());  // Hit items would contend otherwise.
+      for (size_t split = next_split++; split < splits_.size(); split = next_split++) {
+        if (splits_[split].is_validation) continue;
+        VisitKnownRows(splits_[split], [&](Pair pair, float) {
+          ++thread_counts[pair.item];
+          if (ranked_indices_[pair.user] != kNotRanked) ranked_pairs.push_back(pair);
+        });
+      }
       const std::lock_guard lock(mutex);
-      for (const auto& [item, count] : split_counts) row_counts[item] += count;
+      std::ranges::transform(row_counts, thread_counts, row_counts.begin(), std::plus());
       AddItems(ranked_pairs, &RankedUser::training_items);
     });
     for (uint32_t item = 0; item < items_.size(); ++item) {

@@ -7,6 +7,11 @@
 #include "base/error.h"
 
 namespace dsgd {
+namespace {
+
+constexpr size_t kPrefetchDistance = 16;
+
+}  // namespace
 
 FactorTable::FactorTable(const FactorSource& model, Side side, Executor& executor) {
   const ModelInfo info = ModelInfo::Parse(model.GetMetadata());
@@ -15,7 +20,7 @@ FactorTable::FactorTable(const FactorSource& model, Side side, Executor& executo
   rank_ = info.rank;
   const uint64_t byte_count = row_count * rank_ * sizeof(float);
   const uint64_t memory_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
-  if (row_count > UINT32_MAX || byte_count > memory_bytes) {
+  if (row_count >= kNoRow || byte_count > memory_bytes) {
     throw Error(ErrorCode::kResourceExhausted,
                 "not enough memory: {} rows need {} bytes, and this machine has {}", row_count,
                 byte_count, memory_bytes);
@@ -44,6 +49,21 @@ FactorTable::FactorTable(const FactorSource& model, Side side, Executor& executo
     const IdView id = ids_[row];
     (id.kind == IdKind::kUnsigned ? unsigned_rows_[id.bits] : other_rows_[id]) = row;
   }
+}
+
+std::vector<uint32_t> FactorTable::FindRows(const IdColumn& ids) const {
+  const auto find_row = [](const auto& rows, const auto& key) {
+    const auto entry = rows.find(key);
+    return entry != rows.end() ? entry->second : kNoRow;
+  };
+  std::vector<uint32_t> rows(ids.size());
+  for (size_t index = 0; index < ids.size(); ++index) {
+    unsigned_rows_.prefetch(ids[std::min(index + kPrefetchDistance, ids.size() - 1)].bits);
+    const IdView id = ids[index];
+    rows[index] = id.kind == IdKind::kUnsigned ? find_row(unsigned_rows_, id.bits)
+                                               : find_row(other_rows_, id);
+  }
+  return rows;
 }
 
 }  // namespace dsgd

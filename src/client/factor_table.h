@@ -4,7 +4,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
-#include <optional>
 #include <span>
 
 #include "base/executor.h"
@@ -15,6 +14,8 @@ namespace dsgd {
 // The order of the rows is unspecified.
 class FactorTable {
  public:
+  static constexpr uint32_t kNoRow = UINT32_MAX;
+
   FactorTable(const FactorSource& model, Side side, Executor& executor);
   FactorTable(const FactorTable&) = delete;
   FactorTable& operator=(const FactorTable&) = delete;
@@ -26,21 +27,13 @@ class FactorTable {
     return features_.AsSpan<float>().subspan(row * rank_, rank_);
   }
 
-  std::optional<uint32_t> FindRow(IdView id) const {
-    if (id.kind == IdKind::kUnsigned) return FindIn(unsigned_rows_, id.bits);
-    return FindIn(other_rows_, id);
-  }
+  // Returns the row of each id, or kNoRow.
+  std::vector<uint32_t> FindRows(const IdColumn& ids) const;
 
  private:
   struct IdHash {
     size_t operator()(IdView id) const { return id.ComputeHash(MixBits(1)); }
   };
-
-  template <typename Map>
-  static std::optional<uint32_t> FindIn(const Map& rows, const typename Map::key_type& key) {
-    const auto entry = rows.find(key);
-    return entry != rows.end() ? std::optional(entry->second) : std::nullopt;
-  }
 
   size_t rank_;
   IdColumn ids_;
