@@ -62,8 +62,8 @@ void RunTrial(bool is_pause, bool is_raft_leader, Samples& samples) {
   DSGD_CHECK(cluster.GetLostKeys().empty());
 }
 
-void RunWithoutFaults(int seconds) {
-  LocalMetaCluster cluster(kNodeCount);
+void RunWithoutFaults(int seconds, const std::string& etcd_binary) {
+  LocalMetaCluster cluster(kNodeCount, etcd_binary);
   cluster.StartAll();
   std::this_thread::sleep_for(std::chrono::seconds(seconds));
   fmt::print("{} s without faults: {} terms, {} writes (10 ms apart)\n", seconds,
@@ -76,9 +76,11 @@ void RunWithoutFaults(int seconds) {
 int main(int argc, char** argv) try {
   int trial_count = 10;
   int steady_seconds = 10;
+  std::string etcd_binary = DSGD_ETCD_BINARY;
   CLI::App app("Measures coordinator failover");
   app.add_option("--trials", trial_count, "Trials of each fault");
   app.add_option("--steady-seconds", steady_seconds, "Duration of the run without faults");
+  app.add_option("--steady-etcd", etcd_binary, "etcd for that run, or a wrapper that slows it");
   CLI11_PARSE(app, argc, argv);
   spdlog::set_level(spdlog::level::err);
 
@@ -91,7 +93,7 @@ int main(int argc, char** argv) try {
     fmt::print("{:34} median {:.2f} s, worst {:.2f} s, {} trials\n", name,
                seconds[seconds.size() / 2], seconds.back(), seconds.size());
   }
-  dsgd::RunWithoutFaults(steady_seconds);
+  dsgd::RunWithoutFaults(steady_seconds, etcd_binary);
 } catch (const std::exception& error) {
   spdlog::error("{}", error.what());
   return 1;

@@ -37,7 +37,10 @@ Election::Election(EventLoop& loop, TransactionClient& client, ClusterKeys keys,
 }
 
 void Election::PollHeartbeat() {
-  request_ = client_.Execute(MakeTransaction({}, {MakeGet(keys_.leader), MakeGet(keys_.heartbeat)}),
+  // A stale read costs no disk write, and is enough while it shows progress.
+  const bool is_overdue = loop_.GetTime() - heartbeat_time_ > GetElectionTimeout() / 2;
+  const std::vector<Json> gets = {MakeGet(keys_.leader), MakeGet(keys_.heartbeat)};
+  request_ = client_.Execute(is_overdue ? MakeTransaction({}, gets) : MakeStaleRead(gets),
                              [this, start_time = loop_.GetTime()](const Json& response) {
                                HandlePoll(response, loop_.GetTime() - start_time);
                              });
@@ -72,7 +75,7 @@ void Election::Campaign() {
                        MakePut(keys_.sequence, "0"), get_leader},
                       {get_leader}),
       [this, candidate](const Json& response) {
-        const EtcdEntry leader = GetEntry(response, response.at("responses").size() - 1);
+        const EtcdEntry leader = GetEntry(response, HasSucceeded(response) ? 3 : 0);
         if (leader.value == candidate) return StartTerm(leader.revision);
         PollHeartbeat();
       });

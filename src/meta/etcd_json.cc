@@ -9,6 +9,8 @@
 namespace dsgd {
 namespace {
 
+constexpr std::string_view kUnusedKey = "/dsgd/unused";
+
 std::string DecodeBytes(const Json& object, const char* field) {
   std::string bytes;
   DSGD_CHECK(absl::Base64Unescape(object.value(field, ""), &bytes), "field {}", field);
@@ -61,9 +63,15 @@ Json MakeDelete(const KeyRange& range) { return {{"request_delete_range", Encode
 
 Json MakeTransaction(std::vector<Json> comparisons, std::vector<Json> on_success,
                      std::vector<Json> on_failure) {
+  on_failure.push_back(MakeDelete(kUnusedKey));
   return {{"compare", std::move(comparisons)},
           {"success", std::move(on_success)},
           {"failure", std::move(on_failure)}};
+}
+
+Json MakeStaleRead(std::vector<Json> gets) {
+  for (Json& get : gets) get.at("request_range")["serializable"] = true;
+  return {{"success", std::move(gets)}};
 }
 
 uint64_t GetInteger(const Json& object, const char* field) {

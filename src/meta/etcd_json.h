@@ -36,10 +36,13 @@ Json MakePut(std::string_view key, std::string_view value);
 Json MakeDelete(std::string_view key);
 Json MakeDelete(const KeyRange& range);
 
-// Executes `on_success` if all `comparisons` hold, and `on_failure` otherwise. etcd answers a
-// transaction without any operation from local state, which may be stale.
+// Executes `on_success` if all `comparisons` hold, and `on_failure` otherwise. It goes through the
+// raft log even if it only reads: etcd 3.4 drops a linearizable read that reaches a new raft leader
+// too early, and the member then serves no such read for six seconds.
 Json MakeTransaction(std::vector<Json> comparisons, std::vector<Json> on_success,
                      std::vector<Json> on_failure = {});
+// Executes `gets` on one member's state, which may be stale.
+Json MakeStaleRead(std::vector<Json> gets);
 
 uint64_t GetInteger(const Json& object, const char* field);
 bool HasSucceeded(const Json& response);

@@ -36,8 +36,8 @@ void MembershipReconciler::Reconcile() {
   const bool has_stopped_node =
       std::ranges::count(get_reports_(), NodeReport::STOPPED, &NodeReport::phase) > 0;
   if (!has_stopped_node && loop_.GetTime() < next_audit_time_) return ReconcileAfter(kStepInterval);
-  // A member lists its local state, which is current once it has served a linearizable read.
-  request_ = client_.Execute(MakeTransaction({}, {MakeGet("/")}), [this](const Json&) {
+  // A member lists its local state, which is current once it has applied a new transaction.
+  request_ = client_.Execute(MakeTransaction({}, {}), [this](const Json&) {
     endpoint_ = client_.GetPreferredEndpoint();
     ListMembers();
   });

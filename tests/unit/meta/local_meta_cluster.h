@@ -33,7 +33,8 @@ inline void WaitUntil(const std::string& description, const std::function<bool()
 
 class LocalMetaCluster {
  public:
-  explicit LocalMetaCluster(size_t node_count) : nodes_(node_count) {
+  explicit LocalMetaCluster(size_t node_count, const std::string& etcd_binary = DSGD_ETCD_BINARY)
+      : nodes_(node_count) {
     // A loopback address of its own keeps other programs from taking the ports of a stopped node.
     std::random_device random;
     config_.listen_host =
@@ -44,7 +45,7 @@ class LocalMetaCluster {
     config_.tls = TlsFiles::InDirectory(directory_);
     config_.tls.Write(
         {authority.certificate_pem, IssueCertificate(authority, "meta", {config_.listen_host})});
-    config_.etcd_binary = DSGD_ETCD_BINARY;
+    config_.etcd_binary = etcd_binary;
     const std::vector<uint16_t> ports = FindFreePorts(3 * node_count);
     for (size_t index = 0; index < node_count; ++index) {
       config_.nodes.push_back({fmt::format("meta-{}", index),
