@@ -78,3 +78,13 @@ def test_only_the_leader_serves_the_api_and_cluster_metrics(shared_cluster):
     lines = cluster.request(leader, "/metrics")[1].decode().splitlines()
     assert 'dsgd_nodes{role="worker",state="live"} 3' in lines
     assert 'dsgd_model_version{model="scraped"} 1' in lines
+
+
+def test_an_input_outside_the_allowed_roots_is_refused_before_it_is_queued(start_cluster, tmp_path):
+    root = tmp_path / "allowed"
+    root.mkdir()
+    cluster = start_cluster(1, "--allowed-root", root)
+    request = SMALL_JOB | {"input": {"inputs": [f"{root}/../ratings.csv"]}}
+    assert cluster.request(cluster.get_leader(), "/v1/jobs", request)[0] == 403
+    assert cluster.run_json("job", "list") == []
+    assert cluster.request(cluster.get_leader(), "/v1/jobs", SMALL_JOB)[0] == 200
