@@ -71,7 +71,6 @@ target_compile_definitions(dsgd PRIVATE DSGD_VERSION="${PROJECT_VERSION}")
 target_link_libraries(dsgd PRIVATE dsgd_cli)
 # A meta node runs the etcd that is beside its own executable.
 file(CREATE_LINK ${CMAKE_PREFIX_PATH}/bin/etcd ${PROJECT_BINARY_DIR}/etcd SYMBOLIC)
-target_link_options(dsgd PRIVATE LINKER:--warn-unresolved-symbols)  # TEMPORARY until Worker and JobRun link
 
 dsgd_add_test(simulation_test ${PROJECT_SOURCE_DIR}/tests/simulation dsgd_coordinator)
 

@@ -7,7 +7,7 @@
 #include "base/event_loop.h"
 
 namespace asio {
-class io_context;
+class io_context;  // NOLINT(readability-identifier-naming)
 }
 
 namespace dsgd {

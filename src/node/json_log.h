@@ -4,7 +4,7 @@
 #include <string>
 
 namespace spdlog {
-class formatter;
+class formatter;  // NOLINT(readability-identifier-naming)
 }
 
 namespace dsgd {

@@ -132,6 +132,15 @@ def test_a_partitioned_worker_is_dead_until_the_partition_heals(start_cluster, r
     wait_until(lambda: set(get_states(cluster).values()) == {"live"}, "all nodes")
 
 
+def test_a_partitioned_leader_is_replaced_and_rejoins(start_cluster):
+    cluster = start_cluster(1, "--meta-nodes", 3, use_proxies=True)
+    leader = cluster.get_leader()
+    cluster.partition([leader])
+    wait_until(lambda: cluster.get_leader() != leader, "another leader", timeout=40)
+    cluster.heal()
+    wait_until(lambda: set(get_states(cluster).values()) == {"live"}, "all nodes")
+
+
 def test_every_port_is_on_loopback_and_requires_credentials(shared_cluster):
     for process in list_processes(shared_cluster):
         listeners = [c for c in process.net_connections() if c.status == psutil.CONN_LISTEN]

@@ -5,16 +5,28 @@ import json
 import re
 import shlex
 import shutil
-import socket
 import subprocess
 
 import psutil
 import pytest
-from support.local_cluster import DSGD_BINARY, REPOSITORY, run_dsgd, run_dsgd_json, wait_until
+from support.local_cluster import (
+    DSGD_BINARY,
+    REPOSITORY,
+    LocalCluster,
+    run_dsgd,
+    run_dsgd_json,
+    wait_until,
+)
 
 
 def run_init(directory, *arguments, **options):
     return run_dsgd_json("cluster", "init", "--directory", directory, *arguments, **options)
+
+
+def choose_base_port(directory):
+    """Returns the first of enough free ports for one meta node and one worker."""
+    options = ["--directory", directory, "--meta-nodes", 1, "--workers", 1, "--configure-only"]
+    return run_dsgd_json("cluster", "start", *options)["nodes"][0]["address"].split(":")[1]
 
 
 def get_unit_command(bundle_directory, config_directory):
@@ -57,13 +69,31 @@ def test_init_refuses_bad_options_and_writes_nothing(tmp_path, arguments, messag
     assert not (tmp_path / "config").exists()
 
 
+def test_a_cluster_runs_on_an_external_etcd(start_cluster, tmp_path):
+    provider = start_cluster(1, "--meta-nodes", 1)
+    etcd_port = provider.read_config("meta-0")["meta_nodes"][0]["etcd_client_port"]
+    files = provider.get_config_path("meta-0").parent
+    run_init(
+        tmp_path / "admin",
+        *("--meta", "127.0.0.1", "--worker", "127.0.0.1"),
+        *("--base-port", choose_base_port(tmp_path / "ports")),
+        *("--allowed-root", tmp_path / "input", "--data-directory", tmp_path / "data"),
+        *("--etcd-endpoint", f"https://127.0.0.1:{etcd_port}", "--etcd-ca", files / "ca.pem"),
+        *("--etcd-certificate", files / "certificate.pem", "--etcd-key", files / "key.pem"),
+    )
+    with LocalCluster(tmp_path / "admin", 1) as cluster:
+        assert cluster.get_leader() == "meta-0"
+        assert cluster.get_process("meta-0").children() == []
+        result = cluster.run("submit", tmp_path / "other", "--model", "m", expected_exit_code=1)
+        assert "allowed" in result.stderr
+
+
 def test_the_moved_bundle_runs_initialized_nodes_with_an_empty_environment(tmp_path):
     script = REPOSITORY / "scripts/create-bundle"
     subprocess.run([script, DSGD_BINARY.parent, tmp_path], check=True)
     subprocess.run(["tar", "xf", *tmp_path.glob("dsgd-*.tar.gz")], cwd=tmp_path, check=True)
     bundle = next(tmp_path.glob("dsgd-*/")).rename(tmp_path / "moved")
-    with socket.create_server(("127.0.0.2", 0)) as listener:
-        base_port = min(listener.getsockname()[1], 65000)
+    base_port = choose_base_port(tmp_path / "ports")
     run_init(
         tmp_path / "admin",
         *("--meta", "127.0.0.2@r1", "--worker", "127.0.0.3@r2", "--base-port", base_port),

@@ -208,8 +208,8 @@ class LocalCluster:
         """Cuts the nodes of `side` off from `other_side`, by default from all other nodes.
 
         With `one_way`, only what `side` sends is held back. Partitions add up until `heal`. Clients
-        still reach every node. etcd's own traffic cannot be proxied, so if `side` is cut off from
-        all other nodes, its etcd members are paused instead.
+        still reach every node. Traffic between etcd members cannot be proxied, so if `side` is cut
+        off from all other nodes, its etcd members are paused instead.
         """
         if other_side is None:
             other_side = [name for name in self.list_nodes() if name not in side]
@@ -233,7 +233,13 @@ class LocalCluster:
                 for target, address in addresses.items()
                 if target != source
             }
-            self.update_config(source, dial_addresses=dial_addresses)
+            meta_nodes = self.read_config(source)["meta_nodes"]
+            for target in meta_nodes:
+                if source.startswith("meta") and target["name"] != source:
+                    etcd_address = f"127.0.0.1:{target['etcd_client_port']}"
+                    proxy_address = self.proxy.add_route(source, target["name"], etcd_address)
+                    target["etcd_client_port"] = int(proxy_address.split(":")[1])
+            self.update_config(source, dial_addresses=dial_addresses, meta_nodes=meta_nodes)
         self._is_routed = True
 
 

@@ -43,7 +43,7 @@ template <typename T>
 T FromBytes(std::string_view bytes) {
   DSGD_CHECK(bytes.size() == sizeof(T));
   T value;
-  std::memcpy(&value, bytes.data(), sizeof(T));
+  std::memcpy(&value, bytes.data(), bytes.size());
   return value;
 }
 

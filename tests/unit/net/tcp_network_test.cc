@@ -157,7 +157,8 @@ TEST_P(TcpNetworkTest, ResumesAfterResetsAndCorruption) {
 TEST_P(TcpNetworkTest, ResumesInsideAPacket) {
   size_t byte_count = 0;
   proxy_->filter = [&](bool, std::span<char> bytes) {
-    if ((byte_count += bytes.size()) < (2 << 20)) return Action::kForward;
+    byte_count += bytes.size();
+    if (byte_count < (2 << 20)) return Action::kForward;
     byte_count = 0;
     return Action::kClose;
   };
