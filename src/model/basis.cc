@@ -13,20 +13,18 @@ namespace {
 
 using PaddedMatrix = google::protobuf::RepeatedField<float>;
 
-// The Gramians are an epoch old when they are used; averaging damps the resulting oscillation.
-constexpr double kPreviousGramianWeight = 0.3;
 // The ridge keeps Gramians invertible when there are fewer rows than dimensions.
 constexpr double kRelativeRidge = 1e-4;
-constexpr double kMinRidge = 1e-6;
+constexpr double kMinRidge = 1e-3;
 
 // Returns the averaged Gramian with its ridge. The previous one is diag(previous_spectrum).
 Matrix ReadGramian(size_t rank, std::span<const int64_t> triangle,
-                   std::span<const double> previous_spectrum) {
+                   std::span<const double> previous_spectrum, double previous_weight) {
   if (triangle.size() != rank * (rank + 1) / 2) {
     throw Error(ErrorCode::kCorruption, "Gramian of {} values does not match rank {}",
                 triangle.size(), rank);
   }
-  const double weight = previous_spectrum.empty() ? 1 : 1 - kPreviousGramianWeight;
+  const double weight = previous_spectrum.empty() ? 1 : 1 - previous_weight;
   Matrix gramian(rank);
   double trace = 0;
   for (size_t row = 0, index = 0; row < rank; ++row) {
@@ -34,7 +32,7 @@ Matrix ReadGramian(size_t rank, std::span<const int64_t> triangle,
       gramian[row][column] = gramian[column][row] = weight * FromFixedPoint(triangle[index++]);
     }
     if (!previous_spectrum.empty()) {
-      gramian[row][row] += kPreviousGramianWeight * previous_spectrum[row];
+      gramian[row][row] += previous_weight * previous_spectrum[row];
     }
     trace += gramian[row][row];
   }
@@ -59,7 +57,7 @@ Matrix ReadAccumulatedBasis(const RowLayout& layout, const proto::model::WarmSta
 
 // Returns the square roots of `values`, which rounding errors may have made negative.
 std::vector<double> ComputeRoots(std::vector<double> values) {
-  for (double& value : values) value = std::sqrt(std::max(value, kMinRidge * kMinRidge));
+  for (double& value : values) value = std::sqrt(std::max(value, 1e-12));
   return values;
 }
 
@@ -142,10 +140,12 @@ void TransformRows(const RowLayout& layout, std::span<const float> transform, Bu
 // With the user Gramian C C^T and C^T (item Gramian) C = X S^2 X^T, the user transform is
 // C^-T X S^(1/2) and the item transform is C X S^(-1/2). Both Gramians become S.
 void PlanBasisChange(const RowLayout& layout, const proto::model::Statistics& statistics,
-                     proto::model::Schedule& schedule) {
+                     double previous_weight, proto::model::Schedule& schedule) {
   const Matrix factor = FactorCholesky(
-      ReadGramian(layout.rank, statistics.user_gramian(), schedule.spectrum()), kMinRidge);
-  const Matrix items = ReadGramian(layout.rank, statistics.item_gramian(), schedule.spectrum());
+      ReadGramian(layout.rank, statistics.user_gramian(), schedule.spectrum(), previous_weight),
+      kMinRidge);
+  const Matrix items =
+      ReadGramian(layout.rank, statistics.item_gramian(), schedule.spectrum(), previous_weight);
   const Matrix transposed_factor = Transpose(factor);
   const auto [squares, vectors] = DecomposeSymmetric(
       Multiply(transposed_factor, Transpose(Multiply(transposed_factor, items))));

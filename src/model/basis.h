@@ -20,9 +20,10 @@ std::vector<int64_t> SumGramian(const RowLayout& layout, const Buffer& rows,
 // Multiplies each row's factors by `transform`, which is padded_rank x padded_rank.
 void TransformRows(const RowLayout& layout, std::span<const float> transform, Buffer& rows);
 
-// Sets the transforms and the spectrum of `schedule` from the Gramians in `statistics`.
+// Sets the transforms and the spectrum of `schedule` from the Gramians in `statistics`, averaged
+// with the previous Gramians, which have the weight `previous_weight`.
 void PlanBasisChange(const RowLayout& layout, const proto::model::Statistics& statistics,
-                     proto::model::Schedule& schedule);
+                     double previous_weight, proto::model::Schedule& schedule);
 
 // Adds the user transform of `schedule` to the accumulated basis of its warm start.
 void RecordBasisChange(const RowLayout& layout, proto::model::Schedule& schedule);

@@ -2,29 +2,49 @@
 
 #include <algorithm>
 #include <cmath>
-#include <limits>
+#include <numeric>
 
 #include "model/row.h"
 
 namespace dsgd {
 namespace {
 
-#define T(name, value) (value)
+double ComputeFourthRoot(double value) { return std::sqrt(std::sqrt(value)); }
 
+// Small data can afford many small steps, which generalize slightly better.
 uint32_t GetDefaultEpochs(Objective objective, const DatasetSummary& summary, bool is_warm_start) {
-  const bool is_large = summary.training_count >= 10'000'000;
-  const uint32_t epochs =
-      objective == Objective::kPlays ? (is_large ? 12 : 20) : (is_large ? 8 : 20);
+  const double million_ratings = std::max(static_cast<double>(summary.training_count), 1.0) / 1e6;
+  const double ratings_epochs = std::clamp(20 / ComputeFourthRoot(million_ratings), 6.0, 32.0);
+  const auto epochs = static_cast<uint32_t>(
+      objective == Objective::kPlays ? std::min(2 * ratings_epochs, 40.0) : ratings_epochs);
   return is_warm_start ? (epochs + 2) / 3 : epochs;
 }
 
 // Returns the root mean squared error of the latest epoch, in normalized units.
 double EstimateNoise(const proto::model::Schedule& schedule, double value_scale) {
-  if (!schedule.history().empty()) return std::sqrt(schedule.history().rbegin()->training_loss());
+  if (!schedule.history().empty()) {
+    return std::min(std::sqrt(schedule.history().rbegin()->training_loss()), 1.0);
+  }
   if (schedule.has_warm_start()) {
     return std::min(std::sqrt(schedule.warm_start().squared_error()) / value_scale, 1.0);
   }
-  return T("noise0", 0.5);
+  return 0.55;
+}
+
+// Returns each dimension's factor on the regularization: 1 for a typical strong dimension, and up
+// to about 4 for a weak one, which would mostly fit noise.
+std::vector<float> ComputeRatingsPenalties(std::span<const double> spectrum, uint32_t rank,
+                                           double regularization) {
+  constexpr double kOffset = 0.3;
+  std::vector<float> penalties(PadToLanes(rank), static_cast<float>(regularization));
+  const double sum = std::accumulate(spectrum.begin(), spectrum.end(), 0.0);
+  const double squares =
+      std::inner_product(spectrum.begin(), spectrum.end(), spectrum.begin(), 0.0);
+  for (size_t k = 0; k < spectrum.size(); ++k) {
+    penalties[k] = static_cast<float>(regularization * (1 + kOffset) /
+                                      (spectrum[k] * sum / squares + kOffset));
+  }
+  return penalties;
 }
 
 }  // namespace
@@ -43,20 +63,20 @@ TrainingOptions ResolveOptions(TrainingOptions options, const DatasetSummary& su
   options.grid_size = summary.grid_size;
   options.epochs =
       options.epochs.value_or(GetDefaultEpochs(options.objective, summary, is_warm_start));
-  options.learning_rate = options.learning_rate.value_or(is_plays ? 0.3 : 0.3);
-  options.regularization = options.regularization.value_or(is_plays ? 0.5 : 1.0);
+  options.learning_rate = options.learning_rate.value_or(is_plays ? 0.5 : 1.3);
+  options.regularization = options.regularization.value_or(is_plays ? 0.55 : 0.9);
   return options;
 }
 
 double GetUnobservedWeight(const DatasetSummary& summary) {
   const double pair_count =
       static_cast<double>(summary.user_count) * static_cast<double>(summary.item_count);
-  return T("alpha", 15) * static_cast<double>(summary.training_count) / std::max(pair_count, 1.0);
+  return 22 * static_cast<double>(summary.training_count) / std::max(pair_count, 1.0);
 }
 
 InitialValues GetInitialValues(Objective objective) {
-  if (objective == Objective::kPlays) return {T("norm", 0.3F), T("h0", 0.3F), 0, T("wf", 0.1F), 0};
-  return {T("norm", 0.1F), T("h0", 0.1F), T("b0", 2.F), T("wf", 0.1F), T("wb", 1.F)};
+  if (objective == Objective::kPlays) return {0.3F, 0.3F, 0, 0.1F, 0};
+  return {0.1F, 0.3F, 20.F, 0.5F, 1.F};
 }
 
 EpochParameters::EpochParameters(const TrainingOptions& options, const DatasetSummary& summary,
@@ -64,24 +84,50 @@ EpochParameters::EpochParameters(const TrainingOptions& options, const DatasetSu
   const TrainingOptions resolved = ResolveOptions(options, summary, schedule.has_warm_start());
   kernel_.objective = options.objective;
   kernel_.rank = options.rank;
-  const double progress = static_cast<double>(schedule.history_size()) / *resolved.epochs;
-  const double learning_rate = *resolved.learning_rate * (1 - T("decay", 0.5) * progress);
-  kernel_.user_learning_rate = static_cast<float>(learning_rate);
-  kernel_.item_learning_rate = static_cast<float>(learning_rate * T("item", 1));
   if (options.objective == Objective::kRatings) {
-    const ValueScale scale = GetValueScale(options.objective, summary);
-    const double noise = EstimateNoise(schedule, scale.value_scale);
-    kernel_.value_offset = scale.global_bias;
-    kernel_.value_multiplier = 1 / scale.value_scale;
-    kernel_.regularization = static_cast<float>(*resolved.regularization * noise);
-    kernel_.bias_regularization = static_cast<float>(T("lb", 5) * noise * noise);
-    return;
+    PlanRatingsEpoch(resolved, summary, schedule);
+  } else {
+    PlanPlaysEpoch(resolved, summary, schedule);
   }
+  kernel_.user_penalties = user_penalties_.data();
+  kernel_.item_penalties = item_penalties_.data();
+}
+
+void EpochParameters::PlanRatingsEpoch(const TrainingOptions& options,
+                                       const DatasetSummary& summary,
+                                       const proto::model::Schedule& schedule) {
+  double horizon = *options.epochs;
+  double progress = schedule.history_size() / horizon;
+  if (schedule.has_warm_start()) {
+    // A warm start repeats the last third of the default schedule.
+    horizon = GetDefaultEpochs(options.objective, summary, false);
+    progress = (2 + progress) / 3;
+  }
+  const ValueScale scale = GetValueScale(options.objective, summary);
+  kernel_.value_offset = scale.global_bias;
+  kernel_.value_multiplier = 1 / scale.value_scale;
+  const double noise = EstimateNoise(schedule, scale.value_scale);
+  const double decay = progress == 0 ? 0.6 : 1 - 0.35 * progress;
+  kernel_.learning_rate =
+      static_cast<float>(*options.learning_rate * decay * ComputeFourthRoot(noise * 8 / horizon));
+  // Stopping early also regularizes, so a longer schedule needs a stronger penalty.
+  const double ramp = std::sqrt(std::min<double>(horizon, 20) / 8) * (0.75 + 0.55 * progress);
+  const double regularization = *options.regularization * ramp * noise * std::sqrt(noise);
+  kernel_.regularization = static_cast<float>(regularization);
+  kernel_.bias_regularization = static_cast<float>(3.5 * noise * noise);
+  user_penalties_ = ComputeRatingsPenalties(schedule.spectrum(), options.rank, regularization);
+  item_penalties_ = user_penalties_;
+}
+
+void EpochParameters::PlanPlaysEpoch(const TrainingOptions& options, const DatasetSummary& summary,
+                                     const proto::model::Schedule& schedule) {
+  const double progress = static_cast<double>(schedule.history_size()) / *options.epochs;
+  kernel_.learning_rate = static_cast<float>(*options.learning_rate * (1 - 0.35 * progress));
   // If every play count is 0, every pair has the weight 1.
   const bool has_plays = summary.value_mean > 1e-30;
   kernel_.value_offset = has_plays ? 0 : -1;
   kernel_.value_multiplier = has_plays ? static_cast<float>(1 / summary.value_mean) : 1;
-  kernel_.regularization = static_cast<float>(*resolved.regularization);
+  kernel_.regularization = static_cast<float>(*options.regularization);
   const double alpha = GetUnobservedWeight(summary);
   for (const double value : schedule.spectrum()) {
     user_penalties_.push_back(static_cast<float>(alpha * value / summary.mean_sqrt_user_ratings));
@@ -89,8 +135,6 @@ EpochParameters::EpochParameters(const TrainingOptions& options, const DatasetSu
   }
   user_penalties_.resize(PadToLanes(options.rank));
   item_penalties_.resize(PadToLanes(options.rank));
-  kernel_.user_penalties = user_penalties_.data();
-  kernel_.item_penalties = item_penalties_.data();
 }
 
 }  // namespace dsgd

@@ -47,6 +47,12 @@ class EpochParameters {
   const KernelParameters& GetKernelParameters() const { return kernel_; }
 
  private:
+  // `options` are resolved.
+  void PlanRatingsEpoch(const TrainingOptions& options, const DatasetSummary& summary,
+                        const proto::model::Schedule& schedule);
+  void PlanPlaysEpoch(const TrainingOptions& options, const DatasetSummary& summary,
+                      const proto::model::Schedule& schedule);
+
   KernelParameters kernel_;
   std::vector<float> user_penalties_;
   std::vector<float> item_penalties_;

@@ -17,7 +17,7 @@ namespace dsgd::HWY_NAMESPACE {
 namespace {
 
 constexpr size_t kCacheLineBytes = 64;
-constexpr size_t kPrefetchDistance = 12;  // In block entries.
+constexpr size_t kPrefetchDistance = 2 * kWindowSize;  // In block entries.
 
 // Whether `entry` is a further rating of the item of the entry before it.
 HWY_INLINE bool ContinuesRun(const BlockEntry& entry) {
@@ -76,37 +76,34 @@ class BlockTrainer {
     const size_t row_bytes = GetLayout().row_bytes;
     RowPrefetcher prefetcher(block, user_rows_, item_rows_, row_bytes);
     BlockLoss loss;
+    Window window;
+    Slot slots[kWindowSize + 1];
     size_t item_index = 0;
-    const BlockEntry* const end = block.data() + block.size();
-    for (const BlockEntry* entry = block.data(); entry != end;) {
-      if (entry->GetUser() == BlockEntry::kJumpUser) {
-        item_index = entry++->item;
-        prefetcher.Advance();
+    size_t run_size = 0;  // The ratings of slots[0] in earlier windows, if its run continues.
+    while (!block.empty()) {
+      const size_t slot_count =
+          ReadWindow(block, run_size > 0, item_index, window, slots, prefetcher);
+      for (size_t slot = run_size > 0 ? 1 : 0; slot < slot_count; ++slot) {
+        LoadRow(slots[slot].row, slots[slot].item);
+      }
+      for (size_t slot = 0; slot < slot_count; ++slot) BeginBatch(slots[slot]);
+      TrainUsers(window, slots, prefetcher);
+      UpdateItems({slots, slot_count}, loss);
+      if (block.empty() || !ContinuesRun(block.front())) {
+        run_size = 0;
         continue;
       }
-      item_index += entry->GetItemDelta();
-      std::byte* item_row = item_rows_ + item_index * row_bytes;
-      Row item;
-      LoadRow(item_row, item);
-      const BlockEntry* const run_start = entry;
-      do {
-        Gradient gradient;
-        entry = TrainUsers(entry, entry + std::min<size_t>(end - entry, kSmallBatchSize), item,
-                           prefetcher, gradient);
-        UpdateItem(gradient, item, loss);
-      } while (entry != end && ContinuesRun(*entry) &&
-               static_cast<size_t>(entry - run_start) < kSmallBatchLimit);
-      if (entry != end && ContinuesRun(*entry)) [[unlikely]] {
-        // The copies keep the addresses of the hot variables from escaping.
-        Row item_copy;
-        CopyRow(item, item_copy);
-        const BlockEntry* const run_end = std::find_if_not(entry, end, ContinuesRun);
-        loss = BlockTrainer(*this).TrainLargeBatches({entry, run_end}, item_copy, loss, executor);
-        CopyRow(item_copy, item);
-        entry = run_end;
-        prefetcher = {{entry, end}, user_rows_, item_rows_, row_bytes, item_index};
+      const Slot& last = slots[slot_count - 1];
+      run_size = (slot_count == 1 ? run_size : 0) + last.rating_count;
+      slots[0].row = last.row;
+      CopyRow(last.item, slots[0].item);
+      if (run_size >= kLongRunSize) [[unlikely]] {
+        const size_t rest_size = std::ranges::find_if_not(block, ContinuesRun) - block.begin();
+        BlockTrainer(*this).TrainLargeBatches(block.first(rest_size), slots[0], loss, executor);
+        block = block.subspan(rest_size);
+        prefetcher = {block, user_rows_, item_rows_, row_bytes, item_index};
+        run_size = 0;
       }
-      StoreRow(item, item_row);
     }
     return loss;
   }
@@ -127,7 +124,9 @@ class BlockTrainer {
       Row item;
       LoadRow(user_rows_ + entry.GetUser() * row_bytes, user);
       LoadRow(item_rows_ + item_index * row_bytes, item);
-      const float residual = ComputeResidual(NormalizeValue(entry), user, item);
+      const float residual =
+          ComputeResidual(NormalizeValue(entry.value), ComputeDot(user.factors, item.factors),
+                          user.state, item.state);
       loss.squared_error += residual * residual;
       ++loss.rating_count;
     }
@@ -143,12 +142,22 @@ class BlockTrainer {
     RowState state;
   };
 
-  // The sums over a mini-batch that its item row needs.
-  struct Gradient {
-    Factors factors;
+  // An item in single precision, and the sums over its ratings in the current mini-batch.
+  struct Slot {
+    Row item;
+    Factors gradient;
+    std::byte* row;
+    float squared_norm;
     float error;
     float squared_error;
     uint32_t rating_count;
+  };
+
+  struct Window {
+    size_t size;
+    std::byte* user_rows[kWindowSize];
+    uint32_t slots[kWindowSize];
+    float values[kWindowSize];
   };
 
   HWY_INLINE RowLayout GetLayout() const {
@@ -164,21 +173,9 @@ class BlockTrainer {
     row.state = GetLayout().GetState(source);
   }
 
-  HWY_INLINE void StoreRow(const Row& row, std::byte* target) const {
-    DSGD_FOR_EACH_VECTOR(index) StoreFactors(row.factors[index], target, index);
-    GetLayout().GetState(target) = row.state;
-  }
-
   HWY_INLINE void CopyRow(const Row& source, Row& target) const {
     DSGD_FOR_EACH_VECTOR(index) target.factors[index] = source.factors[index];
     target.state = source.state;
-  }
-
-  HWY_INLINE void ClearGradient(Gradient& gradient) const {
-    DSGD_FOR_EACH_VECTOR(index) gradient.factors[index] = BroadcastLanes(0);
-    gradient.error = 0;
-    gradient.squared_error = 0;
-    gradient.rating_count = 0;
   }
 
   // Even and odd vectors have separate sums, which halves the latency.
@@ -195,13 +192,13 @@ class BlockTrainer {
     return SumLanes(AddLanes(even, odd));
   }
 
-  HWY_INLINE float NormalizeValue(const BlockEntry& entry) const {
-    return (entry.value - parameters_.value_offset) * parameters_.value_multiplier;
+  HWY_INLINE float NormalizeValue(float value) const {
+    return (value - parameters_.value_offset) * parameters_.value_multiplier;
   }
 
-  HWY_INLINE float ComputeResidual(float value, const Row& user, const Row& item) const {
-    const float target = kIsPlays ? 1 : value - item.state.bias - user.state.bias;
-    return target - ComputeDot(user.factors, item.factors);
+  HWY_INLINE static float ComputeResidual(float value, float dot, const RowState& user,
+                                          const RowState& item) {
+    return (kIsPlays ? 1 : value - item.bias - user.bias) - dot;
   }
 
   HWY_INLINE void UpdateBias(float error, float count, RowState& state) const {
@@ -211,124 +208,188 @@ class BlockTrainer {
     state.bias_accumulator += kBiasAccumulatorGain * count;
   }
 
-  // Adds gain * direction to `factors`, and shrinks dimension k by the rate
-  // decay + penalty_weight * penalties[k]. Plays take an implicit step, as their rates can
-  // exceed 1.
-  HWY_INLINE void UpdateFactors(float gain, const Factors& direction, float decay,
-                                float penalty_weight, const float* penalties,
-                                Factors& factors) const {
-    const Lanes gains = BroadcastLanes(gain);
+  // Returns vector `index` of a row after a step of gain * direction and its decay. The rate of
+  // decay can exceed 1 for a row with few ratings: ratings limit it, and plays step implicitly.
+  HWY_INLINE Lanes StepFactors(const Lanes& factors, float gain, const Lanes& direction,
+                               float share, float penalty_weight, const float* penalties,
+                               size_t index) const {
+    const Lanes weight = BroadcastLanes(-penalty_weight);
+    const Lanes penalty = LoadFloats(penalties + index * kLaneCount);
     if constexpr (kIsPlays) {
-      DSGD_FOR_EACH_VECTOR(index) {
-        const Lanes negated_rate =
-            MultiplyAdd(BroadcastLanes(-penalty_weight), LoadFloats(penalties + index * kLaneCount),
-                        BroadcastLanes(-decay));
-        const Lanes change =
-            MultiplyAdd(negated_rate, factors[index], MultiplyLanes(gains, direction[index]));
-        factors[index] = AddLanes(
-            factors[index], DivideLanes(change, SubtractLanes(BroadcastLanes(1), negated_rate)));
+      const Lanes negated_rate =
+          MultiplyAdd(weight, penalty, BroadcastLanes(-share * parameters_.regularization));
+      const Lanes change =
+          MultiplyAdd(negated_rate, factors, MultiplyLanes(BroadcastLanes(gain), direction));
+      return AddLanes(factors, DivideLanes(change, SubtractLanes(BroadcastLanes(1), negated_rate)));
+    }
+    const Lanes negated_rate = MaxLanes(MultiplyLanes(weight, penalty), BroadcastLanes(-1));
+    return MultiplyAdd(BroadcastLanes(gain), direction,
+                       MultiplyAdd(negated_rate, factors, factors));
+  }
+
+  // Moves the next ratings from `block` to `window`, and returns the number of their items. It has
+  // no branch on the end of a run, which the CPU could not predict.
+  HWY_INLINE size_t ReadWindow(std::span<const BlockEntry>& block, bool continues_run,
+                               size_t& item_index, Window& window, Slot* slots,
+                               RowPrefetcher& prefetcher) const {
+    const size_t row_bytes = GetLayout().row_bytes;
+    uint32_t slot_count = continues_run ? 1 : 0;
+    bool starts_run = !continues_run;
+    size_t size = 0;
+    for (; size < kWindowSize && !block.empty(); block = block.subspan(1)) {
+      const BlockEntry& entry = block.front();
+      if (entry.GetUser() == BlockEntry::kJumpUser) [[unlikely]] {
+        item_index = entry.item;
+        starts_run = true;
+        prefetcher.Advance();
+        continue;
       }
-    } else {
-      const Lanes retained = BroadcastLanes(std::max(1 - decay, 0.0F));
+      item_index += entry.GetItemDelta();
+      slots[slot_count].row = item_rows_ + item_index * row_bytes;
+      slot_count += static_cast<uint32_t>(starts_run) | static_cast<uint32_t>(!ContinuesRun(entry));
+      starts_run = false;
+      window.user_rows[size] = user_rows_ + entry.GetUser() * row_bytes;
+      window.slots[size] = slot_count - 1;
+      window.values[size++] = entry.value;
+    }
+    window.size = size;
+    return slot_count;
+  }
+
+  HWY_INLINE void BeginBatch(Slot& slot) const {
+    DSGD_FOR_EACH_VECTOR(index) slot.gradient[index] = BroadcastLanes(0);
+    slot.squared_norm = ComputeDot(slot.item.factors, slot.item.factors);
+    slot.error = 0;
+    slot.squared_error = 0;
+    slot.rating_count = 0;
+  }
+
+  // Updates the window's users and adds to the sums of its slots. The iterations of each loop are
+  // short and independent, so the CPU overlaps their latencies.
+  HWY_INLINE void TrainUsers(const Window& window, Slot* slots, RowPrefetcher& prefetcher) const {
+    float errors[kWindowSize];
+    float gains[kWindowSize];
+    float shares[kWindowSize];
+    for (size_t rating = 0; rating < window.size; ++rating) {
+      Row user;
+      LoadRow(window.user_rows[rating], user);
+      const Row& item = slots[window.slots[rating]].item;
+      errors[rating] =
+          ComputeResidual(NormalizeValue(window.values[rating]),
+                          ComputeDot(user.factors, item.factors), user.state, item.state);
+    }
+    for (size_t rating = 0; rating < window.size; ++rating) {
+      Slot& slot = slots[window.slots[rating]];
+      RowState& state = GetLayout().GetState(window.user_rows[rating]);
+      const float residual = errors[rating];
+      const float error = kIsPlays ? NormalizeValue(window.values[rating]) * residual : residual;
+      slot.error += error;
+      slot.squared_error += error * residual;
+      ++slot.rating_count;
+      state.factor_accumulator += error * error * slot.squared_norm;
+      const float step = parameters_.learning_rate / std::sqrt(state.factor_accumulator);
+      errors[rating] = error;
+      gains[rating] = step * error;
+      shares[rating] = step * state.inverse_sqrt_count;
+      if constexpr (!kIsPlays) UpdateBias(error, 1, state);
+    }
+    for (size_t rating = 0; rating < window.size; ++rating) {
+      prefetcher.Advance();
+      Slot& slot = slots[window.slots[rating]];
+      std::byte* const row = window.user_rows[rating];
+      const float error = errors[rating];
+      const float gain = gains[rating];
+      const float share = shares[rating];
       DSGD_FOR_EACH_VECTOR(index) {
-        factors[index] =
-            MultiplyAdd(gains, direction[index], MultiplyLanes(retained, factors[index]));
+        const Lanes factors = LoadFactors(row, index);
+        slot.gradient[index] = MultiplyAdd(BroadcastLanes(error), factors, slot.gradient[index]);
+        StoreFactors(StepFactors(factors, gain, slot.item.factors[index], share, share,
+                                 parameters_.user_penalties, index),
+                     row, index);
       }
     }
   }
 
-  // Updates the users of the ratings from `entry` to `limit` or the end of the run, and returns the
-  // entry after them.
-  HWY_INLINE const BlockEntry* TrainUsers(const BlockEntry* entry, const BlockEntry* limit,
-                                          const Row& item, RowPrefetcher& prefetcher,
-                                          Gradient& gradient) const {
-    ClearGradient(gradient);
-    const float item_squared_norm = ComputeDot(item.factors, item.factors);
-    do {
-      prefetcher.Advance();
-      std::byte* user_row = user_rows_ + entry->GetUser() * GetLayout().row_bytes;
-      Row user;
-      LoadRow(user_row, user);
-      const float value = NormalizeValue(*entry);
-      const float residual = ComputeResidual(value, user, item);
-      const float error = kIsPlays ? value * residual : residual;
-      DSGD_FOR_EACH_VECTOR(index) {
-        gradient.factors[index] =
-            MultiplyAdd(BroadcastLanes(error), user.factors[index], gradient.factors[index]);
+  // Updates each item and writes a rounded copy to its row.
+  HWY_INLINE void UpdateItems(std::span<Slot> slots, BlockLoss& loss) const {
+    float steps[kWindowSize];
+    for (Slot& slot : slots) {
+      slot.item.state.factor_accumulator += ComputeDot(slot.gradient, slot.gradient);
+    }
+    for (size_t item = 0; item < slots.size(); ++item) {
+      Slot& slot = slots[item];
+      steps[item] = parameters_.learning_rate / std::sqrt(slot.item.state.factor_accumulator);
+      if constexpr (!kIsPlays) {
+        UpdateBias(slot.error, static_cast<float>(slot.rating_count), slot.item.state);
       }
-      gradient.error += error;
-      gradient.squared_error += error * residual;
-      ++gradient.rating_count;
-
-      user.state.factor_accumulator += error * error * item_squared_norm;
-      const float step = parameters_.user_learning_rate / std::sqrt(user.state.factor_accumulator);
-      const float share = step * user.state.inverse_sqrt_count;
-      UpdateFactors(step * error, item.factors, share * parameters_.regularization, share,
-                    parameters_.user_penalties, user.factors);
-      if constexpr (!kIsPlays) UpdateBias(error, 1, user.state);
-      StoreRow(user, user_row);
-    } while (++entry != limit && ContinuesRun(*entry));
-    return entry;
+      loss.rating_count += slot.rating_count;
+      loss.squared_error += slot.squared_error;
+    }
+    for (size_t item = 0; item < slots.size(); ++item) {
+      Slot& slot = slots[item];
+      std::byte* const row = slot.row;
+      const float step = steps[item];
+      const float inverse_sqrt_count = slot.item.state.inverse_sqrt_count;
+      const float share = step * (static_cast<float>(slot.rating_count) * inverse_sqrt_count);
+      DSGD_FOR_EACH_VECTOR(index) {
+        slot.item.factors[index] = StepFactors(slot.item.factors[index], step, slot.gradient[index],
+                                               share, kIsPlays ? share * inverse_sqrt_count : share,
+                                               parameters_.item_penalties, index);
+        StoreFactors(slot.item.factors[index], row, index);
+      }
+      GetLayout().GetState(row) = slot.item.state;
+    }
   }
 
-  HWY_INLINE void UpdateItem(const Gradient& gradient, Row& item, BlockLoss& loss) const {
-    const auto count = static_cast<float>(gradient.rating_count);
-    item.state.factor_accumulator += ComputeDot(gradient.factors, gradient.factors);
-    const float step = parameters_.item_learning_rate / std::sqrt(item.state.factor_accumulator);
-    const float share = step * (count * item.state.inverse_sqrt_count);
-    UpdateFactors(step, gradient.factors, share * parameters_.regularization,
-                  share * item.state.inverse_sqrt_count, parameters_.item_penalties, item.factors);
-    if constexpr (!kIsPlays) UpdateBias(gradient.error, count, item.state);
-    loss.rating_count += gradient.rating_count;
-    loss.squared_error += gradient.squared_error;
-  }
-
-  HWY_NOINLINE void TrainChunk(std::span<const BlockEntry> chunk, const Row& shared_item,
-                               Gradient& result) const {
+  // Trains the users of `chunk`, which all rate `item`, and leaves the sums in `slot`.
+  HWY_NOINLINE void TrainChunk(std::span<const BlockEntry> chunk, const Row& item,
+                               Slot& slot) const {
     const BlockTrainer trainer = *this;
     RowPrefetcher prefetcher(chunk, user_rows_, item_rows_, GetLayout().row_bytes);
-    Row item;
-    CopyRow(shared_item, item);
-    Gradient gradient;
-    trainer.TrainUsers(chunk.data(), chunk.data() + chunk.size(), item, prefetcher, gradient);
-    ClearGradient(result);
-    AddGradient(gradient, result);
-  }
-
-  HWY_INLINE void AddGradient(const Gradient& addend, Gradient& sum) const {
-    DSGD_FOR_EACH_VECTOR(index) {
-      sum.factors[index] = AddLanes(sum.factors[index], addend.factors[index]);
+    CopyRow(item, slot.item);
+    BeginBatch(slot);
+    Window window{};
+    while (!chunk.empty()) {
+      window.size = std::min(chunk.size(), kWindowSize);
+      for (size_t rating = 0; rating < window.size; ++rating) {
+        window.user_rows[rating] = user_rows_ + chunk[rating].GetUser() * GetLayout().row_bytes;
+        window.values[rating] = chunk[rating].value;
+      }
+      trainer.TrainUsers(window, &slot, prefetcher);
+      chunk = chunk.subspan(window.size);
     }
-    sum.error += addend.error;
-    sum.squared_error += addend.squared_error;
-    sum.rating_count += addend.rating_count;
   }
 
-  HWY_NOINLINE BlockLoss TrainLargeBatches(std::span<const BlockEntry> run, Row& item,
-                                           BlockLoss loss, Executor& executor) const {
+  HWY_NOINLINE void TrainLargeBatches(std::span<const BlockEntry> run, Slot& slot, BlockLoss& loss,
+                                      Executor& executor) const {
     // Below this number of chunks, waking threads takes longer than the work that they take over.
     constexpr size_t kMinParallelChunks = 8;
-    Buffer storage = Buffer::Allocate(kLargeBatchSize / kChunkSize * sizeof(Gradient));
-    auto* gradients = reinterpret_cast<Gradient*>(storage.mutable_data());
+    Buffer storage = Buffer::Allocate(kLargeBatchSize / kChunkSize * sizeof(Slot));
+    auto* sums = reinterpret_cast<Slot*>(storage.mutable_data());
     while (!run.empty()) {
       const auto batch = run.first(std::min(run.size(), kLargeBatchSize));
       run = run.subspan(batch.size());
       const size_t chunk_count = (batch.size() + kChunkSize - 1) / kChunkSize;
       const auto train_chunk = [&](size_t chunk) {
         const auto rest = batch.subspan(chunk * kChunkSize);
-        TrainChunk(rest.first(std::min(rest.size(), kChunkSize)), item, gradients[chunk]);
+        TrainChunk(rest.first(std::min(rest.size(), kChunkSize)), slot.item, sums[chunk]);
       };
       if (chunk_count >= kMinParallelChunks) {
         RunParallelFor(executor, chunk_count, train_chunk);
       } else {
         for (size_t chunk = 0; chunk < chunk_count; ++chunk) train_chunk(chunk);
       }
-      for (size_t chunk = 1; chunk < chunk_count; ++chunk) {
-        AddGradient(gradients[chunk], gradients[0]);
+      BeginBatch(slot);
+      for (const Slot& sum : std::span(sums, chunk_count)) {
+        DSGD_FOR_EACH_VECTOR(index) {
+          slot.gradient[index] = AddLanes(slot.gradient[index], sum.gradient[index]);
+        }
+        slot.error += sum.error;
+        slot.squared_error += sum.squared_error;
+        slot.rating_count += sum.rating_count;
       }
-      UpdateItem(gradients[0], item, loss);
+      UpdateItems({&slot, 1}, loss);
     }
-    return loss;
   }
 
   // A copy, so that the compiler knows that stores to rows do not change it.

@@ -11,18 +11,19 @@
 
 namespace dsgd {
 
-// A run (the ratings of one item in one block) is trained in mini-batches: their users are updated
-// against one value of the item row, which then takes the summed gradient. The first
-// kSmallBatchLimit ratings form small batches. The others form large batches, whose chunks may run
-// on different threads. These sizes are part of the model's definition.
-inline constexpr size_t kSmallBatchSize = 16;
-inline constexpr size_t kSmallBatchLimit = 1024;
+// A block is trained in windows of consecutive ratings, whose errors are all computed before any of
+// their updates. An item row takes the summed gradient of its ratings in a window. Once a run (the
+// ratings of one item) has reached kLongRunSize at the end of a window, the rest of it forms large
+// mini-batches, whose chunks may run on different threads. These sizes are part of the model's
+// definition; journal/kernel.md has the measurements.
+inline constexpr size_t kWindowSize = 16;
+inline constexpr size_t kLongRunSize = 1024;
 inline constexpr size_t kLargeBatchSize = 32768;
 inline constexpr size_t kChunkSize = 512;
 
 // The share of a rating that is added to RowState::bias_accumulator. Below 1, later ratings weigh
 // more than earlier ones, whose errors came from worse rows.
-inline float kBiasAccumulatorGain = 0.5F;
+inline constexpr float kBiasAccumulatorGain = 0.4375F;
 
 // The constants of one epoch.
 struct KernelParameters {
@@ -32,12 +33,13 @@ struct KernelParameters {
   // weight of a play count.
   float value_offset = 0;
   float value_multiplier = 1;
-  float user_learning_rate = 0;
-  float item_learning_rate = 0;
-  float regularization = 0;       // A row's penalty is regularization * sqrt(count) * |factors|^2.
+  float learning_rate = 0;
+  // A row's penalty is regularization * sqrt(count) * |factors|^2. For ratings, the arrays below
+  // replace it with one value per padded dimension.
+  float regularization = 0;
   float bias_regularization = 0;  // Ratings only.
-  // Plays only: the penalty on the scores of all pairs, per padded dimension. A user's share per
-  // rating is user_penalties[k] / sqrt(count), and an item's is item_penalties[k] / count.
+  // For plays, the penalty on the scores of all pairs: a user's share per rating is
+  // user_penalties[k] / sqrt(count), and an item's is item_penalties[k] / count.
   const float* user_penalties = nullptr;
   const float* item_penalties = nullptr;
 };

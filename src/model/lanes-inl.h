@@ -23,7 +23,8 @@ namespace dsgd::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
 
 using FloatTag = hn::CappedTag<float, kLaneCount>;
-using HalfTag = hn::Rebind<hwy::float16_t, FloatTag>;
+using Half = hwy::If<kRowFormat == RowFormat::kBfloat16, hwy::bfloat16_t, hwy::float16_t>;
+using HalfTag = hn::Rebind<Half, FloatTag>;
 inline constexpr size_t kPartLanes = hn::MaxLanes(FloatTag());
 inline constexpr size_t kPartCount = kLaneCount / kPartLanes;
 
@@ -50,13 +51,19 @@ HWY_INLINE void StoreFloats(const Lanes& lanes, float* target) {
 
 // Returns factors [index * kLaneCount, (index + 1) * kLaneCount) of `row`.
 HWY_INLINE Lanes LoadFactors(const std::byte* row, size_t index) {
-  const auto* source = reinterpret_cast<const hwy::float16_t*>(row) + index * kLaneCount;
+  if constexpr (kRowFormat == RowFormat::kFloat32) {
+    return LoadFloats(reinterpret_cast<const float*>(row) + index * kLaneCount);
+  }
+  const auto* source = reinterpret_cast<const Half*>(row) + index * kLaneCount;
   DSGD_RETURN_LANES(hn::PromoteTo(FloatTag(), hn::LoadU(HalfTag(), source + part * kPartLanes)));
 }
 
 // Rounds to the nearest half-precision value, ties to even.
 HWY_INLINE void StoreFactors(const Lanes& lanes, std::byte* row, size_t index) {
-  auto* target = reinterpret_cast<hwy::float16_t*>(row) + index * kLaneCount;
+  if constexpr (kRowFormat == RowFormat::kFloat32) {
+    return StoreFloats(lanes, reinterpret_cast<float*>(row) + index * kLaneCount);
+  }
+  auto* target = reinterpret_cast<Half*>(row) + index * kLaneCount;
   DSGD_UNROLL for (size_t part = 0; part < kPartCount; ++part) {
     hn::StoreU(hn::DemoteTo(HalfTag(), lanes.parts[part]), HalfTag(), target + part * kPartLanes);
   }
@@ -76,6 +83,10 @@ HWY_INLINE Lanes MultiplyLanes(const Lanes& left, const Lanes& right) {
 
 HWY_INLINE Lanes DivideLanes(const Lanes& left, const Lanes& right) {
   DSGD_RETURN_LANES(hn::Div(left.parts[part], right.parts[part]));
+}
+
+HWY_INLINE Lanes MaxLanes(const Lanes& left, const Lanes& right) {
+  DSGD_RETURN_LANES(hn::Max(left.parts[part], right.parts[part]));
 }
 
 // Returns left * right + addend with one rounding.

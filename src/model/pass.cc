@@ -52,7 +52,7 @@ class ScheduledPass final : public Pass {
     if (is_first_) {
       rows = CreateInitialRows(options_, stripe, GetValueScale(options_.objective, summary_),
                                schedule_.warm_start().global_bias());
-    } else if (IsPlays() && schedule_.kind() != schema::PASS_KIND_EVALUATE) {
+    } else if (schedule_.kind() != schema::PASS_KIND_EVALUATE) {
       TransformRows(layout_, schedule_.user_transform(), rows.users);
       TransformRows(layout_, schedule_.item_transform(), rows.items);
     }
@@ -85,7 +85,8 @@ class ScheduledPass final : public Pass {
     result.set_diverged_row_count(
         CountDivergedRows(layout_, rows.users.data(), stripe.GetUserCount()) +
         CountDivergedRows(layout_, rows.items.data(), stripe.GetItemCount()));
-    if (IsPlays()) AddPlaysStatistics(stripe, rows, result);
+    if (NeedsGramians()) AddGramians(rows, result);
+    if (IsPlays()) AddRankingStatistics(stripe, rows, result);
     statistics = result.SerializeAsString();
   }
 
@@ -109,18 +110,24 @@ class ScheduledPass final : public Pass {
  private:
   bool IsPlays() const { return options_.objective == Objective::kPlays; }
 
-  void AddPlaysStatistics(const StripeData& stripe, const StripeRows& rows,
-                          schema::Statistics& result) const {
-    const bool is_training = schedule_.kind() == schema::PASS_KIND_TRAIN;
-    const bool has_next_epoch =
-        static_cast<uint32_t>(schedule_.history_size()) + 1 < schedule_.epochs_planned();
-    if (is_first_ || (is_training && has_next_epoch)) {
-      const auto users = SumGramian(layout_, rows.users, summary_.mean_sqrt_user_ratings);
-      const auto items = SumGramian(layout_, rows.items, 0);
-      result.mutable_user_gramian()->Assign(users.begin(), users.end());
-      result.mutable_item_gramian()->Assign(items.begin(), items.end());
-    }
-    if (is_training) {
+  // Whether an epoch may follow whose basis depends on the rows at the end of this pass.
+  bool NeedsGramians() const {
+    return schedule_.kind() == schema::PASS_KIND_INITIALIZE ||
+           (schedule_.kind() == schema::PASS_KIND_TRAIN &&
+            static_cast<uint32_t>(schedule_.history_size()) + 1 < schedule_.epochs_planned());
+  }
+
+  void AddGramians(const StripeRows& rows, schema::Statistics& result) const {
+    const auto users =
+        SumGramian(layout_, rows.users, IsPlays() ? summary_.mean_sqrt_user_ratings : 1);
+    const auto items = SumGramian(layout_, rows.items, IsPlays() ? 0 : 1);
+    result.mutable_user_gramian()->Assign(users.begin(), users.end());
+    result.mutable_item_gramian()->Assign(items.begin(), items.end());
+  }
+
+  void AddRankingStatistics(const StripeData& stripe, const StripeRows& rows,
+                            schema::Statistics& result) const {
+    if (schedule_.kind() == schema::PASS_KIND_TRAIN) {
       for (const SampledUser& user : stripe.sampled_users.AsSpan<SampledUser>()) {
         schema::SampledRow& sampled = *result.add_sampled_rows();
         sampled.set_slot(user.slot);

@@ -22,6 +22,9 @@ constexpr double kMaxTrainingLoss = 100;
 // ...and a model that is this much worse is useless.
 constexpr double kMaxFinalTrainingLoss = 3;
 
+// Plays use Gramians that are an epoch old; averaging damps the resulting oscillation.
+constexpr double kPreviousGramianWeight = 0.3;
+
 bool IsPlays(const TrainingOptions& options) { return options.objective == Objective::kPlays; }
 
 bool HasValidation(const TrainingOptions& options, const DatasetSummary& summary) {
@@ -92,7 +95,7 @@ void RecordMetrics(const TrainingOptions& options, const DatasetSummary& summary
         ComputeMean(statistics.training_error(), summary.training_count));
     CheckLoss(options, summary, schedule, kMaxTrainingLoss);
   }
-  if (schedule.history().empty()) return;
+  if (schedule.history().empty() || schedule.kind() == schema::PASS_KIND_RESTORE_BASIS) return;
   schema::EpochRecord& record = *schedule.mutable_history()->rbegin();
   if (!IsPlays(options) && HasValidation(options, summary)) {
     record.set_rmse(
@@ -116,31 +119,33 @@ bool HasNextEpoch(const TrainingOptions& options, const schema::Schedule& schedu
   return history.end() - best <= options.early_stopping_epochs;
 }
 
-schema::PassKind PlanRatingsPass(const TrainingOptions& options, const DatasetSummary& summary,
-                                 const schema::Schedule& schedule) {
-  if (schedule.kind() == schema::PASS_KIND_EVALUATE) return schema::PASS_KIND_FINAL;
-  if (HasNextEpoch(options, schedule)) return schema::PASS_KIND_TRAIN;
-  return HasValidation(options, summary) ? schema::PASS_KIND_EVALUATE : schema::PASS_KIND_FINAL;
-}
-
-schema::PassKind PlanPlaysPass(const TrainingOptions& options, const DatasetSummary& summary,
-                               const schema::Statistics& statistics, schema::Schedule& schedule) {
+// Returns the kind of the pass after schedule.kind(), and adds its input to `schedule`.
+schema::PassKind PlanNextPass(const TrainingOptions& options, const DatasetSummary& summary,
+                              const schema::Statistics& statistics, schema::Schedule& schedule) {
   const RowLayout layout(options.rank);
+  const schema::PassKind finished = schedule.kind();
+  const bool has_next_epoch = HasNextEpoch(options, schedule) &&
+                              (IsPlays(options) || finished != schema::PASS_KIND_EVALUATE);
+  if (!statistics.user_gramian().empty()) {
+    PlanBasisChange(layout, statistics, IsPlays(options) ? kPreviousGramianWeight : 0, schedule);
+  }
   schedule.clear_sampled_user_rows();
-  if (!statistics.user_gramian().empty()) PlanBasisChange(layout, statistics, schedule);
-  if (schedule.kind() == schema::PASS_KIND_TRAIN && HasValidation(options, summary)) {
+  if (finished == schema::PASS_KIND_TRAIN && HasValidation(options, summary) &&
+      (IsPlays(options) || !has_next_epoch)) {
     for (const schema::SampledRow& sampled : statistics.sampled_rows()) {
       schedule.mutable_sampled_user_rows()->append(sampled.row());
     }
     return schema::PASS_KIND_EVALUATE;
   }
-  if (HasNextEpoch(options, schedule)) {
-    if (schedule.has_warm_start()) RecordBasisChange(layout, schedule);
-    return schema::PASS_KIND_TRAIN;
-  }
-  if (schedule.has_warm_start() && schedule.kind() != schema::PASS_KIND_RESTORE_BASIS) {
-    PlanBasisRestoration(layout, schedule);
-    return schema::PASS_KIND_RESTORE_BASIS;
+  if (finished != schema::PASS_KIND_RESTORE_BASIS) {
+    if (has_next_epoch) {
+      if (schedule.has_warm_start()) RecordBasisChange(layout, schedule);
+      return schema::PASS_KIND_TRAIN;
+    }
+    if (schedule.has_warm_start()) {
+      PlanBasisRestoration(layout, schedule);
+      return schema::PASS_KIND_RESTORE_BASIS;
+    }
   }
   schedule.clear_user_transform();
   schedule.clear_item_transform();
@@ -187,9 +192,9 @@ PassSpec CreateFirstPass(const TrainingOptions& options, const DatasetSummary& s
   }
   schedule.set_epochs_planned(*ResolveOptions(options, summary, schedule.has_warm_start()).epochs);
   schedule.set_value_scale(GetValueScale(options.objective, summary).value_scale);
+  const bool needs_basis = IsPlays(options) || schedule.has_warm_start();
   return CreatePass(options, 0,
-                    IsPlays(options) ? schema::PASS_KIND_INITIALIZE : schema::PASS_KIND_TRAIN,
-                    schedule);
+                    needs_basis ? schema::PASS_KIND_INITIALIZE : schema::PASS_KIND_TRAIN, schedule);
 }
 
 PassSpec CreateNextPass(const TrainingOptions& options, const DatasetSummary& summary,
@@ -198,8 +203,7 @@ PassSpec CreateNextPass(const TrainingOptions& options, const DatasetSummary& su
   auto schedule = ParseProto<schema::Schedule>(finished.parameters);
   const auto merged = ParseProto<schema::Statistics>(statistics);
   RecordMetrics(options, summary, merged, schedule);
-  const schema::PassKind kind = IsPlays(options) ? PlanPlaysPass(options, summary, merged, schedule)
-                                                 : PlanRatingsPass(options, summary, schedule);
+  const schema::PassKind kind = PlanNextPass(options, summary, merged, schedule);
   if (kind == schema::PASS_KIND_FINAL) CheckLoss(options, summary, schedule, kMaxFinalTrainingLoss);
   return CreatePass(options, finished.index + 1, kind, schedule);
 }

@@ -134,15 +134,19 @@ Buffer EncodeFactors(const ShardHeader& header, std::span<const float> features,
   DSGD_CHECK(features.size() == biases.size() * header.rank);
   const RowLayout layout(header.rank);
   Buffer rows = Buffer::Allocate(biases.size() * layout.row_bytes);
-  std::fill_n(rows.mutable_data(), rows.size(), std::byte{0});
   const float factor_scale = 1 / std::sqrt(header.value_scale);
+  std::vector<float> factors(layout.padded_rank);
   for (size_t index = 0; index < biases.size(); ++index) {
     std::byte* row = rows.mutable_data() + index * layout.row_bytes;
-    for (size_t k = 0; k < header.rank; ++k) {
-      reinterpret_cast<_Float16*>(row)[k] =
-          static_cast<_Float16>(features[index * header.rank + k] * factor_scale);
+    for (size_t k = 0; k < layout.rank; ++k) {
+      factors[k] = features[index * layout.rank + k] * factor_scale;
     }
-    layout.GetState(row).bias = biases[index] / header.value_scale;
+    PackFactors(layout, factors.data(), 1, row);
+    layout.GetState(row) = {.bias = biases[index] / header.value_scale};
+  }
+  if (const uint64_t count = CountDivergedRows(layout, rows.data(), biases.size()); count > 0) {
+    throw Error(ErrorCode::kInvalidInput, "{} rows of the model are too large or not finite",
+                count);
   }
   return rows;
 }

@@ -1,0 +1,113 @@
+// Single-thread speed of the training kernel and of the work between epochs, at rank 128.
+#include <benchmark/benchmark.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "base/hash.h"
+#include "base/thread_pool.h"
+#include "model/basis.h"
+#include "model/kernel.h"
+#include "model/row_math.h"
+
+namespace dsgd {
+namespace {
+
+constexpr RowLayout kLayout(128);
+
+Buffer CreateRows(size_t count) {
+  Buffer rows = Buffer::Allocate(count * kLayout.row_bytes);
+  std::vector<float> factors(kLayout.padded_rank);
+  for (size_t index = 0; index < count; ++index) {
+    for (size_t k = 0; k < factors.size(); ++k) {
+      factors[k] = static_cast<float>(HashCounter(MixBits(index), k) % 1024) / 8192 - 0.0625F;
+    }
+    std::byte* row = rows.mutable_data() + index * kLayout.row_bytes;
+    PackFactors(kLayout, factors.data(), 1, row);
+    kLayout.GetState(row) = {0, 0.1F, 1, 1};
+  }
+  return rows;
+}
+
+// Returns about 2^20 ratings in runs of 1 to 2 * mean_run_size - 1 random users.
+std::vector<BlockEntry> CreateBlock(size_t user_count, size_t mean_run_size, uint32_t& item_count) {
+  constexpr size_t kRatingCount = 1 << 20;
+  std::vector<BlockEntry> entries(kRatingCount + 2 * mean_run_size);
+  BlockWriter writer(entries.data());
+  size_t size = 0;
+  for (item_count = 0; size < kRatingCount; ++item_count) {
+    std::vector<uint32_t> users(1 + HashCounter(1, item_count) % (2 * mean_run_size - 1));
+    for (uint32_t& user : users) user = HashCounter(2, size++) % user_count;
+    std::ranges::sort(users);
+    users.erase(std::unique(users.begin(), users.end()), users.end());
+    for (const uint32_t user : users) {
+      writer.Append(item_count, user, static_cast<float>(HashCounter(user, item_count) % 3));
+    }
+  }
+  entries.resize(writer.GetEnd() - entries.data());
+  return entries;
+}
+
+void MeasureTraining(benchmark::State& state, Objective objective) {
+  uint32_t item_count = 0;
+  const std::vector<BlockEntry> block = CreateBlock(state.range(0), state.range(1), item_count);
+  Buffer users = CreateRows(state.range(0));
+  Buffer items = CreateRows(item_count);
+  const std::vector<float> penalties(kLayout.padded_rank, 0.01F);
+  const KernelParameters parameters{.objective = objective,
+                                    .rank = kLayout.rank,
+                                    .learning_rate = 0.1F,
+                                    .user_penalties = penalties.data(),
+                                    .item_penalties = penalties.data()};
+  ThreadPool pool(state.range(2));
+  for ([[maybe_unused]] auto iteration : state) {
+    benchmark::DoNotOptimize(
+        TrainBlock(parameters, block, users.mutable_data(), items.mutable_data(), pool));
+  }
+  state.SetItemsProcessed(state.iterations() * static_cast<int64_t>(block.size()));
+}
+
+void AddTrainingCases(benchmark::Benchmark* cases) {
+  cases->ArgNames({"users", "run", "threads"})->UseRealTime();
+  cases->ArgsProduct({{2000, 25000, 400000}, {1, 4, 64}, {1}});
+  cases->ArgsProduct({{400000}, {65536}, {1, 4}});
+}
+BENCHMARK_CAPTURE(MeasureTraining, ratings, Objective::kRatings)->Apply(AddTrainingCases);
+BENCHMARK_CAPTURE(MeasureTraining, plays, Objective::kPlays)->Apply(AddTrainingCases);
+
+constexpr size_t kStripeRows = 25000;
+
+void MeasureGramian(benchmark::State& state) {
+  const Buffer rows = CreateRows(kStripeRows);
+  for ([[maybe_unused]] auto iteration : state) {
+    benchmark::DoNotOptimize(SumGramian(kLayout, rows, 1));
+  }
+  state.SetItemsProcessed(state.iterations() * kStripeRows);
+}
+BENCHMARK(MeasureGramian);
+
+void MeasureTransform(benchmark::State& state) {
+  Buffer rows = CreateRows(kStripeRows);
+  std::vector<float> identity(kLayout.rank * kLayout.rank);
+  for (size_t k = 0; k < kLayout.rank; ++k) identity[k * kLayout.rank + k] = 1;
+  for ([[maybe_unused]] auto iteration : state) TransformRows(kLayout, identity, rows);
+  state.SetItemsProcessed(state.iterations() * kStripeRows);
+}
+BENCHMARK(MeasureTransform);
+
+void MeasureBasisPlanning(benchmark::State& state) {
+  const std::vector<int64_t> gramian = SumGramian(kLayout, CreateRows(1000), 1);
+  proto::model::Statistics statistics;
+  statistics.mutable_user_gramian()->Assign(gramian.begin(), gramian.end());
+  statistics.mutable_item_gramian()->Assign(gramian.begin(), gramian.end());
+  for ([[maybe_unused]] auto iteration : state) {
+    proto::model::Schedule schedule;
+    PlanBasisChange(kLayout, statistics, 0, schedule);
+  }
+}
+BENCHMARK(MeasureBasisPlanning)->Unit(benchmark::kMillisecond);
+
+}  // namespace
+}  // namespace dsgd
+
+BENCHMARK_MAIN();

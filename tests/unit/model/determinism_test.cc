@@ -1,0 +1,113 @@
+#include <gtest/gtest.h>
+
+#include "model/simd_targets.h"
+// Highway must see the target selection first.
+#include <hwy/targets.h>
+
+#include "support/serial_trainer.h"
+#include "unit/model/test_models.h"
+
+namespace dsgd {
+namespace {
+
+class DeterminismTest : public testing::TestWithParam<Objective> {
+ protected:
+  ~DeterminismTest() override { hwy::SetSupportedTargetsForTest(0); }
+
+  static void ExpectOracleBitsOnEveryTarget(const TrainingOptions& options, const TestGrid& grid) {
+    hwy::SetSupportedTargetsForTest(0);
+    const SerialModel expected = TrainSerially(options, grid.summary, grid.stripes);
+    for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+      SCOPED_TRACE(fmt::format("{}, rank {}", hwy::TargetName(target), options.rank));
+      hwy::SetSupportedTargetsForTest(target);
+      const TestModel actual = TrainModel(options, grid, 3);
+      EXPECT_EQ(ComputeDigest(actual.shards), ComputeDigest(expected.shards));
+      EXPECT_EQ(actual.metadata, expected.metadata);
+    }
+  }
+};
+
+TEST_P(DeterminismTest, MatchesOracleAtAwkwardRanks) {
+  const TestGrid grid(GetParam(), GenerateData(GetParam(), 70, 40, 12), 3);
+  for (const uint32_t rank : {1, 7, 16, 17, 32, 48, 60, 127, 128, 129}) {
+    ExpectOracleBitsOnEveryTarget({.objective = GetParam(), .rank = rank, .epochs = 3}, grid);
+  }
+}
+
+TEST_P(DeterminismTest, MatchesOracleAtMaximumRank) {
+  // One epoch of ratings needs no eigendecomposition, which takes seconds at this rank.
+  const uint32_t rank = GetParam() == Objective::kRatings ? kMaxRank : 272;
+  ExpectOracleBitsOnEveryTarget({.objective = GetParam(), .rank = rank, .epochs = 1},
+                                {GetParam(), GenerateData(GetParam(), 9, 8, 4), 2});
+}
+
+TEST_P(DeterminismTest, MatchesOracleWithHitItems) {
+  TestData data = GenerateData(GetParam(), 50, 20, 6);
+  uint32_t item = 20;
+  for (const size_t run_size : {kLongRunSize, kLongRunSize + kWindowSize,
+                                kLongRunSize + kLargeBatchSize + kChunkSize + 21, size_t{3}}) {
+    for (uint32_t user = 0; user < run_size; ++user) {
+      data.training.push_back({user, item, static_cast<float>(1 + user % 5)});
+    }
+    ++item;
+  }
+  ExpectOracleBitsOnEveryTarget({.objective = GetParam(), .rank = 20, .epochs = 2},
+                                {GetParam(), data, 1});
+}
+
+TEST_P(DeterminismTest, MatchesOracleWithJumpEntries) {
+  TestData data;
+  for (uint32_t item = 0; item < 2000; ++item) {
+    data.training.push_back({0, item, static_cast<float>(item % 4)});
+    if (item % 700 >= 697) data.training.push_back({1, item, 2});
+    if (item % 700 == 600) data.validation.push_back({1, item, 2});
+  }
+  ExpectOracleBitsOnEveryTarget({.objective = GetParam(), .rank = 8, .epochs = 2},
+                                {GetParam(), data, 2});
+}
+
+TEST_P(DeterminismTest, SeedChangesModel) {
+  const TestGrid grid(GetParam(), GenerateData(GetParam(), 30, 20, 8), 2);
+  EXPECT_NE(
+      ComputeDigest(TrainModel({.objective = GetParam(), .rank = 8, .seed = 1}, grid).shards),
+      ComputeDigest(TrainModel({.objective = GetParam(), .rank = 8, .seed = 2}, grid).shards));
+}
+
+TEST_P(DeterminismTest, ResumesFromEveryPass) {
+  const TrainingOptions options{.objective = GetParam(), .rank = 20, .epochs = 3};
+  const TestGrid cold_grid(GetParam(), GenerateData(GetParam(), 60, 40, 10), 4);
+  const TestModel initial = TrainModel(options, cold_grid);
+  for (const Json& warm_start : {Json(), initial.metadata}) {
+    const TestGrid grid =
+        warm_start.is_null() ? cold_grid : AddInitialShards(cold_grid, initial.shards);
+    const TestModel expected = TrainModel(options, grid, 1, warm_start);
+    TestTrainer trainer(options, grid, CreateFirstPass(options, grid.summary, warm_start));
+    while (!trainer.spec.is_final) {
+      trainer.RunPass();
+      TestTrainer resumed(options, AddInitialShards(grid, trainer.EncodeShards()), trainer.spec);
+      EXPECT_EQ(resumed.RunToEnd(), expected.metadata);
+      EXPECT_EQ(ComputeDigest(resumed.EncodeShards()), ComputeDigest(expected.shards));
+    }
+  }
+}
+
+TEST_P(DeterminismTest, MergedStatisticsDoNotDependOnOrderOrGrouping) {
+  const TrainingOptions options{.objective = GetParam(), .rank = 8, .epochs = 2};
+  const TestGrid grid(GetParam(), GenerateData(GetParam(), 60, 100, 10), 4);
+  const auto merge = [](const std::vector<std::string_view>& parts) {
+    return MergeStatistics(parts);
+  };
+  TestTrainer trainer(options, grid, CreateFirstPass(options, grid.summary, nullptr));
+  while (!trainer.spec.is_final) {
+    const std::vector<std::string> parts = trainer.RunPass();
+    EXPECT_EQ(merge({parts[0], parts[1], parts[2], parts[3]}),
+              merge({merge({parts[3], parts[1]}), merge({parts[2]}), parts[0]}));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Objectives, DeterminismTest,
+                         testing::Values(Objective::kRatings, Objective::kPlays),
+                         [](const auto& info) { return info.index == 0 ? "Ratings" : "Plays"; });
+
+}  // namespace
+}  // namespace dsgd

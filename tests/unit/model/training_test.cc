@@ -1,0 +1,249 @@
+#include <gtest/gtest.h>
+
+#include "model/statistics.h"
+#include "model/training.pb.h"
+#include "unit/model/expect_error.h"
+#include "unit/model/test_models.h"
+
+namespace dsgd {
+namespace {
+
+constexpr Objective kRatings = Objective::kRatings;
+constexpr Objective kPlays = Objective::kPlays;
+
+TestData ScaleValues(TestData data, float scale, float offset) {
+  for (auto* ratings : {&data.training, &data.validation}) {
+    for (TestRating& rating : *ratings) rating.value = rating.value * scale + offset;
+  }
+  return data;
+}
+
+// Returns the cosine between the item factors of `left` and the same rows of `right`.
+double ComputeItemCosine(const TestModel& left, const TestModel& right) {
+  std::array<double, 3> sums{};
+  for (const auto& [id, row] : left.items) {
+    for (size_t k = 0; k < row.features.size(); ++k) {
+      const float other = right.items.at(id).features[k];
+      sums[0] += row.features[k] * other;
+      sums[1] += row.features[k] * row.features[k];
+      sums[2] += other * other;
+    }
+  }
+  return sums[0] / std::sqrt(sums[1] * sums[2]);
+}
+
+TEST(TrainingTest, RatingsApproachNoiseFloorOnEveryValueScale) {
+  const TestData original = GenerateData(kRatings, 500, 200, 60);
+  for (const auto& [scale, offset] :
+       {std::pair{1.F, 0.F}, {0.2F, 0.F}, {20.F, -20.F}, {1e-9F, 0.F}, {1e20F, 0.F}, {1.F, 1e4F}}) {
+    const TestData data = ScaleValues(original, scale, offset);
+    const TestModel model = TrainModel({}, {kRatings, data, 4});
+    EXPECT_LT(model.GetMetric("rmse") / scale, 0.24) << scale;
+    EXPECT_NEAR(model.GetMetric("rmse") / scale, model.ComputeRmse(data.validation) / scale, 1e-4);
+  }
+}
+
+TEST(TrainingTest, HitItemAndBotUserAreLearned) {
+  // Users and items have signs, and the rating is their product.
+  TestData data;
+  const auto add_rating = [](uint32_t user, uint32_t item, std::vector<TestRating>& ratings) {
+    ratings.push_back({user, item, (MixBits(user) ^ MixBits(item + 77)) % 2 == 0 ? 1.F : 5.F});
+  };
+  for (uint32_t user = 1; user < 100000; ++user) {
+    add_rating(user, 0, user % 100 == 0 ? data.validation : data.training);
+    for (uint32_t draw = 0; draw < 8; ++draw) {
+      add_rating(user, 1 + 8 * (HashCounter(user, draw) % 2000) + draw, data.training);
+    }
+  }
+  for (uint32_t item = 1; item <= 16000; ++item) {
+    add_rating(0, item, item % 100 == 0 ? data.validation : data.training);
+  }
+  EXPECT_LT(TrainModel({.rank = 16}, {kRatings, data, 2}, 2).GetMetric("rmse"), 0.2);
+}
+
+TEST(TrainingTest, TinyAndConstantInputsWork) {
+  for (const float value : {0.F, 4.F}) {
+    TestData data;
+    for (uint32_t index = 0; index < 9; ++index)
+      data.training.push_back({index / 3, index % 3, value});
+    for (const uint32_t grid_size : {1, 8}) {
+      EXPECT_LT(TrainModel({}, {kRatings, data, grid_size}).ComputeRmse(data.training), 1e-5);
+      EXPECT_GT(TrainModel({.objective = kPlays}, {kPlays, data, grid_size}).ComputeScore(0, 0), 0);
+    }
+  }
+}
+
+TEST(TrainingTest, RankingMetricsMatchFullRanking) {
+  const TestData data = GenerateData(kPlays, 300, 250, 25);
+  const TestModel model = TrainModel({.objective = kPlays, .rank = 16}, {kPlays, data, 3});
+  std::map<uint32_t, std::set<uint32_t>> relevant;
+  std::map<uint32_t, std::set<uint32_t>> excluded;
+  std::map<uint32_t, double> popularity;
+  for (const TestRating& rating : data.validation) relevant[rating.user].insert(rating.item);
+  for (const TestRating& rating : data.training) {
+    excluded[rating.user].insert(rating.item);
+    ++popularity[rating.item];
+  }
+  for (const bool is_baseline : {false, true}) {
+    double ndcg = 0;
+    double recall = 0;
+    for (const auto& [user, items] : relevant) {
+      std::vector<std::pair<double, uint32_t>> ranking;
+      for (const auto& [item, count] : popularity) {
+        if (excluded[user].contains(item)) continue;
+        ranking.emplace_back(is_baseline ? -count : -model.ComputeScore(user, item), item);
+      }
+      std::ranges::sort(ranking);
+      double gain = 0;
+      double ideal_gain = 0;
+      for (size_t position = 0; position < 20; ++position) {
+        const double discount = position < 10 ? 1 / std::log2(position + 2) : 0;
+        const double is_hit = items.contains(ranking[position].second) ? 1 : 0;
+        gain += is_hit * discount;
+        ideal_gain += position < items.size() ? discount : 0;
+        recall += is_hit / items.size() / relevant.size();
+      }
+      ndcg += gain / ideal_gain / relevant.size();
+    }
+    const Json& reported = model.metadata["metrics"][is_baseline ? "popularity" : "validation"];
+    EXPECT_NEAR(reported["ndcg_at_10"].get<double>(), ndcg, 1e-9);
+    EXPECT_NEAR(reported["recall_at_20"].get<double>(), recall, 1e-9);
+  }
+  EXPECT_GT(model.GetMetric("recall_at_20"),
+            3 * model.metadata["metrics"]["popularity"]["recall_at_20"].get<double>());
+}
+
+TEST(TrainingTest, ValidationDoesNotChangeModelAndIsTheOnlyExtraRotation) {
+  for (const Objective objective : {kRatings, kPlays}) {
+    const TrainingOptions options{.objective = objective, .rank = 8, .epochs = 3};
+    const TestData data = GenerateData(objective, 50, 30, 10);
+    const TestGrid grid(objective, {data.training, {}}, 2);
+    TestTrainer trainer(options, grid, CreateFirstPass(options, grid.summary, nullptr));
+    int rotation_count = 0;
+    for (; !trainer.spec.is_final; trainer.RunPass())
+      rotation_count += trainer.spec.rotates ? 1 : 0;
+    EXPECT_EQ(rotation_count, 3);
+    EXPECT_EQ(ComputeDigest(trainer.EncodeShards()),
+              ComputeDigest(TrainModel(options, {objective, data, 2}).shards));
+  }
+}
+
+TEST(TrainingTest, EarlyStoppingEndsAfterEpochsWithoutImprovement) {
+  for (const Objective objective : {kRatings, kPlays}) {
+    TestData data = GenerateData(objective, 100, 50, 20);
+    for (TestRating& rating : data.validation) rating.value = 3;
+    const TrainingOptions options{
+        .objective = objective, .rank = 8, .epochs = 100, .early_stopping_epochs = 2};
+    const Json history = TrainModel(options, {objective, data, 2}).metadata["metrics"]["history"];
+    const auto best = std::ranges::min_element(history, {}, [](const Json& epoch) {
+      return epoch["validation"].value("rmse", 0.0) - epoch["validation"].value("ndcg_at_10", 0.0);
+    });
+    EXPECT_EQ(history.end() - best, 3);
+    EXPECT_LT(history.size(), 100);
+    ExpectError([&] { TrainModel(options, {objective, {data.training, {}}, 2}); },
+                ErrorCode::kInvalidArgument, "no validation ratings");
+  }
+}
+
+TEST(TrainingTest, DivergenceNamesLearningRate) {
+  for (const Objective objective : {kRatings, kPlays}) {
+    const TestGrid grid(objective, GenerateData(objective, 200, 100, 20), 2);
+    for (const double learning_rate : {1e3, 1e6, 1e12}) {
+      for (const uint32_t epochs : {1, 5}) {
+        const TrainingOptions options{
+            .objective = objective, .epochs = epochs, .learning_rate = learning_rate};
+        ExpectError([&] { TrainModel(options, grid); }, ErrorCode::kDiverged, "learning_rate");
+      }
+    }
+  }
+}
+
+TEST(TrainingTest, CountsPastTwoToThe32AreKept) {
+  const DatasetSummary summary{.grid_size = 2048,
+                               .training_count = 25'000'000'000,
+                               .user_count = 5'000'000'000,
+                               .item_count = 60'000'000,
+                               .value_stddev = 2};
+  EXPECT_EQ(Json(summary).get<DatasetSummary>().user_count, summary.user_count);
+  proto::model::Statistics stripe;
+  stripe.set_training_error(ToFixedPoint(0.75 * 25e9 / 2048));
+  const std::string encoded = stripe.SerializeAsString();
+  const TrainingOptions options{.epochs = 1};
+  const PassSpec last =
+      CreateNextPass(options, summary, CreateFirstPass(options, summary, nullptr),
+                     MergeStatistics(std::vector<std::string_view>(2048, encoded)));
+  EXPECT_DOUBLE_EQ(DescribeProgress(options, last)["history"][0]["training_loss"].get<double>(), 3);
+}
+
+TEST(WarmStartTest, ContinuesWithNewRowsAndComparableEmbeddings) {
+  for (const Objective objective : {kRatings, kPlays}) {
+    const TestData today = GenerateData(objective, 600, 250, 50);
+    TestData yesterday{today.training, {}};
+    std::erase_if(yesterday.training, [](const TestRating& rating) {
+      return rating.user % 20 == 3 || rating.item % 50 == 7;
+    });
+    const TestModel initial =
+        TrainModel({.objective = objective, .rank = 16}, {objective, yesterday, 3});
+    const TrainingOptions options{.objective = objective, .rank = 16, .seed = 9};
+    const TestGrid grid(objective, today, 3);
+    const TestModel cold = TrainModel(options, grid);
+    const TestModel warm =
+        TrainModel(options, AddInitialShards(grid, initial.shards), 1, initial.metadata);
+    EXPECT_LT(warm.metadata["options"]["epochs"], cold.metadata["options"]["epochs"]);
+    EXPECT_GT(ComputeItemCosine(initial, warm), 0.9);
+    if (objective == kRatings) {
+      EXPECT_LT(warm.ComputeRmse(today.validation), 1.03 * cold.GetMetric("rmse"));
+    } else {
+      EXPECT_GT(warm.GetMetric("recall_at_20"), 0.95 * cold.GetMetric("recall_at_20"));
+    }
+  }
+}
+
+TEST(WarmStartTest, KeepsScoresWhenMeanAndScaleChange) {
+  const TestData data = GenerateData(kRatings, 100, 50, 20);
+  const TestModel initial = TrainModel({.rank = 8}, {kRatings, data, 2});
+  const TestGrid grid = AddInitialShards({kRatings, ScaleValues(data, 3, 5), 2}, initial.shards);
+  const TrainingOptions options{.rank = 8};
+  TestTrainer trainer(options, grid, CreateFirstPass(options, grid.summary, initial.metadata));
+  ASSERT_EQ(trainer.spec.trained_epoch, 0);
+  trainer.RunPass();
+  const TestModel converted(trainer.EncodeShards(), {{"global_bias", grid.summary.value_mean}});
+  for (const TestRating& rating : data.validation) {
+    EXPECT_NEAR(converted.ComputeScore(rating.user, rating.item),
+                initial.ComputeScore(rating.user, rating.item), 0.01);
+  }
+}
+
+TEST(WarmStartTest, ExportedFactorsGiveSameModelAsShards) {
+  const TestGrid grid(kRatings, GenerateData(kRatings, 100, 50, 20), 1);
+  const TestModel initial = TrainModel({.rank = 20}, grid);
+  Shard shard = Shard::Decode(initial.shards[0]);
+  shard.header = CreateShardHeader(initial.metadata);
+  for (const auto& [table, rows] :
+       {std::pair{&shard.users, &initial.users}, std::pair{&shard.items, &initial.items}}) {
+    std::vector<float> features;
+    std::vector<float> biases;
+    for (const auto& [id, row] : *rows) {
+      features.insert(features.end(), row.features.begin(), row.features.end());
+      biases.push_back(row.bias);
+    }
+    table->rows = EncodeFactors(shard.header, features, biases);
+  }
+  const auto train_from = [&](const std::vector<Buffer>& shards) {
+    return TrainModel({.rank = 20}, AddInitialShards(grid, shards), 1, initial.metadata).shards;
+  };
+  EXPECT_EQ(ComputeDigest(train_from({shard.Encode()})), ComputeDigest(train_from(initial.shards)));
+}
+
+TEST(WarmStartTest, RejectsOtherRankOrObjective) {
+  const TestGrid grid(kRatings, GenerateData(kRatings, 10, 10, 5), 1);
+  const Json metadata = TrainModel({.rank = 4}, grid).metadata;
+  ExpectError([&] { CreateFirstPass({.rank = 8}, grid.summary, metadata); },
+              ErrorCode::kInvalidArgument, "has rank 4, but the job has rank 8");
+  ExpectError([&] { CreateFirstPass({.objective = kPlays, .rank = 4}, grid.summary, metadata); },
+              ErrorCode::kInvalidArgument, "objective");
+  ExpectError([&] { CreateFirstPass({}, grid.summary, Json::object()); }, ErrorCode::kInvalidInput);
+}
+
+}  // namespace
+}  // namespace dsgd
