@@ -14,9 +14,10 @@ double ComputeFourthRoot(double value) { return std::sqrt(std::sqrt(value)); }
 // Small data can afford many small steps, which generalize slightly better.
 uint32_t GetDefaultEpochs(Objective objective, const DatasetSummary& summary, bool is_warm_start) {
   const double million_ratings = std::max(static_cast<double>(summary.training_count), 1.0) / 1e6;
-  const double ratings_epochs = std::clamp(20 / ComputeFourthRoot(million_ratings), 6.0, 32.0);
-  const auto epochs = static_cast<uint32_t>(
-      objective == Objective::kPlays ? std::min(2 * ratings_epochs, 40.0) : ratings_epochs);
+  const double ratings_epochs =
+      std::clamp(12 / std::sqrt(ComputeFourthRoot(million_ratings)), 6., 20.);
+  const auto epochs =
+      static_cast<uint32_t>(ratings_epochs * (objective == Objective::kPlays ? 2 : 1));
   return is_warm_start ? (epochs + 2) / 3 : epochs;
 }
 
@@ -31,18 +32,17 @@ double EstimateNoise(const proto::model::Schedule& schedule, double value_scale)
   return 0.55;
 }
 
-// Returns each dimension's factor on the regularization: 1 for a typical strong dimension, and up
-// to about 4 for a weak one, which would mostly fit noise.
+// Returns the regularization of each dimension: `regularization` for a typical strong one, and up
+// to (1 + offset) / offset times as much for a weak one, which would mostly fit noise.
 std::vector<float> ComputeRatingsPenalties(std::span<const double> spectrum, uint32_t rank,
-                                           double regularization) {
-  constexpr double kOffset = 0.3;
+                                           double regularization, double offset) {
   std::vector<float> penalties(PadToLanes(rank), static_cast<float>(regularization));
   const double sum = std::accumulate(spectrum.begin(), spectrum.end(), 0.0);
   const double squares =
       std::inner_product(spectrum.begin(), spectrum.end(), spectrum.begin(), 0.0);
   for (size_t k = 0; k < spectrum.size(); ++k) {
-    penalties[k] = static_cast<float>(regularization * (1 + kOffset) /
-                                      (spectrum[k] * sum / squares + kOffset));
+    penalties[k] =
+        static_cast<float>(regularization * (1 + offset) / (spectrum[k] * sum / squares + offset));
   }
   return penalties;
 }
@@ -63,8 +63,8 @@ TrainingOptions ResolveOptions(TrainingOptions options, const DatasetSummary& su
   options.grid_size = summary.grid_size;
   options.epochs =
       options.epochs.value_or(GetDefaultEpochs(options.objective, summary, is_warm_start));
-  options.learning_rate = options.learning_rate.value_or(is_plays ? 0.5 : 1.3);
-  options.regularization = options.regularization.value_or(is_plays ? 0.55 : 0.9);
+  options.learning_rate = options.learning_rate.value_or(is_plays ? 0.5 : 1.45);
+  options.regularization = options.regularization.value_or(is_plays ? 0.55 : 1.0);
   return options;
 }
 
@@ -110,12 +110,16 @@ void EpochParameters::PlanRatingsEpoch(const TrainingOptions& options,
   const double decay = progress == 0 ? 0.6 : 1 - 0.35 * progress;
   kernel_.learning_rate =
       static_cast<float>(*options.learning_rate * decay * ComputeFourthRoot(noise * 8 / horizon));
-  // Stopping early also regularizes, so a longer schedule needs a stronger penalty.
-  const double ramp = std::sqrt(std::min<double>(horizon, 20) / 8) * (0.75 + 0.55 * progress);
-  const double regularization = *options.regularization * ramp * noise * std::sqrt(noise);
+  // Stopping early also regularizes, so a longer schedule needs a stronger penalty. It also has
+  // time to learn weak dimensions, so their penalty is closer to that of the strong ones.
+  const double length = std::min(horizon, 24.0) / 8;
+  const double offset = 0.3 * length * std::sqrt(length);
+  const double regularization = *options.regularization * std::sqrt(length) *
+                                (0.75 + 0.2 * progress) * noise * ComputeFourthRoot(noise);
   kernel_.regularization = static_cast<float>(regularization);
-  kernel_.bias_regularization = static_cast<float>(3.5 * noise * noise);
-  user_penalties_ = ComputeRatingsPenalties(schedule.spectrum(), options.rank, regularization);
+  kernel_.bias_regularization = static_cast<float>(4.6 * noise * noise);
+  user_penalties_ =
+      ComputeRatingsPenalties(schedule.spectrum(), options.rank, regularization, offset);
   item_penalties_ = user_penalties_;
 }
 
