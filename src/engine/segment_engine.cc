@@ -271,10 +271,9 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
     uint32_t step = segment_.GetFinishedSteps(batch.index);
     do {
       const uint32_t column = grid_.GetColumn(stripe.index, step);
-      const size_t training_count = stripe.training.GetBlock(column).size();
-      const size_t entry_count = training_count + stripe.validation.GetBlock(column).size();
-      segment_.RunBlock(batch.index, batch.parcels);
-      batch.counters.rating_count += training_count;
+      const size_t entry_count =
+          stripe.training.GetBlock(column).size() + stripe.validation.GetBlock(column).size();
+      batch.counters.rating_count += segment_.RunBlock(batch.index, batch.parcels);
       batch.work_bytes += entry_count * row_bytes_ + kBlockOverheadBytes;
     } while (++step < batch.step_bound && batch.work_bytes < kBatchBytes && batch.parcels.empty() &&
              batch.limit_version == limit_version_);

@@ -58,7 +58,7 @@ struct EngineUpdate {
 // Cumulative over the life of an engine. The ratio of the two fields exposes a slow host.
 struct EngineCounters {
   Duration busy_time{0};      // In blocks, splitting and merging included; summed over threads.
-  uint64_t rating_count = 0;  // Entries of the training blocks that have run.
+  uint64_t rating_count = 0;  // Trained ratings.
 };
 
 using PassFactory = std::function<decltype(Pass::Create)>;

@@ -5,6 +5,7 @@
 
 #include "base/thread_pool.h"
 #include "model/schedule.h"
+#include "support/serial_trainer.h"
 #include "unit/engine/engine_ring.h"
 #include "unit/engine/hashing_pass.h"
 #include "unit/engine/property.h"
@@ -108,6 +109,32 @@ TEST(SerialOrderTest, EveryRowIsUpdatedInSerialOrderByOneWriter) {
     }
     RC_ASSERT(ComputeDigests(ring->EncodeShards({.index = 3})) ==
               ComputeDigests(RunSerialHashingPasses(options, *matrix.BuildSegments(1)[0], specs)));
+  });
+}
+
+TEST(SerialOrderTest, TrainsTheModelOfTheSerialTrainer) {
+  CheckProperty(100, [] {
+    const Grid grid = GenerateGrid();
+    const uint32_t seed = GenerateInRange(0, 1 << 30);
+    const RandomMatrix matrix(seed, grid.size);
+    const DatasetSummary& summary = matrix.GetSummary();
+    const TrainingOptions options{
+        .objective = *rc::gen::element(Objective::kRatings, Objective::kPlays),
+        .rank = GenerateInRange(1, 40),
+        .seed = seed,
+        .epochs = 2};
+    const std::unique_ptr<Executor> executor = GenerateExecutor();
+    EngineRing ring(options, matrix.BuildSegments(grid.segment_count), *executor, seed);
+    PassSpec spec = CreateFirstPass(options, summary, nullptr);
+    while (!spec.is_final) {
+      const PassReport report = ring.RunPass(spec);
+      CheckLedger(matrix, spec, report);
+      spec = CreateNextPass(options, summary, spec, report.statistics);
+    }
+    const SerialModel expected =
+        TrainSerially(options, summary, matrix.BuildSegments(1)[0]->stripes);
+    RC_ASSERT(ComputeDigests(ring.EncodeShards(spec)) == ComputeDigests(expected.shards));
+    RC_ASSERT(DescribeModel(options, summary, spec).dump() == expected.metadata.dump());
   });
 }
 
