@@ -186,9 +186,9 @@ int CancelJob(const std::string& path, ApiClient& client, const Output& output) 
 
 int ShowLedger(const std::string& path, ApiClient& client, const Output& output) {
   const Json ledger = client.Get(path + "/ledger");
-  std::string text;
-  for (const Json& epoch : ledger.at("epochs")) text += FormatValue(epoch) + "\n";
-  output.Print(ledger, text);
+  output.Print(ledger, FormatTable(ledger.at("epochs"),
+                                   {"epoch", "attempt", "generation", "grid_size", "block_count",
+                                    "rating_count", "agreeing_replicas"}));
   return 0;
 }
 

@@ -57,13 +57,18 @@ ProgressDisplay::~ProgressDisplay() {
 void ProgressDisplay::Update(const Json& status) {
   const std::string step =
       fmt::format("{} {}", status.value("state", ""), GetNumber(status, "/epochs_committed"));
-  const bool is_new_step = std::exchange(shown_step_, step) != step;
   std::string text;
+  // A user who interrupts the wait needs the id to resume it.
+  const bool is_for_people = format_ == ProgressFormat::kBar || format_ == ProgressFormat::kPlain;
+  if (shown_step_.empty() && is_for_people && !status.at("model").is_null()) {
+    text = fmt::format("job {}\n", FormatValue(status.at("job_id")));
+  }
+  const bool is_new_step = std::exchange(shown_step_, step) != step;
   if (format_ == ProgressFormat::kBar) {
     const std::string line = FormatBar(status) + " " + DescribeJobProgress(status);
-    text = fmt::format("\r{:.{}}\x1b[K", line, GetTerminalWidth() - 1);
+    text += fmt::format("\r{:.{}}\x1b[K", line, GetTerminalWidth() - 1);
   } else if (format_ == ProgressFormat::kPlain && is_new_step) {
-    text = DescribeJobProgress(status) + "\n";
+    text += DescribeJobProgress(status) + "\n";
   } else if (format_ == ProgressFormat::kJson && is_new_step) {
     text = status.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
   }
