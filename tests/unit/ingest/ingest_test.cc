@@ -9,9 +9,11 @@
 #include <random>
 #include <set>
 
+#include "base/thread_pool.h"
 #include "decoded_dataset.h"
 #include "model/pass.h"
 #include "model/shard.h"
+#include "net/asio_event_loop.h"
 #include "simulated_ingest.h"
 #include "support/memory_input_source.h"
 
@@ -201,6 +203,28 @@ TEST(IngestTest, DoesNotDependOnWorkersOrRowOrder) {
   });
 }
 
+TEST(IngestTest, DoesNotDependOnThreadCount) {
+  const IngestSpec spec =
+      CreateSpec(GenerateRatings({50000, 3000, 3000, 3}, 1),
+                 {.objective = Objective::kPlays, .grid_size = 23, .validation_fraction = 0.1});
+  AsioEventLoop loop;
+  ThreadPool pool(5);
+  std::vector<IngestResult> results;
+  const Ingest ingest(spec, loop, pool,
+                      {.on_finished =
+                           [&](IngestResult result) {
+                             results.push_back(std::move(result));
+                             loop.Stop();
+                           },
+                       .on_failed = [&](const Error&) { loop.Stop(); }});
+  loop.Run();
+  ASSERT_EQ(results.size(), 1);
+  const DecodedDataset expected = RunIngest(spec);
+  const DecodedDataset actual = DecodeDataset(results);
+  EXPECT_EQ(actual.summary_json, expected.summary_json);
+  EXPECT_EQ(actual.stripes, expected.stripes);
+}
+
 TEST(IngestTest, ValidationInputsDoNotChangeTrainingData) {
   CheckProperty(15, [] {
     const Shape shape = DrawShape();
@@ -223,7 +247,7 @@ TEST(IngestTest, ValidationInputsDoNotChangeTrainingData) {
 }
 
 TEST(IngestTest, KeepsLargestBlockNearForcedBound) {
-  CheckProperty(6, [] {
+  CheckProperty(20, [] {
     Ratings ratings = GenerateRatings({60000, 20000, 20000}, *rc::gen::arbitrary<uint64_t>());
     // Hit items and bots, each with up to three times the share of a column or stripe.
     for (int row = DrawInRange(0, 6); row > 0; --row) {
