@@ -84,6 +84,25 @@ TEST_F(SegmentEngineTest, DecreasedLimitStopsAQueuedBlock) {
   EXPECT_THAT(RunUntilBlocked(*engine, {0, 0, 0, 0, 0, 0}).finished_steps, Each(1));
 }
 
+TEST_F(SegmentEngineTest, EnginesTakeTurnsOnOneThread) {
+  constexpr uint32_t kLargeGridSize = 128;
+  const auto data = RandomMatrix(0, kLargeGridSize).BuildSegments(1)[0];
+  const EngineOptions options{.create_pass = HashingPass::GetFactory()};
+  SegmentEngine first({}, data, executor, [] {}, options);
+  SegmentEngine second({}, data, executor, [] {}, options);
+  for (SegmentEngine* engine : {&first, &second}) {
+    engine->StartPass(kTrainingPass);
+    engine->SetStepLimits(std::vector<uint32_t>(kLargeGridSize, kLargeGridSize));
+  }
+  executor.RunNextTask();
+  executor.RunNextTask();
+  for (SegmentEngine* engine : {&first, &second}) {
+    const EngineUpdate update = engine->TakeUpdate();
+    EXPECT_GT(update.finished_steps[0], 0);
+    EXPECT_FALSE(update.report);
+  }
+}
+
 TEST_F(SegmentEngineTest, NotifiesOnceUntilTheUpdateIsTaken) {
   const auto engine = CreateEngine(0, 1);
   engine->StartPass(kTrainingPass);

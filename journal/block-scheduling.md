@@ -1,0 +1,103 @@
+# The order of blocks, and the grid size
+
+The serial order fixes each row's updates, but a block (w, t) needs only blocks (w, t - 1) and
+(w - 1, t - 1). The engine is free to choose among the ready ones, and the choice decides which rows
+are in the cache.
+
+All figures: 100M synthetic ratings (1.6M users, 240K items), rank 128, 272-byte rows, 16 threads of
+a 32-vCPU AMD EPYC virtual machine. **The machine was shared**, with a load average of 12 to 55.
+Orders alternated from epoch to epoch in one process, so compare within a row of a table.
+
+## The limits
+
+| Measured on this machine | |
+|---|---|
+| Read and write one random row, 16 threads, 0.5 or 2 MB of rows per thread | 8 ns |
+| The same with 8 MB, and with 128 MB | 13 ns, 54 ns |
+| One cache line from core to core | 220-310 ns |
+| One 512-bit FMA; one conversion between fp16 and fp32 | 0.2 ns; 0.3 ns |
+
+An update needs at least 32 multiplications and 16 conversions, so 6 to 11 ns, depending on how they
+overlap. Rows from memory would cost five times that. A stripe is 3.4 MB at d = 128.
+
+## Orders
+
+- **Stripe** (chosen for one segment). A thread stays on its stripe while it is ready, and otherwise
+  takes the lowest ready stripe. Stripe w can run w + 1 blocks before it needs a column that has
+  wrapped around, so the threads form a pipeline over the lower triangle of the grid and then over
+  the upper one. This is a skewed tile as long as the dependencies allow: user rows enter a cache
+  twice per pass.
+- **Step** (chosen for a ring). The lowest sub-epoch runs first, the last stripe before the others.
+  The lag rule allows little else, and other nodes wait for the oldest sub-epoch.
+- **Column.** A thread carries a column from stripe to stripe.
+- **Tile.** A thread carries a column through four stripes, then the next column through the same.
+
+Median milliseconds per epoch, first kernel (one rating at a time), five epochs each, load 12-15:
+
+| d | Stripe | Step | Column |
+|---|---|---|---|
+| 64 | 275 | 293 | 290 |
+| 128 | 307 | 363 | 342 |
+| 256 | 333 | 486 | 373 |
+| 512 | 387 | 649 | 380 |
+
+The kernel with windows of 16 ratings, three epochs each, load 42-55:
+
+| d | Stripe | Step | Column | Tile |
+|---|---|---|---|---|
+| 32 | 391 | 405 | 449 | 421 |
+| 64 | 407 | 393 | 437 | 408 |
+| 128 | 442 | 507 | 494 | 452 |
+| 256 | 523 | 765 | 711 | 578 |
+| 512 | 596 | 764 | 613 | 606 |
+| 1024 | 747 | 1253 | 761 | 1451 |
+
+A barrier after each sub-epoch (`--scheduling barrier`) took 670, 596 and 573 ms at d = 128, against
+475, 488 and 435 ms in alternating runs without one.
+
+## Grid size
+
+The guess was that a stripe that fits in the 1 MB L2 cache (d = 512) would be fastest. It is not:
+time rises with d throughout, because an item row is loaded, updated and rounded once per block, and
+its runs get shorter. One process would gain about 10% from d = 64. The default stays at blocks of
+about 6,000 ratings (d = 128 here), because it may not depend on the cluster and has to leave several
+stripes per worker: 16 for 8 workers at 100M ratings, 9 for 64 at 2B, and 4 for 500 at 25B. Clusters
+run in step order and pay a round trip per sub-epoch, so a larger default would cost them more.
+
+## Batches and the lock
+
+A task runs consecutive blocks of a stripe until it has accessed 512 KB of rows, and only then takes
+the lock. Batches of 256 KB and 1 MB were within noise of each other. With 4 MB the pipeline ran
+empty at d = 512 (572 against 387 ms). Returning the thread to the executor after every 10 MB, which
+replicas need in order to share it, cost at most 4% (307 against 294 ms at d = 128, the worst case).
+
+Under the lag rule a batch is one block. `bench/scheduler_benchmark.cc` measures that case, in
+thousands of blocks per second (one run each, at a load of 20 and 30, so 32 threads did not have 32
+cores):
+
+| Threads, block time | `std::set`, `std::mutex`, atomic step counts | Flat arrays, spinning lock | Ideal |
+|---|---|---|---|
+| 8, 20 us | 147 | 276 | 400 |
+| 16, 20 us | 163 | 418 | 800 |
+| 16, 100 us | 95 | 128 | 160 |
+| 32, 20 us | 130 | 138 | 1,600 |
+
+The first design let a task read its neighbour's progress without the lock, but each readiness test
+under the lock then missed the cache several times. The second keeps 10 bytes per stripe under the
+lock and needs no atomic step counts. The two changes were not measured separately.
+
+## What remains
+
+The kernel takes 94% of the samples, digests 1% and the scheduler 0.4%. Stalls on prefetches are 8%
+of the kernel and the rest is spread evenly over its instructions: it is bound by their number, not
+by memory. Three kernels at d = 128, in three alternating runs (load 30-40):
+
+| Kernel | ms per epoch |
+|---|---|
+| One rating at a time, one decay rate per row | 375, 273, 280 |
+| The same bits, in windows of 48 with step sizes and sums vectorized across ratings | 276, 278, 275 |
+| Windows of 16, item rows and gradients in memory, one decay rate per dimension | 430, 423, 426 |
+
+The second was meant to hide the latency of the square root and the division. On one thread and 2M
+ratings its best epoch took 19 ns per rating against 27, but it gained nothing on the loaded machine,
+probably because a sibling hardware thread already fills those stalls.
