@@ -47,3 +47,10 @@ In the last profile: decoding records and dictionary lookups 18%, zeroing of new
 Parquet decoding more than 10%, writing records 6%, item lists 8%. One item dictionary per worker instead of one per stripe
 would remove the item lists and most insertions, and reusing temporary arrays would save part of the page zeroing.
 Neither was built.
+
+Scaling stops at about 16 threads, for two measured reasons. The first touch of 2.3 GB took 0.9 s on this VM in a test
+that does nothing else, against 0.03 to 0.06 s for pages freed a moment before. With such recent pages, the reading
+round on 32 threads still took 0.61 to 1.35 s, and 0.27 and 0.38 s with `MALLOC_TOP_PAD_=67108864` and
+`MALLOC_MMAP_THRESHOLD_=33554432`. Raising the trim threshold instead (0.70, 0.73 s) or changing Arrow's memory pool
+(0.67, 0.93 s) did not give that gain, which points to threads that contend while their heaps grow in small steps. The
+setting is not applied, because it affects the whole process and its cost in idle memory was not measured.
