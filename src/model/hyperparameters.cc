@@ -37,12 +37,16 @@ double EstimateNoise(const proto::model::Schedule& schedule, double value_scale)
 std::vector<float> ComputeRatingsPenalties(std::span<const double> spectrum, uint32_t rank,
                                            double regularization, double offset) {
   std::vector<float> penalties(PadToLanes(rank), static_cast<float>(regularization));
+  if (spectrum.empty()) return penalties;
   const double sum = std::accumulate(spectrum.begin(), spectrum.end(), 0.0);
   const double squares =
       std::inner_product(spectrum.begin(), spectrum.end(), spectrum.begin(), 0.0);
+  // At a high rank the median dimension holds only noise, and a strong one must stand well above it.
+  const double rank_share = std::min(rank / 128.0, 1.0);
+  const double strong = std::max(squares / sum, 14 * rank_share * rank_share * spectrum[rank / 2]);
   for (size_t k = 0; k < spectrum.size(); ++k) {
     penalties[k] =
-        static_cast<float>(regularization * (1 + offset) / (spectrum[k] * sum / squares + offset));
+        static_cast<float>(regularization * (1 + offset) / (spectrum[k] / strong + offset));
   }
   return penalties;
 }
@@ -64,7 +68,7 @@ TrainingOptions ResolveOptions(TrainingOptions options, const DatasetSummary& su
   options.epochs =
       options.epochs.value_or(GetDefaultEpochs(options.objective, summary, is_warm_start));
   options.learning_rate = options.learning_rate.value_or(is_plays ? 0.5 : 1.45);
-  options.regularization = options.regularization.value_or(is_plays ? 0.55 : 1.0);
+  options.regularization = options.regularization.value_or(is_plays ? 0.55 : 1.15);
   return options;
 }
 
@@ -75,7 +79,7 @@ double GetUnobservedWeight(const DatasetSummary& summary) {
 }
 
 InitialValues GetInitialValues(Objective objective) {
-  if (objective == Objective::kPlays) return {0.3F, 0.3F, 0, 0.1F, 0};
+  if (objective == Objective::kPlays) return {0.3F, 0.3F, 0, 2.F, 0};
   return {0.1F, 0.3F, 20.F, 0.5F, 1.F};
 }
 
@@ -115,7 +119,7 @@ void EpochParameters::PlanRatingsEpoch(const TrainingOptions& options,
   const double length = std::min(horizon, 24.0) / 8;
   const double offset = 0.3 * length * std::sqrt(length);
   const double regularization = *options.regularization * std::sqrt(length) *
-                                (0.75 + 0.2 * progress) * noise * ComputeFourthRoot(noise);
+                                (0.75 + 0.2 * progress) * noise * std::sqrt(noise);
   kernel_.regularization = static_cast<float>(regularization);
   kernel_.bias_regularization = static_cast<float>(4.6 * noise * noise);
   user_penalties_ =
