@@ -48,7 +48,7 @@ dsgd_add_module(storage dsgd_base)
 
 dsgd_add_module(model dsgd_base hwy::hwy)
 # Vectorizes element-wise loops, which leaves their results unchanged.
-target_compile_options(dsgd_model PRIVATE -fvect-cost-model=dynamic)
+target_compile_options(dsgd_model PRIVATE -ftree-vectorize)
 
 dsgd_add_module(engine dsgd_model)
 

@@ -1,4 +1,4 @@
-// Single-thread speed of the training kernel and of the work between epochs, at rank 128.
+// Speed of the training kernel and of the work between epochs, at rank 128.
 #include <benchmark/benchmark.h>
 
 #include <algorithm>

@@ -1,5 +1,5 @@
-// The change of basis between epochs of the plays objective. It leaves every score unchanged and
-// makes both Gramians diagonal, so the penalty on all pairs becomes a decay per dimension.
+// The change of basis between epochs. It leaves every score unchanged and makes both Gramians the
+// same diagonal matrix, so that each dimension can have its own penalty.
 #pragma once
 
 #include <cstdint>

@@ -21,6 +21,14 @@ uint32_t GetDefaultEpochs(Objective objective, const DatasetSummary& summary, bo
   return is_warm_start ? (epochs + 2) / 3 : epochs;
 }
 
+// The largest singular value of the noise, which the penalty must exceed, grows with the imbalance.
+double GetRegularization(const TrainingOptions& resolved_options, const DatasetSummary& summary) {
+  const double imbalance = GetSideImbalance(summary);
+  const double growth = std::sqrt(std::max(imbalance, 1 / imbalance));
+  return *resolved_options.regularization *
+         (resolved_options.objective == Objective::kPlays ? growth : std::sqrt(growth));
+}
+
 // Returns the root mean squared error of the latest epoch, in normalized units.
 double EstimateNoise(const proto::model::Schedule& schedule, double value_scale) {
   if (!schedule.history().empty()) {
@@ -41,7 +49,8 @@ std::vector<float> ComputeRatingsPenalties(std::span<const double> spectrum, uin
   const double sum = std::accumulate(spectrum.begin(), spectrum.end(), 0.0);
   const double squares =
       std::inner_product(spectrum.begin(), spectrum.end(), spectrum.begin(), 0.0);
-  // At a high rank the median dimension holds only noise, and a strong one must stand well above it.
+  // At a high rank the median dimension holds only noise, and a strong one must stand well above
+  // it.
   const double rank_share = std::min(rank / 128.0, 1.0);
   const double strong = std::max(squares / sum, 14 * rank_share * rank_share * spectrum[rank / 2]);
   for (size_t k = 0; k < spectrum.size(); ++k) {
@@ -76,6 +85,12 @@ double GetUnobservedWeight(const DatasetSummary& summary) {
   const double pair_count =
       static_cast<double>(summary.user_count) * static_cast<double>(summary.item_count);
   return 22 * static_cast<double>(summary.training_count) / std::max(pair_count, 1.0);
+}
+
+double GetSideImbalance(const DatasetSummary& summary) {
+  const double ratio = std::sqrt(static_cast<double>(std::max<uint64_t>(summary.user_count, 1)) /
+                                 static_cast<double>(std::max<uint64_t>(summary.item_count, 1)));
+  return ratio / std::clamp(ratio, 0.25, 3.0);
 }
 
 InitialValues GetInitialValues(Objective objective) {
@@ -118,13 +133,15 @@ void EpochParameters::PlanRatingsEpoch(const TrainingOptions& options,
   // time to learn weak dimensions, so their penalty is closer to that of the strong ones.
   const double length = std::min(horizon, 24.0) / 8;
   const double offset = 0.3 * length * std::sqrt(length);
-  const double regularization = *options.regularization * std::sqrt(length) *
+  const double regularization = GetRegularization(options, summary) * std::sqrt(length) *
                                 (0.75 + 0.2 * progress) * noise * std::sqrt(noise);
-  kernel_.regularization = static_cast<float>(regularization);
+  const double side_scale = std::sqrt(GetSideImbalance(summary));
+  kernel_.regularization = static_cast<float>(regularization / side_scale);
   kernel_.bias_regularization = static_cast<float>(4.6 * noise * noise);
-  user_penalties_ =
-      ComputeRatingsPenalties(schedule.spectrum(), options.rank, regularization, offset);
-  item_penalties_ = user_penalties_;
+  user_penalties_ = ComputeRatingsPenalties(schedule.spectrum(), options.rank,
+                                            regularization / side_scale, offset);
+  item_penalties_ = ComputeRatingsPenalties(schedule.spectrum(), options.rank,
+                                            regularization * side_scale, offset);
 }
 
 void EpochParameters::PlanPlaysEpoch(const TrainingOptions& options, const DatasetSummary& summary,
@@ -135,7 +152,7 @@ void EpochParameters::PlanPlaysEpoch(const TrainingOptions& options, const Datas
   const bool has_plays = summary.value_mean > 1e-30;
   kernel_.value_offset = has_plays ? 0 : -1;
   kernel_.value_multiplier = has_plays ? static_cast<float>(1 / summary.value_mean) : 1;
-  kernel_.regularization = static_cast<float>(*options.regularization);
+  kernel_.regularization = static_cast<float>(GetRegularization(options, summary));
   const double alpha = GetUnobservedWeight(summary);
   for (const double value : schedule.spectrum()) {
     user_penalties_.push_back(static_cast<float>(alpha * value / summary.mean_sqrt_user_ratings));

@@ -26,6 +26,11 @@ TrainingOptions ResolveOptions(TrainingOptions options, const DatasetSummary& su
 // Returns alpha, the weight of the squared scores of all pairs in the plays objective.
 double GetUnobservedWeight(const DatasetSummary& summary);
 
+// Returns the divisor of the users' Gramian for ratings; it is 1 unless users far outnumber items
+// or the reverse. Equal Gramians would then give the smaller side rows so long that the other
+// side's steps overshoot. The penalties compensate, so the best scores stay the same.
+double GetSideImbalance(const DatasetSummary& summary);
+
 struct InitialValues {
   float factor_norm = 0;
   float factor_accumulator = 0;

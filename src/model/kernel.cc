@@ -164,17 +164,18 @@ class BlockTrainer {
     return RowLayout(kPaddedRank == 0 ? parameters_.rank : kPaddedRank);
   }
 
-#define DSGD_FOR_EACH_VECTOR(index)                                                            \
+// Loops over the vectors of a row, with the counter `index`.
+#define DSGD_FOR_EACH_VECTOR                                                                   \
   _Pragma("GCC unroll 8") for (size_t index = 0; index < GetLayout().padded_rank / kLaneCount; \
                                ++index)
 
   HWY_INLINE void LoadRow(const std::byte* source, Row& row) const {
-    DSGD_FOR_EACH_VECTOR(index) row.factors[index] = LoadFactors(source, index);
+    DSGD_FOR_EACH_VECTOR row.factors[index] = LoadFactors(source, index);
     row.state = GetLayout().GetState(source);
   }
 
   HWY_INLINE void CopyRow(const Row& source, Row& target) const {
-    DSGD_FOR_EACH_VECTOR(index) target.factors[index] = source.factors[index];
+    DSGD_FOR_EACH_VECTOR target.factors[index] = source.factors[index];
     target.state = source.state;
   }
 
@@ -182,7 +183,7 @@ class BlockTrainer {
   HWY_INLINE float ComputeDot(const Factors& left, const Factors& right) const {
     Lanes even = BroadcastLanes(0);
     Lanes odd = even;
-    DSGD_FOR_EACH_VECTOR(index) {
+    DSGD_FOR_EACH_VECTOR {
       if (index % 2 == 0) {
         even = MultiplyAdd(left[index], right[index], even);
       } else {
@@ -257,7 +258,7 @@ class BlockTrainer {
   }
 
   HWY_INLINE void BeginBatch(Slot& slot) const {
-    DSGD_FOR_EACH_VECTOR(index) slot.gradient[index] = BroadcastLanes(0);
+    DSGD_FOR_EACH_VECTOR slot.gradient[index] = BroadcastLanes(0);
     slot.squared_norm = ComputeDot(slot.item.factors, slot.item.factors);
     slot.error = 0;
     slot.squared_error = 0;
@@ -300,7 +301,7 @@ class BlockTrainer {
       const float error = errors[rating];
       const float gain = gains[rating];
       const float share = shares[rating];
-      DSGD_FOR_EACH_VECTOR(index) {
+      DSGD_FOR_EACH_VECTOR {
         const Lanes factors = LoadFactors(row, index);
         slot.gradient[index] = MultiplyAdd(BroadcastLanes(error), factors, slot.gradient[index]);
         StoreFactors(StepFactors(factors, gain, slot.item.factors[index], share, share,
@@ -331,7 +332,7 @@ class BlockTrainer {
       const float step = steps[item];
       const float inverse_sqrt_count = slot.item.state.inverse_sqrt_count;
       const float share = step * (static_cast<float>(slot.rating_count) * inverse_sqrt_count);
-      DSGD_FOR_EACH_VECTOR(index) {
+      DSGD_FOR_EACH_VECTOR {
         slot.item.factors[index] = StepFactors(slot.item.factors[index], step, slot.gradient[index],
                                                share, kIsPlays ? share * inverse_sqrt_count : share,
                                                parameters_.item_penalties, index);
@@ -381,7 +382,7 @@ class BlockTrainer {
       }
       BeginBatch(slot);
       for (const Slot& sum : std::span(sums, chunk_count)) {
-        DSGD_FOR_EACH_VECTOR(index) {
+        DSGD_FOR_EACH_VECTOR {
           slot.gradient[index] = AddLanes(slot.gradient[index], sum.gradient[index]);
         }
         slot.error += sum.error;
