@@ -57,5 +57,7 @@ training error underestimates the noise when rows have few ratings, which weaken
 20 users and 40k items, the default gives 0.330 against 0.234 (0.272 at a rate of 0.5); the transposed
 matrix gives 0.238.
 
-On the test split of ml-latest-small, the defaults give an RMSE of 0.832 to 0.833 (three seeds; tuned
+On the test split of ml-latest-small, the defaults give an RMSE of 0.833 to 0.834 (three seeds; tuned
 Surprise SVD: 0.842).
+On `synthetic:ratings=30000000`, which took no part in tuning (noise 0.5), the validation RMSE is 0.597
+after 2 epochs, 0.569 after 3 and 0.553 after the default 7.
