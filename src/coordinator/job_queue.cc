@@ -260,7 +260,10 @@ void JobQueue::FinishJob(const Job& job, Json status, std::vector<MetaWrite> wri
   writes.push_back({GetRunKey(job.id)});
   history_.AddJob({job.sequence, job.request.request_id, job.request_digest, std::move(status)},
                   writes);
-  context_.store.Commit(std::move(writes), [message] { spdlog::info("{}", message); });
+  context_.store.Commit(std::move(writes), scope_.Bind([this, message, has_run = job.is_started] {
+    spdlog::info("{}", message);
+    if (has_run) ReleaseWorkers(context_);
+  }));
   queue_.erase(std::ranges::find(queue_, job.sequence, &Job::sequence));
   context_.loop.Post(scope_.Bind([this] {
     on_job_finished_();

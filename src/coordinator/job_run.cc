@@ -46,11 +46,7 @@ JobRun::State::State(const CoordinatorContext& context, JobRunSpec spec,
   context_.loop.Post(scope_.Bind([this] { RunTick(); }));
 }
 
-JobRun::State::~State() {
-  context_.membership.SetHandler(Topic::kJob, {});
-  // When the term ends this is never sent, and the workers keep their state for the next leader.
-  context_.membership.PostToWorkers(Topic::kJob, MakeCommand({}, Command::RELEASE));
-}
+JobRun::State::~State() { context_.membership.SetHandler(Topic::kJob, {}); }
 
 void JobRun::State::RunTick() {
   if (is_finished_) return;
@@ -203,10 +199,7 @@ std::vector<Packet> JobRun::State::MakeRunCommands() const {
 }
 
 void JobRun::State::Broadcast(const Packet& packet) {
-  for (const auto& [name, node] : context_.membership.GetNodes()) {
-    if (node.identity.role == NodeRole::kWorker)
-      context_.membership.Send(name, Topic::kJob, packet);
-  }
+  context_.membership.SendToWorkers(Topic::kJob, packet);
 }
 
 JobRun::JobRun(const CoordinatorContext& context, JobRunSpec spec, const std::string& stored_state,
@@ -225,6 +218,14 @@ size_t JobRun::CountUnderReplicatedSegments() const {
 std::vector<std::string> JobRun::ListRing() const { return state_->ListRing(); }
 
 bool JobRun::IsWorkerInUse(const std::string& name) const { return state_->IsWorkerInUse(name); }
+
+void ReleaseWorkers(const CoordinatorContext& context) {
+  proto::job::Command command;
+  command.set_kind(proto::job::Command::RELEASE);
+  command.mutable_run()->set_term(context.store.GetTerm());
+  command.mutable_run()->set_sequence(context.membership.TakeSequenceNumber());
+  context.membership.SendToWorkers(Topic::kJob, {command.SerializeAsString()});
+}
 
 std::string GetRunKey(const std::string& job_id) { return "runs/" + job_id; }
 

@@ -49,7 +49,7 @@ struct JobRunResult {
 
 // At most one exists at a time. It owns the key GetRunKey(job_id), which the caller deletes in the
 // transaction that finishes the job, and writes the job's ledger under GetLedgerPrefix(job_id).
-// Destroying it cancels the run and releases the workers.
+// Destroying it stops the run; the workers keep their state until ReleaseWorkers.
 class JobRun {
  public:
   // `stored_state` is the value of the run key, or empty. `on_finished` runs once, from the loop;
@@ -78,6 +78,10 @@ class JobRun {
   class State;
   std::unique_ptr<State> state_;
 };
+
+// Makes the workers drop every run so far. Call it only after the job's end has committed: until
+// then, the next leader continues the job and needs their state.
+void ReleaseWorkers(const CoordinatorContext& context);
 
 std::string GetRunKey(const std::string& job_id);
 std::string GetLedgerPrefix(const std::string& job_id);

@@ -129,6 +129,7 @@ void JobRun::State::StartTraining(const proto::job::WorkerStatus& first_status) 
     owner.set_since_generation(1);
   }
   // The first standbys are built like any later one.
+  FillRing(next);
   placement = PlanNextPlacement(next).next;
   CommitPlacement(std::move(next));
 }
@@ -159,7 +160,9 @@ void JobRun::State::UpdatePlacement() {
   }
   attempt_.is_replicated =
       !plan.is_changed && !plan.has_unfinished_member && !plan.has_unreachable_segment;
-  if (!plan.is_changed) return;
+  // Training waits for an unreachable segment anyway. Its cause is likely a partition, after which
+  // the other unreachable replicas return as well, so none of them is dropped.
+  if (!plan.is_changed || plan.has_unreachable_segment) return;
   const Duration batch_time =
       std::max(kRepairBatchTime, kRepairBatchTimePerNode * plan.next.nodes_size());
   if (!plan.removes_failed_member && plan.has_waiting_member &&
@@ -170,24 +173,36 @@ void JobRun::State::UpdatePlacement() {
   CommitPlacement(std::move(next));
 }
 
-// Gives each position whose node is not healthy to a spare, preferring one of the same name.
+// Gives each position whose node is not healthy to a spare, preferring one of the same name. A ring
+// with fewer positions than a segment has replicas grows.
 void JobRun::State::FillRing(RunState& state) const {
   auto& nodes = *state.mutable_placement()->mutable_nodes();
-  std::vector<uint32_t*> vacancies;
-  for (uint32_t& node : *state.mutable_ring()) {
-    if (monitor_.GetHealth(nodes.Get(node)) != NodeHealth::kHealthy) vacancies.push_back(&node);
+  std::vector<int> vacancies;
+  for (int position = 0; position < state.ring_size(); ++position) {
+    if (monitor_.GetHealth(nodes.Get(state.ring(position))) != NodeHealth::kHealthy) {
+      vacancies.push_back(position);
+    }
   }
-  if (vacancies.empty()) return;
+  const auto is_full = [&] {
+    return vacancies.empty() && std::cmp_greater_equal(state.ring_size(), spec_.replica_count);
+  };
+  if (is_full()) return;
   std::set<uint64_t> ring_incarnations;
   for (const uint32_t node : state.ring()) ring_incarnations.insert(nodes.Get(node).incarnation());
   for (const proto::job::Node& spare : monitor_.ListHealthyWorkers()) {
-    if (vacancies.empty() || ring_incarnations.contains(spare.incarnation())) continue;
-    auto vacancy = std::ranges::find(vacancies, spare.name(),
-                                     [&](const uint32_t* node) { return nodes.Get(*node).name(); });
+    if (is_full() || ring_incarnations.contains(spare.incarnation())) continue;
+    const int node = std::ranges::find(nodes, spare.incarnation(), &proto::job::Node::incarnation) -
+                     nodes.begin();
+    if (node == nodes.size()) *nodes.Add() = spare;
+    if (vacancies.empty()) {
+      state.add_ring(node);
+      continue;
+    }
+    auto vacancy = std::ranges::find(vacancies, spare.name(), [&](int position) {
+      return nodes.Get(state.ring(position)).name();
+    });
     if (vacancy == vacancies.end()) vacancy = vacancies.begin();
-    **vacancy = std::ranges::find(nodes, spare.incarnation(), &proto::job::Node::incarnation) -
-                nodes.begin();
-    if (std::cmp_equal(**vacancy, nodes.size())) *nodes.Add() = spare;
+    state.set_ring(*vacancy, node);
     vacancies.erase(vacancy);
   }
 }

@@ -66,6 +66,9 @@ Membership::~Membership() {
   network_.SetReceiver(Channel::kToCoordinator, {});
   handlers_.clear();
   while (!sessions_.empty()) EndSession(Address(sessions_.begin()->first));
+  for (const Address& address : undelivered_announcements_) {
+    network_.Disconnect(address, Channel::kHeartbeatReply);
+  }
 }
 
 void Membership::SetHandler(Topic topic, Handler handler) { handlers_[topic] = std::move(handler); }
@@ -80,12 +83,18 @@ void Membership::Send(const std::string& name, Topic topic, Packet packet) {
                 WrapPayload(term_, sessions_.at(address).number, topic, std::move(packet)));
 }
 
-void Membership::PostToWorkers(Topic topic, Packet packet) {
-  loop_.Post(scope_.Bind([this, topic, packet = std::move(packet)] {
-    for (const auto& [name, node] : nodes_) {
-      if (node.identity.role == NodeRole::kWorker) Send(name, topic, packet);
-    }
-  }));
+void Membership::SendToWorkers(Topic topic, const Packet& packet) {
+  for (const auto& [name, node] : nodes_) {
+    if (node.identity.role == NodeRole::kWorker) Send(name, topic, packet);
+  }
+}
+
+void Membership::AnnounceTerm(const Address& address) {
+  if (sessions_.contains(address) || !undelivered_announcements_.insert(address).second) return;
+  proto::link::HeartbeatReply announcement;
+  announcement.set_term(term_);
+  network_.Send(address, Channel::kHeartbeatReply, {announcement.SerializeAsString()},
+                scope_.Bind([this, address] { undelivered_announcements_.erase(address); }));
 }
 
 void Membership::SetDraining(const std::string& name, bool is_draining) {
@@ -199,6 +208,7 @@ NodeRecord* Membership::ConfirmSession(const Address& sender, uint64_t term, uin
 void Membership::EndSession(const Address& address) {
   const Session session = std::move(sessions_.extract(address).mapped());
   network_.Disconnect(address, Channel::kHeartbeatReply);
+  undelivered_announcements_.erase(address);
   network_.Disconnect(address, Channel::kFromCoordinator);
   if (!session.is_live) return;
   NodeRecord& node = nodes_.at(session.identity.name);

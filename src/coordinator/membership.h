@@ -53,9 +53,10 @@ class Membership {
   // May be called before the node has a session. The caller persists the setting.
   void SetDraining(const std::string& name, bool is_draining);
 
-  // Sends `packet` to every live worker, from the loop and only if the term has not ended by then.
-  void PostToWorkers(Topic topic, Packet packet);
-
+  void SendToWorkers(Topic topic, const Packet& packet);
+  // Asks the node at `address` to start a session, unless it has one. A node does not look for this
+  // leader by itself while a deposed one still answers it.
+  void AnnounceTerm(const Address& address);
   // Returns a number that is higher than any that an earlier call returned in this term.
   uint64_t TakeSequenceNumber() { return ++sequence_number_; }
 
@@ -85,6 +86,7 @@ class Membership {
   std::map<Topic, Handler> handlers_;
   std::map<std::string, NodeRecord> nodes_;
   std::map<Address, Session> sessions_;
+  std::set<Address> undelivered_announcements_;
   std::set<std::string> draining_names_;
   uint64_t sequence_number_ = 0;
   TimePoint last_tick_;

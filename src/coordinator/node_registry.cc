@@ -108,6 +108,9 @@ Json NodeRegistry::ListNodes(const JobRun* run) {
 
 void NodeRegistry::Tick() {
   RecordNewProcesses();
+  for (const auto& [name, node] : nodes_) {
+    if (!node.identity.address.empty()) context_.membership.AnnounceTerm(node.identity.address);
+  }
   context_.loop.PostAfter(kTickInterval, scope_.Bind([this] { Tick(); }));
 }
 

@@ -78,16 +78,16 @@ void ApplyTargets(const PlacementInput& input, const std::vector<uint32_t>& targ
 
 std::vector<std::vector<uint32_t>> ComputeTargets(std::span<const uint32_t> ring,
                                                   std::span<const NodeHealth> health,
-                                                  uint32_t replica_count) {
+                                                  size_t segment_count, uint32_t replica_count) {
   const size_t size = ring.size();
-  std::vector<std::vector<uint32_t>> targets(size);
+  std::vector<std::vector<uint32_t>> targets(segment_count);
   const auto is_healthy = [&](uint32_t node) { return health[node] == NodeHealth::kHealthy; };
   const size_t healthy_count = std::ranges::count_if(ring, is_healthy);
   if (healthy_count == 0) return targets;
   const size_t target_count = std::min<size_t>(replica_count, healthy_count);
   std::vector<size_t> loads(size);
   const auto fill = [&](size_t max_distance, size_t max_load) {
-    for (size_t segment = 0; segment < size; ++segment) {
+    for (size_t segment = 0; segment < segment_count; ++segment) {
       std::vector<uint32_t>& nodes = targets[segment];
       for (size_t distance = 0; distance < max_distance && nodes.size() < target_count;
            ++distance) {
@@ -100,7 +100,7 @@ std::vector<std::vector<uint32_t>> ComputeTargets(std::span<const uint32_t> ring
       }
     }
   };
-  const size_t even_load = (size * target_count + healthy_count - 1) / healthy_count;
+  const size_t even_load = (segment_count * target_count + healthy_count - 1) / healthy_count;
   fill(target_count, size);
   fill(size, even_load);
   fill(size, even_load + 1);
@@ -111,7 +111,8 @@ std::vector<std::vector<uint32_t>> ComputeTargets(std::span<const uint32_t> ring
 PlacementPlan PlanPlacement(const PlacementInput& input) {
   PlacementPlan plan{.next = input.current};
   plan.next.set_generation(input.current.generation() + 1);
-  const auto targets = ComputeTargets(input.ring, input.health, input.replica_count);
+  const auto targets =
+      ComputeTargets(input.ring, input.health, input.current.segments_size(), input.replica_count);
   for (uint32_t segment = 0; segment < targets.size(); ++segment) {
     std::vector<Member> members = AdvanceMembers(input, segment, plan);
     if (members.empty()) continue;

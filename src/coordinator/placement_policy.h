@@ -22,7 +22,8 @@ enum class ReplicaContent : uint8_t { kUnknown, kNothing, kRatings, kRows };
 
 struct PlacementInput {
   const Placement& current;
-  std::span<const uint32_t> ring;      // For each segment, the node that should own it.
+  // For each segment, the node that should own it; then any nodes that only hold standbys.
+  std::span<const uint32_t> ring;
   std::span<const NodeHealth> health;  // By node.
   uint32_t replica_count;
   std::function<ReplicaContent(uint32_t segment, const Member&)> get_content;
@@ -42,7 +43,7 @@ struct PlacementPlan {
 // before its position in the ring. After failures the load is spread evenly over the survivors.
 std::vector<std::vector<uint32_t>> ComputeTargets(std::span<const uint32_t> ring,
                                                   std::span<const NodeHealth> health,
-                                                  uint32_t replica_count);
+                                                  size_t segment_count, uint32_t replica_count);
 
 // Takes one step toward the targets. A working replica is dropped only after all targets are in
 // sync, and the last in-sync replicas are never dropped.

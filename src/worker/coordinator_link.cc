@@ -96,6 +96,7 @@ void CoordinatorLink::SendHeartbeat() {
 
 void CoordinatorLink::ReceiveReply(const Address& sender, const Packet& packet) {
   const auto reply = ParseProto<proto::link::HeartbeatReply>(packet.header);
+  if (reply.session() == 0 && reply.term() >= session_.first) return SendHello(sender);
   const SessionId session{reply.term(), reply.session()};
   if (reply.incarnation() != identity_.incarnation || session < session_) return;
   leader_time_ = reply.leader_time();

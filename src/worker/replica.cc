@@ -23,7 +23,7 @@ Replica::Replica(const ReplicaContext& context, std::shared_ptr<const SegmentDat
 void Replica::SetPlacement(std::shared_ptr<const Placement> placement) {
   const bool was_standby = placement_ != nullptr && !IsOwner();
   placement_ = std::move(placement);
-  if (was_standby && IsOwner() && owner_progress_) {
+  if (was_standby && IsOwner() && owner_progress_ && owner_progress_->rotates()) {
     for (size_t index = 0; index < finished_steps_.size(); ++index) {
       const uint32_t owner_steps =
           owner_progress_->pass() > pass_
@@ -90,6 +90,7 @@ proto::job::Progress Replica::DescribeProgress() const {
   proto::job::Progress progress;
   progress.set_segment(data_->segment);
   if (pass_) progress.set_pass(*pass_);
+  progress.set_rotates(rotates_);
   progress.mutable_finished_steps()->Assign(finished_steps_.begin(), finished_steps_.end());
   return progress;
 }
@@ -133,6 +134,7 @@ void Replica::FollowOrder(const PassOrder& order) {
 
 void Replica::StartPass(const PassOrder& order) {
   pass_ = order.spec.index;
+  rotates_ = order.spec.rotates;
   encoded_spec_ = order.encoded_spec;
   std::ranges::fill(finished_steps_, 0);
   std::ranges::fill(ledger_, proto::job::StripeEntry());
@@ -243,6 +245,7 @@ std::optional<PassOrder> Replica::InstallSnapshot(const proto::job::Snapshot& sn
     throw Error(ErrorCode::kCorruption, "malformed snapshot of segment {}", data_->segment);
   }
   pass_ = progress.pass();
+  rotates_ = progress.rotates();
   finished_steps_.assign(progress.finished_steps().begin(), progress.finished_steps().end());
   ledger_.assign(snapshot.stripes().begin(), snapshot.stripes().end());
   outbox_.StartPass(*pass_);

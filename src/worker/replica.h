@@ -92,6 +92,7 @@ class Replica {
 
   // The current pass.
   std::optional<uint32_t> pass_;
+  bool rotates_ = false;
   Buffer encoded_spec_;
   std::vector<uint32_t> finished_steps_;
   std::vector<proto::job::StripeEntry> ledger_;
