@@ -61,6 +61,28 @@ class SimulatedDisk : public Disk {
     for (const auto& [name, file] : files_) file->content = file->synced_content;
   }
 
+  // Returns what a loss of power would leave of the file, which may be nothing.
+  Buffer ReadDurableContent(const std::string& name) const {
+    const auto file = synced_files_.find(name);
+    return file == synced_files_.end() ? Buffer() : file->second->synced_content;
+  }
+
+  // The files that a loss of power would leave.
+  using Image = std::map<std::string, Buffer>;
+  Image GetDurableImage() const {
+    Image image;
+    for (const auto& [name, file] : synced_files_) image[name] = file->synced_content;
+    return image;
+  }
+
+  // Replaces the disk with an older copy.
+  void RestoreImage(const Image& image) {
+    files_.clear();
+    for (const auto& [name, content] : image)
+      files_[name] = std::make_shared<File>(content, content);
+    synced_files_ = files_;
+  }
+
   // Replaces the disk with an empty one.
   void Erase() {
     files_.clear();

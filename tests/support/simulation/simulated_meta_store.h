@@ -42,6 +42,7 @@ struct SimulatedEtcd {
   uint64_t term = 0;
   KeyValueMap values;
   std::function<void(const std::vector<MetaWrite>&)> on_applied;
+  bool ignores_term = false;  // A planted bug: transactions of deposed leaders apply.
 };
 
 // The store of the newest term. A transaction in flight may apply after the store is destroyed.
@@ -84,7 +85,7 @@ class SimulatedMetaStore : public MetaStore {
     });
     simulator.Schedule(applied_at_, [&etcd = etcd_, term = term_, operation = std::move(operation),
                                      reply = std::move(reply)]() mutable {
-      if (etcd.term == term) reply(operation());
+      if (etcd.term == term || etcd.ignores_term) reply(operation());
     });
   }
 

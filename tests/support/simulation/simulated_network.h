@@ -29,8 +29,13 @@ struct SimulatedLinks {
 
   Simulator& simulator;
   Duration max_delay = std::chrono::milliseconds(1);
-  std::set<std::pair<Address, Address>> blocked;
+  std::multiset<std::pair<Address, Address>> blocked;
   std::map<Address, SimulatedNetwork*> endpoints;
+  // Both may be empty, and may change the packet.
+  using Observer =
+      std::function<void(const Address& sender, const Address& receiver, Channel, Packet&)>;
+  Observer on_send;
+  Observer on_deliver;
 };
 
 // One process's endpoint. Destroying it loses the packets that it has not yet delivered.
@@ -56,6 +61,7 @@ class SimulatedNetwork : public Network {
       byte_count += attachment.size();
     }
     if (peer != address_) sent_byte_counts_[static_cast<size_t>(channel)] += byte_count;
+    if (links_.on_send) links_.on_send(address_, peer, channel, packet);
     const StreamKey key{channel, peer};
     Stream& stream = streams_[key];
     stream.queue.push_back(
@@ -82,6 +88,13 @@ class SimulatedNetwork : public Network {
 
   uint64_t GetSentByteCount(Channel channel) const override {
     return sent_byte_counts_[static_cast<size_t>(channel)];
+  }
+
+  size_t CountQueuedPackets(Channel channel) const {
+    size_t count = 0;
+    for (const auto& [key, stream] : streams_)
+      count += key.first == channel ? stream.queue.size() : 0;
+    return count;
   }
 
  private:
@@ -118,6 +131,7 @@ class SimulatedNetwork : public Network {
     if (!stream.queue.empty()) ScheduleDelivery(key, stream.queue.front().arrives_at);
     if (delivered.on_delivered) process_.Post(stream.scope.Bind(std::move(delivered.on_delivered)));
     const Receiver receiver = endpoint->second->receivers_[static_cast<size_t>(channel)];
+    if (links_.on_deliver) links_.on_deliver(address_, peer, channel, delivered.packet);
     if (receiver) receiver(Address(address_), std::move(delivered.packet));
   }
 

@@ -68,7 +68,15 @@ class SimulatedProcess : public EventLoop, public Executor {
   int64_t GetUnixMilliseconds() const override {
     return GetTime().time_since_epoch() / std::chrono::milliseconds(1);
   }
-  void Post(std::function<void()> callback) override { PostAfter({}, std::move(callback)); }
+  // What a task posts may be delayed, as if the task had run for a while.
+  void Post(std::function<void()> callback) override {
+    if (!is_in_task_ || max_post_delay_ == Duration::zero()) {
+      return PostAfter({}, std::move(callback));
+    }
+    last_post_time_ =
+        std::max(last_post_time_, GetTime() + simulator_.DrawDuration(max_post_delay_));
+    PostAfter(last_post_time_ - GetTime(), std::move(callback));
+  }
   void PostAfter(Duration delay, std::function<void()> callback) override {
     simulator_.Schedule(GetTime() + delay,
                         scope_.Bind([this, callback = std::move(callback)]() mutable {
@@ -79,11 +87,17 @@ class SimulatedProcess : public EventLoop, public Executor {
 
   // Tasks run in any order, as they do on several threads.
   void Submit(std::function<void()> task) override {
-    PostAfter(simulator_.DrawDuration(max_task_delay_), std::move(task));
+    PostAfter(simulator_.DrawDuration(max_task_delay_), [this, task = std::move(task)] {
+      is_in_task_ = true;
+      task();
+      is_in_task_ = false;
+    });
   }
-  size_t GetThreadCount() const override { return 1; }
+  size_t GetThreadCount() const override { return thread_count_; }
 
   void SetMaxTaskDelay(Duration delay) { max_task_delay_ = delay; }
+  void SetMaxPostDelay(Duration delay) { max_post_delay_ = delay; }
+  void SetThreadCount(size_t thread_count) { thread_count_ = thread_count; }
 
   bool IsPaused() const { return is_paused_; }
   void Pause() { is_paused_ = true; }
@@ -95,6 +109,10 @@ class SimulatedProcess : public EventLoop, public Executor {
  private:
   Simulator& simulator_;
   Duration max_task_delay_ = std::chrono::milliseconds(1);
+  Duration max_post_delay_{};
+  TimePoint last_post_time_;
+  size_t thread_count_ = 1;
+  bool is_in_task_ = false;
   bool is_paused_ = false;
   std::vector<std::function<void()>> deferred_;
   CallbackScope scope_;

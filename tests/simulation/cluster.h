@@ -1,0 +1,87 @@
+// The real coordinator and workers on simulated processes, and a model of the leader election.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "coordinator/coordinator.h"
+#include "simulation/scenario.h"
+#include "support/simulation/simulated_disk.h"
+#include "support/simulation/simulated_meta_store.h"
+#include "support/simulation/simulated_network.h"
+#include "worker/blob_service.h"
+#include "worker/coordinator_link.h"
+#include "worker/worker.h"
+
+namespace dsgd {
+
+// A node's name is also its address.
+class SimulatedCluster {
+ public:
+  struct Leader {
+    Leader(SimulatedEtcd& etcd, SimulatedProcess& loop, Network& network);
+
+    const KeyValueMap snapshot;
+    SimulatedMetaStore store;
+    Coordinator coordinator;
+    CallbackScope scope;
+  };
+
+  struct Process {
+    Process(SimulatedCluster& cluster, const NodeIdentity& identity, Disk& disk);
+
+    SimulatedProcess loop;
+    SimulatedNetwork network;
+    CoordinatorLink link;
+    BlobService blobs;
+    std::optional<Worker> worker;
+    std::optional<Leader> leader;  // Set until it learns that its term has ended.
+  };
+
+  struct Node {
+    NodeIdentity identity;  // Of the newest process.
+    SimulatedDisk disk;
+    std::unique_ptr<Process> process;
+  };
+
+  // Starts every node.
+  SimulatedCluster(Simulator& simulator, const Scenario& scenario);
+
+  std::string AddNode(NodeRole role);
+  void StartProcess(const std::string& name);
+  // Returns null if the node is down.
+  Process* FindProcess(const std::string& name) const { return nodes.at(name).process.get(); }
+  bool IsRunning(const std::string& name) const;
+  // Returns the number of nodes on which an intact copy would survive a loss of power.
+  size_t CountDurableCopies(const Digest& digest) const;
+
+  // The node of the newest term; empty during an election.
+  const std::string& GetLeaderName() const { return leader_name_; }
+  // Starts an election. The old leader learns of it after `notice_delay`.
+  void EndTerm(Duration notice_delay);
+
+  Simulator& simulator;
+  const Scenario& scenario;
+  SimulatedLinks links{simulator};
+  SimulatedEtcd etcd{simulator};
+  std::function<void(const std::string& name, const ProgressEvent&)> on_progress;
+  std::function<void(const std::string& name)> on_elected;
+  std::vector<std::string> meta_names;
+  std::vector<std::string> worker_names;
+  std::map<std::string, Node> nodes;
+
+ private:
+  bool HasQuorum(const std::string& name) const;
+  void RunElectionTick();
+  void ElectLeader();
+
+  std::string leader_name_;
+  TimePoint lease_ends_at_;
+  TimePoint election_at_;
+};
+
+}  // namespace dsgd

@@ -1,0 +1,110 @@
+#include "simulation/failure_tracker.h"
+
+#include <algorithm>
+
+namespace dsgd {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The coordinator may still act on a fault for this long after the fault has ended.
+constexpr Duration kReactionTime = 2s;
+// It may count on the copies of a dead node for this long.
+constexpr Duration kMaxDetectionTime = 7s;
+
+template <typename Failures>
+size_t CountUnion(const Failures& failures, const std::vector<std::string>& names) {
+  return failures.size() +
+         std::ranges::count_if(names, [&](const auto& name) { return !failures.contains(name); });
+}
+
+}  // namespace
+
+FailureTracker::FailureTracker(const SimulatedCluster& cluster, const StoreHistory& history)
+    : cluster_(cluster), history_(history) {}
+
+void FailureTracker::AddWorkerFailure(const std::string& name, TimePoint ends_at) {
+  worker_failures_.try_emplace(name);
+  available_at_[name] = std::max(available_at_[name], ends_at + kReactionTime);
+}
+
+void FailureTracker::AddLinkFailure(const std::string& link_name, TimePoint ends_at) {
+  worker_failures_[link_name] = std::max(worker_failures_[link_name], ends_at + kReactionTime);
+}
+
+void FailureTracker::AddDiskFailure(const std::string& name) {
+  disk_failures_.insert(name);
+  disk_failed_at_ = cluster_.simulator.GetTime();
+  may_have_lost_versions_ |= disk_failures_.size() > 2;
+}
+
+void FailureTracker::AddUnavailability(const std::string& name, TimePoint ends_at) {
+  available_at_[name] = std::max(available_at_[name], ends_at + kReactionTime);
+  available_count_ = std::min(available_count_, CountAvailableWorkers());
+}
+
+void FailureTracker::Update() {
+  const TimePoint now = cluster_.simulator.GetTime();
+  const bool is_idle = history_.running_job_id.empty();
+  if (is_idle || AreSegmentsReplicated()) {
+    std::erase_if(worker_failures_, [&](const auto& failure) { return failure.second <= now; });
+    available_count_ = CountAvailableWorkers();
+  }
+  if (!disk_failures_.empty() && is_idle && now > disk_failed_at_ + kMaxDetectionTime &&
+      AreVersionsReplicated()) {
+    disk_failures_.clear();
+  }
+}
+
+size_t FailureTracker::CountWorkerFailures(const std::vector<std::string>& names) const {
+  return CountUnion(worker_failures_, names);
+}
+
+size_t FailureTracker::CountDiskFailures(const std::vector<std::string>& names) const {
+  return CountUnion(disk_failures_, names);
+}
+
+size_t FailureTracker::GetExpectedReplicaCount() const {
+  return std::min(available_count_, GetRequestedReplicaCount());
+}
+
+bool FailureTracker::AreVersionsReplicated() const {
+  return std::ranges::all_of(history_.versions, [&](const auto& entry) {
+    return entry.second.is_deleted ||
+           std::ranges::all_of(entry.second.shards, [&](const Digest& shard) {
+             return cluster_.CountDurableCopies(shard) >= 3;
+           });
+  });
+}
+
+bool FailureTracker::AreSegmentsReplicated() const {
+  if (!history_.IsTraining()) return false;
+  const Placement& placement = history_.state.placement();
+  const size_t expected_count =
+      std::clamp<size_t>(CountAvailableWorkers(), 1, GetRequestedReplicaCount());
+  const auto is_intact = [&](const Member& member) {
+    const proto::job::Node& node = placement.nodes(member.node());
+    return member.stage() == Member::IN_SYNC && IsAvailable(node.name()) &&
+           cluster_.nodes.at(node.name()).identity.incarnation == node.incarnation();
+  };
+  return std::ranges::all_of(placement.segments(), [&](const auto& segment) {
+    return std::cmp_greater_equal(std::ranges::count_if(segment.members(), is_intact),
+                                  expected_count);
+  });
+}
+
+bool FailureTracker::IsAvailable(const std::string& name) const {
+  const auto entry = available_at_.find(name);
+  return entry == available_at_.end() || entry->second <= cluster_.simulator.GetTime();
+}
+
+size_t FailureTracker::CountAvailableWorkers() const {
+  return std::ranges::count_if(cluster_.worker_names,
+                               [&](const std::string& name) { return IsAvailable(name); });
+}
+
+size_t FailureTracker::GetRequestedReplicaCount() const {
+  return history_.jobs.at(history_.running_job_id).request.at("replicas");
+}
+
+}  // namespace dsgd

@@ -1,0 +1,34 @@
+// Protocol bugs that the checks must catch. Each disables one rule from outside the product, by
+// changing what a node receives or what a disk or the store does.
+#pragma once
+
+#include "simulation/trace_checker.h"
+
+namespace dsgd {
+
+enum class PlantedBug : uint8_t {
+  kNone,
+  kNoFencing,  // A packet of an older generation arrives with the receiver's generation.
+  kNoLagRule,  // Replicas claim to have finished all but their first stripe.
+  kNoFsync,
+  kNoLease,             // Heartbeat replies extend the lease by an hour.
+  kNoDigestComparison,  // Every replica reports the digests that the first one reported.
+  kNoTermCheck,         // The store applies the transactions of deposed leaders.
+};
+
+class BugPlanter {
+ public:
+  BugPlanter(PlantedBug bug, SimulatedCluster& cluster, TraceChecker& trace);
+
+  void ChangeDelivery(const Address& receiver, Channel channel, Packet& packet);
+
+ private:
+  void ChangePeerMessage(const Address& receiver, Packet& packet);
+  void ChangeReport(Packet& packet);
+
+  const PlantedBug bug_;
+  TraceChecker& trace_;
+  std::map<std::tuple<RunOrder, uint32_t, uint32_t>, proto::job::SavedShards> first_shards_;
+};
+
+}  // namespace dsgd

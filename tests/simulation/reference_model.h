@@ -1,0 +1,28 @@
+// The expected result of a job: a fault-free run of one segment, without coordinator or network.
+#pragma once
+
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/json.h"
+#include "ingest/input_source.h"
+
+namespace dsgd {
+
+struct ReferenceModel {
+  // `warm_start` may be null. Throws Error if the job must fail.
+  static ReferenceModel Train(const TrainingOptions& options,
+                              std::shared_ptr<const InputSource> source,
+                              const ReferenceModel* warm_start);
+
+  std::vector<Buffer> shards;
+  std::string digest;
+  Json metadata;
+  uint64_t training_count = 0;
+  uint32_t epoch_count = 0;
+};
+
+}  // namespace dsgd

@@ -1,0 +1,138 @@
+#include "simulation/scenario.h"
+
+#include "base/json.h"
+#include "support/memory_input_source.h"
+
+#include <nlohmann/json.hpp>
+
+namespace dsgd {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint32_t kRelayWorkerCount = 40;  // More than kMaxHopCount.
+
+std::vector<TestRating> DrawRatings(Simulator& simulator, uint64_t rating_count,
+                                    uint64_t user_count, uint64_t item_count) {
+  std::vector<TestRating> ratings;
+  ratings.reserve(rating_count);
+  while (ratings.size() < rating_count) {
+    const uint64_t user = simulator.DrawInteger(user_count);
+    const uint64_t item = simulator.DrawInteger(1 + simulator.DrawInteger(item_count));
+    ratings.push_back({std::to_string(user), fmt::format("item-{}", item),
+                       1.0F + (user * item + simulator.DrawInteger(2)) % 5});
+  }
+  return ratings;
+}
+
+uint32_t DrawGridSize(Simulator& simulator, uint32_t worker_count) {
+  if (worker_count == kRelayWorkerCount) return worker_count + simulator.DrawInteger(5);
+  if (simulator.DrawBool(0.15)) return 1 + simulator.DrawInteger(worker_count);
+  if (worker_count <= 4 && simulator.DrawBool(0.1)) return 64;  // Flow control, and long passes.
+  return worker_count + simulator.DrawInteger(16);
+}
+
+void AddJob(Simulator& simulator, Scenario& scenario) {
+  const size_t index = scenario.jobs.size();
+  JobPlan& job = scenario.jobs.emplace_back();
+  JobRequest& request = job.request;
+  TrainingOptions& options = request.options;
+  request.request_id = fmt::format("request-{}", index);
+  if (index > 0 && simulator.DrawBool(0.6)) {
+    request.model = scenario.jobs[index - 1].request.model;
+    options = scenario.jobs[index - 1].request.options;
+    if (simulator.DrawBool(0.6)) request.warm_start = {.model = request.model};
+    if (simulator.DrawBool(0.2)) request.keep_versions = 1;
+  } else {
+    request.model = fmt::format("model-{}", index);
+    options.objective = simulator.DrawBool(0.3) ? Objective::kPlays : Objective::kRatings;
+    options.rank = DrawElement(simulator, std::array{1, 4, 8, 17});
+  }
+  options.seed = simulator.DrawInteger(1000);
+  options.epochs = 1 + simulator.DrawInteger(scenario.worker_count == kRelayWorkerCount ? 2 : 6);
+  options.grid_size = DrawGridSize(simulator, scenario.worker_count);
+  options.rotation = simulator.DrawBool(0.1) ? Rotation::kWholeColumn : Rotation::kSparse;
+  request.replica_count = simulator.DrawBool(0.85) ? 3 : 1 + simulator.DrawInteger(2);
+  request.checkpoint_interval_seconds = DrawElement(simulator, std::array{0.0, 0.0, 0.2, 60.0});
+
+  const uint64_t rating_count = DrawElement(simulator, std::array{60, 300, 1000});
+  const uint64_t user_count = 10 + simulator.DrawInteger(100);
+  const uint64_t item_count = 10 + simulator.DrawInteger(100);
+  request.input.inputs = {fmt::format("/input-{}", index)};
+  std::vector<TestRating> training = DrawRatings(simulator, rating_count, user_count, item_count);
+  std::vector<TestRating> validation;
+  const uint64_t validation_kind = simulator.DrawInteger(4);
+  options.validation_fraction = validation_kind == 0 ? 0.3 : 0;
+  if (validation_kind == 1) {
+    request.input.validation_inputs = {"/validation"};
+    validation = DrawRatings(simulator, 60, user_count, item_count);
+  }
+  options.early_stopping_epochs = validation_kind < 2 && simulator.DrawBool(0.3) ? 1 : 0;
+  scenario.inputs[request.input.inputs.front()] =
+      std::make_shared<MemoryInputSource>(std::move(training), std::move(validation), 97);
+
+  job.submit_delay = simulator.DrawDuration(index * 1s + 500ms);
+  job.submitter_count = 1 + simulator.DrawInteger(3);
+  if (simulator.DrawBool(0.1)) job.cancel_delay = simulator.DrawDuration(1500ms);
+}
+
+Trigger DrawTrigger(Simulator& simulator) {
+  if (simulator.DrawBool(0.3))
+    return simulator.DrawBool(0.5) ? Trigger::kMidPass : Trigger::kRepair;
+  return static_cast<Trigger>(simulator.DrawInteger(kTriggerNames.size()));
+}
+
+void AddFaults(Simulator& simulator, Scenario& scenario) {
+  const uint64_t mode = simulator.DrawInteger(100);
+  if (mode < 3) return;
+  FaultKind last_kind = FaultKind::kDiskBitFlip;
+  if (mode < 10) {
+    // Comparing replicas cannot find a flipped bit if the intact replicas fail as well.
+    scenario.faults.assign(1 + simulator.DrawInteger(2),
+                           {FaultKind::kRowBitFlip, Trigger::kMidPass});
+    last_kind = FaultKind::kStaleLeader;
+  } else if (mode < 40) {
+    scenario.limits_failures = false;
+    last_kind = FaultKind::kControlPlanePartition;
+  }
+  // Each seed uses a few kinds only, which makes their combinations more likely.
+  std::vector<FaultKind> kinds(1 + simulator.DrawInteger(5));
+  for (FaultKind& kind : kinds) {
+    kind = static_cast<FaultKind>(simulator.DrawInteger(static_cast<uint64_t>(last_kind) + 1));
+  }
+  if (mode >= 10 && simulator.DrawBool(0.5)) kinds.push_back(FaultKind::kCrash);
+  for (uint64_t count = 1 + simulator.DrawInteger(12); count > 0; --count) {
+    scenario.faults.push_back({DrawElement(simulator, kinds), DrawTrigger(simulator)});
+  }
+}
+
+}  // namespace
+
+Scenario Scenario::Draw(Simulator& simulator) {
+  Scenario scenario;
+  scenario.meta_count = simulator.DrawBool(0.5) ? 5 : 3;
+  scenario.worker_count =
+      simulator.DrawBool(0.01) ? kRelayWorkerCount : 1 + simulator.DrawInteger(12);
+  scenario.domain_count = 1 + simulator.DrawInteger(scenario.worker_count);
+  scenario.thread_count = 1 + simulator.DrawInteger(3);
+  scenario.max_link_delay = DrawElement(simulator, std::array<Duration, 4>{100us, 1ms, 3ms, 8ms});
+  scenario.max_task_delay = DrawElement(simulator, std::array<Duration, 4>{100us, 2ms, 10ms, 40ms});
+  scenario.max_etcd_latency = DrawElement(simulator, std::array<Duration, 3>{1ms, 5ms, 50ms});
+  const uint64_t max_job_count = scenario.worker_count == kRelayWorkerCount ? 1 : 3;
+  for (uint64_t count = 1 + simulator.DrawInteger(max_job_count); count > 0; --count) {
+    AddJob(simulator, scenario);
+  }
+  AddFaults(simulator, scenario);
+  return scenario;
+}
+
+std::string Scenario::Describe() const {
+  std::string text =
+      fmt::format("{} meta nodes, {} workers; delays: link {} s, task {} s, etcd {} s", meta_count,
+                  worker_count, ToSeconds(max_link_delay), ToSeconds(max_task_delay),
+                  ToSeconds(max_etcd_latency));
+  for (const JobPlan& job : jobs) text += "\n" + job.request.ToJson().dump();
+  return text;
+}
+
+}  // namespace dsgd

@@ -1,0 +1,109 @@
+// Everything that a seed decides before the simulation starts: cluster, jobs and faults.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "coordinator/job_request.h"
+#include "ingest/input_source.h"
+#include "support/simulation/simulator.h"
+
+namespace dsgd {
+
+// The event that a fault is aimed at.
+enum class Trigger : uint8_t {
+  kRandomTime,
+  kIngest,
+  kFirstReplication,
+  kMidPass,
+  kBarrier,
+  kRepair,
+  kCheckpoint,
+  kCommit,
+  kLeaderChange,
+};
+inline constexpr std::array kTriggerNames = {"random time", "ingest",  "first replication",
+                                             "mid-pass",    "barrier", "repair",
+                                             "checkpoint",  "commit",  "leader change"};
+
+enum class FaultKind : uint8_t {
+  // These three leave every replica alone.
+  kLeaderCrash,
+  kLeaderPause,
+  kStaleLeader,  // A new leader is elected while the old one keeps running.
+  kCrash,
+  kTwoNeighbourCrash,
+  kPause,
+  kIsolation,  // One worker loses all its links, or those to one role, in one or both directions.
+  kBrokenLink,
+  kMinorityPartition,
+  kDrain,
+  kJoin,
+  kSlowWorker,
+  kFullDisk,
+  kDiskBitFlip,
+  // These three exceed two failures.
+  kThreeNeighbourCrash,
+  kPowerCut,
+  kControlPlanePartition,  // No worker reaches a meta node.
+  kRowBitFlip,
+};
+inline constexpr std::array kFaultNames = {"leader crash",
+                                           "leader pause",
+                                           "stale leader",
+                                           "crash",
+                                           "two neighbours crash",
+                                           "pause",
+                                           "isolation",
+                                           "broken link",
+                                           "minority partition",
+                                           "drain",
+                                           "join",
+                                           "slow worker",
+                                           "full disk",
+                                           "disk bit flip",
+                                           "three neighbours crash",
+                                           "power cut",
+                                           "control plane partition",
+                                           "row bit flip"};
+
+struct FaultPlan {
+  FaultKind kind;
+  Trigger trigger;
+};
+
+struct JobPlan {
+  JobRequest request;
+  Duration submit_delay{};
+  uint32_t submitter_count = 1;          // They share the request id.
+  std::optional<Duration> cancel_delay;  // From the first acknowledgement.
+};
+
+struct Scenario {
+  static Scenario Draw(Simulator& simulator);
+  std::string Describe() const;
+
+  uint32_t meta_count = 3;
+  uint32_t worker_count = 1;
+  uint32_t domain_count = 1;
+  uint32_t thread_count = 1;
+  Duration max_link_delay{};
+  Duration max_task_delay{};
+  Duration max_etcd_latency{};
+  std::vector<JobPlan> jobs;
+  std::map<std::string, std::shared_ptr<const InputSource>> inputs;  // By path.
+  std::vector<FaultPlan> faults;
+  bool limits_failures = true;  // A fault waits while it would be a third overlapping failure.
+};
+
+template <typename Values>
+auto DrawElement(Simulator& simulator, const Values& values) {
+  return *std::next(std::begin(values), simulator.DrawInteger(std::size(values)));
+}
+
+}  // namespace dsgd

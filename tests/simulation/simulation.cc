@@ -1,0 +1,258 @@
+#include "simulation/simulation.h"
+
+#include <spdlog/sinks/callback_sink.h>
+
+#include <algorithm>
+
+#include "simulation/reference_model.h"
+
+namespace dsgd {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Both count from the end of the last fault. They are below the coordinator's progress timeout, so
+// a deadlock is a violation even though the coordinator would end it with a restart.
+constexpr Duration kJobTimeout = 5min;
+constexpr Duration kCleanupTimeout = 1min;
+
+class Simulation {
+ public:
+  Simulation(Simulator& simulator, const Scenario& scenario, PlantedBug bug,
+             SimulationRecord& record)
+      : simulator_(simulator),
+        scenario_(scenario),
+        record_(record),
+        planter_(bug, cluster_, trace_) {
+    cluster_.links.on_send = [this](const Address& sender, const Address& receiver, Channel channel,
+                                    Packet& packet) {
+      AddToTrace(packet.header);
+      trace_.ObserveSend(sender, receiver, channel, packet);
+    };
+    cluster_.links.on_deliver = [this](const Address& sender, const Address& receiver,
+                                       Channel channel, Packet& packet) {
+      trace_.ObserveDelivery(sender, receiver, channel, packet);
+      planter_.ChangeDelivery(receiver, channel, packet);
+    };
+    cluster_.on_progress = [this](const std::string& name, const ProgressEvent& event) {
+      trace_.ObserveProgress(name, event);
+    };
+    cluster_.on_elected = [this](const std::string& name) {
+      if (cluster_.etcd.term > 1) faults_.Signal(Trigger::kLeaderChange, name);
+    };
+    cluster_.etcd.on_applied = [this](const std::vector<MetaWrite>& writes) {
+      ObserveTransaction(writes);
+    };
+  }
+
+  void Run() {
+    simulator_.RunFor(simulator_.DrawDuration(1s));
+    clients_.Start();
+    faults_.Start();
+    const bool have_jobs_finished =
+        WaitUntil([&] { return clients_.HaveJobsFinished(); }, kJobTimeout);
+    record_.Require(have_jobs_finished, "P1: {} has no final state; its run is at\n{}",
+                    history_.running_job_id, history_.state.ShortDebugString());
+    simulator_.RunUntil([&] { return !record_.violations.empty(); }, 200ms);
+    faults_.Stop();
+    WaitUntil([&] { return simulator_.GetTime() > faults_.GetRecoveryTime(); }, 1s);
+    CheckCleanup();
+    record_.Require(history_.jobs.size() == scenario_.jobs.size() || !record_.violations.empty(),
+                    "P1: {} requests created {} jobs", scenario_.jobs.size(), history_.jobs.size());
+    for (const auto& [job_id, job] : history_.jobs) {
+      if (record_.violations.empty()) CheckJob(job_id, job);
+    }
+  }
+
+ private:
+  // Returns false at the timeout, and true if `is_done` holds or a violation ended the simulation.
+  bool WaitUntil(const std::function<bool()>& is_done, Duration timeout) {
+    const TimePoint start_time = simulator_.GetTime();
+    const auto has_violation = [&] { return !record_.violations.empty(); };
+    while (!has_violation() && !is_done()) {
+      if (simulator_.GetTime() > std::max(start_time, faults_.GetRecoveryTime()) + timeout)
+        return false;
+      simulator_.RunUntil(has_violation, 250ms);
+    }
+    return true;
+  }
+
+  void AddToTrace(const std::string& bytes) {
+    record_.trace_hash =
+        HashBytes(bytes.data(), bytes.size(),
+                  record_.trace_hash + simulator_.GetTime().time_since_epoch().count());
+  }
+
+  void ObserveTransaction(const std::vector<MetaWrite>& writes) {
+    if (writes.empty()) return;
+    for (const MetaWrite& write : writes) AddToTrace(write.key);
+    const StoreChange change = history_.Apply(writes, record_);
+    trace_.ObserveChange(change);
+    if (change.version != nullptr) {
+      for (const Digest& shard : change.version->shards) {
+        const size_t copy_count = cluster_.CountDurableCopies(shard);
+        record_.Require(copy_count + failures_.CountDiskFailures() >= 3,
+                        "P2: a version commits with {} durable copies of a shard", copy_count);
+      }
+      faults_.Signal(Trigger::kCommit, "");
+    }
+    if (change.previous_state) {
+      const proto::run::RunState& state = history_.state;
+      spdlog::debug("stored: pass {}, {}", state.next_pass(), DescribePlacement(state.placement()));
+      if (change.epoch) faults_.Signal(Trigger::kBarrier, "");
+      if (state.timer() == proto::run::RunState::COMMIT) faults_.Signal(Trigger::kCommit, "");
+    }
+    failures_.Update();
+  }
+
+  // Lists each segment's members; "+" marks a copying one and "*" a joining one.
+  static std::string DescribePlacement(const Placement& placement) {
+    std::string text = fmt::format("generation {}:", placement.generation());
+    for (const auto& segment : placement.segments()) {
+      text += " |";
+      for (const Member& member : segment.members()) {
+        const std::string& name = placement.nodes(member.node()).name();
+        text += " " + name.substr(name.find('-') + 1) + std::array{"+", "*", ""}[member.stage()];
+      }
+    }
+    return text;
+  }
+
+  void CheckCleanup() {
+    const auto are_versions_replicated = [&] {
+      if (failures_.MayHaveLostVersions() || failures_.AreVersionsReplicated()) return true;
+      clients_.ReadAllCopies();
+      return false;
+    };
+    record_.Require(WaitUntil(are_versions_replicated, kCleanupTimeout),
+                    "P4: a shard of a committed version has fewer than three copies");
+    const bool is_released =
+        WaitUntil([&] { return trace_.DescribeRetainedState().empty(); }, kCleanupTimeout);
+    record_.Require(is_released, "cleanup: {}", trace_.DescribeRetainedState());
+  }
+
+  ReferenceModel TrainReference(const std::string& job_id) const {
+    const JobRequest request = JobRequest::Parse(history_.jobs.at(job_id).request);
+    std::optional<ReferenceModel> initial;
+    if (const auto& warm_start = request.warm_start) {
+      initial = TrainReference(
+          history_.versions.at({warm_start->model, warm_start->version.value()}).job_id);
+    }
+    return ReferenceModel::Train(request.options, scenario_.inputs.at(request.input.inputs[0]),
+                                 initial ? &*initial : nullptr);
+  }
+
+  void CheckJob(const std::string& job_id, const StoredJob& job) {
+    const Json& status = job.final_status;
+    if (status.at("state") == "failed") return CheckFailure(job_id, job);
+    record_.CountPath(job.request.contains("warm_start") ? "committed warm start"
+                                                         : "committed job");
+    const ReferenceModel reference = TrainReference(job_id);
+    const StoredVersion& version = history_.versions.at({status.at("model"), status.at("version")});
+    const auto compute_digest = [](const Buffer& shard) { return Digest::Compute(shard.AsText()); };
+    record_.Require(
+        status.at("digest") == reference.digest && version.digest == reference.digest &&
+            std::ranges::equal(version.shards, reference.shards, {}, {}, compute_digest),
+        "P6: the model of {} differs from a fault-free run", job_id);
+    const RepeatBounds bounds = trace_.GetRepeatBounds(job_id);
+    const uint64_t repeat_count = status.at("max_sub_epochs_repeated");
+    record_.Require(repeat_count >= bounds.min && repeat_count <= bounds.max,
+                    "P4: {} reports {} repeated sub-epochs, and the trace shows {} to {}", job_id,
+                    repeat_count, bounds.min, bounds.max);
+    std::optional<Json> ledger;
+    clients_.Call([&](Coordinator& coordinator,
+                      const Coordinator::Reply& reply) { coordinator.GetLedger(job_id, reply); },
+                  [&](const CoordinatorResult& result) { ledger = std::get<Json>(result); });
+    simulator_.RunUntil([&] { return ledger.has_value(); }, kCleanupTimeout);
+    record_.Require(IsLedgerComplete(ledger.value(), reference),
+                    "P3: the ledger of {} is wrong: {}", job_id, ledger->dump());
+  }
+
+  // Every fault ends, so a job may fail only for one of these reasons.
+  void CheckFailure(const std::string& job_id, const StoredJob& job) {
+    const std::string error = job.final_status.at("error");
+    if (error == "cancelled" && clients_.WasCancelled(job_id))
+      return record_.CountPath("cancelled job");
+    if (error.find("warm start") != std::string::npos &&
+        (job.request.at("warm_start").at("version").is_null() || failures_.MayHaveLostVersions())) {
+      return record_.CountPath("warm start without a version");
+    }
+    try {
+      TrainReference(job_id);
+      record_.Require(false, "P1: {} failed: {}", job_id, error);
+    } catch (const Error& expected) {
+      record_.Require(error == expected.what(), "P1: {} failed with {:?} instead of {:?}", job_id,
+                      error, expected.what());
+      record_.CountPath("job that also fails without faults");
+    }
+  }
+
+  static bool IsLedgerComplete(const Json& ledger, const ReferenceModel& reference) {
+    const size_t grid_size = reference.shards.size();
+    uint32_t epoch_count = 0;
+    for (const Json& epoch : ledger.at("epochs")) {
+      uint64_t stripe_count = 0;
+      uint64_t rating_count = 0;
+      for (const Json& stripe : epoch.at("stripes")) {
+        uint64_t step = 0;
+        for (const Json& span : stripe.at("owners")) {
+          if (span.at("first_sub_epoch") != step || span.at("sub_epoch_count") == 0) return false;
+          step += span.at("sub_epoch_count").get<uint64_t>();
+        }
+        if (stripe.at("stripe") != stripe_count++ || step != grid_size ||
+            stripe.at("block_count") != grid_size ||
+            stripe.at("distinct_column_count") != grid_size) {
+          return false;
+        }
+        rating_count += stripe.at("rating_count").get<uint64_t>();
+      }
+      if (epoch.at("epoch") != ++epoch_count || stripe_count != grid_size ||
+          rating_count != reference.training_count) {
+        return false;
+      }
+    }
+    return epoch_count == reference.epoch_count;
+  }
+
+  Simulator& simulator_;
+  const Scenario& scenario_;
+  SimulationRecord& record_;
+  StoreHistory history_;
+  SimulatedCluster cluster_{simulator_, scenario_};
+  FailureTracker failures_{cluster_, history_};
+  Clients clients_{cluster_, history_, record_};
+  FaultInjector faults_{cluster_, history_, failures_, clients_, record_};
+  TraceChecker trace_{cluster_, history_, failures_, faults_, record_};
+  BugPlanter planter_;
+};
+
+void SetLogger(const Simulator& simulator, bool prints_log) {
+  const auto print = [&simulator,
+                      start_time = simulator.GetTime()](const spdlog::details::log_msg& message) {
+    fmt::print(stderr, "{:9.4f} {}\n", ToSeconds(simulator.GetTime() - start_time),
+               message.payload);
+  };
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>(
+      "simulation", std::make_shared<spdlog::sinks::callback_sink_st>(print)));
+  spdlog::set_level(prints_log ? spdlog::level::debug : spdlog::level::off);
+}
+
+}  // namespace
+
+SimulationRecord RunSimulation(const SimulationOptions& options) {
+  Simulator simulator(options.seed);
+  SetLogger(simulator, options.prints_log);
+  Scenario scenario = Scenario::Draw(simulator);
+  if (options.change_scenario) options.change_scenario(scenario);
+  spdlog::info("{}", scenario.Describe());
+  SimulationRecord record;
+  try {
+    Simulation(simulator, scenario, options.bug, record).Run();
+  } catch (const std::exception& error) {
+    record.Require(false, "exception: {}", error.what());
+  }
+  spdlog::set_level(spdlog::level::off);
+  return record;
+}
+
+}  // namespace dsgd

@@ -1,0 +1,58 @@
+// The history of the meta store, decoded from its transactions, and the checks that need only it.
+#pragma once
+
+#include <map>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/hash.h"
+#include "base/json.h"
+#include "coordinator/run_state.pb.h"
+#include "meta/meta_store.h"
+#include "simulation/record.h"
+#include "worker/placement.h"
+
+namespace dsgd {
+
+using RunOrder = std::pair<uint64_t, uint64_t>;
+using VersionId = std::pair<std::string, uint64_t>;
+
+struct StoredVersion {
+  std::string job_id;
+  std::string digest;
+  std::vector<Digest> shards;
+  bool is_deleted = false;
+};
+
+struct StoredJob {
+  Json request;
+  Json final_status;  // Null until the job has finished.
+  std::map<uint32_t, RunOrder> attempts;
+};
+
+// What one transaction changed.
+struct StoreChange {
+  std::optional<proto::run::RunState> previous_state;  // Set if the run's state was written.
+  std::optional<proto::run::EpochRecord> epoch;
+  const StoredVersion* version = nullptr;
+  std::string finished_job_id;
+};
+
+struct StoreHistory {
+  StoreChange Apply(const std::vector<MetaWrite>& writes, SimulationRecord& record);
+  // Returns null if no such placement was committed.
+  const Placement* FindPlacement(const RunOrder& run, uint64_t generation) const;
+  bool IsTraining() const { return state.phase() == proto::run::RunState::TRAINING; }
+
+  std::string running_job_id;
+  proto::run::RunState state;  // Of the running job; empty without one.
+  std::map<std::pair<RunOrder, uint64_t>, Placement> placements;
+  std::map<std::string, StoredJob> jobs;
+  std::map<VersionId, StoredVersion> versions;
+};
+
+}  // namespace dsgd

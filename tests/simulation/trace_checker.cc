@@ -1,0 +1,358 @@
+#include "simulation/trace_checker.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/proto.h"
+#include "engine/grid.h"
+#include "worker/link_payload.h"
+
+namespace dsgd {
+namespace {
+
+using namespace std::chrono_literals;
+using proto::run::RunState;
+
+constexpr Duration kLeaseDuration = 3s;
+// A worker notices the end of its lease at its next tick, and then finishes the running blocks.
+constexpr Duration kLeaseTolerance = 200ms + 2 * kMaxSlowTaskDelay;
+constexpr std::array kPeerChannels = {Channel::kIngest, Channel::kTraining, Channel::kRepair};
+
+bool IsPeerChannel(Channel channel) { return std::ranges::count(kPeerChannels, channel) > 0; }
+
+}  // namespace
+
+uint32_t TraceChecker::Position::GetSteps(uint32_t other_pass, size_t index) const {
+  if (pass < other_pass) return 0;
+  return pass == other_pass ? finished_steps[index] : kMaxGridSize;
+}
+
+TraceChecker::TraceChecker(SimulatedCluster& cluster, const StoreHistory& history,
+                           FailureTracker& failures, FaultInjector& faults,
+                           SimulationRecord& record)
+    : cluster_(cluster), history_(history), failures_(failures), faults_(faults), record_(record) {}
+
+TraceChecker::Worker& TraceChecker::GetWorker(const std::string& name, const RunOrder& run) {
+  return runs_[run].workers[cluster_.nodes.at(name).identity.incarnation];
+}
+
+uint64_t TraceChecker::GetGeneration(const std::string& name, const RunOrder& run) {
+  return GetWorker(name, run).generation;
+}
+
+std::optional<uint32_t> TraceChecker::FindNode(const Placement& placement,
+                                               const std::string& name) const {
+  const auto node =
+      std::ranges::find(placement.nodes(), cluster_.nodes.at(name).identity.incarnation,
+                        &proto::job::Node::incarnation);
+  if (node == placement.nodes().end()) return std::nullopt;
+  return node - placement.nodes().begin();
+}
+
+void TraceChecker::InstallGeneration(const std::string& name, const RunOrder& run,
+                                     uint64_t generation) {
+  Worker& worker = GetWorker(name, run);
+  if (generation <= worker.generation) return;
+  const Placement* previous =
+      history_.FindPlacement(run, std::exchange(worker.generation, generation));
+  const Placement* placement = history_.FindPlacement(run, generation);
+  record_.Require(placement != nullptr, "P3: {} uses the uncommitted generation {}", name,
+                  generation);
+  const std::optional<uint32_t> node = placement ? FindNode(*placement, name) : std::nullopt;
+  for (uint32_t segment = 0; node && std::cmp_less(segment, placement->segments_size());
+       ++segment) {
+    const Member* member = FindMember(*placement, segment, *node);
+    if (member == nullptr) continue;
+    Replica& replica = worker.replicas[segment];
+    if (replica.since_generation != member->since_generation())
+      replica = {member->since_generation()};
+    if (previous && GetOwner(*previous, segment) != node && GetOwner(*placement, segment) == node) {
+      CountRepeats(runs_[run], worker, segment);
+    }
+  }
+}
+
+void TraceChecker::CountRepeats(Run& run, Worker& worker, uint32_t segment) {
+  const Replica& replica = worker.replicas[segment];
+  const auto count_lead = [&](const Position& owner) {
+    uint32_t lead = 0;
+    if (!owner.pass || !run.passes.at(*owner.pass).rotates) return lead;
+    for (size_t index = 0; index < owner.finished_steps.size(); ++index) {
+      const uint32_t steps = owner.finished_steps[index];
+      lead = std::max(lead, steps - std::min(steps, replica.position.GetSteps(*owner.pass, index)));
+    }
+    return lead;
+  };
+  const uint32_t repeated_steps = count_lead(run.owner_positions[segment]);
+  record_.CountPath(repeated_steps > 0 ? "promotion that repeats a sub-epoch" : "promotion");
+  record_.Require(repeated_steps <= 1, "P4: the new owner of segment {} repeats {} sub-epochs",
+                  segment, repeated_steps);
+  RepeatBounds& bounds = repeat_bounds_[run.job_id];
+  bounds.max = std::max<uint64_t>(bounds.max, repeated_steps);
+  worker.known_repeated_steps =
+      std::max(worker.known_repeated_steps, count_lead(replica.known_owner_position));
+}
+
+void TraceChecker::ObserveProgress(const std::string& name, const ProgressEvent& event) {
+  const RunOrder order(event.run_term, event.run_sequence);
+  InstallGeneration(name, order, event.generation);
+  Run& run = runs_[order];
+  Position& position = GetWorker(name, order).replicas[event.segment].position;
+  Position& furthest = run.owner_positions[event.segment];
+  for (size_t index = 0; index < event.finished_steps.size(); ++index) {
+    record_.Require(event.finished_steps[index] >= position.GetSteps(event.pass, index),
+                    "P3: segment {} on {} repeats a block", event.segment, name);
+  }
+  position = {event.pass, {event.finished_steps.begin(), event.finished_steps.end()}};
+  if (event.is_owner && event.pass > furthest.pass) furthest = position;
+  if (event.is_owner && event.pass == furthest.pass) {
+    std::ranges::transform(furthest.finished_steps, position.finished_steps,
+                           furthest.finished_steps.begin(), std::ranges::max);
+  }
+  const PassSpec& pass = run.passes.at(event.pass);
+  if (!pass.rotates) return;
+  if (pass.trained_epoch > 0) {
+    const uint64_t grid_size = history_.jobs.at(run.job_id).request.at("options").at("grid_size");
+    run.started_sub_epochs =
+        std::max(run.started_sub_epochs,
+                 (pass.trained_epoch - 1) * grid_size + std::ranges::max(event.finished_steps));
+  }
+  const Duration silence =
+      cluster_.simulator.GetTime() -
+      std::max(heartbeat_reply_times_[name], faults_.GetResumeTime(name) - kLeaseDuration);
+  record_.Require(silence < kLeaseDuration + kLeaseTolerance,
+                  "P5: {} trains {:.2f} s after it last heard a leader", name, ToSeconds(silence));
+  if (silence > kLeaseDuration * 9 / 10) record_.CountPath("training at the end of a lease");
+  if (const Placement* placement = history_.FindPlacement(order, event.generation)) {
+    CheckLag(name, event, *placement);
+  }
+  faults_.Signal(Trigger::kMidPass, name);
+}
+
+// Any in-sync replica may become the owner, so none may be more than one sub-epoch behind.
+void TraceChecker::CheckLag(const std::string& name, const ProgressEvent& event,
+                            const Placement& placement) {
+  Run& run = runs_[{event.run_term, event.run_sequence}];
+  for (const Member& member : placement.segments(event.segment).members()) {
+    const proto::job::Node& node = placement.nodes(member.node());
+    const Replica& peer = run.workers[node.incarnation()].replicas[event.segment];
+    if (member.stage() != Member::IN_SYNC || peer.since_generation > member.since_generation())
+      continue;
+    for (size_t index = 0; index < event.finished_steps.size(); ++index) {
+      record_.Require(event.finished_steps[index] <= peer.position.GetSteps(event.pass, index) + 1,
+                      "P4: in segment {}, {} is more than one sub-epoch ahead of {}", event.segment,
+                      name, node.name());
+    }
+  }
+}
+
+void TraceChecker::ObserveSend(const Address& sender, const Address& receiver, Channel channel,
+                               Packet packet) {
+  if (IsPeerChannel(channel)) return ObservePeerMessage(sender, receiver, packet);
+  if (channel != Channel::kToCoordinator && channel != Channel::kFromCoordinator) return;
+  if (static_cast<Topic>(UnwrapPayload(packet).topic()) != Topic::kJob) return;
+  channel == Channel::kToCoordinator ? ObserveReport(sender, packet) : ObserveCommand(packet);
+}
+
+void TraceChecker::ObserveCommand(const Packet& packet) {
+  const auto command = ParseProto<proto::job::Command>(packet.header);
+  if (command.kind() != proto::job::Command::START_PASS) return;
+  const PassSpec pass = PassSpec::Decode(packet.attachments.at(0));
+  const auto entry = runs_[GetRunOrder(command.run())].passes.try_emplace(pass.index, pass).first;
+  record_.Require(entry->second.parameters == pass.parameters,
+                  "P6: pass {} was released with two definitions", pass.index);
+}
+
+void TraceChecker::ObserveReport(const std::string& sender, const Packet& packet) {
+  const auto report = ParseProto<proto::job::Report>(packet.header);
+  const RunOrder order = GetRunOrder(report.run());
+  last_report_time_ = cluster_.simulator.GetTime();
+  if (report.has_status()) InstallGeneration(sender, order, report.status().generation());
+  if (report.has_pass_report()) {
+    InstallGeneration(sender, order, report.pass_report().generation());
+    faults_.Signal(Trigger::kBarrier, sender);
+  }
+  if (report.has_pass_spec()) record_.CountPath("pass definition fetched from a worker");
+  if (!report.has_saved_shards()) return;
+  const bool is_final = runs_[order].passes.at(report.saved_shards().pass()).is_final;
+  faults_.Signal(is_final ? Trigger::kCommit : Trigger::kCheckpoint, sender);
+}
+
+void TraceChecker::ObservePeerMessage(const std::string& sender, const std::string& receiver,
+                                      const Packet& packet) {
+  const auto message = ParseProto<proto::job::PeerMessage>(packet.header);
+  const RunOrder order = GetRunOrder(message.run());
+  if (message.generation() == 0) {
+    record_.Require(GetGeneration(sender, order) == 0, "P7: {} shuffles ratings after ingest",
+                    sender);
+    return faults_.Signal(Trigger::kIngest, sender);
+  }
+  InstallGeneration(sender, order, message.generation());
+  const Placement* placement = history_.FindPlacement(order, message.generation());
+  if (placement == nullptr) return;
+  const bool has_started = !runs_[order].passes.empty();
+  if (message.has_ratings_reply()) {
+    record_.Require(!has_started || faults_.HasInjectedFault(), "P7: ratings move in a clean pass");
+    const auto& members = placement->segments(message.ratings_reply()).members();
+    record_.Require(std::ranges::any_of(members,
+                                        [&](const Member& member) {
+                                          return placement->nodes(member.node()).name() == receiver;
+                                        }),
+                    "P7: ratings move to {}, which has no replica of them", receiver);
+  }
+  if (message.has_ratings_reply() || message.has_snapshot()) {
+    faults_.Signal(has_started ? Trigger::kRepair : Trigger::kFirstReplication,
+                   cluster_.simulator.DrawBool(0.5) ? sender : receiver);
+  }
+  for (const auto& parcel : message.parcels()) {
+    const bool is_for_owner =
+        placement->nodes(GetOwner(*placement, parcel.destination())).name() == receiver;
+    record_.Require(!is_for_owner || GetOwner(*placement, parcel.source()) == message.sender(),
+                    "P3: the owner {} gets rows from the standby {}", receiver, sender);
+  }
+}
+
+void TraceChecker::ObserveDelivery(const Address& /*sender*/, const Address& receiver,
+                                   Channel channel, Packet& packet) {
+  if (channel == Channel::kHeartbeatReply)
+    heartbeat_reply_times_[receiver] = cluster_.simulator.GetTime();
+  if (!IsPeerChannel(channel)) return;
+  for (Buffer& attachment : packet.attachments) {
+    auto owner =
+        std::make_shared<std::pair<Buffer, std::shared_ptr<char>>>(attachment, attachment_token_);
+    attachment = Buffer(std::move(owner), attachment.mutable_data(), attachment.size());
+  }
+  if (channel == Channel::kTraining) DeliverTraining(receiver, packet);
+}
+
+void TraceChecker::DeliverTraining(const std::string& receiver, Packet& packet) {
+  const auto message = ParseProto<proto::job::PeerMessage>(packet.header);
+  const RunOrder order = GetRunOrder(message.run());
+  Worker& worker = GetWorker(receiver, order);
+  if (message.generation() < worker.generation) {
+    if (message.parcels().empty()) return;
+    record_.CountPath("rows of an older generation");
+    for (Buffer& rows : packet.attachments) std::memset(rows.mutable_data(), 0x11, rows.size());
+    return;
+  }
+  if (!message.parcels().empty()) faults_.CorruptRows(packet.attachments.front());
+  if (message.generation() > worker.generation)
+    return record_.CountPath("packet of a newer generation");
+  const auto read_position = [](const proto::job::Progress& progress) {
+    return Position{progress.pass(),
+                    {progress.finished_steps().begin(), progress.finished_steps().end()}};
+  };
+  if (const auto& progress = message.snapshot().progress(); progress.has_pass()) {
+    record_.CountPath(message.snapshot().is_pass_finished() ? "snapshot at a barrier"
+                                                            : "snapshot in mid-pass");
+    Position& position = worker.replicas[progress.segment()].position;
+    if (!position.pass) position = read_position(progress);
+  }
+  if (history_.FindPlacement(order, message.generation() + 1) != nullptr) return;
+  const Placement* placement = history_.FindPlacement(order, message.generation());
+  for (const auto& progress : message.progress()) {
+    Replica& replica = worker.replicas[progress.segment()];
+    if (progress.has_pass() && replica.position.pass &&
+        GetOwner(*placement, progress.segment()) == message.sender()) {
+      replica.known_owner_position = read_position(progress);
+    }
+  }
+}
+
+void TraceChecker::ObserveChange(const StoreChange& change) {
+  if (change.version != nullptr) {
+    // A worker that still has a replica has reported the repeats that it knows of.
+    const Placement& placement = last_training_state_.placement();
+    Run& run = runs_[GetRunOrder(last_training_state_.run())];
+    RepeatBounds& bounds = repeat_bounds_[change.version->job_id];
+    for (const auto& segment : placement.segments()) {
+      const Worker& owner = run.workers[placement.nodes(segment.members(0).node()).incarnation()];
+      if (owner.generation != placement.generation() || failures_.CountWorkerFailures() > 0)
+        continue;
+      bounds.min = std::max<uint64_t>(bounds.min, owner.known_repeated_steps);
+    }
+  }
+  if (!change.previous_state) return;
+  const RunState& previous = *change.previous_state;
+  const RunState& state = history_.state;
+  runs_[GetRunOrder(state.run())].job_id = history_.running_job_id;
+  if (history_.IsTraining()) last_training_state_ = state;
+  if (change.epoch) CheckEpoch(*change.epoch, state.next_pass() - 1);
+  if (state.checkpoint().pass() > previous.checkpoint().pass()) record_.CountPath("checkpoint");
+  if (state.phase() == RunState::WAITING && previous.phase() != RunState::WAITING)
+    CheckRestart(previous);
+  if (std::cmp_greater(state.placement().segments_size(), kMaxHopCount))
+    record_.CountPath("relays");
+  if (state.attempt() > previous.attempt() && previous.attempt() > 0) {
+    record_.CountPath(state.has_resumed_checkpoint() ? "restart from a checkpoint"
+                                                     : "restart from the input");
+    const uint64_t grid_size =
+        history_.jobs.at(history_.running_job_id).request.at("options").at("grid_size");
+    const uint64_t kept_count = state.epochs_committed() * grid_size;
+    const uint64_t committed_count = previous.epochs_committed() * grid_size;
+    const uint64_t started_count =
+        std::max(committed_count, runs_[GetRunOrder(previous.run())].started_sub_epochs);
+    RepeatBounds& bounds = repeat_bounds_[history_.running_job_id];
+    bounds.min = std::max(bounds.min, committed_count - kept_count);
+    bounds.max = std::max(bounds.max, started_count - kept_count);
+  }
+}
+
+void TraceChecker::CheckRestart(const RunState& previous) {
+  if (faults_.TakeRowCorruption()) return record_.CountPath("restart after a digest mismatch");
+  const size_t failure_count = failures_.CountWorkerFailures();
+  if (runs_[GetRunOrder(previous.run())].passes.empty()) {
+    // Before the first pass nothing is repeated, and a checkpoint may turn out to be damaged.
+    return record_.Require(
+        failure_count + failures_.CountDiskFailures() > 0 || faults_.HasInjectedFault(),
+        "P4: ingest restarts without a fault");
+  }
+  record_.CountPath("restart beyond the tolerated failures");
+  record_.Require(failure_count >= failures_.GetExpectedReplicaCount(),
+                  "P4: training restarts after {} failures, with {} replicas expected",
+                  failure_count, failures_.GetExpectedReplicaCount());
+}
+
+void TraceChecker::CheckEpoch(const proto::run::EpochRecord& epoch, uint32_t pass) {
+  const RunOrder order = GetRunOrder(history_.state.run());
+  const Placement& placement = history_.state.placement();
+  const Grid grid{static_cast<uint32_t>(epoch.stripes_size()),
+                  static_cast<uint32_t>(placement.segments_size())};
+  record_.Require(runs_[order].passes.at(pass).trained_epoch == epoch.epoch(),
+                  "P3: epoch {} is not that of pass {}", epoch.epoch(), pass);
+  for (const proto::job::StripeEntry& entry : epoch.stripes()) {
+    const uint32_t segment = grid.GetSegment(entry.stripe());
+    const size_t index = entry.stripe() - grid.GetFirstStripe(segment);
+    for (const uint32_t node : ListActiveNodes(placement, segment)) {
+      const Replica& replica =
+          runs_[order].workers[placement.nodes(node).incarnation()].replicas[segment];
+      record_.Require(replica.position.GetSteps(pass, index) >= grid.size,
+                      "P3: epoch {} commits before {} has finished it", epoch.epoch(),
+                      placement.nodes(node).name());
+    }
+    if (entry.owners_size() > 1) record_.CountPath("ledger entry with several owners");
+    uint64_t generation = 0;
+    for (const proto::job::OwnerSpan& span : entry.owners()) {
+      const Placement* owner_placement = history_.FindPlacement(order, span.generation());
+      record_.Require(span.generation() > std::exchange(generation, span.generation()) &&
+                          owner_placement != nullptr &&
+                          GetOwner(*owner_placement, segment) == span.node(),
+                      "P3: the ledger names a wrong owner of stripe {}", entry.stripe());
+    }
+  }
+}
+
+std::string TraceChecker::DescribeRetainedState() const {
+  if (cluster_.simulator.GetTime() - last_report_time_ < 500ms)
+    return "a worker still reports a run";
+  for (const std::string& name : cluster_.worker_names) {
+    const SimulatedCluster::Process* process = cluster_.FindProcess(name);
+    for (const Channel channel : kPeerChannels) {
+      if (process != nullptr && process->network.CountQueuedPackets(channel) > 0)
+        return name + " still queues packets";
+    }
+  }
+  return attachment_token_.use_count() > 1 ? "workers still hold rows or ratings" : "";
+}
+
+}  // namespace dsgd

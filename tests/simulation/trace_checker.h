@@ -1,0 +1,99 @@
+// Checks P3, P4, P5 and P7 on the packets and progress events of a simulation, and signals the
+// events that faults are aimed at.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "model/pass.h"
+#include "simulation/cluster.h"
+#include "simulation/fault_injector.h"
+#include "simulation/store_history.h"
+
+namespace dsgd {
+
+// What the trace allows as a job's max_sub_epochs_repeated.
+struct RepeatBounds {
+  uint64_t min = 0;
+  uint64_t max = 0;
+};
+
+class TraceChecker {
+ public:
+  TraceChecker(SimulatedCluster& cluster, const StoreHistory& history, FailureTracker& failures,
+               FaultInjector& faults, SimulationRecord& record);
+
+  void ObserveSend(const Address& sender, const Address& receiver, Channel channel, Packet packet);
+  // Overwrites the rows that the receiver must not use, so that using them changes its digest.
+  void ObserveDelivery(const Address& sender, const Address& receiver, Channel channel,
+                       Packet& packet);
+  void ObserveProgress(const std::string& name, const ProgressEvent& event);
+  void ObserveChange(const StoreChange& change);
+
+  // Returns the newest generation of `run` that the node is known to have installed.
+  uint64_t GetGeneration(const std::string& name, const RunOrder& run);
+  RepeatBounds GetRepeatBounds(const std::string& job_id) { return repeat_bounds_[job_id]; }
+  // Returns what workers still hold or do that belongs to a job; empty if nothing.
+  std::string DescribeRetainedState() const;
+
+ private:
+  struct Position {
+    // Returns the sub-epochs of `other_pass` that were finished on the segment's stripe `index`.
+    uint32_t GetSteps(uint32_t other_pass, size_t index) const;
+
+    std::optional<uint32_t> pass;
+    std::vector<uint32_t> finished_steps;
+  };
+
+  struct Replica {
+    uint64_t since_generation = 0;
+    Position position;
+    Position known_owner_position;  // The last that an owner told this replica.
+  };
+
+  struct Worker {
+    uint64_t generation = 0;
+    std::map<uint32_t, Replica> replicas;
+    uint32_t known_repeated_steps = 0;
+  };
+
+  struct Run {
+    std::string job_id;
+    std::map<uint32_t, PassSpec> passes;
+    std::map<uint64_t, Worker> workers;            // By incarnation.
+    std::map<uint32_t, Position> owner_positions;  // The furthest of any owner, by segment.
+    uint64_t started_sub_epochs = 0;               // Counted from the start of the job.
+  };
+
+  Worker& GetWorker(const std::string& name, const RunOrder& run);
+  std::optional<uint32_t> FindNode(const Placement& placement, const std::string& name) const;
+  void InstallGeneration(const std::string& name, const RunOrder& run, uint64_t generation);
+  void CountRepeats(Run& run, Worker& worker, uint32_t segment);
+  void CheckLag(const std::string& name, const ProgressEvent& event, const Placement& placement);
+  void ObserveCommand(const Packet& packet);
+  void ObserveReport(const std::string& sender, const Packet& packet);
+  void ObservePeerMessage(const std::string& sender, const std::string& receiver,
+                          const Packet& packet);
+  void DeliverTraining(const std::string& receiver, Packet& packet);
+  void CheckRestart(const proto::run::RunState& previous);
+  void CheckEpoch(const proto::run::EpochRecord& epoch, uint32_t pass);
+
+  SimulatedCluster& cluster_;
+  const StoreHistory& history_;
+  FailureTracker& failures_;
+  FaultInjector& faults_;
+  SimulationRecord& record_;
+  std::map<RunOrder, Run> runs_;
+  std::map<std::string, RepeatBounds> repeat_bounds_;
+  proto::run::RunState last_training_state_;
+  std::map<std::string, TimePoint> heartbeat_reply_times_;
+  TimePoint last_report_time_;
+  // Every attachment that a worker has received from another shares this pointer.
+  const std::shared_ptr<char> attachment_token_ = std::make_shared<char>();
+};
+
+}  // namespace dsgd
