@@ -101,3 +101,17 @@ by memory. Three kernels at d = 128, in three alternating runs (load 30-40):
 The second was meant to hide the latency of the square root and the division. On one thread and 2M
 ratings its best epoch took 19 ns per rating against 27, but it gained nothing on the loaded machine,
 probably because a sibling hardware thread already fills those stalls.
+
+## Against LIBMF
+
+`bench/compare_libmf.py LIBMF_DIRECTORY --directory DIR --max-epochs 10` at commit cc9c3bd (the third
+kernel above). Both programs read one TSV file. The target RMSE was 0.5685, which took LIBMF (AVX
+build, `-l2 0.02 -r 0.1 -n 40`) 6 epochs and dsgd 3. Most of LIBMF's total is parsing and printing
+text. The load varied between about 10 and 40 during these runs, which are listed in order:
+
+| Program | Seconds per epoch | Seconds to the target | Seconds from file to model | RMSE |
+|---|---|---|---|---|
+| LIBMF | 1.07 | 6.41 | 110.5 | 0.5666 |
+| dsgd | 0.45 | 1.35 | 5.4 | 0.5660 |
+| LIBMF | 1.15 | 6.88 | 121.4 | 0.5667 |
+| dsgd | 1.37 | 4.11 | 11.9 | 0.5660 |
