@@ -115,3 +115,5 @@ text. The load varied between about 10 and 40 during these runs, which are liste
 | dsgd | 0.45 | 1.35 | 5.4 | 0.5660 |
 | LIBMF | 1.15 | 6.88 | 121.4 | 0.5667 |
 | dsgd | 1.37 | 4.11 | 11.9 | 0.5660 |
+| LIBMF | 1.65 | 9.92 | 124.6 | 0.5664 |
+| dsgd | 0.72 | 2.16 | 8.8 | 0.5660 |
