@@ -1,5 +1,6 @@
 #include "base/thread_pool.h"
 
+#include <pthread.h>
 #include <sched.h>
 #include <sys/resource.h>
 
@@ -38,6 +39,17 @@ void ThreadPool::Submit(std::function<void()> task) {
     tasks_.push_back(std::move(task));
   }
   task_available_.notify_one();
+}
+
+std::chrono::nanoseconds ThreadPool::GetCpuTime() {
+  std::chrono::nanoseconds total{};
+  for (std::thread& thread : threads_) {
+    clockid_t clock{};
+    timespec time{};
+    if (pthread_getcpuclockid(thread.native_handle(), &clock) == 0) clock_gettime(clock, &time);
+    total += std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+  }
+  return total;
 }
 
 void ThreadPool::RunTasks() {

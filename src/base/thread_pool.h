@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -22,6 +23,9 @@ class ThreadPool : public Executor {
 
   void Submit(std::function<void()> task) override;
   size_t GetThreadCount() const override { return thread_count_; }
+
+  // Returns the CPU time that the pool's threads have used.
+  std::chrono::nanoseconds GetCpuTime();
 
  private:
   void RunTasks();

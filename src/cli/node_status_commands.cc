@@ -8,7 +8,7 @@
 namespace dsgd {
 namespace {
 
-struct DrainArguments {
+struct NodeArguments {
   std::string node;
   bool should_undo = false;
 };
@@ -22,10 +22,16 @@ int ShowCluster(ApiClient& client, const Output& output) {
   return 0;
 }
 
-int DrainNode(const DrainArguments& arguments, ApiClient& client, const Output& output) {
+int DrainNode(const NodeArguments& arguments, ApiClient& client, const Output& output) {
   const Json node = client.Post("/v1/nodes/" + EncodeUrlComponent(arguments.node) + "/drain",
                                 {{"draining", !arguments.should_undo}});
   output.Print(node, FormatValue(node));
+  return 0;
+}
+
+int RemoveNode(const std::string& node, ApiClient& client, const Output& output) {
+  output.Print(client.Post("/v1/nodes/" + EncodeUrlComponent(node) + "/remove", Json::object()),
+               fmt::format("Removed {}.", node));
   return 0;
 }
 
@@ -34,13 +40,19 @@ int DrainNode(const DrainArguments& arguments, ApiClient& client, const Output& 
 void AddNodeStatusCommands(CLI::App& app) {
   CLI::App& group = GetCommandGroup(app, "cluster", "Run and inspect a cluster");
   AddApiCommand(group, "status", "List the nodes, with workers in ring order", ShowCluster);
-  auto arguments = std::make_shared<DrainArguments>();
+  auto arguments = std::make_shared<NodeArguments>();
   CLI::App& drain = AddApiCommand(group, "drain", "Move work and shards off a node",
                                   [arguments](ApiClient& client, const Output& output) {
                                     return DrainNode(*arguments, client, output);
                                   });
   drain.add_option("NODE", arguments->node, "Name of the node")->required();
   drain.add_flag("--undo", arguments->should_undo, "Return the node to service");
+  AddApiCommand(group, "remove", "Remove a dead worker from the list of nodes",
+                [arguments](ApiClient& client, const Output& output) {
+                  return RemoveNode(arguments->node, client, output);
+                })
+      .add_option("NODE", arguments->node, "Name of the worker")
+      ->required();
 }
 
 }  // namespace dsgd

@@ -141,6 +141,9 @@ void RegisterClusterRoutes(HttpServer& server, CoordinatorGateway& gateway) {
     return CallMethod(gateway, &Coordinator::SetDraining, request.path_parameters.at("node"),
                       fields.GetBool("draining").value_or(true));
   });
+  server.AddRoute("POST", "/v1/nodes/:node/remove", [&gateway](const HttpRequest& request) {
+    return CallMethod(gateway, &Coordinator::RemoveNode, request.path_parameters.at("node"));
+  });
 }
 
 }  // namespace

@@ -206,6 +206,7 @@ void Coordinator::DescribeCluster(Reply reply) {
     const size_t segment_count = run != nullptr ? run->CountUnderReplicatedSegments() : 0;
     return Json{{"nodes", state_->nodes.ListNodes(run)},
                 {"under_replicated", state_->blobs.CountUnderReplicatedBlobs() + segment_count},
+                {"is_settled", state_->membership.IsSettled()},
                 {"term", state_->context.store.GetTerm()}};
   });
 }
@@ -214,6 +215,13 @@ void Coordinator::SetDraining(const std::string& node_name, bool is_draining, Re
   state_->Respond(std::move(reply), [&] {
     state_->nodes.SetDraining(node_name, is_draining);
     return state_->nodes.DescribeNode(node_name, state_->jobs.GetRun());
+  });
+}
+
+void Coordinator::RemoveNode(const std::string& node_name, Reply reply) {
+  state_->Respond(std::move(reply), [&] {
+    state_->nodes.RemoveNode(node_name);
+    return Json{{"removed", node_name}};
   });
 }
 

@@ -56,6 +56,7 @@ class Coordinator {
 
   void DescribeCluster(Reply reply);
   void SetDraining(const std::string& node_name, bool is_draining, Reply reply);
+  void RemoveNode(const std::string& node_name, Reply reply);
 
  private:
   class State;

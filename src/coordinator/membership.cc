@@ -19,7 +19,12 @@ using namespace std::chrono_literals;
 constexpr Duration kTickInterval = 50ms;
 constexpr Duration kHeartbeatIntervalPerNode = 250us;
 constexpr Duration kMinFailureTimeout = 800ms;  // Plus two heartbeat intervals.
+// Many workers that are silent at once may be overloaded or dead, so that extends the timeout only
+// this far. Silences that have ended prove overload, and extend it up to kMaxFailureTimeout.
+constexpr Duration kMaxUnprovenFailureTimeout = 1300ms;
 constexpr Duration kMaxFailureTimeout = 6s;
+constexpr int kSilenceMargin = 4;
+constexpr int kRetainedPercentPerTick = 99;  // A half-life of 3.5 s.
 // A term is settled once it is kMinSettleTime old and no session has started for kQuietTime.
 constexpr Duration kMinSettleTime = 600ms;
 constexpr Duration kQuietTime = 300ms;
@@ -117,8 +122,28 @@ Duration Membership::GetHeartbeatInterval() const {
 Duration Membership::GetFailureTimeout() const {
   // A healthy node's silence is up to two intervals: one for the reply and one for its echo.
   const Duration round_trip = 2 * GetHeartbeatInterval();
-  return round_trip +
-         std::clamp(4 * (typical_silence_ - round_trip), kMinFailureTimeout, kMaxFailureTimeout);
+  const auto compute_timeout = [&](Duration silence, Duration max_timeout) {
+    return round_trip +
+           std::clamp(kSilenceMargin * (silence - round_trip), kMinFailureTimeout, max_timeout);
+  };
+  return std::max(compute_timeout(std::max(common_ended_silence_, own_delay_), kMaxFailureTimeout),
+                  compute_timeout(common_ongoing_silence_, kMaxUnprovenFailureTimeout));
+}
+
+void Membership::MeasureSilences(TimePoint now, Duration own_delay) {
+  std::vector<Duration> ended_silences;
+  std::vector<Duration> ongoing_silences;
+  for (auto& [name, node] : nodes_) {
+    if (!node.is_live) continue;
+    node.last_heard = std::min(now, node.last_heard + own_delay);
+    node.recent_silence = node.recent_silence * kRetainedPercentPerTick / 100;
+    if (node.identity.role != NodeRole::kWorker) continue;
+    ended_silences.push_back(node.recent_silence);
+    ongoing_silences.push_back(now - node.last_heard);
+  }
+  own_delay_ = std::max(own_delay_ * kRetainedPercentPerTick / 100, own_delay);
+  common_ended_silence_ = GetCommonSilence(std::move(ended_silences));
+  common_ongoing_silence_ = GetCommonSilence(std::move(ongoing_silences));
 }
 
 void Membership::RunTick() {
@@ -127,15 +152,7 @@ void Membership::RunTick() {
   const Duration own_delay = std::max(Duration::zero(), now - last_tick_ - 2 * kTickInterval);
   if (!IsSettled()) settles_at_ += own_delay;
   last_tick_ = now;
-
-  std::vector<Duration> silences;
-  for (auto& [name, node] : nodes_) {
-    if (!node.is_live) continue;
-    node.last_heard = std::min(now, node.last_heard + own_delay);
-    if (node.identity.role == NodeRole::kWorker) silences.push_back(now - node.last_heard);
-  }
-  typical_silence_ =
-      std::max({typical_silence_ * 98 / 100, GetCommonSilence(std::move(silences)), own_delay});
+  MeasureSilences(now, own_delay);
 
   const Duration timeout = GetFailureTimeout();
   for (const auto& [name, node] : nodes_) {
@@ -152,6 +169,8 @@ void Membership::ReceiveHeartbeat(const Address& sender, const Packet& packet) {
   if (heartbeat.has_hello()) {
     OfferSession(sender, ReadIdentity(sender, heartbeat.hello()));
   } else if (NodeRecord* node = ConfirmSession(sender, heartbeat.term(), heartbeat.session())) {
+    node->recent_silence = std::max(node->recent_silence, now - node->last_heard);
+    node->joining_reason = heartbeat.joining_reason();
     node->last_heard =
         std::clamp(TimePoint(Duration(heartbeat.leader_time())), node->last_heard, now);
     if (node->fault != heartbeat.fault()) {
@@ -197,10 +216,17 @@ NodeRecord* Membership::ConfirmSession(const Address& sender, uint64_t term, uin
   if (session.is_live) return &node;
   if (node.is_live) EndSession(node.identity.address);  // The node has moved to a new address.
   session.is_live = true;
+  // A process that returns soon after its session timed out was suspected wrongly.
+  const Duration silence = loop_.GetTime() - node.last_heard;
+  const bool was_late =
+      node.identity.incarnation == session.identity.incarnation && silence < kMaxFailureTimeout;
+  const bool is_meta = session.identity.role == NodeRole::kMeta;
   node = {.identity = session.identity,
           .is_live = true,
           .is_draining = draining_names_.contains(session.identity.name),
-          .last_heard = loop_.GetTime()};
+          .joining_reason = is_meta ? "awaiting its first heartbeat" : "",
+          .last_heard = loop_.GetTime(),
+          .recent_silence = was_late ? silence : Duration::zero()};
   NotifyHandlers(node);
   return &node;
 }

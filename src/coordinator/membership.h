@@ -21,8 +21,10 @@ struct NodeRecord {
   NodeIdentity identity;
   bool is_live = false;  // It has a session.
   bool is_draining = false;
-  std::string fault;  // As reported by CoordinatorLink::SetFault.
+  std::string fault;           // As reported by CoordinatorLink::SetFault.
+  std::string joining_reason;  // Why a meta node's etcd member does not vote; empty if it does.
   TimePoint last_heard;
+  Duration recent_silence{};  // The longest silence that has ended, decaying with its age.
 };
 
 // One instance per leadership term, on the event loop.
@@ -72,6 +74,7 @@ class Membership {
   };
 
   void RunTick();
+  void MeasureSilences(TimePoint now, Duration own_delay);
   void ReceiveHeartbeat(const Address& sender, const Packet& packet);
   void ReceivePayload(const Address& sender, Packet packet);
   void OfferSession(const Address& sender, NodeIdentity identity);
@@ -91,7 +94,9 @@ class Membership {
   uint64_t sequence_number_ = 0;
   TimePoint last_tick_;
   TimePoint settles_at_;
-  Duration typical_silence_{};
+  Duration own_delay_{};  // The longest time for which this process did not run, decaying.
+  Duration common_ended_silence_{};
+  Duration common_ongoing_silence_{};
   CallbackScope scope_;
 };
 

@@ -26,7 +26,8 @@ void AddClusterMetrics(Registry& registry, const Json& cluster) {
            cluster.at("under_replicated"));
   auto& counts = AddFamily(registry, "nodes", "Nodes by role and state.");
   for (const char* role : {"meta", "worker"}) {
-    for (const char* state : {"live", "draining", "drained", "faulty", "dead", "unknown"}) {
+    for (const char* state :
+         {"live", "joining", "draining", "drained", "faulty", "dead", "unknown"}) {
       counts.Add({{"role", role}, {"state", state}});
     }
   }

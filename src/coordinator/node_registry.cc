@@ -63,15 +63,34 @@ NodeRegistry::NodeRegistry(const CoordinatorContext& context, Address leader_add
   Tick();
 }
 
-void NodeRegistry::SetDraining(const std::string& name, bool is_draining) {
+NodeRegistry::KnownNode& NodeRegistry::GetNode(const std::string& name) {
   RecordNewProcesses();
   const auto node = nodes_.find(name);
   if (node == nodes_.end()) {
     throw Error(ErrorCode::kNotFound, "there is no node {:?}", name.substr(0, 128));
   }
-  node->second.is_draining = is_draining;
-  context_.store.Commit({EncodeNode(node->second.identity, is_draining)}, [] {});
+  return node->second;
+}
+
+void NodeRegistry::SetDraining(const std::string& name, bool is_draining) {
+  KnownNode& node = GetNode(name);
+  node.is_draining = is_draining;
+  context_.store.Commit({EncodeNode(node.identity, is_draining)}, [] {});
   context_.membership.SetDraining(name, is_draining);
+  UpdateClusterSize();
+}
+
+void NodeRegistry::RemoveNode(const std::string& name) {
+  if (GetNode(name).identity.role == NodeRole::kMeta) {
+    throw Error(ErrorCode::kConflict, "{} is a meta node, and those cannot be removed", name);
+  }
+  if (const std::string state = GetState(name, nullptr); state != "dead") {
+    throw Error(state == "unknown" ? ErrorCode::kUnavailable : ErrorCode::kConflict,
+                "only a dead worker can be removed, but {} is {}", name, state);
+  }
+  nodes_.erase(name);
+  context_.store.Commit({{kNodePrefix + name, std::nullopt}}, [] {});
+  context_.membership.SetDraining(name, false);
   UpdateClusterSize();
 }
 
@@ -82,6 +101,9 @@ Json NodeRegistry::DescribeNode(const std::string& name, const JobRun* run) cons
   description["fault"] = description["state"] == "faulty"
                              ? Json(context_.membership.GetNodes().at(name).fault)
                              : Json();
+  description["joining_reason"] = description["state"] == "joining"
+                                      ? Json(context_.membership.GetNodes().at(name).joining_reason)
+                                      : Json();
   description["is_leader"] = node.identity.address == leader_address_;
   description["is_draining"] = node.is_draining;
   description["blob_count"] = context_.blobs.CountCopies(name);
@@ -117,6 +139,7 @@ void NodeRegistry::Tick() {
 void NodeRegistry::RecordNewProcesses() {
   std::vector<MetaWrite> writes;
   for (const auto& [name, record] : context_.membership.GetNodes()) {
+    if (!record.is_live && !nodes_.contains(name)) continue;  // It may have been removed.
     KnownNode& node = nodes_[name];
     if (node.identity.incarnation == record.identity.incarnation &&
         node.identity.address == record.identity.address) {
@@ -140,6 +163,7 @@ std::string NodeRegistry::GetState(const std::string& name, const JobRun* run) c
   if (entry == membership.GetNodes().end()) return membership.IsSettled() ? "dead" : "unknown";
   const NodeRecord& node = entry->second;
   if (!node.is_live) return "dead";
+  if (!node.joining_reason.empty()) return "joining";
   if (!node.fault.empty()) return "faulty";
   if (!node.is_draining) return "live";
   const bool is_needed = !context_.blobs.IsSettled() || context_.blobs.HasReferencedCopies(name) ||

@@ -19,6 +19,10 @@ class NodeRegistry {
   // Throws kNotFound for an unknown node.
   void SetDraining(const std::string& name, bool is_draining);
 
+  // Forgets a dead worker, which is listed again if it returns. Throws kNotFound for an unknown
+  // node and kConflict for any other node.
+  void RemoveNode(const std::string& name);
+
   // `run` is the running job, or null.
   Json DescribeNode(const std::string& name, const JobRun* run) const;
   // Returns the meta nodes, then the workers of the ring in order, then the other workers.
@@ -30,6 +34,7 @@ class NodeRegistry {
     bool is_draining = false;
   };
 
+  KnownNode& GetNode(const std::string& name);
   void Tick();
   void RecordNewProcesses();
   void UpdateClusterSize();

@@ -96,4 +96,8 @@ std::string MetaService::DescribeMemberState() const {
   return components_->supervisor ? components_->supervisor->DescribeState() : "external";
 }
 
+bool MetaService::IsVoting() const {
+  return !components_->supervisor || components_->supervisor->IsVoting();
+}
+
 }  // namespace dsgd

@@ -27,6 +27,7 @@ class Supervisor {
   void StopReconciling() { reconciler_.reset(); }
 
   const std::string& DescribeState() const { return state_description_; }
+  bool IsVoting() const { return report_.has_raft_leader(); }
 
  private:
   void Tick();

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <thread>
 
 #include "net/address.h"
@@ -26,7 +27,7 @@ constexpr size_t kDefaultWorkerCount = 3;
 constexpr size_t kDefaultMetaCount = 5;
 constexpr auto kRestartTimeout = 60s;
 // A restarted node may be unable to reach the leader, as in a partition.
-constexpr auto kRejoinTimeout = 3s;
+constexpr auto kRejoinTimeout = 5s;
 
 fs::path GetLogPath(const ClusterDirectory& directory, const std::string& name) {
   return directory.GetPath() / "logs" / (name + ".log");
@@ -72,6 +73,12 @@ void CheckAreRunning(const ClusterDirectory& directory, const Processes& process
   }
 }
 
+struct LeaderView {
+  std::set<std::string> absent_names;   // They have no session.
+  std::set<std::string> joining_names;  // Their etcd members do not vote yet.
+  bool is_settled = false;
+};
+
 // Asks the nodes of a starting cluster what they see.
 class ClusterObserver {
  public:
@@ -87,24 +94,26 @@ class ClusterObserver {
     }
   }
 
-  // Returns the names of `processes` that have no session with the leader, if there is a leader.
-  std::optional<std::vector<std::string>> ListAbsentNodes(Processes processes) {
+  // Returns how the leader sees `processes`, if there is a leader.
+  std::optional<LeaderView> GetLeaderView(const Processes& processes) {
     std::vector<std::string>& addresses = config_.meta_http_addresses;
     for (std::string& address : addresses) {
       const std::optional<HttpResponse> response = RequestCluster(address);
       if (!response || response->status != 200) continue;
       std::swap(address, addresses.front());
       const Json cluster = response->ParseJson();
+      LeaderView view{.is_settled = cluster.at("is_settled")};
+      for (const auto& [name, process] : processes) view.absent_names.insert(name);
       for (const Json& node : cluster.at("nodes")) {
         const auto process = processes.find(node.at("name"));
-        if (process != processes.end() && node.at("pid") == process->second.GetPid() &&
-            node.at("state") != "dead" && node.at("state") != "unknown") {
-          processes.erase(process);
+        if (process == processes.end() || node.at("pid") != process->second.GetPid() ||
+            node.at("state") == "dead" || node.at("state") == "unknown") {
+          continue;
         }
+        view.absent_names.erase(process->first);
+        if (node.at("state") == "joining") view.joining_names.insert(process->first);
       }
-      std::vector<std::string> names;
-      for (const auto& [name, process] : processes) names.push_back(name);
-      return names;
+      return view;
     }
     return std::nullopt;
   }
@@ -128,21 +137,51 @@ bool WaitUntil(const ClusterDirectory& directory, const Processes& processes,
   return true;
 }
 
-void WaitForLeaderToSee(const ClusterDirectory& directory, const Processes& processes,
-                        std::chrono::seconds timeout) {
+// Returns an empty string if the cluster is ready.
+std::string DescribeObstacle(const std::optional<LeaderView>& view) {
+  if (!view) return "there is no leader";
+  if (!view->absent_names.empty()) {
+    return fmt::format("{} nodes have not joined, among them {}", view->absent_names.size(),
+                       *view->absent_names.begin());
+  }
+  if (!view->joining_names.empty()) {
+    return fmt::format("the etcd member of {} does not vote", *view->joining_names.begin());
+  }
+  return view->is_settled ? "" : "the leader's term has not settled";
+}
+
+void WaitUntilReady(const ClusterDirectory& directory, const Processes& processes,
+                    std::chrono::seconds timeout) {
   ClusterObserver observer(directory);
-  std::optional<std::vector<std::string>> absent;
+  std::string obstacle;
   const auto is_ready = [&] {
-    absent = observer.ListAbsentNodes(processes);
-    return absent && absent->empty();
+    obstacle = DescribeObstacle(observer.GetLeaderView(processes));
+    return obstacle.empty();
   };
   if (WaitUntil(directory, processes, timeout, is_ready)) return;
   throw Error(ErrorCode::kUnavailable, "the cluster is not ready after {} s: {}. See {}/logs",
-              timeout.count(),
-              absent ? fmt::format("{} nodes have not joined, among them {}", absent->size(),
-                                   absent->front())
-                     : "there is no leader",
-              directory.GetPath().string());
+              timeout.count(), obstacle, directory.GetPath().string());
+}
+
+// Returns once the leader sees the node in service, or has not seen it at all for kRejoinTimeout.
+bool WaitForRejoin(const ClusterDirectory& directory, const Processes& processes) {
+  ClusterObserver observer(directory);
+  auto seen_at = Clock::now();
+  return WaitUntil(directory, processes, kRestartTimeout, [&] {
+    const std::optional<LeaderView> view = observer.GetLeaderView(processes);
+    if (!view || !view->absent_names.empty()) return Clock::now() - seen_at > kRejoinTimeout;
+    seen_at = Clock::now();
+    return view->joining_names.empty();
+  });
+}
+
+bool IsMetaMajorityRunning(const ClusterDirectory& directory) {
+  const size_t running_count =
+      std::ranges::count_if(directory.GetNodes(), [&](const NodeConfig& node) {
+        return node.role == NodeRole::kMeta &&
+               ProcessHandle::Load(GetPidPath(directory, node.name));
+      });
+  return 2 * running_count > directory.CountNodes(NodeRole::kMeta);
 }
 
 // Writes the configuration, and returns the reservation of the new nodes' ports.
@@ -194,7 +233,7 @@ void StartLocalCluster(ClusterDirectory& directory, const LocalClusterOptions& o
       if (!process) process = started.emplace_back(StartNode(directory, node));
       processes.emplace(node.name, *process);
     }
-    WaitForLeaderToSee(directory, processes, options.timeout);
+    WaitUntilReady(directory, processes, options.timeout);
   } catch (...) {
     StopProcesses(started);
     throw;
@@ -229,10 +268,11 @@ int RestartLocalNode(const ClusterDirectory& directory, const std::string& name)
     throw Error(ErrorCode::kUnavailable, "{} does not answer after {} s. See {}", name,
                 kRestartTimeout.count(), GetLogPath(directory, name).string());
   }
-  WaitUntil(directory, processes, kRejoinTimeout, [&] {
-    const auto absent = observer.ListAbsentNodes(processes);
-    return !absent || absent->empty();
-  });
+  if (IsMetaMajorityRunning(directory) && !WaitForRejoin(directory, processes)) {
+    throw Error(ErrorCode::kUnavailable,
+                "{} runs, but its etcd member does not vote after {} s. See {}", name,
+                kRestartTimeout.count(), GetLogPath(directory, name).string());
+  }
   return processes.at(name).GetPid();
 }
 

@@ -25,14 +25,15 @@ struct LocalClusterOptions {
 };
 
 // Creates or extends the cluster, starts the nodes that are not running, and returns when a leader
-// sees every node. If that fails, it stops the nodes that it started, and throws.
+// sees every node, every etcd member votes and a job would start at once. If that fails, it stops
+// the nodes that it started, and throws.
 void StartLocalCluster(ClusterDirectory& directory, const LocalClusterOptions& options);
 
 // Returns the number of nodes that were running.
 size_t StopLocalCluster(const ClusterDirectory& directory);
 
 // Stops the node if it is running, starts it and returns its pid. It waits until the leader sees
-// the node, or only until the node answers if there is no leader.
+// the node and its etcd member votes, or only until the node answers if it finds no leader.
 int RestartLocalNode(const ClusterDirectory& directory, const std::string& name);
 
 }  // namespace dsgd

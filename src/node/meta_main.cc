@@ -48,6 +48,8 @@ void RunMetaNode(const NodeConfig& config, bool force_recovery) {
   coordinator.RegisterRoutes(runtime.http_server);
   const MetaService meta(MakeMetaServiceConfig(config, force_recovery), runtime.loop,
                          runtime.network, coordinator.GetLeadershipCallbacks());
+  runtime.link.SetJoiningReasonSource(
+      [&meta] { return meta.IsVoting() ? std::string() : meta.DescribeMemberState(); });
   runtime.Serve();
 }
 

@@ -15,7 +15,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeConfig, name, role, cluster_id, token, fa
                                    data_directory, address, http_address, listen_address,
                                    http_listen_address, dial_addresses, encrypt_loopback,
                                    meta_nodes, meta_http_addresses, etcd_endpoints, allowed_roots,
-                                   thread_count, memory_limit_bytes, host_worker_count)
+                                   thread_count, memory_limit_bytes, host_worker_count, trace_file)
 
 namespace {
 

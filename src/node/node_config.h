@@ -51,6 +51,12 @@ struct NodeConfig {
   uint32_t thread_count = 0;
   uint64_t memory_limit_bytes = 0;
   uint32_t host_worker_count = 1;
+
+  // A file, absolute or relative to `directory`, to which a worker appends its replicas' progress.
+  // It shows stalls and repeated sub-epochs. It costs a write per sub-epoch and grows without
+  // bound, so it is off (empty) by default; set it to test failovers
+  // (journal/failure-detection.md).
+  std::string trace_file;
 };
 
 }  // namespace dsgd

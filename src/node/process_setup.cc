@@ -58,7 +58,8 @@ void SetUpNodeProcess(const std::string& node_name) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("node"));
   spdlog::set_formatter(MakeJsonLogFormatter(node_name));
   spdlog::cfg::load_env_levels();
-  std::signal(SIGPIPE, SIG_IGN);
+  // The failed write reports the error instead.
+  for (const int number : {SIGPIPE, SIGXFSZ}) std::signal(number, SIG_IGN);
   for (const int number : {SIGTERM, SIGINT}) std::signal(number, [](int) { _exit(0); });
   RaiseDescriptorLimit();
   ConfigureAllocator();

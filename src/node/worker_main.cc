@@ -1,6 +1,7 @@
 #include "node/node_main.h"
 #include "node/node_runtime.h"
 #include "node/process_setup.h"
+#include "node/progress_trace.h"
 #include "node/worker_metrics.h"
 #include "worker/worker.h"
 
@@ -14,7 +15,9 @@ void RunWorkerNode(const NodeConfig& config) {
                        .executor = runtime.compute_pool,
                        .link = runtime.link,
                        .blobs = runtime.blobs,
-                       .allowed_roots = config.allowed_roots});
+                       .allowed_roots = config.allowed_roots,
+                       .on_progress = OpenProgressTrace(config),
+                       .get_cpu_time = [&runtime] { return runtime.compute_pool.GetCpuTime(); }});
   RegisterWorkerMetricsRoute(runtime);
   runtime.Serve();
 }

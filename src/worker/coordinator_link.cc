@@ -53,6 +53,10 @@ bool CoordinatorLink::HasLease() const {
 
 void CoordinatorLink::SetFault(std::string reason) { fault_ = std::move(reason); }
 
+void CoordinatorLink::SetJoiningReasonSource(std::function<std::string()> get_reason) {
+  get_joining_reason_ = std::move(get_reason);
+}
+
 void CoordinatorLink::RunTick() {
   if (!leader_.empty()) SendHeartbeat();
   if (leader_.empty() ||
@@ -88,6 +92,7 @@ void CoordinatorLink::SendHeartbeat() {
   heartbeat.set_node_time(loop_.GetTime().time_since_epoch().count());
   heartbeat.set_leader_time(leader_time_);
   heartbeat.set_fault(fault_);
+  if (get_joining_reason_) heartbeat.set_joining_reason(get_joining_reason_());
   network_.Send(leader_, Channel::kHeartbeat, {heartbeat.SerializeAsString()},
                 scope_.Bind([this, session = session_] {
                   if (session == session_) --undelivered_heartbeat_count_;

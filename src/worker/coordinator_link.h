@@ -47,6 +47,9 @@ class CoordinatorLink {
   // A non-empty `reason` takes this node out of service, and `cluster status` shows it.
   void SetFault(std::string reason);
 
+  // For a meta node: `get_reason` returns why its etcd member does not vote, or an empty string.
+  void SetJoiningReasonSource(std::function<std::string()> get_reason);
+
  private:
   // Orders sessions: (the leader's term, its session counter). Zero means no session.
   using SessionId = std::pair<uint64_t, uint64_t>;
@@ -64,6 +67,7 @@ class CoordinatorLink {
   Network& network_;
   std::map<Topic, Handler> handlers_;
   std::string fault_;
+  std::function<std::string()> get_joining_reason_;
   Address leader_;
   SessionId session_;
   Duration heartbeat_interval_ = kMinHeartbeatInterval;

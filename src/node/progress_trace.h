@@ -1,0 +1,14 @@
+#pragma once
+
+#include <functional>
+
+#include "node/node_config.h"
+#include "worker/progress_event.h"
+
+namespace dsgd {
+
+// Returns a callback that appends each event to `config.trace_file` as a line of JSON, or an empty
+// one if that is not set. docs/promises.md describes the fields. Throws kIo if it cannot be opened.
+std::function<void(const ProgressEvent&)> OpenProgressTrace(const NodeConfig& config);
+
+}  // namespace dsgd
