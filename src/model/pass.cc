@@ -46,7 +46,8 @@ class ScheduledPass final : public Pass {
         layout_(options.rank),
         is_first_(spec.index == 0),
         schedule_(ParseProto<schema::Schedule>(spec.parameters)),
-        epoch_(options, summary, schedule_) {}
+        epoch_(options, summary, schedule_),
+        ranker_(layout_, schedule_.sampled_user_rows()) {}
 
   void BeginStripe(const StripeData& stripe, StripeRows& rows) const override {
     if (is_first_) {
@@ -136,8 +137,7 @@ class ScheduledPass final : public Pass {
             rows.users.Slice(user.user * layout_.row_bytes, layout_.row_bytes).AsText());
       }
     } else if (schedule_.kind() == schema::PASS_KIND_EVALUATE) {
-      *result.mutable_ranking() =
-          RankByScore(layout_, stripe, rows.items, schedule_.sampled_user_rows());
+      *result.mutable_ranking() = ranker_.RankColumn(stripe, rows.items);
       if (!schedule_.has_popularity()) {
         *result.mutable_popularity() = RankByPopularity(stripe, summary_.sampled_user_count);
       }
@@ -150,6 +150,7 @@ class ScheduledPass final : public Pass {
   const bool is_first_;
   const schema::Schedule schedule_;
   const EpochParameters epoch_;
+  mutable ScoreRanker ranker_;
 };
 
 }  // namespace

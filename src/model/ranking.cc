@@ -2,10 +2,11 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <cstring>
 #include <limits>
 #include <numeric>
-#include <tuple>
+#include <utility>
 #include <vector>
 
 #include "base/id.h"
@@ -15,6 +16,9 @@ namespace dsgd {
 namespace {
 
 constexpr size_t kRecallCutoff = 20;
+constexpr size_t kTileItems = 32;
+constexpr size_t kTileUsers = kLaneCount;
+constexpr float kInfinity = std::numeric_limits<float>::infinity();
 // 1 / log2(position + 2), for the positions of NDCG@10.
 constexpr std::array kDiscounts = {1.0,
                                    0.6309297535714575,
@@ -35,13 +39,14 @@ struct Candidate {
 };
 
 // Orders by slot, then best first.
-bool IsBefore(const Candidate& left, const Candidate& right) {
-  const auto get_key = [](const Candidate& candidate) {
-    return std::make_tuple(+candidate.slot, -candidate.score, candidate.item_key,
-                           +candidate.is_relevant);
-  };
-  return get_key(left) < get_key(right);
-}
+struct CandidateOrder {
+  bool operator()(const Candidate& left, const Candidate& right) const {
+    if (left.slot != right.slot) return left.slot < right.slot;
+    if (left.score != right.score) return left.score > right.score;
+    return std::pair(left.item_key, +left.is_relevant) <
+           std::pair(right.item_key, +right.is_relevant);
+  }
+};
 
 std::vector<Candidate> ReadCandidates(const proto::model::Ranking& ranking) {
   std::vector<Candidate> candidates(ranking.candidates().size() / sizeof(Candidate));
@@ -58,16 +63,21 @@ void AppendCandidate(const Candidate& candidate, proto::model::Ranking& ranking)
 // Keeps the best kRecallCutoff items of one column for each slot.
 class ColumnRanker {
  public:
-  ColumnRanker(const StripeData& stripe, size_t slot_count)
+  // An item that scores below its slot's value in `thresholds` is ignored.
+  ColumnRanker(const StripeData& stripe, std::vector<float> thresholds)
       : item_ids_(IdColumn::Decode(stripe.item_ids)),
-        pairs_(slot_count),
-        heaps_(slot_count),
-        thresholds_(slot_count, -std::numeric_limits<float>::infinity()) {
-    const auto pairs = stripe.sampled_pairs.AsSpan<SampledPair>();
-    for (size_t slot = 0; slot < slot_count; ++slot) {
-      pairs_[slot] = std::ranges::equal_range(pairs, slot, {}, &SampledPair::slot);
+        slots_(thresholds.size()),
+        thresholds_(std::move(thresholds)) {
+    auto pairs = stripe.sampled_pairs.AsSpan<SampledPair>();
+    for (size_t slot = 0; slot < slots_.size(); ++slot) {
+      size_t count = 0;
+      while (count < pairs.size() && pairs[count].slot == slot) ++count;
+      slots_[slot].pairs = pairs.first(count);
+      pairs = pairs.subspan(count);
     }
   }
+
+  const std::vector<float>& GetThresholds() const { return thresholds_; }
 
   // Returns false if `score` is too low for the slot's best items.
   bool Offer(uint32_t slot, uint32_t item, float score) {
@@ -76,73 +86,164 @@ class ColumnRanker {
     return true;
   }
 
-  proto::model::Ranking TakeRanking() {
+  proto::model::Ranking GetRanking() const {
     proto::model::Ranking ranking;
-    for (size_t slot = 0; slot < heaps_.size(); ++slot) {
-      std::ranges::sort_heap(heaps_[slot], IsBefore);
-      for (const Candidate& candidate : heaps_[slot]) AppendCandidate(candidate, ranking);
-      ranking.add_relevant_counts(std::ranges::count_if(pairs_[slot], &SampledPair::is_validation));
+    for (const Slot& slot : slots_) {
+      ranking.mutable_candidates()->append(reinterpret_cast<const char*>(slot.best.data()),
+                                           slot.count * sizeof(Candidate));
+      ranking.add_relevant_counts(std::ranges::count_if(slot.pairs, &SampledPair::is_validation));
     }
     return ranking;
   }
 
  private:
-  void Insert(uint32_t slot, uint32_t item, float score) {
-    const auto pairs = std::ranges::equal_range(pairs_[slot], item, {}, &SampledPair::item);
+  struct Slot {
+    std::span<const SampledPair> pairs;
+    size_t count = 0;
+    std::array<Candidate, kRecallCutoff + 1> best;  // Sorted. The last element is scratch space.
+  };
+
+  void Insert(uint32_t slot_index, uint32_t item, float score) {
+    Slot& slot = slots_[slot_index];
+    const auto pairs = std::ranges::equal_range(slot.pairs, item, {}, &SampledPair::item);
     if (!std::ranges::all_of(pairs, &SampledPair::is_validation)) return;
     const IdView id = item_ids_[item];
-    std::vector<Candidate>& heap = heaps_[slot];
-    heap.push_back(
-        {slot, !pairs.empty(), score, id.kind == IdKind::kText ? id.ComputeHash(0) : id.bits});
-    std::ranges::push_heap(heap, IsBefore);
-    if (heap.size() > kRecallCutoff) {
-      std::ranges::pop_heap(heap, IsBefore);
-      heap.pop_back();
-      thresholds_[slot] = heap.front().score;
+    const Candidate candidate{slot_index, !pairs.empty(), score,
+                              id.kind == IdKind::kText ? id.ComputeHash(0) : id.bits};
+    size_t position = slot.count;
+    for (; position > 0 && CandidateOrder()(candidate, slot.best[position - 1]); --position) {
+      slot.best[position] = slot.best[position - 1];
     }
+    slot.best[position] = candidate;
+    slot.count = std::min(slot.count + 1, kRecallCutoff);
+    if (slot.count == kRecallCutoff) thresholds_[slot_index] = slot.best[kRecallCutoff - 1].score;
   }
 
   IdColumn item_ids_;
-  std::vector<std::span<const SampledPair>> pairs_;
-  std::vector<std::vector<Candidate>> heaps_;  // The worst candidate is at the front.
+  std::vector<Slot> slots_;
   std::vector<float> thresholds_;
+};
+
+// Returns an upper bound of each row's norm. The product of two bounds is at least the score that
+// MultiplyMatrices computes for the two rows.
+std::vector<float> ComputeNormBounds(const RowLayout& layout, std::span<const std::byte> rows) {
+  constexpr float kRoundingMargin = 1.001F;  // A sum of kMaxRank products errs by less than 1e-4.
+  std::vector<float> norms(rows.size() / layout.row_bytes);
+  std::vector<float> factors(layout.padded_rank);
+  for (size_t index = 0; index < norms.size(); ++index) {
+    UnpackFactors(layout, &rows[index * layout.row_bytes], 1, factors.data());
+    const float sum = std::transform_reduce(factors.begin(), factors.end(), factors.begin(), 0.0F);
+    norms[index] = std::isnan(sum) ? kInfinity : std::sqrt(sum) * kRoundingMargin;
+  }
+  return norms;
+}
+
+struct RowNorm {
+  float norm;
+  uint32_t index;
+};
+
+// The order is descending.
+std::vector<RowNorm> SortByNorm(const RowLayout& layout, const Buffer& rows) {
+  std::vector<RowNorm> order;
+  for (const float norm : ComputeNormBounds(layout, rows.AsSpan<std::byte>())) {
+    order.push_back({norm, static_cast<uint32_t>(order.size())});
+  }
+  std::ranges::sort(order, std::greater(), &RowNorm::norm);
+  return order;
+}
+
+template <typename T>
+std::span<const T> GetTile(const std::vector<T>& values, size_t first, size_t max_size) {
+  return std::span(values).subspan(first, std::min(max_size, values.size() - first));
+}
+
+// Computes scores in tiles that fit in the L1 cache.
+class TileScorer {
+ public:
+  TileScorer(const RowLayout& layout, const std::byte* user_rows, const std::byte* item_rows)
+      : layout_(layout),
+        user_rows_(user_rows),
+        item_rows_(item_rows),
+        factors_(kTileUsers * layout.padded_rank),
+        transposed_items_(layout.padded_rank * kTileItems) {}
+
+  // Offers at most kTileItems items to each of `slots`.
+  void OfferItems(std::span<const RowNorm> items, const std::vector<uint32_t>& slots,
+                  ColumnRanker& ranker) {
+    for (size_t item = 0; item < items.size(); ++item) {
+      UnpackFactors(layout_, item_rows_ + items[item].index * layout_.row_bytes, 1,
+                    factors_.data());
+      for (size_t k = 0; k < layout_.padded_rank; ++k) {
+        transposed_items_[k * kTileItems + item] = factors_[k];
+      }
+    }
+    for (size_t first = 0; first < slots.size(); first += kTileUsers) {
+      const auto tile = GetTile(slots, first, kTileUsers);
+      ComputeScores(tile);
+      for (size_t user = 0; user < tile.size(); ++user) {
+        const auto scores = std::span(scores_).subspan(user * kTileItems).first<kTileItems>();
+        const float threshold = ranker.GetThresholds()[tile[user]];
+        int count = 0;  // The compiler vectorizes this loop, but not the next.
+        for (const float score : scores) count += score >= threshold ? 1 : 0;
+        for (size_t item = 0; count > 0 && item < items.size(); ++item) {
+          ranker.Offer(tile[user], items[item].index, scores[item]);
+        }
+      }
+    }
+  }
+
+ private:
+  void ComputeScores(std::span<const uint32_t> slots) {
+    for (size_t user = 0; user < slots.size(); ++user) {
+      UnpackFactors(layout_, user_rows_ + slots[user] * layout_.row_bytes, 1,
+                    &factors_[user * layout_.padded_rank]);
+    }
+    MultiplyMatrices({.row_count = kTileUsers,
+                      .inner_count = layout_.padded_rank,
+                      .column_count = kTileItems,
+                      .left = factors_.data(),
+                      .right = transposed_items_.data(),
+                      .output = scores_.data()});
+  }
+
+  const RowLayout layout_;
+  const std::byte* const user_rows_;
+  const std::byte* const item_rows_;
+  std::vector<float> factors_;
+  std::vector<float> transposed_items_;
+  std::array<float, kTileUsers * kTileItems> scores_{};
 };
 
 }  // namespace
 
-proto::model::Ranking RankByScore(const RowLayout& layout, const StripeData& stripe,
-                                  const Buffer& item_rows, std::string_view sampled_user_rows) {
-  constexpr size_t kTileItems = 64;
-  const size_t slot_count = sampled_user_rows.size() / layout.row_bytes;
-  const size_t padded_slot_count = PadToLanes(slot_count);
-  std::vector<float> users(padded_slot_count * layout.padded_rank);
-  UnpackFactors(layout, reinterpret_cast<const std::byte*>(sampled_user_rows.data()), slot_count,
-                users.data());
-  std::vector<float> items(kTileItems * layout.padded_rank);
-  std::vector<float> transposed_items(items.size());
-  std::vector<float> scores(padded_slot_count * kTileItems);
-  ColumnRanker ranker(stripe, slot_count);
-  for (size_t first = 0; first < stripe.GetItemCount(); first += kTileItems) {
-    const size_t count = std::min(kTileItems, stripe.GetItemCount() - first);
-    UnpackFactors(layout, item_rows.data() + first * layout.row_bytes, count, items.data());
-    for (size_t item = 0; item < count; ++item) {
-      for (size_t k = 0; k < layout.padded_rank; ++k) {
-        transposed_items[k * kTileItems + item] = items[item * layout.padded_rank + k];
-      }
-    }
-    MultiplyMatrices({.row_count = padded_slot_count,
-                      .inner_count = layout.padded_rank,
-                      .column_count = kTileItems,
-                      .left = users.data(),
-                      .right = transposed_items.data(),
-                      .output = scores.data()});
-    for (size_t slot = 0; slot < slot_count; ++slot) {
-      for (size_t item = 0; item < count; ++item) {
-        ranker.Offer(slot, first + item, scores[slot * kTileItems + item]);
-      }
-    }
+ScoreRanker::ScoreRanker(const RowLayout& layout, std::string_view sampled_user_rows)
+    : layout_(layout),
+      user_rows_(std::as_bytes(std::span(sampled_user_rows))),
+      user_norms_(ComputeNormBounds(layout, user_rows_)),
+      thresholds_(user_norms_.size(), -kInfinity) {}
+
+// Items are scored in descending order of norm. A slot is finished once the product of the norms is
+// below its threshold. journal/cluster-epoch.md has the measurements.
+proto::model::Ranking ScoreRanker::RankColumn(const StripeData& stripe, const Buffer& item_rows) {
+  std::unique_lock lock(mutex_);
+  ColumnRanker ranker(stripe, thresholds_);
+  lock.unlock();
+  const std::vector<float>& thresholds = ranker.GetThresholds();
+  const std::vector<RowNorm> order = SortByNorm(layout_, item_rows);
+  std::vector<uint32_t> slots(thresholds.size());
+  std::iota(slots.begin(), slots.end(), 0);
+  TileScorer scorer(layout_, user_rows_.data(), item_rows.data());
+  for (size_t first = 0; first < order.size() && !slots.empty(); first += kTileItems) {
+    std::erase_if(slots, [&](uint32_t slot) {
+      return user_norms_[slot] * order[first].norm < thresholds[slot];
+    });
+    scorer.OfferItems(GetTile(order, first, kTileItems), slots, ranker);
   }
-  return ranker.TakeRanking();
+  lock.lock();
+  std::ranges::transform(thresholds_, thresholds, thresholds_.begin(), std::ranges::max);
+  lock.unlock();
+  return ranker.GetRanking();
 }
 
 proto::model::Ranking RankByPopularity(const StripeData& stripe, uint32_t slot_count) {
@@ -150,19 +251,19 @@ proto::model::Ranking RankByPopularity(const StripeData& stripe, uint32_t slot_c
   std::vector<uint32_t> items(counts.size());
   std::iota(items.begin(), items.end(), 0);
   std::ranges::stable_sort(items, std::greater(), [&](uint32_t item) { return counts[item]; });
-  ColumnRanker ranker(stripe, slot_count);
+  ColumnRanker ranker(stripe, std::vector(slot_count, -kInfinity));
   for (uint32_t slot = 0; slot < slot_count; ++slot) {
     for (const uint32_t item : items) {
       if (!ranker.Offer(slot, item, static_cast<float>(counts[item]))) break;
     }
   }
-  return ranker.TakeRanking();
+  return ranker.GetRanking();
 }
 
 void MergeRanking(const proto::model::Ranking& addend, proto::model::Ranking& sum) {
   std::vector<Candidate> merged;
   std::ranges::merge(ReadCandidates(sum), ReadCandidates(addend), std::back_inserter(merged),
-                     IsBefore);
+                     CandidateOrder());
   sum.clear_candidates();
   for (size_t index = 0; index < merged.size(); ++index) {
     if (index < kRecallCutoff || merged[index - kRecallCutoff].slot != merged[index].slot) {
