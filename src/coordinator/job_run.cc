@@ -27,6 +27,7 @@ JobRun::State::State(const CoordinatorContext& context, JobRunSpec spec,
       monitor_(context.loop, context.membership),
       checkpointed_at_(context.loop.GetTime()),
       blob_listener_(context.blobs.AddListener([this] {
+        attempt_.shards_progressed_at = context_.loop.GetTime();
         if (attempt_.collector) ScheduleAdvance();
       })) {
   if (state_.format_version() > kRunFormatVersion) {
@@ -112,6 +113,7 @@ void JobRun::State::ReceiveReport(const NodeRecord& node, const Packet& packet) 
     attempt_.barrier.AddReport(state_.placement(), name, std::move(*report.mutable_pass_report()),
                                attachment);
   } else if (report.has_saved_shards()) {
+    attempt_.shards_progressed_at = context_.loop.GetTime();
     attempt_.shard_reports.emplace_back(name, std::move(*report.mutable_saved_shards()));
   } else if (report.has_pass_spec()) {
     attempt_.received_pass = attachment;

@@ -18,6 +18,8 @@ constexpr Duration kPassRequestInterval = 500ms;
 constexpr Duration kProgressTimeout = 10min;
 // A checkpoint that is not durable after this long is given up, and a newer one is taken.
 constexpr Duration kCheckpointTimeout = 5min;
+// A blob without a copy counts as lost once nothing has progressed for this long.
+constexpr Duration kLostBlobTimeout = 30s;
 
 }  // namespace
 
@@ -45,6 +47,7 @@ void JobRun::State::AdvancePasses() {
     metadata["digest"] = ComputeModelDigest(*shards).ToHex();
     return Finish({.shards = *shards, .metadata = metadata.dump()});
   }
+  if (attempt_.pass->is_final) return RequestLostShards();
   if (auto outcome = attempt_.barrier.GetOutcome(state_.placement(), attempt_.pass->index)) {
     CommitPass(std::move(*outcome));
   }
@@ -82,10 +85,16 @@ void JobRun::State::RecoverPass() {
   if ((!is_first && !has_holder) || now - attempt_.pass_requested_at < kPassRequestInterval) return;
   attempt_.pass_requested_at = now;
   Command request;
-  if (is_first) request.set_pass_digest(state_.resumed_checkpoint().pass_digest());
+  if (!has_holder) {
+    request.set_pass_digest(state_.resumed_checkpoint().pass_digest());
+    if (now - attempt_.progressed_at > kLostBlobTimeout &&
+        !AreBlobsReadable(context_.blobs, {Digest::ParseHex(request.pass_digest())})) {
+      return EndAttempt("the pass of the checkpoint has no readable copy", /*is_stall=*/false);
+    }
+  }
   const Placement& placement = state_.placement();
   context_.membership.Send(
-      is_first ? placement.nodes(GetOwner(placement, 0)).name() : attempt_.newest_worker,
+      has_holder ? attempt_.newest_worker : placement.nodes(GetOwner(placement, 0)).name(),
       Topic::kJob, MakeCommand(std::move(request), Command::SEND_PASS));
 }
 
@@ -126,17 +135,16 @@ void JobRun::State::CommitPass(PassOutcome outcome) {
 
 void JobRun::State::ReleasePass(PassSpec spec, Buffer encoded_spec) {
   const TimePoint now = context_.loop.GetTime();
-  const uint64_t generation = state_.placement().generation();
+
   const Duration checkpoint_age = now - checkpointed_at_;
   if (spec.is_final) {
-    attempt_.collector =
-        std::make_unique<ShardCollector>(context_.blobs, spec.index, generation, std::nullopt);
+    attempt_.collector = std::make_unique<ShardCollector>(context_.blobs, spec.index, std::nullopt);
   } else if (attempt_.pass && spec.trained_epoch > 1 && spec.index > attempt_.newest_worker_pass &&
              ToSeconds(checkpoint_age) >= spec_.checkpoint_interval_seconds &&
              (!attempt_.collector || checkpoint_age > kCheckpointTimeout)) {
     checkpointed_at_ = now;
     attempt_.checkpoint_epoch_count = state_.epochs_committed();
-    attempt_.collector = std::make_unique<ShardCollector>(context_.blobs, spec.index, generation,
+    attempt_.collector = std::make_unique<ShardCollector>(context_.blobs, spec.index,
                                                           Digest::Compute(encoded_spec.AsText()));
   }
   if (spec.index == state_.next_pass()) {
@@ -168,7 +176,26 @@ const std::vector<Digest>* JobRun::State::CollectShards() {
     return report.pass() <= attempt_.pass->index;
   });
   if (!attempt_.collector || !attempt_.mismatch.empty()) return nullptr;
-  return attempt_.collector->GetDurableShards(state_.placement());
+  // A replica reports its shards before it runs the pass, so no report follows the pass's commit.
+  const bool is_pass_committed = state_.next_pass() > attempt_.collector->GetPass();
+  if (is_pass_committed && !attempt_.collector->HasEverySegment(state_.placement())) {
+    attempt_.collector.reset();
+    return nullptr;
+  }
+  return attempt_.collector->GetDurableShards(state_.placement(), is_pass_committed);
+}
+
+void JobRun::State::RequestLostShards() {
+  const TimePoint now = context_.loop.GetTime();
+  if (now - attempt_.shards_progressed_at < kLostBlobTimeout ||
+      !attempt_.collector->HasEverySegment(state_.placement()) ||
+      attempt_.collector->AreShardsStored()) {
+    return;
+  }
+  spdlog::warn("job {}: a shard has no copy, so the replicas save their shards again",
+               spec_.job_id);
+  attempt_.shards_progressed_at = now;
+  Broadcast(MakeCommand({}, Command::SAVE_AGAIN));
 }
 
 void JobRun::State::CommitCheckpoint(const std::vector<Digest>& shards) {

@@ -78,6 +78,7 @@ class JobRun::State {
   Packet MakePassCommand() const;
   // Returns the shards that are being saved once they are durable, and otherwise null.
   const std::vector<Digest>* CollectShards();
+  void RequestLostShards();
   void CommitCheckpoint(const std::vector<Digest>& shards);
   void ReferenceCheckpoint();
 
@@ -105,6 +106,8 @@ class JobRun::State {
     std::optional<TimePoint> blocked_since;   // It lacks workers, blobs or a segment's replicas.
     TimePoint progressed_at;
     TimePoint placed_at;
+    TimePoint
+        shards_progressed_at;  // When a copy of any blob, or a replica's shards, were reported.
   };
 
   const CoordinatorContext context_;

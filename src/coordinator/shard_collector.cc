@@ -4,11 +4,11 @@
 
 namespace dsgd {
 
-ShardCollector::ShardCollector(BlobDirectory& blobs, uint32_t pass, uint64_t generation,
+ShardCollector::ShardCollector(BlobDirectory& blobs, uint32_t pass,
                                std::optional<Digest> pass_digest)
     : blobs_(blobs),
       pass_(pass),
-      generation_(generation),
+
       pass_digest_(pass_digest),
       retention_(blobs.SuspendDeletion()) {}
 
@@ -21,15 +21,16 @@ bool ShardCollector::AddReport(const std::string& node_name,
   return segment_shards_.try_emplace(report.segment(), digests).first->second == digests;
 }
 
-const std::vector<Digest>* ShardCollector::GetDurableShards(const Placement& placement) {
+const std::vector<Digest>* ShardCollector::GetDurableShards(const Placement& placement,
+                                                            bool is_pass_committed) {
   if (shards_.empty()) {
-    if (std::cmp_less(segment_shards_.size(), placement.segments_size())) return nullptr;
+    if (!HasEverySegment(placement)) return nullptr;
     int fewest_member_count = INT32_MAX;
     for (uint32_t segment = 0; std::cmp_less(segment, placement.segments_size()); ++segment) {
       const auto& members = placement.segments(segment).members();
       fewest_member_count = std::min(fewest_member_count, members.size());
       for (const Member& member : members) {
-        if (member.stage() == Member::IN_SYNC && member.since_generation() <= generation_ &&
+        if (member.stage() == Member::IN_SYNC && !is_pass_committed &&
             !reporters_.contains({segment, placement.nodes(member.node()).name()})) {
           return nullptr;
         }

@@ -18,9 +18,8 @@ namespace dsgd {
 class ShardCollector {
  public:
   // Keeps the blobs from deletion for its lifetime. `pass_digest` names the stored PassSpec of a
-  // checkpoint. Members added after `generation` may be past `pass`, and are not waited for.
-  ShardCollector(BlobDirectory& blobs, uint32_t pass, uint64_t generation,
-                 std::optional<Digest> pass_digest);
+  // checkpoint.
+  ShardCollector(BlobDirectory& blobs, uint32_t pass, std::optional<Digest> pass_digest);
 
   uint32_t GetPass() const { return pass_; }
   const std::optional<Digest>& GetPassDigest() const { return pass_digest_; }
@@ -28,17 +27,20 @@ class ShardCollector {
   // Returns false if the report contradicts another replica's. Ignores other passes.
   bool AddReport(const std::string& node_name, const proto::job::SavedShards& report);
 
+  bool HasEverySegment(const Placement& placement) const {
+    return std::cmp_equal(segment_shards_.size(), placement.segments_size());
+  }
   // Returns the shards in stripe order once they are durable, and otherwise null. A segment counts
-  // when all its in-sync replicas have reported the same digests.
-  const std::vector<Digest>* GetDurableShards(const Placement& placement);
-
+  // when all its in-sync replicas have reported the same digests or, if `is_pass_committed`, when
+  // one has: a replica that joined during the pass never reports.
+  const std::vector<Digest>* GetDurableShards(const Placement& placement, bool is_pass_committed);
   // Whether the shards are known and each has a copy, so that the replicas are no longer needed.
   bool AreShardsStored() const;
 
  private:
   BlobDirectory& blobs_;
   const uint32_t pass_;
-  const uint64_t generation_;
+
   const std::optional<Digest> pass_digest_;
   std::map<uint32_t, std::vector<Digest>> segment_shards_;
   std::set<std::pair<uint32_t, std::string>> reporters_;

@@ -58,6 +58,7 @@ class Replica {
   void RequestSnapshot(uint32_t node);
   // Makes the next Poll send its reports again, for a new session with the coordinator.
   void ResendReports();
+  void ForgetSavedShards() { saved_shards_.reset(); }
 
   // `order` is the newest pass, if any. No new block starts without `has_lease`.
   void Poll(const std::optional<PassOrder>& order, bool has_lease, PeerBatches& batches);

@@ -192,6 +192,13 @@ void ReplicaHost::ResendReports() {
   RequestPoll();
 }
 
+void ReplicaHost::SaveShardsAgain() {
+  for (auto& [segment, slot] : slots_) {
+    if (slot.replica) slot.replica->ForgetSavedShards();
+  }
+  RequestPoll();
+}
+
 void ReplicaHost::RequestPoll() {
   if (std::exchange(is_poll_scheduled_, true)) return;
   context_.replica.loop.Post(scope_.Bind([this] {

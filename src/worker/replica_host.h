@@ -43,6 +43,8 @@ class ReplicaHost {
   void Receive(PeerBatch batch);
 
   void ResendReports();
+  // Makes the replicas repeat their saving of the final shards.
+  void SaveShardsAgain();
   void RequestPoll();
   void DescribeReplicas(proto::job::WorkerStatus& status) const;
 

@@ -86,6 +86,7 @@ class Worker::State {
   void ReceiveFromPeer(PeerBatch batch) {
     const auto order = GetRunOrder(batch.message.run());
     if (order > run_order_) {
+      if (!run_ && early_batches_.empty()) AwaitConfirmation();
       early_batches_.push_back(std::move(batch));
     } else if (run_ && order == run_order_) {
       run_->ReceiveFromPeer(std::move(batch));

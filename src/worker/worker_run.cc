@@ -104,6 +104,8 @@ void WorkerRun::ReceiveCommand(const proto::job::Command& command, const Buffer&
     SetPass(body, command.is_checkpoint());
   } else if (command.kind() == proto::job::Command::SEND_PASS) {
     SendPass(command.pass_digest());
+  } else if (command.kind() == proto::job::Command::SAVE_AGAIN && host_) {
+    host_->SaveShardsAgain();
   }
 }
 
