@@ -29,7 +29,7 @@ void Clients::Call(const Request& request, const Coordinator::Reply& on_reply) {
   std::vector<SimulatedCluster::Leader*> leaders;
   for (const std::string& name : cluster_.meta_names) {
     if (cluster_.IsRunning(name) && cluster_.FindProcess(name)->leader) {
-      leaders.push_back(&*cluster_.FindProcess(name)->leader);
+      leaders.push_back(cluster_.FindProcess(name)->leader.get());
     }
   }
   const auto is_pending = std::make_shared<bool>(true);
@@ -49,13 +49,11 @@ void Clients::Call(const Request& request, const Coordinator::Reply& on_reply) {
   });
 }
 
-void Clients::SetDraining(const std::string& name, bool is_draining) {
-  draining_states_[name] = is_draining;
-  Call(
-      [=, this](Coordinator& coordinator, const Coordinator::Reply& reply) {
-        coordinator.SetDraining(name, draining_states_.at(name), reply);
-      },
-      [](const CoordinatorResult&) {});
+void Clients::SetDraining(const std::string& name, bool is_draining,
+                          const std::function<void()>& on_reply) {
+  Call([=](Coordinator& coordinator,
+           const Coordinator::Reply& reply) { coordinator.SetDraining(name, is_draining, reply); },
+       [=](const CoordinatorResult&) { on_reply(); });
 }
 
 void Clients::Submit(const JobPlan& job) {

@@ -21,7 +21,8 @@ class Clients {
   void Start();
   // Repeats `request` until a coordinator, which may be a deposed one, answers it in time.
   void Call(const Request& request, const Coordinator::Reply& on_reply);
-  void SetDraining(const std::string& name, bool is_draining);
+  void SetDraining(const std::string& name, bool is_draining,
+                   const std::function<void()>& on_reply);
 
   bool HaveJobsFinished() const { return finished_ids_.size() == cluster_.scenario.jobs.size(); }
   bool WasCancelled(const std::string& job_id) const { return cancelled_ids_.contains(job_id); }
@@ -46,7 +47,6 @@ class Clients {
   std::set<std::string> cancelled_ids_;
   std::set<std::string> finished_ids_;
   std::map<std::string, uint64_t> reported_versions_;  // The highest that any client has seen.
-  std::map<std::string, bool> draining_states_;
 };
 
 }  // namespace dsgd

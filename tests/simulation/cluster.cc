@@ -22,9 +22,11 @@ SimulatedCluster::Leader::Leader(SimulatedEtcd& etcd, SimulatedProcess& loop, Ne
 SimulatedCluster::Process::Process(SimulatedCluster& cluster, const NodeIdentity& identity,
                                    Disk& disk)
     : loop(cluster.simulator),
+      disk_executor(cluster.simulator),
       network(cluster.links, loop, identity.address),
       link(identity, cluster.meta_names, loop, network),
-      blobs(loop, network, link, disk, loop) {
+      blobs(loop, network, link, disk, disk_executor) {
+  disk_executor.SetMaxTaskDelay(cluster.scenario.max_disk_delay);
   loop.SetMaxTaskDelay(cluster.scenario.max_task_delay);
   loop.SetMaxPostDelay(cluster.scenario.max_task_delay / 2);
   loop.SetThreadCount(identity.thread_count);
@@ -47,6 +49,7 @@ SimulatedCluster::Process::Process(SimulatedCluster& cluster, const NodeIdentity
 SimulatedCluster::SimulatedCluster(Simulator& simulator, const Scenario& scenario)
     : simulator(simulator), scenario(scenario) {
   links.max_delay = scenario.max_link_delay;
+  links.max_bulk_delay = scenario.max_bulk_delay;
   etcd.max_latency = scenario.max_etcd_latency;
   while (meta_names.size() < scenario.meta_count) AddNode(NodeRole::kMeta);
   while (worker_names.size() < scenario.worker_count) AddNode(NodeRole::kWorker);
@@ -123,7 +126,7 @@ void SimulatedCluster::ElectLeader() {
   if (!HasQuorum(name)) return;
   Process& process = *FindProcess(name);
   process.leader.reset();
-  process.leader.emplace(etcd, process.loop, process.network);
+  process.leader = std::make_unique<Leader>(etcd, process.loop, process.network);
   spdlog::info("{} leads term {}", name, etcd.term);
   leader_name_ = name;
   lease_ends_at_ = simulator.GetTime() + kLeaderLease;

@@ -35,11 +35,12 @@ class SimulatedCluster {
     Process(SimulatedCluster& cluster, const NodeIdentity& identity, Disk& disk);
 
     SimulatedProcess loop;
+    SimulatedProcess disk_executor;
     SimulatedNetwork network;
     CoordinatorLink link;
     BlobService blobs;
     std::optional<Worker> worker;
-    std::optional<Leader> leader;  // Set until it learns that its term has ended.
+    std::unique_ptr<Leader> leader;  // Set until it learns that its term has ended.
   };
 
   struct Node {

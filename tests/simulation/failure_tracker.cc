@@ -43,6 +43,16 @@ void FailureTracker::AddUnavailability(const std::string& name, TimePoint ends_a
   available_count_ = std::min(available_count_, CountAvailableWorkers());
 }
 
+bool FailureTracker::StartDrain(const std::string& name) {
+  AddUnavailability(name, cluster_.simulator.GetTime());
+  return draining_names_.insert(name).second;
+}
+
+void FailureTracker::EndDrain(const std::string& name) {
+  AddUnavailability(name, cluster_.simulator.GetTime());
+  draining_names_.erase(name);
+}
+
 void FailureTracker::Update() {
   const TimePoint now = cluster_.simulator.GetTime();
   const bool is_idle = history_.running_job_id.empty();
@@ -94,6 +104,7 @@ bool FailureTracker::AreSegmentsReplicated() const {
 }
 
 bool FailureTracker::IsAvailable(const std::string& name) const {
+  if (draining_names_.contains(name)) return false;
   const auto entry = available_at_.find(name);
   return entry == available_at_.end() || entry->second <= cluster_.simulator.GetTime();
 }

@@ -22,6 +22,9 @@ class FailureTracker {
   void AddDiskFailure(const std::string& name);
   // The worker has not failed, but the cluster cannot give it replicas before `ends_at`.
   void AddUnavailability(const std::string& name, TimePoint ends_at);
+  // Returns false if the worker is already being drained.
+  bool StartDrain(const std::string& name);
+  void EndDrain(const std::string& name);
   // Forgets the failures that have been repaired.
   void Update();
 
@@ -35,8 +38,9 @@ class FailureTracker {
   bool AreVersionsReplicated() const;
   bool AreSegmentsReplicated() const;
 
- private:
   bool IsAvailable(const std::string& name) const;
+
+ private:
   size_t CountAvailableWorkers() const;
   size_t GetRequestedReplicaCount() const;
 
@@ -44,6 +48,7 @@ class FailureTracker {
   const StoreHistory& history_;
   std::map<std::string, TimePoint> worker_failures_;  // With the earliest time of their repair.
   std::map<std::string, TimePoint> available_at_;
+  std::set<std::string> draining_names_;
   size_t available_count_ = 0;  // When the segments were last fully replicated.
   std::set<std::string> disk_failures_;
   TimePoint disk_failed_at_;

@@ -10,9 +10,10 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kForever = 1000h;
+constexpr Duration kDiskProbeTime = 10s;  // Until a node notices that its disk works again.
 
 // By Trigger: the probability that one event fires a fault. Frequent events have a low one.
-constexpr std::array kFiringProbabilities = {1.0, 0.05, 0.1, 0.004, 0.03, 0.2, 0.1, 0.15, 0.7};
+constexpr std::array kFiringProbabilities = {1.0, 0.05, 0.1, 0.004, 0.03, 0.2, 0.1, 0.15, 0.7, 0.5};
 
 std::vector<std::string> ListOthers(std::vector<std::string> names,
                                     const std::vector<std::string>& excluded) {
@@ -55,8 +56,8 @@ void FaultInjector::Signal(Trigger trigger, const std::string& name) {
   const double scale = name.starts_with("worker") ? 4.0 / cluster_.worker_names.size() : 1;
   if (!simulator_.DrawBool(kFiringProbabilities[static_cast<size_t>(trigger)] * scale)) return;
   const Duration max_delay =
-      trigger == Trigger::kLeaderChange
-          ? 1s
+      trigger >= Trigger::kLeaderChange
+          ? 1500ms
           : DrawElement(simulator_, std::array{Duration::zero(), cluster_.links.max_delay,
                                                3 * cluster_.scenario.max_task_delay,
                                                2 * cluster_.etcd.max_latency});
@@ -81,6 +82,7 @@ void FaultInjector::Fire(FaultPlan fault, const std::string& name) {
   record_.CountPath(fmt::format("fault at: {}", trigger_name));
   last_target_ = worker;
   has_injected_fault_ = true;
+  Signal(Trigger::kOtherFault, "");
 }
 
 bool FaultInjector::Inject(FaultKind kind, const std::string& worker) {
@@ -110,11 +112,7 @@ bool FaultInjector::Inject(FaultKind kind, const std::string& worker) {
     case FaultKind::kMinorityPartition:
       return PartitionMinority(worker);
     case FaultKind::kDrain:
-      // The request that ends the drain may need several retries.
-      failures_.AddUnavailability(worker, ends_at + kForever);
-      clients_.SetDraining(worker, true);
-      ScheduleRecovery(ends_at, [this, worker] { clients_.SetDraining(worker, false); });
-      break;
+      return Drain(worker);
     case FaultKind::kJoin:
       cluster_.StartProcess(cluster_.AddNode(NodeRole::kWorker));
       failures_.AddUnavailability(cluster_.worker_names.back(), simulator_.GetTime());
@@ -124,11 +122,12 @@ bool FaultInjector::Inject(FaultKind kind, const std::string& worker) {
       cluster_.FindProcess(worker)->loop.SetMaxTaskDelay(kMaxSlowTaskDelay);
       break;
     case FaultKind::kFullDisk:
-      // The node notices the free space at its next probe.
-      failures_.AddUnavailability(node, ends_at + 10s);
+      failures_.AddUnavailability(node, ends_at + kDiskProbeTime);
       cluster_.nodes.at(node).disk.SetFull(true);
       ScheduleRecovery(ends_at, [this, node] { cluster_.nodes.at(node).disk.SetFull(false); });
       break;
+    case FaultKind::kStalledDisk:
+      return StallDisk(node);
     case FaultKind::kDiskBitFlip:
       return CorruptDisk(node);
     case FaultKind::kPowerCut:
@@ -200,6 +199,30 @@ bool FaultInjector::PartitionMinority(const std::string& worker) {
   AddWorkerFailures(workers, ends_at);
   Partition(minority, ListOthers(Concatenate(cluster_.worker_names, cluster_.meta_names), minority),
             ends_at);
+  return true;
+}
+
+bool FaultInjector::Drain(const std::string& worker) {
+  if (!failures_.StartDrain(worker)) return false;
+  const TimePoint ends_at = DrawEndTime();
+  recovery_time_ = std::max(recovery_time_, ends_at);
+  clients_.SetDraining(worker, true, [=, this] {
+    ScheduleRecovery(ends_at, [=, this] {
+      clients_.SetDraining(worker, false, [=, this] { failures_.EndDrain(worker); });
+    });
+  });
+  return true;
+}
+
+bool FaultInjector::StallDisk(const std::string& name) {
+  if (!cluster_.IsRunning(name)) return false;
+  const TimePoint ends_at = DrawEndTime();
+  failures_.AddUnavailability(name, ends_at + kDiskProbeTime);
+  cluster_.FindProcess(name)->disk_executor.Pause();
+  ScheduleRecovery(ends_at, [this, name] {
+    if (SimulatedCluster::Process* process = cluster_.FindProcess(name))
+      process->disk_executor.Resume();
+  });
   return true;
 }
 

@@ -50,6 +50,8 @@ class FaultInjector {
   bool Isolate(const std::string& worker);
   bool BreakLink(const std::string& worker);
   bool PartitionMinority(const std::string& worker);
+  bool Drain(const std::string& worker);
+  bool StallDisk(const std::string& name);
   bool CorruptDisk(const std::string& name);
   bool CanFail(const Names& workers) const;
   bool CanDamageDisk(const std::string& name) const;

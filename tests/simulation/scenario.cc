@@ -49,7 +49,9 @@ void AddJob(Simulator& simulator, Scenario& scenario) {
     options.rank = DrawElement(simulator, std::array{1, 4, 8, 17});
   }
   options.seed = simulator.DrawInteger(1000);
-  options.epochs = 1 + simulator.DrawInteger(scenario.worker_count == kRelayWorkerCount ? 2 : 6);
+  options.epochs = 1 + simulator.DrawInteger(scenario.worker_count == kRelayWorkerCount
+                                                 ? 2
+                                                 : DrawElement(simulator, std::array{3, 6, 16}));
   options.grid_size = DrawGridSize(simulator, scenario.worker_count);
   options.rotation = simulator.DrawBool(0.1) ? Rotation::kWholeColumn : Rotation::kSparse;
   request.replica_count = simulator.DrawBool(0.85) ? 3 : 1 + simulator.DrawInteger(2);
@@ -77,8 +79,10 @@ void AddJob(Simulator& simulator, Scenario& scenario) {
 }
 
 Trigger DrawTrigger(Simulator& simulator) {
-  if (simulator.DrawBool(0.3))
-    return simulator.DrawBool(0.5) ? Trigger::kMidPass : Trigger::kRepair;
+  if (simulator.DrawBool(0.45)) {
+    return DrawElement(simulator,
+                       std::array{Trigger::kMidPass, Trigger::kRepair, Trigger::kOtherFault});
+  }
   return static_cast<Trigger>(simulator.DrawInteger(kTriggerNames.size()));
 }
 
@@ -101,7 +105,7 @@ void AddFaults(Simulator& simulator, Scenario& scenario) {
     kind = static_cast<FaultKind>(simulator.DrawInteger(static_cast<uint64_t>(last_kind) + 1));
   }
   if (mode >= 10 && simulator.DrawBool(0.5)) kinds.push_back(FaultKind::kCrash);
-  for (uint64_t count = 1 + simulator.DrawInteger(12); count > 0; --count) {
+  for (uint64_t count = 1 + simulator.DrawInteger(20); count > 0; --count) {
     scenario.faults.push_back({DrawElement(simulator, kinds), DrawTrigger(simulator)});
   }
 }
@@ -117,6 +121,8 @@ Scenario Scenario::Draw(Simulator& simulator) {
   scenario.thread_count = 1 + simulator.DrawInteger(3);
   scenario.max_link_delay = DrawElement(simulator, std::array<Duration, 4>{100us, 1ms, 3ms, 8ms});
   scenario.max_task_delay = DrawElement(simulator, std::array<Duration, 4>{100us, 2ms, 10ms, 40ms});
+  scenario.max_bulk_delay = DrawElement(simulator, std::array<Duration, 3>{0ms, 50ms, 400ms});
+  scenario.max_disk_delay = DrawElement(simulator, std::array<Duration, 3>{100us, 10ms, 150ms});
   scenario.max_etcd_latency = DrawElement(simulator, std::array<Duration, 3>{1ms, 5ms, 50ms});
   const uint64_t max_job_count = scenario.worker_count == kRelayWorkerCount ? 1 : 3;
   for (uint64_t count = 1 + simulator.DrawInteger(max_job_count); count > 0; --count) {

@@ -26,10 +26,11 @@ enum class Trigger : uint8_t {
   kCheckpoint,
   kCommit,
   kLeaderChange,
+  kOtherFault,
 };
-inline constexpr std::array kTriggerNames = {"random time", "ingest",  "first replication",
-                                             "mid-pass",    "barrier", "repair",
-                                             "checkpoint",  "commit",  "leader change"};
+inline constexpr std::array kTriggerNames = {
+    "random time", "ingest", "first replication", "mid-pass",     "barrier", "repair",
+    "checkpoint",  "commit", "leader change",     "another fault"};
 
 enum class FaultKind : uint8_t {
   // These three leave every replica alone.
@@ -46,6 +47,7 @@ enum class FaultKind : uint8_t {
   kJoin,
   kSlowWorker,
   kFullDisk,
+  kStalledDisk,
   kDiskBitFlip,
   // These three exceed two failures.
   kThreeNeighbourCrash,
@@ -66,6 +68,7 @@ inline constexpr std::array kFaultNames = {"leader crash",
                                            "join",
                                            "slow worker",
                                            "full disk",
+                                           "stalled disk",
                                            "disk bit flip",
                                            "three neighbours crash",
                                            "power cut",
@@ -93,7 +96,9 @@ struct Scenario {
   uint32_t domain_count = 1;
   uint32_t thread_count = 1;
   Duration max_link_delay{};
+  Duration max_bulk_delay{};
   Duration max_task_delay{};
+  Duration max_disk_delay{};
   Duration max_etcd_latency{};
   std::vector<JobPlan> jobs;
   std::map<std::string, std::shared_ptr<const InputSource>> inputs;  // By path.

@@ -51,8 +51,9 @@ class Simulation {
     faults_.Start();
     const bool have_jobs_finished =
         WaitUntil([&] { return clients_.HaveJobsFinished(); }, kJobTimeout);
-    record_.Require(have_jobs_finished, "P1: {} has no final state; its run is at\n{}",
-                    history_.running_job_id, history_.state.ShortDebugString());
+    record_.Require(have_jobs_finished, "P1: {} has no final state; its run is at pass {}, {}",
+                    history_.running_job_id, history_.state.next_pass(),
+                    DescribePlacement(history_.state.placement()));
     simulator_.RunUntil([&] { return !record_.violations.empty(); }, 200ms);
     faults_.Stop();
     WaitUntil([&] { return simulator_.GetTime() > faults_.GetRecoveryTime(); }, 1s);

@@ -6,7 +6,8 @@
 #include <gtest/gtest.h>
 
 #include <cstdlib>
-#include <sstream>
+#include <ostream>
+#include <set>
 
 namespace dsgd {
 namespace {
@@ -33,6 +34,76 @@ TEST_P(SeedRange, KeepsEveryPromise) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Parts, SeedRange, testing::Range(uint64_t{0}, kPartCount));
+
+TEST(Simulation, TheSameSeedGivesTheSameTrace) {
+  std::set<uint64_t> trace_hashes;
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    const SimulationRecord record = RunSimulation({.seed = seed});
+    EXPECT_EQ(RunSimulation({.seed = seed}).trace_hash, record.trace_hash) << "seed " << seed;
+    EXPECT_TRUE(trace_hashes.insert(record.trace_hash).second) << "seed " << seed;
+  }
+}
+
+// Returns a change that replaces the scenario's faults with `faults`, three times over.
+std::function<void(Scenario&)> ReplaceFaults(const std::vector<FaultPlan>& faults) {
+  return [faults](Scenario& scenario) {
+    scenario.limits_failures = true;
+    scenario.faults.clear();
+    for (int count = 0; count < 3; ++count)
+      scenario.faults.insert(scenario.faults.end(), faults.begin(), faults.end());
+  };
+}
+
+struct PlantedCase {
+  const char* name;
+  PlantedBug bug;
+  const char* expected_violation;  // A regular expression.
+  std::function<void(Scenario&)> change_scenario;
+};
+
+void PrintTo(const PlantedCase& planted, std::ostream* stream) { *stream << planted.name; }
+
+class PlantedBugs : public testing::TestWithParam<PlantedCase> {};
+
+TEST_P(PlantedBugs, AreCaught) {
+  const PlantedCase& planted = GetParam();
+  for (uint64_t seed = 0; seed < 500; ++seed) {
+    SimulationOptions options{seed, planted.bug, planted.change_scenario};
+    const SimulationRecord record = RunSimulation(options);
+    if (record.violations.empty()) continue;
+    fmt::print("seed {}: {}\n", seed, record.violations.front());
+    EXPECT_THAT(record.violations.front(), testing::ContainsRegex(planted.expected_violation));
+    options.bug = PlantedBug::kNone;
+    EXPECT_THAT(RunSimulation(options).violations, testing::IsEmpty());
+    return;
+  }
+  FAIL() << "no seed caught the bug";
+}
+
+// Passes that outlast the lease, on workers that are cut off from every meta node.
+void PartitionDuringLongPasses(Scenario& scenario) {
+  scenario.worker_count = 2;
+  scenario.max_task_delay = kMaxSlowTaskDelay;
+  for (JobPlan& job : scenario.jobs) job.request.options.grid_size = 64;
+  scenario.faults = {{FaultKind::kControlPlanePartition, Trigger::kMidPass}};
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Simulation, PlantedBugs,
+    testing::Values(PlantedCase{"NoFencing", PlantedBug::kNoFencing, "^(P4: training restarts|P6)",
+                                ReplaceFaults({{FaultKind::kPause, Trigger::kMidPass}})},
+                    PlantedCase{"NoLagRule", PlantedBug::kNoLagRule,
+                                "^P4: .* more than one sub-epoch ahead"},
+                    PlantedCase{"NoFsync", PlantedBug::kNoFsync,
+                                "^P2: a version commits with 0 durable copies"},
+                    PlantedCase{"NoLease", PlantedBug::kNoLease,
+                                "^P5: .* after it last heard a leader", PartitionDuringLongPasses},
+                    PlantedCase{"NoDigestComparison", PlantedBug::kNoDigestComparison,
+                                "^P6: the model|diverged",
+                                ReplaceFaults({{FaultKind::kRowBitFlip, Trigger::kMidPass}})},
+                    PlantedCase{"NoTermCheck", PlantedBug::kNoTermCheck, "^P[1235]",
+                                ReplaceFaults({{FaultKind::kStaleLeader, Trigger::kBarrier}})}),
+    testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace dsgd

@@ -156,6 +156,7 @@ void TraceChecker::ObserveSend(const Address& sender, const Address& receiver, C
 
 void TraceChecker::ObserveCommand(const Packet& packet) {
   const auto command = ParseProto<proto::job::Command>(packet.header);
+  if (command.kind() == proto::job::Command::SAVE_AGAIN) record_.CountPath("shards saved again");
   if (command.kind() != proto::job::Command::START_PASS) return;
   const PassSpec pass = PassSpec::Decode(packet.attachments.at(0));
   const auto entry = runs_[GetRunOrder(command.run())].passes.try_emplace(pass.index, pass).first;
@@ -303,9 +304,11 @@ void TraceChecker::CheckRestart(const RunState& previous) {
   const size_t failure_count = failures_.CountWorkerFailures();
   if (runs_[GetRunOrder(previous.run())].passes.empty()) {
     // Before the first pass nothing is repeated, and a checkpoint may turn out to be damaged.
-    return record_.Require(
-        failure_count + failures_.CountDiskFailures() > 0 || faults_.HasInjectedFault(),
-        "P4: ingest restarts without a fault");
+    const bool has_faulty_worker =
+        std::ranges::any_of(previous.placement().nodes(),
+                            [&](const auto& node) { return !failures_.IsAvailable(node.name()); });
+    return record_.Require(has_faulty_worker || failure_count + failures_.CountDiskFailures() > 0,
+                           "P4: ingest restarts without a failure");
   }
   record_.CountPath("restart beyond the tolerated failures");
   record_.Require(failure_count >= failures_.GetExpectedReplicaCount(),

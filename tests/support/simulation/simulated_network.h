@@ -23,12 +23,16 @@ struct SimulatedLinks {
     return !blocked.contains({sender, receiver});
   }
   // Most delays are below max_delay; one in fifty is up to twenty times as long.
-  Duration DrawDelay() const {
+  Duration DrawDelay(Channel channel) const {
+    if (max_bulk_delay > max_delay && (channel == Channel::kRepair || channel == Channel::kBlobs)) {
+      return simulator.DrawDuration(max_bulk_delay);
+    }
     return simulator.DrawDuration(max_delay) * (simulator.DrawBool(0.02) ? 20 : 1);
   }
 
   Simulator& simulator;
   Duration max_delay = std::chrono::milliseconds(1);
+  Duration max_bulk_delay{};  // For ratings and blobs, if it exceeds max_delay.
   std::multiset<std::pair<Address, Address>> blocked;
   std::map<Address, SimulatedNetwork*> endpoints;
   // Both may be empty, and may change the packet.
@@ -64,8 +68,8 @@ class SimulatedNetwork : public Network {
     if (links_.on_send) links_.on_send(address_, peer, channel, packet);
     const StreamKey key{channel, peer};
     Stream& stream = streams_[key];
-    stream.queue.push_back(
-        {std::move(packet), std::move(on_delivered), process_.GetTime() + links_.DrawDelay()});
+    stream.queue.push_back({std::move(packet), std::move(on_delivered),
+                            process_.GetTime() + links_.DrawDelay(channel)});
     if (stream.queue.size() > 1) return;
     stream.progressed_at = process_.GetTime();
     ScheduleDelivery(key, stream.queue.front().arrives_at);

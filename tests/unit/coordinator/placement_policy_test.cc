@@ -1,0 +1,125 @@
+#include "coordinator/placement_policy.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <numeric>
+#include <set>
+
+#include "support/simulation/simulator.h"
+
+namespace dsgd {
+namespace {
+
+using testing::ElementsAre;
+
+// A ring whose members have whatever their stage was waiting for by the next plan.
+struct Ring {
+  Ring(uint32_t node_count, uint32_t segment_count) : nodes(node_count), health(node_count) {
+    std::iota(nodes.begin(), nodes.end(), 0);
+    for (uint32_t segment = 0; segment < segment_count; ++segment) {
+      Member& owner = *placement.add_segments()->add_members();
+      owner.set_node(segment);
+      owner.set_stage(Member::IN_SYNC);
+    }
+    Converge();
+  }
+
+  PlacementPlan Plan() const {
+    return PlanPlacement({placement, nodes, health, 3, [](uint32_t, const Member& member) {
+                            return member.stage() == Member::COPYING ? ReplicaContent::kRatings
+                                                                     : ReplicaContent::kRows;
+                          }});
+  }
+
+  void Converge() {
+    for (int step = 0; step < 3; ++step) placement = Plan().next;
+    EXPECT_FALSE(Plan().is_changed);
+  }
+
+  std::vector<uint32_t> ListInSyncNodes(uint32_t segment) const {
+    std::vector<uint32_t> members;
+    for (const Member& member : placement.segments(segment).members()) {
+      if (member.stage() == Member::IN_SYNC) members.push_back(member.node());
+    }
+    return members;
+  }
+
+  std::vector<uint32_t> nodes;
+  std::vector<NodeHealth> health;
+  Placement placement;
+};
+
+TEST(PlacementPolicy, StandbysAreTheTwoNodesBeforeTheOwner) {
+  const Ring ring(5, 5);
+  EXPECT_THAT(ring.ListInSyncNodes(0), ElementsAre(0, 4, 3));
+  EXPECT_THAT(ring.ListInSyncNodes(3), ElementsAre(3, 2, 1));
+}
+
+TEST(PlacementPolicy, ASingleSegmentGetsThreeReplicas) {
+  EXPECT_THAT(Ring(3, 1).ListInSyncNodes(0), ElementsAre(0, 2, 1));
+}
+
+TEST(PlacementPolicy, AStandbyTakesOverInOneGeneration) {
+  Ring ring(5, 5);
+  ring.health[3] = NodeHealth::kGone;
+  ring.health[2] = NodeHealth::kUnreachable;
+  const PlacementPlan plan = ring.Plan();
+  EXPECT_TRUE(plan.removes_failed_member);
+  EXPECT_EQ(plan.next.generation(), ring.placement.generation() + 1);
+  EXPECT_EQ(GetOwner(plan.next, 3), 1);
+}
+
+TEST(PlacementPolicy, TheLastReplicasAreNeverDropped) {
+  Ring ring(5, 5);
+  ring.health[1] = ring.health[2] = NodeHealth::kGone;
+  ring.health[3] = NodeHealth::kUnreachable;
+  EXPECT_TRUE(ring.Plan().has_unreachable_segment);
+  EXPECT_FALSE(ring.Plan().has_lost_segment);
+  EXPECT_TRUE(IsInSync(ring.Plan().next, 3, 3));
+  ring.health[3] = NodeHealth::kGone;
+  EXPECT_TRUE(ring.Plan().has_lost_segment);
+}
+
+TEST(PlacementPolicy, ARetiringNodeStaysUntilItsReplacementIsInSync) {
+  Ring ring(5, 5);
+  ring.health[2] = NodeHealth::kRetiring;
+  for (int step = 0; step < 3; ++step) {
+    EXPECT_NE(FindMember(ring.placement, 2, 2), nullptr);
+    ring.placement = ring.Plan().next;
+    EXPECT_EQ(ring.ListInSyncNodes(2).size(), 3);
+  }
+  EXPECT_EQ(FindMember(ring.placement, 2, 2), nullptr);
+}
+
+TEST(PlacementPolicy, TwoFailuresAreRepairedWithAtMostFiveReplicasPerNode) {
+  Simulator random(0);
+  for (uint32_t node_count = 5; node_count < 60; ++node_count) {
+    Ring ring(node_count, node_count);
+    const uint32_t first = random.DrawInteger(node_count);
+    ring.health[first] = ring.health[(first + 1 + random.DrawInteger(3)) % node_count] =
+        NodeHealth::kGone;
+    ring.Converge();
+    std::vector<int> loads(node_count);
+    for (uint32_t segment = 0; segment < node_count; ++segment) {
+      const std::vector<uint32_t> members = ring.ListInSyncNodes(segment);
+      EXPECT_EQ(std::set(members.begin(), members.end()).size(), 3);
+      for (const uint32_t node : members) {
+        EXPECT_EQ(ring.health[node], NodeHealth::kHealthy);
+        EXPECT_LE(++loads[node], 5);
+      }
+    }
+  }
+}
+
+TEST(PlacementPolicy, OwnersAreFedByOwnersAndStandbysLocally) {
+  const Ring ring(5, 5);
+  // Node 2 owns segment 2 and is a standby of segments 3 and 4.
+  EXPECT_EQ(GetFeeder(ring.placement, 4, 2, 2), 4);
+  EXPECT_EQ(GetFeeder(ring.placement, 2, 3, 2), 2);
+  EXPECT_EQ(GetFeeder(ring.placement, 3, 4, 2), 2);
+  EXPECT_EQ(GetFeeder(ring.placement, 1, 4, 2), 1);
+}
+
+}  // namespace
+}  // namespace dsgd
