@@ -51,6 +51,8 @@ JobRun::State::~State() { context_.membership.SetHandler(Topic::kJob, {}); }
 
 void JobRun::State::RunTick() {
   if (is_finished_) return;
+  // A successor that does not reach these workers either never loses them, so it stays.
+  if (context_.membership.HasLostMostWorkers()) context_.store.Resign();
   if (state_.phase() != RunState::WAITING) {
     monitor_.DetectBrokenLinks(state_.placement());
     monitor_.DetectStragglers(spec_.replica_count);

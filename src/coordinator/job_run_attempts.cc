@@ -45,9 +45,11 @@ void JobRun::State::StartAttempt() {
   const bool has_checkpoint =
       state_.has_checkpoint() &&
       AreBlobsReadable(context_.blobs, ListCheckpointBlobs(state_.checkpoint(), true));
-  // After a power cut the nodes return at different times.
-  const bool is_recovering = std::cmp_less(2 * workers.size(), state_.placement().nodes_size()) ||
-                             state_.has_checkpoint() != has_checkpoint;
+  // After a power cut the nodes return at different times. Two failures are no reason to wait.
+  const size_t previous_count = state_.placement().nodes_size();
+  const bool is_recovering =
+      (2 * workers.size() < previous_count && workers.size() + 2 < previous_count) ||
+      state_.has_checkpoint() != has_checkpoint;
   const Duration blocked_time = MeasureBlockedTime(workers.empty() || is_recovering);
   if (workers.empty() && blocked_time > kNoWorkerTimeout) {
     return Fail(fmt::format("no worker has been available for {:.0f} s", ToSeconds(blocked_time)));

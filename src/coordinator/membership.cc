@@ -25,6 +25,7 @@ constexpr Duration kMaxUnprovenFailureTimeout = 1300ms;
 constexpr Duration kMaxFailureTimeout = 6s;
 constexpr int kSilenceMargin = 4;
 constexpr int kRetainedPercentPerTick = 99;  // A half-life of 3.5 s.
+constexpr Duration kIsolationDelay = 2s;     // Beyond the failure timeout.
 // A term is settled once it is kMinSettleTime old and no session has started for kQuietTime.
 constexpr Duration kMinSettleTime = 600ms;
 constexpr Duration kQuietTime = 300ms;
@@ -79,6 +80,18 @@ Membership::~Membership() {
 void Membership::SetHandler(Topic topic, Handler handler) { handlers_[topic] = std::move(handler); }
 
 bool Membership::IsSettled() const { return last_tick_ >= settles_at_; }
+
+bool Membership::HasLostMostWorkers() const {
+  const TimePoint heard_before = loop_.GetTime() - GetFailureTimeout() - kIsolationDelay;
+  size_t worker_count = 0;
+  size_t lost_count = 0;
+  for (const auto& [name, node] : nodes_) {
+    if (node.identity.role != NodeRole::kWorker || node.is_draining) continue;
+    ++worker_count;
+    lost_count += !node.is_live && node.last_heard < heard_before ? 1 : 0;
+  }
+  return 2 * lost_count > worker_count && lost_count >= std::min<size_t>(worker_count, 3);
+}
 
 void Membership::Send(const std::string& name, Topic topic, Packet packet) {
   const auto node = nodes_.find(name);

@@ -49,6 +49,10 @@ class Membership {
   // Whether the term is old enough that every running node has had time to start a session.
   bool IsSettled() const;
 
+  // Whether most workers of this term have been silent for a while, and more than a job tolerates.
+  // Then this leader may be the one that is cut off.
+  bool HasLostMostWorkers() const;
+
   // Drops `packet` if the node has no session.
   void Send(const std::string& name, Topic topic, Packet packet);
 

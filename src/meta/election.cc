@@ -17,6 +17,7 @@ constexpr Duration kPollInterval = 75ms;
 constexpr Duration kElectionTimeout = 1s;
 // A leader steps down later than followers campaign, so that an etcd election alone ends no term.
 constexpr int kLeaseInElectionTimeouts = 2;
+constexpr int kResignationInElectionTimeouts = 3;
 // After etcd was unavailable, a live leader gets this long to deliver its pending heartbeat.
 constexpr Duration kGracePeriod = 250ms;
 // Each term beyond kToleratedTermCount within kChurnWindow doubles the election timeout.
@@ -61,7 +62,8 @@ void Election::HandlePoll(const Json& response, Duration latency) {
 
   const bool is_vacant = term_ == 0 || leader_name_ == node_name_;
   const bool has_expired = now - heartbeat_time_ >= GetElectionTimeout();
-  if (is_vacant || (has_expired && now >= earliest_campaign_time_)) return Campaign();
+  const bool is_due = is_vacant || (has_expired && now >= earliest_campaign_time_);
+  if (is_due && now >= resignation_ends_at_) return Campaign();
   loop_.PostAfter(kPollInterval, scope_.Bind([this] { PollHeartbeat(); }));
 }
 
@@ -86,8 +88,9 @@ void Election::StartTerm(uint64_t term) {
   RecordTerm(term, node_name_);
   heartbeat_revision_ = term;
   heartbeat_time_ = loop_.GetTime();
-  store_ = std::make_unique<EtcdMetaStore>(client_, keys_, term,
-                                           [this] { StepDown("another node was elected"); });
+  store_ = std::make_unique<EtcdMetaStore>(
+      client_, keys_, term, [this] { StepDown("another node was elected"); },
+      [this] { loop_.Post(scope_.Bind([this] { Resign(); })); });
   store_->ReadSnapshot([this](KeyValueMap snapshot) {
     has_announced_term_ = true;
     callbacks_.on_elected(*store_, std::move(snapshot));
@@ -120,6 +123,11 @@ void Election::StepDownIfLeaseExpired() {
       heartbeat_time_ + GetElectionTimeout() * kLeaseInElectionTimeouts - loop_.GetTime();
   if (remaining <= Duration(0)) return StepDown("etcd acknowledged no heartbeat in time");
   loop_.PostAfter(remaining, scope_.Bind([this] { StepDownIfLeaseExpired(); }));
+}
+
+void Election::Resign() {
+  resignation_ends_at_ = loop_.GetTime() + kResignationInElectionTimeouts * GetElectionTimeout();
+  StepDown("it has resigned");
 }
 
 void Election::StepDown(const char* reason) {

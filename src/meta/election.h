@@ -27,6 +27,7 @@ class Election {
   void StartTerm(uint64_t term);
   void SendHeartbeat();
   void StepDownIfLeaseExpired();
+  void Resign();
   void StepDown(const char* reason);
   void RecordTerm(uint64_t term, std::string leader_name);
   Duration GetElectionTimeout() const;
@@ -43,6 +44,7 @@ class Election {
   uint64_t heartbeat_revision_ = 0;
   TimePoint heartbeat_time_;  // When the latest heartbeat was seen or acknowledged.
   TimePoint earliest_campaign_time_;
+  TimePoint resignation_ends_at_;  // Until then, this node leaves the campaign to the others.
   bool was_last_poll_slow_ = false;
 
   std::unique_ptr<EtcdMetaStore> store_;  // Set while this node leads.

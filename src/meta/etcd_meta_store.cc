@@ -70,11 +70,12 @@ void AppendChunk(const std::string& data_prefix, const EtcdEntry& chunk, KeyValu
 }  // namespace
 
 EtcdMetaStore::EtcdMetaStore(TransactionClient& client, ClusterKeys keys, uint64_t term,
-                             std::function<void()> on_superseded)
+                             std::function<void()> on_superseded, std::function<void()> on_resigned)
     : client_(client),
       keys_(std::move(keys)),
       term_(term),
-      on_superseded_(std::move(on_superseded)) {}
+      on_superseded_(std::move(on_superseded)),
+      on_resigned_(std::move(on_resigned)) {}
 
 void EtcdMetaStore::Commit(std::vector<MetaWrite> writes, std::function<void()> on_committed) {
   CheckWrites(writes);

@@ -30,12 +30,14 @@ struct ClusterKeys {
 class EtcdMetaStore : public MetaStore {
  public:
   // `on_superseded` runs when a later term is found, and must destroy the store.
-  EtcdMetaStore(TransactionClient& client, ClusterKeys keys, uint64_t term,
-                std::function<void()> on_superseded);
+  EtcdMetaStore(
+      TransactionClient& client, ClusterKeys keys, uint64_t term,
+      std::function<void()> on_superseded, std::function<void()> on_resigned = [] {});
 
   uint64_t GetTerm() const override { return term_; }
   void Commit(std::vector<MetaWrite> writes, std::function<void()> on_committed) override;
   void ReadPrefix(std::string prefix, std::function<void(KeyValueMap)> on_read) override;
+  void Resign() override { on_resigned_(); }
 
   // Reads every key outside kArchivePrefix.
   void ReadSnapshot(std::function<void(KeyValueMap)> on_read);
@@ -59,6 +61,7 @@ class EtcdMetaStore : public MetaStore {
   const ClusterKeys keys_;
   const uint64_t term_;
   const std::function<void()> on_superseded_;
+  const std::function<void()> on_resigned_;
   uint64_t sequence_number_ = 0;
   std::deque<Operation> operations_;
   RequestHandle request_;  // Set while an operation runs.

@@ -41,6 +41,10 @@ class MetaStore {
 
   // Reads the keys that start with `prefix`.
   virtual void ReadPrefix(std::string prefix, std::function<void(KeyValueMap)> on_read) = 0;
+
+  // Asks for the term to end, from the loop, so that another node leads. It affects only liveness,
+  // and a store may ignore it.
+  virtual void Resign() {}
 };
 
 // Keys under this prefix are left out of the snapshot that a new leader loads.

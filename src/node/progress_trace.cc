@@ -25,6 +25,7 @@ std::function<void(const ProgressEvent&)> OpenProgressTrace(const NodeConfig& co
                        {"segment", event.segment},
                        {"is_owner", event.is_owner},
                        {"pass", event.pass},
+                       {"previous_steps", event.previous_steps},
                        {"finished_steps", event.finished_steps}};
     *file << line.dump() << '\n' << std::flush;
   };

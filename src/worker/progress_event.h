@@ -16,6 +16,7 @@ struct ProgressEvent {
   bool is_owner = false;
   uint32_t pass = 0;
   std::span<const uint32_t> finished_steps;  // For each stripe of the segment.
+  std::span<const uint32_t> previous_steps;  // The same, before these blocks.
 };
 
 }  // namespace dsgd

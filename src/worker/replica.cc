@@ -99,14 +99,15 @@ void Replica::ApplyUpdate(EngineUpdate update) {
   if (update.error) return context_.on_failed(*update.error);
   for (Parcel& parcel : update.parcels) outbox_.AddParcel(std::move(parcel));
   if (update.finished_steps != finished_steps_) {
-    finished_steps_ = std::move(update.finished_steps);
+    const auto previous_steps = std::exchange(finished_steps_, std::move(update.finished_steps));
     is_progress_sent_ = false;
     if (context_.on_progress) {
       context_.on_progress({.generation = placement_->generation(),
                             .segment = data_->segment,
                             .is_owner = IsOwner(),
                             .pass = *pass_,
-                            .finished_steps = finished_steps_});
+                            .finished_steps = finished_steps_,
+                            .previous_steps = previous_steps});
     }
   }
   if (!update.report) return;
