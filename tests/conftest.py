@@ -2,7 +2,11 @@ import contextlib
 import itertools
 
 import pytest
-from support.local_cluster import LocalCluster
+
+pytest.register_assert_rewrite("support")
+
+from support.fault_scenario import FaultScenario  # noqa: E402
+from support.local_cluster import LocalCluster  # noqa: E402
 
 
 @pytest.fixture
@@ -15,6 +19,22 @@ def start_cluster(tmp_path):
             directory = tmp_path / f"cluster-{next(indices)}"
             cluster = LocalCluster(directory, worker_count, *start_options, **options)
             return clusters.enter_context(cluster)
+
+        yield start
+
+
+@pytest.fixture
+def start_scenario(tmp_path):
+    """Returns a function that starts a FaultScenario, which is stopped after the test."""
+    with contextlib.ExitStack() as cleanup:
+
+        def start(worker_count=6, **options):
+            cluster = LocalCluster(tmp_path / "cluster", worker_count, "--threads", 1, **options)
+            cleanup.callback(cluster.close)
+            scenario = FaultScenario(cluster, tmp_path)
+            cleanup.callback(scenario.stop_clients)
+            scenario.start()
+            return scenario
 
         yield start
 

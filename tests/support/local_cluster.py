@@ -83,11 +83,16 @@ class LocalCluster:
 
     def start(self, *options):
         """Starts the nodes that are not running, and waits until the leader sees them all."""
-        arguments = ["--workers", self.worker_count, *self.start_options, *options]
         if self.proxy and not self._is_routed:
-            self._run_in_directory("start", *arguments, "--configure-only")
+            self.configure(*options)
             self._route_through_proxies()
+        arguments = ["--workers", self.worker_count, *self.start_options, *options]
         return self._run_in_directory("start", *arguments)
+
+    def configure(self, *options):
+        """Writes the configuration of `worker_count` workers, and starts nothing."""
+        arguments = ["--workers", self.worker_count, *self.start_options, *options]
+        self._run_in_directory("start", *arguments, "--configure-only")
 
     def stop(self):
         return self._run_in_directory("stop")

@@ -7,6 +7,7 @@ import threading
 from collections import defaultdict
 
 CHUNK_BYTES = 1 << 20
+MIN_FLIPPED_CHUNK_BYTES = 2048  # Larger than heartbeats and handshakes.
 
 
 class PartitionProxy:
@@ -20,6 +21,7 @@ class PartitionProxy:
         self._servers = []
         self._open_links = defaultdict(asyncio.Event)
         self._connections = {}  # From each connection's task to its two links.
+        self._pending_flips = {}
         self._thread.start()
 
     def add_route(self, source, target, target_address):
@@ -31,6 +33,14 @@ class PartitionProxy:
 
     def unblock_all(self, reset_connections):
         self._run(self._unblock_all(reset_connections))
+
+    def flip_byte(self, source, target):
+        """Corrupts the next large chunk that `source` sends to `target`.
+
+        Returns an event that is set once that has happened.
+        """
+        self._pending_flips[source, target] = threading.Event()
+        return self._pending_flips[source, target]
 
     def close(self):
         if self._loop.is_closed():
@@ -49,7 +59,7 @@ class PartitionProxy:
             link.set()
 
         def accept(reader, writer):
-            task = asyncio.create_task(self._serve(reader, writer, target_address, *links))
+            task = asyncio.create_task(self._serve(reader, writer, target_address, source, target))
             self._connections[task] = links
             task.add_done_callback(self._connections.pop)
 
@@ -57,7 +67,7 @@ class PartitionProxy:
         self._servers.append(server)
         return f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
 
-    async def _serve(self, reader, writer, target_address, forward_link, backward_link):
+    async def _serve(self, reader, writer, target_address, source, target):
         with contextlib.ExitStack() as cleanup, contextlib.suppress(OSError):
             cleanup.callback(writer.transport.abort)
             host, port = target_address.rsplit(":", 1)
@@ -66,8 +76,8 @@ class PartitionProxy:
             )
             cleanup.callback(target_writer.transport.abort)
             tasks = [
-                asyncio.create_task(_forward(reader, target_writer, forward_link)),
-                asyncio.create_task(_forward(target_reader, writer, backward_link)),
+                asyncio.create_task(self._forward(reader, target_writer, (source, target))),
+                asyncio.create_task(self._forward(target_reader, writer, (target, source))),
             ]
             for task in tasks:
                 cleanup.callback(task.cancel)
@@ -92,12 +102,16 @@ class PartitionProxy:
                 task.cancel()
             await asyncio.wait(tasks)
 
-
-async def _forward(reader, writer, open_link):
-    with contextlib.suppress(OSError):
-        while chunk := await reader.read(CHUNK_BYTES):
-            await open_link.wait()
-            writer.write(chunk)
-            await writer.drain()
-    # A partition hides the end of a connection too.
-    await open_link.wait()
+    async def _forward(self, reader, writer, link):
+        with contextlib.suppress(OSError):
+            while chunk := await reader.read(CHUNK_BYTES):
+                await self._open_links[link].wait()
+                flip = self._pending_flips.get(link)
+                if flip and not flip.is_set() and len(chunk) >= MIN_FLIPPED_CHUNK_BYTES:
+                    chunk = bytearray(chunk)
+                    chunk[len(chunk) // 2] ^= 1
+                    flip.set()
+                writer.write(chunk)
+                await writer.drain()
+        # A partition hides the end of a connection too.
+        await self._open_links[link].wait()

@@ -1,0 +1,221 @@
+#!/usr/bin/env python3
+"""Measure what faults cost a job on a local cluster with default timeouts.
+
+stalls:    the longest time for which a segment finishes no block, after a worker or the leader is
+           killed or paused in mid-job.
+straggler: the job's time while one worker runs for 20 ms of every 100 ms, over the clean time.
+overload:  evictions and changes of leader while the cluster shares 2 CPUs with busy processes.
+
+Every job must give the digest of the clean job.
+"""
+
+from __future__ import annotations
+
+import argparse
+import contextlib
+import itertools
+import json
+import os
+import re
+import signal
+import statistics
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from collections import defaultdict
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import psutil
+from dsgd_cli import Cluster, run_json, start_cluster
+
+MODEL = "benchmark"
+EVICTION_PATTERN = re.compile("has been silent|has a broken link|is being replaced")
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("measurement", choices=["stalls", "straggler", "overload"])
+    parser.add_argument("--dsgd", type=Path, default=Path("build/release/dsgd"))
+    parser.add_argument("--ratings", type=int, default=20_000_000)
+    parser.add_argument("--epochs", type=int, default=20)
+    parser.add_argument("--workers", type=int, default=8)
+    parser.add_argument("--threads", type=int, default=1, help="per worker")
+    parser.add_argument("--trials", type=int, default=5)
+    parser.add_argument("--busy-processes", type=int, default=16, help="for `overload`")
+    return parser.parse_args()
+
+
+class Benchmark:
+    """Runs one job repeatedly on a cluster, and checks its digest each time."""
+
+    def __init__(self, cluster: Cluster, arguments: argparse.Namespace) -> None:
+        self.cluster = cluster
+        self.job = (f"synthetic:ratings={arguments.ratings}", "--epochs", arguments.epochs)
+        self.digest = cluster.train_model(MODEL, *self.job)["digest"]
+
+    def submit_job(self) -> str:
+        options = ("--model", MODEL, "--keep-versions", 1)
+        return str(self.cluster.run_json("submit", *self.job, *options)["job_id"])
+
+    def wait_for_epochs(self, job_id: str, epoch_count: int) -> None:
+        while self.cluster.run_json("job", "status", job_id)["epochs_committed"] < epoch_count:
+            time.sleep(0.05)
+
+    def wait_for_job(self, job_id: str) -> Any:
+        status = self.cluster.run_json("job", "wait", job_id, "--progress", "none")
+        if status["digest"] != self.digest:
+            sys.exit(f"{job_id} has digest {status['digest']}, expected {self.digest}")
+        return status
+
+    def select_node(self, role: str, trial: int) -> Any:
+        """Return the leader, or a different worker in each trial."""
+        nodes = self.cluster.run_json("cluster", "status")["nodes"]
+        if role == "leader":
+            return next(node for node in nodes if node["is_leader"])
+        workers = [node for node in nodes if node["role"] == "worker"]
+        return workers[trial % len(workers)]
+
+    def count_evictions(self) -> int:
+        logs = (self.cluster.directory / "logs").glob("meta-*.log")
+        return sum(len(EVICTION_PATTERN.findall(path.read_text())) for path in logs)
+
+
+def summarize_values(values: list[float]) -> dict[str, object]:
+    rounded = [round(value, 2) for value in values]
+    return {"median": statistics.median(rounded), "worst": max(rounded), "trials": rounded}
+
+
+def enable_traces(arguments: argparse.Namespace, directory: Path) -> None:
+    options = ("--workers", arguments.workers, "--configure-only")
+    run_json(arguments.dsgd, "cluster", "start", "--directory", directory, *options)
+    for path in directory.glob("config/worker-*/node.json"):
+        path.write_text(json.dumps(json.loads(path.read_text()) | {"trace_file": "trace.jsonl"}))
+
+
+def take_longest_stall(directory: Path, start_time: float) -> float:
+    """Return the longest gap between a segment's blocks after `start_time`; empty the traces."""
+    times = defaultdict(list)
+    for path in directory.glob("config/worker-*/trace.jsonl"):
+        for event in map(json.loads, path.read_text().splitlines()):
+            if event["is_owner"]:
+                times[event["segment"]].append(event["time"])
+        path.write_text("")
+    pairs = (pair for values in times.values() for pair in itertools.pairwise(sorted(values)))
+    return float(max(end - start for start, end in pairs if end > start_time))
+
+
+def measure_stall(benchmark: Benchmark, node: Any, number: signal.Signals | None) -> float:
+    cluster = benchmark.cluster
+    job_id = benchmark.submit_job()
+    benchmark.wait_for_epochs(job_id, 2)
+    process = psutil.Process(node["pid"])
+    start_time = time.time()
+    for victim in [process, *process.children()] if number else []:
+        victim.send_signal(number)
+    benchmark.wait_for_job(job_id)
+    stall = take_longest_stall(cluster.directory, start_time)
+    if number:
+        options = ("--directory", cluster.directory, node["name"])
+        run_json(cluster.dsgd, "cluster", "restart-node", *options)
+    return stall
+
+
+def measure_stalls(benchmark: Benchmark, arguments: argparse.Namespace) -> dict[str, list[float]]:
+    faults = {
+        "no_fault": ("worker", None),
+        "killed_worker": ("worker", signal.SIGKILL),
+        "killed_leader": ("leader", signal.SIGKILL),
+        "paused_worker": ("worker", signal.SIGSTOP),
+        "paused_leader": ("leader", signal.SIGSTOP),
+    }
+    stalls = defaultdict(list)
+    for trial, (name, (role, number)) in itertools.product(range(arguments.trials), faults.items()):
+        node = benchmark.select_node(role, trial)
+        stalls[f"{name}_seconds"].append(measure_stall(benchmark, node, number))
+    return stalls
+
+
+@contextlib.contextmanager
+def throttle_process(pid: int) -> Iterator[None]:
+    is_stopping = threading.Event()
+
+    def alternate_signals() -> None:
+        while not is_stopping.wait(0.02):
+            os.kill(pid, signal.SIGSTOP)
+            time.sleep(0.08)
+            os.kill(pid, signal.SIGCONT)
+
+    thread = threading.Thread(target=alternate_signals)
+    thread.start()
+    try:
+        yield
+    finally:
+        is_stopping.set()
+        thread.join()
+
+
+def measure_straggler(
+    benchmark: Benchmark, arguments: argparse.Namespace
+) -> dict[str, list[float]]:
+    results = defaultdict(list)
+    for trial in range(arguments.trials):
+        clean = benchmark.wait_for_job(benchmark.submit_job())["seconds"]["total"]
+        eviction_count = benchmark.count_evictions()
+        with throttle_process(benchmark.select_node("worker", trial)["pid"]):
+            throttled = benchmark.wait_for_job(benchmark.submit_job())["seconds"]["total"]
+        results["clean_seconds"].append(clean)
+        results["throttled_seconds"].append(throttled)
+        results["ratio"].append(throttled / clean)
+        results["evictions"].append(benchmark.count_evictions() - eviction_count)
+    return results
+
+
+def measure_overload(benchmark: Benchmark, arguments: argparse.Namespace) -> dict[str, list[float]]:
+    results: dict[str, list[float]] = defaultdict(list)
+    for _ in range(arguments.trials):
+        eviction_count = benchmark.count_evictions()
+        term = benchmark.cluster.run_json("cluster", "status")["term"]
+        job_id = benchmark.submit_job()
+        benchmark.wait_for_epochs(job_id, 1)
+        with contextlib.ExitStack() as cleanup:
+            for _ in range(arguments.busy_processes):
+                # Each has its own session, as the nodes do, in case the scheduler groups by session.
+                command = [sys.executable, "-c", "while True: pass"]
+                process = cleanup.enter_context(subprocess.Popen(command, start_new_session=True))
+                cleanup.callback(process.kill)
+            status = benchmark.wait_for_job(job_id)
+        results["seconds"].append(status["seconds"]["total"])
+        results["restarts"].append(status["attempt"] - 1)
+        results["evictions"].append(benchmark.count_evictions() - eviction_count)
+        has_new_term = benchmark.cluster.run_json("cluster", "status")["term"] != term
+        results["leader_changed"].append(int(has_new_term))
+    return results
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    measure = {
+        "stalls": measure_stalls,
+        "straggler": measure_straggler,
+        "overload": measure_overload,
+    }[arguments.measurement]
+    if arguments.measurement == "overload":
+        os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-2:])
+    with tempfile.TemporaryDirectory() as parent:
+        directory = Path(parent) / "cluster"
+        if arguments.measurement == "stalls":
+            enable_traces(arguments, directory)
+        options = ("--workers", arguments.workers, "--threads", arguments.threads)
+        with start_cluster(arguments.dsgd, directory, *options) as cluster:
+            results = measure(Benchmark(cluster, arguments), arguments)
+    print(json.dumps({name: summarize_values(values) for name, values in results.items()}))
+
+
+if __name__ == "__main__":
+    main()

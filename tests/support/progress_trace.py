@@ -1,0 +1,74 @@
+"""Follows the workers' trace files (docs/promises.md), and counts repeated sub-epochs in them."""
+
+import json
+from collections import defaultdict
+from operator import itemgetter
+
+
+class ProgressTrace:
+    def __init__(self, directory):
+        self.directory = directory
+        self._offsets = defaultdict(int)
+        self._events = defaultdict(list)  # By job, in the order of each worker's file.
+        self._newest_passes = {}
+
+    def list_events(self, job_id):
+        self._read_new_events()
+        return self._events[job_id]
+
+    def get_newest_pass(self, job_id):
+        """Returns the highest pass in which a block has finished, or -1."""
+        self._read_new_events()
+        return self._newest_passes.get(job_id, -1)
+
+    def _read_new_events(self):
+        for path in self.directory.glob("*.jsonl"):
+            with path.open("rb") as file:
+                file.seek(self._offsets[path])
+                text = file.read()
+            text = text[: text.rfind(b"\n") + 1]
+            self._offsets[path] += len(text)
+            for line in text.splitlines():
+                event = json.loads(line) | {"worker": path.stem}
+                job_id = event["job_id"]
+                self._events[job_id].append(event)
+                self._newest_passes[job_id] = max(self._newest_passes.get(job_id, 0), event["pass"])
+
+
+def list_first_passes(events):
+    """Returns the first pass of each attempt that trained, oldest attempt first."""
+    passes = defaultdict(set)
+    for event in events:
+        passes[tuple(event["run"])].add(event["pass"])
+    return [min(passes[run]) for run in sorted(passes)]
+
+
+def check_single_owners(events):
+    """Asserts that no segment had two owners in one generation."""
+    owners = {}
+    for event in events:
+        if event["is_owner"]:
+            key = (*event["run"], event["generation"], event["segment"])
+            assert owners.setdefault(key, event["pid"]) == event["pid"], f"two owners of {key}"
+
+
+def count_repeated_sub_epochs(events, grid_size):
+    """Returns the most sub-epochs of one stripe that a new owner trained after an earlier owner.
+
+    `events` must belong to one attempt.
+    """
+    # For each stripe and generation, the sub-epochs [start, end) that the owner finished.
+    spans = defaultdict(dict)
+    for event in filter(itemgetter("is_owner"), events):
+        offset = event["pass"] * grid_size
+        steps = zip(event["previous_steps"], event["finished_steps"], strict=True)
+        for index, (start, end) in enumerate(steps):
+            stripe_spans = spans[event["segment"], index]
+            stripe_spans.setdefault(event["generation"], [offset + start, None])[1] = offset + end
+    repeated_count = 0
+    for stripe_spans in spans.values():
+        finished_position = 0
+        for _, (start, end) in sorted(stripe_spans.items()):
+            repeated_count = max(repeated_count, min(finished_position, end) - start)
+            finished_position = max(finished_position, end)
+    return repeated_count
