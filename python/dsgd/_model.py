@@ -39,17 +39,20 @@ class Model:
 
     def evaluate(
         self,
-        train: Ratings,
+        train: Ratings | None,
         test: Ratings,
         top_k: Iterable[int] = (10, 20),
         sample_users: int | None = None,
         **options: Unpack[ColumnOptions],
     ) -> dict[str, Any]:
-        """Return RMSE, recall@k and NDCG@k on `test`, and the popularity baseline's metrics."""
+        """Return RMSE, recall@k and NDCG@k on `test`, and the popularity baseline's metrics.
+
+        With `train=None`, a ratings model returns only its RMSE.
+        """
         with StagedInputs() as staged:
             metrics: dict[str, Any] = self._run_query(
                 "evaluate",
-                train=staged.add_input(train),
+                train=None if train is None else staged.add_input(train),
                 test=staged.add_input(test),
                 top_k=list(top_k),
                 sample_users=sample_users,

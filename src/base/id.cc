@@ -82,7 +82,7 @@ IdColumn IdColumn::Decode(const Buffer& encoded) {
   for (size_t index = 0; is_valid && index < column.kinds_.size(); ++index) {
     const uint64_t value = column.values_[index];
     is_valid = column.kinds_[index] < IdKind::kText ||
-               (column.kinds_[index] == IdKind::kText &&
+               (column.kinds_[index] == IdKind::kText && (value & kLengthMask) <= kMaxIdBytes &&
                 (value >> kLengthBits) + (value & kLengthMask) <= column.text_.size());
   }
   if (!is_valid) throw Error(ErrorCode::kCorruption, "malformed id column");

@@ -184,10 +184,8 @@ void AddRecommendOptions(CLI::App& command, QueryArguments& arguments) {
 
 void AddEvaluateOptions(CLI::App& command, EvaluationOptions& options) {
   command.add_option("--test", options.input.validation_inputs, "Held-out input")->required();
-  command
-      .add_option("--train", options.input.inputs,
-                  "Training input, which gives popularity and the items to leave out")
-      ->required();
+  command.add_option("--train", options.input.inputs,
+                     "Training input, which the ranking metrics need");
   command.add_option("--top-k", options.cutoffs, "Each k of recall@k and NDCG@k")
       ->check(kPositiveCount)
       ->capture_default_str();

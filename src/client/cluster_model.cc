@@ -17,9 +17,18 @@ constexpr Milliseconds kRetryInterval = 200ms;
 // It doubles with each round over the holders, so a slow disk delays a read but does not fail it.
 constexpr Milliseconds kFirstStallTimeout = 1s;
 constexpr Milliseconds kMaxStallTimeout = 30s;
-// A query scans users and then items. This much of the model is downloaded only once.
-constexpr size_t kCacheBytes = size_t{128} << 20;
 constexpr size_t kBatchValueCount = size_t{64} << 10;
+constexpr size_t kMaxFilterBytes = size_t{512} << 10;  // Within the server's limit for a request.
+
+// An empty column selects all rows, and stands in for one that is too large.
+std::string EncodeRowFilter(const std::set<IdView>& ids) {
+  IdColumn column;
+  for (const IdView& id : ids) {
+    column.Append({id.kind, id.bits, id.text.substr(0, kMaxIdBytes)});
+  }
+  const Buffer encoded = column.Encode();
+  return std::string((encoded.size() <= kMaxFilterBytes ? encoded : IdColumn().Encode()).AsText());
+}
 
 }  // namespace
 
@@ -102,28 +111,21 @@ std::vector<std::string> ClusterModel::RankHolders(uint32_t stripe) const {
   return holders;
 }
 
-Buffer ClusterModel::DownloadShard(uint32_t stripe, const std::string& holder,
-                                   Milliseconds stall_timeout) const {
-  const Digest& digest = shard_digests_[stripe];
-  const HttpResponse response = client_.GetHttpClient().Send(
-      {.url = fmt::format("https://{}/v1/blobs/{}", holder, digest.ToHex()),
-       .timeout = 0ms,
-       .stall_timeout = stall_timeout});
-  response.ThrowIfFailed();
-  if (Digest::Compute(response.body.AsText()) != digest) {
-    throw Error(ErrorCode::kCorruption, "its bytes do not match the digest {}", digest.ToHex());
-  }
-  return response.body;
-}
-
-Buffer ClusterModel::FetchShard(uint32_t stripe) const {
+Buffer ClusterModel::CallHolders(uint32_t stripe, HttpCall call,
+                                 const std::function<void(const Buffer&)>& verify) const {
   const TimePoint deadline = Clock::now() + 2 * client_.GetTimeout();
+  const std::string path = fmt::format("/v1/blobs/{}{}", shard_digests_[stripe].ToHex(), call.url);
   std::string failure = "no node holds it";
-  for (auto stall_timeout = kFirstStallTimeout; Clock::now() < deadline;
-       stall_timeout = std::min(2 * stall_timeout, kMaxStallTimeout)) {
+  call.timeout = 0ms;
+  for (call.stall_timeout = kFirstStallTimeout; Clock::now() < deadline;
+       call.stall_timeout = std::min(2 * call.stall_timeout, kMaxStallTimeout)) {
     for (const std::string& holder : RankHolders(stripe)) {
       try {
-        return DownloadShard(stripe, holder, stall_timeout);
+        call.url = fmt::format("https://{}{}", holder, path);
+        const HttpResponse response = client_.GetHttpClient().Send(call);
+        response.ThrowIfFailed();
+        verify(response.body);
+        return response.body;
       } catch (const Error& error) {
         failure = fmt::format("{}: {}", holder, error.what());
         const std::lock_guard lock(mutex_);
@@ -137,30 +139,27 @@ Buffer ClusterModel::FetchShard(uint32_t stripe) const {
               failure);
 }
 
-Buffer ClusterModel::FetchCachedShard(uint32_t stripe) const {
-  std::unique_lock lock(mutex_);
-  if (cached_shards_.contains(stripe)) return cached_shards_[stripe];
-  lock.unlock();
-  Buffer shard = FetchShard(stripe);
-  lock.lock();
-  if (cached_bytes_ + shard.size() <= kCacheBytes && cached_shards_.emplace(stripe, shard).second) {
-    cached_bytes_ += shard.size();
-  }
-  return shard;
+Buffer ClusterModel::FetchShard(uint32_t stripe) const {
+  return CallHolders(stripe, {}, [&digest = shard_digests_[stripe]](const Buffer& shard) {
+    if (Digest::Compute(shard.AsText()) != digest) {
+      throw Error(ErrorCode::kCorruption, "its bytes do not match the digest {}", digest.ToHex());
+    }
+  });
 }
 
-void ClusterModel::ScanPart(Side side, uint32_t part, const IdFilter& is_needed,
+void ClusterModel::ScanPart(Side side, uint32_t part, const std::set<IdView>& needed_ids,
                             const BatchVisitor& visit) const {
-  const Shard shard = Shard::Decode(FetchCachedShard(part));
+  Shard shard;
+  CallHolders(part,
+              {.method = "POST",
+               .url = fmt::format("/{}", GetSideName(side)),
+               .body = EncodeRowFilter(needed_ids)},
+              [&](const Buffer& body) { shard = Shard::Decode(body); });
   const IdColumn& ids = shard.GetTable(side).ids;
   const size_t rank = shard.header.rank;
-  std::vector<float> biases(kBatchValueCount / rank);
+  std::vector<float> biases(std::min(kBatchValueCount / rank, ids.size()));
   std::vector<float> features(biases.size() * rank);
   for (size_t first = 0; first < ids.size();) {
-    if (is_needed && !is_needed(ids[first])) {
-      ++first;
-      continue;
-    }
     const auto batch_biases = std::span(biases).first(std::min(biases.size(), ids.size() - first));
     const auto batch_features = std::span(features).first(batch_biases.size() * rank);
     shard.ReadFactors(side, first, batch_features, batch_biases);

@@ -36,7 +36,8 @@ class ClusterModel : public FactorSource {
 
   const Json& GetMetadata() const override { return *metadata_; }
   uint32_t GetPartCount() const override { return shard_digests_.size(); }
-  void ScanPart(Side side, uint32_t part, const IdFilter& is_needed,
+  // The holder verifies the shard and sends only the needed rows.
+  void ScanPart(Side side, uint32_t part, const std::set<IdView>& needed_ids,
                 const BatchVisitor& visit) const override;
 
  private:
@@ -45,9 +46,10 @@ class ClusterModel : public FactorSource {
   void RenewLease() const;
   // Returns the holders of `stripe`, those that failed least often first.
   std::vector<std::string> RankHolders(uint32_t stripe) const;
-  Buffer DownloadShard(uint32_t stripe, const std::string& holder,
-                       Milliseconds stall_timeout) const;
-  Buffer FetchCachedShard(uint32_t stripe) const;
+  // Sends `call` to the holders of `stripe` until one gives a body for which `verify` does not
+  // throw. Its `url` is relative to the shard's.
+  Buffer CallHolders(uint32_t stripe, HttpCall call,
+                     const std::function<void(const Buffer&)>& verify) const;
 
   ApiClient& client_;
   const std::string name_;
@@ -59,8 +61,6 @@ class ClusterModel : public FactorSource {
   mutable std::mutex mutex_;
   mutable std::vector<std::vector<std::string>> holders_;   // By stripe.
   mutable std::map<std::string, uint64_t> failure_counts_;  // By holder.
-  mutable std::map<uint32_t, Buffer> cached_shards_;
-  mutable size_t cached_bytes_ = 0;
   mutable std::mutex renewal_mutex_;
   mutable std::chrono::steady_clock::time_point renewal_time_;
   std::jthread renewal_thread_;

@@ -64,13 +64,25 @@ void SortDistinct(std::vector<uint32_t>& values) {
   values.erase(std::ranges::unique(values).begin(), values.end());
 }
 
+// A source needs `inputs`, so without training rows the test rows stand in.
+std::shared_ptr<const InputSource> OpenRows(InputOptions input, Objective objective) {
+  if (input.inputs.empty()) {
+    if (objective == Objective::kPlays) {
+      throw Error(ErrorCode::kInvalidArgument,
+                  "a plays model needs --train, whose items each user's ranking leaves out");
+    }
+    std::swap(input.inputs, input.validation_inputs);
+  }
+  return OpenInputSource(input, objective, {});
+}
+
 class Evaluation {
  public:
   Evaluation(const FactorSource& model, const EvaluationOptions& options, Executor& executor)
       : options_(options),
         executor_(executor),
         info_(ModelInfo::Parse(model.GetMetadata())),
-        source_(OpenInputSource(options.input, info_.objective, {})),
+        source_(OpenRows(options.input, info_.objective)),
         splits_(source_->ListSplits().splits),
         users_(model, Side::kUsers, executor),
         items_(model, Side::kItems, executor),
@@ -79,7 +91,9 @@ class Evaluation {
 
   Json Run() {
     Json result;
-    SelectUsers(ReadTestRows(result));
+    const auto test_pairs = ReadTestRows(result);
+    if (!HasTrainingRows()) return result;
+    SelectUsers(test_pairs);
     ReadTrainingRows();
     TransposeItems();
     std::vector<MetricSums> sums((ranked_users_.size() + kBlockUserCount - 1) / kBlockUserCount);
@@ -97,6 +111,8 @@ class Evaluation {
   }
 
  private:
+  bool HasTrainingRows() const { return !options_.input.inputs.empty(); }
+
   // Calls visit(pair, value) for each row of `split` whose ids the model has, and returns the
   // number of other rows.
   template <typename Visitor>
@@ -123,7 +139,7 @@ class Evaluation {
     std::atomic<uint64_t> row_count = 0;
     std::atomic<uint64_t> unknown_count = 0;
     RunParallelFor(executor_, splits_.size(), [&](size_t split) {
-      if (!splits_[split].is_validation) return;
+      if (HasTrainingRows() && !splits_[split].is_validation) return;
       std::vector<Pair> split_pairs;
       double squared_error = 0;
       unknown_count += VisitKnownRows(splits_[split], [&](Pair pair, float value) {

@@ -12,7 +12,8 @@
 namespace dsgd {
 
 struct EvaluationOptions {
-  // `inputs` are the training rows, and `validation_inputs` the test rows.
+  // `inputs` are the training rows, and `validation_inputs` the test rows. Without training rows,
+  // only the RMSE is computed, which is an error for plays.
   InputOptions input;
   std::vector<uint32_t> cutoffs = {10, 20};  // Each k of recall@k and NDCG@k.
   // If more users have test rows, a sample chosen by `seed` is ranked. RMSE uses every test row.

@@ -9,7 +9,7 @@ namespace {
 ShardTable RebuildTable(const FactorSource& source, const ShardHeader& header, Side side) {
   IdColumn ids;
   std::vector<std::byte> rows;
-  source.ScanPart(side, header.stripe, nullptr, [&](const FactorBatch& batch) {
+  source.ScanPart(side, header.stripe, {}, [&](const FactorBatch& batch) {
     for (size_t row = 0; row < batch.size(); ++row) ids.Append(batch.GetId(row));
     const Buffer encoded = EncodeFactors(header, batch.features, batch.biases);
     rows.insert(rows.end(), encoded.data(), encoded.data() + encoded.size());
@@ -39,7 +39,7 @@ std::map<IdView, FactorRow> FindRows(const FactorSource& source, Side side,
   };
   RunParallelFor(executor, source.GetPartCount(), [&](size_t part) {
     if (const std::lock_guard lock(mutex); rows.size() == ids.size()) return;
-    source.ScanPart(side, part, [&](IdView id) { return ids.contains(id); }, collect_rows);
+    source.ScanPart(side, part, ids, collect_rows);
   });
   return rows;
 }

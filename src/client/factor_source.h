@@ -50,7 +50,6 @@ struct ModelInfo {
   DatasetSummary dataset;
 };
 
-using IdFilter = std::function<bool(IdView)>;
 using BatchVisitor = std::function<void(const FactorBatch&)>;
 
 // Thread-safe. A method returns rows of the version that GetMetadata describes, or throws.
@@ -62,9 +61,9 @@ class FactorSource {
   virtual const Json& GetMetadata() const = 0;
   virtual uint32_t GetPartCount() const = 0;
 
-  // Visits the rows of `part` in order, in batches that fit in the CPU's cache. If `is_needed` is
-  // set, it may skip rows whose ids do not satisfy it.
-  virtual void ScanPart(Side side, uint32_t part, const IdFilter& is_needed,
+  // Visits the rows of `part` in order, in batches that fit in the CPU's cache. Unless `needed_ids`
+  // is empty, it may skip rows with other ids.
+  virtual void ScanPart(Side side, uint32_t part, const std::set<IdView>& needed_ids,
                         const BatchVisitor& visit) const = 0;
 };
 

@@ -39,7 +39,7 @@ FactorTable::FactorTable(const FactorSource& model, Side side, Executor& executo
     std::ranges::copy(batch.biases, &biases_[first]);
   };
   RunParallelFor(executor, model.GetPartCount(),
-                 [&](size_t part) { model.ScanPart(side, part, nullptr, store_batch); });
+                 [&](size_t part) { model.ScanPart(side, part, {}, store_batch); });
   if (size() != row_count) {
     throw Error(ErrorCode::kCorruption, "the model has {} rows, but model.json declares {}", size(),
                 row_count);

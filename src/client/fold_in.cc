@@ -38,7 +38,7 @@ void AddPartGramian(const FactorSource& model, uint32_t part, Matrix& gramian) {
       for (size_t k = 0; k <= row; ++k) gramian[row][k] += product[row * stride + k];
     }
   };
-  model.ScanPart(Side::kItems, part, nullptr, [&](const FactorBatch& batch) {
+  model.ScanPart(Side::kItems, part, {}, [&](const FactorBatch& batch) {
     for (size_t row = 0; row < batch.size(); ++row) {
       std::ranges::copy(batch.GetFeatures(row), &block[row_count * stride]);
       if (++row_count == kGramianBlockRows) flush_block();

@@ -60,11 +60,13 @@ void ReadFeaturePage(const parquet::Page& page, std::vector<float>& features) {
   std::memcpy(bytes.data(), page.data() + page.size() - bytes.size(), bytes.size());
 }
 
-void ScanRowGroup(parquet::RowGroupReader& group, size_t rank, const IdFilter& is_needed,
+void ScanRowGroup(parquet::RowGroupReader& group, size_t rank, const std::set<IdView>& needed_ids,
                   const BatchVisitor& visit) {
   const IdColumn ids = ReadIds(*group.Column(kIdColumn));
   size_t needed_count = ids.size();
-  while (is_needed && needed_count > 0 && !is_needed(ids[needed_count - 1])) --needed_count;
+  while (!needed_ids.empty() && needed_count > 0 && !needed_ids.contains(ids[needed_count - 1])) {
+    --needed_count;
+  }
   if (needed_count == 0) return;
   std::vector<float> biases;
   ReadColumn<parquet::FloatReader>(*group.Column(kBiasColumn), [&](auto values) {
@@ -96,9 +98,12 @@ class ModelDirectory : public FactorSource {
     try {
       metadata_ = Json::parse(std::string_view(*text));
       metadata_.at("digest").get_to(digest_);
-      metadata_.at("dataset").at("grid_size").get_to(part_count_);
-    } catch (const Json::exception& error) {
+      part_count_ = ModelInfo::Parse(metadata_).dataset.grid_size;
+    } catch (const std::exception& error) {
       throw Error(ErrorCode::kInvalidInput, "invalid {}: {}", path, error.what());
+    }
+    if (part_count_ == 0 || part_count_ > kMaxGridSize) {
+      throw Error(ErrorCode::kInvalidInput, "invalid {}: grid_size is {}", path, part_count_);
     }
     rank_ = CreateShardHeader(metadata_).rank;
   }
@@ -106,13 +111,13 @@ class ModelDirectory : public FactorSource {
   const Json& GetMetadata() const override { return metadata_; }
   uint32_t GetPartCount() const override { return part_count_; }
 
-  void ScanPart(Side side, uint32_t part, const IdFilter& is_needed,
+  void ScanPart(Side side, uint32_t part, const std::set<IdView>& needed_ids,
                 const BatchVisitor& visit) const override {
     const std::string path = directory_.path + "/" + GetPartPath(side, part);
     try {
       const auto reader = OpenPart(path);
       for (int group = 0; group < reader->metadata()->num_row_groups(); ++group) {
-        ScanRowGroup(*reader->RowGroup(group), rank_, is_needed, visit);
+        ScanRowGroup(*reader->RowGroup(group), rank_, needed_ids, visit);
       }
     } catch (...) {
       const Error error = GetCurrentError();

@@ -12,9 +12,7 @@ namespace dsgd {
 
 inline constexpr const char* kMetadataFileName = "model.json";
 
-inline std::string GetTableName(Side side) {
-  return side == Side::kUsers ? "users.parquet" : "items.parquet";
-}
+inline std::string GetTableName(Side side) { return fmt::format("{}.parquet", GetSideName(side)); }
 
 // Returns the path of a stripe's part, relative to the model directory.
 inline std::string GetPartPath(Side side, uint32_t stripe) {

@@ -38,7 +38,7 @@ std::vector<ScoredItem> RankItems(const FactorSource& model, const ItemQuery& qu
     }
   };
   RunParallelFor(executor, model.GetPartCount(),
-                 [&](size_t part) { model.ScanPart(Side::kItems, part, nullptr, rank_batch); });
+                 [&](size_t part) { model.ScanPart(Side::kItems, part, {}, rank_batch); });
   return std::move(best).TakeSorted();
 }
 
@@ -46,7 +46,7 @@ FactorRow ComputeMeanUser(const FactorSource& model, size_t rank) {
   std::vector<double> sums(rank + 1);
   uint64_t row_count = 0;
   for (uint32_t part = 0; part < model.GetPartCount() && row_count < kMeanUserSampleSize; ++part) {
-    model.ScanPart(Side::kUsers, part, nullptr, [&](const FactorBatch& batch) {
+    model.ScanPart(Side::kUsers, part, {}, [&](const FactorBatch& batch) {
       for (size_t row = 0; row < batch.size(); ++row, ++row_count) {
         std::ranges::transform(batch.GetFeatures(row), sums, sums.begin(), std::plus());
         sums[rank] += batch.biases[row];

@@ -15,6 +15,8 @@ namespace dsgd {
 
 enum class Side : uint8_t { kUsers, kItems };
 
+inline const char* GetSideName(Side side) { return side == Side::kUsers ? "users" : "items"; }
+
 // What is needed to interpret the rows of a shard.
 struct ShardHeader {
   uint32_t stripe = 0;

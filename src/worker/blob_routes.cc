@@ -2,8 +2,10 @@
 
 #include <memory>
 #include <semaphore>
+#include <set>
 
 #include "base/release_handle.h"
+#include "model/shard.h"
 #include "net/http_server.h"
 #include "worker/blob_service.h"
 
@@ -24,13 +26,44 @@ Digest GetDigestParameter(const HttpRequest& request) {
   }
 }
 
-Buffer ReadBlob(BlobService& blobs, const DownloadSlots& slots, const Digest& digest) {
+// Returns `encoded` with only the rows of `side`, and of those only `ids` unless it is empty.
+Buffer SelectRows(const Buffer& encoded, Side side, const std::set<IdView>& ids) {
+  Shard shard = Shard::Decode(encoded);
+  (side == Side::kUsers ? shard.items : shard.users) = {};
+  if (ids.empty()) return shard.Encode();
+  ShardTable& table = side == Side::kUsers ? shard.users : shard.items;
+  const size_t row_bytes = shard.header.row_bytes;
+  IdColumn selected_ids;
+  std::string selected_rows;
+  for (size_t row = 0; row < table.ids.size(); ++row) {
+    if (!ids.contains(table.ids[row])) continue;
+    selected_ids.Append(table.ids[row]);
+    selected_rows += table.rows.AsText().substr(row * row_bytes, row_bytes);
+  }
+  table = {std::move(selected_ids), Buffer::CopyFrom(selected_rows)};
+  return shard.Encode();
+}
+
+Buffer ReadRows(BlobService& blobs, const HttpRequest& request, Side side) {
+  IdColumn column;
+  try {
+    column = IdColumn::Decode(request.body);
+  } catch (const Error& error) {
+    throw Error(ErrorCode::kInvalidArgument, "the body is not an id column: {}", error.what());
+  }
+  std::set<IdView> ids;
+  for (size_t index = 0; index < column.size(); ++index) ids.insert(column[index]);
+  return SelectRows(blobs.ReadLocalCopy(GetDigestParameter(request)), side, ids);
+}
+
+HttpResponse ServeDownload(const DownloadSlots& slots, const std::function<Buffer()>& read) {
   if (!slots->try_acquire_for(kSlotTimeout)) {
     throw Error(ErrorCode::kUnavailable, "{} downloads are already running", kMaxDownloads);
   }
   const auto slot = MakeReleaseHandle([slots] { slots->release(); });
-  Buffer content = blobs.ReadLocalCopy(digest);
-  return {MakeReleaseHandle([slot, content] {}), content.mutable_data(), content.size()};
+  Buffer content = read();
+  return {.content_type = "application/octet-stream",
+          .body = {MakeReleaseHandle([slot, content] {}), content.mutable_data(), content.size()}};
 }
 
 }  // namespace
@@ -38,9 +71,14 @@ Buffer ReadBlob(BlobService& blobs, const DownloadSlots& slots, const Digest& di
 void RegisterBlobRoutes(HttpServer& server, BlobService& blobs) {
   const auto slots = std::make_shared<std::counting_semaphore<>>(kMaxDownloads);
   server.AddRoute("GET", "/v1/blobs/:digest", [&blobs, slots](const HttpRequest& request) {
-    return HttpResponse{.content_type = "application/octet-stream",
-                        .body = ReadBlob(blobs, slots, GetDigestParameter(request))};
+    return ServeDownload(slots, [&] { return blobs.ReadLocalCopy(GetDigestParameter(request)); });
   });
+  for (const Side side : {Side::kUsers, Side::kItems}) {
+    server.AddRoute("POST", fmt::format("/v1/blobs/:digest/{}", GetSideName(side)),
+                    [&blobs, slots, side](const HttpRequest& request) {
+                      return ServeDownload(slots, [&] { return ReadRows(blobs, request, side); });
+                    });
+  }
 }
 
 }  // namespace dsgd

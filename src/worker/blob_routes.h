@@ -5,7 +5,8 @@ namespace dsgd {
 class BlobService;
 class HttpServer;
 
-// Serves GET /v1/blobs/DIGEST from this node's disk. `blobs` must outlive the server's threads.
+// Serves /v1/blobs/DIGEST and its rows (docs/http-api.md) from this node's disk. `blobs` must
+// outlive the server's threads.
 void RegisterBlobRoutes(HttpServer& server, BlobService& blobs);
 
 }  // namespace dsgd

@@ -35,7 +35,13 @@ def test_submit_export_and_queries_match_local_training(shared_cluster, workspac
     assert len(shared_cluster.run_json("job", "ledger", status["job_id"])["epochs"]) == 3
     shared_cluster.run("model", "export", "main", "--output", tmp_path / "export")
     assert read_files(tmp_path / "export") == read_files(workspace / "local")
-    for name, *options in (["recommend", "--user", 5], ["similar", "--item", 5]):
+    for name, *options in (
+        ["recommend", "--user", 5],
+        ["recommend", "--user", "x" * 2000],
+        ["recommend", "--fold-in", "5=4", "6=1", "unknown=2"],
+        ["similar", "--item", 5],
+        ["evaluate", "--train", workspace / "ratings.csv", "--test", workspace / "ratings.csv"],
+    ):
         expected = run_dsgd_json(name, workspace / "local", *options) | {"version": 1}
         assert shared_cluster.run_json(name, "main", *options) == expected
     assert status["job_id"] in shared_cluster.run("job", "list").stdout

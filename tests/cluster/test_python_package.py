@@ -56,6 +56,7 @@ def test_factors_and_queries(tmp_path, capsys):
     assert len(model.find_similar_items(3, top_k=1000)["items"]) == 199
     assert not model.recommend_for_new_user({3: 5, 4: 1})["fallback"]
     assert model.evaluate(TRAIN, TEST)["rmse"] == pytest.approx(status["validation"]["rmse"], 1e-3)
+    assert model.evaluate(None, TEST)["rmse"] == model.evaluate(TRAIN, TEST)["rmse"]
 
 
 def test_errors_have_their_own_types(tmp_path, monkeypatch):

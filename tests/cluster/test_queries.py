@@ -129,6 +129,17 @@ def test_evaluate_agrees_with_numpy(trained, tmp_path):
     assert run_dsgd_json(*sample, 1)["ranked_user_count"] == 150
 
 
+def test_only_a_ratings_model_is_evaluated_without_training_rows(trained):
+    command = ["evaluate", trained.path, "--test", trained.path.parent / "test.parquet"]
+    if trained.objective == "plays":
+        assert "needs --train" in run_dsgd(*command, expected_exit_code=2).stderr
+        return
+    result = run_dsgd_json(*command)
+    full_result = run_dsgd_json(*command, "--train", trained.path.parent / "train.parquet")
+    assert "rmse" in result and "ndcg_at_10" not in result
+    assert result.items() <= full_result.items()
+
+
 def test_bad_queries_name_the_cause(trained, tmp_path):
     for options, cause in (
         ([], "--user"),

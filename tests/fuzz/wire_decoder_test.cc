@@ -1,0 +1,153 @@
+// The encodings that nodes exchange. Frames and handshakes are in unit/net/frame_test.cc.
+#include <nlohmann/json.hpp>
+
+#include "engine/segment_engine.h"
+#include "fuzz/mutation.h"
+#include "model/schedule.h"
+#include "model/shard.h"
+#include "support/memory_input_source.h"
+#include "unit/client/test_model.h"
+#include "unit/ingest/simulated_ingest.h"
+
+namespace dsgd {
+namespace {
+
+const TrainingOptions kOptions{
+    .objective = Objective::kPlays, .rank = 4, .grid_size = 4, .validation_fraction = 0.2};
+
+std::string CreateId(uint64_t number) {
+  return fmt::format("{}{}", std::array{"", "-", "x"}[number % 3], number);
+}
+
+IngestSpec CreateIngestSpec() {
+  std::vector<TestRating> ratings;
+  for (uint64_t index = 0; index < 200; ++index) {
+    ratings.push_back({CreateId(MixBits(index) % 30), CreateId(MixBits(~index) % 20), 1});
+  }
+  return {.options = kOptions,
+          .source = std::make_shared<MemoryInputSource>(ratings, std::vector<TestRating>(), 50),
+          .worker_count = 2};
+}
+
+std::shared_ptr<const SegmentData> CreateSegment() {
+  return SimulatedIngest(CreateIngestSpec(), 0).Run()[0].segment;
+}
+
+void ExpectReadableIds(const IdColumn& ids) {
+  for (size_t index = 0; index < ids.size(); ++index) {
+    EXPECT_LE(ids[index].ToText().size(), kMaxIdBytes);
+  }
+}
+
+TEST(WireDecoderTest, IdColumn) {
+  IdColumn ids;
+  for (uint64_t number = 0; number < 20; ++number) ids.Append(IdView::FromText(CreateId(number)));
+  ids.Append(IdView::FromText(std::string(kMaxIdBytes, 'x')));
+  const Buffer valid = ids.Encode();
+  RunMutations(20000, [&](Mutator& mutator) {
+    ExpectReadableIds(IdColumn::Decode(mutator.Mutate(valid.AsText())));
+  });
+}
+
+TEST(WireDecoderTest, Shard) {
+  const Buffer valid = TestModel(20, 1, 10).shards[0];
+  RunMutations(20000, [&](Mutator& mutator) {
+    const Shard shard = Shard::Decode(mutator.Mutate(valid.AsText()));
+    for (const Side side : {Side::kUsers, Side::kItems}) {
+      ExpectReadableIds(shard.GetTable(side).ids);
+      std::vector<float> biases(shard.GetTable(side).ids.size());
+      std::vector<float> features(biases.size() * shard.header.rank);
+      shard.ReadFactors(side, 0, features, biases);
+    }
+  });
+}
+
+TEST(WireDecoderTest, SegmentData) {
+  const std::vector<Buffer> valid = CreateSegment()->Encode();
+  RunMutations(5000, [&](Mutator& mutator) {
+    const SegmentData data = SegmentData::Decode(mutator.Mutate(valid));
+    for (uint32_t column = 0; column < data.grid.size; ++column) {
+      const auto hops = data.routes.GetNextHops(column);
+      EXPECT_LE(hops.data() + hops.size(),
+                std::to_address(data.routes.next_hops.AsSpan<uint8_t>().end()));
+      for (const StripeData& stripe : data.stripes) {
+        EXPECT_LE(stripe.training.GetBlock(column).size_bytes(), stripe.training.entries.size());
+        VisitRatings(stripe.validation.GetBlock(column), [](auto...) {});
+      }
+    }
+  });
+}
+
+// Has the engine of segment 0 of 2 in its first training pass, where it waits for parcels.
+class EngineDecoderTest : public testing::Test {
+ protected:
+  EngineDecoderTest() {
+    spec_ = CreateFirstPass(kOptions, data_->summary, nullptr);
+    while (!spec_.rotates) {
+      const std::string statistics = RunPass().report.value().statistics;
+      spec_ = CreateNextPass(kOptions, data_->summary, spec_, statistics);
+    }
+    RunPass();
+  }
+
+  EngineUpdate RunPass() {
+    engine_.StartPass(spec_);
+    engine_.SetStepLimits({1, 2});
+    simulator_.RunFor(std::chrono::seconds(1));
+    return engine_.TakeUpdate();
+  }
+
+  Simulator simulator_{0};
+  SimulatedProcess process_{simulator_};
+  const std::shared_ptr<const SegmentData> data_ = CreateSegment();
+  SegmentEngine engine_{kOptions, data_, process_, [] {}};
+  PassSpec spec_;
+};
+
+TEST_F(EngineDecoderTest, PassSpec) {
+  const Buffer valid = spec_.Encode();
+  RunMutations(10000, [&](Mutator& mutator) {
+    const PassSpec spec = PassSpec::Decode(mutator.Mutate(valid.AsText()));
+    Pass::Create(kOptions, data_->summary, spec);
+    DescribeProgress(kOptions, spec);
+  });
+}
+
+TEST_F(EngineDecoderTest, Snapshot) {
+  std::vector<Buffer> valid;
+  engine_.TakeSnapshot([&](std::vector<Buffer> snapshot, auto) { valid = std::move(snapshot); });
+  simulator_.RunFor(std::chrono::seconds(1));
+  RunMutations(5000, [&](Mutator& mutator) {
+    SegmentEngine engine(kOptions, data_, process_, [] {});
+    engine.InstallSnapshot(mutator.Mutate(valid));
+    engine.SetStepLimits({4, 4});
+    simulator_.RunFor(std::chrono::seconds(1));
+  });
+}
+
+// A run may also stall, if a mutation moves a message to another round.
+TEST(WireDecoderTest, IngestPackets) {
+  IngestSpec spec = CreateIngestSpec();
+  spec.memory_limit_bytes = uint64_t{1} << 30;
+  const std::vector<Buffer> initial_shards = TestModel(kOptions.rank, 2, 10).shards;
+  size_t packet_count = 0;
+  SimulatedIngest clean(spec, 0, initial_shards);
+  clean.on_send = [&](Packet&) { ++packet_count; };
+  clean.Run();
+  RunMutations(1500, [&](Mutator& mutator) {
+    SimulatedIngest ingest(spec, 0, initial_shards);
+    ingest.on_send = [&, countdown = mutator.DrawIndex(packet_count)](Packet& packet) mutable {
+      if (countdown-- != 0) return;
+      if (mutator.DrawIndex(8) == 0) {
+        packet.header = mutator.Mutate(packet.header).AsText();
+      } else {
+        packet.attachments = mutator.Mutate(packet.attachments);
+      }
+    };
+    ingest.simulator.RunFor(std::chrono::minutes(1));
+    if (ingest.failure) throw *ingest.failure;
+  });
+}
+
+}  // namespace
+}  // namespace dsgd
