@@ -5,14 +5,15 @@ import contextlib
 import http.client
 import http.server
 import json
-import pathlib
+import os
 import subprocess
 import threading
+from unittest import mock
 
 import pytest
+from support.local_cluster import DSGD_BINARY, wait_until
 from support.s3_server import SECRET_KEY, s3_server  # noqa: F401
 
-DSGD = pathlib.Path(__file__).parents[2] / "build/release/dsgd"
 RATINGS = b"user_id,item_id,value\n1,1,3\n1,2,4\n2,1,5\n"
 
 
@@ -22,7 +23,7 @@ def server(s3_server):  # noqa: F811
 
 
 def run_dsgd(environment, *arguments):
-    command = [DSGD, *map(str, arguments), "--json"]
+    command = [DSGD_BINARY, *map(str, arguments), "--json"]
     return subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
 
 
@@ -138,3 +139,66 @@ def test_reports_wrong_credentials_without_printing_them(server, tmp_path):
     assert result.returncode == 1
     assert "ACCESS_DENIED" in result.stderr
     assert SECRET_KEY not in result.stdout + result.stderr
+
+
+def test_a_cluster_reads_s3_and_fails_a_job_whose_object_changes(server, start_cluster, tmp_path):
+    server.put_object("cluster/changing/a.csv", RATINGS)
+    server.put_object("cluster/changing/b.csv", RATINGS + b"9,9,1\n9,8,1\n")
+    root = f"s3://{server.bucket}/cluster"
+
+    def replace_object(method, path):
+        if method == "GET" and path.endswith("/a.csv"):
+            server.put_object("cluster/changing/a.csv", RATINGS + b"3,3,3\n")
+
+    with run_proxy(server, replace_object) as environment:
+        with mock.patch.dict(os.environ, environment):
+            cluster = start_cluster(3, "--meta-nodes", 1, "--allowed-root", root)
+        generate = ["generate", "--ratings", 100_000, "--output", root]
+        parse_status(run_dsgd(server.make_environment(), *generate))
+        job = ["--model", "m", "--rank", 8, "--epochs", 1, "--wait"]
+        status = cluster.run_json("submit", f"{root}/train", *job)
+        failed = cluster.run_json("submit", f"{root}/changing", *job, expected_exit_code=1)
+    expected = parse_status(run_training(None, "synthetic:ratings=100000", tmp_path / "expected"))
+    assert status["digest"] == expected["digest"]
+    assert "changing/a.csv: the file changed" in failed["error"]
+    assert SECRET_KEY not in json.dumps([failed, *map(cluster.read_log, cluster.list_nodes())])
+
+
+def test_retention_spares_the_version_of_a_long_read(server, shared_cluster):
+    """`evaluate` pins the version, then waits for its S3 input, and only then reads the shards."""
+    cluster = shared_cluster
+
+    def commit_version(seed, *options):
+        job = ["synthetic:ratings=20000", "--rank", 8, "--epochs", 1, "--seed", seed, "--wait"]
+        cluster.run("submit", *job, "--model", "m", *options)
+        return {path.name for path in cluster.directory.glob("*/blobs/*.blob")}
+
+    pinned_blobs = commit_version(1)
+    unpinned_blobs = commit_version(2) - pinned_blobs
+    parse_status(
+        run_dsgd(
+            server.make_environment(),
+            *("generate", "--ratings", 20000, "--output", f"s3://{server.bucket}/long"),
+        )
+    )
+    is_waiting, is_released = threading.Event(), threading.Event()
+
+    def hold_request(method, path):
+        is_waiting.set()
+        is_released.wait()
+
+    command = ["evaluate", "m@1", "--test", f"s3://{server.bucket}/long/test"]
+    with (
+        run_proxy(server, hold_request) as environment,
+        concurrent.futures.ThreadPoolExecutor(1) as threads,
+    ):
+        reader = threads.submit(run_dsgd, environment, *command, "--cluster", cluster.cluster_file)
+        try:
+            wait_until(is_waiting.is_set)
+            commit_version(3, "--keep-versions", 1)
+            name = unpinned_blobs.pop()
+            wait_until(lambda: not any(cluster.directory.glob(f"*/blobs/{name}")), "the deletion")
+        finally:
+            is_released.set()
+        assert parse_status(reader.result())["version"] == 1
+    assert [entry["version"] for entry in cluster.run_json("model", "versions", "m")] == [3]
