@@ -165,6 +165,8 @@ void JobRun::State::UpdatePlacement() {
   // Training waits for an unreachable segment anyway. Its cause is likely a partition, after which
   // the other unreachable replicas return as well, so none of them is dropped.
   if (!plan.is_changed || plan.has_unreachable_segment) return;
+  // A new generation voids the snapshots in transit, for which all training is waiting.
+  if (plan.has_awaited_snapshot && !plan.removes_failed_member) return;
   const Duration batch_time =
       std::max(kRepairBatchTime, kRepairBatchTimePerNode * plan.next.nodes_size());
   if (!plan.removes_failed_member && plan.has_waiting_member &&

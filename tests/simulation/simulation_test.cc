@@ -22,15 +22,20 @@ TEST_P(SeedRange, KeepsEveryPromise) {
   const std::string range = variable != nullptr ? variable : kDefaultSeeds;
   const uint64_t first_seed = std::stoull(range);
   const uint64_t last_seed = std::stoull(range.substr(range.find('-') + 1));
-  std::map<std::string, uint64_t> seed_counts;
+  std::map<std::string, std::pair<uint64_t, uint64_t>> totals;  // Seeds and occurrences.
   for (uint64_t seed = first_seed + GetParam(); seed <= last_seed; seed += kPartCount) {
     fmt::print(stderr, "seed {}\n", seed);  // The last line names the seed of a crash.
     const SimulationRecord record =
         RunSimulation({.seed = seed, .prints_log = first_seed == last_seed});
     EXPECT_TRUE(record.violations.empty()) << "seed " << seed << ": " << record.violations.front();
-    for (const auto& [path, count] : record.path_counts) ++seed_counts[path];
+    for (const auto& [path, count] : record.path_counts) {
+      ++totals[path].first;
+      totals[path].second += count;
+    }
   }
-  for (const auto& [path, count] : seed_counts) fmt::print("{:6} seeds reached: {}\n", count, path);
+  for (const auto& [path, total] : totals) {
+    fmt::print("{:6} seeds reached, {:7} times: {}\n", total.first, total.second, path);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Parts, SeedRange, testing::Range(uint64_t{0}, kPartCount));

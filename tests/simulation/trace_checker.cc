@@ -27,6 +27,13 @@ uint32_t TraceChecker::Position::GetSteps(uint32_t other_pass, size_t index) con
   return pass == other_pass ? finished_steps[index] : kMaxGridSize;
 }
 
+void TraceChecker::Position::AdvanceTo(const Position& other) {
+  if (other.pass > pass) *this = other;
+  if (other.pass < pass) return;
+  std::ranges::transform(finished_steps, other.finished_steps, finished_steps.begin(),
+                         std::ranges::max);
+}
+
 TraceChecker::TraceChecker(SimulatedCluster& cluster, const StoreHistory& history,
                            FailureTracker& failures, FaultInjector& faults,
                            SimulationRecord& record)
@@ -49,48 +56,54 @@ std::optional<uint32_t> TraceChecker::FindNode(const Placement& placement,
   return node - placement.nodes().begin();
 }
 
+// A worker may install several generations before it shows any of them.
 void TraceChecker::InstallGeneration(const std::string& name, const RunOrder& run,
                                      uint64_t generation) {
   Worker& worker = GetWorker(name, run);
-  if (generation <= worker.generation) return;
-  const Placement* previous =
-      history_.FindPlacement(run, std::exchange(worker.generation, generation));
-  const Placement* placement = history_.FindPlacement(run, generation);
-  record_.Require(placement != nullptr, "P3: {} uses the uncommitted generation {}", name,
-                  generation);
-  const std::optional<uint32_t> node = placement ? FindNode(*placement, name) : std::nullopt;
-  for (uint32_t segment = 0; node && std::cmp_less(segment, placement->segments_size());
-       ++segment) {
-    const Member* member = FindMember(*placement, segment, *node);
-    if (member == nullptr) continue;
-    Replica& replica = worker.replicas[segment];
-    if (replica.since_generation != member->since_generation())
-      replica = {member->since_generation()};
-    if (previous && GetOwner(*previous, segment) != node && GetOwner(*placement, segment) == node) {
-      CountRepeats(runs_[run], worker, segment);
+  const bool is_consecutive = generation == worker.generation + 1;
+  while (worker.generation < generation) {
+    const Placement* previous = history_.FindPlacement(run, worker.generation);
+    const Placement* placement = history_.FindPlacement(run, ++worker.generation);
+    record_.Require(placement != nullptr, "P3: {} uses the uncommitted generation {}", name,
+                    generation);
+    const std::optional<uint32_t> node = placement ? FindNode(*placement, name) : std::nullopt;
+    for (uint32_t segment = 0; node && std::cmp_less(segment, placement->segments_size());
+         ++segment) {
+      const Member* member = FindMember(*placement, segment, *node);
+      if (member == nullptr) continue;
+      Replica& replica = worker.replicas[segment];
+      if (replica.since_generation != member->since_generation())
+        replica = {member->since_generation()};
+      if (!previous || GetOwner(*previous, segment) == node ||
+          GetOwner(*placement, segment) != node)
+        continue;
+      CheckPromotion(runs_[run], segment, replica);
+      if (!is_consecutive) continue;
+      worker.known_repeated_steps =
+          std::max(worker.known_repeated_steps,
+                   runs_[run].CountLead(replica.known_owner_position, replica.position));
     }
   }
 }
 
-void TraceChecker::CountRepeats(Run& run, Worker& worker, uint32_t segment) {
-  const Replica& replica = worker.replicas[segment];
-  const auto count_lead = [&](const Position& owner) {
-    uint32_t lead = 0;
-    if (!owner.pass || !run.passes.at(*owner.pass).rotates) return lead;
-    for (size_t index = 0; index < owner.finished_steps.size(); ++index) {
-      const uint32_t steps = owner.finished_steps[index];
-      lead = std::max(lead, steps - std::min(steps, replica.position.GetSteps(*owner.pass, index)));
-    }
-    return lead;
-  };
-  const uint32_t repeated_steps = count_lead(run.owner_positions[segment]);
+uint32_t TraceChecker::Run::CountLead(const Position& leader, const Position& follower) const {
+  if (!leader.pass || !passes.at(*leader.pass).rotates) return 0;
+  uint32_t lead = 0;
+  for (size_t index = 0; index < leader.finished_steps.size(); ++index) {
+    const uint32_t steps = leader.finished_steps[index];
+    lead = std::max(lead, steps - std::min(steps, follower.GetSteps(*leader.pass, index)));
+  }
+  return lead;
+}
+
+void TraceChecker::CheckPromotion(Run& run, uint32_t segment, const Replica& replica) {
+  const uint32_t repeated_steps = run.CountLead(run.owner_positions[segment], replica.position);
   record_.CountPath(repeated_steps > 0 ? "promotion that repeats a sub-epoch" : "promotion");
   record_.Require(repeated_steps <= 1, "P4: the new owner of segment {} repeats {} sub-epochs",
                   segment, repeated_steps);
   RepeatBounds& bounds = repeat_bounds_[run.job_id];
   bounds.max = std::max<uint64_t>(bounds.max, repeated_steps);
-  worker.known_repeated_steps =
-      std::max(worker.known_repeated_steps, count_lead(replica.known_owner_position));
+  run.owner_positions[segment].AdvanceTo(replica.position);  // Its work as a standby now counts.
 }
 
 void TraceChecker::ObserveProgress(const std::string& name, const ProgressEvent& event) {
@@ -98,17 +111,13 @@ void TraceChecker::ObserveProgress(const std::string& name, const ProgressEvent&
   InstallGeneration(name, order, event.generation);
   Run& run = runs_[order];
   Position& position = GetWorker(name, order).replicas[event.segment].position;
-  Position& furthest = run.owner_positions[event.segment];
+
   for (size_t index = 0; index < event.finished_steps.size(); ++index) {
     record_.Require(event.finished_steps[index] >= position.GetSteps(event.pass, index),
                     "P3: segment {} on {} repeats a block", event.segment, name);
   }
   position = {event.pass, {event.finished_steps.begin(), event.finished_steps.end()}};
-  if (event.is_owner && event.pass > furthest.pass) furthest = position;
-  if (event.is_owner && event.pass == furthest.pass) {
-    std::ranges::transform(furthest.finished_steps, position.finished_steps,
-                           furthest.finished_steps.begin(), std::ranges::max);
-  }
+  if (event.is_owner) run.owner_positions[event.segment].AdvanceTo(position);
   const PassSpec& pass = run.passes.at(event.pass);
   if (!pass.rotates) return;
   if (pass.trained_epoch > 0) {
@@ -192,6 +201,7 @@ void TraceChecker::ObservePeerMessage(const std::string& sender, const std::stri
   const Placement* placement = history_.FindPlacement(order, message.generation());
   if (placement == nullptr) return;
   const bool has_started = !runs_[order].passes.empty();
+  if (message.snapshot().progress().has_pass()) record_.CountPath("snapshot sent");
   if (message.has_ratings_reply()) {
     record_.Require(!has_started || faults_.HasInjectedFault(), "P7: ratings move in a clean pass");
     const auto& members = placement->segments(message.ratings_reply()).members();
@@ -231,6 +241,8 @@ void TraceChecker::DeliverTraining(const std::string& receiver, Packet& packet) 
   const RunOrder order = GetRunOrder(message.run());
   Worker& worker = GetWorker(receiver, order);
   if (message.generation() < worker.generation) {
+    if (message.snapshot().progress().has_pass())
+      record_.CountPath("snapshot of an older generation");
     if (message.parcels().empty()) return;
     record_.CountPath("rows of an older generation");
     for (Buffer& rows : packet.attachments) std::memset(rows.mutable_data(), 0x11, rows.size());

@@ -44,6 +44,7 @@ class TraceChecker {
   struct Position {
     // Returns the sub-epochs of `other_pass` that were finished on the segment's stripe `index`.
     uint32_t GetSteps(uint32_t other_pass, size_t index) const;
+    void AdvanceTo(const Position& other);
 
     std::optional<uint32_t> pass;
     std::vector<uint32_t> finished_steps;
@@ -62,6 +63,9 @@ class TraceChecker {
   };
 
   struct Run {
+    // Returns the most sub-epochs by which `leader` is ahead on any stripe.
+    uint32_t CountLead(const Position& leader, const Position& follower) const;
+
     std::string job_id;
     std::map<uint32_t, PassSpec> passes;
     std::map<uint64_t, Worker> workers;            // By incarnation.
@@ -72,7 +76,7 @@ class TraceChecker {
   Worker& GetWorker(const std::string& name, const RunOrder& run);
   std::optional<uint32_t> FindNode(const Placement& placement, const std::string& name) const;
   void InstallGeneration(const std::string& name, const RunOrder& run, uint64_t generation);
-  void CountRepeats(Run& run, Worker& worker, uint32_t segment);
+  void CheckPromotion(Run& run, uint32_t segment, const Replica& replica);
   void CheckLag(const std::string& name, const ProgressEvent& event, const Placement& placement);
   void ObserveCommand(const Packet& packet);
   void ObserveReport(const std::string& sender, const Packet& packet);
