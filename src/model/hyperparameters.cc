@@ -147,7 +147,9 @@ void EpochParameters::PlanRatingsEpoch(const TrainingOptions& options,
 void EpochParameters::PlanPlaysEpoch(const TrainingOptions& options, const DatasetSummary& summary,
                                      const proto::model::Schedule& schedule) {
   const double progress = static_cast<double>(schedule.history_size()) / *options.epochs;
-  kernel_.learning_rate = static_cast<float>(*options.learning_rate * (1 - 0.35 * progress));
+  // Full steps would move the item rows of a warm start far from their initial directions.
+  const double decay = (schedule.has_warm_start() ? 0.5 : 1) * (1 - 0.35 * progress);
+  kernel_.learning_rate = static_cast<float>(*options.learning_rate * decay);
   // If every play count is 0, every pair has the weight 1.
   const bool has_plays = summary.value_mean > 1e-30;
   kernel_.value_offset = has_plays ? 0 : -1;
