@@ -47,6 +47,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--workers", type=int, default=8)
     parser.add_argument("--threads", type=int, default=1, help="per worker")
     parser.add_argument("--trials", type=int, default=5)
+    parser.add_argument("--throttle-after-epochs", type=int, default=0, help="for `straggler`")
     parser.add_argument("--busy-processes", type=int, default=16, help="for `overload`")
     return parser.parse_args()
 
@@ -88,7 +89,7 @@ class Benchmark:
 
 def summarize_values(values: list[float]) -> dict[str, object]:
     rounded = [round(value, 2) for value in values]
-    return {"median": statistics.median(rounded), "worst": max(rounded), "trials": rounded}
+    return {"median": round(statistics.median(values), 2), "worst": max(rounded), "trials": rounded}
 
 
 def enable_traces(arguments: argparse.Namespace, directory: Path) -> None:
@@ -167,8 +168,11 @@ def measure_straggler(
     for trial in range(arguments.trials):
         clean = benchmark.wait_for_job(benchmark.submit_job())["seconds"]["total"]
         eviction_count = benchmark.count_evictions()
-        with throttle_process(benchmark.select_node("worker", trial)["pid"]):
-            throttled = benchmark.wait_for_job(benchmark.submit_job())["seconds"]["total"]
+        pid = benchmark.select_node("worker", trial)["pid"]
+        job_id = benchmark.submit_job()
+        benchmark.wait_for_epochs(job_id, arguments.throttle_after_epochs)
+        with throttle_process(pid):
+            throttled = benchmark.wait_for_job(job_id)["seconds"]["total"]
         results["clean_seconds"].append(clean)
         results["throttled_seconds"].append(throttled)
         results["ratio"].append(throttled / clean)
@@ -185,7 +189,7 @@ def measure_overload(benchmark: Benchmark, arguments: argparse.Namespace) -> dic
         benchmark.wait_for_epochs(job_id, 1)
         with contextlib.ExitStack() as cleanup:
             for _ in range(arguments.busy_processes):
-                # Each has its own session, as the nodes do, in case the scheduler groups by session.
+                # Each has its own session, as each node has: the scheduler may group by session.
                 command = [sys.executable, "-c", "while True: pass"]
                 process = cleanup.enter_context(subprocess.Popen(command, start_new_session=True))
                 cleanup.callback(process.kill)

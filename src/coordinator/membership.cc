@@ -149,7 +149,10 @@ void Membership::MeasureSilences(TimePoint now, Duration own_delay) {
   for (auto& [name, node] : nodes_) {
     if (!node.is_live) continue;
     node.last_heard = std::min(now, node.last_heard + own_delay);
-    node.recent_silence = node.recent_silence * kRetainedPercentPerTick / 100;
+    // Evidence of overload ages only while the node is on time.
+    if (now - node.last_heard <= 3 * GetHeartbeatInterval()) {
+      node.recent_silence = node.recent_silence * kRetainedPercentPerTick / 100;
+    }
     if (node.identity.role != NodeRole::kWorker) continue;
     ended_silences.push_back(node.recent_silence);
     ongoing_silences.push_back(now - node.last_heard);

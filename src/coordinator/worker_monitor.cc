@@ -13,12 +13,23 @@ using namespace std::chrono_literals;
 constexpr Duration kFirstExclusion = 10s;  // It doubles with each repetition.
 constexpr Duration kMaxExclusion = 5min;
 constexpr double kSpeedWindowSeconds = 0.35;
+constexpr double kUsageDecay = 0.4;  // Per window.
+constexpr double kMinBusyFraction = 0.005;
+// A slow worker matters only if the others wait for it: it is saturated, or far busier than they.
+constexpr double kSaturatedFraction = 0.5;
+constexpr double kBottleneckBusyRatio = 2;
 constexpr double kSlowSpeedRatio = 0.4;
 constexpr int kSlowWindowCount = 2;
 
 bool IsEqual(const proto::job::ReplicaStatus& left, const proto::job::ReplicaStatus& right) {
   return left.segment() == right.segment() && left.has_ratings() == right.has_ratings() &&
          left.has_rows() == right.has_rows();
+}
+
+double ComputeMedian(std::vector<double> values) {
+  const auto middle = values.begin() + std::ssize(values) / 2;
+  std::ranges::nth_element(values, middle);
+  return *middle;
 }
 
 WorkerMonitor::Node DescribeNode(const NodeRecord& record) {
@@ -54,12 +65,18 @@ void WorkerMonitor::MeasureSpeed(Observation& worker, uint32_t thread_count) {
   if (!worker.window_start) worker.window_start = worker.status;
   const double elapsed = worker.status.elapsed_seconds() - worker.window_start->elapsed_seconds();
   if (elapsed < kSpeedWindowSeconds) return;
-  const double task_seconds = worker.status.task_seconds() - worker.window_start->task_seconds();
-  const double cpu_seconds = worker.status.cpu_seconds() - worker.window_start->cpu_seconds();
-  const double busy_fraction = task_seconds / (elapsed * thread_count);
+  const Status& start = *worker.window_start;
+  Usage& usage = worker.usage;
+  usage = {.thread_seconds = kUsageDecay * usage.thread_seconds + elapsed * thread_count,
+           .task_seconds = kUsageDecay * usage.task_seconds + worker.status.task_seconds() -
+                           start.task_seconds(),
+           .cpu_seconds =
+               kUsageDecay * usage.cpu_seconds + worker.status.cpu_seconds() - start.cpu_seconds()};
+  worker.busy_fraction = usage.task_seconds / usage.thread_seconds;
   // A worker that hardly ran keeps its last speed.
-  if (busy_fraction > 0.02) worker.speed = thread_count * std::min(1.0, cpu_seconds / task_seconds);
-  worker.is_saturated = busy_fraction > 0.5;
+  if (worker.busy_fraction > kMinBusyFraction) {
+    worker.speed = thread_count * std::min(1.0, usage.cpu_seconds / usage.task_seconds);
+  }
   worker.is_speed_new = true;
   worker.window_start = worker.status;
 }
@@ -142,9 +159,11 @@ void WorkerMonitor::DetectBrokenLinks(const Placement& placement) {
 
 void WorkerMonitor::DetectStragglers(uint32_t replica_count) {
   std::vector<double> speeds;
+  std::vector<double> busy_fractions;
   for (const auto& [name, worker] : workers_) {
     if (worker.speed && !slow_incarnations_.contains(worker.incarnation)) {
       speeds.push_back(*worker.speed);
+      busy_fractions.push_back(worker.busy_fraction);
     }
   }
   // Retiring a worker must not reduce the number of replicas, or cascade on an overloaded host.
@@ -152,11 +171,14 @@ void WorkerMonitor::DetectStragglers(uint32_t replica_count) {
       slow_incarnations_.size() > speeds.size() / 10) {
     return;
   }
-  std::ranges::nth_element(speeds, speeds.begin() + speeds.size() / 2);
-  const double median = speeds[speeds.size() / 2];
+  const double median = ComputeMedian(std::move(speeds));
+  const double bottleneck_fraction =
+      std::clamp(kBottleneckBusyRatio * ComputeMedian(std::move(busy_fractions)),
+                 kBottleneckBusyRatio * kMinBusyFraction, kSaturatedFraction);
   for (auto& [name, worker] : workers_) {
     if (!std::exchange(worker.is_speed_new, false)) continue;
-    const bool is_slow = worker.is_saturated && worker.speed < kSlowSpeedRatio * median;
+    const bool is_slow =
+        worker.busy_fraction > bottleneck_fraction && worker.speed < kSlowSpeedRatio * median;
     worker.slow_window_count = is_slow ? worker.slow_window_count + 1 : 0;
     if (worker.slow_window_count >= kSlowWindowCount &&
         slow_incarnations_.insert(worker.incarnation).second) {

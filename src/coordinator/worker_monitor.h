@@ -44,14 +44,21 @@ class WorkerMonitor {
   void DetectStragglers(uint32_t replica_count);
 
  private:
+  // Sums over a worker's threads and measurement windows, in which older windows weigh less.
+  struct Usage {
+    double thread_seconds = 0;
+    double task_seconds = 0;
+    double cpu_seconds = 0;
+  };
   struct Observation {
     uint64_t incarnation = 0;
     Status status;
     std::map<uint32_t, TimePoint> stalled_since;  // By peer.
-    // Speed is the CPU time per second that the worker gets while all its threads are busy.
     std::optional<Status> window_start;
+    Usage usage;
+    // The CPU time per second that the worker gets while all its threads are busy.
     std::optional<double> speed;
-    bool is_saturated = false;
+    double busy_fraction = 0;
     bool is_speed_new = false;
     int slow_window_count = 0;
   };

@@ -1,0 +1,116 @@
+#include <gtest/gtest.h>
+
+#include "coordinator/worker_monitor.h"
+#include "unit/coordinator/storage_cluster.h"
+
+namespace dsgd {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kWorkerCount = 8;
+
+std::string GetWorkerName(size_t index) { return fmt::format("worker-{}", index); }
+
+class FailureDetectionTest : public testing::Test {
+ protected:
+  Membership& GetMembership() { return cluster_.leader->membership; }
+
+  size_t CountDeadNodes() {
+    return std::ranges::count_if(GetMembership().GetNodes(),
+                                 [](const auto& entry) { return !entry.second.is_live; });
+  }
+
+  void KillWorkers(size_t count) {
+    for (size_t index = 0; index < count; ++index) cluster_.processes.erase(GetWorkerName(index));
+  }
+
+  // Returns whether a node was declared dead.
+  bool PauseWorkers(size_t count, Duration duration) {
+    for (size_t index = 0; index < count; ++index) GetLoop(index).Pause();
+    bool has_evicted = false;
+    const auto record_evictions = [&] {
+      has_evicted |= CountDeadNodes() > 0;
+      return false;
+    };
+    cluster_.simulator.RunUntil(record_evictions, duration);
+    for (size_t index = 0; index < count; ++index) GetLoop(index).Resume();
+    cluster_.simulator.RunUntil(record_evictions, 400ms);
+    return has_evicted;
+  }
+
+  // Worker 0 needs `slowdown` times as long as the others for the same CPU time. Returns the number
+  // of workers that are retired.
+  size_t CountStragglers(double other_busy_fraction, double slowdown, double other_slowdown) {
+    WorkerMonitor monitor(cluster_.processes.at("meta-0").loop, GetMembership());
+    const std::vector<WorkerMonitor::Node> workers = monitor.ListHealthyWorkers();
+    for (int tick = 0; tick < 20; ++tick) {
+      for (const WorkerMonitor::Node& worker : workers) {
+        WorkerMonitor::Status status;
+        status.set_elapsed_seconds(0.2 * tick);
+        status.set_cpu_seconds(0.2 * tick * other_busy_fraction / other_slowdown);
+        status.set_task_seconds(status.cpu_seconds() *
+                                (worker.name() == "worker-0" ? slowdown : other_slowdown));
+        monitor.RecordStatus(GetMembership().GetNodes().at(worker.name()), status);
+      }
+      monitor.DetectStragglers(3);
+    }
+    return workers.size() - monitor.ListHealthyWorkers().size();
+  }
+
+  SimulatedProcess& GetLoop(size_t index) {
+    return cluster_.processes.at(GetWorkerName(index)).loop;
+  }
+
+  StorageCluster cluster_{kWorkerCount, kWorkerCount};
+};
+
+TEST_F(FailureDetectionTest, DeadWorkersAreNoEvidenceOfOverload) {
+  KillWorkers(kWorkerCount - 1);
+  cluster_.simulator.RunFor(1600ms);
+  EXPECT_EQ(CountDeadNodes(), kWorkerCount - 1);
+}
+
+TEST_F(FailureDetectionTest, TimeoutGrowsWhileManyWorkersAreLateAndShrinksAfterwards) {
+  const Duration initial_timeout = GetMembership().GetFailureTimeout();
+  EXPECT_FALSE(PauseWorkers(kWorkerCount, 1100ms));
+  EXPECT_FALSE(PauseWorkers(kWorkerCount, 3s));
+  EXPECT_FALSE(PauseWorkers(1, 3s));
+  cluster_.simulator.RunFor(20s);
+  EXPECT_EQ(GetMembership().GetFailureTimeout(), initial_timeout);
+}
+
+TEST_F(FailureDetectionTest, WrongSuspicionsAreNotRepeated) {
+  EXPECT_TRUE(PauseWorkers(kWorkerCount, 3s));
+  EXPECT_TRUE(cluster_.simulator.RunUntil([&] { return CountDeadNodes() == 0; }, 1s));
+  cluster_.simulator.RunFor(100ms);
+  EXPECT_FALSE(PauseWorkers(kWorkerCount, 3s));
+}
+
+TEST_F(FailureDetectionTest, TwoLateWorkersDoNotDelayDetection) {
+  const Duration initial_timeout = GetMembership().GetFailureTimeout();
+  EXPECT_FALSE(PauseWorkers(2, 700ms));
+  EXPECT_EQ(GetMembership().GetFailureTimeout(), initial_timeout);
+}
+
+TEST_F(FailureDetectionTest, LeaderSuspectsItselfOnlyAfterLosingMostWorkers) {
+  KillWorkers(kWorkerCount / 2);
+  cluster_.simulator.RunFor(10s);
+  EXPECT_FALSE(GetMembership().HasLostMostWorkers());
+  KillWorkers(kWorkerCount);
+  cluster_.simulator.RunFor(4s);
+  EXPECT_TRUE(GetMembership().HasLostMostWorkers());
+  cluster_.ElectLeader("meta-1");
+  cluster_.simulator.RunFor(10s);
+  EXPECT_FALSE(GetMembership().HasLostMostWorkers());
+}
+
+TEST_F(FailureDetectionTest, OnlyAWorkerThatOthersWaitForIsAStraggler) {
+  EXPECT_EQ(CountStragglers(0.2, /*slowdown=*/5, /*other_slowdown=*/1), 1);
+  EXPECT_EQ(CountStragglers(0.05, /*slowdown=*/5, /*other_slowdown=*/1), 1);
+  EXPECT_EQ(CountStragglers(0.5, /*slowdown=*/2, /*other_slowdown=*/1), 0);
+  EXPECT_EQ(CountStragglers(0.8, /*slowdown=*/12, /*other_slowdown=*/10), 0);
+}
+
+}  // namespace
+}  // namespace dsgd
