@@ -21,13 +21,14 @@ enum class Channel : uint8_t {
   kHeartbeatReply,
   kToCoordinator,
   kFromCoordinator,
-  kTraining,  // Item rows and replica progress.
-  kRepair,    // Ratings and snapshots for a new replica.
+  kTraining,  // Item rows and snapshots.
+  kProgress,  // The progress of replicas, which must not wait behind rows.
+  kRepair,    // Ratings for a new replica.
   kIngest,
   kBlobs,
   kSupervisor,  // Between the etcd supervisors of meta nodes.
 };
-inline constexpr size_t kChannelCount = 9;
+inline constexpr size_t kChannelCount = 10;
 
 struct Packet {
   std::string header;               // A serialized protobuf message.

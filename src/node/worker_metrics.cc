@@ -23,6 +23,8 @@ const char* GetChannelName(Channel channel) {
       return "from_coordinator";
     case Channel::kTraining:
       return "training";
+    case Channel::kProgress:
+      return "progress";
     case Channel::kRepair:
       return "repair";
     case Channel::kIngest:

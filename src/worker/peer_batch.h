@@ -1,14 +1,20 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <vector>
 
 #include "base/buffer.h"
 #include "engine/segment_engine.h"
+#include "net/network.h"
 #include "worker/job.pb.h"
 
 namespace dsgd {
+
+// The channels on which workers send PeerMessage.
+inline constexpr std::array kPeerChannels = {Channel::kIngest, Channel::kTraining,
+                                             Channel::kProgress, Channel::kRepair};
 
 // A message to another worker under construction.
 struct PeerBatch {
@@ -17,7 +23,7 @@ struct PeerBatch {
 };
 
 // By destination node. All replicas of a worker add to the same batches, so that a peer gets one
-// packet per poll.
+// packet per channel and poll.
 using PeerBatches = std::map<uint32_t, PeerBatch>;
 
 inline void WriteParcel(uint32_t pass, const Parcel& parcel, proto::job::ParcelHeader& header,

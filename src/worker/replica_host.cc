@@ -217,7 +217,13 @@ void ReplicaHost::Poll() {
   for (auto& [segment, slot] : slots_) {
     if (slot.replica) slot.replica->Poll(order_, has_lease, batches);
   }
-  for (auto& [node, batch] : batches) Send(node, Channel::kTraining, std::move(batch));
+  for (auto& [node, batch] : batches) {
+    // The lag rule makes each sub-epoch wait for progress, so it does not queue behind rows.
+    PeerBatch progress;
+    progress.message.mutable_progress()->Swap(batch.message.mutable_progress());
+    if (!progress.message.progress().empty()) Send(node, Channel::kProgress, std::move(progress));
+    if (!batch.attachments.empty()) Send(node, Channel::kTraining, std::move(batch));
+  }
 }
 
 void ReplicaHost::Send(uint32_t node, Channel channel, PeerBatch batch) {
@@ -231,7 +237,7 @@ void ReplicaHost::Send(uint32_t node, Channel channel, PeerBatch batch) {
 }
 
 void ReplicaHost::Disconnect(uint32_t node) {
-  for (const Channel channel : {Channel::kTraining, Channel::kRepair}) {
+  for (const Channel channel : kPeerChannels) {
     context_.network.Disconnect(placement_->nodes(node).address(), channel);
   }
 }

@@ -38,7 +38,7 @@ class ReplicaHost {
   void SetPass(PassOrder order);
   const std::optional<PassOrder>& GetPass() const { return order_; }
 
-  // Takes a message of this attempt from Channel::kTraining or Channel::kRepair. One from a newer
+  // Takes a message of this attempt from any channel but Channel::kIngest. One from a newer
   // generation waits until that generation is installed. Throws kCorruption.
   void Receive(PeerBatch batch);
 

@@ -16,7 +16,6 @@ using namespace std::chrono_literals;
 // A run that a new session's coordinator does not confirm within this time belongs to a job that
 // ended while this worker was unreachable.
 constexpr Duration kConfirmationTimeout = 10s;
-constexpr std::array kPeerChannels = {Channel::kIngest, Channel::kTraining, Channel::kRepair};
 
 }  // namespace
 

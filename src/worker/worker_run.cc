@@ -237,7 +237,7 @@ void WorkerRun::SendStatus() {
 
 void WorkerRun::AddStalledNodes(proto::job::WorkerStatus& status) const {
   std::set<Address> addresses;
-  for (const Channel channel : {Channel::kIngest, Channel::kTraining, Channel::kRepair}) {
+  for (const Channel channel : kPeerChannels) {
     for (Address& address : context_.network.ListStalledPeers(channel, kStallTimeout)) {
       addresses.insert(std::move(address));
     }
@@ -250,6 +250,7 @@ void WorkerRun::AddStalledNodes(proto::job::WorkerStatus& status) const {
 
 uint64_t WorkerRun::GetTrainingByteCount() const {
   return context_.network.GetSentByteCount(Channel::kTraining) +
+         context_.network.GetSentByteCount(Channel::kProgress) +
          context_.network.GetSentByteCount(Channel::kRepair);
 }
 
