@@ -33,7 +33,14 @@ NodeConfig Decode(const Json& value) {
     throw Error(ErrorCode::kInvalidArgument, "expected a JSON object with format_version {}",
                 kFormatVersion);
   }
-  NodeConfig config = value;
+  // Tuning fields may be left out. The identity, the token and allowed_roots have no safe default.
+  Json complete = value;
+  const Json defaults = NodeConfig();
+  for (const char* key :
+       {"dial_addresses", "encrypt_loopback", "thread_count", "memory_limit_bytes", "trace_file"}) {
+    complete.emplace(key, defaults[key]);
+  }
+  NodeConfig config = complete;
   // The round trip finds misspelled fields, and values that the conversion has changed.
   const Json encoded = Encode(config);
   for (const auto& [key, field] : value.items()) {

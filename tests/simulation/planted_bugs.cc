@@ -12,7 +12,7 @@ BugPlanter::BugPlanter(PlantedBug bug, SimulatedCluster& cluster, TraceChecker& 
 }
 
 void BugPlanter::ChangeDelivery(const Address& receiver, Channel channel, Packet& packet) {
-  if (channel == Channel::kTraining &&
+  if ((channel == Channel::kTraining || channel == Channel::kProgress) &&
       (bug_ == PlantedBug::kNoFencing || bug_ == PlantedBug::kNoLagRule)) {
     ChangePeerMessage(receiver, packet);
   } else if (channel == Channel::kToCoordinator && bug_ == PlantedBug::kNoDigestComparison) {

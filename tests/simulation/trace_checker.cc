@@ -6,6 +6,7 @@
 #include "base/proto.h"
 #include "engine/grid.h"
 #include "worker/link_payload.h"
+#include "worker/peer_batch.h"
 
 namespace dsgd {
 namespace {
@@ -16,7 +17,6 @@ using proto::run::RunState;
 constexpr Duration kLeaseDuration = 3s;
 // A worker notices the end of its lease at its next tick, and then finishes the running blocks.
 constexpr Duration kLeaseTolerance = 200ms + 2 * kMaxSlowTaskDelay;
-constexpr std::array kPeerChannels = {Channel::kIngest, Channel::kTraining, Channel::kRepair};
 
 bool IsPeerChannel(Channel channel) { return std::ranges::count(kPeerChannels, channel) > 0; }
 
@@ -233,7 +233,8 @@ void TraceChecker::ObserveDelivery(const Address& /*sender*/, const Address& rec
         std::make_shared<std::pair<Buffer, std::shared_ptr<char>>>(attachment, attachment_token_);
     attachment = Buffer(std::move(owner), attachment.mutable_data(), attachment.size());
   }
-  if (channel == Channel::kTraining) DeliverTraining(receiver, packet);
+  if (channel == Channel::kTraining || channel == Channel::kProgress)
+    DeliverTraining(receiver, packet);
 }
 
 void TraceChecker::DeliverTraining(const std::string& receiver, Packet& packet) {
