@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstring>
 
 #include "model/row.h"
 #include "model/simd_targets.h"
+#include "model/window_reader.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "model/kernel.cc"
@@ -17,52 +19,20 @@ namespace dsgd::HWY_NAMESPACE {
 namespace {
 
 constexpr size_t kCacheLineBytes = 64;
-constexpr size_t kPrefetchDistance = 2 * kWindowSize;  // In block entries.
 
-// Whether `entry` is a further rating of the item of the entry before it.
-HWY_INLINE bool ContinuesRun(const BlockEntry& entry) {
-  return entry.user_and_delta < BlockEntry::kJumpUser;
-}
+// The scalars of a window's user updates, by rating, so that the compiler can vectorize over them.
+struct UserSteps {
+  PartialSums dots[kWindowSize];
+  RowState old_states[kWindowSize];
+  float item_biases[kWindowSize];
+  float item_squared_norms[kWindowSize];
 
-HWY_INLINE void PrefetchRow(const std::byte* row, size_t row_bytes) {
-  DSGD_UNROLL for (size_t offset = 0; offset < row_bytes; offset += kCacheLineBytes) {
-    __builtin_prefetch(row + offset);
-  }
-}
-
-// Loads the rows of a sequence of entries into the cache, kPrefetchDistance entries before use.
-class RowPrefetcher {
- public:
-  HWY_INLINE RowPrefetcher(std::span<const BlockEntry> entries, const std::byte* user_rows,
-                           const std::byte* item_rows, size_t row_bytes, size_t item = 0)
-      : next_(entries.data()),
-        end_(next_ + entries.size()),
-        user_rows_(user_rows),
-        item_rows_(item_rows),
-        row_bytes_(row_bytes),
-        item_(item) {
-    for (size_t index = 0; index < kPrefetchDistance; ++index) Advance();
-  }
-
-  HWY_INLINE void Advance() {
-    if (next_ == end_) return;
-    const BlockEntry& entry = *next_++;
-    if (!ContinuesRun(entry)) {
-      const bool is_jump = entry.GetUser() == BlockEntry::kJumpUser;
-      item_ = is_jump ? entry.item : item_ + entry.GetItemDelta();
-      PrefetchRow(item_rows_ + item_ * row_bytes_, row_bytes_);
-      if (is_jump) return;
-    }
-    PrefetchRow(user_rows_ + entry.GetUser() * row_bytes_, row_bytes_);
-  }
-
- private:
-  const BlockEntry* next_;
-  const BlockEntry* end_;
-  const std::byte* user_rows_;
-  const std::byte* item_rows_;
-  size_t row_bytes_;
-  size_t item_;
+  float residuals[kWindowSize];
+  RowState new_states[kWindowSize];
+  float errors[kWindowSize];  // The residual times the rating's weight.
+  float squared_errors[kWindowSize];
+  float gains[kWindowSize];
+  float shares[kWindowSize];
 };
 
 // kPaddedRank is 0 if the rank is known only at run time.
@@ -73,62 +43,35 @@ class BlockTrainer {
       : parameters_(parameters), user_rows_(user_rows), item_rows_(item_rows) {}
 
   HWY_INLINE BlockLoss Train(std::span<const BlockEntry> block, Executor& executor) const {
-    const size_t row_bytes = GetLayout().row_bytes;
-    RowPrefetcher prefetcher(block, user_rows_, item_rows_, row_bytes);
     BlockLoss loss;
-    Window window;
-    Slot slots[kWindowSize + 1];
-    size_t item_index = 0;
-    size_t run_size = 0;  // The ratings of slots[0] in earlier windows, if its run continues.
-    while (!block.empty()) {
-      const size_t slot_count =
-          ReadWindow(block, run_size > 0, item_index, window, slots, prefetcher);
-      for (size_t slot = run_size > 0 ? 1 : 0; slot < slot_count; ++slot) {
-        LoadRow(slots[slot].row, slots[slot].item);
-      }
-      for (size_t slot = 0; slot < slot_count; ++slot) BeginBatch(slots[slot]);
-      TrainUsers(window, slots, prefetcher);
-      UpdateItems({slots, slot_count}, loss);
-      if (block.empty() || !ContinuesRun(block.front())) {
-        run_size = 0;
-        continue;
-      }
-      const Slot& last = slots[slot_count - 1];
-      run_size = (slot_count == 1 ? run_size : 0) + last.rating_count;
-      slots[0].row = last.row;
-      CopyRow(last.item, slots[0].item);
-      if (run_size >= kLongRunSize) [[unlikely]] {
-        const size_t rest_size = std::ranges::find_if_not(block, ContinuesRun) - block.begin();
-        BlockTrainer(*this).TrainLargeBatches(block.first(rest_size), slots[0], loss, executor);
-        block = block.subspan(rest_size);
-        prefetcher = {block, user_rows_, item_rows_, row_bytes, item_index};
-        run_size = 0;
+    Item items[kWindowSize];
+    for (WindowReader reader = OpenReader(block, kLongRunSize); reader.GetWindow().size > 0;
+         reader.Advance()) {
+      const Window& window = reader.GetWindow();
+      LoadItems(window, items);
+      TrainWindow(window, reader.GetWindow(WindowReader::kLookahead), items, loss);
+      if (!window.long_run.empty()) [[unlikely]] {
+        BlockTrainer(*this).TrainLargeBatches(window, items[0], loss, executor);
       }
     }
     return loss;
   }
 
   BlockLoss Evaluate(std::span<const BlockEntry> block) const {
-    const size_t row_bytes = GetLayout().row_bytes;
-    RowPrefetcher prefetcher(block, user_rows_, item_rows_, row_bytes);
     BlockLoss loss;
-    size_t item_index = 0;
-    for (const BlockEntry& entry : block) {
-      prefetcher.Advance();
-      if (entry.GetUser() == BlockEntry::kJumpUser) {
-        item_index = entry.item;
-        continue;
+    for (WindowReader reader = OpenReader(block, SIZE_MAX); reader.GetWindow().size > 0;
+         reader.Advance()) {
+      const Window& window = reader.GetWindow();
+      PrefetchWindow(reader.GetWindow(WindowReader::kLookahead));
+      for (size_t rating = 0; rating < window.size; ++rating) {
+        const std::byte* user = window.user_rows[rating];
+        const std::byte* item = window.item_rows[window.slots[rating]];
+        const float residual =
+            ComputeResidual(window.values[rating], SumLanes(MultiplyRows(user, item)),
+                            GetLayout().GetState(user).bias, GetLayout().GetState(item).bias);
+        loss.squared_error += residual * residual;
       }
-      item_index += entry.GetItemDelta();
-      Row user;
-      Row item;
-      LoadRow(user_rows_ + entry.GetUser() * row_bytes, user);
-      LoadRow(item_rows_ + item_index * row_bytes, item);
-      const float residual =
-          ComputeResidual(NormalizeValue(entry.value), ComputeDot(user.factors, item.factors),
-                          user.state, item.state);
-      loss.squared_error += residual * residual;
-      ++loss.rating_count;
+      loss.rating_count += window.size;
     }
     return loss;
   }
@@ -137,27 +80,18 @@ class BlockTrainer {
   static constexpr bool kIsPlays = kObjective == Objective::kPlays;
   using Factors = Lanes[(kPaddedRank == 0 ? kMaxRank : kPaddedRank) / kLaneCount];
 
-  struct Row {
+  // An item row in single precision.
+  struct Item {
     Factors factors;
     RowState state;
+    float squared_norm;
   };
 
-  // An item in single precision, and the sums over its ratings in the current mini-batch.
-  struct Slot {
-    Row item;
+  // Sums over an item's ratings in one mini-batch.
+  struct Sums {
     Factors gradient;
-    std::byte* row;
-    float squared_norm;
     float error;
     float squared_error;
-    uint32_t rating_count;
-  };
-
-  struct Window {
-    size_t size;
-    std::byte* user_rows[kWindowSize];
-    uint32_t slots[kWindowSize];
-    float values[kWindowSize];
   };
 
   HWY_INLINE RowLayout GetLayout() const {
@@ -169,40 +103,61 @@ class BlockTrainer {
   _Pragma("GCC unroll 8") for (size_t index = 0; index < GetLayout().padded_rank / kLaneCount; \
                                ++index)
 
-  HWY_INLINE void LoadRow(const std::byte* source, Row& row) const {
-    DSGD_FOR_EACH_VECTOR row.factors[index] = LoadFactors(source, index);
-    row.state = GetLayout().GetState(source);
+  HWY_INLINE void PrefetchRow(const std::byte* row) const {
+    const size_t row_bytes = GetLayout().row_bytes;
+    DSGD_UNROLL for (size_t offset = 0; offset < row_bytes; offset += kCacheLineBytes) {
+      __builtin_prefetch(row + offset);
+    }
   }
 
-  HWY_INLINE void CopyRow(const Row& source, Row& target) const {
-    DSGD_FOR_EACH_VECTOR target.factors[index] = source.factors[index];
-    target.state = source.state;
+  HWY_INLINE void PrefetchWindow(const Window& window) const {
+    for (size_t slot = 0; slot < window.slot_count; ++slot) PrefetchRow(window.item_rows[slot]);
+    for (size_t rating = 0; rating < window.size; ++rating) PrefetchRow(window.user_rows[rating]);
   }
 
-  // Even and odd vectors have separate sums, which halves the latency.
-  HWY_INLINE float ComputeDot(const Factors& left, const Factors& right) const {
+  HWY_INLINE WindowReader OpenReader(std::span<const BlockEntry> block,
+                                     size_t long_run_size) const {
+    WindowReader reader(block, user_rows_, item_rows_, GetLayout().row_bytes, long_run_size);
+    for (size_t distance = 0; distance < WindowReader::kLookahead; ++distance) {
+      PrefetchWindow(reader.GetWindow(distance));
+    }
+    return reader;
+  }
+
+  HWY_INLINE static Lanes GetVector(const Lanes* factors, size_t index) { return factors[index]; }
+  HWY_INLINE static Lanes GetVector(const std::byte* row, size_t index) {
+    return LoadFactors(row, index);
+  }
+
+  // Returns the lanes whose sum is the dot product. Even and odd vectors have separate sums, which
+  // halves the latency.
+  HWY_INLINE Lanes MultiplyRows(const auto* left, const auto* right) const {
     Lanes even = BroadcastLanes(0);
     Lanes odd = even;
     DSGD_FOR_EACH_VECTOR {
       if (index % 2 == 0) {
-        even = MultiplyAdd(left[index], right[index], even);
+        even = MultiplyAdd(GetVector(left, index), GetVector(right, index), even);
       } else {
-        odd = MultiplyAdd(left[index], right[index], odd);
+        odd = MultiplyAdd(GetVector(left, index), GetVector(right, index), odd);
       }
     }
-    return SumLanes(AddLanes(even, odd));
+    return AddLanes(even, odd);
+  }
+
+  HWY_INLINE float ComputeSquaredNorm(const Factors& factors) const {
+    return SumLanes(MultiplyRows(factors, factors));
   }
 
   HWY_INLINE float NormalizeValue(float value) const {
     return (value - parameters_.value_offset) * parameters_.value_multiplier;
   }
 
-  HWY_INLINE static float ComputeResidual(float value, float dot, const RowState& user,
-                                          const RowState& item) {
-    return (kIsPlays ? 1 : value - item.bias - user.bias) - dot;
+  HWY_INLINE float ComputeResidual(float value, float dot, float user_bias, float item_bias) const {
+    return (kIsPlays ? 1 : NormalizeValue(value) - item_bias - user_bias) - dot;
   }
 
   HWY_INLINE void UpdateBias(float error, float count, RowState& state) const {
+    if constexpr (kIsPlays) return;
     const float penalty = parameters_.bias_regularization * count *
                           (state.inverse_sqrt_count * state.inverse_sqrt_count);
     state.bias += (error - penalty * state.bias) / (state.bias_accumulator + count + penalty);
@@ -214,182 +169,200 @@ class BlockTrainer {
   HWY_INLINE Lanes StepFactors(const Lanes& factors, float gain, const Lanes& direction,
                                float share, float penalty_weight, const float* penalties,
                                size_t index) const {
-    const Lanes weight = BroadcastLanes(-penalty_weight);
     const Lanes penalty = LoadFloats(penalties + index * kLaneCount);
     if constexpr (kIsPlays) {
-      const Lanes negated_rate =
-          MultiplyAdd(weight, penalty, BroadcastLanes(-share * parameters_.regularization));
-      const Lanes change =
-          MultiplyAdd(negated_rate, factors, MultiplyLanes(BroadcastLanes(gain), direction));
-      return AddLanes(factors, DivideLanes(change, SubtractLanes(BroadcastLanes(1), negated_rate)));
+      return DivideLanes(MultiplyAdd(BroadcastLanes(gain), direction, factors),
+                         MultiplyAdd(BroadcastLanes(penalty_weight), penalty,
+                                     BroadcastLanes(1 + share * parameters_.regularization)));
     }
-    const Lanes negated_rate = MaxLanes(MultiplyLanes(weight, penalty), BroadcastLanes(-1));
+    const Lanes negated_rate =
+        MaxLanes(MultiplyLanes(BroadcastLanes(-penalty_weight), penalty), BroadcastLanes(-1));
     return MultiplyAdd(BroadcastLanes(gain), direction,
                        MultiplyAdd(negated_rate, factors, factors));
   }
 
-  // Moves the next ratings from `block` to `window`, and returns the number of their items. It has
-  // no branch on the end of a run, which the CPU could not predict.
-  HWY_INLINE size_t ReadWindow(std::span<const BlockEntry>& block, bool continues_run,
-                               size_t& item_index, Window& window, Slot* slots,
-                               RowPrefetcher& prefetcher) const {
-    const size_t row_bytes = GetLayout().row_bytes;
-    uint32_t slot_count = continues_run ? 1 : 0;
-    bool starts_run = !continues_run;
-    size_t size = 0;
-    for (; size < kWindowSize && !block.empty(); block = block.subspan(1)) {
-      const BlockEntry& entry = block.front();
-      if (entry.GetUser() == BlockEntry::kJumpUser) [[unlikely]] {
-        item_index = entry.item;
-        starts_run = true;
-        prefetcher.Advance();
-        continue;
-      }
-      item_index += entry.GetItemDelta();
-      slots[slot_count].row = item_rows_ + item_index * row_bytes;
-      slot_count += static_cast<uint32_t>(starts_run) | static_cast<uint32_t>(!ContinuesRun(entry));
-      starts_run = false;
-      window.user_rows[size] = user_rows_ + entry.GetUser() * row_bytes;
-      window.slots[size] = slot_count - 1;
-      window.values[size++] = entry.value;
-    }
-    window.size = size;
-    return slot_count;
+  HWY_INLINE void ClearSums(Sums& sums) const {
+    DSGD_FOR_EACH_VECTOR sums.gradient[index] = BroadcastLanes(0);
+    sums.error = 0;
+    sums.squared_error = 0;
   }
 
-  HWY_INLINE void BeginBatch(Slot& slot) const {
-    DSGD_FOR_EACH_VECTOR slot.gradient[index] = BroadcastLanes(0);
-    slot.squared_norm = ComputeDot(slot.item.factors, slot.item.factors);
-    slot.error = 0;
-    slot.squared_error = 0;
-    slot.rating_count = 0;
+  HWY_INLINE void LoadItems(const Window& window, Item* items) const {
+    for (size_t slot = window.continues_run ? 1 : 0; slot < window.slot_count; ++slot) {
+      Item& item = items[slot];
+      const std::byte* const row = window.item_rows[slot];
+      DSGD_FOR_EACH_VECTOR item.factors[index] = LoadFactors(row, index);
+      item.state = GetLayout().GetState(row);
+      item.squared_norm = ComputeSquaredNorm(item.factors);
+    }
   }
 
-  // Updates the window's users and adds to the sums of its slots. The iterations of each loop are
-  // short and independent, so the CPU overlaps their latencies.
-  HWY_INLINE void TrainUsers(const Window& window, Slot* slots, RowPrefetcher& prefetcher) const {
-    float errors[kWindowSize];
-    float gains[kWindowSize];
-    float shares[kWindowSize];
-    for (size_t rating = 0; rating < window.size; ++rating) {
-      Row user;
-      LoadRow(window.user_rows[rating], user);
-      const Row& item = slots[window.slots[rating]].item;
-      errors[rating] =
-          ComputeResidual(NormalizeValue(window.values[rating]),
-                          ComputeDot(user.factors, item.factors), user.state, item.state);
+  HWY_INLINE void PlanUserStep(const Window& window, size_t rating, UserSteps& steps) const {
+    // The compiler does not vectorize the assignment of a whole struct.
+    const RowState& old_state = steps.old_states[rating];
+    RowState& state = steps.new_states[rating];
+    state.bias = old_state.bias;
+    state.inverse_sqrt_count = old_state.inverse_sqrt_count;
+    state.bias_accumulator = old_state.bias_accumulator;
+    const float residual = steps.residuals[rating];
+    const float error = kIsPlays ? NormalizeValue(window.values[rating]) * residual : residual;
+    state.factor_accumulator =
+        old_state.factor_accumulator + error * error * steps.item_squared_norms[rating];
+    UpdateBias(error, 1, state);
+    const float step = parameters_.learning_rate / std::sqrt(state.factor_accumulator);
+    steps.errors[rating] = error;
+    steps.squared_errors[rating] = error * residual;
+    steps.gains[rating] = step * error;
+    steps.shares[rating] = step * state.inverse_sqrt_count;
+  }
+
+  // Also prefetches the item rows of `ahead`: a burst of prefetches would stall the core.
+  HWY_INLINE void PlanUserSteps(const Window& window, const Window& ahead, const Item* items,
+                                UserSteps& steps) const {
+    for (size_t rating = 0; rating < kWindowSize; ++rating) {
+      if (rating < ahead.slot_count) PrefetchRow(ahead.item_rows[rating]);
+      // A short window repeats its last rating, so that no lane is undefined.
+      const size_t source = std::min<size_t>(rating, window.size - 1);
+      const std::byte* const row = window.user_rows[source];
+      const Item& item = items[window.slots[source]];
+      StorePartialSums(MultiplyRows(row, item.factors), steps.dots[rating]);
+      steps.old_states[rating] = GetLayout().GetState(row);
+      steps.item_biases[rating] = item.state.bias;
+      steps.item_squared_norms[rating] = item.squared_norm;
     }
-    for (size_t rating = 0; rating < window.size; ++rating) {
-      Slot& slot = slots[window.slots[rating]];
-      RowState& state = GetLayout().GetState(window.user_rows[rating]);
-      const float residual = errors[rating];
-      const float error = kIsPlays ? NormalizeValue(window.values[rating]) * residual : residual;
-      slot.error += error;
-      slot.squared_error += error * residual;
-      ++slot.rating_count;
-      state.factor_accumulator += error * error * slot.squared_norm;
-      const float step = parameters_.learning_rate / std::sqrt(state.factor_accumulator);
-      errors[rating] = error;
-      gains[rating] = step * error;
-      shares[rating] = step * state.inverse_sqrt_count;
-      if constexpr (!kIsPlays) UpdateBias(error, 1, state);
+    for (size_t rating = 0; rating < kWindowSize; ++rating) {
+      steps.residuals[rating] =
+          ComputeResidual(window.values[rating], FinishSum(steps.dots[rating]),
+                          steps.old_states[rating].bias, steps.item_biases[rating]);
+      PlanUserStep(window, rating, steps);
     }
-    for (size_t rating = 0; rating < window.size; ++rating) {
-      prefetcher.Advance();
-      Slot& slot = slots[window.slots[rating]];
+  }
+
+  // Updates the users of ratings [first, end), which is not empty, and adds to the sums of their
+  // common `item`. Also prefetches the user rows of `ahead` in that range.
+  HWY_INLINE void UpdateUsers(const Window& window, const Window& ahead, size_t first, size_t end,
+                              const Factors& item, UserSteps& steps, Sums& sums) const {
+    size_t rating = first;
+    do {
+      PrefetchRow(ahead.user_rows[rating]);
       std::byte* const row = window.user_rows[rating];
-      const float error = errors[rating];
-      const float gain = gains[rating];
-      const float share = shares[rating];
+      RowState& state = GetLayout().GetState(row);
+      // NOLINTNEXTLINE(bugprone-suspicious-memory-comparison): equal bits give the same step.
+      if (std::memcmp(&state, &steps.old_states[rating], sizeof(state)) != 0) [[unlikely]] {
+        steps.old_states[rating] = state;  // The user has an earlier rating in this window.
+        PlanUserStep(window, rating, steps);
+      }
+      state = steps.new_states[rating];
+      const float error = steps.errors[rating];
+      const float gain = steps.gains[rating];
+      const float share = steps.shares[rating];
+      sums.error += error;
+      sums.squared_error += steps.squared_errors[rating];
       DSGD_FOR_EACH_VECTOR {
         const Lanes factors = LoadFactors(row, index);
-        slot.gradient[index] = MultiplyAdd(BroadcastLanes(error), factors, slot.gradient[index]);
-        StoreFactors(StepFactors(factors, gain, slot.item.factors[index], share, share,
+        sums.gradient[index] = MultiplyAdd(BroadcastLanes(error), factors, sums.gradient[index]);
+        StoreFactors(StepFactors(factors, gain, item[index], share, share,
                                  parameters_.user_penalties, index),
                      row, index);
       }
-    }
+    } while (++rating < end);
   }
 
-  // Updates each item and writes a rounded copy to its row.
-  HWY_INLINE void UpdateItems(std::span<Slot> slots, BlockLoss& loss) const {
-    float steps[kWindowSize];
-    for (Slot& slot : slots) {
-      slot.item.state.factor_accumulator += ComputeDot(slot.gradient, slot.gradient);
+  // Updates `factors` and `state`, and writes a rounded copy to `row`.
+  HWY_INLINE void UpdateItem(const Sums& sums, size_t rating_count, Factors& factors,
+                             RowState& state, std::byte* row, BlockLoss& loss) const {
+    const auto count = static_cast<float>(static_cast<int>(rating_count));
+    state.factor_accumulator += ComputeSquaredNorm(sums.gradient);
+    UpdateBias(sums.error, count, state);
+    const float step = parameters_.learning_rate / std::sqrt(state.factor_accumulator);
+    const float share = step * (count * state.inverse_sqrt_count);
+    const float penalty_weight = kIsPlays ? share * state.inverse_sqrt_count : share;
+    DSGD_FOR_EACH_VECTOR {
+      factors[index] = StepFactors(factors[index], step, sums.gradient[index], share,
+                                   penalty_weight, parameters_.item_penalties, index);
+      StoreFactors(factors[index], row, index);
     }
-    for (size_t item = 0; item < slots.size(); ++item) {
-      Slot& slot = slots[item];
-      steps[item] = parameters_.learning_rate / std::sqrt(slot.item.state.factor_accumulator);
-      if constexpr (!kIsPlays) {
-        UpdateBias(slot.error, static_cast<float>(slot.rating_count), slot.item.state);
-      }
-      loss.rating_count += slot.rating_count;
-      loss.squared_error += slot.squared_error;
-    }
-    for (size_t item = 0; item < slots.size(); ++item) {
-      Slot& slot = slots[item];
-      std::byte* const row = slot.row;
-      const float step = steps[item];
-      const float inverse_sqrt_count = slot.item.state.inverse_sqrt_count;
-      const float share = step * (static_cast<float>(slot.rating_count) * inverse_sqrt_count);
-      DSGD_FOR_EACH_VECTOR {
-        slot.item.factors[index] = StepFactors(slot.item.factors[index], step, slot.gradient[index],
-                                               share, kIsPlays ? share * inverse_sqrt_count : share,
-                                               parameters_.item_penalties, index);
-        StoreFactors(slot.item.factors[index], row, index);
-      }
-      GetLayout().GetState(row) = slot.item.state;
-    }
+    GetLayout().GetState(row) = state;
+    loss.rating_count += rating_count;
+    loss.squared_error += sums.squared_error;
   }
 
-  // Trains the users of `chunk`, which all rate `item`, and leaves the sums in `slot`.
-  HWY_NOINLINE void TrainChunk(std::span<const BlockEntry> chunk, const Row& item,
-                               Slot& slot) const {
+  // Leaves the last item in items[0], since its run may continue. With AVX-512 and a common rank,
+  // `factors` and `sums` stay in registers.
+  HWY_INLINE void TrainWindow(const Window& window, const Window& ahead, Item* items,
+                              BlockLoss& loss) const {
+    UserSteps steps;
+    PlanUserSteps(window, ahead, items, steps);
+    Factors factors;
+    RowState state;
+    size_t first = 0;
+    size_t slot = 0;
+    do {
+      DSGD_FOR_EACH_VECTOR factors[index] = items[slot].factors[index];
+      Sums sums;
+      ClearSums(sums);
+      const size_t end = window.run_ends[slot];
+      UpdateUsers(window, ahead, first, end, factors, steps, sums);
+      state = items[slot].state;
+      UpdateItem(sums, end - first, factors, state, window.item_rows[slot], loss);
+      first = end;
+    } while (++slot < window.slot_count);
+    DSGD_FOR_EACH_VECTOR items[0].factors[index] = factors[index];
+    items[0].state = state;
+    items[0].squared_norm = ComputeSquaredNorm(factors);
+  }
+
+  // Updates the users of `chunk`, which all rate `item`.
+  HWY_NOINLINE void TrainChunk(std::span<const BlockEntry> chunk, const Item& item,
+                               Sums& result) const {
     const BlockTrainer trainer = *this;
-    RowPrefetcher prefetcher(chunk, user_rows_, item_rows_, GetLayout().row_bytes);
-    CopyRow(item, slot.item);
-    BeginBatch(slot);
-    Window window{};
-    while (!chunk.empty()) {
-      window.size = std::min(chunk.size(), kWindowSize);
-      for (size_t rating = 0; rating < window.size; ++rating) {
-        window.user_rows[rating] = user_rows_ + chunk[rating].GetUser() * GetLayout().row_bytes;
-        window.values[rating] = chunk[rating].value;
-      }
-      trainer.TrainUsers(window, &slot, prefetcher);
-      chunk = chunk.subspan(window.size);
+    Sums sums;
+    ClearSums(sums);
+    for (WindowReader reader = OpenReader(chunk, SIZE_MAX); reader.GetWindow().size > 0;
+         reader.Advance()) {
+      const Window& window = reader.GetWindow();
+      const Window& ahead = reader.GetWindow(WindowReader::kLookahead);
+      UserSteps steps;
+      trainer.PlanUserSteps(window, ahead, &item, steps);
+      trainer.UpdateUsers(window, ahead, 0, window.size, item.factors, steps, sums);
     }
+    DSGD_FOR_EACH_VECTOR result.gradient[index] = sums.gradient[index];
+    result.error = sums.error;
+    result.squared_error = sums.squared_error;
   }
 
-  HWY_NOINLINE void TrainLargeBatches(std::span<const BlockEntry> run, Slot& slot, BlockLoss& loss,
+  // Trains window.long_run, whose ratings are all of `item`.
+  HWY_NOINLINE void TrainLargeBatches(const Window& window, Item& item, BlockLoss& loss,
                                       Executor& executor) const {
     // Below this number of chunks, waking threads takes longer than the work that they take over.
     constexpr size_t kMinParallelChunks = 8;
-    Buffer storage = Buffer::Allocate(kLargeBatchSize / kChunkSize * sizeof(Slot));
-    auto* sums = reinterpret_cast<Slot*>(storage.mutable_data());
-    while (!run.empty()) {
+    Buffer storage = Buffer::Allocate(kLargeBatchSize / kChunkSize * sizeof(Sums));
+    auto* chunk_sums = reinterpret_cast<Sums*>(storage.mutable_data());
+    std::byte* const row = window.item_rows[window.slot_count - 1];
+    for (std::span<const BlockEntry> run = window.long_run; !run.empty();) {
       const auto batch = run.first(std::min(run.size(), kLargeBatchSize));
       run = run.subspan(batch.size());
       const size_t chunk_count = (batch.size() + kChunkSize - 1) / kChunkSize;
       const auto train_chunk = [&](size_t chunk) {
         const auto rest = batch.subspan(chunk * kChunkSize);
-        TrainChunk(rest.first(std::min(rest.size(), kChunkSize)), slot.item, sums[chunk]);
+        TrainChunk(rest.first(std::min(rest.size(), kChunkSize)), item, chunk_sums[chunk]);
       };
       if (chunk_count >= kMinParallelChunks) {
         RunParallelFor(executor, chunk_count, train_chunk);
       } else {
         for (size_t chunk = 0; chunk < chunk_count; ++chunk) train_chunk(chunk);
       }
-      BeginBatch(slot);
-      for (const Slot& sum : std::span(sums, chunk_count)) {
+      Sums sums;
+      ClearSums(sums);
+      for (const Sums& addend : std::span(chunk_sums, chunk_count)) {
         DSGD_FOR_EACH_VECTOR {
-          slot.gradient[index] = AddLanes(slot.gradient[index], sum.gradient[index]);
+          sums.gradient[index] = AddLanes(sums.gradient[index], addend.gradient[index]);
         }
-        slot.error += sum.error;
-        slot.squared_error += sum.squared_error;
-        slot.rating_count += sum.rating_count;
+        sums.error += addend.error;
+        sums.squared_error += addend.squared_error;
       }
-      UpdateItems({&slot, 1}, loss);
+      UpdateItem(sums, batch.size(), item.factors, item.state, row, loss);
+      item.squared_norm = ComputeSquaredNorm(item.factors);
     }
   }
 

@@ -9,8 +9,10 @@
 
 #include <hwy/highway.h>
 
+#include <algorithm>
 #include <cmath>
 #include <cstddef>
+#include <type_traits>
 
 #include "model/row.h"
 
@@ -106,25 +108,42 @@ HWY_INLINE Lanes MultiplyAdd(const Lanes& left, const Lanes& right, const Lanes&
 #endif
 }
 
+// A sum of lanes adds the upper half to the lower half until one lane is left. The last two levels
+// are separate, so that a loop over many sums can run them as whole vectors.
+using PartialSums = float[4];
+
 template <typename Tag>
-HWY_INLINE float SumPart(Tag /*tag*/, hn::Vec<Tag> vector) {
+HWY_INLINE void StoreHalvedPart(Tag tag, hn::Vec<Tag> vector, float* target) {
 #if HWY_TARGET != HWY_SCALAR
-  if constexpr (hn::MaxLanes(Tag()) > 1) {
+  if constexpr (hn::MaxLanes(Tag()) > std::extent_v<PartialSums>) {
     const hn::Half<Tag> half;
-    return SumPart(half, hn::Add(hn::LowerHalf(half, vector), hn::UpperHalf(half, vector)));
+    return StoreHalvedPart(half, hn::Add(hn::LowerHalf(half, vector), hn::UpperHalf(half, vector)),
+                           target);
   }
 #endif
-  return hn::GetLane(vector);
+  hn::StoreU(vector, tag, target);
 }
 
-// Adds the upper half of the lanes to the lower half until one lane is left.
-HWY_INLINE float SumLanes(Lanes lanes) {
-  DSGD_UNROLL for (size_t width = kPartCount / 2; width > 0; width /= 2) {
+HWY_INLINE void StorePartialSums(Lanes lanes, PartialSums& sums) {
+  constexpr size_t kKeptParts = std::max<size_t>(std::extent_v<PartialSums> / kPartLanes, 1);
+  DSGD_UNROLL for (size_t width = kPartCount / 2; width >= kKeptParts; width /= 2) {
     DSGD_UNROLL for (size_t part = 0; part < width; ++part) {
       lanes.parts[part] = hn::Add(lanes.parts[part], lanes.parts[part + width]);
     }
   }
-  return SumPart(FloatTag(), lanes.parts[0]);
+  DSGD_UNROLL for (size_t part = 0; part < kKeptParts; ++part) {
+    StoreHalvedPart(FloatTag(), lanes.parts[part], sums + part);
+  }
+}
+
+HWY_INLINE float FinishSum(const PartialSums& sums) {
+  return (sums[0] + sums[2]) + (sums[1] + sums[3]);
+}
+
+HWY_INLINE float SumLanes(const Lanes& lanes) {
+  PartialSums sums;
+  StorePartialSums(lanes, sums);
+  return FinishSum(sums);
 }
 
 }  // namespace dsgd::HWY_NAMESPACE

@@ -173,9 +173,8 @@ class BlockTrainer {
                      const float* penalties, Factors& factors) const {
     for (size_t k = 0; k < factors.size(); ++k) {
       if (is_plays_) {
-        const float rate =
-            std::fma(penalty_weight, penalties[k], share * parameters_.regularization);
-        factors[k] += std::fma(-rate, factors[k], gain * direction[k]) / (1 + rate);
+        factors[k] = std::fma(gain, direction[k], factors[k]) /
+                     std::fma(penalty_weight, penalties[k], 1 + share * parameters_.regularization);
       } else {
         const float rate = std::min(penalty_weight * penalties[k], 1.0F);
         factors[k] = std::fma(gain, direction[k], std::fma(-rate, factors[k], factors[k]));
