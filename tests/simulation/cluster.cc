@@ -112,7 +112,8 @@ void SimulatedCluster::RunElectionTick() {
   simulator.Schedule(now + kElectionTickInterval, [this] { RunElectionTick(); });
   if (leader_name_.empty()) return now >= election_at_ ? ElectLeader() : void();
   Process* process = FindProcess(leader_name_);
-  if (process == nullptr || !process->leader) return EndTerm({});
+  if (process == nullptr || !process->leader || process->leader->store.HasResigned())
+    return EndTerm({});
   if (HasQuorum(leader_name_)) {
     lease_ends_at_ = now + kLeaderLease;
   } else if (!process->loop.IsPaused() || now > lease_ends_at_) {

@@ -137,7 +137,9 @@ bool FaultInjector::Inject(FaultKind kind, const std::string& worker) {
       break;
     case FaultKind::kControlPlanePartition:
       AddWorkerFailures(cluster_.worker_names, ends_at);
-      Partition(cluster_.worker_names, cluster_.meta_names, ends_at);
+      Partition(cluster_.worker_names,
+                simulator_.DrawBool(0.5) ? Names{cluster_.GetLeaderName()} : cluster_.meta_names,
+                ends_at);
       break;
     case FaultKind::kRowBitFlip:
       ++due_row_flip_count_;

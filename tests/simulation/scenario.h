@@ -52,7 +52,7 @@ enum class FaultKind : uint8_t {
   // These three exceed two failures.
   kThreeNeighbourCrash,
   kPowerCut,
-  kControlPlanePartition,  // No worker reaches a meta node.
+  kControlPlanePartition,  // No worker reaches the leader, or any meta node.
   kRowBitFlip,
 };
 inline constexpr std::array kFaultNames = {"leader crash",

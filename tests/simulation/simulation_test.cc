@@ -59,6 +59,59 @@ std::function<void(Scenario&)> ReplaceFaults(const std::vector<FaultPlan>& fault
   };
 }
 
+// The faults that have exposed a bug (journal/simulation.md). Any change to the product changes the
+// trace of a seed, so each case runs several seeds, from one that failed without the fix.
+struct RegressionCase {
+  const char* name;
+  uint64_t first_seed;
+  std::function<void(Scenario&)> change_scenario;
+};
+
+void PrintTo(const RegressionCase& regression, std::ostream* stream) { *stream << regression.name; }
+
+class Regressions : public testing::TestWithParam<RegressionCase> {};
+
+TEST_P(Regressions, KeepEveryPromise) {
+  for (uint64_t seed = GetParam().first_seed; seed < GetParam().first_seed + 400; ++seed) {
+    ASSERT_THAT(
+        RunSimulation({.seed = seed, .change_scenario = GetParam().change_scenario}).violations,
+        testing::IsEmpty())
+        << "seed " << seed;
+  }
+}
+
+void CrashOnSmallGrid(Scenario& scenario) {
+  ReplaceFaults({{FaultKind::kCrash, Trigger::kMidPass}, {FaultKind::kCrash, Trigger::kBarrier}})(
+      scenario);
+  for (JobPlan& job : scenario.jobs) job.request.options.grid_size = 2;
+}
+
+void CrashInPassesWithoutSubEpochs(Scenario& scenario) {
+  ReplaceFaults({{FaultKind::kCrash, Trigger::kBarrier}, {FaultKind::kDrain, Trigger::kBarrier}})(
+      scenario);
+  for (JobPlan& job : scenario.jobs) {
+    job.request.options.objective = Objective::kPlays;
+    job.request.options.epochs = 1;
+  }
+}
+
+void CorruptOnlyCopy(Scenario& scenario) {
+  ReplaceFaults({{FaultKind::kDiskBitFlip, Trigger::kCommit}})(scenario);
+  scenario.worker_count = 1;
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Simulation, Regressions,
+    testing::Values(RegressionCase{"WorkersLeaveAStaleLeader", 0,
+                                   ReplaceFaults({{FaultKind::kStaleLeader, Trigger::kMidPass}})},
+                    RegressionCase{"WorkersAreReleasedAfterTheCommit", 0,
+                                   ReplaceFaults({{FaultKind::kStaleLeader, Trigger::kCommit}})},
+                    RegressionCase{"ASmallGridGetsThreeReplicas", 0, CrashOnSmallGrid},
+                    RegressionCase{"APassWithoutSubEpochsRepeatsNone", 0,
+                                   CrashInPassesWithoutSubEpochs},
+                    RegressionCase{"ALostShardIsSavedAgain", 0, CorruptOnlyCopy}),
+    testing::PrintToStringParamName());
+
 struct PlantedCase {
   const char* name;
   PlantedBug bug;

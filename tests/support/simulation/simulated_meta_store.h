@@ -69,6 +69,9 @@ class SimulatedMetaStore : public MetaStore {
     });
   }
 
+  void Resign() override { has_resigned_ = true; }
+  bool HasResigned() const { return has_resigned_; }
+
   // Models a leader without a quorum: no later operation of this term completes.
   void CutOff() { is_cut_off_ = true; }
 
@@ -93,6 +96,7 @@ class SimulatedMetaStore : public MetaStore {
   EventLoop& loop_;
   const uint64_t term_;
   bool is_cut_off_ = false;
+  bool has_resigned_ = false;
   TimePoint applied_at_;
   TimePoint replied_at_;
   CallbackScope scope_;
