@@ -38,3 +38,24 @@ Two guesses were wrong:
 
 With 8 threads, the commit phase for 490 MB took 0.27-0.32 s including fsync, against 0.29-0.31 s for `dd` in
 alternating runs, and 0.35-0.42 s with the scalar conversion.
+
+## Queries on a cluster
+
+A query first downloaded whole shards, of which 87% is user rows, and cached 128 MiB of them between its
+user lookup and its item scan. Now a holder verifies the shard and sends one side, filtered by id.
+
+| 806,451 users, 119,904 items, 8 local workers, 8 threads, shared machine | Seconds (3 runs) | Client memory | Client CPU |
+|---|---|---|---|
+| `recommend --user`, whole shards | 0.37-0.41 | 193 MB | 0.85 s |
+| `recommend --user`, filtered rows | 0.28-0.32 | 50 MB | 0.39 s |
+
+The second row includes the linker change below. Holders still read and hash each shard twice per query,
+so a query costs time in proportion to the model. Scoring on the holders would save the item traffic but
+not that read, and was not built.
+
+## Process start
+
+`dsgd --version` took 117 ms, of which symbol lookup through 166 shared libraries is 85% of the
+instructions. Linking with `--as-needed` moves Abseil's libraries to the end of the search and gives 90 ms
+(medians of 15 alternating runs). Listing libstdc++ first gained nothing more. The rest is mostly the cloud
+SDKs that conda-forge's libarrow links; avoiding them needs a second executable or a custom Arrow build.

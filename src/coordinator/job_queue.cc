@@ -167,7 +167,13 @@ Json JobQueue::DescribeUnfinished(const Job& job) const {
 void JobQueue::StartNextJob() {
   if (queue_.empty() || queue_.front().is_started) return;
   Job& job = queue_.front();
-  if (auto& warm_start = job.request.warm_start) {
+  auto& warm_start = job.request.warm_start;
+  // A model's first job starts cold, so that the same request serves every night.
+  if (warm_start && warm_start->model == job.request.model && !warm_start->version &&
+      versions_.FindNewest(job.request.model) == nullptr) {
+    warm_start.reset();
+  }
+  if (warm_start) {
     try {
       warm_start->version = versions_.GetVersion(warm_start->model, warm_start->version).number;
     } catch (const Error& error) {

@@ -65,7 +65,10 @@ def test_the_quality_gate_keeps_a_worse_model_out(shared_cluster):
 
 
 def test_a_warm_start_may_retire_its_own_source(shared_cluster):
-    cold = train(shared_cluster, "warm")
+    status = train(shared_cluster, "warm", "--warm-start", "other", expected_exit_code=1)
+    assert "model other has no committed version" in status["error"]
+    cold = train(shared_cluster, "warm", "--warm-start", "warm")
+    assert "warm_start" not in cold
     warm = train(shared_cluster, "warm", "--warm-start", "warm", "--keep-versions", 1)
     assert warm["warm_start"] == {"model": "warm", "version": 1}
     assert warm["history"][0]["training_loss"] < cold["history"][0]["training_loss"]

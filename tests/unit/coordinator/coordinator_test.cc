@@ -112,7 +112,7 @@ TEST_F(CoordinatorTest, TheDeadlineAppliesInTheQueueAndAcrossLeaders) {
 TEST_F(CoordinatorTest, AWarmStartIsResolvedOnlyWhenTheJobStarts) {
   const std::string first = Submit(MakeRequest("first"));
   JobRequest request = MakeRequest("second");
-  request.warm_start = {.model = "m"};
+  request.warm_start = {.model = "m", .version = 1};
   const std::string second = Submit(request);
   EXPECT_EQ(Call(&Coordinator::GetJob, second)["state"], "queued");
   Call(&Coordinator::CancelJob, first);
