@@ -16,6 +16,7 @@ using PaddedMatrix = google::protobuf::RepeatedField<float>;
 // The ridge keeps Gramians invertible when there are fewer rows than dimensions.
 constexpr double kRelativeRidge = 1e-4;
 constexpr double kMinRidge = 1e-3;
+constexpr float kHeavyInverseSqrtCount = 1.0F / 32;
 
 // Returns the averaged Gramian with its ridge. The previous one is diag(previous_spectrum).
 Matrix ReadGramian(size_t rank, std::span<const int64_t> triangle,
@@ -75,8 +76,14 @@ std::span<float> AllocateFloats(size_t count, Buffer& storage) {
 
 }  // namespace
 
-std::vector<int64_t> SumGramian(const RowLayout& layout, const Buffer& rows,
-                                double mean_sqrt_count) {
+size_t GetGramianStride(uint64_t row_count) {
+  constexpr uint64_t kMinSampleRows = 1 << 17;
+  constexpr uint64_t kMaxStride = 16;
+  return std::clamp<uint64_t>(row_count / kMinSampleRows, 1, kMaxStride);
+}
+
+std::vector<int64_t> SumGramian(const RowLayout& layout, const Buffer& rows, double mean_sqrt_count,
+                                size_t stride) {
   constexpr size_t kTileRows = 256;  // Summed in single precision, and then in double precision.
   const size_t width = layout.padded_rank;
   const size_t row_count = rows.size() / layout.row_bytes;
@@ -85,15 +92,18 @@ std::vector<int64_t> SumGramian(const RowLayout& layout, const Buffer& rows,
   const std::span<float> tile = AllocateFloats(kTileRows * width, tile_storage);
   const std::span<float> product = AllocateFloats(width * width, product_storage);
   std::vector<double> sums(layout.rank * (layout.rank + 1) / 2);
-  for (size_t first = 0; first < row_count; first += kTileRows) {
-    const size_t count = std::min(kTileRows, row_count - first);
-    const std::byte* tile_rows = rows.data() + first * layout.row_bytes;
-    UnpackFactors(layout, tile_rows, count, tile.data());
-    for (size_t row = 0; mean_sqrt_count > 0 && row < count; ++row) {
-      const RowState& state = layout.GetState(tile_rows + row * layout.row_bytes);
-      const auto scale =
-          static_cast<float>(1 / std::sqrt(state.inverse_sqrt_count * mean_sqrt_count));
-      for (float& factor : tile.subspan(row * width, width)) factor *= scale;
+  for (size_t index = 0; index < row_count;) {
+    size_t count = 0;
+    for (; index < row_count && count < kTileRows; ++index) {
+      const std::byte* row = rows.data() + index * layout.row_bytes;
+      const float inverse_sqrt_count = layout.GetState(row).inverse_sqrt_count;
+      const bool is_heavy = inverse_sqrt_count <= kHeavyInverseSqrtCount;
+      if (!is_heavy && index % stride != 0) continue;
+      const double inverse_weight =
+          (mean_sqrt_count > 0 ? inverse_sqrt_count * mean_sqrt_count : 1) /
+          static_cast<double>(is_heavy ? 1 : stride);
+      UnpackFactors(layout, row, 1, &tile[count++ * width],
+                    static_cast<float>(1 / std::sqrt(inverse_weight)));
     }
     MultiplyMatrices({.row_count = width,
                       .inner_count = count,

@@ -12,10 +12,14 @@
 
 namespace dsgd {
 
+// Returns the `stride` of SumGramian for a side with `row_count` rows in all stripes together.
+size_t GetGramianStride(uint64_t row_count);
+
 // Returns the lower triangle of the sum of row^T row, in fixed point. With a positive
-// `mean_sqrt_count`, each row has the weight sqrt(its rating count) / mean_sqrt_count.
-std::vector<int64_t> SumGramian(const RowLayout& layout, const Buffer& rows,
-                                double mean_sqrt_count);
+// `mean_sqrt_count`, each row has the weight sqrt(its rating count) / mean_sqrt_count. Rows with
+// fewer than 1,024 ratings are sampled: every stride-th one counts `stride` times.
+std::vector<int64_t> SumGramian(const RowLayout& layout, const Buffer& rows, double mean_sqrt_count,
+                                size_t stride = 1);
 
 // Multiplies each row's factors by `transform`, which is padded_rank x padded_rank.
 void TransformRows(const RowLayout& layout, std::span<const float> transform, Buffer& rows);

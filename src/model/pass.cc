@@ -121,8 +121,10 @@ class ScheduledPass final : public Pass {
   void AddGramians(const StripeRows& rows, schema::Statistics& result) const {
     const auto users =
         SumGramian(layout_, rows.users,
-                   IsPlays() ? summary_.mean_sqrt_user_ratings : GetSideImbalance(summary_));
-    const auto items = SumGramian(layout_, rows.items, IsPlays() ? 0 : 1);
+                   IsPlays() ? summary_.mean_sqrt_user_ratings : GetSideImbalance(summary_),
+                   GetGramianStride(summary_.user_count));
+    const auto items =
+        SumGramian(layout_, rows.items, IsPlays() ? 0 : 1, GetGramianStride(summary_.item_count));
     result.mutable_user_gramian()->Assign(users.begin(), users.end());
     result.mutable_item_gramian()->Assign(items.begin(), items.end());
   }

@@ -14,10 +14,11 @@ HWY_BEFORE_NAMESPACE();
 namespace dsgd::HWY_NAMESPACE {
 namespace {
 
-void UnpackFactorsOnTarget(RowLayout layout, const std::byte* rows, size_t count, float* factors) {
+void UnpackFactorsOnTarget(RowLayout layout, const std::byte* rows, size_t count, float* factors,
+                           float scale) {
   for (; count > 0; --count, rows += layout.row_bytes) {
     for (size_t index = 0; index < layout.padded_rank / kLaneCount; ++index) {
-      StoreFloats(LoadFactors(rows, index), factors);
+      StoreFloats(MultiplyLanes(LoadFactors(rows, index), BroadcastLanes(scale)), factors);
       factors += kLaneCount;
     }
   }
@@ -103,8 +104,9 @@ HWY_EXPORT(PackFactorsOnTarget);
 HWY_EXPORT(CountDivergedRowsOnTarget);
 HWY_EXPORT(MultiplyMatricesOnTarget);
 
-void UnpackFactors(const RowLayout& layout, const std::byte* rows, size_t count, float* factors) {
-  HWY_DYNAMIC_DISPATCH(UnpackFactorsOnTarget)(layout, rows, count, factors);
+void UnpackFactors(const RowLayout& layout, const std::byte* rows, size_t count, float* factors,
+                   float scale) {
+  HWY_DYNAMIC_DISPATCH(UnpackFactorsOnTarget)(layout, rows, count, factors, scale);
 }
 
 void PackFactors(const RowLayout& layout, const float* factors, size_t count, std::byte* rows) {

@@ -9,7 +9,8 @@
 namespace dsgd {
 
 // Convert between `count` rows and a float matrix with layout.padded_rank columns.
-void UnpackFactors(const RowLayout& layout, const std::byte* rows, size_t count, float* factors);
+void UnpackFactors(const RowLayout& layout, const std::byte* rows, size_t count, float* factors,
+                   float scale = 1);
 void PackFactors(const RowLayout& layout, const float* factors, size_t count, std::byte* rows);
 
 // Returns the number of rows with a value that is not finite, or so large that training cannot
