@@ -133,6 +133,8 @@ void JobRun::State::RecordStatus(const NodeRecord& node, proto::job::WorkerStatu
     attempt_.finished_steps = status.finished_steps();
     attempt_.progressed_at = context_.loop.GetTime();
   }
+  // A worker that has dropped the run no longer holds the pass that it reported.
+  if (node.identity.name == attempt_.newest_worker) attempt_.newest_worker_pass.reset();
   if (status.has_pass() && status.pass() >= attempt_.newest_worker_pass) {
     if (!attempt_.pass || status.pass() > attempt_.pass->index) ScheduleAdvance();
     attempt_.newest_worker_pass = status.pass();

@@ -170,7 +170,7 @@ void WorkerRun::SetPass(const Buffer& encoded_spec, bool is_checkpoint) {
   PassOrder order{PassSpec::Decode(encoded_spec), encoded_spec, is_checkpoint};
   if (host_) {
     host_->SetPass(std::move(order));
-  } else {
+  } else if (!order_ || order.spec.index > order_->spec.index) {
     order_ = std::move(order);
   }
 }

@@ -109,6 +109,7 @@ INSTANTIATE_TEST_SUITE_P(
                     RegressionCase{"ASmallGridGetsThreeReplicas", 37, CrashOnSmallGrid},
                     RegressionCase{"APassWithoutSubEpochsRepeatsNone", 53,
                                    CrashInPassesWithoutSubEpochs},
+                    RegressionCase{"ASpareKeepsItsNewestPass", 1345},
                     RegressionCase{"ALostShardIsSavedAgain", 0, CorruptOnlyCopy}),
     testing::PrintToStringParamName());
 

@@ -77,7 +77,13 @@ void TraceChecker::InstallGeneration(const std::string& name, const RunOrder& ru
       if (!previous || GetOwner(*previous, segment) == node ||
           GetOwner(*placement, segment) != node)
         continue;
-      CheckPromotion(runs_[run], segment, replica);
+      // A promotion that a later generation has revoked is fenced, and cannot repeat anything.
+      const Placement& newest =
+          std::prev(history_.placements.upper_bound({run, UINT64_MAX}))->second;
+      const Member* newest_member = FindMember(newest, segment, *node);
+      const bool is_revoked =
+          !newest_member || newest_member->since_generation() != replica.since_generation;
+      CheckPromotion(runs_[run], segment, replica, is_revoked);
       if (!is_consecutive) continue;
       worker.known_repeated_steps =
           std::max(worker.known_repeated_steps,
@@ -96,8 +102,10 @@ uint32_t TraceChecker::Run::CountLead(const Position& leader, const Position& fo
   return lead;
 }
 
-void TraceChecker::CheckPromotion(Run& run, uint32_t segment, const Replica& replica) {
+void TraceChecker::CheckPromotion(Run& run, uint32_t segment, const Replica& replica,
+                                  bool is_revoked) {
   const uint32_t repeated_steps = run.CountLead(run.owner_positions[segment], replica.position);
+  if (is_revoked && repeated_steps > 1) return;
   record_.CountPath(repeated_steps > 0 ? "promotion that repeats a sub-epoch" : "promotion");
   record_.Require(repeated_steps <= 1, "P4: the new owner of segment {} repeats {} sub-epochs",
                   segment, repeated_steps);

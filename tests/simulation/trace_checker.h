@@ -76,7 +76,7 @@ class TraceChecker {
   Worker& GetWorker(const std::string& name, const RunOrder& run);
   std::optional<uint32_t> FindNode(const Placement& placement, const std::string& name) const;
   void InstallGeneration(const std::string& name, const RunOrder& run, uint64_t generation);
-  void CheckPromotion(Run& run, uint32_t segment, const Replica& replica);
+  void CheckPromotion(Run& run, uint32_t segment, const Replica& replica, bool is_revoked);
   void CheckLag(const std::string& name, const ProgressEvent& event, const Placement& placement);
   void ObserveCommand(const Packet& packet);
   void ObserveReport(const std::string& sender, const Packet& packet);
