@@ -18,8 +18,8 @@ from pathlib import Path
 from pyspark.ml.recommendation import ALS
 from pyspark.sql import DataFrame, SparkSession, functions
 
-# The best settings of the search in journal/spark-comparison.md.
-DEFAULT_REGULARIZATION = {"ratings": 0.05, "plays": 1.0}
+# The best settings for 20M generated ratings (journal/spark-comparison.md).
+DEFAULT_REGULARIZATION = {"ratings": 0.05, "plays": 0.3}
 WARM_UP_ROW_COUNT = 50_000
 
 
@@ -82,7 +82,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--iterations", type=int, required=True)
     parser.add_argument("--threads", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--regularization", type=float, help="regParam")
-    parser.add_argument("--alpha", type=float, default=10)
+    parser.add_argument("--alpha", type=float, default=5)
     parser.add_argument("--blocks", type=int, help="default: one per thread")
     parser.add_argument("--memory", default="40g")
     # Off because Java's vectorized BLAS was faster on the small calls of rank 128; try it at higher
