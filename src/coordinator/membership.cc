@@ -25,7 +25,7 @@ constexpr Duration kMaxUnprovenFailureTimeout = 1300ms;
 constexpr Duration kMaxFailureTimeout = 6s;
 constexpr int kSilenceMargin = 4;
 constexpr int kRetainedPercentPerTick = 99;  // A half-life of 3.5 s.
-constexpr Duration kIsolationDelay = 2s;     // Beyond the failure timeout.
+constexpr Duration kIsolationDelay = 2s;     // After the sessions have ended.
 // A term is settled once it is kMinSettleTime old and no session has started for kQuietTime.
 constexpr Duration kMinSettleTime = 600ms;
 constexpr Duration kQuietTime = 300ms;
@@ -82,13 +82,13 @@ void Membership::SetHandler(Topic topic, Handler handler) { handlers_[topic] = s
 bool Membership::IsSettled() const { return last_tick_ >= settles_at_; }
 
 bool Membership::HasLostMostWorkers() const {
-  const TimePoint heard_before = loop_.GetTime() - GetFailureTimeout() - kIsolationDelay;
+  const TimePoint ended_before = loop_.GetTime() - kIsolationDelay;
   size_t worker_count = 0;
   size_t lost_count = 0;
   for (const auto& [name, node] : nodes_) {
     if (node.identity.role != NodeRole::kWorker || node.is_draining) continue;
     ++worker_count;
-    lost_count += !node.is_live && node.last_heard < heard_before ? 1 : 0;
+    lost_count += !node.is_live && node.session_ended_at < ended_before ? 1 : 0;
   }
   return 2 * lost_count > worker_count && lost_count >= std::min<size_t>(worker_count, 3);
 }
@@ -255,6 +255,7 @@ void Membership::EndSession(const Address& address) {
   if (!session.is_live) return;
   NodeRecord& node = nodes_.at(session.identity.name);
   node.is_live = false;
+  node.session_ended_at = loop_.GetTime();
   NotifyHandlers(node);
 }
 

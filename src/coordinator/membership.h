@@ -24,6 +24,7 @@ struct NodeRecord {
   std::string fault;           // As reported by CoordinatorLink::SetFault.
   std::string joining_reason;  // Why a meta node's etcd member does not vote; empty if it does.
   TimePoint last_heard;
+  TimePoint session_ended_at;
   Duration recent_silence{};  // The longest silence that has ended, decaying with its age.
 };
 
