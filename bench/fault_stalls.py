@@ -111,17 +111,18 @@ def take_longest_stall(directory: Path, start_time: float) -> float:
     return float(max(end - start for start, end in pairs if end > start_time))
 
 
-def measure_stall(benchmark: Benchmark, node: Any, number: signal.Signals | None) -> float:
+def measure_stall(benchmark: Benchmark, nodes: list[Any], number: signal.Signals) -> float:
     cluster = benchmark.cluster
     job_id = benchmark.submit_job()
     benchmark.wait_for_epochs(job_id, 2)
-    process = psutil.Process(node["pid"])
+    processes = [psutil.Process(node["pid"]) for node in nodes]
+    etcd_members = [child for process in processes for child in process.children()]
     start_time = time.time()
-    for victim in [process, *process.children()] if number else []:
+    for victim in etcd_members + processes:
         victim.send_signal(number)
     benchmark.wait_for_job(job_id)
     stall = take_longest_stall(cluster.directory, start_time)
-    if number:
+    for node in nodes:
         options = ("--directory", cluster.directory, node["name"])
         run_json(cluster.dsgd, "cluster", "restart-node", *options)
     return stall
@@ -129,16 +130,19 @@ def measure_stall(benchmark: Benchmark, node: Any, number: signal.Signals | None
 
 def measure_stalls(benchmark: Benchmark, arguments: argparse.Namespace) -> dict[str, list[float]]:
     faults = {
-        "no_fault": ("worker", None),
-        "killed_worker": ("worker", signal.SIGKILL),
-        "killed_leader": ("leader", signal.SIGKILL),
-        "paused_worker": ("worker", signal.SIGSTOP),
-        "paused_leader": ("leader", signal.SIGSTOP),
+        "no_fault": ([], signal.SIGKILL),
+        "killed_worker": (["worker"], signal.SIGKILL),
+        "killed_leader": (["leader"], signal.SIGKILL),
+        "paused_worker": (["worker"], signal.SIGSTOP),
+        "paused_leader": (["leader"], signal.SIGSTOP),
+        "two_killed_workers": (["worker", "worker"], signal.SIGKILL),
+        "killed_leader_and_worker": (["leader", "worker"], signal.SIGKILL),
     }
     stalls = defaultdict(list)
-    for trial, (name, (role, number)) in itertools.product(range(arguments.trials), faults.items()):
-        node = benchmark.select_node(role, trial)
-        stalls[f"{name}_seconds"].append(measure_stall(benchmark, node, number))
+    for trial, name in itertools.product(range(arguments.trials), faults):
+        roles, number = faults[name]
+        nodes = [benchmark.select_node(role, trial + index) for index, role in enumerate(roles)]
+        stalls[f"{name}_seconds"].append(measure_stall(benchmark, nodes, number))
     return stalls
 
 
@@ -210,6 +214,7 @@ def main() -> None:
         "overload": measure_overload,
     }[arguments.measurement]
     if arguments.measurement == "overload":
+        os.environ["DSGD_CLUSTER_TIMEOUT"] = "300"
         os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-2:])
     with tempfile.TemporaryDirectory() as parent:
         directory = Path(parent) / "cluster"

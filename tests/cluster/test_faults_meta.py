@@ -59,7 +59,7 @@ def test_two_meta_nodes_die_right_after_an_acknowledgement(start_scenario):
 def test_worker_and_leader_die_as_the_job_changes_state(start_scenario, state):
     scenario = start_scenario()
     leader = scenario.cluster.get_leader()
-    job_id = scenario.submit(describe_job(5, rating_count=3_000_000))
+    job_id = scenario.submit_behind_another_job(describe_job(5, rating_count=3_000_000))
     seen = scenario.wait_for_status(job_id, lambda status: status["state"] in (state, "committed"))
     scenario.cluster.kill(leader, "worker-0", wipe=True)
     assert seen["version"] in (None, scenario.check_promises(job_id)["version"])

@@ -86,7 +86,7 @@ def test_repair_restores_the_tolerance_of_two_failures(start_scenario):
 
 def test_workers_die_during_ingest(start_scenario):
     scenario = start_scenario()
-    job_id = scenario.submit(describe_job(2, rating_count=6_000_000))
+    job_id = scenario.submit_behind_another_job(describe_job(2, rating_count=6_000_000))
     scenario.wait_for_status(job_id, lambda status: status["state"] != "queued")
     scenario.cluster.kill("worker-0", "worker-1", wipe=True)
     assert scenario.check_promises(job_id)["attempt"] > 1

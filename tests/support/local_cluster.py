@@ -191,7 +191,8 @@ class LocalCluster:
 
     def kill(self, *names, wipe=False):
         """Kills the nodes at once, with their etcd members, and with `wipe` deletes their data."""
-        processes = self._signal(names, signal.SIGKILL)
+        groups = self._signal(names, signal.SIGKILL)
+        processes = _list_group_members(groups)
         wait_until(lambda: all(map(has_exited, processes)), f"{names} to exit", interval=0.005)
         for name in names if wipe else ():
             shutil.rmtree(self.get_data_directory(name))
@@ -204,10 +205,12 @@ class LocalCluster:
         self._signal(names, signal.SIGCONT)
 
     def _signal(self, names, number):
-        nodes = [process for name in names if (process := self.get_process(name))]
-        processes = nodes + [child for node in nodes for child in node.children()]
-        _send_signal(processes, number)
-        return processes
+        """Returns the process groups. Each node leads one, which includes its etcd member."""
+        groups = [process.pid for name in names if (process := self.get_process(name))]
+        for group in groups:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(group, number)
+        return groups
 
     def partition(self, side, other_side=None, one_way=False):
         """Cuts the nodes of `side` off from `other_side`, by default from all other nodes.
@@ -246,6 +249,15 @@ class LocalCluster:
                     target["etcd_client_port"] = int(proxy_address.split(":")[1])
             self.update_config(source, dial_addresses=dial_addresses, meta_nodes=meta_nodes)
         self._is_routed = True
+
+
+def _list_group_members(groups):
+    members = []
+    for pid in psutil.pids():
+        with contextlib.suppress(ProcessLookupError, psutil.NoSuchProcess):
+            if os.getpgid(pid) in groups:
+                members.append(psutil.Process(pid))
+    return members
 
 
 def _send_signal(processes, number):
