@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "base/error.h"
+#include "base/hash_avx2.h"
 
 namespace dsgd {
 namespace {
@@ -16,10 +17,16 @@ bool ParseHexWord(std::string_view text, uint64_t& word) {
 }  // namespace
 
 uint64_t HashBytes(const void* data, size_t size, uint64_t seed) {
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("avx2")) return HashBytesWithAvx2(data, size, seed);
+#endif
   return XXH3_64bits_withSeed(data, size, seed);
 }
 
 Digest Digest::Compute(std::string_view bytes) {
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("avx2")) return ComputeDigestWithAvx2(bytes);
+#endif
   const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
   return {hash.high64, hash.low64};
 }

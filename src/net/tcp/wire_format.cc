@@ -7,7 +7,6 @@
 
 #include "base/error.h"
 #include "base/hash.h"
-#include "net/tcp/chunk_hash.h"
 
 namespace dsgd {
 namespace {
@@ -108,7 +107,7 @@ void FrameChecksum::Extend(size_t index, std::span<const std::byte> piece, size_
   }
   while (piece_offset_ < end_offset) {
     const size_t size = std::min(kChunkBytes, piece.size() - piece_offset_);
-    value_ = HashCounter(value_, HashChunk(piece.data() + piece_offset_, size));
+    value_ = HashCounter(value_, HashBytes(piece.data() + piece_offset_, size));
     piece_offset_ += size;
   }
 }

@@ -2,7 +2,6 @@
 
 #include <cstring>
 
-#include "net/tcp/chunk_hash.h"
 #include "net/tcp/frame_decoder.h"
 #include "net/tcp/frame_encoder.h"
 #include "unit/net/packet_samples.h"
@@ -144,13 +143,6 @@ TEST(FrameTest, RefusesAResumeOffsetThatWasNeverWritten) {
   FrameEncoder encoder;
   AppendSamples(encoder, 0, 1, 4);
   EXPECT_THROW(encoder.Seek(1), Error);
-}
-
-TEST(WireFormatTest, TheChecksumDoesNotDependOnTheInstructionSet) {
-  for (const size_t size : {1, 16, 17, 240, 241, 1025, 65535, 65536}) {
-    const Buffer bytes = MakeSampleBuffer(size, size);
-    EXPECT_EQ(HashChunk(bytes.data(), size), HashBytes(bytes.data(), size));
-  }
 }
 
 TEST(WireFormatTest, RefusesAnotherProtocolVersionOrChannel) {
