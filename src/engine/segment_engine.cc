@@ -84,6 +84,7 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
     for (uint32_t index = 0; index < stripe_count_; ++index) {
       if (queue_.SetStepLimit(index, limits[index])) ++limit_version_;
     }
+    if (IsProgressDue()) has_update_ = true;
     SubmitTasksAndUnlock(lock);
   }
 
@@ -93,6 +94,11 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
     segment_.AddParcel(std::move(parcel));
     queue_.SetCompleteStepCount(segment_.GetCompleteStepCount());
     SubmitTasksAndUnlock(lock);
+  }
+
+  bool HasUpdate() {
+    const std::lock_guard lock(mutex_);
+    return has_update_;
   }
 
   EngineUpdate TakeUpdate() {
@@ -147,6 +153,7 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
   EngineUpdate TakeUpdateLocked() {
     has_update_ = false;
     is_notified_ = false;
+    unreported_block_count_ = 0;
     EngineUpdate update = std::exchange(update_, {.error = update_.error});
     update.finished_steps.resize(stripe_count_);
     for (uint32_t index = 0; index < stripe_count_; ++index) {
@@ -164,6 +171,13 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
 
   bool IsSnapshotDue() const { return snapshot_callback_ && running_count_ == 0; }
   bool IsNotificationDue() const { return has_update_ && !is_notified_; }
+
+  // Other replicas may be waiting for the unreported blocks, so an idle engine holds none back.
+  bool IsProgressDue() const {
+    const uint32_t batch_size = engine_options_.blocks_per_update;
+    if (batch_size == 0 || unreported_block_count_ == 0) return false;
+    return unreported_block_count_ >= batch_size || queue_.GetReadyCount() == 0;
+  }
 
   // Accounts for the tasks that the available work needs, and returns their number.
   size_t ReserveTasks() {
@@ -228,16 +242,15 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
   void PublishBatch(Batch& batch, StripePhase phase, uint32_t finished_steps) {
     counters_.busy_time += batch.counters.busy_time;
     counters_.rating_count += batch.counters.rating_count;
-    const bool has_advanced = finished_steps != queue_.GetFinishedSteps(batch.index);
-    if ((has_advanced && engine_options_.notifies_each_step) || !batch.parcels.empty()) {
-      has_update_ = true;
-    }
+    unreported_block_count_ += finished_steps - queue_.GetFinishedSteps(batch.index);
+    if (!batch.parcels.empty()) has_update_ = true;
     std::ranges::move(batch.parcels, std::back_inserter(update_.parcels));
     if (phase == StripePhase::kFinished && --unfinished_count_ == 0) {
       update_.report = segment_.TakeReport();
       has_update_ = true;
     }
     queue_.Release(batch.index, phase, finished_steps);
+    if (IsProgressDue()) has_update_ = true;
   }
 
   // Returns the work that it did, in bytes.
@@ -323,9 +336,10 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
 
   alignas(64) SpinningMutex mutex_;  // Guards all fields below.
   StripeQueue queue_;
-  size_t task_count_ = 0;          // Tasks that are queued in the executor or running.
-  size_t running_count_ = 0;       // Tasks inside RunUnlocked.
-  uint32_t unfinished_count_ = 0;  // Stripes that have not finished the current pass.
+  size_t task_count_ = 0;                // Tasks that are queued in the executor or running.
+  size_t running_count_ = 0;             // Tasks inside RunUnlocked.
+  uint32_t unfinished_count_ = 0;        // Stripes that have not finished the current pass.
+  uint32_t unreported_block_count_ = 0;  // Finished since the previous TakeUpdate.
   PassStatus pass_status_ = PassStatus::kCreated;
   bool is_taking_snapshot_ = false;
   bool is_destroyed_ = false;
@@ -351,6 +365,8 @@ void SegmentEngine::SetStepLimits(const std::vector<uint32_t>& limits) {
 }
 
 void SegmentEngine::AddParcel(Parcel parcel) { state_->AddParcel(std::move(parcel)); }
+
+bool SegmentEngine::HasUpdate() const { return state_->HasUpdate(); }
 
 EngineUpdate SegmentEngine::TakeUpdate() { return state_->TakeUpdate(); }
 

@@ -66,8 +66,9 @@ using PassFactory = std::function<decltype(Pass::Create)>;
 struct EngineOptions {
   // Measures EngineCounters::busy_time, which stays 0 without a clock.
   const EventLoop* clock = nullptr;
-  // If false, `on_update` is called only for parcels, a report or an error.
-  bool notifies_each_step = true;
+  // Finished blocks alone are an update once there are this many, or no further block is ready.
+  // With 0, only parcels, a report and an error are updates.
+  uint32_t blocks_per_update = 1;
   PassFactory create_pass = Pass::Create;
 };
 
@@ -99,6 +100,8 @@ class SegmentEngine {
   // kCorruption if the routes contain no such parcel or its size is wrong.
   void AddParcel(Parcel parcel);
 
+  // Returns whether there has been an update since the previous TakeUpdate.
+  bool HasUpdate() const;
   EngineUpdate TakeUpdate();
 
   EngineCounters GetCounters() const;

@@ -94,7 +94,7 @@ class BlockingEngine {
       : grid_size_(segment->grid.size),
         uses_barriers_(options.scheduling == Scheduling::kBarrier),
         engine_(options, segment, executor, [updates = updates_] { updates->Set(); },
-                {.notifies_each_step = uses_barriers_}) {}
+                {.blocks_per_update = uses_barriers_ ? 1U : 0U}) {}
 
   // Returns the merged statistics of all stripes.
   std::string RunPass(const PassSpec& pass) {

@@ -5,6 +5,16 @@
 #include "base/hash.h"
 
 namespace dsgd {
+namespace {
+
+// Each update costs packets and thread wake-ups on every replica of the segment. The lag rule needs
+// it only a sub-epoch later (journal/cluster-epoch.md).
+uint32_t GetBlocksPerUpdate(const SegmentData& data) {
+  constexpr size_t kUpdatesPerStep = 4;
+  return std::max<size_t>(1, data.stripes.size() / kUpdatesPerStep);
+}
+
+}  // namespace
 
 Replica::Replica(const ReplicaContext& context, std::shared_ptr<const SegmentData> data,
                  std::shared_ptr<const Placement> placement)
@@ -12,7 +22,8 @@ Replica::Replica(const ReplicaContext& context, std::shared_ptr<const SegmentDat
       data_(std::move(data)),
       engine_(std::make_shared<SegmentEngine>(
           context.options, data_, context.executor,
-          [&loop = context.loop, poll = context.request_poll] { loop.Post(poll); })),
+          [&loop = context.loop, poll = context.request_poll] { loop.Post(poll); },
+          EngineOptions{.blocks_per_update = GetBlocksPerUpdate(*data_)})),
       outbox_(*data_, context.local_node),
       finished_steps_(data_->stripes.size()),
       ledger_(data_->stripes.size()) {
@@ -68,7 +79,7 @@ void Replica::ResendReports() {
 }
 
 void Replica::Poll(const std::optional<PassOrder>& order, bool has_lease, PeerBatches& batches) {
-  if (!is_engine_busy_ && pass_) ApplyUpdate(engine_->TakeUpdate());
+  if (!is_engine_busy_ && engine_->HasUpdate()) ApplyUpdate(engine_->TakeUpdate());
   if (!is_engine_busy_ && order) FollowOrder(*order);
   if (!is_engine_busy_ && !snapshot_requests_.empty()) TakeSnapshot();
   UpdateStepLimits(has_lease);
