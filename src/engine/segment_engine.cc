@@ -310,7 +310,7 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
       } else {
         const uint32_t index = queue_.Claim(preferred);
         work_bytes += AdvanceStripe(lock, index);
-        if (grid_.segment_count == 1) preferred = index;
+        preferred = queue_.GetPreferredSuccessor(index);
       }
     }
     const bool notifies = !is_destroyed_ && IsNotificationDue();

@@ -41,6 +41,11 @@ uint32_t StripeQueue::GetStepBound(uint32_t index) const {
   return std::min<uint32_t>(slots_[index].step_limit, GetInputStepCount(index));
 }
 
+uint32_t StripeQueue::GetPreferredSuccessor(uint32_t index) const {
+  if (grid_.segment_count == 1) return index;
+  return index + 1 < slots_.size() ? index + 1 : kNoStripe;
+}
+
 uint32_t StripeQueue::Claim(uint32_t preferred) {
   if (ready_count_ == 0) return kNoStripe;
   const bool is_preferred_ready = preferred != kNoStripe && keys_[preferred] != kNotReady;
@@ -81,8 +86,9 @@ uint32_t StripeQueue::ComputeRank(uint32_t index) const {
   // A single segment runs the lower triangle of the grid stripe by stripe and then the upper one,
   // so user rows are loaded into a cache twice per pass.
   if (grid_.segment_count == 1) return step > index ? 1 : 0;
-  // In a ring the oldest sub-epoch delays other nodes, and the last stripe produces their input.
-  return 2 * step + (index + 1 == slots_.size() ? 0 : 1);
+  // In a ring the lag rule keeps a thread from staying on a stripe, so the item rows stay in the
+  // cache instead: the column that entered the segment first runs first.
+  return step + slots_.size() - index;
 }
 
 void StripeQueue::UpdateKey(uint32_t index) {

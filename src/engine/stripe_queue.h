@@ -33,6 +33,9 @@ class StripeQueue {
   // The stripe may run the blocks of the sub-epochs below the result.
   uint32_t GetStepBound(uint32_t index) const;
 
+  // Returns the stripe whose next block reuses the most rows of a block of `index`, or kNoStripe.
+  uint32_t GetPreferredSuccessor(uint32_t index) const;
+
   // Returns `preferred` if it is ready, or else the most urgent ready stripe, or else kNoStripe.
   uint32_t Claim(uint32_t preferred);
   void Release(uint32_t index, StripePhase phase, uint32_t finished_steps);

@@ -10,8 +10,11 @@ namespace {
 constexpr uint32_t kMinAcknowledgementStride = 4;
 
 // The lead, in sub-epochs, that a segment may always have over a destination. Rows in transit and
-// retained rows take memory in proportion to it.
-uint32_t GetStepWindow(const Grid& grid) { return std::max(8U, grid.size / 16); }
+// retained rows take memory in proportion to it. A thread that carries a column through the segment
+// puts the last stripe ahead of the first by the number of stripes.
+uint32_t GetStepWindow(const Grid& grid) {
+  return std::max({8U, grid.size / 16, grid.size / grid.segment_count + kMinAcknowledgementStride});
+}
 
 // Returns the distinct values of `hops` that lead to another segment.
 std::vector<uint32_t> ListDistinctHops(const Buffer& hops, uint32_t segment_count) {
