@@ -111,9 +111,7 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
     return counters_;
   }
 
-  std::vector<Buffer> EncodeShards(const PassSpec& next) const {
-    return segment_.EncodeShards(next);
-  }
+  std::vector<Buffer> EncodeShards(const PassSpec& next) { return segment_.EncodeShards(next); }
 
   void TakeSnapshot(SnapshotCallback done) {
     Lock lock(mutex_);

@@ -107,7 +107,8 @@ class SegmentEngine {
   EngineCounters GetCounters() const;
 
   // Returns one encoded shard per stripe, holding the rows at the start of `next`. Call it from a
-  // task, between passes; it does the work with RunParallelFor.
+  // task, between passes; it does the work with RunParallelFor. If `next` is final, the engine's
+  // rows become views of the shards, and no pass may start afterwards.
   std::vector<Buffer> EncodeShards(const PassSpec& next);
 
   // Stops starting work, waits for running work, and calls `done` from a task with a copy of all

@@ -97,13 +97,14 @@ PassReport SegmentState::TakeReport() {
   return report;
 }
 
-std::vector<Buffer> SegmentState::EncodeShards(const PassSpec& next) const {
+std::vector<Buffer> SegmentState::EncodeShards(const PassSpec& next) {
   const std::unique_ptr<Pass> pass = create_pass_(options_, data_->summary, next);
   std::vector<Buffer> shards(stripes_.size());
   RunParallelFor(executor_, shards.size(), [&](size_t index) {
     const StripeData& data = data_->stripes[index];
     shards[index] =
         pass->EncodeShard(data, HasPass() ? stripes_[index].rows : pass->RestoreStripe(data));
+    if (next.is_final) pass->ShareRowsWithShard(shards[index], stripes_[index].rows);
   });
   return shards;
 }

@@ -50,7 +50,7 @@ class SegmentState {
   // Call it once per pass, after every stripe has finished.
   PassReport TakeReport();
 
-  std::vector<Buffer> EncodeShards(const PassSpec& next) const;
+  std::vector<Buffer> EncodeShards(const PassSpec& next);
 
   // A snapshot is taken in two calls, so that AddParcel may continue during the second.
   std::vector<Parcel> GetUnconsumedParcels() const { return router_.GetUnconsumedParcels(); }

@@ -108,6 +108,11 @@ class ScheduledPass final : public Pass {
     return RestoreRows(options_, stripe);
   }
 
+  void ShareRowsWithShard(const Buffer& shard, StripeRows& rows) const override {
+    const Shard decoded = Shard::Decode(shard);
+    rows = {decoded.users.rows, decoded.items.rows};
+  }
+
  private:
   bool IsPlays() const { return options_.objective == Objective::kPlays; }
 

@@ -72,6 +72,9 @@ class Pass {
   // back into the same rows.
   virtual Buffer EncodeShard(const StripeData& stripe, const StripeRows& rows) const = 0;
   virtual StripeRows RestoreStripe(const StripeData& stripe) const = 0;
+
+  // May make `rows` views of their encoded `shard`, to free memory. They are read-only afterwards.
+  virtual void ShareRowsWithShard(const Buffer& /*shard*/, StripeRows& /*rows*/) const {}
 };
 
 // Combines the statistics of stripes, or of groups of stripes. The result is exact: it does not
