@@ -114,6 +114,25 @@ TEST_F(SegmentEngineTest, NotifiesOnceUntilTheUpdateIsTaken) {
   EXPECT_EQ(notification_count, 2);
 }
 
+TEST_F(SegmentEngineTest, HoldsProgressBackOnlyWhileBlocksAreReady) {
+  constexpr uint32_t kLargeGridSize = 128;
+  SegmentEngine engine({}, RandomMatrix(0, kLargeGridSize).BuildSegments(1)[0], executor,
+                       [this] { ++notification_count; },
+                       {.blocks_per_update = kLargeGridSize * kLargeGridSize,
+                        .create_pass = HashingPass::GetFactory()});
+  engine.StartPass(kTrainingPass);
+  engine.SetStepLimits(std::vector<uint32_t>(kLargeGridSize, kLargeGridSize));
+  executor.RunNextTask();
+  EXPECT_FALSE(engine.HasUpdate());
+  engine.SetStepLimits(std::vector<uint32_t>(kLargeGridSize, 0));
+  executor.RunAllTasks();
+  EXPECT_EQ(notification_count, 1);
+  EXPECT_GT(engine.TakeUpdate().finished_steps[0], 0);
+  EXPECT_FALSE(engine.HasUpdate());
+  RunUntilBlocked(engine, std::vector<uint32_t>(kLargeGridSize, 1));
+  EXPECT_EQ(notification_count, 2);
+}
+
 TEST_F(SegmentEngineTest, NonRotatingPassIgnoresLimitsAndOtherSegments) {
   const auto engine = CreateEngine(1, 2);
   engine->StartPass({});

@@ -134,6 +134,8 @@ TEST(SerialOrderTest, TrainsTheModelOfTheSerialTrainer) {
     const SerialModel expected =
         TrainSerially(options, summary, matrix.BuildSegments(1)[0]->stripes);
     RC_ASSERT(ComputeDigests(ring.EncodeShards(spec)) == ComputeDigests(expected.shards));
+    // The rows are now views of the first shards.
+    RC_ASSERT(ComputeDigests(ring.EncodeShards(spec)) == ComputeDigests(expected.shards));
     RC_ASSERT(DescribeModel(options, summary, spec).dump() == expected.metadata.dump());
   });
 }
