@@ -50,7 +50,7 @@ std::string IdView::ToText() const {
   return std::to_string(bits);
 }
 
-void IdColumn::AppendWithKind(IdView id) {
+void IdColumn::AppendWithKind(const IdView& id) {
   if (id.text.size() > kMaxIdBytes) {
     throw Error(ErrorCode::kInvalidInput, "an id of {} bytes exceeds the limit of {}",
                 id.text.size(), kMaxIdBytes);

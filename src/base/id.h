@@ -59,7 +59,7 @@ class IdColumn {
   }
 
   // Throws kInvalidInput if the text of `id` exceeds kMaxIdBytes.
-  void Append(IdView id) {
+  void Append(const IdView& id) {
     if (id.kind == IdKind::kUnsigned && kinds_.empty()) {
       values_.push_back(id.bits);
     } else {
@@ -79,7 +79,7 @@ class IdColumn {
   static constexpr int kLengthBits = 16;
   static constexpr uint64_t kLengthMask = (1 << kLengthBits) - 1;
 
-  void AppendWithKind(IdView id);
+  void AppendWithKind(const IdView& id);
 
   std::vector<uint64_t> values_;  // The integer, or (offset in text_) << kLengthBits | length.
   std::vector<IdKind> kinds_;     // Empty while every id is kUnsigned.

@@ -16,6 +16,11 @@ class IdTable {
   explicit IdTable(size_t expected_count = 0);
 
   void Prefetch(uint64_t hash) const { __builtin_prefetch(&slots_[hash & mask_]); }
+  // Reads the slot that Prefetch has loaded, and prefetches its text.
+  void PrefetchText(uint64_t hash) const {
+    const Slot& slot = slots_[hash & mask_];
+    if (slot.kind == IdKind::kText) __builtin_prefetch(ids_[slot.index].text.data());
+  }
 
   // Returns the index of `id`, which is size() before the call if it is new.
   [[gnu::always_inline]] uint32_t Insert(const IdView& id, uint64_t hash) {

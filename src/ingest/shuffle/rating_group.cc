@@ -90,6 +90,11 @@ class RecordIndexer {
       items_.Prefetch(record.item_hash);
     }
     shared_reader = reader;
+    if (batch_[0].item.kind != IdKind::kText) return;
+    for (const HashedRecord& record : std::span(batch_).first(count)) {
+      items_.PrefetchText(record.item_hash);
+      if (!record.is_same_user) users_.PrefetchText(record.user_hash);
+    }
   }
 
   void IndexBatch(size_t count, bool is_validation) {

@@ -22,6 +22,7 @@ using arrow::csv::InvalidRowResult;
 constexpr int64_t kWindowBytes = 128 << 10;
 constexpr int kMaxBoundaryCandidates = 1024;
 constexpr int64_t kReadBytes = 2 << 20;
+constexpr uint64_t kSampleWindows = 8;
 constexpr size_t kMaxRowBytes = 4 << 20;
 constexpr int32_t kParseRows = 8192;
 // An exact row number needs a scan from the start of the file. For a skipped row, which every split
@@ -306,10 +307,19 @@ class CsvRangeReader {
 FileSample SampleCsvFile(const std::shared_ptr<arrow::io::RandomAccessFile>& file, bool is_gzip,
                          const std::string& location) {
   TextFile text_file(file, is_gzip, location);
-  const std::string text = text_file.ReadWindow(0, kReadBytes);
-  const double row_count = std::max(std::ranges::count(text, '\n'), std::ranges::count(text, '\r'));
-  return {row_count / std::max<uint64_t>(1, text_file.GetStoredPosition()),
-          is_gzip ? text_file.GetStoredSize() : 2 * kMaxRowBytes};
+  const uint64_t size = text_file.GetStoredSize();
+  // Rows get longer along a file that is sorted by id. An estimate from its start alone would
+  // predict the wrong grid size, which costs a second shuffle.
+  const uint64_t window_count = is_gzip || size <= kReadBytes ? 1 : kSampleWindows;
+  double row_count = 0;
+  uint64_t byte_count = 0;
+  for (uint64_t window = 0; window < window_count; ++window) {
+    const uint64_t offset = window_count == 1 ? 0 : size / (2 * window_count) * (2 * window + 1);
+    const std::string text = text_file.ReadWindow(offset, kReadBytes / window_count);
+    row_count += std::max(std::ranges::count(text, '\n'), std::ranges::count(text, '\r'));
+    byte_count += text_file.GetStoredPosition();
+  }
+  return {row_count / std::max<uint64_t>(1, byte_count), is_gzip ? size : 2 * kMaxRowBytes};
 }
 
 SplitSummary ReadCsvRange(const std::shared_ptr<arrow::io::RandomAccessFile>& file, bool is_gzip,

@@ -13,7 +13,8 @@ namespace {
 
 constexpr size_t kMaxQuotedBytes = 80;
 
-std::optional<double> ParseNumber(std::string_view text) {
+// Inlined, because returning an optional<double> from a call stalls on store forwarding.
+[[gnu::always_inline]] inline std::optional<double> ParseNumber(std::string_view text) {
   double value = 0;
   const auto result = std::from_chars(text.begin(), text.end(), value);
   if (result.ec != std::errc() || result.ptr != text.end()) return std::nullopt;
@@ -52,7 +53,9 @@ RowCollector::RowCollector(const ReadRequest& request, RowFormatter format_row)
   arrow::util::InitializeUTF8();
 }
 
-void RowCollector::AppendRow(uint64_t row, IdView user, IdView item, std::string_view value_text) {
+void RowCollector::AppendRow(uint64_t row, const IdView& user, const IdView& item,
+                             std::string_view value_text) {
+  if (const auto value = ParseNumber(value_text)) return AppendRow(row, user, item, *value);
   if (const auto value = ParseValue(value_text)) return AppendRow(row, user, item, *value);
   if (TrimSpaces(value_text).empty()) return RejectRow(row, "the value is empty");
   RejectRow(row, fmt::format("the value {} is not a number{}", QuoteText(value_text),

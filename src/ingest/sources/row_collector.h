@@ -51,7 +51,7 @@ class RowCollector {
 
   RowCollector(const ReadRequest& request, RowFormatter format_row);
 
-  void AppendRow(uint64_t row, IdView user, IdView item, double value) {
+  void AppendRow(uint64_t row, const IdView& user, const IdView& item, double value) {
     const float rounded = RoundValue(value);
     if (!IsValidValue(rounded)) [[unlikely]] {
       return RejectValue(row, value);
@@ -64,7 +64,7 @@ class RowCollector {
     if (batch_.values.size() == kBatchRows) Flush();
   }
 
-  void AppendRow(uint64_t row, IdView user, IdView item, std::string_view value_text);
+  void AppendRow(uint64_t row, const IdView& user, const IdView& item, std::string_view value_text);
 
   // Passes on `batch`, whose ids must be integers, unless one of its values is invalid.
   bool TryAppendBatch(const RatingBatch& batch);
