@@ -77,7 +77,7 @@ file(CREATE_LINK ${CMAKE_PREFIX_PATH}/bin/etcd ${PROJECT_BINARY_DIR}/etcd SYMBOL
 dsgd_add_test(fuzz_test ${PROJECT_SOURCE_DIR}/tests/fuzz dsgd_client)
 dsgd_add_test(simulation_test ${PROJECT_SOURCE_DIR}/tests/simulation dsgd_coordinator)
 
-file(GLOB benchmark_sources CONFIGURE_DEPENDS bench/*.cc)
+file(GLOB benchmark_sources CONFIGURE_DEPENDS bench/*.cc bench/experiments/*.cc)
 foreach(source ${benchmark_sources})
   cmake_path(GET source STEM target)
   add_executable(${target} ${source})

@@ -1,3 +1,5 @@
+#include <malloc.h>
+
 #include <CLI/CLI.hpp>
 #include <chrono>
 #include <nlohmann/json.hpp>
@@ -42,7 +44,15 @@ Json CreateInitialStatus(const TrainArguments& arguments) {
           {"validation", Json::object()}};
 }
 
+// By default a thread's heap grows in thousands of mprotect calls, each of which waits for the page
+// faults of all other threads. journal/ingest-shuffle.md has the measurements.
+void ReserveHeapInLargeSteps() {
+  mallopt(M_TOP_PAD, 64 << 20);
+  mallopt(M_MMAP_THRESHOLD, 32 << 20);  // M_TOP_PAD stops the adjustment of this threshold.
+}
+
 void TrainModel(const TrainArguments& arguments, Json& status) {
+  ReserveHeapInLargeSteps();
   const auto model_output = ModelOutput::Open(arguments.output_location);
   ThreadPool pool(arguments.thread_count);
   ProgressDisplay display(arguments.progress_format);

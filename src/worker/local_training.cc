@@ -37,37 +37,6 @@ class IngestRuntime : public Executor, public std::enable_shared_from_this<Inges
   AsioEventLoop loop_;
 };
 
-std::shared_ptr<const SegmentData> IngestSegment(const LocalTrainingSpec& spec,
-                                                 Executor& executor) {
-  const auto runtime = std::make_shared<IngestRuntime>(executor);
-  AsioEventLoop& loop = runtime->GetLoop();
-  std::shared_ptr<const SegmentData> segment;
-  std::optional<Error> failure;
-  IngestCallbacks callbacks;
-  callbacks.fetch_initial_shard = [&](uint32_t shard, std::function<void(Buffer)> on_fetched) {
-    loop.Post([on_fetched = std::move(on_fetched), encoded = spec.initial_shards[shard]] {
-      on_fetched(encoded);
-    });
-  };
-  callbacks.on_finished = [&](IngestResult result) {
-    segment = std::move(result.segment);
-    loop.Stop();
-  };
-  callbacks.on_failed = [&](const Error& error) {
-    failure = error;
-    loop.Stop();
-  };
-  const Ingest ingest({.options = spec.options,
-                       .source = OpenInputSource(spec.input, spec.options.objective, {}),
-                       .max_skipped_rows = spec.input.max_skipped_rows,
-                       .memory_limit_bytes = spec.memory_limit_bytes,
-                       .initial_shard_count = static_cast<uint32_t>(spec.initial_shards.size())},
-                      loop, *runtime, std::move(callbacks));
-  loop.Run();
-  if (failure) throw *failure;
-  return segment;
-}
-
 class AutoResetEvent {
  public:
   void Set() {
@@ -128,6 +97,37 @@ Digest ComputeDigest(const std::vector<Buffer>& shards, Executor& executor) {
 }
 
 }  // namespace
+
+std::shared_ptr<const SegmentData> IngestSegment(const LocalTrainingSpec& spec,
+                                                 Executor& executor) {
+  const auto runtime = std::make_shared<IngestRuntime>(executor);
+  AsioEventLoop& loop = runtime->GetLoop();
+  std::shared_ptr<const SegmentData> segment;
+  std::optional<Error> failure;
+  IngestCallbacks callbacks;
+  callbacks.fetch_initial_shard = [&](uint32_t shard, std::function<void(Buffer)> on_fetched) {
+    loop.Post([on_fetched = std::move(on_fetched), encoded = spec.initial_shards[shard]] {
+      on_fetched(encoded);
+    });
+  };
+  callbacks.on_finished = [&](IngestResult result) {
+    segment = std::move(result.segment);
+    loop.Stop();
+  };
+  callbacks.on_failed = [&](const Error& error) {
+    failure = error;
+    loop.Stop();
+  };
+  const Ingest ingest({.options = spec.options,
+                       .source = OpenInputSource(spec.input, spec.options.objective, {}),
+                       .max_skipped_rows = spec.input.max_skipped_rows,
+                       .memory_limit_bytes = spec.memory_limit_bytes,
+                       .initial_shard_count = static_cast<uint32_t>(spec.initial_shards.size())},
+                      loop, *runtime, std::move(callbacks));
+  loop.Run();
+  if (failure) throw *failure;
+  return segment;
+}
 
 std::vector<Buffer> RunLocalTraining(const LocalTrainingSpec& spec, Executor& executor,
                                      const std::function<void(const Json&)>& on_progress,

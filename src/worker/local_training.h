@@ -3,11 +3,13 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <vector>
 
 #include "base/buffer.h"
 #include "base/executor.h"
 #include "base/json.h"
+#include "engine/segment_data.h"
 #include "ingest/input_options.h"
 #include "model/options.h"
 
@@ -21,6 +23,9 @@ struct LocalTrainingSpec {
   std::vector<Buffer> initial_shards;
   const Json* warm_start_metadata = nullptr;
 };
+
+// Blocks until the input is ingested as a single segment. Throws Error.
+std::shared_ptr<const SegmentData> IngestSegment(const LocalTrainingSpec& spec, Executor& executor);
 
 // Blocks until training has ended, and returns the encoded shards. `metadata` receives the content
 // of model.json, digest included. `on_progress` is called after ingest and after each pass, with
