@@ -36,8 +36,8 @@ NLOHMANN_JSON_SERIALIZE_ENUM(IdType, {{IdType::kInt64, "int64"},
 #define DSGD_SUMMARY_FIELDS                                                                     \
   grid_size, input_row_count, skipped_row_count, duplicate_count, rating_count, training_count, \
       validation_count, unknown_validation_count, user_count, item_count, sampled_user_count,   \
-      value_mean, value_stddev, mean_sqrt_user_ratings, largest_block_ratings,                  \
-      forced_block_ratings, user_id_type, item_id_type
+      value_mean, value_stddev, mean_sqrt_user_ratings, weighted_item_ratings,                  \
+      largest_block_ratings, forced_block_ratings, user_id_type, item_id_type
 
 void to_json(Json& json, const DatasetSummary& summary) {
 #define DSGD_WRITE_FIELD(field) json[#field] = summary.field;

@@ -31,6 +31,7 @@ struct DatasetSummary {
   double value_mean = 0;            // Of the stored training values.
   double value_stddev = 0;
   double mean_sqrt_user_ratings = 0;  // Mean over users of sqrt(training rating count).
+  double weighted_item_ratings = 0;   // Mean over training ratings of their item's rating count.
   uint64_t largest_block_ratings = 0;
   uint64_t forced_block_ratings = 0;  // What the heaviest row and sampling noise force.
   IdType user_id_type = IdType::kInt64;

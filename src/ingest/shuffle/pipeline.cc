@@ -261,6 +261,11 @@ void Pipeline::BuildStripes(RoundInput& input, const Outbox& /*outbox*/) {
         BuildStripe(first_stripe_ + index, std::move(parts_[index]), routes_, spec_.options);
     HomeColumn home = std::move(routes_.home_columns[index]);
     built.data.item_ids = home.ids.Encode();
+    double square_sum = 0;
+    for (const uint64_t count : home.rating_counts) {
+      square_sum += static_cast<double>(count) * static_cast<double>(count);
+    }
+    built.statistics.set_squared_item_ratings_sum(square_sum);
     built.data.item_rating_counts = Buffer::FromVector(std::move(home.rating_counts));
     Totals totals;
     *totals.add_stripes() = std::move(built.statistics);

@@ -47,7 +47,9 @@ void SummarizeStripes(const Totals& totals, DatasetSummary& summary) {
   uint64_t count = 0;
   double squared_deviation_sum = 0;
   double root_sum = 0;
+  double square_sum = 0;
   for (const StripeStatistics& stripe : stripes) {
+    square_sum += stripe.squared_item_ratings_sum();
     if (stripe.training_count() == 0) continue;
     // The pairwise update of Chan, Golub and LeVeque.
     const double shift = stripe.value_mean() - summary.value_mean;
@@ -65,6 +67,7 @@ void SummarizeStripes(const Totals& totals, DatasetSummary& summary) {
   RequireValid(count == summary.training_count, "training count");
   summary.value_stddev = std::sqrt(squared_deviation_sum / static_cast<double>(count));
   summary.mean_sqrt_user_ratings = root_sum / static_cast<double>(summary.user_count);
+  summary.weighted_item_ratings = square_sum / static_cast<double>(count);
 }
 
 }  // namespace dsgd::shuffle

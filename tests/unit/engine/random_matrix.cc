@@ -61,7 +61,8 @@ RandomMatrix::RandomMatrix(uint64_t seed, uint32_t grid_size)
               .item_count = item_indices.size(),
               .value_mean = 3,
               .value_stddev = 1.4,
-              .mean_sqrt_user_ratings = std::sqrt(pairs.size() / user_indices.size())};
+              .mean_sqrt_user_ratings = std::sqrt(pairs.size() / user_indices.size()),
+              .weighted_item_ratings = static_cast<double>(pairs.size()) / item_indices.size()};
 }
 
 // Returns the distances of the row's stops from its home segment, from 0 to segment_count.

@@ -113,6 +113,9 @@ void CheckRowCounts(const DecodedDataset& dataset, const std::map<IdPair, float>
   double root_sum = 0;
   for (const auto& [user, count] : users) root_sum += std::sqrt(count);
   RC_ASSERT(std::abs(dataset.summary.mean_sqrt_user_ratings - root_sum / users.size()) < 1e-9);
+  double square_sum = 0;
+  for (const auto& [item, count] : items) square_sum += count * count;
+  RC_ASSERT(dataset.summary.weighted_item_ratings == square_sum / training.size());
   for (const DecodedStripe& stripe : dataset.stripes) {
     for (size_t user = 0; user < stripe.users.size(); ++user) {
       RC_ASSERT(std::exchange(users.at(stripe.users[user]), 0) == stripe.user_rating_counts[user]);

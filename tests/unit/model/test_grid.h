@@ -84,6 +84,9 @@ class TestGrid {
       for (const uint64_t count : stripe.user_rating_counts.AsSpan<uint64_t>()) {
         summary.mean_sqrt_user_ratings += std::sqrt(count) / summary.user_count;
       }
+      for (const double count : stripe.item_rating_counts.AsSpan<uint64_t>()) {
+        summary.weighted_item_ratings += count * count / summary.training_count;
+      }
     }
   }
 
