@@ -102,7 +102,7 @@ void MeasureBasisPlanning(benchmark::State& state) {
   statistics.mutable_item_gramian()->Assign(gramian.begin(), gramian.end());
   for ([[maybe_unused]] auto iteration : state) {
     proto::model::Schedule schedule;
-    PlanBasisChange(kLayout, statistics, 0, schedule);
+    PlanBasisChange(kLayout, statistics, Objective::kRatings, schedule);
   }
 }
 BENCHMARK(MeasureBasisPlanning)->Unit(benchmark::kMillisecond);

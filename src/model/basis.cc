@@ -16,6 +16,8 @@ using PaddedMatrix = google::protobuf::RepeatedField<float>;
 // The ridge keeps Gramians invertible when there are fewer rows than dimensions.
 constexpr double kRelativeRidge = 1e-4;
 constexpr double kMinRidge = 1e-3;
+// Plays use Gramians that are an epoch old; averaging damps the resulting oscillation.
+constexpr double kPreviousGramianWeight = 0.65;
 constexpr float kHeavyInverseSqrtCount = 1.0F / 32;
 
 // Returns the averaged Gramian with its ridge. The previous one is diag(previous_spectrum).
@@ -65,6 +67,12 @@ std::vector<double> ComputeRoots(std::vector<double> values) {
 std::vector<double> ComputeReciprocals(std::vector<double> values) {
   for (double& value : values) value = 1 / value;
   return values;
+}
+
+double ComputeColumnNorm(const Matrix& matrix, size_t rank, size_t column) {
+  double sum = 0;
+  for (size_t row = 0; row < rank; ++row) sum += matrix[row][column] * matrix[row][column];
+  return std::sqrt(sum);
 }
 
 std::span<float> AllocateFloats(size_t count, Buffer& storage) {
@@ -148,24 +156,37 @@ void TransformRows(const RowLayout& layout, std::span<const float> transform, Bu
 }
 
 // With the user Gramian C C^T and C^T (item Gramian) C = X S^2 X^T, the user transform is
-// C^-T X S^(1/2) and the item transform is C X S^(-1/2). Both Gramians become S.
+// C^-T X S^(1/2) and the item transform is C X S^(-1/2). Both Gramians become S. For plays, each
+// dimension is then rescaled so that its columns in the two transforms are equally long.
 void PlanBasisChange(const RowLayout& layout, const proto::model::Statistics& statistics,
-                     double previous_weight, proto::model::Schedule& schedule) {
-  const Matrix factor = FactorCholesky(
-      ReadGramian(layout.rank, statistics.user_gramian(), schedule.spectrum(), previous_weight),
-      kMinRidge);
+                     Objective objective, proto::model::Schedule& schedule) {
+  const bool is_plays = objective == Objective::kPlays;
+  const double previous_weight = is_plays ? kPreviousGramianWeight : 0;
+  const Matrix factor = FactorCholesky(ReadGramian(layout.rank, statistics.user_gramian(),
+                                                   schedule.user_spectrum(), previous_weight),
+                                       kMinRidge);
   const Matrix items =
       ReadGramian(layout.rank, statistics.item_gramian(), schedule.spectrum(), previous_weight);
   const Matrix transposed_factor = Transpose(factor);
   const auto [squares, vectors] = DecomposeSymmetric(
       Multiply(transposed_factor, Transpose(Multiply(transposed_factor, items))));
-  const std::vector<double> spectrum = ComputeRoots(squares);
-  const std::vector<double> roots = ComputeRoots(spectrum);
-  WriteTransform(layout, ScaleColumns(SolveTransposed(factor, vectors), roots),
-                 *schedule.mutable_user_transform());
-  WriteTransform(layout, ScaleColumns(Multiply(factor, vectors), ComputeReciprocals(roots)),
+  const Matrix user_basis = SolveTransposed(factor, vectors);
+  const Matrix item_basis = Multiply(factor, vectors);
+  const std::vector<double> singular_values = ComputeRoots(squares);
+  std::vector<double> scales;
+  schedule.clear_spectrum();
+  schedule.clear_user_spectrum();
+  for (size_t k = 0; k < layout.rank; ++k) {
+    const double user_value = is_plays ? ComputeColumnNorm(item_basis, layout.rank, k) /
+                                             ComputeColumnNorm(user_basis, layout.rank, k)
+                                       : singular_values[k];
+    scales.push_back(std::sqrt(user_value));
+    schedule.add_user_spectrum(user_value);
+    schedule.add_spectrum(singular_values[k] * (singular_values[k] / user_value));
+  }
+  WriteTransform(layout, ScaleColumns(user_basis, scales), *schedule.mutable_user_transform());
+  WriteTransform(layout, ScaleColumns(item_basis, ComputeReciprocals(scales)),
                  *schedule.mutable_item_transform());
-  schedule.mutable_spectrum()->Assign(spectrum.begin(), spectrum.end());
 }
 
 void RecordBasisChange(const RowLayout& layout, proto::model::Schedule& schedule) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "model/options.h"
 #include "model/row.h"
 #include "model/training.pb.h"
 
@@ -24,10 +25,11 @@ std::vector<int64_t> SumGramian(const RowLayout& layout, const Buffer& rows, dou
 // Multiplies each row's factors by `transform`, which is padded_rank x padded_rank.
 void TransformRows(const RowLayout& layout, std::span<const float> transform, Buffer& rows);
 
-// Sets the transforms and the spectrum of `schedule` from the Gramians in `statistics`, averaged
-// with the previous Gramians, which have the weight `previous_weight`.
+// Sets the transforms and the spectra of `schedule` from the Gramians in `statistics`. For plays,
+// they are averaged with the previous ones, and each dimension keeps its ratio of user to item
+// norms.
 void PlanBasisChange(const RowLayout& layout, const proto::model::Statistics& statistics,
-                     double previous_weight, proto::model::Schedule& schedule);
+                     Objective objective, proto::model::Schedule& schedule);
 
 // Adds the user transform of `schedule` to the accumulated basis of its warm start.
 void RecordBasisChange(const RowLayout& layout, proto::model::Schedule& schedule);

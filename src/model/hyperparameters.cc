@@ -14,19 +14,20 @@ double ComputeFourthRoot(double value) { return std::sqrt(std::sqrt(value)); }
 // Small data can afford many small steps, which generalize slightly better.
 uint32_t GetDefaultEpochs(Objective objective, const DatasetSummary& summary, bool is_warm_start) {
   const double million_ratings = std::max(static_cast<double>(summary.training_count), 1.0) / 1e6;
-  const double ratings_epochs =
-      std::clamp(12 / std::sqrt(ComputeFourthRoot(million_ratings)), 6., 20.);
+  const double ratings_epochs = std::clamp(13 / ComputeFourthRoot(million_ratings), 5., 20.);
   const auto epochs =
       static_cast<uint32_t>(ratings_epochs * (objective == Objective::kPlays ? 2 : 1));
   return is_warm_start ? (epochs + 2) / 3 : epochs;
 }
 
-// The largest singular value of the noise, which the penalty must exceed, grows with the imbalance.
-double GetRegularization(const TrainingOptions& resolved_options, const DatasetSummary& summary) {
-  const double imbalance = GetSideImbalance(summary);
-  const double growth = std::sqrt(std::max(imbalance, 1 / imbalance));
-  return *resolved_options.regularization *
-         (resolved_options.objective == Objective::kPlays ? growth : std::sqrt(growth));
+double GetAspectRatio(const DatasetSummary& summary) {
+  return static_cast<double>(std::max<uint64_t>(summary.user_count, 1)) /
+         static_cast<double>(std::max<uint64_t>(summary.item_count, 1));
+}
+
+double GetPairCount(const DatasetSummary& summary) {
+  return std::max(static_cast<double>(summary.user_count) * static_cast<double>(summary.item_count),
+                  1.0);
 }
 
 // Returns the root mean squared error of the latest epoch, in normalized units.
@@ -40,23 +41,32 @@ double EstimateNoise(const proto::model::Schedule& schedule, double value_scale)
   return 0.55;
 }
 
-// Returns the regularization of each dimension: `regularization` for a typical strong one, and up
-// to (1 + offset) / offset times as much for a weak one, which would mostly fit noise.
-std::vector<float> ComputeRatingsPenalties(std::span<const double> spectrum, uint32_t rank,
-                                           double regularization, double offset) {
-  std::vector<float> penalties(PadToLanes(rank), static_cast<float>(regularization));
-  if (spectrum.empty()) return penalties;
-  const double sum = std::accumulate(spectrum.begin(), spectrum.end(), 0.0);
-  const double squares =
-      std::inner_product(spectrum.begin(), spectrum.end(), spectrum.begin(), 0.0);
-  // At a high rank the median dimension holds only noise, and a strong one must stand well above
-  // it.
-  const double rank_share = std::min(rank / 128.0, 1.0);
-  const double strong = std::max(squares / sum, 14 * rank_share * rank_share * spectrum[rank / 2]);
+// Returns the penalty of each dimension, in units of the singular values of the ratings matrix
+// after each row and column is divided by the fourth root of its count. An empty dimension gets
+// `threshold`, the largest singular value of the noise, and so stays empty. The penalty of a
+// dimension with signal falls with its strength, like that of a Gaussian prior with its variance.
+std::vector<double> ComputeRatingsPenalties(std::span<const double> spectrum, uint32_t rank,
+                                            double threshold, double strength_scale) {
+  constexpr double kMinShare = 0.08;
+  std::vector<double> penalties(PadToLanes(rank), threshold);
   for (size_t k = 0; k < spectrum.size(); ++k) {
-    penalties[k] =
-        static_cast<float>(regularization * (1 + offset) / (spectrum[k] / strong + offset));
+    const double strength = strength_scale * spectrum[k];
+    penalties[k] *= kMinShare + (1 - kMinShare) * threshold / (threshold + strength);
   }
+  return penalties;
+}
+
+// Returns the mean of `penalties`, weighted by `spectrum`.
+double ComputeTypicalPenalty(std::span<const double> penalties, std::span<const double> spectrum) {
+  if (spectrum.empty()) return penalties[0];
+  return std::inner_product(spectrum.begin(), spectrum.end(), penalties.begin(), 0.0) /
+         std::accumulate(spectrum.begin(), spectrum.end(), 0.0);
+}
+
+std::vector<float> ScalePenalties(std::span<const double> values, double scale, uint32_t rank) {
+  std::vector<float> penalties(PadToLanes(rank));
+  std::ranges::transform(values, penalties.begin(),
+                         [scale](double value) { return static_cast<float>(scale * value); });
   return penalties;
 }
 
@@ -76,26 +86,38 @@ TrainingOptions ResolveOptions(TrainingOptions options, const DatasetSummary& su
   options.grid_size = summary.grid_size;
   options.epochs =
       options.epochs.value_or(GetDefaultEpochs(options.objective, summary, is_warm_start));
-  options.learning_rate = options.learning_rate.value_or(is_plays ? 0.5 : 1.45);
-  options.regularization = options.regularization.value_or(is_plays ? 0.55 : 1.15);
+  options.learning_rate = options.learning_rate.value_or(is_plays ? 0.5 : 2.0);
+  options.regularization = options.regularization.value_or(is_plays ? 0.65 : 1.0);
   return options;
 }
 
+// The second term is the density of a typical play's item. It keeps the scores of hit items from
+// saturating at 1 when the mean density is orders of magnitude lower.
 double GetUnobservedWeight(const DatasetSummary& summary) {
-  const double pair_count =
-      static_cast<double>(summary.user_count) * static_cast<double>(summary.item_count);
-  return 22 * static_cast<double>(summary.training_count) / std::max(pair_count, 1.0);
+  return 3 * static_cast<double>(summary.training_count) / GetPairCount(summary) +
+         1.3 * summary.weighted_item_ratings /
+             static_cast<double>(std::max<uint64_t>(summary.user_count, 1));
 }
 
 double GetSideImbalance(const DatasetSummary& summary) {
-  const double ratio = std::sqrt(static_cast<double>(std::max<uint64_t>(summary.user_count, 1)) /
-                                 static_cast<double>(std::max<uint64_t>(summary.item_count, 1)));
-  return ratio / std::clamp(ratio, 0.25, 3.0);
+  const double ratio = std::sqrt(GetAspectRatio(summary));
+  return ratio / std::clamp(ratio, 0.1, 3.0);
 }
 
-InitialValues GetInitialValues(Objective objective) {
-  if (objective == Objective::kPlays) return {0.3F, 0.3F, 0, 2.F, 0};
-  return {0.1F, 0.3F, 20.F, 0.5F, 1.F};
+InitialValues GetInitialValues(Objective objective, const DatasetSummary& summary, Side side,
+                               float rating_count) {
+  if (objective == Objective::kRatings)
+    return {0.07F, 0.2F, 7.F, 0.5F * rating_count, rating_count};
+  InitialValues values{2.F, 2.5F, 0, 2 * rating_count, 0};
+  if (side == Side::kUsers) return values;
+  // Rarely played items start short, so that their number does not set the first Gramian.
+  const auto popularity = static_cast<float>(rating_count / summary.weighted_item_ratings);
+  values.factor_norm = 0.35F * std::sqrt(std::min(popularity * 10.F, 1.F));
+  // This bounds an item's summed steps in an epoch. Otherwise a hit item converges many times over
+  // against a Gramian that is an epoch old, and the scores oscillate.
+  const float min_root = 0.03F * rating_count;
+  values.factor_accumulator += min_root * min_root;
+  return values;
 }
 
 EpochParameters::EpochParameters(const TrainingOptions& options, const DatasetSummary& summary,
@@ -126,42 +148,50 @@ void EpochParameters::PlanRatingsEpoch(const TrainingOptions& options,
   kernel_.value_offset = scale.global_bias;
   kernel_.value_multiplier = 1 / scale.value_scale;
   const double noise = EstimateNoise(schedule, scale.value_scale);
-  const double decay = progress == 0 ? 0.6 : 1 - 0.35 * progress;
+  const bool is_first_epoch = progress == 0;
+  const double decay = is_first_epoch ? 0.55 : 1 - 0.7 * progress;
   kernel_.learning_rate =
       static_cast<float>(*options.learning_rate * decay * ComputeFourthRoot(noise * 8 / horizon));
-  // Stopping early also regularizes, so a longer schedule needs a stronger penalty. It also has
-  // time to learn weak dimensions, so their penalty is closer to that of the strong ones.
-  const double length = std::min(horizon, 24.0) / 8;
-  const double offset = 0.3 * length * std::sqrt(length);
-  const double regularization = GetRegularization(options, summary) * std::sqrt(length) *
-                                (0.75 + 0.2 * progress) * noise * std::sqrt(noise);
+  kernel_.bias_regularization = static_cast<float>(5.5 * noise * noise);
+  const double mean_item_ratings =
+      static_cast<double>(std::max<uint64_t>(summary.training_count, 1)) /
+      static_cast<double>(std::max<uint64_t>(summary.item_count, 1));
+  kernel_.item_count_weight = static_cast<float>(0.15 / std::sqrt(mean_item_ratings));
+
+  // The largest singular value of noise with deviation 1.
+  const double aspect_root = ComputeFourthRoot(GetAspectRatio(summary));
+  const double noise_norm = aspect_root + 1 / aspect_root;
+  // A lower threshold at the start lets weak dimensions grow while the error is still high.
+  const double ramp = is_first_epoch ? 0.32 : 1 - 0.2 * (1 - progress);
   const double side_scale = std::sqrt(GetSideImbalance(summary));
-  kernel_.regularization = static_cast<float>(regularization / side_scale);
-  kernel_.bias_regularization = static_cast<float>(4.6 * noise * noise);
-  user_penalties_ = ComputeRatingsPenalties(schedule.spectrum(), options.rank,
-                                            regularization / side_scale, offset);
-  item_penalties_ = ComputeRatingsPenalties(schedule.spectrum(), options.rank,
-                                            regularization * side_scale, offset);
+  const std::vector<double> penalties = ComputeRatingsPenalties(
+      schedule.spectrum(), options.rank, *options.regularization * ramp * noise * noise_norm,
+      6 * side_scale / (noise_norm * std::sqrt(GetPairCount(summary))));
+  kernel_.regularization =
+      static_cast<float>(ComputeTypicalPenalty(penalties, schedule.spectrum()) / side_scale);
+  user_penalties_ = ScalePenalties(penalties, 1 / side_scale, options.rank);
+  item_penalties_ = ScalePenalties(penalties, side_scale, options.rank);
 }
 
 void EpochParameters::PlanPlaysEpoch(const TrainingOptions& options, const DatasetSummary& summary,
                                      const proto::model::Schedule& schedule) {
   const double progress = static_cast<double>(schedule.history_size()) / *options.epochs;
-  // Full steps would move the item rows of a warm start far from their initial directions.
-  const double decay = (schedule.has_warm_start() ? 0.5 : 1) * (1 - 0.35 * progress);
-  kernel_.learning_rate = static_cast<float>(*options.learning_rate * decay);
+  // Full steps would move the item rows of a warm start far from their initial directions. From
+  // random rows, they would turn every dimension towards popularity.
+  const double cold_share = progress == 0 ? 0.8 : 1;
+  const double share = schedule.has_warm_start() ? 0.5 : cold_share;
+  kernel_.learning_rate =
+      static_cast<float>(*options.learning_rate * share * (1 - 0.65 * progress));
   // If every play count is 0, every pair has the weight 1.
   const bool has_plays = summary.value_mean > 1e-30;
   kernel_.value_offset = has_plays ? 0 : -1;
   kernel_.value_multiplier = has_plays ? static_cast<float>(1 / summary.value_mean) : 1;
-  kernel_.regularization = static_cast<float>(GetRegularization(options, summary));
+  kernel_.regularization = static_cast<float>(*options.regularization);
+  kernel_.item_count_weight = static_cast<float>(0.2 / summary.mean_sqrt_user_ratings);
   const double alpha = GetUnobservedWeight(summary);
-  for (const double value : schedule.spectrum()) {
-    user_penalties_.push_back(static_cast<float>(alpha * value / summary.mean_sqrt_user_ratings));
-    item_penalties_.push_back(static_cast<float>(alpha * value));
-  }
-  user_penalties_.resize(PadToLanes(options.rank));
-  item_penalties_.resize(PadToLanes(options.rank));
+  user_penalties_ =
+      ScalePenalties(schedule.spectrum(), alpha / summary.mean_sqrt_user_ratings, options.rank);
+  item_penalties_ = ScalePenalties(schedule.user_spectrum(), alpha, options.rank);
 }
 
 }  // namespace dsgd

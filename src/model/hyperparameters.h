@@ -8,6 +8,7 @@
 #include "model/dataset.h"
 #include "model/kernel.h"
 #include "model/options.h"
+#include "model/shard.h"
 #include "model/training.pb.h"
 
 namespace dsgd {
@@ -35,11 +36,13 @@ struct InitialValues {
   float factor_norm = 0;
   float factor_accumulator = 0;
   float bias_accumulator = 0;
-  // What a row of a warm start adds to its accumulators for each of its ratings.
+  // What a row of a warm start adds to its accumulators.
   float warm_factor_accumulator = 0;
   float warm_bias_accumulator = 0;
 };
-InitialValues GetInitialValues(Objective objective);
+// Returns the values for a row of `side` with `rating_count` training ratings.
+InitialValues GetInitialValues(Objective objective, const DatasetSummary& summary, Side side,
+                               float rating_count);
 
 // The parameters of the epoch after schedule.history(), with the arrays that they point to.
 class EpochParameters {

@@ -25,11 +25,11 @@ void DrawFactors(uint64_t key, uint32_t rank, float norm, float* factors) {
   for (uint32_t k = 0; k < rank; ++k) factors[k] = (static_cast<float>(bytes[k]) - 127.5F) * scale;
 }
 
-Buffer CreateTable(const TrainingOptions& options, Side side, const IdColumn& ids,
-                   std::span<const uint64_t> rating_counts, const Shard& initial, ValueScale scale,
-                   double bias_shift) {
+Buffer CreateTable(const TrainingOptions& options, const DatasetSummary& summary, Side side,
+                   const IdColumn& ids, std::span<const uint64_t> rating_counts,
+                   const Shard& initial, double bias_shift) {
   const RowLayout layout(options.rank);
-  const InitialValues values = GetInitialValues(options.objective);
+  const ValueScale scale = GetValueScale(options.objective, summary);
   const uint64_t key = HashCounter(MixBits(options.seed), side == Side::kUsers ? 0x75 : 0x69);
   const IdColumn& initial_ids = initial.GetTable(side).ids;
   const float factor_scale = 1 / std::sqrt(scale.value_scale);
@@ -38,14 +38,15 @@ Buffer CreateTable(const TrainingOptions& options, Side side, const IdColumn& id
   size_t matched_count = 0;
   for (size_t index = 0; index < ids.size(); ++index) {
     const auto count = static_cast<float>(std::max<uint64_t>(rating_counts[index], 1));
+    const InitialValues values = GetInitialValues(options.objective, summary, side, count);
     RowState state{0, 1 / std::sqrt(count), values.factor_accumulator, values.bias_accumulator};
     if (matched_count < initial_ids.size() && initial_ids[matched_count] == ids[index]) {
       // Only what an export contains is read, so a version and its export give the same rows.
       initial.ReadFactors(side, matched_count++, {factors.data(), layout.rank}, {&state.bias, 1});
       for (float& factor : factors) factor *= factor_scale;
       state.bias = static_cast<float>((state.bias + bias_shift) / scale.value_scale);
-      state.factor_accumulator += values.warm_factor_accumulator * count;
-      state.bias_accumulator += values.warm_bias_accumulator * count;
+      state.factor_accumulator += values.warm_factor_accumulator;
+      state.bias_accumulator += values.warm_bias_accumulator;
     } else {
       DrawFactors(ids[index].ComputeHash(key), layout.rank, values.factor_norm, factors.data());
     }
@@ -73,14 +74,15 @@ Shard DecodeInitialShard(const TrainingOptions& options, const StripeData& strip
 }  // namespace
 
 StripeRows CreateInitialRows(const TrainingOptions& options, const StripeData& stripe,
-                             ValueScale scale, double previous_global_bias) {
+                             const DatasetSummary& summary, double previous_global_bias) {
   const Shard initial = DecodeInitialShard(options, stripe);
   // The item biases absorb the change of the global bias, so that scores are unchanged.
-  return {CreateTable(options, Side::kUsers, IdColumn::Decode(stripe.user_ids),
-                      stripe.user_rating_counts.AsSpan<uint64_t>(), initial, scale, 0),
-          CreateTable(options, Side::kItems, IdColumn::Decode(stripe.item_ids),
-                      stripe.item_rating_counts.AsSpan<uint64_t>(), initial, scale,
-                      previous_global_bias - scale.global_bias)};
+  return {
+      CreateTable(options, summary, Side::kUsers, IdColumn::Decode(stripe.user_ids),
+                  stripe.user_rating_counts.AsSpan<uint64_t>(), initial, 0),
+      CreateTable(options, summary, Side::kItems, IdColumn::Decode(stripe.item_ids),
+                  stripe.item_rating_counts.AsSpan<uint64_t>(), initial,
+                  previous_global_bias - GetValueScale(options.objective, summary).global_bias)};
 }
 
 StripeRows RestoreRows(const TrainingOptions& options, const StripeData& stripe) {

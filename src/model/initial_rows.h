@@ -9,9 +9,10 @@
 namespace dsgd {
 
 // Returns random rows, each a function of the seed and its id. Ids in stripe.initial_shard continue
-// from their factors there, converted to `scale`; `previous_global_bias` belongs to that model.
+// from their factors there, converted to the job's scale; `previous_global_bias` belongs to that
+// model.
 StripeRows CreateInitialRows(const TrainingOptions& options, const StripeData& stripe,
-                             ValueScale scale, double previous_global_bias);
+                             const DatasetSummary& summary, double previous_global_bias);
 
 // Returns a copy of the rows in stripe.initial_shard. Throws kCorruption unless it has a row of
 // this rank for every id of the stripe.

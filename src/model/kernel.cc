@@ -275,8 +275,9 @@ class BlockTrainer {
     state.factor_accumulator += ComputeSquaredNorm(sums.gradient);
     UpdateBias(sums.error, count, state);
     const float step = parameters_.learning_rate / std::sqrt(state.factor_accumulator);
-    const float share = step * (count * state.inverse_sqrt_count);
-    const float penalty_weight = kIsPlays ? share * state.inverse_sqrt_count : share;
+    const float share = step * (count * (state.inverse_sqrt_count + parameters_.item_count_weight));
+    const float penalty_weight =
+        kIsPlays ? step * (count * state.inverse_sqrt_count * state.inverse_sqrt_count) : share;
     DSGD_FOR_EACH_VECTOR {
       factors[index] = StepFactors(factors[index], step, sums.gradient[index], share,
                                    penalty_weight, parameters_.item_penalties, index);

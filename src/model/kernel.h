@@ -37,6 +37,9 @@ struct KernelParameters {
   // A row's penalty is regularization * sqrt(count) * |factors|^2. For ratings, the arrays below
   // replace it with one value per padded dimension.
   float regularization = 0;
+  // An item's penalty has sqrt(count) + item_count_weight * count in place of sqrt(count), which
+  // keeps a hit item from taking a dimension for its own noise.
+  float item_count_weight = 0;
   float bias_regularization = 0;  // Ratings only.
   // For plays, the penalty on the scores of all pairs: a user's share per rating is
   // user_penalties[k] / sqrt(count), and an item's is item_penalties[k] / count.

@@ -51,8 +51,7 @@ class ScheduledPass final : public Pass {
 
   void BeginStripe(const StripeData& stripe, StripeRows& rows) const override {
     if (is_first_) {
-      rows = CreateInitialRows(options_, stripe, GetValueScale(options_.objective, summary_),
-                               schedule_.warm_start().global_bias());
+      rows = CreateInitialRows(options_, stripe, summary_, schedule_.warm_start().global_bias());
     } else if (schedule_.kind() != schema::PASS_KIND_EVALUATE) {
       TransformRows(layout_, schedule_.user_transform(), rows.users);
       TransformRows(layout_, schedule_.item_transform(), rows.items);

@@ -22,9 +22,6 @@ constexpr double kMaxTrainingLoss = 100;
 // ...and a model that is this much worse is useless.
 constexpr double kMaxFinalTrainingLoss = 3;
 
-// Plays use Gramians that are an epoch old; averaging damps the resulting oscillation.
-constexpr double kPreviousGramianWeight = 0.3;
-
 bool IsPlays(const TrainingOptions& options) { return options.objective == Objective::kPlays; }
 
 bool HasValidation(const TrainingOptions& options, const DatasetSummary& summary) {
@@ -127,7 +124,7 @@ schema::PassKind PlanNextPass(const TrainingOptions& options, const DatasetSumma
   const bool has_next_epoch = HasNextEpoch(options, schedule) &&
                               (IsPlays(options) || finished != schema::PASS_KIND_EVALUATE);
   if (!statistics.user_gramian().empty()) {
-    PlanBasisChange(layout, statistics, IsPlays(options) ? kPreviousGramianWeight : 0, schedule);
+    PlanBasisChange(layout, statistics, options.objective, schedule);
   }
   schedule.clear_sampled_user_rows();
   if (finished == schema::PASS_KIND_TRAIN && HasValidation(options, summary) &&

@@ -136,9 +136,10 @@ class BlockTrainer {
   void UpdateItem(const Gradient& sum, float count, Row& item) const {
     item.state.factor_accumulator += ComputeDot(sum.factors, sum.factors);
     const float step = parameters_.learning_rate / std::sqrt(item.state.factor_accumulator);
-    const float share = step * (count * item.state.inverse_sqrt_count);
+    const float inverse_root = item.state.inverse_sqrt_count;
+    const float share = step * (count * (inverse_root + parameters_.item_count_weight));
     UpdateFactors(step, sum.factors, share,
-                  is_plays_ ? share * item.state.inverse_sqrt_count : share,
+                  is_plays_ ? step * (count * inverse_root * inverse_root) : share,
                   parameters_.item_penalties, item.factors);
     UpdateBias(sum.error, count, item.state);
   }

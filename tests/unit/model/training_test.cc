@@ -45,9 +45,9 @@ TEST(TrainingTest, RatingsApproachNoiseFloorOnEveryValueScale) {
 
 TEST(TrainingTest, TallAndWideMatricesAreLearned) {
   TestData data = GenerateData(kRatings, 40000, 20, 25);
-  // The noise is 0.2 and the signal 1. journal/step-schedule.md describes the gap with 20 users.
-  for (const double max_rmse : {0.3, 0.4}) {
-    EXPECT_LT(TrainModel({.rank = 32}, {kRatings, data, 4}, 2).GetMetric("rmse"), max_rmse);
+  // The noise is 0.2 and the signal 1.
+  for (const char* shape : {"tall", "wide"}) {
+    EXPECT_LT(TrainModel({.rank = 32}, {kRatings, data, 4}, 2).GetMetric("rmse"), 0.3) << shape;
     for (auto* ratings : {&data.training, &data.validation}) {
       for (TestRating& rating : *ratings) std::swap(rating.user, rating.item);
     }
