@@ -1,5 +1,7 @@
 # Kernel
 
+## Windows
+
 **Problem.** One update is a chain of a dot product, a reduction, a square root, a division and a
 store. The first kernel ran that chain rating by rating, with the item row and its gradient in
 registers and mini-batches of 16 within an item's run. It took the same time whether the user rows
@@ -29,5 +31,73 @@ moves the row by at most the learning rate.
 **Between epochs**, per row on one thread: 0.22 us for the Gramian and 0.27 us for the change of
 basis. Planning the basis takes 6 ms at rank 128.
 
-**Not tried.** Reducing a window's 16 dot products in one transposed tree, and computing its 16 steps
-as one vector.
+## Limits of one core
+
+An update at rank 128 takes 8 conversions, 8 multiply-adds and 5 additions for its error, and 16
+conversions, 32 multiplications and 8 maxima for its step. An item costs about as much again in each
+window that holds it; 100M generated ratings at d = 128 have 0.19 items per rating and block.
+
+Measured with assembly loops on one vCPU of the shared machine (Zen 5 at 3 GHz, hyperthreads busy):
+
+| 512-bit operation | ns |
+|---|---|
+| Multiplication | 0.17 to 0.22 |
+| Conversion from or to fp16 | 0.27 |
+| Store | 0.43 |
+| Division | 0.85 |
+| A user's step, all in L1, with the item's gradient in memory | 15 to 16 |
+| The same without the gradient's stores, and without the gradient | 13, 11 |
+
+So this update rule cannot take less than about 25 ns on that vCPU: 13 for the step, 6 for the error
+and 5 for the item. The windows kernel took 47.
+
+## Tuning
+
+Each variant was a shared library that trained the same blocks (8 stripes of the 100M ratings) on four
+threads, alternating every four blocks in one process. The figure is CPU time relative to the windows
+kernel; repeated runs agreed within 0.02. The load average was 30 to 40. The loss had the same bits in
+all variants but the window of 32.
+
+| Change | AVX-512 | Kept |
+|---|---|---|
+| Decode windows ahead, so prefetching has no branch per rating; 16 step sizes as one vector | 0.95 | yes |
+| Then: loop over an item's ratings with its gradient in registers | 0.88 | yes |
+| Then: step the item at once, without storing the gradient | 0.88 | yes, it is shorter |
+| Then: prefetch the entries | 0.865 | yes |
+| Reduce 16 dot products in one transposed tree | no change | no |
+| Windows of 32 | 0.01 slower | no |
+| `prefetchw` | 0.02 slower | no |
+| Prefetch to L2 only | 0.26 slower | no |
+| Prefetch one or three windows ahead instead of two | within 0.015 | no |
+| Prefetch a window's items in one burst | 0.05 slower | no |
+| Keep the penalties in registers | 0.01 slower, 0.07 with AVX2 | no |
+| Branch around the limit on the decay | 0.01 faster, but 0.15 slower with AVX2 | no |
+| A separate error loop for windows of one item | no change | no |
+
+A coarser comparison (alternating per stripe, noise 0.04) showed no gain from rows of 288 bytes, whose
+vectors never cross a cache line, from 512-bit stores of two rounded vectors, or from keeping the
+converted user rows between the error and the step (0.09 slower).
+
+The guess was that the scalar square roots, divisions and mispredicted branches were the gap. They were
+5%: the sibling hardware thread had been filling those stalls.
+
+The implicit step for plays, p + (g q - r p) / (1 + r), is now (p + g q) / (1 + r): three operations
+instead of six. The final kernel, in ns per update:
+
+| | AVX-512, before | after | AVX2, before | after |
+|---|---|---|---|---|
+| Ratings | 47.2 | 41.1 | 56.6 | 54.1 |
+| Plays | 52.1 | 42.7 | 62.6 | 55.6 |
+
+## Sampled Gramians
+
+The Gramians and the change of basis took 9 of 65 ns per update. The product for the change of basis
+is 1,024 multiply-adds per row, 0.17 us at best against 0.2 measured. The Gramian only selects a basis
+and penalties, so an estimate is enough: a side keeps at least 131,072 rows and a 16th of the light
+ones, and every row with 1,024 ratings or more, since those have the largest weights. On 100M generated
+ratings it reads every 12th user:
+
+| | All rows | Sampled |
+|---|---|---|
+| Ratings, RMSE | 0.555144 | 0.555145 |
+| Plays, NDCG@10 | 0.05845 | 0.05852 |

@@ -22,6 +22,15 @@ machine was shared and heavily loaded, so only the gap to fp32 is indicative.
 | fp16 | 18.4, 8.4, 9.3 | 27.8, 17.4, 17.6 | 33.0, 32.4, 16.0 |
 | bf16 | 9.6, 8.4, 16.4 | 13.6, 13.5, 23.3 | 16.5, 16.4, 30.8 |
 
+One run of the script itself, on 20M generated ratings, after the kernel's tuning. The load average
+was 70 to 210, so its times show nothing.
+
+| | RMSE | Plays, NDCG@10 | Plays, recall@20 |
+|---|---|---|---|
+| fp32 | 0.5528 | 0.0923 | 0.2038 |
+| fp16 | 0.5528 | 0.0921 | 0.2053 |
+| bf16 | 0.5527 | 0.0840 | 0.1992 |
+
 **Choice.** fp16: it equals fp32 in quality at half the size, while bf16 loses up to 0.5% on data with
 little noise. An item row stays in fp32 during its run, so a hit's small updates add up before they
 are rounded.

@@ -15,6 +15,6 @@ for format in kFloat16 kBfloat16 kFloat32; do
   for objective in ratings plays; do
     rm -rf "$directory/model"
     "$directory/dsgd" train "synthetic:ratings=$rating_count" --objective "$objective" \
-      --validation-fraction 0.01 --output "$directory/model" --json
+      --validation-fraction 0.01 --output "$directory/model" --progress none
   done
 done

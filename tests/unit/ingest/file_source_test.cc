@@ -47,6 +47,19 @@ TEST_F(FileSourceTest, MarksValidationSplits) {
   EXPECT_TRUE(splits[1].is_validation);
 }
 
+TEST_F(FileSourceTest, EstimatesRowsOfAFileWhoseRowsGetLonger) {
+  constexpr uint64_t kRowCount = 1'000'000;
+  std::string text;
+  for (uint64_t row = 0; row < kRowCount; ++row) {
+    text += row < kRowCount / 2 ? "1,2,3\n" : "1000000,2000000,3\n";
+  }
+  double estimate = 0;
+  for (const InputSplit& split : OpenSource(WriteFile("sorted.csv", text))->ListSplits().splits) {
+    estimate += static_cast<double>(split.estimated_row_count);
+  }
+  EXPECT_NEAR(estimate, kRowCount, 0.02 * kRowCount);
+}
+
 TEST_F(FileSourceTest, DetectsAChangeBeforeOrDuringARead) {
   const std::string path = directory / "a.csv";
   const std::vector<std::function<void()>> changes = {
