@@ -100,7 +100,9 @@ void JobRun::State::AwaitIngest() {
   if (is_finished) return StartTraining(*monitor_.FindStatus(nodes.Get(0)));
 
   // Early in ingest, starting again is cheaper than going at a straggler's pace and replacing it.
-  if (context_.loop.GetTime() - attempt_.progressed_at < kRecoveryTimeout) {
+  // Only the first straggler has this effect, so that noise cannot keep ingest from ending.
+  if (monitor_.CountSlowWorkers() == 1 &&
+      context_.loop.GetTime() - attempt_.progressed_at < kRecoveryTimeout) {
     const auto slow =
         std::ranges::find_if(nodes, [&](const auto& node) { return monitor_.IsSlow(node); });
     if (slow != nodes.end())

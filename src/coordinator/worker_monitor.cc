@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 namespace dsgd {
@@ -12,6 +13,12 @@ using namespace std::chrono_literals;
 
 constexpr Duration kFirstExclusion = 10s;  // It doubles with each repetition.
 constexpr Duration kMaxExclusion = 5min;
+// Ingest opens many connections at once and saturates them, and a wrong exclusion repeats all of
+// it.
+constexpr Duration kIngestLinkTimeoutPerWorker = 10ms;
+constexpr Duration kMaxLinkTimeout = 30s;
+constexpr int kStallMargin = 3;
+constexpr int kRetainedStallPerMille = 998;  // Per call: a half-life of 35 s.
 constexpr double kSpeedWindowSeconds = 0.35;
 constexpr double kUsageDecay = 0.4;  // Per window.
 constexpr double kMinBusyFraction = 0.005;
@@ -53,6 +60,9 @@ bool WorkerMonitor::RecordStatus(const NodeRecord& node, Status status) {
   std::map<uint32_t, TimePoint> stalled_since;
   for (const uint32_t peer : status.stalled_nodes()) {
     stalled_since[peer] = worker.stalled_since.try_emplace(peer, loop_.GetTime()).first->second;
+  }
+  for (const auto& [peer, since] : worker.stalled_since) {
+    if (!stalled_since.contains(peer)) worker.ended_stalls[peer] = loop_.GetTime() - since;
   }
   worker.stalled_since = std::move(stalled_since);
   worker.incarnation = node.identity.incarnation;
@@ -130,24 +140,37 @@ std::vector<WorkerMonitor::Node> WorkerMonitor::ListHealthyWorkers() const {
 
 void WorkerMonitor::DetectBrokenLinks(const Placement& placement) {
   const TimePoint now = loop_.GetTime();
-  const auto is_reachable = [&](const Node& node) {
-    return GetHealth(node) <= NodeHealth::kRetiring;
+  const auto is_reachable = [&](uint32_t index) {
+    return std::cmp_less(index, placement.nodes_size()) &&
+           GetHealth(placement.nodes(index)) <= NodeHealth::kRetiring;
   };
   // The node with the most broken links is excluded; of two, the one that does not answer.
   std::map<std::string, int> scores;
-  bool is_overdue = false;
-  for (const Node& node : placement.nodes()) {
-    if (FindStatus(node) == nullptr || !is_reachable(node)) continue;
-    for (const auto& [index, since] : workers_.at(node.name()).stalled_since) {
-      if (std::cmp_greater_equal(index, placement.nodes_size())) continue;
-      const Node& peer = placement.nodes(index);
+  Duration longest_stall{};
+  recent_stall_ = recent_stall_ * kRetainedStallPerMille / 1000;
+  for (int index = 0; index < placement.nodes_size(); ++index) {
+    const Node& node = placement.nodes(index);
+    if (FindStatus(node) == nullptr) continue;
+    Observation& worker = workers_.at(node.name());
+    const auto ended_stalls = std::exchange(worker.ended_stalls, {});
+    if (!is_reachable(index)) continue;
+    for (const auto& [peer, duration] : ended_stalls) {
+      if (is_reachable(peer)) recent_stall_ = std::max(recent_stall_, duration);
+    }
+    for (const auto& [peer, since] : worker.stalled_since) {
       if (!is_reachable(peer)) continue;
-      is_overdue |= now - since > membership_.GetFailureTimeout();
+      longest_stall = std::max(longest_stall, now - since);
       scores[node.name()] += 2;
-      scores[peer.name()] += 3;
+      scores[placement.nodes(peer).name()] += 3;
     }
   }
-  if (!is_overdue) return;
+  // On a congested network stalls come and go, so the timeout follows them (journal/scale.md).
+  const Duration ingest_timeout =
+      kIngestLinkTimeoutPerWorker * (placement.generation() == 0 ? placement.nodes_size() : 0);
+  const Duration timeout =
+      std::max({membership_.GetFailureTimeout(), ingest_timeout, kStallMargin * recent_stall_});
+  if (longest_stall <= std::min(timeout, kMaxLinkTimeout)) return;
+  recent_stall_ = longest_stall;
   const std::string& name =
       std::ranges::max_element(scores, {}, &decltype(scores)::value_type::second)->first;
   Exclusion& exclusion = exclusions_[name];
@@ -175,12 +198,17 @@ void WorkerMonitor::DetectStragglers(uint32_t replica_count) {
   const double bottleneck_fraction =
       std::clamp(kBottleneckBusyRatio * ComputeMedian(std::move(busy_fractions)),
                  kBottleneckBusyRatio * kMinBusyFraction, kSaturatedFraction);
+  // Among many workers some are slow for a moment by chance, and each retirement so far makes noise
+  // the likelier cause of the next.
+  const int required_count =
+      kSlowWindowCount * std::bit_width(std::max<size_t>(1, workers_.size() / 16))
+      << std::min<size_t>(slow_incarnations_.size(), 5);
   for (auto& [name, worker] : workers_) {
     if (!std::exchange(worker.is_speed_new, false)) continue;
     const bool is_slow =
         worker.busy_fraction > bottleneck_fraction && worker.speed < kSlowSpeedRatio * median;
     worker.slow_window_count = is_slow ? worker.slow_window_count + 1 : 0;
-    if (worker.slow_window_count >= kSlowWindowCount &&
+    if (worker.slow_window_count >= required_count &&
         slow_incarnations_.insert(worker.incarnation).second) {
       spdlog::warn("worker {} gets {:.2f} cores against a median of {:.2f} and is being replaced",
                    name, *worker.speed, median);

@@ -32,12 +32,14 @@ class WorkerMonitor {
 
   NodeHealth GetHealth(const Node& node) const;
   bool IsSlow(const Node& node) const { return slow_incarnations_.contains(node.incarnation()); }
+  size_t CountSlowWorkers() const { return slow_incarnations_.size(); }
   ReplicaContent GetContent(const Node& node, uint32_t segment, const Member& member) const;
 
   // Returns the workers that may be given segments, in ring order.
   std::vector<Node> ListHealthyWorkers() const;
 
   // Excludes, for a time, one end of a link that has stalled although both ends are alive.
+  // Call it every 100 ms.
   void DetectBrokenLinks(const Placement& placement);
 
   // Retires, for the rest of the job, a busy worker that is much slower than the median.
@@ -54,6 +56,7 @@ class WorkerMonitor {
     uint64_t incarnation = 0;
     Status status;
     std::map<uint32_t, TimePoint> stalled_since;  // By peer.
+    std::map<uint32_t, Duration> ended_stalls;    // Since the last DetectBrokenLinks.
     std::optional<Status> window_start;
     Usage usage;
     // The CPU time per second that the worker gets while all its threads are busy.
@@ -74,6 +77,8 @@ class WorkerMonitor {
   std::map<std::string, Observation> workers_;
   std::map<std::string, Exclusion> exclusions_;
   std::set<uint64_t> slow_incarnations_;
+  // The longest stall that ended by itself, or that led to an exclusion. It decays.
+  Duration recent_stall_{};
 };
 
 }  // namespace dsgd
