@@ -1,5 +1,7 @@
 #include "node/local_cluster.h"
 
+#include <sched.h>
+
 #include <algorithm>
 #include <fstream>
 #include <functional>
@@ -7,6 +9,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 #include <thread>
+#include <utility>
 
 #include "net/address.h"
 #include "node/detached_process.h"
@@ -47,12 +50,26 @@ void CheckIsLocal(const ClusterDirectory& directory) {
   }
 }
 
+// Hundreds of busy workers would starve the meta nodes, whose leader then changes again and again.
+// So if there are more workers than CPUs, they stay off one CPU in eight.
+void ReserveCpusForMetaNodes(const NodeConfig& node, pid_t pid) {
+  cpu_set_t cpus;
+  if (node.role != NodeRole::kWorker || sched_getaffinity(0, sizeof(cpus), &cpus) != 0 ||
+      std::cmp_less_equal(node.host_worker_count, CPU_COUNT(&cpus))) {
+    return;
+  }
+  const int kept_count = CPU_COUNT(&cpus) - CPU_COUNT(&cpus) / 8;
+  for (int cpu = 0; CPU_COUNT(&cpus) > kept_count; ++cpu) CPU_CLR(cpu, &cpus);
+  sched_setaffinity(pid, sizeof(cpus), &cpus);
+}
+
 ProcessHandle StartNode(const ClusterDirectory& directory, const NodeConfig& node) {
   for (const char* name : {"logs", "run"}) fs::create_directories(directory.GetPath() / name);
   ProcessHandle process =
       ProcessHandle::Spawn({GetExecutablePath(), node.role == NodeRole::kMeta ? "meta" : "worker",
                             "--config", node.GetPath()},
                            GetLogPath(directory, node.name));
+  ReserveCpusForMetaNodes(node, process.GetPid());
   try {
     process.Save(GetPidPath(directory, node.name));
   } catch (const Error&) {
