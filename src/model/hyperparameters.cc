@@ -30,6 +30,16 @@ double GetPairCount(const DatasetSummary& summary) {
                   1.0);
 }
 
+// Returns the largest singular value of noise with deviation 1: 2 for a square matrix, and more for
+// a tall or wide one. Rows with few ratings get only part of that excess, as their signal is barely
+// above it.
+double EstimateNoiseNorm(const DatasetSummary& summary) {
+  const double root = ComputeFourthRoot(GetAspectRatio(summary));
+  const double rows_per_rating = static_cast<double>(summary.user_count + summary.item_count) /
+                                 static_cast<double>(std::max<uint64_t>(summary.training_count, 1));
+  return 2 + (root + 1 / root - 2) * std::clamp(1.2 - 3 * rows_per_rating, 0.4, 1.0);
+}
+
 // Returns the root mean squared error of the latest epoch, in normalized units.
 double EstimateNoise(const proto::model::Schedule& schedule, double value_scale) {
   if (!schedule.history().empty()) {
@@ -56,11 +66,14 @@ std::vector<double> ComputeRatingsPenalties(std::span<const double> spectrum, ui
   return penalties;
 }
 
-// Returns the mean of `penalties`, weighted by `spectrum`.
-double ComputeTypicalPenalty(std::span<const double> penalties, std::span<const double> spectrum) {
+// Returns one penalty for all dimensions: the geometric mean of the strong dimensions' and the
+// weakest one's.
+double ComputeFoldInPenalty(std::span<const double> penalties, std::span<const double> spectrum) {
   if (spectrum.empty()) return penalties[0];
-  return std::inner_product(spectrum.begin(), spectrum.end(), penalties.begin(), 0.0) /
-         std::accumulate(spectrum.begin(), spectrum.end(), 0.0);
+  const double strong =
+      std::inner_product(spectrum.begin(), spectrum.end(), penalties.begin(), 0.0) /
+      std::accumulate(spectrum.begin(), spectrum.end(), 0.0);
+  return std::sqrt(strong * std::ranges::max(penalties));
 }
 
 std::vector<float> ScalePenalties(std::span<const double> values, double scale, uint32_t rank) {
@@ -158,9 +171,7 @@ void EpochParameters::PlanRatingsEpoch(const TrainingOptions& options,
       static_cast<double>(std::max<uint64_t>(summary.item_count, 1));
   kernel_.item_count_weight = static_cast<float>(0.15 / std::sqrt(mean_item_ratings));
 
-  // The largest singular value of noise with deviation 1.
-  const double aspect_root = ComputeFourthRoot(GetAspectRatio(summary));
-  const double noise_norm = aspect_root + 1 / aspect_root;
+  const double noise_norm = EstimateNoiseNorm(summary);
   // A lower threshold at the start lets weak dimensions grow while the error is still high.
   const double ramp = is_first_epoch ? 0.32 : 1 - 0.2 * (1 - progress);
   const double side_scale = std::sqrt(GetSideImbalance(summary));
@@ -168,7 +179,7 @@ void EpochParameters::PlanRatingsEpoch(const TrainingOptions& options,
       schedule.spectrum(), options.rank, *options.regularization * ramp * noise * noise_norm,
       6 * side_scale / (noise_norm * std::sqrt(GetPairCount(summary))));
   kernel_.regularization =
-      static_cast<float>(ComputeTypicalPenalty(penalties, schedule.spectrum()) / side_scale);
+      static_cast<float>(ComputeFoldInPenalty(penalties, schedule.spectrum()) / side_scale);
   user_penalties_ = ScalePenalties(penalties, 1 / side_scale, options.rank);
   item_penalties_ = ScalePenalties(penalties, side_scale, options.rank);
 }
