@@ -82,7 +82,7 @@ foreach(source ${benchmark_sources})
   cmake_path(GET source STEM target)
   add_executable(${target} ${source})
   target_include_directories(${target} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_link_libraries(${target} PRIVATE dsgd_coordinator CLI11::CLI11 benchmark::benchmark)
+  target_link_libraries(${target} PRIVATE dsgd_client dsgd_coordinator CLI11::CLI11 benchmark::benchmark)
 endforeach()
 
 find_program(ETCD_PROGRAM etcd REQUIRED)

@@ -3,24 +3,27 @@
 #include <algorithm>
 #include <cmath>
 
+#include "engine/grid.h"
 #include "model/pass.h"
 
 namespace dsgd {
 namespace {
 
-// Initial values, not yet fitted to runs on separate machines. Rates are per thread.
-constexpr double kIngestedRatingsPerSecond = 3e6;
-constexpr double kShuffledBytesPerRating = 20;
-constexpr double kUpdateSeconds = 40e-9;     // One rating at rank 128.
-constexpr double kPlaysRowSeconds = 1.4e-6;  // One row's Gramian term and change of basis.
-constexpr double kDiskBytesPerSecond = 500e6;
+// Fitted to the runs on separate machines in docs/performance.md. Rates are per thread.
+constexpr double kIngestedRatingsPerSecond = 6e6;
+constexpr double kShuffledBytesPerRating = 8.6;  // Per hop.
+constexpr uint32_t kMaxWorkersForOneHop = 80;
+constexpr double kSegmentBytesPerRating = 8.5;  // Each standby fetches them.
+constexpr double kUpdateSeconds = 50e-9;        // One rating at rank 128.
+constexpr double kRowSeconds = 0.5e-6;          // One row's Gramian term and change of basis.
+constexpr double kDiskBytesPerSecond = 350e6;
 constexpr double kPhaseSeconds = 0.05;  // Coordination of ingest, of an epoch or of the commit.
 constexpr double kVersionCopyCount = 3;
 // The item of popularity rank r has ratings in proportion to 1 / (r + kZipfOffset).
-constexpr double kZipfOffset = 10;
+constexpr double kZipfOffset = 3;
 
 // Returns the number of item rows that one worker receives per epoch. Users are spread uniformly,
-// and a worker needs a row if any of its replicas has a rating for it.
+// and a worker needs a row if any of its replicas has a rating for it or relays it.
 double EstimateReceivedRows(const JobSize& size) {
   if (size.worker_count == 1) return 0;
   const double miss_probability =
@@ -32,7 +35,10 @@ double EstimateReceivedRows(const JobSize& size) {
     const double last = std::min(end, std::max(first + 1, first * 1.05));
     const double weight = std::log((last + kZipfOffset) / (first + kZipfOffset));
     const double ratings_per_item = size.rating_count * weight / total_weight / (last - first);
-    row_count += (last - first) * (1 - std::pow(miss_probability, ratings_per_item));
+    const double relay_probability =
+        std::pow(1 - 1.0 / size.worker_count, ratings_per_item * kMaxHopCount);
+    const double need_probability = 1 - std::pow(miss_probability, ratings_per_item);
+    row_count += (last - first) * std::min(1.0, need_probability / (1 - relay_probability));
     first = last;
   }
   return row_count;
@@ -51,23 +57,25 @@ CostEstimate EstimateCost(const JobShape& job) {
   const double row_count = (size.user_count + size.item_count) * share;
   const double replica_count = size.replicas_per_worker;
 
-  double update_seconds = rating_count * kUpdateSeconds * rank_factor;
-  if (job.objective == Objective::kPlays) {
-    update_seconds += row_count * kPlaysRowSeconds * rank_factor * rank_factor;
-  }
+  const double update_seconds =
+      (rating_count * kUpdateSeconds + row_count * kRowSeconds * rank_factor) * rank_factor;
   const double received_bytes = EstimateReceivedRows(size) * row_bytes;
   // Transfer overlaps training.
   const double epoch_seconds = std::max(update_seconds * replica_count / job.threads_per_worker,
                                         received_bytes / job.link_bytes_per_second);
-  const double shuffled_bytes = size.worker_count > 1 ? rating_count * kShuffledBytesPerRating : 0;
-  const double stored_bytes = row_count * row_bytes * kVersionCopyCount;
+  const int hop_count = (size.worker_count > 1) + (size.worker_count > kMaxWorkersForOneHop);
+  const double shuffled_bytes = rating_count * (hop_count * kShuffledBytesPerRating +
+                                                (replica_count - 1) * kSegmentBytesPerRating);
+  // Each replica writes its own copy; only the missing ones cross the network.
+  const double shard_bytes = row_count * row_bytes;
+  const double copied_bytes = shard_bytes * (kVersionCopyCount - replica_count);
   return {.training_bytes_sent = received_bytes * size.worker_count * job.epochs,
           .ingest_seconds = kPhaseSeconds +
                             rating_count / kIngestedRatingsPerSecond / job.threads_per_worker +
                             shuffled_bytes / job.link_bytes_per_second,
           .train_seconds = (kPhaseSeconds + epoch_seconds) * job.epochs,
-          .commit_seconds = kPhaseSeconds + stored_bytes / std::min(kDiskBytesPerSecond,
-                                                                    job.link_bytes_per_second)};
+          .commit_seconds = kPhaseSeconds + shard_bytes * kVersionCopyCount / kDiskBytesPerSecond +
+                            copied_bytes / job.link_bytes_per_second};
 }
 
 }  // namespace dsgd

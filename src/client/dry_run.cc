@@ -58,7 +58,6 @@ JobShape CreateJobShape(const Json& request, const WorkerCapacity& workers,
   size.replicas_per_worker =
       std::min(request.value("replicas", kDefaultReplicaCount), size.worker_count);
   return {.size = size,
-          .objective = options.objective,
           .epochs = *ResolveOptions(options, summary, request.contains("warm_start")).epochs,
           .threads_per_worker = workers.thread_count,
           .link_bytes_per_second = assumptions.link_gbit_per_second * 1e9 / 8};

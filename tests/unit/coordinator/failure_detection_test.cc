@@ -112,5 +112,29 @@ TEST_F(FailureDetectionTest, OnlyAWorkerThatOthersWaitForIsAStraggler) {
   EXPECT_EQ(CountStragglers(0.8, /*slowdown=*/12, /*other_slowdown=*/10), 0);
 }
 
+TEST_F(FailureDetectionTest, LinkTimeoutFollowsStallsThatEndedByThemselves) {
+  WorkerMonitor monitor(cluster_.processes.at("meta-0").loop, GetMembership());
+  Placement placement;
+  placement.set_generation(1);
+  for (const WorkerMonitor::Node& node : monitor.ListHealthyWorkers())
+    *placement.add_nodes() = node;
+  // Stalls the link from worker 0 to `peer`, and returns whether `peer` is excluded.
+  const auto stall_link = [&](uint32_t peer, Duration duration) {
+    const NodeRecord& reporter = GetMembership().GetNodes().at(placement.nodes(0).name());
+    WorkerMonitor::Status status;
+    status.add_stalled_nodes(peer);
+    for (Duration elapsed{}; elapsed <= duration; elapsed += 100ms) {
+      monitor.RecordStatus(reporter, elapsed < duration ? status : WorkerMonitor::Status());
+      monitor.DetectBrokenLinks(placement);
+      cluster_.simulator.RunFor(100ms);
+    }
+    return monitor.GetHealth(placement.nodes(peer)) == NodeHealth::kUnreachable;
+  };
+  EXPECT_TRUE(stall_link(1, 1500ms));
+  EXPECT_FALSE(stall_link(2, 2500ms));
+  EXPECT_FALSE(stall_link(3, 5s));
+  EXPECT_TRUE(stall_link(4, 15s));
+}
+
 }  // namespace
 }  // namespace dsgd

@@ -1,0 +1,33 @@
+// Prints the cost model's prediction for Warble-shaped data on a cluster that need not exist.
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+
+#include "client/cost_model.h"
+#include "ingest/grid_size.h"
+
+int main(int argc, char** argv) {
+  dsgd::JobShape job{.size = {.rank = 128, .grid_size = 0, .replicas_per_worker = 3}};
+  dsgd::JobSize& size = job.size;
+  double link_megabytes = 1250;
+  CLI::App app("Predict the traffic, memory and time of a job");
+  app.add_option("--ratings", size.rating_count)->required();
+  app.add_option("--workers", size.worker_count)->required();
+  app.add_option("--threads", job.threads_per_worker)->required();
+  app.add_option("--epochs", job.epochs)->required();
+  app.add_option("--grid-size", size.grid_size);
+  app.add_option("--replicas", size.replicas_per_worker);
+  app.add_option("--link-mb", link_megabytes, "MB/s of the slowest worker");
+  CLI11_PARSE(app, argc, argv);
+  size.user_count = size.rating_count / 62;
+  size.item_count = size.rating_count / 417;
+  if (size.grid_size == 0) size.grid_size = dsgd::GetDefaultGridSize(size.rating_count);
+  job.link_bytes_per_second = link_megabytes * 1e6;
+  const dsgd::CostEstimate cost = dsgd::EstimateCost(job);
+  fmt::print("d {}, {:.2f} GB per epoch, {:.2f} GB of memory per worker\n", size.grid_size,
+             cost.training_bytes_sent / job.epochs / 1e9,
+             dsgd::EstimateWorkerMemory(size).GetPeakBytes() / 1e9);
+  fmt::print("ingest {:.1f} s, epoch {:.1f} s, commit {:.1f} s, total {:.1f} s\n",
+             cost.ingest_seconds, cost.train_seconds / job.epochs, cost.commit_seconds,
+             cost.ingest_seconds + cost.train_seconds + cost.commit_seconds);
+}
