@@ -20,6 +20,10 @@ constexpr Duration kHedgeDelayPerRequestByte = 100ns;
 constexpr Duration kMaxHedgeDelay = 2s;
 // The delay grows only after a raft election would have ended.
 constexpr Duration kHedgeBackoffStart = 2s;
+// Hedging every request of a slow cluster would multiply its load, and each cancelled copy costs a
+// TLS handshake.
+constexpr int kHedgeDelayInLatencies = 4;
+constexpr int kLatencySampleCount = 8;
 constexpr Duration kWarningInterval = 10s;
 
 }  // namespace
@@ -39,7 +43,8 @@ class EtcdClient::HedgedRequest {
  private:
   Duration GetHedgeDelay() const {
     const Duration overdue = client_.loop_.GetTime() - start_time_ - kHedgeBackoffStart;
-    return std::clamp(overdue / 4, kInitialHedgeDelay, kMaxHedgeDelay) +
+    const Duration slow_latency = kHedgeDelayInLatencies * client_.typical_latency_;
+    return std::clamp(std::max(overdue / 4, slow_latency), kInitialHedgeDelay, kMaxHedgeDelay) +
            kHedgeDelayPerRequestByte * static_cast<int64_t>(body_->size());
   }
 
@@ -53,21 +58,23 @@ class EtcdClient::HedgedRequest {
     const size_t index = next_index_++ % client_.endpoints_.size();
     const size_t attempt = next_index_;
     const Duration delay = GetHedgeDelay();
-    const TimePoint retry_deadline = client_.loop_.GetTime() + delay;
+    const TimePoint send_time = client_.loop_.GetTime();
     attempts_[attempt] = client_.Post(
         client_.endpoints_[index] + "/v3/kv/txn", body_, delay * kTimeoutInHedgeDelays,
         [=, this](const Json& response, const std::string& error) {
           attempts_.erase(attempt);
-          if (!response.is_null()) return Finish(index, response);
+          if (!response.is_null()) return Finish(index, send_time, response);
           WarnPeriodically(error);
-          if (immediate_retries_left_ > 0 && client_.loop_.GetTime() < retry_deadline) {
+          if (immediate_retries_left_ > 0 && client_.loop_.GetTime() < send_time + delay) {
             --immediate_retries_left_;
             SendToNextEndpoint();
           }
         });
   }
 
-  void Finish(size_t endpoint_index, const Json& response) {
+  void Finish(size_t endpoint_index, TimePoint send_time, const Json& response) {
+    const Duration latency = client_.loop_.GetTime() - send_time;
+    client_.typical_latency_ += (latency - client_.typical_latency_) / kLatencySampleCount;
     client_.preferred_index_ = endpoint_index;
     attempts_.clear();
     scope_.CancelAll();

@@ -56,6 +56,7 @@ class EtcdClient : public TransactionClient {
   EventLoop& loop_;
   const std::vector<std::string> endpoints_;
   size_t preferred_index_ = 0;
+  Duration typical_latency_{};  // A moving average over the calls that were answered first.
   HttpClient http_client_;
   ThreadPool thread_pool_;
 };
