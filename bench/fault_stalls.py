@@ -184,19 +184,30 @@ def measure_straggler(
     return results
 
 
+@contextlib.contextmanager
+def start_paused_busy_processes(count: int) -> Iterator[list[subprocess.Popen[bytes]]]:
+    with contextlib.ExitStack() as cleanup:
+        processes = []
+        for _ in range(count):
+            # Each has its own session, as each node has: the scheduler may group by session.
+            process = subprocess.Popen(["sh", "-c", "while :; do :; done"], start_new_session=True)
+            cleanup.enter_context(process)
+            cleanup.callback(process.kill)
+            process.send_signal(signal.SIGSTOP)
+            processes.append(process)
+        yield processes
+
+
 def measure_overload(benchmark: Benchmark, arguments: argparse.Namespace) -> dict[str, list[float]]:
     results: dict[str, list[float]] = defaultdict(list)
     for _ in range(arguments.trials):
         eviction_count = benchmark.count_evictions()
         term = benchmark.cluster.run_json("cluster", "status")["term"]
-        job_id = benchmark.submit_job()
-        benchmark.wait_for_epochs(job_id, 1)
-        with contextlib.ExitStack() as cleanup:
-            for _ in range(arguments.busy_processes):
-                # Each has its own session, as each node has: the scheduler may group by session.
-                command = [sys.executable, "-c", "while True: pass"]
-                process = cleanup.enter_context(subprocess.Popen(command, start_new_session=True))
-                cleanup.callback(process.kill)
+        with start_paused_busy_processes(arguments.busy_processes) as processes:
+            job_id = benchmark.submit_job()
+            benchmark.wait_for_epochs(job_id, 1)
+            for process in processes:
+                process.send_signal(signal.SIGCONT)
             status = benchmark.wait_for_job(job_id)
         results["seconds"].append(status["seconds"]["total"])
         results["restarts"].append(status["attempt"] - 1)
