@@ -55,6 +55,21 @@ The kernel with windows of 16 ratings, three epochs each, load 42-55:
 A barrier after each sub-epoch (`--scheduling barrier`) took 670, 596 and 573 ms at d = 128, against
 475, 488 and 435 ms in alternating runs without one.
 
+## Ring against random strata
+
+`bench/experiments/strata_order.cc` trains the same blocks in the ring order and in a new random Latin
+square in every epoch (two seeds), with 1% held out:
+
+| Data | Epochs | Ring | Random |
+|---|---|---|---|
+| 100M ratings, RMSE | 2 | 0.5798 | 0.5729, 0.5730 |
+| | 6 | 0.5551 | 0.5535, 0.5534 |
+| 20M plays, NDCG@10 | 16 | 0.0925 | 0.0916, 0.0922 |
+
+Random strata are 0.3% better at the default length for ratings, 1.2% after two epochs, and no better
+for plays. The ring stays, because sparse rotation and the standbys need fixed neighbours. Whether the
+gain comes from the order of the columns or from that of the stripes was not measured.
+
 ## Grid size
 
 The guess was that a stripe that fits in the 1 MB L2 cache (d = 512) would be fastest. It is not:

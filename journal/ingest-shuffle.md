@@ -52,5 +52,28 @@ Scaling stops at about 16 threads, for two measured reasons. The first touch of 
 that does nothing else, against 0.03 to 0.06 s for pages freed a moment before. With such recent pages, the reading
 round on 32 threads still took 0.61 to 1.35 s, and 0.27 and 0.38 s with `MALLOC_TOP_PAD_=67108864` and
 `MALLOC_MMAP_THRESHOLD_=33554432`. Raising the trim threshold instead (0.70, 0.73 s) or changing Arrow's memory pool
-(0.67, 0.93 s) did not give that gain, which points to threads that contend while their heaps grow in small steps. The
-setting is not applied, because it affects the whole process and its cost in idle memory was not measured.
+(0.67, 0.93 s) did not give that gain, which points to threads that contend while their heaps grow in small steps.
+
+## Heap growth
+
+`strace` counted 6,108 `mprotect` calls in the reading round of 100M ratings on 32 threads, against 69 in all later
+rounds. glibc grows a thread's heap by exactly what each allocation lacks, and each call takes the address space's lock,
+which page faults also need. `M_TOP_PAD` makes the heap accessible in one step. Ingest from Parquet, in three alternating
+runs on a quiet 32-vCPU AMD EPYC VM, took 1.67, 1.99 and 1.87 s by default and 0.80, 0.80 and 0.75 s with the two
+settings above. Peak memory rose from 2,226 to 2,272 MB. `dsgd train` applies them. Workers do not, because an idle one
+would keep up to 64 MB per heap.
+
+## Text input
+
+The row count of a CSV file was estimated from its first 2 MB. Ids are shortest there in a sorted file, so the estimate
+predicted too large a grid, and every rating was shuffled twice. The sample is now eight windows along the file. The
+same commit passes ids by reference, inlines the parsing of values and prefetches the text of ids; the changes were not
+timed separately. User CPU seconds, three alternating runs on the shared machine (load average above 130):
+
+| | Before | After |
+|---|---|---|
+| 100M rows of TSV, integer ids | 22.55, 22.42, 21.79 | 15.24, 15.62, 16.28 |
+| 20M rows of TSV, text ids of 16 to 17 bytes | 6.44, 5.57, 6.46 | 6.50, 5.69, 5.05 |
+
+With system time, text ids reach 2.6M to 3.1M rows per CPU second, and their gain is within the noise. For integer ids,
+Arrow's tokenizer takes 36 ns per row, the two ids 16 and the value 18.
