@@ -27,9 +27,9 @@ overlap. Rows from memory would cost five times that. A stripe is 3.4 MB at d = 
   wrapped around, so the threads form a pipeline over the lower triangle of the grid and then over
   the upper one. This is a skewed tile as long as the dependencies allow: user rows enter a cache
   twice per pass.
-- **Step** (chosen for a ring). The lowest sub-epoch runs first, the last stripe before the others.
-  The lag rule allows little else, and other nodes wait for the oldest sub-epoch.
-- **Column.** A thread carries a column from stripe to stripe.
+- **Step.** The lowest sub-epoch runs first, the last stripe before the others.
+- **Column** (chosen for a ring, see `cluster-epoch.md`). A thread carries a column from stripe to
+  stripe.
 - **Tile.** A thread carries a column through four stripes, then the next column through the same.
 
 Median milliseconds per epoch, first kernel (one rating at a time), five epochs each, load 12-15:
@@ -77,7 +77,7 @@ time rises with d throughout, because an item row is loaded, updated and rounded
 its runs get shorter. One process would gain about 10% from d = 64. The default stays at blocks of
 about 6,000 ratings (d = 128 here), because it may not depend on the cluster and has to leave several
 stripes per worker: 16 for 8 workers at 100M ratings, 9 for 64 at 2B, and 4 for 500 at 25B. Clusters
-run in step order and pay a round trip per sub-epoch, so a larger default would cost them more.
+cannot run in stripe order and pay a round trip per sub-epoch, so a larger default would cost them more.
 
 ## Batches and the lock
 
