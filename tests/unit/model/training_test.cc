@@ -54,6 +54,33 @@ TEST(TrainingTest, TallAndWideMatricesAreLearned) {
   }
 }
 
+TEST(TrainingTest, DominantBiasesDoNotMakeFactorsFitNoise) {
+  TestData data = GenerateData(kRatings, 2000, 2000, 25);
+  const auto get_uniform = [](uint64_t stream, uint64_t index) {
+    return static_cast<float>(HashCounter(stream, index) % 1001) / 1000 - 0.5F;
+  };
+  for (auto* ratings : {&data.training, &data.validation}) {
+    for (TestRating& rating : *ratings) {
+      rating.value = 3 * (get_uniform(1, rating.user) + get_uniform(2, rating.item)) +
+                     get_uniform(3 + rating.user, rating.item);
+    }
+  }
+  // The noise is 0.289, and estimating two biases from 22 ratings each raises it to 0.302.
+  EXPECT_LT(TrainModel({}, {kRatings, data, 4}, 2).GetMetric("rmse"), 0.31);
+}
+
+TEST(TrainingTest, PlaysOfFewItemsBeatPopularityAndSettle) {
+  const TestModel model = TrainModel({.objective = kPlays, .rank = 32, .epochs = 16},
+                                     {kPlays, GenerateData(kPlays, 30000, 200, 12), 4}, 2);
+  const Json& metrics = model.metadata["metrics"];
+  EXPECT_GT(model.GetMetric("recall_at_20"),
+            2 * metrics["popularity"]["recall_at_20"].get<double>());
+  const double last_loss = metrics["history"][15]["training_loss"].get<double>();
+  for (size_t epoch = 12; epoch < 15; ++epoch) {
+    EXPECT_NEAR(metrics["history"][epoch]["training_loss"].get<double>(), last_loss, 0.05);
+  }
+}
+
 TEST(TrainingTest, HitItemAndBotUserAreLearned) {
   // Users and items have signs, and the rating is their product.
   TestData data;
