@@ -37,9 +37,56 @@ input. Smaller steps delay the overfitting of a chain of warm starts but do not 
 | Generated, 0.5M (0.154) | 0.89, 0.148, 0.148 | 0.97, 0.149, 0.146 | 1.00, 0.151, 0.147 |
 | Generated, 2M (0.126) | 0.84, 0.122, 0.118 | 0.98, 0.124, 0.119 | 1.00, 0.124, 0.122 |
 
-**Limits.** With 150k users and only 300 items, NDCG oscillates between epochs. It ended at 0.10, and at
-0.16 once the regularization grew with the imbalance of the sides; a regularization of 2 gave 0.22.
+## Second version: skewed data at scale
 
-On a dense set with 1,200 items and no structure inside its clusters, quality fell with
-training: 0.281 after 12 epochs, 0.253 after 25, and 0.206 after 12 and a warm start of 4. It looks
-like overfitting, which validation shows and a lower rank or higher regularization should address.
+**Problem.** With those settings, NDCG@10 on synthetic plays fell with size, to 0.057 at 100M against
+0.052 for popularity, and oscillated on tall matrices. The generator was not at fault: ALS learns it.
+
+- Alpha followed the mean density, which falls with size, but the density of the hit items does not.
+  Their scores saturated at 1 for every user.
+- The Gramians are an epoch old. A hit item converged many times within an epoch against the old one,
+  and the scores swung with a period of two epochs.
+- Equal Gramians made item rows far longer than user rows.
+
+**Method.** Rank 128, one seed, 2,048 sampled users. The reference is our own implicit ALS (rank 128, 8
+iterations of 3 conjugate-gradient steps, the same confidence weights), with alpha and the regularization
+found by a coordinate search on the test split; at 100M only two settings ran. It ranks up to 8,000
+other sampled users, so differences of about 3% are within noise. All these sets were used for tuning.
+
+| set | users x items | popularity | before | after | ALS |
+|---|---|---|---|---|---|
+| Last.fm, validation split | 1.9k x 15k | .054 | .171 | .169 | .169 |
+| tall | 100k x 300 | .174 | .223 | .259 | .265 |
+| dense | 5k x 1.2k | .154 | .273 | .290 | .289 |
+| topics | 30k x 10k | .060 | .082 | .096 | .095 |
+| wide | 3k x 40k | .090 | .137 | .141 | .133 |
+| synthetic 2M | 32k x 4.8k | .087 | .124 | .127 | .130 |
+| synthetic 20M | 323k x 48k | .062 | .080 | .095 | .099 |
+| synthetic 100M | 1.6M x 240k | .052 | .057 | .089 | .085 |
+
+**What worked.** Each figure changes one thing in an intermediate setting, with 8 to 11 epochs.
+
+- Alpha from the density of a typical play's item, and an item penalty proportional to its count.
+  Together they raised topics from .082 to .092 and tall from .136 to .262.
+- Each dimension keeps the ratio of user to item norms that training gave it: .083 to .095 at 20M.
+- A previous Gramian's weight of 0.6 instead of 0.3: the last swing of the training loss on dense fell
+  from 0.18 to 0.03. The default is 0.65.
+- An initial accumulator of (0.03 n)^2 for an item, which bounds its summed steps per epoch. With 0.04,
+  the fourth epoch at 20M has .076 instead of .047, and the final figure is the same.
+- Long initial user rows and short item rows: .089 to .092 at 20M.
+
+**What failed.**
+
+- Updating users and items in alternate epochs, so that the Gramian in use is exact. It does not
+  oscillate, but reaches .089 against .095 at 20M and .075 against .090 on topics, in 10 epochs.
+- A rate of 0.2, or an item rate of 0.3 times the users': stable, but topics fell from .092 to .073.
+- An item penalty of 0.5 n instead of 0.2 n, which brings the oscillation back at 100M (.082).
+- An evolution strategy over 13 constants found nothing beyond noise in 4 generations.
+
+**Limits.** The first three epochs rank worse than popularity. With 20 plays per user and an item that
+80% of the users play (100M, rank 64), that takes four epochs, and the 10 default epochs give .079
+where a run of 20 peaks at .087. The largest run had 200M plays: .083 against .051 for popularity.
+
+With 2M users, 50 items and 5 plays per
+user, NDCG is 0.26 (before: 0.10) against 0.31 for popularity; with 100k users and 50 items of another
+generator it is 0.34 against 0.29.

@@ -13,6 +13,10 @@ in `step-schedule.md` and `plays-objective.md`, at rank 128.
 | **fp16** | 272 | 0.8550 | 0.6240 | 0.1097 | 0.1902 | 0.1260 |
 | bf16 | 272 | 0.8559 | 0.6238 | 0.1103 | 0.1894 | 0.1260 |
 
+Rows with millions of ratings lose nothing either. On
+`synthetic:ratings=100000000,ratings_per_user=20,hit_share=0.04` at rank 64, one item has 4M ratings.
+fp16 and fp32 both give an RMSE of 0.65009, and an NDCG@10 of 0.0788 and 0.0781.
+
 Million updates/s on one thread (`kernel_benchmark`, 400,000 users, three alternating runs). The
 machine was shared and heavily loaded, so only the gap to fp32 is indicative.
 

@@ -52,12 +52,62 @@ sets, mostly by an evolution strategy, so the last two rows are optimistic.
   A penalty that grows with the imbalance gives 0.475 and 0.479.
 - One setting for short and long runs: at 20 epochs, the setting for 6 gave 0.893 on noisy.
 
-**Remaining misses.** lfm, whose variance is mostly in the biases, is 3.2% above the reference. The
-training error underestimates the noise when rows have few ratings, which weakens the penalty. With only
-20 users and 40k items, the default gives 0.330 against 0.234 (0.272 at a rate of 0.5); the transposed
-matrix gives 0.238.
+## Second version: an absolute threshold
 
-On the test split of ml-latest-small, the defaults give an RMSE of 0.833 to 0.834 (three seeds; tuned
-Surprise SVD: 0.842).
-On `synthetic:ratings=30000000`, which took no part in tuning (noise 0.5), the validation RMSE is 0.597
-after 2 epochs, 0.569 after 3 and 0.553 after the default 7.
+**Problem.** On new sets, the penalties above missed the 2% target 7 times out of 22, once by 38%. They
+judged a dimension against the strongest and the median one, so 50 true dimensions out of 128 looked
+like noise, while with dominant biases the noise looked like signal.
+
+**Method.** Rank 128, a 10% test split, one seed. The reference is shuffled SGD with biases at rank 128:
+the best of 5 settings, each at its best epoch out of 80, judged on the test split. Figures are percent
+above it. The last four sets took no part in choosing constants.
+
+| set | ratings | users x items | character | before | after |
+|---|---|---|---|---|---|
+| bias | 191k | 6k x 8k | biases 0.9, signal 0.15, noise 0.5 | +4.1 | -0.1 |
+| lfm | 90k | 1.9k x 17k | logarithms of Last.fm plays | +3.4 | +0.6 |
+| ml | 81k | 610 x 9k | training split of ml-latest-small | +0.5 | +0.6 |
+| stars | 623k | 10k x 3k | rank 20, clipped integers | +2.5 | -0.8 |
+| high rank | 906k | 4k x 2k | rank 50 | +37.7 | -8.1 |
+| clean | 414k | 5k x 2k | noise 0.1, values times 20 | -8.1 | -10.5 |
+| noisy | 363k | 8k x 3k | signal 0.3, noise 1 | +0.1 | -0.1 |
+| sparse | 397k | 50k x 20k | rank 4 | -7.8 | -9.9 |
+| random bots | 494k | 8k x 4k | values divided by 5 | -3.3 | -2.6 |
+| regions | 507k | 12k x 4k | 8 regions | -1.6 | -3.0 |
+| wide | 581k | 1.5k x 30k | | -7.4 | -7.3 |
+| tiny | 9k | 300 x 200 | | -1.2 | -4.6 |
+| 20 users | 540k | 20 x 40k | | +14.8 | -3.8 |
+| 50 items | 464k | 30k x 50 | | -3.3 | -3.5 |
+| 50 items, sparse | 451k | 100k x 50 | | +3.0 | +2.4 |
+| 200 items, sparse | 469k | 60k x 200 | | -2.3 | -3.0 |
+| 200 users, sparse | 423k | 200 x 80k | | +1.2 | +0.6 |
+| dense | 532k | 1k x 800 | rank 15, decaying | +1.6 | 0.0 |
+| constant bots | 428k | 6k x 6k | clipped integers | -2.3 | -2.1 |
+| many regions | 604k | 20k x 10k | 20 regions, rank 16 | +4.8 | -2.0 |
+| small stars | 88k | 943 x 1.7k | | +1.2 | -0.5 |
+| small wide | 125k | 500 x 10k | | -3.9 | -2.7 |
+
+**What worked.**
+
+- The penalty of an empty dimension is the largest singular value of the noise, t, and that of a
+  dimension of strength x is about t^2 / (t + x). Untuned, with a faster decay of the rate and of the
+  first bias steps, this gave -0.1 on bias, +0.5 on lfm, +0.8 on high rank and +4.8 on 20 users.
+- Equal Gramians up to 100 items per user instead of 16: 20 users went from +5.9 to -2.7.
+- A penalty proportional to an item's count, because the noise of a hit item alone exceeds t. On 20M
+  synthetic ratings with 5 epochs, the RMSE went from 0.5612 to 0.5569. Five epochs now match the
+  previous six at 100M (0.5581 and 0.5587); the true rank and 25 epochs give 0.5525.
+- A lower t for tall matrices whose rows have few ratings: +8.7 to +2.4 on "50 items, sparse".
+
+**What failed.**
+
+- Moving the old constants. A regularization of 0.8 gave -5.0 on high rank and +10.8 on bias; 1.6 gave
+  +82 and +1.8.
+- A penalty that falls four times faster with x. Noise dimensions then sustain themselves: 0.564 after
+  5 epochs and 0.578 after 15, on 20M ratings.
+- A higher noise estimate for all sparse data: sparse went from -6.7 to +1.0, and nothing gained.
+- A lower t for all tall matrices: 20 users rose to +6.4.
+- Fold-in with the penalty of the strong dimensions, which is now too small for a user with few ratings.
+
+**Remaining miss.** "50 items, sparse". A regularization of 0.7 gave +0.9 before t was lowered.
+With 20 ratings per user (100M ratings, rank 64), the 5 default epochs give 0.650, 15 give 0.639, and
+the first version gave 0.644 in 6.
