@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "base/error.h"
 #include "model/row.h"
 
 namespace dsgd {
@@ -135,6 +136,11 @@ InitialValues GetInitialValues(Objective objective, const DatasetSummary& summar
 
 EpochParameters::EpochParameters(const TrainingOptions& options, const DatasetSummary& summary,
                                  const proto::model::Schedule& schedule) {
+  const uint32_t value_count = std::max(schedule.spectrum_size(), schedule.user_spectrum_size());
+  if (value_count > PadToLanes(options.rank)) {
+    throw Error(ErrorCode::kCorruption, "the pass has a spectrum of {} values, but the rank is {}",
+                value_count, options.rank);
+  }
   const TrainingOptions resolved = ResolveOptions(options, summary, schedule.has_warm_start());
   kernel_.objective = options.objective;
   kernel_.rank = options.rank;

@@ -1,5 +1,6 @@
 // Seeded mutation of valid encodings. A decoder must accept each result or throw Error; a crash, or
 // a finding of a sanitizer build, fails the test. DSGD_FUZZ_FACTOR multiplies the number of seeds.
+// With an uninstrumented libprotobuf, set ASAN_OPTIONS=detect_container_overflow=0.
 #pragma once
 
 #include <gtest/gtest.h>

@@ -20,9 +20,9 @@ std::string CreateId(uint64_t number) {
 }
 
 IngestSpec CreateIngestSpec() {
-  std::vector<TestRating> ratings;
-  for (uint64_t index = 0; index < 200; ++index) {
-    ratings.push_back({CreateId(MixBits(index) % 30), CreateId(MixBits(~index) % 20), 1});
+  std::vector<TestRating> ratings(200);
+  for (uint64_t index = 0; index < ratings.size(); ++index) {
+    ratings[index] = {CreateId(MixBits(index) % 30), CreateId(MixBits(~index) % 20), 1};
   }
   return {.options = kOptions,
           .source = std::make_shared<MemoryInputSource>(ratings, std::vector<TestRating>(), 50),
@@ -115,7 +115,8 @@ TEST_F(EngineDecoderTest, PassSpec) {
 
 TEST_F(EngineDecoderTest, Snapshot) {
   std::vector<Buffer> valid;
-  engine_.TakeSnapshot([&](std::vector<Buffer> snapshot, auto) { valid = std::move(snapshot); });
+  engine_.TakeSnapshot(
+      [&](std::vector<Buffer> snapshot, const auto&) { valid = std::move(snapshot); });
   simulator_.RunFor(std::chrono::seconds(1));
   RunMutations(5000, [&](Mutator& mutator) {
     SegmentEngine engine(kOptions, data_, process_, [] {});
@@ -134,7 +135,7 @@ TEST(WireDecoderTest, IngestPackets) {
   SimulatedIngest clean(spec, 0, initial_shards);
   clean.on_send = [&](Packet&) { ++packet_count; };
   clean.Run();
-  RunMutations(1500, [&](Mutator& mutator) {
+  RunMutations(12000, [&](Mutator& mutator) {
     SimulatedIngest ingest(spec, 0, initial_shards);
     ingest.on_send = [&, countdown = mutator.DrawIndex(packet_count)](Packet& packet) mutable {
       if (countdown-- != 0) return;

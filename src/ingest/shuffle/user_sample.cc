@@ -90,8 +90,8 @@ void SendSampledPairs(const SampleCandidates& sample, const std::vector<IdColumn
                       const Outbox& outbox) {
   AssignSlots(sample, segment);
   const auto column_offsets = routes.routes.offsets.AsSpan<uint64_t>();
-  // By stop: the bucket and the index in the bucket's list.
-  Array<std::pair<uint32_t, uint32_t>> items(column_offsets.back());
+  // By stop: the bucket and the index in the bucket's list. A relay stop has neither.
+  std::vector<std::pair<uint32_t, uint32_t>> items(column_offsets.back(), {0, kNoStop});
   RunParallelFor(executor, routes.stops.size(), [&](size_t bucket) {
     for (size_t index = 0; index < routes.stops[bucket].size(); ++index) {
       if (const uint32_t stop = routes.stops[bucket][index]; stop != kNoStop) {
@@ -104,6 +104,7 @@ void SendSampledPairs(const SampleCandidates& sample, const std::vector<IdColumn
     for (const StopPair pair : FindSampledPairs(segment.stripes[stripe], column_offsets)) {
       const auto column_end = std::ranges::upper_bound(column_offsets, pair.stop);
       const auto [bucket, index] = items[pair.stop];
+      RequireValid(index < item_ids[bucket].size(), "item route");
       columns[column_end - column_offsets.begin() - 1].AppendCountedId(item_ids[bucket][index],
                                                                        pair.slot_and_role);
     }
