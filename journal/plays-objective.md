@@ -73,6 +73,9 @@ other sampled users, so differences of about 3% are within noise. All these sets
   from 0.18 to 0.03. The default is 0.65.
 - An initial accumulator of (0.03 n)^2 for an item, which bounds its summed steps per epoch. With 0.04,
   the fourth epoch at 20M has .076 instead of .047, and the final figure is the same.
+- A warm start at 0.3 of the rate instead of half. The item rows are shorter now, and their median
+  cosine with the initial model on 500k plays rose from 0.88 to 0.99. At 20M, NDCG@10 after a warm
+  start is .094 instead of .096.
 - Long initial user rows and short item rows: .089 to .092 at 20M.
 
 **What failed.**

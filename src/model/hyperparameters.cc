@@ -196,7 +196,7 @@ void EpochParameters::PlanPlaysEpoch(const TrainingOptions& options, const Datas
   // Full steps would move the item rows of a warm start far from their initial directions. From
   // random rows, they would turn every dimension towards popularity.
   const double cold_share = progress == 0 ? 0.8 : 1;
-  const double share = schedule.has_warm_start() ? 0.5 : cold_share;
+  const double share = schedule.has_warm_start() ? 0.3 : cold_share;
   kernel_.learning_rate =
       static_cast<float>(*options.learning_rate * share * (1 - 0.65 * progress));
   // If every play count is 0, every pair has the weight 1.
