@@ -55,6 +55,17 @@ The kernel with windows of 16 ratings, three epochs each, load 42-55:
 A barrier after each sub-epoch (`--scheduling barrier`) took 670, 596 and 573 ms at d = 128, against
 475, 488 and 435 ms in alternating runs without one.
 
+With the tuned kernel, in seconds for three epochs on 16 threads (three alternating runs each):
+
+| Configuration | Largest block | Load average 18 | Load average 150 to 230 |
+|---|---|---|---|
+| Default | 6,574 | 1.27, 1.14, 1.12 | 6.90, 3.94, 3.36 |
+| `--scheduling barrier` | 6,574 | 1.86, 1.65, 1.50 | 9.97, 6.92, 9.48 |
+| Textbook: also `--partitioning equal-width --rotation whole-column` | 12,164 | 1.63, 1.70, 1.55 | 6.58, 5.37, 5.91 |
+
+Barriers cost 1.4x. The other two options add nothing in one process: no row is sent, and with eight
+blocks per thread and sub-epoch, a block of twice the mean size delays nobody.
+
 ## Ring against random strata
 
 `bench/experiments/strata_order.cc` trains the same blocks in the ring order and in a new random Latin
@@ -119,6 +130,7 @@ probably because a sibling hardware thread already fills those stalls.
 
 ## Against LIBMF
 
+`kernel.md` has a later comparison.
 `bench/compare_libmf.py LIBMF_DIRECTORY --directory DIR --max-epochs 10` at commit cc9c3bd (the third
 kernel above). Both programs read one TSV file. The target RMSE was 0.5685, which took LIBMF (AVX
 build, `-l2 0.02 -r 0.1 -n 40`) 6 epochs and dsgd 3. Most of LIBMF's total is parsing and printing

@@ -101,3 +101,46 @@ ratings it reads every 12th user:
 |---|---|---|
 | Ratings, RMSE | 0.555144 | 0.555145 |
 | Plays, NDCG@10 | 0.05845 | 0.05852 |
+
+## Whole runs
+
+`dsgd train` on 100M ratings for 6 epochs, on a quiet 32-vCPU Zen 4 virtual machine, in three
+alternating runs. "After" (74486c3) has the tuned kernel and the sampled Gramians; "before" is c3ef517.
+
+| Seconds of training | Before | After | Ratio of medians |
+|---|---|---|---|
+| 32 threads | 2.61, 2.68, 2.41 | 2.37, 2.36, 2.31 | 0.90 |
+| 16 threads | 3.66, 3.73, 3.34 | 3.50, 3.16, 3.48 | 0.95, within the noise |
+| 32 threads, d = 256 | 2.89, 3.44, 2.64 | 2.96, 2.69, 2.57 | 0.93, within the noise |
+
+That is 125 ns per update and thread, three times the kernel's time on Zen 5. This machine was not
+profiled, so the cause is open; it runs 512-bit operations in two halves. Stripes of half the size are
+slower, so the default grid size stays. On Zen 5 with 16 threads the kernel takes 54 ns in a whole run,
+against 41 on four threads above, and the work between epochs takes 7.
+
+`prefetchw` lost on four threads, but in whole runs item rows come from other cores. There it won seven
+of nine alternating pairs on 16 threads (medians 2.29 and 2.43 s, ranges 2.15-2.72 and 2.24-3.40, load
+average 30 to 45). It needs a quiet machine to confirm, and is not applied.
+
+## Against LIBMF
+
+`bench/compare_libmf.py LIBMF_DIRECTORY --directory DIR --max-epochs 10` at about commit 4b7323a: 16
+threads on the shared Zen 5 machine, with DIR in memory. The target RMSE was 0.5689, which took LIBMF 5
+epochs and dsgd 3. The times of dsgd include the initialization of its rows.
+
+| Load average | Program | Seconds per epoch | Seconds to the target | Seconds from file to model | RMSE |
+|---|---|---|---|---|---|
+| 140 to 45 | LIBMF | 1.14 | 5.72 | 109.4 | 0.5686 |
+| | dsgd | 1.04 | 3.13 | 9.8 | 0.5676 |
+| 45 to 17 | LIBMF | 1.07 | 5.34 | 109.4 | 0.5684 |
+| | dsgd | 0.37 | 1.11 | 3.7 | 0.5676 |
+| 10 to 35 | LIBMF | 1.13 | 5.65 | 114.5 | 0.5685 |
+| | dsgd | 0.37 | 1.12 | 4.0 | 0.5676 |
+| | **Median ratio** | **2.9** | **4.8** | **29** | |
+
+The aim of 5x per epoch is missed. It would be 35 ns per update with everything included, about what
+this kernel takes with its rows in the cache. The decay per dimension and the change of basis make an epoch
+slower than a plain update rule's, in exchange for fewer epochs.
+
+**Not tried.** Rows in 16-bit fixed point, which need no conversions and about half the operations, but
+lose the small decay steps; and a change of basis in fewer epochs.
