@@ -28,6 +28,16 @@ def test_repeated_sub_epochs_are_counted(repeated_count):
     assert count_repeated_sub_epochs(events, 8) == repeated_count
 
 
+def test_repeats_of_one_owner_add_up_over_generations():
+    events = [create_event(1, 1, 0, 5), create_event(2, 2, 3, 4), create_event(2, 3, 4, 8)]
+    assert count_repeated_sub_epochs(events, 8) == 2
+
+
+def test_repeats_of_successive_owners_are_counted_separately():
+    events = [create_event(1, 1, 0, 5), create_event(2, 2, 4, 5), create_event(3, 3, 4, 8)]
+    assert count_repeated_sub_epochs(events, 8) == 1
+
+
 def test_two_owners_in_one_generation_are_rejected():
     with pytest.raises(AssertionError, match="two owners"):
         check_single_owners([create_event(1, 1, 0, 1), create_event(2, 1, 0, 1)])

@@ -2,6 +2,7 @@
 
 import json
 from collections import defaultdict
+from itertools import groupby
 from operator import itemgetter
 
 
@@ -57,18 +58,23 @@ def count_repeated_sub_epochs(events, grid_size):
 
     `events` must belong to one attempt.
     """
-    # For each stripe and generation, the sub-epochs [start, end) that the owner finished.
+    # For each stripe and (generation, pid), the sub-epochs [start, end) that the owner finished.
     spans = defaultdict(dict)
     for event in filter(itemgetter("is_owner"), events):
         offset = event["pass"] * grid_size
         steps = zip(event["previous_steps"], event["finished_steps"], strict=True)
         for index, (start, end) in enumerate(steps):
             stripe_spans = spans[event["segment"], index]
-            stripe_spans.setdefault(event["generation"], [offset + start, None])[1] = offset + end
-    repeated_count = 0
+            key = (event["generation"], event["pid"])
+            stripe_spans.setdefault(key, [offset + start, None])[1] = offset + end
+    max_repeated_count = 0
     for stripe_spans in spans.values():
         finished_position = 0
-        for _, (start, end) in sorted(stripe_spans.items()):
-            repeated_count = max(repeated_count, min(finished_position, end) - start)
-            finished_position = max(finished_position, end)
-    return repeated_count
+        # An owner's repeats add up over its consecutive generations, since a repair starts several.
+        for _, owner_spans in groupby(sorted(stripe_spans.items()), key=lambda item: item[0][1]):
+            repeated_count = 0
+            for _, (start, end) in owner_spans:
+                repeated_count += max(0, min(finished_position, end) - start)
+                finished_position = max(finished_position, end)
+            max_repeated_count = max(max_repeated_count, repeated_count)
+    return max_repeated_count
