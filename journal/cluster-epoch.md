@@ -71,7 +71,8 @@ exceeds what the profile predicts (1%), so it is partly the order of the runs.
   Leaving ranking or Gramians to the owner alone was rejected, since no digest would check them.
 
 **What failed: tiles under the lag rule.** All replicas preferred to run 4, 8 or 16 blocks of one stripe
-before the next stripe, reporting each block at once. With 3 epochs:
+before the next stripe, reporting each block at once. In `StripeQueue::ComputeRank`, with n stripes,
+that is `(step + n - 1 - index) / tile * n + index`. With 3 epochs:
 
 | Order | Runs |
 |---|---|
@@ -85,11 +86,39 @@ before the next stripe, reporting each block at once. With 3 epochs:
 CPU time did not fall either. The likely cause, which was not verified, is that a thread whose stripe
 waits for a peer takes another one, so that many stripes stay active and move between L3 caches.
 
+## Result
+
+These runs include a faster kernel and sampled Gramians on both sides. "Before" already has the pruned
+ranking. **The host withheld 10 to 30% of the CPU time**, most in the first round and more from "after",
+so the ranges overlap. User CPU time fell from 189-194 to 178-185 s for the first job.
+
+| Job | | Epoch | Submit to commit |
+|---|---|---|---|
+| 100M ratings, 4 epochs | Before | 2.23, 2.21, 2.01 | 11.4, 10.6, 10.1 |
+| | After | 2.27, 2.07, 1.88 | 11.2, 10.3, 9.6 |
+| | After, `--replicas 1` | 0.69, 0.63, 0.62 | 4.6, 4.3, 4.2 |
+| 20M ratings, 8 epochs (the default) | Before | 0.47, 0.43, 0.40 | 4.4, 4.0, 3.8 |
+| | After | 0.58, 0.43, 0.36 | 5.4, 4.0, 3.5 |
+| 20M plays, 16 epochs (the default) | After | 0.71, 0.58, 0.56 | 12.1, 9.9, 9.6 |
+
+Three replicas cost 3.0 to 3.3 times one. The rest of the gap to `dsgd train` is there with one replica
+too. A ring without the lag rule could run in tiles; that was not measured.
+
+**The barrier.** A job of 1M ratings with d = 8 took 79, 44 and 60 ms per epoch. That bounds the cost of
+the barrier, the etcd commit and the coordinator's eigendecomposition together, since it includes
+training: at most 4% of an epoch at 100M ratings, and up to about 15% at 20M. The wait for the slowest
+segment is not included. The generations before the first pass count as ingest, where three replicas
+add 0.3-0.4 s at 100M ratings for copying them.
+
+**A hit track** with 8 times a column's share (20M ratings, 6 per user, d = 64, `--hit-share 0.125`):
+0.83, 0.88 and 0.80 s per epoch, against 1.02, 0.83 and 0.87 s without it. Letting the chunks of its
+mini-batches overtake queued blocks in the thread pool gained nothing (0.91, 0.91, 0.79 s) and was dropped.
+
 ## Against LIBMF
 
 The aim, a faster epoch with three replicas than LIBMF's with none, is **not met**. The two were not
 timed on one idle machine. On the shared one, LIBMF used 171-207 core-ns per rating, and the cluster
-about 250 for its three updates, before the changes above and the later work on the kernel.
+about 270 for its three updates, before the changes above and the later work on the kernel.
 
 ## Bytes
 
