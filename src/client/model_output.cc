@@ -9,9 +9,11 @@
 #include <cstdio>
 #include <filesystem>
 #include <fstream>
+#include <mutex>
 #include <nlohmann/json.hpp>
 #include <random>
 #include <regex>
+#include <set>
 
 #include "client/model_layout.h"
 #include "ingest/sources/file_system.h"
@@ -171,11 +173,7 @@ class S3Output : public ModelOutput {
  public:
   explicit S3Output(std::string location)
       : location_(std::move(location)), target_(OpenFileSystem(location_)) {
-    arrow::fs::FileSelector selector;
-    selector.base_dir = target_.path;
-    selector.allow_not_found = true;
-    selector.recursive = true;
-    const auto entries = GetValueOrThrow(target_.file_system->GetFileInfo(selector), location_);
+    const std::vector<arrow::fs::FileInfo> entries = ListEntries();
     for (const auto& entry : entries) {
       const std::string relative_path = entry.path().substr(target_.path.size() + 1);
       RequireModelEntry(location_, relative_path, entry.IsDirectory());
@@ -194,11 +192,12 @@ class S3Output : public ModelOutput {
     const std::string probe = GetPartPath(Side::kUsers, 0);
     S3Output::WriteFile(probe, [](const auto&) {});
     ThrowIfFailed(target_.file_system->DeleteFile(target_.path + "/" + probe), location_);
+    written_paths_.clear();
   }
 
   void WriteFile(const std::string& relative_path, const WriteContent& write_content) override {
-    const auto object = GetValueOrThrow(
-        target_.file_system->OpenOutputStream(target_.path + "/" + relative_path), location_);
+    const std::string path = target_.path + "/" + relative_path;
+    const auto object = GetValueOrThrow(target_.file_system->OpenOutputStream(path), location_);
     try {
       write_content(object);
     } catch (...) {
@@ -206,15 +205,38 @@ class S3Output : public ModelOutput {
       throw;
     }
     ThrowIfFailed(object->Close(), location_);
+    const std::lock_guard lock(mutex_);
+    written_paths_.insert(path);
   }
 
   void Commit(const std::string& metadata_text) override {
+    // S3 has no lock, and a second writer starts by deleting the parts that it finds.
+    std::set<std::string> paths;
+    for (const auto& entry : ListEntries()) {
+      if (entry.IsFile()) paths.insert(entry.path());
+    }
+    if (paths != written_paths_) {
+      throw Error(ErrorCode::kConflict,
+                  "another process has changed the output {}; give each export, and each --shard, "
+                  "its own prefix",
+                  location_);
+    }
     WriteFile(kMetadataFileName, MakeTextWriter(metadata_text));
   }
 
  private:
+  std::vector<arrow::fs::FileInfo> ListEntries() const {
+    arrow::fs::FileSelector selector;
+    selector.base_dir = target_.path;
+    selector.allow_not_found = true;
+    selector.recursive = true;
+    return GetValueOrThrow(target_.file_system->GetFileInfo(selector), location_);
+  }
+
   const std::string location_;
   const FileSystemPath target_;
+  std::mutex mutex_;
+  std::set<std::string> written_paths_;
 };
 
 }  // namespace

@@ -3,6 +3,7 @@
 import json
 import os
 import pty
+import signal
 import subprocess
 
 import pandas as pd
@@ -138,3 +139,20 @@ def test_output_on_s3(ratings_path, tmp_path, s3_server):  # noqa: F811
     assert run_dsgd_json("recommend", f"s3://{prefix}", "--user", 1, env=environment) == expected
     result = run_dsgd(*train, f"s3://{prefix}", env=environment, expected_exit_code=1)
     assert "already holds a model" in result.stderr
+
+
+def test_a_second_writer_to_the_s3_output_prevents_the_commit(s3_server):  # noqa: F811
+    prefix = f"{s3_server.bucket}/contended"
+    options = ["--output", f"s3://{prefix}", "--threads", "1", "--epochs", "8"]
+    command = [DSGD_BINARY, "train", "synthetic:ratings=2000000", *options]
+    environment = s3_server.make_environment()
+    with subprocess.Popen(command, env=environment, stderr=subprocess.PIPE, text=True) as process:
+        assert "ingesting" in process.stderr.readline()  # The output is open by now.
+        process.send_signal(signal.SIGSTOP)
+        try:
+            s3_server.put_object("contended/users.parquet/part-99999.parquet", b"PAR1")
+        finally:
+            process.send_signal(signal.SIGCONT)
+        assert "another process has changed the output" in process.stderr.read()
+    assert process.returncode == 1
+    assert not s3_server.file_system.get_file_info(f"{prefix}/model.json").is_file
