@@ -1,0 +1,94 @@
+// Row offsets and counts beyond 32 bits.
+#include <gtest/gtest.h>
+#include <sys/mman.h>
+
+#include <array>
+#include <cstring>
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "base/thread_pool.h"
+#include "model/kernel.h"
+#include "model/pass.h"
+#include "model/row.h"
+#include "model/schedule.h"
+#include "model/shard.h"
+#include "model/statistics.h"
+#include "model/training.pb.h"
+
+namespace dsgd {
+namespace {
+
+constexpr RowLayout kLayout(128);
+constexpr ShardHeader kHeader{
+    .rank = kLayout.rank, .row_bytes = kLayout.row_bytes, .value_scale = 1};
+constexpr uint32_t kLastRowIndex = BlockEntry::kJumpUser - 1;
+static_assert(kLastRowIndex * kLayout.row_bytes > UINT32_MAX);
+
+// Returns rows that end with `index`. Only that row is initialized and takes memory.
+Buffer MapSparseRows(uint32_t index, float factor) {
+  const size_t size = (index + 1) * kLayout.row_bytes;
+  void* const data = mmap(nullptr, size, PROT_READ | PROT_WRITE,
+                          MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  DSGD_CHECK(data != MAP_FAILED);
+  Buffer rows(std::shared_ptr<void>(data, [size](void* start) { munmap(start, size); }), data,
+              size);
+  std::byte* const row = rows.mutable_data() + index * kLayout.row_bytes;
+  const Buffer encoded =
+      EncodeFactors(kHeader, std::vector(kLayout.rank, factor), std::array{0.0F});
+  std::memcpy(row, encoded.data(), encoded.size());
+  kLayout.GetState(row) = {.inverse_sqrt_count = 1, .factor_accumulator = 1, .bias_accumulator = 1};
+  return rows;
+}
+
+// Trains the rating of user `index` for item `index`, and returns the factors of both rows.
+std::vector<float> TrainOneRating(uint32_t index, Objective objective) {
+  Shard shard{.header = kHeader,
+              .users = {.rows = MapSparseRows(index, 0.0625F)},
+              .items = {.rows = MapSparseRows(index, 0.03125F)}};
+  std::array<BlockEntry, 2> entries{};
+  BlockWriter writer(entries.data());
+  writer.Append(index, index, 3);
+  const std::vector<float> penalties(kLayout.padded_rank, 0.01F);
+  ThreadPool executor(1);
+  TrainBlock({.objective = objective,
+              .rank = kLayout.rank,
+              .learning_rate = 0.1F,
+              .user_penalties = penalties.data(),
+              .item_penalties = penalties.data()},
+             {entries.data(), writer.GetEnd()}, shard.users.rows.mutable_data(),
+             shard.items.rows.mutable_data(), executor);
+  std::vector<float> features(2 * kLayout.rank);
+  std::array<float, 1> bias{};
+  shard.ReadFactors(Side::kUsers, index, std::span(features).first(kLayout.rank), bias);
+  shard.ReadFactors(Side::kItems, index, std::span(features).last(kLayout.rank), bias);
+  return features;
+}
+
+TEST(LargeJobTest, TrainsAndReadsRowsBeyond4GiB) {
+  for (const Objective objective : {Objective::kRatings, Objective::kPlays}) {
+    const std::vector<float> expected = TrainOneRating(0, objective);
+    EXPECT_GT(expected.front(), 0.0625F);
+    EXPECT_GT(expected.back(), 0.03125F);
+    EXPECT_EQ(TrainOneRating(kLastRowIndex, objective), expected);
+  }
+}
+
+TEST(LargeJobTest, AveragesTheErrorsOf25BillionRatings) {
+  const TrainingOptions options{.epochs = 1};
+  const DatasetSummary summary{.grid_size = 2048,
+                               .training_count = 25'000'000'000,
+                               .user_count = 400'000'000,
+                               .item_count = 60'000'000,
+                               .value_stddev = 1};
+  proto::model::Statistics stripe;
+  stripe.set_training_error(ToFixedPoint(2.5 * 25e9 / summary.grid_size));
+  const std::string encoded = stripe.SerializeAsString();
+  const PassSpec next =
+      CreateNextPass(options, summary, CreateFirstPass(options, summary, Json()),
+                     MergeStatistics(std::vector<std::string_view>(summary.grid_size, encoded)));
+  EXPECT_DOUBLE_EQ(DescribeProgress(options, next)["history"][0]["training_loss"], 2.5);
+}
+
+}  // namespace
+}  // namespace dsgd
