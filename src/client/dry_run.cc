@@ -39,7 +39,7 @@ WorkerCapacity GetWorkerCapacity(const Json& cluster) {
 JobShape CreateJobShape(const Json& request, const WorkerCapacity& workers,
                         const DryRunAssumptions& assumptions) {
   const auto options = request.at("options").get<TrainingOptions>();
-  JobSize size{.rank = options.rank};
+  JobSize size{.rank = options.rank, .is_warm_start = request.contains("warm_start")};
   DatasetSummary summary;
   const auto source = OpenInputSource(request.at("input"), options.objective, {});
   for (const InputSplit& split : source->ListSplits().splits) {
@@ -58,7 +58,7 @@ JobShape CreateJobShape(const Json& request, const WorkerCapacity& workers,
   size.replicas_per_worker =
       std::min(request.value("replicas", kDefaultReplicaCount), size.worker_count);
   return {.size = size,
-          .epochs = *ResolveOptions(options, summary, request.contains("warm_start")).epochs,
+          .epochs = *ResolveOptions(options, summary, size.is_warm_start).epochs,
           .threads_per_worker = workers.thread_count,
           .link_bytes_per_second = assumptions.link_gbit_per_second * 1e9 / 8};
 }
@@ -68,7 +68,10 @@ JobShape CreateJobShape(const Json& request, const WorkerCapacity& workers,
 Json EstimateJob(const Json& request, const Json& cluster, const DryRunAssumptions& assumptions) {
   const WorkerCapacity workers = GetWorkerCapacity(cluster);
   const JobShape job = CreateJobShape(request, workers, assumptions);
-  const uint64_t memory_bytes = EstimateWorkerMemory(job.size).GetPeakBytes();
+  JobSize reserved_size = job.size;  // What the workers check before they accept the job.
+  reserved_size.replicas_per_worker =
+      GetReservedReplicaCount(request.value("replicas", kDefaultReplicaCount), workers.count);
+  const uint64_t memory_bytes = EstimateWorkerMemory(reserved_size).GetPeakBytes();
   const CostEstimate cost = EstimateCost(job);
   const bool has_limit = workers.memory_limit_bytes != UINT64_MAX;
   return {{"rating_count", job.size.rating_count},

@@ -23,11 +23,12 @@ MemoryEstimate EstimateWorkerMemory(const JobSize& size) {
   };
   const uint64_t rating_count = get_share(size.rating_count);
   const uint64_t row_count = get_share(size.user_count + size.item_count);
-  const uint64_t replica_bytes =
-      rating_count * sizeof(BlockEntry) +
-      row_count * (GetRowBytes({.rank = size.rank}) + kRowMetadataBytes) +
-      std::min(rating_count, size.item_count) * kRouteBytesPerStop +
-      stripe_count * size.grid_size * sizeof(uint64_t);
+  const uint64_t replica_bytes = rating_count * sizeof(BlockEntry) +
+                                 row_count *
+                                     (GetRowBytes({.rank = size.rank}) + kRowMetadataBytes) *
+                                     (size.is_warm_start ? 2 : 1) +
+                                 std::min(rating_count, size.item_count) * kRouteBytesPerStop +
+                                 stripe_count * size.grid_size * sizeof(uint64_t);
   // One eighth is for rows in transit and for allocator overhead.
   return {.ingest_bytes = EstimateIngestBytes(rating_count * kMinRecordBytes, rating_count) +
                           row_count * kIngestBytesPerRow,

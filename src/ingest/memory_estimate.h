@@ -14,6 +14,7 @@ struct JobSize {
   uint32_t grid_size = 1;
   uint32_t worker_count = 1;
   uint32_t replicas_per_worker = 1;
+  bool is_warm_start = false;  // Each replica then also keeps the initial rows.
 };
 
 struct MemoryEstimate {
@@ -22,6 +23,12 @@ struct MemoryEstimate {
   uint64_t ingest_bytes = 0;
   uint64_t training_bytes = 0;  // Of all replicas.
 };
+
+// Returns the replicas for which a worker needs room: its own, and those that it takes over when
+// its neighbours fail or are drained.
+inline uint32_t GetReservedReplicaCount(uint32_t replica_count, uint32_t worker_count) {
+  return std::min(worker_count, replica_count + std::min(replica_count, 2U));
+}
 
 // Estimates the memory of a worker that has the largest segment, for integer ids.
 MemoryEstimate EstimateWorkerMemory(const JobSize& size);

@@ -113,6 +113,11 @@ def test_dry_run_submits_nothing(shared_cluster):
     assert estimate["rating_count"] == pytest.approx(25e9, rel=0.1)
     assert estimate["memory_bytes_per_worker"] > 8 * 25e9
     assert estimate["worker_count"] == 3 and estimate["seconds"]["total"] > 60
+    # With one replica, a worker reserves room for a second one.
+    single = shared_cluster.run_json(*arguments, "--replicas", 1)
+    assert single["memory_bytes_per_worker"] == pytest.approx(
+        estimate["memory_bytes_per_worker"] * 2 / 3
+    )
     assert "per worker" in shared_cluster.run(*arguments).stdout
     assert len(shared_cluster.run_json("job", "list")) == len(jobs)
 

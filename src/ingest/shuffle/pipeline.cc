@@ -354,13 +354,16 @@ bool Pipeline::NeedsPartitions() const {
 // The user and item counts are 0 until they are known.
 void Pipeline::CheckMemory(uint64_t rating_count) const {
   if (stripe_count_ == 0) return;
-  const JobSize size = {.rating_count = rating_count,
-                        .user_count = summary_.user_count,
-                        .item_count = summary_.item_count,
-                        .rank = spec_.options.rank,
-                        .grid_size = grid_.size,
-                        .worker_count = spec_.worker_count,
-                        .replicas_per_worker = spec_.replicas_per_worker};
+  const JobSize size = {
+      .rating_count = rating_count,
+      .user_count = summary_.user_count,
+      .item_count = summary_.item_count,
+      .rank = spec_.options.rank,
+      .grid_size = grid_.size,
+      .worker_count = spec_.worker_count,
+      .replicas_per_worker = spec_.replicas_per_worker,
+      // A job that was admitted is not refused when it resumes a checkpoint.
+      .is_warm_start = spec_.initial_shard_count > 0 && spec_.expected_fingerprint.empty()};
   CheckMemoryLimit(EstimateWorkerMemory(size).GetPeakBytes(), spec_.memory_limit_bytes);
 }
 

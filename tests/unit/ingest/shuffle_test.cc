@@ -34,6 +34,36 @@ TEST(MemoryEstimateTest, CoversRatingsAndRowsOfLargeJob) {
   EXPECT_LT(estimate.GetPeakBytes(), 1.3 * 3 * replica_bytes);
 }
 
+TEST(MemoryEstimateTest, CoversInitialRowsOfWarmStart) {
+  JobSize size{25'000'000'000, 400'000'000, 60'000'000, 128, 2048, 64, 3};
+  const uint64_t cold_bytes = EstimateWorkerMemory(size).training_bytes;
+  size.is_warm_start = true;
+  EXPECT_GT(EstimateWorkerMemory(size).training_bytes, cold_bytes + 3 * 460e6 * 272 / 64);
+}
+
+TEST(TotalsTest, CountsExceed32Bits) {
+  constexpr uint64_t kStripeRatingCount = 12'207'031;
+  DatasetSummary summary{.grid_size = 2048, .user_count = 400'000'000};
+  Totals sum;
+  for (uint32_t index = 0; index < summary.grid_size; ++index) {
+    Totals totals;
+    totals.set_input_row_count(kStripeRatingCount);
+    totals.set_training_count(kStripeRatingCount);
+    proto::ingest::StripeStatistics& stripe = *totals.add_stripes();
+    stripe.set_stripe(index);
+    stripe.set_training_count(kStripeRatingCount);
+    stripe.set_validation_count(kStripeRatingCount);
+    stripe.set_value_mean(index % 2 == 0 ? 2 : 4);
+    MergeTotals(totals, sum);
+  }
+  summary.training_count = sum.training_count();
+  SummarizeStripes(sum, summary);
+  EXPECT_EQ(sum.input_row_count(), 24'999'999'488);
+  EXPECT_EQ(summary.validation_count, 24'999'999'488);
+  EXPECT_NEAR(summary.value_mean, 3, 1e-9);
+  EXPECT_NEAR(summary.value_stddev, 1, 1e-9);
+}
+
 TEST(StripeLimitTest, RefusesIndicesThatDoNotFit) {
   EXPECT_NO_THROW(CheckStripeUserCount((1 << 24) - 1));
   EXPECT_THAT([] { CheckStripeUserCount(1 << 24); },
