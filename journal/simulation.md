@@ -42,6 +42,8 @@ without its fix. The other five have no test that fails without the fix.
 
 The checks were wrong three times. They forgot a fault that had started between two jobs, did not credit a
 promoted standby with its earlier steps, and counted promotions that a later generation had already revoked.
+An independent review accepted the first two corrections. The third exempted a revoked promotion from the
+bound altogether; it is now checked against the owners of earlier generations.
 
 ## Limits
 

@@ -6,6 +6,7 @@
 #include "base/proto.h"
 #include "coordinator/job_run_state.h"
 #include "coordinator/ledger.h"
+#include "ingest/memory_estimate.h"
 
 namespace dsgd {
 namespace {
@@ -15,6 +16,18 @@ using namespace std::chrono_literals;
 constexpr Duration kTickInterval = 100ms;
 // A large cluster's events are handled in batches, since each step looks at every node.
 constexpr Duration kAdvanceDelayPer100Nodes = 2ms;
+
+// Every pass rewrites the stored state, and etcd keeps each revision for minutes, so a long history
+// could fill its quota. A new leader restores the history from the PassSpec, in ReleasePass.
+std::string EncodeState(RunState state) {
+  constexpr size_t kMaxProgressBytes = 8 << 10;
+  if (state.progress_json().size() > kMaxProgressBytes) {
+    Json progress = Json::parse(state.progress_json());
+    progress.erase("history");
+    state.set_progress_json(progress.dump());
+  }
+  return state.SerializeAsString();
+}
 
 }  // namespace
 
@@ -151,7 +164,7 @@ void JobRun::State::CommitState(RunState next, std::vector<MetaWrite> writes,
   is_busy_ = true;
   next.set_max_sub_epochs_repeated(
       std::max<uint64_t>(next.max_sub_epochs_repeated(), attempt_.repeated_steps));
-  writes.push_back({GetRunKey(spec_.job_id), next.SerializeAsString()});
+  writes.push_back({GetRunKey(spec_.job_id), EncodeState(next)});
   context_.store.Commit(std::move(writes), scope_.Bind([this, next = std::move(next),
                                                         on_committed = std::move(on_committed)] {
     state_ = next;
@@ -191,9 +204,8 @@ std::vector<Packet> JobRun::State::MakeRunCommands() const {
   if (state_.phase() == RunState::INGESTING) {
     definition.set_input_json(Json(spec_.input).dump());
     *definition.mutable_ingest_nodes() = state_.placement().nodes();
-    // Room for the replicas that a worker takes over when its neighbours fail or are drained.
-    definition.set_replicas_per_worker(std::min<uint32_t>(
-        state_.placement().nodes_size(), spec_.replica_count + std::min(spec_.replica_count, 2U)));
+    definition.set_replicas_per_worker(
+        GetReservedReplicaCount(spec_.replica_count, state_.placement().nodes_size()));
     definition.set_expected_fingerprint(state_.fingerprint());
     for (const Digest& shard : ListInitialShards()) definition.add_initial_shards(shard.ToHex());
   }

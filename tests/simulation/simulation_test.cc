@@ -59,6 +59,20 @@ std::function<void(Scenario&)> ReplaceFaults(const std::vector<FaultPlan>& fault
   };
 }
 
+TEST(Simulation, TheStoredStateDoesNotGrowWithTheEpochs) {
+  const auto change_scenario = [](Scenario& scenario) {
+    ReplaceFaults({{FaultKind::kStaleLeader, Trigger::kCommit}})(scenario);
+    scenario.worker_count = 3;
+    for (JobPlan& job : scenario.jobs) {
+      job.request.options.epochs = 200;
+      job.request.options.early_stopping_epochs = 0;
+      job.request.options.grid_size = 3;
+    }
+  };
+  EXPECT_THAT(RunSimulation({.seed = 1, .change_scenario = change_scenario}).violations,
+              testing::IsEmpty());
+}
+
 // The faults that have exposed a bug (journal/simulation.md). Any change to the product changes the
 // trace of a seed, so each case runs several seeds, from one that failed without the fix.
 struct RegressionCase {

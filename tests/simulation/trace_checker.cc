@@ -17,6 +17,7 @@ using proto::run::RunState;
 constexpr Duration kLeaseDuration = 3s;
 // A worker notices the end of its lease at its next tick, and then finishes the running blocks.
 constexpr Duration kLeaseTolerance = 200ms + 2 * kMaxSlowTaskDelay;
+constexpr size_t kMaxStoredProgressBytes = 8 << 10;
 
 bool IsPeerChannel(Channel channel) { return std::ranges::count(kPeerChannels, channel) > 0; }
 
@@ -77,13 +78,12 @@ void TraceChecker::InstallGeneration(const std::string& name, const RunOrder& ru
       if (!previous || GetOwner(*previous, segment) == node ||
           GetOwner(*placement, segment) != node)
         continue;
-      // A promotion that a later generation has revoked is fenced, and cannot repeat anything.
       const Placement& newest =
           std::prev(history_.placements.upper_bound({run, UINT64_MAX}))->second;
       const Member* newest_member = FindMember(newest, segment, *node);
       const bool is_revoked =
           !newest_member || newest_member->since_generation() != replica.since_generation;
-      CheckPromotion(runs_[run], segment, replica, is_revoked);
+      CheckPromotion(runs_[run], segment, worker.generation, replica, is_revoked);
       if (!is_consecutive) continue;
       worker.known_repeated_steps =
           std::max(worker.known_repeated_steps,
@@ -102,16 +102,28 @@ uint32_t TraceChecker::Run::CountLead(const Position& leader, const Position& fo
   return lead;
 }
 
-void TraceChecker::CheckPromotion(Run& run, uint32_t segment, const Replica& replica,
-                                  bool is_revoked) {
-  const uint32_t repeated_steps = run.CountLead(run.owner_positions[segment], replica.position);
-  if (is_revoked && repeated_steps > 1) return;
+TraceChecker::Position TraceChecker::Run::GetOwnerPosition(uint32_t segment,
+                                                           uint64_t end_generation) {
+  Position furthest;
+  for (const auto& [generation, position] : owner_positions[segment]) {
+    if (generation < end_generation) furthest.AdvanceTo(position);
+  }
+  return furthest;
+}
+
+// A worker may learn of its promotion after a later generation has removed it. Later owners do not
+// wait for it, so it is then compared only with the owners that it was meant to succeed.
+void TraceChecker::CheckPromotion(Run& run, uint32_t segment, uint64_t generation,
+                                  const Replica& replica, bool is_revoked) {
+  const uint32_t repeated_steps = run.CountLead(
+      run.GetOwnerPosition(segment, is_revoked ? generation : UINT64_MAX), replica.position);
   record_.CountPath(repeated_steps > 0 ? "promotion that repeats a sub-epoch" : "promotion");
   record_.Require(repeated_steps <= 1, "P4: the new owner of segment {} repeats {} sub-epochs",
                   segment, repeated_steps);
   RepeatBounds& bounds = repeat_bounds_[run.job_id];
   bounds.max = std::max<uint64_t>(bounds.max, repeated_steps);
-  run.owner_positions[segment].AdvanceTo(replica.position);  // Its work as a standby now counts.
+  // Its work as a standby now counts.
+  run.owner_positions[segment][generation].AdvanceTo(replica.position);
 }
 
 void TraceChecker::ObserveProgress(const std::string& name, const ProgressEvent& event) {
@@ -125,7 +137,7 @@ void TraceChecker::ObserveProgress(const std::string& name, const ProgressEvent&
                     "P3: segment {} on {} repeats a block", event.segment, name);
   }
   position = {event.pass, {event.finished_steps.begin(), event.finished_steps.end()}};
-  if (event.is_owner) run.owner_positions[event.segment].AdvanceTo(position);
+  if (event.is_owner) run.owner_positions[event.segment][event.generation].AdvanceTo(position);
   const PassSpec& pass = run.passes.at(event.pass);
   if (!pass.rotates) return;
   if (pass.trained_epoch > 0) {
@@ -298,6 +310,8 @@ void TraceChecker::ObserveChange(const StoreChange& change) {
   const RunState& previous = *change.previous_state;
   const RunState& state = history_.state;
   runs_[GetRunOrder(state.run())].job_id = history_.running_job_id;
+  record_.Require(state.progress_json().size() <= kMaxStoredProgressBytes,
+                  "the stored progress has {} bytes", state.progress_json().size());
   if (history_.IsTraining()) last_training_state_ = state;
   if (change.epoch) CheckEpoch(*change.epoch, state.next_pass() - 1);
   if (state.checkpoint().pass() > previous.checkpoint().pass()) record_.CountPath("checkpoint");

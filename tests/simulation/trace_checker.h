@@ -66,17 +66,21 @@ class TraceChecker {
     // Returns the most sub-epochs by which `leader` is ahead on any stripe.
     uint32_t CountLead(const Position& leader, const Position& follower) const;
 
+    // Returns the furthest position of the segment's owners in generations below `end_generation`.
+    Position GetOwnerPosition(uint32_t segment, uint64_t end_generation);
+
     std::string job_id;
     std::map<uint32_t, PassSpec> passes;
-    std::map<uint64_t, Worker> workers;            // By incarnation.
-    std::map<uint32_t, Position> owner_positions;  // The furthest of any owner, by segment.
-    uint64_t started_sub_epochs = 0;               // Counted from the start of the job.
+    std::map<uint64_t, Worker> workers;                                // By incarnation.
+    std::map<uint32_t, std::map<uint64_t, Position>> owner_positions;  // By segment and generation.
+    uint64_t started_sub_epochs = 0;  // Counted from the start of the job.
   };
 
   Worker& GetWorker(const std::string& name, const RunOrder& run);
   std::optional<uint32_t> FindNode(const Placement& placement, const std::string& name) const;
   void InstallGeneration(const std::string& name, const RunOrder& run, uint64_t generation);
-  void CheckPromotion(Run& run, uint32_t segment, const Replica& replica, bool is_revoked);
+  void CheckPromotion(Run& run, uint32_t segment, uint64_t generation, const Replica& replica,
+                      bool is_revoked);
   void CheckLag(const std::string& name, const ProgressEvent& event, const Placement& placement);
   void ObserveCommand(const Packet& packet);
   void ObserveReport(const std::string& sender, const Packet& packet);
