@@ -86,7 +86,6 @@ foreach(source ${benchmark_sources})
 endforeach()
 
 find_program(ETCD_PROGRAM etcd REQUIRED)
-target_link_libraries(meta_failover PRIVATE dsgd_meta)
 foreach(target meta_test meta_failover)
   target_compile_definitions(${target} PRIVATE DSGD_ETCD_BINARY="${ETCD_PROGRAM}")
 endforeach()

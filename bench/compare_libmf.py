@@ -29,6 +29,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
 import pyarrow.parquet as pq
+from dsgd_cli import run_json
 
 # The target is this factor above the best RMSE of the less accurate program, since the last
 # 0.5% can take a program any number of epochs.
@@ -54,7 +55,7 @@ def run_command(*command: object) -> str:
 def write_input_files(dsgd: Path, rating_count: int, directory: Path) -> None:
     """Write train.tsv and test.tsv with the dense 0-based ids that LIBMF requires."""
     source = directory / "generated"
-    run_command(dsgd, "generate", "--ratings", rating_count, "--output", source)
+    run_json(dsgd, "generate", "--ratings", rating_count, "--output", source)
     training_rows = pq.read_table(source / "train")
     ids = {name: pc.unique(training_rows[name]) for name in ("user_id", "item_id")}
     for name, rows in (("test", pq.read_table(source / "test")), ("train", training_rows)):
@@ -115,7 +116,7 @@ class Dsgd:
         self.directory = directory
         self.model = directory / "dsgd-model"
         self.command = [
-            *(arguments.dsgd, "train", directory / "train.tsv", "--output", self.model, "--json"),
+            *(arguments.dsgd, "train", directory / "train.tsv", "--output", self.model),
             *("--rank", arguments.rank, "--threads", arguments.threads, "--progress", "none"),
             *arguments.dsgd_options.split(),
         ]
@@ -138,7 +139,7 @@ class Dsgd:
         """Time a run. Training time includes initialization, which LIBMF's excludes."""
         shutil.rmtree(self.model, ignore_errors=True)
         start_time = time.monotonic()
-        status = json.loads(run_command(*self.command, "--epochs", epoch_count))
+        status = run_json(*self.command, "--epochs", epoch_count)
         total_seconds = time.monotonic() - start_time
         train_seconds = status["seconds"]["train"]
         rmse = self.evaluate_model()

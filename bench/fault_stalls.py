@@ -118,8 +118,8 @@ def measure_stall(benchmark: Benchmark, nodes: list[Any], number: signal.Signals
     processes = [psutil.Process(node["pid"]) for node in nodes]
     etcd_members = [child for process in processes for child in process.children()]
     start_time = time.time()
-    for victim in etcd_members + processes:
-        victim.send_signal(number)
+    for process in etcd_members + processes:
+        process.send_signal(number)
     benchmark.wait_for_job(job_id)
     stall = take_longest_stall(cluster.directory, start_time)
     for node in nodes:

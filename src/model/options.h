@@ -13,13 +13,17 @@ enum class Objective : uint8_t { kRatings, kPlays };
 // How users and items are assigned to stripes and columns.
 enum class Partitioning : uint8_t {
   kBalanced,
-  kEqualWidth,  // Equal numbers of rows, as in textbook DSGD. For comparison only.
+  // Equal numbers of rows, as in textbook DSGD. Popular rows make its largest block larger, so it
+  // is for comparison only (journal/partitioner.md).
+  kEqualWidth,
 };
 
 // Which item rows visit a segment. It does not affect the model.
 enum class Rotation : uint8_t {
   kSparse,
-  kWholeColumn,  // Every row visits every segment, as in textbook DSGD. For comparison only.
+  // Every row visits every segment, as in textbook DSGD. Rows then go only to the next segment, but
+  // sparse data sends more bytes, so it is for comparison only (journal/cluster-epoch.md).
+  kWholeColumn,
 };
 
 // When `dsgd train` starts a block. It does not affect the model, and clusters ignore it.

@@ -63,7 +63,7 @@ def test_paused_owner_wakes_during_the_next_job(start_scenario):
 
 @pytest.mark.parametrize("second_victim", ["worker-0", "worker-2", "worker-4"])
 def test_second_failure_during_repair(start_scenario, second_victim):
-    """The second victim is the new standby, the promoted owner or a source of parcels."""
+    """The second node to fail is the new standby, the promoted owner or a source of parcels."""
     scenario = start_scenario()
     job_id = scenario.start_training()
     generation = scenario.get_job(job_id)["generation"]

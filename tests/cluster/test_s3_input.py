@@ -6,12 +6,11 @@ import http.client
 import http.server
 import json
 import os
-import subprocess
 import threading
 from unittest import mock
 
 import pytest
-from support.local_cluster import DSGD_BINARY, wait_until
+from support.local_cluster import run_dsgd, wait_until
 from support.s3_server import SECRET_KEY, s3_server  # noqa: F401
 
 RATINGS = b"user_id,item_id,value\n1,1,3\n1,2,4\n2,1,5\n"
@@ -22,14 +21,15 @@ def server(s3_server):  # noqa: F811
     return s3_server
 
 
-def run_dsgd(environment, *arguments):
-    command = [DSGD_BINARY, *map(str, arguments), "--json"]
-    return subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
+def run_with_environment(environment, *arguments):
+    return run_dsgd(*arguments, "--json", env=environment, expected_exit_code=None)
 
 
 def run_training(environment, location, output_directory):
     options = ["--rank", 8, "--epochs", 1, "--threads", 2]
-    return run_dsgd(environment, "train", location, "--output", output_directory, *options)
+    return run_with_environment(
+        environment, "train", location, "--output", output_directory, *options
+    )
 
 
 def parse_status(result):
@@ -73,7 +73,7 @@ def test_gives_the_same_model_as_the_synthetic_source(server, tmp_path, file_for
     environment = server.make_environment()
     location = f"s3://{server.bucket}/day=1/{file_format} files"
     options = ["--ratings", 100_000, "--format", file_format]
-    parse_status(run_dsgd(environment, "generate", "--output", location, *options))
+    parse_status(run_with_environment(environment, "generate", "--output", location, *options))
     actual = parse_status(run_training(environment, f"{location}/train/", tmp_path / "actual"))
     expected = parse_status(run_training(None, "synthetic:ratings=100000", tmp_path / "expected"))
     assert actual["rating_count"] == 100_000
@@ -154,7 +154,7 @@ def test_a_cluster_reads_s3_and_fails_a_job_whose_object_changes(server, start_c
         with mock.patch.dict(os.environ, environment):
             cluster = start_cluster(3, "--meta-nodes", 1, "--allowed-root", root)
         generate = ["generate", "--ratings", 100_000, "--output", root]
-        parse_status(run_dsgd(server.make_environment(), *generate))
+        parse_status(run_with_environment(server.make_environment(), *generate))
         job = ["--model", "m", "--rank", 8, "--epochs", 1, "--wait"]
         status = cluster.run_json("submit", f"{root}/train", *job)
         failed = cluster.run_json("submit", f"{root}/changing", *job, expected_exit_code=1)
@@ -176,7 +176,7 @@ def test_retention_spares_the_version_of_a_long_read(server, shared_cluster):
     pinned_blobs = commit_version(1)
     unpinned_blobs = commit_version(2) - pinned_blobs
     parse_status(
-        run_dsgd(
+        run_with_environment(
             server.make_environment(),
             *("generate", "--ratings", 20000, "--output", f"s3://{server.bucket}/long"),
         )
@@ -192,7 +192,9 @@ def test_retention_spares_the_version_of_a_long_read(server, shared_cluster):
         run_proxy(server, hold_request) as environment,
         concurrent.futures.ThreadPoolExecutor(1) as threads,
     ):
-        reader = threads.submit(run_dsgd, environment, *command, "--cluster", cluster.cluster_file)
+        reader = threads.submit(
+            run_with_environment, environment, *command, "--cluster", cluster.cluster_file
+        )
         try:
             wait_until(is_waiting.is_set)
             commit_version(3, "--keep-versions", 1)

@@ -101,6 +101,9 @@ def s3_server(tmp_path_factory):
         endpoint_override=f"http://127.0.0.1:{ports['-s3.port']}",
         allow_bucket_creation=True,
         allow_delayed_open=True,
+        # The first writes take seconds, and must not be repeated meanwhile: SeaweedFS has listed
+        # such an object with another modification time than HEAD, which dsgd takes for a change.
+        request_timeout=START_TIMEOUT_SECONDS,
     )
     server = S3Server(ports["-s3.port"], file_system)
     log_path = directory / "server.log"
