@@ -1,6 +1,9 @@
 #include "cli/command.h"
 
+#include <fmt/ranges.h>
+
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <cstdio>
 #include <memory>
 #include <nlohmann/json.hpp>
@@ -13,6 +16,28 @@ namespace {
 int GetExitCode(const Error& error) {
   if (error.GetCode() == ErrorCode::kInvalidArgument) return kExitUsage;
   return error.GetCode() == ErrorCode::kUnavailable ? kExitUnavailable : kExitFailure;
+}
+
+void PrintError(const Output& output, const std::string& message) {
+  fmt::print(stderr, "error: {}\n", message);
+  output.Print({{"error", message}}, "");
+}
+
+bool IsCommandGroup(const CLI::App& command) { return command.get_require_subcommand_min() > 0; }
+
+std::string DescribeParseError(const CLI::App& app, const CLI::ParseError& error) {
+  const CLI::App* command = &app;
+  std::string path = app.get_name();
+  while (IsCommandGroup(*command) && !command->get_subcommands().empty()) {
+    command = command->get_subcommands().front();
+    path += " " + command->get_name();
+  }
+  if (!IsCommandGroup(*command)) return fmt::format("{}; see `{} --help`", error.what(), path);
+  std::vector<std::string> names;
+  for (const CLI::App* child : command->get_subcommands({})) names.push_back(child->get_name());
+  const std::vector<std::string> unparsed = command->remaining();
+  return fmt::format("`{}` expects one of the commands {}{}", path, fmt::join(names, ", "),
+                     unparsed.empty() ? "" : fmt::format(", got {:?}", unparsed.front()));
 }
 
 }  // namespace
@@ -37,8 +62,7 @@ CLI::App* AddCommand(CLI::App& parent, const std::string& name, const std::strin
       exit_code = run(*output);
     } catch (...) {
       const Error error = GetCurrentError();
-      fmt::print(stderr, "error: {}\n", error.what());
-      output->Print({{"error", error.what()}}, "");
+      PrintError(*output, error.what());
       exit_code = GetExitCode(error);
     }
     if (exit_code != 0) throw CLI::RuntimeError(exit_code);
@@ -50,6 +74,21 @@ CLI::App& GetCommandGroup(CLI::App& parent, const std::string& name,
                           const std::string& description) {
   if (CLI::App* group = parent.get_subcommand_no_throw(name)) return *group;
   return *parent.add_subcommand(name, description)->require_subcommand(1);
+}
+
+int RunCommandLine(CLI::App& app, int argc, char** argv) {
+  try {
+    app.parse(argc, argv);
+    return 0;
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::Success& request) {  // --help or --version
+    return app.exit(request);
+  } catch (const CLI::ParseError& error) {
+    const bool is_json = std::count(argv, argv + argc, std::string_view("--json")) > 0;
+    PrintError({.is_json = is_json}, DescribeParseError(app, error));
+    return kExitUsage;
+  }
 }
 
 }  // namespace dsgd

@@ -34,4 +34,8 @@ CLI::App* AddCommand(CLI::App& parent, const std::string& name, const std::strin
 CLI::App& GetCommandGroup(CLI::App& parent, const std::string& name,
                           const std::string& description);
 
+// Runs the command that `argv` names and returns its exit code. A command line that does not parse
+// is reported like any other error.
+int RunCommandLine(CLI::App& app, int argc, char** argv);
+
 }  // namespace dsgd

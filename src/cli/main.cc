@@ -19,12 +19,5 @@ int main(int argc, char** argv) {
   dsgd::AddClusterCommands(app);
   dsgd::AddNodeStatusCommands(app);
   dsgd::AddNodeCommands(app);
-  try {
-    app.parse(argc, argv);
-  } catch (const CLI::RuntimeError& error) {
-    return error.get_exit_code();
-  } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? 0 : dsgd::kExitUsage;
-  }
-  return 0;
+  return dsgd::RunCommandLine(app, argc, argv);
 }

@@ -25,7 +25,7 @@ int ShowCluster(ApiClient& client, const Output& output) {
 int DrainNode(const NodeArguments& arguments, ApiClient& client, const Output& output) {
   const Json node = client.Post("/v1/nodes/" + EncodeUrlComponent(arguments.node) + "/drain",
                                 {{"draining", !arguments.should_undo}});
-  output.Print(node, FormatValue(node));
+  output.Print(node, fmt::format("{} is {}.", arguments.node, FormatValue(node.at("state"))));
   return 0;
 }
 

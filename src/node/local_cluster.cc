@@ -264,6 +264,7 @@ size_t StopLocalCluster(const ClusterDirectory& directory) {
       processes.push_back(*process);
     }
   }
+  if (processes.empty()) CheckIsLocal(directory);
   StopProcesses(processes);
   fs::remove_all(directory.GetPath() / "run");
   return processes.size();

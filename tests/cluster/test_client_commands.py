@@ -129,6 +129,18 @@ def test_exit_codes(shared_cluster):
     shared_cluster.run("recommend", "no-such-model", "--user", 1, expected_exit_code=1)
 
 
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        (["train", "ratings.csv"], "--output is required; see `dsgd train --help`"),
+        (["submit", "ratings.csv", "--model", "main", "--replicas", 4], "--replicas"),
+        (["model", "purge", "main"], 'list, versions, rollback, export, got "purge"'),
+    ],
+)
+def test_a_command_line_that_does_not_parse_gives_a_json_error(arguments, message):
+    assert message in run_dsgd_json(*arguments, expected_exit_code=2)["error"]
+
+
 def test_client_outlasts_faults_and_then_reports_unavailable(start_cluster, workspace, tmp_path):
     cluster = start_cluster(4)
     submit_job(cluster, workspace, "main")

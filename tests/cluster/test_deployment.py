@@ -53,6 +53,8 @@ def test_init_assigns_ports_and_failure_domains_and_adds_workers(tmp_path):
     assert config["allowed_roots"] == ["s3://bucket/ratings"]
     assert (config["data_directory"], config["host_worker_count"]) == ("/var/lib/dsgd/worker-2", 2)
     assert (tmp_path / "cluster.json").read_text() == cluster_file
+    stop = run_dsgd("cluster", "stop", "--directory", tmp_path, expected_exit_code=2)
+    assert "not local" in stop.stderr
 
 
 @pytest.mark.parametrize(
