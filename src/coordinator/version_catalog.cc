@@ -6,6 +6,7 @@
 
 #include "coordinator/request_fields.h"
 #include "coordinator/stored_record.h"
+#include "model/shard.h"
 
 namespace dsgd {
 namespace {
@@ -75,8 +76,7 @@ Json ModelVersion::Describe() const {
 VersionCatalog::VersionCatalog(EventLoop& loop, MetaStore& store, BlobDirectory& blobs,
                                const KeyValueMap& snapshot)
     : loop_(loop), store_(store), blobs_(blobs) {
-  LoadRecords(snapshot, kVersionPrefix,
-              [this](const Json& record) { InsertVersion(DecodeVersion(record)); });
+  LoadRecords(snapshot, kVersionPrefix, [this](const Json& record) { LoadVersion(record); });
   LoadRecords(snapshot, kLeasePrefix, [this](const Json& record) {
     const VersionId version(record.at("model").get<std::string>(),
                             record.at("version").get<uint64_t>());
@@ -195,6 +195,17 @@ Json VersionCatalog::DescribeManifest(const ModelVersion& version) const {
           {"digest", version.digest},
           {"metadata", Json::parse(version.metadata)},
           {"shards", std::move(shards)}};
+}
+
+// A damaged shard list leaves intact shards unreferenced, and they cannot be told from garbage.
+void VersionCatalog::LoadVersion(const Json& record) {
+  const ModelVersion& version = InsertVersion(DecodeVersion(record));
+  if (ComputeModelDigest(version.shards).ToHex() == version.digest) return;
+  spdlog::error(
+      "the shard list of model {} version {} does not match its digest; no unreferenced blob is "
+      "deleted while that version exists",
+      version.model, version.number);
+  models_.at(version.model).at(version.number).deletion_suspension = blobs_.SuspendDeletion();
 }
 
 // A model's versions are inserted in ascending order.

@@ -73,8 +73,10 @@ class VersionCatalog {
   struct Entry {
     ModelVersion version;
     std::shared_ptr<void> reference;
+    std::shared_ptr<void> deletion_suspension;  // Set if the stored shard list is damaged.
   };
 
+  void LoadVersion(const Json& record);
   const ModelVersion& InsertVersion(ModelVersion version);
   void DeleteExpiredRecords();
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <ranges>
 #include <utility>
 
 namespace dsgd {
@@ -25,19 +26,36 @@ constexpr Duration kHedgeBackoffStart = 2s;
 constexpr int kHedgeDelayInLatencies = 4;
 constexpr int kLatencySampleCount = 8;
 constexpr Duration kWarningInterval = 10s;
+// A verified read needs two responses, and one paused member must not delay it.
+constexpr size_t kVerifiedReadCopyCount = 3;
+constexpr Duration kVerificationTimeout = 1s;
+
+// Omits the headers, which name the member.
+Json ExtractEntries(const Json& response) {
+  Json entries = Json::array();
+  for (const Json& result : response.value("responses", Json::array())) {
+    entries.push_back(result.value("/response_range/kvs"_json_pointer, Json()));
+  }
+  return {{"succeeded", response.value("succeeded", false)}, {"entries", std::move(entries)}};
+}
 
 }  // namespace
 
 class EtcdClient::HedgedRequest {
  public:
-  HedgedRequest(EtcdClient& client, std::string body, std::function<void(const Json&)> on_response)
+  HedgedRequest(EtcdClient& client, std::string body, bool is_verified,
+                std::function<void(const Json&)> on_response)
       : client_(client),
+        is_verified_(is_verified),
         body_(std::make_shared<const std::string>(std::move(body))),
         on_response_(std::move(on_response)),
         next_index_(client.preferred_index_),
         start_time_(client.loop_.GetTime()),
         warning_time_(start_time_) {
     Hedge();
+    for (size_t count = 1; is_verified_ && count < kVerifiedReadCopyCount; ++count) {
+      SendToNextEndpoint();
+    }
   }
 
  private:
@@ -63,7 +81,10 @@ class EtcdClient::HedgedRequest {
         client_.endpoints_[index] + "/v3/kv/txn", body_, delay * kTimeoutInHedgeDelays,
         [=, this](const Json& response, const std::string& error) {
           attempts_.erase(attempt);
-          if (!response.is_null()) return Finish(index, send_time, response);
+          if (!response.is_null()) {
+            return is_verified_ ? VerifyResponse(index, response)
+                                : AcceptResponse(index, send_time, response);
+          }
           WarnPeriodically(error);
           if (immediate_retries_left_ > 0 && client_.loop_.GetTime() < send_time + delay) {
             --immediate_retries_left_;
@@ -72,10 +93,30 @@ class EtcdClient::HedgedRequest {
         });
   }
 
-  void Finish(size_t endpoint_index, TimePoint send_time, const Json& response) {
+  void VerifyResponse(size_t endpoint_index, const Json& response) {
+    const Json& entries = read_entries_[endpoint_index] = ExtractEntries(response);
+    if (std::ranges::count(read_entries_ | std::views::values, entries) >= 2) {
+      for (const auto& [index, other] : read_entries_) {
+        if (other == entries || other["succeeded"] != entries["succeeded"]) continue;
+        spdlog::error("the database of the etcd member at {} is damaged; restart its meta node",
+                      client_.endpoints_[index]);
+      }
+      return Finish(response);
+    }
+    // This node may be cut off from the client ports of all members but one.
+    client_.loop_.PostAfter(kVerificationTimeout, scope_.Bind([=, this] {
+      if (read_entries_.size() == 1) Finish(response);
+    }));
+  }
+
+  void AcceptResponse(size_t endpoint_index, TimePoint send_time, const Json& response) {
     const Duration latency = client_.loop_.GetTime() - send_time;
     client_.typical_latency_ += (latency - client_.typical_latency_) / kLatencySampleCount;
     client_.preferred_index_ = endpoint_index;
+    Finish(response);
+  }
+
+  void Finish(const Json& response) {
     attempts_.clear();
     scope_.CancelAll();
     std::exchange(on_response_, nullptr)(response);  // May destroy this object.
@@ -89,6 +130,7 @@ class EtcdClient::HedgedRequest {
   }
 
   EtcdClient& client_;
+  const bool is_verified_;
   const std::shared_ptr<const std::string> body_;
   std::function<void(const Json&)> on_response_;
   size_t next_index_;
@@ -96,6 +138,7 @@ class EtcdClient::HedgedRequest {
   const TimePoint start_time_;
   TimePoint warning_time_;
   std::map<size_t, RequestHandle> attempts_;
+  std::map<size_t, Json> read_entries_;  // By endpoint, for a verified read.
   CallbackScope scope_;
 };
 
@@ -107,7 +150,15 @@ EtcdClient::EtcdClient(EventLoop& loop, std::vector<std::string> endpoints, TlsC
 
 RequestHandle EtcdClient::Execute(const Json& transaction,
                                   std::function<void(const Json&)> on_response) {
-  return std::make_shared<HedgedRequest>(*this, transaction.dump(), std::move(on_response));
+  return std::make_shared<HedgedRequest>(*this, transaction.dump(), /*is_verified=*/false,
+                                         std::move(on_response));
+}
+
+RequestHandle EtcdClient::ExecuteVerifiedRead(const Json& transaction,
+                                              std::function<void(const Json&)> on_response) {
+  const bool is_verified = endpoints_.size() >= kVerifiedReadCopyCount;
+  return std::make_shared<HedgedRequest>(*this, transaction.dump(), is_verified,
+                                         std::move(on_response));
 }
 
 RequestHandle EtcdClient::CallOnce(std::string url, const Json& request, Duration timeout,

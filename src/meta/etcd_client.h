@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/event_loop.h"
@@ -24,6 +25,13 @@ class TransactionClient {
   // any later time, so its comparisons must make it idempotent.
   [[nodiscard]] virtual RequestHandle Execute(const Json& transaction,
                                               std::function<void(const Json&)> on_response) = 0;
+
+  // As Execute, for a transaction that only reads keys that nobody is writing. etcd's database has
+  // no checksums, so a client of several members returns the entries on which two of them agree.
+  [[nodiscard]] virtual RequestHandle ExecuteVerifiedRead(
+      const Json& transaction, std::function<void(const Json&)> on_response) {
+    return Execute(transaction, std::move(on_response));
+  }
 };
 
 // Hedges transactions: one that is not answered promptly is also sent to the next endpoint, and the
@@ -39,6 +47,9 @@ class EtcdClient : public TransactionClient {
 
   RequestHandle Execute(const Json& transaction,
                         std::function<void(const Json&)> on_response) override;
+  // If only one endpoint answers within a second, its response is returned unverified.
+  RequestHandle ExecuteVerifiedRead(const Json& transaction,
+                                    std::function<void(const Json&)> on_response) override;
 
   // Posts `request` to `url` without retrying.
   [[nodiscard]] RequestHandle CallOnce(std::string url, const Json& request, Duration timeout,

@@ -140,7 +140,7 @@ void EtcdMetaStore::SendCommit() {
 // The pages form one snapshot without pinning a revision, which could be compacted: no other node
 // writes while the term lasts, and this node's writes wait in the queue.
 void EtcdMetaStore::ReadNextPage() {
-  request_ = client_.Execute(
+  request_ = client_.ExecuteVerifiedRead(
       MakeTransaction({MakeRevisionComparison(keys_.leader, term_)},
                       {MakeGet(operations_.front().unread_ranges.back(), kPageEntryCount)}),
       [this](const Json& response) {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "model/shard.h"
 #include "unit/coordinator/storage_cluster.h"
 
 namespace dsgd {
@@ -12,6 +13,8 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::SizeIs;
 
+std::string GetModelDigest(const Digest& shard) { return ComputeModelDigest({&shard, 1}).ToHex(); }
+
 class VersionCatalogTest : public testing::Test {
  protected:
   VersionCatalog& GetVersions() { return cluster.leader->versions; }
@@ -20,8 +23,9 @@ class VersionCatalogTest : public testing::Test {
   Digest CommitVersion(const std::string& text, std::optional<uint64_t> keep_versions = {}) {
     const Digest shard = cluster.Store(text, {"worker-0", "worker-1", "worker-2"});
     std::vector<MetaWrite> writes;
-    GetVersions().AddVersion({.model = "m", .digest = text, .metadata = "{}", .shards = {shard}},
-                             keep_versions, writes);
+    GetVersions().AddVersion(
+        {.model = "m", .digest = GetModelDigest(shard), .metadata = "{}", .shards = {shard}},
+        keep_versions, writes);
     cluster.leader->store.Commit(writes, [] {});
     cluster.simulator.RunFor(100ms);
     return shard;
@@ -59,7 +63,7 @@ TEST_F(VersionCatalogTest, ALeaseOutlastsRetentionAndChangesOfLeader) {
   for (const char* leader : {"meta-1", "meta-2", "meta-0"}) {
     cluster.ElectLeader(leader);
     cluster.simulator.RunFor(50s);
-    EXPECT_EQ(GetVersions().LeaseVersion("m", 1, "reader").digest, "first");
+    EXPECT_EQ(GetVersions().LeaseVersion("m", 1, "reader").digest, GetModelDigest(first));
     EXPECT_THROW(GetVersions().LeaseVersion("m", 1, "new-reader"), Error);
     cluster.simulator.RunFor(50s);
     EXPECT_THAT(cluster.ListIntactCopies(first), SizeIs(3));
@@ -80,8 +84,21 @@ TEST_F(VersionCatalogTest, ARollbackIsANewVersionAndIsIdempotent) {
   EXPECT_THROW(GetVersions().RollBack("m", 2, "undo"), Error);
   CommitVersion("fourth", 2);
   cluster.simulator.RunFor(10s);
-  EXPECT_EQ(GetVersions().GetVersion("m", 3).digest, "first");
+  EXPECT_EQ(GetVersions().GetVersion("m", 3).digest, GetModelDigest(first));
   EXPECT_THAT(cluster.ListIntactCopies(first), SizeIs(3));
+}
+
+TEST_F(VersionCatalogTest, ADamagedShardListDeletesNoShard) {
+  const Digest first = CommitVersion("first");
+  std::string& record = cluster.etcd.values.begin()->second;
+  record.at(record.find_first_of("0123456789", record.find(first.ToHex()))) ^= 1;
+  cluster.ElectLeader("meta-1");
+  cluster.simulator.RunFor(20s);
+  EXPECT_THAT(cluster.ListIntactCopies(first), SizeIs(3));
+
+  CommitVersion("second", 1);
+  cluster.simulator.RunFor(20s);
+  EXPECT_THAT(cluster.ListIntactCopies(first), IsEmpty());
 }
 
 TEST_F(VersionCatalogTest, RefusesARecordOfAnotherFormatVersion) {

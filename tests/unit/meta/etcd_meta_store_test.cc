@@ -170,5 +170,49 @@ TEST_F(EtcdMetaStoreTest, LargestTransactionSurvivesRestartOfEtcd) {
   EXPECT_TRUE(snapshot_["key"] == value);
 }
 
+// Flips a bit in each copy of `value` in the database of a running member, which maps that file.
+void DamageValue(const MetaServiceConfig& config, const std::string& value) {
+  std::fstream file(config.data_directory / "etcd/member/snap/db");
+  const std::string content(std::istreambuf_iterator<char>(file), {});
+  for (size_t offset = content.find(value); offset != std::string::npos;
+       offset = content.find(value, offset + 1)) {
+    file.seekp(static_cast<std::streamoff>(offset)).put(static_cast<char>(value[0] ^ 1));
+  }
+}
+
+TEST(EtcdDamageTest, ReadsIgnoreTheDamagedDatabaseOfOneMember) {
+  LocalMetaCluster cluster(3);
+  cluster.StartAll();
+  const MetaServiceConfig config = cluster.GetConfig(0);
+  std::vector<std::string> endpoints(config.nodes.size());
+  std::ranges::transform(config.nodes, endpoints.begin(), GetEtcdClientUrl);
+  AsioEventLoop loop;
+  const auto execute = [&](const std::string& endpoint, const Json& transaction) {
+    HttpClient http({.tls = config.tls.Read()});
+    return http.Send({.method = "POST", .url = endpoint + "/v3/kv/txn", .body = transaction.dump()})
+        .ParseJson();
+  };
+  const ClusterKeys keys("damage-test");
+  const std::string key = keys.data_prefix + "key";
+  const std::string value = "0" + GenerateToken();
+  const Json response =
+      execute(endpoints[0], MakeTransaction({}, {MakePut(keys.leader, "node"), MakePut(key, value),
+                                                 MakeGet(keys.leader)}));
+  WaitUntil("member 0 returns a damaged value", [&] {
+    DamageValue(config, value);
+    return GetEntry(execute(endpoints[0], MakeTransaction({}, {MakeGet(key)})), 0).value != value;
+  });
+
+  for (int round = 0; round < 10; ++round) {
+    EtcdClient client(loop, endpoints, config.tls.Read());
+    EtcdMetaStore store(client, keys, GetEntry(response, 2).revision, [] {});
+    store.ReadSnapshot([&](const KeyValueMap& snapshot) {
+      EXPECT_EQ(snapshot, (KeyValueMap{{"key", value}}));
+      loop.Stop();
+    });
+    loop.Run();
+  }
+}
+
 }  // namespace
 }  // namespace dsgd
