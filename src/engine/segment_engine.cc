@@ -28,7 +28,6 @@ struct Batch {
   uint64_t limit_version = 0;
 
   uint64_t work_bytes = 0;
-  EngineCounters counters;
   std::vector<Parcel> parcels;
 };
 
@@ -104,11 +103,6 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
   EngineUpdate TakeUpdate() {
     const std::lock_guard lock(mutex_);
     return TakeUpdateLocked();
-  }
-
-  EngineCounters GetCounters() {
-    const std::lock_guard lock(mutex_);
-    return counters_;
   }
 
   std::vector<Buffer> EncodeShards(const PassSpec& next) { return segment_.EncodeShards(next); }
@@ -238,8 +232,6 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
   }
 
   void PublishBatch(Batch& batch, StripePhase phase, uint32_t finished_steps) {
-    counters_.busy_time += batch.counters.busy_time;
-    counters_.rating_count += batch.counters.rating_count;
     unreported_block_count_ += finished_steps - queue_.GetFinishedSteps(batch.index);
     if (!batch.parcels.empty()) has_update_ = true;
     std::ranges::move(batch.parcels, std::back_inserter(update_.parcels));
@@ -276,19 +268,16 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
   }
 
   void RunBlocks(Batch& batch) {
-    const EventLoop* clock = engine_options_.clock;
-    const TimePoint start_time = clock ? clock->GetTime() : TimePoint();
     const StripeData& stripe = data_->stripes[batch.index];
     uint32_t step = segment_.GetFinishedSteps(batch.index);
     do {
       const uint32_t column = grid_.GetColumn(stripe.index, step);
       const size_t entry_count =
           stripe.training.GetBlock(column).size() + stripe.validation.GetBlock(column).size();
-      batch.counters.rating_count += segment_.RunBlock(batch.index, batch.parcels);
+      segment_.RunBlock(batch.index, batch.parcels);
       batch.work_bytes += entry_count * row_bytes_ + kBlockOverheadBytes;
     } while (++step < batch.step_bound && batch.work_bytes < kBatchBytes && batch.parcels.empty() &&
              batch.limit_version == limit_version_);
-    if (clock) batch.counters.busy_time = clock->GetTime() - start_time;
   }
 
   void SubmitTask(uint32_t preferred) {
@@ -344,7 +333,6 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
   bool has_update_ = false;
   bool is_notified_ = false;
   EngineUpdate update_;  // Without finished_steps, which queue_ holds.
-  EngineCounters counters_;
   SnapshotCallback snapshot_callback_;
 };
 
@@ -367,8 +355,6 @@ void SegmentEngine::AddParcel(Parcel parcel) { state_->AddParcel(std::move(parce
 bool SegmentEngine::HasUpdate() const { return state_->HasUpdate(); }
 
 EngineUpdate SegmentEngine::TakeUpdate() { return state_->TakeUpdate(); }
-
-EngineCounters SegmentEngine::GetCounters() const { return state_->GetCounters(); }
 
 std::vector<Buffer> SegmentEngine::EncodeShards(const PassSpec& next) {
   return state_->EncodeShards(next);

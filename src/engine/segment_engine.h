@@ -55,17 +55,9 @@ struct EngineUpdate {
   std::optional<Error> error;        // The engine has stopped.
 };
 
-// Cumulative over the life of an engine. The ratio of the two fields exposes a slow host.
-struct EngineCounters {
-  Duration busy_time{0};      // In blocks, splitting and merging included; summed over threads.
-  uint64_t rating_count = 0;  // Trained ratings.
-};
-
 using PassFactory = std::function<decltype(Pass::Create)>;
 
 struct EngineOptions {
-  // Measures EngineCounters::busy_time, which stays 0 without a clock.
-  const EventLoop* clock = nullptr;
   // Finished blocks alone are an update once there are this many, or no further block is ready.
   // With 0, only parcels, a report and an error are updates.
   uint32_t blocks_per_update = 1;
@@ -103,8 +95,6 @@ class SegmentEngine {
   // Returns whether there has been an update since the previous TakeUpdate.
   bool HasUpdate() const;
   EngineUpdate TakeUpdate();
-
-  EngineCounters GetCounters() const;
 
   // Returns one encoded shard per stripe, holding the rows at the start of `next`. Call it from a
   // task, between passes; it does the work with RunParallelFor. If `next` is final, the engine's

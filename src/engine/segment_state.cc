@@ -58,20 +58,18 @@ void SegmentState::BeginStripe(uint32_t index) {
   stripe.phase = StripePhase::kRunning;
 }
 
-uint64_t SegmentState::RunBlock(uint32_t index, std::vector<Parcel>& parcels) {
+void SegmentState::RunBlock(uint32_t index, std::vector<Parcel>& parcels) {
   Stripe& stripe = stripes_[index];
   const uint32_t step = GetFinishedSteps(index);
   const uint32_t column = data_->grid.GetColumn(first_stripe_ + index, step);
   if (index == 0) ReceiveColumn(step);
-  const uint64_t rating_count =
+  stripe.summary.rating_count +=
       pass_->RunBlock(data_->stripes[index], column, stripe.rows.users.mutable_data(),
                       GetColumnRows(column).mutable_data(), stripe.statistics, executor_);
-  stripe.summary.rating_count += rating_count;
   ++stripe.summary.block_count;
   stripe.visited_columns[column / 64] |= uint64_t{1} << (column % 64);
   if (index + 1 == stripes_.size()) SendColumn(step, parcels);
   stripe.finished_steps = step + 1;
-  return rating_count;
 }
 
 void SegmentState::FinishStripe(uint32_t index) {

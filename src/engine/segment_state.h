@@ -43,8 +43,7 @@ class SegmentState {
 
   void BeginStripe(uint32_t index);
   // Runs the stripe's next block, and appends the rows that leave the segment to `parcels`.
-  // Returns the number of ratings that it trained.
-  uint64_t RunBlock(uint32_t index, std::vector<Parcel>& parcels);
+  void RunBlock(uint32_t index, std::vector<Parcel>& parcels);
   void FinishStripe(uint32_t index);
 
   // Call it once per pass, after every stripe has finished.

@@ -75,10 +75,6 @@ HWY_INLINE Lanes AddLanes(const Lanes& left, const Lanes& right) {
   DSGD_RETURN_LANES(hn::Add(left.parts[part], right.parts[part]));
 }
 
-HWY_INLINE Lanes SubtractLanes(const Lanes& left, const Lanes& right) {
-  DSGD_RETURN_LANES(hn::Sub(left.parts[part], right.parts[part]));
-}
-
 HWY_INLINE Lanes MultiplyLanes(const Lanes& left, const Lanes& right) {
   DSGD_RETURN_LANES(hn::Mul(left.parts[part], right.parts[part]));
 }

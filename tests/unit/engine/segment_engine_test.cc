@@ -71,9 +71,11 @@ TEST_F(SegmentEngineTest, BlockWaitsOnlyForItsLimitAndItsItemRows) {
   EXPECT_THAT(RunUntilBlocked(*engine, {0, 6, 6, 1, 6, 6}).finished_steps,
               ElementsAre(0, 1, 2, 1, 2, 3));
   const EngineUpdate update = RunUntilBlocked(*engine, {6, 6, 6, 6, 6, 6});
-  EXPECT_TRUE(update.report);
+  ASSERT_TRUE(update.report);
   EXPECT_TRUE(update.parcels.empty());
-  EXPECT_EQ(engine->GetCounters().rating_count, matrix.GetRatings().size());
+  uint64_t rating_count = 0;
+  for (const StripeSummary& stripe : update.report->stripes) rating_count += stripe.rating_count;
+  EXPECT_EQ(rating_count, matrix.GetRatings().size());
 }
 
 TEST_F(SegmentEngineTest, DecreasedLimitStopsAQueuedBlock) {
