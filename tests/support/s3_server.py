@@ -79,6 +79,7 @@ def s3_server(tmp_path_factory):
     ports = dict(zip(PORT_FLAGS, find_free_ports(len(PORT_FLAGS)), strict=True))
     command = [
         "weed",
+        "-logtostderr",
         "server",
         "-s3",
         "-s3.config=s3.json",
