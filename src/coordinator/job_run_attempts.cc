@@ -152,6 +152,15 @@ PlacementPlan JobRun::State::PlanNextPlacement(const RunState& state) const {
                         }});
 }
 
+// Before the first pass a new attempt repeats only the ingest, so waiting longer than that took
+// gains nothing. One failure suffices to get here while the first standbys are being built.
+bool JobRun::State::HasRecoveryTimedOut(Duration blocked_time) const {
+  if (state_.timer() != RunState::INGEST) return blocked_time > kRecoveryTimeout;
+  const Duration attempt_time =
+      std::chrono::milliseconds(context_.loop.GetUnixMilliseconds() - state_.timer_started_at_ms());
+  return blocked_time > std::clamp(attempt_time - blocked_time, Duration::zero(), kRecoveryTimeout);
+}
+
 void JobRun::State::UpdatePlacement() {
   RunState next = state_;
   FillRing(next);
@@ -159,7 +168,7 @@ void JobRun::State::UpdatePlacement() {
   const bool are_replicas_needed =
       !(attempt_.pass && attempt_.pass->is_final && attempt_.collector->AreShardsStored());
   const Duration blocked_time = MeasureBlockedTime(plan.has_unreachable_segment);
-  if (are_replicas_needed && (plan.has_lost_segment || blocked_time > kRecoveryTimeout)) {
+  if (are_replicas_needed && (plan.has_lost_segment || HasRecoveryTimedOut(blocked_time))) {
     return EndAttempt("every replica of a segment was lost", false);
   }
   attempt_.is_replicated =

@@ -69,6 +69,7 @@ class JobRun::State {
   std::vector<Digest> ListInitialShards() const;
   // Returns for how long `is_blocked` has been true at every call.
   Duration MeasureBlockedTime(bool is_blocked);
+  bool HasRecoveryTimedOut(Duration blocked_time) const;
 
   // job_run_passes.cc
   void AdvancePasses();

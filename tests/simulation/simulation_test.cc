@@ -114,17 +114,28 @@ void CorruptOnlyCopy(Scenario& scenario) {
   scenario.worker_count = 1;
 }
 
+// The deadline is shorter than the wait for a segment whose replicas are all unreachable.
+void CrashBeforeFirstStandby(Scenario& scenario) {
+  ReplaceFaults({{FaultKind::kCrash, Trigger::kFirstReplication}})(scenario);
+  scenario.worker_count = 4;
+  scenario.max_link_delay = scenario.max_bulk_delay = scenario.max_task_delay =
+      scenario.max_disk_delay = scenario.max_etcd_latency = std::chrono::milliseconds(1);
+  scenario.jobs.resize(1);
+  scenario.jobs[0].request.deadline_seconds = 9;
+}
+
 INSTANTIATE_TEST_SUITE_P(
     Simulation, Regressions,
-    testing::Values(RegressionCase{"WorkersLeaveAStaleLeader", 12,
-                                   ReplaceFaults({{FaultKind::kStaleLeader, Trigger::kMidPass}})},
-                    RegressionCase{"WorkersAreReleasedAfterTheCommit", 3,
-                                   ReplaceFaults({{FaultKind::kStaleLeader, Trigger::kCommit}})},
-                    RegressionCase{"ASmallGridGetsThreeReplicas", 37, CrashOnSmallGrid},
-                    RegressionCase{"APassWithoutSubEpochsRepeatsNone", 53,
-                                   CrashInPassesWithoutSubEpochs},
-                    RegressionCase{"ASpareKeepsItsNewestPass", 1345},
-                    RegressionCase{"ALostShardIsSavedAgain", 0, CorruptOnlyCopy}),
+    testing::Values(
+        RegressionCase{"WorkersLeaveAStaleLeader", 12,
+                       ReplaceFaults({{FaultKind::kStaleLeader, Trigger::kMidPass}})},
+        RegressionCase{"WorkersAreReleasedAfterTheCommit", 3,
+                       ReplaceFaults({{FaultKind::kStaleLeader, Trigger::kCommit}})},
+        RegressionCase{"ASmallGridGetsThreeReplicas", 37, CrashOnSmallGrid},
+        RegressionCase{"APassWithoutSubEpochsRepeatsNone", 53, CrashInPassesWithoutSubEpochs},
+        RegressionCase{"AShortIngestRestartsWithoutALongWait", 0, CrashBeforeFirstStandby},
+        RegressionCase{"ASpareKeepsItsNewestPass", 1345},
+        RegressionCase{"ALostShardIsSavedAgain", 0, CorruptOnlyCopy}),
     testing::PrintToStringParamName());
 
 struct PlantedCase {
