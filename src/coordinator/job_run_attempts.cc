@@ -118,6 +118,11 @@ void JobRun::State::AwaitIngest() {
 }
 
 void JobRun::State::StartTraining(const proto::job::WorkerStatus& first_status) {
+  // The fingerprint covers only names, sizes and modification times.
+  if (!state_.summary_json().empty() &&
+      Json::parse(state_.summary_json()) != Json::parse(first_status.summary_json())) {
+    return Fail("the input has changed since the job started: its counts or values differ");
+  }
   Json::parse(first_status.summary_json()).get_to(summary_);
   RunState next = state_;
   next.set_phase(RunState::TRAINING);

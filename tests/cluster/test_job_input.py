@@ -1,10 +1,13 @@
 """Unusual input trains on a cluster, and bad input ends as a failed job that names the cause."""
 
+import os
+
 import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from support.local_cluster import wait_until
 from support.ratings import create_ratings
 
 SIDES = ("users", "items")
@@ -98,3 +101,18 @@ def test_ids_come_back_unchanged(shared_cluster, tmp_path, ids):
     result = shared_cluster.run_json("recommend", "good", f"--user={ids[-1]}")
     assert not result["fallback"]
     assert sorted(item["id"] for item in result["items"]) == sorted(ids.to_pylist())
+
+
+def test_restart_rejects_changed_values_with_the_same_size_and_time(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    path = tmp_path / "input.csv"
+    path.write_text(HEADER + ROWS)
+    job_id = cluster.run_json("submit", path, "--model=m", "--epochs=10000")["job_id"]
+    wait_until(lambda: cluster.run_json("job", "status", job_id)["epochs_committed"] > 0)
+    cluster.kill("worker-0")
+    original = path.stat()
+    path.write_text(HEADER + ROWS.replace(",1\n", ",2\n", 1))
+    os.utime(path, ns=(original.st_atime_ns, original.st_mtime_ns))
+    cluster.restart_node("worker-0")
+    status = cluster.run_json("job", "wait", job_id, expected_exit_code=1)
+    assert "the input has changed" in status["error"]
