@@ -1,8 +1,12 @@
 #include "meta/supervisor_policy.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <functional>
+#include <ranges>
 #include <tuple>
+#include <utility>
 
 namespace dsgd {
 namespace {
@@ -25,6 +29,21 @@ size_t CountPhase(const NodeReports& reports, NodeReport::Phase phase) {
 auto GetFreshness(const NodeReport& report) {
   const proto::meta::DiskState& disk = report.disk();
   return std::tuple(disk.generation(), disk.last_term(), disk.last_index(), disk.has_history());
+}
+
+// The generation file has no checksum. A genuine new generation starts from the most up-to-date
+// log, so one that a single disk claims for an older log is probably damaged. `candidates` is
+// sorted by falling freshness.
+bool IsGenerationImplausible(const NodeReports& reports, const std::vector<size_t>& candidates) {
+  const proto::meta::DiskState& first = reports[candidates[0]].disk();
+  const auto others = candidates | std::views::drop(1) |
+                      std::views::transform([&](size_t index) { return reports[index].disk(); });
+  const auto get_position = [](const auto& disk) {
+    return std::pair(disk.last_term(), disk.last_index());
+  };
+  return std::ranges::count(others, first.generation(), &proto::meta::DiskState::generation) == 0 &&
+         std::ranges::any_of(
+             others, [&](const auto& disk) { return get_position(disk) > get_position(first); });
 }
 
 // The most up-to-date log holds every acknowledged write. Fewer than a quorum of other logs start,
@@ -121,6 +140,12 @@ RestartPlan PlanRestart(const NodeReports& reports, const std::vector<uint64_t>&
     return {.wait_reason =
                 "too many meta nodes have lost their disks, so an acknowledged write may "
                 "have no copy"};
+  }
+  if (!is_forced && IsGenerationImplausible(reports, candidates)) {
+    return {.wait_reason = fmt::format(
+                "only meta node {} has etcd generation {}, but its log is older than another's, so "
+                "its disk may be damaged; restart it with an empty data directory",
+                candidates.front(), generation)};
   }
   std::erase_if(candidates,
                 [&](size_t index) { return reports[index].disk().generation() != generation; });

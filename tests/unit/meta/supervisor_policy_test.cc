@@ -58,6 +58,16 @@ TEST(PlanRestartTest, OrdersLogsByGenerationThenTermThenIndex) {
   EXPECT_THAT(PlanFor(reports).node_indices, ElementsAre(3, 1, 2));
 }
 
+TEST(PlanRestartTest, DamagedGenerationDoesNotSelectAnOlderLog) {
+  NodeReports reports = MakeStoppedReports({9, 9, 9, 9, 5});
+  reports[4].mutable_disk()->set_generation(3);
+  EXPECT_EQ(PlanFor(reports).action, kWait);
+  EXPECT_THAT(PlanFor(reports).wait_reason, testing::HasSubstr("only meta node 4"));
+  reports[4].mutable_disk()->set_last_index(9);
+  EXPECT_EQ(PlanFor(reports).action, kForceNewCluster);
+  EXPECT_THAT(PlanFor(reports).node_indices, ElementsAre(4));
+}
+
 TEST(PlanRestartTest, DiskEmptiedForALearnerDoesNotCountAsLost) {
   NodeReports reports = MakeStoppedReports({5, 7, kEmpty, kEmpty, kEmpty});
   EXPECT_EQ(PlanFor(reports).action, kWait);
