@@ -240,7 +240,7 @@ std::vector<std::string> EtcdMemberProcess::GetCommonArguments() const {
       // Above MetaStore's limit, and below the 10 MiB that etcd can read back from its log.
       "--max-request-bytes=9437184",
       "--max-txn-ops=1024",
-      "--quota-backend-bytes=8589934592",
+      fmt::format("--quota-backend-bytes={}", kEtcdQuotaBytes),
       "--auto-compaction-mode=revision",
       "--auto-compaction-retention=1000",
       "--snapshot-count=5000",

@@ -14,6 +14,8 @@
 
 namespace dsgd {
 
+inline constexpr uint64_t kEtcdQuotaBytes = uint64_t{8} << 30;
+
 std::string GetEtcdClientUrl(const MetaNodeAddress& node);
 std::string GetEtcdPeerUrl(const MetaNodeAddress& node);
 

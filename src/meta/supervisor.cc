@@ -27,6 +27,10 @@ constexpr int kMaxFailureDoublingCount = 7;
 constexpr Duration kStableRunDuration = 10s;
 constexpr uint64_t kDefragmentationThresholdBytes = uint64_t{1} << 30;
 constexpr Duration kDefragmentationTimeout = 60s;
+// A NOSPACE alarm is cleared once the file is smaller than the first size. A larger file is
+// defragmented if its live pages fit in the second, which is lower so that one run is enough.
+constexpr uint64_t kAlarmClearingFileBytes = kEtcdQuotaBytes / 8 * 7;
+constexpr uint64_t kAlarmClearingLiveBytes = kEtcdQuotaBytes / 4 * 3;
 
 uint64_t GenerateNonce() {
   std::random_device device;
@@ -38,6 +42,13 @@ bool IsDatabaseSparse(const Json& status) {
   const uint64_t file_size = GetInteger(status, "dbSize");
   return file_size > kDefragmentationThresholdBytes &&
          GetInteger(status, "dbSizeInUse") < file_size / 4;
+}
+
+// The status lists the alarms of all members, as text.
+bool HasSpaceAlarm(const Json& status) {
+  return std::ranges::any_of(status.value("errors", Json::array()), [](const Json& error) {
+    return error.get<std::string>().find("alarm:NOSPACE") != std::string::npos;
+  });
 }
 
 std::string DescribeWait(const std::vector<MetaNodeAddress>& nodes, const NodeReports& reports,
@@ -212,11 +223,13 @@ void Supervisor::StartMember(NodeReport::Phase phase, uint64_t generation,
 void Supervisor::MonitorMember() {
   RunProcessTask([this] { process_.CheckRunning(); },
                  [this] {
-                   member_request_ = client_.CallOnce(
-                       GetEtcdClientUrl(nodes_[node_index_]) + "/v3/maintenance/status",
-                       Json::object(), kStatusTimeout,
-                       [this](const Json& status, const std::string&) { HandleStatus(status); });
+                   CallMaintenance("status", Json::object(), kStatusTimeout,
+                                   [this](const Json& status) { HandleStatus(status); });
                  });
+}
+
+void Supervisor::MonitorMemberAfter(Duration delay) {
+  loop_.PostAfter(delay, phase_scope_.Bind([this] { MonitorMember(); }));
 }
 
 void Supervisor::HandleStatus(const Json& status) {
@@ -234,12 +247,16 @@ void Supervisor::HandleStatus(const Json& status) {
     if (now - phase_start_time_ > kStableRunDuration) failure_count_ = 0;
     SetStateDescription("voting");
     if (IsDatabaseSparse(status)) return Defragment();
+    if (HasSpaceAlarm(status)) {
+      if (GetInteger(status, "dbSize") < kAlarmClearingFileBytes) return ClearSpaceAlarm();
+      if (GetInteger(status, "dbSizeInUse") < kAlarmClearingLiveBytes) return Defragment();
+    }
   } else if (ShouldStopMember(GetReports(), node_index_, now - raft_leader_time_)) {
     return StopMember();
   } else if (state_description_ == "voting") {
     SetStateDescription("waiting for a raft leader");
   }
-  loop_.PostAfter(kTickInterval, phase_scope_.Bind([this] { MonitorMember(); }));
+  MonitorMemberAfter(kTickInterval);
 }
 
 // A learner may be promoted only after its directory durably counts as a voter's in restart rounds.
@@ -254,10 +271,31 @@ void Supervisor::PermitPromotion() {
 
 void Supervisor::Defragment() {
   SetStateDescription("defragmenting");
+  CallMaintenance("defragment", Json::object(), kDefragmentationTimeout,
+                  [this](const Json&) { MonitorMemberAfter(kStatusTimeout); });
+}
+
+// etcd refuses every put until each alarm is deactivated by its member ID, even that of a removed
+// member. A member that is still over its quota raises its alarm again.
+void Supervisor::ClearSpaceAlarm() {
+  const Json request = {{"action", "GET"}, {"alarm", "NOSPACE"}};
+  CallMaintenance("alarm", request, kStatusTimeout, [this](const Json& response) {
+    if (!response.contains("alarms")) return MonitorMemberAfter(kStatusTimeout);
+    Json alarm = response["alarms"].at(0);
+    spdlog::warn("clearing the NOSPACE alarm of etcd member {:x}", GetInteger(alarm, "memberID"));
+    alarm["action"] = "DEACTIVATE";
+    CallMaintenance("alarm", alarm, kStatusTimeout,
+                    [this](const Json&) { MonitorMemberAfter(kStatusTimeout); });
+  });
+}
+
+// The response is null if the call failed.
+void Supervisor::CallMaintenance(const std::string& method, const Json& request, Duration timeout,
+                                 std::function<void(const Json&)> on_response) {
   member_request_ = client_.CallOnce(
-      GetEtcdClientUrl(nodes_[node_index_]) + "/v3/maintenance/defragment", Json::object(),
-      kDefragmentationTimeout, [this](const Json&, const std::string&) {
-        loop_.PostAfter(kStatusTimeout, phase_scope_.Bind([this] { MonitorMember(); }));
+      GetEtcdClientUrl(nodes_[node_index_]) + "/v3/maintenance/" + method, request, timeout,
+      [on_response = std::move(on_response)](const Json& response, const std::string&) {
+        on_response(response);
       });
 }
 

@@ -44,6 +44,10 @@ class Supervisor {
   void HandleStatus(const Json& status);
   void PermitPromotion();
   void Defragment();
+  void ClearSpaceAlarm();
+  void CallMaintenance(const std::string& method, const Json& request, Duration timeout,
+                       std::function<void(const Json&)> on_response);
+  void MonitorMemberAfter(Duration delay);
 
   // Runs `work` on the process thread, then `on_done`. If it throws, the member is stopped.
   void RunProcessTask(std::function<void()> work, std::function<void()> on_done);

@@ -7,6 +7,7 @@ import http.server
 import json
 import os
 import threading
+import time
 from unittest import mock
 
 import pytest
@@ -123,6 +124,35 @@ def test_fails_if_an_object_changes_during_the_job(server, tmp_path, replacement
     assert result.returncode == 1
     assert "changing/a.csv: the file changed" in result.stderr
     assert not (tmp_path / "model").exists()
+
+
+def train_with_repeated_upload(server, prefix, trigger_method, output_directory):
+    """Upload a.csv again, in a later second, before the first `trigger_method` request for it."""
+    server.put_object(f"{prefix}/b.csv", b"user_id,item_id,value\n9,1,1\n9,2,2\n9,3,3\n9,4,4\n")
+    methods = []
+
+    def upload_object(method, path):
+        if "list-type" in path:  # Makes the object recent, so that its ETag is recorded.
+            server.put_object(f"{prefix}/a.csv", RATINGS)
+        elif path.endswith("/a.csv"):
+            if method == trigger_method and method not in methods:
+                time.sleep(1.1)
+                server.put_object(f"{prefix}/a.csv", RATINGS)
+            methods.append(method)
+
+    with run_proxy(server, upload_object) as environment:
+        return run_training(environment, f"s3://{server.bucket}/{prefix}", output_directory)
+
+
+def test_accepts_an_upload_of_the_same_content_before_the_read(server, tmp_path):
+    result = train_with_repeated_upload(server, "before", "HEAD", tmp_path / "model")
+    assert parse_status(result)["rating_count"] == 7
+
+
+def test_fails_on_an_upload_during_the_read_even_with_the_same_etag(server, tmp_path):
+    result = train_with_repeated_upload(server, "during", "GET", tmp_path / "model")
+    assert result.returncode == 1
+    assert "its modification time differs" in result.stderr
 
 
 def test_names_a_missing_prefix(server, tmp_path):

@@ -102,8 +102,8 @@ def s3_server(tmp_path_factory):
         endpoint_override=f"http://127.0.0.1:{ports['-s3.port']}",
         allow_bucket_creation=True,
         allow_delayed_open=True,
-        # The first writes take seconds, and must not be repeated meanwhile: SeaweedFS has listed
-        # such an object with another modification time than HEAD, which dsgd takes for a change.
+        # The first writes take seconds, and must not be repeated meanwhile: the abandoned PUT
+        # can complete later and change the object's modification time while a test reads it.
         request_timeout=START_TIMEOUT_SECONDS,
     )
     server = S3Server(ports["-s3.port"], file_system)

@@ -8,6 +8,7 @@
 #include <chrono>
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <set>
 
 #include "ingest/sources/csv_reader.h"
@@ -203,19 +204,23 @@ void AppendSplits(SplitDescriptor descriptor, const FileSample& sample, bool is_
       fmt::format("{:?} {} {}\n", descriptor.location(), size, descriptor.modified_at_ns());
 }
 
-void CheckUnchanged(const InputFile& file, const SplitDescriptor& split) {
+// Throws unless `file` has the size and entity tag of `split`, and `expected_time_ns` if that is
+// set. Returns its modification time.
+int64_t CheckUnchanged(const InputFile& file, const SplitDescriptor& split,
+                       std::optional<int64_t> expected_time_ns) {
   const FileInfo info = file.GetInfo();
+  const int64_t time_ns = GetModificationTime(info, split.location());
   std::string change;
   if (!info.IsFile()) {
     change = "it is missing";
   } else if (std::cmp_not_equal(info.size(), split.file_size())) {
     change = fmt::format("its size is {} bytes instead of {}", info.size(), split.file_size());
-  } else if (GetModificationTime(info, split.location()) != split.modified_at_ns()) {
+  } else if (expected_time_ns && time_ns != *expected_time_ns) {
     change = "its modification time differs";
   } else if (!split.entity_tag().empty() && file.FetchEntityTag() != split.entity_tag()) {
     change = "its ETag differs";
   } else {
-    return;
+    return time_ns;
   }
   throw Error(kInvalid, "{}: the file changed after the job listed it: {}", split.location(),
               change);
@@ -261,17 +266,22 @@ SplitSummary ReadFileSplit(const SplitDescriptor& split, const InputOptions& opt
                            Objective objective, const AllowedRoots& roots,
                            const std::function<void(const RatingBatch&)>& consume) {
   const InputFile file(split.location(), roots);
-  CheckUnchanged(file, split);
+  // A PUT that its client retried can complete after the listing, with the same content and a later
+  // time, so an entity tag takes precedence. The time must still be constant during the read,
+  // because the tag would miss a change that was reverted.
+  const int64_t time_ns = CheckUnchanged(
+      file, split,
+      split.entity_tag().empty() ? std::optional(split.modified_at_ns()) : std::nullopt);
   SplitSummary summary;
   try {
     summary = ReadRange(file, {split.location(), options, objective, split.begin(), split.end(),
                                split.may_be_empty(), consume});
   } catch (const Error& error) {
     // A concurrent write is the real cause of any malformed row that it produced.
-    if (error.GetCode() == kInvalid) CheckUnchanged(file, split);
+    if (error.GetCode() == kInvalid) CheckUnchanged(file, split, time_ns);
     throw;
   }
-  CheckUnchanged(file, split);
+  CheckUnchanged(file, split, time_ns);
   return summary;
 }
 

@@ -3,6 +3,8 @@
 
 #include <gmock/gmock.h>
 
+#include <nlohmann/json.hpp>
+
 #include "meta/etcd_member_process.h"
 #include "net/http_client.h"
 #include "unit/meta/local_meta_cluster.h"
@@ -41,6 +43,22 @@ TEST_P(ClusterSizeTest, RestartsEtcdAfterItExits) {
   cluster.SignalEtcd(0, SIGKILL);
   WaitUntil("the exit is noticed", [&] { return cluster.GetState(0) != "voting"; });
   cluster.StartAll();
+  ExpectNoLostWrite(cluster);
+}
+
+TEST_P(ClusterSizeTest, ResumesWritingAfterSpaceAlarms) {
+  LocalMetaCluster cluster(GetParam());
+  cluster.StartAll();
+  const MetaServiceConfig config = cluster.GetConfig(0);
+  HttpClient http({.tls = config.tls.Read()});
+  for (const char* member_id : {"1", "18446744073709551615"}) {
+    const Json request = {{"action", "ACTIVATE"}, {"memberID", member_id}, {"alarm", "NOSPACE"}};
+    const HttpResponse response =
+        http.Send({.method = "POST",
+                   .url = GetEtcdClientUrl(config.nodes[0]) + "/v3/maintenance/alarm",
+                   .body = request.dump()});
+    ASSERT_TRUE(response.ParseJson().contains("alarms"));
+  }
   ExpectNoLostWrite(cluster);
 }
 
