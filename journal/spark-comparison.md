@@ -7,26 +7,33 @@ replicas and default options except `--epochs`. Neither the JVM's nor the cluste
     micromamba create -p ../spark -c conda-forge pyspark=4.1.2 openjdk=17 python=3.12 openblas
     compare() { .env/bin/python bench/compare_spark.py ../spark/bin/python --directory ../spark-data --no-search "$@"; }
     compare --objective ratings --spark-iterations 3 --dsgd-epochs 2
-    compare --objective plays --spark-iterations 2 --dsgd-epochs 8
+    compare --objective plays --spark-iterations 2 --dsgd-epochs 6 --spark-options='--blocks 16'
 
 ## Result
 
-Three alternating runs (each with `--runs 1 --only PROGRAM`) on an otherwise idle 32-core AMD EPYC, at cf97ebf.
+Three runs of each row (each with `--runs 1 --only PROGRAM`) on an otherwise idle 32-core AMD EPYC. The rows of
+one series alternated. Each series had a fresh machine of that type.
 
-| | Passes | Quality | Seconds | Of which to commit |
-|---|---|---|---|---|
-| Ratings, Spark | 3 | RMSE 0.5951 | 161.7, 161.5, 171.1 | |
-| Ratings, dsgd | 2 | RMSE 0.5826 | 1.28, 1.35, 1.36 | 1.06, 1.14, 1.16 |
-| Plays, Spark | 2 | NDCG 0.0890 (shared machine) | Not measured: the runs reached their time limit first | |
-| Plays, dsgd | 8 | NDCG 0.0880 | 3.10, 3.16, 3.17 | 2.89, 2.94, 2.96 |
+| | Series | Passes | Quality | Seconds | Of which to commit |
+|---|---|---|---|---|---|
+| Ratings, Spark, 32 blocks | 1 | 3 | RMSE 0.5951 | 161.7, 161.5, 171.1 | |
+| Ratings, dsgd at cf97ebf | 1 | 2 | RMSE 0.5826 | 1.28, 1.35, 1.36 | 1.06, 1.14, 1.16 |
+| Ratings, dsgd at 0e68898 | 2 | 2 | RMSE 0.5881 | 1.35, 1.40, 1.39 | 1.13, 1.16, 1.14 |
+| Plays, dsgd at cf97ebf | 1 | 8 | NDCG 0.0880 | 3.10, 3.16, 3.17 | 2.89, 2.94, 2.96 |
+| Plays, Spark, 16 blocks | 2 | 2 | NDCG 0.0876 | 122.3, 116.5, 117.3 | |
+| Plays, dsgd at 0e68898 | 2 | 10 | NDCG 0.0977 | 3.82, 3.80, 3.63 | 3.59, 3.57, 3.41 |
+| Plays, dsgd at c88dadc | 3 | 6 | NDCG 0.0922 | 2.66, 2.66, 2.51 | 2.40, 2.41, 2.30 |
+| Plays, dsgd at c88dadc | 3 | 5 | NDCG 0.0880 | 2.51, 2.26, 2.27 | 2.25, 2.05, 2.03 |
 
-Ratings: **119-126x**. That may understate Spark: it kept only about half of the cores busy with 32 blocks,
-and the block count was not tuned at this size. With 10 blocks on a shared machine the same job took 1,278
-CPU-seconds. Spread perfectly over 32 cores, that would be 40 s, or 30x (a projection).
+Ratings: **116x** by the medians of Spark and of dsgd at 0e68898, and 119-126x within the first series. That may
+understate Spark: it kept only about half of the cores busy with 32 blocks, and the block count was not tuned
+at this size. With 10 blocks on a shared machine the same job took 1,278 CPU-seconds. Spread perfectly over 32
+cores, that would be 40 s, or 29x (a projection).
 
-Plays: **the target is not confirmed**. Spark's job took 873 CPU-seconds with 12 blocks. Perfect scaling
-would give 27 s, or 8.6x, and the ratio of wall time to CPU time that ratings showed would give 110 s, or
-35x (both projections).
+Plays: **44x** by the medians with 6 epochs, the fewest that exceed Spark's best NDCG (0.0890, with 12 blocks
+on a shared machine). The alternating runs with 10 epochs give 31-32x. Spark kept about 14 cores busy, and a run with
+32 blocks exceeded a 230 s timeout. Its job took 873 CPU-seconds with 12 blocks. Perfect scaling would give
+27 s, or 10x (a projection).
 
 ## Tuning Spark
 
@@ -45,12 +52,17 @@ The best `alpha` grows as the matrix gets sparser. At 20M and 2 iterations, (1, 
 
 ## dsgd's quality at 20M
 
-| Objective | By `--epochs` |
-|---|---|
-| Ratings, RMSE | 1: 0.662, 2: 0.583, 3: 0.567, 8: 0.558 |
-| Plays, NDCG | 5: 0.063, 6: 0.082, 7: 0.085, 8: 0.088, 9: 0.088, 11: 0.086 |
+| Objective | Commit | By `--epochs` |
+|---|---|---|
+| Ratings, RMSE | cf97ebf | 1: 0.662, 2: 0.583, 3: 0.567, 8: 0.558 |
+| Plays, NDCG | cf97ebf | 5: 0.063, 6: 0.082, 7: 0.085, 8: 0.088, 9: 0.088, 11: 0.086 |
+| Plays, NDCG | 0e68898 | 5: 0.088, 6: 0.092, 7: 0.095, 8: 0.097, 10: 0.098 |
 
-On ratings dsgd is the more accurate program. On generated plays tuned Spark is: at 2M it reaches 0.137
-against 0.126. dsgd's default overfits these data. By `dsgd evaluate` at 20M, 16 epochs gave 0.082 and 9
-gave 0.087, and 9 with `--regularization 1` gave 0.093. On Last.fm, 0.75 costs nothing (0.270) and 1 costs
-4% (0.261).
+The defaults of cf97ebf overfit generated plays. By `dsgd evaluate` at 20M, 16 epochs gave 0.082 and 9 gave
+0.087, and 9 with `--regularization 1` gave 0.093. On Last.fm, 0.75 cost nothing (0.270) and 1 cost 4% (0.261).
+At 2M they reached 0.126 against tuned Spark's 0.137; that size was not measured again, nor was Spark with
+more than 2 iterations at 20M.
+
+A first search for the epoch counts passed `--grid-size 8`, on the wrong assumption that the grid does not
+affect quality, and so chose 10 epochs for plays. With 10 epochs, grid sizes 8, 16, 32 and the default 64 give NDCG
+0.089, 0.094, 0.095 and 0.098. For ratings that search gave RMSE 0.641 with 1 epoch and 0.586 with 2.
