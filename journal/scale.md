@@ -45,6 +45,10 @@ ingest restarted three times. Each node is its own scheduling group, so the lead
 about a thousandth of the machine. `cluster start` now keeps the workers off one CPU in eight when
 there are more workers than CPUs.
 
+**Result.** One attempt: 13 s of ingest and 99 s for an epoch of a million blocks, three times over. The
+machine was less loaded than before, so the reservation's own gain is not known. Three earlier runs of two
+epochs were stopped after 100 s, still training.
+
 ## Power loss and partitions
 
 Eight hosts, five of which also ran a meta node; 100M ratings, 40 epochs, 122 s. In one job:
