@@ -17,6 +17,8 @@ if(CCACHE_PROGRAM)
 endif()
 # Bit-identical models require that the compiler never fuses a multiplication and an addition.
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffp-contract=off -fno-math-errno)
+# The modules are also linked into a plugin. Their functions stay inlinable.
+add_compile_options(-fPIC -fno-semantic-interposition)
 
 find_package(Arrow CONFIG REQUIRED)
 find_package(CLI11 CONFIG REQUIRED)
@@ -66,11 +68,19 @@ dsgd_add_module(node dsgd_coordinator)
 
 dsgd_add_module(cli dsgd_client dsgd_node CLI11::CLI11)
 
-add_executable(dsgd src/cli/main.cc)
-target_compile_definitions(dsgd PRIVATE DSGD_VERSION="${PROJECT_VERSION}")
+# The executable loads the code that needs Arrow on first use; see src/plugin/arrow_plugin.h.
+add_library(dsgd_arrow MODULE src/plugin/arrow_plugin.cc)
+target_link_libraries(dsgd_arrow PRIVATE dsgd_client)
+target_link_options(dsgd_arrow PRIVATE LINKER:--exclude-libs,ALL,-z,defs)
+add_executable(dsgd src/cli/main.cc src/plugin/arrow_loader.cc)
 target_link_libraries(dsgd PRIVATE dsgd_cli)
-# Abseil's 80 libraries then come last in the loader's search, which shortens a start by a fifth.
-target_link_options(dsgd PRIVATE LINKER:--as-needed)
+add_dependencies(dsgd dsgd_arrow)
+set_property(TARGET dsgd APPEND PROPERTY BUILD_RPATH $ORIGIN)
+foreach(target dsgd dsgd_arrow)
+  target_compile_definitions(${target} PRIVATE DSGD_VERSION="${PROJECT_VERSION}")
+  # This leaves out Arrow from dsgd, and puts Abseil's 80 libraries last in the loader's search.
+  target_link_options(${target} PRIVATE LINKER:--as-needed)
+endforeach()
 # A meta node runs the etcd that is beside its own executable.
 file(CREATE_LINK ${CMAKE_PREFIX_PATH}/bin/etcd ${PROJECT_BINARY_DIR}/etcd SYMBOLIC)
 

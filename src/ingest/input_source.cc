@@ -72,7 +72,7 @@ class CombinedSource : public InputSource {
         locations.push_back(input);
       }
     }
-    ListFileSplits(locations, is_validation, roots_, listing);
+    if (!locations.empty()) ListFileSplits(locations, is_validation, roots_, listing);
   }
 
   InputOptions options_;

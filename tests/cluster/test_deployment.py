@@ -117,7 +117,20 @@ def test_the_moved_bundle_runs_initialized_nodes_with_an_empty_environment(tmp_p
             nodes.append(cleanup.enter_context(psutil.Popen(command, env={"DSGD_NODE": name})))
             cleanup.callback(nodes[-1].terminate)
         wait_until(lambda: list_live_nodes() == ["r1", "r2"], "both nodes")
+        bundled = {"binary": bundle / "bin/dsgd", "env": {}}
+        run_dsgd("generate", "--ratings", 10000, "--output", tmp_path / "input", **bundled)
+        job = ["submit", tmp_path / "input/train", "--model", "m", "--epochs", 1, "--wait"]
+        run_dsgd(*job, "--cluster", tmp_path / "admin/cluster.json", **bundled)
         environment = str((REPOSITORY / ".env").resolve())
         for process in nodes + nodes[0].children():
             assert not [item for item in process.memory_maps() if item.path.startswith(environment)]
     assert [node.returncode for node in nodes] == [0, 0]
+
+
+def test_only_commands_that_use_files_need_the_arrow_plugin(tmp_path):
+    binary = shutil.copy(DSGD_BINARY, tmp_path)
+    assert "libarrow" not in subprocess.check_output(["ldd", binary], text=True)
+    assert run_dsgd("--version", binary=binary).stdout
+    arguments = ["generate", "--ratings", 1000, "--output", tmp_path / "data"]
+    result = run_dsgd(*arguments, binary=binary, expected_exit_code=1)
+    assert "libdsgd_arrow.so, which must be beside" in result.stderr
