@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include <atomic>
 #include <cstring>
 #include <new>
 
@@ -49,6 +50,12 @@ Buffer Buffer::Slice(size_t offset, size_t size) const {
                 offset, size_);
   }
   return {owner_, data_ + offset, size};
+}
+
+void Buffer::MakeUnique() {
+  if (owner_.use_count() > 1) *this = CopyFrom(data_, size_);
+  // Orders this thread's writes after the reads of a thread that has dropped its reference.
+  std::atomic_thread_fence(std::memory_order_acquire);
 }
 
 }  // namespace dsgd

@@ -49,6 +49,9 @@ class Buffer {
   // Throws kCorruption if the range exceeds the buffer, so decoders may pass untrusted values.
   Buffer Slice(size_t offset, size_t size) const;
 
+  // Copy on write: replaces the storage by a copy if another Buffer refers to it.
+  void MakeUnique();
+
  private:
   std::shared_ptr<void> owner_;
   std::byte* data_ = nullptr;

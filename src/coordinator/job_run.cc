@@ -201,11 +201,11 @@ std::vector<Packet> JobRun::State::MakeRunCommands() const {
   proto::job::RunDefinition definition;
   definition.set_job_id(spec_.job_id);
   definition.set_options_json(Json(spec_.options).dump());
+  definition.set_replicas_per_worker(
+      GetReservedReplicaCount(spec_.replica_count, state_.placement().nodes_size()));
   if (state_.phase() == RunState::INGESTING) {
     definition.set_input_json(Json(spec_.input).dump());
     *definition.mutable_ingest_nodes() = state_.placement().nodes();
-    definition.set_replicas_per_worker(
-        GetReservedReplicaCount(spec_.replica_count, state_.placement().nodes_size()));
     definition.set_expected_fingerprint(state_.fingerprint());
     for (const Digest& shard : ListInitialShards()) definition.add_initial_shards(shard.ToHex());
   }

@@ -75,45 +75,53 @@ void ApplyTargets(const PlacementInput& input, const std::vector<uint32_t>& targ
   });
 }
 
-}  // namespace
-
-std::vector<std::vector<uint32_t>> ComputeTargets(std::span<const uint32_t> ring,
-                                                  std::span<const NodeHealth> health,
-                                                  size_t segment_count, uint32_t replica_count) {
-  const size_t size = ring.size();
-  std::vector<std::vector<uint32_t>> targets(segment_count);
-  const auto is_healthy = [&](uint32_t node) { return health[node] == NodeHealth::kHealthy; };
-  const size_t healthy_count = std::ranges::count_if(ring, is_healthy);
+// Returns the nodes that should hold each segment, preferred owner first. Beyond a segment's
+// predecessors it prefers current members, and counts the replicas that a node has yet to drop. So
+// the load stays within GetReservedReplicaCount during a repair too.
+std::vector<std::vector<uint32_t>> ComputeTargets(const PlacementInput& input) {
+  const size_t size = input.ring.size();
+  std::vector<std::vector<uint32_t>> targets(input.current.segments_size());
+  const auto is_healthy = [&](uint32_t node) { return input.health[node] == NodeHealth::kHealthy; };
+  const size_t healthy_count = std::ranges::count_if(input.ring, is_healthy);
   if (healthy_count == 0) return targets;
-  const size_t target_count = std::min<size_t>(replica_count, healthy_count);
-  std::vector<size_t> loads(size);
-  const auto fill = [&](size_t max_distance, size_t max_load) {
-    for (size_t segment = 0; segment < segment_count; ++segment) {
+  const size_t target_count = std::min<size_t>(input.replica_count, healthy_count);
+  std::vector<size_t> target_loads(input.health.size());
+  std::vector<size_t> held_loads(input.health.size());  // Targets and current members.
+  for (const auto& segment : input.current.segments()) {
+    for (const Member& member : segment.members()) ++held_loads[member.node()];
+  }
+  const auto fill = [&](size_t max_distance, size_t max_target_load, size_t max_held_load) {
+    for (size_t segment = 0; segment < targets.size(); ++segment) {
       std::vector<uint32_t>& nodes = targets[segment];
       for (size_t distance = 0; distance < max_distance && nodes.size() < target_count;
            ++distance) {
-        const size_t position = (segment + size - distance) % size;
-        if (is_healthy(ring[position]) && loads[position] < max_load &&
-            std::ranges::find(nodes, ring[position]) == nodes.end()) {
-          nodes.push_back(ring[position]);
-          ++loads[position];
+        const uint32_t node = input.ring[(segment + size - distance) % size];
+        if (!is_healthy(node) || std::ranges::find(nodes, node) != nodes.end()) continue;
+        const bool is_member = FindMember(input.current, segment, node) != nullptr;
+        if (is_member ? target_loads[node] >= max_target_load : held_loads[node] >= max_held_load) {
+          continue;
         }
+        nodes.push_back(node);
+        ++target_loads[node];
+        if (!is_member) ++held_loads[node];
       }
     }
   };
-  const size_t even_load = (segment_count * target_count + healthy_count - 1) / healthy_count;
-  fill(target_count, size);
-  fill(size, even_load);
-  fill(size, even_load + 1);
-  fill(size, size);
+  fill(target_count, SIZE_MAX, SIZE_MAX);
+  const size_t even_load = (targets.size() * target_count + healthy_count - 1) / healthy_count;
+  for (const size_t max_load : {even_load, even_load + 1, SIZE_MAX}) {
+    fill(size, max_load, 0);
+    fill(size, max_load, max_load);
+  }
   return targets;
 }
+
+}  // namespace
 
 PlacementPlan PlanPlacement(const PlacementInput& input) {
   PlacementPlan plan{.next = input.current};
   plan.next.set_generation(input.current.generation() + 1);
-  const auto targets =
-      ComputeTargets(input.ring, input.health, input.current.segments_size(), input.replica_count);
+  const auto targets = ComputeTargets(input);
   for (uint32_t segment = 0; segment < targets.size(); ++segment) {
     std::vector<Member> members = AdvanceMembers(input, segment, plan);
     if (members.empty()) continue;

@@ -40,14 +40,9 @@ struct PlacementPlan {
   bool has_lost_segment = false;         // None of its in-sync replicas exists any more.
 };
 
-// Returns the nodes that should hold each segment, preferred owner first: the healthy nodes at and
-// before its position in the ring. After failures the load is spread evenly over the survivors.
-std::vector<std::vector<uint32_t>> ComputeTargets(std::span<const uint32_t> ring,
-                                                  std::span<const NodeHealth> health,
-                                                  size_t segment_count, uint32_t replica_count);
-
-// Takes one step toward the targets. A working replica is dropped only after all targets are in
-// sync, and the last in-sync replicas are never dropped.
+// Takes one step toward each segment's targets: the healthy nodes at and before its position in the
+// ring. After failures the load is spread evenly over the survivors. A working replica is dropped
+// only after all targets are in sync, and the last in-sync replicas are never dropped.
 PlacementPlan PlanPlacement(const PlacementInput& input);
 
 }  // namespace dsgd

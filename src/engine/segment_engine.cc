@@ -105,7 +105,9 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
     return TakeUpdateLocked();
   }
 
-  std::vector<Buffer> EncodeShards(const PassSpec& next) { return segment_.EncodeShards(next); }
+  std::vector<Buffer> EncodeShards(const PassSpec& next, size_t first_index, size_t max_count) {
+    return segment_.EncodeShards(next, first_index, max_count);
+  }
 
   void TakeSnapshot(SnapshotCallback done) {
     Lock lock(mutex_);
@@ -356,8 +358,9 @@ bool SegmentEngine::HasUpdate() const { return state_->HasUpdate(); }
 
 EngineUpdate SegmentEngine::TakeUpdate() { return state_->TakeUpdate(); }
 
-std::vector<Buffer> SegmentEngine::EncodeShards(const PassSpec& next) {
-  return state_->EncodeShards(next);
+std::vector<Buffer> SegmentEngine::EncodeShards(const PassSpec& next, size_t first_index,
+                                                size_t max_count) {
+  return state_->EncodeShards(next, first_index, max_count);
 }
 
 void SegmentEngine::TakeSnapshot(SnapshotCallback done) { state_->TakeSnapshot(std::move(done)); }

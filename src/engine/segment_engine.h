@@ -96,20 +96,22 @@ class SegmentEngine {
   bool HasUpdate() const;
   EngineUpdate TakeUpdate();
 
-  // Returns one encoded shard per stripe, holding the rows at the start of `next`. Call it from a
-  // task, between passes; it does the work with RunParallelFor. If `next` is final, the engine's
-  // rows become views of the shards, and no pass may start afterwards.
-  std::vector<Buffer> EncodeShards(const PassSpec& next);
+  // Returns the encoded shards of up to `max_count` stripes from `first_index`, holding the rows at
+  // the start of `next`. Call it from a task, between passes; it does the work with RunParallelFor.
+  // If `next` is final, the rows become views of the shards, and no pass may start afterwards.
+  std::vector<Buffer> EncodeShards(const PassSpec& next, size_t first_index = 0,
+                                   size_t max_count = SIZE_MAX);
 
   // Stops starting work, waits for running work, and calls `done` from a task with a copy of all
   // mutable state: the current pass, rows, unconsumed parcels and partial ledger entries. Then work
   // continues. `update` is what TakeUpdate would have returned at that instant: the copy includes
   // its effects, and TakeUpdate will not return its parcels or report. The caller does not call
   // TakeUpdate or StartPass until `done` has run. If update.error is set, the snapshot is empty.
+  // The rows are shared, and the engine copies those that it changes while the snapshot exists.
   void TakeSnapshot(std::function<void(std::vector<Buffer> snapshot, EngineUpdate update)> done);
 
   // Continues from `snapshot`, with every step limit at 0. Call it on a new engine only. The engine
-  // takes over the buffers and writes to them. Throws kCorruption.
+  // writes to the buffers to which it has the only reference. Throws kCorruption.
   void InstallSnapshot(std::vector<Buffer> snapshot);
 
  private:

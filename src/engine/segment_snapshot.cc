@@ -67,10 +67,6 @@ std::vector<Buffer> SegmentState::EncodeSnapshot(
     header.add_visiting_columns(column);
     buffers.push_back(visiting_columns_[column]);
   }
-  RunParallelFor(executor_, buffers.size(),
-                 [&](size_t index) { buffers[index] = Buffer::CopyFrom(buffers[index].AsText()); });
-
-  // Parcels are immutable, and so are shared.
   for (const Parcel& parcel : unconsumed_parcels) {
     proto::engine::ParcelKey& key = *header.add_parcels();
     key.set_source(parcel.source);

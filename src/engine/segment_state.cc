@@ -1,5 +1,6 @@
 #include "engine/segment_state.h"
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <string_view>
@@ -53,6 +54,8 @@ void SegmentState::AddParcel(Parcel parcel) {
 void SegmentState::BeginStripe(uint32_t index) {
   Stripe& stripe = stripes_[index];
   if (restores_rows_) stripe.rows = pass_->RestoreStripe(data_->stripes[index]);
+  stripe.rows.users.MakeUnique();
+  stripe.rows.items.MakeUnique();
   pass_->BeginStripe(data_->stripes[index], stripe.rows);
   stripe.visited_columns.assign((data_->grid.size + 63) / 64, 0);
   stripe.phase = StripePhase::kRunning;
@@ -63,6 +66,8 @@ void SegmentState::RunBlock(uint32_t index, std::vector<Parcel>& parcels) {
   const uint32_t step = GetFinishedSteps(index);
   const uint32_t column = data_->grid.GetColumn(first_stripe_ + index, step);
   if (index == 0) ReceiveColumn(step);
+  stripe.rows.users.MakeUnique();
+  GetColumnRows(column).MakeUnique();
   stripe.summary.rating_count +=
       pass_->RunBlock(data_->stripes[index], column, stripe.rows.users.mutable_data(),
                       GetColumnRows(column).mutable_data(), stripe.statistics, executor_);
@@ -95,14 +100,15 @@ PassReport SegmentState::TakeReport() {
   return report;
 }
 
-std::vector<Buffer> SegmentState::EncodeShards(const PassSpec& next) {
+std::vector<Buffer> SegmentState::EncodeShards(const PassSpec& next, size_t first_index,
+                                               size_t max_count) {
   const std::unique_ptr<Pass> pass = create_pass_(options_, data_->summary, next);
-  std::vector<Buffer> shards(stripes_.size());
+  std::vector<Buffer> shards(std::min(max_count, stripes_.size() - first_index));
   RunParallelFor(executor_, shards.size(), [&](size_t index) {
-    const StripeData& data = data_->stripes[index];
-    shards[index] =
-        pass->EncodeShard(data, HasPass() ? stripes_[index].rows : pass->RestoreStripe(data));
-    if (next.is_final) pass->ShareRowsWithShard(shards[index], stripes_[index].rows);
+    const StripeData& data = data_->stripes[first_index + index];
+    StripeRows& rows = stripes_[first_index + index].rows;
+    shards[index] = pass->EncodeShard(data, HasPass() ? rows : pass->RestoreStripe(data));
+    if (next.is_final) pass->ShareRowsWithShard(shards[index], rows);
   });
   return shards;
 }
@@ -115,6 +121,7 @@ Buffer& SegmentState::GetColumnRows(uint32_t column) {
 void SegmentState::ReceiveColumn(uint32_t step) {
   const uint32_t column = data_->grid.GetColumn(first_stripe_, step);
   if (!IsHomeColumn(column)) visiting_columns_[column] = router_.AllocateColumn(column);
+  GetColumnRows(column).MakeUnique();
   router_.MergeParcels(step, GetColumnRows(column).mutable_data());
 }
 

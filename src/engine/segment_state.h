@@ -49,9 +49,10 @@ class SegmentState {
   // Call it once per pass, after every stripe has finished.
   PassReport TakeReport();
 
-  std::vector<Buffer> EncodeShards(const PassSpec& next);
+  std::vector<Buffer> EncodeShards(const PassSpec& next, size_t first_index, size_t max_count);
 
-  // A snapshot is taken in two calls, so that AddParcel may continue during the second.
+  // A snapshot is taken in two calls, so that AddParcel may continue during the second. It shares
+  // the rows, so every operation calls Buffer::MakeUnique before it changes them.
   std::vector<Parcel> GetUnconsumedParcels() const { return router_.GetUnconsumedParcels(); }
   std::vector<Buffer> EncodeSnapshot(const std::vector<Parcel>& unconsumed_parcels) const;
   // Throws kCorruption.

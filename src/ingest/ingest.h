@@ -35,7 +35,7 @@ struct IngestResult {
   DatasetSummary summary;
   std::string fingerprint;
   // Segment worker_index of min(worker_count, grid_size); null on a worker beyond that count.
-  std::shared_ptr<const SegmentData> segment;
+  std::shared_ptr<SegmentData> segment;
 };
 
 // All are called on the event loop, and never inside a call to Ingest.

@@ -13,26 +13,72 @@ constexpr uint64_t kIngestBytesPerRow = 64;
 // The id and the rating count of a row.
 constexpr uint64_t kRowMetadataBytes = 16;
 constexpr uint64_t kRouteBytesPerStop = 2;
+constexpr uint64_t kMaxWindowBytes = uint64_t{128} << 20;
+
+uint64_t GetStripeCount(const JobSize& size) {
+  return (size.grid_size + size.worker_count - 1) / size.worker_count;
+}
+
+// Returns the largest segment's share of `count`.
+uint64_t GetShare(const JobSize& size, uint64_t count) {
+  return (count * GetStripeCount(size) + size.grid_size - 1) / size.grid_size;
+}
+
+uint64_t GetSegmentRowBytes(const JobSize& size) {
+  return GetShare(size, size.user_count + size.item_count) * GetRowBytes({.rank = size.rank});
+}
+
+// Returns the bytes of one replica's visiting columns and parcels, if `stop_count` rows visit it.
+uint64_t EstimateTransitBytes(const JobSize& size, uint64_t stop_count) {
+  const Grid grid{size.grid_size, std::min(size.grid_size, size.worker_count)};
+  if (grid.segment_count == 1) return 0;
+  const uint64_t row_bytes = GetRowBytes({.rank = size.rank});
+  const uint64_t column_bytes = stop_count * row_bytes / grid.size;
+  const uint64_t lead =
+      std::min(grid.size, GetStepWindow(grid, column_bytes) + kMinAcknowledgementStride);
+  // Every item row is in some segment's column or parcel, and a parcel has a sender and a receiver.
+  return 2 * (GetShare(size, size.item_count) * row_bytes + lead * column_bytes);
+}
+
+uint64_t EstimateReplicaBytes(const JobSize& size) {
+  const uint64_t rating_count = GetShare(size, size.rating_count);
+  const uint64_t stop_count = std::min(rating_count, size.item_count);
+  const uint64_t stripe_count = GetStripeCount(size);
+  const uint64_t row_bytes = GetSegmentRowBytes(size) +
+                             GetShare(size, size.user_count + size.item_count) * kRowMetadataBytes;
+  const uint64_t checkpoint_bytes = row_bytes * GetCheckpointBatchSize(stripe_count) / stripe_count;
+  return rating_count * sizeof(BlockEntry) + stripe_count * size.grid_size * sizeof(uint64_t) +
+         row_bytes * (size.is_warm_start ? 2 : 1) + checkpoint_bytes +
+         stop_count * kRouteBytesPerStop + EstimateTransitBytes(size, stop_count);
+}
 
 }  // namespace
 
+uint32_t GetReservedReplicaCount(uint32_t replica_count, uint32_t worker_count) {
+  // Two failures displace 2 * replica_count replicas. In a large ring each gets a worker of its
+  // own.
+  const uint32_t extra_count = worker_count >= 3 * replica_count + 2 ? 1 : 2;
+  return std::min(worker_count, replica_count + std::min(replica_count, extra_count));
+}
+
+uint32_t GetStepWindow(const Grid& grid, uint64_t column_bytes) {
+  // A thread that carries a column through the segment puts the last stripe ahead of the first by
+  // the number of stripes. A larger window absorbs delays of the network.
+  const uint32_t minimum = std::max(8U, grid.size / grid.segment_count + kMinAcknowledgementStride);
+  return std::max<uint64_t>(
+      minimum, std::min<uint64_t>(grid.size / 16, kMaxWindowBytes / (column_bytes + 1)));
+}
+
 MemoryEstimate EstimateWorkerMemory(const JobSize& size) {
-  const uint64_t stripe_count = (size.grid_size + size.worker_count - 1) / size.worker_count;
-  const auto get_share = [&](uint64_t count) {
-    return (count * stripe_count + size.grid_size - 1) / size.grid_size;
-  };
-  const uint64_t rating_count = get_share(size.rating_count);
-  const uint64_t row_count = get_share(size.user_count + size.item_count);
-  const uint64_t replica_bytes = rating_count * sizeof(BlockEntry) +
-                                 row_count *
-                                     (GetRowBytes({.rank = size.rank}) + kRowMetadataBytes) *
-                                     (size.is_warm_start ? 2 : 1) +
-                                 std::min(rating_count, size.item_count) * kRouteBytesPerStop +
-                                 stripe_count * size.grid_size * sizeof(uint64_t);
-  // One eighth is for rows in transit and for allocator overhead.
+  const uint64_t rating_count = GetShare(size, size.rating_count);
   return {.ingest_bytes = EstimateIngestBytes(rating_count * kMinRecordBytes, rating_count) +
-                          row_count * kIngestBytesPerRow,
-          .training_bytes = (replica_bytes + replica_bytes / 8) * size.replicas_per_worker};
+                          GetShare(size, size.user_count + size.item_count) * kIngestBytesPerRow,
+          .training_bytes = EstimateReplicaBytes(size) * size.replicas_per_worker};
+}
+
+bool CanCopyRows(const JobSize& size, uint64_t limit_bytes) {
+  return (EstimateReplicaBytes(size) + GetSegmentRowBytes(size)) * size.replicas_per_worker <=
+         limit_bytes;
 }
 
 // Fitted to the peaks that bench/ingest_benchmark.cc reports for integer and text ids.

@@ -1,10 +1,15 @@
-// The memory that a job needs on one worker.
+// The memory that a job needs on one worker, and the limits that bound it (journal/memory.md).
 #pragma once
 
 #include <algorithm>
 #include <cstdint>
 
+#include "engine/grid.h"
+
 namespace dsgd {
+
+// A replica reports its progress to a source segment at most once per this many sub-epochs.
+inline constexpr uint32_t kMinAcknowledgementStride = 4;
 
 struct JobSize {
   uint64_t rating_count = 0;  // Training and validation ratings.
@@ -14,7 +19,7 @@ struct JobSize {
   uint32_t grid_size = 1;
   uint32_t worker_count = 1;
   uint32_t replicas_per_worker = 1;
-  bool is_warm_start = false;  // Each replica then also keeps the initial rows.
+  bool is_warm_start = false;  // Each replica then also keeps the initial rows during one pass.
 };
 
 struct MemoryEstimate {
@@ -25,13 +30,21 @@ struct MemoryEstimate {
 };
 
 // Returns the replicas for which a worker needs room: its own, and those that it takes over when
-// its neighbours fail or are drained.
-inline uint32_t GetReservedReplicaCount(uint32_t replica_count, uint32_t worker_count) {
-  return std::min(worker_count, replica_count + std::min(replica_count, 2U));
-}
+// two workers fail or are drained.
+uint32_t GetReservedReplicaCount(uint32_t replica_count, uint32_t worker_count);
+
+// Returns the lead, in sub-epochs, that a segment may always have over a destination, if its mean
+// column has `column_bytes`. Sent and received parcels take memory in proportion to it.
+uint32_t GetStepWindow(const Grid& grid, uint64_t column_bytes);
+
+// Returns how many shards of a checkpoint a replica holds in memory at a time.
+inline uint32_t GetCheckpointBatchSize(uint32_t stripe_count) { return (stripe_count + 15) / 16; }
 
 // Estimates the memory of a worker that has the largest segment, for integer ids.
 MemoryEstimate EstimateWorkerMemory(const JobSize& size);
+
+// Returns whether `limit_bytes` leaves room for a second copy of the rows of every replica.
+bool CanCopyRows(const JobSize& size, uint64_t limit_bytes);
 
 // Estimates the peak of ingest on a worker that has received these records, with any type of id.
 uint64_t EstimateIngestBytes(uint64_t record_bytes, uint64_t record_count);

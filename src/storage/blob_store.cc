@@ -57,7 +57,8 @@ BlobStore::BlobStore(EventLoop& loop, Disk& disk, Executor& executor, Handler ha
   loop_.PostAfter(kTickInterval, scope_.Bind([this] { Tick(); }));
 }
 
-void BlobStore::Write(const Digest& digest, Buffer content) {
+void BlobStore::Write(const Digest& digest, Buffer content, std::function<void()> on_written) {
+  if (on_written) write_callbacks_.emplace(digest, std::move(on_written));
   const bool is_new = pending_writes_.emplace(digest, std::move(content)).second;
   if (is_new && is_loaded_) WriteTemporaryFile(digest);
 }
@@ -178,6 +179,9 @@ void BlobStore::UpdateDirectory() {
                 added.reserve(renames.size());
                 for (const Digest& digest : renames) {
                   added.push_back(AddCopy(digest, pending_writes_.extract(digest).mapped().size()));
+                  while (auto callback = write_callbacks_.extract(digest)) {
+                    loop_.Post(scope_.Bind(std::move(callback.mapped())));
+                  }
                 }
                 UpdateDirectory();
                 handler_.on_added(added);

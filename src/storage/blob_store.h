@@ -39,7 +39,8 @@ class BlobStore {
   BlobStore(EventLoop& loop, Disk& disk, Executor& executor, Handler handler);
 
   // Retries until the write succeeds. It replaces an existing copy, which may be silently corrupt.
-  void Write(const Digest& digest, Buffer content);
+  // `on_written`, if not empty, is called from the loop once the copy is durable.
+  void Write(const Digest& digest, Buffer content, std::function<void()> on_written = {});
 
   // Does nothing unless `copy_id` names the current copy.
   void Remove(const Digest& digest, uint64_t copy_id);
@@ -90,6 +91,7 @@ class BlobStore {
   uint64_t next_copy_id_ = 1;
 
   std::map<Digest, Buffer> pending_writes_;
+  std::multimap<Digest, std::function<void()>> write_callbacks_;
   std::vector<Digest> pending_renames_;  // Their temporary files are synced.
   std::set<Digest> pending_removals_;
   bool is_updating_directory_ = false;

@@ -142,8 +142,8 @@ BlobService::BlobService(EventLoop& loop, Network& network, CoordinatorLink& lin
 
 BlobService::~BlobService() = default;
 
-void BlobService::Store(const Digest& digest, Buffer content) {
-  state_->GetStore().Write(digest, std::move(content));
+void BlobService::Store(const Digest& digest, Buffer content, std::function<void()> on_written) {
+  state_->GetStore().Write(digest, std::move(content), std::move(on_written));
 }
 
 std::shared_ptr<void> BlobService::Fetch(const Digest& digest,

@@ -27,7 +27,8 @@ class BlobService {
   ~BlobService();
 
   // Writes `content` in the background and reports it to the coordinator once it is fsynced.
-  void Store(const Digest& digest, Buffer content);
+  // Then it calls `on_written`, if that is not empty.
+  void Store(const Digest& digest, Buffer content, std::function<void()> on_written = {});
 
   // Reads a verified copy from this node or any other, retrying until it succeeds or the returned
   // handle is released. It asks the coordinator where the copies are.

@@ -4,17 +4,10 @@
 #include <array>
 #include <utility>
 
+#include "ingest/memory_estimate.h"
+
 namespace dsgd {
 namespace {
-
-constexpr uint32_t kMinAcknowledgementStride = 4;
-
-// The lead, in sub-epochs, that a segment may always have over a destination. Rows in transit and
-// retained rows take memory in proportion to it. A thread that carries a column through the segment
-// puts the last stripe ahead of the first by the number of stripes.
-uint32_t GetStepWindow(const Grid& grid) {
-  return std::max({8U, grid.size / 16, grid.size / grid.segment_count + kMinAcknowledgementStride});
-}
 
 // Returns the distinct values of `hops` that lead to another segment.
 std::vector<uint32_t> ListDistinctHops(const Buffer& hops, uint32_t segment_count) {
@@ -40,8 +33,11 @@ std::vector<uint32_t> ListSourceSegments(const SegmentData& data) {
   return sources;
 }
 
-Outbox::Outbox(const SegmentData& data, uint32_t local_node)
-    : grid_(data.grid), segment_(data.segment), local_node_(local_node) {
+Outbox::Outbox(const SegmentData& data, size_t row_bytes, uint32_t local_node)
+    : grid_(data.grid),
+      segment_(data.segment),
+      local_node_(local_node),
+      window_(GetStepWindow(grid_, data.routes.next_hops.size() * row_bytes / grid_.size)) {
   for (const uint32_t hop : ListDistinctHops(data.routes.next_hops, grid_.segment_count)) {
     const uint32_t destination = (segment_ + hop) % grid_.segment_count;
     destinations_[destination].gap = grid_.GetStepGap(segment_, destination);
@@ -131,7 +127,7 @@ void Outbox::SendParcels(const Destination& destination, Receiver& receiver,
 uint32_t Outbox::GetStepLimit() const {
   uint32_t limit = grid_.size;
   for (const auto& [segment, destination] : destinations_) {
-    const uint32_t lead = GetStepWindow(grid_) + GetAcknowledgementStride(grid_, segment_, segment);
+    const uint32_t lead = window_ + GetAcknowledgementStride(grid_, segment_, segment);
     for (const Receiver& receiver : destination.receivers) {
       limit = std::min(limit, GetFinishedSteps(receiver) + lead);
     }

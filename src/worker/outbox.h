@@ -24,7 +24,7 @@ std::vector<uint32_t> ListSourceSegments(const SegmentData& data);
 // that any of them can send it again after a failover.
 class Outbox {
  public:
-  Outbox(const SegmentData& data, uint32_t local_node);
+  Outbox(const SegmentData& data, size_t row_bytes, uint32_t local_node);
 
   // Forgets acknowledgements and what was sent: each generation repeats both. `placement` must stay
   // valid until the next call.
@@ -42,7 +42,7 @@ class Outbox {
   // those that every receiver has consumed.
   void Flush(uint32_t finished_steps, PeerBatches& batches);
 
-  // Returns the step limit of the last stripe, which bounds its lead over every destination.
+  // Returns the step limit that bounds the segment's lead over every destination.
   uint32_t GetStepLimit() const;
 
   std::vector<Parcel> ListParcels() const;
@@ -71,6 +71,7 @@ class Outbox {
   const Grid grid_;
   const uint32_t segment_;
   const uint32_t local_node_;
+  const uint32_t window_;
   uint32_t pass_ = 0;
   std::map<uint32_t, Destination> destinations_;
 };

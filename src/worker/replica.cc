@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "ingest/memory_estimate.h"
 
 namespace dsgd {
 namespace {
@@ -16,7 +17,7 @@ uint32_t GetBlocksPerUpdate(const SegmentData& data) {
 
 }  // namespace
 
-Replica::Replica(const ReplicaContext& context, std::shared_ptr<const SegmentData> data,
+Replica::Replica(const ReplicaContext& context, std::shared_ptr<SegmentData> data,
                  std::shared_ptr<const Placement> placement)
     : context_(context),
       data_(std::move(data)),
@@ -24,7 +25,7 @@ Replica::Replica(const ReplicaContext& context, std::shared_ptr<const SegmentDat
           context.options, data_, context.executor,
           [&loop = context.loop, poll = context.request_poll] { loop.Post(poll); },
           EngineOptions{.blocks_per_update = GetBlocksPerUpdate(*data_)})),
-      outbox_(*data_, context.local_node),
+      outbox_(*data_, GetRowBytes(context.options), context.local_node),
       finished_steps_(data_->stripes.size()),
       ledger_(data_->stripes.size()) {
   for (const uint32_t source : ListSourceSegments(*data_)) acknowledgements_[source];
@@ -136,6 +137,7 @@ void Replica::ApplyUpdate(EngineUpdate update) {
 void Replica::FollowOrder(const PassOrder& order) {
   const uint32_t index = order.spec.index;
   if (pass_ && (!statistics_ || index != *pass_ + 1)) return;
+  if (pass_) ReleaseUnneededData(order.spec);
   const bool is_saved = saved_shards_ && saved_shards_->pass() == index;
   if ((order.is_checkpoint || order.spec.is_final) && pass_ && !is_saved) {
     SaveShards(order);
@@ -162,37 +164,52 @@ void Replica::StartPass(const PassOrder& order) {
   }
 }
 
+// Every active replica has finished the previous pass, and later ones start from their snapshots.
+void Replica::ReleaseUnneededData(const PassSpec& next) {
+  outbox_.StartPass(*pass_);
+  std::vector<Buffer> buffers;
+  for (StripeData& stripe : data_->stripes) {
+    if (!stripe.initial_shard.empty()) buffers.push_back(std::exchange(stripe.initial_shard, {}));
+    if (next.is_final && !stripe.training.entries.empty()) {
+      buffers.push_back(std::exchange(stripe.training, {}).entries);
+    }
+  }
+  // Unmapping gigabytes would block the loop.
+  if (!buffers.empty()) context_.executor.Submit([buffers = std::move(buffers)] {});
+}
+
 void Replica::SaveShards(const PassOrder& order) {
-  struct Shards {
-    std::vector<Buffer> contents;
-    std::vector<Digest> digests;
-  };
-  auto shards = std::make_shared<Shards>();
-  is_engine_busy_ = true;
-  const auto encode = [shards, engine = engine_, spec = order.spec, &executor = context_.executor] {
-    shards->contents = engine->EncodeShards(spec);
-    shards->digests.resize(shards->contents.size());
-    RunParallelFor(executor, shards->contents.size(), [&](size_t index) {
-      shards->digests[index] = Digest::Compute(shards->contents[index].AsText());
-    });
-  };
-  const auto store = [this, shards, order](const std::optional<Error>& error) {
-    if (error) return context_.on_failed(*error);
+  const auto report = [this, order](const std::vector<Digest>& digests) {
     saved_shards_.emplace();
     saved_shards_->set_pass(order.spec.index);
     saved_shards_->set_segment(data_->segment);
-    for (size_t index = 0; index < shards->contents.size(); ++index) {
-      saved_shards_->add_digests(shards->digests[index].ToHex());
-      context_.store_blob(shards->digests[index], std::move(shards->contents[index]));
-    }
+    for (const Digest& digest : digests) saved_shards_->add_digests(digest.ToHex());
     if (!order.spec.is_final && data_->segment == 0) {
-      context_.store_blob(Digest::Compute(order.encoded_spec.AsText()), order.encoded_spec);
+      context_.store_blob(Digest::Compute(order.encoded_spec.AsText()), order.encoded_spec, {});
     }
     are_shards_reported_ = false;
     is_engine_busy_ = false;
     context_.request_poll();
   };
-  RunInBackground(context_.executor, context_.loop, encode, scope_.Bind(store));
+  const DatasetSummary& summary = data_->summary;
+  const JobSize size = {.rating_count = summary.training_count + summary.validation_count,
+                        .user_count = summary.user_count,
+                        .item_count = summary.item_count,
+                        .rank = context_.options.rank,
+                        .grid_size = data_->grid.size,
+                        .worker_count = data_->grid.segment_count,
+                        .replicas_per_worker = context_.replicas_per_worker};
+  is_engine_busy_ = true;
+  shard_saver_.emplace(ShardSaverContext{
+      .loop = context_.loop,
+      .executor = context_.executor,
+      .encode_shards = std::bind_front(&SegmentEngine::EncodeShards, engine_, order.spec),
+      .stripe_count = static_cast<uint32_t>(data_->stripes.size()),
+      .is_final = order.spec.is_final,
+      .can_copy_rows = CanCopyRows(size, context_.memory_limit_bytes),
+      .store_blob = context_.store_blob,
+      .on_finished = report,
+      .on_failed = context_.on_failed});
 }
 
 void Replica::RecordOwner() {
@@ -273,7 +290,8 @@ std::optional<PassOrder> Replica::InstallSnapshot(const proto::job::Snapshot& sn
 
 void Replica::UpdateStepLimits(bool has_lease) {
   if (!pass_ || statistics_) return;
-  std::vector<uint32_t> limits(finished_steps_.size(), has_lease ? data_->grid.size : 0);
+  // Flow control also limits the first stripe, or else columns would accumulate in the segment.
+  std::vector<uint32_t> limits(finished_steps_.size(), has_lease ? outbox_.GetStepLimit() : 0);
   // The lag rule: sub-epoch s starts only after every other replica has finished s - 1.
   for (const uint32_t node : ListActiveNodes(*placement_, data_->segment)) {
     if (node == context_.local_node) continue;
@@ -283,7 +301,6 @@ void Replica::UpdateStepLimits(bool has_lease) {
       limits[index] = std::min(limits[index], is_known ? GetPeerSteps(peer->second, index) + 1 : 0);
     }
   }
-  limits.back() = std::min(limits.back(), outbox_.GetStepLimit());
   if (limits == step_limits_) return;
   step_limits_ = std::move(limits);
   engine_->SetStepLimits(step_limits_);

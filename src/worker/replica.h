@@ -17,6 +17,7 @@
 #include "worker/peer_batch.h"
 #include "worker/placement.h"
 #include "worker/progress_event.h"
+#include "worker/shard_saver.h"
 
 namespace dsgd {
 
@@ -33,8 +34,10 @@ struct ReplicaContext {
   Executor& executor;
   TrainingOptions options;
   uint32_t local_node = 0;
+  uint32_t replicas_per_worker = 1;  // Those that memory_limit_bytes must have room for.
+  uint64_t memory_limit_bytes = UINT64_MAX;
   std::function<void()> request_poll;
-  std::function<void(const Digest&, Buffer)> store_blob;
+  StoreBlob store_blob;
   std::function<void(proto::job::Report, std::vector<Buffer>)> send_report;
   std::function<void(uint32_t node, PeerBatch)> send_snapshot;
   std::function<void(const Error&)> on_failed;
@@ -44,8 +47,9 @@ struct ReplicaContext {
 // The methods that receive input only record it; Poll acts on it.
 class Replica {
  public:
-  // Starts before the first pass of the attempt. `context` outlives the replica.
-  Replica(const ReplicaContext& context, std::shared_ptr<const SegmentData> data,
+  // Starts before the first pass of the attempt. `context` outlives the replica. Between passes it
+  // releases the buffers of `data` that no replica needs any more.
+  Replica(const ReplicaContext& context, std::shared_ptr<SegmentData> data,
           std::shared_ptr<const Placement> placement);
 
   // Continues from another replica's snapshot, and returns the pass that it is in, if any.
@@ -77,6 +81,7 @@ class Replica {
   void ApplyUpdate(EngineUpdate update);
   void FollowOrder(const PassOrder& order);
   void StartPass(const PassOrder& order);
+  void ReleaseUnneededData(const PassSpec& next);
   void SaveShards(const PassOrder& order);
   void RecordOwner();
   void TakeSnapshot();
@@ -86,7 +91,7 @@ class Replica {
   void SendReports();
 
   const ReplicaContext& context_;
-  const std::shared_ptr<const SegmentData> data_;
+  const std::shared_ptr<SegmentData> data_;
   const std::shared_ptr<SegmentEngine> engine_;
   std::shared_ptr<const Placement> placement_;
   Outbox outbox_;
@@ -109,7 +114,8 @@ class Replica {
   std::map<uint32_t, std::optional<std::pair<uint32_t, uint32_t>>> acknowledgements_;
   bool is_report_sent_ = false;
 
-  bool is_engine_busy_ = false;  // A snapshot or shards are being copied.
+  bool is_engine_busy_ = false;  // A snapshot is being taken, or shards are being saved.
+  std::optional<ShardSaver> shard_saver_;
   std::optional<proto::job::SavedShards> saved_shards_;
   bool are_shards_reported_ = false;
   std::optional<proto::job::Progress> owner_progress_;  // The last that another owner reported.

@@ -5,7 +5,7 @@
 
 namespace dsgd {
 
-ReplicaHost::ReplicaHost(ReplicaHostContext context, std::shared_ptr<const SegmentData> ingested)
+ReplicaHost::ReplicaHost(ReplicaHostContext context, std::shared_ptr<SegmentData> ingested)
     : context_(std::move(context)),
       ingested_(std::move(ingested)),
       placement_(std::make_shared<Placement>()) {
@@ -115,9 +115,9 @@ void ReplicaHost::ReceiveRepair(const PeerBatch& batch) {
       message.has_ratings_request() ? message.ratings_request() : message.ratings_reply();
   const auto slot = slots_.find(segment);
   if (slot == slots_.end()) return;
-  std::shared_ptr<const SegmentData>& data = slot->second.data;
+  std::shared_ptr<SegmentData>& data = slot->second.data;
   if (message.has_ratings_reply() && !data) {
-    data = std::make_shared<const SegmentData>(SegmentData::Decode(batch.attachments));
+    data = std::make_shared<SegmentData>(SegmentData::Decode(batch.attachments));
     context_.on_replicas_changed();
   } else if (message.has_ratings_request() && data &&
              FindMember(*placement_, segment, message.sender()) != nullptr) {

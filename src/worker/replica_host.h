@@ -29,7 +29,7 @@ struct ReplicaHostContext {
 class ReplicaHost {
  public:
   // `ingested` is the segment that this worker built, if any.
-  ReplicaHost(ReplicaHostContext context, std::shared_ptr<const SegmentData> ingested);
+  ReplicaHost(ReplicaHostContext context, std::shared_ptr<SegmentData> ingested);
   ~ReplicaHost();
 
   // Ignores a generation that is not newer than the current one.
@@ -52,7 +52,7 @@ class ReplicaHost {
   // A membership in one segment. Its ratings arrive first, and then its rows.
   struct Slot {
     uint64_t since_generation = 0;
-    std::shared_ptr<const SegmentData> data;
+    std::shared_ptr<SegmentData> data;
     std::optional<Member> ratings_source;
     std::unique_ptr<Replica> replica;
     // Acknowledgements are sent once, so those that arrive before the snapshot are kept for it.
@@ -72,7 +72,7 @@ class ReplicaHost {
   void Disconnect(uint32_t node);
 
   ReplicaHostContext context_;
-  std::shared_ptr<const SegmentData> ingested_;
+  std::shared_ptr<SegmentData> ingested_;
   std::shared_ptr<const Placement> placement_;
   std::optional<PassOrder> order_;
   std::map<uint32_t, Slot> slots_;

@@ -136,11 +136,13 @@ void WorkerRun::SetPlacement(Placement placement) {
 }
 
 void WorkerRun::CreateHost(uint32_t local_node) {
-  ReplicaContext replica{
-      .loop = context_.loop, .executor = executor_, .options = options_, .local_node = local_node};
-  replica.store_blob = [this](const Digest& digest, Buffer content) {
-    context_.blobs.Store(digest, std::move(content));
-  };
+  ReplicaContext replica{.loop = context_.loop,
+                         .executor = executor_,
+                         .options = options_,
+                         .local_node = local_node,
+                         .replicas_per_worker = definition_.replicas_per_worker(),
+                         .memory_limit_bytes = context_.link.GetIdentity().memory_limit_bytes};
+  replica.store_blob = std::bind_front(&BlobService::Store, &context_.blobs);
   replica.send_report = [this](proto::job::Report report, std::vector<Buffer> attachments) {
     if (report.has_saved_shards()) SendStatus();  // The job's final counters.
     SendReport(std::move(report), std::move(attachments));

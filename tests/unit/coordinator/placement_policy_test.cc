@@ -3,9 +3,11 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <numeric>
 #include <set>
 
+#include "ingest/memory_estimate.h"
 #include "support/simulation/simulator.h"
 
 namespace dsgd {
@@ -43,6 +45,14 @@ struct Ring {
       if (member.stage() == Member::IN_SYNC) members.push_back(member.node());
     }
     return members;
+  }
+
+  uint32_t GetMaxLoad() const {
+    std::vector<uint32_t> loads(nodes.size());
+    for (const auto& segment : placement.segments()) {
+      for (const Member& member : segment.members()) ++loads[member.node()];
+    }
+    return std::ranges::max(loads);
   }
 
   std::vector<uint32_t> nodes;
@@ -107,6 +117,25 @@ TEST(PlacementPolicy, TwoFailuresAreRepairedWithAtMostFiveReplicasPerNode) {
       for (const uint32_t node : members) {
         EXPECT_EQ(ring.health[node], NodeHealth::kHealthy);
         EXPECT_LE(++loads[node], 5);
+      }
+    }
+  }
+}
+
+// The second failure comes at any stage of the first repair, or after it.
+TEST(PlacementPolicy, NoNodeExceedsItsReservedReplicasDuringTwoRepairs) {
+  for (const uint32_t node_count : {5, 6, 7, 8, 9, 10, 11, 12, 13, 20}) {
+    const Ring intact(node_count, node_count);
+    for (uint32_t pair = 0; pair < node_count * node_count; ++pair) {
+      for (int second_step = 0; second_step <= 3; ++second_step) {
+        Ring ring = intact;
+        ring.health[pair / node_count] = NodeHealth::kGone;
+        for (int step = 0; step < 9; ++step) {
+          if (step == second_step) ring.health[pair % node_count] = NodeHealth::kGone;
+          ring.placement = ring.Plan().next;
+          ASSERT_LE(ring.GetMaxLoad(), GetReservedReplicaCount(3, node_count)) << pair;
+        }
+        ASSERT_FALSE(ring.Plan().is_changed);
       }
     }
   }

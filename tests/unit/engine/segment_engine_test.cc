@@ -218,6 +218,27 @@ TEST_F(SegmentEngineTest, SnapshotBeforeTheFirstPassGivesANewEngine) {
   EXPECT_TRUE(RunUntilBlocked(*engine, {6, 6, 6, 6, 6, 6}).report);
 }
 
+TEST_F(SegmentEngineTest, SnapshotSharesRowsAndKeepsItsContentWhileTrainingContinues) {
+  const auto engine = CreateEngine(0, 1);
+  engine->StartPass(kTrainingPass);
+  RunUntilBlocked(*engine, std::vector<uint32_t>(kGridSize, 1));
+  const std::vector<Buffer> snapshot = TakeSnapshot(*engine);
+  EXPECT_EQ(TakeSnapshot(*engine).back().data(), snapshot.back().data());
+  const auto copy_content = [](const std::vector<Buffer>& buffers) {
+    std::string content;
+    for (const Buffer& buffer : std::span(buffers).subspan(1)) content += buffer.AsText();
+    return content;
+  };
+  const std::string expected = copy_content(snapshot);
+  const auto joiner = CreateEngine(0, 1);
+  joiner->InstallSnapshot(snapshot);
+  for (SegmentEngine* replica : {engine.get(), joiner.get()}) {
+    ASSERT_TRUE(RunUntilBlocked(*replica, std::vector<uint32_t>(kGridSize, kGridSize)).report);
+    EXPECT_NE(copy_content(TakeSnapshot(*replica)), expected);
+    EXPECT_EQ(copy_content(snapshot), expected);
+  }
+}
+
 TEST_F(SegmentEngineTest, RejectsMalformedSnapshots) {
   const auto engine = CreateEngine(0, 2);
   engine->StartPass(kTrainingPass);

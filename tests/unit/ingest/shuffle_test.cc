@@ -29,9 +29,24 @@ TEST(GridSizeTest, GrowsWithSquareRootOfRatingCount) {
 TEST(MemoryEstimateTest, CoversRatingsAndRowsOfLargeJob) {
   const MemoryEstimate estimate =
       EstimateWorkerMemory({25'000'000'000, 400'000'000, 60'000'000, 128, 2048, 64, 3});
-  const double replica_bytes = (25e9 * 8 + 460e6 * 256) / 64;
+  const double replica_bytes = (25e9 * 8 + 460e6 * 272) / 64;
   EXPECT_GT(estimate.training_bytes, 3 * replica_bytes);
   EXPECT_LT(estimate.GetPeakBytes(), 1.3 * 3 * replica_bytes);
+}
+
+TEST(MemoryEstimateTest, LargeJobFitsOn64MachinesOf32GigabytesWithoutCopiesOfItsRows) {
+  const JobSize size{
+      25'000'000'000, 400'000'000, 60'000'000, 128, 2048, 64, GetReservedReplicaCount(3, 64)};
+  constexpr uint64_t kLimitBytes = 28'700'000'000;
+  EXPECT_LT(EstimateWorkerMemory(size).GetPeakBytes(), kLimitBytes);
+  EXPECT_FALSE(CanCopyRows(size, kLimitBytes));
+  EXPECT_TRUE(CanCopyRows(size, 2 * kLimitBytes));
+}
+
+TEST(MemoryEstimateTest, StepWindowShrinksForLargeColumnsButCoversTheStripes) {
+  EXPECT_EQ(GetStepWindow({2048, 64}, 100'000), 128);
+  EXPECT_EQ(GetStepWindow({2048, 64}, 2'000'000), 67);
+  EXPECT_EQ(GetStepWindow({2048, 64}, 1'000'000'000), 36);
 }
 
 TEST(MemoryEstimateTest, CoversInitialRowsOfWarmStart) {

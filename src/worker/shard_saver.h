@@ -1,0 +1,56 @@
+// Encodes the shards of one replica and hands them to the worker's blob store.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/event_loop.h"
+#include "base/hash.h"
+
+namespace dsgd {
+
+using StoreBlob = std::function<void(const Digest&, Buffer, std::function<void()> on_written)>;
+
+struct ShardSaverContext {
+  EventLoop& loop;
+  Executor& executor;
+  // As SegmentEngine::EncodeShards. It runs in a task, which may outlive the saver.
+  std::function<std::vector<Buffer>(size_t first_index, size_t max_count)> encode_shards;
+  uint32_t stripe_count = 0;
+  bool is_final = false;
+  // The worker's memory limit allows a second copy of the replica's rows.
+  bool can_copy_rows = true;
+  StoreBlob store_blob;
+  // Receives the digests in stripe order. Neither callback may destroy the saver.
+  std::function<void(const std::vector<Digest>&)> on_finished;
+  std::function<void(const Error&)> on_failed;
+};
+
+// The shards of a checkpoint are copies of the rows, so they are encoded in batches, each after the
+// previous one is on disk. If a batch times out, training does not wait for the others: they are
+// queued in memory if can_copy_rows, and otherwise left to the other replicas. Final shards replace
+// the rows, so they need no batches.
+class ShardSaver {
+ public:
+  explicit ShardSaver(ShardSaverContext context);
+
+ private:
+  struct Batch {
+    std::vector<Buffer> shards;
+    std::vector<Digest> digests;
+  };
+
+  void EncodeBatch();
+  void StoreBatch(Batch batch);
+  void HandleWriteTimeout();
+
+  const ShardSaverContext context_;
+  std::vector<Digest> digests_;
+  size_t unwritten_count_ = 0;  // Of the current batch.
+  bool has_timed_out_ = false;
+  CallbackScope scope_;  // Of the current batch.
+};
+
+}  // namespace dsgd
