@@ -51,6 +51,10 @@ dsgd_add_module(storage dsgd_base)
 dsgd_add_module(model dsgd_base hwy::hwy)
 # Vectorizes element-wise loops, which leaves their results unchanged.
 target_compile_options(dsgd_model PRIVATE -ftree-vectorize)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+  # Prefetches for writing. A CPU without the instruction ignores it.
+  target_compile_options(dsgd_model PRIVATE -mprfchw)
+endif()
 
 dsgd_add_module(engine dsgd_model)
 

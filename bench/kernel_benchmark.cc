@@ -15,7 +15,7 @@ namespace {
 
 constexpr RowLayout kLayout(128);
 
-Buffer CreateRows(size_t count) {
+Buffer CreateRows(size_t count, Side side = Side::kUsers) {
   Buffer rows = Buffer::Allocate(count * kLayout.row_bytes);
   std::vector<float> factors(kLayout.padded_rank);
   for (size_t index = 0; index < count; ++index) {
@@ -23,8 +23,9 @@ Buffer CreateRows(size_t count) {
       factors[k] = static_cast<float>(HashCounter(MixBits(index), k) % 1024) / 8192 - 0.0625F;
     }
     std::byte* row = rows.mutable_data() + index * kLayout.row_bytes;
-    PackFactors(kLayout, factors.data(), 1, row);
-    kLayout.GetState(row) = {0, 0.1F, 1, 1};
+    kLayout.GetState(row) = {.factor_accumulator = 1, .bias_accumulator = 1};
+    kLayout.GetState(row).SetInverseSqrtCount(0.1F);
+    PackFactors(kLayout, side, factors.data(), 1, row);
   }
   return rows;
 }
@@ -52,7 +53,7 @@ void MeasureTraining(benchmark::State& state, Objective objective) {
   uint32_t item_count = 0;
   const std::vector<BlockEntry> block = CreateBlock(state.range(0), state.range(1), item_count);
   Buffer users = CreateRows(state.range(0));
-  Buffer items = CreateRows(item_count);
+  Buffer items = CreateRows(item_count, Side::kItems);
   const std::vector<float> penalties(kLayout.padded_rank, 0.01F);
   const KernelParameters parameters{.objective = objective,
                                     .rank = kLayout.rank,
@@ -90,7 +91,8 @@ void MeasureTransform(benchmark::State& state) {
   Buffer rows = CreateRows(kStripeRows);
   std::vector<float> identity(kLayout.rank * kLayout.rank);
   for (size_t k = 0; k < kLayout.rank; ++k) identity[k * kLayout.rank + k] = 1;
-  for ([[maybe_unused]] auto iteration : state) TransformRows(kLayout, identity, rows);
+  for ([[maybe_unused]] auto iteration : state)
+    TransformRows(kLayout, Side::kUsers, identity, rows);
   state.SetItemsProcessed(state.iterations() * kStripeRows);
 }
 BENCHMARK(MeasureTransform);

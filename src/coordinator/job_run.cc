@@ -29,6 +29,20 @@ std::string EncodeState(RunState state) {
   return state.SerializeAsString();
 }
 
+// The rows and the grid of another release would not give this release's model, so its job starts
+// again from the input.
+void DiscardTraining(RunState& state) {
+  state.set_phase(RunState::WAITING);
+  state.clear_ring();
+  state.mutable_placement()->clear_segments();
+  state.clear_checkpoint();
+  state.clear_resumed_checkpoint();
+  state.clear_summary_json();
+  state.clear_progress_json();
+  state.clear_epochs_committed();
+  state.clear_finished_sub_epochs();
+}
+
 }  // namespace
 
 JobRun::State::State(const CoordinatorContext& context, JobRunSpec spec,
@@ -47,6 +61,7 @@ JobRun::State::State(const CoordinatorContext& context, JobRunSpec spec,
     failure_ = fmt::format("the job was started by a newer release (format version {})",
                            state_.format_version());
   }
+  if (state_.format_version() < kRunFormatVersion) DiscardTraining(state_);
   state_.set_format_version(kRunFormatVersion);
   attempt_.progressed_at = context_.loop.GetTime();
   if (!state_.summary_json().empty()) Json::parse(state_.summary_json()).get_to(summary_);

@@ -104,7 +104,7 @@ std::vector<int64_t> SumGramian(const RowLayout& layout, const Buffer& rows, dou
     size_t count = 0;
     for (; index < row_count && count < kTileRows; ++index) {
       const std::byte* row = rows.data() + index * layout.row_bytes;
-      const float inverse_sqrt_count = layout.GetState(row).inverse_sqrt_count;
+      const float inverse_sqrt_count = layout.GetState(row).GetInverseSqrtCount();
       const bool is_heavy = inverse_sqrt_count <= kHeavyInverseSqrtCount;
       if (!is_heavy && index % stride != 0) continue;
       const double inverse_weight =
@@ -131,7 +131,8 @@ std::vector<int64_t> SumGramian(const RowLayout& layout, const Buffer& rows, dou
   return triangle;
 }
 
-void TransformRows(const RowLayout& layout, std::span<const float> transform, Buffer& rows) {
+void TransformRows(const RowLayout& layout, Side side, std::span<const float> transform,
+                   Buffer& rows) {
   constexpr size_t kTileRows = 32;
   const size_t width = layout.padded_rank;
   DSGD_CHECK(transform.size() == width * width);
@@ -151,7 +152,7 @@ void TransformRows(const RowLayout& layout, std::span<const float> transform, Bu
                       .left = tile.data(),
                       .right = aligned_transform.AsSpan<float>().data(),
                       .output = product.data()});
-    PackFactors(layout, product.data(), count, tile_rows);
+    PackFactors(layout, side, product.data(), count, tile_rows);
   }
 }
 

@@ -23,7 +23,8 @@ std::vector<int64_t> SumGramian(const RowLayout& layout, const Buffer& rows, dou
                                 size_t stride = 1);
 
 // Multiplies each row's factors by `transform`, which is padded_rank x padded_rank.
-void TransformRows(const RowLayout& layout, std::span<const float> transform, Buffer& rows);
+void TransformRows(const RowLayout& layout, Side side, std::span<const float> transform,
+                   Buffer& rows);
 
 // Sets the transforms and the spectra of `schedule` from the Gramians in `statistics`. For plays,
 // they are averaged with the previous ones, and each dimension keeps its ratio of user to item

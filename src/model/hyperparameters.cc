@@ -59,7 +59,7 @@ double EstimateNoise(const proto::model::Schedule& schedule, double value_scale)
 std::vector<double> ComputeRatingsPenalties(std::span<const double> spectrum, uint32_t rank,
                                             double threshold, double strength_scale) {
   constexpr double kMinShare = 0.08;
-  std::vector<double> penalties(PadToLanes(rank), threshold);
+  std::vector<double> penalties(PadToGroups(rank), threshold);
   for (size_t k = 0; k < spectrum.size(); ++k) {
     const double strength = strength_scale * spectrum[k];
     penalties[k] *= kMinShare + (1 - kMinShare) * threshold / (threshold + strength);
@@ -78,7 +78,7 @@ double ComputeFoldInPenalty(std::span<const double> penalties, std::span<const d
 }
 
 std::vector<float> ScalePenalties(std::span<const double> values, double scale, uint32_t rank) {
-  std::vector<float> penalties(PadToLanes(rank));
+  std::vector<float> penalties(PadToGroups(rank));
   std::ranges::transform(values, penalties.begin(),
                          [scale](double value) { return static_cast<float>(scale * value); });
   return penalties;
@@ -137,7 +137,7 @@ InitialValues GetInitialValues(Objective objective, const DatasetSummary& summar
 EpochParameters::EpochParameters(const TrainingOptions& options, const DatasetSummary& summary,
                                  const proto::model::Schedule& schedule) {
   const uint32_t value_count = std::max(schedule.spectrum_size(), schedule.user_spectrum_size());
-  if (value_count > PadToLanes(options.rank)) {
+  if (value_count > PadToGroups(options.rank)) {
     throw Error(ErrorCode::kCorruption, "the pass has a spectrum of {} values, but the rank is {}",
                 value_count, options.rank);
   }

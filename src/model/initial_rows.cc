@@ -39,7 +39,8 @@ Buffer CreateTable(const TrainingOptions& options, const DatasetSummary& summary
   for (size_t index = 0; index < ids.size(); ++index) {
     const auto count = static_cast<float>(std::max<uint64_t>(rating_counts[index], 1));
     const InitialValues values = GetInitialValues(options.objective, summary, side, count);
-    RowState state{0, 1 / std::sqrt(count), values.factor_accumulator, values.bias_accumulator};
+    RowState state{0, 0, values.factor_accumulator, values.bias_accumulator};
+    state.SetInverseSqrtCount(1 / std::sqrt(count));
     if (matched_count < initial_ids.size() && initial_ids[matched_count] == ids[index]) {
       // Only what an export contains is read, so a version and its export give the same rows.
       initial.ReadFactors(side, matched_count++, {factors.data(), layout.rank}, {&state.bias, 1});
@@ -51,8 +52,8 @@ Buffer CreateTable(const TrainingOptions& options, const DatasetSummary& summary
       DrawFactors(ids[index].ComputeHash(key), layout.rank, values.factor_norm, factors.data());
     }
     std::byte* row = rows.mutable_data() + index * layout.row_bytes;
-    PackFactors(layout, factors.data(), 1, row);
     layout.GetState(row) = state;
+    PackFactors(layout, side, factors.data(), 1, row);
   }
   if (matched_count != initial_ids.size()) {
     throw Error(ErrorCode::kCorruption, "the ids of the initial shard are not in stripe order");
@@ -62,7 +63,7 @@ Buffer CreateTable(const TrainingOptions& options, const DatasetSummary& summary
 
 Shard DecodeInitialShard(const TrainingOptions& options, const StripeData& stripe) {
   if (stripe.initial_shard.empty()) return {};
-  Shard shard = Shard::Decode(stripe.initial_shard);
+  Shard shard = Shard::Decode(stripe.initial_shard).ConvertToFixedPoint();
   if (shard.header.rank != options.rank) {
     throw Error(ErrorCode::kInvalidArgument,
                 "the initial model has rank {}, but the job has rank {}", shard.header.rank,

@@ -12,7 +12,7 @@
 #define HWY_TARGET_INCLUDE "model/kernel.cc"
 #include <hwy/foreach_target.h>
 
-#include "model/lanes-inl.h"
+#include "model/step_sizes-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace dsgd::HWY_NAMESPACE {
@@ -20,19 +20,31 @@ namespace {
 
 constexpr size_t kCacheLineBytes = 64;
 
-// The scalars of a window's user updates, by rating, so that the compiler can vectorize over them.
-struct UserSteps {
-  PartialSums dots[kWindowSize];
+// The scalars of a window, by rating. Those of an item are at its last rating.
+struct alignas(kCacheLineBytes) Steps {
+  int32_t dots[kWindowSize];
   RowState old_states[kWindowSize];
-  float item_biases[kWindowSize];
-  float item_squared_norms[kWindowSize];
+  RowState item_states[kWindowSize];
 
-  float residuals[kWindowSize];
-  RowState new_states[kWindowSize];
   float errors[kWindowSize];  // The residual times the rating's weight.
-  float squared_errors[kWindowSize];
-  float gains[kWindowSize];
-  float shares[kWindowSize];
+  RowState new_states[kWindowSize];
+  Coefficient gains[kWindowSize];    // Of the item's factors.
+  Coefficient decays[kWindowSize];   // Of the user's factors in the most penalized dimension.
+  Coefficient weights[kWindowSize];  // Of the user's factors in the item's gradient.
+  float gradient_quantum;
+};
+
+// The sums over the ratings of each item, and the coefficients of its step.
+struct alignas(kCacheLineBytes) ItemSteps {
+  float squared_gradient_norms[kWindowSize];
+  float errors[kWindowSize];
+  float counts[kWindowSize];
+
+  RowState states[kWindowSize];
+  float factor_scales[kWindowSize];
+  float gradient_scales[kWindowSize];
+  float penalty_weights[kWindowSize];
+  float shared_divisors[kWindowSize];
 };
 
 // kPaddedRank is 0 if the rank is known only at run time.
@@ -42,16 +54,16 @@ class BlockTrainer {
   BlockTrainer(const KernelParameters& parameters, std::byte* user_rows, std::byte* item_rows)
       : parameters_(parameters), user_rows_(user_rows), item_rows_(item_rows) {}
 
-  HWY_INLINE BlockLoss Train(std::span<const BlockEntry> block, Executor& executor) const {
+  HWY_INLINE BlockLoss Train(std::span<const BlockEntry> block, Executor& executor) {
+    LoadPenalties();
     BlockLoss loss;
-    Item items[kWindowSize];
+    ItemSteps item_steps{};
     for (WindowReader reader = OpenReader(block, kLongRunSize); reader.GetWindow().size > 0;
          reader.Advance()) {
       const Window& window = reader.GetWindow();
-      LoadItems(window, items);
-      TrainWindow(window, reader.GetWindow(WindowReader::kLookahead), items, loss);
+      TrainWindow(window, reader.GetWindow(WindowReader::kLookahead), item_steps, loss);
       if (!window.long_run.empty()) [[unlikely]] {
-        BlockTrainer(*this).TrainLargeBatches(window, items[0], loss, executor);
+        BlockTrainer(*this).TrainLargeBatches(window, loss, executor);
       }
     }
     return loss;
@@ -61,316 +73,379 @@ class BlockTrainer {
     BlockLoss loss;
     for (WindowReader reader = OpenReader(block, SIZE_MAX); reader.GetWindow().size > 0;
          reader.Advance()) {
-      const Window& window = reader.GetWindow();
-      PrefetchWindow(reader.GetWindow(WindowReader::kLookahead));
-      for (size_t rating = 0; rating < window.size; ++rating) {
-        const std::byte* user = window.user_rows[rating];
-        const std::byte* item = window.item_rows[window.slots[rating]];
-        const float residual =
-            ComputeResidual(window.values[rating], SumLanes(MultiplyRows(user, item)),
-                            GetLayout().GetState(user).bias, GetLayout().GetState(item).bias);
-        loss.squared_error += residual * residual;
-      }
-      loss.rating_count += window.size;
+      const Window& ahead = reader.GetWindow(WindowReader::kLookahead);
+      for (size_t rating = 0; rating < ahead.size; ++rating) PrefetchRow(ahead.user_rows[rating]);
+      Steps steps;
+      ComputeErrors(reader.GetWindow(), ahead, steps, loss);
     }
     return loss;
   }
 
  private:
   static constexpr bool kIsPlays = kObjective == Objective::kPlays;
-  using Factors = Lanes[(kPaddedRank == 0 ? kMaxRank : kPaddedRank) / kLaneCount];
+  static constexpr size_t kMaxGroupCount = (kPaddedRank == 0 ? kMaxRank : kPaddedRank) / kGroupSize;
 
-  // An item row in single precision.
-  struct Item {
-    Factors factors;
-    RowState state;
-    float squared_norm;
-  };
-
-  // Sums over an item's ratings in one mini-batch.
-  struct Sums {
-    Factors gradient;
-    float error;
-    float squared_error;
-  };
+  using Groups = Group[kMaxGroupCount];
+  using FloatGroups = FloatGroup[kMaxGroupCount];
 
   HWY_INLINE RowLayout GetLayout() const {
     return RowLayout(kPaddedRank == 0 ? parameters_.rank : kPaddedRank);
   }
 
-// Loops over the vectors of a row, with the counter `index`.
-#define DSGD_FOR_EACH_VECTOR                                                                   \
-  _Pragma("GCC unroll 8") for (size_t index = 0; index < GetLayout().padded_rank / kLaneCount; \
+// Loops over the groups of a row, with the counter `index`.
+#define DSGD_FOR_EACH_GROUP                                                                    \
+  _Pragma("GCC unroll 4") for (size_t index = 0; index < GetLayout().padded_rank / kGroupSize; \
                                ++index)
+
+  HWY_INLINE void LoadPenalties() {
+    const float* const penalties = parameters_.user_penalties;
+    const float shared_penalty = kIsPlays ? parameters_.regularization : 0;
+    const size_t count = GetLayout().padded_rank;
+    max_user_penalty_ =
+        std::max(FindMaximum(penalties, count) + shared_penalty, kMinMaxUserPenalty);
+    max_item_penalty_ = kIsPlays ? 0 : FindMaximum(parameters_.item_penalties, count);
+    const float multiplier = -(kFixedPointOne - 1) / max_user_penalty_;
+    DSGD_FOR_EACH_GROUP {
+      FloatGroup group = LoadFloatGroup(penalties, index);
+      for (Lanes* lanes : {&group.even, &group.odd}) {
+        *lanes = MultiplyLanes(AddLanes(*lanes, BroadcastLanes(shared_penalty)),
+                               BroadcastLanes(multiplier));
+      }
+      negated_user_penalties_[index] = RoundGroup(group, 1);
+      item_penalties_[index] = LoadFloatGroup(parameters_.item_penalties, index);
+    }
+  }
 
   HWY_INLINE void PrefetchRow(const std::byte* row) const {
     const size_t row_bytes = GetLayout().row_bytes;
     DSGD_UNROLL for (size_t offset = 0; offset < row_bytes; offset += kCacheLineBytes) {
-      __builtin_prefetch(row + offset);
+      __builtin_prefetch(row + offset, /*rw=*/1);
     }
   }
 
-  HWY_INLINE void PrefetchWindow(const Window& window) const {
-    for (size_t slot = 0; slot < window.slot_count; ++slot) PrefetchRow(window.item_rows[slot]);
-    for (size_t rating = 0; rating < window.size; ++rating) PrefetchRow(window.user_rows[rating]);
+  // Prefetches the item of the first run in `run_ends`, and removes that run.
+  HWY_INLINE void PrefetchItem(const Window& window, uint64_t& run_ends) const {
+    PrefetchRow(window.item_rows[std::countr_zero(run_ends)]);
+    run_ends &= run_ends - 1;
   }
 
   HWY_INLINE WindowReader OpenReader(std::span<const BlockEntry> block,
                                      size_t long_run_size) const {
     WindowReader reader(block, user_rows_, item_rows_, GetLayout().row_bytes, long_run_size);
     for (size_t distance = 0; distance < WindowReader::kLookahead; ++distance) {
-      PrefetchWindow(reader.GetWindow(distance));
+      const Window& window = reader.GetWindow(distance);
+      for (uint64_t run_ends = window.run_ends; run_ends != 0;) PrefetchItem(window, run_ends);
+      for (size_t rating = 0; rating < window.size; ++rating) PrefetchRow(window.user_rows[rating]);
     }
     return reader;
   }
 
-  HWY_INLINE static Lanes GetVector(const Lanes* factors, size_t index) { return factors[index]; }
-  HWY_INLINE static Lanes GetVector(const std::byte* row, size_t index) {
-    return LoadFactors(row, index);
-  }
-
-  // Returns the lanes whose sum is the dot product. Even and odd vectors have separate sums, which
-  // halves the latency.
-  HWY_INLINE Lanes MultiplyRows(const auto* left, const auto* right) const {
-    Lanes even = BroadcastLanes(0);
-    Lanes odd = even;
-    DSGD_FOR_EACH_VECTOR {
-      if (index % 2 == 0) {
-        even = MultiplyAdd(GetVector(left, index), GetVector(right, index), even);
-      } else {
-        odd = MultiplyAdd(GetVector(left, index), GetVector(right, index), odd);
-      }
+  HWY_INLINE static float SumWindow(const float (&values)[kWindowSize]) {
+    Lanes sums = LoadFloats(values);
+    for (size_t first = kLaneCount; first < kWindowSize; first += kLaneCount) {
+      sums = AddLanes(sums, LoadFloats(values + first));
     }
-    return AddLanes(even, odd);
-  }
-
-  HWY_INLINE float ComputeSquaredNorm(const Factors& factors) const {
-    return SumLanes(MultiplyRows(factors, factors));
-  }
-
-  HWY_INLINE float NormalizeValue(float value) const {
-    return (value - parameters_.value_offset) * parameters_.value_multiplier;
-  }
-
-  HWY_INLINE float ComputeResidual(float value, float dot, float user_bias, float item_bias) const {
-    return (kIsPlays ? 1 : NormalizeValue(value) - item_bias - user_bias) - dot;
-  }
-
-  HWY_INLINE void UpdateBias(float error, float count, RowState& state) const {
-    if constexpr (kIsPlays) return;
-    const float penalty = parameters_.bias_regularization * count *
-                          (state.inverse_sqrt_count * state.inverse_sqrt_count);
-    state.bias += (error - penalty * state.bias) / (state.bias_accumulator + count + penalty);
-    state.bias_accumulator += kBiasAccumulatorGain * count;
-  }
-
-  // Returns vector `index` of a row after a step of gain * direction and its decay. The rate of
-  // decay can exceed 1 for a row with few ratings: ratings limit it, and plays step implicitly.
-  HWY_INLINE Lanes StepFactors(const Lanes& factors, float gain, const Lanes& direction,
-                               float share, float penalty_weight, const float* penalties,
-                               size_t index) const {
-    const Lanes penalty = LoadFloats(penalties + index * kLaneCount);
-    if constexpr (kIsPlays) {
-      return DivideLanes(MultiplyAdd(BroadcastLanes(gain), direction, factors),
-                         MultiplyAdd(BroadcastLanes(penalty_weight), penalty,
-                                     BroadcastLanes(1 + share * parameters_.regularization)));
-    }
-    const Lanes negated_rate =
-        MaxLanes(MultiplyLanes(BroadcastLanes(-penalty_weight), penalty), BroadcastLanes(-1));
-    return MultiplyAdd(BroadcastLanes(gain), direction,
-                       MultiplyAdd(negated_rate, factors, factors));
-  }
-
-  HWY_INLINE void ClearSums(Sums& sums) const {
-    DSGD_FOR_EACH_VECTOR sums.gradient[index] = BroadcastLanes(0);
-    sums.error = 0;
-    sums.squared_error = 0;
-  }
-
-  HWY_INLINE void LoadItems(const Window& window, Item* items) const {
-    for (size_t slot = window.continues_run ? 1 : 0; slot < window.slot_count; ++slot) {
-      Item& item = items[slot];
-      const std::byte* const row = window.item_rows[slot];
-      DSGD_FOR_EACH_VECTOR item.factors[index] = LoadFactors(row, index);
-      item.state = GetLayout().GetState(row);
-      item.squared_norm = ComputeSquaredNorm(item.factors);
-    }
-  }
-
-  HWY_INLINE void PlanUserStep(const Window& window, size_t rating, UserSteps& steps) const {
-    // The compiler does not vectorize the assignment of a whole struct.
-    const RowState& old_state = steps.old_states[rating];
-    RowState& state = steps.new_states[rating];
-    state.bias = old_state.bias;
-    state.inverse_sqrt_count = old_state.inverse_sqrt_count;
-    state.bias_accumulator = old_state.bias_accumulator;
-    const float residual = steps.residuals[rating];
-    const float error = kIsPlays ? NormalizeValue(window.values[rating]) * residual : residual;
-    state.factor_accumulator =
-        old_state.factor_accumulator + error * error * steps.item_squared_norms[rating];
-    UpdateBias(error, 1, state);
-    const float step = parameters_.learning_rate / std::sqrt(state.factor_accumulator);
-    steps.errors[rating] = error;
-    steps.squared_errors[rating] = error * residual;
-    steps.gains[rating] = step * error;
-    steps.shares[rating] = step * state.inverse_sqrt_count;
+    return SumLanes(sums);
   }
 
   // Also prefetches the item rows of `ahead`: a burst of prefetches would stall the core.
-  HWY_INLINE void PlanUserSteps(const Window& window, const Window& ahead, const Item* items,
-                                UserSteps& steps) const {
+  HWY_INLINE void ComputeDots(const Window& window, const Window& ahead, Steps& steps) const {
+    ProductSums products[kWindowSize];
+    uint64_t run_ends = ahead.run_ends;
     for (size_t rating = 0; rating < kWindowSize; ++rating) {
-      if (rating < ahead.slot_count) PrefetchRow(ahead.item_rows[rating]);
-      // A short window repeats its last rating, so that no lane is undefined.
-      const size_t source = std::min<size_t>(rating, window.size - 1);
-      const std::byte* const row = window.user_rows[source];
-      const Item& item = items[window.slots[source]];
-      StorePartialSums(MultiplyRows(row, item.factors), steps.dots[rating]);
-      steps.old_states[rating] = GetLayout().GetState(row);
-      steps.item_biases[rating] = item.state.bias;
-      steps.item_squared_norms[rating] = item.squared_norm;
+      if (run_ends != 0) PrefetchItem(ahead, run_ends);
+      const std::byte* const user = window.user_rows[rating];
+      const std::byte* const item = window.item_rows[rating];
+      ProductSums sums = hn::Zero(PairTag());
+      DSGD_FOR_EACH_GROUP {
+        sums = hn::Add(sums, SumProducts(LoadGroup(user, index), LoadGroup(item, index)));
+      }
+      products[rating] = sums;
+      steps.old_states[rating] = GetLayout().GetState(user);
+      steps.item_states[rating] = GetLayout().GetState(item);
     }
-    for (size_t rating = 0; rating < kWindowSize; ++rating) {
-      steps.residuals[rating] =
-          ComputeResidual(window.values[rating], FinishSum(steps.dots[rating]),
-                          steps.old_states[rating].bias, steps.item_biases[rating]);
-      PlanUserStep(window, rating, steps);
+    DSGD_UNROLL for (size_t first = 0; first < kWindowSize; first += kPartLanes) {
+      hn::Store(SumEachVector(products + first), PairTag(), steps.dots + first);
     }
   }
 
-  // Updates the users of ratings [first, end), which is not empty, and adds to the sums of their
-  // common `item`. Also prefetches the user rows of `ahead` in that range.
-  HWY_INLINE void UpdateUsers(const Window& window, const Window& ahead, size_t first, size_t end,
-                              const Factors& item, UserSteps& steps, Sums& sums) const {
+  HWY_INLINE void ComputeErrors(const Window& window, const Window& ahead, Steps& steps,
+                                BlockLoss& loss) const {
+    ComputeDots(window, ahead, steps);
+    const FloatTag tag;
+    float squared_errors[kWindowSize];
+    for (size_t first = 0; first < kWindowSize; first += kPartLanes) {
+      const auto users = StateLanes<FloatTag>::Load(steps.old_states + first);
+      const auto items = StateLanes<FloatTag>::Load(steps.item_states + first);
+      const auto values =
+          (hn::Load(tag, window.values + first) - hn::Set(tag, parameters_.value_offset)) *
+          hn::Set(tag, parameters_.value_multiplier);
+      const auto dots = hn::ConvertTo(tag, hn::Load(PairTag(), steps.dots + first)) *
+                        (users.GetQuantum() * items.GetQuantum());
+      const auto targets = kIsPlays ? hn::Set(tag, 1) : values - items.bias - users.bias;
+      const auto residuals = hn::IfThenElseZero(
+          hn::FirstN(tag, window.size - std::min<size_t>(first, window.size)), targets - dots);
+      const auto errors = kIsPlays ? values * residuals : residuals;
+      hn::Store(errors, tag, steps.errors + first);
+      hn::StoreU(errors * residuals, tag, squared_errors + first);
+    }
+    loss.rating_count += window.size;
+    loss.squared_error += SumWindow(squared_errors);
+  }
+
+  template <typename Tag>
+  HWY_INLINE void PlanUserSteps(Tag tag, size_t first, Steps& steps) const {
+    auto users = StateLanes<Tag>::Load(steps.old_states + first);
+    const auto items = StateLanes<Tag>::Load(steps.item_states + first);
+    const auto errors = hn::Load(tag, steps.errors + first);
+    if constexpr (!kIsPlays) users.UpdateBias(parameters_, errors, hn::Set(tag, 1));
+    const auto penalties = users.GetInverseSqrtCount() * hn::Set(tag, max_user_penalty_);
+    const auto step_sizes =
+        users.UpdateStepSize(parameters_, errors * errors * items.GetSquaredBound(), penalties);
+    users.Store(steps.new_states + first);
+    StoreCoefficients(tag, step_sizes * (errors * items.GetQuantum() * users.GetInverseQuantum()),
+                      steps.gains + first);
+    StoreCoefficients(tag, SampleDecays(tag, step_sizes * penalties, errors), steps.decays + first);
+  }
+
+  // The magnitudes of a window's weights add up to 1, so a gradient is no longer than a user's row.
+  HWY_INLINE void PlanWindow(Steps& steps) const {
+    const FloatTag tag;
+    hn::Vec<FloatTag> weights[kWindowSize / kPartLanes];
+    float magnitudes[kWindowSize];
+    for (size_t first = 0; first < kWindowSize; first += kPartLanes) {
+      weights[first / kPartLanes] =
+          hn::Load(tag, steps.errors + first) *
+          StateLanes<FloatTag>::Load(steps.old_states + first).GetQuantum();
+      hn::StoreU(hn::Abs(weights[first / kPartLanes]), tag, magnitudes + first);
+      PlanUserSteps(tag, first, steps);
+    }
+    steps.gradient_quantum = SumWindow(magnitudes) + kMinGradientQuantum;
+    const auto multiplier = hn::Set(tag, 1 / steps.gradient_quantum);
+    for (size_t first = 0; first < kWindowSize; first += kPartLanes) {
+      StoreCoefficients(tag, weights[first / kPartLanes] * multiplier, steps.weights + first);
+    }
+  }
+
+  // Updates the users of ratings [first, end), which is not empty, sets the `gradient` of their
+  // common item and returns their summed error. Prefetches the user rows of `ahead` in that range.
+  HWY_INLINE float UpdateUsers(const Window& window, const Window& ahead, size_t first, size_t end,
+                               Steps& steps, Groups& gradient) const {
+    Groups item;
+    float error = 0;
+    DSGD_FOR_EACH_GROUP {
+      item[index] = LoadGroup(window.item_rows[first], index);
+      gradient[index] = BroadcastCoefficient(0);
+    }
     size_t rating = first;
     do {
       PrefetchRow(ahead.user_rows[rating]);
       std::byte* const row = window.user_rows[rating];
       RowState& state = GetLayout().GetState(row);
-      // NOLINTNEXTLINE(bugprone-suspicious-memory-comparison): equal bits give the same step.
       if (std::memcmp(&state, &steps.old_states[rating], sizeof(state)) != 0) [[unlikely]] {
         steps.old_states[rating] = state;  // The user has an earlier rating in this window.
-        PlanUserStep(window, rating, steps);
+        PlanUserSteps(SingleTag(), rating, steps);
       }
       state = steps.new_states[rating];
-      const float error = steps.errors[rating];
-      const float gain = steps.gains[rating];
-      const float share = steps.shares[rating];
-      sums.error += error;
-      sums.squared_error += steps.squared_errors[rating];
-      DSGD_FOR_EACH_VECTOR {
-        const Lanes factors = LoadFactors(row, index);
-        sums.gradient[index] = MultiplyAdd(BroadcastLanes(error), factors, sums.gradient[index]);
-        StoreFactors(StepFactors(factors, gain, item[index], share, share,
-                                 parameters_.user_penalties, index),
-                     row, index);
+      error += steps.errors[rating];
+      const Group gain = BroadcastCoefficient(steps.gains[rating]);
+      const Group decay = BroadcastCoefficient(steps.decays[rating]);
+      const Group weight = BroadcastCoefficient(steps.weights[rating]);
+      DSGD_FOR_EACH_GROUP {
+        const Group factors = LoadGroup(row, index);
+        gradient[index] = AddGroups(gradient[index], MultiplyGroups(weight, factors));
+        const Group negated_rates = MultiplyGroups(decay, negated_user_penalties_[index]);
+        StoreGroup(AddGroups(AddGroups(factors, MultiplyGroups(negated_rates, factors)),
+                             MultiplyGroups(gain, item[index])),
+                   row, index);
       }
     } while (++rating < end);
+    return error;
   }
 
-  // Updates `factors` and `state`, and writes a rounded copy to `row`.
-  HWY_INLINE void UpdateItem(const Sums& sums, size_t rating_count, Factors& factors,
-                             RowState& state, std::byte* row, BlockLoss& loss) const {
-    const auto count = static_cast<float>(static_cast<int>(rating_count));
-    state.factor_accumulator += ComputeSquaredNorm(sums.gradient);
-    UpdateBias(sums.error, count, state);
-    const float step = parameters_.learning_rate / std::sqrt(state.factor_accumulator);
-    const float share = step * (count * (state.inverse_sqrt_count + parameters_.item_count_weight));
-    const float penalty_weight =
-        kIsPlays ? step * (count * state.inverse_sqrt_count * state.inverse_sqrt_count) : share;
-    DSGD_FOR_EACH_VECTOR {
-      factors[index] = StepFactors(factors[index], step, sums.gradient[index], share,
-                                   penalty_weight, parameters_.item_penalties, index);
-      StoreFactors(factors[index], row, index);
+  // The items' gradients are `gradient_scale` times what UpdateItem receives, once widened.
+  template <typename Tag>
+  HWY_INLINE void PlanItemSteps(Tag tag, size_t first, const RowState* states, float gradient_scale,
+                                ItemSteps& steps) const {
+    auto items = StateLanes<Tag>::Load(states + first);
+    const auto counts = hn::Load(tag, steps.counts + first);
+    if constexpr (!kIsPlays) {
+      items.UpdateBias(parameters_, hn::Load(tag, steps.errors + first), counts);
     }
+    const auto inverse_roots = items.GetInverseSqrtCount();
+    const auto weights = counts * (inverse_roots + hn::Set(tag, parameters_.item_count_weight));
+    const auto step_sizes =
+        items.UpdateStepSize(parameters_, hn::Load(tag, steps.squared_gradient_norms + first),
+                             weights * hn::Set(tag, max_item_penalty_));
+    const auto factor_scales = items.GetQuantum() * hn::Set(tag, 1 / kWideningFactor);
+    items.Store(steps.states + first);
+    hn::Store(factor_scales, tag, steps.factor_scales + first);
+    hn::Store(step_sizes * hn::Set(tag, gradient_scale), tag, steps.gradient_scales + first);
+    if constexpr (kIsPlays) {
+      hn::Store(step_sizes * (counts * inverse_roots * inverse_roots), tag,
+                steps.penalty_weights + first);
+      hn::Store(hn::Set(tag, 1) + step_sizes * weights * hn::Set(tag, parameters_.regularization),
+                tag, steps.shared_divisors + first);
+    } else {
+      hn::Store(hn::Neg(step_sizes * weights * factor_scales), tag, steps.penalty_weights + first);
+    }
+  }
+
+  HWY_INLINE static FloatGroup WidenGroup(const FloatGroup& group) { return group; }
+  HWY_INLINE static FloatGroup WidenGroup(const Group& group) {
+    return HWY_NAMESPACE::WidenGroup(group);
+  }
+
+  // Items step in floating point and then get a new range: the steps of a hit, and the factors of a
+  // rarely played item, are too small for a fixed one.
+  HWY_INLINE void UpdateItem(const auto& gradient, const ItemSteps& steps, size_t slot,
+                             std::byte* row) const {
+    const Lanes factor_scale = BroadcastLanes(steps.factor_scales[slot]);
+    const Lanes gradient_scale = BroadcastLanes(steps.gradient_scales[slot]);
+    const Lanes penalty_weight = BroadcastLanes(steps.penalty_weights[slot]);
+    const auto step_lanes = [&](const Lanes& factors, const Lanes& direction,
+                                const Lanes& penalties) HWY_ATTR {
+      const Lanes change = MultiplyLanes(gradient_scale, direction);
+      if constexpr (kIsPlays) {  // An implicit step, since the rate of decay can be far above 1.
+        return DivideLanes(
+            MultiplyAdd(factor_scale, factors, change),
+            MultiplyAdd(penalty_weight, penalties, BroadcastLanes(steps.shared_divisors[slot])));
+      }
+      return MultiplyAdd(MultiplyAdd(penalty_weight, penalties, factor_scale), factors, change);
+    };
+    FloatGroups groups;
+    SquareSum squares{};
+    DSGD_FOR_EACH_GROUP {
+      const FloatGroup factors = WidenGroup(LoadGroup(row, index));
+      const FloatGroup direction = WidenGroup(gradient[index]);
+      groups[index] = {step_lanes(factors.even, direction.even, item_penalties_[index].even),
+                       step_lanes(factors.odd, direction.odd, item_penalties_[index].odd)};
+      squares.Add(groups[index]);
+    }
+    RowState state = steps.states[slot];
+    state.SetSquaredBound(ComputeSquaredBound(Side::kItems, squares.Finish()));
+    const float multiplier = state.GetInverseQuantum();
+    DSGD_FOR_EACH_GROUP StoreGroup(RoundGroup(groups[index], multiplier), row, index);
     GetLayout().GetState(row) = state;
-    loss.rating_count += rating_count;
-    loss.squared_error += sums.squared_error;
   }
 
-  // Leaves the last item in items[0], since its run may continue. With AVX-512 and a common rank,
-  // `factors` and `sums` stay in registers.
-  HWY_INLINE void TrainWindow(const Window& window, const Window& ahead, Item* items,
+  HWY_INLINE void TrainWindow(const Window& window, const Window& ahead, ItemSteps& item_steps,
                               BlockLoss& loss) const {
-    UserSteps steps;
-    PlanUserSteps(window, ahead, items, steps);
-    Factors factors;
-    RowState state;
+    Steps steps;
+    ComputeErrors(window, ahead, steps, loss);
+    PlanWindow(steps);
+    const float quantum = steps.gradient_quantum;
+    Groups gradients[kWindowSize];
+    Groups* gradient_slot = gradients;
     size_t first = 0;
-    size_t slot = 0;
-    do {
-      DSGD_FOR_EACH_VECTOR factors[index] = items[slot].factors[index];
-      Sums sums;
-      ClearSums(sums);
-      const size_t end = window.run_ends[slot];
-      UpdateUsers(window, ahead, first, end, factors, steps, sums);
-      state = items[slot].state;
-      UpdateItem(sums, end - first, factors, state, window.item_rows[slot], loss);
-      first = end;
-    } while (++slot < window.slot_count);
-    DSGD_FOR_EACH_VECTOR items[0].factors[index] = factors[index];
-    items[0].state = state;
-    items[0].squared_norm = ComputeSquaredNorm(factors);
+    for (uint64_t run_ends = window.run_ends; run_ends != 0; run_ends &= run_ends - 1) {
+      const size_t last = std::countr_zero(run_ends);
+      Groups gradient;
+      item_steps.errors[last] = UpdateUsers(window, ahead, first, last + 1, steps, gradient);
+      ProductSums squares = hn::Zero(PairTag());
+      DSGD_FOR_EACH_GROUP {
+        (*gradient_slot)[index] = gradient[index];
+        squares = hn::Add(squares, SumProducts(gradient[index], gradient[index]));
+      }
+      item_steps.squared_gradient_norms[last] =
+          static_cast<float>(static_cast<uint32_t>(hn::ReduceSum(PairTag(), squares))) *
+          (quantum * quantum);
+      item_steps.counts[last] = static_cast<float>(static_cast<int>(last + 1 - first));
+      first = last + 1;
+      ++gradient_slot;
+    }
+    for (first = 0; first < kWindowSize; first += kPartLanes) {
+      PlanItemSteps(FloatTag(), first, steps.item_states, quantum / kWideningFactor, item_steps);
+    }
+    gradient_slot = gradients;
+    for (uint64_t run_ends = window.run_ends; run_ends != 0; run_ends &= run_ends - 1) {
+      const size_t last = std::countr_zero(run_ends);
+      UpdateItem(*gradient_slot++, item_steps, last, window.item_rows[last]);
+    }
   }
 
-  // Updates the users of `chunk`, which all rate `item`.
-  HWY_NOINLINE void TrainChunk(std::span<const BlockEntry> chunk, const Item& item,
-                               Sums& result) const {
-    const BlockTrainer trainer = *this;
-    Sums sums;
-    ClearSums(sums);
-    for (WindowReader reader = OpenReader(chunk, SIZE_MAX); reader.GetWindow().size > 0;
+  // Sums over ratings of one item.
+  struct BatchSums {
+    FloatGroups gradient;
+    float error;
+    BlockLoss loss;
+  };
+
+  HWY_INLINE void AddGradient(const auto& addend, float scale, FloatGroups& sums) const {
+    DSGD_FOR_EACH_GROUP {
+      const FloatGroup group = WidenGroup(addend[index]);
+      sums[index] = {MultiplyAdd(BroadcastLanes(scale), group.even, sums[index].even),
+                     MultiplyAdd(BroadcastLanes(scale), group.odd, sums[index].odd)};
+    }
+  }
+
+  // Updates the users of `chunk`, which all rate `item_row`.
+  HWY_NOINLINE void TrainChunk(std::span<const BlockEntry> chunk, std::byte* item_row,
+                               BatchSums& result) const {
+    BlockTrainer trainer = *this;
+    trainer.item_rows_ = item_row;
+    BatchSums sums{};
+    for (WindowReader reader = trainer.OpenReader(chunk, SIZE_MAX); reader.GetWindow().size > 0;
          reader.Advance()) {
       const Window& window = reader.GetWindow();
-      const Window& ahead = reader.GetWindow(WindowReader::kLookahead);
-      UserSteps steps;
-      trainer.PlanUserSteps(window, ahead, &item, steps);
-      trainer.UpdateUsers(window, ahead, 0, window.size, item.factors, steps, sums);
+      Window& ahead = reader.GetWindow(WindowReader::kLookahead);
+      ahead.run_ends = 0;  // Prefetching the item for writing would take it from other threads.
+      Steps steps;
+      trainer.ComputeErrors(window, ahead, steps, sums.loss);
+      trainer.PlanWindow(steps);
+      Groups gradient;
+      sums.error += trainer.UpdateUsers(window, ahead, 0, window.size, steps, gradient);
+      AddGradient(gradient, steps.gradient_quantum / kWideningFactor, sums.gradient);
     }
-    DSGD_FOR_EACH_VECTOR result.gradient[index] = sums.gradient[index];
-    result.error = sums.error;
-    result.squared_error = sums.squared_error;
+    result = sums;
   }
 
-  // Trains window.long_run, whose ratings are all of `item`.
-  HWY_NOINLINE void TrainLargeBatches(const Window& window, Item& item, BlockLoss& loss,
+  // Trains window.long_run, whose ratings are all of the window's last item.
+  HWY_NOINLINE void TrainLargeBatches(const Window& window, BlockLoss& loss,
                                       Executor& executor) const {
     // Below this number of chunks, waking threads takes longer than the work that they take over.
     constexpr size_t kMinParallelChunks = 8;
-    Buffer storage = Buffer::Allocate(kLargeBatchSize / kChunkSize * sizeof(Sums));
-    auto* chunk_sums = reinterpret_cast<Sums*>(storage.mutable_data());
-    std::byte* const row = window.item_rows[window.slot_count - 1];
+    Buffer storage = Buffer::Allocate(kLargeBatchSize / kChunkSize * sizeof(BatchSums));
+    auto* chunk_sums = reinterpret_cast<BatchSums*>(storage.mutable_data());
+    std::byte* const row = window.item_rows[window.size - 1];
     for (std::span<const BlockEntry> run = window.long_run; !run.empty();) {
       const auto batch = run.first(std::min(run.size(), kLargeBatchSize));
       run = run.subspan(batch.size());
       const size_t chunk_count = (batch.size() + kChunkSize - 1) / kChunkSize;
       const auto train_chunk = [&](size_t chunk) {
         const auto rest = batch.subspan(chunk * kChunkSize);
-        TrainChunk(rest.first(std::min(rest.size(), kChunkSize)), item, chunk_sums[chunk]);
+        TrainChunk(rest.first(std::min(rest.size(), kChunkSize)), row, chunk_sums[chunk]);
       };
       if (chunk_count >= kMinParallelChunks) {
         RunParallelFor(executor, chunk_count, train_chunk);
       } else {
         for (size_t chunk = 0; chunk < chunk_count; ++chunk) train_chunk(chunk);
       }
-      Sums sums;
-      ClearSums(sums);
-      for (const Sums& addend : std::span(chunk_sums, chunk_count)) {
-        DSGD_FOR_EACH_VECTOR {
-          sums.gradient[index] = AddLanes(sums.gradient[index], addend.gradient[index]);
-        }
-        sums.error += addend.error;
-        sums.squared_error += addend.squared_error;
+      FloatGroups gradient{};
+      ItemSteps steps{};
+      for (const BatchSums& sums : std::span(chunk_sums, chunk_count)) {
+        AddGradient(sums.gradient, 1, gradient);
+        steps.errors[0] += sums.error;
+        loss.rating_count += sums.loss.rating_count;
+        loss.squared_error += sums.loss.squared_error;
       }
-      UpdateItem(sums, batch.size(), item.factors, item.state, row, loss);
-      item.squared_norm = ComputeSquaredNorm(item.factors);
+      SquareSum squares{};
+      DSGD_FOR_EACH_GROUP squares.Add(gradient[index]);
+      steps.squared_gradient_norms[0] = squares.Finish();
+      steps.counts[0] = static_cast<float>(batch.size());
+      PlanItemSteps(SingleTag(), 0, &GetLayout().GetState(row), 1, steps);
+      UpdateItem(gradient, steps, 0, row);
     }
   }
 
+  Group negated_user_penalties_[kMaxGroupCount];  // As shares of max_user_penalty_.
+  FloatGroup item_penalties_[kMaxGroupCount];
+  float max_user_penalty_ = 0;
+  float max_item_penalty_ = 0;
   // A copy, so that the compiler knows that stores to rows do not change it.
   const KernelParameters parameters_;
   std::byte* const user_rows_;
-  std::byte* const item_rows_;
+  std::byte* item_rows_;
 };
 
 template <Objective kObjective, uint32_t kPaddedRank>

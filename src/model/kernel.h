@@ -16,7 +16,7 @@ namespace dsgd {
 // ratings of one item) has reached kLongRunSize at the end of a window, the rest of it forms large
 // mini-batches, whose chunks may run on different threads. These sizes are part of the model's
 // definition; journal/kernel.md has the measurements.
-inline constexpr size_t kWindowSize = 16;
+inline constexpr size_t kWindowSize = 32;
 inline constexpr size_t kLongRunSize = 1024;
 inline constexpr size_t kLargeBatchSize = 32768;
 inline constexpr size_t kChunkSize = 512;
@@ -24,6 +24,14 @@ inline constexpr size_t kChunkSize = 512;
 // The share of a rating that is added to RowState::bias_accumulator. Below 1, later ratings weigh
 // more than earlier ones, whose errors came from worse rows.
 inline constexpr float kBiasAccumulatorGain = 0.4375F;
+
+// Users decay in steps of at least this rate (model/step_sizes-inl.h).
+inline constexpr float kMinUserDecay = 1.0F / 32;
+inline constexpr uint32_t kDecayHashMultiplier = 0x9E3779B1;
+
+// These avoid a division by 0.
+inline constexpr float kMinMaxUserPenalty = 1e-30F;
+inline constexpr float kMinGradientQuantum = 1e-12F;
 
 // The constants of one epoch.
 struct KernelParameters {

@@ -9,10 +9,8 @@
 
 #include <hwy/highway.h>
 
-#include <algorithm>
 #include <cmath>
 #include <cstddef>
-#include <type_traits>
 
 #include "model/row.h"
 
@@ -25,8 +23,6 @@ namespace dsgd::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
 
 using FloatTag = hn::CappedTag<float, kLaneCount>;
-using Half = hwy::If<kRowFormat == RowFormat::kBfloat16, hwy::bfloat16_t, hwy::float16_t>;
-using HalfTag = hn::Rebind<Half, FloatTag>;
 inline constexpr size_t kPartLanes = hn::MaxLanes(FloatTag());
 inline constexpr size_t kPartCount = kLaneCount / kPartLanes;
 
@@ -51,26 +47,6 @@ HWY_INLINE void StoreFloats(const Lanes& lanes, float* target) {
   }
 }
 
-// Returns factors [index * kLaneCount, (index + 1) * kLaneCount) of `row`.
-HWY_INLINE Lanes LoadFactors(const std::byte* row, size_t index) {
-  if constexpr (kRowFormat == RowFormat::kFloat32) {
-    return LoadFloats(reinterpret_cast<const float*>(row) + index * kLaneCount);
-  }
-  const auto* source = reinterpret_cast<const Half*>(row) + index * kLaneCount;
-  DSGD_RETURN_LANES(hn::PromoteTo(FloatTag(), hn::LoadU(HalfTag(), source + part * kPartLanes)));
-}
-
-// Rounds to the nearest half-precision value, ties to even.
-HWY_INLINE void StoreFactors(const Lanes& lanes, std::byte* row, size_t index) {
-  if constexpr (kRowFormat == RowFormat::kFloat32) {
-    return StoreFloats(lanes, reinterpret_cast<float*>(row) + index * kLaneCount);
-  }
-  auto* target = reinterpret_cast<Half*>(row) + index * kLaneCount;
-  DSGD_UNROLL for (size_t part = 0; part < kPartCount; ++part) {
-    hn::StoreU(hn::DemoteTo(HalfTag(), lanes.parts[part]), HalfTag(), target + part * kPartLanes);
-  }
-}
-
 HWY_INLINE Lanes AddLanes(const Lanes& left, const Lanes& right) {
   DSGD_RETURN_LANES(hn::Add(left.parts[part], right.parts[part]));
 }
@@ -85,6 +61,15 @@ HWY_INLINE Lanes DivideLanes(const Lanes& left, const Lanes& right) {
 
 HWY_INLINE Lanes MaxLanes(const Lanes& left, const Lanes& right) {
   DSGD_RETURN_LANES(hn::Max(left.parts[part], right.parts[part]));
+}
+
+// `count` is a positive multiple of kLaneCount.
+HWY_INLINE float FindMaximum(const float* values, size_t count) {
+  auto maxima = hn::LoadU(FloatTag(), values);
+  for (size_t first = kPartLanes; first < count; first += kPartLanes) {
+    maxima = hn::Max(maxima, hn::LoadU(FloatTag(), values + first));
+  }
+  return hn::ReduceMax(FloatTag(), maxima);
 }
 
 // Returns left * right + addend with one rounding.
@@ -104,42 +89,24 @@ HWY_INLINE Lanes MultiplyAdd(const Lanes& left, const Lanes& right, const Lanes&
 #endif
 }
 
-// A sum of lanes adds the upper half to the lower half until one lane is left. The last two levels
-// are separate, so that a loop over many sums can run them as whole vectors.
-using PartialSums = float[4];
-
 template <typename Tag>
-HWY_INLINE void StoreHalvedPart(Tag tag, hn::Vec<Tag> vector, float* target) {
-#if HWY_TARGET != HWY_SCALAR
-  if constexpr (hn::MaxLanes(Tag()) > std::extent_v<PartialSums>) {
+HWY_INLINE float SumPart(Tag /*tag*/, hn::Vec<Tag> vector) {
+  if constexpr (hn::MaxLanes(Tag()) == 1) {
+    return hn::GetLane(vector);
+  } else {
     const hn::Half<Tag> half;
-    return StoreHalvedPart(half, hn::Add(hn::LowerHalf(half, vector), hn::UpperHalf(half, vector)),
-                           target);
+    return SumPart(half, hn::Add(hn::LowerHalf(half, vector), hn::UpperHalf(half, vector)));
   }
-#endif
-  hn::StoreU(vector, tag, target);
 }
 
-HWY_INLINE void StorePartialSums(Lanes lanes, PartialSums& sums) {
-  constexpr size_t kKeptParts = std::max<size_t>(std::extent_v<PartialSums> / kPartLanes, 1);
-  DSGD_UNROLL for (size_t width = kPartCount / 2; width >= kKeptParts; width /= 2) {
+// Adds the upper half to the lower half until one lane is left.
+HWY_INLINE float SumLanes(Lanes lanes) {
+  DSGD_UNROLL for (size_t width = kPartCount / 2; width > 0; width /= 2) {
     DSGD_UNROLL for (size_t part = 0; part < width; ++part) {
       lanes.parts[part] = hn::Add(lanes.parts[part], lanes.parts[part + width]);
     }
   }
-  DSGD_UNROLL for (size_t part = 0; part < kKeptParts; ++part) {
-    StoreHalvedPart(FloatTag(), lanes.parts[part], sums + part);
-  }
-}
-
-HWY_INLINE float FinishSum(const PartialSums& sums) {
-  return (sums[0] + sums[2]) + (sums[1] + sums[3]);
-}
-
-HWY_INLINE float SumLanes(const Lanes& lanes) {
-  PartialSums sums;
-  StorePartialSums(lanes, sums);
-  return FinishSum(sums);
+  return SumPart(FloatTag(), lanes.parts[0]);
 }
 
 }  // namespace dsgd::HWY_NAMESPACE

@@ -53,8 +53,8 @@ class ScheduledPass final : public Pass {
     if (is_first_) {
       rows = CreateInitialRows(options_, stripe, summary_, schedule_.warm_start().global_bias());
     } else if (schedule_.kind() != schema::PASS_KIND_EVALUATE) {
-      TransformRows(layout_, schedule_.user_transform(), rows.users);
-      TransformRows(layout_, schedule_.item_transform(), rows.items);
+      TransformRows(layout_, Side::kUsers, schedule_.user_transform(), rows.users);
+      TransformRows(layout_, Side::kItems, schedule_.item_transform(), rows.items);
     }
   }
 

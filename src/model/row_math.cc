@@ -1,6 +1,9 @@
 #include "model/row_math.h"
 
 #include <algorithm>
+#include <bit>
+#include <cmath>
+#include <span>
 
 #include "model/simd_targets.h"
 
@@ -8,7 +11,7 @@
 #define HWY_TARGET_INCLUDE "model/row_math.cc"
 #include <hwy/foreach_target.h>
 
-#include "model/lanes-inl.h"
+#include "model/groups-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace dsgd::HWY_NAMESPACE {
@@ -16,39 +19,35 @@ namespace {
 
 void UnpackFactorsOnTarget(RowLayout layout, const std::byte* rows, size_t count, float* factors,
                            float scale) {
-  for (; count > 0; --count, rows += layout.row_bytes) {
-    for (size_t index = 0; index < layout.padded_rank / kLaneCount; ++index) {
-      StoreFloats(MultiplyLanes(LoadFactors(rows, index), BroadcastLanes(scale)), factors);
-      factors += kLaneCount;
+  const hn::Rebind<int16_t, FloatTag> factor_tag;
+  for (; count > 0; --count, rows += layout.row_bytes, factors += layout.padded_rank) {
+    const auto multiplier = hn::Set(FloatTag(), layout.GetState(rows).GetQuantum() * scale);
+    for (size_t k = 0; k < layout.padded_rank; k += kPartLanes) {
+      const auto integers = hn::PromoteTo(
+          PairTag(), hn::LoadU(factor_tag, reinterpret_cast<const int16_t*>(rows) + k));
+      hn::StoreU(hn::Mul(hn::ConvertTo(FloatTag(), integers), multiplier), FloatTag(), factors + k);
     }
   }
 }
 
-void PackFactorsOnTarget(RowLayout layout, const float* factors, size_t count, std::byte* rows) {
-  for (; count > 0; --count, rows += layout.row_bytes) {
-    for (size_t index = 0; index < layout.padded_rank / kLaneCount; ++index) {
-      StoreFactors(LoadFloats(factors), rows, index);
-      factors += kLaneCount;
-    }
+// Rounds `factors` to the range that the state of `row` gives.
+HWY_INLINE void RoundFactorsOnTarget(RowLayout layout, const float* factors, std::byte* row) {
+  const float multiplier = layout.GetState(row).GetInverseQuantum();
+  for (size_t index = 0; index < layout.padded_rank / kGroupSize; ++index) {
+    StoreGroup(RoundGroup(LoadFloatGroup(factors, index), multiplier), row, index);
   }
 }
 
-uint64_t CountDivergedRowsOnTarget(RowLayout layout, const std::byte* rows, size_t count) {
-  // Scores are normalized to about 1, and the largest half-precision value is 65504.
-  constexpr float kMaxSquaredNorm = 1e8;
-  uint64_t diverged_count = 0;
-  for (; count > 0; --count, rows += layout.row_bytes) {
-    Lanes squares = BroadcastLanes(0);
-    for (size_t index = 0; index < layout.padded_rank / kLaneCount; ++index) {
-      const Lanes factors = LoadFactors(rows, index);
-      squares = MultiplyAdd(factors, factors, squares);
+void PackFactorsOnTarget(RowLayout layout, Side side, const float* factors, size_t count,
+                         std::byte* rows) {
+  for (; count > 0; --count, rows += layout.row_bytes, factors += layout.padded_rank) {
+    SquareSum squares{};
+    for (size_t k = 0; k < layout.padded_rank; k += kGroupSize) {
+      squares.Add({LoadFloats(factors + k), LoadFloats(factors + k + kLaneCount)});
     }
-    const RowState& state = layout.GetState(rows);
-    const bool is_usable = SumLanes(squares) < kMaxSquaredNorm && std::isfinite(state.bias) &&
-                           std::isfinite(state.factor_accumulator);
-    diverged_count += is_usable ? 0 : 1;
+    layout.GetState(rows).SetSquaredBound(ComputeSquaredBound(side, squares.Finish()));
+    RoundFactorsOnTarget(layout, factors, rows);
   }
-  return diverged_count;
 }
 
 // A tile's sums fill half of the vector registers.
@@ -100,8 +99,8 @@ HWY_AFTER_NAMESPACE();
 namespace dsgd {
 
 HWY_EXPORT(UnpackFactorsOnTarget);
+HWY_EXPORT(RoundFactorsOnTarget);
 HWY_EXPORT(PackFactorsOnTarget);
-HWY_EXPORT(CountDivergedRowsOnTarget);
 HWY_EXPORT(MultiplyMatricesOnTarget);
 
 void UnpackFactors(const RowLayout& layout, const std::byte* rows, size_t count, float* factors,
@@ -109,12 +108,33 @@ void UnpackFactors(const RowLayout& layout, const std::byte* rows, size_t count,
   HWY_DYNAMIC_DISPATCH(UnpackFactorsOnTarget)(layout, rows, count, factors, scale);
 }
 
-void PackFactors(const RowLayout& layout, const float* factors, size_t count, std::byte* rows) {
-  HWY_DYNAMIC_DISPATCH(PackFactorsOnTarget)(layout, factors, count, rows);
+void PackFactors(const RowLayout& layout, Side side, const float* factors, size_t count,
+                 std::byte* rows) {
+  HWY_DYNAMIC_DISPATCH(PackFactorsOnTarget)(layout, side, factors, count, rows);
+}
+
+void PackTightly(const RowLayout& layout, const float* factors, std::byte* row) {
+  // A factor within half a quantum of the range needs the next range, unless it is negative.
+  constexpr float kMargin = 1 + 0.75F / kFixedPointOne;
+  float bound = 0x1p-40F;
+  for (const float factor : std::span(factors, layout.padded_rank)) {
+    bound = std::isnan(factor) ? INFINITY : std::max({bound, factor * kMargin, -factor / kMargin});
+  }
+  bound = std::bit_cast<float>(std::bit_cast<uint32_t>(bound) & RowState::kExponentMask);
+  layout.GetState(row).SetSquaredBound(bound * bound);
+  HWY_DYNAMIC_DISPATCH(RoundFactorsOnTarget)(layout, factors, row);
 }
 
 uint64_t CountDivergedRows(const RowLayout& layout, const std::byte* rows, size_t count) {
-  return HWY_DYNAMIC_DISPATCH(CountDivergedRowsOnTarget)(layout, rows, count);
+  constexpr float kMaxSquaredBound = 1e8;  // Scores are normalized to about 1.
+  uint64_t diverged_count = 0;
+  for (; count > 0; --count, rows += layout.row_bytes) {
+    const RowState& state = layout.GetState(rows);
+    const bool is_usable = state.GetSquaredBound() < kMaxSquaredBound &&
+                           std::isfinite(state.bias) && std::isfinite(state.factor_accumulator);
+    diverged_count += is_usable ? 0 : 1;
+  }
+  return diverged_count;
 }
 
 void MultiplyMatrices(const MatrixProduct& product) {

@@ -11,7 +11,13 @@ namespace dsgd {
 // Convert between `count` rows and a float matrix with layout.padded_rank columns.
 void UnpackFactors(const RowLayout& layout, const std::byte* rows, size_t count, float* factors,
                    float scale = 1);
-void PackFactors(const RowLayout& layout, const float* factors, size_t count, std::byte* rows);
+// Also sets the bound of each RowState.
+void PackFactors(const RowLayout& layout, Side side, const float* factors, size_t count,
+                 std::byte* rows);
+
+// Packs one row with the smallest range that holds its factors, so that the output of UnpackFactors
+// loses nothing. Such a row is for reading only: its dot products may overflow.
+void PackTightly(const RowLayout& layout, const float* factors, std::byte* row);
 
 // Returns the number of rows with a value that is not finite, or so large that training cannot
 // have converged.

@@ -1,5 +1,7 @@
 #include "model/shard.h"
 
+#include <hwy/base.h>
+
 #include <algorithm>
 #include <array>
 #include <cmath>
@@ -15,7 +17,9 @@ namespace dsgd {
 namespace {
 
 constexpr uint64_t kMagic = 0x4452485344475344;  // "DSGDSHRD"
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
+// Its rows have half-precision factors, padded to a multiple of kLaneCount, and then the bias.
+constexpr uint32_t kHalfPrecisionFormatVersion = 1;
 constexpr size_t kSectionAlignment = 64;
 
 // The start of an encoded shard. Each section follows at the next multiple of kSectionAlignment.
@@ -31,10 +35,14 @@ size_t AlignSize(size_t size) {
   return (size + kSectionAlignment - 1) / kSectionAlignment * kSectionAlignment;
 }
 
-bool IsValid(const ShardHeader& header) {
-  return header.rank >= 1 && header.rank <= kMaxRank &&
-         header.row_bytes == RowLayout(header.rank).row_bytes && header.value_scale > 0 &&
-         std::isfinite(header.value_scale);
+size_t GetHalfPrecisionBytes(uint32_t rank) { return PadToLanes(rank) * sizeof(hwy::float16_t); }
+
+bool IsValid(const ShardHeader& header, bool has_half_precision_rows = false) {
+  const size_t row_bytes = has_half_precision_rows
+                               ? GetHalfPrecisionBytes(header.rank) + sizeof(RowState)
+                               : RowLayout(header.rank).row_bytes;
+  return header.rank >= 1 && header.rank <= kMaxRank && header.row_bytes == row_bytes &&
+         header.value_scale > 0 && std::isfinite(header.value_scale);
 }
 
 ShardTable DecodeTable(const Buffer& ids, const Buffer& rows, size_t row_bytes) {
@@ -46,18 +54,26 @@ ShardTable DecodeTable(const Buffer& ids, const Buffer& rows, size_t row_bytes) 
   return table;
 }
 
+// Returns the bias.
+float ReadHalfPrecisionRow(const std::byte* row, uint32_t rank, float* factors) {
+  const auto* halves = reinterpret_cast<const hwy::float16_t*>(row);
+  std::transform(halves, halves + rank, factors, hwy::F32FromF16);
+  return *reinterpret_cast<const float*>(row + GetHalfPrecisionBytes(rank));
+}
+
 }  // namespace
 
 Shard Shard::Decode(const Buffer& encoded) {
   Preamble preamble;
   std::memcpy(&preamble, encoded.Slice(0, sizeof(preamble)).data(), sizeof(preamble));
   if (preamble.magic != kMagic) throw Error(ErrorCode::kCorruption, "shard has no magic number");
-  if (preamble.format_version != kFormatVersion) {
+  const bool has_half_precision_rows = preamble.format_version == kHalfPrecisionFormatVersion;
+  if (preamble.format_version != kFormatVersion && !has_half_precision_rows) {
     throw Error(ErrorCode::kCorruption, "shard has format version {}, expected {}",
                 preamble.format_version, kFormatVersion);
   }
   const ShardHeader& header = preamble.header;
-  if (!IsValid(header)) {
+  if (!IsValid(header, has_half_precision_rows)) {
     throw Error(ErrorCode::kCorruption, "invalid shard header: rank {}, row_bytes {}, scale {}",
                 header.rank, header.row_bytes, header.value_scale);
   }
@@ -71,12 +87,14 @@ Shard Shard::Decode(const Buffer& encoded) {
     throw Error(ErrorCode::kCorruption, "shard has {} bytes, expected {}", encoded.size(), offset);
   }
   return {header, DecodeTable(sections[0], sections[1], header.row_bytes),
-          DecodeTable(sections[2], sections[3], header.row_bytes)};
+          DecodeTable(sections[2], sections[3], header.row_bytes), has_half_precision_rows};
 }
 
 Buffer Shard::Encode() const {
   const std::array sections = {users.ids.Encode(), users.rows, items.ids.Encode(), items.rows};
-  Preamble preamble{.header = header};
+  Preamble preamble{
+      .format_version = has_half_precision_rows ? kHalfPrecisionFormatVersion : kFormatVersion,
+      .header = header};
   size_t size = sizeof(preamble);
   for (size_t index = 0; index < sections.size(); ++index) {
     preamble.section_sizes[index] = sections[index].size();
@@ -96,21 +114,36 @@ void Shard::ReadFactors(Side side, size_t first, std::span<float> features,
                         std::span<float> biases) const {
   DSGD_CHECK(features.size() == biases.size() * header.rank);
   const RowLayout layout(header.rank);
-  const Buffer rows =
-      GetTable(side).rows.Slice(first * layout.row_bytes, biases.size() * layout.row_bytes);
+  const size_t row_bytes = header.row_bytes;
+  const Buffer rows = GetTable(side).rows.Slice(first * row_bytes, biases.size() * row_bytes);
   const float factor_scale = std::sqrt(header.value_scale);
   std::vector<float> factors(layout.padded_rank);
   for (size_t index = 0; index < biases.size(); ++index) {
-    const std::byte* row = rows.data() + index * layout.row_bytes;
-    UnpackFactors(layout, row, 1, factors.data());
-    for (size_t first_lane = 0; first_lane < layout.padded_rank; first_lane += kLaneCount) {
-      for (float& factor : std::span(factors).subspan(first_lane).first<kLaneCount>()) {
-        factor *= factor_scale;
-      }
+    const std::byte* row = rows.data() + index * row_bytes;
+    if (has_half_precision_rows) {
+      biases[index] = ReadHalfPrecisionRow(row, header.rank, factors.data());
+      for (float& factor : factors) factor *= factor_scale;
+    } else {
+      biases[index] = layout.GetState(row).bias;
+      UnpackFactors(layout, row, 1, factors.data(), factor_scale);
     }
     std::copy_n(factors.begin(), header.rank, &features[index * header.rank]);
-    biases[index] = layout.GetState(row).bias * header.value_scale;
+    biases[index] *= header.value_scale;
   }
+}
+
+Shard Shard::ConvertToFixedPoint() const {
+  if (!has_half_precision_rows) return *this;
+  Shard converted{header, users, items};
+  converted.header.row_bytes = RowLayout(header.rank).row_bytes;
+  for (const Side side : {Side::kUsers, Side::kItems}) {
+    std::vector<float> biases(GetTable(side).ids.size());
+    std::vector<float> features(biases.size() * header.rank);
+    ReadFactors(side, 0, features, biases);
+    (side == Side::kUsers ? converted.users : converted.items).rows =
+        EncodeFactors(converted.header, features, biases);
+  }
+  return converted;
 }
 
 ShardHeader CreateShardHeader(const Json& model_metadata) {
@@ -141,8 +174,8 @@ Buffer EncodeFactors(const ShardHeader& header, std::span<const float> features,
     for (size_t k = 0; k < layout.rank; ++k) {
       factors[k] = features[index * layout.rank + k] * factor_scale;
     }
-    PackFactors(layout, factors.data(), 1, row);
     layout.GetState(row) = {.bias = biases[index] / header.value_scale};
+    PackTightly(layout, factors.data(), row);
   }
   if (const uint64_t count = CountDivergedRows(layout, rows.data(), biases.size()); count > 0) {
     throw Error(ErrorCode::kInvalidInput, "{} rows of the model are too large or not finite",

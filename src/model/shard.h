@@ -10,10 +10,9 @@
 #include "base/hash.h"
 #include "base/id.h"
 #include "base/json.h"
+#include "model/row.h"
 
 namespace dsgd {
-
-enum class Side : uint8_t { kUsers, kItems };
 
 inline const char* GetSideName(Side side) { return side == Side::kUsers ? "users" : "items"; }
 
@@ -43,9 +42,13 @@ struct Shard {
   void ReadFactors(Side side, size_t first, std::span<float> features,
                    std::span<float> biases) const;
 
+  // Returns this shard in the current format: the same as one rebuilt from its export.
+  Shard ConvertToFixedPoint() const;
+
   ShardHeader header;
   ShardTable users;
   ShardTable items;
+  bool has_half_precision_rows = false;  // Format version 1, which only ReadFactors interprets.
 };
 
 // These two functions rebuild a shard from an exported model, for a warm start. The first takes

@@ -1,9 +1,11 @@
 // Selects the Highway targets of this module. Include it before any Highway header.
 #pragma once
 
-// Lanes (model/lanes-inl.h) needs a vector width that is known at compile time. The later AVX-512
-// variants add nothing that the kernels use.
-#define HWY_DISABLED_TARGETS \
-  (HWY_ALL_SVE | HWY_RVV | HWY_AVX10_2 | HWY_AVX3_SPR | HWY_AVX3_ZEN4 | HWY_AVX3_DL | HWY_SSSE3)
-// Also compile the portable target, so that tests can compare it with the others.
+// Lanes (model/lanes-inl.h) needs a vector width that is known at compile time, and a Group
+// (model/groups-inl.h) at least two lanes. The later AVX-512 variants add nothing that the kernels
+// use.
+#define HWY_DISABLED_TARGETS                                                                      \
+  (HWY_ALL_SVE | HWY_RVV | HWY_AVX10_2 | HWY_AVX3_SPR | HWY_AVX3_ZEN4 | HWY_AVX3_DL | HWY_SSSE3 | \
+   HWY_SCALAR)
+// Also compile the targets below the compiler's baseline, so that tests can compare them.
 #define HWY_COMPILE_ALL_ATTAINABLE

@@ -21,8 +21,9 @@ TEST(BasisTest, SampledGramianScalesLightRowsAndKeepsHeavyRows) {
     std::vector<float> factors(kLayout.padded_rank);
     factors[is_heavy ? 1 : 0] = 1;
     std::byte* row = rows.mutable_data() + index * kLayout.row_bytes;
-    PackFactors(kLayout, factors.data(), 1, row);
-    kLayout.GetState(row) = {.inverse_sqrt_count = 1 / std::sqrt(is_heavy ? 4096.0F : 16.0F)};
+    kLayout.GetState(row) = {};
+    kLayout.GetState(row).SetInverseSqrtCount(1 / std::sqrt(is_heavy ? 4096.0F : 16.0F));
+    PackFactors(kLayout, Side::kUsers, factors.data(), 1, row);
   }
   for (const size_t stride : {1, 4}) {
     const std::vector<int64_t> triangle = SumGramian(kLayout, rows, 1, stride);

@@ -28,6 +28,22 @@ TEST(ShardTest, RoundTripKeepsIdsAndFactors) {
   EXPECT_EQ(bias, -8);
 }
 
+TEST(ShardTest, EncodingExportedFactorsLosesNothing) {
+  Shard shard{CreateShardHeader({{"options", {{"rank", 3}}}, {"value_scale", 1.7}})};
+  for (const int16_t largest : {-32768, -32767, -16384, -1, 0, 16383, 16384, 32767}) {
+    shard.users.rows = EncodeFactors(shard.header, std::array{3.F, 0.F, 0.F}, std::array{0.F});
+    std::ranges::copy(std::array<int16_t, 3>{largest, 1, -3},
+                      shard.users.rows.AsMutableSpan<int16_t>().begin());
+    std::array<float, 3> exported{};
+    std::array<float, 3> imported{};
+    std::array<float, 1> bias{};
+    shard.ReadFactors(Side::kUsers, 0, exported, bias);
+    shard.users.rows = EncodeFactors(shard.header, exported, bias);
+    shard.ReadFactors(Side::kUsers, 0, imported, bias);
+    EXPECT_EQ(imported, exported) << largest;
+  }
+}
+
 TEST(ShardTest, RejectsTruncatedOrMalformedBytes) {
   const Buffer encoded = CreateShard().Encode();
   for (size_t size = 0; size < encoded.size(); ++size) {

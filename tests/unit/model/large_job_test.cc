@@ -3,14 +3,13 @@
 #include <sys/mman.h>
 
 #include <array>
-#include <cstring>
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
 #include "base/thread_pool.h"
 #include "model/kernel.h"
 #include "model/pass.h"
-#include "model/row.h"
+#include "model/row_math.h"
 #include "model/schedule.h"
 #include "model/shard.h"
 #include "model/statistics.h"
@@ -26,7 +25,7 @@ constexpr uint32_t kLastRowIndex = BlockEntry::kJumpUser - 1;
 static_assert(kLastRowIndex * kLayout.row_bytes > UINT32_MAX);
 
 // Returns rows that end with `index`. Only that row is initialized and takes memory.
-Buffer MapSparseRows(uint32_t index, float factor) {
+Buffer MapSparseRows(Side side, uint32_t index, float factor) {
   const size_t size = (index + 1) * kLayout.row_bytes;
   void* const data = mmap(nullptr, size, PROT_READ | PROT_WRITE,
                           MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
@@ -34,18 +33,17 @@ Buffer MapSparseRows(uint32_t index, float factor) {
   Buffer rows(std::shared_ptr<void>(data, [size](void* start) { munmap(start, size); }), data,
               size);
   std::byte* const row = rows.mutable_data() + index * kLayout.row_bytes;
-  const Buffer encoded =
-      EncodeFactors(kHeader, std::vector(kLayout.rank, factor), std::array{0.0F});
-  std::memcpy(row, encoded.data(), encoded.size());
-  kLayout.GetState(row) = {.inverse_sqrt_count = 1, .factor_accumulator = 1, .bias_accumulator = 1};
+  kLayout.GetState(row) = {.factor_accumulator = 1, .bias_accumulator = 1};
+  kLayout.GetState(row).SetInverseSqrtCount(1);
+  PackFactors(kLayout, side, std::vector(kLayout.rank, factor).data(), 1, row);
   return rows;
 }
 
 // Trains the rating of user `index` for item `index`, and returns the factors of both rows.
 std::vector<float> TrainOneRating(uint32_t index, Objective objective) {
   Shard shard{.header = kHeader,
-              .users = {.rows = MapSparseRows(index, 0.0625F)},
-              .items = {.rows = MapSparseRows(index, 0.03125F)}};
+              .users = {.rows = MapSparseRows(Side::kUsers, index, 0.0625F)},
+              .items = {.rows = MapSparseRows(Side::kItems, index, 0.03125F)}};
   std::array<BlockEntry, 2> entries{};
   BlockWriter writer(entries.data());
   writer.Append(index, index, 3);
