@@ -9,6 +9,7 @@
 #include "model/basis.h"
 #include "model/kernel.h"
 #include "model/row_math.h"
+#include "model/row_transform.h"
 
 namespace dsgd {
 namespace {

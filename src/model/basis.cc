@@ -131,31 +131,6 @@ std::vector<int64_t> SumGramian(const RowLayout& layout, const Buffer& rows, dou
   return triangle;
 }
 
-void TransformRows(const RowLayout& layout, Side side, std::span<const float> transform,
-                   Buffer& rows) {
-  constexpr size_t kTileRows = 32;
-  const size_t width = layout.padded_rank;
-  DSGD_CHECK(transform.size() == width * width);
-  const size_t row_count = rows.size() / layout.row_bytes;
-  const Buffer aligned_transform = Buffer::CopyFrom(transform.data(), transform.size_bytes());
-  Buffer tile_storage;
-  Buffer product_storage;
-  const std::span<float> tile = AllocateFloats(kTileRows * width, tile_storage);
-  const std::span<float> product = AllocateFloats(kTileRows * width, product_storage);
-  for (size_t first = 0; first < row_count; first += kTileRows) {
-    const size_t count = std::min(kTileRows, row_count - first);
-    std::byte* tile_rows = rows.mutable_data() + first * layout.row_bytes;
-    UnpackFactors(layout, tile_rows, count, tile.data());
-    MultiplyMatrices({.row_count = PadToLanes(count),
-                      .inner_count = width,
-                      .column_count = width,
-                      .left = tile.data(),
-                      .right = aligned_transform.AsSpan<float>().data(),
-                      .output = product.data()});
-    PackFactors(layout, side, product.data(), count, tile_rows);
-  }
-}
-
 // With the user Gramian C C^T and C^T (item Gramian) C = X S^2 X^T, the user transform is
 // C^-T X S^(1/2) and the item transform is C X S^(-1/2). Both Gramians become S. For plays, each
 // dimension is then rescaled so that its columns in the two transforms are equally long.

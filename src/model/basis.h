@@ -22,10 +22,6 @@ size_t GetGramianStride(uint64_t row_count);
 std::vector<int64_t> SumGramian(const RowLayout& layout, const Buffer& rows, double mean_sqrt_count,
                                 size_t stride = 1);
 
-// Multiplies each row's factors by `transform`, which is padded_rank x padded_rank.
-void TransformRows(const RowLayout& layout, Side side, std::span<const float> transform,
-                   Buffer& rows);
-
 // Sets the transforms and the spectra of `schedule` from the Gramians in `statistics`. For plays,
 // they are averaged with the previous ones, and each dimension keeps its ratio of user to item
 // norms.

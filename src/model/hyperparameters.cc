@@ -120,8 +120,12 @@ double GetSideImbalance(const DatasetSummary& summary) {
 
 InitialValues GetInitialValues(Objective objective, const DatasetSummary& summary, Side side,
                                float rating_count) {
-  if (objective == Objective::kRatings)
-    return {0.07F, 0.2F, 7.F, 0.5F * rating_count, rating_count};
+  if (objective == Objective::kRatings) {
+    // This bounds a user's summed steps in an epoch. Otherwise a few very heavy users drift within
+    // an epoch, away from the items that were trained early in it.
+    const float min_root = side == Side::kUsers ? 0.006F * rating_count : 0;
+    return {0.07F, 0.2F + min_root * min_root, 7.F, 0.5F * rating_count, rating_count};
+  }
   InitialValues values{2.F, 2.5F, 0, 2 * rating_count, 0};
   if (side == Side::kUsers) return values;
   // Rarely played items start short, so that their number does not set the first Gramian.

@@ -242,6 +242,7 @@ class BlockTrainer {
       PrefetchRow(ahead.user_rows[rating]);
       std::byte* const row = window.user_rows[rating];
       RowState& state = GetLayout().GetState(row);
+      // NOLINTNEXTLINE(bugprone-suspicious-memory-comparison): any changed bit counts.
       if (std::memcmp(&state, &steps.old_states[rating], sizeof(state)) != 0) [[unlikely]] {
         steps.old_states[rating] = state;  // The user has an earlier rating in this window.
         PlanUserSteps(SingleTag(), rating, steps);

@@ -9,6 +9,7 @@
 #include "model/kernel.h"
 #include "model/ranking.h"
 #include "model/row_math.h"
+#include "model/row_transform.h"
 #include "model/shard.h"
 #include "model/statistics.h"
 #include "model/training.pb.h"
