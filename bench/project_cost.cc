@@ -5,6 +5,7 @@
 
 #include "client/cost_model.h"
 #include "ingest/grid_size.h"
+#include "model/row_rounding.h"
 
 int main(int argc, char** argv) {
   dsgd::JobShape job{.size = {.rank = 128, .grid_size = 0, .replicas_per_worker = 3}};
@@ -18,9 +19,11 @@ int main(int argc, char** argv) {
   app.add_option("--grid-size", size.grid_size);
   app.add_option("--replicas", size.replicas_per_worker);
   app.add_option("--link-mb", link_megabytes, "MB/s of the slowest worker");
+  app.add_flag_callback("--plays", [&] { job.objective = dsgd::Objective::kPlays; });
   CLI11_PARSE(app, argc, argv);
   size.user_count = size.rating_count / 62;
   size.item_count = size.rating_count / 417;
+  job.item_precision = dsgd::GetItemPrecision({}, size.item_count);
   if (size.grid_size == 0) size.grid_size = dsgd::GetDefaultGridSize(size.rating_count);
   job.link_bytes_per_second = link_megabytes * 1e6;
   const dsgd::CostEstimate cost = dsgd::EstimateCost(job);

@@ -26,6 +26,7 @@ class TrainingOptions(ColumnOptions, total=False):
     grid_size: int
     learning_rate: float
     regularization: float
+    item_precision: Literal["full", "compact"]
     validation_fraction: float
     early_stopping: int
     warm_start: Location

@@ -11,15 +11,18 @@ namespace {
 
 constexpr size_t kMaxThreadCount = 4096;
 
-// Adds --`key`, whose first choice is the default. TrainingOptions' JSON form maps names to values.
-void AddChoiceOption(CLI::App& command, const std::string& key,
-                     const std::vector<std::string>& choices, const std::string& description,
-                     TrainingOptions& options) {
+// Adds the flag of `key`, whose first choice is the default. TrainingOptions' JSON form maps names
+// to values.
+CLI::Option* AddChoiceOption(CLI::App& command, const std::string& key,
+                             const std::vector<std::string>& choices,
+                             const std::string& description, TrainingOptions& options) {
   const auto set_choice = [key, &options](std::string choice) {
     std::ranges::replace(choice, '-', '_');
     from_json(Json::object({{key, choice}}), options);
   };
-  command.add_option_function<std::string>("--" + key, set_choice, description)
+  std::string flag = "--" + key;
+  std::ranges::replace(flag, '_', '-');
+  return command.add_option_function<std::string>(flag, set_choice, description)
       ->transform(CLI::IsMember(choices, CLI::ignore_case))
       ->default_str(choices.front());
 }
@@ -56,6 +59,9 @@ void AddTrainingOptions(CLI::App& command, InputOptions& input, TrainingOptions&
                       "Step size (default: by the objective)");
   training.add_option("--regularization", options.regularization,
                       "L2 penalty (default: by the objective)");
+  AddChoiceOption(training, "item_precision", {"full", "compact"},
+                  "compact halves the traffic between workers (default: by the data)", options)
+      ->default_str("");
   training
       .add_option("--validation", input.validation_inputs,
                   "Held-out input, whose metric is reported per epoch; may be repeated")

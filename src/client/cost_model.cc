@@ -5,6 +5,7 @@
 
 #include "engine/grid.h"
 #include "model/pass.h"
+#include "model/row.h"
 
 namespace dsgd {
 namespace {
@@ -44,6 +45,15 @@ double EstimateReceivedRows(const JobSize& size) {
   return row_count;
 }
 
+// The mean size of an item row in a parcel. Compact rows depend on the data; these are the bits per
+// factor and the bytes of tag and state for generated data (journal/compact-rows.md).
+double EstimateSentRowBytes(const JobShape& job) {
+  const RowLayout layout(job.size.rank);
+  if (job.item_precision == ItemPrecision::kFull) return layout.row_bytes;
+  return job.objective == Objective::kRatings ? layout.padded_rank * 6.9 / 8 + 17
+                                              : layout.padded_rank * 4.6 / 8 + 9;
+}
+
 }  // namespace
 
 CostEstimate EstimateCost(const JobShape& job) {
@@ -59,7 +69,7 @@ CostEstimate EstimateCost(const JobShape& job) {
 
   const double update_seconds =
       (rating_count * kUpdateSeconds + row_count * kRowSeconds * rank_factor) * rank_factor;
-  const double received_bytes = EstimateReceivedRows(size) * row_bytes;
+  const double received_bytes = EstimateReceivedRows(size) * EstimateSentRowBytes(job);
   // Transfer overlaps training.
   const double epoch_seconds = std::max(update_seconds * replica_count / job.threads_per_worker,
                                         received_bytes / job.link_bytes_per_second);

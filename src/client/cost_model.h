@@ -4,11 +4,14 @@
 #include <cstdint>
 
 #include "ingest/memory_estimate.h"
+#include "model/options.h"
 
 namespace dsgd {
 
 struct JobShape {
   JobSize size;
+  Objective objective = Objective::kRatings;
+  ItemPrecision item_precision = ItemPrecision::kFull;
   uint32_t epochs = 1;
   uint32_t threads_per_worker = 1;
   double link_bytes_per_second = 1;  // Of the slowest worker, which sets the ring's pace.

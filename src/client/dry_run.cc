@@ -57,8 +57,11 @@ JobShape CreateJobShape(const Json& request, const WorkerCapacity& workers,
   size.worker_count = std::min(workers.count, size.grid_size);
   size.replicas_per_worker =
       std::min(request.value("replicas", kDefaultReplicaCount), size.worker_count);
+  const TrainingOptions resolved = ResolveOptions(options, summary, size.is_warm_start);
   return {.size = size,
-          .epochs = *ResolveOptions(options, summary, size.is_warm_start).epochs,
+          .objective = resolved.objective,
+          .item_precision = *resolved.item_precision,
+          .epochs = *resolved.epochs,
           .threads_per_worker = workers.thread_count,
           .link_bytes_per_second = assumptions.link_gbit_per_second * 1e9 / 8};
 }

@@ -147,6 +147,8 @@ void JobRun::State::ReceiveReport(const NodeRecord& node, const Packet& packet) 
     attempt_.shard_reports.emplace_back(name, std::move(*report.mutable_saved_shards()));
   } else if (report.has_pass_spec()) {
     attempt_.received_pass = attachment;
+  } else if (report.has_corruption()) {
+    attempt_.mismatch = fmt::format("a replica on {} is damaged: {}", name, report.corruption());
   } else if (report.has_failure() && !failure_) {
     failure_ = report.failure();
   }

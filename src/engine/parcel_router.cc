@@ -3,33 +3,50 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <numeric>
 #include <span>
 #include <utility>
 
 #include "base/error.h"
+#include "model/row_codec.h"
+#include "model/row_rounding.h"
 
 namespace dsgd {
 namespace {
 
-template <typename T>
-using HopTable = std::array<T, UINT8_MAX + 1>;
-
-// Calls visit(hop, row_count) for each hop of `hops` that leaves the segment, in ascending order.
-template <typename Visitor>
-void VisitRemoteHops(std::span<const uint8_t> hops, uint32_t segment_count, const Visitor& visit) {
-  HopTable<uint64_t> row_counts{};
-  for (const uint8_t hop : hops) ++row_counts[hop];
-  for (uint32_t hop = 1; hop < std::min(segment_count, kMaxHopCount + 1); ++hop) {
-    if (row_counts[hop] > 0) visit(hop, row_counts[hop]);
-  }
+// Hops from 1 to below the result leave the segment.
+uint32_t GetRemoteHopBound(uint32_t segment_count) {
+  return std::min(segment_count, kMaxHopCount + 1);
 }
 
-// Calls visit(hop, offset, size) for each maximal byte range of rows with the same hop.
+// The indices of a column's rows, grouped by hop.
+class RowsByHop {
+ public:
+  explicit RowsByHop(std::span<const uint8_t> hops) : indices_(hops.size()) {
+    for (const uint8_t hop : hops) ++offsets_[hop + 2];
+    std::partial_sum(offsets_.begin(), offsets_.end(), offsets_.begin());
+    for (uint32_t index = 0; index < hops.size(); ++index) {
+      indices_[offsets_[hops[index] + 1]++] = index;
+    }
+  }
+
+  // In ascending order.
+  std::span<const uint32_t> GetIndices(uint32_t hop) const {
+    return {indices_.data() + offsets_[hop], indices_.data() + offsets_[hop + 1]};
+  }
+
+ private:
+  std::array<uint32_t, UINT8_MAX + 3> offsets_{};
+  std::vector<uint32_t> indices_;
+};
+
+// Calls visit(offset in the column, offset in the parcel, size), in bytes, for each maximal range
+// of consecutive `indices`.
 template <typename Visitor>
-void VisitRowRanges(std::span<const uint8_t> hops, size_t row_bytes, const Visitor& visit) {
-  for (size_t begin = 0, end = 0; begin < hops.size(); begin = end) {
-    while (end < hops.size() && hops[end] == hops[begin]) ++end;
-    visit(hops[begin], begin * row_bytes, (end - begin) * row_bytes);
+void VisitRowRanges(std::span<const uint32_t> indices, size_t row_bytes, const Visitor& visit) {
+  for (size_t begin = 0, end = 0; begin < indices.size(); begin = end) {
+    while (end < indices.size() && indices[end] - indices[begin] == end - begin) ++end;
+    visit(indices[begin] * row_bytes, begin * row_bytes, (end - begin) * row_bytes);
   }
 }
 
@@ -46,8 +63,11 @@ Error MakeUnexpectedParcelError(const Parcel& parcel, uint32_t segment) {
 
 }  // namespace
 
-ParcelRouter::ParcelRouter(const SegmentData& data, size_t row_bytes)
-    : data_(data), row_bytes_(row_bytes), inputs_(data.grid.size + 1) {}
+ParcelRouter::ParcelRouter(const SegmentData& data, const TrainingOptions& options)
+    : data_(data),
+      layout_(options.rank),
+      encodes_rows_(GetItemPrecision(options, data.summary.item_count) == ItemPrecision::kCompact),
+      inputs_(data.grid.size + 1) {}
 
 void ParcelRouter::StartPass(uint32_t first_step) {
   // Sub-epoch 0 trains the home column, which needs no input.
@@ -66,7 +86,7 @@ void ParcelRouter::AddParcel(Parcel parcel) {
   const uint32_t hop = (data_.segment + grid.segment_count - parcel.source) % grid.segment_count;
   std::vector<ExpectedParcel>& parcels = GetExpectedParcels(step);
   const auto expected = std::ranges::find(parcels, hop, &ExpectedParcel::hop);
-  if (expected == parcels.end() || expected->row_count * row_bytes_ != parcel.rows.size()) {
+  if (expected == parcels.end() || !IsValidSize(parcel.rows.size(), expected->row_count)) {
     throw MakeUnexpectedParcelError(parcel, data_.segment);
   }
   if (step < complete_step_count_ || !expected->rows.empty()) return;
@@ -92,40 +112,58 @@ std::vector<Parcel> ParcelRouter::GetUnconsumedParcels() const {
 }
 
 Buffer ParcelRouter::AllocateColumn(uint32_t column) {
-  return pool_.Allocate(data_.routes.GetRowCount(column) * row_bytes_);
+  return pool_.Allocate(data_.routes.GetRowCount(column) * layout_.row_bytes);
 }
 
 void ParcelRouter::MergeParcels(uint32_t step, std::byte* rows) {
   std::vector<ExpectedParcel>& parcels = inputs_[step].parcels;
   if (parcels.empty()) return;
-  HopTable<const std::byte*> cursors{};
-  for (const ExpectedParcel& parcel : parcels) cursors[parcel.hop] = parcel.rows.data();
   const uint32_t column = data_.grid.GetColumn(data_.stripes.front().index, step);
-  VisitRowRanges(data_.routes.GetPreviousHops(column), row_bytes_,
-                 [&](uint8_t hop, size_t offset, size_t size) {
-                   if (cursors[hop] == nullptr) return;
-                   std::memcpy(rows + offset, cursors[hop], size);
-                   cursors[hop] += size;
-                 });
-  for (ExpectedParcel& parcel : parcels) parcel.rows = {};
+  const RowsByHop arrivals(data_.routes.GetPreviousHops(column));
+  for (ExpectedParcel& parcel : parcels) {
+    UnpackRows(std::exchange(parcel.rows, {}), arrivals.GetIndices(parcel.hop), rows);
+  }
 }
 
 void ParcelRouter::SplitColumn(uint32_t step, const std::byte* rows, std::vector<Parcel>& parcels) {
   const Grid& grid = data_.grid;
   if (grid.segment_count == 1) return;
-  const auto hops = data_.routes.GetNextHops(grid.GetColumn(data_.stripes.back().index, step));
-  HopTable<std::byte*> cursors{};
-  VisitRemoteHops(hops, grid.segment_count, [&](uint32_t hop, uint64_t row_count) {
+  const uint32_t column = grid.GetColumn(data_.stripes.back().index, step);
+  const RowsByHop departures(data_.routes.GetNextHops(column));
+  for (uint32_t hop = 1; hop < GetRemoteHopBound(grid.segment_count); ++hop) {
+    if (departures.GetIndices(hop).empty()) continue;
     parcels.push_back({.source = data_.segment,
                        .destination = (data_.segment + hop) % grid.segment_count,
                        .step = step,
-                       .rows = pool_.Allocate(row_count * row_bytes_)});
-    cursors[hop] = parcels.back().rows.mutable_data();
+                       .rows = PackRows(rows, departures.GetIndices(hop))});
+  }
+}
+
+bool ParcelRouter::IsValidSize(size_t size, uint64_t row_count) const {
+  if (!encodes_rows_) return size == row_count * layout_.row_bytes;
+  return size >= GetMinEncodedBytes(row_count) && size <= GetMaxEncodedBytes(layout_, row_count);
+}
+
+Buffer ParcelRouter::PackRows(const std::byte* rows, std::span<const uint32_t> indices) {
+  if (encodes_rows_) {
+    // A parcel is retained for many sub-epochs, so it gets a buffer of its own size.
+    Buffer scratch = pool_.Allocate(GetMaxEncodedBytes(layout_, indices.size()));
+    Buffer packed = pool_.Allocate(EncodeRows(layout_, rows, indices, scratch.mutable_data()));
+    std::memcpy(packed.mutable_data(), scratch.data(), packed.size());
+    return packed;
+  }
+  Buffer packed = pool_.Allocate(indices.size() * layout_.row_bytes);
+  VisitRowRanges(indices, layout_.row_bytes, [&](size_t offset, size_t packed_offset, size_t size) {
+    std::memcpy(packed.mutable_data() + packed_offset, rows + offset, size);
   });
-  VisitRowRanges(hops, row_bytes_, [&](uint8_t hop, size_t offset, size_t size) {
-    if (cursors[hop] == nullptr) return;
-    std::memcpy(cursors[hop], rows + offset, size);
-    cursors[hop] += size;
+  return packed;
+}
+
+void ParcelRouter::UnpackRows(const Buffer& packed, std::span<const uint32_t> indices,
+                              std::byte* rows) const {
+  if (encodes_rows_) return DecodeRows(layout_, packed.AsSpan<std::byte>(), indices, rows);
+  VisitRowRanges(indices, layout_.row_bytes, [&](size_t offset, size_t packed_offset, size_t size) {
+    std::memcpy(rows + offset, packed.data() + packed_offset, size);
   });
 }
 
@@ -134,10 +172,11 @@ std::vector<ParcelRouter::ExpectedParcel>& ParcelRouter::GetExpectedParcels(uint
   if (!input.is_counted) {
     input.is_counted = true;
     const uint32_t column = data_.grid.GetColumn(data_.stripes.front().index, step);
-    VisitRemoteHops(data_.routes.GetPreviousHops(column), data_.grid.segment_count,
-                    [&](uint32_t hop, uint64_t row_count) {
-                      input.parcels.push_back({.hop = hop, .row_count = row_count});
-                    });
+    std::array<uint64_t, UINT8_MAX + 1> row_counts{};
+    for (const uint8_t hop : data_.routes.GetPreviousHops(column)) ++row_counts[hop];
+    for (uint32_t hop = 1; hop < GetRemoteHopBound(data_.grid.segment_count); ++hop) {
+      if (row_counts[hop] > 0) input.parcels.push_back({.hop = hop, .row_count = row_counts[hop]});
+    }
   }
   return input.parcels;
 }

@@ -2,12 +2,14 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "base/buffer.h"
 #include "engine/buffer_pool.h"
 #include "engine/segment_data.h"
 #include "engine/segment_engine.h"
+#include "model/row.h"
 
 namespace dsgd {
 
@@ -16,7 +18,7 @@ namespace dsgd {
 // are never copied: they belong to a home column, whose buffer stays in the segment.
 class ParcelRouter {
  public:
-  ParcelRouter(const SegmentData& data, size_t row_bytes);
+  ParcelRouter(const SegmentData& data, const TrainingOptions& options);
 
   // Expects the input of the first stripe's sub-epochs from `first_step` on.
   void StartPass(uint32_t first_step);
@@ -33,6 +35,7 @@ class ParcelRouter {
   Buffer AllocateColumn(uint32_t column);
 
   // Copies the parcels of the first stripe's complete sub-epoch `step` to `rows` and drops them.
+  // Throws kCorruption if one is malformed.
   void MergeParcels(uint32_t step, std::byte* rows);
 
   // Appends the parcels that leave the last stripe after sub-epoch `step`, in hop order.
@@ -49,12 +52,17 @@ class ParcelRouter {
     std::vector<ExpectedParcel> parcels;
   };
 
+  bool IsValidSize(size_t size, uint64_t row_count) const;
+  Buffer PackRows(const std::byte* rows, std::span<const uint32_t> indices);
+  void UnpackRows(const Buffer& packed, std::span<const uint32_t> indices, std::byte* rows) const;
+
   // Reads the routes of a column once, on first use, so that no call scans all routes.
   std::vector<ExpectedParcel>& GetExpectedParcels(uint32_t step);
   void AdvanceCompleteSteps(uint32_t step);
 
   const SegmentData& data_;
-  const size_t row_bytes_;
+  const RowLayout layout_;
+  const bool encodes_rows_;  // With model/row_codec.h. Otherwise a parcel is an array of rows.
   BufferPool pool_;
   std::vector<StepInput> inputs_;  // By sub-epoch of the first stripe, in [0, grid.size].
   uint32_t complete_step_count_ = 0;

@@ -26,7 +26,7 @@ struct Parcel {
   uint32_t source = 0;
   uint32_t destination = 0;
   uint32_t step = 0;
-  Buffer rows;
+  Buffer rows;  // Encoded by model/row_codec.h if the job has ItemPrecision::kCompact.
 };
 
 // The ledger entry of one stripe and pass, counted as its blocks run.
@@ -89,7 +89,8 @@ class SegmentEngine {
   void SetStepLimits(const std::vector<uint32_t>& limits);
 
   // Adds input to the current pass, in any order. Ignores a parcel that was added before. Throws
-  // kCorruption if the routes contain no such parcel or its size is wrong.
+  // kCorruption if the routes contain no such parcel or its size is impossible. A parcel that
+  // cannot be decoded stops the engine with kCorruption when its sub-epoch starts.
   void AddParcel(Parcel parcel);
 
   // Returns whether there has been an update since the previous TakeUpdate.

@@ -25,7 +25,7 @@ SegmentState::SegmentState(const TrainingOptions& options, std::shared_ptr<const
       executor_(executor),
       create_pass_(std::move(create_pass)),
       first_stripe_(data_->grid.GetFirstStripe(data_->segment)),
-      router_(*data_, GetRowBytes(options)),
+      router_(*data_, options),
       stripes_(data_->stripes.size()),
       visiting_columns_(data_->grid.size) {}
 

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "model/row.h"
+#include "model/row_rounding.h"
 
 namespace dsgd {
 namespace {
@@ -102,6 +103,7 @@ TrainingOptions ResolveOptions(TrainingOptions options, const DatasetSummary& su
       options.epochs.value_or(GetDefaultEpochs(options.objective, summary, is_warm_start));
   options.learning_rate = options.learning_rate.value_or(is_plays ? 0.5 : 2.0);
   options.regularization = options.regularization.value_or(is_plays ? 0.65 : 1.0);
+  options.item_precision = GetItemPrecision(options, summary.item_count);
   return options;
 }
 
@@ -153,6 +155,9 @@ EpochParameters::EpochParameters(const TrainingOptions& options, const DatasetSu
   } else {
     PlanPlaysEpoch(resolved, summary, schedule);
   }
+  kernel_.spacing_scale = GetSpacingScale(
+      *resolved.item_precision,
+      EstimateNoise(schedule, GetValueScale(options.objective, summary).value_scale));
   kernel_.user_penalties = user_penalties_.data();
   kernel_.item_penalties = item_penalties_.data();
 }

@@ -20,7 +20,7 @@ struct ValueScale {
 };
 ValueScale GetValueScale(Objective objective, const DatasetSummary& summary);
 
-// Returns `options` with epochs, grid_size, learning_rate and regularization set.
+// Returns `options` with every optional field set.
 TrainingOptions ResolveOptions(TrainingOptions options, const DatasetSummary& summary,
                                bool is_warm_start);
 

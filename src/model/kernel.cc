@@ -12,6 +12,7 @@
 #define HWY_TARGET_INCLUDE "model/kernel.cc"
 #include <hwy/foreach_target.h>
 
+#include "model/row_rounding-inl.h"
 #include "model/step_sizes-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -326,7 +327,14 @@ class BlockTrainer {
     RowState state = steps.states[slot];
     state.SetSquaredBound(ComputeSquaredBound(Side::kItems, squares.Finish()));
     const float multiplier = state.GetInverseQuantum();
-    DSGD_FOR_EACH_GROUP StoreGroup(RoundGroup(groups[index], multiplier), row, index);
+    if (parameters_.spacing_scale == 0) {
+      DSGD_FOR_EACH_GROUP StoreGroup(RoundGroup(groups[index], multiplier), row, index);
+    } else {
+      RowRounder rounder(parameters_.spacing_scale, state);
+      DSGD_FOR_EACH_GROUP {
+        StoreGroup(rounder.RoundNextGroup(RoundGroup(groups[index], multiplier)), row, index);
+      }
+    }
     GetLayout().GetState(row) = state;
   }
 

@@ -13,6 +13,7 @@ namespace {
 
 using Names = std::array<std::string_view, 2>;
 constexpr Names GetNames(Objective) { return {"ratings", "plays"}; }
+constexpr Names GetNames(ItemPrecision) { return {"full", "compact"}; }
 constexpr Names GetNames(Partitioning) { return {"balanced", "equal_width"}; }
 constexpr Names GetNames(Rotation) { return {"sparse", "whole_column"}; }
 constexpr Names GetNames(Scheduling) { return {"dataflow", "barrier"}; }
@@ -26,6 +27,7 @@ void VisitFields(Options& options, const Visitor& visit) {
   visit("grid_size", options.grid_size);
   visit("learning_rate", options.learning_rate);
   visit("regularization", options.regularization);
+  visit("item_precision", options.item_precision);
   visit("validation_fraction", options.validation_fraction);
   visit("early_stopping_epochs", options.early_stopping_epochs);
   visit("partitioning", options.partitioning);
@@ -40,6 +42,11 @@ Json WriteField(const Value& value) {
   } else {
     return value;
   }
+}
+
+template <typename Value>
+Json WriteField(const std::optional<Value>& value) {
+  return value ? WriteField(*value) : Json();
 }
 
 template <typename Value>

@@ -18,6 +18,10 @@ enum class Partitioning : uint8_t {
   kEqualWidth,
 };
 
+// Whether the rows of light items are rounded, so that they travel in fewer bytes
+// (model/row_rounding.h).
+enum class ItemPrecision : uint8_t { kFull, kCompact };
+
 // Which item rows visit a segment. It does not affect the model.
 enum class Rotation : uint8_t {
   kSparse,
@@ -47,6 +51,7 @@ struct TrainingOptions {
   std::optional<uint32_t> grid_size;
   std::optional<double> learning_rate;
   std::optional<double> regularization;
+  std::optional<ItemPrecision> item_precision;
   // The fraction of distinct pairs that is held out, chosen by a hash of (seed, user id, item id).
   double validation_fraction = 0;
   // Stop after this many epochs without a better validation metric; 0 disables early stopping.

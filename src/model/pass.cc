@@ -9,6 +9,7 @@
 #include "model/kernel.h"
 #include "model/ranking.h"
 #include "model/row_math.h"
+#include "model/row_rounding.h"
 #include "model/row_transform.h"
 #include "model/shard.h"
 #include "model/statistics.h"
@@ -56,6 +57,10 @@ class ScheduledPass final : public Pass {
     } else if (schedule_.kind() != schema::PASS_KIND_EVALUATE) {
       TransformRows(layout_, Side::kUsers, schedule_.user_transform(), rows.users);
       TransformRows(layout_, Side::kItems, schedule_.item_transform(), rows.items);
+    }
+    if (schedule_.kind() == schema::PASS_KIND_TRAIN) {
+      RoundItemRows(layout_, epoch_.GetKernelParameters().spacing_scale,
+                    rows.items.AsMutableSpan<std::byte>());
     }
   }
 

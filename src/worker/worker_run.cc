@@ -193,7 +193,11 @@ void WorkerRun::SendPass(const std::string& digest) {
 void WorkerRun::ResendReports() {
   if (failure_) {
     proto::job::Report report;
-    report.set_failure(*failure_);
+    if (host_ && failure_->GetCode() == ErrorCode::kCorruption) {
+      report.set_corruption(failure_->what());
+    } else {
+      report.set_failure(failure_->what());
+    }
     SendReport(std::move(report));
   }
   SendStatus();
@@ -264,7 +268,7 @@ void WorkerRun::SendReport(proto::job::Report report, std::vector<Buffer> attach
 void WorkerRun::Fail(const Error& error) {
   if (failure_) return;
   spdlog::error("job {} failed on this worker: {}", definition_.job_id(), error.what());
-  failure_ = error.what();
+  failure_ = error;
   ResendReports();
 }
 

@@ -73,7 +73,7 @@ class WorkerRun {
     uint64_t byte_count;
   };
   std::optional<TrainingStart> training_start_;
-  std::optional<std::string> failure_;
+  std::optional<Error> failure_;
   CallbackScope scope_;
 };
 

@@ -51,3 +51,19 @@ def test_clusters(jobs, worker_count, tmp_path):
                 cluster.run("submit", directory / layout, *options, "--model", objective, "--wait")
                 cluster.run("model", "export", objective, "--output", tmp_path / "model")
                 assert read_files(tmp_path / "model") == read_files(directory / "expected"), layout
+
+
+@pytest.mark.parametrize("objective", ["ratings", "plays"])
+def test_compact_items_halve_the_traffic(shared_cluster, tmp_path, objective):
+    job = ("synthetic:ratings=1000000", "--objective", objective, "--validation-fraction", 0.1)
+    full, compact = (
+        shared_cluster.run_json(
+            "submit", *job, "--item-precision", precision, "--model", precision, "--wait"
+        )
+        for precision in ("full", "compact")
+    )
+    assert compact["training_bytes_sent"] < 0.6 * full["training_bytes_sent"]
+    metric, tolerance = ("rmse", 0.002) if objective == "ratings" else ("ndcg_at_10", 0.03)
+    assert compact["validation"][metric] == pytest.approx(full["validation"][metric], rel=tolerance)
+    local = run_dsgd_json("train", *job, "--item-precision", "compact", "--output", tmp_path / "m")
+    assert local["digest"] == compact["digest"] != full["digest"]

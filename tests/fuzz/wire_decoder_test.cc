@@ -3,6 +3,9 @@
 
 #include "engine/segment_engine.h"
 #include "fuzz/mutation.h"
+#include "model/row_codec.h"
+#include "model/row_math.h"
+#include "model/row_rounding.h"
 #include "model/schedule.h"
 #include "model/shard.h"
 #include "support/memory_input_source.h"
@@ -59,6 +62,27 @@ TEST(WireDecoderTest, Shard) {
       std::vector<float> features(biases.size() * shard.header.rank);
       shard.ReadFactors(side, 0, features, biases);
     }
+  });
+}
+
+TEST(WireDecoderTest, EncodedRows) {
+  const RowLayout layout(40);
+  const std::vector<uint32_t> indices = {0, 1, 2, 3, 4, 5};
+  Buffer rows = Buffer::Allocate(indices.size() * layout.row_bytes);
+  for (const uint32_t index : indices) {
+    std::byte* const row = rows.mutable_data() + index * layout.row_bytes;
+    layout.GetState(row) = {.bias = 0.5F * (index % 2)};
+    layout.GetState(row).SetInverseSqrtCount(0.1F);
+    PackFactors(layout, Side::kItems, std::vector(layout.padded_rank, 0.03F * index).data(), 1,
+                row);
+  }
+  RoundItemRows(layout, 0.05F, rows.AsMutableSpan<std::byte>());
+  std::memset(rows.mutable_data(), 0x7F, sizeof(int16_t));  // The first row is raw.
+  Buffer valid = Buffer::Allocate(GetMaxEncodedBytes(layout, indices.size()));
+  valid = valid.Slice(0, EncodeRows(layout, rows.data(), indices, valid.mutable_data()));
+  RunMutations(20000, [&](Mutator& mutator) {
+    const Buffer encoded = mutator.Mutate(valid.AsText());
+    DecodeRows(layout, encoded.AsSpan<std::byte>(), indices, rows.mutable_data());
   });
 }
 

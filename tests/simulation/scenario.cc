@@ -54,6 +54,7 @@ void AddJob(Simulator& simulator, Scenario& scenario) {
                                                  : DrawElement(simulator, std::array{3, 6, 16}));
   options.grid_size = DrawGridSize(simulator, scenario.worker_count);
   options.rotation = simulator.DrawBool(0.1) ? Rotation::kWholeColumn : Rotation::kSparse;
+  if (simulator.DrawBool(0.5)) options.item_precision = ItemPrecision::kCompact;
   request.replica_count = simulator.DrawBool(0.85) ? 3 : 1 + simulator.DrawInteger(2);
   request.checkpoint_interval_seconds = DrawElement(simulator, std::array{0.0, 0.0, 0.2, 60.0});
 

@@ -12,6 +12,7 @@
 #include "model/kernel.h"
 #include "model/pass.h"
 #include "model/row.h"
+#include "model/row_rounding.h"
 
 namespace dsgd::serial {
 
@@ -256,6 +257,20 @@ class BlockTrainer {
     item.state.SetSquaredBound(ComputeSquaredBound(Side::kItems, SumSquares(factors)));
     for (size_t k = 0; k < factors.size(); ++k) {
       item.factors[k] = Saturate(factors[k] / item.state.GetQuantum());
+    }
+    if (parameters_.spacing_scale > 0) RoundItem(item);
+  }
+
+  void RoundItem(const Row& item) const {
+    const float bound = parameters_.spacing_scale *
+                        std::min(item.state.GetInverseSqrtCount(), kMaxRoundedInverseSqrtCount) /
+                        item.state.GetQuantum();
+    const int shift = std::ilogb(std::clamp(bound, 1.0F, kMaxSpacingQuanta));
+    const uint32_t seed =
+        std::bit_cast<uint32_t>(item.state.factor_accumulator) * kDitherHashMultiplier >> 16;
+    for (size_t k = 0; k < item.factors.size(); ++k) {
+      const auto dither = static_cast<int>((seed + k * kDitherStride) % (1U << shift));
+      item.factors[k] = static_cast<int16_t>(AddFixed(item.factors[k], dither) >> shift << shift);
     }
   }
 

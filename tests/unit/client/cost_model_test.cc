@@ -20,5 +20,15 @@ TEST(CostModelTest, TrafficIsBoundedByItemsAndByRatings) {
   EXPECT_LT(sparse_rows, 25'000'000'000 / 500);
 }
 
+TEST(CostModelTest, CompactItemsAtLeastHalveTheTraffic) {
+  JobShape job{.size = {2'000'000'000, 32'000'000, 4'800'000, 128, 576, 64, 3}};
+  const double full_bytes = EstimateCost(job).training_bytes_sent;
+  job.item_precision = ItemPrecision::kCompact;
+  const double ratings_bytes = EstimateCost(job).training_bytes_sent;
+  job.objective = Objective::kPlays;
+  EXPECT_LT(ratings_bytes, full_bytes / 2);
+  EXPECT_LT(EstimateCost(job).training_bytes_sent, ratings_bytes);
+}
+
 }  // namespace
 }  // namespace dsgd

@@ -162,6 +162,22 @@ TEST_F(SegmentEngineTest, RejectsParcelsThatTheRoutesDoNotContain) {
   EXPECT_THAT(RunUntilBlocked(*engine, {6, 6, 6}).finished_steps, ElementsAre(2, 3, 4));
 }
 
+TEST_F(SegmentEngineTest, StopsAtAParcelThatCannotBeDecoded) {
+  const TrainingOptions options{.rank = 16, .item_precision = ItemPrecision::kCompact};
+  const auto segments = matrix.BuildSegments(2);
+  const EngineOptions engine_options{.create_pass = HashingPass::GetFactory()};
+  SegmentEngine source(options, segments[0], executor, [] {}, engine_options);
+  SegmentEngine destination(options, segments[1], executor, [] {}, engine_options);
+  source.StartPass(kTrainingPass);
+  destination.StartPass(kTrainingPass);
+  Parcel parcel = RunUntilBlocked(source, {1, 1, 1}).parcels.at(0);
+  EXPECT_THAT([&] { destination.AddParcel({0, 1, 0, {}}); }, ThrowsCorruption());
+  parcel.rows.mutable_data()[0] = std::byte{0xFF};
+  destination.AddParcel(parcel);
+  EXPECT_EQ(RunUntilBlocked(destination, {6, 6, 6}).error.value().GetCode(),
+            ErrorCode::kCorruption);
+}
+
 // A replica may receive a whole pass of input that derives from a faster replica's output.
 TEST_F(SegmentEngineTest, LateReplicaReportsTheSameDigestsUnlessItsInputDiffers) {
   const std::array engines = {CreateEngine(0, 2), CreateEngine(1, 2)};

@@ -122,7 +122,8 @@ TEST(SerialOrderTest, TrainsTheModelOfTheSerialTrainer) {
         .objective = *rc::gen::element(Objective::kRatings, Objective::kPlays),
         .rank = GenerateInRange(1, 40),
         .seed = seed,
-        .epochs = 2};
+        .epochs = 2,
+        .item_precision = *rc::gen::element(ItemPrecision::kFull, ItemPrecision::kCompact)};
     const std::unique_ptr<Executor> executor = GenerateExecutor();
     EngineRing ring(options, matrix.BuildSegments(grid.segment_count), *executor, seed);
     PassSpec spec = CreateFirstPass(options, summary, nullptr);

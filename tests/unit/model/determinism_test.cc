@@ -34,6 +34,19 @@ TEST_P(DeterminismTest, MatchesOracleAtAwkwardRanks) {
   }
 }
 
+TEST_P(DeterminismTest, MatchesOracleWithCompactItems) {
+  TestData data = GenerateData(GetParam(), 70, 400, 30);
+  for (uint32_t user = 0; user < 5000; ++user) data.training.push_back({user, 400, 2});
+  const TestGrid grid(GetParam(), data, 2);
+  for (const uint32_t rank : {7, 40}) {
+    ExpectOracleBitsOnEveryTarget({.objective = GetParam(),
+                                   .rank = rank,
+                                   .epochs = 2,
+                                   .item_precision = ItemPrecision::kCompact},
+                                  grid);
+  }
+}
+
 TEST_P(DeterminismTest, MatchesOracleAtMaximumRank) {
   // One epoch of ratings needs no eigendecomposition, which takes seconds at this rank.
   const uint32_t rank = GetParam() == Objective::kRatings ? kMaxRank : 272;
