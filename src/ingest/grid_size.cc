@@ -10,7 +10,7 @@
 namespace dsgd {
 namespace {
 
-constexpr double kBlockRatings = 6000;
+constexpr double kMinBlockRatings = 6000;
 constexpr uint32_t kMinGridSize = 16;
 constexpr uint64_t kStepsPerOctave = 8;
 
@@ -25,7 +25,11 @@ double EstimatePoissonMaximum(double mean, uint64_t sample_count) {
 uint32_t GetDefaultGridSize(uint64_t rating_count) {
   const auto count = static_cast<double>(rating_count);
   const double minimum = std::clamp<double>(std::sqrt(count) / 2, 1, kMinGridSize);
-  const double ideal = std::sqrt(count / kBlockRatings);
+  // Large blocks train faster, so d stays at 64 up to 100M ratings. From there it grows with the
+  // power 5/8, to leave each worker of a cluster that fits the job several stripes.
+  const double root = std::sqrt(count / 1e8);
+  const double ideal = std::min(std::sqrt(count / kMinBlockRatings),
+                                64 * std::max(1.0, root * std::sqrt(std::sqrt(root))));
   // Coarse steps let an estimated row count predict the grid size, which saves a second shuffle.
   const double step = std::max<uint64_t>(
       kMinGridSize, std::bit_floor(static_cast<uint64_t>(ideal)) / kStepsPerOctave);

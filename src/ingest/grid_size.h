@@ -6,7 +6,7 @@
 namespace dsgd {
 
 // Returns the default grid size for `rating_count` distinct pairs: a multiple of 16 that gives
-// blocks of about 6,000 ratings, and less than 16 only below 1,024 ratings.
+// blocks of 6,000 to 25,000 ratings, and less than 16 only below 1,024 ratings.
 uint32_t GetDefaultGridSize(uint64_t rating_count);
 
 // Returns the size that the largest block reaches under any partition that does not look at

@@ -20,8 +20,8 @@ TEST(GridSizeTest, GrowsWithSquareRootOfRatingCount) {
   EXPECT_EQ(GetDefaultGridSize(1), 1);
   EXPECT_EQ(GetDefaultGridSize(1024), 16);
   EXPECT_EQ(GetDefaultGridSize(1'000'000), 16);
-  EXPECT_EQ(GetDefaultGridSize(100'000'000), 128);
-  EXPECT_EQ(GetDefaultGridSize(2'000'000'000), 576);
+  EXPECT_EQ(GetDefaultGridSize(100'000'000), 64);
+  EXPECT_EQ(GetDefaultGridSize(2'000'000'000), 416);
   EXPECT_EQ(GetDefaultGridSize(25'000'000'000), 2048);
   EXPECT_EQ(GetDefaultGridSize(UINT64_MAX), kMaxGridSize);
 }
