@@ -46,6 +46,9 @@ JobShape CreateJobShape(const Json& request, const WorkerCapacity& workers,
     size.rating_count += split.estimated_row_count;
     if (!split.is_validation) summary.training_count += split.estimated_row_count;
   }
+  size.has_evaluation_routes =
+      options.objective == Objective::kRatings &&
+      (options.validation_fraction > 0 || size.rating_count > summary.training_count);
   summary.user_count =
       assumptions.user_count.value_or(summary.training_count / kRatingsPerUser + 1);
   summary.item_count =

@@ -69,7 +69,8 @@ ParcelRouter::ParcelRouter(const SegmentData& data, const TrainingOptions& optio
       encodes_rows_(GetItemPrecision(options, data.summary.item_count) == ItemPrecision::kCompact),
       inputs_(data.grid.size + 1) {}
 
-void ParcelRouter::StartPass(uint32_t first_step) {
+void ParcelRouter::StartPass(const Routes& routes, uint32_t first_step) {
+  if (&routes != std::exchange(routes_, &routes)) std::ranges::fill(inputs_, StepInput());
   // Sub-epoch 0 trains the home column, which needs no input.
   AdvanceCompleteSteps(data_.grid.segment_count == 1 ? data_.grid.size + 1
                                                      : std::max(first_step, 1U));
@@ -112,14 +113,17 @@ std::vector<Parcel> ParcelRouter::GetUnconsumedParcels() const {
 }
 
 Buffer ParcelRouter::AllocateColumn(uint32_t column) {
-  return pool_.Allocate(data_.routes.GetRowCount(column) * layout_.row_bytes);
+  Buffer rows = pool_.Allocate(routes_->GetRowCount(column) * layout_.row_bytes);
+  // A snapshot also contains the rows that do not arrive.
+  if (routes_ != &data_.routes) std::ranges::fill(rows.AsMutableSpan<std::byte>(), std::byte{0});
+  return rows;
 }
 
 void ParcelRouter::MergeParcels(uint32_t step, std::byte* rows) {
   std::vector<ExpectedParcel>& parcels = inputs_[step].parcels;
   if (parcels.empty()) return;
   const uint32_t column = data_.grid.GetColumn(data_.stripes.front().index, step);
-  const RowsByHop arrivals(data_.routes.GetPreviousHops(column));
+  const RowsByHop arrivals(routes_->GetPreviousHops(column));
   for (ExpectedParcel& parcel : parcels) {
     UnpackRows(std::exchange(parcel.rows, {}), arrivals.GetIndices(parcel.hop), rows);
   }
@@ -129,7 +133,7 @@ void ParcelRouter::SplitColumn(uint32_t step, const std::byte* rows, std::vector
   const Grid& grid = data_.grid;
   if (grid.segment_count == 1) return;
   const uint32_t column = grid.GetColumn(data_.stripes.back().index, step);
-  const RowsByHop departures(data_.routes.GetNextHops(column));
+  const RowsByHop departures(routes_->GetNextHops(column));
   for (uint32_t hop = 1; hop < GetRemoteHopBound(grid.segment_count); ++hop) {
     if (departures.GetIndices(hop).empty()) continue;
     parcels.push_back({.source = data_.segment,
@@ -173,7 +177,7 @@ std::vector<ParcelRouter::ExpectedParcel>& ParcelRouter::GetExpectedParcels(uint
     input.is_counted = true;
     const uint32_t column = data_.grid.GetColumn(data_.stripes.front().index, step);
     std::array<uint64_t, UINT8_MAX + 1> row_counts{};
-    for (const uint8_t hop : data_.routes.GetPreviousHops(column)) ++row_counts[hop];
+    for (const uint8_t hop : routes_->GetPreviousHops(column)) ++row_counts[hop];
     for (uint32_t hop = 1; hop < GetRemoteHopBound(data_.grid.segment_count); ++hop) {
       if (row_counts[hop] > 0) input.parcels.push_back({.hop = hop, .row_count = row_counts[hop]});
     }

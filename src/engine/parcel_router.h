@@ -20,8 +20,9 @@ class ParcelRouter {
  public:
   ParcelRouter(const SegmentData& data, const TrainingOptions& options);
 
-  // Expects the input of the first stripe's sub-epochs from `first_step` on.
-  void StartPass(uint32_t first_step);
+  // Expects the input of the first stripe's sub-epochs from `first_step` on. `routes` are a
+  // field of the segment's data.
+  void StartPass(const Routes& routes, uint32_t first_step);
 
   // As SegmentEngine::AddParcel.
   void AddParcel(Parcel parcel);
@@ -31,7 +32,7 @@ class ParcelRouter {
   // grid.size + 1.
   uint32_t GetCompleteStepCount() const { return complete_step_count_; }
 
-  // Returns uninitialized storage for the rows of `column` that visit the segment.
+  // Returns storage for the rows of `column` that visit the segment.
   Buffer AllocateColumn(uint32_t column);
 
   // Copies the parcels of the first stripe's complete sub-epoch `step` to `rows` and drops them.
@@ -63,6 +64,7 @@ class ParcelRouter {
   const SegmentData& data_;
   const RowLayout layout_;
   const bool encodes_rows_;  // With model/row_codec.h. Otherwise a parcel is an array of rows.
+  const Routes* routes_ = nullptr;  // Of the latest rotating pass.
   BufferPool pool_;
   std::vector<StepInput> inputs_;  // By sub-epoch of the first stripe, in [0, grid.size].
   uint32_t complete_step_count_ = 0;

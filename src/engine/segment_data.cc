@@ -28,6 +28,9 @@ void VisitBuffers(Data& data, const Visitor& visit) {
       visit(*buffer);
     }
   }
+  visit(data.evaluation_routes.offsets);
+  visit(data.evaluation_routes.previous_hops);
+  visit(data.evaluation_routes.next_hops);
 }
 
 void RequireValid(bool is_valid, std::string_view field) {
@@ -45,6 +48,12 @@ void ValidateLayout(const SegmentData& data) {
   const Routes& routes = data.routes;
   RequireValid(routes.previous_hops.size() == routes.next_hops.size(), "number of hops");
   ValidateOffsets(routes.offsets, data.grid.size, routes.next_hops.size());
+  const Routes& evaluation = data.evaluation_routes;
+  const size_t hop_count = evaluation.offsets.empty() ? 0 : routes.next_hops.size();
+  RequireValid(
+      (evaluation.offsets.empty() || evaluation.offsets.AsText() == routes.offsets.AsText()) &&
+          evaluation.previous_hops.size() == hop_count && evaluation.next_hops.size() == hop_count,
+      "evaluation route");
   for (const StripeData& stripe : data.stripes) {
     RequireValid(routes.GetRowCount(stripe.index) == stripe.GetItemCount(), "home column size");
     for (const BlockTable* table : {&stripe.training, &stripe.validation}) {

@@ -43,10 +43,18 @@ struct SegmentData {
   std::vector<Buffer> Encode() const;
   static SegmentData Decode(const std::vector<Buffer>& buffers);
 
+  const Routes& GetRoutes(bool is_training) const {
+    return is_training || evaluation_routes.offsets.empty() ? routes : evaluation_routes;
+  }
+
   Grid grid;
   uint32_t segment = 0;
   DatasetSummary summary;
   Routes routes;
+  // The shorter routes of a pass that only reads the validation ratings; empty if the job has none.
+  // They list the same rows, but a row goes only to the segments that validate it and to relays,
+  // and does not return. Hop 0 means that it does not arrive, or does not leave.
+  Routes evaluation_routes;
   std::vector<StripeData> stripes;  // From grid.GetFirstStripe(segment).
 };
 

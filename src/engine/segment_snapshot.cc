@@ -98,7 +98,8 @@ void SegmentState::InstallSnapshot(std::vector<Buffer> snapshot) {
     visiting_columns_[column] = AlignRows(std::move(*next++));
   }
   if (IsRotating()) {
-    router_.StartPass(GetFinishedSteps(0) + (GetPhase(0) == StripePhase::kFinished ? 1 : 0));
+    router_.StartPass(GetRoutes(),
+                      GetFinishedSteps(0) + (GetPhase(0) == StripePhase::kFinished ? 1 : 0));
   }
   for (const proto::engine::ParcelKey& key : header.parcels()) {
     AddParcel({key.source(), data_->segment, key.step(), std::move(*next++)});

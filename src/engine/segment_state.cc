@@ -37,7 +37,7 @@ void SegmentState::StartPass(const PassSpec& spec) {
     stripe.finished_steps = 0;
     stripe.summary = {};
   }
-  if (spec.rotates) router_.StartPass(0);
+  if (spec.rotates) router_.StartPass(GetRoutes(), 0);
 }
 
 void SegmentState::CreatePass() { pass_ = create_pass_(options_, data_->summary, *spec_); }

@@ -68,6 +68,7 @@ class SegmentState {
     alignas(64) StripeRows rows;  // Other stripes read rows.items, so it has its own cache line.
   };
 
+  const Routes& GetRoutes() const { return data_->GetRoutes(spec_->trained_epoch > 0); }
   bool IsHomeColumn(uint32_t column) const { return column - first_stripe_ < stripes_.size(); }
   Buffer& GetColumnRows(uint32_t column);
   void ReceiveColumn(uint32_t step);

@@ -49,7 +49,8 @@ uint64_t EstimateReplicaBytes(const JobSize& size) {
   const uint64_t checkpoint_bytes = row_bytes * GetCheckpointBatchSize(stripe_count) / stripe_count;
   return rating_count * sizeof(BlockEntry) + stripe_count * size.grid_size * sizeof(uint64_t) +
          row_bytes * (size.is_warm_start ? 2 : 1) + checkpoint_bytes +
-         stop_count * kRouteBytesPerStop + EstimateTransitBytes(size, stop_count);
+         stop_count * kRouteBytesPerStop * (size.has_evaluation_routes ? 2 : 1) +
+         EstimateTransitBytes(size, stop_count);
 }
 
 }  // namespace

@@ -57,7 +57,8 @@ class Pass {
   virtual void BeginStripe(const StripeData& stripe, StripeRows& rows) const = 0;
 
   // Runs block (stripe.index, column). `item_rows` are the rows of `column` that visit this
-  // segment. Adds to `statistics`, which is empty before a stripe's first block of the pass.
+  // segment; a pass that trains nothing gets only those with a validation rating there, and must
+  // not write them. Adds to `statistics`, which is empty before a stripe's first block of the pass.
   // Returns the number of ratings that it trained.
   virtual uint64_t RunBlock(const StripeData& stripe, uint32_t column, std::byte* user_rows,
                             std::byte* item_rows, std::string& statistics,

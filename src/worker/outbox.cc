@@ -9,12 +9,14 @@
 namespace dsgd {
 namespace {
 
-// Returns the distinct values of `hops` that lead to another segment.
-std::vector<uint32_t> ListDistinctHops(const Buffer& hops, uint32_t segment_count) {
+// Returns the distinct values of `hops`, in the routes of any pass, that lead to another segment.
+std::vector<uint32_t> ListDistinctHops(const SegmentData& data, Buffer Routes::* hops) {
   std::array<bool, 256> is_used{};
-  for (const uint8_t hop : hops.AsSpan<uint8_t>()) is_used[hop] = true;
+  for (const Routes* routes : {&data.routes, &data.evaluation_routes}) {
+    for (const uint8_t hop : (routes->*hops).AsSpan<uint8_t>()) is_used[hop] = true;
+  }
   std::vector<uint32_t> distinct_hops;
-  for (uint32_t hop = 1; hop < std::min<size_t>(segment_count, is_used.size()); ++hop) {
+  for (uint32_t hop = 1; hop < std::min<size_t>(data.grid.segment_count, is_used.size()); ++hop) {
     if (is_used[hop]) distinct_hops.push_back(hop);
   }
   return distinct_hops;
@@ -28,7 +30,7 @@ uint32_t GetAcknowledgementStride(const Grid& grid, uint32_t source, uint32_t de
 
 std::vector<uint32_t> ListSourceSegments(const SegmentData& data) {
   const uint32_t count = data.grid.segment_count;
-  std::vector<uint32_t> sources = ListDistinctHops(data.routes.previous_hops, count);
+  std::vector<uint32_t> sources = ListDistinctHops(data, &Routes::previous_hops);
   for (uint32_t& hop : sources) hop = (data.segment + count - hop) % count;
   return sources;
 }
@@ -38,7 +40,7 @@ Outbox::Outbox(const SegmentData& data, size_t row_bytes, uint32_t local_node)
       segment_(data.segment),
       local_node_(local_node),
       window_(GetStepWindow(grid_, data.routes.next_hops.size() * row_bytes / grid_.size)) {
-  for (const uint32_t hop : ListDistinctHops(data.routes.next_hops, grid_.segment_count)) {
+  for (const uint32_t hop : ListDistinctHops(data, &Routes::next_hops)) {
     const uint32_t destination = (segment_ + hop) % grid_.segment_count;
     destinations_[destination].gap = grid_.GetStepGap(segment_, destination);
   }

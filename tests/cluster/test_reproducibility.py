@@ -67,3 +67,17 @@ def test_compact_items_halve_the_traffic(shared_cluster, tmp_path, objective):
     assert compact["validation"][metric] == pytest.approx(full["validation"][metric], rel=tolerance)
     local = run_dsgd_json("train", *job, "--item-precision", "compact", "--output", tmp_path / "m")
     assert local["digest"] == compact["digest"] != full["digest"]
+
+
+@pytest.mark.parametrize("objective", ["ratings", "plays"])
+def test_validation_moves_few_rows(shared_cluster, tmp_path, objective):
+    source = "synthetic:ratings=1000000,ratings_per_item=70,test_ratings=500"
+    job = (source, "--objective", objective, "--epochs", 2)
+    validation = ("--validation", f"{source},split=test")
+    plain, validated = (
+        shared_cluster.run_json("submit", *job, *options, "--model", objective, "--wait")
+        for options in ((), validation)
+    )
+    assert validated["training_bytes_sent"] < 1.05 * plain["training_bytes_sent"]
+    local = run_dsgd_json("train", *job, *validation, "--output", tmp_path / "model")
+    assert validated["validation"] == local["validation"]

@@ -19,6 +19,10 @@ Array<uint32_t> CountItems(const RatingGroup& group, const UserRatings& ratings)
   return counts;
 }
 
+bool HasValidation(const GroupItems& items, size_t item) {
+  return items.validation_counts.size() > 0 && items.validation_counts[item] > 0;
+}
+
 // Sets group_indices and record_offsets.
 void SortItemsByBucket(const IdColumn& ids, uint32_t bucket_count, uint64_t hash_key,
                        GroupItems& items) {
@@ -26,8 +30,7 @@ void SortItemsByBucket(const IdColumn& ids, uint32_t bucket_count, uint64_t hash
   std::vector<uint16_t> buckets(ids.size());
   std::vector<uint32_t> offsets(bucket_count + 3);
   for (size_t item = 0; item < ids.size(); ++item) {
-    const bool is_rated = items.training_counts[item] > 0 ||
-                          (items.validation_counts.size() > 0 && items.validation_counts[item] > 0);
+    const bool is_rated = items.training_counts[item] > 0 || HasValidation(items, item);
     buckets[item] =
         is_rated ? ReduceToRange(ids[item].ComputeHash(hash_key), bucket_count) : bucket_count;
     ++offsets[buckets[item] + 2];
@@ -61,9 +64,12 @@ GroupItems ListGroupItems(const RatingGroup& group, uint32_t bucket_count, uint6
         const uint32_t later_item = items.group_indices[record + kPrefetchDistance];
         __builtin_prefetch(&group.items.GetUnsignedIds()[later_item]);
         __builtin_prefetch(&items.training_counts[later_item]);
+        if (items.validation_counts.size() > 0)
+          __builtin_prefetch(&items.validation_counts[later_item]);
       }
       const uint32_t item = items.group_indices[record];
-      items.lists.AppendCountedId(group.items[item], items.training_counts[item]);
+      AppendListedItem(group.items[item], items.training_counts[item], HasValidation(items, item),
+                       items.lists);
     }
     items.list_offsets.push_back(items.lists.size());
   }
@@ -86,7 +92,8 @@ MergedItems MergeItemLists(const std::vector<std::string_view>& lists, uint64_t 
       const CountedId item = reader.ReadCountedId();
       const uint32_t index = table.Insert(item.id, item.id.ComputeHash(hash_key));
       if (index == counts.size()) counts.push_back(0);
-      counts[index] += item.count;
+      counts[index] += item.count / 2;
+      merged.has_validation.push_back(item.count % 2 != 0);
       merged.indices.push_back(index);
     }
     merged.list_offsets.push_back(merged.indices.size());

@@ -13,6 +13,12 @@
 
 namespace dsgd::shuffle {
 
+// Appends one item to a list. `has_validation` is whether the list's owner has a validation rating.
+inline void AppendListedItem(const IdView& id, uint64_t training_count, bool has_validation,
+                             ByteWriter& list) {
+  list.AppendCountedId(id, training_count * 2 + (has_validation ? 1 : 0));
+}
+
 // The items that the active users of a group have rated, as one list for each bucket.
 struct GroupItems {
   std::string_view GetList(uint32_t bucket) const {
@@ -20,7 +26,7 @@ struct GroupItems {
                                    list_offsets[bucket + 1] - list_offsets[bucket]);
   }
 
-  ByteWriter lists;  // Records of AppendCountedId.
+  ByteWriter lists;  // Records of AppendListedItem.
   std::vector<uint64_t> list_offsets;
   // For each record, its index in the group's items, and later its index in the segment's list.
   Array<uint32_t> group_indices;
@@ -38,6 +44,7 @@ struct MergedItems {
   std::vector<uint64_t> counts;
   // For each record of the input lists, in order, its index in `ids`.
   std::vector<uint32_t> indices;
+  std::vector<bool> has_validation;  // By record, like `indices`.
   std::vector<size_t> list_offsets;  // Each input list's range in `indices`.
 };
 

@@ -9,7 +9,8 @@
 namespace dsgd::shuffle {
 namespace {
 
-// A reply is a 32-bit count, that many stops, and a counted id for each stop in a home column.
+// A reply is a 32-bit count, that many stops, as many EvaluationHops if the job has evaluation
+// routes, and a counted id for each stop in a home column.
 struct Stop {
   uint32_t column : 14;
   uint32_t is_listed : 1;  // The item is the next one in the segment's list.
@@ -19,33 +20,46 @@ struct Stop {
 };
 static_assert(sizeof(Stop) == sizeof(uint32_t) && kMaxGridSize <= 1 << 14);
 
+struct EvaluationHops {
+  uint8_t previous_hop = 0;
+  uint8_t next_hop = 0;
+};
+
+struct Listing {
+  uint16_t segment : 15;
+  uint16_t has_validation : 1;
+};
+
 struct Visit {
   uint32_t segment;
   bool is_listed;
+  bool has_validation = false;
+  EvaluationHops evaluation = {};
 };
 
 // The segments that listed each item of a bucket, in ascending order.
 class ListingSegments {
  public:
   explicit ListingSegments(const ItemBucket& bucket)
-      : offsets_(bucket.items.ids.size() + 2), segments_(bucket.items.indices.size()) {
+      : offsets_(bucket.items.ids.size() + 2), listings_(bucket.items.indices.size()) {
     const MergedItems& items = bucket.items;
     for (const uint32_t item : items.indices) ++offsets_[item + 2];
     std::partial_sum(offsets_.begin(), offsets_.end(), offsets_.begin());
     for (size_t list = 0, record = 0; list < bucket.segments.size(); ++list) {
       for (; record < items.list_offsets[list + 1]; ++record) {
-        segments_[offsets_[items.indices[record] + 1]++] = bucket.segments[list];
+        listings_[offsets_[items.indices[record] + 1]++] = {
+            static_cast<uint16_t>(bucket.segments[list]), items.has_validation[record]};
       }
     }
   }
 
-  std::span<const uint16_t> GetSegments(size_t item) const {
-    return {segments_.data() + offsets_[item], segments_.data() + offsets_[item + 1]};
+  std::span<const Listing> GetListings(size_t item) const {
+    return {listings_.data() + offsets_[item], listings_.data() + offsets_[item + 1]};
   }
 
  private:
   std::vector<size_t> offsets_;
-  std::vector<uint16_t> segments_;
+  std::vector<Listing> listings_;
 };
 
 // Returns the distance around the ring, in [1, segment_count].
@@ -54,7 +68,7 @@ uint32_t GetHop(uint32_t from, uint32_t to, uint32_t segment_count) {
 }
 
 // Sets `route` to the segments at which a row stops, in ring order from `home`.
-void PlanRoute(std::span<const uint16_t> listing_segments, uint32_t home, uint32_t segment_count,
+void PlanRoute(std::span<const Listing> listings, uint32_t home, uint32_t segment_count,
                uint32_t max_hop, std::vector<Visit>& route) {
   route.assign(1, {home, false});
   const auto add_relays_before = [&](uint32_t segment) {
@@ -66,18 +80,49 @@ void PlanRoute(std::span<const uint16_t> listing_segments, uint32_t home, uint32
       route.push_back({(from + gap * hop / hop_count) % segment_count, false});
     }
   };
-  const size_t split = std::ranges::lower_bound(listing_segments, home) - listing_segments.begin();
-  for (const auto segments : {listing_segments.subspan(split), listing_segments.first(split)}) {
-    for (const uint32_t segment : segments) {
+  const size_t split = std::ranges::partition_point(
+                           listings, [&](Listing listing) { return listing.segment < home; }) -
+                       listings.begin();
+  for (const auto part : {listings.subspan(split), listings.first(split)}) {
+    for (const Listing listing : part) {
+      const uint32_t segment = listing.segment;
       if (segment == home) {
         route[0].is_listed = true;
       } else {
         add_relays_before(segment);
-        route.push_back({segment, true});
+        route.push_back({segment, true, listing.has_validation != 0});
       }
     }
   }
   add_relays_before(home);
+}
+
+// Links the home to each later stop with a validation rating. Other stops are relays if a hop would
+// exceed `max_hop` without them.
+void PlanEvaluationRoute(uint32_t segment_count, uint32_t max_hop, std::span<Visit> route) {
+  while (route.size() > 1 && !route.back().has_validation) route = route.first(route.size() - 1);
+  Visit* source = route.data();
+  for (size_t index = 1; index < route.size(); ++index) {
+    Visit& visit = route[index];
+    if (!visit.has_validation &&
+        GetHop(source->segment, route[index + 1].segment, segment_count) <= max_hop) {
+      continue;
+    }
+    const uint32_t hop = GetHop(source->segment, visit.segment, segment_count);
+    source->evaluation.next_hop = hop;
+    visit.evaluation.previous_hop = hop;
+    source = &visit;
+  }
+}
+
+template <typename T>
+std::string_view ViewBytes(const std::vector<T>& values) {
+  return {reinterpret_cast<const char*>(values.data()), values.size() * sizeof(T)};
+}
+
+template <typename T>
+std::span<const T> ReadArray(ByteReader& reader, size_t count) {
+  return {reinterpret_cast<const T*>(reader.ReadBytes(count * sizeof(T)).data()), count};
 }
 
 // The reply to one segment, while it is written.
@@ -85,38 +130,41 @@ struct ReplyWriter {
   ByteWriter Encode() const {
     ByteWriter bytes;
     bytes.AppendUint32(stops.size());
-    const std::string_view stop_bytes(reinterpret_cast<const char*>(stops.data()),
-                                      stops.size() * sizeof(Stop));
-    for (const std::string_view part : {stop_bytes, home_items.GetBytes()}) {
+    for (const std::string_view part :
+         {ViewBytes(stops), ViewBytes(evaluation_hops), home_items.GetBytes()}) {
       bytes.Commit(std::ranges::copy(part, bytes.Reserve(part.size())).out);
     }
     return bytes;
   }
 
   std::vector<Stop> stops;
+  std::vector<EvaluationHops> evaluation_hops;
   ByteWriter home_items;
 };
 
 struct Reply {
-  explicit Reply(const Pieces& pieces) {
+  Reply(const Pieces& pieces, bool has_evaluation_routes) {
     if (pieces.empty()) return;
     RequireValid(pieces.size() == 1, "reply count");
     home_items = ByteReader(pieces[0].AsText());
     const size_t count = home_items.ReadUint32();
-    stops = {reinterpret_cast<const Stop*>(home_items.ReadBytes(count * sizeof(Stop)).data()),
-             count};
+    stops = ReadArray<Stop>(home_items, count);
+    if (has_evaluation_routes) evaluation_hops = ReadArray<EvaluationHops>(home_items, count);
   }
 
   std::span<const Stop> stops;
+  std::span<const EvaluationHops> evaluation_hops;
   ByteReader home_items{{}};
 };
 
 // A counting sort of the stops by column, with one task for each range of buckets.
 class RouteBuilder {
  public:
-  RouteBuilder(const std::vector<Pieces>& replies, Grid grid, uint32_t segment, size_t range_count)
+  RouteBuilder(const std::vector<Pieces>& replies, Grid grid, uint32_t segment,
+               bool has_evaluation_routes, size_t range_count)
       : replies_(replies),
         grid_(grid),
+        has_evaluation_routes_(has_evaluation_routes),
         first_home_(grid.GetFirstStripe(segment)),
         home_count_(grid.GetStripeCount(segment)),
         positions_(range_count, std::vector<uint64_t>(grid.size)),
@@ -132,6 +180,10 @@ class RouteBuilder {
     RunParallelFor(executor, home_count_, [&](size_t index) { CopyHomeColumn(index); });
     result_.routes = {Buffer::FromVector(std::move(offsets_)), previous_hops_.GetBuffer(),
                       next_hops_.GetBuffer()};
+    if (has_evaluation_routes_) {
+      result_.evaluation_routes = {result_.routes.offsets, evaluation_previous_hops_.GetBuffer(),
+                                   evaluation_next_hops_.GetBuffer()};
+    }
     return std::move(result_);
   }
 
@@ -140,7 +192,7 @@ class RouteBuilder {
 
   void CountStops(size_t range) {
     for (size_t bucket = GetFirstBucket(range); bucket < GetFirstBucket(range + 1); ++bucket) {
-      for (const Stop stop : Reply(replies_[bucket]).stops) {
+      for (const Stop stop : Reply(replies_[bucket], has_evaluation_routes_).stops) {
         RequireValid(stop.column < grid_.size, "column");
         positions_[range][stop.column] += stop.has_row;
       }
@@ -160,20 +212,29 @@ class RouteBuilder {
     }
     previous_hops_ = Array<uint8_t>(count);
     next_hops_ = Array<uint8_t>(count);
+    if (has_evaluation_routes_) {
+      evaluation_previous_hops_ = Array<uint8_t>(count);
+      evaluation_next_hops_ = Array<uint8_t>(count);
+    }
     home_items_ = Array<CountedId>(offsets_[first_home_ + home_count_] - offsets_[first_home_]);
   }
 
   void WriteStops(size_t range) {
     for (size_t bucket = GetFirstBucket(range); bucket < GetFirstBucket(range + 1); ++bucket) {
-      Reply reply(replies_[bucket]);
+      Reply reply(replies_[bucket], has_evaluation_routes_);
       std::vector<uint32_t>& listed_stops = result_.stops[bucket];
       listed_stops.reserve(reply.stops.size());
-      for (const Stop stop : reply.stops) {
+      for (size_t index = 0; index < reply.stops.size(); ++index) {
+        const Stop stop = reply.stops[index];
         const uint64_t position = stop.has_row ? positions_[range][stop.column]++ : kNoStop;
         if (stop.is_listed) listed_stops.push_back(position);
         if (!stop.has_row) continue;
         previous_hops_[position] = stop.previous_hop;
         next_hops_[position] = stop.next_hop;
+        if (has_evaluation_routes_) {
+          evaluation_previous_hops_[position] = reply.evaluation_hops[index].previous_hop;
+          evaluation_next_hops_[position] = reply.evaluation_hops[index].next_hop;
+        }
         if (stop.column >= first_home_ && stop.column < first_home_ + home_count_) {
           home_items_[position - offsets_[first_home_]] = reply.home_items.ReadCountedId();
         }
@@ -196,12 +257,15 @@ class RouteBuilder {
 
   const std::vector<Pieces>& replies_;
   const Grid grid_;
+  const bool has_evaluation_routes_;
   const uint32_t first_home_;
   const uint32_t home_count_;
   std::vector<std::vector<uint64_t>> positions_;  // By range and column; counts at first.
   std::vector<uint64_t> offsets_;
   Array<uint8_t> previous_hops_;
   Array<uint8_t> next_hops_;
+  Array<uint8_t> evaluation_previous_hops_;
+  Array<uint8_t> evaluation_next_hops_;
   Array<CountedId> home_items_;
   SegmentRoutes result_;
 };
@@ -211,10 +275,14 @@ class RouteBuilder {
 void SendItemList(const MergedItems& items, uint32_t bucket, Grid grid, uint32_t segment,
                   const Outbox& outbox) {
   if (items.counts.empty()) return;
+  std::vector<bool> has_validation(items.counts.size());
+  for (size_t record = 0; record < items.indices.size(); ++record) {
+    if (items.has_validation[record]) has_validation[items.indices[record]] = true;
+  }
   ByteWriter list;
   list.AppendUint32(segment);
   for (size_t item = 0; item < items.counts.size(); ++item) {
-    list.AppendCountedId(items.ids[item], items.counts[item]);
+    AppendListedItem(items.ids[item], items.counts[item], has_validation[item], list);
   }
   SendPieces({{grid.GetSegment(bucket), bucket, list.GetBytes()}}, outbox);
 }
@@ -238,16 +306,20 @@ ItemBucket MergeItemBucket(const Pieces& pieces, Grid grid, uint64_t hash_key) {
 }
 
 void SendStops(const ItemBucket& items, uint32_t bucket, Grid grid, const Partition& columns,
-               const TrainingOptions& options, const Outbox& outbox) {
+               const TrainingOptions& options, bool has_evaluation_routes, const Outbox& outbox) {
   const uint64_t hash_key = GetHashKey(options.seed, Side::kItems);
   const uint32_t max_hop = options.rotation == Rotation::kWholeColumn ? 1 : kMaxHopCount;
   const ListingSegments listing(items);
   std::vector<ReplyWriter> replies(grid.segment_count);
+  const auto add_stop = [&](uint32_t segment, Stop stop, EvaluationHops hops) {
+    replies[segment].stops.push_back(stop);
+    if (has_evaluation_routes) replies[segment].evaluation_hops.push_back(hops);
+  };
   std::vector<Visit> route;
   for (size_t item = 0; item < items.items.counts.size(); ++item) {
     if (items.items.counts[item] == 0) {
-      for (const uint32_t segment : listing.GetSegments(item)) {
-        replies[segment].stops.push_back({.is_listed = true});
+      for (const Listing entry : listing.GetListings(item)) {
+        add_stop(entry.segment, {.is_listed = true}, {});
       }
       continue;
     }
@@ -255,13 +327,15 @@ void SendStops(const ItemBucket& items, uint32_t bucket, Grid grid, const Partit
     const uint32_t column = columns.GetPart(id, id.ComputeHash(hash_key));
     const uint32_t home = grid.GetSegment(column);
     replies[home].home_items.AppendCountedId(id, items.items.counts[item]);
-    PlanRoute(listing.GetSegments(item), home, grid.segment_count, max_hop, route);
+    PlanRoute(listing.GetListings(item), home, grid.segment_count, max_hop, route);
+    if (has_evaluation_routes) PlanEvaluationRoute(grid.segment_count, max_hop, route);
     uint32_t previous_hop = GetHop(route.back().segment, home, grid.segment_count);
     for (size_t index = 0; index < route.size(); ++index) {
-      const auto [segment, is_listed] = route[index];
+      const Visit& visit = route[index];
       const uint32_t next = index + 1 < route.size() ? route[index + 1].segment : home;
-      const uint32_t next_hop = GetHop(segment, next, grid.segment_count);
-      replies[segment].stops.push_back({column, is_listed, true, previous_hop, next_hop});
+      const uint32_t next_hop = GetHop(visit.segment, next, grid.segment_count);
+      add_stop(visit.segment, {column, visit.is_listed, true, previous_hop, next_hop},
+               visit.evaluation);
       previous_hop = next_hop;
     }
   }
@@ -276,9 +350,9 @@ void SendStops(const ItemBucket& items, uint32_t bucket, Grid grid, const Partit
 }
 
 SegmentRoutes BuildRoutes(const std::vector<Pieces>& replies, Grid grid, uint32_t segment,
-                          Executor& executor) {
+                          bool has_evaluation_routes, Executor& executor) {
   const size_t range_count = std::min<size_t>(grid.size, executor.GetThreadCount());
-  return RouteBuilder(replies, grid, segment, range_count).Build(executor);
+  return RouteBuilder(replies, grid, segment, has_evaluation_routes, range_count).Build(executor);
 }
 
 }  // namespace dsgd::shuffle

@@ -28,7 +28,7 @@ void SendItemList(const MergedItems& items, uint32_t bucket, Grid grid, uint32_t
 ItemBucket MergeItemBucket(const Pieces& pieces, Grid grid, uint64_t hash_key);
 
 void SendStops(const ItemBucket& items, uint32_t bucket, Grid grid, const Partition& columns,
-               const TrainingOptions& options, const Outbox& outbox);
+               const TrainingOptions& options, bool has_evaluation_routes, const Outbox& outbox);
 
 // The stop of an item that has no training rating, and so no row.
 inline constexpr uint32_t kNoStop = UINT32_MAX;
@@ -40,6 +40,7 @@ struct HomeColumn {
 
 struct SegmentRoutes {
   Routes routes;
+  Routes evaluation_routes;
   std::vector<HomeColumn> home_columns;  // From the segment's first stripe.
   // For each bucket and each item of the segment's list, its index in the arrays of `routes`.
   std::vector<std::vector<uint32_t>> stops;
@@ -47,6 +48,6 @@ struct SegmentRoutes {
 
 // `replies` holds the pieces from SendStops, by bucket. Throws kCorruption.
 SegmentRoutes BuildRoutes(const std::vector<Pieces>& replies, Grid grid, uint32_t segment,
-                          Executor& executor);
+                          bool has_evaluation_routes, Executor& executor);
 
 }  // namespace dsgd::shuffle

@@ -243,18 +243,21 @@ void Pipeline::RouteItems(RoundInput& input, const Outbox& outbox) {
   item_partition_.emplace(weights, grid_.size, GetKey(Side::kItems), spec_.options.partitioning);
   RunParallel(stripe_count_, [&](size_t index) {
     SendStops(std::exchange(item_buckets_[index], {}), first_stripe_ + index, grid_,
-              *item_partition_, spec_.options, outbox);
+              *item_partition_, spec_.options, HasEvaluationRoutes(), outbox);
   });
 }
 
 void Pipeline::BuildStripes(RoundInput& input, const Outbox& /*outbox*/) {
   if (stripe_count_ == 0) return;
   routes_ = BuildRoutes(UnpackBundles(std::move(input.bundles), 0, grid_.size), grid_,
-                        spec_.worker_index, executor_);
+                        spec_.worker_index, HasEvaluationRoutes(), executor_);
   for (uint32_t bucket = 0; bucket < grid_.size; ++bucket) {
     RequireValid(routes_.stops[bucket].size() == item_counts_[bucket], "stop count");
   }
-  segment_ = {.grid = grid_, .segment = spec_.worker_index, .routes = routes_.routes};
+  segment_ = {.grid = grid_,
+              .segment = spec_.worker_index,
+              .routes = routes_.routes,
+              .evaluation_routes = routes_.evaluation_routes};
   segment_.stripes.resize(stripe_count_);
   RunParallel(stripe_count_, [&](size_t index) {
     BuiltStripe built =
@@ -363,7 +366,8 @@ void Pipeline::CheckMemory(uint64_t rating_count) const {
       .worker_count = spec_.worker_count,
       .replicas_per_worker = spec_.replicas_per_worker,
       // A job that was admitted is not refused when it resumes a checkpoint.
-      .is_warm_start = spec_.initial_shard_count > 0 && spec_.expected_fingerprint.empty()};
+      .is_warm_start = spec_.initial_shard_count > 0 && spec_.expected_fingerprint.empty(),
+      .has_evaluation_routes = HasEvaluationRoutes()};
   CheckMemoryLimit(EstimateWorkerMemory(size).GetPeakBytes(), spec_.memory_limit_bytes);
 }
 

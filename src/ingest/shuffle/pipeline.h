@@ -82,6 +82,8 @@ class Pipeline {
   std::vector<Pieces> UnpackByStripe(RoundInput& input) const;
   uint64_t GetKey(Side side) const { return GetHashKey(spec_.options.seed, side); }
   bool IsPlays() const { return spec_.options.objective == Objective::kPlays; }
+  // Plays are evaluated without a rotation.
+  bool HasEvaluationRoutes() const { return !IsPlays() && held_out_count_ > 0; }
 
   const IngestSpec spec_;
   Executor& executor_;

@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 #include <stdexcept>
+#include <tuple>
 
 namespace dsgd {
 namespace {
@@ -71,6 +72,40 @@ std::vector<std::vector<uint32_t>> TraceRows(const Segments& segments, uint32_t 
   return rows;
 }
 
+// Follows the evaluation routes of `column`, whose rows are those of TraceRows, and returns the
+// number of relays.
+uint64_t TraceEvaluation(const Segments& segments, uint32_t column,
+                         const std::vector<std::vector<uint32_t>>& rows) {
+  const uint32_t count = segments.size();
+  const uint32_t home = segments[0]->grid.GetSegment(column);
+  std::set<std::tuple<uint32_t, uint32_t, uint32_t>> in_transit;  // Item, offset and hop.
+  uint64_t relay_count = 0;
+  for (uint32_t offset = 0; offset < count; ++offset) {
+    const SegmentData& segment = *segments[(home + offset) % count];
+    std::set<uint32_t> validated;
+    for (const StripeData& stripe : segment.stripes) {
+      VisitRatings(stripe.validation.GetBlock(column),
+                   [&](uint32_t position, uint32_t, float) { validated.insert(position); });
+    }
+    for (uint32_t position = 0; position < rows[segment.segment].size(); ++position) {
+      const uint32_t item = rows[segment.segment][position];
+      const uint32_t previous_hop = segment.evaluation_routes.GetPreviousHops(column)[position];
+      const uint32_t next_hop = segment.evaluation_routes.GetNextHops(column)[position];
+      if (previous_hop > 0) {
+        Require(in_transit.erase({item, offset, previous_hop}) == 1, "each awaited row was sent");
+        Require(validated.contains(position) || next_hop > 0, "a route ends at a rating");
+        relay_count += validated.contains(position) ? 0 : 1;
+      } else if (offset > 0) {
+        Require(!validated.contains(position) && next_hop == 0, "each needed row arrives");
+      }
+      Require(next_hop <= kMaxHopCount, "hops are in range");
+      if (next_hop > 0) in_transit.emplace(item, offset + next_hop, next_hop);
+    }
+  }
+  Require(in_transit.empty(), "each sent row is awaited");
+  return relay_count;
+}
+
 void DecodeBlocks(const SegmentData& segment, uint32_t column, const std::vector<uint32_t>& rows,
                   DecodedDataset& dataset) {
   std::set<uint32_t> rated_rows;
@@ -123,6 +158,9 @@ DecodedDataset DecodeDataset(const std::vector<IngestResult>& results) {
   }
   for (uint32_t column = 0; column < dataset.summary.grid_size; ++column) {
     const auto rows = TraceRows(segments, column, dataset.stripes.at(column).items.size());
+    if (!segments[0]->evaluation_routes.offsets.empty()) {
+      dataset.evaluation_relay_count += TraceEvaluation(segments, column, rows);
+    }
     for (const SegmentData* segment : segments) {
       DecodeBlocks(*segment, column, rows[segment->segment], dataset);
     }

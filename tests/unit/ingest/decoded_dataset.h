@@ -34,6 +34,8 @@ struct DecodedDataset {
   uint64_t largest_block_ratings = 0;
   uint64_t stop_count = 0;
   uint64_t relay_count = 0;  // Stops that are neither at home nor at a rating.
+  uint64_t evaluation_relay_count =
+      0;  // Arrivals on evaluation routes without a validation rating.
 };
 
 // Identifies item rows as training does: it moves them from their home along the routes. Throws

@@ -396,6 +396,13 @@ TEST(IngestTest, AddsRelaysOnlyWhereHopsAreTooLong) {
   EXPECT_EQ(whole.stop_count, whole.summary.item_count * 7);
 }
 
+TEST(IngestTest, EvaluationRoutesStopOnlyAtValidationRatingsAndRelays) {
+  const Ratings ratings = GenerateRatings({2000, 500, 8000}, 1);
+  const TrainingOptions options{.grid_size = 80, .validation_fraction = 0.1};
+  EXPECT_EQ(RunIngest(CreateSpec(ratings, options, kMaxHopCount + 1)).evaluation_relay_count, 0);
+  EXPECT_GT(RunIngest(CreateSpec(ratings, options, 80)).evaluation_relay_count, 0);
+}
+
 TEST(IngestTest, BoundsFanOutOnThousandWorkers) {
   const Ratings ratings = GenerateRatings({20000, 5000, 500}, 1);
   SimulatedIngest cluster(CreateSpec(ratings, {.grid_size = 128}, 1001, {}, 15), 0);

@@ -110,8 +110,8 @@ TEST(IdTableTest, SortsCollidingIdsById) {
 
 TEST(ItemListTest, SumsCountsBeyond32Bits) {
   ByteWriter list;
-  list.AppendCountedId(IdView::FromUnsigned(5), 3'000'000'000);
-  list.AppendCountedId(IdView::FromText("hit"), 25'000'000'000);
+  AppendListedItem(IdView::FromUnsigned(5), 3'000'000'000, false, list);
+  AppendListedItem(IdView::FromText("hit"), 25'000'000'000, true, list);
   EXPECT_THAT(MergeItemLists({list.GetBytes(), list.GetBytes()}, 1).counts,
               testing::UnorderedElementsAre(6'000'000'000, 50'000'000'000));
 }
