@@ -50,8 +50,7 @@ dsgd_add_module(storage dsgd_base)
 
 dsgd_add_module(model dsgd_base hwy::hwy)
 # Vectorizes element-wise loops, which leaves their results unchanged.
-# With partial redundancy elimination, GCC copies every integer accumulator in each loop iteration.
-target_compile_options(dsgd_model PRIVATE -ftree-vectorize $<$<CXX_COMPILER_ID:GNU>:-fno-tree-pre>)
+target_compile_options(dsgd_model PRIVATE -ftree-vectorize)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   # Prefetches for writing. A CPU without the instruction ignores it.
   target_compile_options(dsgd_model PRIVATE -mprfchw)

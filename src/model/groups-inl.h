@@ -73,16 +73,25 @@ HWY_INLINE Group AddGroups(const Group& left, const Group& right) {
   DSGD_RETURN_GROUP(hn::SaturatedAdd(left.parts[part], right.parts[part]));
 }
 
-// Returns lanes whose sum, modulo 2^32, is the dot product of the two groups.
-HWY_INLINE ProductSums SumProducts(const Group& left, const Group& right) {
-  ProductSums sums = hn::WidenMulPairwiseAdd(PairTag(), left.parts[0], right.parts[0]);
-  DSGD_UNROLL for (size_t part = 1; part < kPartCount; ++part) {
-    sums = hn::Add(sums, hn::WidenMulPairwiseAdd(PairTag(), left.parts[part], right.parts[part]));
+// Accumulates lanes whose sum, modulo 2^32, is a dot product.
+struct ProductAccumulator {
+  HWY_INLINE void Add(const Group& left, const Group& right) {
+    DSGD_UNROLL for (size_t part = 0; part < kPartCount; ++part)
+        Add(left.parts[part], right.parts[part]);
   }
-  return sums;
-}
+  HWY_INLINE void Add(hn::Vec<FactorTag> left, hn::Vec<FactorTag> right) {
+    sums = hn::ReorderWidenMulAccumulate(PairTag(), left, right, sums, other_sums);
+  }
+  // Lane i has the products of lanes 2 i and 2 i + 1.
+  HWY_INLINE ProductSums Finish() const { return hn::RearrangeToOddPlusEven(sums, other_sums); }
 
-// Lane i of the result has sum i of the kCount * kPartLanes sums of consecutive lanes.
+  HWY_INLINE ProductAccumulator() : sums(hn::Zero(PairTag())), other_sums(sums) {}
+
+  ProductSums sums;
+  ProductSums other_sums;  // Unused on x86.
+};
+
+// Lane i of the result is the sum of all lanes of vectors[i]. Smaller counts are partial results.
 template <size_t kCount = kPartLanes>
 HWY_INLINE ProductSums SumEachVector(const ProductSums* vectors) {
   if constexpr (kCount == 1) {

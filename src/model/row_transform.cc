@@ -56,19 +56,17 @@ class FixedPointMatrix {
   HWY_INLINE void MultiplyTile(const RowLayout& layout, const std::byte* const* rows,
                                size_t first_column, float* products) const {
     const int16_t* pairs = storage_.AsSpan<int16_t>().data() + first_column * size_;
-    ProductSums sums[kTileRows * kTileVectors];
-    ProductSums odd_sums[kTileRows * kTileVectors];  // Unused on x86.
-    DSGD_UNROLL for (size_t index = 0; index < kTileRows * kTileVectors; ++index) {
-      sums[index] = odd_sums[index] = hn::Zero(PairTag());
-    }
-    for (size_t k = 0; k < size_; k += 2, pairs += 2 * kTileColumns) {
-      DSGD_UNROLL for (size_t index = 0; index < kTileRows * kTileVectors; ++index) {
-        int32_t pair = 0;
-        std::memcpy(&pair, rows[index / kTileVectors] + k * sizeof(int16_t), sizeof(pair));
-        sums[index] = hn::ReorderWidenMulAccumulate(
-            PairTag(), hn::BitCast(FactorTag(), hn::Set(PairTag(), pair)),
-            hn::Load(FactorTag(), pairs + index % kTileVectors * 2 * kPartLanes), sums[index],
-            odd_sums[index]);
+    ProductAccumulator sums[kTileRows * kTileVectors];
+    // GCC copies every accumulator once per iteration, so an iteration is long.
+    for (size_t first = 0; first < size_; first += kGroupSize) {
+      DSGD_UNROLL for (size_t k = 0; k < kGroupSize; k += 2, pairs += 2 * kTileColumns) {
+        DSGD_UNROLL for (size_t index = 0; index < kTileRows * kTileVectors; ++index) {
+          int32_t pair = 0;
+          std::memcpy(&pair, rows[index / kTileVectors] + (first + k) * sizeof(int16_t),
+                      sizeof(pair));
+          sums[index].Add(hn::BitCast(FactorTag(), hn::Set(PairTag(), pair)),
+                          hn::Load(FactorTag(), pairs + index % kTileVectors * 2 * kPartLanes));
+        }
       }
     }
     DSGD_UNROLL for (size_t index = 0; index < kTileRows * kTileVectors; ++index) {
@@ -76,7 +74,7 @@ class FixedPointMatrix {
       const size_t column = first_column + index % kTileVectors * kPartLanes;
       const auto quanta = hn::LoadU(FloatTag(), &quanta_[column]) *
                           hn::Set(FloatTag(), layout.GetState(rows[row]).GetQuantum());
-      const auto sum = hn::RearrangeToOddPlusEven(sums[index], odd_sums[index]);
+      const auto sum = sums[index].Finish();
       hn::Store(hn::ConvertTo(FloatTag(), sum) * quanta, FloatTag(),
                 products + row * size_ + column);
     }
