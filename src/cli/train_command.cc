@@ -1,5 +1,3 @@
-#include <malloc.h>
-
 #include <CLI/CLI.hpp>
 #include <chrono>
 #include <nlohmann/json.hpp>
@@ -11,6 +9,7 @@
 #include "cli/training_options.h"
 #include "client/factor_source.h"
 #include "client/model_writer.h"
+#include "node/process_setup.h"
 #include "worker/local_training.h"
 
 namespace dsgd {
@@ -44,15 +43,8 @@ Json CreateInitialStatus(const TrainArguments& arguments) {
           {"validation", Json::object()}};
 }
 
-// By default a thread's heap grows in thousands of mprotect calls, each of which waits for the page
-// faults of all other threads. journal/ingest-shuffle.md has the measurements.
-void ReserveHeapInLargeSteps() {
-  mallopt(M_TOP_PAD, 64 << 20);
-  mallopt(M_MMAP_THRESHOLD, 32 << 20);  // M_TOP_PAD stops the adjustment of this threshold.
-}
-
 void TrainModel(const TrainArguments& arguments, Json& status) {
-  ReserveHeapInLargeSteps();
+  const std::shared_ptr<void> heap_reservation = ReserveHeapInLargeSteps();
   const auto model_output = ModelOutput::Open(arguments.output_location);
   ThreadPool pool(arguments.thread_count);
   ProgressDisplay display(arguments.progress_format);

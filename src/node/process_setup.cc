@@ -10,6 +10,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "base/release_handle.h"
 #include "node/json_log.h"
 #include "worker/metered_executor.h"
 
@@ -19,15 +20,20 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kTrimInterval = 1s;
-// An interval with less CPU time is idle. Heartbeats alone stay below it.
-constexpr Duration kIdleCpuTime = 10ms;
+// An interval with less CPU time is idle. Heartbeats and the scrub of blobs stay below it.
+constexpr Duration kIdleCpuTime = 50ms;
+
+void ReserveHeapInSmallSteps() {
+  mallopt(M_TOP_PAD, 128 << 10);
+  mallopt(M_MMAP_THRESHOLD, 2 << 20);
+}
 
 void ConfigureAllocator() {
   // Each arena keeps up to the trim threshold of free memory, which malloc_trim does not release.
   // Left to itself, glibc raises that threshold to 64 MB and uses 8 arenas per CPU.
   mallopt(M_ARENA_MAX, 8);
   mallopt(M_TRIM_THRESHOLD, 2 << 20);
-  mallopt(M_MMAP_THRESHOLD, 2 << 20);
+  ReserveHeapInSmallSteps();
   // Arrow's own allocator keeps tens of megabytes after a read.
   setenv("ARROW_DEFAULT_MEMORY_POOL", "system", /*overwrite=*/0);
 }
@@ -70,6 +76,12 @@ void RaiseDescriptorLimit() {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+std::shared_ptr<void> ReserveHeapInLargeSteps() {
+  mallopt(M_TOP_PAD, 64 << 20);
+  mallopt(M_MMAP_THRESHOLD, 32 << 20);  // M_TOP_PAD stops the adjustment of this threshold.
+  return MakeReleaseHandle(ReserveHeapInSmallSteps);
 }
 
 void TrimHeapWhenIdle(EventLoop& loop, Executor& executor) { ScheduleTrim(loop, executor, 0s); }

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <memory>
 #include <string>
 
 #include "base/event_loop.h"
@@ -16,6 +17,11 @@ void SetUpNodeProcess(const std::string& node_name);
 
 // Raises RLIMIT_NOFILE to its hard limit.
 void RaiseDescriptorLimit();
+
+// Until the result is released, heaps grow in large steps and keep their free pages. By default a
+// thread's heap grows in thousands of mprotect calls, each of which waits for the page faults of
+// all other threads (journal/ingest-shuffle.md).
+[[nodiscard]] std::shared_ptr<void> ReserveHeapInLargeSteps();
 
 // From now on, returns free heap memory to the system whenever the process becomes idle.
 void TrimHeapWhenIdle(EventLoop& loop, Executor& executor);

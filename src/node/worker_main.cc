@@ -17,7 +17,8 @@ void RunWorkerNode(const NodeConfig& config) {
                        .blobs = runtime.blobs,
                        .allowed_roots = config.allowed_roots,
                        .on_progress = OpenProgressTrace(config),
-                       .get_cpu_time = [&runtime] { return runtime.compute_pool.GetCpuTime(); }});
+                       .get_cpu_time = [&runtime] { return runtime.compute_pool.GetCpuTime(); },
+                       .reserve_ingest_heap = ReserveHeapInLargeSteps});
   RegisterWorkerMetricsRoute(runtime);
   runtime.Serve();
 }

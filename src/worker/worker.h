@@ -26,6 +26,8 @@ struct WorkerContext {
   std::function<void(const ProgressEvent&)> on_progress;  // May be empty.
   std::function<decltype(OpenInputSource)> open_input = OpenInputSource;
   std::function<Duration()> get_cpu_time = GetProcessCpuTime;
+  // Its result is held during ingest. May be empty.
+  std::function<std::shared_ptr<void>()> reserve_ingest_heap;
 };
 
 // It runs on the event loop. The executor must have stopped before the worker is destroyed.

@@ -69,10 +69,12 @@ void WorkerRun::StartIngest(uint32_t index) {
         Digest::ParseHex(definition_.initial_shards(shard)), std::move(on_fetched));
   };
   callbacks.on_finished = [this](IngestResult result) {
+    ingest_heap_.reset();
     ingest_result_ = std::move(result);
     SendStatus();
   };
   callbacks.on_failed = [this](const Error& error) { Fail(error); };
+  if (context_.reserve_ingest_heap) ingest_heap_ = context_.reserve_ingest_heap();
   ingest_ =
       std::make_unique<Ingest>(std::move(spec), context_.loop, executor_, std::move(callbacks));
 }
@@ -90,6 +92,7 @@ void WorkerRun::SendIngestPacket(uint32_t sender, uint32_t receiver, Packet pack
 }
 
 void WorkerRun::StopIngest() {
+  ingest_heap_.reset();
   ingest_.reset();
   shard_fetches_.clear();
   for (const uint32_t peer : std::exchange(ingest_peers_, {})) {

@@ -56,6 +56,7 @@ class WorkerRun {
   std::shared_ptr<const Placement> placement_;
 
   std::unique_ptr<Ingest> ingest_;
+  std::shared_ptr<void> ingest_heap_;
   std::optional<IngestResult> ingest_result_;
   std::set<uint32_t> ingest_peers_;
   std::map<uint32_t, std::shared_ptr<void>> shard_fetches_;
