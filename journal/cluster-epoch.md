@@ -133,18 +133,3 @@ same data under a random assignment of users and items to segments.
 With 8 segments, sparse rotation gains nothing unless items have few ratings, and standbys give back
 much of that gain. It is meant for hundreds of segments. The epoch times of these runs, on the shared
 machine, were too noisy to compare.
-
-## Memory
-
-The largest worker's private memory, sampled every 0.25 s, one run each. The aim is 1.3 times 163 MB
-(8 bytes per rating, and rows) per replica.
-
-| Phase | Three replicas | One replica |
-|---|---|---|
-| Ingest's peak | 290-299 MB (0.6x) | 307 MB (**1.9x**) |
-| Training | 606-617 MB (1.24-1.26x) | 234 MB (**1.44x**) |
-| Commit, with shards as copies of the rows | 797 MB (1.63x) | 300 MB |
-| Commit, with rows as views of the final shards (chosen) | 650 MB (1.33x) | not measured |
-| Idle after the job | 13 MB, and 42 MB of shared code | 12 MB |
-
-A checkpoint still holds a second copy of the rows until it is on disk.

@@ -60,8 +60,8 @@ round on 32 threads still took 0.61 to 1.35 s, and 0.27 and 0.38 s with `MALLOC_
 rounds. glibc grows a thread's heap by exactly what each allocation lacks, and each call takes the address space's lock,
 which page faults also need. `M_TOP_PAD` makes the heap accessible in one step. Ingest from Parquet, in three alternating
 runs on a quiet 32-vCPU AMD EPYC VM, took 1.67, 1.99 and 1.87 s by default and 0.80, 0.80 and 0.75 s with the two
-settings above. Peak memory rose from 2,226 to 2,272 MB. `dsgd train` applies them. Workers do not, because an idle one
-would keep up to 64 MB per heap.
+settings above. Peak memory rose from 2,226 to 2,272 MB. `dsgd train` applies them. Workers do so only during ingest,
+because an idle one would keep up to 64 MB per heap (`memory.md`).
 
 ## Text input
 
