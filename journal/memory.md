@@ -57,6 +57,16 @@ A slow disk must not stop the ring. If a batch takes more than 0.5 s, the replic
 memory, provided that the memory limit has room for that. Without room it allows 0.1 s more per MB, and then skips
 them; they are copied from other replicas later.
 
+Those runs had d = 128. The default is now 64, with packed parcels, and a batch is then an eighth of a segment. A
+checkpoint reached 655 and 660 MB, so a replica now releases its unused column and parcel buffers first:
+
+| d = 64 | Ingest | Training | With checkpoints | Commit |
+|---|---|---|---|---|
+| Three replicas | 347-388 | 634 (1.30x) | 624-629 | 358-382 |
+| One replica | 329-334 | 242 | 367 | 293-300 |
+
+Two checkpoints added 3 to 4 s to 11.8 s of training, with all workers on 5 cores and one disk.
+
 **One replica misses the target.** By calculation it holds 163 MB of ratings and rows, 5 of ids and counts, up to
 33 of columns and parcels and 11 of the process itself, which is already 212. Beyond that:
 
@@ -92,7 +102,7 @@ copy (2.0 GB) and a window of 128 sub-epochs (2.1 GB), and 2 GB per snapshot. Be
   dropped. A test tries every pair of failures at every stage of the first repair.
 
 **Check at 1/50 of the size:** 500M ratings, d = 2048, 64 workers, a limit of 574 MB, and `kMaxWindowBytes` divided by 50
-in a temporary build. Two neighbours were killed after epoch 1, and both jobs committed in one attempt.
+in a temporary build, before parcels were packed. Two neighbours were killed after epoch 1, and both jobs committed in one attempt.
 
     bench/worker_memory.py --workers 64 --threads 1 --crash --start-options="--memory-limit 574000000" \
       -- synthetic:ratings=500000000,seed=7 --grid-size 2048 --epochs 3 --checkpoint-interval 0

@@ -1,5 +1,7 @@
 #include "engine/buffer_pool.h"
 
+#include <malloc.h>
+
 #include <algorithm>
 #include <bit>
 #include <map>
@@ -62,6 +64,14 @@ Buffer BufferPool::Allocate(size_t size) {
     if (const auto free_lists = pool.lock()) free_lists->ReturnBuffer(storage);
   });
   return {std::move(owner), data, size};
+}
+
+void BufferPool::ReleaseUnusedBuffers() {
+  std::unique_lock lock(free_lists_->mutex);
+  if (std::exchange(free_lists_->free_bytes, 0) == 0) return;
+  free_lists_->by_capacity.clear();
+  lock.unlock();
+  malloc_trim(0);
 }
 
 }  // namespace dsgd

@@ -17,6 +17,9 @@ class BufferPool {
   // As Buffer::Allocate. The storage returns to the pool when its last reference is dropped.
   Buffer Allocate(size_t size);
 
+  // Returns the unused buffers to the operating system.
+  void ReleaseUnusedBuffers();
+
  private:
   struct FreeLists;
   std::shared_ptr<FreeLists> free_lists_;

@@ -34,6 +34,7 @@ class ParcelRouter {
 
   // Returns storage for the rows of `column` that visit the segment.
   Buffer AllocateColumn(uint32_t column);
+  void ReleaseUnusedBuffers() { pool_.ReleaseUnusedBuffers(); }
 
   // Copies the parcels of the first stripe's complete sub-epoch `step` to `rows` and drops them.
   // Throws kCorruption if one is malformed.

@@ -17,6 +17,16 @@ TEST(BufferPoolTest, ReusesStorageOnlyAfterItsLastReferenceIsDropped) {
   EXPECT_EQ(reused.size(), 999999);
 }
 
+TEST(BufferPoolTest, ReleasingUnusedBuffersLeavesThoseInUse) {
+  BufferPool pool;
+  Buffer used = pool.Allocate(4 << 20);
+  used.AsMutableSpan<char>().back() = 'x';
+  pool.Allocate(4 << 20).AsMutableSpan<char>().back() = 'y';
+  pool.ReleaseUnusedBuffers();
+  EXPECT_EQ(used.AsText().back(), 'x');
+  EXPECT_EQ(pool.Allocate(4 << 20).AsText().back(), '\0');  // A new mapping.
+}
+
 TEST(BufferPoolTest, BufferOutlivesThePool) {
   Buffer buffer = BufferPool().Allocate(4 << 20);
   buffer.AsMutableSpan<char>().back() = 'x';
