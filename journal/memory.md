@@ -62,10 +62,10 @@ checkpoint reached 655 and 660 MB, so a replica now releases its unused column a
 
 | d = 64 | Ingest | Training | With checkpoints | Commit |
 |---|---|---|---|---|
-| Three replicas | 347-388 | 634 (1.30x) | 624-629 | 358-382 |
+| Three replicas | 347-388 | 634, 646 (1.30x, **1.32x**) | 624-629 | 358-382 |
 | One replica | 329-334 | 242 | 367 | 293-300 |
 
-Two checkpoints added 3 to 4 s to 11.8 s of training, with all workers on 5 cores and one disk.
+The run of 646 MB also had separate routes for the last validation pass. Two checkpoints added 3 to 4 s to 11.8 s of training, with all workers on 5 cores and one disk.
 
 **One replica misses the target.** By calculation it holds 163 MB of ratings and rows, 5 of ids and counts, up to
 33 of columns and parcels and 11 of the process itself, which is already 212. Beyond that:
