@@ -67,8 +67,6 @@ wiped; that version's export was identical to the output of `dsgd train`.
 
 - **Slow links are not treated as stragglers.** At the median link's rate an epoch would take about
   60% of the measured time, but a third of the links were well below the median.
-- **The final validation pass moves every row**, although few have a held-out rating. It costs one
-  more epoch on a network-bound job.
 - **Placing users with similar taste on one segment** was not tried. With three replicas on 64 hosts a
   host needs over 90% of all rows, so only a near-perfect clustering would save bytes, and users are
   hashed to stripes on purpose, to keep blocks even.

@@ -50,7 +50,7 @@ double EstimateReceivedRows(const JobSize& size) {
 double EstimateSentRowBytes(const JobShape& job) {
   const RowLayout layout(job.size.rank);
   if (job.item_precision == ItemPrecision::kFull) return layout.row_bytes;
-  return job.objective == Objective::kRatings ? layout.padded_rank * 6.9 / 8 + 17
+  return job.objective == Objective::kRatings ? layout.padded_rank * 6.8 / 8 + 17
                                               : layout.padded_rank * 4.6 / 8 + 9;
 }
 
