@@ -93,3 +93,66 @@ where a run of 20 peaks at .087. The largest run had 200M plays: .083 against .0
 With 2M users, 50 items and 5 plays per
 user, NDCG is 0.26 (before: 0.10) against 0.31 for popularity; with 100k users and 50 items of another
 generator it is 0.34 against 0.29.
+
+## Third version: six epochs, and sides with few rows
+
+**Problem.** Every epoch is a network pass, and large data needed 10. Four of the 10 plays sets of
+`bench/default_quality.py` were also more than 5% below its ALS (10 iterations, coordinate search on the
+test split).
+
+NDCG@10 of 0.070 at 2B against 0.089 at 100M is mostly the data: popularity falls from 0.052 to 0.042,
+so the ratios are 1.67 and 1.71.
+
+**Cause of the slow start.** Random user rows of norm 2 dominated the user Gramian, and the averaging
+kept them there: at 20M, the weakest dimension had 14,000 after one epoch and 2,900 after five, against
+about 4,000 for a trained one. That Gramian is the items' penalty, so the weaker true dimensions could
+not grow until it had decayed.
+
+**Method.** One seed, on a shared machine. All sets were used for tuning. Large sets rank 2,048 sampled
+users, so differences of about 3% are within noise.
+
+| NDCG@10 after epoch | 1 | 2 | 3 | 4 | 5 | 6 | last |
+|---|---|---|---|---|---|---|---|
+| 100M, before (10 epochs) | .019 | .019 | .044 | .077 | .081 | .088 | .086 |
+| 100M, after (6 epochs) | .022 | .040 | .059 | .094 | .092 | .091 | .091 |
+| 400M, rank 64, after | .020 | .031 | .049 | .086 | .082 | .082 | .082 |
+
+At 20M, 7 epochs give .099 where 12 gave .095. At 100M with d = 1,024, 6 give .078 where 10 gave .076.
+
+| Percent against ALS | before | after |
+|---|---|---|
+| Last.fm / ml-latest-small as plays | +1.2 / -0.2 | +1.6 / +0.3 |
+| tall / dense / topics / wide | -4.8 / +1.9 / -4.3 / +1.2 | +0.5 / +3.1 / +0.5 / +6.1 |
+| 50-items / 1000-items / 100-users | -7.1 / +3.4 / -11.2 | -3.5 / +8.0 / -0.1 |
+| bots / generated | -6.2 / -4.8 | -0.5 / -0.1 |
+| generated-50-items | -16.0 | -9.6 |
+
+**What worked.** Each figure changes one thing in an intermediate setting.
+
+- Shorter initial user rows. At 20M and rank 64, a norm of 0.7 gives .096 in 5 epochs, and 2 gives .085
+  in 6.
+- An item accumulator that starts at (0.002 alpha U)^2. An item's decay per epoch grows with U, so a
+  rarely played item kept only its last few plays. With 0.0005, the fifth epoch at 100M fell back to
+  .077; with 0.002 it stays at .091.
+- The square root of the confidence weight. Every held-out play is equally relevant, and with
+  log(1 + plays) even a rank-1 model ranked below popularity (.265 against .289 on generated-50-items).
+  Halving the weights' spread gained 1.5 to 7.5 points on the synthetic sets, but only 0.6 on Last.fm and
+  nothing on ml-latest-small: the synthetic counts say little about preference.
+- More regularization when one side has few rows: .319 to .347 on 50-items with twice as much.
+  Dividing alpha by the same factor took 100-users from -12.9% to -8.4%.
+- Alpha 1.5 times higher: 2 points on dense, topics and generated.
+
+**What failed.**
+
+- A first dimension initialized to popularity: .094 against .096 after 5 epochs.
+- Rescaling the rows towards the previous Gramian instead of averaging the Gramians: .081 against .085.
+- An evolution strategy on sets of up to 8M plays. It removed the decay of the rate and gained 5% there,
+  but oscillated at 20M (.066).
+- A penalty on weak or late dimensions against memorization. It fixed the sides with few rows, but cost
+  ml-latest-small 5%.
+- Constant weights are better still on the synthetic sets (-2.9% on generated-50-items), but ignore the
+  counts. Adding a constant to the weights would turn a count of 0 into a play.
+
+**Remaining miss.** generated-50-items has one cluster, so popularity is the best possible ranking, and
+tuned ALS is below it too. With 2M users, NDCG@10 is 0.280 (before: 0.256) against 0.308. With constant
+weights, f = 2.4 closes the gap (-0.6%), but also removes true clusters of 50-items (-13.5%).

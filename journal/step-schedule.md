@@ -111,3 +111,52 @@ above it. The last four sets took no part in choosing constants.
 **Remaining miss.** "50 items, sparse". A regularization of 0.7 gave +0.9 before t was lowered.
 With 20 ratings per user (100M ratings, rank 64), the 5 default epochs give 0.650, 15 give 0.639, and
 the first version gave 0.644 in 6.
+
+## Third version: when the training error is not the noise
+
+**Problem.** The 22 sets above were not kept. `bench/default_quality.py` now generates similar ones and
+11 more, against a stronger reference: a coordinate search over the rate and the regularization, each
+at its best epoch out of 80, on the test split. It found six misses. The regenerated "50 items, sparse"
+was not one of them (+0.3), but "10-items", with 4 ratings per user, shows the same weakness.
+
+**Method.** Percent above the reference, rank 128, one seed, on a shared machine. Every set took part in
+choosing constants. The last seven of the benchmark's ratings sets before "generated" were added after
+a first round of tuning, and three of them missed, so further new shapes may miss too.
+
+| set | character | before | after |
+|---|---|---|---|
+| noise-free | rank 5, noise 0.01 | +66.8 | +2.3 |
+| low-noise-decaying | rank 40 with strengths 1/k, noise 0.03 | +84.4 | +0.3 |
+| 10-items | 40k users | +8.6 | +0.3 |
+| 5-users | 40k items | +4.0 | +1.8 |
+| 200k-bot | one user rates all 200k items at random | +3.5 | +0.4 |
+| 20-users | +2.9 before heavy users' steps were bounded | +0.2 | +0.6 |
+| 50-items-sparse | | +0.3 | -1.0 |
+| ml-latest-small | | +0.5 | +0.1 |
+| clean | noise 0.1 | -6.2 | -1.2 |
+| many-bots | 100 bots make half of the ratings | -5.5 | -0.9 |
+
+The last two rows are the cost. No other set lost more than 0.7. At 20M and 100M ratings the RMSE is
+unchanged (0.5566 and 0.5582).
+
+**What worked.** Each figure is an RMSE and changes one thing in an intermediate setting, mostly at rank 64.
+
+- A lower bound on the noise of 2.2 (U + I) / N, up to 0.55. On 10-items the training loss fell to 0.01
+  and took the penalties with it: .703 to .677.
+- Adding 50 to the mean item count in the hit items' penalty. The bot's items had lowered that mean to
+  4: +3.9% to -1.1%.
+- A strength that counts for less after the seventh epoch: .668 to .655 on 20-users with a third of it.
+- Below a noise of 0.3, steps up to 3 times larger (.088 to .069 on low-noise-decaying) and a threshold
+  that falls with the noise to the power 1.5 (.076 to .058).
+- A lower bound on the threshold, so that the empty dimensions of noise-free data stay empty: .0232 with
+  0.02, and .0197 with 0.05.
+- Equal Gramians up to 1,000 items per user instead of 100: .649 to .623 on 5-users.
+
+**What failed.**
+
+- A lower weight of the strength in all epochs. Short runs need the fast growth: 0.5564 to 0.5579 at 20M,
+  and 0.648 to 0.653 with 20 ratings per user.
+- A lower bound of 0.2 on the empty dimensions' noise. It fixes noise-free, but suppresses weak true
+  dimensions: .087 to .105 on low-noise-decaying.
+- Steps 3 times larger in a run of 6 epochs: 0.085 against 0.079 on 20M ratings with noise 0.01. The
+  factor is now limited to a fifth of the epochs.

@@ -125,9 +125,11 @@ FactorRow SolvePlays(const FactorSource& model, const ModelInfo& info, const Jso
                      const std::vector<Observation>& observations, Executor& executor) {
   LeastSquares problem(info.rank);
   const double confidence_scale = weights.at("confidence_scale");
+  // A model without this key was trained with the exponent 1.
+  const double exponent = weights.value("confidence_exponent", 1.0);
   for (const auto& [item, value] : observations) {
     problem.AddObservation(item.features, 1,
-                           confidence_scale * ToStoredValue(Objective::kPlays, value));
+                           confidence_scale * std::pow(std::log1p(value), exponent));
   }
   const double sqrt_count = std::sqrt(observations.size());
   const double penalty = weights.at("regularization").get<double>() * sqrt_count;

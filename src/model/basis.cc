@@ -17,7 +17,7 @@ using PaddedMatrix = google::protobuf::RepeatedField<float>;
 constexpr double kRelativeRidge = 1e-4;
 constexpr double kMinRidge = 1e-3;
 // Plays use Gramians that are an epoch old; averaging damps the resulting oscillation.
-constexpr double kPreviousGramianWeight = 0.65;
+constexpr double kPreviousGramianWeight = 0.64;
 constexpr float kHeavyInverseSqrtCount = 1.0F / 32;
 
 // Returns the averaged Gramian with its ridge. The previous one is diag(previous_spectrum).

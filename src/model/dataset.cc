@@ -50,7 +50,8 @@ void from_json(const Json& json, DatasetSummary& summary) {
 }
 
 float ToStoredValue(Objective objective, double value) {
-  return static_cast<float>(objective == Objective::kPlays ? ComputeLog1p(value) : value);
+  return static_cast<float>(objective == Objective::kPlays ? std::sqrt(ComputeLog1p(value))
+                                                           : value);
 }
 
 }  // namespace dsgd

@@ -42,7 +42,7 @@ void to_json(Json& json, const DatasetSummary& summary);
 void from_json(const Json& json, DatasetSummary& summary);
 
 // Returns the value that is stored for a pair whose merged input value is `value`: the rating
-// itself, or log(1 + plays). The result has the same bits on every machine.
+// itself, or sqrt(log(1 + plays)). The result has the same bits on every machine.
 float ToStoredValue(Objective objective, double value);
 
 // One rating of a block, in 8 bytes. A block's entries are in (item, user) order. The item is an

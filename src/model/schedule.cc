@@ -167,6 +167,7 @@ Json DescribeFoldIn(const TrainingOptions& options, const DatasetSummary& summar
   if (IsPlays(options)) {
     return {{"regularization", parameters.regularization},
             {"confidence_scale", parameters.value_multiplier},
+            {"confidence_exponent", 0.5},  // That of ToStoredValue.
             {"unobserved_weight", GetUnobservedWeight(summary) / summary.mean_sqrt_user_ratings}};
   }
   return {{"regularization", parameters.regularization / parameters.value_multiplier},

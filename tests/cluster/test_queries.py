@@ -1,5 +1,7 @@
 """`recommend`, `similar` and `evaluate` on a model directory, against NumPy."""
 
+import json
+import shutil
 from types import SimpleNamespace
 
 import dsgd
@@ -78,6 +80,19 @@ def test_fold_in_approximates_the_trained_user(trained):
     assert np.linalg.norm(scores - trained.scores[7]) < 0.3 * np.linalg.norm(
         trained.scores.mean(axis=0) - trained.scores[7]
     )
+
+
+@pytest.mark.parametrize("trained", ["plays"], indirect=True)
+def test_fold_in_uses_the_confidence_exponent_of_the_model(trained, tmp_path):
+    def compute_features(model, plays):
+        return run_dsgd_json("recommend", model, "--fold-in", f"3={plays}")["user"]["features"]
+
+    path = shutil.copytree(trained.path, tmp_path / "model") / "model.json"
+    metadata = json.loads(path.read_text())
+    del metadata["fold_in"]["confidence_exponent"]
+    path.write_text(json.dumps(metadata))
+    expected = compute_features(trained.path, np.expm1(4))
+    assert compute_features(path.parent, np.expm1(2)) == pytest.approx(expected, abs=1e-5)
 
 
 def test_fold_in_merges_repeated_items(trained):

@@ -96,7 +96,7 @@ TEST(DatasetTest, StoresLogarithmOfPlays) {
   EXPECT_EQ(ToStoredValue(Objective::kPlays, 0), 0);
   for (int power = -200; power < 400; ++power) {
     const double plays = std::pow(1.1, power);
-    EXPECT_FLOAT_EQ(ToStoredValue(Objective::kPlays, plays), std::log1p(plays));
+    EXPECT_FLOAT_EQ(ToStoredValue(Objective::kPlays, plays), std::sqrt(std::log1p(plays)));
   }
 }
 

@@ -69,6 +69,28 @@ TEST(TrainingTest, DominantBiasesDoNotMakeFactorsFitNoise) {
   EXPECT_LT(TrainModel({}, {kRatings, data, 4}, 2).GetMetric("rmse"), 0.31);
 }
 
+TEST(TrainingTest, WeakDimensionsOfNoiseFreeDataAreLearned) {
+  TestData data = GenerateData(kRatings, 1000, 600, 300);
+  for (auto* ratings : {&data.training, &data.validation}) {
+    for (TestRating& rating : *ratings) {
+      const uint64_t signs = HashCounter(1, rating.user) ^ HashCounter(2, rating.item);
+      rating.value = 0;
+      for (int k = 0; k < 30; ++k) {
+        rating.value += ((signs >> k) % 2 == 0 ? 1.F : -1.F) / static_cast<float>(k + 1);
+      }
+    }
+  }
+  // Without the 10 weakest dimensions, the RMSE is 0.127.
+  EXPECT_LT(TrainModel({.rank = 64}, {kRatings, data, 4}, 2).GetMetric("rmse"), 0.07);
+}
+
+TEST(TrainingTest, UsersWithFewRatingsDoNotFitNoise) {
+  const TestModel model =
+      TrainModel({.rank = 32}, {kRatings, GenerateData(kRatings, 20000, 10, 5), 4}, 2);
+  // The variance of the noise is 0.04.
+  EXPECT_GT(model.metadata["metrics"]["history"].back()["training_loss"].get<double>(), 0.02);
+}
+
 TEST(TrainingTest, PlaysOfFewItemsBeatPopularityAndSettle) {
   const TestModel model = TrainModel({.objective = kPlays, .rank = 32, .epochs = 16},
                                      {kPlays, GenerateData(kPlays, 30000, 200, 12), 4}, 2);
