@@ -34,8 +34,9 @@ void ConfigureAllocator() {
   mallopt(M_ARENA_MAX, 8);
   mallopt(M_TRIM_THRESHOLD, 2 << 20);
   ReserveHeapInSmallSteps();
-  // Arrow's own allocator keeps tens of megabytes after a read.
-  setenv("ARROW_DEFAULT_MEMORY_POOL", "system", /*overwrite=*/0);
+  // Arrow's own allocator keeps tens of megabytes after a read. In Arrow 25.0.0 it also crashes
+  // once the thread that loaded the library has exited (apache/arrow issue 50471).
+  setenv("ARROW_DEFAULT_MEMORY_POOL", "system", /*overwrite=*/1);
 }
 
 void ScheduleTrim(EventLoop& loop, Executor& executor, Duration cpu_time_at_trim) {

@@ -45,7 +45,12 @@ std::string GetEnvironmentValue(std::initializer_list<const char*> names) {
 }
 
 std::shared_ptr<arrow::fs::FileSystem> CreateS3FileSystem() {
-  ThrowIfFailed(arrow::fs::EnsureS3Initialized(), "initializing S3");
+  if (!arrow::fs::IsS3Initialized()) {
+    auto global_options = arrow::fs::S3GlobalOptions::Defaults();
+    // A write to a closed connection would otherwise end a command instead of being retried.
+    global_options.install_sigpipe_handler = true;
+    ThrowIfFailed(arrow::fs::InitializeS3(global_options), "initializing S3");
+  }
 
   auto options = arrow::fs::S3Options::Defaults();
   options.region = GetEnvironmentValue({"AWS_REGION", "AWS_DEFAULT_REGION"});
