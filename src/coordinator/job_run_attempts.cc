@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "coordinator/job_run_state.h"
+#include "coordinator/ledger.h"
 
 namespace dsgd {
 namespace {
@@ -76,7 +77,12 @@ void JobRun::State::StartAttempt() {
       std::max(state_.max_sub_epochs_repeated() + kept_sub_epochs, state_.finished_sub_epochs()) -
       kept_sub_epochs);
   SwitchTimer(next, RunState::INGEST);
-  CommitState(std::move(next), {}, [this] {
+  std::vector<MetaWrite> writes;
+  // Without a summary, the ledger can hold only epochs that an upgrade has discarded.
+  if (state_.attempt() > 0 && state_.summary_json().empty()) {
+    writes.push_back({.key = GetLedgerPrefix(spec_.job_id), .is_prefix = true});
+  }
+  CommitState(std::move(next), std::move(writes), [this] {
     spdlog::info("job {}: attempt {} starts on {} workers after epoch {}", spec_.job_id,
                  state_.attempt(), state_.placement().nodes_size(), state_.epochs_committed());
     attempt_ = {.progressed_at = context_.loop.GetTime()};

@@ -63,7 +63,7 @@ Buffer CreateTable(const TrainingOptions& options, const DatasetSummary& summary
 
 Shard DecodeInitialShard(const TrainingOptions& options, const StripeData& stripe) {
   if (stripe.initial_shard.empty()) return {};
-  Shard shard = Shard::Decode(stripe.initial_shard).ConvertToFixedPoint();
+  Shard shard = Shard::Decode(stripe.initial_shard);
   if (shard.header.rank != options.rank) {
     throw Error(ErrorCode::kInvalidArgument,
                 "the initial model has rank {}, but the job has rank {}", shard.header.rank,

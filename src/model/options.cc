@@ -110,6 +110,8 @@ void ValidateOptions(const TrainingOptions& options) {
 void to_json(Json& json, const TrainingOptions& options) {
   json = Json::object();
   VisitFields(options, [&](const char* key, const auto& value) { json[key] = WriteField(value); });
+  // A request that predates this option keeps its digest, so it can be repeated after an upgrade.
+  if (!options.item_precision) json.erase("item_precision");
 }
 
 void from_json(const Json& json, TrainingOptions& options) {

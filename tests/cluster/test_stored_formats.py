@@ -1,48 +1,127 @@
 """Every release opens the cluster directories and models that earlier releases stored."""
 
+import base64
 import json
+import subprocess
 import tarfile
+import time
 
 import pyarrow.parquet as pq
 import pytest
-from fixtures.write_format_fixture import SOURCE, read_first_users
-from support.local_cluster import REPOSITORY, LocalCluster, run_dsgd, run_dsgd_json
+from fixtures.write_format_fixture import RUNNING_JOB, SOURCE, make_job_arguments, read_first_users
+from support.local_cluster import (
+    DSGD_BINARY,
+    REPOSITORY,
+    LocalCluster,
+    run_dsgd,
+    run_dsgd_json,
+    wait_until,
+)
+from support.s3_server import find_free_ports
+
+ARCHIVES = ["format-1", "format-1-running"]
 
 
-@pytest.fixture(params=["format-1"])
-def stored_directory(request, tmp_path):
+@pytest.fixture(scope="module", params=ARCHIVES)
+def stored_directory(request, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("stored") / request.param
     with tarfile.open(REPOSITORY / "tests" / "fixtures" / f"{request.param}.tar.xz") as archive:
-        archive.extractall(tmp_path / "stored", filter="data")
-    return tmp_path / "stored"
+        archive.extractall(directory, filter="data")
+    return directory
 
 
-def test_stored_models_recommend_and_warm_start(stored_directory, tmp_path):
-    expected = json.loads((stored_directory / "expected.json").read_text())["recommendations"]
-    user_ids = read_first_users(stored_directory / "models")
-    assert sorted(user_ids) == ["plays", "ratings"]
-    for name, user_id in user_ids.items():
-        model = stored_directory / "models" / name
-        assert run_dsgd_json("recommend", model, "--user", user_id) == expected[name]
-        options = ("--objective", name, "--rank", 4, "--warm-start", model)
-        run_dsgd("train", SOURCE, *options, "--output", tmp_path / name)
-        assert json.loads((tmp_path / name / "model.json").read_text())["is_warm_start"]
+@pytest.fixture(scope="module")
+def expected(stored_directory):
+    return json.loads((stored_directory / "expected.json").read_text())
 
 
-def test_stored_cluster_keeps_its_jobs_and_versions(stored_directory, tmp_path):
-    expected = json.loads((stored_directory / "expected.json").read_text())
+def renew_deadlines(etcd_directory):
+    """Sets the submission time of the unfinished jobs to now, since their deadlines have passed."""
+    client_url, peer_url = (f"http://127.0.0.1:{port}" for port in find_free_ports(2))
+    command = [DSGD_BINARY.with_name("etcd"), f"--data-dir={etcd_directory}", "--log-level=error"]
+    command += [f"--{kind}-client-urls={client_url}" for kind in ("listen", "advertise")]
+    etcdctl = [REPOSITORY / ".env/bin/etcdctl", "--endpoints", client_url, "--command-timeout=60s"]
+    with subprocess.Popen([*command, f"--listen-peer-urls={peer_url}"]) as etcd:
+        try:
+            query = [*etcdctl, "get", "--prefix", "", "--write-out=json"]
+            reply = wait_until(lambda: subprocess.run(query, capture_output=True).stdout, "etcd")
+            for entry in json.loads(reply)["kvs"]:
+                if b"catalog/queue/" in (key := base64.b64decode(entry["key"])):
+                    record = json.loads(base64.b64decode(entry["value"]))
+                    record["submitted_at_ms"] = int(time.time() * 1000)
+                    subprocess.check_output([*etcdctl, "put", key, json.dumps(record)])
+        finally:
+            etcd.terminate()
+
+
+@pytest.fixture(scope="module")
+def cluster(stored_directory, expected):
+    renew_deadlines(stored_directory / "meta-0/meta/etcd")
     # The archive holds no credentials or ports, so the nodes get a new configuration.
-    cluster = LocalCluster(tmp_path / "cluster", 2, "--meta-nodes", 1)
-    cluster.start("--configure-only")
+    cluster = LocalCluster(stored_directory / "cluster", 2, "--meta-nodes", 1)
+    cluster.configure()
     for name in cluster.list_nodes():
         cluster.update_config(name, cluster_id=expected["cluster_id"])
         (stored_directory / name).rename(cluster.get_data_directory(name))
     with cluster:
-        for job in expected["jobs"]:
-            assert job.items() <= cluster.run_json("job", "status", job["job_id"]).items()
-        assert cluster.run_json("job", "ledger", "job-000001") == expected["ledger"]
-        assert cluster.run_json("job", "wait", expected["unfinished_job_id"])["version"] == 2
-        for name in ("ratings", "plays"):
-            cluster.run("model", "export", name, "--version", 1, "--output", tmp_path / name)
-            for table in ("users.parquet", "items.parquet"):
-                stored_table = pq.read_table(stored_directory / "models" / name / table)
-                assert pq.read_table(tmp_path / name / table).equals(stored_table)
+        yield cluster
+
+
+@pytest.fixture(params=["ratings", "plays"])
+def model(request, stored_directory):
+    """The export of version 1 of the model that is named after its objective."""
+    return stored_directory / "models" / request.param
+
+
+def get_job_arguments(model):
+    rank = json.loads((model / "model.json").read_text())["options"]["rank"]
+    return make_job_arguments(model.name, rank)
+
+
+def test_versions_and_exports_recommend_the_same_items(cluster, model, expected):
+    user_id = read_first_users(model.parent)[model.name]
+    for source in (model, f"{model.name}@1"):
+        result = cluster.run_json("recommend", source, "--user", user_id)
+        assert expected["recommendations"][model.name].items() <= result.items()
+
+
+def test_versions_export_the_same_tables(cluster, model, tmp_path):
+    cluster.run("model", "export", model.name, "--version", 1, "--output", tmp_path / "model")
+    for table in ("users.parquet", "items.parquet"):
+        assert pq.read_table(tmp_path / "model" / table).equals(pq.read_table(model / table))
+
+
+def test_a_version_and_its_export_warm_start_the_same_model(cluster, model, tmp_path):
+    job = get_job_arguments(model)
+    run_dsgd("train", *job, "--warm-start", model, "--output", tmp_path / "model")
+    metadata = json.loads((tmp_path / "model/model.json").read_text())
+    assert metadata["is_warm_start"]
+    options = ("--warm-start", f"{model.name}@1", "--model", "warm", "--wait")
+    assert cluster.run_json("submit", *job, *options)["digest"] == metadata["digest"]
+
+
+def test_a_repeated_request_returns_the_stored_job(cluster, model, expected):
+    options = ("--model", model.name, "--request-id", model.name)
+    status = cluster.run_json("submit", *get_job_arguments(model), *options)
+    assert status["job_id"] in [job["job_id"] for job in expected["jobs"]]
+
+
+def test_finished_jobs_keep_their_status_and_ledger(cluster, expected):
+    for job in expected["jobs"]:
+        assert job.items() <= cluster.run_json("job", "status", job["job_id"]).items()
+    assert cluster.run_json("job", "ledger", "job-000001") == expected["ledger"]
+
+
+def test_unfinished_jobs_give_the_model_of_a_clean_run(cluster, stored_directory, expected):
+    """A release that changes the model's bits must raise kRunFormatVersion to pass this."""
+    jobs = {expected["unfinished_job_id"]: (SOURCE, "--rank", 4, "--grid-size", 2, "--epochs", 3)}
+    if "running_job_id" in expected:
+        model = stored_directory / "models/ratings"
+        jobs = {
+            expected["running_job_id"]: (*RUNNING_JOB, "--warm-start", model),
+            expected["unfinished_job_id"]: (*get_job_arguments(model), "--warm-start", model),
+        }
+    for job_id, arguments in jobs.items():
+        clean_run = run_dsgd_json("train", *arguments, "--output", stored_directory / job_id)
+        assert cluster.run_json("job", "wait", job_id)["digest"] == clean_run["digest"]
+    assert cluster.run_json("job", "status", expected["unfinished_job_id"])["version"] == 2

@@ -303,7 +303,8 @@ void Pipeline::CollectSample(RoundInput& input, const Outbox& /*outbox*/) {
 
 void Pipeline::SendInitialShard(uint32_t index, const Buffer& encoded, const Outbox& outbox) {
   ThrowIfCancelled();
-  const Shard shard = Shard::Decode(encoded);
+  // The rows travel without their format version.
+  const Shard shard = Shard::Decode(encoded).ConvertToFixedPoint();
   if (shard.header.rank != spec_.options.rank) {
     throw Error(ErrorCode::kInvalidArgument, "the initial model has rank {}, but the job has {}",
                 shard.header.rank, spec_.options.rank);
