@@ -17,7 +17,7 @@ from support.local_cluster import (
     run_dsgd_json,
     wait_until,
 )
-from support.s3_server import find_free_ports
+from support.ports import find_free_ports
 
 ARCHIVES = ["format-1", "format-1-running"]
 

@@ -1,15 +1,14 @@
 """A real S3 server (SeaweedFS) on loopback. Import the `s3_server` fixture into a test module."""
 
-import contextlib
 import dataclasses
 import json
 import os
-import socket
 import subprocess
 import time
 
 import pyarrow.fs
 import pytest
+from support.ports import find_free_ports
 
 BUCKET = "test-bucket"
 ACCESS_KEY = "test-access-key"
@@ -43,14 +42,6 @@ class S3Server:
     def put_object(self, key, content):
         with self.file_system.open_output_stream(f"{BUCKET}/{key}", compression=None) as stream:
             stream.write(content)
-
-
-def find_free_ports(count):
-    with contextlib.ExitStack() as stack:
-        sockets = [
-            stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)
-        ]
-        return [listener.getsockname()[1] for listener in sockets]
 
 
 def wait_until_writable(server, process, log_path):
