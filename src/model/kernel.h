@@ -53,8 +53,8 @@ struct KernelParameters {
   // user_penalties[k] / sqrt(count), and an item's is item_penalties[k] / count.
   const float* user_penalties = nullptr;
   const float* item_penalties = nullptr;
-  float spacing_scale =
-      0;  // Rounds an item after each step (model/row_rounding.h), unless it is 0.
+  // Rounds an item after each step (model/row_rounding.h), unless it is 0.
+  float spacing_scale = 0;
 };
 
 struct BlockLoss {

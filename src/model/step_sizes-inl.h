@@ -76,11 +76,17 @@ struct StateLanes {
 };
 
 // A rate of decay below kMinUserDecay would be lost in rounding. It becomes either that or 0, with
-// the same mean; a hash of the rating's error decides.
+// the same mean; a hash of the rating's error and of both rows' accumulators decides. The error
+// alone is not random enough: it is always 0 for a play count of 0.
 template <typename Tag>
-HWY_INLINE hn::Vec<Tag> SampleDecays(Tag tag, hn::Vec<Tag> decays, hn::Vec<Tag> errors) {
+HWY_INLINE hn::Vec<Tag> SampleDecays(hn::Vec<Tag> decays, hn::Vec<Tag> errors,
+                                     const StateLanes<Tag>& users, const StateLanes<Tag>& items) {
+  const Tag tag;
   const hn::RebindToUnsigned<Tag> word_tag;
-  const auto hashes = hn::BitCast(word_tag, errors) * hn::Set(word_tag, kDecayHashMultiplier);
+  const auto seeds = hn::BitCast(word_tag, errors) +
+                     hn::BitCast(word_tag, users.factor_accumulator) +
+                     hn::BitCast(word_tag, items.factor_accumulator);
+  const auto hashes = seeds * hn::Set(word_tag, kDecayHashMultiplier);
   const auto draws =
       hn::ConvertTo(tag, hn::BitCast(hn::RebindToSigned<Tag>(), hn::ShiftRight<8>(hashes)));
   return hn::IfThenElseZero(draws * hn::Set(tag, kMinUserDecay * 0x1p-24F) < decays,

@@ -120,7 +120,8 @@ class UserUpdater {
     users.Store(steps.new_states + first);
     StoreCoefficients(tag, step_sizes * (errors * items.GetQuantum() * users.GetInverseQuantum()),
                       steps.gains + first);
-    StoreCoefficients(tag, SampleDecays(tag, step_sizes * penalties, errors), steps.decays + first);
+    StoreCoefficients(tag, SampleDecays(step_sizes * penalties, errors, users, items),
+                      steps.decays + first);
   }
 
   Groups negated_penalties_;  // As shares of max_penalty_.

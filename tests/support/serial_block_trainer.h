@@ -225,7 +225,10 @@ class BlockTrainer {
         UpdateStepSize(error * error * item.state.GetSquaredBound(), penalty, user.state);
     const int gain =
         ToCoefficient(step * (error * item.state.GetQuantum() / user.state.GetQuantum()));
-    const uint32_t hash = std::bit_cast<uint32_t>(error) * kDecayHashMultiplier;
+    const uint32_t seed = std::bit_cast<uint32_t>(error) +
+                          std::bit_cast<uint32_t>(user.state.factor_accumulator) +
+                          std::bit_cast<uint32_t>(item.state.factor_accumulator);
+    const uint32_t hash = seed * kDecayHashMultiplier;
     const bool decays = static_cast<float>(hash >> 8) * 0x1p-24F * kMinUserDecay < step * penalty;
     const int decay = decays ? ToCoefficient(std::max(step * penalty, kMinUserDecay)) : 0;
     for (size_t k = 0; k < user.factors.size(); ++k) {

@@ -4,7 +4,9 @@
 // Highway must see the target selection first.
 #include <hwy/targets.h>
 
+#include "model/initial_rows.h"
 #include "support/serial_trainer.h"
+#include "unit/model/expect_error.h"
 #include "unit/model/test_models.h"
 
 namespace dsgd {
@@ -77,6 +79,63 @@ TEST_P(DeterminismTest, MatchesOracleWithJumpEntries) {
   }
   ExpectOracleBitsOnEveryTarget({.objective = GetParam(), .rank = 8, .epochs = 2},
                                 {GetParam(), data, 2});
+}
+
+// These users saturate in their steps, and their dot products and gradient norms wrap around.
+TEST_P(DeterminismTest, MatchesOracleOnSaturatedUsers) {
+  const TestGrid grid(GetParam(), GenerateData(GetParam(), 70, 40, 12), 1);
+  const auto block = grid.stripes[0].training.GetBlock(0);
+  ThreadPool pool(1);
+  for (const uint32_t rank : {32, 96, 128}) {
+    const TrainingOptions options{.objective = GetParam(), .rank = rank, .learning_rate = 20};
+    const EpochParameters epoch(options, grid.summary, {});
+    const auto create_rows = [&] {
+      StripeRows rows = CreateInitialRows(options, grid.stripes[0], grid.summary, 0);
+      for (size_t offset = 0; offset < rows.users.size(); offset += GetRowBytes(options)) {
+        const auto row = rows.users.AsMutableSpan<int16_t>().subspan(offset / sizeof(int16_t));
+        for (int16_t& factor : row.first(rank)) factor = factor < 0 ? INT16_MIN : INT16_MAX;
+      }
+      return rows;
+    };
+    StripeRows expected = create_rows();
+    const double expected_error =
+        serial::BlockTrainer(epoch.GetKernelParameters(), expected, expected).Train(block);
+    hwy::SetSupportedTargetsForTest(0);
+    for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+      SCOPED_TRACE(fmt::format("{}, rank {}", hwy::TargetName(target), rank));
+      hwy::SetSupportedTargetsForTest(target);
+      StripeRows actual = create_rows();
+      const BlockLoss loss =
+          TrainBlock(epoch.GetKernelParameters(), block, actual.users.mutable_data(),
+                     actual.items.mutable_data(), pool);
+      EXPECT_EQ(loss.squared_error, expected_error);
+      EXPECT_EQ(ComputeDigest({actual.users, actual.items}),
+                ComputeDigest({expected.users, expected.items}));
+    }
+  }
+}
+
+// Replicas compare the digests of their rows before the coordinator looks at the loss.
+TEST_P(DeterminismTest, DivergedRowsAreEqualOnEveryTarget) {
+  const TestGrid grid(GetParam(), GenerateData(GetParam(), 300, 200, 60), 2);
+  for (const double learning_rate : {1e3, 1e6, 1e12}) {
+    for (const ItemPrecision precision : {ItemPrecision::kFull, ItemPrecision::kCompact}) {
+      const TrainingOptions options{.objective = GetParam(),
+                                    .rank = 32,
+                                    .learning_rate = learning_rate,
+                                    .regularization = 0,
+                                    .item_precision = precision};
+      std::set<std::string> digests;
+      hwy::SetSupportedTargetsForTest(0);
+      for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+        hwy::SetSupportedTargetsForTest(target);
+        TestTrainer trainer(options, grid, CreateFirstPass(options, grid.summary, nullptr));
+        ExpectError([&] { trainer.RunToEnd(); }, ErrorCode::kDiverged);
+        digests.insert(ComputeDigest(trainer.EncodeShards()));
+      }
+      EXPECT_EQ(digests.size(), 1) << learning_rate;
+    }
+  }
 }
 
 TEST_P(DeterminismTest, SeedChangesModel) {

@@ -133,6 +133,18 @@ TEST(TrainingTest, TinyAndConstantInputsWork) {
   }
 }
 
+TEST(TrainingTest, PlayCountsOfZeroDoNotShrinkUsers) {
+  const auto compute_loss = [](float small_count) {
+    TestData data = GenerateData(kPlays, 300, 1000, 200);
+    for (size_t index = 0; index < data.training.size(); index += 3) {
+      data.training[index].value = small_count;
+    }
+    const TestModel model = TrainModel({.objective = kPlays, .rank = 16}, {kPlays, data, 2});
+    return model.metadata["metrics"]["history"].back()["training_loss"].get<double>();
+  };
+  EXPECT_NEAR(compute_loss(0), compute_loss(1e-6F), 0.02);
+}
+
 TEST(TrainingTest, RankingMetricsMatchFullRanking) {
   const TestData data = GenerateData(kPlays, 300, 250, 25);
   const TestModel model = TrainModel({.objective = kPlays, .rank = 16}, {kPlays, data, 3});
