@@ -209,7 +209,8 @@ void Replica::SaveShards(const PassOrder& order) {
       .can_copy_rows = CanCopyRows(size, context_.memory_limit_bytes),
       .store_blob = context_.store_blob,
       .on_finished = report,
-      .on_failed = context_.on_failed});
+      .on_failed = context_.on_failed,
+      .queued_shard_count = queued_shard_count_});
 }
 
 void Replica::RecordOwner() {

@@ -116,6 +116,7 @@ class Replica {
 
   bool is_engine_busy_ = false;  // A snapshot is being taken, or shards are being saved.
   std::optional<ShardSaver> shard_saver_;
+  const std::shared_ptr<size_t> queued_shard_count_ = std::make_shared<size_t>();
   std::optional<proto::job::SavedShards> saved_shards_;
   bool are_shards_reported_ = false;
   std::optional<proto::job::Progress> owner_progress_;  // The last that another owner reported.

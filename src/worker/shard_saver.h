@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <vector>
 
 #include "base/buffer.h"
@@ -26,17 +27,23 @@ struct ShardSaverContext {
   // Receives the digests in stripe order. Neither callback may destroy the saver.
   std::function<void(const std::vector<Digest>&)> on_finished;
   std::function<void(const Error&)> on_failed;
+  // The shards that this and earlier savers of the replica have stored and that are not on disk.
+  std::shared_ptr<size_t> queued_shard_count;
 };
 
 // The shards of a checkpoint are copies of the rows, so they are encoded in batches, each after the
 // previous one is on disk. If a batch times out, training does not wait for the others: they are
-// queued in memory if can_copy_rows, and otherwise left to the other replicas. Final shards replace
-// the rows, so they need no batches.
+// queued in memory if can_copy_rows, and otherwise left to the other replicas. A whole
+// checkpoint is left to them while shards of an earlier one are queued, which bounds the queue.
+// Final shards replace the rows, so they need no batches.
 class ShardSaver {
  public:
   explicit ShardSaver(ShardSaverContext context);
 
  private:
+  // What happens to the remaining batches.
+  enum class Mode : uint8_t { kWait, kQueue, kSkip };
+
   struct Batch {
     std::vector<Buffer> shards;
     std::vector<Digest> digests;
@@ -44,13 +51,14 @@ class ShardSaver {
 
   void EncodeBatch();
   void StoreBatch(Batch batch);
+  void StoreShard(const Digest& digest, Buffer shard);
   void HandleWriteTimeout();
 
   const ShardSaverContext context_;
+  Mode mode_ = Mode::kWait;
   std::vector<Digest> digests_;
   size_t unwritten_count_ = 0;  // Of the current batch.
-  bool has_timed_out_ = false;
-  CallbackScope scope_;  // Of the current batch.
+  CallbackScope scope_;         // Of the current batch.
 };
 
 }  // namespace dsgd

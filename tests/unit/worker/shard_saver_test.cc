@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <memory>
 #include <optional>
 #include <string>
 #include <utility>
@@ -37,8 +38,16 @@ class ShardSaverTest : public testing::Test {
         EXPECT_EQ(digests[index], Digest::Compute(CreateShard(index).AsText()));
       }
     };
-    saver.emplace(ShardSaverContext{process, process, encode, kStripeCount, is_final, can_copy_rows,
-                                    store, finish});
+    saver.emplace(ShardSaverContext{process,
+                                    process,
+                                    encode,
+                                    kStripeCount,
+                                    is_final,
+                                    can_copy_rows,
+                                    store,
+                                    finish,
+                                    {},
+                                    queued_shard_count});
     simulator.RunFor(100ms);
   }
 
@@ -51,6 +60,7 @@ class ShardSaverTest : public testing::Test {
   SimulatedProcess process{simulator};
   std::optional<ShardSaver> saver;
   std::vector<std::function<void()>> pending_writes;
+  const std::shared_ptr<size_t> queued_shard_count = std::make_shared<size_t>();
   size_t stored_count = 0;
   int finish_count = 0;
 };
@@ -81,6 +91,28 @@ TEST_F(ShardSaverTest, StalledDiskSkipsTheRemainingShardsButReportsTheirDigests)
   CompleteWrites();
   EXPECT_EQ(stored_count, 2);
   EXPECT_EQ(finish_count, 1);
+}
+
+TEST_F(ShardSaverTest, StalledDiskQueuesAtMostOneCheckpoint) {
+  for (int checkpoint = 0; checkpoint < 3; ++checkpoint) {
+    StartSaver(/*is_final=*/false, /*can_copy_rows=*/true);
+    simulator.RunFor(1s);
+  }
+  EXPECT_EQ(stored_count, kStripeCount);
+  EXPECT_EQ(finish_count, 3);
+
+  CompleteWrites();
+  StartSaver(/*is_final=*/false, /*can_copy_rows=*/true);
+  simulator.RunFor(1s);
+  EXPECT_EQ(stored_count, 2 * kStripeCount);
+}
+
+TEST_F(ShardSaverTest, FinalShardsAreStoredBehindAQueuedCheckpoint) {
+  StartSaver(/*is_final=*/false, /*can_copy_rows=*/true);
+  simulator.RunFor(1s);
+  StartSaver(/*is_final=*/true, /*can_copy_rows=*/false);
+  EXPECT_EQ(stored_count, 2 * kStripeCount);
+  EXPECT_EQ(finish_count, 2);
 }
 
 TEST_F(ShardSaverTest, FinalShardsAreAllStoredWithoutWaiting) {
