@@ -148,6 +148,8 @@ class Simulation {
     if (status.at("state") == "failed") return CheckFailure(job_id, job);
     record_.CountPath(job.request.contains("warm_start") ? "committed warm start"
                                                          : "committed job");
+    if (JobRequest::Parse(job.request).options.item_precision == ItemPrecision::kCompact)
+      record_.CountPath("committed job with compact rows");
     const ReferenceModel reference = TrainReference(job_id);
     const StoredVersion& version = history_.versions.at({status.at("model"), status.at("version")});
     const auto compute_digest = [](const Buffer& shard) { return Digest::Compute(shard.AsText()); };

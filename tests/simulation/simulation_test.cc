@@ -73,6 +73,33 @@ TEST(Simulation, TheStoredStateDoesNotGrowWithTheEpochs) {
               testing::IsEmpty());
 }
 
+// With one epoch, half of the sub-epochs are in the pass that has its own routes.
+void CrashInValidationPass(Scenario& scenario) {
+  ReplaceFaults({{FaultKind::kCrash, Trigger::kMidPass},
+                 {FaultKind::kDrain, Trigger::kMidPass},
+                 {FaultKind::kCrash, Trigger::kCommit}})(scenario);
+  for (JobPlan& job : scenario.jobs) {
+    TrainingOptions& options = job.request.options;
+    options.objective = Objective::kRatings;
+    options.item_precision = ItemPrecision::kCompact;
+    options.epochs = 1;
+    if (job.request.input.validation_inputs.empty()) options.validation_fraction = 0.3;
+  }
+}
+
+TEST(Simulation, CompactRowsSurviveFaultsInTheValidationPassAndTheCommit) {
+  std::set<std::string> paths;
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    const SimulationRecord record =
+        RunSimulation({.seed = seed, .change_scenario = CrashInValidationPass});
+    ASSERT_THAT(record.violations, testing::IsEmpty()) << "seed " << seed;
+    for (const auto& [path, count] : record.path_counts) paths.insert(path);
+  }
+  EXPECT_THAT(paths, testing::IsSupersetOf(
+                         {"committed job with compact rows", "promotion in a validation pass",
+                          "snapshot in a validation pass", "repair during a commit"}));
+}
+
 // The faults that have exposed a bug (journal/simulation.md). Any change to the product changes the
 // trace of a seed, so each case runs several seeds, from one that failed without the fix.
 struct RegressionCase {

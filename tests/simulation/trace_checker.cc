@@ -21,6 +21,8 @@ constexpr size_t kMaxStoredProgressBytes = 8 << 10;
 
 bool IsPeerChannel(Channel channel) { return std::ranges::count(kPeerChannels, channel) > 0; }
 
+bool IsValidationPass(const PassSpec& pass) { return pass.rotates && pass.trained_epoch == 0; }
+
 }  // namespace
 
 uint32_t TraceChecker::Position::GetSteps(uint32_t other_pass, size_t index) const {
@@ -118,6 +120,8 @@ void TraceChecker::CheckPromotion(Run& run, uint32_t segment, uint64_t generatio
   const uint32_t repeated_steps = run.CountLead(
       run.GetOwnerPosition(segment, is_revoked ? generation : UINT64_MAX), replica.position);
   record_.CountPath(repeated_steps > 0 ? "promotion that repeats a sub-epoch" : "promotion");
+  if (!run.passes.empty() && IsValidationPass(run.passes.rbegin()->second))
+    record_.CountPath("promotion in a validation pass");
   record_.Require(repeated_steps <= 1, "P4: the new owner of segment {} repeats {} sub-epochs",
                   segment, repeated_steps);
   RepeatBounds& bounds = repeat_bounds_[run.job_id];
@@ -221,9 +225,17 @@ void TraceChecker::ObservePeerMessage(const std::string& sender, const std::stri
   const Placement* placement = history_.FindPlacement(order, message.generation());
   if (placement == nullptr) return;
   const bool has_started = !runs_[order].passes.empty();
-  if (message.snapshot().progress().has_pass()) record_.CountPath("snapshot sent");
+  if (const auto& progress = message.snapshot().progress(); progress.has_pass()) {
+    record_.CountPath("snapshot sent");
+    if (IsValidationPass(runs_[order].passes.at(progress.pass())) &&
+        !message.snapshot().is_pass_finished()) {
+      record_.CountPath("snapshot in a validation pass");
+    }
+  }
   if (message.has_ratings_reply()) {
     record_.Require(!has_started || faults_.HasInjectedFault(), "P7: ratings move in a clean pass");
+    if (has_started && runs_[order].passes.rbegin()->second.is_final)
+      record_.CountPath("repair during a commit");
     const auto& members = placement->segments(message.ratings_reply()).members();
     record_.Require(std::ranges::any_of(members,
                                         [&](const Member& member) {
