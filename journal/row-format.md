@@ -71,7 +71,10 @@ and the real sets), one seed. Lower is better for RMSE and higher for NDCG.
 | Decays below 1/8 sampled | 0.0 | +0.1 | -1.2 | |
 
 A user with hundreds of ratings decays by less than half a unit per step, which rounding discards.
-Sampling costs nothing in the inner loop.
+Sampling costs nothing in the inner loop. Its hash covers the rating's error and both rows' accumulators.
+With the error alone, every play count of 0 applied the full decay: with 30% such counts the training loss
+was 0.67 instead of 0.34. Sampling small gradient steps in the same way improved none of 19 cases
+consistently, and was dropped.
 
 **A drift that fp16 had hidden.** With 50 users and 100,000 items (noise 0.1), RMSE rose from 0.135 to 0.17,
 although the validation inside the blocks was unchanged. The first guess, an overflow, was wrong. Very heavy

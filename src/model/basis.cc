@@ -110,7 +110,7 @@ std::vector<int64_t> SumGramian(const RowLayout& layout, const Buffer& rows, dou
       const double inverse_weight =
           (mean_sqrt_count > 0 ? inverse_sqrt_count * mean_sqrt_count : 1) /
           static_cast<double>(is_heavy ? 1 : stride);
-      UnpackFactors(layout, row, 1, &tile[count++ * width],
+      UnpackFactors(layout, row, &tile[count++ * width],
                     static_cast<float>(1 / std::sqrt(inverse_weight)));
     }
     MultiplyMatrices({.row_count = width,

@@ -59,10 +59,6 @@ HWY_INLINE Lanes DivideLanes(const Lanes& left, const Lanes& right) {
   DSGD_RETURN_LANES(hn::Div(left.parts[part], right.parts[part]));
 }
 
-HWY_INLINE Lanes MaxLanes(const Lanes& left, const Lanes& right) {
-  DSGD_RETURN_LANES(hn::Max(left.parts[part], right.parts[part]));
-}
-
 // `count` is a positive multiple of kLaneCount.
 HWY_INLINE float FindMaximum(const float* values, size_t count) {
   auto maxima = hn::LoadU(FloatTag(), values);

@@ -131,7 +131,7 @@ std::vector<float> ComputeNormBounds(const RowLayout& layout, std::span<const st
   std::vector<float> norms(rows.size() / layout.row_bytes);
   std::vector<float> factors(layout.padded_rank);
   for (size_t index = 0; index < norms.size(); ++index) {
-    UnpackFactors(layout, &rows[index * layout.row_bytes], 1, factors.data());
+    UnpackFactors(layout, &rows[index * layout.row_bytes], factors.data());
     const float sum = std::transform_reduce(factors.begin(), factors.end(), factors.begin(), 0.0F);
     norms[index] = std::isnan(sum) ? kInfinity : std::sqrt(sum) * kRoundingMargin;
   }
@@ -172,8 +172,7 @@ class TileScorer {
   void OfferItems(std::span<const RowNorm> items, const std::vector<uint32_t>& slots,
                   ColumnRanker& ranker) {
     for (size_t item = 0; item < items.size(); ++item) {
-      UnpackFactors(layout_, item_rows_ + items[item].index * layout_.row_bytes, 1,
-                    factors_.data());
+      UnpackFactors(layout_, item_rows_ + items[item].index * layout_.row_bytes, factors_.data());
       for (size_t k = 0; k < layout_.padded_rank; ++k) {
         transposed_items_[k * kTileItems + item] = factors_[k];
       }
@@ -196,7 +195,7 @@ class TileScorer {
  private:
   void ComputeScores(std::span<const uint32_t> slots) {
     for (size_t user = 0; user < slots.size(); ++user) {
-      UnpackFactors(layout_, user_rows_ + slots[user] * layout_.row_bytes, 1,
+      UnpackFactors(layout_, user_rows_ + slots[user] * layout_.row_bytes,
                     &factors_[user * layout_.padded_rank]);
     }
     MultiplyMatrices({.row_count = kTileUsers,

@@ -31,11 +31,12 @@ struct RowState {
   static constexpr uint32_t kUpperHalf = 0xFFFF0000;
   static constexpr uint32_t kExponentMask = 0x7F800000;
 
-  // These halve and negate the exponent of a float.
+  // These turn the exponent of the squared bound into that of the quantum, and negate it.
   static constexpr uint32_t kQuantumAddend = (127 - 2 * 14) << 23;
   static constexpr uint32_t kInverseMinuend = (2 * 127) << 23;
 
-  // An item's bound is its norm. A user's is fixed for an epoch, and leaves the row room to grow.
+  // An item's bound is its norm before rounding. A user's is fixed for an epoch, and leaves the row
+  // room to grow.
   float GetSquaredBound() const { return std::bit_cast<float>(packed_scalars & kUpperHalf); }
   void SetSquaredBound(float value) {
     packed_scalars = (packed_scalars & ~kUpperHalf) | (std::bit_cast<uint32_t>(value) & kUpperHalf);

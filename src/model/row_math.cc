@@ -17,16 +17,13 @@ HWY_BEFORE_NAMESPACE();
 namespace dsgd::HWY_NAMESPACE {
 namespace {
 
-void UnpackFactorsOnTarget(RowLayout layout, const std::byte* rows, size_t count, float* factors,
-                           float scale) {
+void UnpackFactorsOnTarget(RowLayout layout, const std::byte* row, float* factors, float scale) {
   const hn::Rebind<int16_t, FloatTag> factor_tag;
-  for (; count > 0; --count, rows += layout.row_bytes, factors += layout.padded_rank) {
-    const auto multiplier = hn::Set(FloatTag(), layout.GetState(rows).GetQuantum() * scale);
-    for (size_t k = 0; k < layout.padded_rank; k += kPartLanes) {
-      const auto integers = hn::PromoteTo(
-          PairTag(), hn::LoadU(factor_tag, reinterpret_cast<const int16_t*>(rows) + k));
-      hn::StoreU(hn::Mul(hn::ConvertTo(FloatTag(), integers), multiplier), FloatTag(), factors + k);
-    }
+  const auto multiplier = hn::Set(FloatTag(), layout.GetState(row).GetQuantum() * scale);
+  for (size_t k = 0; k < layout.padded_rank; k += kPartLanes) {
+    const auto integers =
+        hn::PromoteTo(PairTag(), hn::LoadU(factor_tag, reinterpret_cast<const int16_t*>(row) + k));
+    hn::StoreU(hn::Mul(hn::ConvertTo(FloatTag(), integers), multiplier), FloatTag(), factors + k);
   }
 }
 
@@ -103,9 +100,8 @@ HWY_EXPORT(RoundFactorsOnTarget);
 HWY_EXPORT(PackFactorsOnTarget);
 HWY_EXPORT(MultiplyMatricesOnTarget);
 
-void UnpackFactors(const RowLayout& layout, const std::byte* rows, size_t count, float* factors,
-                   float scale) {
-  HWY_DYNAMIC_DISPATCH(UnpackFactorsOnTarget)(layout, rows, count, factors, scale);
+void UnpackFactors(const RowLayout& layout, const std::byte* row, float* factors, float scale) {
+  HWY_DYNAMIC_DISPATCH(UnpackFactorsOnTarget)(layout, row, factors, scale);
 }
 
 void PackFactors(const RowLayout& layout, Side side, const float* factors, size_t count,

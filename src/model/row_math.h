@@ -8,10 +8,10 @@
 
 namespace dsgd {
 
-// Convert between `count` rows and a float matrix with layout.padded_rank columns.
-void UnpackFactors(const RowLayout& layout, const std::byte* rows, size_t count, float* factors,
-                   float scale = 1);
-// Also sets the bound of each RowState.
+// Writes the layout.padded_rank factors of `row`, times `scale`.
+void UnpackFactors(const RowLayout& layout, const std::byte* row, float* factors, float scale = 1);
+
+// Sets the factors and the bound of `count` rows from a matrix with layout.padded_rank columns.
 void PackFactors(const RowLayout& layout, Side side, const float* factors, size_t count,
                  std::byte* rows);
 

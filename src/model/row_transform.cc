@@ -1,13 +1,13 @@
 #include "model/row_transform.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <cstring>
 #include <vector>
 
 #include "base/error.h"
 #include "model/row_math.h"
-
 #include "model/simd_targets.h"
 
 #undef HWY_TARGET_INCLUDE

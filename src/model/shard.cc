@@ -57,7 +57,7 @@ ShardTable DecodeTable(const Buffer& ids, const Buffer& rows, size_t row_bytes) 
 // Returns the bias.
 float ReadHalfPrecisionRow(const std::byte* row, uint32_t rank, float* factors) {
   const auto* halves = reinterpret_cast<const hwy::float16_t*>(row);
-  std::transform(halves, halves + rank, factors, hwy::F32FromF16);
+  for (uint32_t k = 0; k < rank; ++k) factors[k] = hwy::F32FromF16(halves[k]);
   return *reinterpret_cast<const float*>(row + GetHalfPrecisionBytes(rank));
 }
 
@@ -125,7 +125,7 @@ void Shard::ReadFactors(Side side, size_t first, std::span<float> features,
       for (float& factor : factors) factor *= factor_scale;
     } else {
       biases[index] = layout.GetState(row).bias;
-      UnpackFactors(layout, row, 1, factors.data(), factor_scale);
+      UnpackFactors(layout, row, factors.data(), factor_scale);
     }
     std::copy_n(factors.begin(), header.rank, &features[index * header.rank]);
     biases[index] *= header.value_scale;

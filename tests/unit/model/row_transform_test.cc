@@ -38,7 +38,7 @@ Buffer PackRows(const RowLayout& layout, Side side, const std::vector<float>& fa
 
 std::vector<float> UnpackRow(const RowLayout& layout, const Buffer& rows, size_t index) {
   std::vector<float> factors(layout.padded_rank);
-  UnpackFactors(layout, rows.data() + index * layout.row_bytes, 1, factors.data());
+  UnpackFactors(layout, rows.data() + index * layout.row_bytes, factors.data());
   return factors;
 }
 
