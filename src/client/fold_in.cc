@@ -128,8 +128,8 @@ FactorRow SolvePlays(const FactorSource& model, const ModelInfo& info, const Jso
   // A model without this key was trained with the exponent 1.
   const double exponent = weights.value("confidence_exponent", 1.0);
   for (const auto& [item, value] : observations) {
-    problem.AddObservation(item.features, 1,
-                           confidence_scale * std::pow(std::log1p(value), exponent));
+    const auto stored_value = static_cast<float>(std::pow(std::log1p(value), exponent));
+    problem.AddObservation(item.features, 1, confidence_scale * stored_value);
   }
   const double sqrt_count = std::sqrt(observations.size());
   const double penalty = weights.at("regularization").get<double>() * sqrt_count;
