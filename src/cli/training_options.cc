@@ -58,7 +58,7 @@ void AddTrainingOptions(CLI::App& command, InputOptions& input, TrainingOptions&
   training.add_option("--learning-rate", options.learning_rate,
                       "Step size (default: by the objective)");
   training.add_option("--regularization", options.regularization,
-                      "L2 penalty (default: by the objective)");
+                      "L2 penalty (default: by the objective and the data)");
   AddChoiceOption(training, "item_precision", {"full", "compact"},
                   "compact halves the traffic between workers (default: by the data)", options)
       ->default_str("");

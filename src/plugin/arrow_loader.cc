@@ -1,6 +1,7 @@
 // Forwards the functions of ArrowPlugin to the plugin. These definitions precede the modules'
 // archives when the dsgd executable is linked, so it includes none of the code that needs Arrow.
 #include <dlfcn.h>
+#include <sys/utsname.h>
 
 #include <atomic>
 #include <cstdlib>
@@ -27,10 +28,12 @@ const ArrowPlugin& LoadPlugin() {
   const auto* plugin = static_cast<const ArrowPlugin*>(
       library == nullptr ? nullptr : dlsym(library, "kDsgdArrowPlugin"));
   if (plugin == nullptr) {
+    utsname host{};  // A job's error does not otherwise name the worker.
+    uname(&host);
     throw Error(ErrorCode::kIo,
                 "cannot load {}, which must be beside the dsgd executable or in the bundle's lib "
-                "directory: {}",
-                kPluginName, dlerror());
+                "directory, on the host {}: {}",
+                kPluginName, host.nodename, dlerror());
   }
   if (std::string_view(plugin->version) != DSGD_VERSION) {
     throw Error(ErrorCode::kIo, "{} has version {}, but this process has version {}; restart it",

@@ -65,7 +65,9 @@ Hello Hello::Decode(std::string_view bytes) {
   const auto encoded = FromBytes<EncodedHello>(bytes);
   if (encoded.magic != kMagic) throw Error(ErrorCode::kCorruption, "not the dsgd peer protocol");
   if (encoded.format_version != kFormatVersion) {
-    throw Error(ErrorCode::kCorruption, "the peer uses format version {}, and this node uses {}",
+    throw Error(ErrorCode::kCorruption,
+                "the peer uses format version {}, and this node uses {}; all nodes must run the "
+                "same release",
                 encoded.format_version, kFormatVersion);
   }
   if (encoded.channel >= kChannelCount) {
