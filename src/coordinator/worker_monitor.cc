@@ -33,6 +33,19 @@ bool IsEqual(const proto::job::ReplicaStatus& left, const proto::job::ReplicaSta
          left.has_rows() == right.has_rows();
 }
 
+// Returns the nodes that hold the only reachable in-sync replica of a segment.
+std::set<uint32_t> ListLastHolders(const Placement& placement, const auto& is_reachable) {
+  std::set<uint32_t> nodes;
+  const auto is_holder = [&](const Member& member) {
+    return member.stage() == Member::IN_SYNC && is_reachable(member.node());
+  };
+  for (const auto& segment : placement.segments()) {
+    if (std::ranges::count_if(segment.members(), is_holder) != 1) continue;
+    nodes.insert(std::ranges::find_if(segment.members(), is_holder)->node());
+  }
+  return nodes;
+}
+
 double ComputeMedian(std::vector<double> values) {
   const auto middle = values.begin() + std::ssize(values) / 2;
   std::ranges::nth_element(values, middle);
@@ -171,6 +184,11 @@ void WorkerMonitor::DetectBrokenLinks(const Placement& placement) {
       std::max({membership_.GetFailureTimeout(), ingest_timeout, kStallMargin * recent_stall_});
   if (longest_stall <= std::min(timeout, kMaxLinkTimeout)) return;
   recent_stall_ = longest_stall;
+  // Excluding a segment's last replica would end the attempt, so the link's other end is preferred.
+  for (const uint32_t node : ListLastHolders(placement, is_reachable)) {
+    const auto score = scores.find(placement.nodes(node).name());
+    if (score != scores.end()) score->second -= 2;
+  }
   const std::string& name =
       std::ranges::max_element(scores, {}, &decltype(scores)::value_type::second)->first;
   Exclusion& exclusion = exclusions_[name];

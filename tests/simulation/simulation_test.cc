@@ -162,6 +162,7 @@ INSTANTIATE_TEST_SUITE_P(
         RegressionCase{"APassWithoutSubEpochsRepeatsNone", 53, CrashInPassesWithoutSubEpochs},
         RegressionCase{"AShortIngestRestartsWithoutALongWait", 0, CrashBeforeFirstStandby},
         RegressionCase{"ASpareKeepsItsNewestPass", 1345},
+        RegressionCase{"ABrokenLinkSparesTheLastReplica", 6853},
         RegressionCase{"ALostShardIsSavedAgain", 0, CorruptOnlyCopy}),
     testing::PrintToStringParamName());
 

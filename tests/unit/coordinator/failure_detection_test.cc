@@ -136,5 +136,27 @@ TEST_F(FailureDetectionTest, LinkTimeoutFollowsStallsThatEndedByThemselves) {
   EXPECT_TRUE(stall_link(4, 15s));
 }
 
+TEST_F(FailureDetectionTest, BrokenLinkDoesNotExcludeTheLastInSyncReplica) {
+  WorkerMonitor monitor(cluster_.processes.at("meta-0").loop, GetMembership());
+  Placement placement;
+  placement.set_generation(1);
+  auto& segment = *placement.add_segments();
+  for (const Member::Stage stage : {Member::IN_SYNC, Member::JOINING}) {
+    Member& member = *segment.add_members();
+    member.set_node(placement.nodes_size());
+    member.set_stage(stage);
+    *placement.add_nodes() = monitor.ListHealthyWorkers().at(member.node());
+  }
+  WorkerMonitor::Status status;
+  status.add_stalled_nodes(0);
+  for (Duration elapsed{}; elapsed < 2s; elapsed += 100ms) {
+    monitor.RecordStatus(GetMembership().GetNodes().at(placement.nodes(1).name()), status);
+    monitor.DetectBrokenLinks(placement);
+    cluster_.simulator.RunFor(100ms);
+  }
+  EXPECT_EQ(monitor.GetHealth(placement.nodes(0)), NodeHealth::kHealthy);
+  EXPECT_EQ(monitor.GetHealth(placement.nodes(1)), NodeHealth::kUnreachable);
+}
+
 }  // namespace
 }  // namespace dsgd
