@@ -4,7 +4,8 @@
 Untimed runs first find an RMSE that both programs reach, and the epochs that each needs for it.
 Timed runs then alternate between the programs, and each saved model is evaluated on the test set.
 The report gives the time per epoch, the training time to that RMSE, and the time from input file
-to saved model.
+to saved model. A local cluster with three replicas and as many threads runs the same job. To give
+all three the same cores, start this script under `taskset`.
 """
 
 from __future__ import annotations
@@ -29,7 +30,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
 import pyarrow.parquet as pq
-from dsgd_cli import run_json
+from dsgd_cli import run_json, start_cluster
 
 # The target is this factor above the best RMSE of the less accurate program, since the last
 # 0.5% can take a program any number of epochs.
@@ -115,11 +116,19 @@ class Dsgd:
     def __init__(self, arguments: argparse.Namespace, directory: Path) -> None:
         self.directory = directory
         self.model = directory / "dsgd-model"
-        self.command = [
-            *(arguments.dsgd, "train", directory / "train.tsv", "--output", self.model),
-            *("--rank", arguments.rank, "--threads", arguments.threads, "--progress", "none"),
-            *arguments.dsgd_options.split(),
-        ]
+        self.dsgd: Path = arguments.dsgd
+        self.thread_count: int = arguments.threads
+        self.job = [directory / "train.tsv", "--rank", arguments.rank]
+        self.job += arguments.dsgd_options.split()
+
+    def train_model(self, epoch_count: int) -> tuple[float, float]:
+        """Save a model, and return the seconds of training and in all."""
+        start_time = time.monotonic()
+        status = run_json(
+            *(self.dsgd, "train", *self.job, "--epochs", epoch_count, "--output", self.model),
+            *("--threads", self.thread_count, "--progress", "none"),
+        )
+        return status["seconds"]["train"], time.monotonic() - start_time
 
     def evaluate_model(self) -> float:
         test_rows = pd.read_csv(
@@ -138,10 +147,7 @@ class Dsgd:
     def measure_run(self, epoch_count: int) -> Measurement:
         """Time a run. Training time includes initialization, which LIBMF's excludes."""
         shutil.rmtree(self.model, ignore_errors=True)
-        start_time = time.monotonic()
-        status = run_json(*self.command, "--epochs", epoch_count)
-        total_seconds = time.monotonic() - start_time
-        train_seconds = status["seconds"]["train"]
+        train_seconds, total_seconds = self.train_model(epoch_count)
         rmse = self.evaluate_model()
         shutil.rmtree(self.model)
         return Measurement(train_seconds / epoch_count, train_seconds, total_seconds, rmse)
@@ -158,13 +164,32 @@ class Dsgd:
         return passing
 
 
-def compute_speedups(runs: dict[str, list[Measurement]]) -> dict[str, dict[str, float]]:
+class DsgdCluster(Dsgd):
+    WORKER_COUNT = 8
+
+    def train_model(self, epoch_count: int) -> tuple[float, float]:
+        """Leave the start and the stop of the cluster out of both times."""
+        directory = self.directory / "cluster"
+        thread_count = max(self.thread_count // self.WORKER_COUNT, 1)
+        options = ("--workers", self.WORKER_COUNT, "--threads", thread_count)
+        with start_cluster(self.dsgd, directory, *options) as cluster:
+            start_time = time.monotonic()
+            status = cluster.train_model("model", *self.job, "--epochs", epoch_count)
+            cluster.run_json("model", "export", "model", "--output", self.model)
+            total_seconds = time.monotonic() - start_time
+        shutil.rmtree(directory)
+        return status["seconds"]["train"], total_seconds
+
+
+def compute_speedups(
+    libmf_runs: list[Measurement], dsgd_runs: list[Measurement]
+) -> dict[str, dict[str, float]]:
     """Return the median and range of LIBMF's time over dsgd's, for each pair of adjacent runs."""
     speedups = {}
     for field in ("epoch_seconds", "train_seconds", "total_seconds"):
         ratios = [
             getattr(libmf, field) / getattr(dsgd, field)
-            for libmf, dsgd in zip(runs["libmf"], runs["dsgd"], strict=True)
+            for libmf, dsgd in zip(libmf_runs, dsgd_runs, strict=True)
         ]
         speedups[field] = {
             "median": statistics.median(ratios),
@@ -205,9 +230,14 @@ def main() -> None:
         "libmf": 1 + next(index for index, rmse in enumerate(libmf_curve) if rmse <= target_rmse),
         "dsgd": dsgd.find_epoch_count(target_rmse, arguments.max_epochs),
     }
+    epoch_counts["cluster"] = epoch_counts["dsgd"]
     print(f"target RMSE {target_rmse:.4f}, epochs {epoch_counts}", file=sys.stderr)
 
-    programs: dict[str, Libmf | Dsgd] = {"libmf": libmf, "dsgd": dsgd}
+    programs: dict[str, Libmf | Dsgd] = {
+        "libmf": libmf,
+        "dsgd": dsgd,
+        "cluster": DsgdCluster(arguments, directory),
+    }
     runs: dict[str, list[Measurement]] = {name: [] for name in programs}
     for _ in range(arguments.runs):
         for name, program in programs.items():
@@ -221,7 +251,9 @@ def main() -> None:
         "target_rmse": target_rmse,
         "epochs": epoch_counts,
         "runs": {name: [asdict(run) for run in results] for name, results in runs.items()},
-        "speedup": compute_speedups(runs),
+        "speedup": {
+            name: compute_speedups(runs["libmf"], runs[name]) for name in ("dsgd", "cluster")
+        },
     }
     print(json.dumps(report, indent=2))
 

@@ -23,7 +23,7 @@ int main(int argc, char** argv) {
   CLI11_PARSE(app, argc, argv);
   size.user_count = size.rating_count / 62;
   size.item_count = size.rating_count / 417;
-  job.item_precision = dsgd::GetItemPrecision({}, size.item_count);
+  job.item_precision = dsgd::GetItemPrecision({}, size.user_count, size.item_count);
   if (size.grid_size == 0) size.grid_size = dsgd::GetDefaultGridSize(size.rating_count);
   job.link_bytes_per_second = link_megabytes * 1e6;
   const dsgd::CostEstimate cost = dsgd::EstimateCost(job);

@@ -80,7 +80,8 @@ about 80), 20M ratings, three alternating runs:
 
 Where bytes are free, compact rows cost 3% on ratings and 12% on plays, by the medians. In a profile at
 100M ratings, encoding took about 90 ns per row and decoding 60, together 2.7% of the job's CPU time,
-while an update took 39 ns. So the default is compact only from 300,000 items. Below that, rows are not
+while an update took 39 ns. So the default is compact only from 300,000 items. It also needs 1,000
+users, because NDCG fell by about 30% with 20 users and by 1% with 200. Otherwise rows are not
 rounded and parcels are plain arrays.
 
 A flipped bit in a parcel used to show only as a digest mismatch. It can now also make decoding fail,

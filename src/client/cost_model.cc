@@ -46,12 +46,12 @@ double EstimateReceivedRows(const JobSize& size) {
 }
 
 // The mean size of an item row in a parcel. Compact rows depend on the data; these are the bits per
-// factor and the bytes of tag and state for generated data (journal/compact-rows.md).
+// factor and the bytes of tag and state for 2B generated ratings (docs/performance.md).
 double EstimateSentRowBytes(const JobShape& job) {
   const RowLayout layout(job.size.rank);
   if (job.item_precision == ItemPrecision::kFull) return layout.row_bytes;
   return job.objective == Objective::kRatings ? layout.padded_rank * 6.8 / 8 + 17
-                                              : layout.padded_rank * 4.6 / 8 + 9;
+                                              : layout.padded_rank * 3.2 / 8 + 9;
 }
 
 }  // namespace

@@ -66,7 +66,8 @@ Error MakeUnexpectedParcelError(const Parcel& parcel, uint32_t segment) {
 ParcelRouter::ParcelRouter(const SegmentData& data, const TrainingOptions& options)
     : data_(data),
       layout_(options.rank),
-      encodes_rows_(GetItemPrecision(options, data.summary.item_count) == ItemPrecision::kCompact),
+      encodes_rows_(GetItemPrecision(options, data.summary.user_count, data.summary.item_count) ==
+                    ItemPrecision::kCompact),
       inputs_(data.grid.size + 1) {}
 
 void ParcelRouter::StartPass(const Routes& routes, uint32_t first_step) {

@@ -118,7 +118,7 @@ TrainingOptions ResolveOptions(TrainingOptions options, const DatasetSummary& su
   options.learning_rate = options.learning_rate.value_or(is_plays ? 0.5 : 2.0);
   options.regularization =
       options.regularization.value_or(is_plays ? 0.65 * GetMemorizationFactor(summary) : 1.0);
-  options.item_precision = GetItemPrecision(options, summary.item_count);
+  options.item_precision = GetItemPrecision(options, summary.user_count, summary.item_count);
   return options;
 }
 

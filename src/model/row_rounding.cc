@@ -34,10 +34,13 @@ HWY_EXPORT(RoundItemRowsOnTarget);
 // Compact rows halve the traffic. Below the threshold a ring moves at most 80 MB per host and epoch
 // at rank 128, and rounding would only slow down one machine; on slow links, select it explicitly
 // (journal/compact-rows.md).
-ItemPrecision GetItemPrecision(const TrainingOptions& options, uint64_t item_count) {
+ItemPrecision GetItemPrecision(const TrainingOptions& options, uint64_t user_count,
+                               uint64_t item_count) {
   constexpr uint64_t kMinCompactItemCount = 300'000;
-  return options.item_precision.value_or(
-      item_count >= kMinCompactItemCount ? ItemPrecision::kCompact : ItemPrecision::kFull);
+  // With a few dozen users, rounding cost plays up to 30% of their NDCG.
+  constexpr uint64_t kMinCompactUserCount = 1000;
+  const bool is_large = item_count >= kMinCompactItemCount && user_count >= kMinCompactUserCount;
+  return options.item_precision.value_or(is_large ? ItemPrecision::kCompact : ItemPrecision::kFull);
 }
 
 // A row's statistical error is proportional to noise / sqrt(its rating count), and so is the

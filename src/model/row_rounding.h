@@ -23,8 +23,9 @@ inline constexpr float kMaxSpacingQuanta = 2048;
 inline constexpr uint32_t kDitherHashMultiplier = 0x9E3779B1;
 inline constexpr int16_t kDitherStride = 1273;
 
-// Returns options.item_precision, or its default for a job with `item_count` items.
-ItemPrecision GetItemPrecision(const TrainingOptions& options, uint64_t item_count);
+// Returns options.item_precision, or its default for a job of that size.
+ItemPrecision GetItemPrecision(const TrainingOptions& options, uint64_t user_count,
+                               uint64_t item_count);
 
 // Returns the `spacing_scale` of an epoch whose training error is about `noise`, in normalized
 // units, or 0 for ItemPrecision::kFull.

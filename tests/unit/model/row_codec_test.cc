@@ -155,10 +155,11 @@ TEST_F(RowCodecTest, RoundingIsUnbiasedAndCoarserForLightRows) {
   }
 }
 
-TEST(ItemPrecisionTest, DefaultDependsOnTheItemCount) {
-  EXPECT_EQ(GetItemPrecision({}, 1000), ItemPrecision::kFull);
-  EXPECT_EQ(GetItemPrecision({}, 5'000'000), ItemPrecision::kCompact);
-  EXPECT_EQ(GetItemPrecision({.item_precision = ItemPrecision::kFull}, 5'000'000),
+TEST(ItemPrecisionTest, DefaultDependsOnTheRowCounts) {
+  EXPECT_EQ(GetItemPrecision({}, 1'000'000, 1000), ItemPrecision::kFull);
+  EXPECT_EQ(GetItemPrecision({}, 20, 5'000'000), ItemPrecision::kFull);
+  EXPECT_EQ(GetItemPrecision({}, 1'000'000, 5'000'000), ItemPrecision::kCompact);
+  EXPECT_EQ(GetItemPrecision({.item_precision = ItemPrecision::kFull}, 1'000'000, 5'000'000),
             ItemPrecision::kFull);
 }
 
