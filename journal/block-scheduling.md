@@ -90,6 +90,18 @@ about 6,000 ratings (d = 128 here), because it may not depend on the cluster and
 stripes per worker: 16 for 8 workers at 100M ratings, 9 for 64 at 2B, and 4 for 500 at 25B. Clusters
 cannot run in stripe order and pay a round trip per sub-epoch, so a larger default would cost them more.
 
+**With the fixed-point kernel** an item's step costs about four times a user's, so larger blocks gain more. Seconds
+per epoch at 100M ratings on 16 CPUs of the shared machine:
+
+| | d = 32 | 48 | **64** | 128 |
+|---|---|---|---|---|
+| `dsgd train`, three alternating runs | 0.287, 0.299, 0.279 | 0.277, 0.250, 0.252 | 0.243, 0.241, 0.223 | 0.319, 0.256, 0.265 |
+| 8 workers with validation, two runs | | | 1.31, 1.23 | 1.45, 1.39 |
+| 8 workers without, two runs | 0.99, 1.07 | 1.25, 1.19 | 1.21, 1.23 | |
+
+The default is now 64 from 20M to 100M ratings, and grows with the power 5/8 to the same 2,048 at 25B. With 32
+threads on a machine that is bound by memory, d = 64 was 3 to 15% slower than 128 (`kernel.md`).
+
 ## Batches and the lock
 
 A task runs consecutive blocks of a stripe until it has accessed 512 KB of rows, and only then takes

@@ -142,5 +142,43 @@ The aim of 5x per epoch is missed. It would be 35 ns per update with everything 
 this kernel takes with its rows in the cache. The decay per dimension and the change of basis make an epoch
 slower than a plain update rule's, in exchange for fewer epochs.
 
-**Not tried.** Rows in 16-bit fixed point, which need no conversions and about half the operations, but
-lose the small decay steps; and a change of basis in fewer epochs.
+## Fixed point
+
+`row-format.md` has the design and its quality. Seconds per epoch of `dsgd train`, 100M ratings, 16 threads of the shared
+Zen 5 machine, d = 128. Each line has the medians of two to five alternating runs; repeated runs differed by 5 to 15%.
+
+| Change | Before | After |
+|---|---|---|
+| Fixed point, with the scalar steps left to the compiler, which did not vectorize them | 0.356 | 0.399 |
+| Those steps in Highway, for users and items (against fp16) | 0.389 | 0.312 |
+| Windows of 32 instead of 16 | 0.338 | 0.317 |
+| `prefetchw` | 0.338 | 0.305 |
+| d = 64 | 0.299 | 0.260 |
+| All of these, and the change of basis in fixed point (against fp16) | 0.373 | 0.241 |
+
+The change of basis fell from about 4.5 to 2.9 ns per rating with VNNI, but only once its loop was unrolled 16 times: GCC
+copied every accumulator twice per iteration.
+
+No gain beyond the noise: rows of 320 bytes, which never split a cache line; prefetching two windows ahead, or in the phase
+of the dot products, or users for reading only; keeping the item in registers for its dot products; transposing the row
+states once per window (kept).
+
+**What is left**, in ns per update and thread at d = 64: the kernel 32, the change of basis 3, first use of the rows' pages
+1.6, other work 4 and idle threads 2.5. In the kernel, the dot products with the items' prefetches take 31%, the users' steps
+33% and the items' 20%. The hardware threads share cores with other machines' work: one thread ran the same benchmark at 37M
+and 53M updates/s within seconds. On that machine a 512-bit store took 0.68 ns and a load across two lines 0.41.
+
+**On Zen 3 (AVX2) with 32 threads, the limit is memory** and fixed point gains nothing. Three alternating runs on an idle
+machine, whose host withheld CPU time in the second:
+
+| Seconds per epoch | fp16, d = 128 | Fixed point, d = 64 | Fixed point, d = 128 |
+|---|---|---|---|
+| 16 threads | 0.580, 0.438, 0.469 | 0.427, 0.649, 0.366 | |
+| 32 threads | 0.379, 0.361, 0.347 | 0.415, 0.618, 0.371 | 0.362, 0.583, 0.360 |
+| 8 workers, three replicas | 1.87, 2.12, 1.66 | 1.56, 1.88, 1.57 | |
+
+There, 4 threads take 43 ns per update and 32 take 125; rank 32 is four times faster than rank 128; and 45% of the kernel's
+samples are on the loads of the dot products. A tile of users and items that fits a shared L3 cache would load a fifth of the
+rows (calculated), but needs to know which CPUs share a cache, and a virtual machine does not say.
+
+**Not tried:** a change of basis in fewer epochs.

@@ -63,8 +63,25 @@ machine. In a second job all hosts lost power; it resumed from the checkpoint af
 4 epochs and gave the same digest. Then all hosts lost power seconds after a commit, and two disks were
 wiped; that version's export was identical to the output of `dsgd train`.
 
+## With compact rows
+
+The same 2B jobs on two different clusters of 64 machines, so only the bytes compare exactly:
+
+| | Bytes per epoch | Epochs | Submit to commit |
+|---|---|---|---|
+| Ratings, 272-byte rows, d = 576 | 79.6 GB | 5 | 170, 190, 163 s; 241 s with validation |
+| Ratings, compact rows, d = 416 | 35.7 GB | 5 | 126 s; 91 and 110 s with validation |
+| Plays, 272-byte rows | 79.6 GB | 10 | 371 s |
+| Plays, compact rows | 16.8 GB | 6 | 91, 62, 79 s |
+
+RMSE (0.560) and NDCG@10 (0.070) were the same before and after. The last pass of a validated job now adds
+0.46 GB. On 8 hosts, ingest took 7 to 9 s with three replicas and 2 s with one, so copying the ratings to the
+standbys is now about half of a short job.
+
 ## Not done
 
+- **Ratings are copied to the standbys uncompressed.** The user index and the item delta need about 2.3 of their 4
+  bytes (calculated), and real values few bits.
 - **Slow links are not treated as stragglers.** At the median link's rate an epoch would take about
   60% of the measured time, but a third of the links were well below the median.
 - **Placing users with similar taste on one segment** was not tried. With three replicas on 64 hosts a
