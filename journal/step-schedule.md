@@ -160,3 +160,19 @@ unchanged (0.5566 and 0.5582).
   dimensions: .087 to .105 on low-noise-decaying.
 - Steps 3 times larger in a run of 6 epochs: 0.085 against 0.079 on 20M ratings with noise 0.01. The
   factor is now limited to a fifth of the epochs.
+
+## Chains of warm starts
+
+The larger steps and the lower threshold for low noise made a chain of warm starts fit noise. RMSE on 3M generated
+ratings with noise 0.1, after the cold start (0.1338) and 12 warm starts on the same input, one seed:
+
+| Left out of a warm start | After 1 | After 12 |
+|---|---|---|
+| Nothing (5M ratings, from 0.1349) | 0.1395 | 0.1437 |
+| The boost of the rate | 0.1321 | 0.1399 |
+| That, and the floor of the noise in the rate | 0.1300 | 0.1358 |
+| The boost, and the lower threshold | 0.1315 | 0.1297 |
+| **All three** | 0.1296 | 0.1274 |
+
+Plays still overfit along a chain on unchanged input: NDCG@10 on 5M generated plays fell from 0.187 to 0.172 in 12
+warm starts.

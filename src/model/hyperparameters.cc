@@ -200,15 +200,16 @@ void EpochParameters::PlanRatingsEpoch(const TrainingOptions& options,
                                 std::min(2.2 * GetRowsPerRating(summary), 0.55));
   // Below kLowNoise, most of the error is signal that has not been learned yet. It needs a lower
   // threshold, and larger steps because the errors of the first epoch dominate the accumulators.
+  // Neither holds for a warm start, and a chain of them would fit noise.
   constexpr double kLowNoise = 0.3;
-  const double low_noise_share = std::min(noise / kLowNoise, 1.0);
+  const double low_noise_share = schedule.has_warm_start() ? 1 : std::min(noise / kLowNoise, 1.0);
+  const double rate_noise = schedule.has_warm_start() ? noise : std::max(noise, 0.6);
   const double threshold_noise = std::max(noise * std::sqrt(low_noise_share), 0.055);
   const double rate_boost = std::min(1 / low_noise_share, std::clamp(horizon / 5, 1.0, 3.0));
   const bool is_first_epoch = progress == 0;
   const double decay = is_first_epoch ? 0.55 : 1 - 0.7 * progress;
-  kernel_.learning_rate =
-      static_cast<float>(*options.learning_rate * decay *
-                         ComputeFourthRoot(std::max(noise, 0.6) * 8 / horizon) * rate_boost);
+  kernel_.learning_rate = static_cast<float>(
+      *options.learning_rate * decay * ComputeFourthRoot(rate_noise * 8 / horizon) * rate_boost);
   kernel_.bias_regularization = static_cast<float>(7 * noise * noise);
   const double mean_item_ratings =
       static_cast<double>(std::max<uint64_t>(summary.training_count, 1)) /
