@@ -81,3 +81,71 @@ machine, and handshakes to several nodes timed out at once, which suggests the p
 
 Loss of unsynced writes, partitions between etcd members, full disks on meta nodes, S3 input under faults, and
 clusters on several machines. P5 had few direct requests, and none for a cut-off worker.
+
+## Second check: fixed-point rows, parcels and batched checkpoints
+
+A second language model, which had written none of the code, read the changes since `3ed049f` and repeated the
+checks of P1 to P6 with the same driver. P7 was checked in the simulator only. The machine was shared (load average
+10 to 130); up to five clusters of 3 to 12 workers, all with TLS, ran on 16 of its CPUs.
+
+| Change | How the faults were aimed at it |
+|---|---|
+| Packed parcels | 609 of the 673 committed jobs had compact rows. Five runs had over 350,000 items, where that is the default |
+| Validation routes | Injectors followed the traces, and waited for the last epoch, the validation pass or the commit. Of 272 validation passes, 59 changed an owner. Some jobs stopped early |
+| Batched checkpoints | About half of the jobs had `--checkpoint-interval 0`. A preloaded `fsync` made workers' disks slow, stalled or full, and some of those workers were then killed. Two runs used a temporary build that never has memory to queue shards |
+| Copy-on-write snapshots | 65 jobs on a ThreadSanitizer build, with 36 drains and kills, gave the clean digests. Its 25 reports were in libcrypto and in libstdc++'s exception strings, which are not instrumented. None concerned rows |
+| Placement | In two runs of 11 and 12 workers with two failures, no worker trained more than four replicas in a generation |
+
+| Round | Runs (two failures, beyond) | Faults | Client operations | Jobs (committed) | Jobs that changed an owner | Jobs that trained in several attempts | Violations |
+|---|---|---|---|---|---|---|---|
+| While fixing | 13 (9, 4) | 643 | 11,047 | 520 (457) | 152 | 26, all beyond two | 0 |
+| Repeated on `ecd79e0` with both fixes, 200 s per run | 4 (3, 1) | 169 | 3,510 | 166 (141) | 38 | 6, all beyond two | 0 |
+| Repeated on `0584aea`, 150 s per run | 3 (2, 1) | 109 | 2,021 | 88 (75) | 27 | 10, all beyond two | 0 |
+
+Every job that did not commit had been cancelled. One run beyond two failures raised 11 alarms with one cause. A
+worker whose disk was both empty and full refused to start, so `cluster start` reported that and stopped the six nodes
+that it had started, and the driver did not retry for 90 s. Four reads failed meanwhile. Afterwards every version
+exported correctly. The driver now retries.
+
+### Simulator
+
+Seeds 0-9999 had one failure, seed 6853 below. After its fix, seeds 0-11999 passed, and 0-9999 again on `0584aea`.
+New counters show what they reach:
+
+| Path | Seeds, of 12,000 |
+|---|---|
+| A job with compact rows commits | 7,984 |
+| Promotion in a validation pass; snapshot in the middle of one | 483; 364 |
+| Repair after the ratings were released for the commit | 2,551 |
+
+Simulated workers have no memory limit, so no seed skips shards for lack of memory. A temporary build that always
+does, with slower disks, more grids of 64 and validation in every job, passed 1,500 other seeds.
+
+### Findings
+
+Neither lost data or changed a model. Each fix has a regression test.
+
+| Finding | Fix |
+|---|---|
+| **A broken link restarted a job that had lost no replica** (seed 6853, two workers). The link from a joining replica to the only in-sync one stalled, and the leader excluded the in-sync one | Of a link's two ends, the leader spares one that holds a segment's last replica |
+| **A stalled disk queued every further checkpoint in memory**, although the limit allows one copy of the rows. Each queued byte also extends the timeout that declares the disk stalled. Found by reading | A replica stores no checkpoint while shards of an earlier one are queued. With 8 workers of 89 MB, the stalled one had 256 MB after 20 s before the fix and 178 MB after it (one run each) |
+
+**Memory after a job does not leak.** In all 20 runs, each worker had at most 26 MB of private memory 4 s after the last export,
+following up to 105 jobs with faults. A job that was cancelled during the first replication left 61 to 77 MB per
+worker, and 6 to 10 MB after 65 s: a receiver keeps a partly received packet, here a segment's ratings, for 60 s in
+case its sender resumes. That probably explains the 173 MB in [memory](memory.md); that run was not repeated.
+
+### Stalls
+
+`bench/fault_stalls.py` gave the figures in [promises](../docs/promises.md#what-a-failure-costs) at a load average of
+10 to 55. Release 0.1.0 was measured at 55 to 210, so the two do not compare. Its medians were at most 0.13 s higher,
+its worst stall was 3.34 s (two adjacent workers killed), and its straggler ratio was 1.34 (worst 1.63).
+
+### Left as it is
+
+- The reserve of replicas covers two failed or drained workers. With two failures and a third worker drained or
+  throttled, one of 11 workers trained five replicas, and one of 7 trained six.
+- A stalled disk delays a commit or a checkpoint until it is declared stalled or its shards have a third copy elsewhere.
+  Training continues meanwhile, but a commit waits: a job of about 10 s took 25 s.
+
+The list under "Not checked" still holds. Upgrades from 0.1.0 were not run under faults.
