@@ -116,9 +116,11 @@ mini-batches overtake queued blocks in the thread pool gained nothing (0.91, 0.9
 
 ## Against LIBMF
 
-The aim, a faster epoch with three replicas than LIBMF's with none, is **not met**. The two were not
-timed on one idle machine. On the shared one, LIBMF used 171-207 core-ns per rating, and the cluster
-about 270 for its three updates, before the changes above and the later work on the kernel.
+The aim, a faster epoch with three replicas than LIBMF's with none, is **not met**. With fp16 rows the cluster used
+about 270 core-ns per rating against 171-207. With fixed-point rows and d = 64, on the same 16 CPUs, it took 1.28, 1.21
+and 1.04 s against 1.04, 1.07 and 1.14 s. In a profile of that job, the kernel took 122 ns per rating for its three
+updates, idle CPUs 29, the change of basis 9, copies 6, etcd 5, digests 3 and all else 23. Four threads per worker instead
+of two gained about 4%, within the noise.
 
 ## Bytes
 

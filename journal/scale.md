@@ -78,12 +78,23 @@ RMSE (0.560) and NDCG@10 (0.070) were the same before and after. The last pass o
 0.46 GB. On 8 hosts, ingest took 7 to 9 s with three replicas and 2 s with one, so copying the ratings to the
 standbys is now about half of a short job.
 
+## Placing users by taste, and shipping changed rows
+
+`bench/experiments/count_traffic.py` counts the rows that each design would send on 20M generated plays. Users were
+clustered by the factors of a model of the same data. Neither design was built. Million rows per epoch, without relays:
+
+| Workers | Users by hash | By taste | By hash, one replica | By taste, one replica | Shipping changed user rows to two standbys |
+|---|---|---|---|---|---|
+| 8 | 0.38 | 0.38 | 0.38 | 0.38 | 18.0 |
+| 64 | 3.05 | 2.84 | 2.67 | 2.07 | 20.4 |
+| 500 | 14.9 | 10.2 | 8.1 | 5.4 | 39.2 |
+
+Taste saves 7% on 64 workers and 32% on 500, on data whose users draw 60% of their items from one cluster. It needs an
+earlier model, would make blocks uneven, and its effect on quality is unknown. Shipping sends 2.6 to 47 times the rows.
+
 ## Not done
 
 - **Ratings are copied to the standbys uncompressed.** The user index and the item delta need about 2.3 of their 4
   bytes (calculated), and real values few bits.
 - **Slow links are not treated as stragglers.** At the median link's rate an epoch would take about
   60% of the measured time, but a third of the links were well below the median.
-- **Placing users with similar taste on one segment** was not tried. With three replicas on 64 hosts a
-  host needs over 90% of all rows, so only a near-perfect clustering would save bytes, and users are
-  hashed to stripes on purpose, to keep blocks even.
