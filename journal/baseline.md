@@ -26,3 +26,13 @@ An epoch sent 591 MB for ratings (the validation pass included) and 526 MB for p
 | Plays | 0.94, 1.63, 0.82 | 0.48, 0.63, 0.42 | 7.30, 9.86, 6.31 |
 
 The cluster's epoch was 5.3 times that of `dsgd train`, where three replicas explain 3.
+
+## Against 9b3e732
+
+Three alternating runs on an idle 32-core AMD EPYC (family 25), with each version's default epochs. Seconds:
+
+| Job | Baseline: epoch | Total | 9b3e732: epoch | Total |
+|---|---|---|---|---|
+| Cluster, 100M ratings (8 and 5 epochs) | 1.59, 1.62, 1.59 | 13.86, 14.05, 13.90 | 1.57, 1.56, 1.48 | 8.94, 8.94, 8.41 |
+| Cluster, 20M plays (12 and 7) | 0.65, 0.68, 0.62 | 8.09, 8.44, 7.77 | 0.42, 0.44, 0.41 | 3.33, 3.41, 3.16 |
+| `dsgd train`, 100M ratings (8 and 5) | 0.30, 0.30, 0.30 | 3.72, 3.64, 3.62 | 0.38, 0.41, 0.36 | 2.99, 3.16, 2.90 |
