@@ -63,6 +63,11 @@ machine. In a second job all hosts lost power; it resumed from the checkpoint af
 4 epochs and gave the same digest. Then all hosts lost power seconds after a commit, and two disks were
 wiped; that version's export was identical to the output of `dsgd train`.
 
+Release 0.2.0 repeated this with 150M ratings, compact rows, 50 epochs and `--checkpoint-interval 8`, on 8 worker hosts
+and 5 meta hosts. Two workers lost power, one with its disk; then a worker and two meta nodes were cut off for 8 s.
+That took one attempt and repeated no sub-epoch. Then all hosts lost power, and the job repeated 320 sub-epochs from
+its checkpoint. The digest and the exported bytes were those of `dsgd train`.
+
 ## With compact rows
 
 The same 2B jobs on two different clusters of 64 machines, so only the bytes compare exactly:
