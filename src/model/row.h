@@ -63,6 +63,11 @@ struct RowState {
   float bias_accumulator;    // The same for the bias.
 };
 
+// `value` is positive. Infinity stays infinite.
+inline float RoundDownToPowerOfTwo(float value) {
+  return std::bit_cast<float>(std::bit_cast<uint32_t>(value) & RowState::kExponentMask);
+}
+
 // Returns the squared bound of a row whose factors have `squared_norm`. No factor then rounds past
 // the range, and a dot product fits 32 bits until the user's norm is twice its range.
 inline float ComputeSquaredBound(Side side, float squared_norm) {

@@ -1,7 +1,6 @@
 #include "model/row_math.h"
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
 #include <span>
 
@@ -116,7 +115,7 @@ void PackTightly(const RowLayout& layout, const float* factors, std::byte* row) 
   for (const float factor : std::span(factors, layout.padded_rank)) {
     bound = std::isnan(factor) ? INFINITY : std::max({bound, factor * kMargin, -factor / kMargin});
   }
-  bound = std::bit_cast<float>(std::bit_cast<uint32_t>(bound) & RowState::kExponentMask);
+  bound = RoundDownToPowerOfTwo(bound);
   layout.GetState(row).SetSquaredBound(bound * bound);
   HWY_DYNAMIC_DISPATCH(RoundFactorsOnTarget)(layout, factors, row);
 }

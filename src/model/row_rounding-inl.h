@@ -25,8 +25,7 @@ class RowRounder {
                           std::min(kMaxRoundedInverseSqrtCount, state.GetInverseSqrtCount()) *
                           state.GetInverseQuantum();
     const float bound = std::min(kMaxSpacingQuanta, std::max(1.0F, spacing));
-    const auto quanta = static_cast<int>(
-        std::bit_cast<float>(std::bit_cast<uint32_t>(bound) & RowState::kExponentMask));
+    const auto quanta = static_cast<int>(RoundDownToPowerOfTwo(bound));
     const uint32_t hash = std::bit_cast<uint32_t>(state.factor_accumulator) * kDitherHashMultiplier;
     mask_ = hn::Set(FactorTag(), static_cast<int16_t>(quanta - 1));
     dither_ = hn::Add(hn::Set(FactorTag(), static_cast<int16_t>(hash >> 16)),
