@@ -87,9 +87,11 @@ add_dependencies(dsgd_ingest dsgd_arrow)
 
 dsgd_add_module(local dsgd_ingest dsgd_protocol)
 
-dsgd_add_module(client dsgd_ingest)
+dsgd_add_module(ranking dsgd_engine dsgd_io)
 
-dsgd_add_module(worker dsgd_client dsgd_blob)
+dsgd_add_module(client dsgd_ingest dsgd_ranking)
+
+dsgd_add_module(worker dsgd_ingest dsgd_ranking dsgd_blob)
 
 dsgd_add_module(meta dsgd_net dsgd_storage absl::crc32c absl::strings)
 

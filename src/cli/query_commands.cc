@@ -11,9 +11,9 @@
 #include "client/cluster_model.h"
 #include "client/evaluate.h"
 #include "client/fold_in.h"
-#include "client/ranking_table.h"
-#include "client/recommend.h"
 #include "io/model_layout.h"
+#include "ranking/ranking_table.h"
+#include "ranking/recommend.h"
 
 namespace dsgd {
 namespace {

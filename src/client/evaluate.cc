@@ -6,10 +6,10 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
-#include "client/factor_table.h"
 #include "client/test_set.h"
 #include "io/input_source.h"
 #include "model/objectives/objective.h"
+#include "ranking/factor_table.h"
 #include "scoring/item_index.h"
 #include "scoring/metrics.h"
 

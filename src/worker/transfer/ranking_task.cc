@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/thread_pool.h"
-#include "client/ranking_table.h"
+#include "ranking/ranking_table.h"
 
 namespace dsgd {
 namespace {

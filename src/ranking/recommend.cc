@@ -1,4 +1,4 @@
-#include "client/recommend.h"
+#include "ranking/recommend.h"
 
 #include <mutex>
 

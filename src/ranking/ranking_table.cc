@@ -1,4 +1,4 @@
-#include "client/ranking_table.h"
+#include "ranking/ranking_table.h"
 
 #include <algorithm>
 #include <atomic>
@@ -7,9 +7,9 @@
 #include <utility>
 
 #include "base/error.h"
-#include "client/factor_table.h"
-#include "client/rated_items.h"
 #include "io/model_writer.h"
+#include "ranking/factor_table.h"
+#include "ranking/rated_items.h"
 #include "scoring/sharded_search.h"
 
 namespace dsgd {

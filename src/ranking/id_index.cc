@@ -1,4 +1,4 @@
-#include "client/id_index.h"
+#include "ranking/id_index.h"
 
 #include <algorithm>
 

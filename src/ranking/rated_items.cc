@@ -1,10 +1,10 @@
-#include "client/rated_items.h"
+#include "ranking/rated_items.h"
 
 #include <algorithm>
 #include <numeric>
 #include <utility>
 
-#include "client/id_index.h"
+#include "ranking/id_index.h"
 
 namespace dsgd {
 namespace {

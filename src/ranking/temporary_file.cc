@@ -1,4 +1,4 @@
-#include "client/temporary_file.h"
+#include "ranking/temporary_file.h"
 
 #include <fcntl.h>
 #include <unistd.h>

@@ -7,10 +7,10 @@
 #include <vector>
 
 #include "base/executor.h"
-#include "client/recommend.h"
 #include "io/factor_source.h"
 #include "io/input_source.h"
 #include "io/model_output.h"
+#include "ranking/recommend.h"
 
 namespace dsgd {
 

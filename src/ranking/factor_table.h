@@ -7,8 +7,8 @@
 #include <span>
 
 #include "base/executor.h"
-#include "client/id_index.h"
 #include "io/factor_source.h"
+#include "ranking/id_index.h"
 #include "scoring/score.h"
 
 namespace dsgd {

@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "base/executor.h"
-#include "client/factor_table.h"
-#include "client/temporary_file.h"
 #include "io/input_source.h"
+#include "ranking/factor_table.h"
+#include "ranking/temporary_file.h"
 
 namespace dsgd {
 

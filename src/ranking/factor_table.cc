@@ -1,4 +1,4 @@
-#include "client/factor_table.h"
+#include "ranking/factor_table.h"
 
 #include <unistd.h>
 
