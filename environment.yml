@@ -42,6 +42,9 @@ dependencies:
   - numpy
   - pyarrow=25
   - pandas
+  - polars
+  - deltalake
+  - matplotlib-base
   - scipy
   - psutil
   - tqdm
