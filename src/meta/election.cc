@@ -12,7 +12,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kHeartbeatInterval = 150ms;
 constexpr Duration kPollInterval = 75ms;
 constexpr Duration kElectionTimeout = 1s;
 // A leader steps down later than followers campaign, so that an etcd election alone ends no term.
@@ -27,10 +26,11 @@ constexpr int64_t kMaxDoublingCount = 3;
 
 }  // namespace
 
-Election::Election(EventLoop& loop, TransactionClient& client, ClusterKeys keys,
-                   std::string node_name, LeadershipCallbacks callbacks)
+Election::Election(EventLoop& loop, TransactionClient& client, TermRenewer& renewer,
+                   ClusterKeys keys, std::string node_name, LeadershipCallbacks callbacks)
     : loop_(loop),
       client_(client),
+      renewer_(renewer),
       keys_(std::move(keys)),
       node_name_(std::move(node_name)),
       callbacks_(std::move(callbacks)) {
@@ -95,34 +95,8 @@ void Election::StartTerm(uint64_t term) {
     has_announced_term_ = true;
     callbacks_.on_elected(*store_, std::move(snapshot));
   });
-  SendHeartbeat();
-  StepDownIfLeaseExpired();
-}
-
-// Comparing the heartbeat's own revision keeps delayed copies from prolonging a dead leader's term.
-void Election::SendHeartbeat() {
-  const Json get_heartbeat = MakeGet(keys_.heartbeat);
-  request_ = client_.Execute(
-      MakeTransaction({MakeRevisionComparison(keys_.leader, term_),
-                       MakeRevisionComparison(keys_.heartbeat, heartbeat_revision_)},
-                      {MakePut(keys_.heartbeat, ""), get_heartbeat},
-                      {MakeGet(keys_.leader), get_heartbeat}),
-      [this, send_time = loop_.GetTime()](const Json& response) {
-        if (!HasSucceeded(response) && GetEntry(response, 0).revision != term_) {
-          return StepDown("another node was elected");
-        }
-        heartbeat_revision_ = GetEntry(response, 1).revision;
-        heartbeat_time_ = loop_.GetTime();
-        loop_.PostAfter(std::max(Duration(0), send_time + kHeartbeatInterval - heartbeat_time_),
-                        scope_.Bind([this] { SendHeartbeat(); }));
-      });
-}
-
-void Election::StepDownIfLeaseExpired() {
-  const Duration remaining =
-      heartbeat_time_ + GetElectionTimeout() * kLeaseInElectionTimeouts - loop_.GetTime();
-  if (remaining <= Duration(0)) return StepDown("etcd acknowledged no heartbeat in time");
-  loop_.PostAfter(remaining, scope_.Bind([this] { StepDownIfLeaseExpired(); }));
+  renewer_.StartRenewal(term, GetElectionTimeout() * kLeaseInElectionTimeouts,
+                        scope_.Bind([this](const char* reason) { StepDown(reason); }));
 }
 
 void Election::Resign() {
@@ -133,6 +107,7 @@ void Election::Resign() {
 void Election::StepDown(const char* reason) {
   spdlog::warn("{} is no longer the leader of term {}: {}", node_name_, term_, reason);
   scope_.CancelAll();
+  renewer_.StopRenewal();
   leader_name_.clear();
   if (std::exchange(has_announced_term_, false)) callbacks_.on_deposed();
   store_.reset();

@@ -9,24 +9,20 @@
 
 #include "base/event_loop.h"
 #include "meta/etcd_meta_store.h"
+#include "meta/term_renewer.h"
 
 namespace dsgd {
 
 class Election {
  public:
-  Election(EventLoop& loop, TransactionClient& client, ClusterKeys keys, std::string node_name,
-           LeadershipCallbacks callbacks);
-
-  // Returns the last known leader, or "".
-  const std::string& GetLeaderName() const { return leader_name_; }
+  Election(EventLoop& loop, TransactionClient& client, TermRenewer& renewer, ClusterKeys keys,
+           std::string node_name, LeadershipCallbacks callbacks);
 
  private:
   void PollHeartbeat();
   void HandlePoll(const Json& response, Duration latency);
   void Campaign();
   void StartTerm(uint64_t term);
-  void SendHeartbeat();
-  void StepDownIfLeaseExpired();
   void Resign();
   void StepDown(const char* reason);
   void RecordTerm(uint64_t term, std::string leader_name);
@@ -34,6 +30,7 @@ class Election {
 
   EventLoop& loop_;
   TransactionClient& client_;
+  TermRenewer& renewer_;
   const ClusterKeys keys_;
   const std::string node_name_;
   const LeadershipCallbacks callbacks_;
@@ -42,7 +39,7 @@ class Election {
   std::string leader_name_;
   std::deque<TimePoint> recent_term_start_times_;
   uint64_t heartbeat_revision_ = 0;
-  TimePoint heartbeat_time_;  // When the latest heartbeat was seen or acknowledged.
+  TimePoint heartbeat_time_;  // When the latest heartbeat was seen.
   TimePoint earliest_campaign_time_;
   TimePoint resignation_ends_at_;  // Until then, this node leaves the campaign to the others.
   bool was_last_poll_slow_ = false;

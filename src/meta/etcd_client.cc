@@ -13,7 +13,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Three request streams, each with up to kTimeoutInHedgeDelays blocking calls.
+// Up to three request streams, each with up to kTimeoutInHedgeDelays blocking calls.
 constexpr size_t kThreadCount = 40;
 constexpr int kTimeoutInHedgeDelays = 12;
 constexpr Duration kInitialHedgeDelay = 150ms;

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <optional>
+#include <thread>
 #include <utility>
 
 #include "meta/election.h"
 #include "meta/supervisor.h"
+#include "net/asio_event_loop.h"
 
 namespace dsgd {
 namespace {
@@ -41,16 +43,26 @@ std::vector<std::string> ListEndpoints(const MetaServiceConfig& config) {
   return endpoints;
 }
 
+TlsCredentials ReadCredentials(const MetaServiceConfig& config) {
+  return config.tls.ca_path.empty() ? TlsCredentials{} : config.tls.Read();
+}
+
 }  // namespace
 
 struct MetaService::Components {
   Components(const MetaServiceConfig& config, EventLoop& loop, LeadershipCallbacks user_callbacks)
       : callbacks(std::move(user_callbacks)),
-        client(loop, ListEndpoints(config),
-               config.tls.ca_path.empty() ? TlsCredentials{} : config.tls.Read()),
-        election(loop, client, ClusterKeys(config.cluster_id), config.node_name,
+        client(loop, ListEndpoints(config), ReadCredentials(config)),
+        renewal_client(renewal_loop, ListEndpoints(config), ReadCredentials(config)),
+        renewer(loop, renewal_loop, renewal_client, ClusterKeys(config.cluster_id)),
+        election(loop, client, renewer, ClusterKeys(config.cluster_id), config.node_name,
                  {std::bind_front(&Components::StartTerm, this),
                   std::bind_front(&Components::EndTerm, this)}) {}
+
+  ~Components() {
+    renewal_loop.Stop();
+    renewal_thread.join();
+  }
 
   // No write may be acknowledged while etcd has fewer voters than the promised redundancy.
   void StartTerm(MetaStore& store, KeyValueMap snapshot) {
@@ -70,8 +82,12 @@ struct MetaService::Components {
   const LeadershipCallbacks callbacks;
   bool has_announced_term = false;
   EtcdClient client;
+  AsioEventLoop renewal_loop;
+  EtcdClient renewal_client;
+  TermRenewer renewer;
   Election election;
   std::optional<Supervisor> supervisor;
+  std::thread renewal_thread{[this] { renewal_loop.Run(); }};
 };
 
 MetaService::MetaService(const MetaServiceConfig& config, EventLoop& loop, Network& network,
@@ -86,7 +102,7 @@ MetaService::MetaService(const MetaServiceConfig& config, EventLoop& loop, Netwo
 
 MetaService::~MetaService() = default;
 
-std::string MetaService::GetLeaderName() const { return components_->election.GetLeaderName(); }
+EventLoop& MetaService::GetRenewalLoop() const { return components_->renewal_loop; }
 
 std::string MetaService::DescribeMemberState() const {
   return components_->supervisor ? components_->supervisor->DescribeState() : "external";

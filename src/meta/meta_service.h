@@ -51,8 +51,8 @@ class MetaService {
   // Stops etcd. Does not call on_deposed: destroy the users of the MetaStore first.
   ~MetaService();
 
-  // Returns the name of the last known leader, or "". It may be out of date.
-  std::string GetLeaderName() const;
+  // Returns the loop of the thread that renews this node's term. Work posted to it risks the term.
+  EventLoop& GetRenewalLoop() const;
 
   // Returns one line on what the etcd member is doing or waiting for.
   std::string DescribeMemberState() const;

@@ -39,7 +39,7 @@ class EtcdMetaStoreTest : public testing::Test {
 
   // Replaces the election with that of a restarted node, and waits until it leads.
   void StartTerm() {
-    election_.emplace(loop_, duplicating_client_, keys_, "node",
+    election_.emplace(loop_, duplicating_client_, renewer_, keys_, "node",
                       LeadershipCallbacks{[this](MetaStore& store, KeyValueMap snapshot) {
                                             store_ = &store;
                                             snapshot_ = std::move(snapshot);
@@ -87,6 +87,7 @@ class EtcdMetaStoreTest : public testing::Test {
                      cluster_.GetConfig(0).tls.Read()};
   DuplicatingClient duplicating_client_{client_};
   ClusterKeys keys_{"store-test"};
+  TermRenewer renewer_{loop_, loop_, duplicating_client_, keys_};
   std::optional<Election> election_;
   MetaStore* store_ = nullptr;
   KeyValueMap snapshot_;

@@ -121,7 +121,14 @@ class LocalMetaCluster {
     for (size_t index = 0; index < nodes_.size(); ++index) Kill(index);
   }
 
+  // Pauses or resumes both the main loop and the loop that renews the term.
   void SetLoopPaused(size_t index, bool is_paused) {
+    Node& node = *nodes_[index];
+    SetMainLoopPaused(index, is_paused);
+    if (is_paused) node.service->GetRenewalLoop().Post([&node] { node.is_paused.wait(true); });
+  }
+
+  void SetMainLoopPaused(size_t index, bool is_paused) {
     Node& node = *nodes_[index];
     node.is_paused = is_paused;
     node.is_paused.notify_all();

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "meta/etcd_member_process.h"
+#include "meta/etcd_meta_store.h"
 #include "net/http_client.h"
 #include "unit/meta/local_meta_cluster.h"
 
@@ -297,6 +298,31 @@ TEST(MetaServiceTest, UsesExternalEndpointsWithOrWithoutATrailingSlash) {
   EXPECT_NE(user.WaitForWrite(), leader);
   EXPECT_THAT(user.GetLostKeys(), IsEmpty());
   EXPECT_EQ(provider.WaitForWrite(), 0);
+}
+
+TEST(MetaServiceTest, ABlockedMainLoopKeepsItsTerm) {
+  LocalMetaCluster cluster(3);
+  cluster.StartAll();
+  const MetaServiceConfig config = cluster.GetConfig(0);
+  const ClusterKeys keys(config.cluster_id);
+  HttpClient http({.tls = config.tls.Read()});
+  const auto read_revision = [&](const std::string& key) {
+    const HttpResponse response =
+        http.Send({.method = "POST",
+                   .url = GetEtcdClientUrl(config.nodes[0]) + "/v3/kv/txn",
+                   .body = MakeTransaction({}, {MakeGet(key)}).dump()});
+    return GetEntry(response.ParseJson(), 0).revision;
+  };
+  const size_t leader = cluster.WaitForWrite();
+  const uint64_t term = read_revision(keys.leader);
+  cluster.SetMainLoopPaused(leader, true);
+  // These renewals take longer than the election timeout and the lease.
+  const uint64_t expected_revision = read_revision(keys.heartbeat) + 20;
+  WaitUntil("the term is renewed",
+            [&] { return read_revision(keys.heartbeat) >= expected_revision; });
+  cluster.SetMainLoopPaused(leader, false);
+  EXPECT_EQ(cluster.WaitForWrite(), leader);
+  EXPECT_EQ(read_revision(keys.leader), term);
 }
 
 TEST(MetaServiceTest, EtcdPortsRequireClientCertificate) {
