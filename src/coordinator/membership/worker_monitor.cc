@@ -11,36 +11,11 @@
 namespace dsgd {
 namespace {
 
-using namespace std::chrono_literals;
-
-constexpr Duration kFirstExclusion = 10s;  // It doubles with each repetition.
-constexpr Duration kMaxExclusion = 5min;
-// Ingest opens many connections at once and saturates them, and a wrong exclusion repeats all of
-// it.
-constexpr Duration kIngestLinkTimeoutPerWorker = 10ms;
-constexpr Duration kMaxLinkTimeout = 30s;
-constexpr int kStallMargin = 3;
-constexpr int kRetainedStallPerMille = 998;  // Per call: a half-life of 35 s.
-constexpr Duration kFirstProbation = 3s;
-constexpr int kProbationGrowth = 4;          // With each repetition, up to kMaxExclusion.
 constexpr double kLittleMemoryRatio = 0.98;  // Machines of one type differ by less.
 
 bool IsEqual(const proto::job::ReplicaStatus& left, const proto::job::ReplicaStatus& right) {
   return left.segment() == right.segment() && left.has_ratings() == right.has_ratings() &&
          left.has_rows() == right.has_rows();
-}
-
-// Returns the nodes that hold the only reachable in-sync replica of a segment.
-std::set<uint32_t> ListLastHolders(const Placement& placement, const auto& is_reachable) {
-  std::set<uint32_t> nodes;
-  const auto is_holder = [&](const Member& member) {
-    return member.stage() == Member::IN_SYNC && is_reachable(member.node());
-  };
-  for (const auto& segment : placement.segments()) {
-    if (std::ranges::count_if(segment.members(), is_holder) != 1) continue;
-    nodes.insert(std::ranges::find_if(segment.members(), is_holder)->node());
-  }
-  return nodes;
 }
 
 }  // namespace
@@ -55,15 +30,8 @@ bool WorkerMonitor::RecordStatus(const NodeRecord& node, Status status) {
                           status.restore().state() != worker.status.restore().state() ||
                           status.restore().has_input() != worker.status.restore().has_input() ||
                           !std::ranges::equal(status.replicas(), worker.status.replicas(), IsEqual);
-  std::map<uint32_t, TimePoint> stalled_since;
-  for (const uint32_t peer : status.stalled_nodes()) {
-    stalled_since[peer] = worker.stalled_since.try_emplace(peer, loop_.GetTime()).first->second;
-  }
-  for (const auto& [peer, since] : worker.stalled_since) {
-    if (!stalled_since.contains(peer)) worker.ended_stalls[peer] = loop_.GetTime() - since;
-  }
-  worker.stalled_since = std::move(stalled_since);
   worker.incarnation = node.identity.incarnation;
+  link_detector_.RecordStatus(worker.incarnation, status, loop_.GetTime());
   if (!is_first) {
     straggler_detector_.RecordStatus(worker.incarnation, node.identity.thread_count, worker.status,
                                      status);
@@ -74,34 +42,27 @@ bool WorkerMonitor::RecordStatus(const NodeRecord& node, Status status) {
 
 void WorkerMonitor::RecordSessionEnd(const NodeRecord& node) {
   workers_.erase(node.identity.name);
-  Probation& probation = probations_[node.identity.name];
-  if (probation.incarnation != node.identity.incarnation) probation = {node.identity.incarnation};
-  probation.duration =
-      std::clamp(kProbationGrowth * probation.duration, kFirstProbation, kMaxExclusion);
-  probation.ends_at = loop_.GetTime() + probation.duration;
+  link_detector_.ForgetStatus(node.identity.incarnation);
+  backoff_.RecordSessionEnd(node, loop_.GetTime());
 }
 
 void WorkerMonitor::ForgetStatuses() {
   workers_.clear();
+  link_detector_.ForgetStatuses();
   straggler_detector_.ForgetUsage();
 }
 
-void WorkerMonitor::UpdateProbations() {
-  const TimePoint now = loop_.GetTime();
+void WorkerMonitor::UpdateBackoffs() {
   suspended_incarnations_.clear();
   std::set<uint64_t> incarnations;
   size_t returned_count = 0;
-  for (auto& [name, probation] : probations_) {
-    const NodeRecord& node = membership_.GetNodes().at(name);
-    if (node.identity.incarnation != probation.incarnation) continue;
-    if (!node.is_live) probation.ends_at = now + probation.duration;
-    if (now >= probation.ends_at) continue;
-    incarnations.insert(probation.incarnation);
-    returned_count += GetHealth(DescribeNode(node)) == NodeHealth::kHealthy ? 1 : 0;
+  for (const NodeRecord* node : backoff_.UpdatePeriods(loop_.GetTime())) {
+    incarnations.insert(node->identity.incarnation);
+    returned_count += GetHealth(DescribeNode(*node)) == NodeHealth::kHealthy ? 1 : 0;
   }
   if (incarnations.empty()) return;
-  // If many workers were silent, the cause was not theirs.
-  const size_t other_count = ListHealthyWorkers().size() - returned_count;
+  // If many workers timed out, the cause was not theirs.
+  const size_t other_count = ListHealthyRecords().size() - returned_count;
   if (other_count >= replica_count_ && returned_count <= 2 + other_count / 10) {
     suspended_incarnations_ = std::move(incarnations);
   }
@@ -118,9 +79,8 @@ bool WorkerMonitor::HasLittleMemory(const NodeRecord& node) const {
     return static_cast<double>(record.identity.memory_limit_bytes);
   };
   std::vector<double> limits = {get_limit(node)};
-  for (const Node& worker : ListHealthyWorkers()) {
-    if (worker.name() == node.identity.name) continue;
-    limits.push_back(get_limit(membership_.GetNodes().at(worker.name())));
+  for (const NodeRecord* worker : ListHealthyRecords()) {
+    if (worker != &node) limits.push_back(get_limit(*worker));
   }
   return get_limit(node) < kLittleMemoryRatio * ComputeMedian(std::move(limits));
 }
@@ -133,9 +93,7 @@ NodeHealth WorkerMonitor::GetHealth(const Node& node) const {
       failed_incarnations_.contains(node.incarnation())) {
     return NodeHealth::kGone;
   }
-  const auto exclusion = exclusions_.find(node.name());
-  if (!record.is_live ||
-      (exclusion != exclusions_.end() && loop_.GetTime() < exclusion->second.ends_at)) {
+  if (!record.is_live || link_detector_.IsExcluded(node.name(), loop_.GetTime())) {
     return NodeHealth::kUnreachable;
   }
   return record.IsEligible() && !IsSlow(node) &&
@@ -157,7 +115,7 @@ ReplicaContent WorkerMonitor::GetContent(const Node& node, uint32_t segment,
   return ReplicaContent::kNothing;
 }
 
-std::vector<WorkerMonitor::Node> WorkerMonitor::ListHealthyWorkers() const {
+std::vector<const NodeRecord*> WorkerMonitor::ListHealthyRecords() const {
   std::vector<const NodeRecord*> records;
   for (const auto& [name, record] : membership_.GetNodes()) {
     if (record.identity.role == NodeRole::kWorker &&
@@ -165,54 +123,20 @@ std::vector<WorkerMonitor::Node> WorkerMonitor::ListHealthyWorkers() const {
       records.push_back(&record);
     }
   }
-  return ArrangeWorkers(std::move(records));
+  return records;
+}
+
+std::vector<WorkerMonitor::Node> WorkerMonitor::ListHealthyWorkers() const {
+  return ArrangeWorkers(ListHealthyRecords());
 }
 
 void WorkerMonitor::DetectBrokenLinks(const Placement& placement) {
-  const TimePoint now = loop_.GetTime();
   const auto is_reachable = [&](uint32_t index) {
     return std::cmp_less(index, placement.nodes_size()) &&
            GetHealth(GetNode(placement, index)) <= NodeHealth::kRetiring;
   };
-  // The node with the most broken links is excluded; of two, the one that does not answer.
-  std::map<std::string, int> scores;
-  Duration longest_stall{};
-  recent_stall_ = recent_stall_ * kRetainedStallPerMille / 1000;
-  for (int index = 0; index < placement.nodes_size(); ++index) {
-    const Node& node = placement.nodes(index);
-    if (FindStatus(node) == nullptr) continue;
-    Observation& worker = workers_.at(node.name());
-    const auto ended_stalls = std::exchange(worker.ended_stalls, {});
-    if (!is_reachable(index)) continue;
-    for (const auto& [peer, duration] : ended_stalls) {
-      if (is_reachable(peer)) recent_stall_ = std::max(recent_stall_, duration);
-    }
-    for (const auto& [peer, since] : worker.stalled_since) {
-      if (!is_reachable(peer)) continue;
-      longest_stall = std::max(longest_stall, now - since);
-      scores[node.name()] += 2;
-      scores[GetNode(placement, peer).name()] += 3;
-    }
-  }
-  // On a congested network stalls come and go, so the timeout follows them (journal/scale.md).
-  const Duration ingest_timeout =
-      kIngestLinkTimeoutPerWorker * (placement.segments().empty() ? placement.nodes_size() : 0);
-  const Duration timeout =
-      std::max({membership_.GetFailureTimeout(), ingest_timeout, kStallMargin * recent_stall_});
-  if (longest_stall <= std::min(timeout, kMaxLinkTimeout)) return;
-  recent_stall_ = longest_stall;
-  // Excluding a segment's last replica would end the attempt, so the link's other end is preferred.
-  for (const uint32_t node : ListLastHolders(placement, is_reachable)) {
-    const auto score = scores.find(GetNode(placement, node).name());
-    if (score != scores.end()) score->second -= 2;
-  }
-  const std::string& name =
-      std::ranges::max_element(scores, {}, &decltype(scores)::value_type::second)->first;
-  Exclusion& exclusion = exclusions_[name];
-  exclusion.duration = std::clamp(2 * exclusion.duration, kFirstExclusion, kMaxExclusion);
-  exclusion.ends_at = now + exclusion.duration;
-  spdlog::warn("worker {} has a broken link to another worker and is excluded for {:.0f} s", name,
-               ToSeconds(exclusion.duration));
+  link_detector_.DetectBrokenLink(placement, is_reachable, membership_.GetFailureTimeout(),
+                                  loop_.GetTime());
 }
 
 void WorkerMonitor::DetectStragglers(const Placement& placement, const JobOutlook& outlook) {
@@ -230,7 +154,7 @@ void WorkerMonitor::DetectStragglers(const Placement& placement, const JobOutloo
                                   .outlook = outlook,
                                   .nodes = nodes,
                                   .replica_count = replica_count_,
-                                  .has_spare = ListHealthyWorkers().size() > busy_count,
+                                  .has_spare = ListHealthyRecords().size() > busy_count,
                                   .retired_count = slow_incarnations_.size()},
                                  loop_.GetTime());
   if (!straggler) return;

@@ -1,5 +1,5 @@
-// Judges the workers of one job from their statuses: broken links between them, stragglers and
-// workers that come and go.
+// Holds the statuses of one job's workers, and derives each worker's health from its session and
+// from the detectors.
 #pragma once
 
 #include <cstdint>
@@ -9,7 +9,9 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/membership/broken_link_detector.h"
 #include "coordinator/membership/membership.h"
+#include "coordinator/membership/rejoin_backoff.h"
 #include "coordinator/membership/straggler_detector.h"
 #include "coordinator/run/worker_view.h"
 #include "protocol/job.pb.h"
@@ -56,39 +58,27 @@ class WorkerMonitor final : public WorkerView {
   // Retires, for the rest of the job, a worker whose replacement saves time. Call it every 100 ms.
   void DetectStragglers(const Placement& placement, const JobOutlook& outlook);
 
-  // A process whose session has ended gets no new work until it has kept a session for a while,
-  // unless it is needed. Call it every 100 ms.
-  void UpdateProbations();
+  // Suspends the workers in a backoff period, unless they are needed. Call it every 100 ms.
+  void UpdateBackoffs();
 
  private:
   struct Observation {
     uint64_t incarnation = 0;
     Status status;
-    std::map<uint32_t, TimePoint> stalled_since;  // By peer.
-    std::map<uint32_t, Duration> ended_stalls;    // Since the last DetectBrokenLinks.
   };
-  struct Exclusion {
-    TimePoint ends_at;
-    Duration duration{};
-  };
-  struct Probation {
-    uint64_t incarnation = 0;
-    TimePoint ends_at;
-    Duration duration{};
-  };
+
+  std::vector<const NodeRecord*> ListHealthyRecords() const;
 
   EventLoop& loop_;
   const Membership& membership_;
   const uint32_t replica_count_;
   std::map<std::string, Observation> workers_;
-  std::map<std::string, Exclusion> exclusions_;
-  std::map<std::string, Probation> probations_;
-  std::set<uint64_t> suspended_incarnations_;  // On probation, and not needed.
+  BrokenLinkDetector link_detector_;
+  RejoinBackoff backoff_;
+  std::set<uint64_t> suspended_incarnations_;  // In a backoff period, and not needed.
   StragglerDetector straggler_detector_;
   std::set<uint64_t> slow_incarnations_;
   std::set<uint64_t> failed_incarnations_;
-  // The longest stall that ended by itself, or that led to an exclusion. It decays.
-  Duration recent_stall_{};
 };
 
 }  // namespace dsgd

@@ -167,7 +167,7 @@ class JobRun::State {
     if (is_finished_) return;
     // A successor that does not reach these workers either never loses them, so it stays.
     if (context_.membership.HasLostMostWorkers()) context_.store.Resign();
-    monitor_.UpdateProbations();
+    monitor_.UpdateBackoffs();
     if (state_.phase() != RunState::WAITING) {
       monitor_.DetectBrokenLinks(state_.placement());
       monitor_.DetectStragglers(state_.placement(), GetOutlook());

@@ -45,17 +45,17 @@ class FailureDetectionTest : public testing::Test {
                                  if (!node.is_live) monitor.RecordSessionEnd(node);
                                }});
     for (size_t index = 0; index < count; ++index) GetLoop(index).Pause();
-    UpdateProbations(monitor, 2s);
+    UpdateBackoffs(monitor, 2s);
     for (size_t index = 0; index < count; ++index) GetLoop(index).Resume();
-    UpdateProbations(monitor, running_time);
+    UpdateBackoffs(monitor, running_time);
     GetMembership().SetHandler(Topic::kJob, {});
     ASSERT_EQ(CountDeadNodes(), 0);
   }
 
-  void UpdateProbations(WorkerMonitor& monitor, Duration duration) {
+  void UpdateBackoffs(WorkerMonitor& monitor, Duration duration) {
     for (Duration elapsed{}; elapsed < duration; elapsed += 100ms) {
       cluster_.simulator.RunFor(100ms);
-      monitor.UpdateProbations();
+      monitor.UpdateBackoffs();
     }
   }
 
@@ -110,26 +110,26 @@ TEST_F(FailureDetectionTest, LeaderSuspectsItselfOnlyAfterLosingMostWorkers) {
   EXPECT_FALSE(GetMembership().HasLostMostWorkers());
 }
 
-TEST_F(FailureDetectionTest, EachLostSessionExtendsTheProbation) {
+TEST_F(FailureDetectionTest, EachLostSessionExtendsTheBackoff) {
   WorkerMonitor monitor = CreateMonitor();
   const WorkerMonitor::Node worker = monitor.ListHealthyWorkers().front();
   InterruptWorkers(monitor, 1, 2s);
   EXPECT_EQ(monitor.GetHealth(worker), NodeHealth::kRetiring);
-  UpdateProbations(monitor, 2s);
+  UpdateBackoffs(monitor, 2s);
   EXPECT_EQ(monitor.GetHealth(worker), NodeHealth::kHealthy);
   InterruptWorkers(monitor, 1, 10s);
   EXPECT_EQ(monitor.GetHealth(worker), NodeHealth::kRetiring);
-  UpdateProbations(monitor, 3s);
+  UpdateBackoffs(monitor, 3s);
   EXPECT_EQ(monitor.GetHealth(worker), NodeHealth::kHealthy);
 }
 
-TEST_F(FailureDetectionTest, AWorkerThatAReplicaNeedsHasNoProbation) {
+TEST_F(FailureDetectionTest, AWorkerThatAReplicaNeedsHasNoBackoff) {
   WorkerMonitor monitor = CreateMonitor(/*replica_count=*/kWorkerCount);
   InterruptWorkers(monitor, 1, 1s);
   EXPECT_EQ(monitor.ListHealthyWorkers().size(), kWorkerCount);
 }
 
-TEST_F(FailureDetectionTest, ManyWorkersThatWereSilentAtOnceHaveNoProbation) {
+TEST_F(FailureDetectionTest, ManyWorkersThatTimedOutAtOnceHaveNoBackoff) {
   WorkerMonitor monitor = CreateMonitor();
   InterruptWorkers(monitor, kWorkerCount / 2, 1s);
   EXPECT_EQ(monitor.ListHealthyWorkers().size(), kWorkerCount);

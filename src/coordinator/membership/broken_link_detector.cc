@@ -1,0 +1,100 @@
+#include "coordinator/membership/broken_link_detector.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+namespace dsgd {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kFirstExclusion = 10s;  // It doubles with each repetition.
+constexpr Duration kMaxExclusion = 5min;
+// Ingest opens many connections at once and saturates them, and a wrong exclusion repeats all of
+// it.
+constexpr Duration kIngestLinkTimeoutPerWorker = 10ms;
+constexpr Duration kMaxLinkTimeout = 30s;
+constexpr int kStallMargin = 3;
+constexpr int kRetainedStallPerMille = 998;  // Per call: a half-life of 35 s.
+
+// Returns the nodes that hold the only reachable in-sync replica of a segment.
+std::set<uint32_t> ListLastHolders(const Placement& placement, const auto& is_reachable) {
+  std::set<uint32_t> nodes;
+  const auto is_holder = [&](const Member& member) {
+    return member.stage() == Member::IN_SYNC && is_reachable(member.node());
+  };
+  for (const auto& segment : placement.segments()) {
+    if (std::ranges::count_if(segment.members(), is_holder) != 1) continue;
+    nodes.insert(std::ranges::find_if(segment.members(), is_holder)->node());
+  }
+  return nodes;
+}
+
+}  // namespace
+
+void BrokenLinkDetector::RecordStatus(uint64_t incarnation, const proto::job::WorkerStatus& status,
+                                      TimePoint now) {
+  Stalls& stalls = stalls_[incarnation];
+  std::map<uint32_t, TimePoint> start_times;
+  for (const uint32_t peer : status.stalled_nodes()) {
+    start_times[peer] = stalls.start_times.try_emplace(peer, now).first->second;
+  }
+  for (const auto& [peer, start_time] : stalls.start_times) {
+    if (!start_times.contains(peer)) stalls.ended_durations[peer] = now - start_time;
+  }
+  stalls.start_times = std::move(start_times);
+  if (stalls.start_times.empty() && stalls.ended_durations.empty()) stalls_.erase(incarnation);
+}
+
+bool BrokenLinkDetector::IsExcluded(const std::string& name, TimePoint now) const {
+  const auto exclusion = exclusions_.find(name);
+  return exclusion != exclusions_.end() && now < exclusion->second.ends_at;
+}
+
+void BrokenLinkDetector::DetectBrokenLink(const Placement& placement,
+                                          const std::function<bool(uint32_t)>& is_reachable,
+                                          Duration min_timeout, TimePoint now) {
+  // The node with the most broken links is excluded; of two, the one that does not answer.
+  std::map<std::string, int> scores;
+  Duration longest_stall{};
+  recent_stall_ = recent_stall_ * kRetainedStallPerMille / 1000;
+  for (int index = 0; index < placement.nodes_size(); ++index) {
+    const proto::job::Node& node = placement.nodes(index);
+    const auto stalls = stalls_.find(node.incarnation());
+    if (stalls == stalls_.end()) continue;
+    const auto ended_durations = std::exchange(stalls->second.ended_durations, {});
+    if (!is_reachable(index)) continue;
+    for (const auto& [peer, duration] : ended_durations) {
+      if (is_reachable(peer)) recent_stall_ = std::max(recent_stall_, duration);
+    }
+    for (const auto& [peer, start_time] : stalls->second.start_times) {
+      if (!is_reachable(peer)) continue;
+      longest_stall = std::max(longest_stall, now - start_time);
+      scores[node.name()] += 2;
+      scores[GetNode(placement, peer).name()] += 3;
+    }
+  }
+  // On a congested network stalls come and go, so the timeout follows them (journal/scale.md).
+  const Duration ingest_timeout =
+      kIngestLinkTimeoutPerWorker * (placement.segments().empty() ? placement.nodes_size() : 0);
+  const Duration timeout = std::max({min_timeout, ingest_timeout, kStallMargin * recent_stall_});
+  if (longest_stall <= std::min(timeout, kMaxLinkTimeout)) return;
+  recent_stall_ = longest_stall;
+  // Excluding a segment's last replica would end the attempt, so the link's other end is preferred.
+  for (const uint32_t node : ListLastHolders(placement, is_reachable)) {
+    const auto score = scores.find(GetNode(placement, node).name());
+    if (score != scores.end()) score->second -= 2;
+  }
+  const std::string& name =
+      std::ranges::max_element(scores, {}, &decltype(scores)::value_type::second)->first;
+  Exclusion& exclusion = exclusions_[name];
+  exclusion.duration = std::clamp(2 * exclusion.duration, kFirstExclusion, kMaxExclusion);
+  exclusion.ends_at = now + exclusion.duration;
+  spdlog::warn("worker {} has a broken link to another worker and is excluded for {:.0f} s", name,
+               ToSeconds(exclusion.duration));
+}
+
+}  // namespace dsgd

@@ -1,0 +1,45 @@
+// Finds links that have stalled although both of their workers are alive, and excludes one end of
+// such a link from the job for a time.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <string>
+
+#include "base/event_loop.h"
+#include "protocol/placement.h"
+
+namespace dsgd {
+
+class BrokenLinkDetector {
+ public:
+  void RecordStatus(uint64_t incarnation, const proto::job::WorkerStatus& status, TimePoint now);
+  void ForgetStatus(uint64_t incarnation) { stalls_.erase(incarnation); }
+  void ForgetStatuses() { stalls_.clear(); }
+
+  // Excludes at most one worker, for a link that has stalled for longer than `min_timeout`.
+  // `is_reachable` takes an index of placement.nodes. Call it every 100 ms.
+  void DetectBrokenLink(const Placement& placement,
+                        const std::function<bool(uint32_t)>& is_reachable, Duration min_timeout,
+                        TimePoint now);
+
+  bool IsExcluded(const std::string& name, TimePoint now) const;
+
+ private:
+  struct Stalls {
+    std::map<uint32_t, TimePoint> start_times;     // By peer.
+    std::map<uint32_t, Duration> ended_durations;  // Since the last DetectBrokenLink.
+  };
+  struct Exclusion {
+    TimePoint ends_at;
+    Duration duration{};
+  };
+
+  std::map<uint64_t, Stalls> stalls_;  // By the incarnation that reported them.
+  std::map<std::string, Exclusion> exclusions_;
+  // The longest stall that ended by itself, or that led to an exclusion. It decays.
+  Duration recent_stall_{};
+};
+
+}  // namespace dsgd
