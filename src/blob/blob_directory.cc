@@ -22,6 +22,7 @@ constexpr Duration kDeletionDelay = std::chrono::seconds(3);
 // A surplus copy is deleted only if the remaining ones were read this recently.
 constexpr Duration kVerificationLifetime = std::chrono::seconds(60);
 constexpr size_t kMaxBlobsPerTick = 32768;
+constexpr int kMaxCopiesPerTurn = 16384;
 
 enum class ReferenceKind : uint8_t { kRoutine, kUrgent, kVersion };
 
@@ -157,8 +158,8 @@ class BlobDirectory::State {
     }
   }
 
-  // Reports are applied one per turn of the loop. The inventories of a large cluster take seconds,
-  // which must not delay heartbeats or the renewal of the leader's lease.
+  // One turn of the loop applies about kMaxCopiesPerTurn reported copies. The inventories of a
+  // large cluster take seconds, which must not delay heartbeats.
   void QueueReport(const NodeRecord& node, proto::blob::Report report) {
     reports_.emplace_back(&node, std::move(report));
     ScheduleNextReport();
@@ -168,9 +169,11 @@ class BlobDirectory::State {
     if (reports_.empty() || std::exchange(is_report_scheduled_, true)) return;
     loop_.Post(scope_.Bind([this] {
       is_report_scheduled_ = false;
-      if (reports_.empty()) return;
-      ApplyReport(*reports_.front().first, reports_.front().second);
-      reports_.pop_front();
+      for (int count = 0; count < kMaxCopiesPerTurn && !reports_.empty(); reports_.pop_front()) {
+        const auto& [node, report] = reports_.front();
+        count += report.added_size();
+        ApplyReport(*node, report);
+      }
       ScheduleNextReport();
     }));
   }
