@@ -33,6 +33,8 @@ tcp::acceptor Listen(asio::io_context& io_context, const std::string& address) {
     const tcp::endpoint endpoint =
         *tcp::resolver(io_context).resolve(local.host, std::to_string(local.port)).begin();
     tcp::acceptor acceptor(io_context, endpoint);
+    acceptor.listen(
+        kMaxHandshakeCount);  // The default backlog is 128 with older C library headers.
     // Child processes must not keep the port.
     fcntl(acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
     return acceptor;
