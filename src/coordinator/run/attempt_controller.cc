@@ -31,6 +31,7 @@ constexpr Duration kVersionShardTimeout = 2min;
 // Repair steps of different segments that are this close share one generation.
 constexpr Duration kRepairBatchTime = 20ms;
 constexpr Duration kRepairBatchTimePerNode = 1ms;
+constexpr int kFirstReplicationBatchDivisor = 8;  // Of the attempt's age.
 // The workers have memory for the replicas of this many others (GetReservedReplicaCount).
 constexpr size_t kMaxSharedVacancyCount = 2;
 
@@ -295,8 +296,12 @@ AttemptStep AttemptController::UpdatePlacement(const RunState& state, bool are_r
   if (!plan.is_changed) return {};
   // A new generation voids the snapshots in transit, for which all training is waiting.
   if (plan.has_awaited_snapshot && !plan.removes_failed_member) return {};
-  const Duration batch_time =
+  Duration batch_time =
       std::max(kRepairBatchTime, kRepairBatchTimePerNode * plan.next.nodes_size());
+  // The first pass waits for the slowest copy, so a generation for the faster ones saves no time.
+  if (state.timer() == RunState::INGEST && state.placement().slot_moves().empty()) {
+    batch_time = std::max(batch_time, (now.time - created_at_) / kFirstReplicationBatchDivisor);
+  }
   if (!plan.removes_failed_member && plan.has_waiting_member &&
       now.time - placed_at_ < batch_time) {
     return {};
