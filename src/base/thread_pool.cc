@@ -6,13 +6,22 @@
 
 #include <utility>
 
+#include <algorithm>
+#include <cmath>
+
+#include "base/cgroups.h"
+
 namespace dsgd {
 
-size_t GetAvailableCpuCount() {
+size_t CountCpusWithinQuota(double cpu_quota) {
   cpu_set_t cpus;
-  if (sched_getaffinity(0, sizeof(cpus), &cpus) != 0) return std::thread::hardware_concurrency();
-  return CPU_COUNT(&cpus);
+  const size_t cpu_count = sched_getaffinity(0, sizeof(cpus), &cpus) == 0
+                               ? CPU_COUNT(&cpus)
+                               : std::thread::hardware_concurrency();
+  return static_cast<size_t>(std::min(static_cast<double>(cpu_count), std::ceil(cpu_quota)));
 }
+
+size_t GetAvailableCpuCount() { return CountCpusWithinQuota(GetCpuQuota()); }
 
 ThreadPool::ThreadPool(size_t thread_count, int nice_increment)
     : thread_count_(thread_count), nice_increment_(nice_increment) {

@@ -10,7 +10,9 @@
 
 namespace dsgd {
 
-// Returns the number of CPUs on which this process may run.
+// Returns the number of CPUs on which this process may run, up to `cpu_quota` rounded up.
+size_t CountCpusWithinQuota(double cpu_quota);
+// Returns that number for the quota of this process's cgroups.
 size_t GetAvailableCpuCount();
 
 // Runs tasks in submission order. The destructor waits for running tasks and drops queued ones.

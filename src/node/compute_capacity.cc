@@ -3,13 +3,12 @@
 #include <algorithm>
 #include <chrono>
 #include <fstream>
-#include <limits>
 #include <vector>
 
+#include "base/cgroups.h"
 #include "base/median.h"
 #include "base/thread_pool.h"
 #include "model/kernel/random_block.h"
-#include "node/cgroups.h"
 
 namespace dsgd {
 namespace {
@@ -67,20 +66,6 @@ ComputeCapacity MeasureComputeCapacity(uint32_t thread_count) {
                  [&](size_t index) { rates[index] = MeasureUpdateRate(block, pool); });
   capacity.updates_per_cpu_second = ComputeMedian(std::move(rates));
   return capacity;
-}
-
-double GetCpuQuota(const std::filesystem::path& cgroup_file,
-                   const std::filesystem::path& cgroup_root) {
-  double cpu_count = std::numeric_limits<double>::infinity();
-  for (const auto& directory : ListCgroupDirectories(cgroup_file, cgroup_root, "cpu")) {
-    double quota = 0;  // "max" in version 2, and -1 in version 1, if there is none.
-    double period = 0;
-    std::ifstream(directory / "cpu.max") >> quota >> period;
-    std::ifstream(directory / "cpu.cfs_quota_us") >> quota;
-    std::ifstream(directory / "cpu.cfs_period_us") >> period;
-    if (quota > 0 && period > 0) cpu_count = std::min(cpu_count, quota / period);
-  }
-  return cpu_count;
 }
 
 }  // namespace dsgd

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <filesystem>
 
 #include "protocol/node_identity.h"
 
@@ -10,10 +9,5 @@ namespace dsgd {
 
 // Runs the kernel for 0.1 s on each CPU that `thread_count` threads can use.
 ComputeCapacity MeasureComputeCapacity(uint32_t thread_count);
-
-// Returns the CPUs that the lowest quota of this process's cgroups allows, or infinity. The
-// parameters are for tests.
-double GetCpuQuota(const std::filesystem::path& cgroup_file = "/proc/self/cgroup",
-                   const std::filesystem::path& cgroup_root = "/sys/fs/cgroup");
 
 }  // namespace dsgd

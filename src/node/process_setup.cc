@@ -10,8 +10,8 @@
 #include <csignal>
 #include <fstream>
 
+#include "base/cgroups.h"
 #include "base/release_handle.h"
-#include "node/cgroups.h"
 #include "node/json_log.h"
 #include "worker/metered_executor.h"
 

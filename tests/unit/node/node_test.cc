@@ -5,6 +5,8 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "base/cgroups.h"
+#include "base/thread_pool.h"
 #include "net/private_file.h"
 #include "node/compute_capacity.h"
 #include "node/host_cluster.h"
@@ -63,6 +65,13 @@ TEST_F(NodeFilesTest, CpuQuotaIsTheLowestOfAllAncestorCgroups) {
   }
   EXPECT_EQ(GetCpuQuota(root_ / "version1", root_), 0.5);
   EXPECT_GT(GetCpuQuota(root_ / "missing", root_), 1 << 20);
+}
+
+TEST(CpuCountTest, FollowsTheQuotaAndTheAffinity) {
+  const size_t affinity_count = CountCpusWithinQuota(1e9);
+  EXPECT_LE(affinity_count, std::thread::hardware_concurrency());
+  EXPECT_EQ(CountCpusWithinQuota(0.25), 1U);
+  EXPECT_EQ(CountCpusWithinQuota(1.5), std::min<size_t>(2, affinity_count));
 }
 
 TEST_F(NodeFilesTest, ConfigErrorsNameTheFieldButNeverTheToken) {

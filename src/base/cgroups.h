@@ -12,4 +12,9 @@ std::vector<std::filesystem::path> ListCgroupDirectories(const std::filesystem::
                                                          const std::filesystem::path& cgroup_root,
                                                          const std::string& controller);
 
+// Returns the CPUs that the lowest quota of this process's cgroups allows, or infinity. The
+// parameters are for tests.
+double GetCpuQuota(const std::filesystem::path& cgroup_file = "/proc/self/cgroup",
+                   const std::filesystem::path& cgroup_root = "/sys/fs/cgroup");
+
 }  // namespace dsgd

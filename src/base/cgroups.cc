@@ -1,6 +1,8 @@
-#include "node/cgroups.h"
+#include "base/cgroups.h"
 
+#include <algorithm>
 #include <fstream>
+#include <limits>
 
 namespace dsgd {
 
@@ -23,6 +25,20 @@ std::vector<std::filesystem::path> ListCgroupDirectories(const std::filesystem::
     }
   }
   return directories;
+}
+
+double GetCpuQuota(const std::filesystem::path& cgroup_file,
+                   const std::filesystem::path& cgroup_root) {
+  double cpu_count = std::numeric_limits<double>::infinity();
+  for (const auto& directory : ListCgroupDirectories(cgroup_file, cgroup_root, "cpu")) {
+    double quota = 0;  // "max" in version 2, and -1 in version 1, if there is none.
+    double period = 0;
+    std::ifstream(directory / "cpu.max") >> quota >> period;
+    std::ifstream(directory / "cpu.cfs_quota_us") >> quota;
+    std::ifstream(directory / "cpu.cfs_period_us") >> period;
+    if (quota > 0 && period > 0) cpu_count = std::min(cpu_count, quota / period);
+  }
+  return cpu_count;
 }
 
 }  // namespace dsgd
