@@ -19,7 +19,7 @@ from support.local_cluster import (
 )
 from support.ports import find_free_ports
 
-ARCHIVES = ["format-1", "format-1-running", "format-2"]
+ARCHIVES = ["format-1", "format-1-running", "format-2", "format-3"]
 
 
 @pytest.fixture(scope="module", params=ARCHIVES)
