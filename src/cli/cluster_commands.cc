@@ -152,6 +152,8 @@ void AddInitCommand(CLI::App& app) {
       .add_option("--workers-per-host", options->workers_per_host, "Workers on each worker host")
       ->check(CLI::Range(1, kMaxWorkersPerHost))
       ->capture_default_str();
+  command.add_flag("--shared-worker", options->has_shared_worker,
+                   "Also write config/worker-shared, from which any host can run a worker");
   command.add_option("--base-port", options->base_port, "The first port on each host")
       ->check(CLI::Range(1, 65535))
       ->capture_default_str();

@@ -1,21 +1,37 @@
 #include "cli/node_commands.h"
 
 #include <CLI/CLI.hpp>
+#include <nlohmann/json.hpp>
 
+#include "node/health_probe.h"
+#include "node/host_cluster.h"
 #include "node/node_main.h"
 
 namespace dsgd {
 namespace {
 
 struct NodeArguments {
-  void AddOptions(CLI::App& command) {
+  void AddConfigOption(CLI::App& command) {
     command.add_option("--config", config_path, "The node's node.json")->required();
+  }
+
+  void AddHostOption(CLI::App& command) {
+    command
+        .add_option(
+            "--host", host,
+            "HOST[@RACK] of a worker with the shared configuration (default: the host name)")
+        ->envname("DSGD_HOST");
+  }
+
+  void AddOptions(CLI::App& command) {
+    AddConfigOption(command);
     command.add_option("--data-directory", data_directory, "Overrides data_directory");
   }
 
-  NodeConfig ReadConfig(NodeRole role) const {
+  NodeConfig ReadConfig(std::optional<NodeRole> role) const {
     NodeConfig config = NodeConfig::Read(config_path);
-    if (config.role != role) {
+    ResolveSharedHost(host, config);
+    if (role && config.role != role) {
       throw Error(ErrorCode::kInvalidArgument, "{} has another role: use `dsgd {}`", config.name,
                   config.role == NodeRole::kMeta ? "meta" : "worker");
     }
@@ -27,11 +43,13 @@ struct NodeArguments {
   }
 
   std::string config_path;
+  std::string host;
   std::string data_directory;
   std::optional<std::string> etcd_binary;
   std::optional<uint32_t> thread_count;
   std::optional<uint64_t> memory_limit_bytes;
   bool force_recovery = false;
+  bool requires_readiness = false;
 };
 
 }  // namespace
@@ -53,6 +71,20 @@ void AddNodeCommands(CLI::App& app) {
                                  });
   arguments->AddOptions(worker);
   AddWorkerResourceOptions(worker, arguments->thread_count, arguments->memory_limit_bytes);
+  arguments->AddHostOption(worker);
+
+  CLI::App& health = *AddCommand(
+      app, "health", "Probe the node that runs on this host", [arguments](const Output& output) {
+        const NodeConfig config = arguments->ReadConfig(std::nullopt);
+        output.Print(ProbeHealth(config, arguments->requires_readiness),
+                     fmt::format("{} is {}.", config.name,
+                                 arguments->requires_readiness ? "ready" : "running"));
+        return 0;
+      });
+  arguments->AddConfigOption(health);
+  arguments->AddHostOption(health);
+  health.add_flag("--ready", arguments->requires_readiness,
+                  "Also require that a leader answers the node");
 }
 
 }  // namespace dsgd

@@ -15,8 +15,10 @@ struct ClusterConfig {
   // Replaces the file atomically, with mode 0600.
   void Write(const std::string& path) const;
 
+  // The authority certifies only this cluster's nodes, each of which holds the token. A host is no
+  // part of that identity, since workers may share a certificate.
   HttpClientOptions MakeClientOptions() const {
-    return {.tls = {.ca_pem = ca_pem}, .token = token};
+    return {.tls = {.ca_pem = ca_pem}, .token = token, .verifies_host = false};
   }
 
   std::vector<std::string> meta_http_addresses;  // "host:port"

@@ -74,6 +74,7 @@ class CurlSession {
     curl_easy_setopt(handle_, CURLOPT_WRITEFUNCTION, &BodySink::Append);
     curl_easy_setopt(handle_, CURLOPT_CAINFO, nullptr);
     curl_easy_setopt(handle_, CURLOPT_CAPATH, nullptr);
+    curl_easy_setopt(handle_, CURLOPT_SSL_VERIFYHOST, options.verifies_host ? 2L : 0L);
     SetBlob(CURLOPT_CAINFO_BLOB, options.tls.ca_pem);
     SetBlob(CURLOPT_SSLCERT_BLOB, options.tls.identity.certificate_pem);
     SetBlob(CURLOPT_SSLKEY_BLOB, options.tls.identity.private_key_pem);

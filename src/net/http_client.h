@@ -16,6 +16,8 @@ struct HttpClientOptions {
   TlsCredentials tls;  // `ca_pem` is the only trusted authority; `identity` is optional.
   std::string token;   // Sent as a bearer token unless empty.
   std::chrono::milliseconds connect_timeout{2000};  // Includes the TLS handshake.
+  // If false, any certificate of the authority is accepted, whichever hosts it names.
+  bool verifies_host = true;
 };
 
 struct HttpCall {

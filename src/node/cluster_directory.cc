@@ -55,16 +55,26 @@ void ApplySettings(const ClusterSettings& settings, NodeConfig& config) {
 
 void WriteCredentials(const CertifiedKey& authority, const NodeConfig& config) {
   fs::create_directories(config.directory);
-  std::vector<std::string> hosts = {GetHost(config)};
   // etcd's JSON gateway connects to its own member through loopback.
-  for (const char* loopback : {"127.0.0.1", "localhost"}) {
-    if (hosts.front() != loopback) hosts.emplace_back(loopback);
-  }
+  std::vector<std::string> hosts = {"127.0.0.1", "localhost"};
+  const std::string host = GetHost(config);
+  if (host != kSharedHost && std::ranges::count(hosts, host) == 0)
+    hosts.insert(hosts.begin(), host);
   config.GetTlsFiles().Write(
       {authority.certificate_pem, IssueCertificate(authority, config.name, hosts)});
 }
 
 }  // namespace
+
+void ApplyNodePlan(const NodePlan& plan, NodeConfig& config) {
+  config.failure_domain = plan.failure_domain.empty() ? config.name : plan.failure_domain;
+  const std::string listen_host = ChooseListenHost(plan.host);
+  const uint16_t http_port = plan.first_port + 1;
+  config.address = HostPort{plan.host, plan.first_port}.ToString();
+  config.http_address = HostPort{plan.host, http_port}.ToString();
+  config.listen_address = HostPort{listen_host, plan.first_port}.ToString();
+  config.http_listen_address = HostPort{listen_host, http_port}.ToString();
+}
 
 ClusterDirectory::ClusterDirectory(const fs::path& path, bool may_create)
     : path_(PrepareDirectory(path, may_create)), lock_(path_ / "lock", /*should_wait=*/true) {
@@ -154,16 +164,11 @@ void ClusterDirectory::AddNode(const NodePlan& plan, NodeConfig config) {
   do {
     config.name = MakeNodeName(plan.role, index++);
   } while (std::ranges::count(nodes_, config.name, &NodeConfig::name) > 0);
+  if (plan.host == kSharedHost) config.name = "worker-shared";
   config.directory = path_ / "config" / config.name;
   config.role = plan.role;
-  config.failure_domain = plan.failure_domain.empty() ? config.name : plan.failure_domain;
   config.data_directory = fs::path(config.data_directory).replace_filename(config.name);
-  const std::string listen_host = ChooseListenHost(plan.host);
-  const uint16_t http_port = plan.first_port + 1;
-  config.address = HostPort{plan.host, plan.first_port}.ToString();
-  config.http_address = HostPort{plan.host, http_port}.ToString();
-  config.listen_address = HostPort{listen_host, plan.first_port}.ToString();
-  config.http_listen_address = HostPort{listen_host, http_port}.ToString();
+  ApplyNodePlan(plan, config);
   config.dial_addresses.clear();
   config.thread_count = follows_same_role ? nodes_.back().thread_count : 0;
   config.memory_limit_bytes = follows_same_role ? nodes_.back().memory_limit_bytes : 0;

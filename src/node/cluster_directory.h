@@ -19,6 +19,9 @@ namespace dsgd {
 inline constexpr uint16_t kMetaPortCount = 4;  // Peer, HTTP, etcd client and etcd peer.
 inline constexpr uint16_t kWorkerPortCount = 2;
 
+// The host of the shared worker configuration, which each worker replaces with its own.
+inline constexpr std::string_view kSharedHost = "{host}";
+
 // A node to add.
 struct NodePlan {
   NodeRole role = NodeRole::kWorker;
@@ -26,6 +29,9 @@ struct NodePlan {
   std::string failure_domain;  // Defaults to the node's name.
   uint16_t first_port = 0;     // Of its consecutive ports.
 };
+
+// Sets the addresses and the failure domain of `config`.
+void ApplyNodePlan(const NodePlan& plan, NodeConfig& config);
 
 // A value that is set applies to every node. A new node copies the others from an existing one.
 struct ClusterSettings {

@@ -1,5 +1,6 @@
 #include "node/host_cluster.h"
 
+#include <asio/ip/host_name.hpp>
 #include <map>
 #include <regex>
 
@@ -92,11 +93,30 @@ void InitializeHostCluster(ClusterDirectory& directory, const HostClusterOptions
     const NodePlan plan = ParseHost(NodeRole::kWorker, host);
     while (planner.CountWorkers(plan.host) < options.workers_per_host) planner.Add(plan);
   }
+  const NodePlan shared_plan{.host = std::string(kSharedHost)};
+  if (options.has_shared_worker && planner.CountWorkers(shared_plan.host) == 0) {
+    planner.Add(shared_plan);
+  }
   if (is_new) {
     directory.Create(options.foundation, planner.GetPlans(), options.settings);
   } else {
     directory.Update(planner.GetPlans(), options.settings);
   }
+}
+
+void ResolveSharedHost(const std::string& host, NodeConfig& config) {
+  const HostPort address = HostPort::Parse(config.address);
+  if (address.host != kSharedHost) {
+    if (host.empty()) return;
+    throw Error(ErrorCode::kInvalidArgument,
+                "--host {:?} requires the configuration of `cluster init --shared-worker`, but {} "
+                "has the address {}",
+                host, config.name, config.address);
+  }
+  NodePlan plan = ParseHost(NodeRole::kWorker, host.empty() ? asio::ip::host_name() : host);
+  plan.first_port = address.port;
+  config.name = "worker-" + plan.host;
+  ApplyNodePlan(plan, config);
 }
 
 }  // namespace dsgd

@@ -9,6 +9,7 @@
 #include "base/timestamp.h"
 #include "blob/blob_routes.h"
 #include "node/compute_capacity.h"
+#include "node/health_probe.h"
 #include "node/process_setup.h"
 
 namespace dsgd {
@@ -84,6 +85,7 @@ NodeRuntime::NodeRuntime(const NodeConfig& config)
       blobs(loop, network, link, blob_disk, disk_pool),
       http_server({config.http_listen_address, credentials.identity, config.token}) {
   RegisterBlobRoutes(http_server, blobs);
+  RegisterHealthRoutes(http_server, loop, link);
   TrimHeapWhenIdle(loop, disk_pool);
 }
 

@@ -1,0 +1,45 @@
+#include "node/health_probe.h"
+
+#include <nlohmann/json.hpp>
+
+#include "net/asio_event_loop.h"
+#include "net/cluster_config.h"
+
+namespace dsgd {
+namespace {
+
+constexpr std::chrono::seconds kProbeTimeout(5);
+
+std::string GetHealthPath(bool requires_readiness) {
+  return requires_readiness ? "/health/ready" : "/health/live";
+}
+
+}  // namespace
+
+void RegisterHealthRoutes(HttpServer& server, EventLoop& loop, const CoordinatorLink& link) {
+  for (const bool requires_readiness : {false, true}) {
+    const auto handler = [&loop, &link, requires_readiness](const HttpRequest&) {
+      bool is_ready = false;
+      RunOnLoop(loop, [&] { is_ready = link.HasLease(); });
+      const std::string& name = link.GetIdentity().name;
+      if (requires_readiness && !is_ready) {
+        throw Error(ErrorCode::kUnavailable, "{} is running, but no leader answers it", name);
+      }
+      return HttpResponse::FromJson({{"name", name}, {"is_ready", is_ready}});
+    };
+    server.AddRoute("GET", GetHealthPath(requires_readiness), handler);
+  }
+}
+
+Json ProbeHealth(const NodeConfig& config, bool requires_readiness) {
+  const ClusterConfig cluster{config.meta_http_addresses, config.GetTlsFiles().Read().ca_pem,
+                              config.token};
+  const HttpResponse response =
+      HttpClient(cluster.MakeClientOptions())
+          .Send({.url = "https://" + config.http_address + GetHealthPath(requires_readiness),
+                 .timeout = kProbeTimeout});
+  response.ThrowIfFailed();
+  return response.ParseJson();
+}
+
+}  // namespace dsgd
