@@ -15,6 +15,7 @@
 #include "base/proto.h"
 #include "ingest/input_sample.h"
 #include "ingest/memory_estimate.h"
+#include "ingest/memory_limit.h"
 #include "ingest/shuffle/collective.h"
 #include "ingest/shuffle/pipeline.h"
 

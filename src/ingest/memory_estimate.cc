@@ -1,6 +1,6 @@
 #include "ingest/memory_estimate.h"
 
-#include "base/error.h"
+#include "engine/buffer_limits.h"
 #include "model/comparison.h"
 #include "model/dataset.h"
 #include "model/pass.h"
@@ -13,13 +13,11 @@ constexpr double kLogEntryBytes = 8;
 constexpr double kSortBytesPerRating = 4;
 constexpr uint64_t kIngestBytesPerUser = 64;
 constexpr uint64_t kIngestBytesPerItem = 72;
-constexpr uint64_t kMaxCombinerBytes = uint64_t{512} << 20;
 // The id and the rating count of a row.
 constexpr uint64_t kRowMetadataBytes = 16;
 // Continuous values take about this many; stars and plays take fewer.
 constexpr uint64_t kPackedBytesPerRating = 4;
 constexpr uint64_t kRouteBytesPerStop = 2;
-constexpr uint64_t kMaxWindowBytes = uint64_t{128} << 20;
 
 uint64_t GetStripeCount(const JobSize& size) {
   return std::max(size.max_stripe_count,
@@ -103,16 +101,6 @@ uint32_t GetReservedReplicaCount(uint32_t replica_count, uint32_t worker_count) 
   return std::min(worker_count, replica_count + std::min(replica_count, extra_count));
 }
 
-uint32_t GetSubEpochWindow(const Grid& grid, uint64_t column_bytes) {
-  // A thread that carries a column through the segment puts the last stripe ahead of the first by
-  // the number of stripes. A larger window absorbs delays of the network.
-  const uint32_t stripe_count =
-      grid.first_stripes ? grid.GetMaxStripeCount() : grid.size / grid.segment_count;
-  const uint32_t minimum = std::max(8U, stripe_count + kMinAcknowledgementStride);
-  return std::max<uint64_t>(
-      minimum, std::min<uint64_t>(grid.size / 16, kMaxWindowBytes / (column_bytes + 1)));
-}
-
 MemoryEstimate EstimateWorkerMemory(const JobSize& size) {
   return {.ingest_bytes = EstimateIngestBytes(size),
           .training_bytes = EstimateReplicaBytes(size) * size.replicas_per_worker};
@@ -121,26 +109,6 @@ MemoryEstimate EstimateWorkerMemory(const JobSize& size) {
 bool CanCopyRows(const JobSize& size, uint64_t limit_bytes) {
   return (EstimateReplicaBytes(size) + GetSegmentRowBytes(size)) * size.replicas_per_worker <=
          limit_bytes;
-}
-
-uint64_t GetCombinerCapacity(uint64_t limit_bytes) {
-  return std::min(kMaxCombinerBytes, limit_bytes / 16);
-}
-
-Error MakeMemoryError(uint64_t required_bytes, uint64_t limit_bytes, bool is_lower_bound) {
-  // Whole MiB, which --memory-limit accepts: required_bytes rounds up and limit_bytes down.
-  constexpr uint64_t kMebibyte = 1 << 20;
-  return {ErrorCode::kResourceExhausted,
-          "not enough memory: the job needs {} {} MiB per worker, but the limit is {} MiB; "
-          "add workers or memory, or lower the rank or the replica count",
-          is_lower_bound ? "at least" : "about", (required_bytes + kMebibyte - 1) / kMebibyte,
-          limit_bytes / kMebibyte};
-}
-
-void CheckMemoryLimit(uint64_t required_bytes, uint64_t limit_bytes) {
-  if (required_bytes > limit_bytes) {
-    throw MakeMemoryError(required_bytes, limit_bytes, /*is_lower_bound=*/true);
-  }
 }
 
 }  // namespace dsgd

@@ -1,16 +1,10 @@
-// The memory that a job needs on one worker, and the limits that bound it (journal/memory.md).
+// The memory that a job needs on one worker (journal/memory.md).
 #pragma once
 
 #include <algorithm>
 #include <cstdint>
 
-#include "base/error.h"
-#include "engine/grid.h"
-
 namespace dsgd {
-
-// A replica reports its progress to a source segment at most once per this many sub-epochs.
-inline constexpr uint32_t kMinAcknowledgementStride = 4;
 
 // If pairs repeat, a stripe's log is compacted whenever it has grown by this factor.
 inline constexpr uint64_t kLogGrowthFactor = 4;
@@ -50,26 +44,10 @@ struct MemoryEstimate {
 // two workers fail or are drained.
 uint32_t GetReservedReplicaCount(uint32_t replica_count, uint32_t worker_count);
 
-// Returns the lead, in sub-epochs, that a segment may always have over a destination, if its mean
-// column has `column_bytes`. Sent and received parcels take memory in proportion to it.
-uint32_t GetSubEpochWindow(const Grid& grid, uint64_t column_bytes);
-
-// Returns how many shards of a checkpoint a replica holds in memory at a time.
-inline uint32_t GetCheckpointBatchSize(uint32_t stripe_count) { return (stripe_count + 15) / 16; }
-
 // Estimates the memory of a worker that has the largest segment.
 MemoryEstimate EstimateWorkerMemory(const JobSize& size);
 
 // Returns whether `limit_bytes` leaves room for a second copy of the rows of every replica.
 bool CanCopyRows(const JobSize& size, uint64_t limit_bytes);
-
-// Returns the bytes at which a worker sends the pairs that it has combined for other workers.
-uint64_t GetCombinerCapacity(uint64_t limit_bytes);
-
-// Returns the kResourceExhausted error that names both amounts.
-Error MakeMemoryError(uint64_t required_bytes, uint64_t limit_bytes, bool is_lower_bound);
-
-// Throws that error if `required_bytes`, a lower bound, exceeds `limit_bytes`.
-void CheckMemoryLimit(uint64_t required_bytes, uint64_t limit_bytes);
 
 }  // namespace dsgd

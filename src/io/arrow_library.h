@@ -45,6 +45,9 @@ class ArrowLibrary {
       const proto::input::SplitDescriptor& split, const InputOptions& options, Objective objective,
       const AllowedRoots& roots, const std::function<void(const RatingBatch&)>& consume) const = 0;
 
+  // See InputSource::CountSteps.
+  virtual ReleaseHandle CountSteps(std::atomic<uint64_t>& step_count) const = 0;
+
   // Writes one shard of the split that `spec` names into output.directory, and returns its row
   // count. Each file appears atomically. Shards may share a directory and may be written again;
   // files of any other data set in it cause kConflict.

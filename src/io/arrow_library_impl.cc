@@ -25,6 +25,10 @@ class ArrowLibraryImpl : public ArrowLibrary {
     return dsgd::ReadFileSplit(split, options, objective, roots, consume);
   }
 
+  ReleaseHandle CountSteps(std::atomic<uint64_t>& step_count) const override {
+    return SetArrowCallCounter(step_count);
+  }
+
   uint64_t WriteSyntheticShard(const SyntheticSpec& spec, const SyntheticOutput& output,
                                Executor& executor) const override {
     return dsgd::WriteSyntheticShard(spec, output, executor);

@@ -66,6 +66,12 @@ class CombinedSource : public InputSource {
     return {};
   }
 
+  ReleaseHandle CountSteps(std::atomic<uint64_t>& step_count) const override {
+    const bool is_synthetic = std::ranges::all_of(options_.inputs, IsSyntheticInput) &&
+                              std::ranges::all_of(options_.validation_inputs, IsSyntheticInput);
+    return is_synthetic ? nullptr : GetArrowLibrary().CountSteps(step_count);
+  }
+
  private:
   void ListInputs(const std::vector<std::string>& inputs, bool is_validation,
                   InputListing& listing) const {

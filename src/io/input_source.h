@@ -1,6 +1,7 @@
 // Reads ratings from files, S3 and the synthetic source, in splits that workers read in parallel.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -9,6 +10,7 @@
 #include <vector>
 
 #include "base/id.h"
+#include "base/release_handle.h"
 #include "io/input_options.h"
 #include "io/row_time.h"
 #include "model/input_columns.h"
@@ -76,6 +78,10 @@ class InputSource {
   // `consume` pass through.
   virtual SplitSummary ReadSplit(const InputSplit& split,
                                  const std::function<void(const RatingBatch&)>& consume) const = 0;
+
+  // While the calling thread holds the result, its calls of the methods above increment
+  // `step_count` for each listing page, read or decoded batch that completes.
+  virtual ReleaseHandle CountSteps(std::atomic<uint64_t>& /*step_count*/) const { return {}; }
 };
 
 // The directories and s3:// prefixes under which a node may read. Empty allows any location.

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/proto.h"
+#include "worker/read_monitor.h"
 #include "worker/run/worker_run.h"
 
 namespace dsgd {
@@ -16,8 +17,10 @@ using namespace std::chrono_literals;
 // A run that a new session's coordinator does not confirm within this time belongs to a job that
 // ended while this worker was unreachable.
 constexpr Duration kConfirmationTimeout = 10s;
-// Tasks hang if they use no CPU time at this many checks in a row, as in a read from a dead mount.
-constexpr int kHangCheckCount = 30;
+// A read hangs if it has made no progress at this many checks in a row. Unlike a timeout, the count
+// does not grow while the process is paused.
+constexpr uint32_t kHangCheckCount = 30;
+constexpr uint32_t kStallCheckCount = 5;  // From this count on, the job's status names the worker.
 constexpr Duration kHangCheckInterval = 1s;
 
 }  // namespace
@@ -26,7 +29,7 @@ constexpr Duration kHangCheckInterval = 1s;
 class Worker::State {
  public:
   explicit State(WorkerContext context)
-      : context_(std::move(context)),
+      : context_(MonitorInput(std::move(context))),
         executor_(context_.executor, context_.loop),
         network_(context_.network, context_.loop) {
     context_.link.SetHandler(Topic::kJob, {[this] { AwaitConfirmation(); },
@@ -50,6 +53,13 @@ class Worker::State {
   }
 
  private:
+  WorkerContext MonitorInput(WorkerContext context) {
+    context.open_input = [this, open_input = context.open_input](const auto&... arguments) {
+      return read_monitor_.MonitorSource(open_input(arguments...));
+    };
+    return context;
+  }
+
   // A message is sent once, so the run cannot continue without one that it could not handle.
   void HandleInput(const std::function<void()>& handle) {
     try {
@@ -61,15 +71,14 @@ class Worker::State {
   }
 
   void CheckForHang() {
-    const Duration task_time = std::exchange(task_time_, executor_.GetTaskTime());
-    const Duration cpu_time = std::exchange(cpu_time_, context_.get_cpu_time());
-    blocked_check_count_ =
-        task_time_ > task_time && cpu_time_ == cpu_time ? blocked_check_count_ + 1 : 0;
-    if (blocked_check_count_ == kHangCheckCount) {
+    const uint32_t check_count = read_monitor_.CheckProgress();
+    if (run_) run_->SetReadStalled(check_count >= kStallCheckCount);
+    if (check_count == kHangCheckCount) {
+      read_monitor_.ForgetCalls();
       if (context_.replace_busy_threads) context_.replace_busy_threads();
       executor_.ResetMeter();
       if (run_) {
-        run_->Fail(Error(ErrorCode::kIo, "a read of the input has been blocked for {:.0f} s",
+        run_->Fail(Error(ErrorCode::kIo, "a read of the input has made no progress for {:.0f} s",
                          ToSeconds(kHangCheckCount * kHangCheckInterval)));
       }
     }
@@ -127,15 +136,13 @@ class Worker::State {
     }
   }
 
+  ReadMonitor read_monitor_;
   const WorkerContext context_;
   MeteredExecutor executor_;
   MeteredNetwork network_;
   std::pair<uint64_t, uint64_t> run_order_;  // Of the newest run that was started or released.
   std::unique_ptr<WorkerRun> run_;
   std::deque<PeerBatch> early_batches_;  // Of runs whose start is still on its way.
-  Duration task_time_{};                 // At the last CheckForHang.
-  Duration cpu_time_{};
-  int blocked_check_count_ = 0;
   CallbackScope confirmation_scope_;
   CallbackScope scope_;
 };

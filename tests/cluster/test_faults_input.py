@@ -1,5 +1,6 @@
 """A worker that cannot read or hold the input costs a job no more than its crash would."""
 
+import json
 import os
 
 import pytest
@@ -24,10 +25,13 @@ def break_reads(cluster, *names):
 
 
 def check_job_without(cluster, name, path):
-    status = cluster.run_json("submit", path, "--model=m", "--wait")
+    """Return the job's progress output."""
+    result = cluster.run("submit", path, "--model=m", "--wait", "--json")
+    status = json.loads(result.stdout)
     expected = run_dsgd_json("train", path, "--output", path.parent / "expected")
     assert status["digest"] == expected["digest"]
     assert f"worker {name} is excluded" in cluster.read_log(cluster.get_leader())
+    return result.stderr
 
 
 @pytest.mark.parametrize("name", ["worker-0", "worker-2"], ids=["listing", "reading"])
@@ -49,7 +53,8 @@ def test_a_read_hangs_on_one_worker(start_cluster, tmp_path):
     # With three workers, none is replaced as a straggler.
     cluster = start_cluster(3, "--meta-nodes", 1, "--threads", 1)
     break_reads(cluster, "worker-1")
-    check_job_without(cluster, "worker-1", write_input(tmp_path / "input", "hang"))
+    progress = check_job_without(cluster, "worker-1", write_input(tmp_path / "input", "hang"))
+    assert "a read of the input on worker worker-1 is making no progress" in progress
     status = cluster.run_json("submit", "synthetic:ratings=10000", "--model=next", "--wait")
     assert [worker["name"] for worker in status["workers"]] == cluster.list_workers()
 

@@ -58,6 +58,62 @@ def test_smaller_outliers_do_not_hide_larger_ones(data_directory, tmp_path, sign
     assert status["dataset"]["farthest_clipped_value"] == sign * 9999
 
 
+def train_on_values(data_directory, tmp_path, compute_values):
+    """Return the job's status, and the validation RMSE of the items' means."""
+    parts = [pd.read_parquet(data_directory / name) for name in ("train", "test")]
+    train, test = (rows.assign(value=compute_values(rows)) for rows in parts)
+    train.to_parquet(tmp_path / "train.parquet")
+    test.to_parquet(tmp_path / "test.parquet")
+    options = ["--rank", 16, "--validation", tmp_path / "test.parquet", "--output", tmp_path / "m"]
+    errors = test.value - test.item_id.map(train.groupby("item_id").value.mean())
+    return run_dsgd_json("train", tmp_path / "train.parquet", *options), (errors**2).mean() ** 0.5
+
+
+def compute_prices(rows):
+    return np.where(rows.item_id % 33 == 0, 1000, 20) * (0.7 + rows.value / 10)
+
+
+def compute_event_weights(rows):
+    return np.select([rows.value > rows.value.quantile(0.97), rows.value > 3.8], [20, 2], 1)
+
+
+@pytest.mark.parametrize("compute_values", [compute_prices, compute_event_weights])
+def test_predictable_values_are_not_clipped(
+    shared_cluster, data_directory, tmp_path, compute_values
+):
+    status, item_mean_rmse = train_on_values(data_directory, tmp_path, compute_values)
+    assert (status["dataset"]["clipped_value_count"], status["warnings"]) == (0, [])
+    assert status["validation"]["rmse"] < 1.05 * item_mean_rmse
+    options = ["--rank", 16, "--validation", tmp_path / "test.parquet", "--model", "kept", "--wait"]
+    job = shared_cluster.run_json("submit", tmp_path / "train.parquet", *options)
+    assert job["digest"] == status["digest"]
+
+
+def test_a_code_beside_predictable_values_is_clipped(data_directory, tmp_path):
+    def compute_values(rows):
+        return np.where(np.arange(len(rows)) % 1000 == 0, -9999, compute_prices(rows))
+
+    dataset = train_on_values(data_directory, tmp_path, compute_values)[0]["dataset"]
+    assert dataset["clipped_value_count"] == 100
+    assert dataset["min_value"] > 0
+    assert dataset["max_value"] > 1000
+
+
+@pytest.mark.parametrize(
+    "select_rows",
+    [
+        lambda rows: rows.user_id == rows.user_id.mode()[0],
+        lambda rows: (rows.user_id % 10 == 0) & (np.arange(len(rows)) % 10 == 0),
+    ],
+    ids=["all-of-one-user", "some-of-some-users"],
+)
+def test_codes_of_particular_users_are_clipped(data_directory, tmp_path, select_rows):
+    status, _ = train_on_values(
+        data_directory, tmp_path, lambda rows: np.where(select_rows(rows), 9999, rows.value)
+    )
+    assert status["dataset"]["max_value"] < 10
+
+
 @pytest.mark.parametrize(
     "transform",
     [lambda values: np.exp(2 * values), lambda values: np.where(values > 5.5, values, 0)],

@@ -63,6 +63,7 @@ AttemptStep AttemptController::PlanStep(const RunState& state, bool are_replicas
   if (state.phase() == RunState::WAITING) return StartAttempt(state, now);
   is_ingesting_ = false;
   if (state.phase() == RunState::INGESTING) {
+    waiting_reason_ = SlotPlanner(state.placement(), workers_).DescribeStalledRead();
     if (state.placement().generation() > 0) return AwaitIngest(state, now.time);
     auto step = PlanRestoreStep(spec_, state, workers_, blobs_, now.time - created_at_);
     return step ? ConvertRestoreStep(*std::move(step)) : AwaitIngest(state, now.time);

@@ -39,6 +39,17 @@ std::vector<const Status*> SlotPlanner::ListFinishedStatuses() const {
   return statuses;
 }
 
+std::string SlotPlanner::DescribeStalledRead() const {
+  for (const SlotHost& host : hosts_) {
+    const Node& node = GetNode(placement_, host.node);
+    const Status* status = workers_.FindStatus(node);
+    if (status != nullptr && status->has_stalled_read()) {
+      return fmt::format("a read of the input on worker {} is making no progress", node.name());
+    }
+  }
+  return "";
+}
+
 bool SlotPlanner::IsBuilding(uint32_t segment, const Member& member) const {
   if (segment >= hosts_.size() || member.stage() != Member::IN_SYNC) return false;
   const SlotHost& host = hosts_[segment];

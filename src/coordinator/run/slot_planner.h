@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <variant>
 #include <vector>
 
@@ -22,6 +23,9 @@ class SlotPlanner {
   size_t GetSlotCount() const { return hosts_.size(); }
   // Returns the statuses of the hosts of the finished slots, by slot.
   std::vector<const WorkerView::Status*> ListFinishedStatuses() const;
+
+  // Returns the waiting reason if a worker's read of the input makes no progress, or else "".
+  std::string DescribeStalledRead() const;
 
   // Whether a segment does not exist on any reachable worker, so that all slots are needed.
   bool IsIngestNeeded() const;

@@ -5,7 +5,6 @@
 #include "ingest/grid_size.h"
 #include "ingest/shuffle/rounds.h"
 #include "ingest/shuffle/value_statistics.h"
-#include "model/objectives/objective.h"
 
 namespace dsgd::shuffle {
 namespace {
@@ -64,8 +63,8 @@ WeighedItems WeighItems(ListedItems previous, RoundContext& context, RoundInput&
     }
     Totals totals;
     *totals.mutable_weights() = weigher.Finish();
-    *totals.mutable_value_bins() =
-        ConvertAndCountValues(context.spec.options.objective, result.users.groups[index]);
+    *totals.mutable_concentrations() = MeasureItemConcentrations(
+        items, facts.value_clusters, std::exchange(result.users.distant_values[index], {}), hash_key);
     context.AddTotals(totals);
   });
   return result;
@@ -79,8 +78,7 @@ RoutedItems RouteItems(WeighedItems previous, RoundContext& context, RoundInput&
   const RowWeights& weights = input.totals.weights();
   facts.summary.item_count = weights.row_count();
   facts.summary.item_id_type = ChooseIdType(Side::kItems, weights, facts.read_totals);
-  SummarizeValues(input.totals.value_bins(),
-                  GetTraits(context.spec.options.objective).clips_outliers, facts.summary);
+  SummarizeValues(facts.value_bins, FindInlierRange(facts.value_clusters, facts.user_concentrations, input.totals.concentrations()), facts.summary);
   facts.summary.forced_block_ratings = ComputeForcedBlockRatings(
       facts.summary.training_count,
       std::max(result.users.max_rating_count, weights.max_rating_count()), facts.layout.grid.size);

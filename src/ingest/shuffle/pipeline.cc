@@ -5,6 +5,7 @@
 
 #include "base/background_release.h"
 #include "base/proto.h"
+#include "model/objectives/objective.h"
 
 namespace dsgd::shuffle {
 namespace {
@@ -22,11 +23,12 @@ void Pipeline::Run(RoundInput& input, const Outbox& outbox) {
 
 Pipeline::Pipeline(IngestSpec spec, Executor& executor) : context_(std::move(spec), executor) {
   const bool has_shards = context_.spec.GetFetchedShardCount() > 0;
+  const bool clips_outliers = GetTraits(context_.spec.options.objective).clips_outliers;
   rounds_ = {
       {.run = nullptr, .has_exchange = true},  // kReadRound
       {.run = &Pipeline::SumReadTotals, .has_reduction = true},
       {.run = &Pipeline::GroupReceivedRatings, .has_reduction = true},
-      {.run = &Pipeline::Run<WeighUsers>, .has_reduction = true},
+      {.run = &Pipeline::Run<WeighUsers>, .has_exchange = clips_outliers, .has_reduction = true},
       {.run = &Pipeline::Run<MoveUsers>, .has_exchange = true},
       {.run = &Pipeline::Run<ListItems>, .has_exchange = true},
       {.run = &Pipeline::Run<WeighItems>, .has_reduction = true},
@@ -41,6 +43,7 @@ Pipeline::Pipeline(IngestSpec spec, Executor& executor) : context_(std::move(spe
 void Pipeline::RunRound(size_t round, RoundInput input, const Outbox& outbox) {
   context_.ThrowIfCancelled();
   (this->*rounds_[round].run)(input, outbox);
+  context_.ReleaseFreeMemoryNearLimit();
 }
 
 void Pipeline::AcceptAssignment(const Assignment& assignment) {

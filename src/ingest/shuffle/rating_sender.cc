@@ -5,7 +5,7 @@
 #include <optional>
 #include <utility>
 
-#include "ingest/memory_estimate.h"
+#include "ingest/memory_limit.h"
 #include "ingest/shuffle/row_decay.h"
 
 namespace dsgd::shuffle {

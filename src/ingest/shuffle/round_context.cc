@@ -7,7 +7,7 @@
 
 #include "engine/segment_plan.h"
 #include "ingest/grid_size.h"
-#include "ingest/memory_estimate.h"
+#include "ingest/memory_limit.h"
 #include "model/objectives/objective.h"
 
 namespace dsgd::shuffle {
@@ -55,7 +55,7 @@ void RoundContext::CheckSkippedRows(const Totals& totals) const {
               totals.skipped_row_count(), spec.max_skipped_rows, totals.skip_reason());
 }
 
-void RoundContext::CheckMemory(const InputFacts& facts, uint64_t rating_count) const {
+void RoundContext::CheckMemory(const InputFacts& facts, uint64_t rating_count) {
   if (facts.layout.stripe_count == 0) return;
   const JobSize size = {
       .rating_count = rating_count,
@@ -72,7 +72,9 @@ void RoundContext::CheckMemory(const InputFacts& facts, uint64_t rating_count) c
       .stops_early = spec.options.early_stopping_epochs > 0,
       .rows = facts.rows,
       .previous_rank = spec.previous_shards.rank};
-  CheckMemoryLimit(EstimateWorkerMemory(size).GetPeakBytes(), spec.memory_limit_bytes);
+  const MemoryEstimate estimate = EstimateWorkerMemory(size);
+  is_near_memory_limit_ = estimate.ingest_bytes > spec.memory_limit_bytes / 3;
+  CheckMemoryLimit(estimate.GetPeakBytes(), spec.memory_limit_bytes);
 }
 
 void RoundContext::CheckReceivedMemory(RatingReceiver& receiver) const {
@@ -84,6 +86,10 @@ void RoundContext::CheckReceivedMemory(RatingReceiver& receiver) const {
   CheckMemoryLimit(std::max(store.GetByteCount() + receiver.GetQueuedByteCount(),
                             EstimateWorkerMemory(segment).training_bytes),
                    spec.memory_limit_bytes);
+}
+
+void RoundContext::ReleaseFreeMemoryNearLimit() const {
+  if (is_near_memory_limit_) malloc_trim(0);
 }
 
 // In a task of its own, so that the next round does not wait for it.

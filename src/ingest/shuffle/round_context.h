@@ -11,6 +11,7 @@
 #include "ingest/ingest.h"
 #include "ingest/memory_estimate.h"
 #include "ingest/shuffle/bundle.h"
+#include "ingest/shuffle/outliers.h"
 #include "ingest/shuffle/rating_receiver.h"
 #include "ingest/shuffle/totals.h"
 #include "ingest/shuffle/user_sample.h"
@@ -37,6 +38,9 @@ struct InputFacts {
   Totals read_totals;
   uint64_t content_digest = 0;
   uint64_t held_out_count = 0;
+  ValueBins value_bins;
+  ValueClusters value_clusters;
+  Concentrations user_concentrations;
   RowShape rows;  // The lengths of this worker's ids.
 };
 
@@ -68,9 +72,11 @@ class RoundContext {
 
   void CheckSkippedRows(const Totals& totals) const;
   // The user and item counts of `facts` are 0 until they are known.
-  void CheckMemory(const InputFacts& facts, uint64_t rating_count) const;
+  void CheckMemory(const InputFacts& facts, uint64_t rating_count);
   // Checks the rows that have arrived so far, and the training of their distinct pairs.
   void CheckReceivedMemory(RatingReceiver& receiver) const;
+  // The estimate counts only live data, so a job near the limit returns the heap's free pages.
+  void ReleaseFreeMemoryNearLimit() const;
   void ReleaseFreeMemory(const InputFacts& facts);
 
   uint64_t GetKey(Side side) const { return GetHashKey(spec.options.seed, side); }
@@ -91,6 +97,7 @@ class RoundContext {
 
  private:
   std::atomic<bool> is_cancelled_ = false;
+  std::atomic<bool> is_near_memory_limit_ = false;
   std::mutex totals_mutex_;
   Totals totals_;
 };

@@ -47,6 +47,7 @@ struct UserStripes {
   std::unique_ptr<RatingStorage> storage;
   std::vector<StripeGroups> groups;  // By own stripe.
   uint64_t max_rating_count = 0;     // Of any user of the input.
+  std::vector<Pieces> distant_values;  // By own item bucket, for MeasureItemConcentrations.
 };
 
 struct PlacedUsers {

@@ -18,6 +18,7 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
                               context.HasEvaluationRoutes(facts), context.executor);
   const StripeContext stripe_context = {
       .summary = facts.summary,
+      .converter = ValueConverter(context.spec.options.objective),
       .user_hash_key = context.GetKey(Side::kUsers),
       .items = LocateItems(*previous.items, result.routes, context.executor),
       .scratch_pool = previous.users.storage->scratch_pool};

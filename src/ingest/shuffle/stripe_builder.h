@@ -7,6 +7,7 @@
 #include "ingest/shuffle/block_sorter.h"
 #include "ingest/shuffle/rating_group.h"
 #include "ingest/shuffle/shuffle.pb.h"
+#include "ingest/shuffle/value_statistics.h"
 #include "model/dataset.h"
 
 namespace dsgd::shuffle {
@@ -14,6 +15,7 @@ namespace dsgd::shuffle {
 // What the stripes of one segment share.
 struct StripeContext {
   const DatasetSummary& summary;  // With the value statistics.
+  ValueConverter converter;
   uint64_t user_hash_key;
   ItemPositions items;
   BufferPool scratch_pool;
@@ -29,7 +31,7 @@ struct BuiltStripe {
 void CheckStripeUserCount(uint64_t user_count);
 
 // Users are indexed in (hash, id) order. Validation ratings of items without a row are dropped.
-// The groups have stored values, and outliers among the training values are clipped.
+// Values are converted, and outliers among the training values are clipped.
 BuiltStripe BuildStripe(uint32_t stripe, StripeGroups groups, const StripeContext& context);
 
 }  // namespace dsgd::shuffle

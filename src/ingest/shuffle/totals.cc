@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "ingest/shuffle/byte_stream.h"
+#include "ingest/shuffle/outliers.h"
 #include "ingest/shuffle/partitioner.h"
 #include "ingest/shuffle/value_statistics.h"
 
@@ -36,6 +37,7 @@ void MergeTotals(const Totals& totals, Totals& sum) {
   sum.set_content_digest(sum.content_digest() + totals.content_digest());
   if (totals.has_weights()) MergeRowWeights(totals.weights(), *sum.mutable_weights());
   MergeValueBins(totals.value_bins(), *sum.mutable_value_bins());
+  MergeConcentrations(totals.concentrations(), *sum.mutable_concentrations());
   sum.mutable_stripes()->MergeFrom(totals.stripes());
   sum.mutable_sample_candidates()->MergeFrom(totals.sample_candidates());
   if (!totals.empty_previous_shard().empty()) {

@@ -4,6 +4,7 @@
 
 #include "ingest/shuffle/rating_records.h"
 #include "ingest/shuffle/rounds.h"
+#include "model/objectives/objective.h"
 
 namespace dsgd::shuffle {
 namespace {
@@ -53,6 +54,7 @@ GroupedRatings GroupRatings(ReceivedRatings previous, RoundContext& context, Rou
     totals.set_training_count(group.training.GetRatingCount());
     totals.set_held_out_count(group.validation.GetRatingCount());
     totals.set_overlapping_validation_pair_count(group.overlapping_validation_pair_count);
+    *totals.mutable_value_bins() = CountValues(context.spec.options.objective, group);
     context.AddTotals(totals);
   });
   facts.rows = {.user_text_bytes = receiver.GetStore().GetUsers().ComputeMeanTextBytes(),
@@ -61,7 +63,7 @@ GroupedRatings GroupRatings(ReceivedRatings previous, RoundContext& context, Rou
 }
 
 WeighedUsers WeighUsers(GroupedRatings previous, RoundContext& context, RoundInput& input,
-                        const Outbox& /*outbox*/) {
+                        const Outbox& outbox) {
   WeighedUsers result{std::move(previous.facts), std::move(previous.storage),
                       std::move(previous.groups)};
   InputFacts& facts = result.facts;
@@ -84,6 +86,10 @@ WeighedUsers WeighUsers(GroupedRatings previous, RoundContext& context, RoundInp
   facts.layout = Layout::Choose(context.spec, facts.summary.rating_count);
   facts.summary.grid_size = facts.layout.grid.size;
   result.has_predicted_grid = facts.layout.grid.size == predicted_grid_size;
+  facts.value_bins = input.totals.value_bins();
+  if (GetTraits(context.spec.options.objective).clips_outliers) {
+    facts.value_clusters = FindValueClusters(facts.value_bins);
+  }
   context.RunParallel(result.groups.size(), [&](size_t index) {
     const RatingGroup& group = result.groups[index];
     const uint64_t hash_key = context.GetKey(Side::kUsers);
@@ -94,6 +100,9 @@ WeighedUsers WeighUsers(GroupedRatings previous, RoundContext& context, RoundInp
     }
     Totals totals;
     *totals.mutable_weights() = weigher.Finish();
+    *totals.mutable_concentrations() =
+        MeasureUserConcentrations(group, facts.value_clusters, result.storage->items,
+                                  context.GetKey(Side::kItems), facts.layout.grid, outbox);
     context.AddTotals(totals);
   });
   return result;
@@ -105,6 +114,8 @@ PlacedUsers MoveUsers(WeighedUsers previous, RoundContext& context, RoundInput& 
   InputFacts& facts = result.facts;
   UserStripes& users = result.users;
   users.storage = std::move(previous.storage);
+  users.distant_values = input.TakePieces(facts.layout);
+  facts.user_concentrations = input.totals.concentrations();
   const RowWeights& weights = input.totals.weights();
   facts.summary.user_count = weights.row_count();
   facts.summary.user_id_type = ChooseIdType(Side::kUsers, weights, facts.read_totals);

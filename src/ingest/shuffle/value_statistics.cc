@@ -19,7 +19,6 @@ constexpr int kMantissaBits = 23;
 constexpr uint32_t kMantissaMask = (1U << kMantissaBits) - 1;
 constexpr uint32_t kBinCount = 512;
 constexpr double kMaxOutlierShare = 0.05;
-constexpr double kMinOutlierGap = 10;
 constexpr uint64_t kMinTailBinCount = 3;
 
 struct Moments {
@@ -93,21 +92,23 @@ ValueBins EncodeBins(std::span<const Bin> bins) {
   return messages;
 }
 
-// Returns those of `bins`, which are in ascending order, that hold no outliers.
-std::span<const Bin> FindInliers(std::span<const Bin> bins, uint64_t value_count) {
-  const auto tail_count =
-      static_cast<uint64_t>(kMaxOutlierShare * static_cast<double>(value_count));
-  size_t first = 0;
-  size_t last = bins.size() - 1;
-  for (uint64_t count = 0; (count += bins[first].count) <= tail_count;) ++first;
-  for (uint64_t count = 0; (count += bins[last].count) <= tail_count;) --last;
-  // Gaps are measured from the bins that continue the distribution. A scattered value does not
-  // widen that range, or else each outlier would excuse the next larger one.
-  double low = bins[first].GetMin();
-  double high = bins[last].GetMax();
-  while (first > 0 || last + 1 < bins.size()) {
-    const double low_gap = first > 0 ? low - bins[first - 1].GetMax() : INFINITY;
-    const double high_gap = last + 1 < bins.size() ? bins[last + 1].GetMin() - high : INFINITY;
+// The bins [first, last] among bins in ascending order. Gaps are measured from [low, high], the
+// range of those that continue the distribution. A scattered value does not widen that range, or
+// else each outlier would excuse the next larger one.
+struct BinRange {
+  size_t first;
+  size_t last;
+  double low;
+  double high;
+};
+
+// Extends `range` within [min_index, max_index] up to the next gap on either side.
+BinRange ExtendToGaps(std::span<const Bin> bins, BinRange range, size_t min_index,
+                      size_t max_index) {
+  auto& [first, last, low, high] = range;
+  while (first > min_index || last < max_index) {
+    const double low_gap = first > min_index ? low - bins[first - 1].GetMax() : INFINITY;
+    const double high_gap = last < max_index ? bins[last + 1].GetMin() - high : INFINITY;
     // While all values are equal, there is no scale to judge a gap by.
     if (high > low && std::min(low_gap, high_gap) > kMinOutlierGap * (high - low)) break;
     const Bin& neighbor = bins[low_gap < high_gap ? first : last];
@@ -117,51 +118,51 @@ std::span<const Bin> FindInliers(std::span<const Bin> bins, uint64_t value_count
       high = std::max<double>(high, bin.GetMax());
     }
   }
-  return bins.subspan(first, last + 1 - first);
+  return range;
 }
 
-// ToStoredValue, with a table for the small integers that most play counts are.
-class ValueConverter {
- public:
-  explicit ValueConverter(Objective objective)
-      : objective_(GetDefinition(objective)), is_identity_(!objective_.traits.transforms_values) {
-    for (size_t value = 0; value < table_.size(); ++value) {
-      table_[value] = objective_.ToStoredValue(static_cast<double>(value));
-    }
-  }
+uint64_t CountBinnedValues(std::span<const Bin> bins) {
+  uint64_t value_count = 0;
+  for (const Bin& bin : bins) value_count += bin.count;
+  return value_count;
+}
 
-  void Convert(float& value) const {
-    if (is_identity_) return;
-    const auto index =
-        static_cast<uint32_t>(std::min(static_cast<float>(table_.size() - 1), std::abs(value)));
-    value = static_cast<float>(index) == value ? table_[index] : objective_.ToStoredValue(value);
-  }
-
- private:
-  const ObjectiveDefinition& objective_;
-  const bool is_identity_;
-  std::array<float, 128> table_;
-};
+// Returns the bins that are not empty, in ascending order.
+std::vector<Bin> DecodeBins(const ValueBins& messages) {
+  std::vector<Bin> bins(kBinCount);
+  AddBins(messages, bins);
+  std::erase_if(bins, [](const Bin& bin) { return bin.count == 0; });
+  RequireValid(!bins.empty(), "value count");
+  std::ranges::stable_sort(bins, {}, &Bin::GetMin);
+  return bins;
+}
 
 }  // namespace
 
-ValueBins ConvertAndCountValues(Objective objective, StripeGroups& groups) {
+ValueConverter::ValueConverter(Objective objective)
+    : objective_(GetDefinition(objective)), is_identity_(!objective_.traits.transforms_values) {
+  for (size_t value = 0; value < table_.size(); ++value) {
+    table_[value] = objective_.ToStoredValue(static_cast<double>(value));
+  }
+}
+
+float ValueConverter::ConvertUntabulatedValue(float value) const {
+  return objective_.ToStoredValue(value);
+}
+
+ValueBins CountValues(Objective objective, const RatingGroup& group) {
   const ValueConverter converter(objective);
   // Neighboring values often share a bin. Alternating tables keep their updates independent.
   constexpr size_t kTableCount = 4;
   std::vector<Bin> bins(kTableCount * kBinCount);
   size_t value_count = 0;
-  for (RatingGroup& group : groups) {
-    for (const uint32_t user : group.active_users) {
-      for (ItemValue& rating : group.validation.GetRatings(user)) converter.Convert(rating.value);
-      for (ItemValue& rating : group.training.GetRatings(user)) {
-        converter.Convert(rating.value);
-        const auto bits = std::bit_cast<uint32_t>(rating.value);
-        const uint64_t mantissa = bits & kMantissaMask;
-        const uint64_t square = mantissa * mantissa;
-        bins[value_count++ % kTableCount * kBinCount + (bits >> kMantissaBits)].Add(
-            {1, mantissa, square, bits, bits});
-      }
+  for (const uint32_t user : group.active_users) {
+    for (const ItemValue& rating : group.training.GetRatings(user)) {
+      const auto bits = std::bit_cast<uint32_t>(converter.ConvertValue(rating.value));
+      const uint64_t mantissa = bits & kMantissaMask;
+      const uint64_t square = mantissa * mantissa;
+      bins[value_count++ % kTableCount * kBinCount + (bits >> kMantissaBits)].Add(
+          {1, mantissa, square, bits, bits});
     }
   }
   for (size_t bin = kBinCount; bin < bins.size(); ++bin) bins[bin % kBinCount].Add(bins[bin]);
@@ -177,17 +178,38 @@ void MergeValueBins(const ValueBins& bins, ValueBins& sum) {
   sum = EncodeBins(merged);
 }
 
-void SummarizeValues(const ValueBins& messages, bool clips_outliers, DatasetSummary& summary) {
-  std::vector<Bin> bins(kBinCount);
-  AddBins(messages, bins);
-  std::erase_if(bins, [](const Bin& bin) { return bin.count == 0; });
-  std::ranges::stable_sort(bins, {}, &Bin::GetMin);
-  uint64_t value_count = 0;
-  for (const Bin& bin : bins) value_count += bin.count;
-  RequireValid(value_count > 0 && value_count == summary.training_count, "value count");
-  const std::span<const Bin> inliers = clips_outliers ? FindInliers(bins, value_count) : bins;
-  summary.min_value = inliers.front().GetMin();
-  summary.max_value = inliers.back().GetMax();
+ValueClusters FindValueClusters(const ValueBins& messages) {
+  const std::vector<Bin> bins = DecodeBins(messages);
+  const size_t max_index = bins.size() - 1;
+  const auto tail_count =
+      static_cast<uint64_t>(kMaxOutlierShare * static_cast<double>(CountBinnedValues(bins)));
+  size_t first = 0;
+  size_t last = max_index;
+  for (uint64_t count = 0; (count += bins[first].count) <= tail_count;) ++first;
+  for (uint64_t count = 0; (count += bins[last].count) <= tail_count;) --last;
+  const BinRange main =
+      ExtendToGaps(bins, {first, last, bins[first].GetMin(), bins[last].GetMax()}, 0, max_index);
+  ValueClusters clusters{.main = {bins[main.first].GetMin(), bins[main.last].GetMax()}};
+  for (BinRange range = main; range.first > 0;) {
+    const size_t nearest = --range.first;
+    if (bins[nearest].count >= kMinTailBinCount) range.low = bins[nearest].GetMin();
+    range = ExtendToGaps(bins, range, 0, main.last);
+    clusters.distant.push_back({bins[range.first].GetMin(), bins[nearest].GetMax()});
+  }
+  for (BinRange range = main; range.last < max_index;) {
+    const size_t nearest = ++range.last;
+    if (bins[nearest].count >= kMinTailBinCount) range.high = bins[nearest].GetMax();
+    range = ExtendToGaps(bins, range, main.first, max_index);
+    clusters.distant.push_back({bins[nearest].GetMin(), bins[range.last].GetMax()});
+  }
+  return clusters;
+}
+
+void SummarizeValues(const ValueBins& messages, ValueRange inliers, DatasetSummary& summary) {
+  const std::vector<Bin> bins = DecodeBins(messages);
+  RequireValid(CountBinnedValues(bins) == summary.training_count, "value count");
+  summary.min_value = std::max(inliers.min, bins.front().GetMin());
+  summary.max_value = std::min(inliers.max, bins.back().GetMax());
   Moments moments;
   for (const Bin& bin : bins) {
     const float clipped = std::clamp(bin.GetMin(), summary.min_value, summary.max_value);

@@ -1,24 +1,69 @@
-// The distribution of the training values, and the clipping of outliers. Values are summed as
-// integers, in a bin per sign and exponent, so the result does not depend on their order.
+// The distribution of the training values. Values are summed as integers, in a bin per sign and
+// exponent, so the result does not depend on their order.
 #pragma once
+
+#include <algorithm>
+#include <array>
+#include <cfloat>
+#include <cmath>
+#include <vector>
 
 #include "ingest/shuffle/rating_group.h"
 #include "ingest/shuffle/shuffle.pb.h"
 #include "model/dataset.h"
 
+namespace dsgd {
+class ObjectiveDefinition;
+}
+
 namespace dsgd::shuffle {
 
 using ValueBins = google::protobuf::RepeatedPtrField<proto::ingest::ValueBin>;
 
-// Replaces the values of the active users by ToStoredValue, and counts the training values.
-ValueBins ConvertAndCountValues(Objective objective, StripeGroups& groups);
+inline constexpr double kMinOutlierGap = 10;
+
+// ToStoredValue, with a table for the small integers that most play counts are.
+class ValueConverter {
+ public:
+  explicit ValueConverter(Objective objective);
+
+  float ConvertValue(float value) const {
+    if (is_identity_) return value;
+    const auto index =
+        static_cast<uint32_t>(std::min(static_cast<float>(table_.size() - 1), std::abs(value)));
+    return static_cast<float>(index) == value ? table_[index] : ConvertUntabulatedValue(value);
+  }
+
+ private:
+  float ConvertUntabulatedValue(float value) const;
+
+  const ObjectiveDefinition& objective_;
+  const bool is_identity_;
+  std::array<float, 128> table_;
+};
+
+// Counts the stored values of the training ratings.
+ValueBins CountValues(Objective objective, const RatingGroup& group);
 
 void MergeValueBins(const ValueBins& bins, ValueBins& sum);
 
-// Sets the value fields of `summary` from `bins`, which hold at least one value. With
-// `clips_outliers`, they describe the values after ClipValues. Outliers are at most 5% of the
-// values on either side, beyond a gap of 10 times the range of the others, scattered ones left out.
-// A heavy tail has no such gap, except by chance before its last few values.
-void SummarizeValues(const ValueBins& bins, bool clips_outliers, DatasetSummary& summary);
+struct ValueRange {
+  bool Contains(float value) const { return value >= min && value <= max; }
+
+  float min = -FLT_MAX;
+  float max = FLT_MAX;
+};
+
+// The values, divided at each gap of kMinOutlierGap times the range of those before it, scattered
+// ones left out. A heavy tail has no such gap, except by chance before its last few values.
+struct ValueClusters {
+  ValueRange main;  // It leaves at most 5% of the values on either side.
+  std::vector<ValueRange> distant;
+};
+
+// In both, `bins` hold at least one value.
+ValueClusters FindValueClusters(const ValueBins& bins);
+// Sets the value fields of `summary` for values that are clipped to `inliers`, which splits no bin.
+void SummarizeValues(const ValueBins& bins, ValueRange inliers, DatasetSummary& summary);
 
 }  // namespace dsgd::shuffle

@@ -20,6 +20,8 @@ namespace {
 constexpr double kS3ConnectTimeoutSeconds = 5;
 constexpr double kS3StallTimeoutSeconds = 30;
 
+thread_local std::atomic<uint64_t>* thread_call_count = nullptr;
+
 // Replaces Arrow's global I/O thread pool, whose threads would stay in an idle worker. A task that
 // another task spawns runs after it rather than within it: each page of an S3 listing spawns the
 // next, so the stack would otherwise grow with the listing. A task must not wait for one it spawns.
@@ -34,7 +36,10 @@ class InlineExecutor : public arrow::internal::Executor {
     tasks.push_back(std::move(task));
     if (tasks.size() > 1) return arrow::Status::OK();
     try {
-      for (; !tasks.empty(); tasks.pop_front()) std::move(tasks.front())();
+      for (; !tasks.empty(); tasks.pop_front()) {
+std::move(tasks.front())();
+CountArrowCall();
+}
     } catch (...) {
       tasks.clear();
       throw;
@@ -149,7 +154,17 @@ bool IsAccessDenied(const arrow::Status& status) {
          status.message().find("AWS Error ACCESS_DENIED") != std::string::npos;
 }
 
+void CountArrowCall() {
+  if (thread_call_count != nullptr) ++*thread_call_count;
+}
+
+ReleaseHandle SetArrowCallCounter(std::atomic<uint64_t>& call_count) {
+  thread_call_count = &call_count;
+  return MakeReleaseHandle([] { thread_call_count = nullptr; });
+}
+
 void ThrowIfFailed(const arrow::Status& status, std::string_view context, ErrorCode code) {
+  CountArrowCall();
   if (!status.ok()) throw MakeArrowError(status, context, code);
 }
 

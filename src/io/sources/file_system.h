@@ -5,6 +5,7 @@
 #include <arrow/memory_pool.h>
 #include <arrow/result.h>
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <string>
@@ -12,6 +13,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/release_handle.h"
 #include "io/location.h"
 
 namespace dsgd {
@@ -45,6 +47,11 @@ Error MakeArrowError(const arrow::Status& status, std::string_view context, Erro
 
 // Returns whether the file system or S3 refused the operation for lack of permission.
 bool IsAccessDenied(const arrow::Status& status);
+
+// The first increments `call_count` while the calling thread holds the result of the second.
+// ThrowIfFailed calls it, as does each I/O task of a file system, such as a page of an S3 listing.
+void CountArrowCall();
+ReleaseHandle SetArrowCallCounter(std::atomic<uint64_t>& call_count);
 
 // Throws MakeArrowError unless `status` is OK.
 void ThrowIfFailed(const arrow::Status& status, std::string_view context,

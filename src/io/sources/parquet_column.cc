@@ -98,6 +98,7 @@ int64_t ParquetColumn::ReadBatch() {
   } else {
     row_count_ = ReadBytesBatch<parquet::FixedLenByteArrayReader>();
   }
+  CountArrowCall();
   return row_count_;
 }
 

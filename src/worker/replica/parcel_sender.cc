@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "ingest/memory_estimate.h"
+#include "engine/buffer_limits.h"
 
 namespace dsgd {
 namespace {

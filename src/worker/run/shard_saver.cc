@@ -5,6 +5,7 @@
 #include <memory>
 #include <utility>
 
+#include "engine/buffer_limits.h"
 #include "ingest/memory_estimate.h"
 
 namespace dsgd {

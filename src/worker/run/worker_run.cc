@@ -212,6 +212,7 @@ void WorkerRun::SendStatus() {
   proto::job::Report report;
   proto::job::WorkerStatus& status = *report.mutable_status();
   if (ingest_) ingest_->DescribeState(status);
+  status.set_has_stalled_read(has_stalled_read_);
   *status.mutable_restore() = restorer_->GetStatus();
   status.set_generation(placement_->generation());
   if (host_) host_->DescribeReplicas(status);

@@ -32,6 +32,8 @@ class WorkerRun {
   // Sends everything again that a new session's coordinator may lack.
   void ResendReports();
 
+  void SetReadStalled(bool is_stalled) { has_stalled_read_ = is_stalled; }
+
   // Tells the coordinator that this worker cannot continue. Only the first error counts.
   void Fail(const Error& error);
 
@@ -62,6 +64,7 @@ class WorkerRun {
 
   std::optional<SegmentRestorer> restorer_;  // Always set.
   std::optional<IngestHost> ingest_;
+  bool has_stalled_read_ = false;
   ReleaseHandle pass_fetch_;
 
   // The host exists once a placement lists this process; until then its input waits here.

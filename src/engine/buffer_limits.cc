@@ -1,0 +1,22 @@
+#include "engine/buffer_limits.h"
+
+#include <algorithm>
+
+namespace dsgd {
+namespace {
+
+constexpr uint64_t kMaxWindowBytes = uint64_t{128} << 20;
+
+}  // namespace
+
+uint32_t GetSubEpochWindow(const Grid& grid, uint64_t column_bytes) {
+  // A thread that carries a column through the segment puts the last stripe ahead of the first by
+  // the number of stripes. A larger window absorbs delays of the network.
+  const uint32_t stripe_count =
+      grid.first_stripes ? grid.GetMaxStripeCount() : grid.size / grid.segment_count;
+  const uint32_t minimum = std::max(8U, stripe_count + kMinAcknowledgementStride);
+  return std::max<uint64_t>(
+      minimum, std::min<uint64_t>(grid.size / 16, kMaxWindowBytes / (column_bytes + 1)));
+}
+
+}  // namespace dsgd

@@ -1,0 +1,20 @@
+// Bounds on the parcels and shards that a replica holds in memory (journal/memory.md).
+#pragma once
+
+#include <cstdint>
+
+#include "engine/grid.h"
+
+namespace dsgd {
+
+// A replica reports its progress to a source segment at most once per this many sub-epochs.
+inline constexpr uint32_t kMinAcknowledgementStride = 4;
+
+// Returns the lead, in sub-epochs, that a segment may always have over a destination, if its mean
+// column has `column_bytes`. Sent and received parcels take memory in proportion to it.
+uint32_t GetSubEpochWindow(const Grid& grid, uint64_t column_bytes);
+
+// Returns how many shards of a checkpoint a replica holds in memory at a time.
+inline uint32_t GetCheckpointBatchSize(uint32_t stripe_count) { return (stripe_count + 15) / 16; }
+
+}  // namespace dsgd

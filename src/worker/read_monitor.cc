@@ -1,0 +1,86 @@
+#include "worker/read_monitor.h"
+
+#include <algorithm>
+#include <atomic>
+#include <mutex>
+#include <utility>
+#include <vector>
+
+namespace dsgd {
+namespace {
+
+struct Call {
+  std::atomic<uint64_t> step_count = 1;  // Since the last check. The start counts.
+  std::atomic<bool> is_consuming = false;
+  uint32_t stalled_check_count = 0;
+};
+
+}  // namespace
+
+struct ReadMonitor::Registry {
+  std::shared_ptr<Call> StartCall() {
+    auto call = std::make_shared<Call>();
+    const std::lock_guard lock(mutex);
+    calls.emplace_back(call);
+    return call;
+  }
+
+  std::mutex mutex;
+  std::vector<std::weak_ptr<Call>> calls;
+};
+
+class ReadMonitor::MonitoredSource final : public InputSource {
+ public:
+  MonitoredSource(std::shared_ptr<const InputSource> source, std::shared_ptr<Registry> registry)
+      : source_(std::move(source)), registry_(std::move(registry)) {}
+
+  InputListing ListSplits() const override {
+    const std::shared_ptr<Call> call = registry_->StartCall();
+    const ReleaseHandle counter = source_->CountSteps(call->step_count);
+    return source_->ListSplits();
+  }
+
+  SplitSummary ReadSplit(const InputSplit& split,
+                         const std::function<void(const RatingBatch&)>& consume) const override {
+    const std::shared_ptr<Call> call = registry_->StartCall();
+    const ReleaseHandle counter = source_->CountSteps(call->step_count);
+    return source_->ReadSplit(split, [&](const RatingBatch& batch) {
+      call->is_consuming = true;
+      consume(batch);
+      ++call->step_count;
+      call->is_consuming = false;
+    });
+  }
+
+ private:
+  const std::shared_ptr<const InputSource> source_;
+  const std::shared_ptr<Registry> registry_;
+};
+
+ReadMonitor::ReadMonitor() : registry_(std::make_shared<Registry>()) {}
+
+std::shared_ptr<const InputSource> ReadMonitor::MonitorSource(
+    std::shared_ptr<const InputSource> source) const {
+  return std::make_shared<MonitoredSource>(std::move(source), registry_);
+}
+
+uint32_t ReadMonitor::CheckProgress() {
+  const std::lock_guard lock(registry_->mutex);
+  uint32_t max_check_count = 0;
+  std::erase_if(registry_->calls, [&](const std::weak_ptr<Call>& weak_call) {
+    const std::shared_ptr<Call> call = weak_call.lock();
+    if (!call) return true;
+    const bool has_progressed = call->is_consuming || call->step_count.exchange(0) > 0;
+    call->stalled_check_count = has_progressed ? 0 : call->stalled_check_count + 1;
+    max_check_count = std::max(max_check_count, call->stalled_check_count);
+    return false;
+  });
+  return max_check_count;
+}
+
+void ReadMonitor::ForgetCalls() {
+  const std::lock_guard lock(registry_->mutex);
+  registry_->calls.clear();
+}
+
+}  // namespace dsgd

@@ -1,0 +1,33 @@
+// Finds reads of the input that make no progress, as on a dead mount, whatever their threads do.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "io/input_source.h"
+
+namespace dsgd {
+
+// Thread-safe. Its sources may outlive it.
+class ReadMonitor {
+ public:
+  ReadMonitor();
+
+  // Returns a source that forwards to `source`. One of its calls makes progress with each batch and
+  // each step of InputSource::CountSteps, and for as long as its consumer runs.
+  std::shared_ptr<const InputSource> MonitorSource(std::shared_ptr<const InputSource> source) const;
+
+  // Returns the most consecutive checks, up to this one, at which a call had made no progress.
+  uint32_t CheckProgress();
+
+  // Stops monitoring the calls that are running.
+  void ForgetCalls();
+
+ private:
+  struct Registry;
+  class MonitoredSource;
+
+  std::shared_ptr<Registry> registry_;
+};
+
+}  // namespace dsgd
