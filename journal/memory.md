@@ -124,6 +124,14 @@ holds its last checkpoint while it writes the next one or the version: 12 to 16 
 **What does not fit.** A warm start needs 2.1 GB more per replica during its first pass, and is refused. A restart
 from a checkpoint needs the same and is admitted: three replicas take 26 GB, but a fourth during that pass does not fit.
 
+## Long ids
+
+1M ratings with 200,000 item ids of 1,000 bytes peaked at 1,794 MiB in `dsgd train`, under a limit of 1,200. The first guess,
+free pages in the heap, was mostly wrong: trimming it after each round left 1,620. The hash table that merges a bucket's item
+lists was sized from the lists' bytes, at 256 MB per thread. Without that, the peak is 932 MiB. The estimate also lacked the ids
+in the final shards, and the item ids that travel with the ratings of moved users. Users that stay on their worker now move
+without them.
+
 ## Heap growth in ingest
 
 Workers now apply the allocator settings of `dsgd train` (`ingest-shuffle.md`), but only during ingest. Ingest seconds

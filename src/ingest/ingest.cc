@@ -164,7 +164,10 @@ class Ingest::State : public std::enable_shared_from_this<State> {
       SendQueuedBundles();
       if (!error_) AdvanceReading();
       if (!error_) AdvanceRound();
-      if (collective_.GetRetainedByteCount() > spec_.max_retained_bytes) StopRetaining();
+      if (collective_.GetRetainedByteCount() >
+          std::min(spec_.max_retained_bytes, pipeline_->GetSpareByteCount())) {
+        StopRetaining();
+      }
       reading_.bundles->SetUndeliveredByteCount(collective_.GetUndeliveredByteCount());
     } catch (...) {
       error_ = GetCurrentError();

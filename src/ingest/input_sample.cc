@@ -196,7 +196,9 @@ JobSize GetJobSize(const InputEstimate& input, const TrainingOptions& options,
       .has_evaluation_routes = !IsValidatedByRanking(options.objective) &&
                                (options.validation_fraction > 0 || input.validation_pair_count > 0),
       .stops_early = options.early_stopping_epochs > 0,
-      .rows = input.rows};
+      .rows = input.rows,
+      .moves_all_users =
+          grid_size != options.grid_size.value_or(GetDefaultGridSize(input.row_count))};
 }
 
 }  // namespace dsgd

@@ -13,6 +13,7 @@ constexpr double kLogEntryBytes = 8;
 constexpr double kSortBytesPerRating = 4;
 constexpr uint64_t kIngestBytesPerUser = 64;
 constexpr uint64_t kIngestBytesPerItem = 72;
+constexpr double kMovedUserShare = 0.05;
 // The id and the rating count of a row.
 constexpr uint64_t kRowMetadataBytes = 16;
 // Continuous values take about this many; stars and plays take fewer.
@@ -59,9 +60,11 @@ uint64_t ScaleCount(uint64_t count, double factor) {
   return static_cast<uint64_t>(static_cast<double>(count) * factor);
 }
 
+// An id is in a dictionary and a rating group, or in a segment and a shard, and in a third copy
+// while it passes from one to the other.
 uint64_t EstimateIdTextBytes(const JobSize& size) {
-  return ScaleCount(GetShare(size, size.user_count), size.rows.user_text_bytes) +
-         ScaleCount(GetShare(size, size.item_count), size.rows.item_text_bytes);
+  return 3 * (ScaleCount(GetShare(size, size.user_count), size.rows.user_text_bytes) +
+              ScaleCount(GetShare(size, size.item_count), size.rows.item_text_bytes));
 }
 
 uint64_t EstimateIngestBytes(const JobSize& size) {
@@ -70,10 +73,14 @@ uint64_t EstimateIngestBytes(const JobSize& size) {
   const double log_bytes =
       kLogEntryBytes *
       std::min(rows.rows_per_pair * (1 + 1 / rows.rows_per_run), double{kLogGrowthFactor});
-  // An item is in the worker's dictionary, in its list and in the list of the bucket's worker.
-  const uint64_t item_bytes = kIngestBytesPerItem + ScaleCount(3, rows.item_text_bytes);
-  return ScaleCount(rating_count, log_bytes + kSortBytesPerRating) +
-         GetShare(size, size.user_count) * kIngestBytesPerUser + 2 * EstimateIdTextBytes(size) +
+  // An item is in the worker's dictionary and in its list, of which another worker gets a copy.
+  const uint64_t item_bytes =
+      kIngestBytesPerItem + ScaleCount(size.worker_count > 1 ? 3 : 2, rows.item_text_bytes);
+  // Each rating of a user that moves to another worker carries its item's id.
+  const double moved_bytes = (size.moves_all_users ? 1 : kMovedUserShare) *
+                             (1 - 1.0 / size.worker_count) * rows.item_text_bytes;
+  return ScaleCount(rating_count, log_bytes + kSortBytesPerRating + moved_bytes) +
+         GetShare(size, size.user_count) * kIngestBytesPerUser + EstimateIdTextBytes(size) +
          std::min(rating_count, size.item_count) * item_bytes;
 }
 

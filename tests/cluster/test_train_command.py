@@ -6,6 +6,7 @@ import pty
 import re
 import signal
 import subprocess
+import sys
 
 import pandas as pd
 import pyarrow as pa
@@ -14,6 +15,8 @@ import pytest
 from support.local_cluster import DSGD_BINARY, run_dsgd, run_dsgd_json
 from support.ratings import create_ratings, read_files
 from support.s3_server import s3_server  # noqa: F401
+
+PROCESS_MIB = 100  # The libraries and read buffers, which the memory limit leaves out.
 
 
 @pytest.fixture
@@ -103,6 +106,25 @@ def test_memory_error_names_a_valid_memory_limit(tmp_path):
     error = run_dsgd_json(*command, "--memory-limit=1MiB", expected_exit_code=1)["error"]
     required_size = re.search(r"needs about (.+) per worker", error)[1]
     assert run_dsgd_json(*command, "--memory-limit", required_size)["state"] == "committed"
+
+
+@pytest.mark.parametrize("column", ["user_id", "item_id"])
+def test_long_ids_stay_within_the_memory_limit(column, tmp_path):
+    numbers = pd.Series(range(100_000))
+    rows = pd.DataFrame({"user_id": numbers % 997, "item_id": numbers % 991, "rating": numbers % 5})
+    rows.assign(**{column: numbers.map("id-{:0997}".format)}).to_parquet(tmp_path / "long.parquet")
+    command = ["train", tmp_path / "long.parquet", "--output", tmp_path / "model"]
+    command += ["--rank=4", "--epochs=1", "--threads=2"]
+    error = run_dsgd_json(*command, "--memory-limit=1MiB", expected_exit_code=1)["error"]
+    limit_mib = int(re.search(r"needs about (\d+) MiB", error)[1])
+    # A child's peak starts at its parent's size, so a small process starts the job.
+    measure_peak = (
+        "import resource, subprocess, sys; subprocess.run(sys.argv[1:], check=True); "
+        "print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)"
+    )
+    job = [DSGD_BINARY, *command, f"--memory-limit={limit_mib}MiB"]
+    peak_kib = int(subprocess.check_output([sys.executable, "-c", measure_peak, *job]).split()[-1])
+    assert peak_kib / 1024 < limit_mib + PROCESS_MIB
 
 
 @pytest.mark.parametrize(

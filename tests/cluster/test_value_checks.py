@@ -103,9 +103,10 @@ def test_a_code_beside_predictable_values_is_clipped(data_directory, tmp_path):
     "select_rows",
     [
         lambda rows: rows.user_id == rows.user_id.mode()[0],
+        lambda rows: rows.user_id % 50 == 0,
         lambda rows: (rows.user_id % 10 == 0) & (np.arange(len(rows)) % 10 == 0),
     ],
-    ids=["all-of-one-user", "some-of-some-users"],
+    ids=["all-of-one-user", "all-of-some-users", "some-of-some-users"],
 )
 def test_codes_of_particular_users_are_clipped(data_directory, tmp_path, select_rows):
     status, _ = train_on_values(

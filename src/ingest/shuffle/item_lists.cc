@@ -1,27 +1,13 @@
 #include "ingest/shuffle/item_lists.h"
 
-#include <algorithm>
-
 #include "ingest/shuffle/id_table.h"
 
 namespace dsgd::shuffle {
-namespace {
-
-constexpr size_t kMinRecordBytes = 3;
-
-}  // namespace
 
 MergedItems MergeItemLists(const std::vector<std::string_view>& lists, uint64_t hash_key) {
-  size_t max_list_bytes = 0;
-  size_t total_bytes = 0;
-  for (const std::string_view list : lists) {
-    max_list_bytes = std::max(max_list_bytes, list.size());
-    total_bytes += list.size();
-  }
-  IdTable table(max_list_bytes / 2);
+  IdTable table;
   std::vector<uint64_t> counts;
   MergedItems merged = {.list_offsets = {0}};
-  merged.indices.reserve(total_bytes / kMinRecordBytes);
   for (const std::string_view list : lists) {
     for (ByteReader reader(list); !reader.IsAtEnd();) {
       const CountedId item = reader.ReadCountedId();

@@ -63,8 +63,9 @@ WeighedItems WeighItems(ListedItems previous, RoundContext& context, RoundInput&
     }
     Totals totals;
     *totals.mutable_weights() = weigher.Finish();
-    *totals.mutable_concentrations() = MeasureItemConcentrations(
-        items, facts.value_clusters, std::exchange(result.users.distant_values[index], {}), hash_key);
+    *totals.mutable_concentrations() =
+        MeasureItemConcentrations(items, facts.value_clusters,
+                                  std::exchange(result.users.distant_values[index], {}), hash_key);
     context.AddTotals(totals);
   });
   return result;
@@ -78,7 +79,10 @@ RoutedItems RouteItems(WeighedItems previous, RoundContext& context, RoundInput&
   const RowWeights& weights = input.totals.weights();
   facts.summary.item_count = weights.row_count();
   facts.summary.item_id_type = ChooseIdType(Side::kItems, weights, facts.read_totals);
-  SummarizeValues(facts.value_bins, FindInlierRange(facts.value_clusters, facts.user_concentrations, input.totals.concentrations()), facts.summary);
+  SummarizeValues(facts.value_bins,
+                  FindInlierRange(facts.value_clusters, facts.user_concentrations,
+                                  input.totals.concentrations()),
+                  facts.summary);
   facts.summary.forced_block_ratings = ComputeForcedBlockRatings(
       facts.summary.training_count,
       std::max(result.users.max_rating_count, weights.max_rating_count()), facts.layout.grid.size);

@@ -11,7 +11,7 @@ namespace {
 
 using proto::ingest::Concentration;
 
-constexpr double kFixedPointScale = 1 << 20;
+constexpr uint32_t kFixedPointScale = 1 << 20;
 // The values of fewer users are consistent because they have one source, such as a faulty client.
 constexpr uint64_t kMinUserCount = 5;
 constexpr double kMinStandardScore = 4;
@@ -122,16 +122,20 @@ void MergeConcentrations(const Concentrations& concentrations, Concentrations& s
 
 ValueRange FindInlierRange(const ValueClusters& clusters, const Concentrations& by_user,
                            const Concentrations& by_item) {
-  RequireValid(std::cmp_equal(by_user.size(), clusters.distant.size()) &&
-                   by_item.size() == by_user.size(),
-               "cluster count");
+  RequireValid(
+      std::cmp_equal(by_user.size(), clusters.distant.size()) && by_item.size() == by_user.size(),
+      "cluster count");
   const double low = clusters.main.min;
   const double high = clusters.main.max;
   ValueRange inliers = clusters.main;
   for (int index = 0; index < by_user.size(); ++index) {
     const ValueRange cluster = clusters.distant[index];
     const double gap = std::max(cluster.min - high, low - cluster.max) / (high - low);
-    if (by_user[index].member_row_count() >= kMinUserCount &&
+    // One constant in place of all values of its users says nothing about any item.
+    const bool is_placeholder =
+        cluster.min == cluster.max &&
+        by_user[index].scaled_predicted_count() == by_user[index].member_count() * kFixedPointScale;
+    if (by_user[index].member_row_count() >= kMinUserCount && !is_placeholder &&
         (IsPredictable(by_user[index], gap) || IsPredictable(by_item[index], gap))) {
       inliers = {std::min(inliers.min, cluster.min), std::max(inliers.max, cluster.max)};
     }

@@ -30,6 +30,7 @@ class Pipeline {
   Pipeline(IngestSpec spec, Executor& executor);
 
   const IngestSpec& GetSpec() const { return context_.spec; }
+  uint64_t GetSpareByteCount() const { return context_.GetSpareByteCount(); }
   std::span<const Round> GetRounds() const { return rounds_; }
 
   // The sending side of kReadRound. It continues during later rounds if a worker is replaced.

@@ -48,7 +48,7 @@ struct RatingGroup {
   std::vector<uint32_t> active_users;
 };
 
-// A stripe has up to two: the users that stayed after the first shuffle, and those that moved in.
+// The users that stayed after the first shuffle, and those that moved in.
 using StripeGroups = std::vector<RatingGroup>;
 
 // The defaults leave the ratings of moved users unchanged.

@@ -71,10 +71,11 @@ void RoundContext::CheckMemory(const InputFacts& facts, uint64_t rating_count) {
       .has_evaluation_routes = HasEvaluationRoutes(facts),
       .stops_early = spec.options.early_stopping_epochs > 0,
       .rows = facts.rows,
-      .previous_rank = spec.previous_shards.rank};
+      .previous_rank = spec.previous_shards.rank,
+      .moves_all_users = facts.moves_all_users};
   const MemoryEstimate estimate = EstimateWorkerMemory(size);
-  is_near_memory_limit_ = estimate.ingest_bytes > spec.memory_limit_bytes / 3;
   CheckMemoryLimit(estimate.GetPeakBytes(), spec.memory_limit_bytes);
+  estimated_bytes_ = estimate.ingest_bytes;
 }
 
 void RoundContext::CheckReceivedMemory(RatingReceiver& receiver) const {
@@ -89,7 +90,7 @@ void RoundContext::CheckReceivedMemory(RatingReceiver& receiver) const {
 }
 
 void RoundContext::ReleaseFreeMemoryNearLimit() const {
-  if (is_near_memory_limit_) malloc_trim(0);
+  if (estimated_bytes_ > spec.memory_limit_bytes / 3) malloc_trim(0);
 }
 
 // In a task of its own, so that the next round does not wait for it.

@@ -38,6 +38,7 @@ struct InputFacts {
   Totals read_totals;
   uint64_t content_digest = 0;
   uint64_t held_out_count = 0;
+  bool moves_all_users = false;
   ValueBins value_bins;
   ValueClusters value_clusters;
   Concentrations user_concentrations;
@@ -75,6 +76,8 @@ class RoundContext {
   void CheckMemory(const InputFacts& facts, uint64_t rating_count);
   // Checks the rows that have arrived so far, and the training of their distinct pairs.
   void CheckReceivedMemory(RatingReceiver& receiver) const;
+  // Returns the part of the memory limit that the last estimate for ingest leaves.
+  uint64_t GetSpareByteCount() const { return spec.memory_limit_bytes - estimated_bytes_; }
   // The estimate counts only live data, so a job near the limit returns the heap's free pages.
   void ReleaseFreeMemoryNearLimit() const;
   void ReleaseFreeMemory(const InputFacts& facts);
@@ -97,7 +100,7 @@ class RoundContext {
 
  private:
   std::atomic<bool> is_cancelled_ = false;
-  std::atomic<bool> is_near_memory_limit_ = false;
+  std::atomic<uint64_t> estimated_bytes_ = 0;
   std::mutex totals_mutex_;
   Totals totals_;
 };

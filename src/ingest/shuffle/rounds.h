@@ -45,8 +45,8 @@ struct WeighedUsers {
 struct UserStripes {
   std::optional<Partition> partition;
   std::unique_ptr<RatingStorage> storage;
-  std::vector<StripeGroups> groups;  // By own stripe.
-  uint64_t max_rating_count = 0;     // Of any user of the input.
+  std::vector<StripeGroups> groups;    // By own stripe.
+  uint64_t max_rating_count = 0;       // Of any user of the input.
   std::vector<Pieces> distant_values;  // By own item bucket, for MeasureItemConcentrations.
 };
 

@@ -71,8 +71,9 @@ SortedBlocks BuildBlocks(StripeGroups& groups, const std::vector<GroupUser>& use
   SortBlocks(ratings, items, context.scratch_pool, [&](std::span<const BlockRating> block) {
     BlockWriter writer(entries.data() + result.table.offsets.back());
     for (const BlockRating& rating : block) {
-      writer.Append(rating.item, rating.user,
-                    std::min(std::max(context.converter.ConvertValue(rating.value), min_value), max_value));
+      writer.Append(
+          rating.item, rating.user,
+          std::min(std::max(context.converter.ConvertValue(rating.value), min_value), max_value));
     }
     result.table.offsets.push_back(static_cast<uint64_t>(writer.GetEnd() - entries.data()));
     result.rating_count += block.size();

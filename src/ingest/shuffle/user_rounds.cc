@@ -1,5 +1,6 @@
 // The rounds that bring each user's merged ratings to its stripe.
 #include <algorithm>
+#include <mutex>
 #include <utility>
 
 #include "ingest/shuffle/rating_records.h"
@@ -9,15 +10,36 @@
 namespace dsgd::shuffle {
 namespace {
 
-// Sends the users that do not belong to `own_stripe`, and removes them from the active users.
-void MoveGroupUsers(const Grid& grid, const UserStripes& users, uint64_t hash_key,
-                    RatingGroup& group, std::optional<size_t> own_stripe, const Outbox& outbox) {
-  RecordWriter writer(grid, outbox);
+// The users that come to a stripe from other stripes of its worker, and keep their item indices.
+struct LocalArrivals {
+  void AddUser(const RatingGroup& source, uint32_t user, const BufferPool& pool) {
+    const std::lock_guard lock(mutex);
+    const uint32_t index = group.active_users.emplace_back(group.users.size());
+    group.users.Append(source.users[user]);
+    for (const auto role : {&RatingGroup::training, &RatingGroup::validation}) {
+      const std::span<const ItemValue> ratings = (source.*role).GetRatings(user);
+      std::ranges::copy(ratings, (group.*role).AddUser(index, ratings.size(), pool).begin());
+    }
+  }
+
+  std::mutex mutex;
+  RatingGroup group;
+};
+
+// Moves the users that do not belong to `own_stripe`, and removes them from the active users.
+void MoveGroupUsers(const Layout& layout, const UserStripes& users, uint64_t hash_key,
+                    RatingGroup& group, std::optional<size_t> own_stripe,
+                    std::span<LocalArrivals> arrivals, const Outbox& outbox) {
+  RecordWriter writer(layout.grid, outbox);
   const auto get_item_id = [&](uint32_t item) { return users.storage->items.GetId(item); };
   std::erase_if(group.active_users, [&](uint32_t user) {
     const IdView id = group.users[user];
     const uint32_t stripe = users.partition->GetPart(id, id.ComputeHash(hash_key));
     if (stripe == own_stripe) return false;
+    if (const uint32_t index = stripe - layout.first_stripe; index < layout.stripe_count) {
+      arrivals[index].AddUser(group, user, users.storage->chunk_pool);
+      return true;
+    }
     writer.AppendUser(stripe, id, kTrainingSeries, group.training.GetRatings(user), get_item_id);
     writer.AppendUser(stripe, id, kValidationSeries, group.validation.GetRatings(user),
                       get_item_id);
@@ -120,21 +142,27 @@ PlacedUsers MoveUsers(WeighedUsers previous, RoundContext& context, RoundInput& 
   facts.summary.user_count = weights.row_count();
   facts.summary.user_id_type = ChooseIdType(Side::kUsers, weights, facts.read_totals);
   users.max_rating_count = weights.max_rating_count();
+  facts.moves_all_users = !previous.has_predicted_grid;
   CheckStripeUserCount(facts.summary.user_count / facts.layout.grid.size);
   context.CheckMemory(facts, facts.summary.training_count + facts.held_out_count);
   if (!context.NeedsPartitions(facts) && previous.groups.empty()) return result;
   users.partition.emplace(weights, facts.layout.grid.size, context.GetKey(Side::kUsers),
                           context.spec.options.partitioning);
   users.groups.resize(facts.layout.stripe_count);
+  std::vector<LocalArrivals> arrivals(facts.layout.stripe_count);
   context.RunParallel(previous.groups.size(), [&](size_t index) {
     RatingGroup group = std::move(previous.groups[index]);
-    MoveGroupUsers(facts.layout.grid, users, context.GetKey(Side::kUsers), group,
+    MoveGroupUsers(facts.layout, users, context.GetKey(Side::kUsers), group,
                    previous.has_predicted_grid
                        ? std::optional<size_t>(facts.layout.first_stripe + index)
                        : std::nullopt,
-                   outbox);
+                   arrivals, outbox);
     if (!group.active_users.empty()) users.groups[index].push_back(std::move(group));
   });
+  for (size_t index = 0; index < arrivals.size(); ++index) {
+    RatingGroup& group = arrivals[index].group;
+    if (!group.active_users.empty()) users.groups[index].push_back(std::move(group));
+  }
   return result;
 }
 

@@ -37,9 +37,9 @@ class InlineExecutor : public arrow::internal::Executor {
     if (tasks.size() > 1) return arrow::Status::OK();
     try {
       for (; !tasks.empty(); tasks.pop_front()) {
-std::move(tasks.front())();
-CountArrowCall();
-}
+        std::move(tasks.front())();
+        CountArrowCall();
+      }
     } catch (...) {
       tasks.clear();
       throw;

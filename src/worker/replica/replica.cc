@@ -4,7 +4,6 @@
 
 #include "base/background_release.h"
 #include "base/hash.h"
-#include "engine/buffer_limits.h"
 #include "ingest/memory_estimate.h"
 #include "protocol/relay_tree.h"
 

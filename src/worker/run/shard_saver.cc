@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "engine/buffer_limits.h"
-#include "ingest/memory_estimate.h"
 
 namespace dsgd {
 namespace {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <random>
 
+#include "engine/buffer_limits.h"
 #include "ingest/grid_size.h"
 #include "ingest/memory_estimate.h"
 #include "ingest/shuffle/collective.h"
