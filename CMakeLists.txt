@@ -78,10 +78,11 @@ dsgd_add_module(protocol dsgd_net dsgd_model)
 
 dsgd_add_module(blob dsgd_protocol dsgd_storage dsgd_model)
 
-dsgd_add_module(io dsgd_model ${CMAKE_DL_LIBS} EXCLUDE "/src/io/(sources/|export/|arrow_library_impl)")
+dsgd_add_module(io dsgd_model absl::strings absl::time ${CMAKE_DL_LIBS}
+                EXCLUDE "/src/io/(sources/|export/|arrow_library_impl)")
 include(cmake/arrow_library.cmake)
 
-dsgd_add_module(ingest dsgd_engine dsgd_io dsgd_net hwy::hwy_contrib)
+dsgd_add_module(ingest dsgd_engine dsgd_io dsgd_net absl::flat_hash_map hwy::hwy_contrib)
 # Every program that may read or write a file links this module.
 add_dependencies(dsgd_ingest dsgd_arrow)
 

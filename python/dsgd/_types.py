@@ -16,6 +16,7 @@ class ColumnOptions(TypedDict, total=False):
     item_column: str | int
     value_column: str | int
     time_column: str | int
+    time_format: str
     since: Time
     until: Time
     separator: str

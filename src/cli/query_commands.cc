@@ -1,3 +1,5 @@
+#include <absl/strings/str_split.h>
+
 #include <CLI/CLI.hpp>
 #include <filesystem>
 #include <fstream>
@@ -11,6 +13,8 @@
 #include "client/cluster_model.h"
 #include "client/evaluate.h"
 #include "client/fold_in.h"
+#include "client/query_ids.h"
+#include "io/csv_tokenizer.h"
 #include "io/model_layout.h"
 #include "ranking/ranking_table.h"
 #include "ranking/recommend.h"
@@ -27,7 +31,7 @@ struct QueryArguments {
   ItemQuery query;
   std::optional<std::string> id;
   std::vector<std::string> item_values;
-  InputOptions rated_input;
+  InputOptions rated_input{.is_value_optional = true};
   EvaluationOptions evaluation;
 
   std::optional<std::string> table_output;
@@ -57,6 +61,10 @@ class QueryContext {
   const FactorSource& GetModel() const { return *model_; }
   ModelInfo GetInfo() const { return ModelInfo::Parse(model_->GetMetadata()); }
   Executor& GetExecutor() { return pool_; }
+
+  std::vector<std::string> ResolveIds(Side side, std::vector<std::string> ids) {
+    return ResolveQueryIds(*model_, side, std::move(ids), pool_);
+  }
 
   // Adds the fields that say which version gave `result`.
   Json AddVersion(Json result) const {
@@ -93,6 +101,23 @@ void AddWarning(const std::string& message, Json& result) {
   result["warnings"].push_back(message);
 }
 
+// Returns the query with its excluded ids resolved. A list may hold items that the model lacks, but
+// text among integer ids is a header or a further column, which adds a warning to `result`.
+ItemQuery ResolveQuery(ItemQuery query, QueryContext& context, Json& result) {
+  query.excluded_ids = context.ResolveIds(Side::kItems, std::move(query.excluded_ids));
+  const auto is_text = [](auto& id) { return IdView::FromText(id).kind == IdKind::kText; };
+  const auto first_text = std::ranges::find_if(query.excluded_ids, is_text);
+  if (first_text != query.excluded_ids.end() &&
+      context.GetInfo().dataset.item_id_type != IdType::kString) {
+    AddWarning(fmt::format("the model's item ids are integers, but {} of the {} excluded ids are "
+                           "not, such as {:?}",
+                           std::ranges::count_if(query.excluded_ids, is_text),
+                           query.excluded_ids.size(), *first_text),
+               result);
+  }
+  return query;
+}
+
 int PrintItems(const RankedItems& ranked, Json result, const QueryContext& context,
                const Output& output) {
   if (ranked.is_fallback) {
@@ -113,17 +138,22 @@ int PrintItems(const RankedItems& ranked, Json result, const QueryContext& conte
 int RecommendForNewUser(const QueryArguments& arguments, QueryContext& context,
                         const Output& output) {
   const Objective objective = context.GetInfo().objective;
-  ItemQuery query = arguments.query;
+  Json result;
+  ItemQuery query = ResolveQuery(arguments.query, context, result);
   std::vector<ItemValue> values;
+  std::vector<std::string> item_ids;
   for (const std::string& text : arguments.item_values) {
     values.push_back(ItemValue::Parse(text, objective));
-    query.excluded_ids.push_back(values.back().item_id);
+    item_ids.push_back(values.back().item_id);
   }
+  item_ids = context.ResolveIds(Side::kItems, std::move(item_ids));
+  for (size_t index = 0; index < values.size(); ++index) values[index].item_id = item_ids[index];
+  query.excluded_ids.insert(query.excluded_ids.end(), item_ids.begin(), item_ids.end());
   const auto [user, unknown_ids] = FoldInUser(context.GetModel(), values, context.GetExecutor());
   for (const std::string& id : unknown_ids) {
     fmt::print(stderr, "warning: item {:?} is not in the model\n", id);
   }
-  Json result = {{"unknown_items", unknown_ids}, {"user", nullptr}};
+  result.update({{"unknown_items", unknown_ids}, {"user", nullptr}});
   if (user) result["user"] = {{"features", user->features}, {"bias", user->bias}};
   return PrintItems(
       RecommendForRow(context.GetModel(), user ? &*user : nullptr, query, context.GetExecutor()),
@@ -132,14 +162,17 @@ int RecommendForNewUser(const QueryArguments& arguments, QueryContext& context,
 
 int RunTableQuery(const QueryArguments& arguments, Side side, const Output& output) {
   QueryContext context(arguments);
+  Json result;
   RankingTableOptions options{.side = side,
-                              .query = arguments.query,
+                              .query = ResolveQuery(arguments.query, context, result),
                               .rated_input = arguments.rated_input,
                               .output = *arguments.table_output};
-  if (!arguments.selects_all) options.selected_ids = arguments.selected_ids;
+  if (!arguments.selects_all) {
+    options.selected_ids = context.ResolveIds(side, arguments.selected_ids);
+  }
   const RankingTableSummary summary =
       WriteRankingTable(context.GetModel(), options, context.GetExecutor());
-  Json result = {{"output", options.output}, {"row_count", summary.row_count}};
+  result.update({{"output", options.output}, {"row_count", summary.row_count}});
   if (summary.excluded_rated_count) result["excluded_rated_count"] = *summary.excluded_rated_count;
   for (const std::string& warning : summary.warnings) AddWarning(warning, result);
   output.Print(context.AddVersion(std::move(result)),
@@ -155,23 +188,23 @@ int RunRecommend(const QueryArguments& arguments, const Output& output) {
   }
   QueryContext context(arguments);
   if (!arguments.id) return RecommendForNewUser(arguments, context, output);
-  ItemQuery query = arguments.query;
+  const std::string user_id = context.ResolveIds(Side::kUsers, {*arguments.id})[0];
   Json result;
+  ItemQuery query = ResolveQuery(arguments.query, context, result);
   if (!arguments.rated_input.inputs.empty()) {
-    const std::vector<std::string> rated_ids = ReadRatedItems(
-        context.GetModel(), arguments.rated_input, *arguments.id, context.GetExecutor());
+    const std::vector<std::string> rated_ids =
+        ReadRatedItems(context.GetModel(), arguments.rated_input, user_id, context.GetExecutor());
     query.excluded_ids.insert(query.excluded_ids.end(), rated_ids.begin(), rated_ids.end());
     result["excluded_rated_count"] = rated_ids.size();
     if (rated_ids.empty()) {
       AddWarning(
           fmt::format("no row of the --exclude-rated input has user {} and an item of the model",
-                      *arguments.id),
+                      user_id),
           result);
     }
   }
-  return PrintItems(
-      RecommendForUser(context.GetModel(), *arguments.id, query, context.GetExecutor()), result,
-      context, output);
+  return PrintItems(RecommendForUser(context.GetModel(), user_id, query, context.GetExecutor()),
+                    result, context, output);
 }
 
 int RunSimilar(const QueryArguments& arguments, const Output& output) {
@@ -179,9 +212,11 @@ int RunSimilar(const QueryArguments& arguments, const Output& output) {
   if (!arguments.id)
     throw Error(ErrorCode::kInvalidArgument, "similar needs --item or --all-items");
   QueryContext context(arguments);
-  return PrintItems(
-      FindSimilarItems(context.GetModel(), *arguments.id, arguments.query, context.GetExecutor()),
-      {}, context, output);
+  const std::string item_id = context.ResolveIds(Side::kItems, {*arguments.id})[0];
+  Json result;
+  const ItemQuery query = ResolveQuery(arguments.query, context, result);
+  return PrintItems(FindSimilarItems(context.GetModel(), item_id, query, context.GetExecutor()),
+                    result, context, output);
 }
 
 int RunEvaluate(const QueryArguments& arguments, const Output& output) {
@@ -205,12 +240,12 @@ const CLI::Range kPositiveCount(uint64_t{1}, uint64_t{INT64_MAX}, "POSITIVE");
 CLI::Option* AddListFileOption(CLI::App& command, const std::string& flag,
                                const std::string& description, std::vector<std::string>& entries) {
   const auto read_entries = [flag, &entries](const std::string& path) {
-    constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
     std::ifstream file(path);
     for (std::string line; std::getline(file, line);) {
       if (line.starts_with(kByteOrderMark)) line.erase(0, kByteOrderMark.size());
-      if (line.ends_with('\r')) line.pop_back();
-      if (!line.empty()) entries.push_back(std::move(line));
+      for (const std::string_view entry : absl::StrSplit(line, '\r', absl::SkipEmpty())) {
+        entries.emplace_back(entry);
+      }
     }
     if (!file.eof()) throw CLI::ValidationError(flag, "cannot read " + path);
   };

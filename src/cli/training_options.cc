@@ -35,6 +35,8 @@ void AddColumnOptions(CLI::App& command, InputOptions& input) {
   group.add_option("--item-column", input.item_column, "Name or 0-based index (default: item_id)");
   group.add_option("--value-column", input.value_column, "Name or 0-based index (default: value)");
   group.add_option("--time-column", input.time_column, "Name, 0-based index or partition key");
+  group.add_option("--time-format", input.time_format,
+                   "s, ms, us, ns, days, excel or a strptime pattern (default: inferred)");
   group.add_option("--since", input.since, "Keep rows from this ISO 8601 date or time on");
   group.add_option("--until", input.until, "Keep rows before this ISO 8601 date or time");
   group.add_option("--separator", input.separator,

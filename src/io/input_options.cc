@@ -8,6 +8,7 @@
 #include "io/location.h"
 #include "io/row_time.h"
 #include "io/synthetic/synthetic_spec.h"
+#include "io/time_parser.h"
 
 namespace dsgd {
 namespace {
@@ -25,6 +26,7 @@ void VisitFields(Options& options, Visitor visit) {
   visit("item_column", options.item_column);
   visit("value_column", options.value_column);
   visit("time_column", options.time_column);
+  visit("time_format", options.time_format);
   visit("since", options.since);
   visit("until", options.until);
   visit("validation_after", options.validation_after);
@@ -102,6 +104,10 @@ void ValidateInputOptions(const InputOptions& options) {
     throw Error(ErrorCode::kInvalidArgument,
                 "a column option is empty; expected a name or a 0-based index");
   }
+  if (options.time_format && !options.time_column) {
+    throw Error(ErrorCode::kInvalidArgument, "--time-format needs --time-column");
+  }
+  const TimeParser validated_parser(options.time_format, "");
   TimeWindow::FromOptions(options);
   ParseHalfLife(options);
   if (options.separator) ValidateSeparator(GetSeparator(options));

@@ -23,13 +23,15 @@ struct InputOptions {
   std::optional<std::string> value_column;
   // As the other columns, or the key of directories named KEY=VALUE.
   std::optional<std::string> time_column;
+  // A unit such as "ms", or a strptime pattern. By default it is inferred.
+  std::optional<std::string> time_format;
   // ISO 8601. All inputs keep only the rows with since <= time < until.
   std::optional<std::string> since;
   std::optional<std::string> until;
   // ISO 8601. The rows of `inputs` from this time on are validation rows.
   std::optional<std::string> validation_after;
   // A number and a unit, such as "30d". A training row's play count halves with each such interval
-  // before the newest training row.
+  // of age; see ingest/shuffle/row_decay.h.
   std::optional<std::string> half_life;
   // Users with fewer distinct training pairs are dropped.
   uint64_t min_user_pairs = 0;
@@ -39,6 +41,8 @@ struct InputOptions {
   std::optional<Quoting> quoting;
   // The number of malformed rows that may be skipped before the job fails.
   uint64_t max_skipped_rows = 0;
+  // The caller uses only the pairs, so a file needs no value column. It is not part of the JSON.
+  bool is_value_optional = false;
 
   bool HasValidationRows() const { return !validation_inputs.empty() || validation_after; }
 };

@@ -49,6 +49,7 @@ struct InputListing {
   bool has_distinct_pairs = false;
   bool has_validation_time = false;  // InputOptions::validation_after is set.
   PairRules pair_rules;
+  std::vector<std::string> warnings;     // Signs that the input may not mean what was read.
   std::vector<std::string> csv_layouts;  // Private to the source.
 };
 
@@ -59,7 +60,7 @@ struct SplitSummary {
   // numeric.
   bool has_string_users = false;
   bool has_string_items = false;
-  // An id such as 13.0 was read as 13, which is right only if none of that side's ids is text.
+  // 13.0 was read as 13 or NA as missing, which is right only if none of that side's ids is text.
   bool has_float_users = false;
   bool has_float_items = false;
 };

@@ -3,7 +3,6 @@
 
 #include <cstdint>
 #include <optional>
-#include <string_view>
 
 #include "io/input_options.h"
 
@@ -11,19 +10,6 @@ namespace dsgd {
 
 // Microseconds since 1970-01-01T00:00:00Z.
 using RowTime = int64_t;
-
-// Parses an ISO 8601 date, or a date and time. It is in UTC unless it has a zone.
-std::optional<RowTime> ParseIsoTime(std::string_view text);
-
-// Returns nothing from the year 5138 on, where the number is more likely milliseconds.
-std::optional<RowTime> ConvertUnixSeconds(double seconds);
-
-// Returns the start of the day if `number` has the form YYYYMMDD.
-std::optional<RowTime> ConvertDateNumber(double number);
-
-// Parses the VALUE of a directory named KEY=VALUE: ISO 8601, YYYYMMDD, or Unix
-// seconds of at least 9 digits.
-std::optional<RowTime> ParsePartitionTime(std::string_view text);
 
 // Returns options.half_life in microseconds. Throws kInvalidArgument if it is malformed, out of
 // range or has no time column.

@@ -17,7 +17,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(IdType, {{IdType::kInt64, "int64"},
 // Releases before 0.3.0 did not store these.
 #define DSGD_OPTIONAL_SUMMARY_FIELDS                                            \
   overlapping_validation_pair_count, min_value, max_value, clipped_value_count, \
-      farthest_clipped_value, columns
+      farthest_clipped_value, columns, input_warnings
 
 void to_json(Json& json, const DatasetSummary& summary) {
 #define DSGD_WRITE_FIELD(field) json[#field] = summary.field;

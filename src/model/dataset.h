@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "base/buffer.h"
@@ -14,8 +15,8 @@
 
 namespace dsgd {
 
-// Global statistics, identical on every node. All but the columns, the id types, input_row_count
-// and skipped_row_count are functions of the options and the multiset of ratings.
+// Global statistics, identical on every node. All but the columns, the id types, the warnings,
+// input_row_count and skipped_row_count are functions of the options and the multiset of ratings.
 struct DatasetSummary {
   uint32_t grid_size = 0;
   uint64_t input_row_count = 0;
@@ -42,6 +43,7 @@ struct DatasetSummary {
   IdType user_id_type = IdType::kInt64;
   IdType item_id_type = IdType::kInt64;
   InputColumns columns;
+  std::vector<std::string> input_warnings;
 };
 
 void to_json(Json& json, const DatasetSummary& summary);

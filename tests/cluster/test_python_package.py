@@ -103,7 +103,8 @@ def test_ids_of_every_numeric_type(tmp_path):
 def test_exclusions(tmp_path):
     dsgd.train(TRAIN, tmp_path / "model", rank=4)
     model = dsgd.Model(tmp_path / "model")
-    result = model.recommend(7, exclude=[*range(2, 300_000), "two\nlines"])
+    with pytest.warns(dsgd.DsgdWarning, match="1 of the 299999 excluded ids"):
+        result = model.recommend(7, exclude=[*range(2, 300_000), "two\nlines"])
     assert sorted(item["id"] for item in result["items"]) == [0, 1]
     result = model.recommend(7, top_k=200, exclude_rated=TRAIN)
     assert result["items"] == model.recommend(7, 200, TRAIN.item_id[TRAIN.user_id == 7])["items"]

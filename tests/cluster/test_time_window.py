@@ -16,6 +16,7 @@ SINCE, VALIDATION_AFTER, UNTIL = "2026-03-03", "2026-03-08", "2026-03-10"
 WINDOW = ["--time-column=played", "--since", SINCE, "--until", UNTIL]
 SPLIT = [*WINDOW, "--validation-after", VALIDATION_AFTER]
 TRAINING = ["--rank=4", "--epochs=2"]
+DECAY = ["--objective=plays", "--time-column=played", "--half-life=7d"]
 
 
 @pytest.fixture(scope="module")
@@ -60,6 +61,14 @@ ENCODINGS = {
     "text": lambda times: times.dt.strftime("%Y-%m-%dT%H:%M:%S.000000000Z"),
     "seconds": to_seconds,
     "float seconds": lambda times: to_seconds(times) + 0.5,
+    "milliseconds": lambda times: to_seconds(times) * 10**3,
+    "microseconds": lambda times: to_seconds(times) * 10**6,
+    "last nanosecond of the day": lambda times: (to_seconds(times) + 86_400) * 10**9 - 1,
+    "epoch days": lambda times: to_seconds(times) // 86_400,
+    "spreadsheet dates": lambda times: to_seconds(times) / 86_400 + 25_569.75,
+    "YYYYMMDD": lambda times: times.dt.strftime("%Y%m%d").astype(int),
+    "YYYYMMDDHH": lambda times: times.dt.strftime("%Y%m%d23").astype(int),
+    "YYYYMMDDHHMMSS": lambda times: times.dt.strftime("%Y%m%d235959").astype(int),
 }
 
 
@@ -75,6 +84,81 @@ def test_time_column(events, reference, tmp_path, encode, layout):
     status = train(tmp_path / "events", *SPLIT)
     assert_same_job(status, reference[1])
     assert status["dataset"]["columns"]["time"] == "played"
+    is_uncertain = encode in (ENCODINGS["epoch days"], ENCODINGS["spreadsheet dates"])
+    assert any("--time-format" in warning for warning in status["warnings"]) == is_uncertain
+
+
+@pytest.mark.parametrize(
+    "pattern",
+    [
+        "%Y-%m-%d %H:%M:%S %z %Z",
+        "%Y-%m-%d %H:%M:%S.%f %z",
+        "%Y/%m/%d %H:%M:%S",
+        "%Y/%-m/%-d",
+        "%Y-%m-%d %I:%M:%S %p",
+        "%Y-%m-%d %H:%M:%S UTC",
+        "%d %b %Y, %H:%M",
+        "%B %d, %Y",
+        "%a, %d %b %Y %H:%M:%S GMT",
+        "%d/%b/%Y:%H:%M:%S %z",
+    ],
+)
+def test_unambiguous_text(events, reference, tmp_path, pattern):
+    times = to_zone(events.played) if "%z" in pattern else events.played
+    events.assign(played=times.dt.strftime(pattern)).to_csv(tmp_path / "events", index=False)
+    assert_same_job(train(tmp_path / "events", *SPLIT), reference[1])
+
+
+@pytest.mark.parametrize("pattern", ["%d/%m/%Y", "%m/%d/%y %I:%M:%S.%f %p", "%Y-%d-%m", "%Y%d%m"])
+def test_time_format_pattern(events, reference, tmp_path, pattern):
+    rows = events.assign(played=events.played.dt.strftime(pattern))
+    rows.to_csv(tmp_path / "events", index=False)
+    rows.to_parquet(tmp_path / "partitions", index=False, partition_cols=["played"])
+    for name in ("events", "partitions"):
+        assert_same_job(train(tmp_path / name, *SPLIT, "--time-format", pattern), reference[1])
+
+
+@pytest.mark.parametrize(("time", "time_format"), [(46_085, "excel"), (20_516, "days"), (9, "s")])
+def test_warns_about_an_uncertain_format_unless_it_is_given(tmp_path, time, time_format):
+    path = tmp_path / "events.csv"
+    path.write_text(f"user_id,item_id,value,t\n1,2,3,{time}\n4,5,1,{time}\n")
+    [warning] = train(path, "--time-column=t")["warnings"]
+    assert f"--time-format {time_format}," in warning
+    assert train(path, "--time-column=t", "--time-format", time_format)["warnings"] == []
+
+
+@pytest.mark.parametrize(
+    ("times", "options"),
+    [
+        ([1_700_000_000, 1_772_582_400, 1_700_000_000_000], []),
+        ([11_01_2026, 12_04_2026, 13_01_2026], ["--time-format=%d%m%Y"]),
+        ([1_700_000_000, 1_772_582_400, 46_085, 0], []),
+    ],
+    ids=["mixed units", "day first", "reset clocks"],
+)
+def test_extreme_numbers_do_not_decide_for_a_row_group(tmp_path, times, options):
+    rows = pd.DataFrame({"user_id": range(len(times)), "item_id": 1, "value": 1, "t": times})
+    rows.to_parquet(tmp_path / "events")
+    status = train(tmp_path / "events", "--time-column=t", "--since", SINCE, *options)
+    assert status["rating_count"] == 1
+
+
+def test_time_format_in_python_and_http(shared_cluster, events, reference, tmp_path, monkeypatch):
+    monkeypatch.setenv("DSGD_BINARY", str(DSGD_BINARY))
+    path = tmp_path / "events"
+    events.assign(played=events.played.dt.strftime("%d.%m.%Y")).to_parquet(path)
+    options = {"time_column": "played", "time_format": "%d.%m.%Y", "since": SINCE, "until": UNTIL}
+    options["validation_after"] = VALIDATION_AFTER
+    status = dsgd.train(path, tmp_path / "model", rank=4, epochs=2, progress=False, **options)
+    assert_same_job(status, reference[1])
+    request = {
+        "model": "formatted",
+        "input": {"inputs": [str(path)], **options},
+        "options": {"rank": 4, "epochs": 2},
+    }
+    reply = shared_cluster.request(shared_cluster.get_leader(), "/v1/jobs", request)
+    job_id = json.loads(reply[1])["job_id"]
+    assert_same_job(shared_cluster.run_json("job", "wait", job_id), reference[1])
 
 
 def test_spark_int96_timestamps(events, reference, tmp_path):
@@ -82,13 +166,22 @@ def test_spark_int96_timestamps(events, reference, tmp_path):
     assert_same_job(train(tmp_path / "events", *SPLIT), reference[1])
 
 
-@pytest.mark.parametrize("pattern", ["%Y-%m-%d", "%Y%m%d", "%Y-%m-%d %H:%M:%S"])
+@pytest.mark.parametrize(
+    "pattern", ["%Y-%m-%d", "%Y%m%d", "%Y%m%d09", "seconds", "%Y-%m-%d %H:%M:%S"]
+)
 def test_partition_key(events, reference, tmp_path, pattern):
-    rows = events.assign(played=events.played.dt.strftime(pattern))
+    keys = to_seconds(events.played) if pattern == "seconds" else events.played.dt.strftime(pattern)
+    rows = events.assign(played=keys)
     rows.to_parquet(tmp_path / "events", index=False, partition_cols=["played"])
     oldest_partition = min((tmp_path / "events").iterdir())
     (oldest_partition / "unread.parquet").write_text("a partition outside the window is not opened")
     assert_same_job(train(tmp_path / "events", *SPLIT), reference[1])
+
+
+def test_partition_key_that_is_a_part_of_a_date(events, tmp_path):
+    events.assign(day=events.played.dt.day).to_parquet(tmp_path / "events", partition_cols=["day"])
+    arguments = ["train", tmp_path / "events", "--output", tmp_path / "model", "--time-column=day"]
+    assert "is not a whole date" in run_dsgd(*arguments, expected_exit_code=1).stderr
 
 
 def test_submit_and_evaluate(shared_cluster, events, reference, tmp_path):
@@ -131,7 +224,9 @@ def test_half_life_weighs_training_rows_by_age(
     log[~is_training].to_parquet(tmp_path / "test")
     log = log[is_training]
     ages = (log.played.max() - log.played) / pd.Timedelta(hours=hours)
-    log.assign(value=log.value * 0.5**ages).to_parquet(tmp_path / "weighed")
+    weighed = (log.value * 0.5**ages).groupby([log.user_id, log.item_id]).sum()
+    weighed *= (2**-5 / weighed.groupby("user_id").transform("max")).clip(lower=1)
+    weighed.reset_index(name="value").to_parquet(tmp_path / "weighed")
     expected = train(tmp_path / "weighed", "--objective=plays", "--validation", tmp_path / "test")
 
     options = {"objective": "plays", "time_column": "played", "half_life": f"{hours}h"}
@@ -146,6 +241,65 @@ def test_half_life_weighs_training_rows_by_age(
     flags = [f"--{key.replace('_', '-')}={value}" for key, value in options.items()]
     arguments = ["submit", tmp_path / "log", f"--model=decayed-{hours}", "--wait", *TRAINING]
     assert_same_job(shared_cluster.run_json(*arguments, *flags), status)
+
+
+def create_genre_log():
+    """21 months of plays. A user plays one of four genres, user_id % 4, for at most 30 days."""
+    random = np.random.default_rng(0)
+    users = np.repeat(np.arange(640), 20)
+    days = (users + random.integers(30, size=len(users))).clip(max=639)
+    return pd.DataFrame(
+        {
+            "user_id": users,
+            "item_id": random.integers(40, size=len(users)) * 4 + users % 4,
+            "played": pd.Timestamp("2025-03-01") + pd.to_timedelta(days, "D"),
+        }
+    )
+
+
+def get_stored_sum(status):
+    return status["dataset"]["value_mean"] * status["dataset"]["training_count"]
+
+
+@pytest.mark.parametrize(
+    "days_after_end", [[4000], [30], [4000] * 400, list(range(30, 3000, 7))], ids=len
+)
+def test_outlying_times_leave_other_weights_unchanged(shared_cluster, tmp_path, days_after_end):
+    """The outliers have the value 0, so they could change the model only by their times."""
+    log = create_genre_log().assign(value=1)
+    log.to_parquet(tmp_path / "clean")
+    expected = train(tmp_path / "clean", *DECAY)
+    assert expected["warnings"] == []
+    times = log.played.max() + pd.to_timedelta(days_after_end, "D")
+    outliers = log.sample(len(times), random_state=0).assign(played=times, value=0)
+    pd.concat([outliers, log]).to_parquet(tmp_path / "log", index=False)
+    status = train(tmp_path / "log", *DECAY)
+    assert status["digest"] == expected["digest"]
+    [warning] = status["warnings"]
+    assert f"from {log.played.max():%Y-%m-%d}" in warning and f"; {len(times)} of" in warning
+    arguments = ["submit", tmp_path / "log", "--model=outliers", "--wait", *TRAINING, *DECAY]
+    job = shared_cluster.run_json(*arguments)
+    assert (job["digest"], job["warnings"]) == (status["digest"], status["warnings"])
+
+
+def test_distant_outlier_counts_as_a_new_play(tmp_path):
+    log = create_genre_log()
+    log.to_parquet(tmp_path / "clean")
+    log.loc[len(log)] = (0, 1, pd.Timestamp("2038-01-19"))
+    log.to_parquet(tmp_path / "log")
+    sums = [get_stored_sum(train(tmp_path / name, *DECAY)) for name in ("clean", "log")]
+    assert sums[1] - sums[0] == pytest.approx(np.sqrt(np.log(2)))
+
+
+@pytest.mark.parametrize("half_life", ["7d", "1h"])
+def test_inactive_users_get_personal_rankings(tmp_path, half_life):
+    create_genre_log().to_parquet(tmp_path / "log")
+    options = ["--objective=plays", "--time-column=played", f"--half-life={half_life}", "--rank=8"]
+    run_dsgd("train", tmp_path / "log", "--output", tmp_path / "model", *options)
+    run_dsgd("recommend", tmp_path / "model", "--all-users", "--output", tmp_path / "table")
+    rows = pd.read_parquet(tmp_path / "table").query("id < 200").explode("items")
+    assert len(rows) == 2000
+    assert (rows["items"] % 4 == rows["id"] % 4).mean() > 0.8  # Any shared ranking gives 0.25.
 
 
 def test_min_user_pairs_equals_a_filter_made_beforehand(events, shared_cluster, tmp_path):
@@ -198,8 +352,14 @@ def test_memory_check_counts_only_the_rows_in_the_window(tmp_path):
         ("2026-03-04", ["--time-column=t", "--validation-after", SINCE], 1, "--validation-after"),
         ("2026-03-04", ["--time-column=t", "--validation-after", UNTIL], 1, "--validation-after"),
         ("3/4/2026", ["--time-column=t"], 1, 'row 2: the time "3/4/2026" is not'),
-        ("1772582400000", ["--time-column=t"], 1, "convert milliseconds"),
-        ("20260304", ["--time-column=t", "--until", SINCE], 1, "dates (YYYYMMDD)"),
+        ("3/4/2026", ["--time-column=t"], 1, "set --time-format"),
+        ("2026-03-04 10:00:00 PST", ["--time-column=t"], 1, "set --time-format"),
+        ("infinite-future", ["--time-column=t"], 1, "set --time-format"),
+        ("2026/02/30", ["--time-column=t"], 1, "set --time-format"),
+        ("1772582400000", ["--time-column=t", "--time-format=s"], 1, "not match --time-format"),
+        ("2026-03-04", ["--time-format=ms"], 2, "--time-format needs --time-column"),
+        ("2026-03-04", ["--time-column=t", "--time-format=millis"], 2, "expected s, ms"),
+        ("2026-03-04", ["--time-column=t", "--time-format=%Y %Z"], 2, "expected s, ms"),
     ],
 )
 def test_names_the_cause(tmp_path, time, options, exit_code, cause):

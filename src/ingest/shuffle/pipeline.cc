@@ -53,6 +53,7 @@ void Pipeline::AcceptAssignment(const Assignment& assignment) {
   facts.layout = Layout::Choose(context_.spec, assignment.estimated_training_rows());
   facts.fingerprint = assignment.fingerprint();
   Json::parse(assignment.columns_json()).get_to(facts.summary.columns);
+  facts.summary.input_warnings.assign(assignment.warnings().begin(), assignment.warnings().end());
   facts.pair_rules.min_user_pairs = assignment.min_user_pairs();
   if (assignment.has_half_life()) {
     RequireValid(assignment.half_life() > 0, "half-life");

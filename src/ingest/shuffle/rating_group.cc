@@ -8,7 +8,6 @@
 
 #include "base/error.h"
 #include "ingest/shuffle/pair_merger.h"
-#include "ingest/shuffle/row_decay.h"
 #include "model/objectives/objective.h"
 
 namespace dsgd::shuffle {
@@ -34,7 +33,9 @@ class GroupBuilder {
       for (const LoggedRow& row : rows) AddInputPair(row.item, row.value);
       group_.input_pair_count += rows.size();
     } else {
-      for (std::span<const PairSum> sums = merger_.SumRows(rows); !sums.empty();) {
+      std::span<const PairSum> sums = merger_.SumRows(rows);
+      if (rules_.era_scales) user_scale_ = rules_.era_scales->ComputeUserScale(sums);
+      while (!sums.empty()) {
         size_t count = 1;
         while (count < sums.size() && sums[count].item == sums[0].item) ++count;
         AddPair(sums.first(count));
@@ -88,8 +89,7 @@ class GroupBuilder {
   }
 
   double ComputeScale(Channel series) const {
-    if (series == kTrainingSeries || !rules_.half_life) return 1;
-    return RowDecay(*rules_.half_life).ComputeScale(series, rules_.newest_time);
+    return rules_.era_scales ? rules_.era_scales->ComputeScale(series, user_scale_) : 1;
   }
 
   float RoundValue(uint32_t logged_item, double value) const {
@@ -109,6 +109,7 @@ class GroupBuilder {
   PairMerger merger_;
   // The current user and its ratings.
   uint32_t user_ = 0;
+  EraScales::UserScale user_scale_;
   std::vector<ItemValue> training_;
   ItemValue* training_end_ = nullptr;
   std::vector<ItemValue> validation_;

@@ -2,11 +2,13 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "base/id.h"
 #include "ingest/shuffle/rating_log.h"
+#include "ingest/shuffle/row_decay.h"
 #include "ingest/shuffle/shared_id_table.h"
 #include "io/input_source.h"
 #include "model/options.h"
@@ -53,7 +55,7 @@ using StripeGroups = std::vector<RatingGroup>;
 
 // The defaults leave the ratings of moved users unchanged.
 struct GroupRules : PairRules {
-  RowTime newest_time = 0;  // Of all training rows, if there is a half-life.
+  std::optional<EraScales> era_scales;  // Set if there is a half-life.
 };
 
 // Gives each pair its final value and role. Neither changes for ratings that come from another

@@ -7,6 +7,7 @@
 
 #include "ingest/memory_limit.h"
 #include "ingest/shuffle/row_decay.h"
+#include "ingest/shuffle/time_histogram.h"
 
 namespace dsgd::shuffle {
 namespace {
@@ -42,7 +43,9 @@ class RatingSender::SplitReader {
         keys_(GetHashKeys(sender.spec_.options.seed)),
         hold_out_(sender.spec_.options.validation_fraction),
         writer_(sender.grid_, outbox) {
-    if (sender.half_life_) decay_.emplace(*sender.half_life_);
+    if (!sender.half_life_) return;
+    decay_.emplace(*sender.half_life_);
+    training_times_.emplace(*sender.half_life_);
   }
 
   void AddBatch(const RatingBatch& input, Channel channel) {
@@ -64,12 +67,12 @@ class RatingSender::SplitReader {
     }
   }
 
-  // Returns the content digest and the newest training time.
+  // Returns the content digest and the bins of the training times.
   proto::ingest::Totals Finish() {
     writer_.Flush();
     proto::ingest::Totals totals;
     totals.set_content_digest(content_digest_);
-    if (newest_time_) totals.set_newest_training_time(*newest_time_);
+    if (training_times_) training_times_->WriteBins(*totals.mutable_time_bins());
     return totals;
   }
 
@@ -115,7 +118,7 @@ class RatingSender::SplitReader {
         RowDecay::WeighedRow weighed = {kTrainingSeries, GetRowValue(row)};
         if (!hold_out_.Contains(HashPair(run, row))) {
           weighed = decay_->WeighRow(times[index], weighed.value);
-          newest_time_ = std::max(newest_time_.value_or(times[index]), times[index]);
+          training_times_->AddRow(times[index]);
         }
         row.payload = std::bit_cast<uint32_t>(weighed.value);
         if (index == run.first_row || batch_.runs.back().user.payload != weighed.series) {
@@ -172,7 +175,7 @@ class RatingSender::SplitReader {
   RowBatch batch_;
   std::optional<RowDecay> decay_;
   std::vector<RowRun> unweighed_runs_;
-  std::optional<RowTime> newest_time_;
+  std::optional<TimeHistogram> training_times_;
   uint64_t content_digest_ = 0;
 };
 

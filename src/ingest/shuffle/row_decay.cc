@@ -1,5 +1,6 @@
 #include "ingest/shuffle/row_decay.h"
 
+#include <algorithm>
 #include <cmath>
 #include <numbers>
 
@@ -9,6 +10,8 @@ namespace {
 constexpr int kHalfLivesPerEra = 32;
 constexpr int kEraShift = 4;
 constexpr uint32_t kEraMask = (1U << (kChannelBits - kEraShift)) - 1;
+// journal/half-life.md compares other values.
+constexpr double kMinLargestPairValue = 0x1p-5;
 
 // Returns 2^fraction for a fraction in [0, 1]. The last bit of std::exp2 depends on the C library.
 double ComputeExp2(double fraction) {
@@ -36,17 +39,56 @@ EraTime LocateTime(RowTime time, RowTime half_life) {
           ComputeExp2(fraction) * (1U << bits % kHalfLivesPerEra) * 0x1p-32};
 }
 
+Channel GetEraSeries(uint32_t era) { return era << kEraShift | kDecayedSeries; }
+
 }  // namespace
 
 RowDecay::WeighedRow RowDecay::WeighRow(RowTime time, float value) const {
   const auto [era, weight] = LocateTime(time, half_life_);
-  return {era << kEraShift | kDecayedSeries, static_cast<float>(value * weight)};
+  return {GetEraSeries(era), static_cast<float>(value * weight)};
 }
 
-double RowDecay::ComputeScale(Channel series, RowTime newest_time) const {
-  const auto [era, weight] = LocateTime(newest_time, half_life_);
-  const auto age = static_cast<int>((era - (series >> kEraShift)) & kEraMask);
-  return std::ldexp(1 / weight, -age * kHalfLivesPerEra);
+EraScales::EraScales(RowTime half_life, RowTime end_time, std::span<const RowTime> outlier_times)
+    : end_era_(LocateTime(end_time, half_life).era),
+      end_scale_(1 / LocateTime(end_time, half_life).weight) {
+  for (const RowTime time : outlier_times) {
+    const auto [era, weight] = LocateTime(time, half_life);
+    if (era != end_era_) outlier_scales_[GetEraSeries(era)] = 1 / weight;
+  }
+}
+
+EraScales::UserScale EraScales::ComputeUserScale(std::span<const PairSum> sums) const {
+  UserScale user = {.age = kEraMask};
+  for (const PairSum& sum : sums) {
+    const uint32_t age = GetAge(sum.series).value_or(kEraMask);
+    if (age < user.age && sum.value.GetValue() != 0) user.age = age;
+  }
+  double largest_value = 0;
+  double pair_value = 0;
+  for (size_t index = 0; index < sums.size(); ++index) {
+    const PairSum& sum = sums[index];
+    if (GetAge(sum.series)) pair_value += sum.value.GetValue() * ComputeScale(sum.series, user);
+    if (index + 1 < sums.size() && sums[index + 1].item == sum.item) continue;
+    largest_value = std::max(largest_value, std::abs(pair_value));
+    pair_value = 0;
+  }
+  user.scale = std::ldexp(end_scale_, -static_cast<int>(user.age) * kHalfLivesPerEra);
+  if (largest_value > 0) user.scale = std::max(user.scale, kMinLargestPairValue / largest_value);
+  return user;
+}
+
+double EraScales::ComputeScale(Channel series, const UserScale& user) const {
+  if ((series & kDecayedSeries) == 0) return 1;
+  const auto age = GetAge(series);
+  if (!age) return outlier_scales_.at(series);
+  // The sums of a newer era than the user's are 0.
+  if (*age <= user.age) return user.scale;
+  return std::ldexp(user.scale, -static_cast<int>(*age - user.age) * kHalfLivesPerEra);
+}
+
+std::optional<uint32_t> EraScales::GetAge(Channel series) const {
+  if ((series & kDecayedSeries) == 0 || outlier_scales_.contains(series)) return std::nullopt;
+  return (end_era_ - (series >> kEraShift)) & kEraMask;
 }
 
 }  // namespace dsgd::shuffle

@@ -18,6 +18,7 @@ std::vector<Assignment> AssignSplits(const IngestSpec& spec) {
   if (const auto half_life = listing.pair_rules.half_life) common.set_half_life(*half_life);
   common.set_min_user_pairs(listing.pair_rules.min_user_pairs);
   common.set_has_validation_time(listing.has_validation_time);
+  common.mutable_warnings()->Assign(listing.warnings.begin(), listing.warnings.end());
   for (const InputSplit& split : listing.splits) {
     if (split.is_validation) {
       common.set_estimated_validation_rows(common.estimated_validation_rows() +

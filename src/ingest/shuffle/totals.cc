@@ -6,6 +6,7 @@
 #include "ingest/shuffle/byte_stream.h"
 #include "ingest/shuffle/outliers.h"
 #include "ingest/shuffle/partitioner.h"
+#include "ingest/shuffle/time_histogram.h"
 #include "ingest/shuffle/value_statistics.h"
 
 namespace dsgd::shuffle {
@@ -29,11 +30,7 @@ void MergeTotals(const Totals& totals, Totals& sum) {
   sum.set_held_out_count(sum.held_out_count() + totals.held_out_count());
   sum.set_overlapping_validation_pair_count(sum.overlapping_validation_pair_count() +
                                             totals.overlapping_validation_pair_count());
-  if (totals.has_newest_training_time() &&
-      (!sum.has_newest_training_time() ||
-       totals.newest_training_time() > sum.newest_training_time())) {
-    sum.set_newest_training_time(totals.newest_training_time());
-  }
+  MergeTimeBins(totals.time_bins(), *sum.mutable_time_bins());
   sum.set_content_digest(sum.content_digest() + totals.content_digest());
   if (totals.has_weights()) MergeRowWeights(totals.weights(), *sum.mutable_weights());
   MergeValueBins(totals.value_bins(), *sum.mutable_value_bins());
@@ -66,8 +63,9 @@ IdType ChooseIdType(Side side, const RowWeights& weights, const Totals& input_to
   if (weights.has_text_id() &&
       (is_users ? input_totals.has_float_users() : input_totals.has_float_items())) {
     throw Error(ErrorCode::kInvalidInput,
-                "the {} ids include both numbers such as 13.0 and text, so it is ambiguous whether "
-                "13.0 is the id 13; write them without the fraction, or quote them",
+                "the {} ids include both numbers such as 13.0 and text, or null markers such as NA "
+                "and text, so it is ambiguous whether those are text; quote them if they are, or "
+                "else remove the fractions and markers",
                 is_users ? "user" : "item");
   }
   const bool is_declared_as_string =

@@ -5,6 +5,7 @@
 
 #include "ingest/shuffle/rating_records.h"
 #include "ingest/shuffle/rounds.h"
+#include "ingest/shuffle/time_histogram.h"
 #include "model/objectives/objective.h"
 
 namespace dsgd::shuffle {
@@ -67,7 +68,12 @@ GroupedRatings GroupRatings(ReceivedRatings previous, RoundContext& context, Rou
     } while (receiver.MergeQueuedBundles());
   });
   receiver.GetStore().Seal();
-  const GroupRules rules = {facts.pair_rules, input.totals.newest_training_time()};
+  GroupRules rules = {facts.pair_rules};
+  if (rules.half_life) {
+    const LogEnd end = FindLogEnd(input.totals.time_bins());
+    rules.era_scales.emplace(*rules.half_life, end.time, end.outlier_times);
+    if (end.outlier_count > 0) facts.summary.input_warnings.push_back(DescribeTimeOutliers(end));
+  }
   result.groups.resize(facts.layout.stripe_count);
   context.RunParallel(facts.layout.stripe_count, [&](size_t index) {
     const RatingGroup& group = result.groups[index] = receiver.GetStore().TakeGroup(index, rules);

@@ -134,7 +134,8 @@ class ColumnSelector {
   }
 
   bool IsOptional(ColumnRole role) const {
-    return role == kValueRole && GetTraits(request_.objective).default_value.has_value();
+    return role == kValueRole && (request_.options.is_value_optional ||
+                                  GetTraits(request_.objective).default_value.has_value());
   }
 
   bool IsSelected(int index) const { return std::ranges::count(selected_, index) > 0; }
@@ -202,8 +203,9 @@ class ColumnSelector {
                                fmt::join(names, " and ")));
   }
 
-  // Only play counts may be absent, and only if no other column could hold them.
+  // Play counts that are used may be absent only if no other column could hold them.
   void CheckMissingName(ColumnRole role) const {
+    if (role == kValueRole && request_.options.is_value_optional) return;
     const auto candidates = FindUnusedColumns([&](const ColumnDescription& column) {
       const auto is_known = [&](auto& other) {
         return ContainsName(other.known_names, column.name);

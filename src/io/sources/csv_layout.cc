@@ -6,13 +6,13 @@
 #include <span>
 
 #include "base/error.h"
-#include "io/sources/csv_tokenizer.h"
+#include "io/csv_id.h"
+#include "io/csv_tokenizer.h"
 #include "io/sources/row_collector.h"
 
 namespace dsgd {
 namespace {
 
-constexpr size_t kSampleRowCount = 40;
 // In order of preference. A semicolon precedes a comma, which may then be a decimal comma.
 constexpr std::array<std::string_view, 6> kSeparators = {"\t", ";", "|", "::", ",", " "};
 // March 1973. No rating or play count is as large in every row.
@@ -107,11 +107,7 @@ Sample ChooseSeparator(std::string_view head, const LayoutRequest& request) {
 
 bool IsNumber(const std::string& field) { return ParseValue(field).has_value(); }
 
-bool IsMissingValue(const std::string& field) {
-  constexpr std::array<std::string_view, 8> kSpellings = {"",     "NA",   "N/A",  "#N/A",
-                                                          "null", "NULL", "None", "\\N"};
-  return std::ranges::count(kSpellings, field) > 0;
-}
+bool IsMissingValue(const std::string& field) { return field.empty() || IsNullMarker(field); }
 
 // Spreadsheets pad a title to the table's width with empty fields.
 bool IsTableRow(const SampleRow& row, size_t column_count) {
@@ -212,9 +208,17 @@ bool HasOnlyWholeNumbers(std::span<const SampleRow> rows, const InputLayout& lay
   return std::ranges::all_of(rows, [&](const SampleRow& row) {
     if (row.fields.size() != layout.column_count()) return true;
     const std::string& id = row.fields[layout.column_indexes(role)];
-    return id.empty() || id == layout.column_names(role) ||
+    return IsMissingValue(id) || id == layout.column_names(role) ||
            IdView::FromText(RemoveZeroFraction(id)).kind != IdKind::kText;
   });
+}
+
+std::vector<std::string> ListFields(std::span<const SampleRow> rows, size_t column) {
+  std::vector<std::string> fields;
+  for (const SampleRow& row : rows) {
+    if (column < row.fields.size()) fields.push_back(row.fields[column]);
+  }
+  return fields;
 }
 
 }  // namespace
@@ -247,6 +251,9 @@ InputLayout DetectCsvLayout(std::string_view head, const LayoutRequest& request)
   }
   layout.set_has_numeric_users(HasOnlyWholeNumbers(rows, layout, kUserRole));
   layout.set_has_numeric_items(HasOnlyWholeNumbers(rows, layout, kItemRole));
+  if (const int column = layout.column_indexes(kTimeRole); column != kNoColumn) {
+    layout.set_inferred_time_format(InferTimeFormat(ListFields(rows, column)));
+  }
   return layout;
 }
 

@@ -3,8 +3,9 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "io/csv_id.h"
+#include "io/csv_tokenizer.h"
 #include "io/sources/csv_layout.h"
-#include "io/sources/csv_tokenizer.h"
 #include "io/sources/text_file.h"
 #include "model/objectives/objective.h"
 
@@ -47,31 +48,6 @@ bool MayHaveThousandsPoint(std::string_view text) {
   return text.size() >= 5 && text.size() <= 7 && text[text.size() - 4] == '.' && text[0] != '0';
 }
 
-// Converts the fields of one column to ids.
-class IdParser {
- public:
-  explicit IdParser(bool is_numeric) : is_numeric_(is_numeric) {}
-
-  IdView ParseId(const CsvField& field) {
-    IdView id = IdView::FromText(field.text);
-    if (id.kind == IdKind::kText && is_numeric_ && !field.is_quoted) {
-      // pandas writes an integer column as 13.0 if it ever had a missing value.
-      const IdView integer = IdView::FromText(RemoveZeroFraction(field.text));
-      if (integer.kind != IdKind::kText) {
-        has_removed_fraction_ = true;
-        id = integer;
-      }
-    }
-    return id;
-  }
-
-  bool HasRemovedFraction() const { return has_removed_fraction_; }
-
- private:
-  bool is_numeric_;
-  bool has_removed_fraction_ = false;
-};
-
 class CsvRangeReader {
  public:
   CsvRangeReader(std::shared_ptr<arrow::io::RandomAccessFile> file, bool is_gzip, CsvLayout layout,
@@ -106,8 +82,8 @@ class CsvRangeReader {
     if (request_.begin == 0 && is_last && !request_.may_be_empty && !collector_.HasSeenRows()) {
       throw Error(kInvalid, "{}: the file is empty: it has no data rows", request_.location);
     }
-    summary.has_float_users = users_.HasRemovedFraction();
-    summary.has_float_items = items_.HasRemovedFraction();
+    summary.has_float_users = users_.HasAssumedNumbers();
+    summary.has_float_items = items_.HasAssumedNumbers();
     return summary;
   }
 
@@ -222,6 +198,17 @@ class CsvRangeReader {
     Fail(fmt::format("the header {} has another column order than the first", QuoteRow(row)));
   }
 
+  // Returns whether it rejected the row.
+  bool RejectNullId(CsvIdParser& parser, const CsvField& field, std::string_view role) {
+    if (!parser.DetectNull(field)) return false;
+    collector_.RejectRow(
+        row_index_,
+        fmt::format(
+            "the {} id is the null marker {} in a column of numbers; quote it if it is an id", role,
+            field.text));
+    return true;
+  }
+
   void ReadRow(const CsvRow& row) {
     if (row.has_line_break) CheckMultilineRow(row);
     if (row.status != CsvRowStatus::kValid) {
@@ -244,6 +231,12 @@ class CsvRangeReader {
             : !collector_.SelectRowByText(row_index_, row.fields[columns_[kTimeRole]].text)) {
       return;
     }
+    if ((user.kind == IdKind::kText &&
+         RejectNullId(users_, row.fields[columns_[kUserRole]], "user")) ||
+        (item.kind == IdKind::kText &&
+         RejectNullId(items_, row.fields[columns_[kItemRole]], "item"))) {
+      return;
+    }
     if (columns_[kValueRole] == kNoColumn) return collector_.AppendRow(row_index_, user, item, 1.0);
     const std::string_view value = row.fields[columns_[kValueRole]].text;
     if (may_group_digits_ && MayHaveThousandsPoint(value)) {
@@ -263,8 +256,8 @@ class CsvRangeReader {
   size_t column_count_;
   std::array<int, kRoleCount> columns_{};
   CsvTokenizer tokenizer_;  // Each scan has its own copy.
-  IdParser users_;
-  IdParser items_;
+  CsvIdParser users_;
+  CsvIdParser items_;
   // Spreadsheets separate by semicolons in the locales that write 1200 as 1.200.
   bool may_group_digits_ = layout_.input.separator() == ";" &&
                            GetTraits(request_.objective).repeated_pairs == RepeatedPairs::kSum;

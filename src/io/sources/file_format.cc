@@ -55,6 +55,36 @@ std::optional<std::string> GetReportedName(const InputLayout& layout, ColumnRole
                                                                                  : QuoteText(name);
 }
 
+// Returns read(), and converts the Parquet library's exceptions to Error.
+template <typename Reader>
+auto TranslateParquetErrors(const std::string& location, Reader read) {
+  try {
+    return read();
+  } catch (const parquet::ParquetStatusException& error) {
+    throw MakeArrowError(error.status(), location, kInvalid);
+  } catch (const parquet::ParquetException& error) {
+    throw Error(kInvalid, "{}: {}", location, error.what());
+  }
+}
+
+// The warnings name no file, so that a glob of many files gives each once.
+void AddLayoutWarnings(const InputLayout& layout, std::vector<std::string>& warnings) {
+  const auto add_warning = [&](const std::string& warning) {
+    if (std::ranges::count(warnings, warning) == 0) warnings.push_back(warning);
+  };
+  if (layout.has_field_ids()) {
+    add_warning(
+        "the input's Parquet columns have field ids, as the data files of an Iceberg table do; "
+        "such files may hold deleted and replaced rows, so train on an export of the table");
+  }
+  if (IsUncertainTimeFormat(layout.inferred_time_format())) {
+    add_warning(
+        fmt::format("as Unix seconds, the first times of {} are before 1974; they were read as "
+                    "with --time-format {}, so set that option to confirm or change it",
+                    QuoteText(layout.column_names(kTimeRole)), layout.inferred_time_format()));
+  }
+}
+
 InputLayout ChooseInputLayout(std::span<const FileInfo> files, const FileOpener& open_file,
                               const InputOptions& options, Objective objective) {
   // Parquet files always have names, so only CSV files depend on the layout.
@@ -72,7 +102,10 @@ InputLayout ChooseInputLayout(std::span<const FileInfo> files, const FileOpener&
   const LayoutRequest request{largest.path(), options, objective};
   const auto file = open_file(largest.path());
   const auto head = ReadCsvHead(file, largest.path());
-  if (!head) return DetectParquetLayout(file, request);
+  if (!head) {
+    return TranslateParquetErrors(largest.path(),
+                                  [&] { return DetectParquetLayout(file, request); });
+  }
   return IsBlankText(*head) ? InputLayout() : DetectCsvLayout(*head, request);
 }
 
@@ -82,23 +115,38 @@ InputLayout PlanInput(std::vector<FileInfo>& files, const FileOpener& open_file,
                       const InputOptions& options, Objective objective) {
   if (!options.time_column) return ChooseInputLayout(files, open_file, options, objective);
   const TimeWindow window = TimeWindow::FromOptions(options);
+  std::vector<std::string> keys;
+  keys.reserve(files.size());
+  for (const FileInfo& file : files) {
+    keys.push_back(FindPartitionValue(file.path(), *options.time_column).value_or(""));
+  }
+  const std::string key_format = InferTimeFormat(keys);
+  TimeParser key_parser(options.time_format, key_format);
   std::vector<FileInfo> selected_files;
-  std::ranges::copy_if(files, std::back_inserter(selected_files), [&](const FileInfo& file) {
-    const auto time =
-        ParsePartitionTime(FindPartitionValue(file.path(), *options.time_column).value_or(""));
-    return !time || window.Contains(*time);
-  });
+  for (size_t index = 0; index < files.size(); ++index) {
+    const auto time = key_parser.ParseText(keys[index]);
+    if (!time || window.Contains(*time)) selected_files.push_back(files[index]);
+  }
   InputLayout layout = ChooseInputLayout(selected_files.empty() ? files : selected_files, open_file,
                                          options, objective);
   // A column takes precedence over a partition key of the same name.
   if (!layout.location().empty() && layout.column_indexes(kTimeRole) == kNoColumn) {
+    if (!options.time_format && key_format == kSmallUnixTimes) {
+      throw Error(kInvalid,
+                  "{}: the partition key {:?} is not a whole date; choose another --time-column, "
+                  "or set --time-format",
+                  layout.location(), *options.time_column);
+    }
+    layout.set_inferred_time_format(key_format);
     files = std::move(selected_files);
   }
+  if (options.time_format) layout.clear_inferred_time_format();
   return layout;
 }
 
 void AddInputLayout(const InputLayout& layout, bool is_validation, InputListing& listing) {
   if (layout.location().empty()) return;
+  AddLayoutWarnings(layout, listing.warnings);
   if (!is_validation && !listing.columns.user) {
     listing.columns = {GetReportedName(layout, kUserRole), GetReportedName(layout, kItemRole),
                        GetReportedName(layout, kValueRole), GetReportedName(layout, kTimeRole)};
@@ -125,13 +173,7 @@ FileSample SampleFile(const RandomAccessFilePointer& file, const std::string& lo
 SplitSummary ReadFileRange(const RandomAccessFilePointer& file, const ReadRequest& request) {
   const Format format = DetectFormat(*file, request.location);
   if (format != Format::kParquet) return ReadCsvRange(file, format == Format::kGzipCsv, request);
-  try {
-    return ReadParquetRange(file, request);
-  } catch (const parquet::ParquetStatusException& error) {
-    throw MakeArrowError(error.status(), request.location, kInvalid);
-  } catch (const parquet::ParquetException& error) {
-    throw Error(kInvalid, "{}: {}", request.location, error.what());
-  }
+  return TranslateParquetErrors(request.location, [&] { return ReadParquetRange(file, request); });
 }
 
 }  // namespace dsgd

@@ -20,6 +20,7 @@ using arrow::fs::FileInfo;
 using proto::input::SplitDescriptor;
 
 constexpr double kRowsPerSplit = 1 << 20;
+constexpr uint32_t kSemanticsRevision = 1;
 // S3 reports times in whole seconds, so a recently written object could be replaced within the same
 // second. Its entity tag is recorded too. The interval includes a margin for clock skew.
 constexpr std::chrono::seconds kRecentWriteInterval(10);
@@ -91,6 +92,7 @@ std::string GetLocalFileVersion(const std::string& path) {
 SplitDescriptor DescribeFile(const FileInfo& file, const AllowedRoots& roots) {
   SplitDescriptor descriptor;
   descriptor.set_location(file.path());
+  descriptor.set_semantics_revision(kSemanticsRevision);
   descriptor.set_file_size(file.size());
   descriptor.set_modified_at_ns(GetModificationTime(file, file.path()));
   if (IsS3Location(file.path()) &&

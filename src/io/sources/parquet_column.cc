@@ -17,6 +17,7 @@
 #include <numeric>
 #include <span>
 
+#include "io/csv_id.h"
 #include "io/sources/file_system.h"
 #include "io/sources/row_collector.h"
 
@@ -195,6 +196,20 @@ double ParquetColumn::GetNumber(int64_t index) const {
                                 : static_cast<double>(numbers_[index]);
 }
 
+std::optional<RowTime> ParquetColumn::GetTime(int64_t index, TimeParser& parser) const {
+  if (HoldsText()) return parser.ParseText(GetText(index));
+  if (kind_ == Kind::kFloat) return parser.ConvertFloat(GetNumber(index));
+  const auto number = static_cast<int64_t>(numbers_[index]);
+  if (kind_ == Kind::kUnsigned && number < 0) return std::nullopt;
+  return HoldsTimes() ? number : parser.ConvertInteger(number);
+}
+
+std::string ParquetColumn::FormatField(int64_t index) const {
+  if (HoldsText()) return std::string(GetText(index));
+  return kind_ == Kind::kSigned ? fmt::to_string(static_cast<int64_t>(numbers_[index]))
+                                : fmt::to_string(GetNumber(index));
+}
+
 bool ParquetColumn::IsValidId(int64_t index) const {
   if (kind_ == Kind::kBytes) return slots_[index].size <= kMaxIdBytes;
   if (IsNull(index)) return false;
@@ -261,21 +276,20 @@ std::optional<std::vector<float>> ParquetColumn::TryGetValues() const {
   return values;
 }
 
-std::optional<std::vector<RowTime>> ParquetColumn::TryGetTimes() const {
+std::optional<std::vector<RowTime>> ParquetColumn::TryGetTimes(TimeParser& parser) const {
   if (has_nulls_ || HoldsText()) return std::nullopt;
   if (HoldsTimes()) return std::vector<RowTime>(numbers_, numbers_ + row_count_);
-  // Only the row-by-row path checks whether all of the numbers are dates.
-  if (ConvertDateNumber(GetNumber(0))) return std::nullopt;
   std::vector<RowTime> times(row_count_);
   for (int64_t index = 0; index < row_count_; ++index) {
-    const auto time = ConvertUnixSeconds(GetNumber(index));
+    const auto time = GetTime(index, parser);
     if (!time) return std::nullopt;
     times[index] = *time;
   }
   return times;
 }
 
-bool ParquetColumn::IsRowGroupOutside(int group_index, const TimeWindow& window) {
+bool ParquetColumn::IsRowGroupOutside(int group_index, const TimeWindow& window,
+                                      TimeParser& parser) {
   if (kind_ != Kind::kTime && kind_ != Kind::kSigned) return false;
   const auto group = reader_.parquet_reader()->metadata()->RowGroup(group_index);
   const auto statistics = group->ColumnChunk(column_index_)->statistics();
@@ -285,14 +299,17 @@ bool ParquetColumn::IsRowGroupOutside(int group_index, const TimeWindow& window)
     return false;
   }
   std::array<RowTime, 2> times{};
+  std::array<int64_t, 2> numbers{};
   for (size_t index = 0; index < bounds.size(); ++index) {
     SetBatch(*GetValueOrThrow(
         arrow::MakeArrayFromScalar(*bounds[index], 1, arrow::system_memory_pool()), location_));
-    const auto time = TryGetTimes();
+    const auto time = GetTime(0, parser);
     if (!time) return false;
-    times[index] = time->front();
+    times[index] = *time;
+    numbers[index] = static_cast<int64_t>(numbers_[0]);
   }
-  return !window.Overlaps(times[0], times[1]);
+  return (HoldsTimes() || parser.IsMonotonic(numbers[0], numbers[1])) &&
+         !window.Overlaps(times[0], times[1]);
 }
 
 }  // namespace dsgd

@@ -13,7 +13,7 @@
 #include <vector>
 
 #include "base/id.h"
-#include "io/row_time.h"
+#include "io/time_parser.h"
 
 namespace dsgd {
 
@@ -45,7 +45,9 @@ class ParquetColumn {
   // Text beyond kMaxIdBytes + 1 is cut off.
   std::string_view GetText(int64_t index) const;
   double GetNumber(int64_t index) const;
-  RowTime GetTime(int64_t index) const { return static_cast<RowTime>(numbers_[index]); }
+  std::optional<RowTime> GetTime(int64_t index, TimeParser& parser) const;
+  // Returns the text, or the number as text.
+  std::string FormatField(int64_t index) const;
 
   bool IsValidId(int64_t index) const;
   IdView GetId(int64_t index) const;
@@ -55,11 +57,11 @@ class ParquetColumn {
   // or valid times.
   std::optional<IdColumn> TryGetIds() const;
   std::optional<std::vector<float>> TryGetValues() const;
-  std::optional<std::vector<RowTime>> TryGetTimes() const;
+  std::optional<std::vector<RowTime>> TryGetTimes(TimeParser& parser) const;
 
   // Returns whether the row group's statistics put all of its times outside `window`. It replaces
   // the last batch.
-  bool IsRowGroupOutside(int group_index, const TimeWindow& window);
+  bool IsRowGroupOutside(int group_index, const TimeWindow& window, TimeParser& parser);
 
  private:
   enum class Kind : uint8_t { kSigned, kUnsigned, kFloat, kDecimal, kBytes, kTime };

@@ -6,7 +6,9 @@
 #include <parquet/arrow/schema.h>
 #include <parquet/metadata.h>
 
+#include <algorithm>
 #include <array>
+#include <ranges>
 
 #include "io/sources/file_system.h"
 #include "io/sources/parquet_column.h"
@@ -52,6 +54,25 @@ InputLayout SelectFields(const parquet::arrow::FileReader& reader, const LayoutR
   return SelectColumns(columns, request);
 }
 
+// Returns the first fields of a time column, or none if its type is a timestamp or a date.
+std::vector<std::string> SampleTimes(parquet::arrow::FileReader& reader, int column_index,
+                                     const std::string& location) {
+  ParquetColumn column(reader, reader.manifest().schema_fields[column_index], /*is_time=*/true,
+                       location);
+  std::vector<std::string> fields;
+  if (column.HoldsTimes()) return fields;
+  auto remaining_count = static_cast<int64_t>(kSampleRowCount);
+  for (int group = 0; group < reader.num_row_groups() && remaining_count > 0; ++group) {
+    column.OpenRowGroup(group, remaining_count);
+    const int64_t row_count = column.ReadBatch();
+    for (int64_t index = 0; index < row_count; ++index) {
+      if (!column.IsNull(index)) fields.push_back(column.FormatField(index));
+    }
+    remaining_count -= row_count;
+  }
+  return fields;
+}
+
 // Passes the rows of the selected columns to a collector.
 class RowGroupReader {
  public:
@@ -70,7 +91,8 @@ class RowGroupReader {
 
   void ReadRowGroup(int group_index, uint64_t first_row, int64_t row_count) {
     if (columns_[kTimeRole] &&
-        columns_[kTimeRole]->IsRowGroupOutside(group_index, collector_.GetTimeWindow())) {
+        columns_[kTimeRole]->IsRowGroupOutside(group_index, collector_.GetTimeWindow(),
+                                               collector_.GetTimeParser())) {
       return;
     }
     for (const auto& column : columns_) {
@@ -106,7 +128,8 @@ class RowGroupReader {
     if (!items) return false;
     auto values = columns_[kValueRole] ? columns_[kValueRole]->TryGetValues()
                                        : std::vector<float>(users->size(), 1);
-    auto times = columns_[kTimeRole] ? columns_[kTimeRole]->TryGetTimes() : std::vector<RowTime>();
+    auto times = columns_[kTimeRole] ? columns_[kTimeRole]->TryGetTimes(collector_.GetTimeParser())
+                                     : std::vector<RowTime>();
     return values && times &&
            collector_.TryAppendBatch(
                {std::move(*users), std::move(*items), std::move(*values), std::move(*times)});
@@ -119,9 +142,11 @@ class RowGroupReader {
       collector_.RejectRow(row, "the time is null");
       return false;
     }
-    if (times->HoldsTimes()) return collector_.SelectRowByTime(times->GetTime(index));
-    return times->HoldsText() ? collector_.SelectRowByText(row, times->GetText(index))
-                              : collector_.SelectRowBySeconds(row, times->GetNumber(index));
+    if (const auto time = times->GetTime(index, collector_.GetTimeParser())) {
+      return collector_.SelectRowByTime(*time);
+    }
+    collector_.RejectTime(row, times->FormatField(index));
+    return false;
   }
 
   void AppendRow(uint64_t row, int64_t index) {
@@ -172,7 +197,15 @@ InputLayout DetectParquetLayout(const std::shared_ptr<arrow::io::RandomAccessFil
                                 const LayoutRequest& request) {
   const auto reader = OpenReader(file, request.location);
   if (reader->parquet_reader()->metadata()->num_rows() == 0) return {};
-  return SelectFields(*reader, request);
+  InputLayout layout = SelectFields(*reader, request);
+  if (const int index = layout.column_indexes(kTimeRole); index != kNoColumn) {
+    layout.set_inferred_time_format(InferTimeFormat(SampleTimes(*reader, index, request.location)));
+  }
+  const parquet::schema::GroupNode& schema = *reader->manifest().descr->group_node();
+  layout.set_has_field_ids(
+      std::ranges::all_of(std::views::iota(0, schema.field_count()),
+                          [&](int index) { return schema.field(index)->field_id() > 0; }));
+  return layout;
 }
 
 SplitSummary ReadParquetRange(const std::shared_ptr<arrow::io::RandomAccessFile>& file,

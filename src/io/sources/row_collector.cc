@@ -42,13 +42,6 @@ std::optional<double> ParseValue(std::string_view text) {
   return ParseNumber(normalized);
 }
 
-std::string_view RemoveZeroFraction(std::string_view text) {
-  const size_t point = text.find_last_not_of('0');
-  return text.ends_with('0') && point != std::string_view::npos && text[point] == '.'
-             ? text.substr(0, point)
-             : text;
-}
-
 std::string DescribeLongId(std::string_view role, size_t byte_count) {
   return fmt::format("the {} id has {} bytes; the limit is {}", role, byte_count, kMaxIdBytes);
 }
@@ -63,50 +56,38 @@ RowCollector::RowCollector(const ReadRequest& request, const InputLayout& layout
     : request_(request),
       format_row_(std::move(format_row)),
       min_value_(GetTraits(request.objective).min_value),
-      window_(TimeWindow::FromOptions(request.options)) {
+      window_(TimeWindow::FromOptions(request.options)),
+      time_parser_(request.options.time_format, request.layout.inferred_time_format()) {
   arrow::util::InitializeUTF8();
   if (request.options.time_column && layout.column_indexes(kTimeRole) == kNoColumn) {
     partition_value_ =
         FindPartitionValue(request.location, *request.options.time_column).value_or("");
-    partition_time_ = ParsePartitionTime(*partition_value_);
+    partition_time_ = time_parser_.ParseText(*partition_value_);
   }
 }
 
 bool RowCollector::SelectPartitionRow(uint64_t row) {
   if (partition_time_) return SelectRowByTime(*partition_time_);
-  RejectRow(row, fmt::format("the time {} of its partition is not an ISO 8601 date or time, "
-                             "YYYYMMDD or Unix seconds",
-                             QuoteText(partition_value_.value_or(""))));
+  RejectRow(row,
+            fmt::format("the time {} of its partition {}", QuoteText(partition_value_.value_or("")),
+                        time_parser_.DescribeMismatch()));
   return false;
 }
 
 bool RowCollector::SelectRowByTime(RowTime time) {
-  has_only_date_numbers_ = false;
   time_ = time;
   is_validation_ = window_.IsValidation(time);
   return window_.Contains(time);
 }
 
-bool RowCollector::SelectRowBySeconds(uint64_t row, double seconds) {
-  const auto time = ConvertUnixSeconds(seconds);
-  if (!time) {
-    RejectRow(row, fmt::format("the time {} is out of range for Unix seconds; convert milliseconds "
-                               "to seconds or to a timestamp",
-                               seconds));
-    return false;
-  }
-  const bool has_only_date_numbers = has_only_date_numbers_ && ConvertDateNumber(seconds);
-  const bool is_selected = SelectRowByTime(*time);
-  has_only_date_numbers_ = has_only_date_numbers;
-  return is_selected;
+bool RowCollector::SelectRowByText(uint64_t row, std::string_view text) {
+  if (const auto time = time_parser_.ParseText(text)) return SelectRowByTime(*time);
+  RejectTime(row, text);
+  return false;
 }
 
-bool RowCollector::SelectRowByText(uint64_t row, std::string_view text) {
-  if (const auto time = ParseIsoTime(text)) return SelectRowByTime(*time);
-  if (const auto seconds = ParseNumber(text)) return SelectRowBySeconds(row, *seconds);
-  RejectRow(row, fmt::format("the time {} is not an ISO 8601 date or time, or Unix seconds",
-                             QuoteText(text)));
-  return false;
+void RowCollector::RejectTime(uint64_t row, std::string_view text) {
+  RejectRow(row, fmt::format("the time {} {}", QuoteText(text), time_parser_.DescribeMismatch()));
 }
 
 void RowCollector::AppendRow(uint64_t row, const IdView& user, const IdView& item,
@@ -127,7 +108,6 @@ bool RowCollector::TryAppendBatch(RatingBatch batch) {
   }
   if (!batch.times.empty()) {
     const auto [first, last] = std::ranges::minmax(batch.times);
-    has_only_date_numbers_ = false;
     if (!window_.Overlaps(first, last)) return true;
     batch.is_validation = window_.IsValidation(last);
     if (!window_.Contains(first) || !window_.Contains(last) ||
@@ -158,12 +138,6 @@ void RowCollector::RejectRow(uint64_t row, std::string_view cause) {
 }
 
 SplitSummary RowCollector::Finish() {
-  if (time_ && has_only_date_numbers_) {
-    throw Error(ErrorCode::kInvalidInput,
-                "{}: it is ambiguous whether the numbers in --time-column are dates (YYYYMMDD) or "
-                "Unix seconds in 1970; write dates as YYYY-MM-DD",
-                request_.location);
-  }
   Flush();
   return summary_;
 }

@@ -12,6 +12,7 @@
 
 #include "io/input_source.h"
 #include "io/sources/columns.h"
+#include "io/time_parser.h"
 
 namespace dsgd {
 
@@ -25,6 +26,9 @@ struct ReadRequest : LayoutRequest {
   const std::function<void(const RatingBatch&)>& consume;
 };
 
+// A layout is inferred from this many rows at the start of a file.
+inline constexpr size_t kSampleRowCount = 40;
+
 // What a sample of one file predicts about files of its kind.
 struct FileSample {
   double rows_per_byte = 0;
@@ -36,9 +40,6 @@ std::string_view TrimSpaces(std::string_view text);
 // Parses a decimal number with optional surrounding spaces. A decimal comma is accepted unless it
 // could be a thousands separator.
 std::optional<double> ParseValue(std::string_view text);
-
-// Returns "13" for "13.0" or "13.00", and any text without such a suffix unchanged.
-std::string_view RemoveZeroFraction(std::string_view text);
 
 // Every value passes through a double, so that all formats round alike. Adding 0 turns -0 into 0,
 // which not every writer keeps apart.
@@ -58,12 +59,12 @@ class RowCollector {
   RowCollector(const ReadRequest& request, const InputLayout& layout, RowFormatter format_row);
 
   const TimeWindow& GetTimeWindow() const { return window_; }
+  TimeParser& GetTimeParser() { return time_parser_; }
 
   // One of these precedes each AppendRow. Each sets the row's time, and returns false if the row is
   // outside the time window or has been rejected. The first is for a file without a time column.
   bool SelectRow(uint64_t row) { return !partition_value_ || SelectPartitionRow(row); }
   bool SelectRowByTime(RowTime time);
-  bool SelectRowBySeconds(uint64_t row, double seconds);
   bool SelectRowByText(uint64_t row, std::string_view text);
 
   void AppendRow(uint64_t row, const IdView& user, const IdView& item, double value) {
@@ -89,6 +90,8 @@ class RowCollector {
 
   // Counts `row` as skipped. Throws kInvalidInput if that exceeds max_skipped_rows.
   void RejectRow(uint64_t row, std::string_view cause);
+  // The same for a row whose time GetTimeParser() does not convert.
+  void RejectTime(uint64_t row, std::string_view text);
 
   // Passes on the last batch.
   SplitSummary Finish();
@@ -109,12 +112,12 @@ class RowCollector {
   RowFormatter format_row_;
   float min_value_;
   TimeWindow window_;
+  TimeParser time_parser_;
   std::optional<std::string> partition_value_;  // Set if the time is a partition key.
   std::optional<RowTime> partition_time_;
   // Of the selected row.
   std::optional<RowTime> time_;
   bool is_validation_ = false;
-  bool has_only_date_numbers_ = true;   // Every time so far has the form YYYYMMDD.
   std::array<RatingBatch, 2> batches_;  // By is_validation.
   size_t text_bytes_ = 0;               // Of the ids in batches_.
   SplitSummary summary_;

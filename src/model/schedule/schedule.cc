@@ -230,6 +230,7 @@ PassSpec CreateFirstPass(const TrainingOptions& options, const DatasetSummary& s
                 options.early_stopping_epochs);
   }
   schema::Schedule schedule;
+  for (const std::string& warning : summary.input_warnings) schedule.add_warnings(warning);
   CheckValues(options, summary, schedule);
   if (warm_start_metadata != nullptr) {
     ReadWarmStart(options, summary, *warm_start_metadata, schedule);

@@ -1,4 +1,4 @@
-#include "io/sources/csv_tokenizer.h"
+#include "io/csv_tokenizer.h"
 
 #include <hwy/highway.h>
 

@@ -1,0 +1,102 @@
+#include "ingest/shuffle/time_histogram.h"
+
+#include <absl/time/time.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace dsgd::shuffle {
+namespace {
+
+constexpr RowTime kMinTimeBinWidth = 86'400'000'000;  // It bounds the size of the totals.
+constexpr uint64_t kMaxTimeOutlierPercent = 5;
+// A bin is nearly empty if the mean bin of the log's newer half has this many times its rows.
+constexpr uint64_t kSparseTimeBinRatio = 16;
+
+struct IndexedTimeBin {
+  int64_t index;
+  uint64_t row_count;
+  RowTime newest_time;
+  uint64_t cumulative_count = 0;  // Of this bin and the earlier ones.
+};
+
+std::vector<IndexedTimeBin> SortTimeBins(const TimeBins& bins) {
+  std::vector<IndexedTimeBin> sorted;
+  for (const auto& [index, bin] : bins)
+    sorted.push_back({index, bin.row_count(), bin.newest_time()});
+  std::ranges::sort(sorted, {}, &IndexedTimeBin::index);
+  uint64_t row_count = 0;
+  for (IndexedTimeBin& bin : sorted) bin.cumulative_count = row_count += bin.row_count;
+  return sorted;
+}
+
+std::string FormatRowTime(RowTime time) {
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixMicros(time), absl::UTCTimeZone());
+}
+
+}  // namespace
+
+TimeHistogram::TimeHistogram(RowTime half_life)
+    : bin_width_(std::max(half_life, kMinTimeBinWidth)) {}
+
+void TimeHistogram::AddRow(RowTime time) {
+  Bin& bin = bins_[time / bin_width_];
+  ++bin.row_count;
+  bin.newest_time = std::max(bin.newest_time, time);
+}
+
+void TimeHistogram::WriteBins(TimeBins& bins) const {
+  for (const auto& [index, bin] : bins_) {
+    bins[index].set_row_count(bin.row_count);
+    bins[index].set_newest_time(bin.newest_time);
+  }
+}
+
+void MergeTimeBins(const TimeBins& bins, TimeBins& sum) {
+  for (const auto& [index, bin] : bins) {
+    proto::ingest::TimeBin& merged = sum[index];
+    if (merged.row_count() == 0 || bin.newest_time() > merged.newest_time()) {
+      merged.set_newest_time(bin.newest_time());
+    }
+    merged.set_row_count(merged.row_count() + bin.row_count());
+  }
+}
+
+LogEnd FindLogEnd(const TimeBins& bins) {
+  if (bins.empty()) return {};  // Every row is held out.
+  const std::vector<IndexedTimeBin> sorted = SortTimeBins(bins);
+  const uint64_t row_count = sorted.back().cumulative_count;
+  const auto find_row = [&](uint64_t rank) {
+    return std::ranges::lower_bound(sorted, rank, {}, &IndexedTimeBin::cumulative_count);
+  };
+  const auto median = find_row(row_count / 2);
+  const auto last_trusted = find_row(row_count - row_count * kMaxTimeOutlierPercent / 100);
+  const uint64_t mean_count =
+      (last_trusted->cumulative_count - median->cumulative_count + median->row_count) /
+      (last_trusted - median + 1);
+
+  LogEnd end;
+  int64_t last_dense_index = median->index;
+  int64_t max_gap = 0;  // In bins.
+  for (auto bin = median; bin != sorted.end(); ++bin) {
+    const int64_t gap = bin->index - last_dense_index - 1;
+    if (bin <= last_trusted) max_gap = std::max(max_gap, gap);
+    if (gap > 2 * max_gap) {
+      end.outlier_count += bin->row_count;
+      end.outlier_times.push_back(bin->newest_time);
+      continue;
+    }
+    end.time = bin->newest_time;
+    if (bin->row_count * kSparseTimeBinRatio > mean_count) last_dense_index = bin->index;
+  }
+  return end;
+}
+
+std::string DescribeTimeOutliers(const LogEnd& end) {
+  return fmt::format(
+      "--half-life measures ages from {}, where the log ends; {} of the training rows have later, "
+      "outlying times, up to {}, which --until would drop",
+      FormatRowTime(end.time), end.outlier_count, FormatRowTime(end.outlier_times.back()));
+}
+
+}  // namespace dsgd::shuffle

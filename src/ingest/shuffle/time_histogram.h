@@ -1,0 +1,51 @@
+// Finds the time at which a log ends, although a few of its rows may have wrong, later times.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "ingest/shuffle/shuffle.pb.h"
+#include "io/row_time.h"
+
+namespace dsgd::shuffle {
+
+using TimeBins = google::protobuf::Map<int64_t, proto::ingest::TimeBin>;
+
+// Counts rows in bins of one half-life, or of one day if that is longer.
+class TimeHistogram {
+ public:
+  explicit TimeHistogram(RowTime half_life);
+
+  void AddRow(RowTime time);
+  void WriteBins(TimeBins& bins) const;
+
+ private:
+  struct Bin {
+    uint64_t row_count = 0;
+    RowTime newest_time = INT64_MIN;
+  };
+
+  RowTime bin_width_;
+  absl::flat_hash_map<int64_t, Bin> bins_;
+};
+
+void MergeTimeBins(const TimeBins& bins, TimeBins& sum);
+
+struct LogEnd {
+  RowTime time = 0;  // Of the newest row that is no outlier.
+  uint64_t outlier_count = 0;
+  std::vector<RowTime> outlier_times;  // The newest of each later bin, in ascending order.
+};
+
+// The log is followed from its 95th percentile until a gap that is over twice as long as any since
+// its median. A nearly empty bin counts as a gap, since wrong clocks leave a few rows in every bin
+// of a large log.
+LogEnd FindLogEnd(const TimeBins& bins);
+
+// Returns a warning about the outliers of `end`, which must have one.
+std::string DescribeTimeOutliers(const LogEnd& end);
+
+}  // namespace dsgd::shuffle

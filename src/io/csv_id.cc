@@ -1,0 +1,29 @@
+#include "io/csv_id.h"
+
+#include <algorithm>
+#include <array>
+
+namespace dsgd {
+
+std::string_view RemoveZeroFraction(std::string_view text) {
+  const size_t point = text.find_last_not_of('0');
+  return text.ends_with('0') && point != std::string_view::npos && text[point] == '.'
+             ? text.substr(0, point)
+             : text;
+}
+
+bool IsNullMarker(std::string_view text) {
+  constexpr std::array<std::string_view, 10> kMarkers = {"NA",  "N/A",  "#N/A", "<NA>", "NaN",
+                                                         "nan", "null", "NULL", "None", "\\N"};
+  return std::ranges::count(kMarkers, text) > 0;
+}
+
+std::string ParseCsvId(const std::string& text, bool is_numeric) {
+  CsvTokenizer tokenizer(std::string(1, '\0'), Quoting::kStandard);
+  const std::string line = text + '\n';
+  const CsvRow row = tokenizer.ParseRow(line);
+  if (row.status != CsvRowStatus::kValid || row.fields.size() != 1 || row.text != line) return text;
+  return CsvIdParser(is_numeric).ParseId(row.fields[0]).ToText();
+}
+
+}  // namespace dsgd

@@ -1,0 +1,50 @@
+// Converts CSV fields to ids, for input rows and for the ids of a query alike.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/id.h"
+#include "io/csv_tokenizer.h"
+
+namespace dsgd {
+
+// Returns "13" for "13.0" or "13.00", and any text without such a suffix unchanged.
+std::string_view RemoveZeroFraction(std::string_view text);
+
+// Returns whether `text` is how R, pandas, a spreadsheet or a database writes a missing value.
+bool IsNullMarker(std::string_view text);
+
+// Converts the fields of one column. In a column of whole numbers, the unquoted field 13.0 is the
+// id 13, as pandas writes it if the column ever had a missing value, and NA is a missing id.
+class CsvIdParser {
+ public:
+  explicit CsvIdParser(bool is_numeric) : is_numeric_(is_numeric) {}
+
+  IdView ParseId(const CsvField& field) {
+    const IdView id = IdView::FromText(field.text);
+    if (id.kind != IdKind::kText || !is_numeric_ || field.is_quoted) return id;
+    const IdView integer = IdView::FromText(RemoveZeroFraction(field.text));
+    if (integer.kind == IdKind::kText) return id;
+    has_assumed_numbers_ = true;
+    return integer;
+  }
+
+  bool DetectNull(const CsvField& field) {
+    const bool is_null = is_numeric_ && !field.is_quoted && IsNullMarker(field.text);
+    has_assumed_numbers_ |= is_null;
+    return is_null;
+  }
+
+  // Whether a result so far would differ in a column of text.
+  bool HasAssumedNumbers() const { return has_assumed_numbers_; }
+
+ private:
+  bool is_numeric_;
+  bool has_assumed_numbers_ = false;
+};
+
+// Returns the id that `text` is as one field of a CSV column, or `text` if it is no valid field.
+std::string ParseCsvId(const std::string& text, bool is_numeric);
+
+}  // namespace dsgd

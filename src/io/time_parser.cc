@@ -1,0 +1,237 @@
+#include "io/time_parser.h"
+
+#include <absl/strings/str_replace.h>
+#include <absl/time/time.h>
+// Its ISO 8601 parser is inline, so the executable does not need Arrow's library for it.
+#include <arrow/util/value_parsing.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <cmath>
+#include <vector>
+
+#include "base/error.h"
+
+namespace dsgd {
+namespace {
+
+constexpr int64_t kMicrosecondsPerDay = 86'400'000'000;
+
+// One unit is multiplier / divisor microseconds.
+struct TimeUnit {
+  std::string_view name;
+  int64_t multiplier;
+  int64_t divisor = 1;
+  int64_t resolution = 1;  // A fraction is rounded to this many microseconds.
+  RowTime epoch = 0;
+};
+
+constexpr std::array<TimeUnit, 6> kTimeUnits = {{
+    {"s", 1'000'000},
+    {"ms", 1000},
+    {"us", 1},
+    {"ns", 1, 1000},
+    // Spreadsheets write 15 digits, so 08:00 is a few microseconds early.
+    {"days", kMicrosecondsPerDay, 1, 1000},
+    {"excel", kMicrosecondsPerDay, 1, 1000, -25'569 * kMicrosecondsPerDay},
+}};
+
+// Returns the index of the first unit in which `number` is before the year 5138. That is the right
+// one for all times from March 1973 on.
+size_t ChooseUnixUnit(int64_t number) {
+  const int64_t magnitude = std::abs(number);
+  if (magnitude < 100'000'000'000) return 0;
+  if (magnitude < 100'000'000'000'000) return 1;
+  return magnitude < 100'000'000'000'000'000 ? 2 : 3;
+}
+
+struct InferredFormat {
+  std::string_view name;
+  int64_t min_number;
+  int64_t end_number;
+  bool is_uncertain = false;
+};
+
+// In order of preference. As Unix times, all of these numbers are before 1977 or after 2032.
+constexpr std::array<InferredFormat, 9> kInferredFormats = {{
+    {"%Y", 1970, 2100, true},
+    {"days", 7305, 32'874, true},     // 1990 to 2059.
+    {"excel", 32'874, 73'051, true},  // 1990 to 2099.
+    {"%Y%m", 1970'00, 2100'00, true},
+    {"%Y%m%d", 1900'00'00, 2200'00'00},
+    {"%Y%m%d%H", 1990'00'00'00, 2100'00'00'00},
+    {"%Y%m%d%H%M", 1970'00'00'00'00, 2100'00'00'00'00},
+    {"%Y%m%d%H%M%S", 1970'00'00'00'00'00, 2100'00'00'00'00'00},
+    {kSmallUnixTimes, 0, 100'000'000, true},
+}};
+
+template <typename Number>
+bool ParseWholeText(std::string_view text, Number& number) {
+  const auto result = std::from_chars(text.begin(), text.end(), number);
+  return result.ec == std::errc() && result.ptr == text.end();
+}
+
+// Abseil's %Y takes any number of digits, and it has no %f.
+std::string TranslatePattern(std::string_view pattern) {
+  return absl::StrReplaceAll(pattern,
+                             {{"%%", "%%"}, {"%Y", "%E4Y"}, {"%f", "%E*f"}, {"%z", "%Ez"}});
+}
+
+std::optional<RowTime> MatchPattern(const std::string& pattern, std::string_view text) {
+  absl::Time time;
+  if (!absl::ParseTime(pattern, text, &time, nullptr) || time == absl::InfiniteFuture() ||
+      time == absl::InfinitePast()) {
+    return std::nullopt;
+  }
+  return absl::ToUnixMicros(time);
+}
+
+// Abseil ignores a zone's name and the day of the year.
+bool IsSupportedPattern(const std::string& pattern) {
+  const auto has_field = [&](const char* field) { return pattern.find(field) != pattern.npos; };
+  if (has_field("%j") || (has_field("%Z") && !has_field("%Ez"))) return false;
+  const absl::Time time = absl::FromCivil(absl::CivilYear(2027), absl::UTCTimeZone());
+  return MatchPattern(pattern, absl::FormatTime(pattern, time, absl::UTCTimeZone())) ==
+         absl::ToUnixMicros(time);
+}
+
+// The year comes first or the month has a name, so no two patterns give one text different times.
+std::vector<std::string> ListCalendarPatterns() {
+  std::vector<std::string> patterns;
+  for (const std::string date :
+       {"%Y-%m-%d", "%Y/%m/%d", "%Y.%m.%d", "%d %b %Y", "%d-%b-%Y", "%b %d, %Y", "%a, %d %b %Y"}) {
+    patterns.push_back(date);
+    for (const char* time :
+         {" %H:%M:%E*S", "T%H:%M:%E*S", " %H:%M", ", %H:%M", " %I:%M:%E*S %p", " %I:%M %p"}) {
+      for (const char* zone : {"", " %z", " UTC", " GMT"}) patterns.push_back(date + time + zone);
+    }
+  }
+  // Go, web server logs, ctime and Twitter.
+  patterns.insert(patterns.end(), {"%Y-%m-%d %H:%M:%E*S %z %Z", "%d/%b/%Y:%H:%M:%S %z",
+                                   "%a %b %d %H:%M:%S %Y", "%a %b %d %H:%M:%S %z %Y"});
+  std::ranges::transform(patterns, patterns.begin(), TranslatePattern);
+  return patterns;
+}
+
+}  // namespace
+
+std::string InferTimeFormat(std::span<const std::string> sample) {
+  std::vector<double> numbers;
+  for (const std::string& text : sample) {
+    // 0 and -1 often stand for a missing time.
+    if (double number = 0; ParseWholeText(text, number) && number > 0) numbers.push_back(number);
+  }
+  for (const InferredFormat& format : kInferredFormats) {
+    TimeParser parser(std::nullopt, format.name);
+    const auto is_valid = [&](double number) {
+      return number < static_cast<double>(format.end_number) && parser.ConvertFloat(number);
+    };
+    if (2 * std::ranges::count_if(numbers, is_valid) > std::ssize(numbers)) {
+      return std::string(format.name);
+    }
+  }
+  return "";
+}
+
+bool IsUncertainTimeFormat(std::string_view format) {
+  const auto inferred = std::ranges::find(kInferredFormats, format, &InferredFormat::name);
+  return inferred != kInferredFormats.end() && inferred->is_uncertain;
+}
+
+TimeParser::TimeParser(const std::optional<std::string>& option, std::string_view inferred_format) {
+  if (!option) {
+    const auto format = std::ranges::find(kInferredFormats, inferred_format, &InferredFormat::name);
+    if (format == kInferredFormats.end() || inferred_format == kSmallUnixTimes) return;
+    is_inferred_ = true;
+    min_number_ = format->min_number;
+    end_number_ = format->end_number;
+  }
+  format_ = option.value_or(std::string(inferred_format));
+  if (const auto unit = std::ranges::find(kTimeUnits, format_, &TimeUnit::name);
+      unit != kTimeUnits.end()) {
+    unit_index_ = unit - kTimeUnits.begin();
+    return;
+  }
+  pattern_ = TranslatePattern(format_);
+  if (!IsSupportedPattern(pattern_)) {
+    throw Error(ErrorCode::kInvalidArgument,
+                "--time-format is {:?}; expected s, ms, us, ns, days, excel, or a strptime pattern "
+                "such as %d/%m/%Y that has a year, no %j, and %Z only beside %z",
+                format_);
+  }
+}
+
+std::optional<RowTime> TimeParser::ParseText(std::string_view text) {
+  if (text.empty()) return std::nullopt;
+  if (!pattern_.empty() && !is_inferred_) return ApplyPattern(text);
+  if (int64_t number = 0; ParseWholeText(text, number)) return ConvertInteger(number);
+  RowTime time = 0;
+  if (arrow::internal::ParseTimestampISO8601(text.data(), text.size(), arrow::TimeUnit::MICRO,
+                                             &time)) {
+    return time;
+  }
+  if (double number = 0; ParseWholeText(text, number)) return ConvertFloat(number);
+  static const std::vector<std::string> patterns = ListCalendarPatterns();
+  for (size_t attempt = 0; attempt < patterns.size(); ++attempt) {
+    if (const auto match = MatchPattern(patterns[last_pattern_index_], text)) return match;
+    last_pattern_index_ = (last_pattern_index_ + 1) % patterns.size();
+  }
+  return std::nullopt;
+}
+
+std::optional<RowTime> ParseCalendarTime(std::string_view text) {
+  if (double number = 0; ParseWholeText(text, number)) return std::nullopt;
+  return TimeParser().ParseText(text);
+}
+
+std::optional<RowTime> TimeParser::ConvertFloat(double number) {
+  if (!(std::abs(number) < 0x1p63)) return std::nullopt;
+  const double whole = std::floor(number);
+  return ConvertParts(static_cast<int64_t>(whole), number - whole);
+}
+
+bool TimeParser::IsMonotonic(int64_t first, int64_t last) const {
+  if (format_.empty()) return first >= 0 && ChooseUnixUnit(first) == ChooseUnixUnit(last);
+  return is_inferred_ || pattern_.empty();
+}
+
+std::string TimeParser::DescribeMismatch() const {
+  if (format_.empty()) {
+    return "is not a Unix time or an unambiguous date; set --time-format to a strptime pattern, "
+           "such as %d/%m/%Y";
+  }
+  if (!is_inferred_) return fmt::format("does not match --time-format {:?}", format_);
+  return fmt::format("does not have the format {:?} of the input's first times; set --time-format",
+                     format_);
+}
+
+std::optional<RowTime> TimeParser::ConvertParts(int64_t whole, double fraction) {
+  if (whole < min_number_ || whole >= end_number_) return std::nullopt;
+  if (!pattern_.empty()) return fraction == 0 ? ApplyPattern(std::to_string(whole)) : std::nullopt;
+  const TimeUnit& unit = kTimeUnits[unit_index_ ? *unit_index_ : ChooseUnixUnit(whole)];
+  if (unit.divisor > 1) return whole / unit.divisor - (whole % unit.divisor < 0 ? 1 : 0);
+  RowTime offset = unit.epoch;
+  if (fraction != 0) {
+    const int64_t step_count = unit.multiplier / unit.resolution;
+    offset += std::llround(fraction * static_cast<double>(step_count)) * unit.resolution;
+  }
+  // A time beyond the year 9999 means that the unit is wrong.
+  constexpr RowTime kMaxTime = 253'402'300'800'000'000;
+  RowTime time = 0;
+  if (__builtin_mul_overflow(whole, unit.multiplier, &time) || time < -kMaxTime ||
+      time >= kMaxTime - unit.epoch) {
+    return std::nullopt;
+  }
+  return time + offset;
+}
+
+std::optional<RowTime> TimeParser::ApplyPattern(std::string_view text) {
+  if (text != last_text_) {
+    last_text_ = text;
+    last_time_ = MatchPattern(pattern_, text);
+  }
+  return last_time_;
+}
+
+}  // namespace dsgd

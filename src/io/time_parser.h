@@ -1,0 +1,67 @@
+// Converts the text and the numbers of a time column or partition key to times.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "io/row_time.h"
+
+namespace dsgd {
+
+// The inferred format of numbers that are before 1973 as Unix times, and have no other format.
+inline constexpr std::string_view kSmallUnixTimes = "s";
+
+// Parses the text that TimeParser accepts by default, except for numbers.
+std::optional<RowTime> ParseCalendarTime(std::string_view text);
+
+// Returns the format, named as for --time-format, that most of the positive numbers in `sample`
+// have: calendar digits such as 20270131, a count of days, or else kSmallUnixTimes. Returns "" for
+// Unix times and for text.
+std::string InferTimeFormat(std::span<const std::string> sample);
+
+// Returns whether numbers that were inferred to have `format` could as well mean something else.
+bool IsUncertainTimeFormat(std::string_view format);
+
+// A time without a zone is in UTC. The conversions return nothing for a value that does not have
+// the format. Not thread-safe.
+class TimeParser {
+ public:
+  // Accepts text whose fields are unambiguous, and Unix times, whose magnitude gives their unit.
+  TimeParser() = default;
+  // `option` is --time-format. Without it, numbers must have `inferred_format`, which is a result
+  // of InferTimeFormat. Throws kInvalidArgument if `option` is malformed.
+  TimeParser(const std::optional<std::string>& option, std::string_view inferred_format);
+
+  // `text` may be a number.
+  std::optional<RowTime> ParseText(std::string_view text);
+  std::optional<RowTime> ConvertInteger(int64_t number) { return ConvertParts(number, 0); }
+  std::optional<RowTime> ConvertFloat(double number);
+
+  // Returns whether each number between two valid ones has a time between theirs.
+  bool IsMonotonic(int64_t first, int64_t last) const;
+
+  // Completes "the time ... " for a value that was not converted.
+  std::string DescribeMismatch() const;
+
+ private:
+  std::optional<RowTime> ConvertParts(int64_t whole, double fraction);
+  std::optional<RowTime> ApplyPattern(std::string_view text);
+
+  std::string format_;
+  bool is_inferred_ = false;
+  // The numbers in [min_number_, end_number_) are valid.
+  int64_t min_number_ = INT64_MIN + 1;  // pandas writes a missing time as INT64_MIN.
+  int64_t end_number_ = INT64_MAX;
+  std::optional<size_t> unit_index_;
+  std::string pattern_;  // For absl::ParseTime. Empty if the format is a unit.
+
+  // Consecutive rows usually have the same form, and often the same time.
+  size_t last_pattern_index_ = 0;
+  std::string last_text_;
+  std::optional<RowTime> last_time_;
+};
+
+}  // namespace dsgd

@@ -1,0 +1,110 @@
+"""Training and queries read the same spellings of an id, and name what they cannot read."""
+
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from support.local_cluster import run_dsgd, run_dsgd_json
+
+HEADER = "user_id,item_id,value\n"
+FLOAT_ROWS = "".join(
+    f"{user}.0,{item}.0,{user * item % 5}\n" for user in (1, 2, 3) for item in range(501, 507)
+)
+
+
+def write_training_command(directory, rows):
+    (directory / "rows.csv").write_text(HEADER + rows)
+    return ["train", directory / "rows.csv", "--output", directory / "model", "--rank=2"]
+
+
+def list_item_ids(result):
+    return sorted(item["id"] for item in result["items"])
+
+
+@pytest.fixture(scope="module")
+def model(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("float-ids")
+    run_dsgd(*write_training_command(directory, FLOAT_ROWS))
+    return directory / "model"
+
+
+@pytest.mark.parametrize("text", ["501.0\n502.00\n", ' 501\t\n"502"\n', "501\r502\r"])
+def test_exclude_file_has_the_ids_of_training(model, tmp_path, text):
+    (tmp_path / "ids").write_text(text)
+    options = ["--exclude-file", tmp_path / "ids"]
+    result = run_dsgd_json("recommend", model, "--user=1", *options)
+    assert list_item_ids(result) == [503, 504, 505, 506] and "warnings" not in result
+    assert list_item_ids(run_dsgd_json("similar", model, "--item=506", *options)) == [503, 504, 505]
+    (tmp_path / "users").write_text("2.0\n")
+    options += ["--user-file", tmp_path / "users", "--output", tmp_path / "table"]
+    run_dsgd("recommend", model, *options)
+    [row] = pd.read_parquet(tmp_path / "table").to_dict("records")
+    assert (row["id"], sorted(row["items"])) == (2, [503, 504, 505, 506])
+
+
+@pytest.mark.parametrize(
+    "query", ["recommend --user=1{}", "recommend --fold-in=501{}=4", "similar --item=501{}"]
+)
+def test_queried_id_may_have_a_zero_fraction(model, query):
+    expected = run_dsgd_json(*query.format("").split(), "--top-k=9", model)
+    assert run_dsgd_json(*query.format(".0").split(), "--top-k=9", model) == expected
+
+
+def test_warns_about_excluded_text_among_integer_ids(model, tmp_path):
+    (tmp_path / "ids").write_text("501,Title\n502\n999\n")
+    result = run_dsgd_json("recommend", model, "--user=1", "--exclude-file", tmp_path / "ids")
+    assert '1 of the 3 excluded ids are not, such as "501,Title"' in result["warnings"][0]
+
+
+def test_text_id_of_the_model_is_taken_literally(tmp_path):
+    items = ["a", '"""a"""', "b", '" b"', '"c,d"', "7", "7.0"]
+    rows = "".join(f"1,{item},{len(item)}\n" for item in items)
+    run_dsgd(*write_training_command(tmp_path, rows))
+    (tmp_path / "ids").write_text('"a"\n b\n"c,d"\n7.0\n')
+    options = ["--user=1", "--exclude-file", tmp_path / "ids"]
+    assert list_item_ids(run_dsgd_json("recommend", tmp_path / "model", *options)) == [
+        "7",
+        "a",
+        "b",
+    ]
+
+
+@pytest.mark.parametrize(
+    "text", ["user_id,item_id\n1,501\n", "user_id,item_id,seconds\n1,501,9\n", "1,501\n"]
+)
+def test_exclude_rated_needs_no_values(model, tmp_path, text):
+    (tmp_path / "seen").write_text(text)
+    command = ["recommend", model, "--exclude-rated", tmp_path / "seen"]
+    assert list_item_ids(run_dsgd_json(*command, "--user=1")) == [502, 503, 504, 505, 506]
+    summary = run_dsgd_json(*command, "--all-users", "--output", tmp_path / "table")
+    assert summary["excluded_rated_count"] == 1
+
+
+@pytest.mark.parametrize("marker", ["NA", "\\N", "nan"])
+@pytest.mark.parametrize("is_first", [True, False])
+def test_null_marker_among_numbers_is_a_missing_id(tmp_path, marker, is_first):
+    nulls = f"{marker},501,1\n" * 50
+    rows = nulls + FLOAT_ROWS if is_first else FLOAT_ROWS * 3 + nulls
+    command = write_training_command(tmp_path, rows)
+    assert f"user id is the null marker {marker}" in run_dsgd(*command, expected_exit_code=1).stderr
+    dataset = run_dsgd_json(*command, "--max-skipped-rows=50")["dataset"]
+    assert (dataset["user_count"], dataset["user_id_type"]) == (3, "int64")
+
+
+def test_null_marker_is_not_skipped_in_a_column_of_text(tmp_path):
+    command = write_training_command(tmp_path, "NA,1,1\nDE,1,2\n")
+    assert run_dsgd_json(*command)["dataset"]["user_count"] == 2
+    command = write_training_command(tmp_path, "NA,1,1\n" * 50 + "DE,1,2\n")
+    assert "ambiguous" in run_dsgd(*command, "--max-skipped-rows=50", expected_exit_code=1).stderr
+
+
+def test_warns_about_iceberg_field_ids(shared_cluster, tmp_path):
+    columns = {"user_id": [1, 2], "item_id": [3, 4], "value": [5, 1]}
+    fields = [
+        pa.field(name, pa.int64(), metadata={"PARQUET:field_id": str(field_id)})
+        for field_id, name in enumerate(columns, start=1)
+    ]
+    pq.write_table(pa.table(columns, pa.schema(fields)), tmp_path / "data.parquet")
+    status = shared_cluster.run_json("submit", tmp_path, "--model=field-ids", "--wait")
+    [warning] = status["warnings"]
+    assert "field ids" in warning and "Iceberg" in warning
