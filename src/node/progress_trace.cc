@@ -24,9 +24,12 @@ std::function<void(const ProgressEvent&)> OpenProgressTrace(const NodeConfig& co
                        {"generation", event.generation},
                        {"segment", event.segment},
                        {"is_owner", event.is_owner},
+                       {"standbys", event.standbys},
                        {"pass", event.pass},
+                       {"rotates", event.rotates},
                        {"previous_steps", event.previous_sub_epochs},
-                       {"finished_steps", event.finished_sub_epochs}};
+                       {"finished_steps", event.finished_sub_epochs},
+                       {"computed_steps", event.computed_sub_epochs}};
     *file << line.dump() << '\n' << std::flush;
   };
 }

@@ -6,19 +6,28 @@ from types import SimpleNamespace
 import pytest
 from support.fault_scenario import describe_small_job
 from support.history import Operation, check_history, train_reference
-from support.progress_trace import check_single_owners, count_repeated_sub_epochs
+from support.progress_trace import (
+    check_single_owners,
+    count_repeated_sub_epochs,
+    count_unreplicated_sub_epochs,
+)
 
 
-def create_event(pid, generation, previous_step, finished_step):
+def create_event(pid, generation, previous_step, finished_step, is_owner=True, standbys=()):
     return {
+        "time": 0,
+        "worker": pid,
         "pid": pid,
         "run": [1, 1],
         "generation": generation,
         "segment": 0,
-        "is_owner": True,
+        "is_owner": is_owner,
+        "standbys": standbys,
+        "rotates": True,
         "pass": 2,
         "previous_steps": [previous_step],
         "finished_steps": [finished_step],
+        "computed_steps": [finished_step],
     }
 
 
@@ -41,6 +50,18 @@ def test_repeats_of_successive_owners_are_counted_separately():
 def test_sub_epochs_trained_as_a_standby_are_not_repeats():
     events = [create_event(1, 1, 0, 7), create_event(2, 2, 2, 2), create_event(2, 2, 6, 8)]
     assert count_repeated_sub_epochs(events, 8) == 1
+
+
+def test_sub_epochs_that_a_standby_catches_up_before_its_promotion_are_repeats():
+    events = [
+        create_event(2, 1, 0, 2, is_owner=False),
+        create_event(1, 1, 0, 5, standbys=[2]),
+        create_event(2, 1, 2, 5, is_owner=False),
+        create_event(2, 2, 5, 8),
+    ]
+    assert count_repeated_sub_epochs(events, 8) == 3
+    assert count_repeated_sub_epochs(events[:3], 8) == 0
+    assert count_unreplicated_sub_epochs(events[:3]) == 3
 
 
 def test_two_owners_in_one_generation_are_rejected():

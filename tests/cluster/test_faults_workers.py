@@ -1,9 +1,11 @@
 """Workers crash, pause, join and lose their disks while clients submit and read."""
 
 import itertools
+import operator
 import re
 import resource
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -53,10 +55,19 @@ def test_paused_owner_wakes_after_its_replacement_started(start_scenario):
     job_id = scenario.start_training()
     scenario.cluster.pause("worker-2")
     scenario.wait_for_progress(job_id)
+    resume_time = time.time()
     scenario.cluster.resume("worker-2")
     scenario.check_promises(job_id)
-    owner_events = (event for event in scenario.trace.list_events(job_id) if event["is_owner"])
+    owner_events = [event for event in scenario.trace.list_events(job_id) if event["is_owner"]]
     assert len({event["worker"] for event in owner_events if event["segment"] == 2}) > 1
+    generation = max(event["generation"] for event in owner_events if event["time"] < resume_time)
+    stale_block_counts = Counter()
+    for event in owner_events:
+        if event["time"] > resume_time and event["generation"] < generation and event["rotates"]:
+            counts = map(operator.sub, event["finished_steps"], event["previous_steps"])
+            for index, count in enumerate(counts):
+                stale_block_counts[event["worker"], event["segment"], index] += count
+    assert all(count <= 2 for key, count in stale_block_counts.items() if key[0] == "worker-2")
 
 
 def test_paused_owner_wakes_during_the_next_job(start_scenario):
@@ -195,7 +206,7 @@ def test_full_disk_takes_a_worker_out_of_service(start_scenario):
     process.rlimit(resource.RLIMIT_FSIZE, (1, limits[1]))
     scenario.wait_for_node_state("worker-2", "faulty")
     assert "File too large" in scenario.get_node("worker-2")["fault"]
-    scenario.check_promises(job_id)
+    scenario.check_promises(job_id, untraced_worker="worker-2")
     assert "worker-2" not in scenario.list_owners(job_id)
     process.rlimit(resource.RLIMIT_FSIZE, limits)
     scenario.wait_for_node_state("worker-2", "live")

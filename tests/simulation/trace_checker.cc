@@ -17,6 +17,7 @@ using proto::run::RunState;
 constexpr Duration kLeaseDuration = 3s;
 // A worker notices the end of its lease at its next tick, and then finishes the running blocks.
 constexpr Duration kLeaseTolerance = 200ms + 2 * kMaxSlowTaskDelay;
+constexpr Duration kOwnerLease = 500ms;
 constexpr size_t kMaxStoredProgressBytes = 8 << 10;
 
 bool IsPeerChannel(Channel channel) { return std::ranges::count(kPeerChannels, channel) > 0; }
@@ -83,11 +84,16 @@ void TraceChecker::InstallGeneration(const std::string& name, const RunOrder& ru
     const std::optional<uint32_t> node = placement ? FindNode(*placement, name) : std::nullopt;
     for (uint32_t segment = 0; node && std::cmp_less(segment, placement->segments_size());
          ++segment) {
+      if (previous && IsInSync(*previous, segment, *node) && GetOwner(*previous, segment) != node) {
+        runs_[run].superseded_owners.try_emplace({segment, previous->generation()},
+                                                 cluster_.simulator.GetTime() + kOwnerLease);
+      }
       const Member* member = FindMember(*placement, segment, *node);
       if (member == nullptr) continue;
       Replica& replica = worker.replicas[segment];
       if (replica.since_generation != member->since_generation())
-        replica = {member->since_generation()};
+        replica = {.since_generation = member->since_generation(),
+                   .has_lagged = replica.has_lagged};
       if (!previous || previous->segments().empty() || GetOwner(*previous, segment) == node ||
           GetOwner(*placement, segment) != node)
         continue;
@@ -140,7 +146,7 @@ void TraceChecker::CheckPromotion(Run& run, uint32_t segment, uint64_t generatio
   record_.Require(repeated_sub_epochs <= 1, "P4: the new owner of segment {} repeats {} sub-epochs",
                   segment, repeated_sub_epochs);
   RepeatBounds& bounds = repeat_bounds_[run.job_id];
-  bounds.max = std::max<uint64_t>(bounds.max, repeated_sub_epochs);
+  bounds.max = std::max<uint64_t>({bounds.max, repeated_sub_epochs, replica.has_lagged ? 1U : 0U});
 }
 
 void TraceChecker::ObserveProgress(const std::string& name, const ProgressEvent& event) {
@@ -155,9 +161,12 @@ void TraceChecker::ObserveProgress(const std::string& name, const ProgressEvent&
     record_.Require(event.computed_sub_epochs[index] >= position.GetSubEpochs(event.pass, index),
                     "P3: segment {} on {} repeats a block", event.segment, name);
   }
+  if (event.is_owner && event.rotates) CheckSupersededOwner(name, run, event, position);
   position = {event.pass, {event.computed_sub_epochs.begin(), event.computed_sub_epochs.end()}};
   const PassSpec& pass = run.passes.at(event.pass);
-  if (!pass.rotates) return;
+  const bool is_snapshot =
+      !event.is_owner && std::ranges::equal(event.previous_sub_epochs, event.computed_sub_epochs);
+  if (!pass.rotates || is_snapshot) return;
   if (pass.trained_epoch > 0) {
     const uint64_t grid_size = history_.jobs.at(run.job_id).request.at("options").at("grid_size");
     run.started_sub_epochs =
@@ -179,6 +188,20 @@ void TraceChecker::ObserveProgress(const std::string& name, const ProgressEvent&
   faults_.Signal(Trigger::kMidPass, name);
 }
 
+void TraceChecker::CheckSupersededOwner(const std::string& name, Run& run,
+                                        const ProgressEvent& event, const Position& previous) {
+  const auto entry = run.superseded_owners.find({event.segment, event.generation});
+  if (entry == run.superseded_owners.end()) return;
+  SupersededOwner& owner = entry->second;
+  if (cluster_.simulator.GetTime() <= owner.lease_end) return;
+  if (!owner.position) owner.position = previous;
+  const uint32_t count = run.CountLead(
+      {event.pass, {event.computed_sub_epochs.begin(), event.computed_sub_epochs.end()}},
+      *owner.position);
+  record_.CountPath("block of a superseded owner");
+  record_.Require(count <= 2, "P3: the superseded owner {} trains {} sub-epochs", name, count);
+}
+
 // A sub-epoch is finished once an owner traces it, reports it or sends its rows. Any in-sync
 // replica may become the owner, so none may then be more than one sub-epoch behind.
 void TraceChecker::CheckOwnerPosition(const std::string& name, const RunOrder& order,
@@ -189,7 +212,10 @@ void TraceChecker::CheckOwnerPosition(const std::string& name, const RunOrder& o
   if (!run.passes.at(*position.pass).rotates) return;
   for (const Member& member : placement.segments(static_cast<int>(segment)).members()) {
     const proto::job::Node& node = GetNode(placement, member.node());
-    const Replica& peer = run.workers[node.incarnation()].replicas[segment];
+    Replica& peer = run.workers[node.incarnation()].replicas[segment];
+    if (member.stage() == Member::IN_SYNC || peer.position.pass) {
+      peer.has_lagged |= run.CountLead(position, peer.position) > 0;
+    }
     if (member.stage() != Member::IN_SYNC || peer.since_generation > member.since_generation())
       continue;
     record_.Require(run.CountLead(position, peer.position) <= 1,

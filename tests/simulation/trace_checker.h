@@ -55,12 +55,19 @@ class TraceChecker {
     uint64_t since_generation = 0;
     Position position;
     Position known_owner_position;  // The last that an owner told this replica.
+    bool has_lagged = false;        // An owner has finished a block before this replica.
   };
 
   struct Worker {
     uint64_t generation = 0;
     std::map<uint32_t, Replica> replicas;
     uint32_t known_repeated_sub_epochs = 0;
+  };
+
+  // The owner of one segment in one generation, after a standby has left that generation.
+  struct SupersededOwner {
+    TimePoint lease_end;
+    std::optional<Position> position;  // At lease_end.
   };
 
   struct Run {
@@ -76,6 +83,8 @@ class TraceChecker {
     std::map<uint64_t, Worker> workers;                                // By incarnation.
     std::map<uint32_t, std::map<uint64_t, Position>> owner_positions;  // By segment and generation.
     std::map<uint32_t, std::vector<uint32_t>> sources;                 // By destination segment.
+    std::map<std::pair<uint32_t, uint64_t>, SupersededOwner>
+        superseded_owners;            // As owner_positions.
     uint64_t started_sub_epochs = 0;  // Counted from the start of the job.
   };
 
@@ -86,6 +95,8 @@ class TraceChecker {
                       bool is_revoked);
   void CheckOwnerPosition(const std::string& name, const RunOrder& order,
                           const Placement& placement, uint32_t segment, const Position& position);
+  void CheckSupersededOwner(const std::string& name, Run& run, const ProgressEvent& event,
+                            const Position& previous);
   void CheckColumnOrder(const std::string& name, Run& run, const Placement& placement,
                         uint32_t segment, const Position& position);
   void ObserveCommand(const Packet& packet);

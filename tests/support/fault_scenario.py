@@ -12,6 +12,7 @@ from support.progress_trace import (
     ProgressTrace,
     check_single_owners,
     count_repeated_sub_epochs,
+    count_unreplicated_sub_epochs,
     list_first_passes,
 )
 
@@ -142,10 +143,11 @@ class FaultScenario:
         stripes = self.cluster.run_json("job", "ledger", job_id)["epochs"][-1]["stripes"]
         return {span["owner"] for stripe in stripes for span in stripe["owners"]}
 
-    def check_promises(self, job_id, restarted=False):
+    def check_promises(self, job_id, restarted=False, untraced_worker=None):
         """Lets every job end, checks the whole history and returns the status of `job_id`.
 
         With `restarted`, that job is expected to resume from a checkpoint, so P4 does not apply.
+        `untraced_worker` could not write its trace, so its lag as a standby is unknown.
         """
         status = self.wait_for_job(job_id)
         self.stop_clients()
@@ -159,12 +161,15 @@ class FaultScenario:
             ledger = self.cluster.run_json("job", "ledger", job["job_id"])
             check_ledger(ledger, self.get_job(job["job_id"]))
             events = self.trace.list_events(job["job_id"])
+            for event in events:
+                event["standbys"] = [name for name in event["standbys"] if name != untraced_worker]
             check_single_owners(events)
             if restarted and job["job_id"] == job_id:
                 assert list_first_passes(events)[-1] > 0, "the job did not use its checkpoint"
             else:
                 assert list_first_passes(events) == [0], f"P4: {job} trained in several attempts"
                 assert count_repeated_sub_epochs(events, job["grid_size"]) <= 1, f"P4: {job}"
+                assert count_unreplicated_sub_epochs(events) <= 1, f"P4: {job}"
                 assert job["max_sub_epochs_repeated"] <= 1, f"P4: {job}"
             export = self.history.export_model("--version", job["version"])
             reference = train_reference(self.history.requests[job["request_id"]])

@@ -3,7 +3,7 @@
 import json
 from collections import defaultdict
 from itertools import groupby
-from operator import itemgetter
+from operator import itemgetter, sub
 
 
 class ProgressTrace:
@@ -53,11 +53,48 @@ def check_single_owners(events):
             assert owners.setdefault(key, event["pid"]) == event["pid"], f"two owners of {key}"
 
 
+def list_standby_lags(events):
+    """Yields each event of an owner, by time, with a dictionary that has for each of its standbys
+    the most sub-epochs of one stripe that the owner had then finished and that standby had not.
+
+    `events` must belong to one attempt, and their times to one clock.
+    """
+    newest_events = {}  # By worker and segment.
+
+    def count_lag(event, standby):
+        newest = newest_events.get((standby, event["segment"]), {"pass": -1})
+        if not event["rotates"] or newest["pass"] > event["pass"]:
+            return 0
+        if newest["pass"] < event["pass"]:
+            return max(event["finished_steps"])
+        return max(0, *map(sub, event["finished_steps"], newest["computed_steps"]))
+
+    for event in sorted(events, key=itemgetter("time")):
+        newest_events[event["worker"], event["segment"]] = event
+        if event["is_owner"]:
+            yield event, {standby: count_lag(event, standby) for standby in event["standbys"]}
+
+
+def count_unreplicated_sub_epochs(events):
+    """Returns the most sub-epochs that a crash of an owner, at any time, would have repeated."""
+    return max((lag for _, lags in list_standby_lags(events) for lag in lags.values()), default=0)
+
+
 def count_repeated_sub_epochs(events, grid_size):
     """Returns the most sub-epochs of one stripe that a new owner trained after an earlier owner.
 
-    `events` must belong to one attempt.
+    A standby catches up before its promotion, so they are counted from the old owner's last block.
     """
+    max_count = count_retrained_sub_epochs(events, grid_size)
+    newest_lags = {}  # By segment.
+    for event, lags in list_standby_lags(events):
+        max_count = max(max_count, newest_lags.get(event["segment"], {}).get(event["worker"], 0))
+        newest_lags[event["segment"]] = lags
+    return max_count
+
+
+def count_retrained_sub_epochs(events, grid_size):
+    """Returns the most sub-epochs of one stripe that two workers trained while they were owners."""
     # For each stripe, the (generation, pid, start, end) of the sub-epochs that an owner trained. A
     # promoted standby's spans have gaps, which it trained before its promotion.
     spans = defaultdict(list)

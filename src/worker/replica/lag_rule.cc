@@ -19,6 +19,8 @@ LagRule::LagRule(const Grid& grid, uint32_t segment, std::vector<uint32_t> sourc
 void LagRule::SetPlacement(const Placement& placement) {
   placement_ = &placement;
   replicas_.clear();
+  renewal_ = 0;
+  requested_lease_.reset();
   for (const uint32_t node : ListActiveNodes(placement, segment_)) {
     if (node != local_node_) replicas_[node];
   }
@@ -30,10 +32,31 @@ void LagRule::SetPlacement(const Placement& placement) {
 void LagRule::RecordProgress(uint32_t node, const proto::job::Progress& progress) {
   if (progress.segment() == segment_) {
     if (replicas_.contains(node)) replicas_[node] = progress;
+    if (node == GetOwner(*placement_, segment_)) renewal_ = progress.renewal();
   } else if (source_owners_.contains(progress.segment()) &&
              node == GetOwner(*placement_, progress.segment())) {
     source_owners_[progress.segment()] = progress;
   }
+}
+
+bool LagRule::RenewLease(TimePoint now, const proto::job::Progress& own_progress) {
+  const auto has_echoed = [this](const auto& entry) {
+    return entry.second && entry.second->renewal() == renewal_;
+  };
+  if (requested_lease_ && std::ranges::all_of(replicas_, has_echoed)) {
+    lease_ = std::exchange(requested_lease_, std::nullopt);
+  }
+  is_lease_expired_ = !lease_ || now - lease_->start_time > kOwnerLeaseDuration;
+  if (requested_lease_) return false;
+  if (lease_ && (now - lease_->start_time < kOwnerLeaseDuration / 4 ||
+                 (lease_->progress.pass() == own_progress.pass() &&
+                  std::ranges::equal(lease_->progress.finished_sub_epochs(),
+                                     own_progress.finished_sub_epochs())))) {
+    return false;
+  }
+  requested_lease_ = {now, own_progress};
+  ++renewal_;
+  return true;
 }
 
 bool LagRule::HasAllReports() const {
@@ -45,6 +68,11 @@ uint32_t LagRule::GetLimit(uint32_t pass, uint32_t stripe_index) const {
   for (const auto& [node, progress] : replicas_) {
     limit = std::min(
         limit, progress ? CountFinishedSubEpochs(*progress, pass, stripe_index, grid_) + 1 : 0);
+  }
+  if (is_lease_expired_ && HasStandbys()) {
+    if (!lease_ || lease_->progress.pass() != pass) return 0;
+    limit = std::min(limit, CountFinishedSubEpochs(lease_->progress, pass, stripe_index, grid_) +
+                                kMaxUnleasedSubEpochs);
   }
   for (const auto& [source, progress] : source_owners_) {
     const uint32_t last_stripe = grid_.GetStripeCount(source) - 1;

@@ -4,8 +4,10 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <vector>
 
+#include "base/event_loop.h"
 #include "engine/grid.h"
 #include "protocol/placement.h"
 
@@ -15,9 +17,18 @@ namespace dsgd {
 uint32_t CountFinishedSubEpochs(const proto::job::Progress& progress, uint32_t pass,
                                 size_t stripe_index, const Grid& grid);
 
+// Shorter than the silence after which the coordinator replaces a worker, and longer than the round
+// trip of a loaded link.
+inline constexpr Duration kOwnerLeaseDuration = std::chrono::milliseconds(500);
+// The sub-epochs that an owner may train without a lease.
+inline constexpr uint32_t kMaxUnleasedSubEpochs = 2;
+
 // An owner starts sub-epoch s of a stripe only when
-//  - every other active replica has finished s - 1, so that a promoted one repeats at most one, and
-//  - the owners of its sources have finished with the column, even if a standby delivered the rows.
+//  - every other active replica has finished s - 1, so that a promoted one repeats at most one,
+//  - the owners of its sources have finished with the column, even if a standby delivered the rows,
+//  - and it has a lease: the other replicas have echoed a renewal that it sent within
+//    kOwnerLeaseDuration, or at most kMaxUnleasedSubEpochs ago. So a superseded owner that wakes
+//    stops, however far ahead its standbys were.
 class LagRule {
  public:
   // `sources` are the segments from which `segment` receives rows.
@@ -27,13 +38,26 @@ class LagRule {
   void SetPlacement(const Placement& placement);
   void RecordProgress(uint32_t node, const proto::job::Progress& progress);
 
+  // Call it on the owner before GetLimit. Returns whether it has started a renewal, which the other
+  // replicas must be sent.
+  bool RenewLease(TimePoint now, const proto::job::Progress& own_progress);
+  // Returns the value of Progress.renewal for this replica.
+  uint32_t GetRenewal() const { return renewal_; }
+
   // Returns whether every other active replica has reported in this generation.
   bool HasAllReports() const;
+  bool HasStandbys() const { return !replicas_.empty(); }
 
   // The stripe may start, or report as finished, the sub-epochs of `pass` below the result.
   uint32_t GetLimit(uint32_t pass, uint32_t stripe_index) const;
 
  private:
+  // The time and the owner's progress at the start of a renewal.
+  struct Lease {
+    TimePoint start_time;
+    proto::job::Progress progress;
+  };
+
   const Grid grid_;
   const uint32_t segment_;
   const std::vector<uint32_t> sources_;
@@ -41,6 +65,10 @@ class LagRule {
   const Placement* placement_ = nullptr;
   std::map<uint32_t, std::optional<proto::job::Progress>> replicas_;  // By node.
   std::map<uint32_t, proto::job::Progress> source_owners_;            // By segment; shared hops.
+  uint32_t renewal_ = 0;
+  std::optional<Lease> requested_lease_;
+  std::optional<Lease> lease_;
+  bool is_lease_expired_ = true;
 };
 
 }  // namespace dsgd

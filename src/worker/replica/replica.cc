@@ -58,17 +58,18 @@ void Replica::SetPlacement(std::shared_ptr<const Placement> placement) {
   UpdateSubEpochLimits(/*has_lease=*/false);
 }
 
-void Replica::RecordPromotion() {
-  for (size_t index = 0; owner_progress_.rotates() && index < computed_sub_epochs_.size();
-       ++index) {
-    const uint32_t sub_epochs = computed_sub_epochs_[index];
-    const uint32_t owner_sub_epochs =
-        owner_progress_.pass() > pass_
-            ? sub_epochs + owner_progress_.finished_sub_epochs(static_cast<int>(index))
-            : CountFinishedSubEpochs(owner_progress_, *pass_, index, data_->grid);
-    repeated_sub_epochs_ =
-        std::max(repeated_sub_epochs_ + sub_epochs, owner_sub_epochs) - sub_epochs;
+uint32_t Replica::CountLag(const proto::job::Progress& owner_progress) const {
+  uint32_t lag = 0;
+  if (!owner_progress.rotates() || owner_progress.pass() < pass_) return lag;
+  for (int index = 0; index < owner_progress.finished_sub_epochs_size(); ++index) {
+    const uint32_t sub_epochs = owner_progress.pass() == pass_ ? computed_sub_epochs_[index] : 0;
+    lag = std::max(lag + sub_epochs, owner_progress.finished_sub_epochs(index)) - sub_epochs;
   }
+  return lag;
+}
+
+void Replica::RecordPromotion() {
+  repeated_sub_epochs_ = std::max(repeated_sub_epochs_, std::exchange(lag_behind_owner_, 0));
   is_taking_over_ = rotates_;
   for (size_t index = 0; is_taking_over_ && index < finished_sub_epochs_.size(); ++index) {
     finished_sub_epochs_[index] = GetOwnedSubEpochs(index);
@@ -81,9 +82,16 @@ uint32_t Replica::GetOwnedSubEpochs(size_t stripe_index) const {
 }
 
 void Replica::ReceiveProgress(uint32_t node, const proto::job::Progress& progress) {
+  const uint32_t renewal = lag_rule_.GetRenewal();
   lag_rule_.RecordProgress(node, progress);
+  if (lag_rule_.GetRenewal() != renewal) is_progress_sent_ = false;
   if (progress.segment() != data_->segment) return sender_.Acknowledge(node, progress);
   if (progress.has_pass() && node == GetOwner(*placement_, data_->segment)) {
+    if (progress.pass() != owner_progress_.pass() ||
+        !std::ranges::equal(progress.finished_sub_epochs(),
+                            owner_progress_.finished_sub_epochs())) {
+      lag_behind_owner_ = CountLag(progress);
+    }
     owner_progress_ = progress;
   }
 }
@@ -113,14 +121,23 @@ void Replica::ResendReports() {
 }
 
 void Replica::Poll(const std::optional<PassOrder>& order, bool has_lease, PeerBatches& batches) {
+  RenewLease();  // After a pause, it must expire before a promoted standby reports its lead.
   if (!is_engine_busy_ && engine_->HasUpdate()) ApplyUpdate(engine_->TakeUpdate());
   if (!is_engine_busy_ && order) FollowOrder(*order);
   if (!is_engine_busy_ && !snapshot_requests_.empty()) TakeSnapshot();
   if (is_taking_over_) UpdateFinishedSubEpochs(computed_sub_epochs_);
+  RenewLease();
   UpdateSubEpochLimits(has_lease);
   sender_.Flush(finished_sub_epochs_.back(), batches);
   SendProgress(batches);
   SendReports();
+}
+
+void Replica::RenewLease() {
+  if (pass_ && IsOwner() &&
+      lag_rule_.RenewLease(context_.loop.GetTime(), DescribeProgress(finished_sub_epochs_))) {
+    is_progress_sent_ = false;
+  }
 }
 
 uint32_t Replica::GetFinishedSubEpochs(uint32_t pass) const {
@@ -132,6 +149,7 @@ proto::job::Progress Replica::DescribeProgress(const std::vector<uint32_t>& sub_
   progress.set_segment(data_->segment);
   if (pass_) progress.set_pass(*pass_);
   progress.set_rotates(rotates_);
+  progress.set_renewal(lag_rule_.GetRenewal());
   progress.mutable_finished_sub_epochs()->Assign(sub_epochs.begin(), sub_epochs.end());
   return progress;
 }
@@ -174,12 +192,20 @@ void Replica::TraceProgress(const std::vector<uint32_t>& previous_sub_epochs) co
   const std::vector<uint32_t>& sub_epochs = is_owner ? finished_sub_epochs_ : computed_sub_epochs_;
   std::vector<uint32_t> previous(sub_epochs.size());
   std::ranges::transform(previous_sub_epochs, sub_epochs, previous.begin(), std::ranges::min);
+  std::vector<std::string_view> standbys;
+  for (const uint32_t node : ListActiveNodes(*placement_, data_->segment) | std::views::drop(1)) {
+    if (IsInSync(*placement_, data_->segment, node)) {
+      standbys.emplace_back(GetNode(*placement_, node).name());
+    }
+  }
   context_.on_progress({.generation = placement_->generation(),
                         .grid = data_->grid,
                         .segment = data_->segment,
                         .sources = ListSourceSegments(*data_),
                         .is_owner = is_owner,
+                        .standbys = standbys,
                         .pass = *pass_,
+                        .rotates = rotates_,
                         .finished_sub_epochs = sub_epochs,
                         .previous_sub_epochs = previous,
                         .computed_sub_epochs = computed_sub_epochs_});
@@ -344,6 +370,7 @@ std::optional<PassOrder> Replica::InstallSnapshot(const proto::job::Snapshot& sn
   if (snapshot.is_pass_finished()) statistics_ = attachment[1];
   attachments.erase(attachments.begin(), attachment + 2);
   engine_->InstallSnapshot(std::move(attachments));
+  if (context_.on_progress) TraceProgress(computed_sub_epochs_);
   return PassOrder{PassSpec::Decode(encoded_spec_), encoded_spec_};
 }
 
@@ -354,6 +381,10 @@ void Replica::UpdateSubEpochLimits(bool has_lease) {
                                has_lease ? sender_.GetSubEpochLimit() : 0);
   for (uint32_t index = 0; IsOwner() && index < limits.size(); ++index) {
     limits[index] = std::min(limits[index], lag_rule_.GetLimit(*pass_, index));
+    // After a pause, the engine's threads may run before the loop finds the lease expired.
+    if (lag_rule_.HasStandbys()) {
+      limits[index] = std::min(limits[index], computed_sub_epochs_[index] + kMaxUnleasedSubEpochs);
+    }
   }
   if (limits == sub_epoch_limits_) return;
   sub_epoch_limits_ = std::move(limits);

@@ -75,7 +75,8 @@ class Replica {
 
   // Returns the sub-epochs of `pass` that every stripe has finished.
   uint32_t GetFinishedSubEpochs(uint32_t pass) const;
-  // Returns the most sub-epochs that an earlier owner had finished and this replica had not.
+  // Returns the most sub-epochs that this replica lacked when an owner that it succeeded reported
+  // its last block.
   uint32_t GetRepeatedSubEpochs() const { return repeated_sub_epochs_; }
 
  private:
@@ -87,6 +88,9 @@ class Replica {
   void StartPass(const PassOrder& order);
   void ReleaseUnneededData(const PassSpec& next);
   void SaveShards(const PassOrder& order);
+  // Returns the most sub-epochs of a stripe that the owner has finished and this replica has not.
+  uint32_t CountLag(const proto::job::Progress& owner_progress) const;
+  void RenewLease();
   void RecordPromotion();
   void RecordOwner();
   // Returns the computed sub-epochs of a stripe that an earlier owner is known to have finished.
@@ -137,6 +141,7 @@ class Replica {
   std::optional<proto::job::SavedShards> saved_shards_;
   bool are_shards_reported_ = false;
   proto::job::Progress owner_progress_;  // The last that it knows of an owner.
+  uint32_t lag_behind_owner_ = 0;        // When owner_progress_ last changed.
   uint32_t repeated_sub_epochs_ = 0;
   CallbackScope scope_;
 };
