@@ -25,10 +25,12 @@ def list_inputs(rows: pd.DataFrame, days: float) -> Iterator[Variant]:
     """Yield the rows with and without outlying times, for dsgd to weigh."""
     options = ["--time-column=timestamp", f"--half-life={days}d"]
     yield "clean", rows, options
-    for count in (1, len(rows) // 100):
-        is_outlier = rows.index.isin(rows.sample(count, random_state=0).index)
-        times = rows.timestamp.mask(is_outlier, 2**31 - 1)
-        yield f"{count} rows in 2038", rows.assign(timestamp=times), options
+    nearby_time = rows.timestamp.max() + int(10 * days * SECONDS_PER_DAY)
+    for label, time in {"in 2038": 2**31 - 1, "10 half-lives late": nearby_time}.items():
+        for count in (1, len(rows) // 100):
+            is_outlier = rows.index.isin(rows.sample(count, random_state=0).index)
+            times = rows.timestamp.mask(is_outlier, time)
+            yield f"{count} rows {label}", rows.assign(timestamp=times), options
 
 
 def list_floors(rows: pd.DataFrame, days: float) -> Iterator[Variant]:
