@@ -41,6 +41,7 @@ class TrainingOptions(SplitOptions, total=False):
     learning_rate: float
     regularization: float
     item_precision: Literal["full", "compact"]
+    initialization: Literal["core", "random"]
     half_life: str
     min_user_pairs: int
     validation_fraction: float
@@ -88,6 +89,8 @@ class JobStatus(TypedDict):
     digest: str | None
     rating_count: int
     grid_size: int
+    initialization_passes_planned: NotRequired[int]
+    initialization_passes_committed: NotRequired[int]
     epochs_committed: int
     max_sub_epochs_repeated: int
     seconds: dict[str, float]

@@ -201,9 +201,16 @@ int CancelJob(const std::string& path, ApiClient& client, const Output& output) 
 
 int ShowLedger(const std::string& path, ApiClient& client, const Output& output) {
   const Json ledger = client.Get(path + "/ledger");
-  output.Print(ledger, FormatTable(ledger.at("epochs"),
-                                   {"epoch", "attempt", "generation", "grid_size", "block_count",
-                                    "rating_count", "agreeing_replicas"}));
+  std::string text;
+  if (ledger.contains("initialization")) {
+    text = "initialization\n" +
+           FormatTable(ledger.at("initialization"),
+                       {"pass", "attempt", "generation", "agreeing_replicas"}) +
+           "\n";
+  }
+  output.Print(ledger, text + FormatTable(ledger.at("epochs"),
+                                          {"epoch", "attempt", "generation", "grid_size",
+                                           "block_count", "rating_count", "agreeing_replicas"}));
   return 0;
 }
 

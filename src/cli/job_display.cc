@@ -57,7 +57,8 @@ ProgressDisplay::~ProgressDisplay() {
 
 void ProgressDisplay::Update(const Json& status) {
   const std::string waiting_reason = status.value("waiting_reason", "");
-  const std::string step = fmt::format("{} {} {}", status.value("state", ""),
+  const std::string step = fmt::format("{} {} {} {}", status.value("state", ""),
+                                       GetNumber(status, "/initialization_passes_committed"),
                                        GetNumber(status, "/epochs_committed"), waiting_reason);
   std::string text;
   // A user who interrupts the wait needs the id to resume it.
@@ -87,7 +88,13 @@ std::string DescribeJobProgress(const Json& status) {
   const double committed = GetNumber(status, "/epochs_committed");
   const double train_seconds = GetNumber(status, "/seconds/train");
   std::string line = state;
-  if (planned > 0) line += fmt::format("  epoch {}/{}", committed, planned);
+  const double planned_passes = GetNumber(status, "/initialization_passes_planned");
+  const double committed_passes = GetNumber(status, "/initialization_passes_committed");
+  if (committed_passes < planned_passes) {
+    line += fmt::format("  initialization {}/{}", committed_passes, planned_passes);
+  } else if (planned > 0) {
+    line += fmt::format("  epoch {}/{}", committed, planned);
+  }
   if (const Json validation = status.value("validation", Json()); !validation.empty()) {
     line += "  " + FormatValue(validation);
   } else if (const Json history = status.value("history", Json()); !history.empty()) {

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "engine/grid.h"
+#include "model/core/core_sample.h"
 #include "model/objectives/objective.h"
 #include "model/pass.h"
 #include "model/rows/row.h"
@@ -57,6 +58,12 @@ double EstimateSentRowBytes(const JobShape& job) {
 }
 
 }  // namespace
+
+double EstimateHeadRatings(const JobSize& size) {
+  const double item_count = std::max<double>(static_cast<double>(size.item_count), kHeadItemCount);
+  return static_cast<double>(size.rating_count) * std::log1p(kHeadItemCount / kZipfOffset) /
+         std::log1p(item_count / kZipfOffset);
+}
 
 CostEstimate EstimateCost(const JobShape& job) {
   const JobSize& size = job.size;

@@ -26,4 +26,8 @@ struct CostEstimate {
 
 CostEstimate EstimateCost(const JobShape& job);
 
+// Returns the ratings of the head items (model/core/core_sample.h), if popularity follows Zipf's
+// law.
+double EstimateHeadRatings(const JobSize& size);
+
 }  // namespace dsgd

@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "client/cost_model.h"
 #include "ingest/input_sample.h"
+#include "model/core/core_sample.h"
 #include "model/schedule/hyperparameters.h"
 
 namespace dsgd {
@@ -42,10 +43,12 @@ JobShape CreateJobShape(const Json& request, const WorkerCapacity& workers,
   JobSize size = GetJobSize(input, options, workers.count);
   size.is_warm_start = request.contains("warm_start");
   if (request.contains("/quality_gate/max_regression"_json_pointer)) size.previous_rank = size.rank;
-  const DatasetSummary summary = {.grid_size = size.grid_size,
-                                  .training_count = input.pair_count,
-                                  .user_count = input.user_count,
-                                  .item_count = input.item_count};
+  DatasetSummary summary = {.grid_size = size.grid_size,
+                            .training_count = input.pair_count,
+                            .user_count = input.user_count,
+                            .item_count = input.item_count};
+  if (NeedsCore(options, summary, EstimateHeadRatings(size)))
+    summary.head_item_count = kHeadItemCount;
   size.replicas_per_worker =
       std::min(request.value("replicas", kDefaultReplicaCount), size.worker_count);
   const TrainingOptions resolved = ResolveOptions(options, summary, size.is_warm_start ? 1 : 0);

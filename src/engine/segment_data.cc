@@ -11,7 +11,7 @@
 namespace dsgd {
 namespace {
 
-constexpr uint32_t kFormatVersion = 2;
+constexpr uint32_t kFormatVersion = 3;
 
 // Calls visit(buffer) for each buffer of `data`, in the order of the encoding.
 template <typename Data, typename Visitor>
@@ -29,6 +29,8 @@ void VisitBuffers(Data& data, const Visitor& visit) {
       visit(*buffer);
     }
   }
+  visit(data.stripes.front().head_stops);
+  visit(data.stripes.back().core);
   visit(data.evaluation_routes.offsets);
   visit(data.evaluation_routes.previous_hops);
   visit(data.evaluation_routes.next_hops);
@@ -138,6 +140,7 @@ SegmentData SegmentData::Decode(const std::vector<Buffer>& buffers) {
     buffer = buffers[next_index++];
   });
   RequireValid(next_index == buffers.size(), "number of buffers");
+  for (StripeData& other : data.stripes) other.head_stops = data.stripes.front().head_stops;
   ValidateLayout(data);
   return data;
 }

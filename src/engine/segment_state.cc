@@ -80,7 +80,7 @@ void SegmentState::RunBlock(uint32_t index, std::vector<Parcel>& parcels) {
 void SegmentState::FinishStripe(uint32_t index) {
   Stripe& stripe = stripes_[index];
   if (IsRotating() && index == 0) ReceiveColumn(data_->grid.size);
-  pass_->FinishStripe(data_->stripes[index], stripe.rows, stripe.statistics);
+  pass_->FinishStripe(data_->stripes[index], stripe.rows, stripe.statistics, executor_);
   AddToDigest(stripe.rows.users, stripe.summary.digest);
   AddToDigest(stripe.rows.items, stripe.summary.digest);
   AddStatistics(std::exchange(stripe.statistics, {}));

@@ -14,10 +14,10 @@ NLOHMANN_JSON_SERIALIZE_ENUM(IdType, {{IdType::kInt64, "int64"},
       value_mean, value_stddev, mean_sqrt_user_ratings, weighted_item_ratings,                  \
       largest_block_ratings, forced_block_ratings, user_id_type, item_id_type
 
-// Releases before 0.3.0 did not store these.
+// Earlier releases did not store these.
 #define DSGD_OPTIONAL_SUMMARY_FIELDS                                            \
   overlapping_validation_pair_count, min_value, max_value, clipped_value_count, \
-      farthest_clipped_value, columns, input_warnings
+      farthest_clipped_value, head_item_count, columns, input_warnings
 
 void to_json(Json& json, const DatasetSummary& summary) {
 #define DSGD_WRITE_FIELD(field) json[#field] = summary.field;

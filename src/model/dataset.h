@@ -29,6 +29,7 @@ struct DatasetSummary {
   uint64_t overlapping_validation_pair_count = 0;  // Dropped: also a training pair.
   uint64_t user_count = 0;
   uint64_t item_count = 0;
+  uint32_t head_item_count = 0;     // 0 unless the dataset has a core (model/core/core_sample.h).
   uint32_t sampled_user_count = 0;  // Users whose ranking is evaluated (plays with validation).
   double value_mean = 0;            // Of the stored training values.
   double value_stddev = 0;
@@ -64,6 +65,13 @@ struct SampledPair {
   float value = 0;  // The stored value of a validation pair.
 };
 
+// A head item whose row visits the segment.
+struct HeadStop {
+  uint32_t column;
+  uint32_t item;        // As in the blocks of that column.
+  uint32_t head_index;  // Its position among all head items, in (hash, id) order.
+};
+
 // The immutable data of stripe `index` and of its home column, which has the same index.
 struct StripeData {
   uint32_t index = 0;
@@ -82,6 +90,8 @@ struct StripeData {
   // The rows of the model that the job is compared with, as a shard whose ids are a subsequence of
   // the sampled users' ids, by slot, and of the item ids. Empty if there is none.
   Buffer previous_shard;
+  Buffer head_stops;  // HeadStop[], by (column, item). The stripes of a segment share it.
+  Buffer core;        // An encoded CoreDataset, in the last stripe of the grid only.
 
   size_t GetUserCount() const { return user_rating_counts.size() / sizeof(uint64_t); }
   size_t GetItemCount() const { return item_rating_counts.size() / sizeof(uint64_t); }

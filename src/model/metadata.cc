@@ -29,11 +29,17 @@ void to_json(Json& json, const TrainingProgress& progress) {
           {"validation", progress.validation},
           {"history", progress.history},
           {"warnings", progress.warnings}};
+  if (progress.initialization_passes_planned > 0) {
+    json["initialization_passes_planned"] = progress.initialization_passes_planned;
+    json["initialization_passes_committed"] = progress.initialization_passes_committed;
+  }
   WriteOptional(json, "best_epoch", progress.best_epoch);
   WriteOptional(json, "popularity", progress.popularity);
 }
 
 void from_json(const Json& json, TrainingProgress& progress) {
+  progress.initialization_passes_planned = json.value("initialization_passes_planned", 0U);
+  progress.initialization_passes_committed = json.value("initialization_passes_committed", 0U);
   json.at("epochs_planned").get_to(progress.epochs_planned);
   json.at("epochs_committed").get_to(progress.epochs_committed);
   json.at("validation").get_to(progress.validation);

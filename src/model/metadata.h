@@ -23,6 +23,8 @@ struct EpochMetrics {
 };
 
 struct TrainingProgress {
+  uint32_t initialization_passes_planned = 0;  // Those of a core start, which are not epochs.
+  uint32_t initialization_passes_committed = 0;
   uint32_t epochs_planned = 0;
   uint32_t epochs_committed = 0;
   Metrics validation;                  // Of best_epoch if set, else of the newest measured epoch.

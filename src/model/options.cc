@@ -16,6 +16,7 @@ namespace {
 using Names = std::vector<std::string_view>;
 Names GetNames(Objective) { return {"ratings", "plays"}; }
 Names GetNames(ItemPrecision) { return {"full", "compact"}; }
+Names GetNames(Initialization) { return {"core", "random"}; }
 Names GetNames(Partitioning) { return {"balanced", "equal_width"}; }
 Names GetNames(Rotation) { return {"sparse", "whole_column"}; }
 Names GetNames(Scheduling) { return {"dataflow", "barrier"}; }
@@ -30,6 +31,7 @@ void VisitFields(Options& options, const Visitor& visit) {
   visit("learning_rate", options.learning_rate);
   visit("regularization", options.regularization);
   visit("item_precision", options.item_precision);
+  visit("initialization", options.initialization);
   visit("validation_fraction", options.validation_fraction);
   visit("early_stopping_epochs", options.early_stopping_epochs);
   visit("partitioning", options.partitioning);
@@ -112,8 +114,9 @@ void ValidateOptions(const TrainingOptions& options) {
 void to_json(Json& json, const TrainingOptions& options) {
   json = Json::object();
   VisitFields(options, [&](const char* key, const auto& value) { json[key] = WriteField(value); });
-  // A request that predates this option keeps its digest, so it can be repeated after an upgrade.
+  // A request that predates an option keeps its digest, so it can be repeated after an upgrade.
   if (!options.item_precision) json.erase("item_precision");
+  if (!options.initialization) json.erase("initialization");
   if (!options.is_objective_explicit) json.erase("objective");
 }
 

@@ -22,6 +22,12 @@ enum class Partitioning : uint8_t {
 // (model/rows/row_rounding.h).
 enum class ItemPrecision : uint8_t { kFull, kCompact };
 
+// How a cold start gets the rows for its first epoch.
+enum class Initialization : uint8_t {
+  kCore,  // From the trained core of the data (model/core/).
+  kRandom,
+};
+
 // Which item rows visit a segment. It does not affect the model.
 enum class Rotation : uint8_t {
   kSparse,
@@ -52,6 +58,7 @@ struct TrainingOptions {
   std::optional<double> learning_rate;
   std::optional<double> regularization;
   std::optional<ItemPrecision> item_precision;
+  std::optional<Initialization> initialization;
   // The fraction of distinct pairs that is held out, chosen by a hash of (seed, user id, item id).
   double validation_fraction = 0;
   // Stop after this many epochs without a better validation metric; 0 disables early stopping.

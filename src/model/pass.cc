@@ -4,6 +4,8 @@
 
 #include "base/proto.h"
 #include "model/comparison.h"
+#include "model/core/core_training.h"
+#include "model/core/head_fitter.h"
 #include "model/kernel/kernel.h"
 #include "model/linalg/basis.h"
 #include "model/ranking.h"
@@ -65,7 +67,9 @@ class ScheduledPass final : public Pass {
         is_first_(spec.index == 0),
         schedule_(ParseProto<schema::Schedule>(spec.parameters)),
         epoch_(options, summary, schedule_),
-        ranker_(layout_, schedule_.sampled_user_rows(), summary.item_id_type) {}
+        ranker_(layout_, schedule_.sampled_user_rows(), summary.item_id_type) {
+    if (schedule_.has_head()) head_fitter_.emplace(options, summary, schedule_.head());
+  }
 
   void BeginStripe(const StripeData& stripe, StripeRows& rows) const override {
     if (schedule_.kind() == schema::PASS_KIND_RESTORE_BEST) return RestoreBestRows(rows);
@@ -77,6 +81,9 @@ class ScheduledPass final : public Pass {
     if (schedule_.has_retained_share()) {
       BlendWithRandomRows(options_, stripe, summary_,
                           static_cast<float>(schedule_.retained_share()), rows);
+    } else if (head_fitter_) {
+      head_fitter_->PrepareRows(stripe, rows);
+      head_fitter_->FitUsers(stripe, rows);
     } else if (IsTraining() && GetSolver()) {
       return PrepareSolverRows(*GetSolver(), schedule_.user_transform(), rows);
     } else if (!is_first_ && schedule_.kind() != schema::PASS_KIND_EVALUATE) {
@@ -110,8 +117,8 @@ class ScheduledPass final : public Pass {
     return loss.rating_count;
   }
 
-  void FinishStripe(const StripeData& stripe, const StripeRows& rows,
-                    std::string& statistics) const override {
+  void FinishStripe(const StripeData& stripe, const StripeRows& rows, std::string& statistics,
+                    Executor& executor) const override {
     const StripeErrors errors = StripeErrors::Read(statistics);
     schema::Statistics result;
     result.set_training_error(ToFixedPoint(errors.training));
@@ -119,6 +126,10 @@ class ScheduledPass final : public Pass {
     result.set_diverged_row_count(
         CountDivergedRows(layout_, rows.users.data(), stripe.GetUserCount()) +
         CountDivergedRows(layout_, rows.items.data(), stripe.GetItemCount()));
+    if (schedule_.kind() == schema::PASS_KIND_TRAIN_CORE && !stripe.core.empty()) {
+      *result.mutable_head() =
+          TrainCore(options_, summary_, stripe.core, CreateGridRunner(executor));
+    }
     if (NeedsGramians()) AddGramians(rows, result);
     if (NeedsGramians() && GetTraits(options_.objective).kernel.has_biases) {
       const KernelParameters& parameters = epoch_.GetKernelParameters();
@@ -171,6 +182,7 @@ class ScheduledPass final : public Pass {
   // Whether an epoch may follow whose basis depends on the rows at the end of this pass.
   bool NeedsGramians() const {
     return schedule_.kind() == schema::PASS_KIND_INITIALIZE ||
+           schedule_.kind() == schema::PASS_KIND_FIT_USERS ||
            (schedule_.kind() == schema::PASS_KIND_TRAIN &&
             static_cast<uint32_t>(schedule_.history_size()) + 1 < schedule_.epochs_planned());
   }
@@ -230,6 +242,7 @@ class ScheduledPass final : public Pass {
   const schema::Schedule schedule_;
   const EpochParameters epoch_;
   mutable ScoreRanker ranker_;
+  std::optional<HeadFitter> head_fitter_;
 };
 
 }  // namespace
@@ -244,6 +257,7 @@ Buffer PassSpec::Encode() const {
   message.set_parameters(parameters);
   message.set_is_resumable(is_resumable);
   message.set_comparison(comparison);
+  message.set_initialization_pass(initialization_pass);
   return Buffer::CopyFrom(message.SerializeAsString());
 }
 
@@ -259,7 +273,8 @@ PassSpec PassSpec::Decode(const Buffer& encoded) {
           message.is_final(),
           std::move(*message.mutable_parameters()),
           message.is_resumable(),
-          std::move(*message.mutable_comparison())};
+          std::move(*message.mutable_comparison()),
+          message.initialization_pass()};
 }
 
 size_t GetRowBytes(const TrainingOptions& options) { return RowLayout(options.rank).row_bytes; }

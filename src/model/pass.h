@@ -36,7 +36,8 @@ struct PassSpec {
   // The shards at the start of this pass are enough to continue from it, so it can be a checkpoint.
   // They do not hold StripeRows::best_users and best_items.
   bool is_resumable = false;
-  std::string comparison;  // Private to model/comparison.h.
+  std::string comparison;            // Private to model/comparison.h.
+  uint32_t initialization_pass = 0;  // From 1 in the passes of a core start, and otherwise 0.
 };
 
 // Returns the bytes of a row: the factors, the bias and the adaptive step state. Rows hold no
@@ -73,7 +74,7 @@ class Pass {
 
   // Completes the stripe's `statistics`, after the home column has returned.
   virtual void FinishStripe(const StripeData& stripe, const StripeRows& rows,
-                            std::string& statistics) const = 0;
+                            std::string& statistics, Executor& executor) const = 0;
 
   // Returns the encoded shard (model/shard.h) of the rows at the start of this pass. If a job
   // resumes at this pass, the shard arrives as StripeData::initial_shard and RestoreStripe turns it

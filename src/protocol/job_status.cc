@@ -14,8 +14,8 @@ namespace {
 // integers of every JSON parser.
 uint64_t ComputeRevision(const Json& status) {
   std::string progress;
-  for (const char* key :
-       {"state", "rating_count", "epochs_committed", "attempt", "generation", "replicas"}) {
+  for (const char* key : {"state", "rating_count", "initialization_passes_committed",
+                          "epochs_committed", "attempt", "generation", "replicas"}) {
     progress += status.value(key, Json()).dump() + ",";
   }
   progress += status.value("waiting_reason", "");

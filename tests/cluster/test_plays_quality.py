@@ -38,6 +38,12 @@ def test_six_epochs_with_a_fine_grid_and_compact_rows_are_nearly_as_good(
     assert get_ndcg(status) > 0.96 * get_ndcg(default_status)
 
 
+def test_core_start_and_two_epochs_are_nearly_as_good(train_plays, default_status):
+    status = train_plays(SPECTRUM, "--initialization", "core")
+    assert status["epochs_committed"] == status["initialization_passes_committed"] == 2
+    assert get_ndcg(status) > 0.97 * get_ndcg(default_status)
+
+
 def test_more_epochs_are_not_worse(train_plays, default_status):
     assert get_ndcg(train_plays(SPECTRUM, "--epochs", 24)) > 0.99 * get_ndcg(default_status)
 

@@ -179,7 +179,9 @@ class Simulation {
                       const Coordinator::Reply& reply) { coordinator.GetLedger(job_id, reply); },
                   [&](const CoordinatorResult& result) { ledger = std::get<Json>(result); });
     simulator_.RunUntil([&] { return ledger.has_value(); }, kCleanupTimeout);
-    record_.Require(IsLedgerComplete(ledger.value(), reference),
+    record_.Require(IsLedgerComplete(ledger.value(), reference) &&
+                        ledger->value("initialization", Json::array()).size() ==
+                            status.value("initialization_passes_planned", 0U),
                     "P3: the ledger of {} is wrong: {}", job_id, ledger->dump());
   }
 

@@ -457,6 +457,8 @@ void TraceChecker::CheckEpoch(const proto::run::EpochRecord& epoch, uint32_t pas
   if (grid.first_stripes) record_.CountPath("epoch on unequal segments");
   record_.Require(runs_[order].passes.at(pass).trained_epoch == epoch.epoch(),
                   "P3: epoch {} is not that of pass {}", epoch.epoch(), pass);
+  record_.Require(runs_[order].passes.at(pass).initialization_pass == epoch.initialization_pass(),
+                  "P3: initialization pass {} is not pass {}", epoch.initialization_pass(), pass);
   for (const proto::job::StripeEntry& entry : epoch.stripes()) {
     const uint32_t segment = grid.GetSegment(entry.stripe());
     const size_t index = entry.stripe() - grid.GetFirstStripe(segment);

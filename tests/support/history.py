@@ -156,6 +156,8 @@ def check_ledger(ledger, job):
     """Asserts P3 for the output of `job ledger`."""
     size = job["grid_size"]
     training_count = job["dataset"]["training_count"]
+    passes = [entry["pass"] for entry in ledger.get("initialization", [])]
+    assert passes == list(range(1, job.get("initialization_passes_committed", 0) + 1))
     epochs = ledger["epochs"]
     assert [epoch["epoch"] for epoch in epochs] == list(range(1, job["epochs_committed"] + 1))
     for epoch in epochs:

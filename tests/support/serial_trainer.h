@@ -4,12 +4,16 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "base/proto.h"
+#include "base/thread_pool.h"
+#include "model/core/core_training.h"
+#include "model/core/head_fitter.h"
 #include "model/schedule/hyperparameters.h"
 #include "model/schedule/schedule.h"
 #include "model/schedule/statistics.h"
@@ -20,15 +24,48 @@
 namespace dsgd {
 namespace serial {
 
+// The second pass of a core start. Each stripe has its own copy of the head.
+inline void FitUsers(const TrainingOptions& options, const DatasetSummary& summary,
+                     const proto::model::Head& head, const StripeData& stripe, StripeRows& rows) {
+  const HeadFitter fitter(options, summary, head);
+  fitter.PrepareRows(stripe, rows);
+  StripeRows head_rows{.items = DecodeHeadRows(options.rank, summary.head_item_count, head)};
+  std::map<std::pair<uint32_t, uint32_t>, uint32_t> head_indices;
+  for (const auto [column, item, head_index] : stripe.head_stops.AsSpan<HeadStop>()) {
+    head_indices[{column, item}] = head_index;
+  }
+  for (uint32_t step = 0; step < summary.grid_size; ++step) {
+    const uint32_t column = (stripe.index + summary.grid_size - step) % summary.grid_size;
+    std::vector<BlockEntry> block(size_t{2} * stripe.training.GetRatingCount(column));
+    BlockWriter writer(block.data());
+    for (const auto [item, user, value] : ListRatings(stripe.training.DecodeBlock(column))) {
+      const auto entry = head_indices.find({column, item});
+      if (entry != head_indices.end()) writer.Append(entry->second, user, value);
+    }
+    block.resize(writer.GetEnd() - block.data());
+    if (const auto& solver = fitter.GetPlan().solver) {
+      BlockSolver(*solver, rows, head_rows).Solve(block);
+    } else {
+      BlockTrainer(fitter.GetPlan().kernel, rows, head_rows).Train(block);
+    }
+  }
+}
+
 // Runs the pass `spec` and returns its merged statistics.
 inline std::string RunPass(const TrainingOptions& options, const DatasetSummary& summary,
                            std::span<const StripeData> stripes, const PassSpec& spec,
                            std::vector<StripeRows>& rows) {
   const size_t size = stripes.size();
   const auto pass = Pass::Create(options, summary, spec);
-  const EpochParameters epoch(options, summary,
-                              ParseProto<proto::model::Schedule>(spec.parameters));
-  for (size_t stripe = 0; stripe < size; ++stripe) pass->BeginStripe(stripes[stripe], rows[stripe]);
+  const auto schedule = ParseProto<proto::model::Schedule>(spec.parameters);
+  const EpochParameters epoch(options, summary, schedule);
+  for (size_t stripe = 0; stripe < size; ++stripe) {
+    if (schedule.has_head()) {
+      FitUsers(options, summary, schedule.head(), stripes[stripe], rows[stripe]);
+    } else {
+      pass->BeginStripe(stripes[stripe], rows[stripe]);
+    }
+  }
   std::vector<double> training_errors(size);
   std::vector<double> validation_errors(size);
   for (size_t step = 0; spec.rotates && step < size; ++step) {
@@ -49,11 +86,15 @@ inline std::string RunPass(const TrainingOptions& options, const DatasetSummary&
       }
     }
   }
+  ThreadPool pool(1);
   std::string merged;
   for (size_t stripe = 0; stripe < size; ++stripe) {
     std::string encoded;
-    pass->FinishStripe(stripes[stripe], rows[stripe], encoded);
+    pass->FinishStripe(stripes[stripe], rows[stripe], encoded, pool);
     auto statistics = ParseProto<proto::model::Statistics>(encoded);
+    if (statistics.has_head()) {
+      *statistics.mutable_head() = TrainCore(options, summary, stripes[stripe].core, RunPass);
+    }
     statistics.set_training_error(ToFixedPoint(training_errors[stripe]));
     statistics.set_validation_error(ToFixedPoint(validation_errors[stripe]));
     encoded = statistics.SerializeAsString();

@@ -48,6 +48,22 @@ Json DescribeEpoch(const proto::run::EpochRecord& record) {
           {"stripes", std::move(stripes)}};
 }
 
+// An initialization pass has no sub-epochs, so a stripe has only its last owner.
+Json DescribeInitializationPass(const proto::run::EpochRecord& record) {
+  Json stripes = Json::array();
+  for (const proto::job::StripeEntry& entry : record.stripes()) {
+    const Json stripe = DescribeStripe(record, entry);
+    stripes.push_back({{"stripe", entry.stripe()},
+                       {"digest", stripe.at("digest")},
+                       {"owner", stripe.at("owners").back().at("owner")}});
+  }
+  return {{"pass", record.initialization_pass()},
+          {"attempt", record.attempt()},
+          {"generation", record.generation()},
+          {"agreeing_replicas", record.agreeing_replica_count()},
+          {"stripes", std::move(stripes)}};
+}
+
 }  // namespace
 
 std::string AuditEpoch(const proto::run::EpochRecord& record, const DatasetSummary& summary) {
@@ -74,12 +90,24 @@ std::string GetLedgerKey(const std::string& job_id, uint32_t epoch) {
   return fmt::format("{}{:010}", GetLedgerPrefix(job_id), epoch);
 }
 
+std::string GetInitializationLedgerKey(const std::string& job_id, uint32_t initialization_pass) {
+  return fmt::format("{}-{}", GetLedgerKey(job_id, 0), initialization_pass);
+}
+
 Json DescribeLedger(const KeyValueMap& entries) {
+  Json initialization = Json::array();
   Json epochs = Json::array();
   for (const auto& [key, value] : entries) {
-    epochs.push_back(DescribeEpoch(ParseProto<proto::run::EpochRecord>(value)));
+    const auto record = ParseProto<proto::run::EpochRecord>(value);
+    if (record.initialization_pass() > 0) {
+      initialization.push_back(DescribeInitializationPass(record));
+    } else {
+      epochs.push_back(DescribeEpoch(record));
+    }
   }
-  return {{"epochs", std::move(epochs)}};
+  Json ledger = {{"epochs", std::move(epochs)}};
+  if (!initialization.empty()) ledger["initialization"] = std::move(initialization);
+  return ledger;
 }
 
 }  // namespace dsgd

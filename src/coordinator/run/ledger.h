@@ -17,5 +17,6 @@ inline constexpr uint32_t kRunFormatVersion = 3;
 std::string AuditEpoch(const proto::run::EpochRecord& record, const DatasetSummary& summary);
 
 std::string GetLedgerKey(const std::string& job_id, uint32_t epoch);
+std::string GetInitializationLedgerKey(const std::string& job_id, uint32_t initialization_pass);
 
 }  // namespace dsgd

@@ -94,12 +94,17 @@ BarrierStep PassSequencer::CheckBarrier(const RunState& state) const {
   std::optional<PassOutcome> outcome = barrier_.GetOutcome(state.placement(), spec.index);
   if (!outcome) return {};
   std::vector<MetaWrite> writes;
+  proto::run::EpochRecord& record = outcome->record;
+  record.set_format_version(kRunFormatVersion);
+  record.set_epoch(spec.trained_epoch);
+  record.set_initialization_pass(spec.initialization_pass);
+  record.set_attempt(state.attempt());
+  if (spec.initialization_pass > 0 && spec.index >= state.next_pass()) {
+    writes.push_back({GetInitializationLedgerKey(spec_.job_id, spec.initialization_pass),
+                      record.SerializeAsString()});
+  }
   if (outcome->mismatch.empty() && spec.trained_epoch > state.epochs_committed()) {
-    proto::run::EpochRecord& record = outcome->record;
     outcome->mismatch = AuditEpoch(record, ParseSummary(state));
-    record.set_format_version(kRunFormatVersion);
-    record.set_epoch(spec.trained_epoch);
-    record.set_attempt(state.attempt());
     writes.push_back({GetLedgerKey(spec_.job_id, spec.trained_epoch), record.SerializeAsString()});
   }
   if (!outcome->mismatch.empty()) return AttemptEnd{outcome->mismatch, /*is_stall=*/true};

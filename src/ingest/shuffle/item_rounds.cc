@@ -62,6 +62,7 @@ WeighedItems WeighItems(ListedItems previous, RoundContext& context, RoundInput&
       weigher.AddRow(items.ids[item], items.ids[item].ComputeHash(hash_key), items.counts[item]);
     }
     Totals totals;
+    *totals.mutable_item_count_histogram() = BuildCountHistogram(items.counts);
     *totals.mutable_weights() = weigher.Finish();
     *totals.mutable_concentrations() =
         MeasureItemConcentrations(items, facts.value_clusters,
@@ -90,9 +91,10 @@ RoutedItems RouteItems(WeighedItems previous, RoundContext& context, RoundInput&
   if (!context.NeedsPartitions(facts)) return result;
   result.item_partition.emplace(weights, facts.layout.grid.size, context.GetKey(Side::kItems),
                                 context.spec.options.partitioning);
+  const HeadSelector head(input.totals.item_count_histogram(), context.spec.options, facts.summary);
   context.RunParallel(facts.layout.stripe_count, [&](size_t index) {
     SendStops(std::exchange(previous.buckets[index], {}), facts.layout.first_stripe + index,
-              facts.layout.grid, *result.item_partition, context.spec.options,
+              facts.layout.grid, *result.item_partition, head, context.spec.options,
               context.HasEvaluationRoutes(facts), outbox);
   });
   return result;

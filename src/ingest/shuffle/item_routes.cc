@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <numeric>
+#include <ranges>
 #include <span>
 #include <utility>
 
@@ -14,11 +15,12 @@ namespace {
 struct Stop {
   uint32_t column : 14;
   uint32_t is_listed : 1;  // The item is the next one in the segment's list.
-  uint32_t has_row : 1;    // If not, only is_listed applies.
-  uint32_t previous_hop : 8;
+  uint32_t has_row : 1;    // If not, only the other two flags apply.
+  uint32_t is_head : 1;    // Every segment gets a Stop for such an item, and so knows its index.
+  uint32_t previous_hop : 7;
   uint32_t next_hop : 8;
 };
-static_assert(sizeof(Stop) == sizeof(uint32_t) && kMaxGridSize <= 1 << 14);
+static_assert(sizeof(Stop) == sizeof(uint32_t) && kMaxGridSize <= 1 << 14 && kMaxHopCount < 1 << 7);
 
 struct EvaluationHops {
   uint8_t previous_hop = 0;
@@ -168,6 +170,7 @@ class RouteBuilder {
         first_home_(grid.GetFirstStripe(segment)),
         home_count_(grid.GetStripeCount(segment)),
         positions_(range_count, std::vector<uint64_t>(grid.size)),
+        head_positions_(range_count),
         offsets_(grid.size + 1) {
     result_.stops.resize(grid.size);
     result_.home_columns.resize(home_count_);
@@ -178,6 +181,7 @@ class RouteBuilder {
     AllocateStops();
     RunParallelFor(executor, positions_.size(), [&](size_t range) { WriteStops(range); });
     RunParallelFor(executor, home_count_, [&](size_t index) { CopyHomeColumn(index); });
+    ListHeadStops();
     result_.routes = {Buffer::FromVector(std::move(offsets_)), previous_hops_.GetBuffer(),
                       next_hops_.GetBuffer()};
     if (has_evaluation_routes_) {
@@ -228,6 +232,7 @@ class RouteBuilder {
         const Stop stop = reply.stops[index];
         const uint64_t position = stop.has_row ? positions_[range][stop.column]++ : kNoStop;
         if (stop.is_listed) listed_stops.push_back(position);
+        if (stop.is_head) head_positions_[range].push_back(position);
         if (!stop.has_row) continue;
         previous_hops_[position] = stop.previous_hop;
         next_hops_[position] = stop.next_hop;
@@ -240,6 +245,19 @@ class RouteBuilder {
         }
       }
     }
+  }
+
+  void ListHeadStops() {
+    std::vector<HeadStop> stops;
+    for (const uint32_t position : head_positions_ | std::views::join) {
+      const uint32_t head_index = result_.head_item_count++;
+      if (position == kNoStop) continue;
+      const auto column = std::ranges::upper_bound(offsets_, position) - 1;
+      stops.push_back({static_cast<uint32_t>(column - offsets_.begin()),
+                       static_cast<uint32_t>(position - *column), head_index});
+    }
+    std::ranges::stable_sort(stops, {}, &HeadStop::column);
+    result_.head_stops = Buffer::FromVector(std::move(stops));
   }
 
   void CopyHomeColumn(size_t index) {
@@ -260,7 +278,8 @@ class RouteBuilder {
   const bool has_evaluation_routes_;
   const uint32_t first_home_;
   const uint32_t home_count_;
-  std::vector<std::vector<uint64_t>> positions_;  // By range and column; counts at first.
+  std::vector<std::vector<uint64_t>> positions_;       // By range and column; counts at first.
+  std::vector<std::vector<uint32_t>> head_positions_;  // By range, for each of its head items.
   std::vector<uint64_t> offsets_;
   Array<uint8_t> previous_hops_;
   Array<uint8_t> next_hops_;
@@ -300,7 +319,8 @@ ItemBucket MergeItemBucket(const Pieces& pieces, const Grid& grid, uint64_t hash
 }
 
 void SendStops(const ItemBucket& items, uint32_t bucket, const Grid& grid, const Partition& columns,
-               const TrainingOptions& options, bool has_evaluation_routes, const Outbox& outbox) {
+               const HeadSelector& head, const TrainingOptions& options, bool has_evaluation_routes,
+               const Outbox& outbox) {
   const uint64_t hash_key = GetHashKey(options.seed, Side::kItems);
   const uint32_t max_hop = options.rotation == Rotation::kWholeColumn ? 1 : kMaxHopCount;
   const ListingSegments listing(items);
@@ -318,18 +338,23 @@ void SendStops(const ItemBucket& items, uint32_t bucket, const Grid& grid, const
       continue;
     }
     const IdView id = items.items.ids[item];
-    const uint32_t column = columns.GetPart(id, id.ComputeHash(hash_key));
+    const uint64_t hash = id.ComputeHash(hash_key);
+    const uint32_t column = columns.GetPart(id, hash);
     const uint32_t home = grid.GetSegment(column);
     replies[home].home_items.AppendCountedId(id, items.items.counts[item]);
     PlanRoute(listing.GetListings(item), home, grid.segment_count, max_hop, route);
     if (has_evaluation_routes) PlanEvaluationRoute(grid.segment_count, max_hop, route);
+    const bool is_head = head.IsHeadItem(items.items.counts[item], hash);
     uint32_t previous_hop = GetHop(route.back().segment, home, grid.segment_count);
     for (size_t index = 0; index < route.size(); ++index) {
       const Visit& visit = route[index];
       const uint32_t next = index + 1 < route.size() ? route[index + 1].segment : home;
       const uint32_t next_hop = GetHop(visit.segment, next, grid.segment_count);
-      add_stop(visit.segment, {column, visit.is_listed, true, previous_hop, next_hop},
+      add_stop(visit.segment, {column, visit.is_listed, true, is_head, previous_hop, next_hop},
                visit.evaluation);
+      for (uint32_t hop = 1; is_head && hop < next_hop; ++hop) {
+        add_stop((visit.segment + hop) % grid.segment_count, {.is_head = true}, {});
+      }
       previous_hop = next_hop;
     }
   }

@@ -9,6 +9,7 @@
 #include "base/executor.h"
 #include "engine/segment_data.h"
 #include "ingest/shuffle/bundle.h"
+#include "ingest/shuffle/head_selector.h"
 #include "ingest/shuffle/item_lists.h"
 #include "ingest/shuffle/partitioner.h"
 #include "ingest/shuffle/segment_items.h"
@@ -29,7 +30,8 @@ void SendItemList(const SegmentItems& items, uint32_t bucket, const Grid& grid, 
 ItemBucket MergeItemBucket(const Pieces& pieces, const Grid& grid, uint64_t hash_key);
 
 void SendStops(const ItemBucket& items, uint32_t bucket, const Grid& grid, const Partition& columns,
-               const TrainingOptions& options, bool has_evaluation_routes, const Outbox& outbox);
+               const HeadSelector& head, const TrainingOptions& options, bool has_evaluation_routes,
+               const Outbox& outbox);
 
 // The stop of an item that has no training rating, and so no row.
 inline constexpr uint32_t kNoStop = UINT32_MAX;
@@ -45,6 +47,8 @@ struct SegmentRoutes {
   std::vector<HomeColumn> home_columns;  // From the segment's first stripe.
   // For each bucket and each item of the segment's list, its index in the arrays of `routes`.
   std::vector<std::vector<uint32_t>> stops;
+  Buffer head_stops;  // As in StripeData.
+  uint32_t head_item_count = 0;
 };
 
 // `replies` holds the pieces from SendStops, by bucket. Throws kCorruption.

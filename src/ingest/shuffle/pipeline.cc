@@ -34,7 +34,7 @@ Pipeline::Pipeline(IngestSpec spec, Executor& executor) : context_(std::move(spe
       {.run = &Pipeline::Run<WeighItems>, .has_reduction = true},
       {.run = &Pipeline::Run<RouteItems>, .has_exchange = true},
       {.run = &Pipeline::Run<BuildStripes>, .has_reduction = true},
-      {.run = &Pipeline::Run<SampleUsers>, .has_exchange = context_.HasUserSample()},
+      {.run = &Pipeline::Run<SampleUsers>, .has_exchange = true},
       {&Pipeline::Run<CollectSample>, has_shards, has_shards, has_shards},
       {.run = &Pipeline::Run<FinishSegment>},
   };

@@ -4,8 +4,22 @@
 
 #include "ingest/shuffle/initial_rows.h"
 #include "ingest/shuffle/rounds.h"
+#include "model/core/core_sample.h"
 
 namespace dsgd::shuffle {
+namespace {
+
+// The parts of the core have the key after the last stripe's, and go to that stripe's worker.
+void SendCoreParts(const SegmentData& segment, RoundContext& context, const Outbox& outbox) {
+  const Grid& grid = segment.grid;
+  context.RunParallel(segment.stripes.size(), [&](size_t index) {
+    const std::string part =
+        SampleCorePart(segment.stripes[index], grid.size, context.spec.options.seed);
+    if (!part.empty()) SendPieces({{grid.segment_count - 1, grid.size, part}}, outbox);
+  });
+}
+
+}  // namespace
 
 BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInput& input,
                           const Outbox& /*outbox*/) {
@@ -41,6 +55,7 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
                                     std::move(previous.users.groups[index]), stripe_context);
     HomeColumn home = std::move(result.routes.home_columns[index]);
     built.data.item_ids = home.ids.Encode();
+    built.data.head_stops = result.routes.head_stops;
     double square_sum = 0;
     for (const uint64_t count : home.rating_counts) {
       square_sum += static_cast<double>(count) * static_cast<double>(count);
@@ -48,6 +63,7 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
     built.statistics.set_squared_item_ratings_sum(square_sum);
     built.data.item_rating_counts = Buffer::FromVector(std::move(home.rating_counts));
     Totals totals;
+    totals.set_head_item_count(result.routes.head_item_count);
     *totals.add_stripes() = std::move(built.statistics);
     if (context.HasUserSample() && !built.data.validation.entries.empty()) {
       *totals.mutable_sample_candidates() =
@@ -71,6 +87,7 @@ SampledSegment SampleUsers(BuiltSegment previous, RoundContext& context, RoundIn
     facts.summary.sampled_user_count = static_cast<uint32_t>(
         std::min<size_t>(sample.size(), context.GetSampleSpec(facts).GetEpochSampleSize()));
   }
+  if (facts.summary.head_item_count > 0) SendCoreParts(result.segment, context, outbox);
   if (!sample.empty()) result.max_sampled_hash = sample.rbegin()->hash();
   if (!sample.empty() && facts.layout.stripe_count > 0) {
     SendSampledPairs(sample, context.GetSampleSpec(facts), previous.item_ids, previous.routes,
@@ -83,9 +100,11 @@ SampledSegment CollectSample(SampledSegment previous, RoundContext& context, Rou
                              const Outbox& /*outbox*/) {
   SampledSegment result{std::move(previous)};
   const InputFacts& facts = result.facts;
-  const std::vector<Pieces> pieces = input.TakePieces(facts.layout);
+  const std::vector<Pieces> pieces = UnpackBundles(
+      std::move(input.bundles), facts.layout.first_stripe, facts.layout.stripe_count + 1);
   context.RunParallel(facts.layout.stripe_count, [&](size_t index) {
     StripeData& stripe = result.segment.stripes[index];
+    if (stripe.index + 1 == facts.layout.grid.size) stripe.core = JoinCoreParts(pieces.back());
     stripe.sampled_pairs = CollectSampledPairs(pieces[index], stripe, context.spec.options.seed);
   });
   return result;

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "ingest/shuffle/byte_stream.h"
+#include "ingest/shuffle/head_selector.h"
 #include "ingest/shuffle/outliers.h"
 #include "ingest/shuffle/partitioner.h"
 #include "ingest/shuffle/time_histogram.h"
@@ -36,6 +37,8 @@ void MergeTotals(const Totals& totals, Totals& sum) {
   MergeValueBins(totals.value_bins(), *sum.mutable_value_bins());
   MergeConcentrations(totals.concentrations(), *sum.mutable_concentrations());
   sum.mutable_stripes()->MergeFrom(totals.stripes());
+  MergeCountHistograms(totals.item_count_histogram(), *sum.mutable_item_count_histogram());
+  sum.set_head_item_count(std::max(sum.head_item_count(), totals.head_item_count()));
   sum.mutable_sample_candidates()->MergeFrom(totals.sample_candidates());
   if (!totals.empty_previous_shard().empty()) {
     sum.set_empty_previous_shard(totals.empty_previous_shard());
@@ -93,6 +96,7 @@ void SummarizeStripes(const Totals& totals, DatasetSummary& summary) {
         std::max(summary.largest_block_ratings, stripe.largest_block_ratings());
   }
   RequireValid(count == summary.training_count, "training count");
+  summary.head_item_count = totals.head_item_count();
   summary.mean_sqrt_user_ratings = root_sum / static_cast<double>(summary.user_count);
   summary.weighted_item_ratings = square_sum / static_cast<double>(count);
 }

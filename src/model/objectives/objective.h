@@ -43,6 +43,7 @@ struct ObjectiveTraits {
   // The typical packed size of a compact item row, for the cost model.
   double packed_bits_per_factor;
   double packed_state_bytes;
+  uint64_t min_core_start_ratings;  // Smaller data starts from random rows by default.
 };
 
 // score in the input's units = global_bias + value_scale * score of the rows.
@@ -53,9 +54,12 @@ struct ValueScale {
 
 // The defaults of a cold start.
 struct DefaultOptions {
-  uint32_t epochs;
+  uint32_t epochs;  // From random rows.
+  uint32_t epochs_after_core;
   double learning_rate;
   double regularization;
+  double core_regularization_factor =
+      1;  // Multiplies the regularization while the core is trained.
 };
 
 struct InitialValues {

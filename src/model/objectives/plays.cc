@@ -52,8 +52,12 @@ double GetDefaultRegularization(const DatasetSummary& summary) {
                           (kFewItemCount + static_cast<double>(summary.item_count));
 }
 
-// The last epoch solves the users, so they fit the final items as a folded-in user does.
+// The last epoch solves the users, so they fit the final items as a folded-in user does. After a
+// core start only the users have rows, so the items come first, whatever the number of epochs.
 Side GetSolvedSide(const proto::model::Schedule& schedule) {
+  if (schedule.has_core_start()) {
+    return static_cast<int>(CountScheduledEpochs(schedule)) % 2 == 0 ? Side::kItems : Side::kUsers;
+  }
   const auto remaining = schedule.epochs_planned() - static_cast<uint32_t>(schedule.history_size());
   return remaining % 2 == 1 ? Side::kUsers : Side::kItems;
 }
@@ -121,8 +125,11 @@ DefaultOptions PlaysObjective::GetDefaultOptions(const DatasetSummary& summary) 
                                ? 4
                                : static_cast<uint32_t>(GetAffordableEpochs(summary) / 2 + 0.8);
   return {.epochs = 2 * solve_count,
+          .epochs_after_core = 2,
           .learning_rate = 1,
-          .regularization = GetDefaultRegularization(summary)};
+          .regularization = GetDefaultRegularization(summary),
+          // Two epochs do not remove a dimension that has fitted the noise of the sample.
+          .core_regularization_factor = 1.5};
 }
 
 // A cold start scales the rows in its first epoch. In a warm start, new rows hardly disturb the
@@ -143,7 +150,8 @@ EpochPlan PlaysObjective::PlanEpoch(const TrainingOptions& options, const Datase
   SolverParameters solver{.side = GetSolvedSide(schedule), .rank = options.rank};
   // After the last epoch, its parameters describe the fold-in.
   const double epoch_count = std::min(CountScheduledEpochs(schedule), *options.epochs - 1.0);
-  const double progress = epoch_count + kRampEpochs * schedule.warm_start().share();
+  const double progress =
+      epoch_count + kRampEpochs * (schedule.has_core_start() ? 1 : schedule.warm_start().share());
   // The first solution of each side replaces its random rows.
   if (schedule.has_warm_start() || epoch_count >= 2) {
     solver.learning_rate = static_cast<float>(std::min(*options.learning_rate, 1.0) *

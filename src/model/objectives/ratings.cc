@@ -189,6 +189,7 @@ ValueScale RatingsObjective::GetValueScale(const DatasetSummary& summary) const 
 
 DefaultOptions RatingsObjective::GetDefaultOptions(const DatasetSummary& summary) const {
   return {.epochs = static_cast<uint32_t>(GetAffordableEpochs(summary)),
+          .epochs_after_core = 3,
           .learning_rate = 2,
           .regularization = 1};
 }
@@ -213,12 +214,13 @@ BasisRule RatingsObjective::GetBasisRule(const DatasetSummary& summary) const {
 
 EpochPlan RatingsObjective::PlanEpoch(const TrainingOptions& options, const DatasetSummary& summary,
                                       const Schedule& schedule) const {
-  // A warm start repeats the last third of the default schedule.
+  // A warm start repeats the last third of the default schedule. The core replaces the first half.
   const double warm_share = schedule.warm_start().share();
   const double progress = CountScheduledEpochs(schedule) / *options.epochs;
+  const double start = schedule.has_core_start() ? 0.5 : warm_share * 2 / 3;
   const uint32_t epoch_count = warm_share > 0 ? GetDefaultOptions(summary).epochs : *options.epochs;
   const Position position{.epoch_count = std::max<double>(epoch_count, kMinScheduleEpochs),
-                          .progress = progress + (1 - progress) * warm_share * 2 / 3,
+                          .progress = progress + (1 - progress) * start,
                           .warm_share = warm_share};
   const std::vector<double> strengths = GetStrengths(summary, schedule, options.rank);
   const double training_error = EstimateNoise(schedule);

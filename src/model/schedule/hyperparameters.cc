@@ -14,12 +14,34 @@ TrainingOptions ResolveOptions(TrainingOptions options, const DatasetSummary& su
   const DefaultOptions defaults = GetDefinition(options.objective).GetDefaultOptions(summary);
   options.is_objective_explicit = true;
   options.grid_size = summary.grid_size;
+  const bool has_core_start = summary.head_item_count > 0 && warm_share == 0 &&
+                              options.initialization != Initialization::kRandom;
+  options.initialization = has_core_start ? Initialization::kCore : Initialization::kRandom;
   options.epochs = options.epochs.value_or(
-      static_cast<uint32_t>(std::round(defaults.epochs * (3 - 2 * warm_share) / 3)));
+      has_core_start
+          ? defaults.epochs_after_core
+          : static_cast<uint32_t>(std::round(defaults.epochs * (3 - 2 * warm_share) / 3)));
   options.learning_rate = options.learning_rate.value_or(defaults.learning_rate);
   options.regularization = options.regularization.value_or(defaults.regularization);
   options.item_precision = GetItemPrecision(options, summary.user_count, summary.item_count);
   return options;
+}
+
+TrainingOptions ResolveOptions(TrainingOptions options, const DatasetSummary& summary,
+                               const proto::model::Schedule& schedule) {
+  if (!schedule.has_core_start()) options.initialization = Initialization::kRandom;
+  return ResolveOptions(options, summary, schedule.warm_start().share());
+}
+
+bool NeedsCore(const TrainingOptions& options, const DatasetSummary& summary,
+               double head_rating_count) {
+  if (options.initialization) return options.initialization == Initialization::kCore;
+  // The head must determine the row of a typical user.
+  constexpr double kMinHeadShare = 1.0 / 3;
+  constexpr double kMinHeadRatingsPerUser = 8;
+  return summary.training_count >= GetTraits(options.objective).min_core_start_ratings &&
+         head_rating_count >= kMinHeadShare * static_cast<double>(summary.training_count) &&
+         head_rating_count >= kMinHeadRatingsPerUser * static_cast<double>(summary.user_count);
 }
 
 EpochParameters::EpochParameters(const TrainingOptions& options, const DatasetSummary& summary,
@@ -28,7 +50,7 @@ EpochParameters::EpochParameters(const TrainingOptions& options, const DatasetSu
     throw Error(ErrorCode::kCorruption, "the pass has a spectrum of {} values, but the rank is {}",
                 schedule.spectrum_size(), options.rank);
   }
-  const TrainingOptions resolved = ResolveOptions(options, summary, schedule.warm_start().share());
+  const TrainingOptions resolved = ResolveOptions(options, summary, schedule);
   plan_ = GetDefinition(options.objective).PlanEpoch(resolved, summary, schedule);
   plan_.kernel.rank = options.rank;
   plan_.kernel.spacing_scale = GetSpacingScale(*resolved.item_precision, EstimateNoise(schedule));
@@ -62,6 +84,7 @@ double EstimateNoise(const proto::model::Schedule& schedule) {
   if (schedule.has_warm_start()) {
     return std::min(std::sqrt(schedule.warm_start().training_loss()), 1.0);
   }
+  if (schedule.has_core_start()) return std::min(std::sqrt(schedule.core_training_loss()), 1.0);
   return 0.55;
 }
 

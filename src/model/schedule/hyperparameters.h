@@ -22,6 +22,15 @@ namespace dsgd {
 TrainingOptions ResolveOptions(TrainingOptions options, const DatasetSummary& summary,
                                double warm_share);
 
+// The same, for the start that `schedule` has made. A job that an earlier release began continues
+// its random start, even if the dataset now has a core.
+TrainingOptions ResolveOptions(TrainingOptions options, const DatasetSummary& summary,
+                               const proto::model::Schedule& schedule);
+
+// Returns whether ingest samples a core, given the training ratings of the head.
+bool NeedsCore(const TrainingOptions& options, const DatasetSummary& summary,
+               double head_rating_count);
+
 // An objective's part of EpochParameters, which sets the rank, the spacing scale and
 // the pointers of `kernel`.
 struct EpochPlan {

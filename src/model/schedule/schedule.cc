@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 
 #include "base/proto.h"
@@ -29,6 +30,16 @@ bool HasValidation(const TrainingOptions& options, const DatasetSummary& summary
                                                  : summary.validation_count > 0;
 }
 
+constexpr std::array kCorePassKinds = {schema::PASS_KIND_TRAIN_CORE, schema::PASS_KIND_FIT_USERS};
+
+// Returns PassSpec::initialization_pass.
+uint32_t GetInitializationPass(schema::PassKind kind) {
+  const auto* const position = std::ranges::find(kCorePassKinds, kind);
+  return position == kCorePassKinds.end()
+             ? 0
+             : static_cast<uint32_t>(position - kCorePassKinds.begin()) + 1;
+}
+
 PassSpec CreatePass(const TrainingOptions& options, uint32_t index, schema::PassKind kind,
                     schema::Schedule& schedule) {
   schedule.set_kind(kind);
@@ -39,7 +50,8 @@ PassSpec CreatePass(const TrainingOptions& options, uint32_t index, schema::Pass
                                      !IsValidatedByRanking(options.objective)),
           .is_final = kind == schema::PASS_KIND_FINAL,
           .parameters = schedule.SerializeAsString(),
-          .is_resumable = is_training && CountEpochsSinceBest(schedule) == 0};
+          .is_resumable = is_training && CountEpochsSinceBest(schedule) == 0,
+          .initialization_pass = GetInitializationPass(kind)};
 }
 
 // Plans the epochs from the start, and returns the kind of their first pass.
@@ -53,6 +65,8 @@ schema::PassKind StartSchedule(const TrainingOptions& options, const DatasetSumm
   schedule.clear_spectrum();
   schedule.clear_user_biases();
   schedule.clear_item_biases();
+  schedule.set_has_core_start(resolved.initialization == Initialization::kCore);
+  if (schedule.has_core_start()) return schema::PASS_KIND_TRAIN_CORE;
   const bool needs_basis =
       GetDefinition(options.objective).GetBasisRule(summary).precedes_first_epoch ||
       schedule.has_warm_start();
@@ -170,6 +184,14 @@ schema::PassKind PlanNextPass(const TrainingOptions& options, const DatasetSumma
   }
   schedule.clear_sampled_user_rows();
   schedule.clear_retained_share();
+  schedule.clear_head();
+  if (finished == schema::PASS_KIND_TRAIN_CORE) {
+    *schedule.mutable_head() = statistics.head();
+    const auto& core_history = schedule.head().schedule().history();
+    if (core_history.empty()) throw Error(ErrorCode::kCorruption, "no stripe has trained the core");
+    schedule.set_core_training_loss(core_history.rbegin()->training_loss());
+    return schema::PASS_KIND_FIT_USERS;
+  }
   if (ReviewWarmStart(options, summary, statistics, schedule)) {
     return StartSchedule(options, summary, schedule);
   }
@@ -257,6 +279,11 @@ TrainingProgress DescribeProgress(const TrainingOptions& /*options*/, const Pass
   const auto schedule = ParseProto<schema::Schedule>(spec.parameters);
   TrainingProgress progress{.epochs_planned = schedule.epochs_planned(),
                             .warnings = {schedule.warnings().begin(), schedule.warnings().end()}};
+  if (schedule.has_core_start()) {
+    progress.initialization_passes_planned = kCorePassKinds.size();
+    progress.initialization_passes_committed =
+        spec.initialization_pass > 0 ? spec.initialization_pass - 1 : kCorePassKinds.size();
+  }
   const double loss_scale = schedule.value_scale() * schedule.value_scale();
   for (const schema::EpochRecord& record : schedule.history()) {
     const Metrics validation = DescribeValidation(record);
@@ -281,7 +308,7 @@ ModelMetadata DescribeModel(const TrainingOptions& options, const DatasetSummary
           .value_scale = scale.value_scale,
           .is_warm_start = schedule.has_warm_start(),
           .warm_start_share = schedule.warm_start().share(),
-          .options = ResolveOptions(options, summary, schedule.warm_start().share()),
+          .options = ResolveOptions(options, summary, schedule),
           .dataset = summary,
           .metrics = DescribeProgress(options, spec),
           .fold_in = DescribeFoldIn(options, summary, GetBestSchedule(schedule))};

@@ -48,6 +48,7 @@ void AddStatistics(const proto::model::Statistics& addend, proto::model::Statist
   sum.mutable_sampled_rows()->MergeFrom(addend.sampled_rows());
   if (addend.has_ranking()) MergeRanking(addend.ranking(), *sum.mutable_ranking());
   if (addend.has_popularity()) MergeRanking(addend.popularity(), *sum.mutable_popularity());
+  if (addend.has_head()) *sum.mutable_head() = addend.head();
   AddSums(addend.user_errors(), *sum.mutable_user_errors());
   AddSums(addend.user_pair_counts(), *sum.mutable_user_pair_counts());
   sum.set_has_unscored_users(sum.has_unscored_users() || addend.has_unscored_users());

@@ -66,9 +66,14 @@ std::string RenderProgress(const Json& job) {
   if (job.at("state") == "training") fraction = CountTrainedEpochs(job) / planned_count;
   // Early stopping ends a job before its planned epochs.
   if (job.at("state") == "committing" || job.at("state") == "committed") fraction = 1;
+  const int planned_passes = job.value("initialization_passes_planned", 0);
+  const int committed_passes = job.value("initialization_passes_committed", 0);
   const std::string label =
-      fmt::format("{:.0f}%, {} of {} epochs", 100 * fraction,
-                  EscapeHtml(job.at("epochs_committed")), EscapeHtml(job.at("epochs_planned")));
+      committed_passes < planned_passes
+          ? fmt::format("initialization, {} of {} passes", committed_passes, planned_passes)
+          : fmt::format("{:.0f}%, {} of {} epochs", 100 * fraction,
+                        EscapeHtml(job.at("epochs_committed")),
+                        EscapeHtml(job.at("epochs_planned")));
   return fmt::format(R"(<p id="progress">{}</p>)", RenderBar(fraction, label));
 }
 

@@ -1,0 +1,83 @@
+#include "model/core/head_fitter.h"
+
+#include <cstring>
+#include <nlohmann/json.hpp>
+#include <vector>
+
+#include "model/core/core_sample.h"
+#include "model/core/core_training.h"
+
+namespace dsgd {
+namespace {
+
+class CallingThreadExecutor final : public Executor {
+ public:
+  void Submit(std::function<void()> task) override { task(); }
+  size_t GetThreadCount() const override { return 1; }
+};
+
+// A user without a head item keeps a short random row. Rows of zeros that share their items only
+// with each other would stay zero in every epoch.
+void ShrinkRows(const RowLayout& layout, Buffer& rows) {
+  constexpr float kScale = 1.0F / 64;  // A power of two, so only the quantum changes.
+  for (size_t offset = 0; offset < rows.size(); offset += layout.row_bytes) {
+    RowState& state = layout.GetState(rows.mutable_data() + offset);
+    state.SetSquaredBound(state.GetSquaredBound() * kScale * kScale);
+  }
+}
+
+// Gives the head items of the home column their trained rows. They keep their rating counts.
+void CopyHomeRows(const RowLayout& layout, const StripeData& stripe, const Buffer& head_rows,
+                  Buffer& home_rows) {
+  for (const HeadStop& stop : GetHeadStops(stripe, stripe.index)) {
+    std::byte* const row = home_rows.mutable_data() + stop.item * layout.row_bytes;
+    const float inverse_sqrt_count = layout.GetState(row).GetInverseSqrtCount();
+    std::memcpy(row, head_rows.data() + stop.head_index * layout.row_bytes, layout.row_bytes);
+    layout.GetState(row).SetInverseSqrtCount(inverse_sqrt_count);
+  }
+}
+
+}  // namespace
+
+HeadFitter::HeadFitter(const TrainingOptions& options, const DatasetSummary& summary,
+                       const proto::model::Head& head)
+    : grid_size_(summary.grid_size),
+      layout_(options.rank),
+      item_rows_(DecodeHeadRows(options.rank, summary.head_item_count, head)),
+      core_epoch_(GetCoreOptions(options, summary),
+                  Json::parse(head.summary_json()).get<DatasetSummary>(), head.schedule()),
+      plan_(core_epoch_.GetPlan()) {
+  if (plan_.solver) plan_.solver->learning_rate = 1;  // The users have no earlier solution.
+}
+
+void HeadFitter::PrepareRows(const StripeData& stripe, StripeRows& rows) const {
+  if (plan_.solver) {
+    ShrinkRows(layout_, rows.users);
+  } else {
+    CopyHomeRows(layout_, stripe, item_rows_, rows.items);
+  }
+}
+
+void HeadFitter::FitUsers(const StripeData& stripe, StripeRows& rows) const {
+  Buffer item_rows = item_rows_;
+  if (!plan_.solver) item_rows.MakeUnique();  // Gradient steps write both sides.
+  CallingThreadExecutor executor;
+  std::vector<BlockEntry> entries;
+  for (uint32_t sub_epoch = 0; sub_epoch < grid_size_; ++sub_epoch) {
+    const uint32_t column = (stripe.index + grid_size_ - sub_epoch) % grid_size_;
+    entries.resize(std::max(entries.size(), size_t{2} * stripe.training.GetRatingCount(column)));
+    BlockWriter writer(entries.data());
+    VisitHeadRatings(stripe, column, [&](uint32_t item, uint32_t user, float value) {
+      writer.Append(item, user, value);
+    });
+    const std::span block(entries.data(), writer.GetEnd());
+    std::byte* const users = rows.users.mutable_data();
+    if (plan_.solver) {
+      SolveBlock(*plan_.solver, block, users, item_rows.mutable_data(), executor);
+    } else {
+      TrainBlock(plan_.kernel, block, users, item_rows.mutable_data(), executor);
+    }
+  }
+}
+
+}  // namespace dsgd
