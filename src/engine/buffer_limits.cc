@@ -9,12 +9,17 @@ constexpr uint64_t kMaxWindowBytes = uint64_t{128} << 20;
 
 }  // namespace
 
+uint32_t GetAcknowledgementStride(const Grid& grid) {
+  // At the upper bound, a worker sends its sources about one packet per sub-epoch in total.
+  return std::clamp(grid.size / 16, 4U, kMaxHopCount);
+}
+
 uint32_t GetSubEpochWindow(const Grid& grid, uint64_t column_bytes) {
   // A thread that carries a column through the segment puts the last stripe ahead of the first by
   // the number of stripes. A larger window absorbs delays of the network.
   const uint32_t stripe_count =
       grid.first_stripes ? grid.GetMaxStripeCount() : grid.size / grid.segment_count;
-  const uint32_t minimum = std::max(8U, stripe_count + kMinAcknowledgementStride);
+  const uint32_t minimum = std::max(8U, stripe_count + 4);
   return std::max<uint64_t>(
       minimum, std::min<uint64_t>(grid.size / 16, kMaxWindowBytes / (column_bytes + 1)));
 }

@@ -7,8 +7,8 @@
 
 namespace dsgd {
 
-// A replica reports its progress to a source segment at most once per this many sub-epochs.
-inline constexpr uint32_t kMinAcknowledgementStride = 4;
+// Returns the sub-epochs after which a replica reports its progress to its sources again.
+uint32_t GetAcknowledgementStride(const Grid& grid);
 
 // Returns the lead, in sub-epochs, that a segment may always have over a destination, if its mean
 // column has `column_bytes`. Sent and received parcels take memory in proportion to it.

@@ -170,7 +170,7 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
   bool IsProgressDue() const {
     const uint32_t batch_size = engine_options_.blocks_per_update;
     if (batch_size == 0 || unreported_block_count_ == 0) return false;
-    return unreported_block_count_ >= batch_size || queue_.GetReadyCount() == 0;
+    return unreported_block_count_ >= batch_size || queue_.GetReadyCount() + running_count_ == 0;
   }
 
   // Accounts for the tasks that the available work needs, and returns their number.

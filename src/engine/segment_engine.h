@@ -59,7 +59,7 @@ struct EngineUpdate {
 using PassFactory = std::function<decltype(Pass::Create)>;
 
 struct EngineOptions {
-  // Finished blocks alone are an update once there are this many, or no further block is ready.
+  // Finished blocks alone are an update once there are this many, or the engine is idle.
   // With 0, only parcels, a report and an error are updates.
   uint32_t blocks_per_update = 1;
   PassFactory create_pass = Pass::Create;

@@ -63,23 +63,10 @@ inline auto ListActiveNodes(const Placement& placement, uint32_t segment) {
          std::views::transform(&Member::node);
 }
 
-// Most rows go to one of the next segments. An owner takes those from any replica of the source,
-// and is told when the source's owner has finished with them (worker/replica/lag_rule.h).
-inline constexpr uint32_t kMaxSharedHop = 2;
-
-inline bool IsSharedHop(const Placement& placement, uint32_t source, uint32_t destination) {
-  const uint32_t count = placement.segments_size();
-  return (destination + count - source) % count <= kMaxSharedHop;
-}
-
-// Returns the nodes that may deliver the rows of `source` to the replica of `destination` on
-// `receiver`. A replica on the same node is preferred to all others.
+// Returns the nodes that may deliver the rows of `source` to a replica on `receiver`. A replica on
+// the same node is preferred to all others.
 inline std::vector<uint32_t> ListFeeders(const Placement& placement, uint32_t source,
-                                         uint32_t destination, uint32_t receiver) {
-  if (receiver == GetOwner(placement, destination) &&
-      !IsSharedHop(placement, source, destination)) {
-    return {GetOwner(placement, source)};
-  }
+                                         uint32_t receiver) {
   if (IsInSync(placement, source, receiver)) return {receiver};
   std::vector<uint32_t> nodes;
   for (const Member& member : placement.segments(static_cast<int>(source)).members()) {

@@ -223,18 +223,16 @@ void TraceChecker::CheckOwnerPosition(const std::string& name, const RunOrder& o
                     node.name());
     if (run.CountLead(peer.position, position) > 1) record_.CountPath("standby ahead of its owner");
   }
-  CheckColumnOrder(name, run, placement, segment, position);
+  CheckColumnOrder(name, run, segment, position);
 }
 
 // An owner finishes a column only after the owners of its sources have, whichever replica delivered
-// the rows, and also if it computed them as a standby. Over other than shared hops, it gets rows
-// only from the owner, and waits only for the columns that have some.
-void TraceChecker::CheckColumnOrder(const std::string& name, Run& run, const Placement& placement,
-                                    uint32_t segment, const Position& position) {
+// the rows, and also if it computed them as a standby.
+void TraceChecker::CheckColumnOrder(const std::string& name, Run& run, uint32_t segment,
+                                    const Position& position) {
   const auto sources = run.sources.find(segment);
   if (sources == run.sources.end()) return;  // No replica has finished a block yet.
   for (const uint32_t source : sources->second) {
-    if (!IsSharedHop(placement, source, segment)) continue;
     const uint32_t source_sub_epochs =
         run.GetOwnerPosition(source, UINT64_MAX)
             .GetSubEpochs(*position.pass, run.grid.GetStripeCount(source) - 1);
@@ -335,8 +333,6 @@ void TraceChecker::ObservePeerMessage(const std::string& sender, const std::stri
       CheckOwnerPosition(sender, order, *placement, parcel.source(), position);
     } else if (GetNode(*placement, GetOwner(*placement, parcel.destination())).name() == receiver) {
       record_.CountPath("rows from a standby to an owner");
-      record_.Require(IsSharedHop(*placement, parcel.source(), parcel.destination()),
-                      "P3: the owner {} gets rows from the standby {}", receiver, sender);
     }
   }
 }

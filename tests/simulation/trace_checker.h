@@ -97,8 +97,8 @@ class TraceChecker {
                           const Placement& placement, uint32_t segment, const Position& position);
   void CheckSupersededOwner(const std::string& name, Run& run, const ProgressEvent& event,
                             const Position& previous);
-  void CheckColumnOrder(const std::string& name, Run& run, const Placement& placement,
-                        uint32_t segment, const Position& position);
+  void CheckColumnOrder(const std::string& name, Run& run, uint32_t segment,
+                        const Position& position);
   void ObserveCommand(const Packet& packet);
   void ObserveReport(const std::string& sender, const Packet& packet);
   void ObservePeerMessage(const std::string& sender, const std::string& receiver,

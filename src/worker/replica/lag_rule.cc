@@ -12,9 +12,11 @@ uint32_t CountFinishedSubEpochs(const proto::job::Progress& progress, uint32_t p
                                  : grid.size;
 }
 
-LagRule::LagRule(const Grid& grid, uint32_t segment, std::vector<uint32_t> sources,
-                 uint32_t local_node)
-    : grid_(grid), segment_(segment), sources_(std::move(sources)), local_node_(local_node) {}
+LagRule::LagRule(const Grid& grid, uint32_t segment, uint32_t local_node)
+    : grid_(grid),
+      segment_(segment),
+      previous_segment_((segment + grid.segment_count - 1) % grid.segment_count),
+      local_node_(local_node) {}
 
 void LagRule::SetPlacement(const Placement& placement) {
   placement_ = &placement;
@@ -24,18 +26,16 @@ void LagRule::SetPlacement(const Placement& placement) {
   for (const uint32_t node : ListActiveNodes(placement, segment_)) {
     if (node != local_node_) replicas_[node];
   }
-  for (const uint32_t source : sources_) {
-    if (IsSharedHop(placement, source, segment_)) source_owners_[source] = {};
-  }
+  previous_owner_.Clear();
 }
 
 void LagRule::RecordProgress(uint32_t node, const proto::job::Progress& progress) {
   if (progress.segment() == segment_) {
     if (replicas_.contains(node)) replicas_[node] = progress;
     if (node == GetOwner(*placement_, segment_)) renewal_ = progress.renewal();
-  } else if (source_owners_.contains(progress.segment()) &&
+  } else if (progress.segment() == previous_segment_ &&
              node == GetOwner(*placement_, progress.segment())) {
-    source_owners_[progress.segment()] = progress;
+    previous_owner_ = progress;
   }
 }
 
@@ -74,10 +74,10 @@ uint32_t LagRule::GetLimit(uint32_t pass, uint32_t stripe_index) const {
     limit = std::min(limit, CountFinishedSubEpochs(lease_->progress, pass, stripe_index, grid_) +
                                 kMaxUnleasedSubEpochs);
   }
-  for (const auto& [source, progress] : source_owners_) {
-    const uint32_t last_stripe = grid_.GetStripeCount(source) - 1;
-    limit = std::min(limit, CountFinishedSubEpochs(progress, pass, last_stripe, grid_) +
-                                grid_.GetSubEpochGap(source, segment_) + stripe_index);
+  if (previous_segment_ != segment_) {
+    const uint32_t last_stripe = grid_.GetStripeCount(previous_segment_) - 1;
+    limit = std::min(limit, CountFinishedSubEpochs(previous_owner_, pass, last_stripe, grid_) + 1 +
+                                stripe_index);
   }
   return limit;
 }

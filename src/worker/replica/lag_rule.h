@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <map>
 #include <optional>
-#include <vector>
 
 #include "base/event_loop.h"
 #include "engine/grid.h"
@@ -25,14 +24,14 @@ inline constexpr uint32_t kMaxUnleasedSubEpochs = 2;
 
 // An owner starts sub-epoch s of a stripe only when
 //  - every other active replica has finished s - 1, so that a promoted one repeats at most one,
-//  - the owners of its sources have finished with the column, even if a standby delivered the rows,
+//  - the owner of the previous segment has finished with the column, and so have all owners before
+//    it, even if a standby delivered the rows,
 //  - and it has a lease: the other replicas have echoed a renewal that it sent within
 //    kOwnerLeaseDuration, or at most kMaxUnleasedSubEpochs ago. So a superseded owner that wakes
 //    stops, however far ahead its standbys were.
 class LagRule {
  public:
-  // `sources` are the segments from which `segment` receives rows.
-  LagRule(const Grid& grid, uint32_t segment, std::vector<uint32_t> sources, uint32_t local_node);
+  LagRule(const Grid& grid, uint32_t segment, uint32_t local_node);
 
   // Forgets all progress. `placement` must stay valid until the next call.
   void SetPlacement(const Placement& placement);
@@ -60,11 +59,11 @@ class LagRule {
 
   const Grid grid_;
   const uint32_t segment_;
-  const std::vector<uint32_t> sources_;
+  const uint32_t previous_segment_;
   const uint32_t local_node_;
   const Placement* placement_ = nullptr;
   std::map<uint32_t, std::optional<proto::job::Progress>> replicas_;  // By node.
-  std::map<uint32_t, proto::job::Progress> source_owners_;            // By segment; shared hops.
+  proto::job::Progress previous_owner_;
   uint32_t renewal_ = 0;
   std::optional<Lease> requested_lease_;
   std::optional<Lease> lease_;

@@ -4,6 +4,7 @@
 #include <ranges>
 #include <utility>
 
+#include "engine/buffer_limits.h"
 #include "worker/replica/parcel_sender.h"
 
 namespace dsgd {
@@ -18,7 +19,7 @@ ParcelRequester::ParcelRequester(const Grid& grid, uint32_t segment,
 void ParcelRequester::SetPlacement(const Placement& placement) {
   pass_.reset();
   for (auto& [segment, source] : sources_) {
-    source.feeders = ListFeeders(placement, segment, segment_, local_node_);
+    source.feeders = ListFeeders(placement, segment, local_node_);
   }
 }
 
@@ -32,13 +33,10 @@ void ParcelRequester::RequestParcels(uint32_t pass, uint32_t finished_sub_epochs
       source = {.feeders = std::move(source.feeders), .next_sub_epoch = first_needed_sub_epoch};
     auto& pending = source.pending_feeders;
     pending.erase(pending.begin(), pending.upper_bound(first_needed_sub_epoch));
-    const uint32_t stride = GetAcknowledgementStride(grid_, segment, segment_);
     const uint32_t sub_epoch_count = grid_.size + 1 - gap;  // Later rows have reached their home.
     const uint32_t horizon =
-        std::min(sub_epoch_count, (finished_sub_epochs / stride + 1) * stride + window_);
-    // Hold and combine: rows for a distant segment wait for up to half of the sub-epochs until they
-    // are needed. Waiting for all of them would deadlock.
-    const uint32_t period = std::max(1U, gap / 2);
+        std::min(sub_epoch_count, finished_sub_epochs + GetAcknowledgementStride(grid_) + window_);
+    const uint32_t period = GetHoldingPeriod(gap);
     while (source.next_sub_epoch < horizon) {
       const uint32_t feeder = ChooseFeeder(source);
       proto::job::ParcelRequest& request = *batches[feeder].message.add_parcel_requests();

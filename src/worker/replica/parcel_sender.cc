@@ -19,10 +19,6 @@ std::vector<uint32_t> ListDistinctHops(const Grid& grid, uint64_t mask) {
 
 }  // namespace
 
-uint32_t GetAcknowledgementStride(const Grid& grid, uint32_t source, uint32_t destination) {
-  return std::max(kMinAcknowledgementStride, grid.GetSubEpochGap(source, destination));
-}
-
 std::vector<uint32_t> ListSourceSegments(const SegmentData& data) {
   const uint32_t count = data.grid.segment_count;
   std::vector<uint32_t> sources = ListDistinctHops(data.grid, data.previous_hop_mask);
@@ -37,14 +33,16 @@ ParcelSender::ParcelSender(const SegmentData& data, size_t row_bytes, uint32_t l
       window_(GetSubEpochWindow(grid_, data.routes.next_hops.size() * row_bytes / grid_.size)) {
   for (const uint32_t hop : ListDistinctHops(grid_, data.next_hop_mask)) {
     const uint32_t destination = (segment_ + hop) % grid_.segment_count;
-    destinations_[destination].gap = grid_.GetSubEpochGap(segment_, destination);
+    destinations_.push_back({destination, grid_.GetSubEpochGap(segment_, destination)});
   }
+  std::ranges::sort(destinations_, {}, &Destination::segment);
 }
 
 void ParcelSender::SetPlacement(const Placement& placement) {
-  for (auto& [segment, destination] : destinations_) {
+  cached_sub_epoch_limit_.reset();
+  for (Destination& destination : destinations_) {
     destination.receivers.clear();
-    for (const uint32_t node : ListActiveNodes(placement, segment)) {
+    for (const uint32_t node : ListActiveNodes(placement, destination.segment)) {
       destination.receivers.push_back({.node = node});
     }
   }
@@ -52,7 +50,9 @@ void ParcelSender::SetPlacement(const Placement& placement) {
 
 void ParcelSender::StartPass(uint32_t pass) {
   pass_ = pass;
-  for (auto& [segment, destination] : destinations_) {
+  finished_sub_epochs_ = 0;
+  cached_sub_epoch_limit_.reset();
+  for (Destination& destination : destinations_) {
     destination.parcels.clear();
     for (Receiver& receiver : destination.receivers) {
       std::erase_if(receiver.requests, [&](const auto& request) { return request.pass() < pass; });
@@ -61,15 +61,24 @@ void ParcelSender::StartPass(uint32_t pass) {
 }
 
 void ParcelSender::AddParcel(Parcel parcel) {
-  destinations_.at(parcel.destination).parcels.push_back(std::move(parcel));
+  Destination* const destination = FindDestination(parcel.destination);
+  if (destination == nullptr) {
+    throw Error(ErrorCode::kCorruption, "segment {} has no route to segment {}", segment_,
+                parcel.destination);
+  }
+  destination->parcels.push_back(std::move(parcel));
+}
+
+ParcelSender::Destination* ParcelSender::FindDestination(uint32_t segment) {
+  const auto entry = std::ranges::lower_bound(destinations_, segment, {}, &Destination::segment);
+  return entry == destinations_.end() || entry->segment != segment ? nullptr : &*entry;
 }
 
 ParcelSender::Receiver* ParcelSender::FindReceiver(uint32_t node, uint32_t segment) {
-  const auto destination = destinations_.find(segment);
-  if (destination == destinations_.end()) return nullptr;
-  std::vector<Receiver>& receivers = destination->second.receivers;
-  const auto receiver = std::ranges::find(receivers, node, &Receiver::node);
-  return receiver == receivers.end() ? nullptr : &*receiver;
+  Destination* const destination = FindDestination(segment);
+  if (destination == nullptr) return nullptr;
+  const auto receiver = std::ranges::find(destination->receivers, node, &Receiver::node);
+  return receiver == destination->receivers.end() ? nullptr : &*receiver;
 }
 
 void ParcelSender::Acknowledge(uint32_t node, const proto::job::Progress& progress) {
@@ -77,11 +86,14 @@ void ParcelSender::Acknowledge(uint32_t node, const proto::job::Progress& progre
   if (receiver == nullptr || !progress.has_pass()) return;
   receiver->pass = progress.pass();
   receiver->finished_sub_epochs = progress.finished_sub_epochs(0);
+  cached_sub_epoch_limit_.reset();
 }
 
 void ParcelSender::AddRequest(uint32_t node, const proto::job::ParcelRequest& request) {
   Receiver* const receiver = FindReceiver(node, request.destination());
-  if (receiver != nullptr && request.pass() >= pass_) receiver->requests.push_back(request);
+  if (receiver == nullptr || request.pass() < pass_) return;
+  receiver->requests.push_back(request);
+  has_new_requests_ = true;
 }
 
 uint32_t ParcelSender::GetFinishedSubEpochs(const Receiver& receiver) const {
@@ -94,14 +106,29 @@ uint32_t ParcelSender::GetFirstNeededSubEpoch(const Destination& destination,
   return std::max(GetFinishedSubEpochs(receiver), destination.gap) - destination.gap;
 }
 
-void ParcelSender::Flush(uint32_t finished_sub_epochs, PeerBatches& batches) {
-  for (auto& [segment, destination] : destinations_) {
-    if (destination.parcels.empty()) continue;
+std::optional<uint32_t> ParcelSender::FindUnsentSubEpoch(const Receiver& receiver) const {
+  if (receiver.requests.empty()) return std::nullopt;
+  const proto::job::ParcelRequest& request = receiver.requests.front();
+  if (request.pass() != pass_ || request.first_sub_epoch() >= finished_sub_epochs_)
+    return std::nullopt;
+  return request.first_sub_epoch();
+}
+
+void ParcelSender::SendDueParcels(uint32_t finished_sub_epochs, PeerBatches& batches) {
+  if (finished_sub_epochs == finished_sub_epochs_ && !has_new_requests_) return;
+  finished_sub_epochs_ = finished_sub_epochs;
+  has_new_requests_ = false;
+  for (Destination& destination : destinations_) {
+    const bool is_complete = finished_sub_epochs + destination.gap > grid_.size;
     uint32_t first_retained_sub_epoch = grid_.size;
     for (Receiver& receiver : destination.receivers) {
       first_retained_sub_epoch =
           std::min(first_retained_sub_epoch, GetFirstNeededSubEpoch(destination, receiver));
-      SendParcels(destination, receiver, finished_sub_epochs, batches);
+      const std::optional<uint32_t> sub_epoch = FindUnsentSubEpoch(receiver);
+      if (sub_epoch && (is_complete || receiver.node == local_node_ ||
+                        *sub_epoch + GetHoldingPeriod(destination.gap) <= finished_sub_epochs)) {
+        SendParcels(destination, receiver, batches[receiver.node]);
+      }
     }
     while (!destination.parcels.empty() &&
            destination.parcels.front().sub_epoch < first_retained_sub_epoch) {
@@ -110,38 +137,48 @@ void ParcelSender::Flush(uint32_t finished_sub_epochs, PeerBatches& batches) {
   }
 }
 
-void ParcelSender::SendParcels(const Destination& destination, Receiver& receiver,
-                               uint32_t finished_sub_epochs, PeerBatches& batches) const {
-  for (auto& requests = receiver.requests; !requests.empty(); requests.pop_front()) {
-    proto::job::ParcelRequest& request = requests.front();
-    const bool is_complete = request.end_sub_epoch() <= finished_sub_epochs;
-    if (request.pass() != pass_ || (!is_complete && receiver.node != local_node_)) return;
-    const uint32_t end_sub_epoch = std::min(request.end_sub_epoch(), finished_sub_epochs);
-    for (auto parcel = std::ranges::lower_bound(destination.parcels, request.first_sub_epoch(), {},
-                                                &Parcel::sub_epoch);
-         parcel != destination.parcels.end() && parcel->sub_epoch < end_sub_epoch; ++parcel) {
-      PeerBatch& batch = batches[receiver.node];
-      WriteParcel(pass_, *parcel, *batch.message.add_parcels(), batch.attachments);
+void ParcelSender::FillBatches(PeerBatches& batches) {
+  for (auto& [node, batch] : batches) {
+    if (node == local_node_ || batch.attachments.empty()) continue;
+    for (Destination& destination : destinations_) {
+      for (Receiver& receiver : destination.receivers) {
+        if (receiver.node == node) SendParcels(destination, receiver, batch);
+      }
     }
-    request.set_first_sub_epoch(std::max(request.first_sub_epoch(), end_sub_epoch));
-    if (!is_complete) return;
   }
 }
 
-uint32_t ParcelSender::GetSubEpochLimit() const {
+void ParcelSender::SendParcels(const Destination& destination, Receiver& receiver,
+                               PeerBatch& batch) const {
+  while (const std::optional<uint32_t> sub_epoch = FindUnsentSubEpoch(receiver)) {
+    proto::job::ParcelRequest& request = receiver.requests.front();
+    const uint32_t end_sub_epoch = std::min(request.end_sub_epoch(), finished_sub_epochs_);
+    for (auto parcel =
+             std::ranges::lower_bound(destination.parcels, *sub_epoch, {}, &Parcel::sub_epoch);
+         parcel != destination.parcels.end() && parcel->sub_epoch < end_sub_epoch; ++parcel) {
+      WriteParcel(pass_, *parcel, *batch.message.add_parcels(), batch.attachments);
+    }
+    request.set_first_sub_epoch(end_sub_epoch);
+    if (end_sub_epoch == request.end_sub_epoch()) receiver.requests.pop_front();
+  }
+}
+
+uint32_t ParcelSender::GetSubEpochLimit() {
+  if (cached_sub_epoch_limit_) return *cached_sub_epoch_limit_;
+  const uint32_t stride = GetAcknowledgementStride(grid_);
   uint32_t limit = grid_.size;
-  for (const auto& [segment, destination] : destinations_) {
-    const uint32_t lead = window_ + GetAcknowledgementStride(grid_, segment_, segment);
+  for (const Destination& destination : destinations_) {
+    const uint32_t lead = window_ + std::max(stride, destination.gap);
     for (const Receiver& receiver : destination.receivers) {
       limit = std::min(limit, GetFinishedSubEpochs(receiver) + lead);
     }
   }
-  return limit;
+  return cached_sub_epoch_limit_.emplace(limit);
 }
 
 std::vector<Parcel> ParcelSender::ListParcels() const {
   std::vector<Parcel> parcels;
-  for (const auto& [segment, destination] : destinations_) {
+  for (const Destination& destination : destinations_) {
     parcels.insert(parcels.end(), destination.parcels.begin(), destination.parcels.end());
   }
   return parcels;

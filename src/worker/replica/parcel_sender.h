@@ -1,9 +1,9 @@
 // The item rows that leave one replica: retention, delivery and flow control.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
-#include <map>
 #include <optional>
 #include <vector>
 
@@ -14,8 +14,9 @@
 
 namespace dsgd {
 
-// A replica tells the replicas of `source` about its progress once per this many sub-epochs.
-uint32_t GetAcknowledgementStride(const Grid& grid, uint32_t source, uint32_t destination);
+// Hold and combine: returns the sub-epochs whose parcels may leave together for a segment that is
+// `gap` sub-epochs ahead. Waiting for all of `gap` would deadlock.
+inline uint32_t GetHoldingPeriod(uint32_t gap) { return std::max(1U, gap / 2); }
 
 // Returns the other segments from which `data`'s segment receives rows.
 std::vector<uint32_t> ListSourceSegments(const SegmentData& data);
@@ -41,14 +42,15 @@ class ParcelSender {
 
   // Adds the parcels that are due when the last stripe has finished `finished_sub_epochs`, and
   // discards those that every receiver has consumed.
-  void Flush(uint32_t finished_sub_epochs, PeerBatches& batches);
+  void SendDueParcels(uint32_t finished_sub_epochs, PeerBatches& batches);
+  // Adds the parcels that are not yet due to the batches that have rows anyway.
+  void FillBatches(PeerBatches& batches);
 
   // Returns the sub-epoch limit that bounds the segment's lead over every destination.
-  uint32_t GetSubEpochLimit() const;
+  uint32_t GetSubEpochLimit();
   uint32_t GetWindow() const { return window_; }
 
   std::vector<Parcel> ListParcels() const;
-  auto ListDestinations() const { return std::views::keys(destinations_); }
 
  private:
   struct Receiver {
@@ -58,24 +60,30 @@ class ParcelSender {
     std::deque<proto::job::ParcelRequest> requests;  // In the order of their passes and sub-epochs.
   };
   struct Destination {
+    uint32_t segment = 0;
     uint32_t gap = 0;
     std::deque<Parcel> parcels;
     std::vector<Receiver> receivers;
   };
 
+  Destination* FindDestination(uint32_t segment);
   Receiver* FindReceiver(uint32_t node, uint32_t segment);
   uint32_t GetFinishedSubEpochs(const Receiver& receiver) const;
   // Returns the first sub-epoch whose parcel `receiver` may still need.
   uint32_t GetFirstNeededSubEpoch(const Destination& destination, const Receiver& receiver) const;
-  void SendParcels(const Destination& destination, Receiver& receiver, uint32_t finished_sub_epochs,
-                   PeerBatches& batches) const;
+  // Returns the first sub-epoch whose parcel is requested, finished and unsent.
+  std::optional<uint32_t> FindUnsentSubEpoch(const Receiver& receiver) const;
+  void SendParcels(const Destination& destination, Receiver& receiver, PeerBatch& batch) const;
 
   const Grid grid_;
   const uint32_t segment_;
   const uint32_t local_node_;
   const uint32_t window_;
   uint32_t pass_ = 0;
-  std::map<uint32_t, Destination> destinations_;
+  uint32_t finished_sub_epochs_ = 0;  // At the last SendDueParcels.
+  bool has_new_requests_ = false;     // Since then.
+  std::optional<uint32_t> cached_sub_epoch_limit_;
+  std::vector<Destination> destinations_;  // By segment.
 };
 
 }  // namespace dsgd

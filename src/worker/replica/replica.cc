@@ -4,6 +4,7 @@
 
 #include "base/background_release.h"
 #include "base/hash.h"
+#include "engine/buffer_limits.h"
 #include "ingest/memory_estimate.h"
 #include "protocol/relay_tree.h"
 
@@ -21,7 +22,7 @@ Replica::Replica(const ReplicaContext& context, std::shared_ptr<SegmentData> dat
       sender_(*data_, GetRowBytes(context.options), context.local_node),
       requester_(data_->grid, data_->segment, ListSourceSegments(*data_), sender_.GetWindow(),
                  context.local_node),
-      lag_rule_(data_->grid, data_->segment, ListSourceSegments(*data_), context.local_node),
+      lag_rule_(data_->grid, data_->segment, context.local_node),
       reducer_(context.loop, context.executor,
                ListRelayChildren(data_->segment, data_->grid.segment_count).size(),
                [&context](const std::optional<Error>& error) {
@@ -30,7 +31,6 @@ Replica::Replica(const ReplicaContext& context, std::shared_ptr<SegmentData> dat
       computed_sub_epochs_(data_->stripes.size()),
       finished_sub_epochs_(data_->stripes.size()),
       ledger_(data_->stripes.size()) {
-  for (const uint32_t source : ListSourceSegments(*data_)) acknowledgements_[source];
   SetPlacement(std::move(placement));
 }
 
@@ -51,7 +51,7 @@ void Replica::SetPlacement(std::shared_ptr<const Placement> placement) {
   requester_.SetPlacement(*placement_);
   lag_rule_.SetPlacement(*placement_);
   snapshot_requests_.clear();
-  for (auto& [source, acknowledgement] : acknowledgements_) acknowledgement.reset();
+  next_acknowledgement_ = 0;
   is_progress_sent_ = false;
   is_report_sent_ = false;
   // The lag rule now covers the new members, so no block may start before they have answered.
@@ -128,7 +128,7 @@ void Replica::Poll(const std::optional<PassOrder>& order, bool has_lease, PeerBa
   if (is_taking_over_) UpdateFinishedSubEpochs(computed_sub_epochs_);
   RenewLease();
   UpdateSubEpochLimits(has_lease);
-  sender_.Flush(finished_sub_epochs_.back(), batches);
+  sender_.SendDueParcels(finished_sub_epochs_.back(), batches);
   SendProgress(batches);
   SendReports();
 }
@@ -233,6 +233,7 @@ void Replica::StartPass(const PassOrder& order) {
   std::ranges::fill(ledger_, proto::job::StripeEntry());
   statistics_.reset();
   sub_epoch_limits_.clear();
+  next_acknowledgement_ = 0;
   is_progress_sent_ = false;
   is_report_sent_ = false;
   RecordOwner();
@@ -398,23 +399,29 @@ void Replica::SendProgress(PeerBatches& batches) {
     if (node != context_.local_node) nodes.insert(node);
     if (!IsOwner()) break;  // A standby tells only the owner, which is first.
   }
-  for (const uint32_t destination : sender_.ListDestinations()) {
-    if (IsOwner() && IsSharedHop(*placement_, data_->segment, destination)) {
-      nodes.insert(GetOwner(*placement_, destination));
-    }
-  }
-  for (auto& [source, sent] : acknowledgements_) {
-    const uint32_t stride = GetAcknowledgementStride(data_->grid, source, data_->segment);
-    const std::pair position(pass_.value_or(0), finished_sub_epochs_.front() / stride);
-    // A source counts a receiver in an older pass as being at sub-epoch 0.
-    if (sent == position || (sent && position.second == 0)) continue;
-    sent = position;
-    for (const uint32_t node : ListActiveNodes(*placement_, source)) nodes.insert(node);
-  }
-  if (rotates_ && !statistics_)
-    requester_.RequestParcels(*pass_, finished_sub_epochs_.front(), batches);
+  if (IsOwner())
+    nodes.insert(GetOwner(*placement_, (data_->segment + 1) % data_->grid.segment_count));
+  AddProgress(nodes, batches);
+}
+
+void Replica::AddProgress(const std::set<uint32_t>& nodes, PeerBatches& batches) const {
   const proto::job::Progress progress = DescribeProgress(finished_sub_epochs_);
   for (const uint32_t node : nodes) *batches[node].message.add_progress() = progress;
+}
+
+bool Replica::IsAcknowledgementDue() const {
+  return rotates_ && finished_sub_epochs_.front() >= next_acknowledgement_;
+}
+
+void Replica::SendAcknowledgements(PeerBatches& batches) {
+  if (!rotates_) return;
+  next_acknowledgement_ = finished_sub_epochs_.front() + GetAcknowledgementStride(data_->grid);
+  std::set<uint32_t> nodes;
+  for (const uint32_t source : ListSourceSegments(*data_)) {
+    for (const uint32_t node : ListActiveNodes(*placement_, source)) nodes.insert(node);
+  }
+  AddProgress(nodes, batches);
+  if (!statistics_) requester_.RequestParcels(*pass_, finished_sub_epochs_.front(), batches);
 }
 
 void Replica::SendPassReport() {

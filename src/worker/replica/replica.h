@@ -3,7 +3,6 @@
 
 #include <cstdint>
 #include <functional>
-#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -72,6 +71,12 @@ class Replica {
 
   // `order` is the newest pass, if any. No new block starts without `has_lease`.
   void Poll(const std::optional<PassOrder>& order, bool has_lease, PeerBatches& batches);
+  // These follow Poll. A worker's replicas have nearly the same peers, so they share packets: all
+  // acknowledge when one must, and each adds its held parcels to the others' batches.
+  bool IsAcknowledgementDue() const;
+  // Tells every replica of its sources its progress, and requests further parcels.
+  void SendAcknowledgements(PeerBatches& batches);
+  void FillBatches(PeerBatches& batches) { sender_.FillBatches(batches); }
 
   // Returns the sub-epochs of `pass` that every stripe has finished.
   uint32_t GetFinishedSubEpochs(uint32_t pass) const;
@@ -102,6 +107,7 @@ class Replica {
   PeerBatch EncodeSnapshot(const std::vector<Buffer>& engine_buffers) const;
   void UpdateSubEpochLimits(bool has_lease);
   void SendProgress(PeerBatches& batches);
+  void AddProgress(const std::set<uint32_t>& nodes, PeerBatches& batches) const;
   void SendPassReport();
   void SendReports();
 
@@ -131,8 +137,7 @@ class Replica {
   // The current generation.
   std::set<uint32_t> snapshot_requests_;
   bool is_progress_sent_ = false;
-  // For each source segment, the last (pass, multiple of its stride) that it was told.
-  std::map<uint32_t, std::optional<std::pair<uint32_t, uint32_t>>> acknowledgements_;
+  uint32_t next_acknowledgement_ = 0;  // A sub-epoch of the first stripe.
   bool is_report_sent_ = false;
 
   bool is_engine_busy_ = false;  // A snapshot is being taken, or shards are being saved.

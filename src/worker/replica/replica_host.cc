@@ -308,8 +308,15 @@ void ReplicaHost::RequestPoll() {
 void ReplicaHost::Poll() {
   PeerBatches batches;
   const bool has_lease = context_.has_lease();
+  std::vector<Replica*> replicas;
   for (auto& [segment, slot] : slots_) {
-    if (slot.replica) slot.replica->Poll(order_, has_lease, batches);
+    if (slot.replica) replicas.push_back(slot.replica.get());
+  }
+  for (Replica* replica : replicas) replica->Poll(order_, has_lease, batches);
+  const bool acknowledges = std::ranges::any_of(replicas, &Replica::IsAcknowledgementDue);
+  for (Replica* replica : replicas) {
+    if (acknowledges) replica->SendAcknowledgements(batches);
+    replica->FillBatches(batches);
   }
   for (auto& [node, batch] : batches) {
     // Owners wait for progress, so it does not queue behind rows.

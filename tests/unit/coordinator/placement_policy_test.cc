@@ -141,15 +141,14 @@ TEST(PlacementPolicy, NoNodeExceedsItsReservedReplicasDuringTwoRepairs) {
   }
 }
 
-TEST(PlacementPolicy, FeedersAreLocalOrAnyReplicaButDistantOwnersHearOwners) {
+TEST(PlacementPolicy, FeedersAreLocalOrAnyReplica) {
   const Ring ring(7, 7);
   using Nodes = std::vector<uint32_t>;
   // Node 3 owns segment 3 and is a standby of segments 4 and 5.
-  EXPECT_EQ(ListFeeders(ring.placement, 2, 3, 3), (Nodes{2, 1, 0}));
-  EXPECT_EQ(ListFeeders(ring.placement, 5, 3, 3), Nodes{5});
-  EXPECT_EQ(ListFeeders(ring.placement, 3, 4, 3), Nodes{3});
-  EXPECT_EQ(ListFeeders(ring.placement, 4, 5, 3), Nodes{3});
-  EXPECT_EQ(ListFeeders(ring.placement, 1, 5, 3), (Nodes{1, 0, 6}));
+  EXPECT_EQ(ListFeeders(ring.placement, 2, 3), (Nodes{2, 1, 0}));
+  EXPECT_EQ(ListFeeders(ring.placement, 3, 3), Nodes{3});
+  EXPECT_EQ(ListFeeders(ring.placement, 5, 3), Nodes{3});
+  EXPECT_EQ(ListFeeders(ring.placement, 1, 3), (Nodes{1, 0, 6}));
 }
 
 }  // namespace

@@ -22,7 +22,7 @@ TEST(LagRule, TheLeadOfAStandbyCountsOnlyDuringTheLease) {
   Member& standby = *placement.mutable_segments(0)->add_members();
   standby.set_node(kStandby);
   standby.set_stage(Member::IN_SYNC);
-  LagRule rule({.size = 64, .segment_count = 64}, 0, {}, kOwner);
+  LagRule rule({.size = 64, .segment_count = 1}, 0, kOwner);
   rule.SetPlacement(placement);
 
   TimePoint now;
