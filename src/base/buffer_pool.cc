@@ -3,8 +3,8 @@
 #include <malloc.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
-#include <map>
 #include <mutex>
 #include <utility>
 #include <vector>
@@ -12,66 +12,101 @@
 namespace dsgd {
 namespace {
 
-// malloc reuses smaller blocks by itself.
-constexpr size_t kMinPooledBytes = size_t{32} << 10;
+constexpr size_t kMinCapacity = 64;
+constexpr size_t kClassesPerOctave = 4;
 
-// There are four size classes per power of two.
-size_t RoundUpToSizeClass(size_t size) {
-  const size_t spacing = std::bit_floor(size) / 4;
-  return (size + spacing - 1) / spacing * spacing;
+size_t RoundUpToCapacity(size_t size) {
+  const size_t spacing = std::max(kMinCapacity, std::bit_floor(size) / kClassesPerOctave);
+  return (size + spacing - 1) & ~(spacing - 1);
 }
 
-}  // namespace
+size_t GetSizeClass(size_t capacity) {
+  const size_t octave = std::bit_width(capacity) - 1;
+  return octave * kClassesPerOctave + (capacity * kClassesPerOctave >> octave) % kClassesPerOctave;
+}
 
-struct BufferPool::FreeLists {
-  // Returns an empty buffer if there is no unused one of this capacity.
+class Pool {
+ public:
+  // Buffers may be dropped while the process exits, so the pool is never destroyed.
+  static Pool& Get() {
+    static Pool& pool = *new Pool;
+    return pool;
+  }
+
   Buffer TakeBuffer(size_t capacity) {
-    const std::lock_guard lock(mutex);
-    used_bytes += capacity;
-    peak_used_bytes = std::max(peak_used_bytes, used_bytes);
-    std::vector<Buffer>& list = by_capacity[capacity];
-    if (list.empty()) return {};
+    std::unique_lock lock(mutex_);
+    used_bytes_ += capacity;
+    peak_used_bytes_ = std::max(peak_used_bytes_, used_bytes_);
+    std::vector<Buffer>& list = free_lists_[GetSizeClass(capacity)];
+    if (list.empty()) {
+      lock.unlock();
+      return Buffer::Allocate(capacity);
+    }
     Buffer buffer = std::move(list.back());
     list.pop_back();
-    free_bytes -= capacity;
+    free_bytes_ -= capacity;
     return buffer;
   }
 
-  void ReturnBuffer(const Buffer& buffer) {
-    const std::lock_guard lock(mutex);
-    used_bytes -= buffer.size();
-    if (free_bytes + buffer.size() > peak_used_bytes) return;
-    free_bytes += buffer.size();
-    by_capacity[buffer.size()].push_back(buffer);
+  void ReturnBuffer(Buffer buffer) {
+    const std::lock_guard lock(mutex_);
+    used_bytes_ -= buffer.size();
+    if (handle_count_ == 0 || free_bytes_ + buffer.size() > peak_used_bytes_) return;
+    free_bytes_ += buffer.size();
+    free_lists_[GetSizeClass(buffer.size())].push_back(std::move(buffer));
   }
 
-  std::mutex mutex;
-  std::map<size_t, std::vector<Buffer>> by_capacity;
-  size_t free_bytes = 0;
-  size_t used_bytes = 0;
-  size_t peak_used_bytes = 0;
+  void AddHandle() {
+    const std::lock_guard lock(mutex_);
+    if (handle_count_++ == 0) peak_used_bytes_ = used_bytes_;
+  }
+
+  // Returns whether it was the last one.
+  bool RemoveHandle() {
+    const std::lock_guard lock(mutex_);
+    return --handle_count_ == 0;
+  }
+
+  // Returns the bytes that it has freed.
+  size_t Clear() {
+    FreeLists lists;  // Destroyed after the lock.
+    const std::lock_guard lock(mutex_);
+    lists.swap(free_lists_);
+    return std::exchange(free_bytes_, 0);
+  }
+
+ private:
+  using FreeLists = std::array<std::vector<Buffer>, 64 * kClassesPerOctave>;
+
+  std::mutex mutex_;
+  FreeLists free_lists_;
+  size_t handle_count_ = 0;
+  size_t free_bytes_ = 0;
+  size_t used_bytes_ = 0;
+  size_t peak_used_bytes_ = 0;
 };
 
-BufferPool::BufferPool() : free_lists_(std::make_shared<FreeLists>()) {}
+}  // namespace
 
-Buffer BufferPool::Allocate(size_t size) {
-  if (size < kMinPooledBytes) return Buffer::Allocate(size);
-  const size_t capacity = RoundUpToSizeClass(size);
-  Buffer storage = free_lists_->TakeBuffer(capacity);
-  if (storage.empty()) storage = Buffer::Allocate(capacity);
+ReleaseHandle RetainPooledBuffers() {
+  Pool::Get().AddHandle();
+  return MakeReleaseHandle([] {
+    if (Pool::Get().RemoveHandle()) Pool::Get().Clear();
+  });
+}
+
+Buffer AllocatePooledBuffer(size_t size) {
+  if (size == 0) return {};
+  Buffer storage = Pool::Get().TakeBuffer(RoundUpToCapacity(size));
   void* data = storage.mutable_data();
-  std::shared_ptr<void> owner(data, [pool = std::weak_ptr(free_lists_), storage](void*) {
-    if (const auto free_lists = pool.lock()) free_lists->ReturnBuffer(storage);
+  std::shared_ptr<void> owner(data, [storage = std::move(storage)](void*) mutable {
+    Pool::Get().ReturnBuffer(std::move(storage));
   });
   return {std::move(owner), data, size};
 }
 
-void BufferPool::ReleaseUnusedBuffers() {
-  std::unique_lock lock(free_lists_->mutex);
-  if (std::exchange(free_lists_->free_bytes, 0) == 0) return;
-  free_lists_->by_capacity.clear();
-  lock.unlock();
-  malloc_trim(0);
+void ReleaseUnusedBuffers() {
+  if (Pool::Get().Clear() > 0) malloc_trim(0);
 }
 
 }  // namespace dsgd

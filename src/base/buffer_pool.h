@@ -2,27 +2,21 @@
 #pragma once
 
 #include <cstddef>
-#include <memory>
 
 #include "base/buffer.h"
+#include "base/release_handle.h"
 
 namespace dsgd {
 
-// Thread-safe. Buffers may outlive the pool. Unused buffers occupy at most as many bytes as were
-// ever in use at one time.
-class BufferPool {
- public:
-  BufferPool();
+// The process has one thread-safe pool, which its replicas and its connections share. It keeps
+// unused buffers only while a result of this function exists, and at most as many bytes as were in
+// use at one time.
+ReleaseHandle RetainPooledBuffers();
 
-  // As Buffer::Allocate. The storage returns to the pool when its last reference is dropped.
-  Buffer Allocate(size_t size);
+// As Buffer::Allocate. The storage returns to the pool when its last reference is dropped.
+Buffer AllocatePooledBuffer(size_t size);
 
-  // Returns the unused buffers to the operating system.
-  void ReleaseUnusedBuffers();
-
- private:
-  struct FreeLists;
-  std::shared_ptr<FreeLists> free_lists_;
-};
+// Returns the unused buffers to the operating system.
+void ReleaseUnusedBuffers();
 
 }  // namespace dsgd

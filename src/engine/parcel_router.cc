@@ -115,7 +115,7 @@ std::vector<Parcel> ParcelRouter::GetUnconsumedParcels() const {
 }
 
 Buffer ParcelRouter::AllocateColumn(uint32_t column) {
-  Buffer rows = pool_.Allocate(routes_->GetRowCount(column) * layout_.row_bytes);
+  Buffer rows = AllocatePooledBuffer(routes_->GetRowCount(column) * layout_.row_bytes);
   // A snapshot also contains the rows that do not arrive.
   if (routes_ != &data_.routes) std::ranges::fill(rows.AsMutableSpan<std::byte>(), std::byte{0});
   return rows;
@@ -154,12 +154,13 @@ bool ParcelRouter::IsValidSize(size_t size, uint64_t row_count) const {
 Buffer ParcelRouter::PackRows(const std::byte* rows, std::span<const uint32_t> indices) {
   if (encodes_rows_) {
     // A parcel is retained for many sub-epochs, so it gets a buffer of its own size.
-    Buffer scratch = pool_.Allocate(GetMaxEncodedBytes(layout_, indices.size()));
-    Buffer packed = pool_.Allocate(EncodeRows(layout_, rows, indices, scratch.mutable_data()));
+    Buffer scratch = AllocatePooledBuffer(GetMaxEncodedBytes(layout_, indices.size()));
+    Buffer packed =
+        AllocatePooledBuffer(EncodeRows(layout_, rows, indices, scratch.mutable_data()));
     std::memcpy(packed.mutable_data(), scratch.data(), packed.size());
     return packed;
   }
-  Buffer packed = pool_.Allocate(indices.size() * layout_.row_bytes);
+  Buffer packed = AllocatePooledBuffer(indices.size() * layout_.row_bytes);
   VisitRowRanges(indices, layout_.row_bytes, [&](size_t offset, size_t packed_offset, size_t size) {
     std::memcpy(packed.mutable_data() + packed_offset, rows + offset, size);
   });

@@ -34,7 +34,6 @@ class ParcelRouter {
 
   // Returns storage for the rows of `column` that visit the segment.
   Buffer AllocateColumn(uint32_t column);
-  void ReleaseUnusedBuffers() { pool_.ReleaseUnusedBuffers(); }
 
   // Copies the parcels of the first stripe's complete sub-epoch `sub_epoch` to `rows` and drops
   // them. Throws kCorruption if one is malformed.
@@ -66,7 +65,7 @@ class ParcelRouter {
   const RowLayout layout_;
   const bool encodes_rows_;  // With model/rows/row_codec.h. Otherwise a parcel is an array of rows.
   const Routes* routes_ = nullptr;  // Of the latest rotating pass.
-  BufferPool pool_;
+  const ReleaseHandle pool_handle_ = RetainPooledBuffers();
   std::vector<SubEpochInput> inputs_;  // By sub-epoch of the first stripe, in [0, grid.size].
   uint32_t complete_sub_epoch_count_ = 0;
 };

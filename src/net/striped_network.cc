@@ -5,6 +5,7 @@
 #include <numeric>
 #include <set>
 
+#include "base/buffer_pool.h"
 #include "base/proto.h"
 #include "net/chunk.pb.h"
 
@@ -146,8 +147,8 @@ void StripedNetwork::CopyRange(const proto::net::Chunk_Range& range, Buffer byte
   }
   if (buffer.empty()) {
     const bool is_pooled = channel == Channel::kTraining && range.buffer_bytes() <= kMaxPooledBytes;
-    buffer =
-        is_pooled ? pool_->Allocate(range.buffer_bytes()) : Buffer::Allocate(range.buffer_bytes());
+    buffer = is_pooled ? AllocatePooledBuffer(range.buffer_bytes())
+                       : Buffer::Allocate(range.buffer_bytes());
   }
   std::ranges::copy(bytes.AsSpan<std::byte>(),
                     buffer.Slice(range.offset(), bytes.size()).mutable_data());
@@ -181,7 +182,6 @@ void StripedNetwork::ReceiveChunk(const Address& sender, Packet packet) {
 
 void StripedNetwork::Disconnect(const Address& peer, Channel channel) {
   network_.Disconnect(peer, channel);
-  if (channel == Channel::kTraining) pool_.emplace();  // Frees its buffers at the end of a job.
   const auto is_on_channel = [channel](const auto& entry) {
     return entry.second.channel == channel;
   };

@@ -5,11 +5,9 @@
 #include <array>
 #include <cstdint>
 #include <map>
-#include <optional>
 #include <utility>
 #include <vector>
 
-#include "base/buffer_pool.h"
 #include "net/network.h"
 
 namespace dsgd {
@@ -64,8 +62,8 @@ class StripedNetwork : public Network {
   void SendChunks(const Address& address);
   static Packet TakeChunk(OutgoingPacket& packet, proto::net::Chunk chunk);
   void ConfirmChunk(const Address& address, size_t subflow, uint64_t id, uint64_t byte_count);
-  void CopyRange(const proto::net::Chunk_Range& range, Buffer bytes, Channel channel,
-                 Buffer& buffer);
+  static void CopyRange(const proto::net::Chunk_Range& range, Buffer bytes, Channel channel,
+                        Buffer& buffer);
   void ReceiveChunk(const Address& sender, Packet packet);
 
   Network& network_;
@@ -73,7 +71,6 @@ class StripedNetwork : public Network {
   uint64_t next_packet_id_ = 0;
   std::map<Address, Peer> peers_;
   std::map<Address, std::map<uint64_t, IncomingPackets>> incoming_;  // By sender and incarnation.
-  std::optional<BufferPool> pool_{std::in_place};
   std::array<Receiver, kChannelCount> receivers_;
   std::array<uint64_t, kChannelCount> sent_byte_counts_{};
 };

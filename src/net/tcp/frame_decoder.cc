@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/buffer_pool.h"
 #include "base/error.h"
 
 namespace dsgd {
@@ -11,6 +12,8 @@ namespace {
 constexpr uint64_t kMaxHeaderBytes = uint64_t{1} << 31;
 constexpr uint64_t kMaxAttachmentCount = uint64_t{1} << 28;
 constexpr uint64_t kMaxAttachmentBytes = uint64_t{1} << 40;
+// Parcels and their chunks are at most this large. A larger attachment may be kept for a whole job.
+constexpr uint64_t kMaxPooledBytes = 256 << 10;
 
 }  // namespace
 
@@ -59,7 +62,9 @@ void FrameDecoder::StartNextPiece() {
     packet_.header.resize(prefix_.header_bytes);
     packet_.attachments.reserve(sizes_.size());
   } else if (!IsAtChecksum()) {
-    packet_.attachments.push_back(Buffer::Allocate(sizes_[piece_ - kFirstAttachmentPiece]));
+    const uint64_t size = sizes_[piece_ - kFirstAttachmentPiece];
+    packet_.attachments.push_back(size <= kMaxPooledBytes ? AllocatePooledBuffer(size)
+                                                          : Buffer::Allocate(size));
   }
 }
 

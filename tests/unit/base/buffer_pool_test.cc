@@ -6,31 +6,36 @@ namespace dsgd {
 namespace {
 
 TEST(BufferPoolTest, ReusesStorageOnlyAfterItsLastReferenceIsDropped) {
-  BufferPool pool;
-  Buffer slice = pool.Allocate(1000000).Slice(0, 10);
+  const ReleaseHandle handle = RetainPooledBuffers();
+  Buffer slice = AllocatePooledBuffer(1000000).Slice(0, 10);
   const std::byte* storage = slice.data();
-  const Buffer other = pool.Allocate(1000000);
+  const Buffer other = AllocatePooledBuffer(1000000);
   EXPECT_NE(other.data(), storage);
   slice = {};
-  const Buffer reused = pool.Allocate(999999);
+  const Buffer reused = AllocatePooledBuffer(999999);
   EXPECT_EQ(reused.data(), storage);
   EXPECT_EQ(reused.size(), 999999);
 }
 
 TEST(BufferPoolTest, ReleasingUnusedBuffersLeavesThoseInUse) {
-  BufferPool pool;
-  Buffer used = pool.Allocate(4 << 20);
+  const ReleaseHandle handle = RetainPooledBuffers();
+  Buffer used = AllocatePooledBuffer(4 << 20);
   used.AsMutableSpan<char>().back() = 'x';
-  pool.Allocate(4 << 20).AsMutableSpan<char>().back() = 'y';
-  pool.ReleaseUnusedBuffers();
+  AllocatePooledBuffer(4 << 20).AsMutableSpan<char>().back() = 'y';
+  ReleaseUnusedBuffers();
   EXPECT_EQ(used.AsText().back(), 'x');
-  EXPECT_EQ(pool.Allocate(4 << 20).AsText().back(), '\0');  // A new mapping.
+  EXPECT_EQ(AllocatePooledBuffer(4 << 20).AsText().back(), '\0');  // A new mapping.
 }
 
-TEST(BufferPoolTest, BufferOutlivesThePool) {
-  Buffer buffer = BufferPool().Allocate(4 << 20);
-  buffer.AsMutableSpan<char>().back() = 'x';
-  EXPECT_EQ(buffer.AsText().back(), 'x');
+TEST(BufferPoolTest, KeepsNoBufferAfterTheLastHandle) {
+  ReleaseHandle handle = RetainPooledBuffers();
+  Buffer used = AllocatePooledBuffer(4 << 20);
+  used.AsMutableSpan<char>().back() = 'x';
+  AllocatePooledBuffer(4 << 20).AsMutableSpan<char>().back() = 'y';
+  handle.reset();
+  EXPECT_EQ(used.AsText().back(), 'x');
+  used = {};
+  EXPECT_EQ(AllocatePooledBuffer(4 << 20).AsText().back(), '\0');
 }
 
 }  // namespace
