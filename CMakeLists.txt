@@ -114,7 +114,8 @@ file(CREATE_LINK ${CMAKE_PREFIX_PATH}/bin/etcd ${PROJECT_BINARY_DIR}/etcd SYMBOL
 
 dsgd_add_test(fuzz_test ${PROJECT_SOURCE_DIR}/tests/fuzz dsgd_client dsgd_coordinator)
 dsgd_link_fuzzer(fuzz_test)
-dsgd_add_test(simulation_test ${PROJECT_SOURCE_DIR}/tests/simulation dsgd_coordinator dsgd_worker dsgd_local)
+dsgd_add_test(simulation_test ${PROJECT_SOURCE_DIR}/tests/simulation dsgd_coordinator dsgd_worker dsgd_local
+              dsgd_arrow_code)
 
 file(GLOB benchmark_sources CONFIGURE_DEPENDS bench/*.cc bench/experiments/*.cc)
 foreach(source ${benchmark_sources})

@@ -125,10 +125,26 @@ class Cluster:
         return int(result["version"])
 
     def publish(
-        self, name: str, location: Location, version: int | None = None, top_k: int | None = None
+        self,
+        name: str,
+        location: Location,
+        version: int | None = None,
+        top_k: int | None = None,
+        *,
+        keep_versions: int | None = None,
+        request_id: str | None = None,
     ) -> int:
         """Write a version from the workers to a shared directory or s3://; return its number."""
-        result = self._run("model", "publish", name, str(location), version=version, top_k=top_k)
+        result = self._run(
+            "model",
+            "publish",
+            name,
+            str(location),
+            version=version,
+            top_k=top_k,
+            keep_versions=keep_versions,
+            request_id=request_id,
+        )
         return int(result["version"])
 
     def import_model(self, name: str, location: Location, request_id: str | None = None) -> int:

@@ -1,7 +1,9 @@
 """Loads a model directory (docs/formats.md) as NumPy arrays."""
 
+import contextlib
 import json
 import os
+import re
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Any
@@ -67,6 +69,12 @@ def open_directory(location: Location) -> Any:
     return pyarrow.fs.SubTreeFileSystem(text.removeprefix("s3://"), s3_file_system)
 
 
+def read_json(directory: Any, path: str) -> Any:
+    """Return the content of a JSON file."""
+    with directory.open_input_stream(path) as file:
+        return json.loads(file.read())
+
+
 def read_part(directory: Any, path: str, columns: list[str], digest: str) -> Any:
     """Return an Arrow table, after checking that the part belongs to the model `digest`."""
     with pq.ParquetFile(path, filesystem=directory) as file:
@@ -79,7 +87,9 @@ def load_table(directory: Any, table: str, metadata: dict[str, Any]) -> FactorTa
     """Read each part straight into its sorted rows, so that the features are held only once."""
     shard = metadata.get("shard", {"index": 0, "count": 1})
     stripes = range(shard["index"], metadata["dataset"]["grid_size"], shard["count"])
-    paths = [f"{table}/part-{stripe:05}.parquet" for stripe in stripes or [shard["index"]]]
+    # Releases before 0.4.0 wrote no checksum, and no digest in the names.
+    suffix = f"-{metadata['digest'][:16]}" if "checksum" in metadata else ""
+    paths = [f"{table}/part-{stripe:05}{suffix}.parquet" for stripe in stripes or [shard["index"]]]
     digest, rank = metadata["digest"], metadata["options"]["rank"]
     with ThreadPoolExecutor(pa.cpu_count()) as pool:
         id_tables = list(pool.map(lambda path: read_part(directory, path, ["id"], digest), paths))
@@ -101,10 +111,15 @@ def load_table(directory: Any, table: str, metadata: dict[str, Any]) -> FactorTa
 
 
 def load_factors(directory: Location) -> Factors:
-    """Load a model directory, local or on S3, or one shard of an export."""
-    file_system = open_directory(directory)
-    with file_system.open_input_stream("model.json") as file:
-        metadata = json.loads(file.read())
+    """Load a model directory, local or on S3, or one shard of an export.
+
+    The root of a publication to ROOT/{version} gives its newest version.
+    """
+    file_system = open_directory(re.sub(r"/[^/]*\{version\}[^/]*/?$", "", os.fspath(directory)))
+    with contextlib.suppress(OSError):  # The read of model.json reports a real failure.
+        name = read_json(file_system, "latest.json")["path"].rpartition("/")[2]
+        file_system = pyarrow.fs.SubTreeFileSystem(name, file_system)
+    metadata = read_json(file_system, "model.json")
     users = load_table(file_system, "users.parquet", metadata)
     items = load_table(file_system, "items.parquet", metadata)
     return Factors(users, items, metadata["global_bias"], metadata)

@@ -75,6 +75,7 @@ class TransferStatus(TypedDict):
     digest: str | None
     location: str
     top_k: int
+    warnings: list[str]
     error: str | None
 
 

@@ -128,8 +128,10 @@ void AddSubmitCommand(CLI::App& app) {
   AddTrainingOptions(command, arguments->input, arguments->options);
 
   CLI::App& job = *command.add_option_group("Job");
-  AddRequestField<std::string>(job, "--request-id", "/request_id",
-                               "A repeated id returns the first job (default: random)", request);
+  AddRequestField<std::string>(
+      job, "--request-id", "/request_id",
+      "A repeated id returns the first job, and retries its failed publication (default: random)",
+      request);
   AddRequestField<uint32_t>(job, "--replicas", "/replicas",
                             "Copies of each segment during training (default: 3)", request)
       ->check(CLI::Range(1, 3));
@@ -153,11 +155,14 @@ void AddSubmitCommand(CLI::App& app) {
                           "than this fraction; 1 turns it off (default: 0.5)",
                           request)
       ->check(CLI::Range(0.0, 1.0));
-  AddRequestField<uint32_t>(job, "--keep-versions", "/keep_versions",
-                            "After the commit, delete all but this many versions", request);
+  AddRequestField<uint32_t>(
+      job, "--keep-versions", "/keep_versions",
+      "After the commit, delete all but this many versions, also from --publish DIR/{version}",
+      request);
   AddRequestField<std::string>(
       job, "--publish", "/publish",
-      "After the commit, the workers write the version to this shared directory or s3:// prefix",
+      "After the commit, the workers write the version to this shared directory or s3:// prefix; "
+      "DIR/{version} gives each version its own",
       request);
   AddRequestField<uint32_t>(
       job, "--publish-top-k", "/publish_top_k",
@@ -181,8 +186,14 @@ CLI::App& AddJobCommand(CLI::App& group, const std::string& name, const std::str
 
 int ListJobs(ApiClient& client, const Output& output) {
   const Json jobs = client.Get("/v1/jobs");
-  output.Print(jobs, FormatTable(jobs, {"job_id", "state", "model", "version", "epochs_committed",
-                                        "validation", "error"}));
+  Json rows = jobs;
+  for (Json& row : rows) {
+    if (!row.contains("publication")) continue;
+    row.update({{"error", row["publication"].at("error")},
+                {"publication", row["publication"].at("state")}});
+  }
+  output.Print(jobs, FormatTable(rows, {"job_id", "state", "model", "version", "epochs_committed",
+                                        "validation", "publication", "error"}));
   return 0;
 }
 

@@ -86,7 +86,8 @@ std::string DescribeJobProgress(const Json& status) {
   const std::string state = status.value("state", "");
   const double planned = GetNumber(status, "/epochs_planned");
   const double committed = GetNumber(status, "/epochs_committed");
-  const double train_seconds = GetNumber(status, "/seconds/train");
+  const double train_seconds =
+      status.value("retained_train_seconds", GetNumber(status, "/seconds/train"));
   std::string line = state;
   const double planned_passes = GetNumber(status, "/initialization_passes_planned");
   const double committed_passes = GetNumber(status, "/initialization_passes_committed");

@@ -6,6 +6,7 @@
 #include "base/thread_pool.h"
 #include "cli/api_command.h"
 #include "cli/client_commands.h"
+#include "cli/job_display.h"
 #include "cli/text_format.h"
 #include "cli/training_options.h"
 #include "client/cluster_model.h"
@@ -24,6 +25,7 @@ struct ModelArguments {
   std::string output_location;
   std::string transfer_location;
   std::optional<uint32_t> top_k;
+  std::optional<uint32_t> keep_versions;
   std::string shard = "0/1";
   size_t thread_count = 0;
 };
@@ -97,6 +99,7 @@ int ExportModel(const ModelArguments& arguments, ApiClient& client, const Output
 Json RunTransfer(const std::string& path, const ModelArguments& arguments, ApiClient& client) {
   const Json request = {{"location", MakeAbsoluteLocation(arguments.transfer_location)},
                         {"top_k", arguments.top_k},
+                        {"keep_versions", arguments.keep_versions},
                         {"request_id", arguments.request_id}};
   Json status =
       WaitForTransfer(client, client.Post(path, request), kWaitTimeoutFactor * client.GetTimeout());
@@ -104,6 +107,7 @@ Json RunTransfer(const std::string& path, const ModelArguments& arguments, ApiCl
     throw Error(ErrorCode::kIo, "the {} failed: {}", FormatValue(status.at("kind")),
                 FormatValue(status.at("error")));
   }
+  PrintWarnings(status);
   return status;
 }
 
@@ -168,6 +172,8 @@ void AddModelCommands(CLI::App& app) {
   publish.add_option("--version", arguments->version, "The version (default: the newest)");
   publish.add_option("--top-k", arguments->top_k,
                      "As --publish-top-k, for a version whose job had that option");
+  publish.add_option("--keep-versions", arguments->keep_versions,
+                     "Delete all but this many versions from a LOCATION with {version}");
   CLI::App& import_command =
       add_command("import", "Commit a model directory as the next version", ImportModel);
   for (CLI::App* command : {&publish, &import_command}) {
@@ -177,8 +183,9 @@ void AddModelCommands(CLI::App& app) {
         ->required();
   }
   for (CLI::App* command : {&rollback, &publish, &import_command}) {
-    command->add_option("--request-id", arguments->request_id,
-                        "A repeated id returns the first result (default: random)");
+    command->add_option(
+        "--request-id", arguments->request_id,
+        "A repeated id returns the first result, or retries a failure (default: random)");
   }
 }
 

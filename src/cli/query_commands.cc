@@ -46,7 +46,8 @@ class QueryContext {
     const std::string& name = arguments.model;
     if (!arguments.version &&
         (arguments.cluster.config_path.empty() || name.find('/') != std::string::npos ||
-         std::filesystem::exists(std::filesystem::path(name) / kMetadataFileName))) {
+         std::filesystem::exists(std::filesystem::path(name) / kMetadataFileName) ||
+         std::filesystem::exists(std::filesystem::path(name) / kLatestFileName))) {
       model_ = OpenDirectory(name);
       return;
     }

@@ -117,6 +117,7 @@ class Coordinator::State {
       const std::string name = model.at("name");
       overview.versions[name] = versions.ListVersions(name);
     }
+    transfers.AddToModels(overview.models);
     return overview;
   }
 
@@ -182,8 +183,14 @@ Coordinator::Coordinator(EventLoop& loop, Executor& executor, Network& network, 
 Coordinator::~Coordinator() = default;
 
 void Coordinator::SubmitJob(const JobRequest& request, Reply reply) {
-  state_->RespondWithJob(std::move(reply),
-                         [&] { return state_->jobs.DescribeJob(state_->jobs.Submit(request)); });
+  const auto submit_job = [this, request,
+                           reply = std::move(reply)](const std::optional<Error>& refusal) {
+    state_->RespondWithJob(
+        reply, [&] { return state_->jobs.DescribeJob(state_->jobs.Submit(request, refusal)); });
+  };
+  if (!request.publish) return submit_job(std::nullopt);
+  state_->transfers.CheckLocation(request.CreatePublicationRequest(), /*is_for_job=*/true,
+                                  submit_job);
 }
 
 void Coordinator::ListJobs(Reply reply) {
@@ -248,9 +255,13 @@ void Coordinator::DeleteVersions(const std::string& model, uint64_t first_versio
 }
 
 void Coordinator::SubmitTransfer(const TransferRequest& request, Reply reply) {
-  state_->Respond(std::move(reply), [&] {
-    return state_->transfers.DescribeTransfer(state_->transfers.Submit(request));
-  });
+  const auto submit_transfer = [this, request,
+                                reply = std::move(reply)](const std::optional<Error>& refusal) {
+    state_->Respond(reply, [&] {
+      return state_->transfers.DescribeTransfer(state_->transfers.Submit(request, refusal));
+    });
+  };
+  state_->transfers.CheckLocation(request, /*is_for_job=*/false, submit_transfer);
 }
 
 void Coordinator::GetTransfer(const std::string& transfer_id, Reply reply) {

@@ -48,6 +48,10 @@ S3ShutdownGuard::~S3ShutdownGuard() {
   if (const ArrowLibrary* library = loaded_library) library->FinalizeS3();
 }
 
+std::string FindModelDirectory(const std::string& location) {
+  return GetArrowLibrary().FindModelDirectory(location);
+}
+
 std::unique_ptr<FactorSource> OpenModelDirectory(const std::string& location) {
   return GetArrowLibrary().OpenModelDirectory(location);
 }

@@ -54,15 +54,13 @@ class ArrowLibrary {
   virtual uint64_t WriteSyntheticShard(const SyntheticSpec& spec, const SyntheticOutput& output,
                                        Executor& executor) const = 0;
 
-  // See OpenModelDirectory and ModelOutput::Open, through which other modules call these.
+  // Other modules call these through io/factor_source.h and ModelOutput::Open.
+  virtual std::string FindModelDirectory(const std::string& location) const = 0;
   virtual std::unique_ptr<FactorSource> OpenModelDirectory(const std::string& location) const = 0;
   virtual std::unique_ptr<ModelOutput> OpenModelOutput(const std::string& location,
                                                        const ExportIdentity& identity) const = 0;
-  // See SharedOutput::Open. `location` is resolved.
-  virtual std::unique_ptr<SharedOutput> OpenSharedOutput(const std::string& location,
-                                                         const std::string& attempt_id,
-                                                         const Json& metadata,
-                                                         uint32_t top_k) const = 0;
+  // See SharedOutput::Open. The location is resolved.
+  virtual std::unique_ptr<SharedOutput> OpenSharedOutput(Publication publication) const = 0;
 
   // See S3ShutdownGuard.
   virtual void FinalizeS3() const = 0;

@@ -34,6 +34,10 @@ class ArrowLibraryImpl : public ArrowLibrary {
     return dsgd::WriteSyntheticShard(spec, output, executor);
   }
 
+  std::string FindModelDirectory(const std::string& location) const override {
+    return FindParquetModel(location);
+  }
+
   std::unique_ptr<FactorSource> OpenModelDirectory(const std::string& location) const override {
     return OpenParquetModel(location);
   }
@@ -43,11 +47,11 @@ class ArrowLibraryImpl : public ArrowLibrary {
     return OpenFileOutput(location, identity);
   }
 
-  std::unique_ptr<SharedOutput> OpenSharedOutput(const std::string& location,
-                                                 const std::string& attempt_id,
-                                                 const Json& metadata,
-                                                 uint32_t top_k) const override {
-    return OpenSharedFileOutput(location, attempt_id, metadata, top_k);
+  std::unique_ptr<SharedOutput> OpenSharedOutput(Publication publication) const override {
+    if (IsS3Location(publication.location)) {
+      return OpenSharedPrefix(ObjectStore::GetDefault(), std::move(publication));
+    }
+    return OpenSharedDirectory(DirectoryStore::GetDefault(), std::move(publication));
   }
 
   void FinalizeS3() const override { dsgd::FinalizeS3(); }

@@ -4,6 +4,8 @@
 #include <mutex>
 #include <nlohmann/json.hpp>
 
+#include "io/model_verification.h"
+
 namespace dsgd {
 namespace {
 
@@ -15,21 +17,33 @@ bool HasSameFactors(const ShardHeader& header, const Buffer& rows, const FactorB
          std::memcmp(biases.data(), batch.biases.data(), batch.biases.size_bytes()) == 0;
 }
 
-// Clears `is_exact` if a value had to be rounded.
+// Updates the summary and is_exact of `shard`.
 ShardTable RebuildTable(const FactorSource& source, const ShardHeader& header, Side side,
-                        bool& is_exact) {
+                        RebuiltShard& shard) {
   IdColumn ids;
   std::vector<std::byte> rows;
   source.ScanPart(side, header.stripe, {}, [&](const FactorBatch& batch) {
     for (size_t row = 0; row < batch.size(); ++row) ids.Append(batch.GetId(row));
     const Buffer encoded = EncodeFactors(header, batch.features, batch.biases);
-    is_exact = is_exact && HasSameFactors(header, encoded, batch);
+    if (!HasChecksum(source.GetMetadata())) VerifyQuantization(source.GetMetadata(), batch);
+    shard.summary[static_cast<size_t>(side)].AddRows(batch);
+    shard.is_exact = shard.is_exact && HasSameFactors(header, encoded, batch);
     rows.insert(rows.end(), encoded.data(), encoded.data() + encoded.size());
   });
   return {std::move(ids), Buffer::FromVector(std::move(rows))};
 }
 
 }  // namespace
+
+void PartSummary::AddRows(const FactorBatch& batch) {
+  row_count += batch.size();
+  for (size_t row = 0; row < batch.size(); ++row) {
+    const auto features = batch.GetFeatures(row);
+    hash = batch.GetId(row).ComputeHash(
+        HashCounter(hash ^ HashBytes(features.data(), features.size_bytes()),
+                    std::bit_cast<uint32_t>(batch.biases[row])));
+  }
+}
 
 ModelInfo ModelInfo::Parse(const Json& metadata) {
   const auto options = metadata.at("options").get<TrainingOptions>();
@@ -59,17 +73,22 @@ std::map<IdView, FactorRow> FindRows(const FactorSource& source, Side side,
 RebuiltShard RebuildShard(const FactorSource& source, uint32_t stripe) {
   ShardHeader header = CreateShardHeader(source.GetMetadata());
   header.stripe = stripe;
-  bool is_exact = true;
-  const Shard shard{header, RebuildTable(source, header, Side::kUsers, is_exact),
-                    RebuildTable(source, header, Side::kItems, is_exact)};
-  return {shard.Encode(), is_exact};
+  RebuiltShard rebuilt;
+  const Shard shard{header, RebuildTable(source, header, Side::kUsers, rebuilt),
+                    RebuildTable(source, header, Side::kItems, rebuilt)};
+  rebuilt.encoded = shard.Encode();
+  return rebuilt;
 }
 
 std::vector<Buffer> RebuildShards(const FactorSource& source, Executor& executor) {
   std::vector<Buffer> shards(source.GetPartCount());
+  std::vector<StripeSummary> summaries(shards.size());
   RunParallelFor(executor, shards.size(), [&](size_t stripe) {
-    shards[stripe] = RebuildShard(source, static_cast<uint32_t>(stripe)).encoded;
+    RebuiltShard shard = RebuildShard(source, static_cast<uint32_t>(stripe));
+    shards[stripe] = std::move(shard.encoded);
+    summaries[stripe] = shard.summary;
   });
+  VerifyStripes(source.GetMetadata(), summaries);
   return shards;
 }
 

@@ -1,6 +1,7 @@
 // Read access to the rows of one model version, wherever it is stored.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -35,6 +36,16 @@ struct FactorBatch {
   std::span<const float> biases;
 };
 
+// The number and a hash of a part's rows, in order. It does not depend on the batches' sizes.
+struct PartSummary {
+  void AddRows(const FactorBatch& batch);
+
+  uint64_t row_count = 0;
+  uint64_t hash = 0;
+};
+
+using StripeSummary = std::array<PartSummary, 2>;  // By Side.
+
 struct FactorRow {
   std::vector<float> features;
   float bias = 0;
@@ -62,12 +73,16 @@ class FactorSource {
   virtual uint32_t GetPartCount() const = 0;
 
   // Visits the rows of `part` in order, in batches that fit in the CPU's cache. Unless `needed_ids`
-  // is empty, it may skip rows with other ids.
+  // is empty, it may skip rows with other ids. It may detect damage only after the last visit.
   virtual void ScanPart(Side side, uint32_t part, const std::set<IdView>& needed_ids,
                         const BatchVisitor& visit) const = 0;
 };
 
-// Opens a model directory, local or on S3. Throws kNotFound if `location` has no model.json.
+// Returns the directory that latest.json names, if `location` is the root of a versioned
+// publication, and otherwise `location`.
+std::string FindModelDirectory(const std::string& location);
+
+// Opens the result of FindModelDirectory, local or on S3. Throws kNotFound if it has no model.json.
 std::unique_ptr<FactorSource> OpenModelDirectory(const std::string& location);
 
 // Returns the rows of those `ids` that the model has. The keys borrow their text from `ids`.
@@ -77,11 +92,12 @@ std::map<IdView, FactorRow> FindRows(const FactorSource& source, Side side,
 struct RebuiltShard {
   Buffer encoded;
   bool is_exact = true;  // Whether Shard::ReadFactors returns the source's values bit for bit.
+  StripeSummary summary;
 };
 
 RebuiltShard RebuildShard(const FactorSource& source, uint32_t stripe);
 
-// Returns the encoded shards of `source`, for a warm start.
+// Returns the encoded shards of `source`, for a warm start. Throws as VerifyStripes.
 std::vector<Buffer> RebuildShards(const FactorSource& source, Executor& executor);
 
 }  // namespace dsgd

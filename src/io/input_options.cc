@@ -118,6 +118,15 @@ std::string GetSeparator(const InputOptions& options) {
   return text == "\\t" || text == "tab" ? "\t" : text;
 }
 
+std::map<std::string, std::string> DescribeTimeOptions(const InputOptions& options) {
+  const Json json = options;
+  std::map<std::string, std::string> values;
+  for (const char* name : {"since", "until", "validation_after", "half_life"}) {
+    if (json.contains(name)) values[name] = json[name];
+  }
+  return values;
+}
+
 void MakeInputPathsAbsolute(InputOptions& options) {
   ValidateInputOptions(options);
   for (auto* inputs : {&options.inputs, &options.validation_inputs}) {

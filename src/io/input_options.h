@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -52,6 +53,9 @@ void ValidateInputOptions(const InputOptions& options);
 
 // Returns options.separator, which must be set, with "\t" and "tab" replaced by a tab.
 std::string GetSeparator(const InputOptions& options);
+
+// Returns those of since, until, validation_after and half_life that are set, for model.json.
+std::map<std::string, std::string> DescribeTimeOptions(const InputOptions& options);
 
 // Makes local paths absolute, so that they name the same files in another process.
 void MakeInputPathsAbsolute(InputOptions& options);

@@ -1,10 +1,14 @@
 // The names in a model directory and in a ranking table (docs/formats.md).
+//
+// A part's name identifies its model, so a reader that has listed one model cannot open a part of
+// the model that replaces it.
 #pragma once
 
 #include <fmt/format.h>
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 
 #include "model/shard.h"
 
@@ -12,22 +16,29 @@ namespace dsgd {
 
 inline constexpr const char* kMetadataFileName = "model.json";
 
+// Beside the directories of a versioned publication; it names the newest one.
+inline constexpr const char* kLatestFileName = "latest.json";
+
 inline std::string GetTableName(Side side) { return fmt::format("{}.parquet", GetSideName(side)); }
 
-// Returns the path of a stripe's part, relative to the model directory.
-inline std::string GetPartPath(Side side, uint32_t stripe) {
-  return fmt::format("{}/part-{:05}.parquet", GetTableName(side), stripe);
+// Returns the path of a stripe's part, relative to the model directory. An empty `model_digest`
+// gives the path that releases before 0.4.0 wrote.
+inline std::string GetPartPath(Side side, uint32_t stripe, std::string_view model_digest) {
+  return fmt::format("{}/part-{:05}{}{:.16}.parquet", GetTableName(side), stripe,
+                     model_digest.empty() ? "" : "-", model_digest);
 }
 
-// Parquet readers ignore a name with this prefix.
-inline constexpr const char* kRankingMetadataFileName = "_table.json";
+// Marks a ranking table as complete. It is empty, since Polars refuses a directory with any other
+// file that is not Parquet.
+inline constexpr const char* kRankingMarkerName = "_SUCCESS";
 
 // The ranking table inside a published model directory.
 inline constexpr const char* kRecommendationsName = "recommendations.parquet";
 
 // The name differs from those of other programs' parts, since a writer removes stale ones.
-inline std::string GetRankingPartName(uint32_t stripe) {
-  return fmt::format("ranking-{:05}.parquet", stripe);
+inline std::string GetRankingPartName(uint32_t stripe, std::string_view model_digest,
+                                      size_t top_k) {
+  return fmt::format("ranking-{:05}-{:.16}-top{}.parquet", stripe, model_digest, top_k);
 }
 
 }  // namespace dsgd

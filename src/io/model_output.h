@@ -35,6 +35,7 @@ struct ExportIdentity {
   std::string digest;  // Empty if the model is not trained yet.
   ExportShard shard;
   OutputKind kind = OutputKind::kModel;
+  size_t top_k = 0;  // Of a ranking table.
 };
 
 struct RankingTableSchema {
@@ -73,7 +74,7 @@ class ModelOutput {
       uint32_t stripe, const RankingTableSchema& schema,
       const std::function<void(const RankingConsumer&)>& produce_batches) = 0;
 
-  // Writes model.json, or a table's metadata file, and makes the output visible.
+  // Writes model.json, or a table's empty marker, and makes the output visible.
   virtual void Commit(const std::string& metadata_text) = 0;
 };
 

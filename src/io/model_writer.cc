@@ -4,6 +4,7 @@
 #include <regex>
 
 #include "base/error.h"
+#include "io/model_verification.h"
 #include "model/dataset.h"
 
 namespace dsgd {
@@ -18,14 +19,8 @@ ExportShard ExportShard::Parse(std::string_view text) {
   throw Error(ErrorCode::kInvalidArgument, "--shard must be I/N with 0 <= I < N, got {:?}", text);
 }
 
-std::string FormatMetadataFile(const Json& metadata) { return metadata.dump(2) + "\n"; }
-
-std::string FormatRankingMetadataFile(const std::string& model_digest, Side side, size_t top_k,
-                                      uint64_t row_count) {
-  return FormatMetadataFile({{"digest", model_digest},
-                             {"side", GetSideName(side)},
-                             {"top_k", top_k},
-                             {"row_count", row_count}});
+std::string FormatMetadataFile(const Json& metadata) {
+  return AddChecksum(metadata).dump(2) + "\n";
 }
 
 void WriteModel(const Json& metadata, uint32_t stripe_count, const ShardLoader& load_shard,

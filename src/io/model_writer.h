@@ -14,12 +14,8 @@ namespace dsgd {
 // Returns the encoded shard of `stripe`. It is called from several threads, once per stripe.
 using ShardLoader = std::function<Buffer(uint32_t stripe)>;
 
-// Returns the bytes of model.json.
+// Returns the bytes of model.json, with its checksum.
 std::string FormatMetadataFile(const Json& metadata);
-
-// Returns the bytes of a ranking table's metadata file.
-std::string FormatRankingMetadataFile(const std::string& model_digest, Side side, size_t top_k,
-                                      uint64_t row_count);
 
 // Writes and commits the model whose model.json is `metadata`. Each thread of `executor` holds one
 // shard at a time.

@@ -5,6 +5,8 @@
 #include "base/error.h"
 #include "io/arrow_library.h"
 #include "io/location.h"
+#include "io/model_layout.h"
+#include "io/versioned_location.h"
 
 namespace dsgd {
 
@@ -18,12 +20,15 @@ std::string ResolveOutputLocation(const std::string& location, const AllowedRoot
   return resolved;
 }
 
-std::unique_ptr<SharedOutput> SharedOutput::Open(const std::string& location,
-                                                 const AllowedRoots& roots,
-                                                 const std::string& attempt_id,
-                                                 const Json& metadata, uint32_t top_k) {
-  return GetArrowLibrary().OpenSharedOutput(ResolveOutputLocation(location, roots), attempt_id,
-                                            metadata, top_k);
+std::unique_ptr<SharedOutput> SharedOutput::Open(Publication publication,
+                                                 const AllowedRoots& roots) {
+  publication.location = ResolveOutputLocation(publication.location, roots);
+  if (const auto versioned = VersionedLocation::Parse(publication.location)) {
+    // Either may be a symbolic link that leaves `roots`.
+    ResolveLocation(versioned->GetLocation(publication.version), roots);
+    ResolveLocation(versioned->root + "/" + kLatestFileName, roots);
+  }
+  return GetArrowLibrary().OpenSharedOutput(std::move(publication));
 }
 
 }  // namespace dsgd

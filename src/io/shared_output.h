@@ -17,29 +17,44 @@ namespace dsgd {
 // `roots`. That includes a hidden sibling of a local directory. Returns the resolved location.
 std::string ResolveOutputLocation(const std::string& location, const AllowedRoots& roots);
 
+struct Publication {
+  std::string location;    // It may be a VersionedLocation.
+  std::string attempt_id;  // That of a later attempt compares greater.
+  Json metadata;           // The content of model.json; null for the Check of an untrained model.
+  uint32_t top_k = 0;      // Unless it is 0, each stripe also needs a WriteRankingPart.
+  std::string model;
+  uint64_t version = 0;
+  uint64_t last_version = 0;   // The highest number that the cluster has given to `model`.
+  uint64_t keep_versions = 0;  // Under a versioned location; 0 keeps all.
+};
+
 // One attempt to write a model. Any process may make any call, in the order Prepare, WriteStripe
 // for every stripe, Commit. WriteStripe may be repeated; after a failed or interrupted Prepare or
-// Commit, start an attempt with a new id. The files equal those of WriteModel.
+// Commit, start a later attempt. The files equal those of WriteModel.
+//
+// A call may be delayed for any time, at any point, and then changes nothing that a later attempt
+// has committed. For that, an attempt may go beyond Prepare only if no later one had started when
+// Prepare returned.
 class SharedOutput {
  public:
-  // `metadata` is the content of model.json. Unless `top_k` is 0, each stripe also needs a
-  // WriteRankingPart. It changes nothing at `location`.
-  static std::unique_ptr<SharedOutput> Open(const std::string& location, const AllowedRoots& roots,
-                                            const std::string& attempt_id, const Json& metadata,
-                                            uint32_t top_k);
+  // It changes nothing at the location.
+  static std::unique_ptr<SharedOutput> Open(Publication publication, const AllowedRoots& roots);
 
   virtual ~SharedOutput() = default;
 
-  // Removes what earlier attempts left. Throws kConflict as ModelOutput::Open does.
+  // Throws kConflict or kPermissionDenied if Prepare would refuse the location. It leaves no file.
+  virtual void Check() = 0;
+  // Fences earlier attempts and removes what they left.
   virtual void Prepare() = 0;
   virtual void WriteStripe(uint32_t stripe, const Shard& shard) = 0;
   // Reads the parts that WriteStripe has written, before they are committed.
   virtual std::unique_ptr<FactorSource> OpenParts() const = 0;
   virtual void WriteRankingPart(uint32_t stripe, const RankingTableSchema& schema,
                                 const RankingProducer& produce_batches) = 0;
-  // Checks that every part exists, and makes the model visible.
+  // Checks that every part exists, and makes the model visible. Under a versioned location, it
+  // then updates latest.json and deletes the versions that are not retained.
   virtual void Commit() = 0;
-  // Removes the uncommitted files of a local directory. Parts on S3 stay.
+  // Fences this attempt and removes its files from a local directory. Parts on S3 stay.
   virtual void Discard() = 0;
 };
 

@@ -154,6 +154,7 @@ LocalModel RunLocalTraining(const LocalTrainingSpec& spec, Executor& executor, J
   }
 
   LocalModel model{engine.EncodeShards(pass), DescribeModel(options, summary, pass)};
+  model.metadata.input = DescribeTimeOptions(spec.input);
   model.metadata.digest = ComputeDigest(model.shards, executor).ToHex();
   return model;
 }

@@ -61,6 +61,7 @@ void to_json(Json& json, const ModelMetadata& metadata) {
           {"metrics", metadata.metrics},
           {"fold_in", metadata.fold_in}};
   WriteOptional(json, "warm_start_share", metadata.warm_start_share);
+  if (!metadata.input.empty()) json["input"] = metadata.input;
 }
 
 void from_json(const Json& json, ModelMetadata& metadata) {
@@ -74,6 +75,7 @@ void from_json(const Json& json, ModelMetadata& metadata) {
     json.at("dataset").get_to(metadata.dataset);
     json.at("metrics").get_to(metadata.metrics);
     json.at("fold_in").get_to(metadata.fold_in);
+    json.value("input", Json::object()).get_to(metadata.input);
   } catch (const Json::exception& error) {
     throw Error(ErrorCode::kInvalidInput, "invalid model metadata: {}", error.what());
   }

@@ -43,7 +43,8 @@ struct ModelMetadata {
   TrainingOptions options;                 // With defaults resolved.
   DatasetSummary dataset;
   TrainingProgress metrics;
-  std::map<std::string, double> fold_in;  // The objective's weights for a new user's row.
+  std::map<std::string, double> fold_in;     // The objective's weights for a new user's row.
+  std::map<std::string, std::string> input;  // See DescribeTimeOptions.
 };
 
 // Keys are the field names, and an empty optional has none. from_json reads what any release has

@@ -75,6 +75,9 @@ void to_json(Json& json, const JobStatus& status) {
                  {"skipped_ingest", attempt->has_skipped_ingest},
                  {"stored_segment_copies", attempt->stored_copy_count},
                  {"workers", attempt->workers}});
+    if (status.state == JobState::kTraining) {
+      json["retained_train_seconds"] = attempt->retained_train_seconds;
+    }
   }
   if (const auto& submission = status.submission) {
     json.emplace("workers", Json::array());

@@ -51,8 +51,9 @@ struct AttemptStatus {
   uint64_t generation = 0;
   size_t replica_count = 0;  // The fewest in-sync replicas of any segment.
   uint32_t checkpoint_epoch = 0;
-  bool has_skipped_ingest = false;  // It loaded its segments from the workers' disks.
-  size_t stored_copy_count = 0;     // The fewest replicas of any segment that have it on disk.
+  bool has_skipped_ingest = false;    // It loaded its segments from the workers' disks.
+  size_t stored_copy_count = 0;       // The fewest replicas of any segment that have it on disk.
+  double retained_train_seconds = 0;  // Training time without what restarts have lost.
   std::vector<WorkerProgress> workers;
 };
 

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "base/error.h"
-#include "io/model_writer.h"
 #include "ranking/factor_table.h"
 #include "ranking/rated_items.h"
 #include "scoring/sharded_search.h"
@@ -193,7 +192,8 @@ class TableWriter {
 
 RankingTableSummary WriteRankingTable(const FactorSource& model, const RankingTableOptions& options,
                                       Executor& executor) {
-  const auto output = ModelOutput::Open(options.output, {.kind = OutputKind::kRankingTable});
+  const auto output = ModelOutput::Open(
+      options.output, {.kind = OutputKind::kRankingTable, .top_k = options.query.top_k});
   const auto rated_source =
       options.rated_input.inputs.empty()
           ? nullptr
@@ -202,8 +202,7 @@ RankingTableSummary WriteRankingTable(const FactorSource& model, const RankingTa
   RankingTableSummary summary =
       TableWriter(model, options, {}, executor)
           .Write(rated_source.get(), std::bind_front(&ModelOutput::WriteRankingPart, output.get()));
-  output->Commit(FormatRankingMetadataFile(model.GetMetadata().at("digest"), options.side,
-                                           options.query.top_k, summary.row_count));
+  output->Commit("");
   return summary;
 }
 

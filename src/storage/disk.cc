@@ -41,18 +41,24 @@ class OpenFile {
   int descriptor_;
 };
 
+void CreateDirectories(const std::filesystem::path& path) {
+  CreateSyncedDirectories(path, std::filesystem::perms::owner_all);
+}
+
+}  // namespace
+
 void SyncPath(const std::string& path) {
   if (fsync(OpenFile(path, O_RDONLY).GetDescriptor()) != 0) ThrowFileError("sync", path);
 }
 
-void CreateDirectories(const std::filesystem::path& path) {
+void CreateSyncedDirectories(const std::filesystem::path& path, std::filesystem::perms mode) {
   if (access(path.c_str(), F_OK) == 0) return;
-  CreateDirectories(path.parent_path());
-  if (mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) ThrowFileError("create", path);
+  CreateSyncedDirectories(path.parent_path(), mode);
+  if (mkdir(path.c_str(), static_cast<mode_t>(mode)) != 0 && errno != EEXIST) {
+    ThrowFileError("create", path);
+  }
   SyncPath(path.parent_path());
 }
-
-}  // namespace
 
 PosixDisk::PosixDisk(std::string directory, bool keeps_page_cache)
     : directory_(std::filesystem::absolute(std::move(directory))),

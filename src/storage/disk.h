@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <string>
 #include <vector>
 
@@ -38,6 +39,10 @@ class Disk {
   // Of the device, for this user.
   virtual uint64_t GetFreeBytes() = 0;
 };
+
+// These throw as the methods of Disk do. The umask applies to `mode`.
+void SyncPath(const std::string& path);
+void CreateSyncedDirectories(const std::filesystem::path& path, std::filesystem::perms mode);
 
 // Files are readable by their owner only.
 class PosixDisk : public Disk {

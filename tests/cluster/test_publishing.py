@@ -2,16 +2,20 @@
 
 import json
 import os
+import re
 import shutil
+import struct
+import tarfile
 import threading
-from pathlib import Path
 from unittest import mock
 
 import dsgd
+import polars as pl
+import pyarrow.dataset
 import pyarrow.fs
 import pyarrow.parquet as pq
 import pytest
-from support.local_cluster import DSGD_BINARY, run_dsgd_json, wait_until
+from support.local_cluster import DSGD_BINARY, REPOSITORY, run_dsgd_json, wait_until
 from support.s3_server import make_error_reply, run_proxy, s3_server  # noqa: F401
 
 INPUT = "synthetic:ratings=50000"
@@ -42,6 +46,19 @@ def run_job(cluster, model, *options, **run_options):
     return cluster.run_json("submit", *JOB, "--model", model, "--wait", *options, **run_options)
 
 
+def fail_publication(cluster, target, *job):
+    """Makes `target` unusable once `job` is acknowledged, and returns the result of `job wait`."""
+    blocker = cluster.run_json("submit", INPUT, "--model", "blocker", "--epochs", 10000)
+    job_id = cluster.run_json(*job)["job_id"]
+    target.mkdir(parents=True, exist_ok=True)
+    (target / "notes.txt").write_text("text")
+    files = read_files(target)
+    cluster.run("job", "cancel", blocker["job_id"])
+    result = cluster.run("job", "wait", job_id, "--json", expected_exit_code=1)
+    assert read_files(target) == files
+    return result
+
+
 def test_a_publication_equals_the_export_and_replaces_the_previous_one(shared_cluster, tmp_path):
     target = tmp_path / "published" / "model"
     for version, grid_size in ((1, 16), (2, 4)):
@@ -54,21 +71,158 @@ def test_a_publication_equals_the_export_and_replaces_the_previous_one(shared_cl
         assert os.listdir(target.parent) == ["model"]
 
 
-def test_a_failed_publication_keeps_the_version_and_can_be_repeated(shared_cluster, tmp_path):
-    target = tmp_path / "model"
-    target.mkdir()
-    (target / "notes.txt").write_text("text")
-    status = run_job(shared_cluster, "b", "--publish", target, expected_exit_code=1)
+@pytest.mark.parametrize("model", ["resubmitted", "republished"])
+def test_a_failed_publication_is_visible_and_can_be_repeated(shared_cluster, tmp_path, model):
+    cluster, target = shared_cluster, tmp_path / "model"
+    job = ["submit", *JOB, "--model", model, "--publish", target, "--request-id", model]
+    result = fail_publication(cluster, target, *job)
+    status = json.loads(result.stdout)
     assert (status["state"], status["version"]) == ("committed", 1)
-    assert status["publication"]["state"] == "failed"
     assert "notes.txt" in status["publication"]["error"]
-    result = shared_cluster.run("job", "wait", status["job_id"], expected_exit_code=1)
-    assert f"dsgd model publish b@1 {target}" in result.stderr
-    assert read_files(tmp_path) == {"model/notes.txt": b"text"}
+    assert f"dsgd model publish {model}@1 {target}" in result.stderr
+    assert "notes.txt" in cluster.run(*job, "--wait", expected_exit_code=1).stderr
 
+    def find_alarms():
+        metrics, page = (
+            cluster.request(cluster.get_leader(), path)[1].decode() for path in ("/metrics", "/")
+        )
+        return {
+            f'dsgd_model_publication_failed{{model="{model}"}} 1' in metrics,
+            bool(re.search(f'"alert">The publication of model <[^>]*>{model}<', page)),
+            bool(
+                re.search(
+                    f"{status['job_id']}.*failed.*notes.txt", cluster.run("job", "list").stdout
+                )
+            ),
+        }
+
+    assert find_alarms() == {True}
     (target / "notes.txt").unlink()
-    shared_cluster.run("model", "publish", "b@1", target)
-    assert read_files(target) == export_files(shared_cluster, "b", tmp_path / "export")
+    cluster.run(
+        *([*job, "--wait"] if model == "resubmitted" else ["model", "publish", model, target])
+    )
+    assert find_alarms() == {False}
+    assert len(cluster.run_json("model", "versions", model)) == 1
+    assert read_files(target) == export_files(cluster, model, tmp_path / "export")
+
+
+def test_a_repeated_request_does_not_replace_a_later_publication(shared_cluster, tmp_path):
+    target = tmp_path / "model"
+    job = ["submit", *JOB, "--model", "late", "--publish", target, "--request-id", "late"]
+    fail_publication(shared_cluster, target, *job)
+    (target / "notes.txt").unlink()
+    digest = run_job(shared_cluster, "late", "--seed", 9, "--publish", target)["digest"]
+    shared_cluster.run(*job, "--wait", expected_exit_code=1)
+    assert json.loads((target / "model.json").read_text())["digest"] == digest
+
+
+def test_an_unusable_location_is_refused_at_submission(shared_cluster, tmp_path):
+    run_job(shared_cluster, "owner", "--publish", tmp_path / "root/{version}")
+    (tmp_path / "file").touch()
+    for location, expected_error in {
+        "": "not part of a model",
+        "file": "not a directory",
+        "file/model": "Not a directory",
+        "root": "not part of a model",
+        "root/{version}": "names owner@1",
+        "root/1/{version}": "is a model directory",
+        "{version}/model": "last component",
+    }.items():
+        job = ["submit", *JOB, "--model", "refused", "--publish", tmp_path / location]
+        result = shared_cluster.run(*job, expected_exit_code=None)
+        assert result.returncode > 0 and expected_error in result.stderr
+    assert "refused" not in [job["model"] for job in shared_cluster.run_json("job", "list")]
+
+
+def test_a_reader_that_listed_a_replaced_model_gets_an_error(shared_cluster, tmp_path):
+    options = ["--publish", tmp_path / "model", "--publish-top-k", 3]
+    run_job(shared_cluster, "listed", *options)
+    tables = list((tmp_path / "model").glob("*.parquet"))
+    datasets = [pyarrow.dataset.dataset(table) for table in tables]
+    assert len(tables) == 3
+    assert [len(pl.read_parquet(table)) for table in tables] == [
+        dataset.count_rows() for dataset in datasets
+    ]
+    run_job(shared_cluster, "listed", *options, "--seed", 9)
+    for dataset in datasets:
+        with pytest.raises(FileNotFoundError):
+            dataset.to_table()
+
+
+@pytest.mark.parametrize("is_s3", [False, True])
+def test_versions_get_their_own_directories(server, start_cluster, tmp_path, is_s3):
+    path = f"{server.bucket}/versions" if is_s3 else str(tmp_path / "versions")
+    root, file_system = (f"s3://{path}", server.file_system) if is_s3 else (path, None)
+
+    def assert_versions(*versions):
+        files = read_files(path, file_system)
+        assert {name.split("/")[0] for name in files} == {"latest.json", *map(str, versions)}
+        expected = {
+            "version": versions[-1],
+            "digest": status["digest"],
+            "path": f"{root}/{versions[-1]}",
+        }
+        assert expected.items() <= json.loads(files["latest.json"]).items()
+
+    with mock.patch.dict(os.environ, server.make_environment(), DSGD_BINARY=str(DSGD_BINARY)):
+        cluster = start_cluster(2, "--meta-nodes", 1)
+        location = root + "/{version}"
+        for seed, options in enumerate([["--publish", location], [], ["--publish", location]]):
+            status = run_job(cluster, "m", "--seed", seed, *options)
+        assert_versions(1, 3)
+        cluster.run("model", "publish", "m@2", location)
+        assert_versions(1, 2, 3)
+        status = run_job(cluster, "m", "--seed", 9, "--publish", location, "--keep-versions", 2)
+        assert_versions(3, 4)
+        assert read_files(f"{path}/4", file_system) == export_files(cluster, "m", tmp_path / "out")
+        dsgd.Cluster(cluster.cluster_file).publish("m", location, keep_versions=1)
+        result = cluster.run("model", "publish", "m@3", location, expected_exit_code=1)
+        assert "retains only the versions from 4 on" in result.stderr
+        assert_versions(4)
+
+        assert run_dsgd_json("recommend", root, "--user", 1)["digest"] == status["digest"]
+        assert dsgd.Model(location).find_similar_items(1)["digest"] == status["digest"]
+        assert dsgd.load_factors(root).metadata["digest"] == status["digest"]
+        assert cluster.run_json("model", "import", "copy", root)["digest"] == status["digest"]
+        run_dsgd_json("train", *JOB, "--warm-start", root, "--output", tmp_path / "out")
+
+
+def test_the_metadata_has_the_time_window_and_half_life(shared_cluster, tmp_path):
+    rows = [f"{index % 31},{index % 17},1,2027-01-0{1 + index % 9}" for index in range(300)]
+    (tmp_path / "plays.csv").write_text("\n".join(["user_id,item_id,value,day", *rows]))
+    expected = {"since": "2027-01-02", "until": "2027-01-09", "half_life": "30d"}
+    job = [tmp_path / "plays.csv", "--objective", "plays", "--rank", 4, "--time-column", "day"]
+    job += [f"--{name.replace('_', '-')}={value}" for name, value in expected.items()]
+    run_dsgd_json("train", *job, "--output", tmp_path / "local")
+    shared_cluster.run(
+        "submit", *job, "--model", "window", "--wait", "--publish", tmp_path / "model"
+    )
+    assert json.loads((tmp_path / "model/model.json").read_text())["input"] == expected
+    assert read_files(tmp_path / "local") == read_files(tmp_path / "model")
+
+
+def test_the_umask_of_the_systemd_unit_exposes_only_publications(start_cluster, tmp_path):
+    unit = (REPOSITORY / "deploy/dsgd@.service").read_text()
+    previous_umask = os.umask(int(re.search(r"UMask=(\d+)", unit)[1], 8))
+    try:
+        cluster = start_cluster(1, "--meta-nodes", 1)
+    finally:
+        os.umask(previous_umask)
+    run_job(cluster, "m", "--publish", tmp_path / "root/{version}", "--publish-top-k", 3)
+
+    def list_public_files(path):
+        if not path.stat().st_mode & 0o004:
+            return []
+        return (
+            [path]
+            if path.is_file()
+            else [file for child in path.iterdir() for file in list_public_files(child)]
+        )
+
+    assert len(list_public_files(tmp_path / "root")) == len(read_files(tmp_path / "root"))
+    cluster.stop()
+    for name in cluster.list_nodes():
+        assert list_public_files(cluster.get_data_directory(name)) == []
 
 
 def test_transfers_stay_under_the_allowed_roots(start_cluster, tmp_path):
@@ -82,7 +236,7 @@ def test_transfers_stay_under_the_allowed_roots(start_cluster, tmp_path):
         for command in (["submit", *JOB, "--model", "m", "--publish"], ["model", "publish", "m"]):
             result = cluster.run(*command, location, expected_exit_code=1)
             assert "allowed root" in result.stderr
-    part = "items.parquet/part-00003.parquet"
+    part = sorted(files)[3]
     (root / "model" / part).unlink()
     (root / "model" / part).symlink_to(outside / part)
     for location in (outside, root / "model"):
@@ -169,11 +323,16 @@ def test_s3_refuses_another_model_and_reports_a_denied_write(server, start_clust
         assert "ACCESS_DENIED" in status["publication"]["error"]
         assert "model.json" not in read_files(prefix, server.file_system)
         denied_names.clear()
+        job = ["submit", *JOB, "--model", "m", "--seed", 9, "--publish"]
+        result = cluster.run(*job, f"s3://{prefix}", expected_exit_code=1)
+        assert "unfinished publication" in result.stderr
         for _ in range(2):
             cluster.run("model", "publish", "m", f"s3://{prefix}")
-        options = ["--seed", 9, "--publish", f"s3://{prefix}"]
-        status = run_job(cluster, "m", *options, expected_exit_code=1)
-        assert "already holds a model" in status["publication"]["error"]
+        result = cluster.run(*job, f"s3://{prefix}", expected_exit_code=1)
+        assert "already holds a model" in result.stderr
+        denied_names.append("read-only")
+        result = cluster.run(*job, f"s3://{server.bucket}/read-only", expected_exit_code=1)
+        assert "ACCESS_DENIED" in result.stderr
     assert read_files(prefix, server.file_system) == export_files(cluster, "m@1", tmp_path / "out")
 
 
@@ -216,24 +375,77 @@ def test_an_import_restores_a_lost_cluster_and_warm_starts_to_the_same_bits(
     assert cluster.request("meta-0", f"/?model={name}")[0] == 200
 
 
+def list_parts(directory):
+    return sorted((directory / "items.parquet").iterdir())
+
+
+def edit_metadata(directory, edit):
+    metadata = json.loads((directory / "model.json").read_text())
+    edit(metadata)
+    (directory / "model.json").write_text(json.dumps(metadata))
+
+
+def reduce_grid_size(metadata):
+    metadata["dataset"]["grid_size"] = metadata["options"]["grid_size"] = 1
+
+
+def flip_factor_bit(directory, bit):
+    part = list_parts(directory)[0]
+    content = bytearray(part.read_bytes())
+    offset = content.index(struct.pack("4f", *pq.read_table(part)["features"][0].as_py()[:4]))
+    content[offset + bit // 8] ^= 1 << bit % 8
+    part.write_bytes(content)
+
+
+def assert_damage_is_refused(cluster, model, tmp_path, damages):
+    for index, (expected_error, damage_directory) in enumerate(damages):
+        directory = shutil.copytree(model, tmp_path / f"damaged-{index}")
+        damage_directory(directory)
+        result = cluster.run("model", "import", "damaged", directory, expected_exit_code=1)
+        assert expected_error in result.stderr
+    assert "damaged" not in [model["name"] for model in cluster.run_json("model", "list")]
+
+
 def test_a_damaged_directory_is_not_imported(shared_cluster, tmp_path):
     for seed in (1, 2):
         run_dsgd_json("train", *JOB, "--seed", seed, "--output", tmp_path / str(seed))
-    part = Path("users.parquet/part-00002.parquet")
-    metadata = json.loads((tmp_path / "1/model.json").read_text())
-    del metadata["fold_in"]
-    damages = {
-        "no model": lambda directory: (directory / "model.json").unlink(),
-        "fold_in": lambda directory: (directory / "model.json").write_text(json.dumps(metadata)),
-        "incomplete": lambda directory: (directory / part).unlink(),
-        "not a part": lambda directory: shutil.copy(tmp_path / "2" / part, directory / part),
-    }
-    for index, (expected_error, damage_directory) in enumerate(damages.items()):
-        directory = shutil.copytree(tmp_path / "1", tmp_path / f"damaged-{index}")
-        damage_directory(directory)
-        result = shared_cluster.run("model", "import", "damaged", directory, expected_exit_code=1)
-        assert expected_error in result.stderr
-    assert "damaged" not in [model["name"] for model in shared_cluster.run_json("model", "list")]
+    damages = [
+        ("no model", lambda path: (path / "model.json").unlink()),
+        ("fold_in", lambda path: edit_metadata(path, lambda metadata: metadata.pop("fold_in"))),
+        ("incomplete", lambda path: list_parts(path)[2].unlink()),
+        (
+            "not a part",
+            lambda path: shutil.copy(list_parts(tmp_path / "2")[2], list_parts(path)[2]),
+        ),
+        ("checksum", lambda path: shutil.copy(*list_parts(path)[:2])),
+        ("checksum", lambda path: flip_factor_bit(path, 31)),
+        ("checksum", lambda path: edit_metadata(path, reduce_grid_size)),
+        (
+            "checksum",
+            lambda path: edit_metadata(path, lambda metadata: metadata.update(global_bias=1)),
+        ),
+    ]
+    assert_damage_is_refused(shared_cluster, tmp_path / "1", tmp_path, damages)
+
+
+@pytest.mark.parametrize("archive_name", ["format-1", "format-2"])
+def test_a_directory_without_checksums_never_keeps_its_digest(
+    shared_cluster, tmp_path, archive_name
+):
+    with tarfile.open(REPOSITORY / f"tests/fixtures/{archive_name}.tar.xz") as archive:
+        members = [member for member in archive if "models/" in member.name]
+        archive.extractall(tmp_path, members, filter="data")
+    for model in (tmp_path / "models/plays", tmp_path / "models/ratings"):
+        status = shared_cluster.run_json("model", "import", archive_name, model)
+        assert status["digest"] != dsgd.load_factors(model).metadata["digest"]
+        assert "no checksums" in status["warnings"][0]
+    damages = [
+        ("hold the same rows", lambda path: shutil.copy(*list_parts(path)[:2])),
+        ("model.json declares", lambda path: edit_metadata(path, reduce_grid_size)),
+    ]
+    if archive_name != "format-1":
+        damages.append(("is damaged", lambda path: flip_factor_bit(path, 0)))
+    assert_damage_is_refused(shared_cluster, model, tmp_path, damages)
 
 
 def read_expected_files(cluster, reference, ratings, output_directory):
@@ -251,11 +463,9 @@ def test_published_recommendations_leave_out_the_training_items(shared_cluster, 
     job = ["submit", ratings, *JOB[1:], "--validation", tmp_path / "data/test", "--model", "top"]
     result = cluster.run(*job, "--publish-top-k", 5, expected_exit_code=2)
     assert "publish_top_k needs publish" in result.stderr
-    target.touch()
-    job += ["--wait", "--publish", target]
-    result = cluster.run(*job, "--publish-top-k", 5, expected_exit_code=1)
+    result = fail_publication(cluster, target, *job, "--publish", target, "--publish-top-k", 5)
     assert f"dsgd model publish top@1 {target} --top-k 5" in result.stderr
-    target.unlink()
+    (target / "notes.txt").unlink()
     cluster.run("model", "publish", "top@1", target, "--top-k", 5)
     files = read_expected_files(cluster, "top@1", ratings, tmp_path / "expected")
     assert read_files(target) == files
@@ -302,8 +512,10 @@ def test_recommendations_on_s3_survive_two_crashes(server, start_cluster, tmp_pa
 def test_python_publishes_and_imports(shared_cluster, tmp_path, monkeypatch):
     monkeypatch.setenv("DSGD_BINARY", str(DSGD_BINARY))
     cluster = dsgd.Cluster(shared_cluster.cluster_file)
-    (tmp_path / "file").touch()
+    blocker = cluster.submit(INPUT, "blocker", epochs=10000)
     job = cluster.submit(INPUT, "python", rank=8, epochs=1, publish=tmp_path / "file")
+    (tmp_path / "file").touch()
+    blocker.cancel()
     with pytest.raises(dsgd.PublishFailedError, match="not a directory") as error:
         job.wait(progress=False)
     assert error.value.status["version"] == 1

@@ -1,12 +1,12 @@
 """`recommend --all-users` and `similar --all-items`, against NumPy and the single queries."""
 
-import json
 import os
 from types import SimpleNamespace
 
 import dsgd
 import numpy as np
 import pandas as pd
+import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -78,7 +78,7 @@ def test_all_items_get_their_nearest_other_items(trained, tmp_path):
     assert_best_items(output, items.ids, items, scores, 7)
     item = items.ids[5]
     assert_row_equals_query(output, item, "similar", trained.model, f"--item={item}", "--top-k", 7)
-    id_type = pq.read_schema(trained.model / "items.parquet/part-00000.parquet").field("id").type
+    id_type = pq.read_table(trained.model / "items.parquet").schema.field("id").type
     expected_types = [id_type, pa.list_(id_type), pa.list_(pa.float32())]
     assert pq.read_table(output).schema.types == expected_types
 
@@ -96,7 +96,7 @@ def test_output_replaces_only_a_ranking_table(trained, tmp_path):
     command = ["recommend", trained.model, "--all-users", "--output"]
     for top_k in (2, 3):
         run_dsgd(*command, tmp_path / "table", "--top-k", top_k)
-    assert json.loads((tmp_path / "table/_table.json").read_text())["top_k"] == 3
+    assert set(pl.read_parquet(tmp_path / "table")["items"].list.len()) == {3}
     assert os.listdir(tmp_path) == ["table"]
     (tmp_path / "other").mkdir()
     (tmp_path / "other/ranking-00000.parquet").write_text("data of another program")

@@ -51,7 +51,7 @@ def test_a_repeated_export_succeeds_and_another_is_refused(server, cluster, expe
     prefix = f"{server.bucket}/repeated"
     environment = server.make_environment()
     run_export(cluster, environment, 1, f"s3://{prefix}")
-    server.file_system.delete_file(f"{prefix}/items.parquet/part-00000.parquet")
+    server.file_system.delete_file(prefix + min(expected_files))
     run_export(cluster, environment, 1, f"s3://{prefix}")
     for version, shard in [(2, "0/1"), (1, "1/2")]:
         options = [f"s3://{prefix}", "--shard", shard]
@@ -70,7 +70,7 @@ def test_an_interrupted_export_is_completed_without_deleting(server, cluster, ex
         return make_error_reply(403, "AccessDenied") if is_commit else deny_deletion(method, path)
 
     with run_proxy(server, deny_commit) as environment:
-        run_export(cluster, environment, 2, f"s3://{prefix}", expected_exit_code=1)
+        run_export(cluster, environment, 1, f"s3://{prefix}", expected_exit_code=1)
     assert read_files(prefix, server.file_system).keys() == expected_files.keys() - {"/model.json"}
     with run_proxy(server, deny_deletion) as environment:
         run_export(cluster, environment, 1, f"s3://{prefix}")

@@ -17,7 +17,6 @@ class FileDecoderTest : public InputTest {
  protected:
   // Mutates the file `name` of a model directory, and reads the whole model.
   void MutateModelFile(const std::string& name) {
-    const TestModel model(4, 1, 20);
     ThreadPool pool(1);
     WriteModel(
         model.metadata, 1, [&](uint32_t) { return model.shards[0]; }, {}, pool,
@@ -31,9 +30,13 @@ class FileDecoderTest : public InputTest {
       RebuildShards(*source, pool);
     });
   }
+
+  const TestModel model{4, 1, 20};
 };
 
-TEST_F(FileDecoderTest, ModelPart) { MutateModelFile(GetPartPath(Side::kUsers, 0)); }
+TEST_F(FileDecoderTest, ModelPart) {
+  MutateModelFile(GetPartPath(Side::kUsers, 0, model.metadata.value("digest", "")));
+}
 
 TEST_F(FileDecoderTest, ModelMetadata) { MutateModelFile(kMetadataFileName); }
 

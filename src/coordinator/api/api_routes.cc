@@ -10,6 +10,7 @@
 #include "io/location.h"
 #include "io/shared_output.h"
 #include "io/synthetic/synthetic_spec.h"
+#include "io/versioned_location.h"
 
 namespace dsgd {
 namespace {
@@ -32,6 +33,11 @@ void CheckRoots(const std::vector<std::string>& inputs, const AllowedRoots& root
   for (const std::string& input : inputs) {
     if (!IsSyntheticInput(input)) ResolveLocation(input, roots);
   }
+}
+
+void CheckOutputLocation(const std::string& location, const AllowedRoots& roots) {
+  VersionedLocation::Parse(location);
+  if (!roots.empty()) ResolveOutputLocation(location, roots);
 }
 
 // Calls a Coordinator method with copies of `arguments`.
@@ -71,7 +77,7 @@ void RegisterJobRoutes(HttpServer& server, CoordinatorGateway& gateway,
     const JobRequest job = JobRequest::Parse(ParseRequestBody(request.body.AsText()));
     CheckRoots(job.input.inputs, allowed_roots);
     CheckRoots(job.input.validation_inputs, allowed_roots);
-    if (job.publish && !allowed_roots.empty()) ResolveOutputLocation(*job.publish, allowed_roots);
+    if (job.publish) CheckOutputLocation(*job.publish, allowed_roots);
     return CallMethod(gateway, &Coordinator::SubmitJob, job);
   });
   server.AddRoute("GET", "/v1/jobs", [&gateway](const HttpRequest&) {
@@ -137,14 +143,16 @@ void RegisterModelRoutes(HttpServer& server, CoordinatorGateway& gateway) {
 HttpResponse SubmitTransfer(CoordinatorGateway& gateway, const AllowedRoots& roots,
                             const HttpRequest& request, bool is_import) {
   const Json body = ParseRequestBody(request.body.AsText());
-  const RequestFields fields(body, "the transfer request", {"location", "request_id", "top_k"});
+  const RequestFields fields(body, "the transfer request",
+                             {"location", "request_id", "top_k", "keep_versions"});
   const TransferRequest transfer{
       .is_import = is_import,
       .model = request.path_parameters.at("model"),
       .version = is_import ? std::nullopt : GetVersionParameter(request),
       .location = fields.GetString("location").value_or(""),
       .request_id = fields.GetString("request_id").value_or(""),
-      .top_k = static_cast<uint32_t>(fields.GetInteger("top_k", 1, kMaxPublishedTopK).value_or(0))};
+      .top_k = static_cast<uint32_t>(fields.GetInteger("top_k", 1, kMaxPublishedTopK).value_or(0)),
+      .keep_versions = fields.GetInteger("keep_versions", 1, UINT32_MAX).value_or(0)};
   if (is_import && transfer.top_k > 0) {
     throw Error(ErrorCode::kInvalidArgument, "an import has no top_k");
   }
@@ -152,7 +160,11 @@ HttpResponse SubmitTransfer(CoordinatorGateway& gateway, const AllowedRoots& roo
   ValidateModelLocation("location", transfer.location);
   ValidateRequestId(transfer.request_id);
   CheckRoots({transfer.location}, roots);
-  if (!is_import && !roots.empty()) ResolveOutputLocation(transfer.location, roots);
+  if (transfer.keep_versions > 0 && (is_import || !VersionedLocation::Parse(transfer.location))) {
+    throw Error(ErrorCode::kInvalidArgument,
+                "keep_versions needs a publication to a location with {{version}}");
+  }
+  if (!is_import) CheckOutputLocation(transfer.location, roots);
   return CallMethod(gateway, &Coordinator::SubmitTransfer, transfer);
 }
 

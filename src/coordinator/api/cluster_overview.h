@@ -3,7 +3,9 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <nlohmann/json.hpp>
+#include <string>
 
 #include "base/json.h"
 
@@ -13,7 +15,7 @@ namespace dsgd {
 struct ClusterOverview {
   int64_t time_ms = 0;  // On the leader's clock.
   Json cluster;
-  Json models;
+  Json models;    // Each has `publication`, the status of its newest one, if it has any.
   Json versions;  // The list of versions of each model, by name.
   Json jobs;
   Json job;  // The whole status of one job, usually the running or the newest one, or null.
@@ -35,6 +37,20 @@ inline const Json* FindUnfinishedJob(const Json& jobs) {
     if (!HasJobEnded(job)) return &job;
   }
   return nullptr;
+}
+
+// Returns the last job of each model that has ended, by the model's name.
+inline std::map<std::string, const Json*> FindLastEndedJobs(const Json& jobs) {
+  std::map<std::string, const Json*> last_jobs;
+  for (const Json& job : jobs) {
+    if (HasJobEnded(job)) last_jobs[job.at("model")] = &job;
+  }
+  return last_jobs;
+}
+
+// `entry` is a job or a model.
+inline bool HasFailedPublication(const Json& entry) {
+  return entry.contains("publication") && entry["publication"].at("state") == "failed";
 }
 
 // A final status keeps is_slow as a record, but the worker no longer delays anything.

@@ -4,7 +4,6 @@
 
 #include "base/error.h"
 #include "coordinator/api/request_fields.h"
-#include "coordinator/transfer/transfer_request.h"
 #include "io/input_source.h"
 
 namespace dsgd {
@@ -89,6 +88,13 @@ JobRequest JobRequest::Parse(const Json& json) {
     request.quality_gate = ParseQualityGate(*gate, request);
   }
   return request;
+}
+
+TransferRequest JobRequest::CreatePublicationRequest() const {
+  return {.model = model,
+          .location = publish.value(),
+          .top_k = publish_top_k,
+          .keep_versions = keep_versions.value_or(0)};
 }
 
 Json JobRequest::ToJson() const {

@@ -7,6 +7,7 @@
 
 #include "base/json.h"
 #include "coordinator/run/quality_gate.h"
+#include "coordinator/transfer/transfer_request.h"
 #include "io/input_options.h"
 #include "model/options.h"
 #include "protocol/job_status.h"
@@ -18,6 +19,8 @@ struct JobRequest {
   static JobRequest Parse(const Json& json);
   // Equal requests give equal JSON, whichever defaults their submitters spelled out.
   Json ToJson() const;
+  // Requires `publish`. The result has no version.
+  TransferRequest CreatePublicationRequest() const;
 
   std::string model;
   std::string request_id;  // Empty if the submitter does not retry.

@@ -62,6 +62,9 @@ void AddModelMetrics(Registry& registry, const Json& models) {
              labels, model.at("committed_at_ms").get<double>() / 1000);
     AddValidationMetrics(registry, "model_validation", "The newest version's validation metrics.",
                          labels, model.at("validation"));
+    AddGauge(registry, "model_publication_failed",
+             "1 if the model's newest publication has failed.", labels,
+             HasFailedPublication(model) ? 1 : 0);
   }
 }
 
@@ -72,6 +75,10 @@ void AddJobCounts(Registry& registry, const Json& jobs) {
     counts.Add({{"state", state}});
   }
   for (const Json& job : jobs) counts.Add({{"state", job.at("state")}}).Increment();
+  for (const auto& [model, job] : FindLastEndedJobs(jobs)) {
+    AddGauge(registry, "model_last_job_failed", "1 if the model's last finished job has failed.",
+             {{"model", model}}, job->at("state") == "failed" ? 1 : 0);
+  }
 }
 
 // The label "job" is Prometheus's own, so the id goes in "job_id".

@@ -57,7 +57,7 @@ JobQueue::JobQueue(const CoordinatorContext& context, VersionCatalog& versions,
   }));
 }
 
-std::string JobQueue::Submit(const JobRequest& request) {
+std::string JobQueue::Submit(const JobRequest& request, const std::optional<Error>& refusal) {
   const uint64_t sequence = last_sequence_ + 1;
   // A request that names the default objective repeats one that does not.
   JobRequest canonical_request = request;
@@ -71,7 +71,11 @@ std::string JobQueue::Submit(const JobRequest& request) {
                 .request = request,
                 .request_digest = Digest::Compute(EncodeRecord(canonical_request.ToJson())).ToHex(),
                 .submitted_at_ms = context_.loop.GetUnixMilliseconds()};
-  if (const std::optional<std::string> job_id = FindRepeatedRequest(job)) return *job_id;
+  if (const std::optional<std::string> job_id = FindRepeatedRequest(job)) {
+    transfers_.RetryTransfer(*job_id);
+    return *job_id;
+  }
+  if (refusal) throw Error(*refusal);
   if (queue_.size() >= kMaxUnfinishedJobs) {
     throw Error(ErrorCode::kConflict, "the queue is full: it holds {} jobs", queue_.size());
   }
@@ -257,7 +261,8 @@ void JobQueue::HandleRunResult(const JobRunResult& result, const std::string& in
 void JobQueue::CommitVersion(const JobRunResult& result, const std::string& input_fingerprint,
                              JobStatus status) {
   const Job& job = queue_.front();
-  const ModelMetadata& metadata = result.metadata;
+  ModelMetadata metadata = result.metadata;
+  metadata.input = DescribeTimeOptions(job.request.input);
   std::vector<MetaWrite> writes;
   const ModelVersion& version = versions_.AddVersion({.model = job.request.model,
                                                       .digest = metadata.digest,
@@ -267,7 +272,7 @@ void JobQueue::CommitVersion(const JobRunResult& result, const std::string& inpu
                                                       .shards = result.shards},
                                                      job.request.keep_versions, writes);
   if (job.request.publish) {
-    transfers_.AddJobPublication(version, *job.request.publish, job.request.publish_top_k,
+    transfers_.AddJobPublication(version, job.request.CreatePublicationRequest(),
                                  {Json(job.request.input).dump(), input_fingerprint}, writes);
   }
   status.SetCommitted(metadata);

@@ -29,9 +29,10 @@ class JobQueue {
   JobQueue(const CoordinatorContext& context, VersionCatalog& versions, TransferQueue& transfers,
            const KeyValueMap& snapshot, std::function<void()> on_job_finished);
 
-  // Returns the job's id, which is that of the earlier job if the request is repeated. Throws
-  // kConflict if its request_id was used for a different request.
-  std::string Submit(const JobRequest& request);
+  // Returns the job's id. A repeated request returns that of the earlier job, and retries its
+  // failed publication; any other throws `refusal`. Throws kConflict if its request_id was used for
+  // a different request.
+  std::string Submit(const JobRequest& request, const std::optional<Error>& refusal);
 
   // Throws kConflict if the job has committed. Cancelling a failed job does nothing.
   void Cancel(const std::string& job_id);

@@ -9,6 +9,7 @@
 #include "base/timestamp.h"
 #include "coordinator/api/request_fields.h"
 #include "coordinator/catalog/stored_record.h"
+#include "io/model_verification.h"
 #include "model/shard.h"
 
 namespace dsgd {
@@ -113,13 +114,33 @@ const ModelVersion& VersionCatalog::GetVersion(const std::string& model,
   if (newest == nullptr) {
     throw Error(ErrorCode::kNotFound, "model {} has no committed version", model);
   }
-  if (!number) return *newest;
-  if (!models_.at(model).contains(*number) || retired_versions_.contains({model, *number})) {
-    throw Error(ErrorCode::kNotFound,
-                "model {} has no version {}; its oldest is {} and its newest {}", model, *number,
-                ListNumbers(model).front(), newest->number);
-  }
-  return models_.at(model).at(*number).version;
+  if (const ModelVersion* version = FindVersion(model, number)) return *version;
+  throw Error(ErrorCode::kNotFound,
+              "model {} has no version {}; its oldest is {} and its newest {}", model, *number,
+              ListNumbers(model).front(), newest->number);
+}
+
+const ModelVersion* VersionCatalog::FindVersion(const std::string& model,
+                                                std::optional<uint64_t> number) const {
+  if (!number) return FindNewest(model);
+  return retired_versions_.contains({model, *number}) ? nullptr : FindPinnedVersion(model, *number);
+}
+
+uint64_t VersionCatalog::GetLastNumber(const std::string& model) const {
+  const auto number = last_numbers_.find(model);
+  return number == last_numbers_.end() ? 0 : number->second;
+}
+
+ReleaseHandle VersionCatalog::PinVersion(const std::string& model, uint64_t number) {
+  return MakeReleaseHandle(scope_.Bind(
+      [this, pin = pinned_versions_.emplace(model, number)] { pinned_versions_.erase(pin); }));
+}
+
+const ModelVersion* VersionCatalog::FindPinnedVersion(const std::string& model,
+                                                      uint64_t number) const {
+  const auto versions = models_.find(model);
+  if (versions == models_.end() || !versions->second.contains(number)) return nullptr;
+  return &versions->second.at(number).version;
 }
 
 const ModelVersion& VersionCatalog::AddVersion(ModelVersion version,
@@ -240,7 +261,7 @@ Json VersionCatalog::DescribeManifest(const ModelVersion& version) const {
           {"version", version.number},
           {"digest", version.digest},
           {"shard_list_digest", version.imported_shard_digest.value_or(version.digest)},
-          {"metadata", Json::parse(version.metadata_text)},
+          {"metadata", AddChecksum(Json::parse(version.metadata_text))},
           {"shards", std::move(shards)}};
 }
 
@@ -299,6 +320,7 @@ void VersionCatalog::DeleteExpiredRecords() {
     return true;
   });
   std::erase_if(retired_versions_, [&](const VersionId& version) {
+    if (pinned_versions_.contains(version)) return false;
     const auto lease = lease_expiries_.lower_bound({version, ""});
     if (lease != lease_expiries_.end() && lease->first.first == version) return false;
     writes.push_back({GetVersionKey(version.first, version.second)});

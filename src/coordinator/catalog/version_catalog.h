@@ -65,6 +65,15 @@ class VersionCatalog {
   // Returns null if the model has no version.
   const ModelVersion* FindNewest(const std::string& model) const;
   const ModelVersion& GetVersion(const std::string& model, std::optional<uint64_t> number) const;
+  // Returns null where GetVersion throws.
+  const ModelVersion* FindVersion(const std::string& model, std::optional<uint64_t> number) const;
+  // Returns the highest number that the model has ever had, or 0.
+  uint64_t GetLastNumber(const std::string& model) const;
+
+  // Keeps the version, if it exists, readable by FindPinnedVersion after it is retired. A pin is
+  // not stored: a new leader takes it again before control returns to the loop.
+  [[nodiscard]] ReleaseHandle PinVersion(const std::string& model, uint64_t number);
+  const ModelVersion* FindPinnedVersion(const std::string& model, uint64_t number) const;
 
   // Gives `version` the next number, and appends its write to `writes`, which the caller commits
   // before it returns to the loop.
@@ -109,7 +118,8 @@ class VersionCatalog {
   BlobDirectory& blobs_;
   std::map<std::string, std::map<uint64_t, Entry>> models_;
   std::map<std::string, uint64_t> last_numbers_;  // By model: the highest number ever given.
-  std::set<VersionId> retired_versions_;          // They are deleted once they have no lease.
+  std::set<VersionId> retired_versions_;          // They are deleted without a lease or pin.
+  std::multiset<VersionId> pinned_versions_;
   std::map<LeaseId, TimePoint> lease_expiries_;
   CallbackScope scope_;
 };

@@ -43,8 +43,7 @@ void Checkpointer::StartPass(const RunState& state, const PassSpec& spec,
     const Digest pass_digest = Digest::Compute(encoded_spec.AsText());
     pending_.set_pass(spec.index);
     pending_.set_epoch_count(state.epochs_committed());
-    pending_.set_training_ms(state.resumed_checkpoint().training_ms() + now.unix_ms -
-                             state.timer_started_at_ms());
+    pending_.set_training_ms(GetRetainedTrainingMs(state, now.unix_ms));
     pending_.set_pass_digest(pass_digest.ToHex());
     collector_ = ShardCollector(blobs_, spec.index, pass_digest);
   }

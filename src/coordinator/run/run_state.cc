@@ -53,6 +53,11 @@ DatasetSummary ParseSummary(const RunState& state) {
   return Json::parse(state.summary_json()).get<DatasetSummary>();
 }
 
+int64_t GetRetainedTrainingMs(const RunState& state, int64_t unix_ms) {
+  return state.resumed_checkpoint().training_ms() +
+         (state.timer() == RunState::TRAIN ? unix_ms - state.timer_started_at_ms() : 0);
+}
+
 void SwitchTimer(RunState& state, RunState::Timer timer, int64_t unix_ms) {
   if (state.timer() != RunState::QUEUE) {
     (*state.mutable_elapsed_ms())[state.timer()] +=

@@ -72,6 +72,8 @@ DatasetSummary ParseSummary(const RunState& state);
 
 // Charges the time so far to the current timer, and starts `timer`.
 void SwitchTimer(RunState& state, RunState::Timer timer, int64_t unix_ms);
+// Until the commit: the time that the current rows took to train, without what restarts have lost.
+int64_t GetRetainedTrainingMs(const RunState& state, int64_t unix_ms);
 
 // Returns the checkpoint's shards, followed by its PassSpec if `includes_pass`.
 std::vector<Digest> ListCheckpointBlobs(const proto::run::Checkpoint& checkpoint,

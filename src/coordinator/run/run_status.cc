@@ -97,6 +97,7 @@ JobStatus DescribeRun(const RunState& state, const WorkerView& workers,
       .has_skipped_ingest = state.phase() == RunState::TRAINING &&
                             state.restore().step() == proto::job::RestoreOrder::LOAD,
       .stored_copy_count = CountStoredCopies(state.placement(), workers),
+      .retained_train_seconds = static_cast<double>(GetRetainedTrainingMs(state, unix_ms)) / 1e3,
       .workers = ListWorkerProgress(state.placement(), workers, pass, summary.grid_size)};
   return status;
 }

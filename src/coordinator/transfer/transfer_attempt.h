@@ -12,12 +12,20 @@
 #include "base/release_handle.h"
 #include "blob/blob_directory.h"
 #include "coordinator/transfer/transfer_request.h"
+#include "io/factor_source.h"
 #include "protocol/membership_view.h"
 #include "protocol/transfer.pb.h"
 
 namespace dsgd {
 
 struct TransferModel {
+  proto::transfer::Task CreateTask(proto::transfer::Task::Kind kind, const std::string& attempt_id,
+                                   const std::string& location) const;
+
+  std::string name;  // These four are as in Publication.
+  uint64_t version = 0;
+  uint64_t last_version = 0;
+  uint64_t keep_versions = 0;
   std::string metadata_text;
   std::vector<Digest> shards;
   uint32_t top_k = 0;
@@ -30,6 +38,11 @@ struct TransferOutcome {
   bool is_retryable = false;
 };
 
+std::vector<const NodeRecord*> ListEligibleWorkers(const MembershipView& membership);
+
+// Returns the error of `result` as valid UTF-8 of a bounded length.
+std::string GetTaskError(const proto::transfer::Result& result);
+
 class TransferAttempt {
  public:
   // Publishes `model` to `location`, or imports `location` if `model` is empty.
@@ -41,7 +54,8 @@ class TransferAttempt {
   std::optional<TransferOutcome> Advance();
 
   void HandleNodeChange(const NodeRecord& node);
-  void HandleResult(const NodeRecord& node, const Packet& packet);
+  void HandleResult(const NodeRecord& node, const proto::transfer::Result& result,
+                    const Packet& packet);
 
   // Tells a worker to remove the uncommitted files of a publication. It expects no result.
   void DiscardOutput();
@@ -54,20 +68,20 @@ class TransferAttempt {
   void StartStep(Task::Kind kind, size_t task_count);
   void StartNextStep();
   void AssignTasks();
-  std::vector<const NodeRecord*> ListEligibleWorkers() const;
   void SendTask(const std::string& worker, Task::Kind kind, uint32_t stripe);
 
   EventLoop& loop_;
   MembershipView& membership_;
   BlobDirectory& blobs_;
   const std::string id_;
-  const std::string location_;
+  std::string location_;
   const bool is_import_;
   TransferModel model_;
   Task::Kind step_ = Task::PREPARE;
   uint32_t task_count_ = 0;             // Of the step.
   std::set<uint32_t> pending_stripes_;  // A step with a single task uses stripe 0.
   std::map<uint32_t, std::string> workers_by_stripe_;
+  std::vector<StripeSummary> imported_stripes_;
   ReleaseHandle deletion_suspension_;
   ReleaseHandle shard_reference_;
   TimePoint progress_time_;

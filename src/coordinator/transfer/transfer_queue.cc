@@ -2,8 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/proto.h"
 #include "coordinator/catalog/job_history.h"
 #include "coordinator/catalog/stored_record.h"
+#include "io/model_verification.h"
+#include "io/versioned_location.h"
 #include "model/shard.h"
 
 namespace dsgd {
@@ -20,11 +23,6 @@ std::optional<Value> GetNullable(const Json& json) {
   return json.is_null() ? std::nullopt : std::optional(json.get<Value>());
 }
 
-// A worker's error may quote a file name that is not UTF-8.
-std::string ReplaceInvalidUtf8(const std::string& text) {
-  return Json::parse(Json(text).dump(-1, ' ', false, Json::error_handler_t::replace));
-}
-
 }  // namespace
 
 TransferQueue::TransferQueue(EventLoop& loop, MetaStore& store, MembershipView& membership,
@@ -37,35 +35,61 @@ TransferQueue::TransferQueue(EventLoop& loop, MetaStore& store, MembershipView& 
                 .sequence = record.at("sequence"),
                 .request = {record.at("kind") == "import", record.at("model"),
                             GetNullable<uint64_t>(record.at("requested_version")),
-                            record.at("location"), record.at("request_id"), record.at("top_k")},
+                            record.at("location"), record.at("request_id"), record.at("top_k"),
+                            record.value("keep_versions", uint64_t{0})},
                 .version = GetNullable<uint64_t>(record.at("version")),
                 .digest = GetNullable<std::string>(record.at("digest")),
                 .error = GetNullable<std::string>(record.at("error")),
                 .is_finished = record.at("state") != "running",
                 .input = {record.at("input"), record.at("input_fingerprint")}};
+    transfer.warnings = record.value("warnings", transfer.warnings);
+    transfer.retry_count = record.value("retry_count", uint64_t{0});
     ids_by_sequence_[transfer.sequence] = transfer.id;
-    if (!transfer.is_finished) queue_[transfer.sequence] = &transfer;
+    if (!transfer.is_finished) EnqueueTransfer(transfer);
   });
-  membership_.SetHandler(Topic::kTransfers, {[this](const NodeRecord& node) {
-                                               if (attempt_) attempt_->HandleNodeChange(node);
-                                             },
-                                             [this](const NodeRecord& node, const Packet& packet) {
-                                               if (!attempt_) return;
-                                               attempt_->HandleResult(node, packet);
-                                               AdvanceAttempt();
-                                             }});
-  if (!queue_.empty()) loop_.Post(queue_scope_.Bind([this] { RunTick(); }));
+  const auto handle_result = [this](const NodeRecord& node, const Packet& packet) {
+    const auto result = ParseProto<proto::transfer::Result>(packet.header);
+    if (result.task().kind() == proto::transfer::Task::CHECK) return checker_.HandleResult(result);
+    if (!attempt_) return;
+    attempt_->HandleResult(node, result, packet);
+    if (result.task().kind() == proto::transfer::Task::PREPARE) ConfirmAttempt();
+    AdvanceAttempt();
+  };
+  const auto handle_node_change = [this](const NodeRecord& node) {
+    if (attempt_) attempt_->HandleNodeChange(node);
+  };
+  membership_.SetHandler(Topic::kTransfers, {handle_node_change, handle_result});
 }
 
 TransferQueue::~TransferQueue() { membership_.SetHandler(Topic::kTransfers, {}); }
 
-std::string TransferQueue::Submit(const TransferRequest& request) {
+void TransferQueue::CheckLocation(const TransferRequest& request, bool is_for_job,
+                                  RefusalCallback on_checked) {
+  const ModelVersion* version =
+      is_for_job ? nullptr : versions_.FindVersion(request.model, request.version);
+  if (request.is_import || (!is_for_job && version == nullptr)) return on_checked(std::nullopt);
+  const TransferModel model = CreateModel(request, version);
+  checker_.CheckLocation(
+      request.location, model,
+      [this, name = model.name, last_version = model.last_version,
+       on_checked = std::move(on_checked)](const std::optional<Error>& refusal) {
+        // The worker may have seen the publication of a version that was committed meanwhile.
+        on_checked(versions_.GetLastNumber(name) == last_version ? refusal : std::nullopt);
+      });
+}
+
+std::string TransferQueue::Submit(const TransferRequest& request,
+                                  const std::optional<Error>& refusal) {
   for (const auto& [id, other] : transfers_) {
     if (request.request_id.empty() || other.request.request_id != request.request_id) continue;
-    if (other.request == request) return id;
-    throw Error(ErrorCode::kConflict, "request_id {:?} was used by {} for a different request",
-                request.request_id, id);
+    if (other.request != request) {
+      throw Error(ErrorCode::kConflict, "request_id {:?} was used by {} for a different request",
+                  request.request_id, id);
+    }
+    RetryTransfer(id);
+    return id;
   }
+  if (refusal) throw Error(*refusal);
   if (queue_.size() >= kMaxUnfinishedTransfers) {
     throw Error(ErrorCode::kConflict, "the queue is full: it holds {} transfers", queue_.size());
   }
@@ -91,17 +115,38 @@ std::string TransferQueue::Submit(const TransferRequest& request) {
   return ids_by_sequence_.rbegin()->second;
 }
 
-void TransferQueue::AddJobPublication(const ModelVersion& version, const std::string& location,
-                                      uint32_t top_k, const TrainingInput& input,
-                                      std::vector<MetaWrite>& writes) {
+void TransferQueue::RetryTransfer(const std::string& id) {
+  const auto entry = transfers_.find(id);
+  if (entry == transfers_.end() || !entry->second.error) return;
+  Transfer& transfer = entry->second;
+  const TransferRequest& request = transfer.request;
+  const auto is_later_publication = [&](const auto& other_entry) {
+    const Transfer& other = other_entry.second;
+    return other.sequence > transfer.sequence && !other.request.is_import && !other.error &&
+           other.request.location == request.location;
+  };
+  if (!request.is_import && (versions_.FindVersion(request.model, transfer.version) == nullptr ||
+                             (!VersionedLocation::Parse(request.location) &&
+                              std::ranges::any_of(transfers_, is_later_publication)))) {
+    return;
+  }
+  ids_by_sequence_.erase(std::exchange(transfer.sequence, ids_by_sequence_.rbegin()->first + 1));
+  ids_by_sequence_[transfer.sequence] = id;
+  transfer.error.reset();
+  transfer.is_finished = false;
+  ++transfer.retry_count;
+  EnqueueTransfer(transfer);
+  store_.Commit({EncodeTransfer(transfer)}, [] {});
+}
+
+void TransferQueue::AddJobPublication(const ModelVersion& version, TransferRequest request,
+                                      const TrainingInput& input, std::vector<MetaWrite>& writes) {
+  request.version = version.number;
   AddTransfer({.id = version.job_id,
-               .request = {.model = version.model,
-                           .version = version.number,
-                           .location = location,
-                           .top_k = top_k},
+               .request = request,
                .version = version.number,
                .digest = version.digest,
-               .input = top_k > 0 ? input : TrainingInput()},
+               .input = request.top_k > 0 ? input : TrainingInput()},
               writes);
 }
 
@@ -116,7 +161,24 @@ void TransferQueue::AddToJobStatus(Json& status) const {
   const auto transfer = transfers_.find(status.at("job_id"));
   if (transfer == transfers_.end()) return;
   status["publication"] = DescribeTransfer(transfer->second);
-  if (transfer->second.is_finished) status["revision"] = status.at("revision").get<uint64_t>() + 1;
+  status["revision"] = status.at("revision").get<uint64_t>() + 2 * transfer->second.retry_count +
+                       (transfer->second.is_finished ? 1 : 0);
+}
+
+void TransferQueue::AddToModels(Json& models) const {
+  std::map<std::string, const Transfer*> publications;
+  for (const auto& [id, transfer] : transfers_) {
+    if (transfer.request.is_import) continue;
+    const Transfer*& newest = publications[transfer.request.model];
+    if (newest == nullptr || std::tie(transfer.version, transfer.sequence) >
+                                 std::tie(newest->version, newest->sequence)) {
+      newest = &transfer;
+    }
+  }
+  for (Json& model : models) {
+    if (const Transfer* transfer = publications[model.at("name")])
+      model["publication"] = DescribeTransfer(*transfer);
+  }
 }
 
 Json TransferQueue::DescribeTransfer(const Transfer& transfer) {
@@ -129,12 +191,15 @@ Json TransferQueue::DescribeTransfer(const Transfer& transfer) {
           {"digest", transfer.digest},
           {"location", transfer.request.location},
           {"top_k", transfer.request.top_k},
+          {"warnings", transfer.warnings},
           {"error", transfer.error}};
 }
 
 MetaWrite TransferQueue::EncodeTransfer(const Transfer& transfer) {
   Json record = DescribeTransfer(transfer);
   record.update({{"sequence", transfer.sequence},
+                 {"retry_count", transfer.retry_count},
+                 {"keep_versions", transfer.request.keep_versions},
                  {"requested_version", transfer.request.version},
                  {"input", transfer.input.options_text},
                  {"input_fingerprint", transfer.input.fingerprint},
@@ -147,8 +212,7 @@ void TransferQueue::AddTransfer(Transfer transfer, std::vector<MetaWrite>& write
   if (transfer.id.empty()) transfer.id = fmt::format("transfer-{:06}", transfer.sequence);
   writes.push_back(EncodeTransfer(transfer));
   ids_by_sequence_[transfer.sequence] = transfer.id;
-  if (queue_.empty()) loop_.Post(queue_scope_.Bind([this] { RunTick(); }));
-  queue_[transfer.sequence] = &(transfers_[transfer.id] = transfer);
+  EnqueueTransfer(transfers_[transfer.id] = transfer);
   const auto oldest = ids_by_sequence_.begin();
   if (transfers_.size() > kRetainedTransferCount && !queue_.contains(oldest->first)) {
     writes.push_back({kTransferPrefix + oldest->second});
@@ -157,46 +221,65 @@ void TransferQueue::AddTransfer(Transfer transfer, std::vector<MetaWrite>& write
   }
 }
 
-const ModelVersion& TransferQueue::LeaseVersion(const Transfer& transfer) {
-  return versions_.LeaseVersion(transfer.request.model, transfer.version, transfer.id);
+void TransferQueue::EnqueueTransfer(Transfer& transfer) {
+  if (!transfer.request.is_import) {
+    transfer.version_pin = versions_.PinVersion(transfer.request.model, transfer.version.value());
+  }
+  if (queue_.empty()) loop_.Post(queue_scope_.Bind([this] { RunTick(); }));
+  queue_[transfer.sequence] = &transfer;
 }
 
-// Leases keep the versions of all queued publications through retention and deletion.
+// A null `version` stands for the model's next one.
+TransferModel TransferQueue::CreateModel(const TransferRequest& request,
+                                         const ModelVersion* version) const {
+  const uint64_t last_version = versions_.GetLastNumber(request.model);
+  return {.name = request.model,
+          .version = version != nullptr ? version->number : last_version + 1,
+          .last_version = last_version,
+          .keep_versions = request.keep_versions,
+          .metadata_text = version != nullptr ? version->metadata_text : Json().dump(),
+          .top_k = request.top_k};
+}
+
 void TransferQueue::RunTick() {
   if (queue_.empty()) return;
   loop_.PostAfter(kTransferTickInterval, queue_scope_.Bind([this] { RunTick(); }));
-  for (const auto& [sequence, transfer] : queue_) {
-    try {
-      if (!transfer->request.is_import) LeaseVersion(*transfer);
-    } catch (const Error& error) {
-      return FinishTransfer(*transfer, error.what());
-    }
-  }
   if (!attempt_) StartAttempt();
   AdvanceAttempt();
 }
 
 void TransferQueue::StartAttempt() {
-  const Transfer& transfer = *queue_.begin()->second;
+  Transfer& transfer = *queue_.begin()->second;
   std::optional<TransferModel> model;
   if (!transfer.request.is_import) {
-    const ModelVersion& version = LeaseVersion(transfer);
-    model = {version.metadata_text, version.shards, transfer.request.top_k, transfer.input};
+    const ModelVersion* version =
+        versions_.FindPinnedVersion(transfer.request.model, *transfer.version);
+    // Release 0.3.0 could delete the version of a queued publication.
+    if (version == nullptr) return FinishTransfer(transfer, "the version was deleted");
+    model = CreateModel(transfer.request, version);
+    model->shards = version->shards;
+    model->input = transfer.input;
   }
+  ++attempt_count_;
   attempt_ = std::make_unique<TransferAttempt>(
       loop_, membership_, blobs_,
-      fmt::format("{}-{}-{}", transfer.id, store_.GetTerm(), ++attempt_count_),
+      fmt::format("{:016}-{:010}", store_.GetTerm(), ++started_attempt_count_),
       transfer.request.location, std::move(model));
-  // Nothing is written for a version whose transaction may still fail.
-  is_attempt_confirmed_ = false;
+  ConfirmAttempt();
+}
+
+// Suspends the attempt until this node is known to lead. So nothing is written for a version whose
+// transaction may still fail, and an attempt goes beyond PREPARE only if no later one has started.
+void TransferQueue::ConfirmAttempt() {
+  ++pending_confirmation_count_;
   store_.Commit({}, queue_scope_.Bind([this] {
-    is_attempt_confirmed_ = true;
+    --pending_confirmation_count_;
     AdvanceAttempt();
   }));
 }
 
 void TransferQueue::AdvanceAttempt() {
-  if (!attempt_ || !is_attempt_confirmed_) return;
+  if (!attempt_ || pending_confirmation_count_ > 0) return;
   const std::optional<TransferOutcome> outcome = attempt_->Advance();
   if (!outcome) return;
   Transfer& transfer = *queue_.begin()->second;
@@ -210,12 +293,18 @@ void TransferQueue::AdvanceAttempt() {
 }
 
 // An export omits the optimizer's state, so imported shards differ from the original ones. The
-// version keeps its digest if their factors are the same.
+// version keeps its digest if their factors are known to be the same.
 void TransferQueue::CommitImport(Transfer& transfer, std::vector<MetaWrite>& writes) {
   const TransferModel& model = attempt_->GetModel();
   const std::string shard_list_digest = ComputeModelDigest(model.shards).ToHex();
   Json metadata = Json::parse(model.metadata_text);
-  if (!model.is_exact) metadata["digest"] = shard_list_digest;
+  if (!HasChecksum(metadata)) {
+    transfer.warnings.push_back(fmt::format(
+        "the directory is of a release before 0.4.0 and has no checksums, so not all damage can be "
+        "detected; the version gets a new digest instead of {}",
+        metadata.at("digest").dump()));
+  }
+  if (!model.is_exact || !HasChecksum(metadata)) metadata["digest"] = shard_list_digest;
   const ModelVersion& version =
       versions_.AddVersion({.model = transfer.request.model,
                             .digest = metadata.at("digest"),
@@ -229,20 +318,40 @@ void TransferQueue::CommitImport(Transfer& transfer, std::vector<MetaWrite>& wri
   transfer.digest = version.digest;
 }
 
+// A job's failed publication has succeeded once a later transfer has done its work.
+void TransferQueue::ResolveJobPublication(const Transfer& publication,
+                                          std::vector<MetaWrite>& writes) {
+  const auto entry = transfers_.find(
+      versions_.FindPinnedVersion(publication.request.model, *publication.version)->job_id);
+  if (entry == transfers_.end()) return;
+  Transfer& failed = entry->second;
+  if (!failed.error || failed.version != publication.version ||
+      failed.request.location != publication.request.location ||
+      failed.request.top_k != publication.request.top_k) {
+    return;
+  }
+  failed.error.reset();
+  ++failed.retry_count;
+  writes.push_back(EncodeTransfer(failed));
+}
+
 // An import finishes in the transaction that adds its version, so it adds exactly one.
 void TransferQueue::FinishTransfer(Transfer& transfer, const std::string& error) {
   std::vector<MetaWrite> writes;
   if (!error.empty()) {
-    transfer.error = ReplaceInvalidUtf8(error);
+    transfer.error = error;
   } else if (transfer.request.is_import) {
     CommitImport(transfer, writes);
+  } else {
+    ResolveJobPublication(transfer, writes);
   }
+  transfer.version_pin.reset();
   transfer.is_finished = true;
   writes.push_back(EncodeTransfer(transfer));
   store_.Commit(std::move(writes), [status = DescribeTransfer(transfer)] {
     spdlog::info("finished a transfer: {}", status.dump());
   });
-  if (transfer.sequence == queue_.begin()->first) attempt_count_ = 0;
+  attempt_count_ = pending_confirmation_count_ = 0;
   attempt_.reset();
   queue_.erase(transfer.sequence);
   queue_scope_.CancelAll();

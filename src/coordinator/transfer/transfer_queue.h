@@ -11,6 +11,7 @@
 
 #include "base/json.h"
 #include "coordinator/catalog/version_catalog.h"
+#include "coordinator/transfer/location_checker.h"
 #include "coordinator/transfer/transfer_attempt.h"
 #include "coordinator/transfer/transfer_request.h"
 
@@ -24,19 +25,30 @@ class TransferQueue {
                 VersionCatalog& versions, const KeyValueMap& snapshot);
   ~TransferQueue();
 
-  // Returns the transfer's id, which is that of the earlier one if the request is repeated. Throws
-  // kConflict if its request_id was used for a different request.
-  std::string Submit(const TransferRequest& request);
+  // See LocationChecker. If `is_for_job`, the request is for the model's next version.
+  void CheckLocation(const TransferRequest& request, bool is_for_job, RefusalCallback on_checked);
+
+  // Returns the transfer's id. A repeated request returns that of the earlier transfer, to which it
+  // applies RetryTransfer, and any other throws `refusal`. Throws kConflict if its request_id was
+  // used for a different request.
+  std::string Submit(const TransferRequest& request, const std::optional<Error>& refusal);
+
+  // Queues the transfer again if it has failed, unless its version is deleted or it would replace a
+  // later publication. An unknown `id` is no error.
+  void RetryTransfer(const std::string& id);
 
   // Queues the publication of a job's version, with the job's id. It appends its write to `writes`,
   // which the caller commits before it returns to the loop.
-  void AddJobPublication(const ModelVersion& version, const std::string& location, uint32_t top_k,
+  void AddJobPublication(const ModelVersion& version, TransferRequest request,
                          const TrainingInput& input, std::vector<MetaWrite>& writes);
 
   // Returns the status in docs/http-api.md. Throws kNotFound for an unknown id.
   Json DescribeTransfer(const std::string& id) const;
   // Adds `publication` to a job's status, if the job has one.
   void AddToJobStatus(Json& status) const;
+  // Adds `publication` to each model that has one: the last that was requested for the highest
+  // version.
+  void AddToModels(Json& models) const;
 
  private:
   struct Transfer {
@@ -48,16 +60,22 @@ class TransferQueue {
     std::optional<std::string> error;
     bool is_finished = false;
     TrainingInput input;  // Empty unless request.top_k is set.
+    std::vector<std::string> warnings;
+    uint64_t retry_count = 0;
+    ReleaseHandle version_pin;  // Held by an unfinished publication.
   };
 
   static Json DescribeTransfer(const Transfer& transfer);
   static MetaWrite EncodeTransfer(const Transfer& transfer);
   void AddTransfer(Transfer transfer, std::vector<MetaWrite>& writes);
-  const ModelVersion& LeaseVersion(const Transfer& transfer);
+  void EnqueueTransfer(Transfer& transfer);
+  TransferModel CreateModel(const TransferRequest& request, const ModelVersion* version) const;
   void RunTick();
   void StartAttempt();
+  void ConfirmAttempt();
   void AdvanceAttempt();
   void CommitImport(Transfer& transfer, std::vector<MetaWrite>& writes);
+  void ResolveJobPublication(const Transfer& publication, std::vector<MetaWrite>& writes);
   void FinishTransfer(Transfer& transfer, const std::string& error);
 
   EventLoop& loop_;
@@ -65,12 +83,14 @@ class TransferQueue {
   MembershipView& membership_;
   BlobDirectory& blobs_;
   VersionCatalog& versions_;
+  LocationChecker checker_{loop_, membership_};
   std::map<std::string, Transfer> transfers_;  // By id.
   std::map<uint64_t, std::string> ids_by_sequence_;
   std::map<uint64_t, Transfer*> queue_;       // The unfinished transfers, by sequence.
   std::unique_ptr<TransferAttempt> attempt_;  // That of the first transfer of the queue.
   uint32_t attempt_count_ = 0;                // Of that transfer, in this term.
-  bool is_attempt_confirmed_ = false;
+  uint64_t started_attempt_count_ = 0;        // Of all transfers, in this term.
+  uint32_t pending_confirmation_count_ = 0;
   CallbackScope queue_scope_;  // Cancelled when a transfer finishes.
 };
 

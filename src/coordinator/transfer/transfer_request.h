@@ -22,8 +22,9 @@ struct TransferRequest {
   std::string model;
   std::optional<uint64_t> version;  // The one to publish; empty for the newest.
   std::string location;
-  std::string request_id;  // Empty if the submitter does not retry.
-  uint32_t top_k = 0;      // 0 publishes no recommendations.
+  std::string request_id;      // Empty if the submitter does not retry.
+  uint32_t top_k = 0;          // 0 publishes no recommendations.
+  uint64_t keep_versions = 0;  // Under a versioned location; 0 keeps all.
 };
 
 }  // namespace dsgd

@@ -10,11 +10,13 @@
 #include <random>
 #include <set>
 
+#include "base/error.h"
 #include "io/export/output_layout.h"
 #include "io/export/part_writer.h"
 #include "io/export/ranking_writer.h"
+#include "io/export/staging_directory.h"
+#include "io/location.h"
 #include "io/model_layout.h"
-#include "io/sources/file_system.h"
 
 namespace dsgd {
 namespace {
@@ -23,20 +25,30 @@ namespace fs = std::filesystem;
 
 class FileOutput : public ModelOutput {
  public:
+  explicit FileOutput(const ExportIdentity& identity)
+      : layout_(CreateLayout(identity.kind)), top_k_(identity.top_k) {}
+
   void WriteModelPart(uint32_t stripe, const Shard& shard, Side side, IdType id_type,
                       const std::string& model_digest) final {
-    WriteFile(GetPartPath(side, stripe),
-              [&](const auto& sink) { WritePart(shard, side, id_type, model_digest, sink); });
+    WriteFile(GetPartPath(side, stripe, model_digest), [&](const auto& sink) {
+      WritePart(stripe, shard, side, id_type, model_digest, sink);
+    });
   }
 
   void WriteRankingPart(uint32_t stripe, const RankingTableSchema& schema,
                         const std::function<void(const RankingConsumer&)>& produce_batches) final {
-    WriteFile(GetRankingPartName(stripe),
+    WriteFile(GetRankingPartName(stripe, schema.model_digest, top_k_),
               [&](const auto& sink) { dsgd::WriteRankingPart(schema, produce_batches, sink); });
   }
 
   // Writes one durable file. Thread-safe.
   virtual void WriteFile(const std::string& relative_path, const WriteContent& write_content) = 0;
+
+ protected:
+  const OutputLayout layout_;
+
+ private:
+  const size_t top_k_;
 };
 
 // An advisory lock on a directory, which the kernel releases when the process dies.
@@ -61,39 +73,36 @@ class DirectoryLock {
 // Writes into a hidden sibling of the target, which one rename then publishes.
 class LocalOutput : public FileOutput {
  public:
-  LocalOutput(fs::path target, OutputLayout layout)
-      : layout_(std::move(layout)),
+  LocalOutput(fs::path target, const ExportIdentity& identity)
+      : FileOutput(identity),
         target_(std::move(target)),
         staging_prefix_(fmt::format(".{}.dsgd-partial-", target_.filename().string())),
-        staging_(target_.parent_path() /
-                 (staging_prefix_ + std::to_string(std::random_device()()))) {
-    layout_.RequireReplaceableTarget(target_);
+        staging_(store_, target_.parent_path() / (staging_prefix_ + writer_id_)) {
+    layout_.RequireReplaceableTarget(store_, target_);
     std::error_code error;
-    fs::create_directories(staging_, error);
+    fs::create_directories(staging_.GetPath(), error);
     if (error) {
       throw Error(ErrorCode::kIo, "cannot create the output {}: {}", target_.string(),
                   error.message());
     }
-    lock_.emplace(staging_);
+    lock_.emplace(staging_.GetPath());
+    fs::create_directory(staging_.GetOutputPath());
     for (const std::string& directory : layout_.directories) {
-      fs::create_directory(staging_ / directory);
+      fs::create_directory(staging_.GetOutputPath() / directory);
     }
     RemoveAbandonedStaging();
   }
 
-  // After an exchange, the staging directory holds the previous model.
-  ~LocalOutput() override {
-    std::error_code ignored;
-    fs::remove_all(staging_, ignored);
-  }
+  ~LocalOutput() override { RemoveStaging(staging_.GetPath()); }
 
   void WriteFile(const std::string& relative_path, const WriteContent& write_content) override {
-    WriteSyncedFile(staging_ / relative_path, write_content);
+    store_.WriteFile(staging_.GetOutputPath() / relative_path, write_content);
   }
 
   void Commit(const std::string& metadata_text) override {
-    WriteFile(layout_.metadata_file, MakeTextWriter(metadata_text));
-    layout_.RenameToTarget(staging_, target_);
+    WriteFile(layout_.commit_file, MakeTextWriter(metadata_text));
+    layout_.RequireReplaceableTarget(store_, target_);
+    staging_.ReplaceTarget(target_);
   }
 
  private:
@@ -102,16 +111,23 @@ class LocalOutput : public FileOutput {
     std::error_code ignored;
     for (const auto& entry : fs::directory_iterator(target_.parent_path(), ignored)) {
       if (!entry.path().filename().string().starts_with(staging_prefix_)) continue;
-      if (!fs::is_empty(entry, ignored) && DirectoryLock(entry).IsHeld()) {
-        fs::remove_all(entry, ignored);
-      }
+      if (!fs::is_empty(entry, ignored) && DirectoryLock(entry).IsHeld()) RemoveStaging(entry);
     }
   }
 
-  const OutputLayout layout_;
+  void RemoveStaging(const fs::path& path) const {
+    try {
+      StagingDirectory(store_, path).Remove(writer_id_);
+    } catch (const Error& error) {
+      fmt::print(stderr, "warning: {}\n", error.what());  // The next writer tries again.
+    }
+  }
+
+  DirectoryStore& store_ = DirectoryStore::GetDefault();
+  const std::string writer_id_ = std::to_string(std::random_device()());
   const fs::path target_;
   const std::string staging_prefix_;
-  const fs::path staging_;
+  const StagingDirectory staging_;
   std::optional<DirectoryLock> lock_;
 };
 
@@ -120,25 +136,17 @@ class LocalOutput : public FileOutput {
 class S3Output : public FileOutput {
  public:
   S3Output(std::string location, const ExportIdentity& identity)
-      : layout_(CreateLayout(identity)),
-        location_(std::move(location)),
-        target_(OpenFileSystem(location_)),
-        files_(ListFiles()) {
-    if (files_.contains(layout_.metadata_file)) {
-      layout_.RequireSameExport(location_, identity);
+      : FileOutput(identity), location_(std::move(location)), files_(ListFiles()) {
+    if (files_.contains(layout_.commit_file)) {
+      layout_.RequireSameExport(store_, location_, identity);
       is_repeated_export_ = true;
       return;
     }
-    // A probe, so that a missing bucket or permission fails before training. The export overwrites
-    // it.
-    const std::string& probe = layout_.first_part;
-    files_[probe] = WriteAtomically(GetPath(probe), [](const auto&) {});
+    OutputLayout::RequireUnclaimed(location_, files_, std::nullopt);
+    store_.RequireWritable(location_);  // A missing bucket or permission fails before training.
     // Parts without model.json are what an interrupted export left.
-    std::erase_if(files_, [&](const auto& file) {
-      const arrow::Status status = target_.file_system->DeleteFile(GetPath(file.first).path);
-      if (!IsAccessDenied(status)) ThrowIfFailed(status, location_);
-      return status.ok();
-    });
+    std::erase_if(files_,
+                  [&](const auto& file) { return store_.RemoveObject(GetPath(file.first)); });
     if (!files_.empty()) files_ = ListFiles();  // A denial may have followed the deletion itself.
     for (const auto& [path, size] : files_) stale_paths_.insert(path);
   }
@@ -151,7 +159,7 @@ class S3Output : public FileOutput {
       if (!has_started_) RequireUnchangedFiles();
       has_started_ = true;
     }
-    const int64_t size = WriteAtomically(GetPath(relative_path), write_content);
+    const int64_t size = store_.WriteFile(GetPath(relative_path), write_content);
     const std::lock_guard lock(mutex_);
     files_[relative_path] = size;
     stale_paths_.erase(relative_path);
@@ -165,17 +173,17 @@ class S3Output : public FileOutput {
                   "s3:DeleteObject; grant that or choose a new prefix",
                   location_, *stale_paths_.begin());
     }
-    WriteFile(layout_.metadata_file, MakeTextWriter(metadata_text));
+    WriteFile(layout_.commit_file, MakeTextWriter(metadata_text));
   }
 
  private:
-  FileSystemPath GetPath(const std::string& relative_path) const {
-    return {target_.file_system, target_.path + "/" + relative_path};
+  std::string GetPath(const std::string& relative_path) const {
+    return location_ + "/" + relative_path;
   }
 
-  FileSizes ListFiles() const { return layout_.ListS3Files(location_); }
+  FileSizes ListFiles() const { return layout_.ListFiles(store_, location_); }
 
-  // S3 has no lock, but a second writer starts by truncating or deleting parts.
+  // S3 has no lock, but a second writer starts by writing or deleting parts.
   void RequireUnchangedFiles() const {
     if (ListFiles() != files_) {
       throw Error(ErrorCode::kConflict,
@@ -185,9 +193,8 @@ class S3Output : public FileOutput {
     }
   }
 
-  const OutputLayout layout_;
+  ObjectStore& store_ = ObjectStore::GetDefault();
   const std::string location_;
-  const FileSystemPath target_;
   bool is_repeated_export_ = false;
   std::mutex mutex_;  // Guards the fields below.
   FileSizes files_;   // What the prefix should hold.
@@ -201,7 +208,7 @@ std::unique_ptr<ModelOutput> OpenFileOutput(const std::string& location,
                                             const ExportIdentity& identity) {
   const std::string resolved = ResolveLocation(location, {});
   if (IsS3Location(resolved)) return std::make_unique<S3Output>(resolved, identity);
-  return std::make_unique<LocalOutput>(resolved, CreateLayout(identity));
+  return std::make_unique<LocalOutput>(resolved, identity);
 }
 
 }  // namespace dsgd

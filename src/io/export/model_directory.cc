@@ -12,7 +12,9 @@
 
 #include "io/export/part_writer.h"
 #include "io/model_layout.h"
+#include "io/model_verification.h"
 #include "io/sources/file_system.h"
+#include "io/versioned_location.h"
 
 namespace dsgd {
 namespace {
@@ -111,7 +113,7 @@ class ModelDirectory : public FactorSource {
 
   ModelDirectory(const std::string& location, const Json& metadata)
       : directory_(OpenFileSystem(location)),
-        metadata_(metadata),
+        metadata_(AddChecksum(metadata)),
         digest_(metadata.at("digest")),
         part_count_(ModelInfo::Parse(metadata).dataset.grid_size),
         rank_(CreateShardHeader(metadata).rank) {}
@@ -121,11 +123,21 @@ class ModelDirectory : public FactorSource {
 
   void ScanPart(Side side, uint32_t part, const std::set<IdView>& needed_ids,
                 const BatchVisitor& visit) const override {
-    const std::string path = directory_.path + "/" + GetPartPath(side, part);
+    const std::string path = directory_.path + "/" + FindPartPath(metadata_, side, part);
     try {
       const auto reader = OpenPart(path);
+      const bool verifies_checksum = needed_ids.empty() && HasChecksum(metadata_);
+      PartSummary summary;
       for (int group = 0; group < reader->metadata()->num_row_groups(); ++group) {
-        ScanRowGroup(*reader->RowGroup(group), rank_, needed_ids, visit);
+        ScanRowGroup(*reader->RowGroup(group), rank_, needed_ids, [&](const FactorBatch& batch) {
+          if (verifies_checksum) summary.AddRows(batch);
+          visit(batch);
+        });
+      }
+      if (verifies_checksum &&
+          reader->metadata()->key_value_metadata()->Get(kPartChecksumKey).ValueOr("") !=
+              FormatPartChecksum(summary, side, part)) {
+        throw Error(ErrorCode::kCorruption, "the rows do not match the checksum of this part");
       }
     } catch (...) {
       const Error error = GetCurrentError();
@@ -140,7 +152,7 @@ class ModelDirectory : public FactorSource {
     if (directory_.file_system->type_name() == "local") properties.enable_buffered_stream();
     const char* context = metadata_.contains("shard")
                               ? "the directory holds only one --shard of the model"
-                              : "the model is incomplete";
+                              : "the model is incomplete or was replaced";
     auto reader = parquet::ParquetFileReader::Open(
         GetValueOrThrow(directory_.file_system->OpenInputFile(path), context), properties);
     // This also detects a model that was replaced after model.json was read.
@@ -165,8 +177,21 @@ std::unique_ptr<FactorSource> OpenParquetParts(const std::string& location, cons
   return std::make_unique<ModelDirectory>(location, metadata);
 }
 
+std::string FindParquetModel(const std::string& location) {
+  const auto versioned = VersionedLocation::Parse(location);
+  const std::string root = ResolveLocation(versioned ? versioned->root : location, {});
+  const std::string latest_path = root + "/" + kLatestFileName;
+  // Any failure counts as absence, since S3 denies the read of a missing object to a client without
+  // s3:ListBucket. The read of model.json reports a real one.
+  const FileSystemPath latest = OpenFileSystem(latest_path);
+  if (!latest.file_system->OpenInputFile(latest.path).ok()) return location;
+  // Only the name is used, so that a root can be copied or mounted elsewhere.
+  const std::string path = LatestVersion::Parse(ReadWholeFile(latest_path), latest_path).path;
+  return root + "/" + path.substr(path.rfind('/') + 1);
+}
+
 std::unique_ptr<FactorSource> OpenParquetModel(const std::string& location) {
-  return std::make_unique<ModelDirectory>(location);
+  return std::make_unique<ModelDirectory>(FindParquetModel(location));
 }
 
 }  // namespace dsgd

@@ -8,7 +8,8 @@
 
 namespace dsgd {
 
-// Implements OpenModelDirectory.
+// These implement FindModelDirectory and OpenModelDirectory.
+std::string FindParquetModel(const std::string& location);
 std::unique_ptr<FactorSource> OpenParquetModel(const std::string& location);
 
 // Opens the parts of a directory that has no model.json yet, which would hold `metadata`.

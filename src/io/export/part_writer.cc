@@ -12,6 +12,7 @@
 #include <cstring>
 #include <vector>
 
+#include "io/model_verification.h"
 #include "io/sources/file_system.h"
 
 namespace dsgd {
@@ -78,7 +79,7 @@ class PartWriter {
     schema_.Init(MakeSchema(id_type));
   }
 
-  void Write(const std::string& model_digest) {
+  void Write(uint32_t stripe, const std::string& model_digest) {
     ThrowIfFailed(sink_->Write("PAR1", 4), "cannot write a Parquet header");
     const auto file = parquet::FileMetaDataBuilder::Make(&schema_, properties_);
     const size_t row_count = shard_.GetTable(side_).ids.size();
@@ -86,8 +87,10 @@ class PartWriter {
     for (size_t first = 0; first < row_count; first += group_rows) {
       WriteRowGroup(first, std::min(group_rows, row_count - first), *file->AppendRowGroup());
     }
-    parquet::WriteFileMetaData(
-        *file->Finish(arrow::key_value_metadata({kPartDigestKey}, {model_digest})), sink_.get());
+    const auto footer =
+        arrow::key_value_metadata({kPartDigestKey, kPartChecksumKey},
+                                  {model_digest, FormatPartChecksum(summary_, side_, stripe)});
+    parquet::WriteFileMetaData(*file->Finish(footer), sink_.get());
   }
 
  private:
@@ -152,6 +155,10 @@ class PartWriter {
       std::ranges::copy(levels, start);
       shard_.ReadFactors(side_, first + row, {values, row_count * rank},
                          biases.subspan(row, row_count));
+      summary_.AddRows({&shard_.GetTable(side_).ids,
+                        first + row,
+                        {values, row_count * rank},
+                        biases.subspan(row, row_count)});
       const auto value_count = static_cast<int32_t>(row_count * rank);
       const int64_t size = std::ssize(levels) + value_count * int64_t{sizeof(float)};
       byte_count += pages->WriteDataPage(parquet::DataPageV1(
@@ -172,13 +179,15 @@ class PartWriter {
           ->memory_pool(arrow::system_memory_pool())
           ->build();
   parquet::SchemaDescriptor schema_;
+  PartSummary summary_;
 };
 
 }  // namespace
 
-void WritePart(const Shard& shard, Side side, IdType id_type, const std::string& model_digest,
+void WritePart(uint32_t stripe, const Shard& shard, Side side, IdType id_type,
+               const std::string& model_digest,
                const std::shared_ptr<arrow::io::OutputStream>& sink) {
-  PartWriter(shard, side, id_type, sink).Write(model_digest);
+  PartWriter(shard, side, id_type, sink).Write(stripe, model_digest);
 }
 
 }  // namespace dsgd

@@ -1,16 +1,45 @@
-// Writes a model from several processes, to a shared directory or to S3.
+// Writes a model from several processes, to a shared directory or to S3. journal/publishing.md
+// explains how each fences a delayed writer.
 #pragma once
 
 #include <memory>
+#include <optional>
+#include <set>
 #include <string>
 
+#include "io/export/output_layout.h"
+#include "io/export/version_root.h"
 #include "io/shared_output.h"
 
 namespace dsgd {
 
-// Implements SharedOutput::Open, for a resolved `location`.
-std::unique_ptr<SharedOutput> OpenSharedFileOutput(const std::string& location,
-                                                   const std::string& attempt_id,
-                                                   const Json& metadata, uint32_t top_k);
+// These implement SharedOutput::Open, for a resolved location.
+std::unique_ptr<SharedOutput> OpenSharedDirectory(DirectoryStore& store, Publication publication);
+std::unique_ptr<SharedOutput> OpenSharedPrefix(ObjectStore& store, Publication publication);
+
+// What the two have in common: the files of a publication.
+class SharedFileOutput : public SharedOutput {
+ public:
+  SharedFileOutput(FileStore& store, Publication publication);
+
+  void WriteStripe(uint32_t stripe, const Shard& shard) final;
+  void WriteRankingPart(uint32_t stripe, const RankingTableSchema& schema,
+                        const RankingProducer& produce_batches) final;
+
+ protected:
+  // Writes one durable file, which appears whole or not at all.
+  virtual void WriteFile(const std::string& relative_path, const WriteContent& write_content) = 0;
+
+  std::set<std::string> ListPartPaths() const;
+  static std::string GetRankingMarkerPath();
+  // Throws unless `files` have every part. Then only model.json remains to be written.
+  void CompleteTables(const FileSizes& files);
+
+  const Publication publication_;
+  const std::optional<VersionRoot> root_;
+  const std::string target_;  // The model directory.
+  const ExportIdentity identity_;
+  const OutputLayout layout_ = CreateLayout(OutputKind::kModel);
+};
 
 }  // namespace dsgd

@@ -81,13 +81,6 @@ std::shared_ptr<arrow::fs::FileSystem> CreateS3FileSystem() {
   return GetValueOrThrow(arrow::fs::S3FileSystem::Make(options, GetIoContext()), "opening S3");
 }
 
-void KeepUntilExit(std::shared_ptr<arrow::io::OutputStream> stream) {
-  static std::mutex mutex;
-  static auto& streams = *new std::vector<std::shared_ptr<arrow::io::OutputStream>>();
-  const std::lock_guard lock(mutex);
-  streams.push_back(std::move(stream));
-}
-
 }  // namespace
 
 FileSystemPath OpenFileSystem(const std::string& location, const std::vector<std::string>& roots) {
@@ -110,6 +103,16 @@ std::string ReadWholeFile(const std::string& location, const std::vector<std::st
   return GetValueOrThrow(file->ReadAt(0, size), location)->ToString();
 }
 
+// The destructor of an open stream would publish the truncated object, so a stream that cannot be
+// aborted, as without s3:AbortMultipartUpload, lives until the process exits.
+void AbortStream(const std::shared_ptr<arrow::io::OutputStream>& stream) {
+  if (stream->Abort().ok()) return;
+  static std::mutex mutex;
+  static auto& streams = *new std::vector<std::shared_ptr<arrow::io::OutputStream>>();
+  const std::lock_guard lock(mutex);
+  streams.push_back(stream);
+}
+
 int64_t WriteAtomically(
     const FileSystemPath& file,
     const std::function<void(const std::shared_ptr<arrow::io::OutputStream>&)>& write_content) {
@@ -127,9 +130,7 @@ int64_t WriteAtomically(
     size = GetValueOrThrow(stream->Tell(), location);
     ThrowIfFailed(stream->Close(), location);
   } catch (...) {
-    // The destructor of an open stream would publish the truncated object, so a stream that cannot
-    // be aborted, as without s3:AbortMultipartUpload, lives until the process exits.
-    if (!stream->Abort().ok()) KeepUntilExit(stream);
+    AbortStream(stream);
     throw;
   }
   if (is_local) ThrowIfFailed(file.file_system->Move(written_path, file.path), location);

@@ -35,6 +35,9 @@ void FinalizeS3();
 // Returns the content of the file at `location`.
 std::string ReadWholeFile(const std::string& location, const std::vector<std::string>& roots = {});
 
+// Ends `stream` without creating its S3 object.
+void AbortStream(const std::shared_ptr<arrow::io::OutputStream>& stream);
+
 // Writes a file that appears whole or not at all, and returns its size. It does not sync.
 int64_t WriteAtomically(
     const FileSystemPath& file,

@@ -6,7 +6,7 @@
 #include "io/factor_source.h"
 #include "io/location.h"
 #include "io/model_layout.h"
-#include "io/shared_output.h"
+#include "io/model_verification.h"
 #include "model/metadata.h"
 #include "protocol/transfer.pb.h"
 #include "protocol/transfer_limits.h"
@@ -26,24 +26,30 @@ bool IsRetryable(const Error& error) {
 }
 
 // Each file is checked, since it may be a symbolic link that leaves `roots`.
-std::unique_ptr<FactorSource> OpenImportSource(const Task& task, const AllowedRoots& roots) {
-  const std::string location = ResolveLocation(task.location(), roots);
-  for (const std::string& path :
-       {std::string(kMetadataFileName), GetPartPath(Side::kUsers, task.stripe()),
-        GetPartPath(Side::kItems, task.stripe())}) {
-    ResolveLocation(fmt::format("{}/{}", location, path), roots);
+std::unique_ptr<FactorSource> OpenImportSource(const std::string& location, uint32_t stripe,
+                                               const AllowedRoots& roots,
+                                               const TransferRuntime& runtime) {
+  ResolveLocation(location + "/" + kMetadataFileName, roots);
+  auto source = runtime.open_model(location);
+  for (const Side side : {Side::kUsers, Side::kItems}) {
+    ResolveLocation(location + "/" + FindPartPath(source->GetMetadata(), side, stripe), roots);
   }
-  auto source = OpenModelDirectory(location);
   if (source->GetMetadata().contains("shard")) {
     throw Error(ErrorCode::kInvalidInput, "{} holds only one --shard of the model", location);
   }
   source->GetMetadata().get<ModelMetadata>();  // Throws if a key is missing.
+  VerifyMetadata(source->GetMetadata());
   return source;
 }
 
 }  // namespace
 
 struct TransferService::Operation {
+  void SetError(const Error& error) {
+    result.set_error(error.what());
+    result.set_is_retryable(IsRetryable(error));
+  }
+
   Task task;
   Buffer metadata_text;
   Buffer shard;  // The input of WRITE_STRIPE, or the output of READ_STRIPE.
@@ -53,9 +59,16 @@ struct TransferService::Operation {
 };
 
 TransferService::TransferService(EventLoop& loop, CoordinatorLink& link, BlobService& blobs,
-                                 AllowedRoots roots)
-    : loop_(loop), link_(link), blobs_(blobs), roots_(std::move(roots)) {
-  link_.SetHandler(Topic::kTransfers, {[this] { CancelTasks(); },
+                                 AllowedRoots roots, TransferRuntime runtime)
+    : loop_(loop),
+      link_(link),
+      blobs_(blobs),
+      roots_(std::move(roots)),
+      runtime_(std::move(runtime)) {
+  link_.SetHandler(Topic::kTransfers, {[this] {
+                                         check_scope_.CancelAll();
+                                         CancelTasks();
+                                       },
                                        [this](const Packet& packet) { ReceiveTask(packet); }});
 }
 
@@ -65,6 +78,7 @@ void TransferService::ReceiveTask(const Packet& packet) {
   const auto operation = std::make_shared<Operation>();
   const Task& task = operation->task = ParseProto<Task>(packet.header);
   if (!packet.attachments.empty()) operation->metadata_text = packet.attachments.front();
+  if (task.kind() == Task::CHECK) return StartCheck(operation);
   if (std::exchange(attempt_id_, task.attempt_id()) != task.attempt_id()) CancelTasks();
   if (task.kind() != Task::WRITE_STRIPE) return StartOperation(operation);
   fetch_handles_.push_back(blobs_.Fetch(Digest::ParseHex(task.shard_digest()),
@@ -82,13 +96,30 @@ void TransferService::CancelTasks() {
   if (pool_) pool_->ReplaceBusyThreads();
 }
 
+// A check waits neither for a transfer nor for an earlier check that hangs.
+Executor& TransferService::GetExecutor(bool is_check) {
+  if (runtime_.executor != nullptr) return *runtime_.executor;
+  std::unique_ptr<ThreadPool>& pool = is_check ? check_pool_ : pool_;
+  if (!pool) pool = std::make_unique<ThreadPool>(is_check ? 1 : kMaxTransferTasksPerWorker);
+  if (is_check) pool->ReplaceBusyThreads();
+  return *pool;
+}
+
+void TransferService::StartCheck(const OperationPointer& operation) {
+  RunInBackground(
+      GetExecutor(/*is_check=*/true), loop_, [this, operation] { RunOperation(*operation, [] {}); },
+      check_scope_.Bind([this, operation](const std::optional<Error>& error) {
+        if (error) operation->SetError(*error);
+        SendResult(*operation);
+      }));
+}
+
 void TransferService::StartOperation(const OperationPointer& operation) {
   // Without a lease, the task may be one that the coordinator has given to another worker.
   if (!link_.HasLease()) {
     return loop_.PostAfter(kMinHeartbeatInterval,
                            scope_.Bind([this, operation] { StartOperation(operation); }));
   }
-  if (!pool_) pool_ = std::make_unique<ThreadPool>(kMaxTransferTasksPerWorker);
   const auto run_operation = [this, operation, count = cancellation_count_.load()] {
     const auto report_progress = [&] {
       if (count != cancellation_count_) throw Error(ErrorCode::kUnavailable, "cancelled");
@@ -101,15 +132,15 @@ void TransferService::StartOperation(const OperationPointer& operation) {
     operation->is_finished = true;
     Buffer shard = std::exchange(operation->shard, {});
     if (error) {
-      operation->result.set_error(error->what());
-      operation->result.set_is_retryable(IsRetryable(*error));
+      operation->SetError(*error);
     } else if (operation->task.kind() == Task::READ_STRIPE) {
       return blobs_.Store(Digest::ParseHex(operation->result.shard_digest()), std::move(shard),
                           scope_.Bind([this, operation] { SendResult(*operation); }));
     }
     SendResult(*operation);
   };
-  RunInBackground(*pool_, loop_, run_operation, scope_.Bind(finish_operation));
+  RunInBackground(GetExecutor(/*is_check=*/false), loop_, run_operation,
+                  scope_.Bind(finish_operation));
   if (operation->task.kind() == Task::RANK_STRIPES) ScheduleProgressReport(operation);
 }
 
@@ -129,24 +160,36 @@ void TransferService::RunOperation(Operation& operation,
                                    const std::function<void()>& report_progress) const {
   const Task& task = operation.task;
   if (task.kind() == Task::INSPECT) {
+    const std::string location =
+        ResolveLocation(FindModelDirectory(ResolveLocation(task.location(), roots_)), roots_);
+    operation.result.set_model_directory(location);
     operation.metadata_text =
-        Buffer::CopyFrom(OpenImportSource(task, roots_)->GetMetadata().dump());
+        Buffer::CopyFrom(OpenImportSource(location, 0, roots_, runtime_)->GetMetadata().dump());
     return;
   }
   const Json metadata = Json::parse(std::exchange(operation.metadata_text, {}).AsText());
   if (task.kind() == Task::READ_STRIPE) {
-    const auto source = OpenImportSource(task, roots_);
+    const auto source = OpenImportSource(task.location(), task.stripe(), roots_, runtime_);
     if (source->GetMetadata() != metadata) {
       throw Error(ErrorCode::kUnavailable, "{} was replaced during the import", task.location());
     }
     RebuiltShard shard = RebuildShard(*source, task.stripe());
     operation.result.set_shard_digest(Digest::Compute(shard.encoded.AsText()).ToHex());
     operation.result.set_is_exact(shard.is_exact);
+    for (const Side side : {Side::kUsers, Side::kItems}) {
+      auto& part = *(side == Side::kUsers ? operation.result.mutable_users()
+                                          : operation.result.mutable_items());
+      part.set_row_count(shard.summary[static_cast<size_t>(side)].row_count);
+      part.set_hash(shard.summary[static_cast<size_t>(side)].hash);
+    }
     operation.shard = std::move(shard.encoded);
     return;
   }
-  const auto output =
-      SharedOutput::Open(task.location(), roots_, task.attempt_id(), metadata, task.top_k());
+  const auto output = runtime_.open_output(
+      {task.location(), task.attempt_id(), metadata, task.top_k(), task.model(), task.version(),
+       task.last_version(), task.keep_versions()},
+      roots_);
+  if (task.kind() == Task::CHECK) output->Check();
   if (task.kind() == Task::PREPARE) output->Prepare();
   if (task.kind() == Task::WRITE_STRIPE) {
     output->WriteStripe(task.stripe(), Shard::Decode(operation.shard));

@@ -12,14 +12,23 @@
 #include "base/thread_pool.h"
 #include "blob/blob_service.h"
 #include "io/input_source.h"
+#include "io/shared_output.h"
 #include "protocol/coordinator_link.h"
 
 namespace dsgd {
 
+// What the simulator replaces.
+struct TransferRuntime {
+  Executor* executor = nullptr;  // If null, the service starts threads.
+  std::function<decltype(SharedOutput::Open)> open_output = SharedOutput::Open;
+  std::function<decltype(OpenModelDirectory)> open_model = OpenModelDirectory;
+};
+
 // Runs on the event loop. Tasks run on its own threads, so that a blocked output delays no job.
 class TransferService {
  public:
-  TransferService(EventLoop& loop, CoordinatorLink& link, BlobService& blobs, AllowedRoots roots);
+  TransferService(EventLoop& loop, CoordinatorLink& link, BlobService& blobs, AllowedRoots roots,
+                  TransferRuntime runtime = {});
   ~TransferService();
 
  private:
@@ -28,6 +37,8 @@ class TransferService {
 
   void ReceiveTask(const Packet& packet);
   void CancelTasks();
+  Executor& GetExecutor(bool is_check);
+  void StartCheck(const OperationPointer& operation);
   void StartOperation(const OperationPointer& operation);
   void RunOperation(Operation& operation, const std::function<void()>& report_progress) const;
   // Tells the coordinator, until the operation has finished, whether it has made progress.
@@ -38,10 +49,13 @@ class TransferService {
   CoordinatorLink& link_;
   BlobService& blobs_;
   const AllowedRoots roots_;
+  const TransferRuntime runtime_;
   std::string attempt_id_;
   std::vector<ReleaseHandle> fetch_handles_;
   std::atomic<uint64_t> cancellation_count_ = 0;
-  CallbackScope scope_;
+  CallbackScope scope_;  // Of the current attempt.
+  CallbackScope check_scope_;
+  std::unique_ptr<ThreadPool> check_pool_;
   std::unique_ptr<ThreadPool> pool_;  // Created by the first task.
 };
 

@@ -100,7 +100,7 @@ TEST_F(ModelDirectoryTest, ReaderFailsIfTheModelIsReplaced) {
   const auto reader = OpenModelDirectory(directory_);
   Write(TestModel(4, 2, 11));
   EXPECT_THAT([&] { RebuildShards(*reader, pool_); },
-              ThrowsMessage<Error>(HasSubstr("not a part of the model")));
+              ThrowsMessage<Error>(HasSubstr("the model is incomplete or was replaced")));
 }
 
 TEST_F(ModelDirectoryTest, ReaderRefusesOneShardOfAnExport) {

@@ -17,7 +17,7 @@ struct TestModel {
                                  .item_count = row_count * stripe_count};
     metadata = {{"global_bias", 3.5},
                 {"value_scale", 1.0},
-                {"options", TrainingOptions{.rank = rank}},
+                {"options", TrainingOptions{.rank = rank, .grid_size = stripe_count}},
                 {"dataset", summary}};
     ShardHeader header = CreateShardHeader(metadata);
     for (; header.stripe < stripe_count; ++header.stripe) {

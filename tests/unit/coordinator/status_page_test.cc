@@ -23,7 +23,8 @@ JobStatus MakeJob(JobState state) {
       .seconds = {.ingest = 1, .train = 10, .total = 111},
       .submission = JobSubmission{.model = "m",
                                   .submitted_at_ms = ParseTimestamp("2027-01-08T23:58:00.250Z")},
-      .attempt = AttemptStatus{.workers = {{.name = "a", .progress = 0.6},
+      .attempt = AttemptStatus{.retained_train_seconds = 10,
+                               .workers = {{.name = "a", .progress = 0.6},
                                            {.name = "b", .progress = 0.4, .is_slow = true}}}};
 }
 
@@ -69,6 +70,42 @@ TEST(StatusPageTest, ExtrapolatesTheFinishTimeAndSeparatesTheQueueTime) {
   EXPECT_THAT(page, HasSubstr("50%, 2 of 5 epochs"));
   EXPECT_THAT(page, HasSubstr("<time>2027-01-09 00:00:01</time>, in 10.0s"));
   EXPECT_THAT(page, HasSubstr(R"("In queue">1m40s</td><td data-label="Duration">11.0s)"));
+}
+
+TEST(StatusPageTest, TheFinishTimeIgnoresTrainingThatARestartLost) {
+  JobStatus job = MakeJob(JobState::kTraining);
+  job.seconds.train = 100;
+  EXPECT_THAT(RenderPage(MakeOverview(job)), HasSubstr("</time>, in 10.0s"));
+}
+
+TEST(StatusPageTest, ShowsTheMetricOfTheEpochThatEarlyStoppingKept) {
+  JobStatus job = MakeJob(JobState::kCommitted);
+  job.progress.history.back().validation["rmse"] = 0.75;
+  EXPECT_THAT(RenderPage(MakeOverview(job)), HasSubstr("validation rmse: 0.75<"));
+  job.progress.best_epoch = 1;
+  EXPECT_THAT(RenderPage(MakeOverview(job)), HasSubstr("validation rmse: 0.5<"));
+}
+
+TEST(StatusPageTest, AFailedJobOrPublicationIsAnAlertOfItsModel) {
+  JobStatus job = MakeJob(JobState::kCommitted);
+  job.version = 1;
+  ClusterOverview overview = MakeOverview(job);
+  overview.models =
+      Json::parse(R"([{"name": "m", "version": 1, "committed_at_ms": 0, "validation": {},
+      "publication": {"state": "succeeded", "version": 1, "location": "/m", "error": null}}])");
+  overview.versions["m"] = overview.models;
+  EXPECT_THAT(RenderPage(overview), HasSubstr(R"(<div id="model-alerts"></div>)"));
+  EXPECT_THAT(FormatMetrics(overview), HasSubstr(R"(dsgd_model_publication_failed{model="m"} 0)"));
+  EXPECT_THAT(FormatMetrics(overview), HasSubstr(R"(dsgd_model_last_job_failed{model="m"} 0)"));
+
+  overview.models[0]["publication"].update({{"state", "failed"}, {"error", "<denied"}});
+  job.SetFailed("no input");
+  overview.jobs.push_back(job);
+  overview.jobs.push_back(MakeJob(JobState::kQueued));
+  EXPECT_THAT(RenderPage(overview), HasSubstr("version 1 to /m: &#60;denied</p>"));
+  EXPECT_THAT(RenderPage(overview), HasSubstr("</a>, failed: no input</p>"));
+  EXPECT_THAT(FormatMetrics(overview), HasSubstr(R"(dsgd_model_publication_failed{model="m"} 1)"));
+  EXPECT_THAT(FormatMetrics(overview), HasSubstr(R"(dsgd_model_last_job_failed{model="m"} 1)"));
 }
 
 TEST(StatusPageTest, ExpectsThePreviousDurationDuringIngest) {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -18,7 +19,9 @@ struct ChartPoint {
 // By name. Each series has at least one point, in ascending order of position.
 using ChartSeries = std::map<std::string, std::vector<ChartPoint>>;
 
-// Returns one chart per series. `axis_name` says what a position is.
-std::string RenderCharts(const ChartSeries& series, std::string_view axis_name);
+// Returns one chart per series. `axis_name` says what a position is. A caption shows the value at
+// `caption_position`, or else the last one.
+std::string RenderCharts(const ChartSeries& series, std::string_view axis_name,
+                         std::optional<uint64_t> caption_position = {});
 
 }  // namespace dsgd

@@ -53,7 +53,8 @@ std::optional<double> EstimateRemainingSeconds(const Json& job, const Json& jobs
   if (job.at("state") == "training" && job.at("epochs_committed") > 0) {
     const double remaining_ratio =
         job.at("epochs_planned").get<double>() / CountTrainedEpochs(job) - 1;
-    return GetSeconds(job, "train") * remaining_ratio + commit_seconds;
+    return job.value("retained_train_seconds", GetSeconds(job, "train")) * remaining_ratio +
+           commit_seconds;
   }
   if (!has_previous || GetRunSeconds(*previous) < GetRunSeconds(job)) return std::nullopt;
   return GetRunSeconds(*previous) - GetRunSeconds(job);
@@ -99,6 +100,9 @@ std::string RenderJobFacts(const Json& job, const Json& jobs) {
   add_fact("commit", "Commit", FormatDuration(GetSeconds(job, "commit")));
   if (job.at("rating_count") > 0)
     add_fact("ratings", "Ratings", FormatCount(job.at("rating_count")));
+  if (job.contains("best_epoch"))
+    add_fact("best-epoch", "Model of epoch", EscapeHtml(job["best_epoch"]));
+  if (job.contains("publication")) add_fact("publication", "Publication", RenderPublication(job));
   if (job.value("attempt", 1) > 1) add_fact("attempt", "Attempt", EscapeHtml(job.at("attempt")));
   return fmt::format("<dl>{}</dl>", html);
 }
@@ -125,16 +129,25 @@ std::string RenderJobMessages(const Json& job) {
 
 std::string RenderEpochCharts(const Json& job) {
   ChartSeries series;
+  const uint64_t best_epoch = job.value("best_epoch", 0);
   for (const Json& entry : job.value("history", Json::array())) {
     const auto add_point = [&](const std::string& name, const Json& value) {
-      if (value.is_number()) series[name].push_back({entry.at("epoch"), value});
+      if (value.is_number())
+        series[name].push_back(
+            {entry.at("epoch"), value, entry.at("epoch") == best_epoch ? "(the model)" : ""});
     };
     add_point("training loss", entry.at("training_loss"));
     for (const auto& [name, value] : entry.at("validation").items()) {
       add_point("validation " + name, value);
     }
   }
-  return RenderCharts(series, "epoch");
+  return RenderCharts(series, "epoch", best_epoch);
+}
+
+std::string RenderJobResult(const Json& job) {
+  if (!job.at("error").is_null()) return EscapeHtml(job.at("error"));
+  return HasFailedPublication(job) ? "Publication " + RenderPublication(job)
+                                   : RenderMetrics(job.at("validation"));
 }
 
 HtmlRow CreateJobRow(const Json& job) {
@@ -144,14 +157,21 @@ HtmlRow CreateJobRow(const Json& job) {
            RenderTimeAfterSubmission(job, 0),
            HasJobEnded(job) ? RenderTimeAfterSubmission(job, GetSeconds(job, "total")) : "",
            FormatDuration(GetQueueSeconds(job)), FormatDuration(GetRunSeconds(job)),
-           job.at("error").is_null() ? RenderMetrics(job.at("validation"))
-                                     : EscapeHtml(job.at("error"))}};
+           RenderJobResult(job)}};
 }
 
 }  // namespace
 
 double GetRunSeconds(const Json& job) {
   return GetSeconds(job, "ingest") + GetSeconds(job, "train") + GetSeconds(job, "commit");
+}
+
+std::string RenderPublication(const Json& entry) {
+  if (!entry.contains("publication")) return "";
+  const Json& publication = entry["publication"];
+  return fmt::format("{}, version {} to {}{}{}", RenderState(publication.at("state")),
+                     EscapeHtml(publication.at("version")), EscapeHtml(publication.at("location")),
+                     HasFailedPublication(entry) ? ": " : "", EscapeHtml(publication.at("error")));
 }
 
 std::string RenderJob(const ClusterOverview& overview) {

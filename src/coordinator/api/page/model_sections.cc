@@ -84,6 +84,24 @@ std::vector<std::string> RenderVersionCells(uint64_t number, const VersionRecord
 
 }  // namespace
 
+std::string RenderModelAlerts(const ClusterOverview& overview) {
+  std::string html;
+  for (const auto& [model, job] : FindLastEndedJobs(overview.jobs)) {
+    if (job->at("state") != "failed" || !overview.versions.contains(model)) continue;
+    html += RenderParagraph(
+        "alert",
+        fmt::format("The last job of model {}, {}, failed: {}", RenderQueryLink("model", model),
+                    RenderQueryLink("job", job->at("job_id")), EscapeHtml(job->at("error"))));
+  }
+  for (const Json& model : overview.models) {
+    if (!HasFailedPublication(model)) continue;
+    html += RenderParagraph(
+        "alert", fmt::format("The publication of model {} {}",
+                             RenderQueryLink("model", model.at("name")), RenderPublication(model)));
+  }
+  return fmt::format(R"(<div id="model-alerts">{}</div>)", html);
+}
+
 std::string RenderModels(const ClusterOverview& overview) {
   std::vector<Json> models = overview.models;
   std::ranges::stable_sort(models, std::greater(), [](const Json& model) {
@@ -91,20 +109,26 @@ std::string RenderModels(const ClusterOverview& overview) {
   });
   std::vector<HtmlRow> rows;
   std::string charts;
+  auto last_jobs = FindLastEndedJobs(overview.jobs);
   for (const Json& model : models) {
     const VersionHistory history = CollectVersions(overview, model.at("name"));
     const std::string link = RenderQueryLink("model", model.at("name"));
     HtmlRow row{EscapeHtml(model.at("name")),
                 RenderVersionCells(model.at("version"), history.at(model.at("version")))};
     row.cells.insert(row.cells.begin(), link);
+    const Json* last_job = last_jobs[model.at("name")];
+    row.cells.push_back(last_job != nullptr ? RenderState(last_job->at("state")) : "");
+    row.cells.push_back(RenderPublication(model));
     if (rows.size() < kChartedModelCount && history.size() > 1) {
       charts += fmt::format(R"(<div id="charts-{}"><h3>{} by version</h3>{}</div>)", row.id, link,
                             RenderVersionCharts(history));
     }
     rows.push_back(std::move(row));
   }
-  const std::string table = RenderTable(
-      "models", {"Model", "Version", "Committed", "Origin", "Duration", "Validation"}, rows);
+  const std::string table = RenderTable("models",
+                                        {"Model", "Version", "Committed", "Origin", "Duration",
+                                         "Validation", "Last job", "Publication"},
+                                        rows);
   return RenderSection("models", "Models", table + charts);
 }
 

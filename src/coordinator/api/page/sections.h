@@ -31,6 +31,10 @@ std::string RenderJobs(const ClusterOverview& overview, const std::string& model
 
 // model_sections.cc
 
+// `entry` is a job or a model. The result is empty if it has no publication.
+std::string RenderPublication(const Json& entry);
+// Names the models whose last job or newest publication has failed.
+std::string RenderModelAlerts(const ClusterOverview& overview);
 std::string RenderModels(const ClusterOverview& overview);
 std::string RenderModel(const ClusterOverview& overview, const std::string& name);
 

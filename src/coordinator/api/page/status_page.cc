@@ -37,7 +37,8 @@ std::string RenderStatusPage(const ClusterOverview& overview, const PageRequest&
   std::string body = fmt::format(
       R"({}<p id="source" class="note"><a href="/">dsgd status</a> at <span id="data-time">{}</span>)"
       R"(. All times are UTC. {}</p>)",
-      health.html, RenderTime(overview.time_ms), RenderMetaNodeLinks(request));
+      health.html + RenderModelAlerts(overview), RenderTime(overview.time_ms),
+      RenderMetaNodeLinks(request));
   const std::string jobs = RenderJobs(overview, request.model, request.job_page);
   if (request.model.empty()) {
     body += RenderJob(overview) + RenderModels(overview) + jobs + RenderWorkers(overview) +

@@ -1,0 +1,178 @@
+#include "io/export/file_store.h"
+
+#include <arrow/io/file.h>
+#include <arrow/util/io_util.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <filesystem>
+
+#include "io/sources/file_system.h"
+#include "storage/disk.h"
+
+namespace dsgd {
+namespace {
+
+namespace fs = std::filesystem;
+
+Error MakeRenameError(const std::string& source, const std::string& target, int error_number) {
+  return {error_number == ENOENT ? ErrorCode::kNotFound : ErrorCode::kIo,
+          "cannot rename {} to {}: {}", source, target,
+          std::generic_category().message(error_number)};
+}
+
+class S3Store : public ObjectStore {
+ public:
+  std::vector<StoredEntry> ListEntries(const std::string& directory, bool is_recursive) override {
+    const FileSystemPath base = OpenFileSystem(directory);
+    arrow::fs::FileSelector selector;
+    selector.base_dir = base.path;
+    selector.allow_not_found = true;
+    selector.recursive = is_recursive;
+    const auto listing = base.file_system->GetFileInfo(selector);
+    ThrowIfRefused(listing.status(), directory);
+    std::vector<StoredEntry> entries;
+    for (const auto& entry : *listing) {
+      entries.push_back(
+          {entry.path().substr(base.path.size() + 1), entry.IsDirectory(), entry.size()});
+    }
+    return entries;
+  }
+
+  bool HasFile(const std::string& location) override {
+    const FileSystemPath file = OpenFileSystem(location);
+    return GetValueOrThrow(file.file_system->GetFileInfo(file.path), location).IsFile();
+  }
+
+  std::string ReadFile(const std::string& location) override { return ReadWholeFile(location); }
+
+  int64_t WriteFile(const std::string& location, const WriteContent& write_content) override {
+    return WriteAtomically(OpenFileSystem(location), write_content);
+  }
+
+  void RemoveTree(const std::string& directory) override {
+    const FileSystemPath base = OpenFileSystem(directory);
+    const arrow::Status status = base.file_system->DeleteDir(base.path);
+    // Some servers go on listing a prefix that has no objects.
+    if (arrow::internal::ErrnoFromStatus(status) == ENOENT) return;
+    ThrowIfRefused(status, "cannot delete " + directory);
+  }
+
+  // It starts an upload and aborts it.
+  void RequireWritable(const std::string& directory) override {
+    const FileSystemPath probe = OpenFileSystem(directory + "/.dsgd-probe");
+    const auto stream = probe.file_system->OpenOutputStream(probe.path);
+    ThrowIfRefused(stream.status(), directory);
+    AbortStream(*stream);
+  }
+
+  void CopyObject(const std::string& source, const std::string& target) override {
+    const FileSystemPath file = OpenFileSystem(source);
+    ThrowIfRefused(file.file_system->CopyFile(file.path, OpenFileSystem(target).path), target);
+  }
+
+  bool RemoveObject(const std::string& location) override {
+    const FileSystemPath file = OpenFileSystem(location);
+    const arrow::Status status = file.file_system->DeleteFile(file.path);
+    if (IsAccessDenied(status)) return false;
+    if (!status.ok() && HasFile(location)) ThrowIfFailed(status, "cannot delete " + location);
+    return true;
+  }
+
+ private:
+  // A failure that no retry can change is kPermissionDenied.
+  static void ThrowIfRefused(const arrow::Status& status, const std::string& context) {
+    if (IsAccessDenied(status) || status.message().find("NO_SUCH_BUCKET") != std::string::npos) {
+      throw Error(ErrorCode::kPermissionDenied, "{}: {}", context, status.message());
+    }
+    ThrowIfFailed(status, context);
+  }
+};
+
+}  // namespace
+
+WriteContent MakeTextWriter(std::string text) {
+  return [text = std::move(text)](const auto& sink) {
+    ThrowIfFailed(sink->Write(text), "cannot write the metadata");
+  };
+}
+
+DirectoryStore& DirectoryStore::GetDefault() {
+  static DirectoryStore& store = *new DirectoryStore();  // It outlives every thread.
+  return store;
+}
+
+ObjectStore& ObjectStore::GetDefault() {
+  static ObjectStore& store = *new S3Store();
+  return store;
+}
+
+std::vector<StoredEntry> DirectoryStore::ListEntries(const std::string& directory,
+                                                     bool is_recursive) {
+  std::vector<StoredEntry> entries;
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    std::error_code ignored;
+    entries.push_back({entry->path().lexically_relative(directory), entry->is_directory(ignored)});
+    if (!is_recursive) entry.disable_recursion_pending();
+  }
+  if (error && (error != std::errc::no_such_file_or_directory || !entries.empty())) {
+    throw Error(ErrorCode::kIo, "cannot list {}: {}", directory, error.message());
+  }
+  return entries;
+}
+
+bool DirectoryStore::HasFile(const std::string& location) { return fs::exists(location); }
+
+std::string DirectoryStore::ReadFile(const std::string& location) {
+  return ReadWholeFile(location);
+}
+
+int64_t DirectoryStore::WriteFile(const std::string& location, const WriteContent& write_content) {
+  const auto file = GetValueOrThrow(arrow::io::FileOutputStream::Open(location), location);
+  write_content(file);
+  const int64_t size = GetValueOrThrow(file->Tell(), location);
+  if (fdatasync(file->file_descriptor()) != 0) throw MakeSystemError("cannot sync " + location);
+  ThrowIfFailed(file->Close(), location);
+  return size;
+}
+
+void DirectoryStore::RemoveTree(const std::string& directory) {
+  std::error_code ignored;
+  fs::remove_all(directory, ignored);
+}
+
+void DirectoryStore::RequireWritable(const std::string& directory) {
+  for (fs::path path = directory; access((path / ".").c_str(), W_OK) != 0;
+       path = path.parent_path()) {
+    if (const int number = errno; number != ENOENT) {
+      const bool is_refusal = number == EACCES || number == EROFS || number == ENOTDIR;
+      throw Error(is_refusal ? ErrorCode::kPermissionDenied : ErrorCode::kIo,
+                  "cannot write to {}: {}", path.string(), std::generic_category().message(number));
+    }
+  }
+}
+
+void DirectoryStore::CreateDirectory(const std::string& directory) {
+  CreateSyncedDirectories(directory, fs::perms::all);
+}
+
+void DirectoryStore::SyncDirectory(const std::string& directory) { SyncPath(directory); }
+
+bool DirectoryStore::RenameEntry(const std::string& source, const std::string& target) {
+  if (std::rename(source.c_str(), target.c_str()) == 0) return true;
+  if (errno == ENOTEMPTY || errno == EEXIST) return false;
+  throw MakeRenameError(source, target, errno);
+}
+
+bool DirectoryStore::ExchangeEntries(const std::string& first, const std::string& second) {
+  if (renameat2(AT_FDCWD, first.c_str(), AT_FDCWD, second.c_str(), RENAME_EXCHANGE) == 0) {
+    return true;
+  }
+  if (errno == EINVAL) return false;
+  throw MakeRenameError(first, second, errno);
+}
+
+}  // namespace dsgd

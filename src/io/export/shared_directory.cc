@@ -1,0 +1,131 @@
+// A publication to a directory. Each attempt has a StagingDirectory, which the next one removes.
+#include <random>
+
+#include "base/error.h"
+#include "io/export/model_directory.h"
+#include "io/export/shared_file_output.h"
+#include "io/export/staging_directory.h"
+#include "io/model_layout.h"
+#include "io/model_writer.h"
+
+namespace dsgd {
+namespace {
+
+namespace fs = std::filesystem;
+
+class SharedDirectory : public SharedFileOutput {
+ public:
+  // All versions of a root share one staging prefix, since all write its latest.json.
+  SharedDirectory(DirectoryStore& store, Publication publication)
+      : SharedFileOutput(store, std::move(publication)),
+        store_(store),
+        parent_(fs::path(target_).parent_path()),
+        staging_prefix_(fmt::format(
+            ".{}.dsgd-publish-", root_ ? kLatestFileName : fs::path(target_).filename().string())),
+        staging_(store, parent_ / (staging_prefix_ + publication_.attempt_id)) {}
+
+  void Check() override {
+    store_.RequireWritable(parent_);
+    layout_.RequireReplaceableTarget(store_, target_);
+    if (!root_) return;
+    root_->RequireAcceptance();
+    if (store_.HasFile(fs::path(target_) / kMetadataFileName)) {
+      layout_.RequireSameExport(store_, target_, identity_);
+    }
+  }
+
+  void Prepare() override {
+    Discard();
+    Check();
+    for (const std::string& directory : layout_.directories) {
+      store_.CreateDirectory(staging_.GetOutputPath() / directory);
+    }
+    if (publication_.top_k > 0) {
+      store_.CreateDirectory(staging_.GetOutputPath() / kRecommendationsName);
+    }
+  }
+
+  std::unique_ptr<FactorSource> OpenParts() const override {
+    return OpenParquetParts(staging_.GetOutputPath(), publication_.metadata);
+  }
+
+  void Commit() override {
+    CompleteTables(layout_.ListFiles(store_, staging_.GetOutputPath()));
+    WriteFile(kMetadataFileName, MakeTextWriter(FormatMetadataFile(publication_.metadata)));
+    Check();
+    staging_.ReplaceTarget(target_);
+    if (root_) {
+      WriteAndRename(root_->GetLatestPath(), MakeTextWriter(root_->FormatNextLatest()));
+      store_.SyncDirectory(parent_);
+      for (const std::string& directory : root_->ListExpiredDirectories()) {
+        staging_.RetireDirectory(directory);
+      }
+    }
+    // A later attempt would have fenced this one, so greater ids are those of a lost cluster.
+    for (const std::string& name : ListStagingNames()) {
+      if (IsOfLaterAttempt(name)) staging_.RetireDirectory(parent_ / name);
+    }
+    Discard();
+  }
+
+  // It lists again, since a delayed attempt may have renamed a directory in order to remove it.
+  void Discard() override {
+    const std::string own_suffix =
+        std::string(StagingDirectory::kRemoverSeparator) + publication_.attempt_id;
+    std::set<std::string> removed_names;
+    for (size_t count = SIZE_MAX;
+         std::exchange(count, removed_names.size()) != removed_names.size();) {
+      for (const std::string& name : ListStagingNames()) {
+        if (IsOfLaterAttempt(name) || name.ends_with(own_suffix)) continue;
+        StagingDirectory(store_, parent_ / name).Remove(publication_.attempt_id);
+        removed_names.insert(name);
+      }
+    }
+  }
+
+ private:
+  std::vector<std::string> ListStagingNames() const {
+    std::vector<std::string> names;
+    for (const StoredEntry& entry : store_.ListEntries(parent_, /*is_recursive=*/false)) {
+      if (entry.relative_path.starts_with(staging_prefix_)) names.push_back(entry.relative_path);
+    }
+    return names;
+  }
+
+  // A staging directory belongs to its remover, if it has one.
+  bool IsOfLaterAttempt(const std::string& name) const {
+    const size_t index = name.rfind(StagingDirectory::kRemoverSeparator);
+    const size_t id_index = index == std::string::npos
+                                ? staging_prefix_.size()
+                                : index + StagingDirectory::kRemoverSeparator.size();
+    return name.substr(id_index) > publication_.attempt_id;
+  }
+
+  void WriteFile(const std::string& relative_path, const WriteContent& write_content) override {
+    WriteAndRename(staging_.GetOutputPath() / relative_path, write_content);
+  }
+
+  void WriteAndRename(const fs::path& path, const WriteContent& write_content) {
+    if (!store_.HasFile(staging_.GetPath())) {
+      throw Error(ErrorCode::kIo, "{} does not exist; every worker must mount the same {}",
+                  staging_.GetPath().string(), parent_.string());
+    }
+    std::random_device device;
+    const fs::path temporary = staging_.GetPath() / fmt::format("{}-{}.tmp", device(), device());
+    store_.WriteFile(temporary, write_content);
+    store_.RenameEntry(temporary, path);
+  }
+
+  DirectoryStore& store_;
+  const fs::path parent_;
+  const std::string staging_prefix_;
+  const StagingDirectory staging_;
+};
+
+}  // namespace
+
+std::unique_ptr<SharedOutput> OpenSharedDirectory(DirectoryStore& store, Publication publication) {
+  return std::make_unique<SharedDirectory>(store, std::move(publication));
+}
+
+}  // namespace dsgd

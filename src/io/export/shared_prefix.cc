@@ -1,0 +1,159 @@
+// A publication to an S3 prefix. It writes in place, with model.json last.
+//
+// The write of a part cannot be fenced, so a prefix only ever takes one content: a claim reserves
+// it until model.json exists. A delayed write then repeats bytes that are there already.
+// latest.json is the only object that changes. It is copied from a staged object, which Prepare
+// writes and the next attempt deletes.
+#include "base/error.h"
+#include "io/export/model_directory.h"
+#include "io/export/shared_file_output.h"
+#include "io/model_layout.h"
+#include "io/model_writer.h"
+
+namespace dsgd {
+namespace {
+
+constexpr const char* kStagedLatestPrefix = ".dsgd-latest-";
+
+class SharedPrefix : public SharedFileOutput {
+ public:
+  SharedPrefix(ObjectStore& store, Publication publication)
+      : SharedFileOutput(store, std::move(publication)), store_(store) {}
+
+  void Check() override {
+    store_.RequireWritable(target_);
+    ListOwnFiles();
+    if (root_) root_->RequireAcceptance();
+  }
+
+  void Prepare() override {
+    if (root_) {
+      Discard();
+      root_->RequireAcceptance();
+    }
+    if (!ListOwnFiles().contains(kMetadataFileName)) ClaimPrefix();
+    if (root_) store_.WriteFile(GetStagedLatestPath(), MakeTextWriter(root_->FormatNextLatest()));
+  }
+
+  std::unique_ptr<FactorSource> OpenParts() const override {
+    return OpenParquetParts(target_, publication_.metadata);
+  }
+
+  void Commit() override {
+    const FileSizes files = layout_.ListFiles(store_, target_);
+    if (!ListForeignPaths(files).empty()) {
+      throw Error(ErrorCode::kConflict, "another process has written parts to {}", target_);
+    }
+    CompleteTables(files);
+    if (!files.contains(kMetadataFileName)) WriteMetadata();
+    // A claim that cannot be removed has no effect beside model.json.
+    for (const auto& [path, size] : files) {
+      if (path.starts_with(kClaimPrefix)) store_.RemoveObject(GetPath(path));
+    }
+    if (!root_) return;
+    store_.CopyObject(GetStagedLatestPath(), root_->GetLatestPath());
+    Discard();
+    for (const std::string& directory : root_->ListExpiredDirectories()) {
+      RemoveObject(directory + "/" + kMetadataFileName);
+      store_.RemoveTree(directory);
+    }
+  }
+
+  void Discard() override {
+    if (!root_) return;
+    const std::string& directory = root_->GetDirectory();
+    for (const StoredEntry& entry : store_.ListEntries(directory, /*is_recursive=*/false)) {
+      const std::string path = directory + "/" + entry.relative_path;
+      if (entry.relative_path.starts_with(kStagedLatestPrefix) && path <= GetStagedLatestPath()) {
+        RemoveObject(path);
+      }
+    }
+  }
+
+ private:
+  std::string GetPath(const std::string& relative_path) const {
+    return target_ + "/" + relative_path;
+  }
+
+  std::string GetStagedLatestPath() const {
+    return fmt::format("{}/{}{}", target_.substr(0, target_.rfind('/')), kStagedLatestPrefix,
+                       publication_.attempt_id);
+  }
+
+  // All attempts that write the same bytes share it.
+  std::string GetClaimPrefix() const {
+    return fmt::format("{}{}-top{}-", kClaimPrefix,
+                       Digest::Compute(publication_.metadata.dump()).ToHex(), publication_.top_k);
+  }
+
+  std::string GetClaimPath() const { return GetPath(GetClaimPrefix() + publication_.attempt_id); }
+
+  // Throws kConflict if the prefix holds, or is claimed for, other content.
+  FileSizes ListOwnFiles() const {
+    FileSizes files = layout_.ListFiles(store_, target_);
+    if (!files.contains(kMetadataFileName)) {
+      OutputLayout::RequireUnclaimed(target_, files, GetClaimPrefix());
+      return files;
+    }
+    layout_.RequireSameExport(store_, target_, identity_);
+    if (files.contains(GetRankingMarkerPath()) != (publication_.top_k > 0) ||
+        !ListForeignPaths(files).empty()) {
+      throw Error(ErrorCode::kConflict,
+                  "the output {} already holds this model with another top-k; choose a new prefix",
+                  target_);
+    }
+    return files;
+  }
+
+  // Returns those of `files` that are in a table but not of this publication.
+  std::vector<std::string> ListForeignPaths(const FileSizes& files) const {
+    std::set<std::string> own_paths = ListPartPaths();
+    own_paths.insert(kMetadataFileName);
+    if (publication_.top_k > 0) own_paths.insert(GetRankingMarkerPath());
+    std::vector<std::string> paths;
+    for (const auto& [path, size] : files) {
+      if (!own_paths.contains(path) && !path.starts_with(kClaimPrefix)) paths.push_back(path);
+    }
+    return paths;
+  }
+
+  // Of two writers that each write a claim and then list, at least one sees the other's. Foreign
+  // parts without a claim are those of an interrupted export.
+  void ClaimPrefix() {
+    store_.WriteFile(GetClaimPath(), MakeTextWriter(FormatMetadataFile(publication_.metadata)));
+    try {
+      const FileSizes files = ListOwnFiles();
+      for (const std::string& path : ListForeignPaths(files)) RemoveObject(GetPath(path));
+      if (files.contains(kMetadataFileName)) store_.RemoveObject(GetClaimPath());
+    } catch (const Error&) {
+      store_.RemoveObject(GetClaimPath());
+      throw;
+    }
+  }
+
+  // Retention may delete a version's prefix, and a delayed copy then fails. Elsewhere a write is as
+  // safe, and needs no s3:GetObject.
+  void WriteMetadata() {
+    if (root_) return store_.CopyObject(GetClaimPath(), GetPath(kMetadataFileName));
+    WriteFile(kMetadataFileName, MakeTextWriter(FormatMetadataFile(publication_.metadata)));
+  }
+
+  void RemoveObject(const std::string& location) {
+    if (store_.RemoveObject(location)) return;
+    throw Error(ErrorCode::kPermissionDenied, "removing {} needs s3:DeleteObject", location);
+  }
+
+  void WriteFile(const std::string& relative_path, const WriteContent& write_content) override {
+    store_.WriteFile(GetPath(relative_path), write_content);
+  }
+
+  ObjectStore& store_;
+};
+
+}  // namespace
+
+std::unique_ptr<SharedOutput> OpenSharedPrefix(ObjectStore& store, Publication publication) {
+  return std::make_unique<SharedPrefix>(store, std::move(publication));
+}
+
+}  // namespace dsgd

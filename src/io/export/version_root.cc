@@ -1,0 +1,94 @@
+#include "io/export/version_root.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/error.h"
+#include "io/export/output_layout.h"
+#include "io/model_layout.h"
+
+namespace dsgd {
+
+std::optional<VersionRoot> VersionRoot::Open(FileStore& store, const Publication& publication) {
+  std::optional<VersionedLocation> location = VersionedLocation::Parse(publication.location);
+  if (!location) return std::nullopt;
+  return VersionRoot(store, publication, std::move(*location));
+}
+
+std::string VersionRoot::GetLatestPath() const { return location_.root + "/" + kLatestFileName; }
+
+void VersionRoot::RequireAcceptance() const {
+  if (store_.HasFile(location_.root + "/" + kMetadataFileName)) {
+    throw Error(ErrorCode::kConflict,
+                "{} is a model directory, so it cannot hold versions; choose a new location",
+                location_.root);
+  }
+  const LatestVersion latest = ReadLatest();
+  if (latest.version == 0) return;
+  if (latest.model != publication_.model || latest.version > publication_.last_version) {
+    throw Error(ErrorCode::kConflict,
+                "{} names {}@{}, which is not a version of this cluster's model {}; choose a new "
+                "location",
+                GetLatestPath(), latest.model, latest.version, publication_.model);
+  }
+  if (publication_.version < latest.first_retained_version) {
+    throw Error(ErrorCode::kConflict,
+                "{} retains only the versions from {} on; publish version {} to another location",
+                location_.root, latest.first_retained_version, publication_.version);
+  }
+}
+
+std::string VersionRoot::FormatNextLatest() const {
+  LatestVersion latest = ReadLatest();
+  if (publication_.version >= latest.version) {
+    latest = {publication_.model, publication_.version, publication_.metadata.at("digest"),
+              GetTarget(), latest.first_retained_version};
+  }
+  if (publication_.keep_versions == 0) return latest.Format();
+  std::set<uint64_t> versions = ListVersions();
+  versions.insert(publication_.version);
+  versions.erase(versions.upper_bound(latest.version), versions.end());
+  uint64_t complete_count = 0;
+  for (const uint64_t version : versions | std::views::reverse) {
+    const bool is_complete =
+        version == publication_.version ||
+        store_.HasFile(location_.GetLocation(version) + "/" + kMetadataFileName);
+    if (!is_complete || ++complete_count < publication_.keep_versions) continue;
+    latest.first_retained_version =
+        std::max(latest.first_retained_version, std::min(version, publication_.version));
+    break;
+  }
+  return latest.Format();
+}
+
+std::vector<std::string> VersionRoot::ListExpiredDirectories() const {
+  const uint64_t first_retained_version = ReadLatest().first_retained_version;
+  const OutputLayout layout = CreateLayout(OutputKind::kModel);
+  std::vector<std::string> directories;
+  for (const uint64_t version : ListVersions()) {
+    if (version >= first_retained_version) break;
+    try {
+      layout.ListFiles(store_, location_.GetLocation(version));
+      directories.push_back(location_.GetLocation(version));
+    } catch (const Error& error) {
+      if (error.GetCode() != ErrorCode::kConflict) throw;
+    }
+  }
+  return directories;
+}
+
+LatestVersion VersionRoot::ReadLatest() const {
+  const std::string path = GetLatestPath();
+  return store_.HasFile(path) ? LatestVersion::Parse(store_.ReadFile(path), path) : LatestVersion();
+}
+
+std::set<uint64_t> VersionRoot::ListVersions() const {
+  std::set<uint64_t> versions;
+  for (const StoredEntry& entry : store_.ListEntries(location_.root, /*is_recursive=*/false)) {
+    const std::optional<uint64_t> version = location_.ParseName(entry.relative_path);
+    if (version && entry.is_directory) versions.insert(*version);
+  }
+  return versions;
+}
+
+}  // namespace dsgd

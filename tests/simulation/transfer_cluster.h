@@ -1,0 +1,74 @@
+// A simulated cluster whose workers run transfers, with a fault at one chosen file operation.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "simulation/clients.h"
+#include "simulation/cluster.h"
+#include "simulation/simulated_file_stores.h"
+
+namespace dsgd {
+
+enum class TransferFault : uint8_t {
+  kPause,            // The worker stops before the operation, until EndFault.
+  kSlowThread,       // As kPause, but its task takes single steps among those of later attempts.
+  kStaleLeader,      // As kSlowThread, but the worker runs, and the term ends without notice.
+  kCrash,            // Before the operation.
+  kIoError,          // The operation has no effect.
+  kLostReply,        // The operation takes effect and fails.
+  kPersistentError,  // The operation fails in every attempt.
+};
+
+class TransferCluster {
+ public:
+  explicit TransferCluster(bool has_exchange);
+  ~TransferCluster();
+
+  // Throws the reply's error.
+  Json Call(const Clients::Request& request);
+  Json SubmitTransfer(TransferRequest request);
+  // Returns the final status.
+  Json WaitForTransfer(Json status);
+
+  // The fault occurs after `operation_count` further operations.
+  void ScheduleFault(TransferFault fault, size_t operation_count);
+  // Injects no further fault. Returns the name of the operation that had one, if any.
+  std::optional<std::string> StopFault();
+  // Lets a suspended task finish, and resumes or restarts its worker.
+  void EndFault();
+
+  Simulator simulator{1};
+  const Scenario scenario{.worker_count = 3,
+                          .domain_count = 3,
+                          .max_link_delay = std::chrono::milliseconds(1),
+                          .max_task_delay = std::chrono::milliseconds(1),
+                          .max_etcd_latency = std::chrono::milliseconds(1)};
+  SimulatedCluster cluster{simulator, scenario};
+  SimulatedDirectoryStore directories;
+  SimulatedObjectStore s3;
+  std::function<void(const std::string& name)> on_operation;  // After it has taken effect.
+
+ private:
+  class TaskThread;
+  class TransferWorker;
+
+  void RunOperation(const std::string& name, const std::function<void()>& run);
+  void StartFault(const std::string& name);
+  void ResumeTask(std::shared_ptr<TaskThread> task);
+
+  StoreHistory history_;
+  SimulationRecord record_;
+  Clients clients_{cluster, history_, record_};
+  std::map<std::string, std::unique_ptr<TransferWorker>> workers_;
+  std::shared_ptr<TaskThread> running_task_;
+  std::shared_ptr<TaskThread> faulty_task_;
+  TransferFault fault_ = TransferFault::kPause;
+  std::optional<size_t> remaining_operation_count_;  // Until the fault.
+  std::optional<std::string> faulty_operation_;
+  size_t request_count_ = 0;
+};
+
+}  // namespace dsgd

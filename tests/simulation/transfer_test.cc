@@ -1,0 +1,249 @@
+// Publications and imports, with each kind of fault at every file operation.
+#include <gmock/gmock.h>
+
+#include "base/thread_pool.h"
+#include "io/model_writer.h"
+#include "io/sources/file_system.h"
+#include "model/metadata.h"
+#include "simulation/transfer_cluster.h"
+#include "unit/client/test_model.h"
+
+namespace dsgd {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+using Files = std::map<std::string, std::string>;  // Contents by relative path.
+
+enum class Storage : uint8_t { kDirectory, kNfs, kS3 };
+
+constexpr uint64_t kVersionCount = 3;
+
+Files ReadDirectory(const fs::path& directory) {
+  Files files;
+  for (const StoredEntry& entry : DirectoryStore::GetDefault().ListEntries(directory, true)) {
+    if (entry.is_directory) continue;
+    files[entry.relative_path] =
+        (std::ostringstream() << std::ifstream(directory / entry.relative_path).rdbuf()).str();
+  }
+  return files;
+}
+
+// Has the versions 1 to kVersionCount of the model m, and the export of each.
+class TransferTest : public testing::Test {
+ protected:
+  explicit TransferTest(Storage storage = Storage::kDirectory)
+      : cluster_(storage != Storage::kNfs) {
+    std::string pattern = fs::temp_directory_path() / "dsgd-test-XXXXXX";
+    directory_ = mkdtemp(pattern.data());
+    ThreadPool pool(1);
+    for (uint64_t version = 1; version <= kVersionCount; ++version) {
+      const TestModel model(4, 2, version);
+      Json metadata = ModelMetadata();
+      metadata.update(model.metadata);
+      const std::string path = GetExportPath(version);
+      WriteModel(
+          metadata, 2, [&](uint32_t stripe) { return model.shards[stripe]; }, {}, pool,
+          *ModelOutput::Open(path));
+      exports_.push_back(ReadDirectory(path));
+      EXPECT_EQ(RunTransfer({.is_import = true, .model = "m", .location = path}).at("version"),
+                version);
+    }
+  }
+  ~TransferTest() override { fs::remove_all(directory_); }
+
+  std::string GetExportPath(uint64_t version) const {
+    return directory_ / fmt::format("export-{}", version);
+  }
+
+  // Returns the final status, or only an error if the request is refused.
+  Json RunTransfer(const TransferRequest& request) {
+    try {
+      return cluster_.WaitForTransfer(cluster_.SubmitTransfer(request));
+    } catch (const Error& error) {
+      return {{"error", error.what()}};
+    }
+  }
+
+  // Returns what a Parquet reader sees, which omits hidden objects.
+  Files ReadFiles(const std::string& location) const {
+    if (!IsS3Location(location)) return ReadDirectory(location);
+    Files files;
+    for (const auto& [key, content] : cluster_.s3.objects) {
+      if (key.starts_with(location + "/") && key[location.size() + 1] != '.') {
+        files[key.substr(location.size() + 1)] = content;
+      }
+    }
+    return files;
+  }
+
+  // Returns 0 if `location` has no model.json, and expects one whole version otherwise.
+  uint64_t ReadVersion(const std::string& location) const {
+    const Files files = ReadFiles(location);
+    if (IsS3Location(location) ? !files.contains("model.json") : !fs::exists(location)) return 0;
+    const auto match = std::ranges::find(exports_, files);
+    EXPECT_TRUE(match != exports_.end()) << location << " holds no whole version";
+    return match - exports_.begin() + 1;
+  }
+
+  TransferCluster cluster_;
+  fs::path directory_;
+  std::vector<Files> exports_;
+};
+
+class PublicationFaultTest
+    : public TransferTest,
+      public testing::WithParamInterface<std::tuple<Storage, bool, TransferFault>> {
+ protected:
+  PublicationFaultTest() : TransferTest(std::get<Storage>(GetParam())) {}
+
+  // Returns the error.
+  Json PublishVersion(uint64_t version) {
+    return RunTransfer({.model = "m",
+                        .version = version,
+                        .location = root_ + (is_versioned_ ? "/{version}" : "/model"),
+                        .keep_versions = is_versioned_ ? 1U : 0U})
+        .at("error");
+  }
+
+  uint64_t ReadCurrentVersion() const {
+    if (!is_versioned_) return ReadVersion(root_ + "/model");
+    const std::string path = root_ + "/latest.json";
+    const Json latest =
+        Json::parse(storage_ == Storage::kS3 ? cluster_.s3.objects.at(path) : ReadWholeFile(path));
+    for (uint64_t version = 1; version <= kVersionCount; ++version) {
+      EXPECT_THAT(ReadVersion(fmt::format("{}/{}", root_, version)), testing::AnyOf(0, version));
+    }
+    return ReadVersion(latest.at("path"));
+  }
+
+  // On NFS a directory is missing while it is being replaced.
+  void ExpectNoRegression(const std::string& operation) {
+    if (operation.starts_with("stat") || operation.starts_with("list") ||
+        operation.starts_with("read"))
+      return;
+    const uint64_t version = ReadCurrentVersion();
+    if (version == 0 && storage_ == Storage::kNfs) return;
+    EXPECT_GE(version, std::exchange(seen_version_, version)) << "after " << operation;
+  }
+
+  const Storage storage_ = std::get<Storage>(GetParam());
+  const bool is_versioned_ = std::get<bool>(GetParam());
+  const std::string root_ = storage_ == Storage::kS3 ? "s3://bucket/root" : directory_ / "root";
+  uint64_t seen_version_ = 0;
+};
+
+TEST_P(PublicationFaultTest, ReadersSeeWholeVersionsInOrder) {
+  const auto fault = std::get<TransferFault>(GetParam());
+  const bool is_replaceable = is_versioned_ || storage_ != Storage::kS3;
+  size_t index = 0;
+  for (; !HasFailure(); ++index) {
+    cluster_.on_operation = {};
+    cluster_.s3.objects.clear();
+    fs::remove_all(directory_ / "root");
+    ASSERT_EQ(is_replaceable ? PublishVersion(1) : Json(), nullptr);
+    seen_version_ = ReadCurrentVersion();
+    cluster_.on_operation = [this](const std::string& name) { ExpectNoRegression(name); };
+
+    cluster_.ScheduleFault(fault, index);
+    const Json error = PublishVersion(2);
+    cluster_.simulator.RunFor(100ms);  // A failed transfer discards its output.
+    const std::optional<std::string> operation = cluster_.StopFault();
+    if (!operation) break;
+    SCOPED_TRACE(fmt::format("fault at operation {}: {}", index, *operation));
+    if (fault == TransferFault::kPersistentError && !error.is_null()) {
+      EXPECT_GE(ReadCurrentVersion(), seen_version_);
+      EXPECT_EQ(PublishVersion(2), nullptr);
+    } else {
+      EXPECT_EQ(error, nullptr);
+    }
+    EXPECT_EQ(ReadCurrentVersion(), 2);
+    EXPECT_EQ(PublishVersion(3).is_null(), is_replaceable);
+    cluster_.EndFault();
+    EXPECT_EQ(ReadCurrentVersion(), is_replaceable ? 3 : 2);
+  }
+  EXPECT_GT(index, 10);
+}
+
+const auto kAllFaults = {TransferFault::kPause,          TransferFault::kSlowThread,
+                         TransferFault::kStaleLeader,    TransferFault::kCrash,
+                         TransferFault::kIoError,        TransferFault::kLostReply,
+                         TransferFault::kPersistentError};
+
+std::string GetParameterName(const testing::TestParamInfo<PublicationFaultTest::ParamType>& info) {
+  const auto [storage, is_versioned, fault] = info.param;
+  return fmt::format("{}{}_{}", is_versioned ? "Versioned" : "",
+                     std::array{"Directory", "Nfs", "S3"}[static_cast<size_t>(storage)],
+                     std::array{"Pause", "SlowThread", "StaleLeader", "Crash", "IoError",
+                                "LostReply", "PersistentError"}[static_cast<size_t>(fault)]);
+}
+
+INSTANTIATE_TEST_SUITE_P(, PublicationFaultTest,
+                         testing::Combine(testing::Values(Storage::kDirectory, Storage::kNfs,
+                                                          Storage::kS3),
+                                          testing::Bool(), testing::ValuesIn(kAllFaults)),
+                         GetParameterName);
+
+TEST_F(TransferTest, AnImportAddsExactlyOneWholeVersionOrFails) {
+  uint64_t last_version = kVersionCount;
+  for (const TransferFault fault : kAllFaults) {
+    for (size_t index = 0; index < 3; ++index) {  // INSPECT, and READ_STRIPE of each stripe.
+      cluster_.ScheduleFault(fault, index);
+      const Json status =
+          RunTransfer({.is_import = true, .model = "m", .location = GetExportPath(index + 1)});
+      ASSERT_TRUE(cluster_.StopFault());
+      cluster_.EndFault();
+      ASSERT_EQ(status.at("error").is_null(), fault != TransferFault::kPersistentError);
+      if (status.at("error").is_null()) ++last_version;
+      EXPECT_EQ(RunTransfer({.model = "m", .location = directory_ / "out"}).at("version"),
+                last_version);
+      EXPECT_EQ(ReadVersion(directory_ / "out"), (last_version - 1) % kVersionCount + 1);
+    }
+  }
+}
+
+TEST_F(TransferTest, AFailedPublicationReservesItsS3Prefix) {
+  const TransferRequest request{
+      .model = "m", .version = 1, .location = "s3://bucket/model", .request_id = "first"};
+  const Json status = cluster_.SubmitTransfer(request);
+  cluster_.ScheduleFault(TransferFault::kPersistentError, 4);
+  EXPECT_EQ(cluster_.WaitForTransfer(status).at("state"), "failed");
+  EXPECT_THAT(cluster_.StopFault().value(), testing::StartsWith("put part-"));
+  EXPECT_THAT(
+      RunTransfer({.model = "m", .version = 2, .location = request.location}).value("error", ""),
+      testing::HasSubstr("unfinished publication"));
+  EXPECT_EQ(RunTransfer(request).at("transfer_id"), status.at("transfer_id"));
+  EXPECT_EQ(ReadVersion(request.location), 1);
+  EXPECT_EQ(cluster_.s3.objects.size(), exports_[0].size());
+}
+
+TEST_F(TransferTest, AcknowledgedPublicationsOutliveADeletionAndTheLeader) {
+  for (const std::string& name : cluster_.cluster.worker_names) {
+    cluster_.cluster.FindProcess(name)->loop.Pause();
+  }
+  std::vector<Json> statuses;
+  for (uint64_t version = 1; version <= kVersionCount; ++version) {
+    statuses.push_back(cluster_.SubmitTransfer(
+        {.model = "m", .version = version, .location = "s3://bucket/{version}"}));
+    cluster_.Call([version](Coordinator& coordinator, const Coordinator::Reply& reply) {
+      coordinator.DeleteVersions("m", version, version, reply);
+    });
+  }
+  cluster_.cluster.EndTerm({});
+  cluster_.simulator.RunFor(2min);
+  for (const std::string& name : cluster_.cluster.worker_names) {
+    cluster_.cluster.FindProcess(name)->loop.Resume();
+  }
+  for (uint64_t version = 1; version <= kVersionCount; ++version) {
+    EXPECT_EQ(cluster_.WaitForTransfer(statuses[version - 1]).at("error"), nullptr);
+    EXPECT_EQ(ReadVersion(fmt::format("s3://bucket/{}", version)), version);
+  }
+  cluster_.simulator.RunFor(1min);
+  for (auto& [name, node] : cluster_.cluster.nodes) {
+    for (const FileEntry& file : node.disk.ListFiles()) EXPECT_FALSE(file.name.ends_with(".blob"));
+  }
+}
+
+}  // namespace
+}  // namespace dsgd
