@@ -1,32 +1,16 @@
 #include "base/buffer.h"
 
-#include <sys/mman.h>
-
 #include <atomic>
 #include <cstring>
 #include <new>
 
 #include "base/error.h"
+#include "base/huge_pages.h"
 
 namespace dsgd {
 namespace {
 
 constexpr std::align_val_t kAlignment{64};
-constexpr size_t kHugePageBytes = size_t{2} << 20;
-
-Buffer AllocateHugePages(size_t size) {
-  size_t mapped_size = size + kHugePageBytes;
-  void* mapping =
-      mmap(nullptr, mapped_size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (mapping == MAP_FAILED) {
-    throw Error(ErrorCode::kResourceExhausted, "out of memory: cannot allocate {} bytes", size);
-  }
-  std::shared_ptr<void> owner(mapping, [mapped_size](void* start) { munmap(start, mapped_size); });
-  void* data = std::align(kHugePageBytes, size, mapping, mapped_size);
-  // The tail keeps small pages, so that it does not occupy a whole huge page.
-  madvise(data, size / kHugePageBytes * kHugePageBytes, MADV_HUGEPAGE);
-  return {std::move(owner), data, size};
-}
 
 }  // namespace
 

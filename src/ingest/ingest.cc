@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/background_release.h"
+#include "base/huge_pages.h"
 #include "base/proto.h"
 #include "ingest/input_sample.h"
 #include "ingest/memory_estimate.h"
@@ -117,7 +118,7 @@ class Ingest::State : public std::enable_shared_from_this<State> {
     if (is_stopped_ || replacements.size() == replacements_.size()) return true;
     if (!collective_.CanResend()) return false;
     pipeline_->StopMerging();
-    if (replacements_.empty() && assigned_generation_ && !collective_.HasAllBundles(kReadRound)) {
+    if (replacements_.empty() && fingerprint_ && !collective_.HasAllBundles(kReadRound)) {
       pipeline_->DiscardRatings();
     }
     replacements_ = std::move(replacements);
@@ -209,54 +210,78 @@ class Ingest::State : public std::enable_shared_from_this<State> {
     }
   }
 
-  // In each generation, worker 0 sends assignments, and every worker reads its new splits and ends
-  // kReadRound again.
+  // In each generation, every worker reads the splits that worker 0 assigns, and ends kReadRound
+  // again.
   void AdvanceReading() {
     const uint32_t generation = collective_.GetGeneration();
-    if (spec_.worker_index == 0 && sent_generation_ != generation) SendAssignments();
-    if (const std::optional<Buffer> encoded = collective_.TakeAssignment()) {
-      auto assignment = ParseProto<Assignment>(encoded->AsText());
-      if (assigned_generation_) {
-        shuffle::CheckFingerprint(assignment.fingerprint(), assignment_.fingerprint());
-      } else {
-        pipeline_->AcceptAssignment(assignment);
-        if (generation > 0) pipeline_->StopMerging();
-      }
-      assignment_ = std::move(assignment);
-      assigned_generation_ = generation;
+    if (std::exchange(reported_generation_, generation) != generation) {
+      RequestSplits(/*lists_held_splits=*/true);
     }
-    if (assigned_generation_ != generation || ended_generation_ == generation || is_finishing_)
-      return;
-    while (started_split_count_ < assignment_.splits_size() && CanStartTask(reading_)) {
-      StartTask(reading_, [split = assignment_.splits(started_split_count_++),
-                           wait = CreateNetworkWaiter()](Pipeline& pipeline, const Outbox& outbox) {
+    if (spec_.worker_index == 0) DispatchSplits();
+    for (const Buffer& encoded : collective_.TakeAssignments()) {
+      AcceptAssignment(ParseProto<Assignment>(encoded.AsText()));
+    }
+    if (!fingerprint_ || ended_generation_ == generation || is_finishing_) return;
+    while (started_split_count_ < splits_.size() && CanStartTask(reading_)) {
+      StartTask(reading_, [split = splits_[started_split_count_++], wait = CreateNetworkWaiter()](
+                              Pipeline& pipeline, const Outbox& outbox) {
         pipeline.ReadSplit(split, wait, outbox);
       });
     }
-    if (started_split_count_ >= assignment_.splits_size() && reading_.running_count == 0)
-      FinishReading();
+    const size_t queued_count = splits_.size() - started_split_count_;
+    if (assigned_generation_ == generation) {
+      if (queued_count == 0 && reading_.running_count == 0) FinishReading();
+    } else if (!is_request_pending_ && queued_count < executor_.GetThreadCount()) {
+      RequestSplits(/*lists_held_splits=*/false);
+      ScheduleAdvance();  // Worker 0 answers itself.
+    }
   }
 
-  void SendAssignments() {
-    if (!first_assignments_) return ListInput();
-    if (first_assignments_->empty()) return;
-    std::vector<Assignment> assignments = *first_assignments_;
-    shuffle::ReassignSplits(replacements_, assignments);
-    for (uint32_t worker = 0; worker < assignments.size(); ++worker) {
-      collective_.SendAssignment(worker, Buffer::CopyFrom(assignments[worker].SerializeAsString()));
+  void RequestSplits(bool lists_held_splits) {
+    shuffle::SplitRequest request;
+    request.set_worker(spec_.worker_index);
+    request.set_thread_count(executor_.GetThreadCount());
+    if (lists_held_splits) {
+      for (const Assignment::Split& split : splits_) request.add_held_splits(split.index());
     }
-    sent_generation_ = collective_.GetGeneration();
+    collective_.SendSplitRequest(Buffer::CopyFrom(request.SerializeAsString()));
+    is_request_pending_ = true;
+  }
+
+  void AcceptAssignment(const Assignment& assignment) {
+    if (fingerprint_) {
+      shuffle::CheckFingerprint(assignment.fingerprint(), *fingerprint_);
+    } else {
+      pipeline_->AcceptAssignment(assignment);
+      if (collective_.GetGeneration() > 0) pipeline_->StopMerging();
+      fingerprint_ = assignment.fingerprint();
+    }
+    splits_.insert(splits_.end(), assignment.splits().begin(), assignment.splits().end());
+    is_request_pending_ = false;
+    if (assignment.is_last()) assigned_generation_ = collective_.GetGeneration();
+  }
+
+  void DispatchSplits() {
+    if (!std::exchange(has_started_listing_, true)) ListInput();
+    if (!dispatcher_) return;
+    std::vector<shuffle::SplitRequest> requests;
+    for (const Buffer& encoded : collective_.TakeSplitRequests()) {
+      requests.push_back(ParseProto<shuffle::SplitRequest>(encoded.AsText()));
+    }
+    for (const auto& [worker, assignment] :
+         dispatcher_->DispatchSplits(collective_.GetGeneration(), requests)) {
+      collective_.SendAssignment(worker, Buffer::CopyFrom(assignment.SerializeAsString()));
+    }
   }
 
   void ListInput() {
-    first_assignments_.emplace();
-    const auto assignments = std::make_shared<std::vector<Assignment>>();
+    const auto dispatcher = std::make_shared<std::optional<shuffle::SplitDispatcher>>();
     StartTask(
         reading_,
-        [assignments](Pipeline& pipeline, const Outbox&) {
-          *assignments = shuffle::AssignSplits(pipeline.GetSpec());
+        [dispatcher, thread_count = executor_.GetThreadCount()](Pipeline& pipeline, const Outbox&) {
+          dispatcher->emplace(pipeline.GetSpec(), thread_count);
         },
-        [this, assignments] { first_assignments_ = std::move(*assignments); });
+        [this, dispatcher] { dispatcher_ = std::move(*dispatcher); });
   }
 
   void FinishReading() {
@@ -273,6 +298,7 @@ class Ingest::State : public std::enable_shared_from_this<State> {
           SendQueuedBundles();
           collective_.EndReading(*totals);
           ended_generation_ = generation;
+          tasks_end_ = loop_.GetTime();
         });
   }
 
@@ -283,7 +309,7 @@ class Ingest::State : public std::enable_shared_from_this<State> {
   // Ratings are merged as they arrive until a worker is replaced. From then on they wait for the
   // end of the round, so that those of a further lost worker can be discarded alone.
   void ReceiveRatings() {
-    if (!assigned_generation_) return;
+    if (!fingerprint_) return;
     const bool is_complete = collective_.HasAllBundles(kReadRound);
     if (!is_complete && !replacements_.empty()) return;
     pipeline_->PushRatings(collective_.TakeBundles(kReadRound));
@@ -302,7 +328,10 @@ class Ingest::State : public std::enable_shared_from_this<State> {
 
   void AdvanceRound() {
     if (phase_ == Phase::kReading) return ReceiveRatings();
-    if (phase_ == Phase::kRunning && round_tasks_.running_count == 0) phase_ = Phase::kSending;
+    if (phase_ == Phase::kRunning && round_tasks_.running_count == 0) {
+      phase_ = Phase::kSending;
+      tasks_end_ = loop_.GetTime();
+    }
     if (phase_ == Phase::kSending && StartShardTasks()) {
       if (GetRound().has_exchange) collective_.EndBundles(round_);
       phase_ = GetRound().has_reduction ? Phase::kReducing : Phase::kReceiving;
@@ -369,8 +398,9 @@ class Ingest::State : public std::enable_shared_from_this<State> {
   }
 
   void LogRound() const {
-    spdlog::debug("ingest round {} took {:.3f} s on worker {}", round_,
-                  ToSeconds(loop_.GetTime() - round_start_), spec_.worker_index);
+    spdlog::debug("ingest round {} took {:.3f} s, its own tasks {:.3f} s on worker {}", round_,
+                  ToSeconds(loop_.GetTime() - round_start_), ToSeconds(tasks_end_ - round_start_),
+                  spec_.worker_index);
   }
 
   void FinishRound() {
@@ -403,6 +433,7 @@ class Ingest::State : public std::enable_shared_from_this<State> {
         }));
   }
 
+  const ReleaseHandle page_cache_ = EnableHugePageCache();
   EventLoop& loop_;
   Executor& executor_;
   const IngestCallbacks callbacks_;
@@ -412,20 +443,23 @@ class Ingest::State : public std::enable_shared_from_this<State> {
   std::vector<uint32_t> replacements_;
 
   TaskGroup reading_;
-  // On worker 0: those of generation 0, which are empty while the input is being listed.
-  std::optional<std::vector<Assignment>> first_assignments_;
-  Assignment assignment_;
-  int started_split_count_ = 0;
+  bool has_started_listing_ = false;
+  std::optional<shuffle::SplitDispatcher> dispatcher_;  // On worker 0.
+  std::optional<std::string> fingerprint_;              // Set by the first assignment.
+  std::vector<Assignment::Split> splits_;
+  size_t started_split_count_ = 0;
+  bool is_request_pending_ = false;
   bool is_finishing_ = false;
-  // The last generations in which assignments were sent, one was received, and its splits were
-  // read.
-  std::optional<uint32_t> sent_generation_;
+  // The last generations in which the held splits were reported, the last assignment was received,
+  // and all splits were read.
+  uint32_t reported_generation_ = 0;
   std::optional<uint32_t> assigned_generation_;
   std::optional<uint32_t> ended_generation_;
 
   TaskGroup round_tasks_;
   uint32_t round_ = kReadRound;
   TimePoint round_start_ = loop_.GetTime();
+  TimePoint tasks_end_;
   Phase phase_ = Phase::kReading;
   uint32_t next_shard_ = spec_.worker_index;
 

@@ -89,13 +89,6 @@ uint64_t GetHostMemoryBytes(const std::filesystem::path& cgroup_file,
   return bytes;
 }
 
-uint64_t GetResidentBytes() {
-  uint64_t total_pages = 0;
-  uint64_t resident_pages = 0;
-  std::ifstream("/proc/self/statm") >> total_pages >> resident_pages;
-  return resident_pages * sysconf(_SC_PAGESIZE);
-}
-
 std::filesystem::path GetExecutablePath() {
   return std::filesystem::read_symlink("/proc/self/exe");
 }

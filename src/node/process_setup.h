@@ -32,7 +32,6 @@ void TrimHeapWhenIdle(EventLoop& loop, Executor& executor);
 uint64_t GetHostMemoryBytes(const std::filesystem::path& cgroup_file = "/proc/self/cgroup",
                             const std::filesystem::path& cgroup_root = "/sys/fs/cgroup");
 
-uint64_t GetResidentBytes();
 std::filesystem::path GetExecutablePath();
 
 }  // namespace dsgd

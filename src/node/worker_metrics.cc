@@ -5,7 +5,7 @@
 #include <prometheus/registry.h>
 #include <prometheus/text_serializer.h>
 
-#include "node/process_setup.h"
+#include "base/resident_size.h"
 #include "worker/metered_executor.h"
 
 namespace dsgd {

@@ -5,7 +5,7 @@
 #include <span>
 
 #include "base/buffer.h"
-#include "ingest/shuffle/buffer_pool.h"
+#include "base/huge_pages.h"
 
 namespace dsgd::shuffle {
 
@@ -16,7 +16,6 @@ class Array {
  public:
   Array() = default;
   explicit Array(size_t size) : buffer_(Buffer::Allocate(size * sizeof(T))) {}
-  Array(size_t size, const BufferPool& pool) : buffer_(pool.Allocate(size * sizeof(T))) {}
 
   static Array CreateZeroed(size_t size) {
     Array array(size);

@@ -107,12 +107,11 @@ ItemPositions LocateItems(const SegmentItems& items, const SegmentRoutes& routes
 }
 
 void SortBlocks(std::span<const std::span<ItemValue>> ratings, const ItemPositions& items,
-                const BufferPool& scratch_pool,
                 const std::function<void(std::span<const BlockRating>)>& consume) {
   // While the ratings are distributed, offsets[column + 1] is the column's write position.
   std::vector<uint32_t> offsets = CountColumns(ratings, items);
   std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
-  Array<BlockRating> scratch(offsets.back(), scratch_pool);
+  Array<BlockRating> scratch(offsets.back());
   BlockRating* const blocks = scratch.data();
   uint32_t* const cursors = offsets.data() + 1;
   const uint32_t index_bits = items.index_bits;

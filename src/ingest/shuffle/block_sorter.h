@@ -32,7 +32,6 @@ struct BlockRating {
 // Calls `consume` for each column in order, with its ratings in (item, user) order. It drops the
 // ratings of items without a row. `ratings`, which are by user index, are overwritten.
 void SortBlocks(std::span<const std::span<ItemValue>> ratings, const ItemPositions& items,
-                const BufferPool& scratch_pool,
                 const std::function<void(std::span<const BlockRating>)>& consume);
 
 }  // namespace dsgd::shuffle

@@ -104,6 +104,11 @@ class ByteReader {
 
   bool IsAtEnd() const { return position_ == end_; }
 
+  std::string_view GetRemainingBytes() const {
+    RequireBytes(0);
+    return {position_, end_};
+  }
+
   uint32_t ReadTag() {
     RequireBytes(1);
     return static_cast<uint8_t>(*position_++);

@@ -83,7 +83,8 @@ void Collective::SetReplacements(std::span<const uint32_t> replacements) {
     undelivered_bytes_ -= std::exchange(peer, {}).in_flight_bytes;
     queued_peers_.erase(index);
   }
-  assignment_.reset();
+  assignments_.clear();
+  split_requests_.clear();
   rounds_[kReadRound].is_sent = false;
   for (uint32_t round = 0; round < rounds_.size(); ++round) {
     DiscardRestartedStreams(round, previous_generation);
@@ -159,6 +160,7 @@ bool Collective::IsExpected(uint32_t sender, const Message& message) const {
     case PacketHeader::BUNDLE:
       return is_routed && message.bytes.size() >= kPaddingBytes;
     case PacketHeader::ASSIGNMENT:
+    case PacketHeader::SPLIT_REQUEST:
     case PacketHeader::READ_TOTALS:
       return is_routed && message.round == kReadRound;
     case PacketHeader::SOURCE_END:
@@ -226,7 +228,9 @@ void Collective::HandleData(uint32_t relay, Message message) {
   if (destination != worker_index_) return SendMessage(destination, std::move(message));
   Round& round = rounds_[message.round];
   if (message.kind == PacketHeader::ASSIGNMENT) {
-    assignment_ = std::move(message.bytes);
+    assignments_.push_back(std::move(message.bytes));
+  } else if (message.kind == PacketHeader::SPLIT_REQUEST) {
+    split_requests_.push_back(std::move(message.bytes));
   } else if (round.is_complete || round.ended_relays.contains(relay)) {
     return;
   } else if (is_bundle) {
@@ -297,9 +301,13 @@ void Collective::SendAssignment(uint32_t destination, Buffer assignment) {
   SendThroughRelay(PacketHeader::ASSIGNMENT, kReadRound, destination, std::move(assignment));
 }
 
-std::optional<Buffer> Collective::TakeAssignment() {
-  return std::exchange(assignment_, std::nullopt);
+std::vector<Buffer> Collective::TakeAssignments() { return std::exchange(assignments_, {}); }
+
+void Collective::SendSplitRequest(Buffer request) {
+  SendThroughRelay(PacketHeader::SPLIT_REQUEST, kReadRound, 0, std::move(request));
 }
+
+std::vector<Buffer> Collective::TakeSplitRequests() { return std::exchange(split_requests_, {}); }
 
 void Collective::EndReading(const Buffer& totals) {
   for (uint32_t worker = 0; worker < worker_count_; ++worker) {

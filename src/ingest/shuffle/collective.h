@@ -58,9 +58,11 @@ class Collective {
   void MarkDelivered(uint32_t peer, uint64_t byte_count, uint32_t generation);
   uint64_t GetUndeliveredByteCount() const { return undelivered_bytes_; }
 
-  // Assignments and read totals count only in the generation in which they are sent.
+  // Assignments, requests and read totals count only in the generation in which they are sent.
   void SendAssignment(uint32_t destination, Buffer assignment);
-  std::optional<Buffer> TakeAssignment();
+  std::vector<Buffer> TakeAssignments();
+  void SendSplitRequest(Buffer request);
+  std::vector<Buffer> TakeSplitRequests();
   // Sends `totals` to worker 0 and to every replacement, and ends kReadRound for this generation.
   void EndReading(const Buffer& totals);
   // Returns those of every worker, or none, once kReadRound has all bundles.
@@ -141,7 +143,8 @@ class Collective {
   std::vector<uint32_t> replaced_in_;
   std::vector<uint32_t> source_replaced_in_;
   std::vector<Round> rounds_;
-  std::optional<Buffer> assignment_;
+  std::vector<Buffer> assignments_;
+  std::vector<Buffer> split_requests_;
   std::vector<Buffer> read_totals_;
   bool retains_bundles_ = true;
   uint64_t retained_bytes_ = 0;

@@ -1,22 +1,64 @@
 #include "ingest/shuffle/item_lists.h"
 
+#include <hwy/contrib/sort/vqsort.h>
+
+#include <algorithm>
+
+#include "ingest/shuffle/bit_stream.h"
 #include "ingest/shuffle/id_table.h"
 
 namespace dsgd::shuffle {
+namespace {
+
+// A listed count is twice the training count, plus 1 if there is a validation rating.
+constexpr uint64_t kPackedCountLimit = UINT64_MAX / kPackedIdLimit + 1;
+constexpr uint32_t kCountOrder = 2;
+constexpr size_t kMaxPackedItemBytes = 17;
+
+}  // namespace
+
+void ItemListWriter::AppendItem(const IdView& id, uint64_t training_count, bool has_validation) {
+  const uint64_t count = training_count * 2 + (has_validation ? 1 : 0);
+  if (id.kind == IdKind::kUnsigned && id.bits < kPackedIdLimit && count < kPackedCountLimit) {
+    packed_items_.push_back(id.bits * kPackedCountLimit + count);
+  } else {
+    other_items_.AppendCountedId(id, count);
+  }
+}
+
+void ItemListWriter::WriteList(ByteWriter& list) {
+  hwy::VQSort(packed_items_.data(), packed_items_.size(), hwy::SortAscending());
+  list.AppendUint32(packed_items_.size());
+  BitWriter bits(list.Reserve(packed_items_.size() * kMaxPackedItemBytes + other_items_.size()));
+  GapCoder ids;
+  for (const uint64_t item : packed_items_) {
+    ids.WriteNext(item / kPackedCountLimit, bits);
+    bits.WriteNumber(item % kPackedCountLimit, kCountOrder);
+  }
+  list.Commit(std::ranges::copy(other_items_.GetBytes(), bits.GetEnd()).out);
+}
 
 MergedItems MergeItemLists(const std::vector<std::string_view>& lists, uint64_t hash_key) {
   IdTable table;
   std::vector<uint64_t> counts;
   MergedItems merged = {.list_offsets = {0}};
+  const auto add_item = [&](const CountedId& item) __attribute__((always_inline)) {
+    const uint32_t index = table.Insert(item.id, item.id.ComputeHash(hash_key));
+    if (index == counts.size()) counts.push_back(0);
+    counts[index] += item.count / 2;
+    merged.has_validation.push_back(item.count % 2 != 0);
+    merged.indices.push_back(index);
+  };
   for (const std::string_view list : lists) {
-    for (ByteReader reader(list); !reader.IsAtEnd();) {
-      const CountedId item = reader.ReadCountedId();
-      const uint32_t index = table.Insert(item.id, item.id.ComputeHash(hash_key));
-      if (index == counts.size()) counts.push_back(0);
-      counts[index] += item.count / 2;
-      merged.has_validation.push_back(item.count % 2 != 0);
-      merged.indices.push_back(index);
+    ByteReader reader(list);
+    const uint32_t packed_count = reader.ReadUint32();
+    BitReader bits(reader.GetRemainingBytes());
+    GapCoder ids;
+    for (uint32_t item = 0; item < packed_count; ++item) {
+      add_item({IdView::FromUnsigned(ids.ReadNext(bits)), bits.ReadNumber(kCountOrder)});
     }
+    reader.ReadBytes(bits.GetReadByteCount());
+    while (!reader.IsAtEnd()) add_item(reader.ReadCountedId());
     merged.list_offsets.push_back(merged.indices.size());
   }
   const IdColumn ids = table.TakeIds();

@@ -12,11 +12,18 @@
 
 namespace dsgd::shuffle {
 
-// Appends one item to a list. `has_validation` is whether the list's owner has a validation rating.
-inline void AppendListedItem(const IdView& id, uint64_t training_count, bool has_validation,
-                             ByteWriter& list) {
-  list.AppendCountedId(id, training_count * 2 + (has_validation ? 1 : 0));
-}
+// Encodes one list, in any order: a 32-bit count, that many items as gaps and bit-coded counts, and
+// a counted id for each item whose id or count is too large for that.
+class ItemListWriter {
+ public:
+  // `has_validation` is whether the list's owner has a validation rating.
+  void AppendItem(const IdView& id, uint64_t training_count, bool has_validation);
+  void WriteList(ByteWriter& list);
+
+ private:
+  std::vector<uint64_t> packed_items_;
+  ByteWriter other_items_;
+};
 
 struct MergedItems {
   IdColumn ids;  // In (hash, id) order.

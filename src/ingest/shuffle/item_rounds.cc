@@ -12,18 +12,17 @@ namespace {
 void AddMovedUsers(std::vector<Buffer> bundles, const Layout& layout, RoundContext& context,
                    UserStripes& users) {
   RatingReceiver receiver(layout.first_stripe, layout.stripe_count, context.spec.options,
-                          *users.storage);
+                          *users.item_table);
   receiver.PushBundles(std::move(bundles));
   context.RunParallel(context.executor.GetThreadCount(), [&](size_t) {
     while (receiver.MergeQueuedBundles()) context.ThrowIfCancelled();
   });
   PairStore& store = receiver.GetStore();
   store.Seal();
-  users.storage->items.ReleaseSlots();
+  users.item_table->ReleaseSlots();
   context.RunParallel(layout.stripe_count, [&](size_t index) {
     if (!store.IsEmpty(index)) users.groups[index].push_back(store.TakeGroup(index));
   });
-  users.storage->chunk_pool.Clear();
 }
 
 }  // namespace
@@ -34,7 +33,7 @@ ListedItems ListItems(PlacedUsers previous, RoundContext& context, RoundInput& i
   const Layout& layout = result.facts.layout;
   AddMovedUsers(std::move(input.bundles), layout, context, result.users);
   if (layout.stripe_count == 0) return result;
-  result.items.emplace(result.users.storage->items, result.users.groups, layout.grid.size,
+  result.items.emplace(*result.users.item_table, result.users.groups, layout.grid.size,
                        context.GetKey(Side::kItems), context.executor);
   // Workers start at different buckets, so that they do not all send to the same one.
   context.RunParallel(layout.grid.size, [&](size_t index) {

@@ -28,12 +28,12 @@ HashKeys GetHashKeys(uint64_t seed) {
 }
 
 PairStore::PairStore(uint32_t first_stripe, uint32_t stripe_count, const TrainingOptions& options,
-                     RatingStorage& storage)
+                     SharedIdTable& item_table)
     : first_stripe_(first_stripe),
       objective_(options.objective),
       keys_(GetHashKeys(options.seed)),
       hold_out_(options.validation_fraction),
-      storage_(storage),
+      item_table_(item_table),
       stripes_(stripe_count) {}
 
 PairStore::~PairStore() = default;
@@ -77,7 +77,7 @@ void PairStore::AddBundles(std::vector<Buffer> bundles) {
 
 void PairStore::IndexIds(const RowBatch& batch, Writer& writer) {
   writer.items.resize(std::max(writer.items.size(), batch.rows.size()));
-  storage_.items.InsertAll(
+  item_table_.InsertAll(
       std::span(batch.rows), std::identity(), writer.item_inserter,
       [](const HashedId&, uint32_t index) { return SharedIdTable::Label{index}; },
       writer.items.data());
@@ -117,7 +117,7 @@ void PairStore::BufferRuns(const RowBatch& batch, Writer& writer) {
 
 bool PairStore::FlushBuffer(RunBuffer& buffer, Stripe& stripe) {
   const std::lock_guard lock(stripe.mutex);
-  stripe.log.TakeRuns(buffer, storage_.chunk_pool);
+  stripe.log.TakeRuns(buffer);
   return pair_counter_.HasRepeats() &&
          stripe.log.GetByteCount() >=
              std::max(kMinCompactionBytes, kLogGrowthFactor * stripe.compacted_bytes) &&
@@ -127,7 +127,7 @@ bool PairStore::FlushBuffer(RunBuffer& buffer, Stripe& stripe) {
 void PairStore::Seal() {
   for (const std::unique_ptr<Writer>& writer : std::exchange(idle_writers_, {})) {
     for (size_t stripe = 0; stripe < stripes_.size(); ++stripe) {
-      stripes_[stripe].log.TakeRuns(writer->buffers[stripe], storage_.chunk_pool);
+      stripes_[stripe].log.TakeRuns(writer->buffers[stripe]);
     }
   }
   users_.ReleaseSlots();
@@ -146,19 +146,19 @@ void PairStore::CompactLog(Stripe& stripe) {
   const size_t user_count = stripe.user_count;
   lock.unlock();
   const uint64_t old_bytes = log.GetByteCount();
-  const SortedRows rows = log.TakeSortedRows(user_count, storage_.scratch_pool);
+  const SortedRows rows = log.TakeSortedRows(user_count);
   PairMerger merger(objective_);
   uint32_t user = 0;
   RunBuffer buffer;
   const PairMerger::RunConsumer append = [&](Channel channel, std::span<const ItemValue> terms) {
     for (size_t first = 0; first < terms.size(); first += kMaxRunLength) {
       const size_t count = std::min<size_t>(kMaxRunLength, terms.size() - first);
-      if (!buffer.HasRoom(count)) log.TakeRuns(buffer, storage_.chunk_pool);
+      if (!buffer.HasRoom(count)) log.TakeRuns(buffer);
       std::copy_n(&terms[first], count, buffer.AppendRun(user, channel, count));
     }
   };
   for (; user < user_count; ++user) merger.CompactRows(rows.GetRows(user), append);
-  log.TakeRuns(buffer, storage_.chunk_pool);
+  log.TakeRuns(buffer);
   log_bytes_ += log.GetByteCount() - old_bytes;
   lock.lock();
   stripe.compacted_bytes = log.GetByteCount();
@@ -169,20 +169,19 @@ void PairStore::CompactLog(Stripe& stripe) {
 RatingGroup PairStore::TakeGroup(size_t index, const GroupRules& rules) {
   Stripe& stripe = stripes_[index];
   IdColumn users = users_.CopyIds(std::exchange(stripe.users, {}));
-  const SortedRows rows = stripe.log.TakeSortedRows(users.size(), storage_.scratch_pool);
-  return BuildRatingGroup(std::move(users), rows, storage_.items, objective_, rules,
-                          storage_.chunk_pool);
+  const SortedRows rows = stripe.log.TakeSortedRows(users.size());
+  return BuildRatingGroup(std::move(users), rows, item_table_, objective_, rules);
 }
 
 void PairStore::WriteCompactedRows(size_t index, RecordWriter& writer) {
   Stripe& stripe = stripes_[index];
   const IdColumn users = users_.CopyIds(stripe.users);
-  const SortedRows rows = stripe.log.TakeSortedRows(users.size(), storage_.scratch_pool);
+  const SortedRows rows = stripe.log.TakeSortedRows(users.size());
   PairMerger merger(objective_);
   size_t user = 0;
   const PairMerger::RunConsumer write = [&](Channel channel, std::span<const ItemValue> terms) {
     writer.AppendUser(first_stripe_ + static_cast<uint32_t>(index), users[user], channel, terms,
-                      [&](uint32_t item) { return storage_.items.GetId(item / 2); });
+                      [&](uint32_t item) { return item_table_.GetId(item / 2); });
   };
   for (; user < users.size(); ++user) merger.CompactRows(rows.GetRows(user), write);
 }

@@ -18,19 +18,12 @@ namespace dsgd::shuffle {
 
 HashKeys GetHashKeys(uint64_t seed);
 
-// What the stores of one worker, and the groups that they produce, share.
-struct RatingStorage {
-  SharedIdTable items;
-  BufferPool chunk_pool;
-  BufferPool scratch_pool;  // For the temporary array that sorts one stripe.
-};
-
 // The Add methods are thread-safe. After Seal, different stripes may be taken concurrently.
 class PairStore {
  public:
-  // `storage` must outlive the store.
+  // `item_table` must outlive the store.
   PairStore(uint32_t first_stripe, uint32_t stripe_count, const TrainingOptions& options,
-            RatingStorage& storage);
+            SharedIdTable& item_table);
 
   ~PairStore();
 
@@ -41,7 +34,7 @@ class PairStore {
   uint64_t EstimatePairCount() const { return pair_counter_.EstimatePairCount(); }
   // Of the logs and the dictionaries.
   uint64_t GetByteCount() const {
-    return log_bytes_ + users_.GetByteCount() + storage_.items.GetByteCount();
+    return log_bytes_ + users_.GetByteCount() + item_table_.GetByteCount();
   }
 
   const SharedIdTable& GetUsers() const { return users_; }
@@ -75,7 +68,7 @@ class PairStore {
   const Objective objective_;
   const HashKeys keys_;
   const HoldOut hold_out_;
-  RatingStorage& storage_;
+  SharedIdTable& item_table_;
   std::vector<Stripe> stripes_;
   PairCounter pair_counter_;
   SharedIdTable users_;  // Their labels are a number within the stripe, and the stripe.

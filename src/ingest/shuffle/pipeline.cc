@@ -70,9 +70,9 @@ void Pipeline::AcceptAssignment(const Assignment& assignment) {
 
 std::shared_ptr<Pipeline::Inbox> Pipeline::CreateInbox() const {
   const Layout& layout = std::get<ReceivedRatings>(result_).facts.layout;
-  auto inbox = std::make_shared<Inbox>(std::make_unique<RatingStorage>());
+  auto inbox = std::make_shared<Inbox>(std::make_unique<SharedIdTable>());
   inbox->receiver = std::make_unique<RatingReceiver>(layout.first_stripe, layout.stripe_count,
-                                                     context_.spec.options, *inbox->storage);
+                                                     context_.spec.options, *inbox->item_table);
   return inbox;
 }
 
@@ -136,7 +136,7 @@ void Pipeline::GroupReceivedRatings(RoundInput& input, const Outbox& outbox) {
                 "the input has changed since the job started: its rows differ");
   }
   auto& received = std::get<ReceivedRatings>(result_);
-  received.storage = std::move(inbox_->storage);
+  received.item_table = std::move(inbox_->item_table);
   received.receiver = std::move(inbox_->receiver);
   Run<GroupRatings>(input, outbox);
 }

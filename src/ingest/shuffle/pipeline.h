@@ -69,7 +69,7 @@ class Pipeline {
 
  private:
   struct Inbox {
-    std::unique_ptr<RatingStorage> storage;
+    std::unique_ptr<SharedIdTable> item_table;
     std::unique_ptr<RatingReceiver> receiver;
   };
 

@@ -16,11 +16,10 @@ namespace {
 class GroupBuilder {
  public:
   GroupBuilder(const SharedIdTable& items, Objective objective, const GroupRules& rules,
-               const BufferPool& pool, RatingGroup& group)
+               RatingGroup& group)
       : items_(items),
         objective_(GetDefinition(objective)),
         rules_(rules),
-        pool_(pool),
         group_(group),
         merger_(objective) {}
 
@@ -47,9 +46,8 @@ class GroupBuilder {
     }
     const std::span training(training_.data(), training_end_);
     if (!training.empty()) group_.active_users.push_back(user);
-    std::ranges::copy(training, group_.training.AddUser(user, training.size(), pool_).begin());
-    std::ranges::copy(validation_,
-                      group_.validation.AddUser(user, validation_.size(), pool_).begin());
+    std::ranges::copy(training, group_.training.AddUser(user, training.size()).begin());
+    std::ranges::copy(validation_, group_.validation.AddUser(user, validation_.size()).begin());
   }
 
  private:
@@ -104,7 +102,6 @@ class GroupBuilder {
   const SharedIdTable& items_;
   const ObjectiveDefinition& objective_;
   const GroupRules& rules_;
-  const BufferPool& pool_;
   RatingGroup& group_;
   PairMerger merger_;
   // The current user and its ratings.
@@ -118,10 +115,9 @@ class GroupBuilder {
 }  // namespace
 
 RatingGroup BuildRatingGroup(IdColumn users, const SortedRows& rows, const SharedIdTable& items,
-                             Objective objective, const GroupRules& rules,
-                             const BufferPool& chunk_pool) {
+                             Objective objective, const GroupRules& rules) {
   RatingGroup group = {.users = std::move(users)};
-  GroupBuilder builder(items, objective, rules, chunk_pool, group);
+  GroupBuilder builder(items, objective, rules, group);
   for (uint32_t user = 0; user < rows.GetUserCount(); ++user) {
     builder.AddUser(user, rows.GetRows(user));
   }

@@ -19,10 +19,10 @@ namespace dsgd::shuffle {
 class UserRatings {
  public:
   // Returns the ratings to fill in. Users are added in ascending order, and may be skipped.
-  std::span<ItemValue> AddUser(uint32_t user, size_t rating_count, const BufferPool& pool) {
+  std::span<ItemValue> AddUser(uint32_t user, size_t rating_count) {
     if (rating_count == 0) return {};
     ratings_.resize(user);
-    return ratings_.emplace_back(entries_.Allocate(rating_count, pool));
+    return ratings_.emplace_back(entries_.Allocate(rating_count));
   }
 
   std::span<ItemValue> GetRatings(uint32_t user) {
@@ -63,7 +63,6 @@ struct GroupRules : PairRules {
 // pairs that are also training pairs, or fail IsEvaluatedValue, are dropped.
 // Throws kInvalidInput if a merged value is not finite.
 RatingGroup BuildRatingGroup(IdColumn users, const SortedRows& rows, const SharedIdTable& items,
-                             Objective objective, const GroupRules& rules,
-                             const BufferPool& chunk_pool);
+                             Objective objective, const GroupRules& rules);
 
 }  // namespace dsgd::shuffle

@@ -18,12 +18,11 @@ void CheckStripeRatingCount(uint64_t rating_count) {
 }
 
 // Chunks double until a huge page is the next step.
-void ChunkList::AddChunk(size_t min_count, const BufferPool& pool) {
+void ChunkList::AddChunk(size_t min_count) {
   constexpr size_t kMinCount = 64;
   constexpr size_t kHugePageCount = kHugePageBytes / sizeof(ItemValue);
   const size_t count = size_ >= kHugePageCount / 4 ? kHugePageCount : std::max(size_, kMinCount);
-  chunks_.push_back(
-      {min_count > count ? Array<ItemValue>(min_count) : Array<ItemValue>(count, pool)});
+  chunks_.push_back({Array<ItemValue>(std::max(min_count, count))});
 }
 
 void ChunkList::Splice(ChunkList other) {
@@ -31,13 +30,13 @@ void ChunkList::Splice(ChunkList other) {
   std::ranges::move(other.chunks_, std::back_inserter(chunks_));
 }
 
-void RatingLog::TakeRuns(RunBuffer& buffer, const BufferPool& pool) {
+void RatingLog::TakeRuns(RunBuffer& buffer) {
   if (buffer.capacity_ == 0) {
     buffer.entries_ = std::make_unique_for_overwrite<ItemValue[]>(RunBuffer::kCapacity);
     buffer.capacity_ = RunBuffer::kCapacity;
   }
   const size_t size = std::exchange(buffer.size_, 0);
-  if (size > 0) std::copy_n(buffer.entries_.get(), size, entries_.Allocate(size, pool).data());
+  if (size > 0) std::copy_n(buffer.entries_.get(), size, entries_.Allocate(size).data());
 }
 
 template <typename Visitor>
@@ -54,7 +53,7 @@ void RatingLog::VisitRuns(const Visitor& visit) const {
   }
 }
 
-SortedRows RatingLog::TakeSortedRows(size_t user_count, const BufferPool& scratch_pool) {
+SortedRows RatingLog::TakeSortedRows(size_t user_count) {
   // While the rows are distributed, offsets[user + 1] is the user's write position.
   std::vector<uint32_t> offsets(user_count + 2);
   uint64_t row_count = 0;
@@ -65,7 +64,7 @@ SortedRows RatingLog::TakeSortedRows(size_t user_count, const BufferPool& scratc
   });
   CheckStripeRatingCount(row_count);
   std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
-  Array<LoggedRow> rows(row_count, scratch_pool);
+  Array<LoggedRow> rows(row_count);
   VisitRuns([&](uint32_t user, Channel channel, std::span<const ItemValue> run) {
     LoggedRow* output = rows.data() + offsets[user + 1];
     offsets[user + 1] += static_cast<uint32_t>(run.size());

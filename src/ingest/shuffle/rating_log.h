@@ -18,7 +18,7 @@ inline constexpr uint64_t kMaxStripeRatings = (uint64_t{1} << 30) - 1;
 void CheckStripeRatingCount(uint64_t rating_count);
 
 struct ItemValue {
-  uint32_t item;  // Its index in RatingStorage. In a log it is doubled, plus 1 for a held-out pair.
+  uint32_t item;  // Its index in SharedIdTable. In a log it is doubled, plus 1 for a held-out pair.
   float value;    // In the input's units.
 };
 
@@ -26,9 +26,9 @@ struct ItemValue {
 class ChunkList {
  public:
   // Returns `count` consecutive uninitialized entries.
-  std::span<ItemValue> Allocate(size_t count, const BufferPool& pool) {
+  std::span<ItemValue> Allocate(size_t count) {
     if (chunks_.empty() || chunks_.back().size + count > chunks_.back().entries.size()) {
-      AddChunk(count, pool);
+      AddChunk(count);
     }
     Chunk& chunk = chunks_.back();
     size_ += count;
@@ -51,7 +51,7 @@ class ChunkList {
     size_t size = 0;
   };
 
-  void AddChunk(size_t min_count, const BufferPool& pool);
+  void AddChunk(size_t min_count);
 
   std::vector<Chunk> chunks_;
   size_t size_ = 0;
@@ -110,13 +110,13 @@ class RunBuffer {
 class RatingLog {
  public:
   // Moves the runs of `buffer` to the log.
-  void TakeRuns(RunBuffer& buffer, const BufferPool& pool);
+  void TakeRuns(RunBuffer& buffer);
 
   void Splice(RatingLog other) { entries_.Splice(std::move(other.entries_)); }
   uint64_t GetByteCount() const { return entries_.size() * sizeof(ItemValue); }
 
   // Empties the log. Throws kCorruption unless its users are below `user_count`.
-  SortedRows TakeSortedRows(size_t user_count, const BufferPool& scratch_pool);
+  SortedRows TakeSortedRows(size_t user_count);
 
  private:
   template <typename Visitor>

@@ -16,8 +16,8 @@ namespace dsgd::shuffle {
 class RatingReceiver {
  public:
   RatingReceiver(uint32_t first_stripe, uint32_t stripe_count, const TrainingOptions& options,
-                 RatingStorage& storage)
-      : store_(first_stripe, stripe_count, options, storage) {}
+                 SharedIdTable& item_table)
+      : store_(first_stripe, stripe_count, options, item_table) {}
 
   // Takes constant time for each bundle, so it may run on the event loop.
   void PushBundles(std::vector<Buffer> bundles);

@@ -2,18 +2,21 @@
 
 #include <cmath>
 
+#include "ingest/shuffle/packed_rows.h"
+
 namespace dsgd::shuffle {
 namespace {
 
 // Large enough for pieces whose framing is negligible.
 constexpr size_t kMinFlushBytes = size_t{2} << 20;
 constexpr size_t kMinMeanPieceBytes = 2048;
-constexpr size_t kMaxFixedBytes = 13;  // Of a run's header or a row.
+constexpr size_t kMaxFixedBytes = kMaxPackedRowBytes;  // Of a run's header or a row.
 
 // The tag of a run has these above the user's id code.
 constexpr uint32_t kChannelFlag = 1 << kIdCodeBits;
 constexpr int kRowCountShift = kIdCodeBits + 1;
-constexpr uint32_t kMaxInlineRowCount = 15;
+constexpr uint32_t kMaxInlineRowCount = 14;
+constexpr uint32_t kPackedRowsCode = 15;  // In place of the row count.
 
 // The tag of a row has a value code above the item's id code. A smaller code is twice the value.
 constexpr uint32_t kHundredthsCode = 30;  // An int16 follows.
@@ -51,6 +54,15 @@ float ReadValue(ByteReader& reader, uint32_t code) {
                            (static_cast<int32_t>(code) * kHundredthsPerCode & ~mask));
 }
 
+char* WritePlainRows(std::span<const HashedId> rows, char* output) {
+  for (const HashedId& row : rows) {
+    char* const row_tag = output++;
+    const uint32_t id_code = WriteId(output, row.GetId());
+    *row_tag = static_cast<char>(id_code | WriteValue(output, GetRowValue(row)) << kIdCodeBits);
+  }
+  return output;
+}
+
 }  // namespace
 
 RecordWriter::RecordWriter(const Grid& grid, const Outbox& outbox)
@@ -70,17 +82,15 @@ void RecordWriter::AppendRun(const RowRun& run, std::span<const HashedId> rows) 
     tag |= kChannelFlag;
     WriteInteger(output, channel, kChannelBits / 8);
   }
-  if (run.row_count <= kMaxInlineRowCount) {
+  const bool is_packed = ShouldPackRows(rows);
+  if (is_packed) tag |= kPackedRowsCode << kRowCountShift;
+  if (!is_packed && run.row_count <= kMaxInlineRowCount) {
     tag |= uint32_t{run.row_count} << kRowCountShift;
   } else {
     WriteInteger(output, run.row_count, 1);
   }
   *start = static_cast<char>(tag);
-  for (const HashedId& row : rows) {
-    char* const row_tag = output++;
-    const uint32_t id_code = WriteId(output, row.GetId());
-    *row_tag = static_cast<char>(id_code | WriteValue(output, GetRowValue(row)) << kIdCodeBits);
-  }
+  output = is_packed ? WritePackedRows(rows, output) : WritePlainRows(rows, output);
   stream.Commit(output);
   buffered_bytes_ += static_cast<size_t>(output - start);
   if (buffered_bytes_ >= flush_bytes_) Flush();
@@ -104,11 +114,17 @@ void ReadRun(ByteReader& piece_reader, uint32_t stripe, HashKeys keys, RowBatch&
   const auto channel =
       static_cast<Channel>((tag & kChannelFlag) != 0 ? reader.ReadInteger(kChannelBits / 8) : 0);
   auto row_count = static_cast<uint16_t>(tag >> kRowCountShift);
-  if (row_count == 0) row_count = static_cast<uint16_t>(reader.ReadInteger(1));
+  const bool is_packed = row_count == kPackedRowsCode;
+  if (row_count == 0 || is_packed) row_count = static_cast<uint16_t>(reader.ReadInteger(1));
   RequireValid(row_count > 0 && (channel & kTermMask) <= kWeightSum, "run");
   batch.runs.push_back({HashedId::Create(user, user.ComputeHash(keys.user), channel),
                         static_cast<uint32_t>(batch.rows.size()), row_count,
                         static_cast<uint16_t>(stripe)});
+  if (is_packed) {
+    piece_reader = reader;
+    batch.rows.resize(batch.rows.size() + row_count);
+    return ReadPackedRows(piece_reader, keys.item, std::span(batch.rows).last(row_count));
+  }
   for (uint32_t row = 0; row < row_count; ++row) {
     const uint32_t row_tag = reader.ReadTag();
     const IdView item = reader.ReadId(row_tag & kIdCodeMask);

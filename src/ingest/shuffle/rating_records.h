@@ -2,7 +2,7 @@
 //
 // A piece is a sequence of runs. A run is a tag byte, the user, the channel unless it is 0, the row
 // count unless the tag holds it, and the rows. A row is a tag byte, the item, and the value in 0, 2
-// or 4 bytes.
+// or 4 bytes. The tag may instead announce packed rows (packed_rows.h).
 #pragma once
 
 #include <algorithm>

@@ -27,9 +27,9 @@ constexpr int kRoleBits = 2;
 
 struct RatingSender::Combiner {
   Combiner(const Grid& grid, const TrainingOptions& options)
-      : store(0, grid.size, options, storage) {}
+      : store(0, grid.size, options, item_table) {}
 
-  RatingStorage storage;
+  SharedIdTable item_table;
   PairStore store;
   size_t writer_count = 0;  // Guarded by combiner_mutex_.
 };

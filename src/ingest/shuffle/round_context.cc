@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/resident_size.h"
 #include "engine/segment_plan.h"
 #include "ingest/grid_size.h"
 #include "ingest/memory_limit.h"
@@ -90,7 +91,10 @@ void RoundContext::CheckReceivedMemory(RatingReceiver& receiver) const {
 }
 
 void RoundContext::ReleaseFreeMemoryNearLimit() const {
-  if (estimated_bytes_ > spec.memory_limit_bytes / 3) malloc_trim(0);
+  const uint64_t threshold_bytes = spec.memory_limit_bytes / 2;
+  if (estimated_bytes_ < threshold_bytes || GetResidentBytes() < threshold_bytes) return;
+  ClearHugePageCache();
+  malloc_trim(0);
 }
 
 // In a task of its own, so that the next round does not wait for it.

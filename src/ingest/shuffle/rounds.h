@@ -22,7 +22,7 @@ namespace dsgd::shuffle {
 struct ReceivedRatings {
   InputFacts facts;
   bool has_validation_time = false;
-  std::unique_ptr<RatingStorage> storage;
+  std::unique_ptr<SharedIdTable> item_table;
   std::unique_ptr<RatingReceiver> receiver;
 };
 
@@ -30,13 +30,13 @@ struct ReceivedRatings {
 
 struct GroupedRatings {
   InputFacts facts;
-  std::unique_ptr<RatingStorage> storage;
+  std::unique_ptr<SharedIdTable> item_table;
   std::vector<RatingGroup> groups;  // By own stripe of the predicted grid.
 };
 
 struct WeighedUsers {
   InputFacts facts;
-  std::unique_ptr<RatingStorage> storage;
+  std::unique_ptr<SharedIdTable> item_table;
   std::vector<RatingGroup> groups;
   bool has_predicted_grid = false;
 };
@@ -44,7 +44,7 @@ struct WeighedUsers {
 // A partition is empty on a worker that does not need it.
 struct UserStripes {
   std::optional<Partition> partition;
-  std::unique_ptr<RatingStorage> storage;
+  std::unique_ptr<SharedIdTable> item_table;
   std::vector<StripeGroups> groups;    // By own stripe.
   uint64_t max_rating_count = 0;       // Of any user of the input.
   std::vector<Pieces> distant_values;  // By own item bucket, for MeasureItemConcentrations.

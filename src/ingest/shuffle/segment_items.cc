@@ -100,14 +100,16 @@ void SegmentItems::SortItems(uint32_t bucket_count, uint64_t hash_key, Executor&
 void SegmentItems::WriteList(uint32_t bucket, ByteWriter& list) const {
   const std::span<const uint32_t> items = GetBucket(bucket);
   const IdColumn ids = CopyIds(bucket);
+  ItemListWriter writer;
   for (size_t index = 0; index < items.size(); ++index) {
     if (index + kPrefetchDistance < items.size()) {
       __builtin_prefetch(&training_counts_[items[index + kPrefetchDistance]]);
       __builtin_prefetch(&has_validation_[items[index + kPrefetchDistance]]);
     }
     const uint32_t item = items[index];
-    AppendListedItem(ids[index], training_counts_[item], has_validation_[item] != 0, list);
+    writer.AppendItem(ids[index], training_counts_[item], has_validation_[item] != 0);
   }
+  writer.WriteList(list);
 }
 
 }  // namespace dsgd::shuffle

@@ -24,7 +24,7 @@ class SegmentItems {
   }
   size_t GetIndexLimit() const { return training_counts_.size(); }
 
-  // Appends those items to `list` with AppendListedItem.
+  // Appends those items to `list` with an ItemListWriter.
   void WriteList(uint32_t bucket, ByteWriter& list) const;
   IdColumn CopyIds(size_t bucket) const { return dictionary_->CopyIds(GetBucket(bucket)); }
 

@@ -34,8 +34,7 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
       .summary = facts.summary,
       .converter = ValueConverter(context.spec.options.objective),
       .user_hash_key = context.GetKey(Side::kUsers),
-      .items = LocateItems(*previous.items, result.routes, context.executor),
-      .scratch_pool = previous.users.storage->scratch_pool};
+      .items = LocateItems(*previous.items, result.routes, context.executor)};
   if (context.HasUserSample() && facts.held_out_count > 0) {
     result.item_ids.resize(facts.layout.grid.size);
     context.RunParallel(facts.layout.grid.size, [&](size_t bucket) {
@@ -43,7 +42,7 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
     });
   }
   previous.items.reset();
-  previous.users.storage.reset();
+  previous.users.item_table.reset();
   result.segment = {.grid = facts.layout.grid,
                     .segment = context.spec.worker_index,
                     .routes = result.routes.routes,

@@ -3,11 +3,23 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <queue>
+#include <ranges>
 #include <utility>
 
-namespace dsgd::shuffle {
+#include "ingest/shuffle/byte_stream.h"
 
-std::vector<Assignment> AssignSplits(const IngestSpec& spec) {
+namespace dsgd::shuffle {
+namespace {
+
+std::set<uint32_t> CreateIndexSet(uint32_t count) {
+  const auto indices = std::views::iota(0U, count);
+  return {indices.begin(), indices.end()};
+}
+
+}  // namespace
+
+SplitDispatcher::SplitDispatcher(const IngestSpec& spec, uint32_t thread_count)
+    : speeds_(spec.worker_speeds), thread_count_(thread_count) {
   InputListing listing = spec.source->ListSplits();
   if (!spec.expected_fingerprint.empty())
     CheckFingerprint(listing.fingerprint, spec.expected_fingerprint);
@@ -28,32 +40,70 @@ std::vector<Assignment> AssignSplits(const IngestSpec& spec) {
                                          split.estimated_row_count);
     }
   }
-  std::vector<Assignment> assignments(spec.worker_count, common);
-  using Load = std::pair<double, uint32_t>;  // Rows per speed, and worker.
-  std::priority_queue<Load, std::vector<Load>, std::greater<>> loads;
-  for (uint32_t worker = 0; worker < spec.worker_count; ++worker) loads.emplace(0, worker);
-  std::ranges::stable_sort(listing.splits, std::greater(), &InputSplit::estimated_row_count);
-  for (InputSplit& split : listing.splits) {
-    const auto [load, worker] = loads.top();
-    loads.pop();
-    const uint32_t speed =
-        spec.worker_speeds.empty() ? 1 : std::max(1U, spec.worker_speeds[worker]);
-    loads.emplace(load + static_cast<double>(split.estimated_row_count + 1) / speed, worker);
-    Assignment::Split& assigned = *assignments[worker].add_splits();
-    assigned.set_is_validation(split.is_validation);
-    assigned.set_estimated_row_count(split.estimated_row_count);
-    assigned.set_source_descriptor(std::move(split.descriptor));
-  }
-  return assignments;
+  common_ = std::move(common);
+  splits_ = std::move(listing.splits);
+  std::ranges::stable_sort(splits_, std::greater(), &InputSplit::estimated_row_count);
+  speeds_.resize(spec.worker_count);
 }
 
-void ReassignSplits(std::span<const uint32_t> replacements, std::vector<Assignment>& assignments) {
-  for (const uint32_t replaced : replacements) {
-    size_t worker = replaced;
-    for (Assignment::Split& split : std::exchange(*assignments[replaced].mutable_splits(), {})) {
-      *assignments[worker++ % assignments.size()].add_splits() = std::move(split);
+SplitDispatcher::Replies SplitDispatcher::DispatchSplits(uint32_t generation,
+                                                         std::span<const SplitRequest> requests) {
+  Replies replies;
+  if (std::exchange(generation_, generation) != generation) {
+    is_finished_ = false;
+    unassigned_splits_ = CreateIndexSet(splits_.size());
+    unreported_workers_ = CreateIndexSet(generation == 0 ? 0 : speeds_.size());
+    if (generation == 0) DealFirstSplits(replies);
+  }
+  for (const SplitRequest& request : requests) {
+    RequireValid(request.worker() < speeds_.size(), "requesting worker");
+    if (unreported_workers_.erase(request.worker()) > 0) {
+      for (const uint32_t index : request.held_splits()) unassigned_splits_.erase(index);
+      if (unreported_workers_.empty()) DealFirstSplits(replies);
+    } else if (!unassigned_splits_.empty()) {
+      Assignment& reply = replies.emplace_back(request.worker(), common_).second;
+      for (size_t count = std::max<size_t>(request.thread_count(),
+                                           unassigned_splits_.size() / (3 * speeds_.size()));
+           count > 0 && !unassigned_splits_.empty(); --count) {
+        MoveNextSplit(reply);
+      }
     }
   }
+  if (unreported_workers_.empty() && unassigned_splits_.empty() &&
+      !std::exchange(is_finished_, true)) {
+    for (uint32_t worker = 0; worker < speeds_.size(); ++worker) {
+      replies.emplace_back(worker, common_).second.set_is_last(true);
+    }
+  }
+  return replies;
+}
+
+void SplitDispatcher::DealFirstSplits(Replies& replies) {
+  std::vector<Assignment> assignments(speeds_.size(), common_);
+  using Load = std::pair<double, uint32_t>;  // Rows per speed, and worker.
+  std::priority_queue<Load, std::vector<Load>, std::greater<>> loads;
+  for (uint32_t worker = 0; worker < speeds_.size(); ++worker) loads.emplace(0, worker);
+  for (size_t count = std::max(unassigned_splits_.size() / 2, 2 * speeds_.size() * thread_count_);
+       count > 0 && !unassigned_splits_.empty(); --count) {
+    const auto [load, worker] = loads.top();
+    loads.pop();
+    MoveNextSplit(assignments[worker]);
+    const uint64_t row_count = assignments[worker].splits().rbegin()->estimated_row_count();
+    loads.emplace(load + static_cast<double>(row_count + 1) / std::max(1U, speeds_[worker]),
+                  worker);
+  }
+  for (uint32_t worker = 0; worker < speeds_.size(); ++worker) {
+    replies.emplace_back(worker, std::move(assignments[worker]));
+  }
+}
+
+void SplitDispatcher::MoveNextSplit(Assignment& assignment) {
+  const uint32_t index = unassigned_splits_.extract(unassigned_splits_.begin()).value();
+  Assignment::Split& assigned = *assignment.add_splits();
+  assigned.set_index(index);
+  assigned.set_is_validation(splits_[index].is_validation);
+  assigned.set_estimated_row_count(splits_[index].estimated_row_count);
+  assigned.set_source_descriptor(splits_[index].descriptor);
 }
 
 void CheckFingerprint(const std::string& fingerprint, const std::string& expected_fingerprint) {

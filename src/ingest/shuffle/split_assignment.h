@@ -2,7 +2,10 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <set>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "ingest/ingest.h"
@@ -11,14 +14,35 @@
 namespace dsgd::shuffle {
 
 using proto::ingest::Assignment;
+using proto::ingest::SplitRequest;
 
-// Lists the input and returns each worker's Assignment, largest splits first. Throws kInvalidInput
-// if the fingerprint is not spec.expected_fingerprint.
-std::vector<Assignment> AssignSplits(const IngestSpec& spec);
+// Runs on worker 0. It deals out half of the splits at once, largest first, and the others on
+// request, so that all workers finish together whatever else they have to do. It keeps nothing from
+// one generation to the next: the workers report the splits that they hold.
+class SplitDispatcher {
+ public:
+  using Replies = std::vector<std::pair<uint32_t, Assignment>>;  // With their workers.
 
-// For each of `replacements` in turn, deals the splits of that worker out to all workers. Each
-// other worker's list only grows at its end.
-void ReassignSplits(std::span<const uint32_t> replacements, std::vector<Assignment>& assignments);
+  // Lists the input. Throws kInvalidInput if the fingerprint is not spec.expected_fingerprint.
+  SplitDispatcher(const IngestSpec& spec, uint32_t thread_count);
+
+  // `requests` are those of `generation` since the last call. Throws kCorruption.
+  Replies DispatchSplits(uint32_t generation, std::span<const SplitRequest> requests);
+
+ private:
+  void DealFirstSplits(Replies& replies);
+  void MoveNextSplit(Assignment& assignment);
+
+  std::vector<uint32_t> speeds_;  // By worker.
+  uint32_t thread_count_;
+  Assignment common_;  // Without splits.
+  std::vector<InputSplit> splits_;
+
+  std::optional<uint32_t> generation_;
+  std::set<uint32_t> unreported_workers_;
+  std::set<uint32_t> unassigned_splits_;
+  bool is_finished_ = false;
+};
 
 // Throws kInvalidInput unless both are equal.
 void CheckFingerprint(const std::string& fingerprint, const std::string& expected_fingerprint);

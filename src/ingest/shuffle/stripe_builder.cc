@@ -66,9 +66,9 @@ SortedBlocks BuildBlocks(StripeGroups& groups, const std::vector<GroupUser>& use
   const uint64_t max_jump_count =
       std::min(rating_count, (uint64_t{items.column_count} << items.index_bits) /
                                  (BlockEntry::kMaxItemDelta + 1));
-  Array<BlockEntry> entries(rating_count + max_jump_count, context.entry_pool);
+  Array<BlockEntry> entries(rating_count + max_jump_count);
   SortedBlocks result = {.table = {.offsets = {0}, .entries = entries.GetBuffer()}};
-  SortBlocks(ratings, items, context.scratch_pool, [&](std::span<const BlockRating> block) {
+  SortBlocks(ratings, items, [&](std::span<const BlockRating> block) {
     BlockWriter writer(entries.data() + result.table.offsets.back());
     for (const BlockRating& rating : block) {
       writer.Append(

@@ -18,8 +18,6 @@ struct StripeContext {
   ValueConverter converter;
   uint64_t user_hash_key;
   ItemPositions items;
-  BufferPool scratch_pool;
-  BufferPool entry_pool;
 };
 
 struct BuiltStripe {

@@ -13,13 +13,13 @@ namespace {
 
 // The users that come to a stripe from other stripes of its worker, and keep their item indices.
 struct LocalArrivals {
-  void AddUser(const RatingGroup& source, uint32_t user, const BufferPool& pool) {
+  void AddUser(const RatingGroup& source, uint32_t user) {
     const std::lock_guard lock(mutex);
     const uint32_t index = group.active_users.emplace_back(group.users.size());
     group.users.Append(source.users[user]);
     for (const auto role : {&RatingGroup::training, &RatingGroup::validation}) {
       const std::span<const ItemValue> ratings = (source.*role).GetRatings(user);
-      std::ranges::copy(ratings, (group.*role).AddUser(index, ratings.size(), pool).begin());
+      std::ranges::copy(ratings, (group.*role).AddUser(index, ratings.size()).begin());
     }
   }
 
@@ -32,13 +32,13 @@ void MoveGroupUsers(const Layout& layout, const UserStripes& users, uint64_t has
                     RatingGroup& group, std::optional<size_t> own_stripe,
                     std::span<LocalArrivals> arrivals, const Outbox& outbox) {
   RecordWriter writer(layout.grid, outbox);
-  const auto get_item_id = [&](uint32_t item) { return users.storage->items.GetId(item); };
+  const auto get_item_id = [&](uint32_t item) { return users.item_table->GetId(item); };
   std::erase_if(group.active_users, [&](uint32_t user) {
     const IdView id = group.users[user];
     const uint32_t stripe = users.partition->GetPart(id, id.ComputeHash(hash_key));
     if (stripe == own_stripe) return false;
     if (const uint32_t index = stripe - layout.first_stripe; index < layout.stripe_count) {
-      arrivals[index].AddUser(group, user, users.storage->chunk_pool);
+      arrivals[index].AddUser(group, user);
       return true;
     }
     writer.AppendUser(stripe, id, kTrainingSeries, group.training.GetRatings(user), get_item_id);
@@ -53,7 +53,7 @@ void MoveGroupUsers(const Layout& layout, const UserStripes& users, uint64_t has
 
 GroupedRatings GroupRatings(ReceivedRatings previous, RoundContext& context, RoundInput& input,
                             const Outbox& /*outbox*/) {
-  GroupedRatings result{std::move(previous.facts), std::move(previous.storage)};
+  GroupedRatings result{std::move(previous.facts), std::move(previous.item_table)};
   InputFacts& facts = result.facts;
   context.CheckSkippedRows(input.totals);
   facts.summary.input_row_count = input.totals.input_row_count();
@@ -86,13 +86,13 @@ GroupedRatings GroupRatings(ReceivedRatings previous, RoundContext& context, Rou
     context.AddTotals(totals);
   });
   facts.rows = {.user_text_bytes = receiver.GetStore().GetUsers().ComputeMeanTextBytes(),
-                .item_text_bytes = result.storage->items.ComputeMeanTextBytes()};
+                .item_text_bytes = result.item_table->ComputeMeanTextBytes()};
   return result;
 }
 
 WeighedUsers WeighUsers(GroupedRatings previous, RoundContext& context, RoundInput& input,
                         const Outbox& outbox) {
-  WeighedUsers result{std::move(previous.facts), std::move(previous.storage),
+  WeighedUsers result{std::move(previous.facts), std::move(previous.item_table),
                       std::move(previous.groups)};
   InputFacts& facts = result.facts;
   facts.summary.rating_count = input.totals.rating_count();
@@ -129,7 +129,7 @@ WeighedUsers WeighUsers(GroupedRatings previous, RoundContext& context, RoundInp
     Totals totals;
     *totals.mutable_weights() = weigher.Finish();
     *totals.mutable_concentrations() =
-        MeasureUserConcentrations(group, facts.value_clusters, result.storage->items,
+        MeasureUserConcentrations(group, facts.value_clusters, *result.item_table,
                                   context.GetKey(Side::kItems), facts.layout.grid, outbox);
     context.AddTotals(totals);
   });
@@ -141,7 +141,7 @@ PlacedUsers MoveUsers(WeighedUsers previous, RoundContext& context, RoundInput& 
   PlacedUsers result{std::move(previous.facts)};
   InputFacts& facts = result.facts;
   UserStripes& users = result.users;
-  users.storage = std::move(previous.storage);
+  users.item_table = std::move(previous.item_table);
   users.distant_values = input.TakePieces(facts.layout);
   facts.user_concentrations = input.totals.concentrations();
   const RowWeights& weights = input.totals.weights();

@@ -152,21 +152,31 @@ float ValueConverter::ConvertUntabulatedValue(float value) const {
 
 ValueBins CountValues(Objective objective, const RatingGroup& group) {
   const ValueConverter converter(objective);
-  // Neighboring values often share a bin. Alternating tables keep their updates independent.
-  constexpr size_t kTableCount = 4;
-  std::vector<Bin> bins(kTableCount * kBinCount);
-  size_t value_count = 0;
+  std::vector<Bin> bins(kBinCount);
+  // Most inputs have few distinct values, which a direct-mapped cache counts.
+  struct CountedValue {
+    uint32_t bits = 0;
+    uint32_t count = 0;
+  };
+  constexpr int kCacheBits = 12;
+  std::vector<CountedValue> cache(1 << kCacheBits);
+  const auto add_to_bin = [&](CountedValue value) {
+    if (value.count == 0) return;
+    const auto bits =
+        std::bit_cast<uint32_t>(converter.ConvertValue(std::bit_cast<float>(value.bits)));
+    const uint64_t mantissa = bits & kMantissaMask;
+    const uint64_t sum = mantissa * value.count;
+    bins[bits >> kMantissaBits].Add({value.count, sum, Uint128{sum} * mantissa, bits, bits});
+  };
   for (const uint32_t user : group.active_users) {
     for (const ItemValue& rating : group.training.GetRatings(user)) {
-      const auto bits = std::bit_cast<uint32_t>(converter.ConvertValue(rating.value));
-      const uint64_t mantissa = bits & kMantissaMask;
-      const uint64_t square = mantissa * mantissa;
-      bins[value_count++ % kTableCount * kBinCount + (bits >> kMantissaBits)].Add(
-          {1, mantissa, square, bits, bits});
+      const auto bits = std::bit_cast<uint32_t>(rating.value);
+      CountedValue& cached = cache[bits * 0x9e3779b1 >> (32 - kCacheBits)];
+      if (cached.bits != bits) add_to_bin(std::exchange(cached, {bits, 0}));
+      ++cached.count;
     }
   }
-  for (size_t bin = kBinCount; bin < bins.size(); ++bin) bins[bin % kBinCount].Add(bins[bin]);
-  bins.resize(kBinCount);
+  std::ranges::for_each(cache, add_to_bin);
   return EncodeBins(bins);
 }
 

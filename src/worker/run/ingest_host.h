@@ -61,6 +61,8 @@ class IngestHost {
   void Send(uint32_t sender, uint32_t receiver, Packet packet, std::function<void()> on_delivered);
 
   const IngestHostContext context_;
+  // The first pass waits for the copies to the standbys, but not for the stored segments.
+  const ReleaseHandle write_pause_ = context_.worker.segments.PauseWrites();
   std::shared_ptr<const Placement> placement_;
   std::vector<SlotHost> hosts_;
   std::map<uint32_t, Slot> slots_;

@@ -127,6 +127,12 @@ void SegmentStore::CancelWrites(const std::string& kept_dataset_id) {
   Advance();
 }
 
+ReleaseHandle SegmentStore::PauseWrites() {
+  ReleaseHandle handle = MakeReleaseHandle(scope_.Bind([this] { Advance(); }));
+  write_pause_ = handle;
+  return handle;
+}
+
 void SegmentStore::RunDiskTask(std::function<void()> work, std::function<void(bool)> done) {
   is_busy_ = true;
   RunInBackground(executor_, loop_, std::move(work),
@@ -180,7 +186,7 @@ void SegmentStore::Advance() {
     return std::tuple(!entry.buffers.empty(), entry.is_admitted,
                       entry.manifest.segment().was_owned());
   });
-  if (next == entries_.end() || next->second->buffers.empty()) return;
+  if (!write_pause_.expired() || next == entries_.end() || next->second->buffers.empty()) return;
   if (!next->second->is_admitted) {
     MeasureFreeSpace([this, name = next->first](uint64_t free_bytes) {
       if (entries_.contains(name) && !entries_.at(name)->is_admitted) AdmitEntry(name, free_bytes);

@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "base/release_handle.h"
 #include "base/event_loop.h"
 #include "engine/segment_data.h"
 #include "storage/cache_evicting_disk.h"
@@ -49,6 +50,8 @@ class SegmentStore {
 
   // Frees the memory of unwritten segments of other datasets, by dropping them.
   void CancelWrites(const std::string& kept_dataset_id = "");
+  // Starts no further write while the result of the last call exists.
+  ReleaseHandle PauseWrites();
 
  private:
   struct Entry {
@@ -87,6 +90,7 @@ class SegmentStore {
   uint64_t eviction_count_;
   uint64_t loading_bytes_ = 0;
   bool is_scanned_ = false;
+  std::weak_ptr<void> write_pause_;
   bool is_busy_ = false;  // One task at a time changes files.
   CallbackScope scope_;
 };

@@ -8,12 +8,15 @@
 #include "engine/buffer_limits.h"
 #include "ingest/grid_size.h"
 #include "ingest/memory_estimate.h"
+#include "ingest/shuffle/bit_stream.h"
 #include "ingest/shuffle/collective.h"
 #include "ingest/shuffle/exact_sum.h"
 #include "ingest/shuffle/pair_store.h"
+#include "ingest/shuffle/split_assignment.h"
 #include "ingest/shuffle/stripe_builder.h"
 #include "ingest/shuffle/totals.h"
 #include "ingest/shuffle/value_statistics.h"
+#include "support/memory_input_source.h"
 
 namespace dsgd::shuffle {
 namespace {
@@ -148,15 +151,17 @@ TEST(ExactSumTest, DoesNotDependOnOrderOrGrouping) {
   }
 }
 
-TEST(RecordTest, KeepsTheBitsOfEveryValue) {
+// Returns the size of the run's record.
+size_t ExpectRoundTrip(const std::vector<uint64_t>& items, const std::vector<float>& values) {
   RowBatch written;
-  for (const float value : {0.0F, -0.0F, 0.5F, 14.5F, 15.0F, 3.47F, -0.5F, 327.67F, 327.68F,
-                            -327.68F, -327.69F, 0.001F, 1e-45F, 3e38F, -3e38F, 10000.0F}) {
-    written.AppendRow(IdView::FromUnsigned(7), 0, value);
+  for (size_t row = 0; row < values.size(); ++row) {
+    written.AppendRow(IdView::FromUnsigned(items[row % items.size()]), 0, values[row]);
   }
   RowBatch read;
+  size_t byte_count = 0;
   const Outbox outbox = [&](std::vector<Bundle> bundles) {
     ByteReader reader(UnpackBundles({bundles[0].bytes}, 0, 1)[0][0].AsText());
+    byte_count = reader.GetRemainingBytes().size();
     ReadRun(reader, 0, {}, read);
     EXPECT_TRUE(reader.IsAtEnd());
   };
@@ -166,16 +171,71 @@ TEST(RecordTest, KeepsTheBitsOfEveryValue) {
                    written.rows);
   writer.Flush();
   EXPECT_EQ(read.runs.at(0).user.payload, kValidationSeries | kWeightSum);
-  EXPECT_TRUE(
-      std::ranges::equal(read.rows, written.rows, {}, &HashedId::payload, &HashedId::payload));
+  const auto get_content = [](const HashedId& row) { return std::pair(row.word, row.payload); };
+  EXPECT_TRUE(std::ranges::is_permutation(read.rows, written.rows, {}, get_content, get_content));
+  return byte_count;
+}
+
+TEST(RecordTest, KeepsTheBitsOfEveryIdAndValue) {
+  const std::vector<std::vector<uint64_t>> item_lists = {
+      {7}, {0, 0, 0, 0, kPackedIdLimit - 1}, {9, kPackedIdLimit, 3, UINT64_MAX}, {70000, 1, 500}};
+  for (const std::vector<uint64_t>& items : item_lists) {
+    ExpectRoundTrip(items, {0.0F, -0.0F, 0.5F, 14.5F, 15.0F, 3.47F, -0.5F, 327.67F, 327.68F,
+                            -327.68F, -327.69F, 0.001F, 1e-45F, 3e38F, -3e38F, 10000.0F});
+    for (const float value : {1.0F, 0.5F, 3.47F, -0.0F, -1.0F, 8388607.0F, 8388608.0F, 3e38F}) {
+      ExpectRoundTrip(items, {1, 1, value, 1, 1});
+    }
+  }
+}
+
+TEST(RecordTest, PacksTheRunsOfSmallIntegers) {
+  std::mt19937 random(1);
+  std::vector<uint64_t> items(kMaxRunLength);
+  std::vector<float> stars(kMaxRunLength);
+  std::ranges::generate(items, [&] { return random() % 1'000'000; });
+  std::ranges::generate(stars, [&] { return static_cast<float>(1 + random() % 5); });
+  EXPECT_LT(ExpectRoundTrip(items, stars), 2.3 * kMaxRunLength);
+}
+
+TEST(SplitDispatcherTest, GivesTheSecondHalfToTheWorkersThatAsk) {
+  const auto source = std::make_shared<MemoryInputSource>(
+      std::vector<TestRating>(40, {"user", "item", 1}), std::vector<TestRating>(), 1);
+  SplitDispatcher dispatcher({.source = source, .worker_count = 2}, /*thread_count=*/1);
+  std::array<SplitRequest, 2> requests;
+  size_t finished_count = 0;
+  const auto dispatch = [&](uint32_t generation, uint32_t requester) {
+    requests[requester].set_worker(requester);
+    requests[requester].set_thread_count(1);
+    for (const auto& [worker, reply] :
+         dispatcher.DispatchSplits(generation, {&requests[requester], 1})) {
+      for (const auto& split : reply.splits()) requests[worker].add_held_splits(split.index());
+      finished_count += reply.is_last() ? 1 : 0;
+    }
+  };
+  while (finished_count < 2) dispatch(0, 1);
+  EXPECT_EQ(requests[0].held_splits_size(), 10);
+  EXPECT_EQ(requests[1].held_splits_size(), 30);
+
+  requests[1].clear_held_splits();
+  dispatch(1, 1);
+  EXPECT_EQ(requests[1].held_splits_size(), 0);  // Worker 0 has not reported yet.
+  while (finished_count < 4) dispatch(1, 0);
+  requests[0].MergeFrom(requests[1]);
+  std::vector<uint32_t> expected(40);
+  std::iota(expected.begin(), expected.end(), 0);
+  EXPECT_THAT(requests[0].held_splits(), testing::UnorderedElementsAreArray(expected));
 }
 
 TEST(ItemListTest, SumsCountsBeyond32Bits) {
   ByteWriter list;
-  AppendListedItem(IdView::FromUnsigned(5), 3'000'000'000, false, list);
-  AppendListedItem(IdView::FromText("hit"), 25'000'000'000, true, list);
+  ItemListWriter writer;
+  writer.AppendItem(IdView::FromUnsigned(5), 3'000'000'000, false);
+  writer.AppendItem(IdView::FromText("hit"), 25'000'000'000, true);
+  writer.AppendItem(IdView::FromUnsigned(kPackedIdLimit - 1), 32767, true);
+  writer.AppendItem(IdView::FromUnsigned(0), 0, true);
+  writer.WriteList(list);
   EXPECT_THAT(MergeItemLists({list.GetBytes(), list.GetBytes()}, 1).counts,
-              testing::UnorderedElementsAre(6'000'000'000, 50'000'000'000));
+              testing::UnorderedElementsAre(6'000'000'000, 50'000'000'000, 65534, 0));
 }
 
 TEST(PartitionTest, BalancesZipfCountsBeyond32Bits) {
@@ -236,15 +296,15 @@ TEST(RatingGroupTest, SurvivesRandomRecords) {
   for (int attempt = 0; attempt < 3000; ++attempt) {
     std::string bytes(1 + random() % 60, '\0');
     std::ranges::generate(bytes, std::ref(random));
-    RatingStorage storage;
-    PairStore store(0, 1, {}, storage);
+    SharedIdTable item_table;
+    PairStore store(0, 1, {}, item_table);
     try {
       SendPieces({{0, 0, bytes}},
                  [&](std::vector<Bundle> sent) { store.AddBundles({sent[0].bytes}); });
       store.Seal();
       const RatingGroup group = store.TakeGroup(0);
       EXPECT_LE(group.training.GetRatingCount() + group.validation.GetRatingCount(),
-                bytes.size() / 3);
+                bytes.size() * 8);
     } catch (const Error&) {
       ++rejected_count;
     }

@@ -1,0 +1,24 @@
+// The storage of large buffers. The first touch of a new page costs up to 3 s per GB on a virtual
+// machine, so freed pages can be kept for later buffers of any size (journal/ingest-cluster.md).
+#pragma once
+
+#include <cstddef>
+
+#include "base/buffer.h"
+#include "base/release_handle.h"
+
+namespace dsgd {
+
+inline constexpr size_t kHugePageBytes = size_t{2} << 20;
+
+// All are thread-safe.
+
+// Implements Buffer::Allocate for a `size` of at least kHugePageBytes.
+Buffer AllocateHugePages(size_t size);
+
+// While any such handle exists, the huge pages of released buffers are cached. An allocation takes
+// cached pages before new ones, so the cache does not raise the peak size of all such buffers.
+ReleaseHandle EnableHugePageCache();
+void ClearHugePageCache();
+
+}  // namespace dsgd
