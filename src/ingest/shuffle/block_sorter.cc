@@ -107,19 +107,18 @@ ItemPositions LocateItems(const SegmentItems& items, const SegmentRoutes& routes
 }
 
 void SortBlocks(std::span<const std::span<ItemValue>> ratings, const ItemPositions& items,
+                BlockRating* scratch,
                 const std::function<void(std::span<const BlockRating>)>& consume) {
   // While the ratings are distributed, offsets[column + 1] is the column's write position.
   std::vector<uint32_t> offsets = CountColumns(ratings, items);
   std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
-  Array<BlockRating> scratch(offsets.back());
-  BlockRating* const blocks = scratch.data();
   uint32_t* const cursors = offsets.data() + 1;
   const uint32_t index_bits = items.index_bits;
   const uint32_t index_mask = (1U << index_bits) - 1;
   for (uint32_t user = 0; user < ratings.size(); ++user) {
     PrefetchRatings(ratings, user + kUserPrefetchDistance);
     for (const ItemValue rating : ratings[user]) {
-      BlockRating* const output = blocks + cursors[rating.item >> index_bits]++;
+      BlockRating* const output = scratch + cursors[rating.item >> index_bits]++;
       // The hardware does not prefetch this many streams.
       __builtin_prefetch(output + kRatingsPerCacheLine, 1);
       *output = {rating.item & index_mask, user, rating.value};
@@ -127,7 +126,7 @@ void SortBlocks(std::span<const std::span<ItemValue>> ratings, const ItemPositio
   }
   ItemSorter sorter(index_bits);
   for (uint32_t column = 0; column < items.column_count; ++column) {
-    consume(sorter.SortBlock({blocks + offsets[column], blocks + offsets[column + 1]}));
+    consume(sorter.SortBlock({scratch + offsets[column], scratch + offsets[column + 1]}));
   }
 }
 

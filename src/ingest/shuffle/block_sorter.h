@@ -30,8 +30,10 @@ struct BlockRating {
 };
 
 // Calls `consume` for each column in order, with its ratings in (item, user) order. It drops the
-// ratings of items without a row. `ratings`, which are by user index, are overwritten.
+// ratings of items without a row. `ratings`, which are by user index, are overwritten. `scratch`
+// has room for all of them; `consume` may overwrite it up to the rating that it has reached.
 void SortBlocks(std::span<const std::span<ItemValue>> ratings, const ItemPositions& items,
+                BlockRating* scratch,
                 const std::function<void(std::span<const BlockRating>)>& consume);
 
 }  // namespace dsgd::shuffle

@@ -11,16 +11,17 @@ namespace dsgd::shuffle {
 namespace {
 
 // A reply is a 32-bit count, that many stops, as many EvaluationHops if the job has evaluation
-// routes, and a counted id for each stop in a home column.
+// routes, a 32-bit count, that many columns, and a counted id for each stop in a home column.
 struct Stop {
-  uint32_t column : 14;
-  uint32_t is_listed : 1;  // The item is the next one in the segment's list.
-  uint32_t has_row : 1;    // If not, only the other two flags apply.
-  uint32_t is_head : 1;    // Every segment gets a Stop for such an item, and so knows its index.
-  uint32_t previous_hop : 7;
-  uint32_t next_hop : 8;
+  // The column is the reply's next one. Otherwise it has the bucket's index, as most do.
+  uint16_t has_other_column : 1;
+  uint16_t is_listed : 1;  // The item is the next one in the segment's list.
+  uint16_t has_row : 1;    // If not, only is_listed and is_head apply.
+  uint16_t is_head : 1;    // Every segment gets a Stop for such an item, and so knows its index.
+  uint16_t previous_hop : 6;
+  uint16_t next_hop : 6;
 };
-static_assert(sizeof(Stop) == sizeof(uint32_t) && kMaxGridSize <= 1 << 14 && kMaxHopCount < 1 << 7);
+static_assert(sizeof(Stop) == 2 && kMaxGridSize <= 1 << 16 && kMaxHopCount < 1 << 6);
 
 struct EvaluationHops {
   uint8_t previous_hop = 0;
@@ -131,9 +132,11 @@ std::span<const T> ReadArray(ByteReader& reader, size_t count) {
 struct ReplyWriter {
   ByteWriter Encode() const {
     ByteWriter bytes;
-    bytes.AppendUint32(stops.size());
+    const std::vector stop_count = {static_cast<uint32_t>(stops.size())};
+    const std::vector column_count = {static_cast<uint32_t>(other_columns.size())};
     for (const std::string_view part :
-         {ViewBytes(stops), ViewBytes(evaluation_hops), home_items.GetBytes()}) {
+         {ViewBytes(stop_count), ViewBytes(stops), ViewBytes(evaluation_hops),
+          ViewBytes(column_count), ViewBytes(other_columns), home_items.GetBytes()}) {
       bytes.Commit(std::ranges::copy(part, bytes.Reserve(part.size())).out);
     }
     return bytes;
@@ -141,6 +144,7 @@ struct ReplyWriter {
 
   std::vector<Stop> stops;
   std::vector<EvaluationHops> evaluation_hops;
+  std::vector<uint16_t> other_columns;
   ByteWriter home_items;
 };
 
@@ -152,10 +156,20 @@ struct Reply {
     const size_t count = home_items.ReadUint32();
     stops = ReadArray<Stop>(home_items, count);
     if (has_evaluation_routes) evaluation_hops = ReadArray<EvaluationHops>(home_items, count);
+    const size_t column_count = home_items.ReadUint32();
+    other_columns = ReadArray<uint16_t>(home_items, column_count);
+  }
+
+  // Call it once for each stop, in order.
+  size_t ReadColumn(Stop stop, size_t bucket) {
+    if (!stop.has_other_column) return bucket;
+    RequireValid(!other_columns.empty(), "column count");
+    return std::exchange(other_columns, other_columns.subspan(1)).front();
   }
 
   std::span<const Stop> stops;
   std::span<const EvaluationHops> evaluation_hops;
+  std::span<const uint16_t> other_columns;
   ByteReader home_items{{}};
 };
 
@@ -196,9 +210,11 @@ class RouteBuilder {
 
   void CountStops(size_t range) {
     for (size_t bucket = GetFirstBucket(range); bucket < GetFirstBucket(range + 1); ++bucket) {
-      for (const Stop stop : Reply(replies_[bucket], has_evaluation_routes_).stops) {
-        RequireValid(stop.column < grid_.size, "column");
-        positions_[range][stop.column] += stop.has_row;
+      Reply reply(replies_[bucket], has_evaluation_routes_);
+      for (const Stop stop : reply.stops) {
+        const size_t column = reply.ReadColumn(stop, bucket);
+        RequireValid(column < grid_.size, "column");
+        positions_[range][column] += stop.has_row;
       }
     }
   }
@@ -230,7 +246,8 @@ class RouteBuilder {
       listed_stops.reserve(reply.stops.size());
       for (size_t index = 0; index < reply.stops.size(); ++index) {
         const Stop stop = reply.stops[index];
-        const uint64_t position = stop.has_row ? positions_[range][stop.column]++ : kNoStop;
+        const size_t column = reply.ReadColumn(stop, bucket);
+        const uint64_t position = stop.has_row ? positions_[range][column]++ : kNoStop;
         if (stop.is_listed) listed_stops.push_back(position);
         if (stop.is_head) head_positions_[range].push_back(position);
         if (!stop.has_row) continue;
@@ -240,7 +257,7 @@ class RouteBuilder {
           evaluation_previous_hops_[position] = reply.evaluation_hops[index].previous_hop;
           evaluation_next_hops_[position] = reply.evaluation_hops[index].next_hop;
         }
-        if (stop.column >= first_home_ && stop.column < first_home_ + home_count_) {
+        if (column >= first_home_ && column < first_home_ + home_count_) {
           home_items_[position - offsets_[first_home_]] = reply.home_items.ReadCountedId();
         }
       }
@@ -345,12 +362,14 @@ void SendStops(const ItemBucket& items, uint32_t bucket, const Grid& grid, const
     PlanRoute(listing.GetListings(item), home, grid.segment_count, max_hop, route);
     if (has_evaluation_routes) PlanEvaluationRoute(grid.segment_count, max_hop, route);
     const bool is_head = head.IsHeadItem(items.items.counts[item], hash);
-    uint32_t previous_hop = GetHop(route.back().segment, home, grid.segment_count);
+    uint16_t previous_hop = GetHop(route.back().segment, home, grid.segment_count);
     for (size_t index = 0; index < route.size(); ++index) {
       const Visit& visit = route[index];
       const uint32_t next = index + 1 < route.size() ? route[index + 1].segment : home;
-      const uint32_t next_hop = GetHop(visit.segment, next, grid.segment_count);
-      add_stop(visit.segment, {column, visit.is_listed, true, is_head, previous_hop, next_hop},
+      const uint16_t next_hop = GetHop(visit.segment, next, grid.segment_count);
+      if (column != bucket) replies[visit.segment].other_columns.push_back(column);
+      add_stop(visit.segment,
+               {column != bucket, visit.is_listed, true, is_head, previous_hop, next_hop},
                visit.evaluation);
       for (uint32_t hop = 1; is_head && hop < next_hop; ++hop) {
         add_stop((visit.segment + hop) % grid.segment_count, {.is_head = true}, {});

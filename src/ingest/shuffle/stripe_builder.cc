@@ -12,6 +12,8 @@
 namespace dsgd::shuffle {
 namespace {
 
+constexpr size_t kMinGapCount = 128;
+
 struct GroupUser {
   uint32_t group;
   uint32_t user;
@@ -66,9 +68,13 @@ SortedBlocks BuildBlocks(StripeGroups& groups, const std::vector<GroupUser>& use
   const uint64_t max_jump_count =
       std::min(rating_count, (uint64_t{items.column_count} << items.index_bits) /
                                  (BlockEntry::kMaxItemDelta + 1));
-  Array<BlockEntry> entries(rating_count + max_jump_count);
+  // The entries overwrite the larger sorted ratings. The gap keeps them behind the unread ones.
+  const size_t gap_count = max_jump_count + kMinGapCount;
+  Array<BlockEntry> entries(gap_count +
+                            (rating_count + 1) * sizeof(BlockRating) / sizeof(BlockEntry));
+  auto* const scratch = reinterpret_cast<BlockRating*>(entries.data() + gap_count);
   SortedBlocks result = {.table = {.offsets = {0}, .entries = entries.GetBuffer()}};
-  SortBlocks(ratings, items, [&](std::span<const BlockRating> block) {
+  SortBlocks(ratings, items, scratch, [&](std::span<const BlockRating> block) {
     BlockWriter writer(entries.data() + result.table.offsets.back());
     for (const BlockRating& rating : block) {
       writer.Append(
