@@ -43,18 +43,35 @@ def describe_job(status: Any) -> str:
     )
 
 
+def time_ingest(cluster: Cluster, job: str) -> str:
+    """Submit `job`, and cancel it when its ingest has ended."""
+    status = cluster.run_json("submit", *shlex.split(job), "--model", "ingest", "--force-ingest")
+    while status["state"] in ("queued", "ingesting"):
+        time.sleep(0.5)
+        status = cluster.run_json("job", "status", status["job_id"])
+    if status["state"] == "failed":
+        return str(status["error"])
+    cluster.run_json("job", "cancel", status["job_id"])
+    time.sleep(SETTLING_SECONDS)
+    return f"ingest {status['seconds']['ingest']:.1f} s in attempt {status['attempt']}"
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("jobs", nargs="+", metavar="JOB")
     parser.add_argument("--dsgd", type=Path, required=True)
     parser.add_argument("--directory", type=Path, required=True, help="with cluster.json")
     parser.add_argument("--workers", type=int, required=True, help="wait until this many are live")
+    parser.add_argument("--ingest-only", action="store_true", help="cancel each job after ingest")
     arguments = parser.parse_args()
     cluster = Cluster(arguments.dsgd, arguments.directory)
     while count_live_workers(cluster) < arguments.workers:
         time.sleep(0.5)
     time.sleep(SETTLING_SECONDS)
     for job in arguments.jobs:
+        if arguments.ingest_only:
+            print(f"{job}\n  {time_ingest(cluster, job)}", flush=True)
+            continue
         status = cluster.train_model(f"benchmark-{time.time_ns()}", *shlex.split(job))
         print(f"{job}\n  {describe_job(status)}", flush=True)
 

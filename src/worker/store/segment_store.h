@@ -10,8 +10,8 @@
 #include <string>
 #include <vector>
 
-#include "base/release_handle.h"
 #include "base/event_loop.h"
+#include "base/release_handle.h"
 #include "engine/segment_data.h"
 #include "storage/cache_evicting_disk.h"
 #include "worker/store/segment_files.h"
