@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "coordinator/run/outage_policy.h"
 #include "coordinator/run/restore_planner.h"
 #include "coordinator/run/run_state.h"
 #include "coordinator/run/worker_view.h"
@@ -28,7 +29,11 @@ class AttemptController {
  public:
   AttemptController(const JobRunSpec& spec, const WorkerView& workers, const BlobView& blobs,
                     TimePoint now)
-      : spec_(spec), workers_(workers), blobs_(blobs), created_at_(now) {}
+      : spec_(spec),
+        workers_(workers),
+        blobs_(blobs),
+        created_at_(now),
+        outages_(spec, workers, blobs) {}
 
   // Without `are_replicas_needed`, the loss of a segment does not end the attempt.
   AttemptStep PlanStep(const RunState& state, bool are_replicas_needed, Instant now);
@@ -46,35 +51,25 @@ class AttemptController {
  private:
   AttemptStep StartAttempt(const RunState& state, Instant now);
   AttemptStep ConvertRestoreStep(RestoreStep step);
+  AttemptStep ConvertOutageStep(OutageStep step);
   AttemptStep AwaitIngest(const RunState& state, TimePoint now);
-  AttemptStep CheckFetchedShards(const RunState& state, TimePoint now);
   bool HasEverySegmentBeenReplicated(const RunState& state);
   std::optional<AttemptEnd> CheckForStraggler(const RunState& state, TimePoint now) const;
-  AttemptStep StartTraining(const RunState& state, const WorkerView::Status& first_status) const;
   AttemptStep UpdatePlacement(const RunState& state, bool are_replicas_needed, Instant now);
-  AttemptStep AwaitSegments(const RunState& state, const std::vector<uint32_t>& segments,
-                            Duration blocked_time, Instant now);
   NewPlacement PlaceStandbys(RunState state) const;
   PlacementPlan PlanNextPlacement(const RunState& state) const;
-  void FillRing(RunState& state) const;
 
   const JobRunSpec& spec_;
   const WorkerView& workers_;
   const BlobView& blobs_;
   const TimePoint created_at_;
+  OutagePolicy outages_;
   bool is_ingesting_ = false;
   bool is_replicated_ = false;
   std::set<uint32_t> replicated_segments_;  // They have had all their replicas, and still have one.
-  std::optional<TimePoint> shard_missing_since_;
-  std::optional<TimePoint> blocked_since_;  // It lacks workers, blobs or a segment's replicas.
   uint32_t observed_pass_ = 0;
   TimePoint placed_at_;
   std::string waiting_reason_;
 };
-
-// Returns the state in which the job waits for its next attempt, unless it has had too many.
-// `uncommitted_sub_epochs` are those that the attempt finished after its last committed epoch.
-std::variant<RunState, JobFailure> EndAttempt(RunState state, const AttemptEnd& end,
-                                              uint32_t uncommitted_sub_epochs, int64_t unix_ms);
 
 }  // namespace dsgd

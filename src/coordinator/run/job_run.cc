@@ -11,6 +11,7 @@
 #include "base/proto.h"
 #include "coordinator/membership/worker_monitor.h"
 #include "coordinator/run/attempt_controller.h"
+#include "coordinator/run/attempt_state.h"
 #include "coordinator/run/checkpointer.h"
 #include "coordinator/run/pass_sequencer.h"
 #include "coordinator/run/run_status.h"

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 
 #include "base/median.h"
 #include "engine/segment_plan.h"
@@ -14,6 +15,8 @@ using Node = proto::job::Node;
 constexpr size_t kMinWorkersForOmission = 16;
 constexpr double kSlowSpeedRatio = 0.65;      // To the median.
 constexpr double kMaxOmittedFraction = 0.08;  // Of the total speed.
+// The workers have memory for the replicas of this many others (GetReservedReplicaCount).
+constexpr size_t kMaxSharedVacancyCount = 2;
 
 // Omits all slow workers or none, since any that remained would still set the pace.
 void OmitSlowWorkers(std::vector<Node>& workers) {
@@ -46,6 +49,45 @@ Grid PlanGrid(const Placement& placement, uint32_t grid_size, uint32_t replica_c
 
 bool IsFastEnoughSpare(const Node& spare, const Node& failed, uint32_t replica_count) {
   return uint64_t{spare.speed()} * (replica_count + 1) >= uint64_t{failed.speed()} * replica_count;
+}
+
+void FillRing(const WorkerView& workers, uint32_t replica_count, RunState& state) {
+  Placement& placement = *state.mutable_placement();
+  std::vector<int> vacancies;
+  for (int position = 0; position < state.ring_size(); ++position) {
+    if (workers.GetHealth(GetNode(placement, state.ring(position))) != NodeHealth::kHealthy) {
+      vacancies.push_back(position);
+    }
+  }
+  const auto is_full = [&] {
+    return vacancies.empty() && std::cmp_greater_equal(state.ring_size(), replica_count);
+  };
+  if (is_full()) return;
+  std::set<uint64_t> ring_incarnations;
+  for (const uint32_t node : state.ring())
+    ring_incarnations.insert(GetNode(placement, node).incarnation());
+  for (const Node& spare : workers.ListHealthyWorkers()) {
+    if (is_full() || ring_incarnations.contains(spare.incarnation())) continue;
+    const auto is_too_fast = [&](int position) {
+      return !IsFastEnoughSpare(spare, GetNode(placement, state.ring(position)), replica_count);
+    };
+    if (!vacancies.empty() && vacancies.size() <= kMaxSharedVacancyCount &&
+        std::cmp_greater_equal(state.ring_size(), vacancies.size() + replica_count) &&
+        std::ranges::all_of(vacancies, is_too_fast)) {
+      continue;
+    }
+    const uint32_t node = FindOrAddNode(placement, spare);
+    if (vacancies.empty()) {
+      state.add_ring(node);
+      continue;
+    }
+    auto vacancy = std::ranges::find(vacancies, spare.name(), [&](int position) {
+      return GetNode(placement, state.ring(position)).name();
+    });
+    if (vacancy == vacancies.end()) vacancy = vacancies.begin();
+    state.set_ring(*vacancy, node);
+    vacancies.erase(vacancy);
+  }
 }
 
 }  // namespace dsgd

@@ -3,6 +3,8 @@
 
 #include <vector>
 
+#include "coordinator/run/run_state.h"
+#include "coordinator/run/worker_view.h"
 #include "engine/grid.h"
 #include "protocol/placement.h"
 
@@ -21,5 +23,9 @@ Grid PlanGrid(const Placement& placement, uint32_t grid_size, uint32_t replica_c
 // neighbours.
 bool IsFastEnoughSpare(const proto::job::Node& spare, const proto::job::Node& failed,
                        uint32_t replica_count);
+
+// Gives each position whose node is not healthy to a spare, preferring one of the same name. A ring
+// with fewer positions than a segment has replicas grows.
+void FillRing(const WorkerView& workers, uint32_t replica_count, RunState& state);
 
 }  // namespace dsgd

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "coordinator/run/attempt_state.h"
 #include "unit/coordinator/fake_run_views.h"
 
 namespace dsgd {

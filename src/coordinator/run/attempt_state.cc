@@ -1,0 +1,86 @@
+#include "coordinator/run/attempt_state.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "coordinator/run/restore_planner.h"
+#include "coordinator/run/worker_selection.h"
+#include "protocol/ingest_slots.h"
+
+namespace dsgd {
+namespace {
+
+using Node = WorkerView::Node;
+
+// These limits bound the time until a job reaches a final state (P1).
+constexpr uint32_t kMaxAttemptCount = 100;
+constexpr uint32_t kMaxStallCount = 3;
+
+}  // namespace
+
+RunState BeginAttempt(const JobRunSpec& spec, const RunState& state,
+                      const std::vector<Node>& workers, bool has_checkpoint, int64_t unix_ms) {
+  RunState next = state;
+  next.set_phase(RunState::INGESTING);
+  next.set_attempt(state.attempt() + 1);
+  next.set_attempt_started_at_ms(unix_ms);
+  next.clear_placement();
+  const std::vector<Node> selected = SelectIngestWorkers(workers, state.requires_equal_segments());
+  next.mutable_placement()->mutable_nodes()->Assign(selected.begin(), selected.end());
+  next.clear_resumed_checkpoint();
+  if (has_checkpoint) {
+    *next.mutable_resumed_checkpoint() = state.checkpoint();
+  } else {
+    next.clear_checkpoint();
+  }
+  next.set_next_pass(next.checkpoint().pass());
+  next.set_epochs_committed(next.checkpoint().epoch_count());
+  const uint64_t kept_sub_epochs =
+      uint64_t{next.epochs_committed()} * ParseSummary(state).grid_size;
+  next.set_max_sub_epochs_repeated(
+      std::max(state.max_sub_epochs_repeated() + kept_sub_epochs, state.finished_sub_epochs()) -
+      kept_sub_epochs);
+  SwitchTimer(next, RunState::INGEST, unix_ms);
+  StartRestore(spec, next);
+  return next;
+}
+
+RunState RecordIngestResult(const JobRunSpec& spec, const RunState& state,
+                            const WorkerView& workers, const WorkerView::Status& first_status) {
+  RunState next = state;
+  next.set_summary_json(first_status.summary_json());
+  next.set_fingerprint(first_status.fingerprint());
+  next.set_content_digest(first_status.content_digest());
+  Placement& placement = *next.mutable_placement();
+  const std::vector<SlotHost> hosts = ListSlotHosts(placement);
+  placement.set_slot_count(static_cast<uint32_t>(hosts.size()));
+  const Grid grid = PlanGrid(placement, ParseSummary(next).grid_size, spec.replica_count);
+  for (uint32_t slot = 0; slot < grid.segment_count; ++slot) {
+    next.add_ring(slot);  // FillRing replaces a lost node.
+    AddFirstOwner(placement, hosts[slot].node);
+  }
+  RecordDataset(workers, next);
+  next.mutable_dataset()->set_max_stripe_count(grid.GetMaxStripeCount());
+  return next;
+}
+
+std::variant<RunState, JobFailure> EndAttempt(RunState state, const AttemptEnd& end,
+                                              uint32_t uncommitted_sub_epochs, int64_t unix_ms) {
+  state.set_stall_count(state.stall_count() + (end.is_stall ? 1 : 0));
+  if (state.stall_count() > kMaxStallCount || state.attempt() >= kMaxAttemptCount) {
+    return JobFailure{
+        fmt::format("gave up after {} attempts; in the last, {}", state.attempt(), end.reason)};
+  }
+  state.set_phase(RunState::WAITING);
+  state.clear_ring();
+  if (end.requires_equal_segments) state.set_requires_equal_segments(true);
+  if (end.discards_dataset) state.clear_dataset();
+  state.mutable_placement()->clear_segments();
+  state.set_finished_sub_epochs(uint64_t{state.epochs_committed()} * ParseSummary(state).grid_size +
+                                uncommitted_sub_epochs);
+  SwitchTimer(state, RunState::INGEST, unix_ms);
+  return state;
+}
+
+}  // namespace dsgd

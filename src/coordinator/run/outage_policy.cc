@@ -1,0 +1,149 @@
+#include "coordinator/run/outage_policy.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+namespace dsgd {
+namespace {
+
+using namespace std::chrono_literals;
+using Node = WorkerView::Node;
+
+// It bounds the time until a job reaches a final state (P1).
+constexpr Duration kNoWorkerTimeout = 5min;
+// How long a restart waits for missing workers, checkpoint copies or a segment's last replicas.
+constexpr Duration kRecoveryTimeout = 10s;
+// A restart that discards committed epochs waits at least this long for replicas that may be alive.
+// It depends on the input being unchanged, so it is not worth a few seconds.
+constexpr Duration kMinOutageTimeout = 90s;
+constexpr Duration kVersionShardTimeout = 2min;
+
+JobFailure CreateNoWorkerFailure(Duration blocked_time) {
+  return {fmt::format("no worker has been available for {:.0f} s", ToSeconds(blocked_time))};
+}
+
+// Returns for how long `is_blocked` has been true at every call with `since`.
+Duration MeasureBlockedTime(bool is_blocked, TimePoint now, std::optional<TimePoint>& since) {
+  if (!is_blocked) {
+    since.reset();
+  } else if (!since) {
+    since = now;
+  }
+  return now - since.value_or(now);
+}
+
+size_t CountWorkerNames(const Placement& placement) {
+  std::set<std::string_view> names;
+  for (const Node& node : placement.nodes()) names.insert(node.name());
+  return names.size();
+}
+
+}  // namespace
+
+bool HasReadableCheckpoint(const RunState& state, const BlobView& blobs) {
+  return state.has_checkpoint() && blobs.AreReadable(ListCheckpointBlobs(state.checkpoint(), true));
+}
+
+Duration OutagePolicy::RecordBlocked(bool is_blocked, TimePoint now) {
+  return MeasureBlockedTime(is_blocked, now, blocked_since_);
+}
+
+std::optional<OutageStep> OutagePolicy::AwaitWorkers(const RunState& state, size_t worker_count,
+                                                     TimePoint now) {
+  const bool has_checkpoint = HasReadableCheckpoint(state, blobs_);
+  // After a power cut the nodes return at different times. Two failures are no reason to wait.
+  const size_t previous_count = CountWorkerNames(state.placement());
+  const bool is_recovering =
+      (2 * worker_count < previous_count && worker_count + 2 < previous_count) ||
+      state.has_checkpoint() != has_checkpoint;
+  const Duration blocked_time = RecordBlocked(worker_count == 0 || is_recovering, now);
+  if (worker_count == 0 && blocked_time > kNoWorkerTimeout)
+    return CreateNoWorkerFailure(blocked_time);
+  if (worker_count == 0) return OutageStep();
+  if (state.has_checkpoint() && !has_checkpoint) {
+    const Duration timeout = std::max<Duration>(
+        kRecoveryTimeout, std::chrono::milliseconds(state.checkpoint().training_ms()));
+    if (blocked_time < timeout) {
+      return OutageWait{fmt::format(
+          "a shard of the checkpoint after epoch {} has no reachable copy; after {:.0f} s the job "
+          "starts without it",
+          state.checkpoint().epoch_count(), ToSeconds(timeout))};
+    }
+  }
+  if (is_recovering && blocked_time < kRecoveryTimeout) return OutageStep();
+  return std::nullopt;
+}
+
+OutageStep OutagePolicy::AwaitShards(const RunState& state, TimePoint now) {
+  const bool lacks_initial_shard = !blobs_.AreReadable(ListInitialShards(spec_, state));
+  const bool lacks_previous_shard =
+      spec_.gate.NeedsComparison() && !blobs_.AreReadable(spec_.gate.previous->shards);
+  const Duration blocked_time =
+      MeasureBlockedTime(lacks_initial_shard || lacks_previous_shard, now, shard_missing_since_);
+  if (lacks_initial_shard && state.has_resumed_checkpoint() && blocked_time > kRecoveryTimeout) {
+    return AttemptEnd{"a shard of the checkpoint has no readable copy"};
+  }
+  if (blocked_time <= kVersionShardTimeout) return {};
+  return JobFailure{fmt::format(
+      "a shard of the {} has no readable copy",
+      lacks_initial_shard ? "warm start's version" : "version that max_regression compares with")};
+}
+
+// An outage is expected to last about as long again as it has lasted. So a restart is expected to
+// be faster once the outage is longer than the work that the restart would repeat
+// (journal/recovery.md).
+OutageStep OutagePolicy::AwaitSegments(const RunState& state, const std::vector<uint32_t>& segments,
+                                       Instant now) {
+  const Duration blocked_time = RecordBlocked(true, now.time);
+  const Placement& placement = state.placement();
+  const size_t worker_count = workers_.ListHealthyWorkers().size();
+  if (worker_count == 0) {
+    if (blocked_time > kNoWorkerTimeout) return CreateNoWorkerFailure(blocked_time);
+    return OutageWait{"no worker is in service"};
+  }
+  std::set<std::string> names;
+  bool has_ended_segment = false;
+  for (const uint32_t segment : segments) {
+    bool may_be_alive = false;
+    for (const Member& member : placement.segments(static_cast<int>(segment)).members()) {
+      const Node& node = GetNode(placement, member.node());
+      if (member.stage() != Member::IN_SYNC || workers_.GetHealth(node) != NodeHealth::kUnreachable)
+        continue;
+      if (segment == segments.front()) names.insert(node.name());
+      may_be_alive |= !workers_.IsRefusing(node);
+    }
+    has_ended_segment |= !may_be_alive;
+  }
+  const proto::run::Checkpoint kept =
+      HasReadableCheckpoint(state, blobs_) ? state.checkpoint() : proto::run::Checkpoint();
+  const Duration repeated_time =
+      std::chrono::milliseconds(now.unix_ms - state.attempt_started_at_ms() +
+                                state.resumed_checkpoint().training_ms() - kept.training_ms()) -
+      blocked_time;
+  const double slowdown = std::max(
+      1.0, static_cast<double>(placement.segments_size()) / static_cast<double>(worker_count));
+  double timeout = std::ceil(ToSeconds(repeated_time) * slowdown);
+  if (state.timer() == RunState::INGEST) {
+    timeout = ToSeconds(repeated_time);
+  } else if (has_ended_segment) {
+    timeout = ToSeconds(kRecoveryTimeout);  // A firewall may refuse connections too.
+  } else {
+    const bool discards_epochs = state.epochs_committed() > kept.epoch_count();
+    timeout = std::max(timeout, ToSeconds(discards_epochs ? kMinOutageTimeout : kRecoveryTimeout));
+  }
+  if (ToSeconds(blocked_time) > timeout) {
+    return AttemptEnd{fmt::format("no replica of segment {} has been reachable for {:.0f} s",
+                                  segments.front(), ToSeconds(blocked_time))};
+  }
+  return OutageWait{fmt::format(
+      "no replica of segment {} is reachable ({}){}; after {:.0f} s the job restarts from epoch {}",
+      segments.front(), fmt::join(names, ", "),
+      segments.size() > 1 ? fmt::format(", nor of {} more", segments.size() - 1) : "", timeout,
+      kept.epoch_count())};
+}
+
+}  // namespace dsgd
