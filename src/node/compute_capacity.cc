@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/cgroups.h"
+#include "base/hash.h"
 #include "base/median.h"
 #include "base/thread_pool.h"
 #include "model/kernel/random_block.h"
@@ -56,7 +57,9 @@ double MeasureUpdateRate(const RandomBlock& block, Executor& executor) {
 
 ComputeCapacity MeasureComputeCapacity(uint32_t thread_count) {
   ComputeCapacity capacity;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> capacity.host_id;
+  std::string processor_model;  // The vendor, family, model and features.
+  std::ifstream("/sys/devices/system/cpu/modalias") >> processor_model;
+  capacity.host_id = Digest::Compute(processor_model).ToHex();
   capacity.cpu_count = std::min(
       static_cast<double>(std::min<size_t>(thread_count, GetAvailableCpuCount())), GetCpuQuota());
   const RandomBlock block = CreateRandomBlock(kRatingCount, kUserCount, kMeanRunSize);
