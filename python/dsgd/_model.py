@@ -85,9 +85,9 @@ class Model:
         exclude_rated: Ratings | None = None,
         **options: Unpack[TableOptions],
     ) -> pa.Table:
-        """Return `id`, `items` and `scores` for each of `users` that the model has, in their order.
+        """Return `id`, `items`, `scores` and `fallback` for each of `users` that the model has.
 
-        The default is every user, in ascending id order.
+        Rows are in the order of `users`. The default is every user, in ascending id order.
         """
         return self._compute_table("user", users, top_k, exclude, exclude_rated, options)
 

@@ -112,7 +112,7 @@ class ScoredItem(TypedDict):
 
 
 class RankedItems(TypedDict):
-    """Items, best first. `fallback` is true if the model does not know the queried id."""
+    """Items, best first. `fallback` is true for an unknown id, or a user with a zero vector."""
 
     items: list[ScoredItem]
     fallback: bool

@@ -122,7 +122,9 @@ ItemQuery ResolveQuery(ItemQuery query, QueryContext& context, Json& result) {
 int PrintItems(const RankedItems& ranked, Json result, const QueryContext& context,
                const Output& output) {
   if (ranked.is_fallback) {
-    fmt::print(stderr, "warning: the id is not in the model; ranking items for the mean user\n");
+    fmt::print(stderr,
+               "warning: the id is not in the model, or the user has a zero vector; ranking items "
+               "for the mean user\n");
   }
   const IdType id_type = context.GetInfo().dataset.item_id_type;
   Json items = Json::array();

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/event_loop.h"
+#include "ranking/shard_scan.h"
 
 namespace dsgd {
 namespace {
@@ -17,7 +18,6 @@ constexpr Milliseconds kRetryInterval = 200ms;
 // It doubles with each round over the holders, so a slow disk delays a read but does not fail it.
 constexpr Milliseconds kFirstStallTimeout = 1s;
 constexpr Milliseconds kMaxStallTimeout = 30s;
-constexpr size_t kBatchValueCount = size_t{64} << 10;
 constexpr size_t kMaxFilterBytes = size_t{512} << 10;  // Within the server's limit for a request.
 
 // An empty column selects all rows, and stands in for one that is too large.
@@ -156,17 +156,7 @@ void ClusterModel::ScanPart(Side side, uint32_t part, const std::set<IdView>& ne
                .url = fmt::format("/{}", GetSideName(side)),
                .body = EncodeRowFilter(needed_ids)},
               [&](const Buffer& body) { shard = Shard::Decode(body); });
-  const IdColumn& ids = shard.GetTable(side).ids;
-  const size_t rank = shard.header.rank;
-  std::vector<float> biases(std::min(kBatchValueCount / rank, ids.size()));
-  std::vector<float> features(biases.size() * rank);
-  for (size_t first = 0; first < ids.size();) {
-    const auto batch_biases = std::span(biases).first(std::min(biases.size(), ids.size() - first));
-    const auto batch_features = std::span(features).first(batch_biases.size() * rank);
-    shard.ReadFactors(side, first, batch_features, batch_biases);
-    visit({&ids, first, batch_features, batch_biases});
-    first += batch_biases.size();
-  }
+  ScanShardRows(shard, side, 0, shard.GetTable(side).ids.size(), visit);
 }
 
 }  // namespace dsgd

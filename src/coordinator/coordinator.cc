@@ -6,6 +6,7 @@
 
 #include "blob/blob_directory.h"
 #include "coordinator/api/cluster_overview.h"
+#include "coordinator/catalog/dataset_retention.h"
 #include "coordinator/catalog/job_queue.h"
 #include "coordinator/catalog/version_catalog.h"
 #include "coordinator/membership/membership.h"
@@ -41,7 +42,8 @@ class Coordinator::State {
         nodes(context, network.GetLocalAddress(), snapshot, meta_names),
         versions(loop, store, blobs, snapshot),
         transfers(loop, store, membership, blobs, versions, snapshot),
-        jobs(context, versions, transfers, snapshot, [this] { WakeWaiters(); }) {}
+        jobs(context, versions, transfers, snapshot, [this] { WakeWaiters(); }),
+        datasets(store, membership, [this] { return ListDatasetIds(); }) {}
 
   void Respond(Reply reply, const std::function<Json()>& compute) {
     Deliver(std::move(reply), CaptureResult(compute));
@@ -128,6 +130,7 @@ class Coordinator::State {
   VersionCatalog versions;
   TransferQueue transfers;
   JobQueue jobs;
+  DatasetRetention datasets;
 
  private:
   struct Waiter {
@@ -136,6 +139,12 @@ class Coordinator::State {
     TimePoint deadline;
     Reply reply;
   };
+
+  std::set<std::string> ListDatasetIds() const {
+    std::set<std::string> ids = versions.ListDatasetIds();
+    if (jobs.GetRun() != nullptr) ids.insert(jobs.GetRun()->GetDatasetId());
+    return ids;
+  }
 
   size_t CountUnderReplicatedSegments() const {
     return jobs.GetRun() != nullptr ? jobs.GetRun()->CountUnderReplicatedSegments() : 0;
@@ -250,7 +259,9 @@ void Coordinator::DeleteVersions(const std::string& model, uint64_t first_versio
   state_->Respond(std::move(reply), [&] {
     const VersionRange range{model, first_version, last_version};
     state_->jobs.CheckVersionsUnused(range);
-    return Json{{"model", model}, {"deleted_versions", state_->versions.DeleteVersions(range)}};
+    const std::vector<uint64_t> numbers = state_->versions.DeleteVersions(range);
+    state_->datasets.NotifyAllWorkers();
+    return Json{{"model", model}, {"deleted_versions", numbers}};
   });
 }
 

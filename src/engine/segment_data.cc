@@ -34,6 +34,7 @@ void VisitBuffers(Data& data, const Visitor& visit) {
   visit(data.evaluation_routes.offsets);
   visit(data.evaluation_routes.previous_hops);
   visit(data.evaluation_routes.next_hops);
+  visit(data.item_hashes);
 }
 
 void RequireValid(bool is_valid, std::string_view field) {
@@ -96,6 +97,7 @@ std::vector<Buffer> SegmentData::Encode() const {
     header.mutable_first_stripes()->Assign(grid.first_stripes->begin(), grid.first_stripes->end());
   }
   header.set_segment(segment);
+  header.set_keeps_known_items(keeps_known_items);
   header.set_previous_hop_mask(previous_hop_mask);
   header.set_next_hop_mask(next_hop_mask);
   header.set_summary_json(Json(summary).dump());
@@ -112,6 +114,7 @@ SegmentData SegmentData::Decode(const std::vector<Buffer>& buffers) {
   SegmentData data;
   data.grid = {.size = header.grid_size(), .segment_count = header.segment_count()};
   data.segment = header.segment();
+  data.keeps_known_items = header.keeps_known_items();
   data.previous_hop_mask = header.previous_hop_mask();
   data.next_hop_mask = header.next_hop_mask();
   RequireValid(data.segment < data.grid.segment_count &&

@@ -59,6 +59,10 @@ struct SegmentData {
   // and does not return. Hop 0 means that it does not arrive, or does not leave.
   Routes evaluation_routes;
   std::vector<StripeData> stripes;  // From grid.GetFirstStripe(segment).
+  // Whether the version keeps the segment's pairs (engine/known_item_blobs.h). `item_hashes` is
+  // then uint64_t[]: for each row of `routes` that the segment has rated, its ComputeItemHash.
+  bool keeps_known_items = false;
+  Buffer item_hashes;
   // Bit h is set if a row of either set of routes has that hop.
   uint64_t previous_hop_mask = 0;
   uint64_t next_hop_mask = 0;

@@ -38,6 +38,7 @@ void CheckSampledMemory(const IngestSpec& spec) {
   size.replicas_per_worker = spec.replicas_per_worker;
   size.is_warm_start = spec.initial_shard_count > 0;
   size.previous_rank = spec.previous_shards.rank;
+  size.keeps_known_items = spec.keeps_known_items;
   const uint64_t bytes = EstimateWorkerMemory(size).GetPeakBytes();
   const uint64_t margin_bytes = bytes / 20;  // For the error of the sample and uneven segments.
   if (bytes + margin_bytes > spec.memory_limit_bytes) {

@@ -50,6 +50,7 @@ struct IngestSpec {
   std::vector<uint32_t> replacements;
   // What the worker sends is kept for the replacements of other workers, up to this amount.
   uint64_t max_retained_bytes = 0;
+  bool keeps_known_items = false;  // As in SegmentData.
 };
 
 struct IngestResult {

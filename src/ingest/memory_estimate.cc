@@ -95,6 +95,7 @@ uint64_t EstimateReplicaBytes(const JobSize& size) {
   return rating_count * kPackedBytesPerRating + stripe_count * size.grid_size * sizeof(uint64_t) +
          row_bytes * (size.is_warm_start || size.stops_early ? 2 : 1) + checkpoint_bytes +
          stop_count * kRouteBytesPerStop * (size.has_evaluation_routes ? 2 : 1) +
+         (size.keeps_known_items ? stop_count * sizeof(uint64_t) : 0) +
          EstimateTransitBytes(size, stop_count) + EstimateComparisonBytes(size) +
          EstimateIdTextBytes(size);
 }

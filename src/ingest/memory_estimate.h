@@ -30,8 +30,9 @@ struct JobSize {
   bool has_evaluation_routes = false;  // Ratings with validation have a second set of routes.
   bool stops_early = false;            // Each replica then also keeps the rows of the best epoch.
   RowShape rows;
-  uint32_t previous_rank = 0;    // Of the model that the job is compared with, if any.
-  bool moves_all_users = false;  // The row count predicts another grid size than the pairs give.
+  uint32_t previous_rank = 0;      // Of the model that the job is compared with, if any.
+  bool moves_all_users = false;    // The row count predicts another grid size than the pairs give.
+  bool keeps_known_items = false;  // Each replica then has a hash of every item that visits it.
 };
 
 struct MemoryEstimate {

@@ -42,6 +42,7 @@ struct RankingTableSchema {
   IdType id_type = IdType::kInt64;
   IdType item_id_type = IdType::kInt64;
   std::string model_digest;
+  bool has_fallback_column = false;
 };
 
 // One row group. The list of row r is at [offsets[r], offsets[r + 1]) of `items` and `scores`.
@@ -50,6 +51,7 @@ struct RankingBatch {
   std::vector<int32_t> offsets = {0};
   IdColumn items;
   std::vector<float> scores;
+  std::vector<bool> fallbacks;  // By row: whether it has the mean user's ranking.
 };
 
 using RankingConsumer = std::function<void(const RankingBatch&)>;

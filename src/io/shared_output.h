@@ -47,8 +47,6 @@ class SharedOutput {
   // Fences earlier attempts and removes what they left.
   virtual void Prepare() = 0;
   virtual void WriteStripe(uint32_t stripe, const Shard& shard) = 0;
-  // Reads the parts that WriteStripe has written, before they are committed.
-  virtual std::unique_ptr<FactorSource> OpenParts() const = 0;
   virtual void WriteRankingPart(uint32_t stripe, const RankingTableSchema& schema,
                                 const RankingProducer& produce_batches) = 0;
   // Checks that every part exists, and makes the model visible. Under a versioned location, it

@@ -32,6 +32,6 @@ struct NodeIdentity {
 };
 
 // The services that share the link between a node and the coordinator.
-enum class Topic : uint8_t { kJob, kBlobs, kTransfers };
+enum class Topic : uint8_t { kJob, kBlobs, kTransfers, kSegments };
 
 }  // namespace dsgd

@@ -2,22 +2,19 @@
 
 #include <algorithm>
 #include <atomic>
+#include <mutex>
 #include <nlohmann/json.hpp>
 #include <set>
 #include <utility>
 
 #include "base/error.h"
 #include "ranking/factor_table.h"
+#include "ranking/mean_user.h"
 #include "ranking/rated_items.h"
-#include "scoring/sharded_search.h"
+#include "ranking/row_group_ranker.h"
 
 namespace dsgd {
 namespace {
-
-// A batch is a row group. These bound its factors and its ranked items.
-constexpr size_t kMaxBatchFactorCount = size_t{1} << 21;
-constexpr size_t kMaxBatchItemCount = size_t{1} << 18;
-constexpr size_t kTaskRowCount = 512;
 
 std::set<IdView> ViewIds(const std::vector<std::string>& texts) {
   std::set<IdView> ids;
@@ -25,43 +22,32 @@ std::set<IdView> ViewIds(const std::vector<std::string>& texts) {
   return ids;
 }
 
-// Consecutive selected rows of one part.
-struct QueryRows {
-  size_t first_row = 0;  // Among the selected rows of the part.
-  IdColumn ids;
-  std::vector<float> features;
-  std::vector<float> biases;
-};
-
 class TableWriter {
  public:
-  TableWriter(const FactorSource& model, const RankingTableOptions& options, ExportShard selection,
-              Executor& executor)
+  TableWriter(const FactorSource& model, const RankingTableOptions& options, Executor& executor)
       : model_(model),
-        selection_(selection),
         options_(options),
         executor_(executor),
-        info_(ModelInfo::Parse(model.GetMetadata())),
-        similarity_(IsForUsers() ? Similarity::kPrediction : Similarity::kCosine),
         selected_ids_(options.selected_ids ? ViewIds(*options.selected_ids) : std::set<IdView>()),
         items_(model, Side::kItems, executor, ViewIds(options.query.excluded_ids)),
-        item_index_(similarity_, items_.GetRows(), {info_.dataset.item_id_type, &items_.GetIds()},
-                    &executor),
-        top_k_(std::clamp<size_t>(items_.size(), 1, options.query.top_k)) {}
+        spec_{.model = ModelInfo::Parse(model.GetMetadata()),
+              .side = options.side,
+              .top_k = std::clamp<size_t>(items_.size(), 1, options.query.top_k),
+              .get_mean_user = std::bind_front(&TableWriter::GetMeanUser, this)},
+        item_index_(spec_.GetSimilarity(), items_.GetRows(),
+                    {spec_.model.dataset.item_id_type, &items_.GetIds()}, &executor) {}
 
   // `rated_source` may be null.
-  RankingTableSummary Write(const InputSource* rated_source, const RankingPartWriter& write_part) {
+  RankingTableSummary Write(const InputSource* rated_source, ModelOutput& output) {
     RankingTableSummary summary;
-    if (rated_source != nullptr) ReadRatedItems(*rated_source);
-    if (!options_.rated_input.inputs.empty()) CheckRatedItems(summary);
-    const RankingTableSchema schema{
-        .id_type = IsForUsers() ? info_.dataset.user_id_type : info_.dataset.item_id_type,
-        .item_id_type = info_.dataset.item_id_type,
-        .model_digest = model_.GetMetadata().at("digest")};
+    if (rated_source != nullptr) {
+      ReadRatedItems(*rated_source);
+      CheckRatedItems(summary);
+    }
+    const RankingTableSchema schema = spec_.GetSchema(model_.GetMetadata());
     RunParallelFor(executor_, model_.GetPartCount(), [&](size_t index) {
       const auto part = static_cast<uint32_t>(index);
-      if (!IsSelectedPart(part)) return;
-      write_part(part, schema, [&](const auto& consume) { RankPart(part, consume); });
+      output.WriteRankingPart(part, schema, [&](const auto& consume) { RankPart(part, consume); });
     });
     summary.row_count = row_count_;
     if (summary.row_count < selected_ids_.size()) {
@@ -73,9 +59,11 @@ class TableWriter {
   }
 
  private:
-  bool IsForUsers() const { return options_.side == Side::kUsers; }
-
-  bool IsSelectedPart(size_t part) const { return part % selection_.count == selection_.index; }
+  const FactorRow& GetMeanUser() {
+    const std::lock_guard lock(mean_user_mutex_);
+    if (!mean_user_) mean_user_ = ComputeMeanUser(model_);
+    return *mean_user_;
+  }
 
   // Calls visit(batch, row) for each selected row of `part`, in order.
   template <typename Visitor>
@@ -90,7 +78,6 @@ class TableWriter {
   void ReadRatedItems(const InputSource& source) {
     std::vector<IdColumn> part_users(model_.GetPartCount());
     RunParallelFor(executor_, part_users.size(), [&](size_t part) {
-      if (!IsSelectedPart(part)) return;
       VisitSelectedRows(static_cast<uint32_t>(part), [&](const FactorBatch& batch, size_t row) {
         part_users[part].Append(batch.GetId(row));
       });
@@ -120,70 +107,48 @@ class TableWriter {
 
   void RankPart(uint32_t part, const RankingConsumer& consume) {
     const UserItems rated_items = rated_items_ ? rated_items_->ReadPart(part) : UserItems();
-    const size_t batch_row_count =
-        std::clamp<size_t>(kMaxBatchItemCount / top_k_, 1, kMaxBatchFactorCount / info_.rank);
-    QueryRows rows;
-    rows.features.reserve(batch_row_count * info_.rank);
-    const auto rank_rows = [&] {
-      consume(RankRows(rows, rated_items));
-      row_count_ += rows.ids.size();
-      rows.first_row += rows.ids.size();
-      rows.ids = {};
-      rows.features.clear();
-      rows.biases.clear();
-    };
+    const size_t row_group_size = spec_.GetRowGroupSize();
+    size_t first_row = 0;
+    std::optional<RowGroupRanker> ranker;
     VisitSelectedRows(part, [&](const FactorBatch& batch, size_t row) {
-      const auto features = batch.GetFeatures(row);
-      rows.ids.Append(batch.GetId(row));
-      rows.features.insert(rows.features.end(), features.begin(), features.end());
-      rows.biases.push_back(batch.biases[row]);
-      if (rows.ids.size() == batch_row_count) rank_rows();
+      if (!ranker) ranker.emplace(spec_, first_row, row_group_size);
+      ranker->AddRow(batch.GetId(row), batch.GetFeatures(row), batch.biases[row]);
+      if (ranker->GetIds().size() < row_group_size) return;
+      consume(RankRowGroup(*ranker, first_row, rated_items));
+      first_row += row_group_size;
+      ranker.reset();
     });
-    if (rows.ids.size() > 0) rank_rows();
+    if (ranker) consume(RankRowGroup(*ranker, first_row, rated_items));
   }
 
   // Threads without a part of their own take tasks of this one.
-  RankingBatch RankRows(const QueryRows& rows, const UserItems& rated_items) const {
-    std::vector<std::span<const uint32_t>> excluded_rows(rows.ids.size());
-    const auto own_rows = IsForUsers() ? std::vector<uint32_t>() : items_.FindRows(rows.ids);
-    for (size_t row = 0; row < excluded_rows.size(); ++row) {
-      if (rated_items_) excluded_rows[row] = rated_items.GetItems(rows.first_row + row);
-      if (!IsForUsers() && own_rows[row] != FactorTable::kNoRow)
-        excluded_rows[row] = {&own_rows[row], 1};
-    }
-    std::vector<std::vector<ScoredItem>> rankings(rows.ids.size());
-    RunParallelFor(
-        executor_, (rankings.size() + kTaskRowCount - 1) / kTaskRowCount, [&](size_t task) {
-          const size_t first = task * kTaskRowCount;
-          const size_t count = std::min(kTaskRowCount, rankings.size() - first);
-          const FactorRows factors{
-              info_.rank, std::span(rows.features).subspan(first * info_.rank, count * info_.rank),
-              std::span(rows.biases).subspan(first, count)};
-          ShardedSearch search({similarity_, factors, info_.global_bias}, top_k_);
-          search.SearchShard(item_index_, std::span(excluded_rows).subspan(first, count));
-          std::ranges::move(std::move(search).TakeRankings(), &rankings[first]);
-        });
-    RankingBatch batch{.ids = rows.ids};
-    for (const std::vector<ScoredItem>& ranking : rankings) {
-      for (const ScoredItem& item : ranking) {
-        batch.items.Append(item.GetId());
-        batch.scores.push_back(static_cast<float>(item.score));
+  RankingBatch RankRowGroup(RowGroupRanker& ranker, size_t first_row,
+                            const UserItems& rated_items) {
+    const bool is_for_items = options_.side == Side::kItems;
+    const auto own_rows = is_for_items ? items_.FindRows(ranker.GetIds()) : std::vector<uint32_t>();
+    const auto list_excluded = [&](size_t row, std::vector<uint32_t>& excluded_rows) {
+      if (rated_items_) {
+        const std::span<const uint32_t> rated_rows = rated_items.GetItems(row);
+        excluded_rows.insert(excluded_rows.end(), rated_rows.begin(), rated_rows.end());
       }
-      batch.offsets.push_back(static_cast<int32_t>(batch.scores.size()));
-    }
-    return batch;
+      if (is_for_items && own_rows[row - first_row] != FactorTable::kNoRow) {
+        excluded_rows.push_back(own_rows[row - first_row]);
+      }
+    };
+    ranker.SearchItems(item_index_, list_excluded, executor_);
+    row_count_ += ranker.GetIds().size();
+    return ranker.TakeBatch();
   }
 
   const FactorSource& model_;
-  const ExportShard selection_;
   const RankingTableOptions& options_;
   Executor& executor_;
-  const ModelInfo info_;
-  const Similarity similarity_;
   const std::set<IdView> selected_ids_;
   const FactorTable items_;
+  const RankingSpec spec_;
   const ItemIndex item_index_;
-  const size_t top_k_;
+  std::mutex mean_user_mutex_;
+  std::optional<FactorRow> mean_user_;  // Computed for the first user with a zero vector.
   std::optional<RatedItems> rated_items_;
   std::atomic<uint64_t> row_count_ = 0;
 };
@@ -200,18 +165,9 @@ RankingTableSummary WriteRankingTable(const FactorSource& model, const RankingTa
           : OpenInputSource(options.rated_input, ModelInfo::Parse(model.GetMetadata()).objective,
                             {});
   RankingTableSummary summary =
-      TableWriter(model, options, {}, executor)
-          .Write(rated_source.get(), std::bind_front(&ModelOutput::WriteRankingPart, output.get()));
+      TableWriter(model, options, executor).Write(rated_source.get(), *output);
   output->Commit("");
   return summary;
-}
-
-void WriteRecommendationParts(const FactorSource& model, size_t top_k, ExportShard selection,
-                              const InputSource& rated_source, const RankingPartWriter& write_part,
-                              Executor& executor) {
-  RankingTableOptions options;
-  options.query.top_k = top_k;
-  TableWriter(model, options, selection, executor).Write(&rated_source, write_part);
 }
 
 }  // namespace dsgd

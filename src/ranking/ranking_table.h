@@ -9,7 +9,6 @@
 #include "base/executor.h"
 #include "io/factor_source.h"
 #include "io/input_source.h"
-#include "io/model_output.h"
 #include "ranking/recommend.h"
 
 namespace dsgd {
@@ -34,14 +33,5 @@ struct RankingTableSummary {
 // rated_input it also holds the users' ids, and per thread the rated items of one part.
 RankingTableSummary WriteRankingTable(const FactorSource& model, const RankingTableOptions& options,
                                       Executor& executor);
-
-using RankingPartWriter =
-    std::function<void(uint32_t part, const RankingTableSchema&, const RankingProducer&)>;
-
-// Writes the selected parts of the table that WriteRankingTable gives for all users, without their
-// items in `rated_source`.
-void WriteRecommendationParts(const FactorSource& model, size_t top_k, ExportShard selection,
-                              const InputSource& rated_source, const RankingPartWriter& write_part,
-                              Executor& executor);
 
 }  // namespace dsgd

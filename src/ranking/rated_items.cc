@@ -82,12 +82,7 @@ UserItems RatedItems::ReadPart(size_t part) const {
       for (const Pair pair : pairs) visit(pair.user - first_user, pair.item);
     }
   };
-  UserItems result{.offsets = std::vector<size_t>(first_users_[part + 1] - first_user + 1)};
-  visit_pairs([&](size_t user, uint32_t) { ++result.offsets[user]; });
-  std::partial_sum(result.offsets.begin(), result.offsets.end(), result.offsets.begin());
-  result.items.resize(result.offsets.back());
-  visit_pairs([&](size_t user, uint32_t item) { result.items[--result.offsets[user]] = item; });
-  return result;
+  return UserItems::GroupPairs(first_users_[part + 1] - first_user, visit_pairs);
 }
 
 }  // namespace dsgd

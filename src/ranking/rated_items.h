@@ -10,18 +10,9 @@
 #include "io/input_source.h"
 #include "ranking/factor_table.h"
 #include "ranking/temporary_file.h"
+#include "ranking/user_items.h"
 
 namespace dsgd {
-
-// Lists of item rows, by user.
-struct UserItems {
-  std::span<const uint32_t> GetItems(size_t user) const {
-    return {items.data() + offsets[user], items.data() + offsets[user + 1]};
-  }
-
-  std::vector<size_t> offsets;
-  std::vector<uint32_t> items;
-};
 
 // Keeps the pairs in a temporary file, 8 bytes each. Thread-safe.
 class RatedItems {

@@ -4,13 +4,12 @@
 
 #include "base/error.h"
 #include "io/input_source.h"
+#include "ranking/mean_user.h"
 #include "scoring/score.h"
 
 namespace dsgd {
 namespace {
 
-// Stripes are random samples of the users, so the first few give the mean closely enough.
-constexpr uint64_t kMeanUserSampleSize = 10000;
 constexpr size_t kSampledRowsPerSplit = 256;
 
 // One query gains nothing from an ItemIndex, which takes longer to build than a scan.
@@ -39,21 +38,6 @@ std::vector<ScoredItem> RankItems(const FactorSource& model, const ItemQuery& qu
   return std::move(best).TakeSorted();
 }
 
-FactorRow ComputeMeanUser(const FactorSource& model, size_t rank) {
-  std::vector<double> sums(rank + 1);
-  uint64_t row_count = 0;
-  for (uint32_t part = 0; part < model.GetPartCount() && row_count < kMeanUserSampleSize; ++part) {
-    model.ScanPart(Side::kUsers, part, {}, [&](const FactorBatch& batch) {
-      for (size_t row = 0; row < batch.size(); ++row, ++row_count) {
-        std::ranges::transform(batch.GetFeatures(row), sums, sums.begin(), std::plus());
-        sums[rank] += batch.biases[row];
-      }
-    });
-  }
-  for (double& sum : sums) sum /= static_cast<double>(std::max<uint64_t>(row_count, 1));
-  return {{sums.begin(), sums.end() - 1}, static_cast<float>(sums[rank])};
-}
-
 std::vector<std::string> SelectKnownItems(const FactorSource& model,
                                           const std::set<std::string>& item_ids,
                                           Executor& executor) {
@@ -77,9 +61,10 @@ RankedItems RecommendForUser(const FactorSource& model, const std::string& user_
 RankedItems RecommendForRow(const FactorSource& model, const FactorRow* user,
                             const ItemQuery& query, Executor& executor) {
   const ModelInfo info = ModelInfo::Parse(model.GetMetadata());
-  const FactorRow row = user != nullptr ? *user : ComputeMeanUser(model, info.rank);
+  const bool is_fallback = user == nullptr || IsZeroVector(user->features);
+  const FactorRow row = is_fallback ? ComputeMeanUser(model) : *user;
   const QueryScorer scorer(Similarity::kPrediction, row.features, info.global_bias + row.bias);
-  return {RankItems(model, query, scorer, executor), user == nullptr};
+  return {RankItems(model, query, scorer, executor), is_fallback};
 }
 
 RankedItems FindSimilarItems(const FactorSource& model, const std::string& item_id, ItemQuery query,

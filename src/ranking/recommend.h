@@ -20,14 +20,15 @@ struct ItemQuery {
 struct RankedItems {
   // Exactly min(top_k, eligible items), by descending score and then ascending id.
   std::vector<ScoredItem> items;
-  // The model does not know the query's user or item, so `items` is the ranking for a mean user.
+  // The model does not know the query's user or item, or the user has a zero vector, so `items` is
+  // the ranking for the mean user.
   bool is_fallback = false;
 };
 
 // Scores are global_bias + user bias + item bias + dot product.
 RankedItems RecommendForUser(const FactorSource& model, const std::string& user_id,
                              const ItemQuery& query, Executor& executor);
-// A null `user` selects the fallback.
+// A null `user`, or one with a zero vector, selects the fallback.
 RankedItems RecommendForRow(const FactorSource& model, const FactorRow* user,
                             const ItemQuery& query, Executor& executor);
 

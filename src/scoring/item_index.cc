@@ -44,7 +44,7 @@ ItemIndex::ItemIndex(Similarity similarity, FactorRows items, RankingOrder order
   }
 }
 
-ItemIndex::ItemBounds ItemIndex::ComputeBounds(size_t row, uint32_t& cluster) const {
+ItemBounds ItemIndex::ComputeBounds(size_t row, uint32_t& cluster) const {
   std::span<const float> features = items_.GetFeatures(row);
   float bias = items_.GetBias(row);
   std::vector<float> residual;
@@ -57,9 +57,7 @@ ItemIndex::ItemBounds ItemIndex::ComputeBounds(size_t row, uint32_t& cluster) co
     features = residual;
     bias = ComputeDot(center, residual);
   }
-  return {.norm = ComputeNormBound(ComputeDot(features, features)),
-          .bias = std::isfinite(bias) ? bias + std::abs(bias) * kRoundingMargin
-                                      : std::numeric_limits<float>::infinity()};
+  return ItemBounds::Compute(features, bias);
 }
 
 // Each cluster starts a tile.

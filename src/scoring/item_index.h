@@ -8,7 +8,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <limits>
 #include <optional>
 #include <span>
 #include <vector>
@@ -16,6 +15,7 @@
 #include "base/buffer.h"
 #include "base/executor.h"
 #include "scoring/direction_clusters.h"
+#include "scoring/item_bounds.h"
 #include "scoring/query_batch.h"
 #include "scoring/score.h"
 #include "scoring/top_k.h"
@@ -36,6 +36,8 @@ class ItemIndex {
             Executor* executor = nullptr);
 
   const RankingOrder& GetOrder() const { return order_; }
+  // Only for Similarity::kPrediction.
+  ItemBounds GetBounds() const { return tiles_.empty() ? ItemBounds() : tiles_[0].remaining; }
 
   // Returns the best `top_k` rows for each query, best first. `filters` is by query, and `top_k`
   // is positive. An item whose score is NaN is left out.
@@ -45,20 +47,7 @@ class ItemIndex {
  private:
   class BlockSearch;
 
-  // Covers the rounding of a few float32 operations.
-  static constexpr float kRoundingMargin = 1e-6F;
-
-  // Upper bounds for one or more items, relative to their cluster's center.
-  struct ItemBounds {
-    void Include(ItemBounds other) {
-      norm = std::max(norm, other.norm);
-      bias = std::max(bias, other.bias);
-    }
-
-    float norm = 0;
-    float bias = -std::numeric_limits<float>::infinity();
-  };
-
+  // Its bounds are relative to the center of its cluster.
   struct Tile {
     uint32_t cluster = 0;
     uint32_t item_count = 0;

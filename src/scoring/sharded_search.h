@@ -3,12 +3,15 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <span>
+#include <functional>
 #include <vector>
 
 #include "scoring/item_index.h"
 
 namespace dsgd {
+
+// Appends the rows of a shard that `query` leaves out, in any order.
+using ExclusionLister = std::function<void(size_t query, std::vector<uint32_t>& excluded_rows)>;
 
 // Holds the best items so far for a batch of queries, such as a stripe of users. The result depends
 // neither on how the items are cut into shards nor on their order. Not thread-safe: give each
@@ -18,15 +21,19 @@ class ShardedSearch {
   // `top_k` is positive.
   ShardedSearch(QueryBatch queries, size_t top_k);
 
-  // `excluded_rows` is by query, and lists rows of this shard. `shard` may be freed afterwards.
-  // The scores found so far prune the search.
-  void SearchShard(const ItemIndex& shard,
-                   std::span<const std::span<const uint32_t>> excluded_rows);
+  // `shard` may be freed afterwards. The scores found so far prune the search, and `list_excluded`
+  // is called only for the queries that need the shard.
+  void SearchShard(const ItemIndex& shard, const ExclusionLister& list_excluded);
+
+  // Whether an item within `bounds` could enter a ranking. It is always true for the cosine.
+  bool CanImprove(ItemBounds bounds) const;
 
   // By query, best first.
   std::vector<std::vector<ScoredItem>> TakeRankings() && { return std::move(rankings_); }
 
  private:
+  bool CanImproveRanking(size_t query, ItemBounds bounds) const;
+
   QueryBatch queries_;
   size_t top_k_;
   std::vector<std::vector<ScoredItem>> rankings_;

@@ -36,6 +36,8 @@ class Worker::State {
                                            [this](const Packet& packet) {
                                              HandleInput([&] { ReceiveCommand(packet); });
                                            }});
+    context_.link.SetHandler(Topic::kSegments,
+                             {[] {}, [this](const Packet& packet) { RetainDatasets(packet); }});
     for (const Channel channel : kPeerChannels) {
       context_.network.SetReceiver(channel, [this](const Address&, Packet packet) {
         HandleInput([&] {
@@ -49,6 +51,7 @@ class Worker::State {
 
   ~State() {
     context_.link.SetHandler(Topic::kJob, {});
+    context_.link.SetHandler(Topic::kSegments, {});
     for (const Channel channel : kPeerChannels) context_.network.SetReceiver(channel, {});
   }
 
@@ -92,6 +95,12 @@ class Worker::State {
       run_.reset();
       early_batches_.clear();
     }));
+  }
+
+  void RetainDatasets(const Packet& packet) {
+    if (packet.attachments.empty()) throw Error(ErrorCode::kCorruption, "missing dataset list");
+    const auto datasets = ParseProto<proto::job::RetainedDatasets>(packet.attachments[0].AsText());
+    context_.segments.RetainDatasets({datasets.ids().begin(), datasets.ids().end()});
   }
 
   void ReceiveCommand(const Packet& packet) {

@@ -13,7 +13,6 @@ import dsgd
 import polars as pl
 import pyarrow.dataset
 import pyarrow.fs
-import pyarrow.parquet as pq
 import pytest
 from support.local_cluster import DSGD_BINARY, REPOSITORY, run_dsgd_json, wait_until
 from support.s3_server import make_error_reply, run_proxy, s3_server  # noqa: F401
@@ -448,65 +447,16 @@ def test_a_directory_without_checksums_never_keeps_its_digest(
     assert_damage_is_refused(shared_cluster, model, tmp_path, damages)
 
 
-def read_expected_files(cluster, reference, ratings, output_directory):
-    """Returns the export, with the table of `recommend --all-users` inside it."""
-    cluster.run("model", "export", reference, "--output", output_directory)
-    options = ["--all-users", "--top-k", 5, "--exclude-rated", ratings]
-    table = output_directory / "recommendations.parquet"
-    cluster.run("recommend", reference, *options, "--output", table)
-    return read_files(output_directory)
-
-
-def test_published_recommendations_leave_out_the_training_items(shared_cluster, tmp_path):
-    cluster, target, ratings = shared_cluster, tmp_path / "model", tmp_path / "data/train"
-    cluster.run("generate", "--ratings", 50000, "--output", tmp_path / "data")
-    job = ["submit", ratings, *JOB[1:], "--validation", tmp_path / "data/test", "--model", "top"]
-    result = cluster.run(*job, "--publish-top-k", 5, expected_exit_code=2)
-    assert "publish_top_k needs publish" in result.stderr
-    result = fail_publication(cluster, target, *job, "--publish", target, "--publish-top-k", 5)
+def test_the_repeated_publication_has_the_recommendations(shared_cluster, tmp_path):
+    cluster, target = shared_cluster, tmp_path / "model"
+    job = ["submit", *JOB, "--model", "top", "--publish", target, "--publish-top-k", 5]
+    result = fail_publication(cluster, target, *job)
     assert f"dsgd model publish top@1 {target} --top-k 5" in result.stderr
     (target / "notes.txt").unlink()
     cluster.run("model", "publish", "top@1", target, "--top-k", 5)
-    files = read_expected_files(cluster, "top@1", ratings, tmp_path / "expected")
-    assert read_files(target) == files
-
-    rows = pq.read_table(ratings).to_pydict()
-    training_pairs = set(zip(rows["user_id"], rows["item_id"], strict=True))
-    table = pq.read_table(target / "recommendations.parquet").to_pylist()
-    pairs = {(row["id"], item) for row in table for item in row["items"]}
-    assert len(pairs) == 5 * len(set(rows["user_id"]))
-    assert pairs.isdisjoint(training_pairs)
-
-    pq.write_table(pq.read_table(ratings).slice(0, 1), ratings / "added.parquet")
-    result = cluster.run("model", "publish", "top", target, "--top-k", 5, expected_exit_code=1)
-    assert "input has changed" in result.stderr
-    assert read_files(target) == files
-    cluster.run("model", "import", "top", target)
-    result = cluster.run("model", "publish", "top", target, "--top-k", 5, expected_exit_code=1)
-    assert "is not recorded" in result.stderr
-    cluster.run("model", "publish", "top", target)
-    assert not (target / "recommendations.parquet").exists()
-
-
-@pytest.mark.parametrize("kills_leader", [False, True])
-def test_recommendations_on_s3_survive_two_crashes(server, start_cluster, tmp_path, kills_leader):
-    prefix = f"{server.bucket}/recommendations-{kills_leader}"
-    gate = RequestGate()
-    gate.block("GET")
-    with run_proxy(server, gate.intercept) as environment, mock.patch.dict(os.environ, environment):
-        try:
-            cluster = start_cluster(3, "--threads", 1)
-            options = ["--publish", f"s3://{prefix}", "--publish-top-k", 5]
-            job = cluster.run_json("submit", *JOB[:-1], 6, "--model", "m", *options)
-            assert gate.is_reached.wait(120)
-            cluster.kill("worker-1", "worker-2", *([cluster.get_leader()] if kills_leader else []))
-        finally:
-            gate.release()
-        cluster.run("job", "wait", job["job_id"])
-        result = cluster.run("model", "publish", "m", f"s3://{prefix}", expected_exit_code=1)
-        assert "another top-k" in result.stderr
-    files = read_expected_files(cluster, "m", INPUT, tmp_path / "expected")
-    assert read_files(prefix, server.file_system) == files
+    options = ["--all-users", "--top-k", 5, "--exclude-rated", INPUT]
+    cluster.run("recommend", "top@1", *options, "--output", tmp_path / "expected")
+    assert read_files(target / "recommendations.parquet") == read_files(tmp_path / "expected")
 
 
 def test_python_publishes_and_imports(shared_cluster, tmp_path, monkeypatch):

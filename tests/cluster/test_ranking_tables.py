@@ -10,7 +10,7 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from support.local_cluster import run_dsgd, run_dsgd_json
+from support.local_cluster import DSGD_BINARY, run_dsgd, run_dsgd_json
 from support.ratings import create_ratings, read_files
 from support.s3_server import s3_server  # noqa: F401
 
@@ -145,3 +145,20 @@ def test_conflicting_options_are_refused(tmp_path):
         name, *options = command.split()
         result = run_dsgd(name, tmp_path, *options, expected_exit_code=2, cwd=tmp_path)
         assert cause in result.stderr
+
+
+def test_a_user_with_a_zero_vector_gets_the_flagged_fallback(tmp_path, monkeypatch):
+    monkeypatch.setenv("DSGD_BINARY", str(DSGD_BINARY))
+    rows = create_ratings("plays")[0]
+    plays, directory = tmp_path / "plays.csv", tmp_path / "model"
+    rows.assign(value=rows.value.where(rows.user_id != 7, 0)).to_csv(plays, index=False)
+    run_dsgd("train", plays, "--objective=plays", "--rank=8", "--output", directory)
+    users = dsgd.load_factors(directory).users
+    assert not users.features[users.get_index(7)].any()
+    assert "zero vector" in run_dsgd("recommend", directory, "--user=7").stderr
+    model = dsgd.Model(directory)
+    result = model.recommend(7)
+    assert result == model.recommend("unknown") and result["fallback"]
+    assert result["items"][0]["score"] > result["items"][-1]["score"]
+    [row] = [row for row in model.recommend_for_users().to_pylist() if row["fallback"]]
+    assert (row["id"], row["items"]) == (7, [item["id"] for item in result["items"]])

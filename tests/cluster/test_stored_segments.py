@@ -1,5 +1,6 @@
 """Segments on the workers' disks replace the input after a restart, and ingest in a later job."""
 
+import contextlib
 import os
 import time
 
@@ -130,3 +131,38 @@ def test_a_cache_of_zero_bytes_stores_nothing(start_cluster):
     for _ in range(2):
         assert not submit(cluster, "synthetic:ratings=10000")["skipped_ingest"]
     assert not list_segment_files(cluster, "worker-0")
+
+
+def test_deleting_a_model_deletes_its_segments_on_every_worker(start_cluster, tmp_path):
+    cluster = start_cluster(3, "--meta-nodes", 1)
+    workers, rows = cluster.list_workers(), create_ratings()[0]
+
+    def count_files(name, model):
+        """Counts the worker's segment files and blobs that hold a user id of `model`."""
+        file_count = 0
+        for path in cluster.get_data_directory(name).glob("*/*"):
+            with contextlib.suppress(FileNotFoundError):
+                file_count += f"{model}-user".encode() in path.read_bytes()
+        return file_count
+
+    def train_model(model):
+        return cluster.run_json("submit", tmp_path / f"{model}.csv", "--model", model, "--wait")
+
+    def wait_for_segments(count):
+        wait_until(lambda: len(list(cluster.directory.glob("*/segments/*.segment"))) == count)
+
+    for model, segment_count in (("kept", 9), ("deleted", 18)):
+        path = tmp_path / f"{model}.csv"
+        rows.assign(user_id=f"{model}-user" + rows.user_id.astype(str)).to_csv(path, index=False)
+        wait_for_distinct_change_time(path)
+        train_model(model)
+        wait_for_segments(segment_count)
+    cluster.kill(workers[0])
+    cluster.run("model", "delete", "deleted", "--all")
+    wait_until(lambda: not any(count_files(name, "deleted") for name in workers[1:]))
+    assert count_files(workers[0], "deleted") > 0
+    cluster.kill("meta-0")
+    cluster.start()
+    wait_until(lambda: count_files(workers[0], "deleted") == 0)
+    wait_for_segments(9)
+    assert train_model("kept")["skipped_ingest"]

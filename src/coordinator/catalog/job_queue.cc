@@ -221,7 +221,8 @@ void JobQueue::CreateRun(const std::string& stored_state) {
                   .replica_count = job.request.replica_count,
                   .checkpoint_interval_seconds = job.request.checkpoint_interval_seconds,
                   .reuses_segments = job.request.reuses_segments,
-                  .gate = {job.request.quality_gate, job.request.options}};
+                  .gate = {job.request.quality_gate, job.request.options},
+                  .keeps_known_items = job.request.publish_top_k > 0};
   try {
     if (const auto& warm_start = job.request.warm_start) {
       const ModelVersion& source = versions_.GetVersion(warm_start->model, warm_start->version);
@@ -234,46 +235,38 @@ void JobQueue::CreateRun(const std::string& stored_state) {
     }
     run_ = std::make_unique<JobRun>(
         context_, std::move(spec), stored_state,
-        run_scope_.Bind([this](const JobRunResult& result) { ReceiveRunResult(result); }));
+        run_scope_.Bind([this](const JobRunResult& result) { HandleRunResult(result); }));
   } catch (const Error& error) {
     FailJob(job, error.what());
   }
 }
 
-// Recommendations read the input again, and need the fingerprint in the run's stored state.
-void JobQueue::ReceiveRunResult(const JobRunResult& result) {
-  const Job& job = queue_.front();
-  if (!result.error.empty() || job.request.publish_top_k == 0) return HandleRunResult(result, "");
-  const std::string key = GetRunKey(job.id);
-  context_.store.ReadPrefix(key, run_scope_.Bind([this, key, result](const KeyValueMap& values) {
-    HandleRunResult(result, DecodeRunState(values.at(key)).fingerprint());
-  }));
-}
-
-void JobQueue::HandleRunResult(const JobRunResult& result, const std::string& input_fingerprint) {
+void JobQueue::HandleRunResult(const JobRunResult& result) {
   JobStatus status = GetStatus(queue_.front());
   finished_run_ = std::move(run_);
-  if (result.error.empty()) return CommitVersion(result, input_fingerprint, std::move(status));
+  if (result.error.empty()) return CommitVersion(result, std::move(status));
   status.SetFailed(AppendWaitingReason(result.error.substr(0, kMaxErrorBytes), status));
   FinishJob(queue_.front(), status, {});
 }
 
-void JobQueue::CommitVersion(const JobRunResult& result, const std::string& input_fingerprint,
-                             JobStatus status) {
+void JobQueue::CommitVersion(const JobRunResult& result, JobStatus status) {
   const Job& job = queue_.front();
   ModelMetadata metadata = result.metadata;
   metadata.input = DescribeTimeOptions(job.request.input);
+  const KnownItems known_items{result.known_item_blobs,
+                               job.request.input.validation_inputs.empty()};
   std::vector<MetaWrite> writes;
   const ModelVersion& version = versions_.AddVersion({.model = job.request.model,
                                                       .digest = metadata.digest,
                                                       .job_id = job.id,
                                                       .validation = metadata.metrics.validation,
                                                       .metadata_text = Json(metadata).dump(),
-                                                      .shards = result.shards},
+                                                      .shards = result.shards,
+                                                      .known_items = known_items,
+                                                      .dataset_id = result.dataset_id},
                                                      job.request.keep_versions, writes);
   if (job.request.publish) {
-    transfers_.AddJobPublication(version, job.request.CreatePublicationRequest(),
-                                 {Json(job.request.input).dump(), input_fingerprint}, writes);
+    transfers_.AddJobPublication(version, job.request.CreatePublicationRequest(), writes);
   }
   status.SetCommitted(metadata);
   status.version = version.number;

@@ -69,10 +69,8 @@ class JobQueue {
 
   void StartNextJob();
   void CreateRun(const std::string& stored_state);
-  void ReceiveRunResult(const JobRunResult& result);
-  void HandleRunResult(const JobRunResult& result, const std::string& input_fingerprint);
-  void CommitVersion(const JobRunResult& result, const std::string& input_fingerprint,
-                     JobStatus status);
+  void HandleRunResult(const JobRunResult& result);
+  void CommitVersion(const JobRunResult& result, JobStatus status);
   void FailJob(const Job& job, const std::string& error);
   void FinishJob(const Job& job, const JobStatus& status, std::vector<MetaWrite> writes);
   void EnforceDeadlines();

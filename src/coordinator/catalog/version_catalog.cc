@@ -41,6 +41,8 @@ std::string EncodeVersion(const ModelVersion& version) {
                        {"metadata", version.metadata_text},
                        {"shards", std::move(shards)},
                        {"imported_shard_digest", version.imported_shard_digest},
+                       {"known_items", version.known_items},
+                       {"dataset_id", version.dataset_id},
                        {"committed_at_ms", version.committed_at_ms},
                        {"first_retained_version", version.first_retained_number},
                        {"rolled_back_to", version.rolled_back_to},
@@ -56,7 +58,9 @@ ModelVersion DecodeVersion(const Json& record) {
                        .metadata_text = record.at("metadata"),
                        .committed_at_ms = record.at("committed_at_ms"),
                        .first_retained_number = record.at("first_retained_version"),
-                       .request_id = record.at("request_id")};
+                       .request_id = record.at("request_id"),
+                       .known_items = record.value("known_items", KnownItems()),
+                       .dataset_id = record.value("dataset_id", "")};
   if (!record.at("rolled_back_to").is_null()) {
     version.rolled_back_to = record["rolled_back_to"].get<uint64_t>();
   }
@@ -228,6 +232,16 @@ const ModelVersion& VersionCatalog::LeaseVersion(const std::string& model,
   return version;
 }
 
+std::set<std::string> VersionCatalog::ListDatasetIds() const {
+  std::set<std::string> ids;
+  for (const auto& [model, versions] : models_) {
+    for (const auto& [number, entry] : versions) {
+      if (!retired_versions_.contains({model, number})) ids.insert(entry.version.dataset_id);
+    }
+  }
+  return ids;
+}
+
 Json VersionCatalog::ListModels() const {
   Json models = Json::array();
   for (const auto& [name, versions] : models_) {
@@ -305,7 +319,11 @@ const ModelVersion& VersionCatalog::InsertVersion(ModelVersion version) {
   }
   last_numbers_[version.model] = version.number;
   Entry& entry = versions[version.number];
-  entry.reference = blobs_.AddVersionReference(version.shards);
+  std::vector<Digest> blobs = version.shards;
+  for (const std::vector<Digest>& segment_blobs : version.known_items.segment_blobs) {
+    blobs.insert(blobs.end(), segment_blobs.begin(), segment_blobs.end());
+  }
+  entry.reference = blobs_.AddVersionReference(std::move(blobs));
   entry.version = std::move(version);
   return entry.version;
 }

@@ -16,6 +16,7 @@
 #include "base/json.h"
 #include "base/release_handle.h"
 #include "blob/blob_directory.h"
+#include "coordinator/catalog/known_items.h"
 #include "meta/meta_store.h"
 #include "model/metadata.h"
 
@@ -40,6 +41,8 @@ struct ModelVersion {
   uint64_t first_retained_number = 1;
   std::optional<uint64_t> rolled_back_to;
   std::string request_id;  // Of the rollback.
+  KnownItems known_items;
+  std::string dataset_id;  // Of its job's stored segments.
 };
 
 // The versions of one model from `first_number` to `last_number`, both included.
@@ -91,6 +94,9 @@ class VersionCatalog {
   // Takes or renews a lease. Leases are stored, and a new leader gives each its full duration.
   const ModelVersion& LeaseVersion(const std::string& model, std::optional<uint64_t> number,
                                    const std::string& lease_id);
+
+  // Returns the dataset_id of each version that is not retired.
+  std::set<std::string> ListDatasetIds() const;
 
   Json ListModels() const;
   Json ListVersions(const std::string& model) const;

@@ -82,7 +82,7 @@ SaveStep Checkpointer::PlanStep(const RunState& state, const PassSpec& pass, Tim
     return {};
   }
   if (const auto* shards = collector_->GetDurableShards(state.placement(), is_pass_committed)) {
-    if (pass.is_final) return DurableModel{*shards};
+    if (pass.is_final) return DurableModel{*shards, collector_->ListKnownItemBlobs()};
     NewCheckpoint step{state};
     proto::run::Checkpoint& checkpoint = *step.state.mutable_checkpoint() = pending_;
     for (const Digest& shard : *shards) checkpoint.add_shards(shard.ToHex());

@@ -20,6 +20,7 @@ struct NewCheckpoint {
 };
 struct DurableModel {
   std::vector<Digest> shards;  // Referenced until the Checkpointer is destroyed.
+  std::vector<std::vector<Digest>> known_item_blobs;  // Likewise; by segment.
 };
 struct SaveAgain {};  // Every copy of a final shard was lost.
 using SaveStep = std::variant<std::monostate, NewCheckpoint, DurableModel, SaveAgain, AttemptEnd>;

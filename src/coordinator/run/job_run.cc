@@ -59,6 +59,7 @@ proto::job::RunDefinition DefineRun(const JobRunSpec& spec, const RunState& stat
   definition.set_job_id(spec.job_id);
   definition.set_options_json(Json(spec.options).dump());
   definition.set_replica_count(spec.replica_count);
+  definition.set_keeps_known_items(spec.keeps_known_items);
   const Placement& placement = state.placement();
   const int node_count = placement.slot_count() > 0 ? static_cast<int>(placement.slot_count())
                                                     : placement.nodes_size();
@@ -416,7 +417,10 @@ class JobRun::State {
         DescribeModel(spec_->options, ParseSummary(state_), attempt_->passes.GetPass()->spec);
     metadata.digest = ComputeModelDigest(step.shards).ToHex();
     std::ranges::copy(attempt_->verdict.warnings, std::back_inserter(metadata.metrics.warnings));
-    Finish({.shards = std::move(step.shards), .metadata = std::move(metadata)});
+    Finish({.shards = std::move(step.shards),
+            .metadata = std::move(metadata),
+            .known_item_blobs = std::move(step.known_item_blobs),
+            .dataset_id = state_.dataset().id()});
   }
 
   // Stores `next` with `writes`, makes it the current state, and then calls `on_committed`.
@@ -507,6 +511,8 @@ JobRun::JobRun(const CoordinatorContext& context, JobRunSpec spec, const std::st
 JobRun::~JobRun() = default;
 
 JobStatus JobRun::GetStatus() const { return state_->GetStatus(); }
+
+const std::string& JobRun::GetDatasetId() const { return state_->GetState().dataset().id(); }
 
 size_t JobRun::CountUnderReplicatedSegments() const {
   return state_->CountUnderReplicatedSegments();

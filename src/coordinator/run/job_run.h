@@ -33,6 +33,8 @@ struct JobRunResult {
   // destroyed.
   std::vector<Digest> shards;
   ModelMetadata metadata;
+  std::vector<std::vector<Digest>> known_item_blobs;  // By segment; as durable as the shards.
+  std::string dataset_id;
 };
 
 // At most one exists at a time. It owns the key GetRunKey(job_id), which the caller deletes in the
@@ -48,6 +50,9 @@ class JobRun {
 
   // Returns what the run knows of the job's status. The state is not a final one.
   JobStatus GetStatus() const;
+
+  // Returns the id under which workers store the segments; empty during ingest.
+  const std::string& GetDatasetId() const;
 
   // Returns the number of segments that have fewer in-sync replicas than the workers allow.
   size_t CountUnderReplicatedSegments() const;

@@ -42,6 +42,7 @@ std::string ComputeDatasetKey(const JobRunSpec& spec) {
     text += "previous";
     for (const Digest& shard : spec.gate.previous->shards) text += shard.ToHex();
   }
+  if (spec.keeps_known_items) text += "known items";
   return Digest::Compute(text).ToHex();
 }
 

@@ -32,6 +32,7 @@ struct JobRunSpec {
   std::optional<ModelMetadata> warm_start_metadata;
   // The caller keeps its previous version referenced if it has max_regression.
   QualityGate gate;
+  bool keeps_known_items = false;  // The final shards come with the blobs of KnownItems.
 };
 
 // One moment on both clocks. Only unix_ms is comparable between leaders.

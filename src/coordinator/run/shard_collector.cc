@@ -1,6 +1,9 @@
 #include "coordinator/run/shard_collector.h"
 
 #include <algorithm>
+#include <ranges>
+
+#include "base/digest_list.h"
 
 namespace dsgd {
 
@@ -10,8 +13,12 @@ ShardCollector::ShardCollector(BlobView& blobs, uint32_t pass, std::optional<Dig
 bool ShardCollector::AddReport(const std::string& node_name,
                                const proto::job::SavedShards& report) {
   if (report.pass() != pass_) return true;
-  std::vector<Digest> digests;
-  for (const std::string& digest : report.digests()) digests.push_back(Digest::ParseHex(digest));
+  const std::vector<Digest> digests = ParseDigests(report.digests());
+  if (const auto blobs = ParseDigests(report.known_item_digests());
+      !blobs.empty() &&
+      segment_known_items_.try_emplace(report.segment(), blobs).first->second != blobs) {
+    return false;
+  }
   reporters_.emplace(report.segment(), node_name);
   return segment_shards_.try_emplace(report.segment(), digests).first->second == digests;
 }
@@ -35,17 +42,23 @@ const std::vector<Digest>* ShardCollector::GetDurableShards(const Placement& pla
     for (const auto& [segment, digests] : segment_shards_) {
       shards_.insert(shards_.end(), digests.begin(), digests.end());
     }
-    std::vector<Digest> referenced = shards_;
-    if (pass_digest_) referenced.push_back(*pass_digest_);
-    retention_ = blobs_->AddReference(std::move(referenced), /*is_urgent=*/fewest_member_count < 3);
+    all_blobs_ = shards_;
+    if (pass_digest_) all_blobs_.push_back(*pass_digest_);
+    for (const auto& [segment, digests] : segment_known_items_) {
+      all_blobs_.insert(all_blobs_.end(), digests.begin(), digests.end());
+    }
+    retention_ = blobs_->AddReference(all_blobs_, /*is_urgent=*/fewest_member_count < 3);
   }
-  const bool is_durable =
-      blobs_->AreDurable(shards_) && (!pass_digest_ || blobs_->AreDurable({*pass_digest_}));
-  return is_durable ? &shards_ : nullptr;
+  return blobs_->AreDurable(all_blobs_) ? &shards_ : nullptr;
+}
+
+std::vector<std::vector<Digest>> ShardCollector::ListKnownItemBlobs() const {
+  const auto blobs = std::views::values(segment_known_items_);
+  return {blobs.begin(), blobs.end()};
 }
 
 bool ShardCollector::AreShardsStored() const {
-  return !shards_.empty() && blobs_->AreReadable(shards_);
+  return !shards_.empty() && blobs_->AreReadable(all_blobs_);
 }
 
 }  // namespace dsgd

@@ -33,6 +33,8 @@ class ShardCollector {
   // when all its in-sync replicas have reported the same digests or, if `is_pass_committed`, when
   // one has: a replica that joined during the pass never reports.
   const std::vector<Digest>* GetDurableShards(const Placement& placement, bool is_pass_committed);
+  // Returns the blobs of known items, by segment. They are durable when the shards are.
+  std::vector<std::vector<Digest>> ListKnownItemBlobs() const;
   // Whether the shards are known and each has a copy, so that the replicas are no longer needed.
   bool AreShardsStored() const;
 
@@ -41,8 +43,10 @@ class ShardCollector {
   uint32_t pass_;
   std::optional<Digest> pass_digest_;
   std::map<uint32_t, std::vector<Digest>> segment_shards_;
+  std::map<uint32_t, std::vector<Digest>> segment_known_items_;
   std::set<std::pair<uint32_t, std::string>> reporters_;
   std::vector<Digest> shards_;
+  std::vector<Digest> all_blobs_;  // With the PassSpec or the known items.
   ReleaseHandle retention_;
 };
 

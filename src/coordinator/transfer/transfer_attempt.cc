@@ -61,6 +61,7 @@ TransferAttempt::TransferAttempt(EventLoop& loop, MembershipView& membership, Bl
       deletion_suspension_(is_import_ ? blobs.SuspendDeletion() : nullptr),
       progress_time_(loop.GetTime()) {
   StartStep(is_import_ ? Task::INSPECT : Task::PREPARE, 1);
+  if (model_.top_k > 0 && ranking_.GetSegmentCount() == 0) outcome_ = {kNoKnownItemsError};
 }
 
 std::optional<TransferOutcome> TransferAttempt::Advance() {
@@ -69,12 +70,23 @@ std::optional<TransferOutcome> TransferAttempt::Advance() {
     outcome_ = {fmt::format("no progress for {:.0f} s, with {} workers in service",
                             ToSeconds(kProgressTimeout), ListEligibleWorkers(membership_).size())};
   }
-  if (!outcome_ && blobs_.IsSettled()) AssignTasks();
+  const auto is_lost = [&](const Digest& chunk) { return blobs_.ListHolders(chunk).empty(); };
+  if (!outcome_ && std::exchange(may_lack_chunks_, false) &&
+      std::ranges::any_of(ranking_.ListChunks(), is_lost)) {
+    outcome_ = {"a worker failed with the only copy of an item chunk", /*is_retryable=*/true};
+  }
+  if (!outcome_ && blobs_.IsSettled()) {
+    AssignTasks(/*needs_holder=*/true);
+    if (IsRankingStep()) AssignTasks(/*needs_holder=*/false);
+  }
   return outcome_;
 }
 
 void TransferAttempt::HandleNodeChange(const NodeRecord& node) {
   if (node.is_live && node.fault.empty()) return;
+  may_lack_chunks_ = step_ == Task::RANK_SEGMENT;
+  if (step_ == Task::SPLIT_ITEMS)
+    pending_stripes_.merge(ranking_.DiscardSplits(node.identity.name));
   std::erase_if(workers_by_stripe_, [&](const auto& assignment) {
     if (assignment.second != node.identity.name) return false;
     pending_stripes_.insert(assignment.first);
@@ -99,6 +111,8 @@ void TransferAttempt::HandleResult(const NodeRecord& node, const proto::transfer
   if (!result.error().empty()) {
     outcome_ = {fmt::format("{}: {}", node.identity.name, GetTaskError(result)),
                 result.is_retryable()};
+  } else if (step_ == Task::SPLIT_ITEMS) {
+    ranking_.RecordSplit(node.identity.name, result, packet.attachments.at(1));
   } else if (step_ == Task::INSPECT) {
     model_.metadata_text = packet.attachments.at(0).AsText();
     model_.shards.resize(Json::parse(model_.metadata_text).get<ModelMetadata>().dataset.grid_size);
@@ -121,18 +135,17 @@ void TransferAttempt::DiscardOutput() {
 
 void TransferAttempt::StartStep(Task::Kind kind, size_t task_count) {
   step_ = kind;
-  task_count_ = static_cast<uint32_t>(task_count);
   for (uint32_t stripe = 0; stripe < task_count; ++stripe) pending_stripes_.insert(stripe);
 }
 
 void TransferAttempt::StartNextStep() {
   if (step_ == Task::PREPARE) return StartStep(Task::WRITE_STRIPE, model_.shards.size());
   if (step_ == Task::WRITE_STRIPE && model_.top_k > 0) {
-    // Each task indexes all items and reads the whole input, so there is one per worker.
-    return StartStep(Task::RANK_STRIPES, std::clamp<size_t>(ListEligibleWorkers(membership_).size(),
-                                                            1, model_.shards.size()));
+    deletion_suspension_ = blobs_.SuspendDeletion();
+    return StartStep(Task::SPLIT_ITEMS, ranking_.GetSegmentCount());
   }
-  if (step_ == Task::WRITE_STRIPE || step_ == Task::RANK_STRIPES) return StartStep(Task::COMMIT, 1);
+  if (step_ == Task::SPLIT_ITEMS) return StartRanking();
+  if (step_ == Task::WRITE_STRIPE || step_ == Task::RANK_SEGMENT) return StartStep(Task::COMMIT, 1);
   if (step_ == Task::INSPECT) return StartStep(Task::READ_STRIPE, model_.shards.size());
   try {
     if (step_ == Task::READ_STRIPE)
@@ -152,10 +165,18 @@ void TransferAttempt::StartNextStep() {
   }
 }
 
+// The ranking does not wait for the further copies of the chunks.
+void TransferAttempt::StartRanking() {
+  shard_reference_ = blobs_.AddReference(ranking_.ListChunks(), /*is_urgent=*/true);
+  deletion_suspension_ = {};
+  item_catalog_ = ranking_.MergeCatalogs();
+  StartStep(Task::RANK_SEGMENT, ranking_.GetSegmentCount());
+}
+
 // A stripe is written by a worker that holds its shard, unless none is in service.
-void TransferAttempt::AssignTasks() {
+void TransferAttempt::AssignTasks(bool needs_holder) {
   if (pending_stripes_.empty()) return;
-  const size_t max_task_count = step_ == Task::RANK_STRIPES ? 1 : kMaxTransferTasksPerWorker;
+  const size_t max_task_count = IsRankingStep() ? 1 : kMaxTransferTasksPerWorker;
   std::map<std::string, size_t> task_counts;
   for (const auto& [stripe, worker] : workers_by_stripe_) ++task_counts[worker];
   const auto count_tasks = [&](const NodeRecord* node) { return task_counts[node->identity.name]; };
@@ -164,6 +185,8 @@ void TransferAttempt::AssignTasks() {
     if (workers_by_stripe_.size() >= workers.size() * max_task_count) return false;
     std::vector<const NodeRecord*> holders;
     if (step_ == Task::WRITE_STRIPE) holders = blobs_.ListHolders(model_.shards[stripe]);
+    if (IsRankingStep() && needs_holder)
+      holders = blobs_.ListHolders(ranking_.GetFirstShard(stripe));
     std::erase_if(holders, [](const NodeRecord* node) { return !IsEligibleWorker(*node); });
     const NodeRecord* worker =
         std::ranges::min(holders.empty() ? workers : holders, {}, count_tasks);
@@ -178,14 +201,13 @@ void TransferAttempt::AssignTasks() {
 void TransferAttempt::SendTask(const std::string& worker, Task::Kind kind, uint32_t stripe) {
   Task task = model_.CreateTask(kind, id_, location_);
   task.set_stripe(stripe);
-  if (kind == Task::RANK_STRIPES) {
-    task.set_group_count(task_count_);
-    task.set_input(model_.input.options_text);
-    task.set_input_fingerprint(model_.input.fingerprint);
+  if (kind == Task::SPLIT_ITEMS || kind == Task::RANK_SEGMENT) {
+    *task.mutable_segment() = ranking_.DescribeSegment(stripe);
   }
   if (kind == Task::WRITE_STRIPE) task.set_shard_digest(model_.shards[stripe].ToHex());
-  membership_.Send(worker, Topic::kTransfers,
-                   {task.SerializeAsString(), {Buffer::CopyFrom(model_.metadata_text)}});
+  Packet packet{task.SerializeAsString(), {Buffer::CopyFrom(model_.metadata_text)}};
+  if (kind == Task::RANK_SEGMENT) packet.attachments.push_back(item_catalog_);
+  membership_.Send(worker, Topic::kTransfers, std::move(packet));
 }
 
 }  // namespace dsgd

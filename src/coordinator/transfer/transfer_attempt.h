@@ -11,6 +11,7 @@
 
 #include "base/release_handle.h"
 #include "blob/blob_directory.h"
+#include "coordinator/transfer/ranking_plan.h"
 #include "coordinator/transfer/transfer_request.h"
 #include "io/factor_source.h"
 #include "protocol/membership_view.h"
@@ -29,8 +30,8 @@ struct TransferModel {
   std::string metadata_text;
   std::vector<Digest> shards;
   uint32_t top_k = 0;
-  TrainingInput input;   // Needed unless top_k is 0.
-  bool is_exact = true;  // Whether imported shards hold the directory's factors bit for bit.
+  KnownItems known_items;  // Needed unless top_k is 0.
+  bool is_exact = true;    // Whether imported shards hold the directory's factors bit for bit.
 };
 
 struct TransferOutcome {
@@ -65,9 +66,12 @@ class TransferAttempt {
  private:
   using Task = proto::transfer::Task;
 
+  bool IsRankingStep() const { return step_ == Task::SPLIT_ITEMS || step_ == Task::RANK_SEGMENT; }
   void StartStep(Task::Kind kind, size_t task_count);
   void StartNextStep();
-  void AssignTasks();
+  void StartRanking();
+  // Unless `needs_holder`, a task may go to a worker that has to fetch its blobs.
+  void AssignTasks(bool needs_holder);
   void SendTask(const std::string& worker, Task::Kind kind, uint32_t stripe);
 
   EventLoop& loop_;
@@ -77,8 +81,10 @@ class TransferAttempt {
   std::string location_;
   const bool is_import_;
   TransferModel model_;
+  RankingPlan ranking_{model_.shards, model_.known_items};
+  Buffer item_catalog_;
+  bool may_lack_chunks_ = false;  // A worker has failed since the last check of the item chunks.
   Task::Kind step_ = Task::PREPARE;
-  uint32_t task_count_ = 0;             // Of the step.
   std::set<uint32_t> pending_stripes_;  // A step with a single task uses stripe 0.
   std::map<uint32_t, std::string> workers_by_stripe_;
   std::vector<StripeSummary> imported_stripes_;

@@ -40,8 +40,7 @@ TransferQueue::TransferQueue(EventLoop& loop, MetaStore& store, MembershipView& 
                 .version = GetNullable<uint64_t>(record.at("version")),
                 .digest = GetNullable<std::string>(record.at("digest")),
                 .error = GetNullable<std::string>(record.at("error")),
-                .is_finished = record.at("state") != "running",
-                .input = {record.at("input"), record.at("input_fingerprint")}};
+                .is_finished = record.at("state") != "running"};
     transfer.warnings = record.value("warnings", transfer.warnings);
     transfer.retry_count = record.value("retry_count", uint64_t{0});
     ids_by_sequence_[transfer.sequence] = transfer.id;
@@ -98,15 +97,9 @@ std::string TransferQueue::Submit(const TransferRequest& request,
     const ModelVersion& version = versions_.GetVersion(request.model, request.version);
     transfer.version = version.number;
     transfer.digest = version.digest;
-    if (request.top_k > 0) {
-      const auto publication = transfers_.find(version.job_id);
-      if (publication == transfers_.end() || publication->second.request.top_k == 0) {
-        throw Error(ErrorCode::kConflict,
-                    "the input of {}@{} is not recorded, since its job had no --publish-top-k; use "
-                    "`dsgd recommend --all-users --exclude-rated`",
-                    version.model, version.number);
-      }
-      transfer.input = publication->second.input;
+    if (request.top_k > 0 && version.known_items.segment_blobs.empty()) {
+      throw Error(ErrorCode::kConflict, "{}@{}: {}", version.model, version.number,
+                  kNoKnownItemsError);
     }
   }
   std::vector<MetaWrite> writes;
@@ -140,13 +133,12 @@ void TransferQueue::RetryTransfer(const std::string& id) {
 }
 
 void TransferQueue::AddJobPublication(const ModelVersion& version, TransferRequest request,
-                                      const TrainingInput& input, std::vector<MetaWrite>& writes) {
+                                      std::vector<MetaWrite>& writes) {
   request.version = version.number;
   AddTransfer({.id = version.job_id,
                .request = request,
                .version = version.number,
-               .digest = version.digest,
-               .input = request.top_k > 0 ? input : TrainingInput()},
+               .digest = version.digest},
               writes);
 }
 
@@ -201,8 +193,6 @@ MetaWrite TransferQueue::EncodeTransfer(const Transfer& transfer) {
                  {"retry_count", transfer.retry_count},
                  {"keep_versions", transfer.request.keep_versions},
                  {"requested_version", transfer.request.version},
-                 {"input", transfer.input.options_text},
-                 {"input_fingerprint", transfer.input.fingerprint},
                  {"request_id", transfer.request.request_id}});
   return {kTransferPrefix + transfer.id, EncodeRecord(std::move(record))};
 }
@@ -258,7 +248,7 @@ void TransferQueue::StartAttempt() {
     if (version == nullptr) return FinishTransfer(transfer, "the version was deleted");
     model = CreateModel(transfer.request, version);
     model->shards = version->shards;
-    model->input = transfer.input;
+    model->known_items = version->known_items;
   }
   ++attempt_count_;
   attempt_ = std::make_unique<TransferAttempt>(

@@ -40,7 +40,7 @@ class TransferQueue {
   // Queues the publication of a job's version, with the job's id. It appends its write to `writes`,
   // which the caller commits before it returns to the loop.
   void AddJobPublication(const ModelVersion& version, TransferRequest request,
-                         const TrainingInput& input, std::vector<MetaWrite>& writes);
+                         std::vector<MetaWrite>& writes);
 
   // Returns the status in docs/http-api.md. Throws kNotFound for an unknown id.
   Json DescribeTransfer(const std::string& id) const;
@@ -59,7 +59,6 @@ class TransferQueue {
     std::optional<std::string> digest;
     std::optional<std::string> error;
     bool is_finished = false;
-    TrainingInput input;  // Empty unless request.top_k is set.
     std::vector<std::string> warnings;
     uint64_t retry_count = 0;
     ReleaseHandle version_pin;  // Held by an unfinished publication.

@@ -9,12 +9,6 @@ namespace dsgd {
 
 inline constexpr uint32_t kMaxPublishedTopK = 100'000;
 
-// What a job trained on, from which recommendations take the items to leave out.
-struct TrainingInput {
-  std::string options_text;  // InputOptions, as JSON.
-  std::string fingerprint;
-};
-
 struct TransferRequest {
   bool operator==(const TransferRequest&) const = default;
 

@@ -73,7 +73,8 @@ void RoundContext::CheckMemory(const InputFacts& facts, uint64_t rating_count) {
       .stops_early = spec.options.early_stopping_epochs > 0,
       .rows = facts.rows,
       .previous_rank = spec.previous_shards.rank,
-      .moves_all_users = facts.moves_all_users};
+      .moves_all_users = facts.moves_all_users,
+      .keeps_known_items = spec.keeps_known_items};
   const MemoryEstimate estimate = EstimateWorkerMemory(size);
   CheckMemoryLimit(estimate.GetPeakBytes(), spec.memory_limit_bytes);
   estimated_bytes_ = estimate.ingest_bytes;

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "engine/known_item_blobs.h"
 #include "ingest/shuffle/initial_rows.h"
 #include "ingest/shuffle/rounds.h"
 #include "model/core/core_sample.h"
@@ -17,6 +18,20 @@ void SendCoreParts(const SegmentData& segment, RoundContext& context, const Outb
         SampleCorePart(segment.stripes[index], grid.size, context.spec.options.seed);
     if (!part.empty()) SendPieces({{grid.segment_count - 1, grid.size, part}}, outbox);
   });
+}
+
+// Returns SegmentData::item_hashes.
+Buffer HashRouteItems(const SegmentItems& items, const SegmentRoutes& routes,
+                      RoundContext& context) {
+  std::vector<uint64_t> hashes(routes.routes.offsets.AsSpan<uint64_t>().back());
+  context.RunParallel(routes.stops.size(), [&](size_t bucket) {
+    const IdColumn ids = items.CopyIds(bucket);
+    for (size_t index = 0; index < ids.size(); ++index) {
+      const uint32_t stop = routes.stops[bucket][index];
+      if (stop != kNoStop) hashes[stop] = ComputeItemHash(ids[index], context.spec.options.seed);
+    }
+  });
+  return Buffer::FromVector(std::move(hashes));
 }
 
 }  // namespace
@@ -41,12 +56,17 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
       result.item_ids[bucket] = previous.items->CopyIds(bucket);
     });
   }
+  const Buffer item_hashes = context.spec.keeps_known_items
+                                 ? HashRouteItems(*previous.items, result.routes, context)
+                                 : Buffer();
   previous.items.reset();
   previous.users.item_table.reset();
   result.segment = {.grid = facts.layout.grid,
                     .segment = context.spec.worker_index,
                     .routes = result.routes.routes,
-                    .evaluation_routes = result.routes.evaluation_routes};
+                    .evaluation_routes = result.routes.evaluation_routes,
+                    .keeps_known_items = context.spec.keeps_known_items,
+                    .item_hashes = item_hashes};
   result.segment.ComputeHopMasks();
   result.segment.stripes.resize(facts.layout.stripe_count);
   context.RunParallel(facts.layout.stripe_count, [&](size_t index) {

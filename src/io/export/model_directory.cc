@@ -173,10 +173,6 @@ class ModelDirectory : public FactorSource {
 
 }  // namespace
 
-std::unique_ptr<FactorSource> OpenParquetParts(const std::string& location, const Json& metadata) {
-  return std::make_unique<ModelDirectory>(location, metadata);
-}
-
 std::string FindParquetModel(const std::string& location) {
   const auto versioned = VersionedLocation::Parse(location);
   const std::string root = ResolveLocation(versioned ? versioned->root : location, {});

@@ -36,6 +36,12 @@ std::shared_ptr<arrow::Array> ConvertIds(const IdColumn& ids, IdType type) {
                              {nullptr, arrow::Buffer::FromVector(std::move(values))}));
 }
 
+std::shared_ptr<arrow::Array> ConvertFlags(const std::vector<bool>& flags) {
+  arrow::BooleanBuilder builder(arrow::system_memory_pool());
+  ThrowIfFailed(builder.AppendValues(flags), kErrorContext);
+  return GetValueOrThrow(builder.Finish(), kErrorContext);
+}
+
 std::shared_ptr<arrow::Array> MakeLists(const RankingBatch& batch,
                                         const std::shared_ptr<arrow::Array>& values) {
   return std::make_shared<arrow::ListArray>(arrow::list(values->type()), batch.ids.size(),
@@ -47,10 +53,13 @@ std::shared_ptr<arrow::Array> MakeLists(const RankingBatch& batch,
 void WriteRankingPart(const RankingTableSchema& schema,
                       const std::function<void(const RankingConsumer&)>& produce_batches,
                       const std::shared_ptr<arrow::io::OutputStream>& sink) {
-  const auto arrow_schema =
-      arrow::schema({arrow::field("id", GetArrowType(schema.id_type), false),
-                     arrow::field("items", arrow::list(GetArrowType(schema.item_id_type)), false),
-                     arrow::field("scores", arrow::list(arrow::float32()), false)});
+  arrow::FieldVector fields = {
+      arrow::field("id", GetArrowType(schema.id_type), false),
+      arrow::field("items", arrow::list(GetArrowType(schema.item_id_type)), false),
+      arrow::field("scores", arrow::list(arrow::float32()), false)};
+  if (schema.has_fallback_column)
+    fields.push_back(arrow::field("fallback", arrow::boolean(), false));
+  const auto arrow_schema = arrow::schema(fields);
   const auto properties = parquet::WriterProperties::Builder()
                               .disable_dictionary()
                               ->enable_dictionary("items.list.element")
@@ -63,12 +72,11 @@ void WriteRankingPart(const RankingTableSchema& schema,
   produce_batches([&](const RankingBatch& batch) {
     const auto scores =
         std::make_shared<arrow::FloatArray>(batch.scores.size(), arrow::Buffer::Wrap(batch.scores));
-    const auto table = arrow::Table::Make(
-        arrow_schema,
-        arrow::ArrayVector{ConvertIds(batch.ids, schema.id_type),
-                           MakeLists(batch, ConvertIds(batch.items, schema.item_id_type)),
-                           MakeLists(batch, scores)});
-    ThrowIfFailed(writer->WriteTable(*table), kErrorContext);
+    arrow::ArrayVector columns = {ConvertIds(batch.ids, schema.id_type),
+                                  MakeLists(batch, ConvertIds(batch.items, schema.item_id_type)),
+                                  MakeLists(batch, scores)};
+    if (schema.has_fallback_column) columns.push_back(ConvertFlags(batch.fallbacks));
+    ThrowIfFailed(writer->WriteTable(*arrow::Table::Make(arrow_schema, columns)), kErrorContext);
   });
   ThrowIfFailed(writer->AddKeyValueMetadata(
                     arrow::key_value_metadata({kPartDigestKey}, {schema.model_digest})),

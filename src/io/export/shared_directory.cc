@@ -2,7 +2,6 @@
 #include <random>
 
 #include "base/error.h"
-#include "io/export/model_directory.h"
 #include "io/export/shared_file_output.h"
 #include "io/export/staging_directory.h"
 #include "io/model_layout.h"
@@ -43,10 +42,6 @@ class SharedDirectory : public SharedFileOutput {
     if (publication_.top_k > 0) {
       store_.CreateDirectory(staging_.GetOutputPath() / kRecommendationsName);
     }
-  }
-
-  std::unique_ptr<FactorSource> OpenParts() const override {
-    return OpenParquetParts(staging_.GetOutputPath(), publication_.metadata);
   }
 
   void Commit() override {

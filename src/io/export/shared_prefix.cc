@@ -5,7 +5,6 @@
 // latest.json is the only object that changes. It is copied from a staged object, which Prepare
 // writes and the next attempt deletes.
 #include "base/error.h"
-#include "io/export/model_directory.h"
 #include "io/export/shared_file_output.h"
 #include "io/model_layout.h"
 #include "io/model_writer.h"
@@ -33,10 +32,6 @@ class SharedPrefix : public SharedFileOutput {
     }
     if (!ListOwnFiles().contains(kMetadataFileName)) ClaimPrefix();
     if (root_) store_.WriteFile(GetStagedLatestPath(), MakeTextWriter(root_->FormatNextLatest()));
-  }
-
-  std::unique_ptr<FactorSource> OpenParts() const override {
-    return OpenParquetParts(target_, publication_.metadata);
   }
 
   void Commit() override {

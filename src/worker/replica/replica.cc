@@ -5,6 +5,7 @@
 #include "base/background_release.h"
 #include "base/hash.h"
 #include "engine/buffer_limits.h"
+#include "engine/known_item_blobs.h"
 #include "ingest/memory_estimate.h"
 #include "protocol/relay_tree.h"
 
@@ -217,7 +218,9 @@ void Replica::FollowOrder(const PassOrder& order) {
   if (pass_) ReleaseUnneededData(order.spec);
   const bool is_saved = saved_shards_ && saved_shards_->pass() == index;
   if ((order.is_checkpoint || order.spec.is_final) && pass_ && !is_saved) {
-    SaveShards(order);
+    const bool needs_known_items =
+        order.spec.is_final && data_->keeps_known_items && known_item_digests_.empty();
+    needs_known_items ? SaveKnownItems() : SaveShards(order);
   } else if (!order.spec.is_final) {
     StartPass(order);
   }
@@ -250,19 +253,42 @@ void Replica::ReleaseUnneededData(const PassSpec& next) {
   std::vector<Buffer> buffers;
   for (StripeData& stripe : data_->stripes) {
     if (!stripe.initial_shard.empty()) buffers.push_back(std::exchange(stripe.initial_shard, {}));
-    if (next.is_final && !stripe.training.entries.empty()) {
+    if (next.is_final && !data_->keeps_known_items && !stripe.training.entries.empty()) {
       buffers.push_back(std::exchange(stripe.training, {}).entries);
     }
   }
   if (!buffers.empty()) ReleaseInBackground(context_.executor, std::move(buffers));
 }
 
+void Replica::SaveKnownItems() {
+  const auto finish = [this](const std::vector<Digest>& digests) {
+    known_item_digests_ = digests;
+    is_engine_busy_ = false;
+    context_.request_poll();
+  };
+  is_engine_busy_ = true;
+  shard_saver_.emplace(
+      ShardSaverContext{.loop = context_.loop,
+                        .executor = context_.executor,
+                        .encode_shards = std::bind_front(EncodeKnownItemBlobs, *data_),
+                        .stripe_count = CountKnownItemBlobs(*data_),
+                        .store_blob = context_.store_blob,
+                        .on_finished = finish,
+                        .on_failed = context_.on_failed,
+                        .queued_shard_count = std::make_shared<size_t>(),
+                        .has_write_timeout = false});
+}
+
 void Replica::SaveShards(const PassOrder& order) {
-  const auto report = [this, order](const std::vector<Digest>& digests) {
+  const auto report = [this, order,
+                       known_items = known_item_digests_](const std::vector<Digest>& digests) {
     saved_shards_.emplace();
     saved_shards_->set_pass(order.spec.index);
     saved_shards_->set_segment(data_->segment);
     for (const Digest& digest : digests) saved_shards_->add_digests(digest.ToHex());
+    for (const Digest& digest : known_items) {
+      saved_shards_->add_known_item_digests(digest.ToHex());
+    }
     if (!order.spec.is_final && data_->segment == 0) {
       context_.store_blob(Digest::Compute(order.encoded_spec.AsText()), order.encoded_spec, {});
     }

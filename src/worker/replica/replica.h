@@ -67,7 +67,10 @@ class Replica {
   void RequestSnapshot(uint32_t node);
   // Makes the next Poll send its reports again, for a new session with the coordinator.
   void ResendReports();
-  void ForgetSavedShards() { saved_shards_.reset(); }
+  void ForgetSavedShards() {
+    saved_shards_.reset();
+    known_item_digests_.clear();
+  }
 
   // `order` is the newest pass, if any. No new block starts without `has_lease`.
   void Poll(const std::optional<PassOrder>& order, bool has_lease, PeerBatches& batches);
@@ -92,6 +95,7 @@ class Replica {
   void FollowOrder(const PassOrder& order);
   void StartPass(const PassOrder& order);
   void ReleaseUnneededData(const PassSpec& next);
+  void SaveKnownItems();
   void SaveShards(const PassOrder& order);
   // Returns the most sub-epochs of a stripe that the owner has finished and this replica has not.
   uint32_t CountLag(const proto::job::Progress& owner_progress) const;
@@ -144,6 +148,7 @@ class Replica {
   std::optional<ShardSaver> shard_saver_;
   const std::shared_ptr<size_t> queued_shard_count_ = std::make_shared<size_t>();
   std::optional<proto::job::SavedShards> saved_shards_;
+  std::vector<Digest> known_item_digests_;  // Empty until they are saved.
   bool are_shards_reported_ = false;
   proto::job::Progress owner_progress_;  // The last that it knows of an owner.
   uint32_t lag_behind_owner_ = 0;        // When owner_progress_ last changed.

@@ -85,7 +85,8 @@ IngestSpec IngestHost::CreateSpec(uint32_t index) const {
       .previous_shards = {static_cast<uint32_t>(ListFetchedShards(definition).size()) -
                               previous_count,
                           previous_count, definition.previous_rank()},
-      .max_retained_bytes = hosts_.size() > 1 ? memory_limit_bytes / kRetainedMemoryDivisor : 0};
+      .max_retained_bytes = hosts_.size() > 1 ? memory_limit_bytes / kRetainedMemoryDivisor : 0,
+      .keeps_known_items = definition.keeps_known_items()};
 }
 
 void IngestHost::StartSlot(uint32_t index, const std::vector<uint32_t>& replacements) {

@@ -63,6 +63,7 @@ void ShardSaver::StoreBatch(Batch batch) {
     return context_.on_finished(digests_);
   }
   if (mode_ != Mode::kWait) return EncodeBatch();
+  if (!context_.has_write_timeout) return;
   const std::chrono::milliseconds extension(
       context_.can_copy_rows ? 0 : byte_count / kSlowestBytesPerMillisecond);
   context_.loop.PostAfter(kWriteTimeout + extension, scope_.Bind([this] { HandleWriteTimeout(); }));

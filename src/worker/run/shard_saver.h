@@ -29,6 +29,7 @@ struct ShardSaverContext {
   std::function<void(const Error&)> on_failed;
   // The shards that this and earlier savers of the replica have stored and that are not on disk.
   std::shared_ptr<size_t> queued_shard_count;
+  bool has_write_timeout = true;  // Otherwise each batch waits for the disk, however slow it is.
 };
 
 // The shards of a checkpoint are copies of the rows, so they are encoded in batches, each after the

@@ -3,10 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <cstring>
+#include <iterator>
 #include <set>
 #include <string_view>
 
+#include "base/buffer_concatenation.h"
 #include "base/hash.h"
 #include "base/proto.h"
 
@@ -17,8 +18,6 @@ constexpr std::string_view kManifestSuffix = ".segment";
 constexpr size_t kDigestTextBytes = 32;
 // Smaller buffers are copied into parts of about this size, to save files and syncs.
 constexpr uint64_t kMinPartBytes = 4 << 20;
-
-uint64_t AlignSize(uint64_t size) { return (size + 63) / 64 * 64; }
 
 std::string GetName(const SegmentManifest& manifest) {
   return GetSegmentName(manifest.dataset().id(), manifest.segment().segment());
@@ -67,22 +66,13 @@ void PlanSegmentParts(std::span<const Buffer> buffers, SegmentManifest& manifest
 uint64_t CountSegmentBytes(const SegmentManifest& manifest) {
   uint64_t byte_count = 0;
   for (const SegmentPart& part : manifest.parts()) {
-    for (const uint64_t size : part.buffer_sizes()) byte_count += AlignSize(size);
+    for (const uint64_t size : part.buffer_sizes()) byte_count += GetPaddedBufferSize(size);
   }
   return byte_count;
 }
 
 Buffer EncodeSegmentPart(std::span<const Buffer> buffers) {
-  if (buffers.size() == 1) return buffers[0];
-  uint64_t size = 0;
-  for (const Buffer& buffer : buffers) size += AlignSize(buffer.size());
-  Buffer content = Buffer::Allocate(size);
-  std::byte* output = content.mutable_data();
-  for (const Buffer& buffer : buffers) {
-    output = std::ranges::copy(buffer.AsSpan<std::byte>(), output).out;
-    output = std::fill_n(output, AlignSize(buffer.size()) - buffer.size(), std::byte{0});
-  }
-  return content;
+  return buffers.size() == 1 ? buffers[0] : ConcatenateBuffers(buffers);
 }
 
 Buffer EncodeSegmentManifest(const SegmentManifest& manifest) {
@@ -121,11 +111,8 @@ std::vector<Buffer> ReadSegmentFiles(Disk& disk, const SegmentManifest& manifest
     const std::string file_name = GetPartFileName(GetName(manifest), index);
     const Buffer content = disk.ReadFile(file_name);
     VerifyDigest(content.AsText(), manifest.parts(index).digest(), file_name);
-    uint64_t offset = 0;
-    for (const uint64_t size : manifest.parts(index).buffer_sizes()) {
-      buffers.push_back(size == 0 ? Buffer() : content.Slice(offset, size));
-      offset += AlignSize(size);
-    }
+    std::ranges::move(SplitBuffers(content, manifest.parts(index).buffer_sizes()),
+                      std::back_inserter(buffers));
   }
   return buffers;
 }

@@ -38,7 +38,7 @@ std::vector<proto::job::StoredDataset> SegmentStore::ListDatasets(const std::str
   std::vector<proto::job::StoredDataset> datasets;
   for (const auto& [name, entry] : entries_) {
     const proto::job::Dataset& dataset = entry->manifest.dataset();
-    if (dataset.key() != key) continue;
+    if (dataset.key() != key || entry->overdue_read_count > 0) continue;
     if (datasets.empty() || datasets.back().dataset().id() != dataset.id()) {
       *datasets.emplace_back().mutable_dataset() = dataset;
     }
@@ -49,7 +49,8 @@ std::vector<proto::job::StoredDataset> SegmentStore::ListDatasets(const std::str
 
 bool SegmentStore::HasSegment(const std::string& dataset_id, uint32_t segment) {
   ForgetEvictedEntries();
-  return entries_.contains(GetSegmentName(dataset_id, segment));
+  const auto entry = entries_.find(GetSegmentName(dataset_id, segment));
+  return entry != entries_.end() && entry->second->overdue_read_count == 0;
 }
 
 bool SegmentStore::IsDurable(const std::string& dataset_id, uint32_t segment) {
@@ -59,7 +60,9 @@ bool SegmentStore::IsDurable(const std::string& dataset_id, uint32_t segment) {
 
 void SegmentStore::StoreSegment(const proto::job::Dataset& dataset,
                                 const proto::job::StoredSegment& segment, const SegmentData& data) {
-  if (options_.limit_bytes == 0 || HasSegment(dataset.id(), segment.segment())) return;
+  ForgetEvictedEntries();
+  const std::string name = GetSegmentName(dataset.id(), segment.segment());
+  if (options_.limit_bytes == 0 || entries_.contains(name)) return;
   DropEntries([&](const Entry& other) {
     return other.manifest.dataset().key() == dataset.key() &&
            other.manifest.dataset().id() != dataset.id();
@@ -73,7 +76,7 @@ void SegmentStore::StoreSegment(const proto::job::Dataset& dataset,
   entry->manifest.set_stored_at_ms(entry->used_at_ms);
   PlanSegmentParts(entry->buffers, entry->manifest);
   entry->byte_count = CountSegmentBytes(entry->manifest);
-  entries_[GetSegmentName(dataset.id(), segment.segment())] = std::move(entry);
+  entries_[name] = std::move(entry);
   Advance();
 }
 
@@ -91,33 +94,45 @@ void SegmentStore::LoadSegment(const std::string& dataset_id, uint32_t segment,
     });
   }
   loading_bytes_ += entry->byte_count;
-  // The first of the read and its timeout counts.
-  auto finish = scope_.Bind(
-      [this, name, entry, on_loaded = std::move(on_loaded), is_finished = std::make_shared<bool>()](
-          std::shared_ptr<SegmentData> data, const std::string& error) {
-        if (std::exchange(*is_finished, true)) return;
+  struct Load {
+    std::function<void(std::shared_ptr<SegmentData>)> on_loaded;  // Empty once it has been called.
+    std::shared_ptr<SegmentData> data;
+  };
+  const auto load = std::make_shared<Load>(Load{std::move(on_loaded)});
+  const Duration timeout = std::max(
+      entry->min_load_timeout,
+      kMinLoadTimeout + std::chrono::milliseconds(loading_bytes_ / kMinLoadBytesPerMillisecond));
+  loop_.PostAfter(timeout, scope_.Bind([name, entry, load, timeout] {
+    if (!load->on_loaded) return;
+    spdlog::warn("reading the stored segment {} takes over {:.0f} s", name, ToSeconds(timeout));
+    ++entry->overdue_read_count;
+    entry->min_load_timeout = 2 * timeout;
+    std::exchange(load->on_loaded, {})(nullptr);
+  }));
+  RunInBackground(
+      executor_, loop_,
+      [&cache = disk_.GetCache(), manifest = entry->manifest, load] {
+        load->data =
+            std::make_shared<SegmentData>(SegmentData::Decode(ReadSegmentFiles(cache, manifest)));
+      },
+      scope_.Bind([this, name, entry, load](const std::optional<Error>& error) {
         loading_bytes_ -= entry->byte_count;
-        if (!data) {
-          spdlog::warn("cannot load the stored segment {}: {}", name, error);
+        std::shared_ptr<SegmentData> data = std::move(load->data);
+        if (error) {
+          spdlog::warn("cannot load the stored segment {}: {}", name, error->what());
           if (IsCurrent(name, entry)) DropEntry(name);
           Advance();
         }
-        on_loaded(std::move(data));
-      });
-  loop_.PostAfter(
-      kMinLoadTimeout + std::chrono::milliseconds(loading_bytes_ / kMinLoadBytesPerMillisecond),
-      [finish]() mutable { finish(nullptr, "the disk is too slow"); });
-  const auto data = std::make_shared<std::shared_ptr<SegmentData>>();
-  RunInBackground(
-      executor_, loop_,
-      [&cache = disk_.GetCache(), manifest = entry->manifest, data] {
-        *data =
-            std::make_shared<SegmentData>(SegmentData::Decode(ReadSegmentFiles(cache, manifest)));
-      },
-      [finish, data](const std::optional<Error>& error) {
-        auto callback = finish;
-        callback(std::move(*data), error ? error->what() : "");
-      });
+        if (load->on_loaded) return std::exchange(load->on_loaded, {})(std::move(data));
+        --entry->overdue_read_count;
+      }));
+}
+
+void SegmentStore::RetainDatasets(std::set<std::string> dataset_ids) {
+  DropEntries(
+      [&](const Entry& entry) { return !dataset_ids.contains(entry.manifest.dataset().id()); });
+  if (!is_scanned_) early_retained_ids_ = std::move(dataset_ids);
+  Advance();
 }
 
 void SegmentStore::CancelWrites(const std::string& kept_dataset_id) {
@@ -158,6 +173,7 @@ void SegmentStore::ScanFiles() {
                                                     .used_at_ms = manifest.stored_at_ms(),
                                                     .is_admitted = true});
                 }
+                if (early_retained_ids_) RetainDatasets(*std::move(early_retained_ids_));
                 while (CountAdmittedBytes() > options_.limit_bytes) DropOldestDataset("");
               });
 }
@@ -177,6 +193,7 @@ void SegmentStore::Advance() {
     return RunDiskTask(
         [&cache = disk_.GetCache(), names = std::exchange(pending_removals_, {})] {
           for (const std::string& name : names) RemoveSegmentFiles(cache, name);
+          cache.SyncDirectory();
         },
         [](bool /*has_succeeded*/) {});
   }

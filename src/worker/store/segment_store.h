@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -44,9 +45,13 @@ class SegmentStore {
                     const SegmentData& data);
 
   // Calls `on_loaded` from the loop with the verified segment. The argument is null if the segment
-  // is missing or damaged, or the disk is too slow; it is then no longer listed.
+  // is missing, if it is damaged, which deletes it, or if the read times out. The segment is then
+  // unlisted until that read has ended, and its next load gets twice the time.
   void LoadSegment(const std::string& dataset_id, uint32_t segment,
                    std::function<void(std::shared_ptr<SegmentData>)> on_loaded);
+
+  // Deletes the segments of all other datasets.
+  void RetainDatasets(std::set<std::string> dataset_ids);
 
   // Frees the memory of unwritten segments of other datasets, by dropping them.
   void CancelWrites(const std::string& kept_dataset_id = "");
@@ -62,6 +67,8 @@ class SegmentStore {
     bool is_admitted = false;     // Its space is accounted for.
     int written_part_count = 0;
     size_t written_buffer_count = 0;
+    int overdue_read_count = 0;  // Reads that have timed out and not ended.
+    Duration min_load_timeout{};
   };
   using EntryPointer = std::shared_ptr<Entry>;
 
@@ -87,6 +94,7 @@ class SegmentStore {
   const SegmentStoreOptions options_;
   std::map<std::string, EntryPointer> entries_;  // By GetSegmentName.
   std::set<std::string> pending_removals_;
+  std::optional<std::set<std::string>> early_retained_ids_;  // Applied after the scan.
   uint64_t eviction_count_;
   uint64_t loading_bytes_ = 0;
   bool is_scanned_ = false;

@@ -1,78 +1,72 @@
 #include "worker/transfer/ranking_task.h"
 
-#include <atomic>
-#include <nlohmann/json.hpp>
+#include <spdlog/spdlog.h>
 
+#include <future>
+#include <memory>
+
+#include "base/digest_list.h"
+#include "base/proto.h"
 #include "base/thread_pool.h"
-#include "ranking/ranking_table.h"
+#include "ranking/segment_ranking.h"
 
 namespace dsgd {
 namespace {
 
 constexpr int kRankingNiceIncrement = 5;
-constexpr uint64_t kIndexBytesPerFactor = 5;  // A float, and its 8-bit approximation.
-constexpr uint64_t kIndexBytesPerItem = 60;
+// The rest of the memory limit is for the output's buffers, and for a job that starts meanwhile.
+constexpr uint64_t kRankingMemoryDivisor = 2;
+constexpr Duration kCancellationCheckInterval = std::chrono::milliseconds(100);
 
-// A job's input without its validation inputs. It reports each batch as progress.
-class TrainingSource : public InputSource {
- public:
-  TrainingSource(std::shared_ptr<const InputSource> source, const std::string& fingerprint,
-                 std::function<void()> report_progress)
-      : source_(std::move(source)),
-        listing_(source_->ListSplits()),
-        report_progress_(std::move(report_progress)) {
-    if (listing_.fingerprint != fingerprint) {
-      throw Error(ErrorCode::kInvalidInput,
-                  "the job's input has changed since it was trained, so its users' training items "
-                  "are unknown; use `dsgd recommend --all-users --exclude-rated`");
+PendingBlob StartFetch(const RankingTaskContext& context, const Digest& digest) {
+  const auto promise = std::make_shared<std::promise<Buffer>>();
+  const auto fetch = std::make_shared<ReleaseHandle>();  // Only the loop may set or release it.
+  const std::shared_future<Buffer> content = promise->get_future();
+  context.loop.Post([&blobs = context.blobs, digest, promise, fetch] {
+    *fetch = blobs.Fetch(digest, [promise](Buffer blob) { promise->set_value(std::move(blob)); });
+  });
+  const ReleaseHandle cancellation =
+      MakeReleaseHandle([&loop = context.loop, fetch] { loop.Post([fetch] { fetch->reset(); }); });
+  return [&context, content, cancellation] {
+    while (content.wait_for(kCancellationCheckInterval) != std::future_status::ready) {
+      context.check_cancellation();
     }
-    std::erase_if(listing_.splits, [](const InputSplit& split) { return split.is_validation; });
-  }
+    context.report_progress();
+    return content.get();
+  };
+}
 
-  InputListing ListSplits() const override { return listing_; }
-
-  SplitSummary ReadSplit(const InputSplit& split,
-                         const std::function<void(const RatingBatch&)>& consume) const override {
-    return source_->ReadSplit(split, [&](const RatingBatch& batch) {
-      report_progress_();
-      consume(batch);
-    });
-  }
-
- private:
-  const std::shared_ptr<const InputSource> source_;
-  InputListing listing_;
-  const std::function<void()> report_progress_;
-};
+SegmentBlobs OpenSegment(const RankingTaskContext& context) {
+  const proto::transfer::SegmentBlobs& segment = context.task.segment();
+  return {.metadata = context.metadata,
+          .first_stripe = segment.first_stripe(),
+          .shards = ParseDigests(segment.shards()),
+          .known_items = ParseDigests(segment.known_items()),
+          .excludes_validation_pairs = segment.excludes_validation_pairs(),
+          .start_fetch = [&context](const Digest& digest) { return StartFetch(context, digest); }};
+}
 
 }  // namespace
 
-void RunRankingTask(const proto::transfer::Task& task, const Json& metadata,
-                    const NodeIdentity& node, const AllowedRoots& roots, SharedOutput& output,
-                    const std::function<void()>& report_progress) {
-  const ModelInfo info = ModelInfo::Parse(metadata);
-  const uint64_t index_bytes =
-      info.dataset.item_count * (info.rank * kIndexBytesPerFactor + kIndexBytesPerItem);
-  if (index_bytes > node.memory_limit_bytes) {
-    throw Error(ErrorCode::kInvalidArgument,
-                "ranking {} items needs {} bytes, and the worker's memory limit is {}",
-                info.dataset.item_count, index_bytes, node.memory_limit_bytes);
-  }
-  const TrainingSource source(
-      OpenInputSource(Json::parse(task.input()).get<InputOptions>(), info.objective, roots),
-      task.input_fingerprint(), report_progress);
-  const auto write_part = [&](uint32_t stripe, const RankingTableSchema& schema,
-                              const RankingProducer& produce_batches) {
-    output.WriteRankingPart(stripe, schema, [&](const RankingConsumer& consume) {
-      produce_batches([&](const RankingBatch& batch) {
-        report_progress();
-        consume(batch);
-      });
-    });
-  };
-  ThreadPool pool(node.thread_count, kRankingNiceIncrement);
-  WriteRecommendationParts(*output.OpenParts(), task.top_k(), {task.stripe(), task.group_count()},
-                           source, write_part, pool);
+ItemChunks RunSplitTask(const RankingTaskContext& context) {
+  ThreadPool pool(context.node.thread_count, kRankingNiceIncrement);
+  return SplitItems(OpenSegment(context), pool);
+}
+
+void RunRankingTask(const RankingTaskContext& context, const Buffer& catalog,
+                    SharedOutput& output) {
+  const TimePoint start_time = context.loop.GetTime();
+  ThreadPool pool(context.node.thread_count, kRankingNiceIncrement);
+  const SegmentRankingSummary summary =
+      RankSegment(OpenSegment(context), ParseProto<proto::ranking::ItemCatalog>(catalog.AsText()),
+                  {.top_k = context.task.top_k(),
+                   .memory_budget_bytes = context.node.memory_limit_bytes / kRankingMemoryDivisor,
+                   .write_part = std::bind_front(&SharedOutput::WriteRankingPart, &output),
+                   .report_progress = context.report_progress},
+                  pool);
+  spdlog::info("ranked segment {} in {:.1f} s, with {} item rows fetched in {} passes",
+               context.task.stripe(), ToSeconds(context.loop.GetTime() - start_time),
+               summary.fetched_item_count, summary.pass_count);
 }
 
 }  // namespace dsgd

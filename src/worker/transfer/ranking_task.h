@@ -1,19 +1,33 @@
-// The task RANK_STRIPES, which writes some parts of a publication's recommendations.
+// The tasks SPLIT_ITEMS and RANK_SEGMENT, which compute a publication's recommendations. They block
+// until the event loop has fetched their blobs.
 #pragma once
 
 #include <functional>
 
+#include "base/event_loop.h"
 #include "base/json.h"
+#include "blob/blob_service.h"
 #include "io/shared_output.h"
 #include "protocol/node_identity.h"
 #include "protocol/transfer.pb.h"
+#include "ranking/item_chunks.h"
 
 namespace dsgd {
 
-// Reads the factors from the parts that `output` already has, and the users' items from the job's
-// input. It blocks, and calls `report_progress`, which may throw, from several threads.
-void RunRankingTask(const proto::transfer::Task& task, const Json& metadata,
-                    const NodeIdentity& node, const AllowedRoots& roots, SharedOutput& output,
-                    const std::function<void()>& report_progress);
+// The callbacks are called from several threads, and throw once the task is cancelled.
+struct RankingTaskContext {
+  const proto::transfer::Task& task;
+  const Json& metadata;
+  const NodeIdentity& node;
+  EventLoop& loop;
+  BlobService& blobs;
+  std::function<void()> report_progress;
+  std::function<void()> check_cancellation;
+};
+
+ItemChunks RunSplitTask(const RankingTaskContext& context);
+
+// `catalog` is the encoded ItemCatalog of the version.
+void RunRankingTask(const RankingTaskContext& context, const Buffer& catalog, SharedOutput& output);
 
 }  // namespace dsgd

@@ -52,7 +52,10 @@ struct TransferService::Operation {
 
   Task task;
   Buffer metadata_text;
-  Buffer shard;  // The input of WRITE_STRIPE, or the output of READ_STRIPE.
+  Buffer shard;                     // The input of WRITE_STRIPE, or the output of READ_STRIPE.
+  Buffer item_catalog;              // The output of SPLIT_ITEMS, or the input of RANK_SEGMENT.
+  std::vector<Buffer> item_chunks;  // The output of SPLIT_ITEMS.
+  std::function<void()> check_cancellation;  // Thread-safe.
   proto::transfer::Result result;
   std::atomic<bool> has_progressed = false;
   bool is_finished = false;
@@ -78,6 +81,7 @@ void TransferService::ReceiveTask(const Packet& packet) {
   const auto operation = std::make_shared<Operation>();
   const Task& task = operation->task = ParseProto<Task>(packet.header);
   if (!packet.attachments.empty()) operation->metadata_text = packet.attachments.front();
+  if (packet.attachments.size() > 1) operation->item_catalog = packet.attachments[1];
   if (task.kind() == Task::CHECK) return StartCheck(operation);
   if (std::exchange(attempt_id_, task.attempt_id()) != task.attempt_id()) CancelTasks();
   if (task.kind() != Task::WRITE_STRIPE) return StartOperation(operation);
@@ -120,9 +124,12 @@ void TransferService::StartOperation(const OperationPointer& operation) {
     return loop_.PostAfter(kMinHeartbeatInterval,
                            scope_.Bind([this, operation] { StartOperation(operation); }));
   }
-  const auto run_operation = [this, operation, count = cancellation_count_.load()] {
+  operation->check_cancellation = [this, count = cancellation_count_.load()] {
+    if (count != cancellation_count_) throw Error(ErrorCode::kUnavailable, "cancelled");
+  };
+  const auto run_operation = [this, operation] {
     const auto report_progress = [&] {
-      if (count != cancellation_count_) throw Error(ErrorCode::kUnavailable, "cancelled");
+      operation->check_cancellation();
       operation->has_progressed = true;
     };
     report_progress();
@@ -136,12 +143,24 @@ void TransferService::StartOperation(const OperationPointer& operation) {
     } else if (operation->task.kind() == Task::READ_STRIPE) {
       return blobs_.Store(Digest::ParseHex(operation->result.shard_digest()), std::move(shard),
                           scope_.Bind([this, operation] { SendResult(*operation); }));
+    } else if (!operation->item_chunks.empty()) {
+      return StoreItemChunks(operation);
     }
     SendResult(*operation);
   };
   RunInBackground(GetExecutor(/*is_check=*/false), loop_, run_operation,
                   scope_.Bind(finish_operation));
-  if (operation->task.kind() == Task::RANK_STRIPES) ScheduleProgressReport(operation);
+  if (operation->task.has_segment()) ScheduleProgressReport(operation);
+}
+
+void TransferService::StoreItemChunks(const OperationPointer& operation) {
+  const auto unwritten_count = std::make_shared<size_t>(operation->item_chunks.size());
+  for (int index = 0; Buffer& chunk : std::exchange(operation->item_chunks, {})) {
+    blobs_.Store(Digest::ParseHex(operation->result.chunk_digests(index++)), std::move(chunk),
+                 scope_.Bind([this, operation, unwritten_count] {
+                   if (--*unwritten_count == 0) SendResult(*operation);
+                 }));
+  }
 }
 
 void TransferService::ScheduleProgressReport(const OperationPointer& operation) {
@@ -168,6 +187,16 @@ void TransferService::RunOperation(Operation& operation,
     return;
   }
   const Json metadata = Json::parse(std::exchange(operation.metadata_text, {}).AsText());
+  const RankingTaskContext ranking{task,   metadata,        link_.GetIdentity(),         loop_,
+                                   blobs_, report_progress, operation.check_cancellation};
+  if (task.kind() == Task::SPLIT_ITEMS) {
+    ItemChunks chunks = RunSplitTask(ranking);
+    for (const auto& chunk : chunks.catalog.chunks())
+      operation.result.add_chunk_digests(chunk.digest());
+    operation.item_catalog = Buffer::CopyFrom(chunks.catalog.SerializeAsString());
+    operation.item_chunks = std::move(chunks.blobs);
+    return;
+  }
   if (task.kind() == Task::READ_STRIPE) {
     const auto source = OpenImportSource(task.location(), task.stripe(), roots_, runtime_);
     if (source->GetMetadata() != metadata) {
@@ -194,8 +223,8 @@ void TransferService::RunOperation(Operation& operation,
   if (task.kind() == Task::WRITE_STRIPE) {
     output->WriteStripe(task.stripe(), Shard::Decode(operation.shard));
   }
-  if (task.kind() == Task::RANK_STRIPES) {
-    RunRankingTask(task, metadata, link_.GetIdentity(), roots_, *output, report_progress);
+  if (task.kind() == Task::RANK_SEGMENT) {
+    RunRankingTask(ranking, std::exchange(operation.item_catalog, {}), *output);
   }
   if (task.kind() == Task::COMMIT) output->Commit();
   if (task.kind() == Task::DISCARD) output->Discard();
@@ -204,7 +233,8 @@ void TransferService::RunOperation(Operation& operation,
 void TransferService::SendResult(const Operation& operation) {
   proto::transfer::Result result = operation.result;
   *result.mutable_task() = operation.task;
-  link_.Send(Topic::kTransfers, {result.SerializeAsString(), {operation.metadata_text}});
+  link_.Send(Topic::kTransfers,
+             {result.SerializeAsString(), {operation.metadata_text, operation.item_catalog}});
 }
 
 }  // namespace dsgd

@@ -41,6 +41,7 @@ class TransferService {
   void StartCheck(const OperationPointer& operation);
   void StartOperation(const OperationPointer& operation);
   void RunOperation(Operation& operation, const std::function<void()>& report_progress) const;
+  void StoreItemChunks(const OperationPointer& operation);
   // Tells the coordinator, until the operation has finished, whether it has made progress.
   void ScheduleProgressReport(const OperationPointer& operation);
   void SendResult(const Operation& operation);

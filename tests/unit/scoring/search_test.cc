@@ -176,17 +176,15 @@ TEST_P(SearchTest, DoesNotDependOnShards) {
     for (uint32_t first = 0; first < 900; first += shard_size) {
       IdColumn ids;
       for (size_t row = 0; row < shard_size; ++row) ids.Append(items.ids[first + row]);
-      std::vector<std::vector<uint32_t>> shard_exclusions(30);
-      for (size_t query = 0; query < 30; ++query) {
+      const auto list_excluded = [&](size_t query, std::vector<uint32_t>& excluded_rows) {
         for (const uint32_t row : exclusions[query]) {
-          if (row - first < shard_size) shard_exclusions[query].push_back(row - first);
+          if (row - first < shard_size) excluded_rows.push_back(row - first);
         }
-      }
+      };
       const auto features =
           std::span(items.features).subspan(first * items.rank, shard_size * items.rank);
-      search.SearchShard(
-          {GetParam(), {items.rank, features}, {IdType::kInt64, &ids}},
-          std::vector<std::span<const uint32_t>>(shard_exclusions.begin(), shard_exclusions.end()));
+      search.SearchShard({GetParam(), {items.rank, features}, {IdType::kInt64, &ids}},
+                         list_excluded);
     }
     const auto rankings = std::move(search).TakeRankings();
     for (size_t query = 0; query < 30; ++query) {

@@ -170,5 +170,32 @@ TEST_F(SegmentStoreTest, AStalledDiskFailsLoadsButServesUnwrittenSegments) {
   EXPECT_FALSE(TryLoadSegment("b"));
 }
 
+TEST_F(SegmentStoreTest, ASlowLoadKeepsTheSegmentAndExtendsTheNextTimeout) {
+  StoreSegment("a");
+  const auto stall_disk = [&] {
+    process->executor.Pause();
+    process->loop.PostAfter(8s, [&] { process->executor.Resume(); });
+  };
+  stall_disk();
+  EXPECT_FALSE(TryLoadSegment("a"));
+  EXPECT_TRUE(process->store.ListDatasets("a").empty());
+  simulator.RunFor(5s);
+  stall_disk();
+  EXPECT_TRUE(TryLoadSegment("a"));
+  RestartAfterPowerCut();
+  EXPECT_TRUE(TryLoadSegment("a"));
+}
+
+TEST_F(SegmentStoreTest, RetentionAppliesToFilesThatAreNotScannedYet) {
+  StoreSegment("a");
+  StoreSegment("b");
+  process = std::make_unique<Process>(*this);
+  process->store.RetainDatasets({"b"});
+  simulator.RunFor(100ms);
+  RestartAfterPowerCut();
+  EXPECT_LT(disk.GetUsedBytes(), 2 * kSegmentBytes);
+  EXPECT_TRUE(TryLoadSegment("b"));
+}
+
 }  // namespace
 }  // namespace dsgd

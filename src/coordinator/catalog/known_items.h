@@ -1,0 +1,20 @@
+// The blobs with the items that a version's users had in its job (engine/known_item_blobs.h).
+#pragma once
+
+#include <vector>
+
+#include "base/hash.h"
+#include "base/json.h"
+
+namespace dsgd {
+
+struct KnownItems {
+  std::vector<std::vector<Digest>> segment_blobs;  // Empty unless the job had publish_top_k.
+  // Whether the validation pairs were held out of the training input, and so are known too.
+  bool includes_validation_pairs = false;
+};
+
+void to_json(Json& json, const KnownItems& items);
+void from_json(const Json& json, KnownItems& items);
+
+}  // namespace dsgd

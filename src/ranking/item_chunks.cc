@@ -1,0 +1,137 @@
+#include "ranking/item_chunks.h"
+
+#include <hwy/contrib/sort/vqsort.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "engine/known_item_blobs.h"
+#include "ranking/mean_user.h"
+#include "ranking/shard_scan.h"
+#include "scoring/item_bounds.h"
+
+namespace dsgd {
+namespace {
+
+// The first chunk has this share of the items, and each further one multiplies the total by
+// kChunkGrowthFactor, so a ranking fetches at most that multiple of the items that it needs.
+constexpr size_t kFirstChunkDivisor = 64;
+constexpr size_t kChunkGrowthFactor = 3;
+constexpr size_t kMinChunkItemCount = 256;
+constexpr size_t kMaxChunkRowBytes = size_t{8} << 20;
+
+struct ChunkItem {
+  ItemBounds bounds;
+  uint32_t column_index;
+  uint32_t row;
+};
+
+// The first segment's view of the whole model.
+class ShardBlobSource final : public FactorSource {
+ public:
+  explicit ShardBlobSource(const SegmentBlobs& segment) : segment_(segment) {}
+
+  const Json& GetMetadata() const override { return segment_.metadata; }
+  uint32_t GetPartCount() const override { return static_cast<uint32_t>(segment_.shards.size()); }
+  void ScanPart(Side side, uint32_t part, const std::set<IdView>& /*needed_ids*/,
+                const BatchVisitor& visit) const override {
+    const Shard shard = Shard::Decode(segment_.FetchBlob(segment_.shards[part]));
+    ScanShardRows(shard, side, 0, shard.GetTable(side).ids.size(), visit);
+  }
+
+ private:
+  const SegmentBlobs& segment_;
+};
+
+void CheckDistinctHashes(const std::vector<Shard>& columns, uint64_t seed) {
+  std::vector<uint64_t> hashes;
+  for (const Shard& column : columns) {
+    for (size_t row = 0; row < column.items.ids.size(); ++row) {
+      hashes.push_back(ComputeItemHash(column.items.ids[row], seed));
+    }
+  }
+  if (hashes.size() > 1) hwy::VQSort(hashes.data(), hashes.size(), hwy::SortAscending());
+  if (const auto hash = std::ranges::adjacent_find(hashes); hash != hashes.end()) {
+    throw Error(ErrorCode::kInvalidInput,
+                "two item ids have the hash {:016x} under seed {}; train with another --seed, or "
+                "use `dsgd recommend --all-users --exclude-rated`",
+                *hash, seed);
+  }
+}
+
+std::vector<ChunkItem> SortItemsByNorm(const std::vector<Shard>& columns) {
+  std::vector<ChunkItem> items;
+  for (uint32_t index = 0; index < columns.size(); ++index) {
+    const Shard& column = columns[index];
+    ScanShardRows(column, Side::kItems, 0, column.items.ids.size(), [&](const FactorBatch& batch) {
+      for (size_t row = 0; row < batch.size(); ++row) {
+        items.push_back({ItemBounds::Compute(batch.GetFeatures(row), batch.biases[row]), index,
+                         static_cast<uint32_t>(batch.first_id + row)});
+      }
+    });
+  }
+  std::ranges::stable_sort(items, std::greater(),
+                           [](const ChunkItem& item) { return item.bounds.norm; });
+  return items;
+}
+
+// Sets the fields of `chunk` that describe the returned blob.
+Buffer EncodeChunk(const std::vector<Shard>& columns, std::span<const ChunkItem> items,
+                   proto::ranking::ItemChunk& chunk) {
+  Shard shard{.header = columns.front().header};
+  const size_t row_bytes = shard.header.row_bytes;
+  shard.items.rows = Buffer::Allocate(items.size() * row_bytes);
+  std::byte* output = shard.items.rows.mutable_data();
+  ItemBounds bounds;
+  for (const ChunkItem& item : items) {
+    const ShardTable& table = columns[item.column_index].items;
+    shard.items.ids.Append(table.ids[item.row]);
+    output = std::copy_n(table.rows.data() + item.row * row_bytes, row_bytes, output);
+    bounds.Include(item.bounds);
+  }
+  Buffer blob = shard.Encode();
+  chunk.set_digest(Digest::Compute(blob.AsText()).ToHex());
+  chunk.set_item_count(static_cast<uint32_t>(items.size()));
+  chunk.set_byte_count(blob.size());
+  chunk.set_max_norm(bounds.norm);
+  chunk.set_max_bias(bounds.bias);
+  return blob;
+}
+
+}  // namespace
+
+ItemChunks SplitItems(const SegmentBlobs& segment, Executor& executor) {
+  std::vector<Shard> columns(segment.GetStripeCount());
+  RunParallelFor(executor, columns.size(), [&](size_t index) {
+    Shard shard = Shard::Decode(segment.FetchBlob(segment.shards.at(index)));
+    // The copy releases the user rows.
+    columns[index] = {
+        .header = shard.header,
+        .items = {std::move(shard.items.ids), Buffer::CopyFrom(shard.items.rows.AsText())}};
+  });
+  CheckDistinctHashes(columns, segment.metadata.at("options").at("seed"));
+  const std::vector<ChunkItem> items = SortItemsByNorm(columns);
+  ItemChunks result;
+  for (size_t first = 0; first < items.size();) {
+    const size_t target_count = std::max(
+        {kMinChunkItemCount, items.size() / kFirstChunkDivisor, first * (kChunkGrowthFactor - 1)});
+    const size_t count = std::min(
+        {target_count, kMaxChunkRowBytes / columns.front().header.row_bytes, items.size() - first});
+    proto::ranking::ItemChunk& chunk = *result.catalog.add_chunks();
+    chunk.set_first_column(segment.first_stripe);
+    chunk.set_column_count(segment.GetStripeCount());
+    chunk.set_tier(static_cast<uint32_t>(result.blobs.size()));
+    result.blobs.push_back(EncodeChunk(columns, std::span(items).subspan(first, count), chunk));
+    first += count;
+  }
+  if (segment.first_stripe == 0) {
+    const FactorRow mean_user = ComputeMeanUser(ShardBlobSource(segment));
+    result.catalog.mutable_mean_user_features()->Assign(mean_user.features.begin(),
+                                                        mean_user.features.end());
+    result.catalog.set_mean_user_bias(mean_user.bias);
+  }
+  return result;
+}
+
+}  // namespace dsgd

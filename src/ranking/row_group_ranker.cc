@@ -1,0 +1,93 @@
+#include "ranking/row_group_ranker.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <utility>
+
+#include "base/error.h"
+#include "ranking/mean_user.h"
+#include "scoring/tasks.h"
+
+namespace dsgd {
+namespace {
+
+// These bound the factors and the ranked items of a row group.
+constexpr size_t kMaxRowGroupFactorCount = size_t{1} << 21;
+constexpr size_t kMaxRowGroupItemCount = size_t{1} << 18;
+constexpr size_t kTaskRowCount = 512;
+
+}  // namespace
+
+size_t RankingSpec::GetRowGroupSize() const {
+  return std::clamp<size_t>(kMaxRowGroupItemCount / top_k, 1, kMaxRowGroupFactorCount / model.rank);
+}
+
+RankingTableSchema RankingSpec::GetSchema(const Json& model_metadata) const {
+  const DatasetSummary& dataset = model.dataset;
+  return {.id_type = side == Side::kUsers ? dataset.user_id_type : dataset.item_id_type,
+          .item_id_type = dataset.item_id_type,
+          .model_digest = model_metadata.at("digest"),
+          .has_fallback_column = side == Side::kUsers};
+}
+
+RowGroupRanker::RowGroupRanker(const RankingSpec& spec, size_t first_row, size_t expected_row_count)
+    : spec_(spec), first_row_(first_row) {
+  features_.reserve(expected_row_count * spec.model.rank);
+}
+
+void RowGroupRanker::AddRow(IdView id, std::span<const float> features, float bias) {
+  const bool is_fallback = spec_.side == Side::kUsers && IsZeroVector(features);
+  if (is_fallback) {
+    const FactorRow& mean_user = spec_.get_mean_user();
+    features = mean_user.features;
+    bias = mean_user.bias;
+  }
+  batch_.ids.Append(id);
+  batch_.fallbacks.push_back(is_fallback);
+  features_.insert(features_.end(), features.begin(), features.end());
+  biases_.push_back(bias);
+}
+
+void RowGroupRanker::SearchItems(const ItemIndex& items, const ExclusionLister& list_excluded,
+                                 Executor& executor) {
+  const size_t rank = spec_.model.rank;
+  searches_.resize(CountGroups(biases_.size(), kTaskRowCount));
+  RunParallelFor(executor, searches_.size(), [&](size_t task) {
+    const size_t first = task * kTaskRowCount;
+    std::optional<ShardedSearch>& search = searches_[task];
+    if (!search) {
+      const size_t count = std::min(kTaskRowCount, biases_.size() - first);
+      const FactorRows rows{rank, std::span(features_).subspan(first * rank, count * rank),
+                            std::span(biases_).subspan(first, count)};
+      search.emplace(QueryBatch(spec_.GetSimilarity(), rows, spec_.model.global_bias), spec_.top_k);
+    }
+    search->SearchShard(items, [&](size_t query, std::vector<uint32_t>& excluded_rows) {
+      list_excluded(first_row_ + first + query, excluded_rows);
+    });
+  });
+}
+
+bool RowGroupRanker::CanImprove(ItemBounds bounds) const {
+  return searches_.empty() ||
+         std::ranges::any_of(searches_, [&](const std::optional<ShardedSearch>& search) {
+           return !search || search->CanImprove(bounds);
+         });
+}
+
+RankingBatch RowGroupRanker::TakeBatch() {
+  for (std::optional<ShardedSearch>& search : std::exchange(searches_, {})) {
+    if (!search) continue;
+    for (const std::vector<ScoredItem>& ranking : std::move(*search).TakeRankings()) {
+      for (const ScoredItem& item : ranking) {
+        batch_.items.Append(item.GetId());
+        batch_.scores.push_back(static_cast<float>(item.score));
+      }
+      batch_.offsets.push_back(static_cast<int32_t>(batch_.scores.size()));
+    }
+  }
+  DSGD_CHECK(batch_.offsets.size() == batch_.ids.size() + 1);
+  features_ = std::vector<float>();
+  return std::move(batch_);
+}
+
+}  // namespace dsgd

@@ -1,0 +1,61 @@
+// Computes one row group of a ranking table, from items that arrive in any number of indexes.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/executor.h"
+#include "io/factor_source.h"
+#include "io/model_output.h"
+#include "scoring/sharded_search.h"
+
+namespace dsgd {
+
+// What the row groups of one table share.
+struct RankingSpec {
+  // Returns the rows of a full row group.
+  size_t GetRowGroupSize() const;
+  RankingTableSchema GetSchema(const Json& model_metadata) const;
+  Similarity GetSimilarity() const {
+    return side == Side::kUsers ? Similarity::kPrediction : Similarity::kCosine;
+  }
+
+  ModelInfo model;
+  Side side = Side::kUsers;
+  size_t top_k = 1;                                 // Positive, and at most the number of items.
+  std::function<const FactorRow&()> get_mean_user;  // Thread-safe.
+};
+
+class RowGroupRanker {
+ public:
+  // `spec` outlives the ranker. `first_row` is the index of its first row in the table's part.
+  RowGroupRanker(const RankingSpec& spec, size_t first_row, size_t expected_row_count);
+
+  const IdColumn& GetIds() const { return batch_.ids; }
+
+  // A user with a zero vector gets the mean user's ranking. All rows precede the first search.
+  void AddRow(IdView id, std::span<const float> features, float bias);
+
+  // `list_excluded` receives the index of a row in the table's part.
+  void SearchItems(const ItemIndex& items, const ExclusionLister& list_excluded,
+                   Executor& executor);
+  // Whether an item within `bounds` could enter a ranking. Only for users.
+  bool CanImprove(ItemBounds bounds) const;
+
+  // Ends the ranker's use, and frees its memory.
+  RankingBatch TakeBatch();
+
+ private:
+  const RankingSpec& spec_;
+  const size_t first_row_;
+  RankingBatch batch_;
+  std::vector<float> features_;
+  std::vector<float> biases_;
+  std::vector<std::optional<ShardedSearch>> searches_;  // One for each task.
+};
+
+}  // namespace dsgd
