@@ -117,6 +117,38 @@ class Plays(Shape):
 
 
 @dataclass(frozen=True)
+class PlayEvents:
+    """An unfiltered log. Popularity is 1 / (rank + 3), and each user prefers one cluster."""
+
+    objective = "plays"
+    user_count: int
+    item_count: int
+    min_plays: int  # Per user.
+    max_plays: int
+    one_hit_user_count: int = 0  # Further users, who play only the most popular item.
+    cluster_count: int = 16
+    cluster_share: float = 0.6  # Of a user's plays.
+
+    def create_split(self, random: np.random.Generator, dsgd: Path, directory: Path) -> Split:
+        play_counts = random.integers(self.min_plays, self.max_plays + 1, self.user_count)
+        users = np.repeat(np.arange(self.user_count), play_counts)
+        clusters = random.integers(self.cluster_count, size=self.user_count)[users]
+        is_clustered = random.random(len(users)) < self.cluster_share
+        item_clusters = np.arange(self.item_count) % self.cluster_count
+        popularity = 1 / (np.arange(self.item_count) + 3)
+        items = random.choice(self.item_count, len(users), p=popularity / popularity.sum())
+        for cluster in range(self.cluster_count):
+            weights = popularity * (item_clusters == cluster)
+            rows = np.flatnonzero(is_clustered & (clusters == cluster))
+            items[rows] = random.choice(self.item_count, len(rows), p=weights / weights.sum())
+        users = np.append(users, self.user_count + np.arange(self.one_hit_user_count))
+        items = np.pad(items, (0, self.one_hit_user_count))
+        pairs, counts = np.unique(users * self.item_count + items, return_counts=True)
+        users, items = np.divmod(pairs, self.item_count)
+        return split_rows(random, users, items, counts.astype(np.float64))
+
+
+@dataclass(frozen=True)
 class Generated:
     """The output of `dsgd generate` with `options`."""
 
@@ -171,6 +203,9 @@ DATASETS: dict[str, Dataset] = {
     "plays-1000-items": Plays(60_000, 1000, 500_000, 1, 30, 40),
     "plays-100-users": Plays(100, 20_000, 100_000, 0.8, 5, 10),
     "plays-bots": Plays(10_000, 5000, 300_000, 0.9, 20, 30, bot_count=20),
+    "plays-sparse": PlayEvents(300_000, 5000, 1, 3),
+    "plays-sparse-wide": PlayEvents(300_000, 100_000, 1, 3),
+    "plays-one-hit": PlayEvents(20_000, 5000, 30, 30, one_hit_user_count=480_000),
     "plays-generated-50-items": Generated(
         "plays", "--ratings 1000000 --ratings-per-user 5 --ratings-per-item 20000"
     ),
