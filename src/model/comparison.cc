@@ -57,7 +57,8 @@ ModelComparison Summarize(const TrainingOptions& options, const schema::Comparis
                          .value = GetRatio(state.trained()),
                          .previous_value = GetRatio(state.previous()),
                          .regression_standard_error = ComputeStandardError(state.difference()),
-                         .value_standard_error = ComputeStandardError(state.trained())};
+                         .value_standard_error = ComputeStandardError(state.trained()),
+                         .known_pair_count = state.known_pair_count()};
   if (IsRanked(options)) {
     result.regression = result.previous_value - result.value;
     return result;
@@ -81,6 +82,9 @@ void AddBatch(const TrainingOptions& options, const DatasetSummary& summary,
     AddUser(previous_value, weight, *state.mutable_previous());
     AddUser(value - previous_value, weight, *state.mutable_difference());
   };
+  const auto& pair_counts = statistics.user_pair_counts();
+  state.set_known_pair_count(
+      std::accumulate(pair_counts.begin(), pair_counts.end(), state.known_pair_count()));
   schema::Statistics& previous = *statistics.mutable_previous_model();
   if (IsRanked(options)) {
     // A validation item that the previous model lacks is one that it fails to recommend.
@@ -253,6 +257,7 @@ class ComparisonPass final : public Pass {
         {.item_ids = stripe.item_ids, .sampled_pairs = Buffer::FromVector(pairs)}, rows.items);
     for (SampledPair& pair : pairs) pair.item = previous_items[pair.item];
     std::erase_if(pairs, [](const SampledPair& pair) { return pair.item == kNoRow; });
+    result.add_user_pair_counts(std::ranges::count(pairs, 1U, &SampledPair::is_validation));
     *result.mutable_previous_model()->mutable_ranking() =
         previous_ranker_.RankColumn({.item_ids = previous.items.ids.Encode(),
                                      .sampled_pairs = Buffer::FromVector(std::move(pairs))},

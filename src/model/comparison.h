@@ -28,6 +28,7 @@ struct ModelComparison {
   double regression = 0;  // How much worse `value` is than `previous_value`; negative if better.
   double regression_standard_error = 0;
   double value_standard_error = 0;
+  uint64_t known_pair_count = 0;  // Scored pairs whose user and item the previous model has.
 };
 
 // Returns the pass that takes the place of `final_pass`. The comparison ends when all sampled users

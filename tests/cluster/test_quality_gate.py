@@ -111,13 +111,18 @@ def test_another_seed_holds_out_rows_that_the_version_trained_on(submit, data):
     assert "worse than the current" in status["error"]
 
 
-def test_a_version_that_cannot_be_scored_gives_a_warning(shared_cluster, tmp_path):
+@pytest.mark.parametrize("column", ["user_id", "item_id"])
+def test_an_input_of_unknown_ids_is_refused(submit, data, column, tmp_path):
+    rows = pd.read_parquet(data / "train")
+    renamed = write_rows(rows.assign(**{column: rows[column] + 10**6}), tmp_path / "rows.parquet")
+    submit(data / "train")
+    nightly = ("--validation-fraction", 0.1, "--max-regression", 0.02)
+    assert "knows none" in submit(renamed, *nightly, expected_exit_code=1)["error"]
+
+
+def test_a_version_of_another_objective_gives_a_warning(shared_cluster, tmp_path):
     job = ("--validation-fraction", 0.1, "--max-regression", 0, "--model", "unscored", "--wait")
     run_dsgd("generate", "--ratings", 20_000, "--kind", "plays", "--output", tmp_path / "data")
-    rows = pd.read_parquet(tmp_path / "data/train")
-    renamed = write_rows(
-        rows.assign(user_id="u" + rows.user_id.astype(str)), tmp_path / "u.parquet"
-    )
     shared_cluster.run("submit", tmp_path / "data/train", "--objective", "ratings", *job)
-    for source, cause in ((tmp_path / "data/train", "another objective"), (renamed, "knows none")):
-        assert cause in shared_cluster.run("submit", source, "--objective", "plays", *job).stderr
+    result = shared_cluster.run("submit", tmp_path / "data/train", "--objective", "plays", *job)
+    assert "another objective" in result.stderr

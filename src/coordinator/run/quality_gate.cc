@@ -144,7 +144,13 @@ GateVerdict QualityGate::CheckRegression(const DatasetSummary& dataset,
                                                 previous->number, cause)}};
   };
   if (!comparison) return skip("has another objective");
-  if (comparison->user_count == 0) return skip("knows none of the validation rows");
+  if (comparison->known_pair_count == 0) {
+    return {.error = fmt::format(
+                "quality gate failed: version {} knows none of the validation rows; check the "
+                "input's user and item ids, or submit once without --max-regression if they have "
+                "changed on purpose",
+                previous->number)};
+  }
   const auto describe = [&](const ModelComparison& result, const std::string& rows) {
     return fmt::format(
         "{} {:.6g} is more than {:.6g}% worse than the current version's {:.6g} (version {}, {})",

@@ -25,7 +25,7 @@ QualityGate CreatePlaysGate() {
 }
 
 ModelComparison CompareNdcg(double value, double previous_value, double standard_error = 0.001) {
-  return {8000, value, previous_value, previous_value - value, standard_error, 0.002};
+  return {8000, value, previous_value, previous_value - value, standard_error, 0.002, 9000};
 }
 
 void ExpectSilentPass(const GateVerdict& verdict) {
@@ -75,7 +75,7 @@ TEST(QualityGateTest, TheScoresOnTheSameRowsDecide) {
 
 TEST(QualityGateTest, AVersionThatCannotBeScoredGivesAWarning) {
   QualityGate gate = CreatePlaysGate();
-  ExpectWarning(gate.CheckRegression(kDataset, ModelComparison()), "knows none");
+  EXPECT_THAT(gate.CheckRegression(kDataset, ModelComparison()).error, HasSubstr("knows none"));
   gate.options.objective = Objective::kRatings;
   EXPECT_FALSE(gate.NeedsComparison());
   ExpectWarning(gate.CheckRegression(kDataset, std::nullopt), "another objective");
