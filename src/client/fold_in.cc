@@ -73,20 +73,25 @@ FactorRow SolveUser(const FactorSource& model, const ModelInfo& info,
   const KernelTraits& traits = objective.traits.kernel;
   const auto weights = model.GetMetadata().at("fold_in").get<FoldInWeights>();
   LeastSquares problem(info.rank + (traits.has_biases ? 1 : 0));
+  double weight_sum = 0;
   for (auto& [item, value] : observations) {
     if (traits.has_biases) item.features.push_back(1);
     const auto [target, weight] = objective.GetFoldInTerm(weights, value);
     problem.AddObservation(item.features, target - info.global_bias - item.bias, weight);
+    weight_sum += weight;
   }
   const FoldInPenalties penalties = objective.GetFoldInPenalties(weights, observations.size());
   for (size_t index = 0; index < info.rank; ++index) problem.AddPenalty(index, penalties.factors);
   if (traits.has_biases) {
-    std::vector<float> bias_feature(info.rank + 1);
-    bias_feature.back() = 1;
+    std::vector<float> bias_feature(info.rank);
+    bias_feature.push_back(1);
     problem.AddObservation(bias_feature, penalties.bias_target, penalties.bias);
   }
   if (traits.has_all_pairs_penalty) {
     problem.AddGramian(ComputeItemGramian(model, info.rank, executor), penalties.all_items);
+    auto mean_item = model.GetMetadata().value("mean_item", std::vector<float>());
+    mean_item.resize(info.rank);
+    problem.AddLinearTerm(mean_item, penalties.mean_item * weight_sum);
   }
   FactorRow user{std::move(problem).Solve()};
   if (traits.has_biases) user.bias = user.features.back();

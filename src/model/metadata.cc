@@ -60,6 +60,7 @@ void to_json(Json& json, const ModelMetadata& metadata) {
           {"dataset", metadata.dataset},
           {"metrics", metadata.metrics},
           {"fold_in", metadata.fold_in}};
+  if (!metadata.mean_item.empty()) json["mean_item"] = metadata.mean_item;
   WriteOptional(json, "warm_start_share", metadata.warm_start_share);
   if (!metadata.input.empty()) json["input"] = metadata.input;
 }
@@ -76,6 +77,7 @@ void from_json(const Json& json, ModelMetadata& metadata) {
     json.at("metrics").get_to(metadata.metrics);
     json.at("fold_in").get_to(metadata.fold_in);
     json.value("input", Json::object()).get_to(metadata.input);
+    metadata.mean_item = json.value("mean_item", std::vector<double>());
   } catch (const Json::exception& error) {
     throw Error(ErrorCode::kInvalidInput, "invalid model metadata: {}", error.what());
   }

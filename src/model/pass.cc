@@ -17,6 +17,7 @@
 #include "model/schedule/bias_sums.h"
 #include "model/schedule/early_stopping.h"
 #include "model/schedule/hyperparameters.h"
+#include "model/schedule/mean_item.h"
 #include "model/schedule/statistics.h"
 #include "model/shard.h"
 #include "model/training.pb.h"
@@ -130,6 +131,7 @@ class ScheduledPass final : public Pass {
       *result.mutable_head() =
           TrainCore(options_, summary_, stripe.core, CreateGridRunner(executor));
     }
+    if (GetSolver()) SumMeanItem(layout_, summary_, stripe, rows.items, result);
     if (NeedsGramians()) AddGramians(rows, result);
     if (NeedsGramians() && GetTraits(options_.objective).kernel.has_biases) {
       const KernelParameters& parameters = epoch_.GetKernelParameters();

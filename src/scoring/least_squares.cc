@@ -20,10 +20,14 @@ std::vector<double> MultiplyVector(const Matrix& matrix, const std::vector<doubl
 }  // namespace
 
 void LeastSquares::AddObservation(std::span<const float> features, double target, double weight) {
+  AddLinearTerm(features, weight * target);
   for (size_t row = 0; row < matrix_.size; ++row) {
-    right_side_[row] += weight * target * features[row];
     for (size_t k = 0; k <= row; ++k) matrix_[row][k] += weight * features[row] * features[k];
   }
+}
+
+void LeastSquares::AddLinearTerm(std::span<const float> features, double weight) {
+  for (size_t row = 0; row < matrix_.size; ++row) right_side_[row] += weight * features[row];
 }
 
 void LeastSquares::AddGramian(const Matrix& gramian, double weight) {

@@ -17,6 +17,9 @@ class LeastSquares {
   // Adds weight * (target - x . features)^2.
   void AddObservation(std::span<const float> features, double target, double weight);
 
+  // Adds -2 * weight * x . features.
+  void AddLinearTerm(std::span<const float> features, double weight);
+
   // Adds weight * x[index]^2.
   void AddPenalty(size_t index, double weight) { matrix_[index][index] += weight; }
 

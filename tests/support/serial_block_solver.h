@@ -39,15 +39,19 @@ class BlockSolver {
   double SolveUsers(std::span<const Rating> run, size_t chunk_size) const {
     const Vector item = ReadFactors(GetRow(layout_, items_, run[0].item));
     const Vector inverse_penalties = InvertPenalties(parameters_.regularization);
+    Vector prior_direction = Multiply(parameters_.prior, inverse_penalties);
+    prior_direction.resize(layout_.padded_rank);
     double squared_error = 0;
     while (!run.empty()) {
       float chunk_squared_error = 0;
       for (const Rating& rating : TakeFirst(run, chunk_size)) {
         const Row user = GetRow(layout_, users_, rating.user);
         Vector factors = ReadFactors(user);
-        chunk_squared_error +=
-            StepFactors(rating, parameters_.learning_rate * user.state.GetInverseSqrtCount(), item,
-                        inverse_penalties, factors);
+        const float inverse_sqrt_count = user.state.GetInverseSqrtCount();
+        const float weight_scale = parameters_.learning_rate * inverse_sqrt_count;
+        chunk_squared_error += StepFactors(rating, weight_scale, item, inverse_penalties, factors);
+        AddScaled(GetWeight(rating) * weight_scale * (inverse_sqrt_count * inverse_sqrt_count),
+                  prior_direction, factors);
         WriteFactors(factors, user);
       }
       squared_error += chunk_squared_error;
@@ -72,10 +76,12 @@ class BlockSolver {
         float chunk_squared_error = 0;
         float chunk_squared_weight = 0;
         for (const Rating& rating : TakeFirst(rest, chunk_size)) {
+          const Row user = GetRow(layout_, users_, rating.user);
           chunk_squared_error += StepFactors(rating, parameters_.learning_rate * multiplier,
-                                             ReadFactors(GetRow(layout_, users_, rating.user)),
-                                             inverse_penalties, factors);
-          chunk_squared_weight += GetWeight(rating) * GetWeight(rating);
+                                             ReadFactors(user), inverse_penalties, factors);
+          chunk_squared_weight +=
+              GetWeight(rating) * GetWeight(rating) *
+              (parameters_.discounts_active_users ? user.state.GetInverseSqrtCount() : 1);
         }
         AddScaled(1 / multiplier, factors, mean);
         squared_error += chunk_squared_error;

@@ -44,6 +44,12 @@ class BlockSolver {
         value_multiplier_(parameters.value_multiplier),
         learning_rate_(parameters.learning_rate) {
     DSGD_FOR_EACH_GROUP penalties_[index] = LoadFloatGroup(parameters.penalties.data(), index);
+    if (parameters.prior.empty()) return;
+    InvertPenalties(parameters.regularization, prior_direction_);
+    DSGD_FOR_EACH_GROUP {
+      prior_direction_[index] =
+          MultiplyGroups(LoadFloatGroup(parameters.prior.data(), index), prior_direction_[index]);
+    }
   }
 
   HWY_NOINLINE BlockLoss SolveUsers(std::span<const BlockEntry> block, std::byte* item_rows,
@@ -122,10 +128,7 @@ class BlockSolver {
   }
 
   HWY_INLINE void InvertItemPenalties(const std::byte* row, Vector& inverses) const {
-    const float sqrt_count = 1 / shape_.GetLayout().GetState(row).GetInverseSqrtCount();
-    InvertPenalties(
-        parameters_.regularization * sqrt_count * (1 + parameters_.item_count_weight * sqrt_count),
-        inverses);
+    InvertPenalties(parameters_.GetItemRegularization(shape_.GetLayout().GetState(row)), inverses);
   }
 
   // Sets the `direction` in which `fixed` moves a row, and returns the score that this adds.
@@ -175,8 +178,11 @@ class BlockSolver {
       Vector user;
       LoadFactors(row, user);
       const float weight = GetWeight(rating);
-      const float residual = StepFactors(
-          item, direction, gain, weight * (learning_rate_ * state.GetInverseSqrtCount()), user);
+      const float inverse_sqrt_count = state.GetInverseSqrtCount();
+      const float step_weight = weight * (learning_rate_ * inverse_sqrt_count);
+      const float residual = StepFactors(item, direction, gain, step_weight, user);
+      const float prior_step = step_weight * (inverse_sqrt_count * inverse_sqrt_count);
+      DSGD_FOR_EACH_GROUP AddScaledGroup(prior_step, prior_direction_[index], user[index]);
       squared_error += weight * residual * residual;
       SetRange(user, state);
       StoreRow(user, state, row);
@@ -190,13 +196,17 @@ class BlockSolver {
       reader.PrefetchNextRating();
       Vector user;
       Vector direction;
-      LoadFactors(GetUserRow(rating), user);
+      const std::byte* const row = GetUserRow(rating);
+      LoadFactors(row, user);
       const float gain = ComputeDirection(user, inverse_penalties, direction);
       const float weight = GetWeight(rating);
       const float residual =
           StepFactors(user, direction, gain, weight * weight_scale, sums.factors);
       sums.squared_error += weight * residual * residual;
-      sums.squared_weight += weight * weight;
+      sums.squared_weight += weight * weight *
+                             (parameters_.discounts_active_users
+                                  ? shape_.GetLayout().GetState(row).GetInverseSqrtCount()
+                                  : 1);
     }
   }
 
@@ -279,6 +289,7 @@ class BlockSolver {
   }
 
   Vector penalties_;
+  Vector prior_direction_{};
   const SolverParameters& parameters_;
   const RowShape<kPaddedRank> shape_;
   std::byte* const user_rows_;

@@ -51,6 +51,13 @@ struct SolverParameters {
   // A solved item adds w^2 to its factor_accumulator. Unless this is 0, that sum times this
   // replaces the item's n at the start of the epoch.
   float count_per_squared_weight = 0;
+  bool discounts_active_users = false;  // Whether each w^2 is divided by its user's sqrt(n).
+  // By dimension, or empty. The users contain the item's previous row, and would return it. To
+  // cancel that, n self_weights[k] / penalty_k of that row is subtracted from the item's start.
+  std::vector<float> self_weights;
+  // By padded dimension, or empty. A solved user minimizes its loss minus 2 x.prior times the mean
+  // of its w, which acts like a fraction of a rating of the mean item.
+  std::vector<float> prior;
 
   // These round compact items (model/rows/row_rounding.h), or are 0. Before the epoch, the squared
   // spacing is the first scale times the squared norm. After a solved item's run, it is the second
@@ -59,6 +66,12 @@ struct SolverParameters {
   float squared_norm_spacing_scale = 0;
   float squared_step_spacing_scale = 0;
   float max_spacing_factor = 0;
+
+  // Returns the part of the item's penalty_k that is the same for all k.
+  float GetItemRegularization(const RowState& item) const {
+    const float sqrt_count = 1 / item.GetInverseSqrtCount();
+    return regularization * sqrt_count * (1 + item_count_weight * sqrt_count);
+  }
 
   // Items with fewer ratings rank high less often, so they are rounded more coarsely.
   float GetSpacingFactor(const RowState& item) const {

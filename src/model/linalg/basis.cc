@@ -92,6 +92,7 @@ void PlanEqualGramians(const RowLayout& layout, const proto::model::Statistics& 
 void PlanRotation(const RowLayout& layout, std::span<const int64_t> triangle,
                   proto::model::Schedule& schedule) {
   const auto [values, vectors] = DecomposeSymmetric(ReadGramian(layout.rank, triangle));
+  *schedule.mutable_previous_spectrum() = schedule.spectrum();
   schedule.clear_spectrum();
   for (const double value : values) schedule.add_spectrum(std::max(value, kMinRidge));
   WriteTransform(layout, vectors, *schedule.mutable_user_transform());

@@ -94,6 +94,7 @@ struct FoldInPenalties {
   double bias;     // Of (bias - bias_target)^2, if the kernel has biases.
   double bias_target;
   double all_items;  // Of the squared scores of all items, if the kernel has that penalty.
+  double mean_item;  // Of -2 times the mean item's score, for each unit of the terms' weights.
 };
 
 // All results have the same bits on every machine, except those of the two GetFoldIn methods.

@@ -12,6 +12,9 @@ namespace dsgd {
 namespace {
 
 constexpr double kRampEpochs = 4;
+// Each user has this many further plays of the mean item. A user who has played only rare items
+// then gets a ranking by popularity rather than by their noise.
+constexpr double kPriorPlays = 0.5;
 
 // Returns log(1 + value) for value >= 0. It uses only exactly rounded operations, because the last
 // bit of std::log1p depends on the C library and the CPU.
@@ -41,15 +44,81 @@ double GetUnobservedWeight(const DatasetSummary& summary) {
          static_cast<double>(std::max<uint64_t>(summary.user_count, 1));
 }
 
+// Returns a number near 1 if each play is a large part of its user's row, and near 0 if users have
+// many plays.
+double GetSparsity(const DatasetSummary& summary) {
+  constexpr double kHalfSparseCount = 12;
+  const double ratio =
+      summary.mean_sqrt_user_ratings * summary.mean_sqrt_user_ratings / kHalfSparseCount;
+  return 1 / (1 + ratio * ratio);
+}
+
+// With denser users PlanSelfWeights gains nothing, and items start from zeros, which pack best.
+bool HasSparseUsers(const DatasetSummary& summary) { return GetSparsity(summary) > 0.15; }
+
+// Returns the typical n of the users with several plays, from (n - 1) / (sqrt(n) - 1) =
+// sqrt(n) + 1. A user with one play relates no items, and adds 0 to both sums.
+double GetTypicalUserCount(const DatasetSummary& summary) {
+  const double mean_count = static_cast<double>(summary.training_count) /
+                            static_cast<double>(std::max<uint64_t>(summary.user_count, 1));
+  const double root = (mean_count - 1) / std::max(summary.mean_sqrt_user_ratings - 1, 1e-9) - 1;
+  return std::max(root * root, 2.0);
+}
+
 // The regularization is a threshold on the singular values of the weights, after each row and
-// column is divided by the root of its m; those of noise end near 2. It rises if there are so few
-// items that each could take a dimension of its own.
+// column is divided by the root of its m; those of noise end near 2. It rises if users have few
+// plays, or if there are so few items that each could take a dimension of its own. With sparse
+// users, PlanSelfWeights prevents the latter.
 double GetDefaultRegularization(const DatasetSummary& summary) {
-  constexpr double kThreshold = 0.68;
+  constexpr double kThreshold = 0.66;
+  constexpr double kFewPlaysAddend = 1.4;
   constexpr double kFewItemsAddend = 0.55;
   constexpr double kFewItemCount = 500;
-  return kThreshold + kFewItemsAddend * kFewItemCount /
-                          (kFewItemCount + static_cast<double>(summary.item_count));
+  constexpr double kSparseDiscount = 0.7;
+  return kThreshold + kFewPlaysAddend / GetTypicalUserCount(summary) +
+         (1 - kSparseDiscount * GetSparsity(summary)) * kFewItemsAddend * kFewItemCount /
+             (kFewItemCount + static_cast<double>(summary.item_count));
+}
+
+// Returns the weight of n in an item's m. It keeps a hit from taking a dimension for its own plays,
+// but also lowers the hit's scores, so it falls where PlanSelfWeights has that task.
+double GetItemCountWeight(const DatasetSummary& summary) {
+  constexpr double kDenseWeight = 0.4;
+  constexpr double kSparseWeight = 0.25;
+  return (kDenseWeight + (kSparseWeight - kDenseWeight) * GetSparsity(summary)) /
+         summary.mean_sqrt_user_ratings;
+}
+
+// A play adds w q_k / (the user's penalty_k) to its user, so an item that is solved from its users
+// mostly finds itself if they have few other plays. Cancelling that term leaves what it shares with
+// other items (journal/sparse-users.md). `regularization_ratio` is the job's over the default.
+void PlanSelfWeights(const DatasetSummary& summary, const proto::model::Schedule& schedule,
+                     double regularization_ratio, SolverParameters& solver) {
+  // Both steps are proportional to the residual, which falls with the regularization.
+  constexpr double kSquaredResidual = 0.75;
+  const double share = GetSparsity(summary) * kSquaredResidual *
+                       std::min(regularization_ratio * regularization_ratio, 1.0);
+  const double deviation = summary.value_stddev * solver.value_multiplier;
+  for (const double item_gramian : schedule.previous_spectrum()) {
+    const double user_penalty = GetUnobservedWeight(summary) * item_gramian +
+                                summary.mean_sqrt_user_ratings * solver.regularization;
+    solver.self_weights.push_back(static_cast<float>(solver.learning_rate * share *
+                                                     (1 + deviation * deviation) / user_penalty));
+  }
+  solver.self_weights.resize(solver.rank);
+}
+
+// Sets the prior to a share of the mean item, in the basis of the epoch.
+void PlanPrior(const proto::model::Schedule& schedule, SolverParameters& solver) {
+  const auto width = static_cast<int>(PadToGroups(solver.rank));
+  if (schedule.user_transform_size() != width * width) return;
+  solver.prior.resize(width);
+  for (int row = 0; row < std::min(schedule.mean_item_size(), width); ++row) {
+    const auto factor = static_cast<float>(kPriorPlays * schedule.mean_item(row));
+    for (int k = 0; k < width; ++k) {
+      solver.prior[k] += factor * schedule.user_transform(row * width + k);
+    }
+  }
 }
 
 // The last epoch solves the users, so they fit the final items as a folded-in user does. After a
@@ -163,12 +232,13 @@ EpochPlan PlaysObjective::PlanEpoch(const TrainingOptions& options, const Datase
   solver.value_multiplier = has_plays ? static_cast<float>(1 / summary.value_mean) : 1;
   solver.regularization =
       static_cast<float>(*options.regularization * GetRegularizationShare(progress));
-  // This keeps a hit item from taking a dimension for its own plays.
-  constexpr double kItemCountWeight = 0.4;
-  solver.item_count_weight = static_cast<float>(kItemCountWeight / summary.mean_sqrt_user_ratings);
+  solver.item_count_weight = static_cast<float>(GetItemCountWeight(summary));
+  solver.discounts_active_users = HasSparseUsers(summary);
   if (epoch_count >= 2) {
     const double deviation = summary.value_stddev * solver.value_multiplier;
-    solver.count_per_squared_weight = static_cast<float>(1 / (1 + deviation * deviation));
+    const double mean_divisor = solver.discounts_active_users ? summary.mean_sqrt_user_ratings : 1;
+    solver.count_per_squared_weight =
+        static_cast<float>(mean_divisor / (1 + deviation * deviation));
   }
   const double alpha = GetUnobservedWeight(summary);
   solver.penalties = ScalePenalties(
@@ -181,6 +251,12 @@ EpochPlan PlaysObjective::PlanEpoch(const TrainingOptions& options, const Datase
   }
   // The factors of the padding are 0, and any positive penalty keeps them so.
   std::fill(solver.penalties.begin() + options.rank, solver.penalties.end(), solver.penalties[0]);
+  if (solver.side == Side::kUsers) {
+    PlanPrior(schedule, solver);
+  } else if (HasSparseUsers(summary) && !schedule.previous_spectrum().empty()) {
+    PlanSelfWeights(summary, schedule, *options.regularization / GetDefaultRegularization(summary),
+                    solver);
+  }
   if (options.item_precision == ItemPrecision::kCompact) {
     PlanRounding(summary, alpha * static_cast<double>(summary.user_count), solver);
   }
@@ -198,6 +274,7 @@ FoldInWeights PlaysObjective::DescribeFoldIn(const DatasetSummary& summary,
   return {{"regularization", plan.solver->regularization},
           {"confidence_scale", plan.solver->value_multiplier},
           {"confidence_exponent", 0.5},  // That of ToStoredValue.
+          {"prior_plays", kPriorPlays},
           {"unobserved_weight", GetUnobservedWeight(summary) / summary.mean_sqrt_user_ratings}};
 }
 
@@ -214,7 +291,10 @@ FoldInPenalties PlaysObjective::GetFoldInPenalties(const FoldInWeights& weights,
   const double sqrt_count = std::sqrt(item_count);
   return {.factors = weights.at("regularization") * sqrt_count,
           .bias = 0,
-          .all_items = weights.at("unobserved_weight") * sqrt_count};
+          .all_items = weights.at("unobserved_weight") * sqrt_count,
+          .mean_item = weights.contains("prior_plays")
+                           ? weights.at("prior_plays") / static_cast<double>(item_count)
+                           : 0};
 }
 
 }  // namespace dsgd

@@ -11,6 +11,7 @@
 #include "model/ranking.h"
 #include "model/schedule/early_stopping.h"
 #include "model/schedule/hyperparameters.h"
+#include "model/schedule/mean_item.h"
 #include "model/schedule/statistics.h"
 #include "model/schedule/warm_start.h"
 #include "model/training.pb.h"
@@ -178,6 +179,7 @@ schema::PassKind PlanNextPass(const TrainingOptions& options, const DatasetSumma
   const schema::PassKind finished = schedule.kind();
   const bool stops_early = options.early_stopping_epochs > 0;
   PlanBasisChange(layout, statistics, schedule);
+  RecordMeanItem(statistics, schedule);
   if (statistics.has_user_biases()) {
     *schedule.mutable_user_biases() = statistics.user_biases();
     *schedule.mutable_item_biases() = statistics.item_biases();
@@ -311,7 +313,8 @@ ModelMetadata DescribeModel(const TrainingOptions& options, const DatasetSummary
           .options = ResolveOptions(options, summary, schedule),
           .dataset = summary,
           .metrics = DescribeProgress(options, spec),
-          .fold_in = DescribeFoldIn(options, summary, GetBestSchedule(schedule))};
+          .fold_in = DescribeFoldIn(options, summary, GetBestSchedule(schedule)),
+          .mean_item = {schedule.mean_item().begin(), schedule.mean_item().end()}};
 }
 
 }  // namespace dsgd

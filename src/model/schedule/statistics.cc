@@ -45,6 +45,7 @@ void AddStatistics(const proto::model::Statistics& addend, proto::model::Statist
   }
   AddSums(addend.user_gramian(), *sum.mutable_user_gramian());
   AddSums(addend.item_gramian(), *sum.mutable_item_gramian());
+  AddSums(addend.mean_item_sums(), *sum.mutable_mean_item_sums());
   sum.mutable_sampled_rows()->MergeFrom(addend.sampled_rows());
   if (addend.has_ranking()) MergeRanking(addend.ranking(), *sum.mutable_ranking());
   if (addend.has_popularity()) MergeRanking(addend.popularity(), *sum.mutable_popularity());

@@ -155,6 +155,40 @@ TEST(TrainingTest, PlaysOfFewItemsBeatPopularityAndSettle) {
   }
 }
 
+// Each user has 1 to 3 training plays and one held-out play. Popularity is 1 / (rank + 3), and 60%
+// of the plays are in the user's cluster.
+TestData GenerateSparsePlays(uint32_t item_count) {
+  constexpr uint32_t kClusterCount = 8;
+  std::vector<double> weights(item_count);
+  for (uint32_t item = 0; item < item_count; ++item) weights[item] = 1.0 / (item + 3);
+  std::discrete_distribution<uint32_t> popularity(weights.begin(), weights.end());
+  std::mt19937 random(7);
+  TestData data;
+  std::vector<bool> is_trained(item_count);
+  for (uint32_t user = 0; user < 30'000; ++user) {
+    std::set<uint32_t> items;
+    for (uint32_t remaining = 2 + user % 3; remaining-- > 0;) {
+      const bool is_clustered = random() % 10 < 6;
+      uint32_t item = popularity(random);
+      while (is_clustered && item % kClusterCount != user % kClusterCount)
+        item = popularity(random);
+      if (!items.insert(item).second || (remaining == 0 && !is_trained[item])) continue;
+      (remaining == 0 ? data.validation : data.training).push_back({user, item, 1});
+      is_trained[item] = true;
+    }
+  }
+  return data;
+}
+
+TEST(TrainingTest, SparseUsersRankFarAbovePopularity) {
+  for (const uint32_t item_count : {1000, 20'000}) {
+    const TestGrid grid(kPlays, GenerateSparsePlays(item_count), 4);
+    const TestModel model = TrainModel({.objective = kPlays, .rank = 64, .epochs = 8}, grid, 2);
+    const double popularity = model.metadata["metrics"]["popularity"]["ndcg_at_10"];
+    EXPECT_GT(model.GetMetric("ndcg_at_10"), 1.2 * popularity) << item_count;
+  }
+}
+
 TEST(TrainingTest, HitItemAndBotUserAreLearned) {
   // Users and items have signs, and the rating is their product.
   TestData data;
