@@ -1,6 +1,7 @@
 #include "model/rows/row_codec.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstring>
 #include <utility>
@@ -21,237 +22,221 @@ namespace {
 
 using WordTag = hn::CappedTag<uint16_t, kLaneCount>;
 using SignedTag = hn::RebindToSigned<WordTag>;
-using WordPart = hn::Vec<WordTag>;
-constexpr size_t kWordPartLanes = hn::MaxLanes(WordTag());
-constexpr size_t kWordPartCount = kLaneCount / kWordPartLanes;
+using PairTag = hn::Repartition<int32_t, WordTag>;
+using QuadTag = hn::Repartition<uint64_t, WordTag>;
+using BlockTag = hn::Full128<uint16_t>;
+using Words = hn::Vec<WordTag>;
+using Block = hn::Vec<BlockTag>;
+constexpr size_t kBlockLanes = hn::MaxLanes(BlockTag());
+constexpr size_t kBlocksPerPart = hn::MaxLanes(WordTag()) / kBlockLanes;
+constexpr size_t kPartCount = kLaneCount / hn::MaxLanes(WordTag());  // In a vector.
+constexpr size_t kVectorBytes = kLaneCount * sizeof(uint16_t);
+constexpr size_t kMaxVectorCount = kMaxRank / kLaneCount;
 constexpr size_t kPrefetchDistance = 4;  // In rows.
 
 // The low bits of a packed row's tag are the number of trailing zeros in its factors.
 constexpr uint32_t kShiftMask = 15;
 constexpr uint32_t kNoBiasFlag = 16;
 constexpr uint32_t kRawTag = 32;
-constexpr uint32_t kMaxWidth = 15;
+constexpr uint32_t kMaxWidth = 14;  // Its power of two must fit int16_t.
 constexpr uint32_t kLaneBits = 16;
-constexpr size_t kWordBytes = kLaneCount * sizeof(uint16_t);
-constexpr size_t kMaxVectorCount = kMaxRank / kLaneCount;
+constexpr size_t kPaddingBytes = sizeof(Block);
 // The fields of a RowState that are not about the bias.
 constexpr size_t kStepStateOffset = offsetof(RowState, packed_scalars);
 constexpr size_t kStepStateBytes = offsetof(RowState, bias_accumulator) - kStepStateOffset;
 
-// Words are not aligned, so they are accessed as bytes.
-HWY_INLINE WordPart LoadWordPart(const std::byte* word, size_t part) {
-  const auto* const bytes = reinterpret_cast<const uint8_t*>(word + part * sizeof(WordPart));
-  return hn::BitCast(WordTag(), hn::LoadU(hn::Repartition<uint8_t, WordTag>(), bytes));
+// The constants that pack and unpack a block of factors of one width.
+struct alignas(sizeof(Block)) WidthTables {
+  uint16_t low_masks[kBlockLanes];
+  int16_t pair_multipliers[kBlockLanes];
+  uint64_t pair_bits[2];
+  uint64_t overflow_shifts[2];
+  // A factor ends in the higher of its two upper bytes, and may start in its lower byte.
+  uint16_t upper_bytes[kBlockLanes];
+  uint16_t lower_bytes[kBlockLanes];
+  uint16_t alignment_multipliers[kBlockLanes];  // They move its sign to the top of the lane.
+  uint16_t high_masks[kBlockLanes];
+};
+
+// It has an entry for every value of 4 bits, so that malformed widths stay in bounds.
+constexpr auto kWidthTables = [] {
+  std::array<WidthTables, 16> result{};
+  for (int width = 1; width < std::ssize(result); ++width) {
+    WidthTables& tables = result[width];
+    tables.pair_bits[0] = tables.pair_bits[1] = uint64_t{2} * width;
+    tables.overflow_shifts[1] = 64 - 4 * width;
+    for (int lane = 0; std::cmp_less(lane, kBlockLanes); ++lane) {
+      const int last_bit = (lane + 1) * width - 1;
+      tables.low_masks[lane] = (1 << width) - 1;
+      tables.pair_multipliers[lane] = static_cast<int16_t>(1 << (lane % 2 * width));
+      tables.upper_bytes[lane] = last_bit / 8 << 8 | std::max(0, last_bit / 8 - 1);
+      tables.lower_bytes[lane] = std::max(0, last_bit / 8 - 2) << 8;
+      tables.alignment_multipliers[lane] = 1 << (7 - last_bit % 8);
+      tables.high_masks[lane] = tables.low_masks[lane] << (kLaneBits - width);
+    }
+  }
+  return result;
+}();
+
+// Encoded rows are not aligned, so they are accessed as bytes.
+template <typename Tag>
+HWY_INLINE hn::Vec<Tag> LoadWords(Tag tag, const std::byte* bytes) {
+  return hn::BitCast(
+      tag, hn::LoadU(hn::Repartition<uint8_t, Tag>(), reinterpret_cast<const uint8_t*>(bytes)));
 }
 
-HWY_INLINE void StoreWordPart(WordPart values, std::byte* word, size_t part) {
-  const hn::Repartition<uint8_t, WordTag> tag;
-  hn::StoreU(hn::BitCast(tag, values), tag,
-             reinterpret_cast<uint8_t*>(word + part * sizeof(WordPart)));
+template <typename Vector>
+HWY_INLINE void StoreWords(Vector values, std::byte* bytes) {
+  const hn::Repartition<uint8_t, hn::DFromV<Vector>> tag;
+  hn::StoreU(hn::BitCast(tag, values), tag, reinterpret_cast<uint8_t*>(bytes));
 }
 
-// Returns the bits that are set in any lane.
-HWY_INLINE uint32_t CombineLanes(WordPart values) {
-  uint64_t quarters[sizeof(WordPart) / sizeof(uint64_t)];
-  StoreWordPart(values, reinterpret_cast<std::byte*>(quarters), 0);
-  uint64_t bits = 0;
-  for (const uint64_t quarter : quarters) bits |= quarter;
-  bits |= bits >> 32;
-  return static_cast<uint16_t>(bits | bits >> 16);
+// Writes `width` bytes per block of `factors`, and up to kPaddingBytes beyond them.
+HWY_INLINE void PackFactors(Words factors, int shift, size_t width, std::byte* output) {
+  const WidthTables& tables = kWidthTables[width];
+  const Words fields =
+      hn::And(hn::ShiftRightSame(factors, shift), hn::LoadDup128(WordTag(), tables.low_masks));
+  const auto pairs = hn::BitCast(
+      QuadTag(), hn::WidenMulPairwiseAdd(PairTag(), hn::BitCast(SignedTag(), fields),
+                                         hn::LoadDup128(SignedTag(), tables.pair_multipliers)));
+  const auto pair_bits = hn::LoadDup128(QuadTag(), tables.pair_bits);
+  const auto quads = hn::OrAnd(hn::Shl(hn::ShiftRight<32>(pairs), pair_bits), pairs,
+                               hn::Set(QuadTag(), UINT32_MAX));
+  const auto blocks =
+      hn::Or(hn::Shr(quads, hn::LoadDup128(QuadTag(), tables.overflow_shifts)),
+             hn::Shl(hn::ShiftRightLanes<1>(QuadTag(), quads), hn::Add(pair_bits, pair_bits)));
+  StoreWords(hn::ExtractBlock<0>(blocks), output);
+  if constexpr (kBlocksPerPart > 1)
+    StoreWords(hn::ExtractBlock<kBlocksPerPart - 1>(blocks), output + width);
 }
 
-// Highway defines shifts by less than the lane's width, so `count` in [1, kLaneBits] takes two.
-HWY_INLINE WordPart ShiftLeftByUpToLane(WordPart values, uint32_t count) {
-  return hn::ShiftLeftSame(hn::Add(values, values), static_cast<int>(count) - 1);
+// Reads what PackFactors writes.
+HWY_INLINE Words UnpackFactors(const std::byte* input, uint32_t shift, size_t width) {
+  const WidthTables& tables = kWidthTables[width];
+  const WordTag tag;
+  Words bytes = hn::ResizeBitCast(tag, LoadWords(BlockTag(), input));
+  if constexpr (kBlocksPerPart > 1) {
+    bytes = hn::InsertBlock<kBlocksPerPart - 1>(bytes, LoadWords(BlockTag(), input + width));
+  }
+  const Words multipliers = hn::LoadDup128(tag, tables.alignment_multipliers);
+  const Words upper = hn::TableLookupBytes(bytes, hn::LoadDup128(tag, tables.upper_bytes));
+  const Words lower = hn::TableLookupBytes(bytes, hn::LoadDup128(tag, tables.lower_bytes));
+  const Words fields = hn::And(hn::Or(hn::Mul(upper, multipliers), hn::MulHigh(lower, multipliers)),
+                               hn::LoadDup128(tag, tables.high_masks));
+  return hn::BitCast(tag,
+                     hn::ShiftRightSame(hn::BitCast(SignedTag(), fields),
+                                        static_cast<int>((kLaneBits - width - shift) % kLaneBits)));
 }
 
-HWY_INLINE WordPart ShiftRightByUpToLane(WordPart values, uint32_t count) {
-  return hn::ShiftRightSame(hn::ShiftRight<1>(values), static_cast<int>(count) - 1);
+// Combines the lanes of type T in each half of a block with those in the other half. The results
+// for `left` and `right` alternate.
+template <typename T>
+HWY_INLINE Words FoldLanes(Words left, Words right) {
+  const hn::Repartition<T, WordTag> tag;
+  const auto first = hn::BitCast(tag, left);
+  const auto second = hn::BitCast(tag, right);
+  return hn::BitCast(WordTag(), hn::Or(hn::InterleaveLower(tag, first, second),
+                                       hn::InterleaveUpper(tag, first, second)));
+}
+
+// Returns, for each of the first `count` vectors, the bits that differ from the next lower bit in
+// some factor. Those outside their range are trailing zeros and copies of the sign.
+HWY_INLINE Block FindSignificantBits(const std::byte* vectors, size_t count) {
+  Words bits[kBlockLanes];
+  DSGD_UNROLL for (size_t vector = 0; vector < kBlockLanes; ++vector) {
+    bits[vector] = hn::Zero(WordTag());
+    for (size_t part = 0; vector < count && part < kPartCount; ++part) {
+      const Words factors =
+          LoadWords(WordTag(), vectors + vector * kVectorBytes + part * sizeof(Words));
+      bits[vector] = hn::Or(bits[vector], hn::Xor(factors, hn::Add(factors, factors)));
+    }
+  }
+  const auto fold_four = [](const Words* four) HWY_ATTR {
+    return FoldLanes<uint32_t>(FoldLanes<uint16_t>(four[0], four[1]),
+                               FoldLanes<uint16_t>(four[2], four[3]));
+  };
+  const Words blocks = FoldLanes<uint64_t>(fold_four(bits), fold_four(bits + 4));
+  return hn::Or(hn::ExtractBlock<0>(blocks), hn::ExtractBlock<kBlocksPerPart - 1>(blocks));
 }
 
 HWY_INLINE size_t CountVectors(const auto& shape) {
   return shape.GetLayout().padded_rank / kLaneCount;
 }
 
-// Counts `width` more bits of `word`. If they overflow it, the word at `next` takes its role.
-template <typename Byte>
-HWY_INLINE void AdvanceWord(uint32_t width, uint32_t& used_bits, Byte*& word, Byte*& next) {
-  used_bits += width;
-  const bool opens_word = used_bits > kLaneBits;
-  Byte* const candidates[] = {word, next};
-  word = candidates[opens_word];
-  next += kWordBytes * opens_word;
-  used_bits -= kLaneBits * opens_word;
+HWY_INLINE std::byte* AppendBytes(const void* bytes, size_t size, std::byte* output) {
+  std::memcpy(output, bytes, size);
+  return output + size;
 }
 
-template <uint32_t kPaddedRank>
-class RowEncoder {
- public:
-  RowEncoder(RowShape<kPaddedRank> shape, std::byte* output) : shape_(shape), end_(output) {}
-
-  HWY_INLINE void AppendRow(const std::byte* row) {
-    if (!ComputeCodes(row)) {
-      *end_++ = std::byte{kRawTag};
-      AppendBytes(row, shape_.GetLayout().row_bytes);
-      return;
-    }
-    const RowState state = shape_.GetLayout().GetState(row);
-    const bool has_bias = (std::bit_cast<uint32_t>(state.bias) |
-                           std::bit_cast<uint32_t>(state.bias_accumulator)) != 0;
-    *end_++ = static_cast<std::byte>(shift_ | (has_bias ? 0 : kNoBiasFlag));
-    DSGD_UNROLL for (size_t vector = 0; vector < CountVectors(shape_); vector += 2) {
-      *end_++ = static_cast<std::byte>(widths_[vector] | widths_[vector + 1] << 4);
-    }
-    if (has_bias) {
-      AppendBytes(&state, sizeof(state));
-    } else {
-      AppendBytes(reinterpret_cast<const std::byte*>(&state) + kStepStateOffset, kStepStateBytes);
-    }
-    AppendVectors();
+// Returns the end of the row's encoding.
+HWY_INLINE std::byte* EncodeRow(const auto& shape, const std::byte* row, std::byte* output) {
+  const size_t vector_count = CountVectors(shape);
+  alignas(sizeof(Block)) uint16_t bits[hwy::RoundUpTo(kMaxVectorCount, kBlockLanes)];
+  for (size_t first = 0; first < vector_count; first += kBlockLanes) {
+    hn::Store(FindSignificantBits(row + first * kVectorBytes, vector_count - first), BlockTag(),
+              bits + first);
   }
-
-  std::byte* GetEnd() const { return end_; }
-
- private:
-  // Sets codes_ to the zigzag codes of the factors, shift_ to the trailing zeros that all factors
-  // share, and widths_. Returns false if a vector needs more than kMaxWidth bits.
-  HWY_INLINE bool ComputeCodes(const std::byte* row) {
-    auto set_bits = hn::Set(WordTag(), 1 << kShiftMask);
-    DSGD_UNROLL for (size_t vector = 0; vector < CountVectors(shape_); ++vector) {
-      auto code_bits = hn::Zero(WordTag());
-      DSGD_UNROLL for (size_t part = 0; part < kWordPartCount; ++part) {
-        const WordPart factors = LoadWordPart(row + vector * kWordBytes, part);
-        const auto signs = hn::BroadcastSignBit(hn::BitCast(SignedTag(), factors));
-        const WordPart codes = hn::Xor(hn::Add(factors, factors), hn::BitCast(WordTag(), signs));
-        StoreWordPart(codes, codes_[vector], part);
-        set_bits = hn::Or(set_bits, factors);
-        code_bits = hn::Or(code_bits, codes);
-      }
-      widths_[vector] = CombineLanes(code_bits);
+  uint32_t row_bits = 0;
+  DSGD_UNROLL for (size_t vector = 0; vector < vector_count; ++vector) row_bits |= bits[vector];
+  const int shift = std::countr_zero(row_bits | 1U << kShiftMask);
+  if (row_bits >> shift >> kMaxWidth != 0) [[unlikely]] {
+    *output = std::byte{kRawTag};
+    return AppendBytes(row, shape.GetLayout().row_bytes, output + 1);
+  }
+  const RowState state = shape.GetLayout().GetState(row);
+  const bool has_bias =
+      (std::bit_cast<uint32_t>(state.bias) | std::bit_cast<uint32_t>(state.bias_accumulator)) != 0;
+  *output++ = static_cast<std::byte>(shift | (has_bias ? 0 : kNoBiasFlag));
+  std::byte* const widths = std::exchange(output, output + vector_count / 2);
+  output = has_bias ? AppendBytes(&state, sizeof(state), output)
+                    : AppendBytes(reinterpret_cast<const std::byte*>(&state) + kStepStateOffset,
+                                  kStepStateBytes, output);
+  size_t previous_width = 0;
+  DSGD_UNROLL for (size_t vector = 0; vector < vector_count; ++vector) {
+    // The extra bit avoids a branch for 0.
+    const size_t width = std::bit_width((uint32_t{bits[vector]} >> shift) * 2 + 1) - 1;
+    if (vector % 2 == 1) widths[vector / 2] = static_cast<std::byte>(previous_width | width << 4);
+    previous_width = width;
+    for (size_t part = 0; part < kPartCount; ++part, output += kBlocksPerPart * width) {
+      PackFactors(LoadWords(WordTag(), row + vector * kVectorBytes + part * sizeof(Words)), shift,
+                  width, output);
     }
-    shift_ = std::countr_zero(CombineLanes(set_bits));
-    uint32_t all_widths = 0;
-    DSGD_UNROLL for (size_t vector = 0; vector < CountVectors(shape_); ++vector) {
-      all_widths |= widths_[vector] = std::bit_width(widths_[vector] >> shift_);
+  }
+  return output;
+}
+
+HWY_INLINE const std::byte* TakeBytes(size_t size, std::span<const std::byte>& input) {
+  if (size > input.size()) [[unlikely]]
+    throw Error(ErrorCode::kCorruption, "encoded rows are truncated");
+  return std::exchange(input, input.subspan(size)).data();
+}
+
+// Removes the row's encoding from `input`, which kPaddingBytes follow.
+HWY_INLINE void DecodeRow(const auto& shape, std::span<const std::byte>& input, std::byte* row) {
+  const size_t vector_count = CountVectors(shape);
+  const auto tag = static_cast<uint32_t>(*TakeBytes(1, input));
+  if (tag >= kRawTag) [[unlikely]] {
+    if (tag > kRawTag)
+      throw Error(ErrorCode::kCorruption, "an encoded row has the tag {}", uint32_t{tag});
+    std::memcpy(row, TakeBytes(shape.GetLayout().row_bytes, input), shape.GetLayout().row_bytes);
+    return;
+  }
+  const std::byte* const widths = TakeBytes(vector_count / 2, input);
+  auto* const state = reinterpret_cast<std::byte*>(&shape.GetLayout().GetState(row));
+  if ((tag & kNoBiasFlag) == 0) {
+    std::memcpy(state, TakeBytes(sizeof(RowState), input), sizeof(RowState));
+  } else {
+    std::memset(state, 0, sizeof(RowState));
+    std::memcpy(state + kStepStateOffset, TakeBytes(kStepStateBytes, input), kStepStateBytes);
+  }
+  DSGD_UNROLL for (size_t vector = 0; vector < vector_count; ++vector) {
+    const size_t width = static_cast<size_t>(widths[vector / 2]) >> (vector % 2 * 4) & 15;
+    for (size_t part = 0; part < kPartCount; ++part) {
+      StoreWords(UnpackFactors(TakeBytes(kBlocksPerPart * width, input), tag & kShiftMask, width),
+                 row + vector * kVectorBytes + part * sizeof(Words));
     }
-    return all_widths <= kMaxWidth;
   }
-
-  HWY_INLINE void AppendBytes(const void* bytes, size_t size) {
-    std::memcpy(end_, bytes, size);
-    end_ += size;
-  }
-
-  // Always stores the bits that do not fit at the end, so that no branch depends on a width. Local
-  // copies keep the state in registers, since a store of bytes may alias any field.
-  HWY_INLINE void AppendVectors() {
-    std::byte* word = word_;
-    std::byte* end = end_;
-    uint32_t used_bits = used_bits_;
-    const int shift = shift_;
-    WordPart last_word[kWordPartCount];
-    for (size_t part = 0; part < kWordPartCount; ++part) last_word[part] = LoadWordPart(word, part);
-    DSGD_UNROLL for (size_t vector = 0; vector < CountVectors(shape_); ++vector) {
-      const auto is_full =
-          hn::Set(WordTag(), used_bits + widths_[vector] > kLaneBits ? UINT16_MAX : 0);
-      DSGD_UNROLL for (size_t part = 0; part < kWordPartCount; ++part) {
-        const WordPart codes = hn::ShiftRightSame(LoadWordPart(codes_[vector], part), shift);
-        const WordPart low = hn::Or(last_word[part], ShiftLeftByUpToLane(codes, used_bits));
-        const WordPart high = hn::ShiftRightSame(codes, static_cast<int>(kLaneBits - used_bits));
-        StoreWordPart(low, word, part);
-        StoreWordPart(high, end, part);
-        last_word[part] = hn::BitwiseIfThenElse(is_full, high, low);
-      }
-      AdvanceWord(widths_[vector], used_bits, word, end);
-    }
-    word_ = word;
-    end_ = end;
-    used_bits_ = used_bits;
-  }
-
-  const RowShape<kPaddedRank> shape_;
-  std::byte* end_;
-  std::byte full_word_[kWordBytes] = {};  // Precedes the first word.
-  std::byte* word_ = full_word_;          // The last word.
-  uint32_t used_bits_ = kLaneBits;
-
-  int shift_ = 0;
-  uint32_t widths_[kMaxVectorCount] = {};
-  alignas(64) std::byte codes_[kMaxVectorCount][kWordBytes];
-};
-
-template <uint32_t kPaddedRank>
-class RowDecoder {
- public:
-  RowDecoder(RowShape<kPaddedRank> shape, std::span<const std::byte> encoded)
-      : shape_(shape), rest_(encoded) {}
-
-  HWY_INLINE void ReadRow(std::byte* row) {
-    const auto tag = static_cast<uint32_t>(*TakeBytes(1));
-    if (tag == kRawTag) {
-      std::memcpy(row, TakeBytes(shape_.GetLayout().row_bytes), shape_.GetLayout().row_bytes);
-      return;
-    }
-    if (tag > kRawTag) throw Error(ErrorCode::kCorruption, "an encoded row has the tag {}", tag);
-    const std::byte* const widths = TakeBytes(CountVectors(shape_) / 2);
-    auto* const state = reinterpret_cast<std::byte*>(&shape_.GetLayout().GetState(row));
-    if ((tag & kNoBiasFlag) == 0) {
-      std::memcpy(state, TakeBytes(sizeof(RowState)), sizeof(RowState));
-    } else {
-      std::memset(state, 0, sizeof(RowState));
-      std::memcpy(state + kStepStateOffset, TakeBytes(kStepStateBytes), kStepStateBytes);
-    }
-    ReadVectors(widths, tag & kShiftMask, row);
-  }
-
-  size_t GetRemainingBytes() const { return rest_.size(); }
-
- private:
-  HWY_INLINE const std::byte* TakeBytes(size_t size) {
-    if (size > rest_.size()) throw Error(ErrorCode::kCorruption, "encoded rows are truncated");
-    return std::exchange(rest_, rest_.subspan(size)).data();
-  }
-
-  HWY_INLINE static uint32_t GetWidth(const std::byte* widths, size_t vector) {
-    return static_cast<uint32_t>(widths[vector / 2]) >> (vector % 2 * 4) & kMaxWidth;
-  }
-
-  HWY_INLINE void ReadVectors(const std::byte* widths, uint32_t shift, std::byte* row) {
-    const size_t vector_count = CountVectors(shape_);
-    uint32_t used_bits = used_bits_;
-    size_t total_bits = used_bits;
-    DSGD_UNROLL for (size_t vector = 0; vector < vector_count; ++vector) total_bits +=
-        GetWidth(widths, vector);
-    const std::byte* next = TakeBytes((total_bits - 1) / kLaneBits * kWordBytes);
-    const std::byte* word = word_;
-    DSGD_UNROLL for (size_t vector = 0; vector < vector_count; ++vector) {
-      const uint32_t width = GetWidth(widths, vector);
-      const std::byte* const low_word = word;
-      const uint32_t first_bit = used_bits;
-      AdvanceWord(width, used_bits, word, next);
-      const WordPart mask = hn::Set(WordTag(), static_cast<uint16_t>((1U << width) - 1));
-      DSGD_UNROLL for (size_t part = 0; part < kWordPartCount; ++part) {
-        const WordPart codes =
-            hn::And(mask, hn::Or(ShiftRightByUpToLane(LoadWordPart(low_word, part), first_bit),
-                                 hn::ShiftLeftSame(LoadWordPart(word, part),
-                                                   static_cast<int>(kLaneBits - first_bit))));
-        const auto signs = hn::BroadcastSignBit(hn::BitCast(SignedTag(), hn::ShiftLeft<15>(codes)));
-        const WordPart integers = hn::Xor(hn::ShiftRight<1>(codes), hn::BitCast(WordTag(), signs));
-        StoreWordPart(hn::ShiftLeftSame(integers, static_cast<int>(shift)),
-                      row + vector * kWordBytes, part);
-      }
-    }
-    word_ = word;
-    used_bits_ = used_bits;
-  }
-
-  static constexpr std::byte kFullWord[kWordBytes] = {};  // Precedes the first word.
-
-  const RowShape<kPaddedRank> shape_;
-  std::span<const std::byte> rest_;
-  const std::byte* word_ = kFullWord;
-  uint32_t used_bits_ = kLaneBits;  // From 1 to kLaneBits.
-};
+}
 
 // Calls visit(row) for each of the `indices` in `rows`.
 HWY_INLINE void VisitRows(const auto& shape, auto* rows, std::span<const uint32_t> indices,
@@ -268,9 +253,10 @@ size_t EncodeRowsOnTarget(RowLayout layout, const std::byte* rows,
                           std::span<const uint32_t> indices, std::byte* output) {
   return VisitPaddedRank(layout.rank, [&]<uint32_t kPaddedRank>() HWY_ATTR {
     const RowShape<kPaddedRank> shape{layout.rank};
-    RowEncoder<kPaddedRank> encoder(shape, output);
-    VisitRows(shape, rows, indices, [&](const std::byte* row) HWY_ATTR { encoder.AppendRow(row); });
-    return static_cast<size_t>(encoder.GetEnd() - output);
+    std::byte* end = output;
+    VisitRows(shape, rows, indices,
+              [&](const std::byte* row) HWY_ATTR { end = EncodeRow(shape, row, end); });
+    return static_cast<size_t>(std::fill_n(end, kPaddingBytes, std::byte{0}) - output);
   });
 }
 
@@ -278,9 +264,11 @@ void DecodeRowsOnTarget(RowLayout layout, std::span<const std::byte> encoded,
                         std::span<const uint32_t> indices, std::byte* rows) {
   const size_t remaining_bytes = VisitPaddedRank(layout.rank, [&]<uint32_t kPaddedRank>() HWY_ATTR {
     const RowShape<kPaddedRank> shape{layout.rank};
-    RowDecoder<kPaddedRank> decoder(shape, encoded);
-    VisitRows(shape, rows, indices, [&](std::byte* row) HWY_ATTR { decoder.ReadRow(row); });
-    return decoder.GetRemainingBytes();
+    std::span<const std::byte> input = encoded;
+    TakeBytes(kPaddingBytes, input);
+    input = encoded.first(input.size());
+    VisitRows(shape, rows, indices, [&](std::byte* row) HWY_ATTR { DecodeRow(shape, input, row); });
+    return input.size();
   });
   if (remaining_bytes > 0) {
     throw Error(ErrorCode::kCorruption, "{} bytes follow the last of {} encoded rows",
@@ -298,14 +286,13 @@ namespace dsgd {
 HWY_EXPORT(EncodeRowsOnTarget);
 HWY_EXPORT(DecodeRowsOnTarget);
 
-// A packed row has half a byte of width per vector, but at most kMaxWidth bits per factor. The last
-// word may be nearly empty, and the encoder stores one more word after it.
+// A packed row has half a byte of width per vector, but at most kMaxWidth bits per factor.
 size_t GetMaxEncodedBytes(const RowLayout& layout, size_t row_count) {
-  return row_count * (1 + layout.row_bytes) + 2 * HWY_NAMESPACE::kWordBytes;
+  return row_count * (1 + layout.row_bytes) + HWY_NAMESPACE::kPaddingBytes;
 }
 
 size_t GetMinEncodedBytes(size_t row_count) {
-  return row_count * (2 + HWY_NAMESPACE::kStepStateBytes);
+  return row_count * (2 + HWY_NAMESPACE::kStepStateBytes) + HWY_NAMESPACE::kPaddingBytes;
 }
 
 size_t EncodeRows(const RowLayout& layout, const std::byte* rows, std::span<const uint32_t> indices,

@@ -3,10 +3,10 @@
 //
 //   raw:     a tag, then the row.
 //   packed:  a tag with the power of two, a 4-bit width for each vector of kLaneCount factors, the
-//            RowState (without its bias fields if both are 0), then the words that the row opens.
+//            RowState (without its bias fields if both are 0), then the vectors.
 //
-// A word has kLaneCount lanes of 16 bits. Each vector appends `width` bits to every lane: the
-// zigzag code of that lane's multiple. A row first fills the last word of the previous packed row.
+// A vector has `width` bits per factor, lowest first: its multiple, in two's complement. The rows
+// are followed by 16 zero bytes, so that the decoder may load whole registers.
 #pragma once
 
 #include <cstddef>

@@ -110,7 +110,7 @@ TEST_F(RowCodecTest, SpendsOnlyTheBitsThatEachVectorNeeds) {
     Bytes rows;
     for (int row = 0; row < 16; ++row) AppendRow(layout, factors, {bias, 1, 1, 0}, rows);
     EXPECT_EQ(Encode(layout, rows, ListIndices(16)).size(),
-              16 * (5 + (bias == 0 ? 8 : 16) + 2 * (8 + 7)));
+              16 * (5 + (bias == 0 ? 8 : 16) + 2 * (8 + 7)) + 16);
   }
 }
 
