@@ -9,6 +9,11 @@ constexpr uint64_t kMaxWindowBytes = uint64_t{128} << 20;
 
 }  // namespace
 
+uint32_t GetColumnsPerUpdate(const Grid& grid) {
+  // A segment holds one column per stripe. It trains at least half of them while the others travel.
+  return grid.size >= 4 * grid.segment_count ? 2 : 1;
+}
+
 uint32_t GetAcknowledgementStride(const Grid& grid) {
   // At the upper bound, a worker sends its sources about one packet per sub-epoch in total.
   return std::clamp(grid.size / 16, 4U, kMaxHopCount);

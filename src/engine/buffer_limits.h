@@ -7,6 +7,9 @@
 
 namespace dsgd {
 
+// Returns how many columns a busy replica finishes before it sends their rows and its progress.
+uint32_t GetColumnsPerUpdate(const Grid& grid);
+
 // Returns the sub-epochs after which a replica reports its progress to its sources again.
 uint32_t GetAcknowledgementStride(const Grid& grid);
 

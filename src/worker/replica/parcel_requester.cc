@@ -8,18 +8,36 @@
 #include "worker/replica/parcel_sender.h"
 
 namespace dsgd {
+namespace {
+
+// A feeder is avoided if its load exceeds the first, and that of another feeder by the second.
+constexpr float kMaxFeederLoad = 0.75F;
+constexpr float kMaxLoadDifference = 0.2F;
+
+}  // namespace
 
 ParcelRequester::ParcelRequester(const Grid& grid, uint32_t segment,
                                  const std::vector<uint32_t>& sources, uint32_t window,
-                                 uint32_t local_node)
-    : grid_(grid), segment_(segment), window_(window), local_node_(local_node) {
+                                 uint32_t local_node, GetPeerLoad get_peer_load)
+    : grid_(grid),
+      segment_(segment),
+      window_(window),
+      local_node_(local_node),
+      get_peer_load_(std::move(get_peer_load)) {
   for (const uint32_t source : sources) sources_[source];
 }
 
 void ParcelRequester::SetPlacement(const Placement& placement) {
   pass_.reset();
+  // Consecutive sources have a worker in common. Each replica of this worker counts them from the
+  // same segment, so that all prefer every third worker, whose parcels then share packets.
+  const uint32_t count = grid_.segment_count;
+  uint32_t origin = 0;
+  while (origin + 1 < count && GetOwner(placement, origin) != local_node_) ++origin;
   for (auto& [segment, source] : sources_) {
-    source.feeders = ListFeeders(placement, segment, local_node_);
+    std::vector<uint32_t>& feeders = source.feeders = ListFeeders(placement, segment, local_node_);
+    const uint32_t distance = (origin + count - segment) % count;
+    std::ranges::rotate(feeders, feeders.end() - distance % std::ssize(feeders));
   }
 }
 
@@ -36,9 +54,9 @@ void ParcelRequester::RequestParcels(uint32_t pass, uint32_t finished_sub_epochs
     const uint32_t sub_epoch_count = grid_.size + 1 - gap;  // Later rows have reached their home.
     const uint32_t horizon =
         std::min(sub_epoch_count, finished_sub_epochs + GetAcknowledgementStride(grid_) + window_);
-    const uint32_t period = GetHoldingPeriod(gap);
+    const uint32_t period = std::max(GetHoldingPeriod(gap), GetColumnsPerUpdate(grid_));
     while (source.next_sub_epoch < horizon) {
-      const uint32_t feeder = ChooseFeeder(source);
+      const uint32_t feeder = ChooseFeeder(source, gap == 1);
       proto::job::ParcelRequest& request = *batches[feeder].message.add_parcel_requests();
       request.set_pass(pass);
       request.set_source(segment);
@@ -52,11 +70,17 @@ void ParcelRequester::RequestParcels(uint32_t pass, uint32_t finished_sub_epochs
   }
 }
 
-// Joins the shortest queue.
-uint32_t ParcelRequester::ChooseFeeder(Source& source) {
+uint32_t ParcelRequester::ChooseFeeder(Source& source, bool is_adjacent) const {
+  const float max_load = std::max(
+      kMaxFeederLoad,
+      std::ranges::min(std::views::transform(source.feeders, get_peer_load_)) + kMaxLoadDifference);
+  // The adjacent source sends the most bytes, which need all links. They join the shortest queue.
   const auto feeder = std::ranges::min_element(source.feeders, {}, [&](uint32_t node) {
-    return std::ranges::count(std::views::values(source.pending_feeders), node);
+    return std::pair(
+        get_peer_load_(node) > max_load,
+        is_adjacent ? std::ranges::count(std::views::values(source.pending_feeders), node) : 0);
   });
+  if (!is_adjacent) return *feeder;
   std::rotate(feeder, feeder + 1, source.feeders.end());
   return source.feeders.back();
 }

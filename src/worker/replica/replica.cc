@@ -19,10 +19,11 @@ Replica::Replica(const ReplicaContext& context, std::shared_ptr<SegmentData> dat
           context.options, data_, context.executor,
           [&loop = context.loop, poll = context.request_poll] { loop.Post(poll); },
           // Each update costs packets and wake-ups on other nodes (journal/cluster-epoch.md).
-          EngineOptions{.blocks_per_update = static_cast<uint32_t>(data_->stripes.size())})),
+          EngineOptions{.blocks_per_update = GetColumnsPerUpdate(data_->grid) *
+                                             static_cast<uint32_t>(data_->stripes.size())})),
       sender_(*data_, GetRowBytes(context.options), context.local_node),
       requester_(data_->grid, data_->segment, ListSourceSegments(*data_), sender_.GetWindow(),
-                 context.local_node),
+                 context.local_node, context.get_peer_load),
       lag_rule_(data_->grid, data_->segment, context.local_node),
       reducer_(context.loop, context.executor,
                ListRelayChildren(data_->segment, data_->grid.segment_count).size(),

@@ -42,6 +42,7 @@ struct ReplicaContext {
   StoreBlob store_blob;
   std::function<void(proto::job::Report, std::vector<Buffer>)> send_report;
   std::function<void(uint32_t node, PeerBatch)> send_batch;
+  GetPeerLoad get_peer_load;
   std::function<void(const Error&)> on_failed;
   std::function<void(ProgressEvent)> on_progress;  // May be empty.
 };

@@ -10,9 +10,12 @@ namespace dsgd {
 
 ReplicaHost::ReplicaHost(ReplicaHostContext context,
                          const std::vector<std::shared_ptr<SegmentData>>& ingested)
-    : context_(std::move(context)), placement_(std::make_shared<Placement>()) {
+    : context_(std::move(context)),
+      loads_(context_.replica.loop, context_.get_busy_time),
+      placement_(std::make_shared<Placement>()) {
   for (const std::shared_ptr<SegmentData>& data : ingested) ingested_[data->segment] = data;
   context_.replica.request_poll = scope_.Bind([this] { RequestPoll(); });
+  context_.replica.get_peer_load = std::bind_front(&LoadTable::GetPeerLoad, &loads_);
   context_.replica.send_batch = [this](uint32_t node, PeerBatch batch) {
     // Not on Channel::kRepair, where a snapshot could wait behind ratings while the segment is
     // paused.
@@ -214,6 +217,7 @@ void ReplicaHost::ReceiveTraining(PeerBatch batch) {
     throw Error(ErrorCode::kCorruption, "{} parcels with {} attachments", message.parcels_size(),
                 batch.attachments.size());
   }
+  loads_.RecordPeerLoad(message.sender(), message.load());
   for (const auto& progress : message.progress()) ReceiveProgress(message.sender(), progress);
   for (const auto& request : message.parcel_requests()) {
     if (Replica* replica = FindReplica(request.source())) {
@@ -336,6 +340,7 @@ void ReplicaHost::Send(uint32_t node, Channel channel, PeerBatch batch) {
   batch.message.set_sender(context_.replica.local_node);
   if (node == context_.replica.local_node) return Receive(std::move(batch));
   contacted_nodes_.insert(node);
+  batch.message.set_load(loads_.MeasureLocalLoad());
   context_.network.Send(GetNode(*placement_, node).address(), channel,
                         {batch.message.SerializeAsString(), std::move(batch.attachments)});
 }

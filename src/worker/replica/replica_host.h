@@ -12,18 +12,20 @@
 #include <vector>
 
 #include "net/network.h"
+#include "worker/replica/load_table.h"
 #include "worker/replica/replica.h"
 #include "worker/replica/segment_cache.h"
 
 namespace dsgd {
 
 struct ReplicaHostContext {
-  // The host sets request_poll and send_batch.
+  // The host sets request_poll, send_batch and get_peer_load.
   ReplicaContext replica;
   Network& network;
   SegmentCache& cache;
   proto::job::RunId run;
   std::function<bool()> has_lease;
+  std::function<Duration()> get_busy_time;  // As for LoadTable.
   // A replica has gained its ratings or its rows.
   std::function<void()> on_replicas_changed;
 };
@@ -86,6 +88,7 @@ class ReplicaHost {
   void Disconnect(uint32_t node);
 
   ReplicaHostContext context_;
+  LoadTable loads_;
   std::map<uint32_t, std::shared_ptr<SegmentData>> ingested_;  // By segment.
   std::shared_ptr<const Placement> placement_;
   std::optional<PassOrder> order_;

@@ -159,12 +159,14 @@ void WorkerRun::CreateHost(uint32_t local_node,
     };
   }
   host_ = std::make_unique<ReplicaHost>(
-      ReplicaHostContext{.replica = std::move(replica),
-                         .network = network_,
-                         .cache = *restorer_,
-                         .run = id_,
-                         .has_lease = [this] { return context_.link.HasLease(); },
-                         .on_replicas_changed = [this] { SendStatus(); }},
+      ReplicaHostContext{
+          .replica = std::move(replica),
+          .network = network_,
+          .cache = *restorer_,
+          .run = id_,
+          .has_lease = [this] { return context_.link.HasLease(); },
+          .get_busy_time = [this] { return executor_.GetTaskTime() / executor_.GetThreadCount(); },
+          .on_replicas_changed = [this] { SendStatus(); }},
       segments);
   if (order_) host_->SetPass(*std::exchange(order_, std::nullopt));
 }
