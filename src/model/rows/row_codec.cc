@@ -168,18 +168,40 @@ HWY_INLINE std::byte* AppendBytes(const void* bytes, size_t size, std::byte* out
   return output + size;
 }
 
-// Returns the end of the row's encoding.
-HWY_INLINE std::byte* EncodeRow(const auto& shape, const std::byte* row, std::byte* output) {
+struct RowFormat {
+  alignas(sizeof(Block)) uint16_t widths[hwy::RoundUpTo(kMaxVectorCount, kBlockLanes)];
+  int shift;
+  bool is_raw;
+};
+
+HWY_INLINE void ChooseFormat(const auto& shape, const std::byte* row, RowFormat& format) {
   const size_t vector_count = CountVectors(shape);
-  alignas(sizeof(Block)) uint16_t bits[hwy::RoundUpTo(kMaxVectorCount, kBlockLanes)];
+  const BlockTag tag;
+  Block bits[hwy::DivCeil(kMaxVectorCount, kBlockLanes)];
+  Block row_bits = hn::Zero(tag);
   for (size_t first = 0; first < vector_count; first += kBlockLanes) {
-    hn::Store(FindSignificantBits(row + first * kVectorBytes, vector_count - first), BlockTag(),
-              bits + first);
+    bits[first / kBlockLanes] =
+        FindSignificantBits(row + first * kVectorBytes, vector_count - first);
+    row_bits = hn::Or(row_bits, bits[first / kBlockLanes]);
   }
-  uint32_t row_bits = 0;
-  DSGD_UNROLL for (size_t vector = 0; vector < vector_count; ++vector) row_bits |= bits[vector];
-  const int shift = std::countr_zero(row_bits | 1U << kShiftMask);
-  if (row_bits >> shift >> kMaxWidth != 0) [[unlikely]] {
+  row_bits = hn::Or(row_bits, hn::ShiftRightLanes<4>(tag, row_bits));
+  row_bits = hn::Or(row_bits, hn::ShiftRightLanes<2>(tag, row_bits));
+  const uint32_t all_bits = hn::GetLane(hn::Or(row_bits, hn::ShiftRightLanes<1>(tag, row_bits)));
+  format.shift = std::countr_zero(all_bits | 1U << kShiftMask);
+  format.is_raw = all_bits >> format.shift >> kMaxWidth != 0;
+  const Block max_widths = hn::Set(tag, kLaneBits - format.shift);
+  for (size_t first = 0; first < vector_count; first += kBlockLanes) {
+    hn::Store(hn::SaturatedSub(max_widths, hn::LeadingZeroCount(bits[first / kBlockLanes])), tag,
+              format.widths + first);
+  }
+}
+
+// Returns the end of the row's encoding.
+HWY_INLINE std::byte* EncodeRow(const auto& shape, const std::byte* row, const RowFormat& format,
+                                std::byte* output) {
+  const size_t vector_count = CountVectors(shape);
+  const int shift = format.shift;
+  if (format.is_raw) [[unlikely]] {
     *output = std::byte{kRawTag};
     return AppendBytes(row, shape.GetLayout().row_bytes, output + 1);
   }
@@ -193,8 +215,7 @@ HWY_INLINE std::byte* EncodeRow(const auto& shape, const std::byte* row, std::by
                                   kStepStateBytes, output);
   size_t previous_width = 0;
   DSGD_UNROLL for (size_t vector = 0; vector < vector_count; ++vector) {
-    // The extra bit avoids a branch for 0.
-    const size_t width = std::bit_width((uint32_t{bits[vector]} >> shift) * 2 + 1) - 1;
+    const size_t width = format.widths[vector];
     if (vector % 2 == 1) widths[vector / 2] = static_cast<std::byte>(previous_width | width << 4);
     previous_width = width;
     for (size_t part = 0; part < kPartCount; ++part, output += kBlocksPerPart * width) {
@@ -254,8 +275,21 @@ size_t EncodeRowsOnTarget(RowLayout layout, const std::byte* rows,
   return VisitPaddedRank(layout.rank, [&]<uint32_t kPaddedRank>() HWY_ATTR {
     const RowShape<kPaddedRank> shape{layout.rank};
     std::byte* end = output;
-    VisitRows(shape, rows, indices,
-              [&](const std::byte* row) HWY_ATTR { end = EncodeRow(shape, row, end); });
+    // A row is encoded one step after its format was chosen, which hides the latency of that
+    // choice.
+    RowFormat formats[2];
+    const std::byte* previous_row = nullptr;
+    size_t slot = 0;
+    const auto encode_previous_row = [&]() HWY_ATTR __attribute__((always_inline)) {
+      if (previous_row != nullptr) end = EncodeRow(shape, previous_row, formats[slot ^ 1], end);
+    };
+    VisitRows(shape, rows, indices, [&](const std::byte* row) HWY_ATTR {
+      ChooseFormat(shape, row, formats[slot]);
+      encode_previous_row();
+      previous_row = row;
+      slot ^= 1;
+    });
+    encode_previous_row();
     return static_cast<size_t>(std::fill_n(end, kPaddingBytes, std::byte{0}) - output);
   });
 }
