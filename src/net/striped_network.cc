@@ -16,9 +16,16 @@ namespace {
 // which other channels wait too.
 constexpr uint64_t kWindowBytes = 3 << 20;
 constexpr uint64_t kMinStripedBytes = StripedNetwork::kChunkBytes / 2;
-// Parcels are received all the time, and fresh pages cost more than the copy into them.
-constexpr uint64_t kMaxPooledBytes = 8 << 20;
+// Training packets up to this size overtake larger ones, and are reassembled in pooled buffers.
+constexpr uint64_t kMaxParcelBytes = 8 << 20;
 constexpr uint32_t kMaxBufferCount = 1 << 24;
+
+enum class Priority : uint8_t { kParcels, kSnapshots, kRatings };
+
+Priority GetPriority(Channel channel, uint64_t packet_bytes) {
+  if (channel != Channel::kTraining) return Priority::kRatings;
+  return packet_bytes <= kMaxParcelBytes ? Priority::kParcels : Priority::kSnapshots;
+}
 
 Channel GetSubflow(size_t index) {
   return static_cast<Channel>(static_cast<size_t>(Channel::kFirstSubflow) + index);
@@ -73,9 +80,11 @@ void StripedNetwork::Send(const Address& peer, Channel channel, Packet packet,
 void StripedNetwork::SendChunks(const Address& address) {
   Peer& peer = peers_.at(address);
   auto& loads = peer.undelivered_bytes;
-  for (const Channel channel : kUnorderedChannels) {
+  for (const Priority priority : {Priority::kParcels, Priority::kSnapshots, Priority::kRatings}) {
     for (auto& [id, packet] : peer.packets) {
-      while (packet.channel == channel && packet.sent_bytes < packet.byte_count) {
+      const Channel channel = packet.channel;
+      while (GetPriority(channel, packet.byte_count) == priority &&
+             packet.sent_bytes < packet.byte_count) {
         if (std::reduce(loads.begin(), loads.end()) >= kWindowBytes) return;
         proto::net::Chunk header;
         header.set_incarnation(incarnation_);
@@ -146,7 +155,7 @@ void StripedNetwork::CopyRange(const proto::net::Chunk_Range& range, Buffer byte
     return;
   }
   if (buffer.empty()) {
-    const bool is_pooled = channel == Channel::kTraining && range.buffer_bytes() <= kMaxPooledBytes;
+    const bool is_pooled = channel == Channel::kTraining && range.buffer_bytes() <= kMaxParcelBytes;
     buffer = is_pooled ? AllocatePooledBuffer(range.buffer_bytes())
                        : Buffer::Allocate(range.buffer_bytes());
   }

@@ -138,6 +138,7 @@ std::vector<std::string> ListPathsOfRandomSeeds() {
                                     "crash with a lost disk",
                                     "crash with an old disk",
                                     "ledger entry with several owners",
+                                    "owner far ahead of a joining replica",
                                     "packet of a newer generation",
                                     "pass definition fetched from a worker",
                                     "promotion that repeats a sub-epoch",

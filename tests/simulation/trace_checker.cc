@@ -216,6 +216,10 @@ void TraceChecker::CheckOwnerPosition(const std::string& name, const RunOrder& o
     if (member.stage() == Member::IN_SYNC || peer.position.pass) {
       peer.has_lagged |= run.CountLead(position, peer.position) > 0;
     }
+    if (member.stage() == Member::JOINING && peer.position.pass &&
+        run.CountLead(position, peer.position) > 2) {
+      record_.CountPath("owner far ahead of a joining replica");
+    }
     if (member.stage() != Member::IN_SYNC || peer.since_generation > member.since_generation())
       continue;
     record_.Require(run.CountLead(position, peer.position) <= 1,
@@ -402,6 +406,7 @@ void TraceChecker::ObserveChange(const StoreChange& change) {
   record_.Require(state.progress_json().size() <= kMaxStoredProgressBytes,
                   "the stored progress has {} bytes", state.progress_json().size());
   if (history_.IsTraining()) last_training_state_ = state;
+  CheckNewStandbys(previous.placement(), state);
   if (change.epoch) CheckEpoch(*change.epoch, state.next_pass() - 1);
   if (state.checkpoint().pass() > previous.checkpoint().pass()) record_.CountPath("checkpoint");
   if (state.phase() == RunState::WAITING && previous.phase() != RunState::WAITING)
@@ -426,6 +431,23 @@ void TraceChecker::ObserveChange(const StoreChange& change) {
     RepeatBounds& bounds = repeat_bounds_[history_.running_job_id];
     bounds.min = std::max(bounds.min, committed_count - kept_count);
     bounds.max = std::max(bounds.max, started_count - kept_count);
+  }
+}
+
+// A replica may be promoted as soon as it is in sync.
+void TraceChecker::CheckNewStandbys(const Placement& previous, const RunState& state) {
+  Run& run = runs_[GetRunOrder(state.run())];
+  const Placement& placement = state.placement();
+  for (uint32_t segment = 0; std::cmp_less(segment, placement.segments_size()); ++segment) {
+    for (const uint32_t node : ListActiveNodes(placement, segment)) {
+      if (!IsInSync(placement, segment, node) || IsInSync(previous, segment, node)) continue;
+      const Replica& replica =
+          run.workers[GetNode(placement, node).incarnation()].replicas[segment];
+      const uint32_t lag =
+          run.CountLead(run.GetOwnerPosition(segment, UINT64_MAX), replica.position);
+      record_.Require(lag <= 1, "P4: {} becomes a standby of segment {} while {} sub-epochs behind",
+                      GetNode(placement, node).name(), segment, lag);
+    }
   }
 }
 

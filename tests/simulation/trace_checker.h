@@ -104,6 +104,7 @@ class TraceChecker {
   void ObservePeerMessage(const std::string& sender, const std::string& receiver,
                           const Packet& packet);
   void DeliverTraining(const std::string& receiver, Packet& packet);
+  void CheckNewStandbys(const Placement& previous, const proto::run::RunState& state);
   void CheckRestart(const proto::run::RunState& previous);
   void CheckEpoch(const proto::run::EpochRecord& epoch, uint32_t pass);
 

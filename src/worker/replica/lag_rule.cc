@@ -21,6 +21,7 @@ LagRule::LagRule(const Grid& grid, uint32_t segment, uint32_t local_node)
 void LagRule::SetPlacement(const Placement& placement) {
   placement_ = &placement;
   replicas_.clear();
+  exempt_nodes_.clear();
   renewal_ = 0;
   requested_lease_.reset();
   for (const uint32_t node : ListActiveNodes(placement, segment_)) {
@@ -31,12 +32,23 @@ void LagRule::SetPlacement(const Placement& placement) {
 
 void LagRule::RecordProgress(uint32_t node, const proto::job::Progress& progress) {
   if (progress.segment() == segment_) {
-    if (replicas_.contains(node)) replicas_[node] = progress;
+    if (replicas_.contains(node) || exempt_nodes_.erase(node) > 0) replicas_[node] = progress;
     if (node == GetOwner(*placement_, segment_)) renewal_ = progress.renewal();
   } else if (progress.segment() == previous_segment_ &&
              node == GetOwner(*placement_, progress.segment())) {
     previous_owner_ = progress;
   }
+}
+
+void LagRule::ExemptJoiner(uint32_t node) {
+  if (replicas_.erase(node) > 0) exempt_nodes_.insert(node);
+}
+
+bool LagRule::AllowsLimit(uint32_t node, uint32_t pass, uint32_t stripe_index,
+                          uint32_t sub_epoch_limit) const {
+  const auto entry = replicas_.find(node);
+  return entry != replicas_.end() && entry->second &&
+         CountFinishedSubEpochs(*entry->second, pass, stripe_index, grid_) + 1 >= sub_epoch_limit;
 }
 
 bool LagRule::RenewLease(TimePoint now, const proto::job::Progress& own_progress) {

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "base/event_loop.h"
 #include "engine/grid.h"
@@ -37,6 +38,12 @@ class LagRule {
   void SetPlacement(const Placement& placement);
   void RecordProgress(uint32_t node, const proto::job::Progress& progress);
 
+  // The owner does not wait for `node`, whose snapshot is under way, until that reports progress.
+  void ExemptJoiner(uint32_t node);
+  // Returns whether `node` has reported progress that allows a stripe the limit `sub_epoch_limit`.
+  bool AllowsLimit(uint32_t node, uint32_t pass, uint32_t stripe_index,
+                   uint32_t sub_epoch_limit) const;
+
   // Call it on the owner before GetLimit. Returns whether it has started a renewal, which the other
   // replicas must be sent.
   bool RenewLease(TimePoint now, const proto::job::Progress& own_progress);
@@ -45,7 +52,7 @@ class LagRule {
 
   // Returns whether every other active replica has reported in this generation.
   bool HasAllReports() const;
-  bool HasStandbys() const { return !replicas_.empty(); }
+  bool HasStandbys() const { return !replicas_.empty() || !exempt_nodes_.empty(); }
 
   // The stripe may start, or report as finished, the sub-epochs of `pass` below the result.
   uint32_t GetLimit(uint32_t pass, uint32_t stripe_index) const;
@@ -63,6 +70,7 @@ class LagRule {
   const uint32_t local_node_;
   const Placement* placement_ = nullptr;
   std::map<uint32_t, std::optional<proto::job::Progress>> replicas_;  // By node.
+  std::set<uint32_t> exempt_nodes_;                                   // Not in replicas_.
   proto::job::Progress previous_owner_;
   uint32_t renewal_ = 0;
   std::optional<Lease> requested_lease_;

@@ -30,7 +30,8 @@ ParcelSender::ParcelSender(const SegmentData& data, size_t row_bytes, uint32_t l
     : grid_(data.grid),
       segment_(data.segment),
       local_node_(local_node),
-      window_(GetSubEpochWindow(grid_, data.routes.next_hops.size() * row_bytes / grid_.size)) {
+      column_bytes_(data.routes.next_hops.size() * row_bytes / grid_.size),
+      window_(GetSubEpochWindow(grid_, column_bytes_)) {
   for (const uint32_t hop : ListDistinctHops(grid_, data.next_hop_mask)) {
     const uint32_t destination = (segment_ + hop) % grid_.segment_count;
     destinations_.push_back({destination, grid_.GetSubEpochGap(segment_, destination)});
@@ -43,7 +44,8 @@ void ParcelSender::SetPlacement(const Placement& placement) {
   for (Destination& destination : destinations_) {
     destination.receivers.clear();
     for (const uint32_t node : ListActiveNodes(placement, destination.segment)) {
-      destination.receivers.push_back({.node = node});
+      destination.receivers.push_back(
+          {.node = node, .is_joining = !IsInSync(placement, destination.segment, node)});
     }
   }
 }
@@ -51,6 +53,7 @@ void ParcelSender::SetPlacement(const Placement& placement) {
 void ParcelSender::StartPass(uint32_t pass) {
   pass_ = pass;
   finished_sub_epochs_ = 0;
+  retained_bytes_ = 0;
   cached_sub_epoch_limit_.reset();
   for (Destination& destination : destinations_) {
     destination.parcels.clear();
@@ -66,7 +69,12 @@ void ParcelSender::AddParcel(Parcel parcel) {
     throw Error(ErrorCode::kCorruption, "segment {} has no route to segment {}", segment_,
                 parcel.destination);
   }
+  retained_bytes_ += parcel.rows.size();
   destination->parcels.push_back(std::move(parcel));
+}
+
+bool ParcelSender::HasSpareMemory() const {
+  return retained_bytes_ < (window_ + GetAcknowledgementStride(grid_)) * column_bytes_;
 }
 
 ParcelSender::Destination* ParcelSender::FindDestination(uint32_t segment) {
@@ -118,6 +126,7 @@ void ParcelSender::SendDueParcels(uint32_t finished_sub_epochs, PeerBatches& bat
   if (finished_sub_epochs == finished_sub_epochs_ && !has_new_requests_) return;
   finished_sub_epochs_ = finished_sub_epochs;
   has_new_requests_ = false;
+  cached_sub_epoch_limit_.reset();
   for (Destination& destination : destinations_) {
     const bool is_complete = finished_sub_epochs + destination.gap > grid_.size;
     uint32_t first_retained_sub_epoch = grid_.size;
@@ -132,6 +141,7 @@ void ParcelSender::SendDueParcels(uint32_t finished_sub_epochs, PeerBatches& bat
     }
     while (!destination.parcels.empty() &&
            destination.parcels.front().sub_epoch < first_retained_sub_epoch) {
+      retained_bytes_ -= destination.parcels.front().rows.size();
       destination.parcels.pop_front();
     }
   }
@@ -170,6 +180,7 @@ uint32_t ParcelSender::GetSubEpochLimit() {
   for (const Destination& destination : destinations_) {
     const uint32_t lead = window_ + std::max(stride, destination.gap);
     for (const Receiver& receiver : destination.receivers) {
+      if (receiver.is_joining && HasSpareMemory()) continue;
       limit = std::min(limit, GetFinishedSubEpochs(receiver) + lead);
     }
   }

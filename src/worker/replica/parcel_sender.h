@@ -46,7 +46,8 @@ class ParcelSender {
   // Adds the parcels that are not yet due to the batches that have rows anyway.
   void FillBatches(PeerBatches& batches);
 
-  // Returns the sub-epoch limit that bounds the segment's lead over every destination.
+  // Returns the sub-epoch limit that bounds the segment's lead over every destination. It may lead
+  // a joining replica further, while its parcels fit the memory that is reserved for them.
   uint32_t GetSubEpochLimit();
   uint32_t GetWindow() const { return window_; }
 
@@ -55,6 +56,7 @@ class ParcelSender {
  private:
   struct Receiver {
     uint32_t node = 0;
+    bool is_joining = false;
     std::optional<uint32_t> pass;
     uint32_t finished_sub_epochs = 0;                // Of its first stripe, in `pass`.
     std::deque<proto::job::ParcelRequest> requests;  // In the order of their passes and sub-epochs.
@@ -66,6 +68,7 @@ class ParcelSender {
     std::vector<Receiver> receivers;
   };
 
+  bool HasSpareMemory() const;
   Destination* FindDestination(uint32_t segment);
   Receiver* FindReceiver(uint32_t node, uint32_t segment);
   uint32_t GetFinishedSubEpochs(const Receiver& receiver) const;
@@ -78,7 +81,9 @@ class ParcelSender {
   const Grid grid_;
   const uint32_t segment_;
   const uint32_t local_node_;
+  const uint64_t column_bytes_;  // The mean, without encoding.
   const uint32_t window_;
+  uint64_t retained_bytes_ = 0;
   uint32_t pass_ = 0;
   uint32_t finished_sub_epochs_ = 0;  // At the last SendDueParcels.
   bool has_new_requests_ = false;     // Since then.

@@ -32,7 +32,8 @@ Replica::Replica(const ReplicaContext& context, std::shared_ptr<SegmentData> dat
                }),
       computed_sub_epochs_(data_->stripes.size()),
       finished_sub_epochs_(data_->stripes.size()),
-      ledger_(data_->stripes.size()) {
+      ledger_(data_->stripes.size()),
+      max_owner_limits_(data_->stripes.size()) {
   SetPlacement(std::move(placement));
 }
 
@@ -53,6 +54,11 @@ void Replica::SetPlacement(std::shared_ptr<const Placement> placement) {
   requester_.SetPlacement(*placement_);
   lag_rule_.SetPlacement(*placement_);
   snapshot_requests_.clear();
+  caught_up_nodes_.clear();
+  joining_nodes_.clear();
+  for (const uint32_t node : ListActiveNodes(*placement_, data_->segment)) {
+    if (IsOwner() && !IsInSync(*placement_, data_->segment, node)) joining_nodes_.insert(node);
+  }
   next_acknowledgement_ = 0;
   is_progress_sent_ = false;
   is_report_sent_ = false;
@@ -88,11 +94,12 @@ void Replica::ReceiveProgress(uint32_t node, const proto::job::Progress& progres
   lag_rule_.RecordProgress(node, progress);
   if (lag_rule_.GetRenewal() != renewal) is_progress_sent_ = false;
   if (progress.segment() != data_->segment) return sender_.Acknowledge(node, progress);
+  is_caught_up_ |= std::ranges::count(progress.caught_up_nodes(), context_.local_node) > 0;
   if (progress.has_pass() && node == GetOwner(*placement_, data_->segment)) {
     if (progress.pass() != owner_progress_.pass() ||
         !std::ranges::equal(progress.finished_sub_epochs(),
                             owner_progress_.finished_sub_epochs())) {
-      lag_behind_owner_ = CountLag(progress);
+      lag_behind_owner_ = is_caught_up_ ? CountLag(progress) : 0;
     }
     owner_progress_ = progress;
   }
@@ -131,8 +138,23 @@ void Replica::Poll(const std::optional<PassOrder>& order, bool has_lease, PeerBa
   RenewLease();
   UpdateSubEpochLimits(has_lease);
   sender_.SendDueParcels(finished_sub_epochs_.back(), batches);
+  ConfirmJoiners();
   SendProgress(batches);
   SendReports();
+}
+
+void Replica::ConfirmJoiners() {
+  std::erase_if(joining_nodes_, [this](uint32_t node) {
+    for (uint32_t index = 0; index < finished_sub_epochs_.size(); ++index) {
+      // Blocks that started while the joiner was exempt may still be running.
+      const uint32_t limit =
+          rotates_ ? std::max(finished_sub_epochs_[index], max_owner_limits_[index]) : 0;
+      if (!lag_rule_.AllowsLimit(node, pass_.value_or(0), index, limit)) return false;
+    }
+    caught_up_nodes_.push_back(node);
+    is_progress_sent_ = false;
+    return true;
+  });
 }
 
 void Replica::RenewLease() {
@@ -151,6 +173,7 @@ proto::job::Progress Replica::DescribeProgress(const std::vector<uint32_t>& sub_
   progress.set_segment(data_->segment);
   if (pass_) progress.set_pass(*pass_);
   progress.set_rotates(rotates_);
+  progress.mutable_caught_up_nodes()->Assign(caught_up_nodes_.begin(), caught_up_nodes_.end());
   progress.set_renewal(lag_rule_.GetRenewal());
   progress.mutable_finished_sub_epochs()->Assign(sub_epochs.begin(), sub_epochs.end());
   return progress;
@@ -237,6 +260,7 @@ void Replica::StartPass(const PassOrder& order) {
   std::ranges::fill(ledger_, proto::job::StripeEntry());
   statistics_.reset();
   sub_epoch_limits_.clear();
+  std::ranges::fill(max_owner_limits_, 0);
   next_acknowledgement_ = 0;
   is_progress_sent_ = false;
   is_report_sent_ = false;
@@ -280,6 +304,20 @@ void Replica::SaveKnownItems() {
                         .has_write_timeout = false});
 }
 
+bool Replica::HasMemoryForRowCopy() const {
+  const DatasetSummary& summary = data_->summary;
+  const JobSize size = {.rating_count = summary.training_count + summary.validation_count,
+                        .user_count = summary.user_count,
+                        .item_count = summary.item_count,
+                        .rank = context_.options.rank,
+                        .grid_size = data_->grid.size,
+                        .worker_count = data_->grid.segment_count,
+                        .max_stripe_count = data_->grid.GetMaxStripeCount(),
+                        .replicas_per_worker = context_.replicas_per_worker,
+                        .stops_early = context_.options.early_stopping_epochs > 0};
+  return CanCopyRows(size, context_.memory_limit_bytes);
+}
+
 void Replica::SaveShards(const PassOrder& order) {
   const auto report = [this, order,
                        known_items = known_item_digests_](const std::vector<Digest>& digests) {
@@ -297,16 +335,6 @@ void Replica::SaveShards(const PassOrder& order) {
     is_engine_busy_ = false;
     context_.request_poll();
   };
-  const DatasetSummary& summary = data_->summary;
-  const JobSize size = {.rating_count = summary.training_count + summary.validation_count,
-                        .user_count = summary.user_count,
-                        .item_count = summary.item_count,
-                        .rank = context_.options.rank,
-                        .grid_size = data_->grid.size,
-                        .worker_count = data_->grid.segment_count,
-                        .max_stripe_count = data_->grid.GetMaxStripeCount(),
-                        .replicas_per_worker = context_.replicas_per_worker,
-                        .stops_early = context_.options.early_stopping_epochs > 0};
   is_engine_busy_ = true;
   shard_saver_.emplace(ShardSaverContext{
       .loop = context_.loop,
@@ -314,7 +342,7 @@ void Replica::SaveShards(const PassOrder& order) {
       .encode_shards = std::bind_front(&SegmentEngine::EncodeShards, engine_, order.spec),
       .stripe_count = static_cast<uint32_t>(data_->stripes.size()),
       .is_final = order.spec.is_final,
-      .can_copy_rows = CanCopyRows(size, context_.memory_limit_bytes),
+      .can_copy_rows = HasMemoryForRowCopy(),
       .store_blob = context_.store_blob,
       .on_finished = report,
       .on_failed = context_.on_failed,
@@ -340,7 +368,11 @@ void Replica::TakeSnapshot() {
   auto send = [this, nodes = std::exchange(snapshot_requests_, {}),
                generation = placement_->generation()](const std::vector<Buffer>& engine_buffers) {
     if (generation != placement_->generation()) return;  // The joiners will ask again.
-    for (const uint32_t node : nodes) context_.send_batch(node, EncodeSnapshot(engine_buffers));
+    for (const uint32_t node : nodes) {
+      context_.send_batch(node, EncodeSnapshot(engine_buffers));
+      // Training copies the rows that it shares with the snapshot.
+      if (pass_ && HasMemoryForRowCopy()) lag_rule_.ExemptJoiner(node);
+    }
   };
   if (!pass_) return send({});
   is_engine_busy_ = true;
@@ -379,6 +411,7 @@ std::optional<PassOrder> Replica::InstallSnapshot(const proto::job::Snapshot& sn
                                                   std::vector<Buffer> attachments) {
   const proto::job::Progress& progress = snapshot.progress();
   if (!progress.has_pass()) return std::nullopt;
+  is_caught_up_ = false;
   if (attachments.size() < snapshot.parcels_size() + size_t{2} ||
       std::cmp_not_equal(snapshot.stripes_size(), ledger_.size()) ||
       std::cmp_not_equal(progress.finished_sub_epochs_size(), ledger_.size())) {
@@ -413,6 +446,7 @@ void Replica::UpdateSubEpochLimits(bool has_lease) {
     if (lag_rule_.HasStandbys()) {
       limits[index] = std::min(limits[index], computed_sub_epochs_[index] + kMaxUnleasedSubEpochs);
     }
+    max_owner_limits_[index] = std::max(max_owner_limits_[index], limits[index]);
   }
   if (limits == sub_epoch_limits_) return;
   sub_epoch_limits_ = std::move(limits);
@@ -446,6 +480,12 @@ void Replica::SendAcknowledgements(PeerBatches& batches) {
   std::set<uint32_t> nodes;
   for (const uint32_t source : ListSourceSegments(*data_)) {
     for (const uint32_t node : ListActiveNodes(*placement_, source)) nodes.insert(node);
+  }
+  // An idle network path may take seconds to set up again, and the barrier waits for the
+  // statistics.
+  if (IsOwner() && !IsRelayRoot(data_->segment) &&
+      next_acknowledgement_ > data_->grid.size / 8 * 7) {
+    nodes.insert(GetOwner(*placement_, GetRelayParent(data_->segment)));
   }
   AddProgress(nodes, batches);
   if (!statistics_) requester_.RequestParcels(*pass_, finished_sub_epochs_.front(), batches);

@@ -82,6 +82,8 @@ class Replica {
   void SendAcknowledgements(PeerBatches& batches);
   void FillBatches(PeerBatches& batches) { sender_.FillBatches(batches); }
 
+  // It is false from the installation of a snapshot until the lag rule holds for this replica.
+  bool IsCaughtUp() const { return is_caught_up_; }
   // Returns the sub-epochs of `pass` that every stripe has finished.
   uint32_t GetFinishedSubEpochs(uint32_t pass) const;
   // Returns the most sub-epochs that this replica lacked when an owner that it succeeded reported
@@ -97,9 +99,11 @@ class Replica {
   void StartPass(const PassOrder& order);
   void ReleaseUnneededData(const PassSpec& next);
   void SaveKnownItems();
+  bool HasMemoryForRowCopy() const;
   void SaveShards(const PassOrder& order);
   // Returns the most sub-epochs of a stripe that the owner has finished and this replica has not.
   uint32_t CountLag(const proto::job::Progress& owner_progress) const;
+  void ConfirmJoiners();
   void RenewLease();
   void RecordPromotion();
   void RecordOwner();
@@ -137,14 +141,18 @@ class Replica {
   std::vector<proto::job::StripeEntry> ledger_;
   std::optional<Buffer> statistics_;  // Set when the pass has ended.
   std::vector<uint32_t> sub_epoch_limits_;
+  std::vector<uint32_t> max_owner_limits_;  // The highest of them while it was the owner.
   std::vector<std::pair<uint32_t, Parcel>> early_parcels_;  // With their later pass.
 
   // The current generation.
   std::set<uint32_t> snapshot_requests_;
+  std::set<uint32_t> joining_nodes_;  // On the owner; they move to caught_up_nodes_.
+  std::vector<uint32_t> caught_up_nodes_;
   bool is_progress_sent_ = false;
   uint32_t next_acknowledgement_ = 0;  // A sub-epoch of the first stripe.
   bool is_report_sent_ = false;
 
+  bool is_caught_up_ = true;
   bool is_engine_busy_ = false;  // A snapshot is being taken, or shards are being saved.
   std::optional<ShardSaver> shard_saver_;
   const std::shared_ptr<size_t> queued_shard_count_ = std::make_shared<size_t>();

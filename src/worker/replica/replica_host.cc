@@ -256,7 +256,9 @@ void ReplicaHost::ReceiveProgress(uint32_t node, const proto::job::Progress& pro
       throw Error(ErrorCode::kCorruption, "malformed progress of segment {}", progress.segment());
     }
     if (slot.replica) {
+      const bool was_caught_up = slot.replica->IsCaughtUp();
       slot.replica->ReceiveProgress(node, progress);
+      if (slot.replica->IsCaughtUp() != was_caught_up) context_.on_replicas_changed();
     } else {
       slot.early_progress[{node, progress.segment()}] = progress;
     }
@@ -358,7 +360,7 @@ void ReplicaHost::DescribeReplicas(proto::job::WorkerStatus& status) const {
     proto::job::ReplicaStatus& replica = *status.add_replicas();
     replica.set_segment(segment);
     replica.set_has_ratings(slot.data != nullptr);
-    replica.set_has_rows(slot.replica != nullptr);
+    replica.set_has_rows(slot.replica && slot.replica->IsCaughtUp());
     replica.set_is_stored(context_.cache.IsDurable(segment));
     if (!slot.replica || !order_) continue;
     const uint32_t sub_epochs = slot.replica->GetFinishedSubEpochs(order_->spec.index);
