@@ -201,6 +201,10 @@ class Simulation {
     if (error.find("validation data gave no") != std::string::npos) {
       return record_.CountPath("gated job without validation rows");
     }
+    // The jobs of a scenario draw their ids independently.
+    if (error.find("knows none of the validation rows") != std::string::npos) {
+      return record_.CountPath("gated job whose validation rows are unknown");
+    }
     try {
       TrainReference(job_id);
       record_.Require(false, "P1: {} failed: {}", job_id, error);

@@ -206,8 +206,12 @@ TEST_F(TransferTest, AnImportAddsExactlyOneWholeVersionOrFails) {
 TEST_F(TransferTest, AFailedPublicationReservesItsS3Prefix) {
   const TransferRequest request{
       .model = "m", .version = 1, .location = "s3://bucket/model", .request_id = "first"};
+  cluster_.on_operation = [this, has_part = false](const std::string& name) mutable {
+    if (name.starts_with("put part-") && !std::exchange(has_part, true)) {
+      cluster_.ScheduleFault(TransferFault::kPersistentError, 0);
+    }
+  };
   const Json status = cluster_.SubmitTransfer(request);
-  cluster_.ScheduleFault(TransferFault::kPersistentError, 4);
   EXPECT_EQ(cluster_.WaitForTransfer(status).at("state"), "failed");
   EXPECT_THAT(cluster_.StopFault().value(), testing::StartsWith("put part-"));
   EXPECT_THAT(
