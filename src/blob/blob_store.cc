@@ -57,7 +57,18 @@ BlobStore::BlobStore(EventLoop& loop, Disk& disk, Executor& executor, Handler ha
   loop_.PostAfter(kTickInterval, scope_.Bind([this] { Tick(); }));
 }
 
+// An intact copy only gets a new id, because the disk may have no room for a second one.
 void BlobStore::Write(const Digest& digest, Buffer content, std::function<void()> on_written) {
+  if (!copies_.contains(digest))
+    return StartWrite(digest, std::move(content), std::move(on_written));
+  Read(digest, [=, this](const std::optional<Buffer>& stored) {
+    if (!stored || !copies_.contains(digest)) return StartWrite(digest, content, on_written);
+    handler_.on_added({AddCopy(digest, content.size())});
+    if (on_written) on_written();
+  });
+}
+
+void BlobStore::StartWrite(const Digest& digest, Buffer content, std::function<void()> on_written) {
   if (on_written) write_callbacks_.emplace(digest, std::move(on_written));
   const bool is_new = pending_writes_.emplace(digest, std::move(content)).second;
   if (is_new && is_loaded_) WriteTemporaryFile(digest);

@@ -70,6 +70,7 @@ class BlobStore {
   void RunDiskTask(Activity& activity, uint64_t byte_count, std::function<void()> work,
                    std::function<void(std::optional<Error>)> done);
   void LoadInventory();
+  void StartWrite(const Digest& digest, Buffer content, std::function<void()> on_written);
   void WriteTemporaryFile(const Digest& digest);
   void UpdateDirectory();
   void ProbeDisk();
