@@ -46,7 +46,7 @@ from support.partition_proxy import LinkShape, PartitionProxy
 SLOW_WORKER = "worker-3"
 STRAGGLER_CASES = ["cpu", "pause", "rate", "delay", "stall"]
 MODEL = "benchmark"
-EVICTION_PATTERN = re.compile("has been silent|has a broken link|is being replaced")
+EVICTION_PATTERN = re.compile("has timed out|has a broken link|is being replaced")
 
 
 def parse_arguments() -> argparse.Namespace:

@@ -34,8 +34,9 @@ CoordinatorResult CaptureResult(const std::function<Json()>& compute) {
 class Coordinator::State {
  public:
   State(EventLoop& loop, Executor& executor, Network& network, MetaStore& store,
-        const KeyValueMap& snapshot, const std::vector<std::string>& meta_names)
-      : membership(store.GetTerm(), loop, network),
+        const KeyValueMap& snapshot, const std::vector<std::string>& meta_names,
+        size_t relay_group_count)
+      : membership(store.GetTerm(), loop, network, relay_group_count),
         blobs(loop, membership,
               [&store](auto on_confirmed) { store.Commit({}, std::move(on_confirmed)); }),
         context{loop, executor, store, membership, blobs},
@@ -186,8 +187,10 @@ class Coordinator::State {
 };
 
 Coordinator::Coordinator(EventLoop& loop, Executor& executor, Network& network, MetaStore& store,
-                         const KeyValueMap& snapshot, const std::vector<std::string>& meta_names)
-    : state_(std::make_unique<State>(loop, executor, network, store, snapshot, meta_names)) {}
+                         const KeyValueMap& snapshot, const std::vector<std::string>& meta_names,
+                         size_t relay_group_count)
+    : state_(std::make_unique<State>(loop, executor, network, store, snapshot, meta_names,
+                                     relay_group_count)) {}
 
 Coordinator::~Coordinator() = default;
 

@@ -14,6 +14,7 @@
 #include "base/executor.h"
 #include "base/json.h"
 #include "coordinator/api/job_request.h"
+#include "coordinator/membership/relay_groups.h"
 #include "coordinator/transfer/transfer_request.h"
 #include "meta/meta_store.h"
 #include "net/network.h"
@@ -35,7 +36,8 @@ class Coordinator {
   // `meta_names` are the configured meta nodes, which are listed even if they never ran. Throws
   // kCorruption if `snapshot` has a record that this release cannot read.
   Coordinator(EventLoop& loop, Executor& executor, Network& network, MetaStore& store,
-              const KeyValueMap& snapshot, const std::vector<std::string>& meta_names = {});
+              const KeyValueMap& snapshot, const std::vector<std::string>& meta_names = {},
+              size_t relay_group_count = kDefaultRelayGroupCount);
   ~Coordinator();
 
   void SubmitJob(const JobRequest& request, Reply reply);

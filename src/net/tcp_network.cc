@@ -40,10 +40,7 @@ struct TcpNetwork::State {
     context.clock.Tick(context.loop.GetTime());
     listener.CheckTimeouts();
     for (Streams& streams : outbound_streams) {
-      std::erase_if(streams, [this](const Streams::value_type& entry) {
-        return !entry.second->HasOutstandingPackets() &&
-               entry.second->GetSilence() > context.options.idle_timeout;
-      });
+      std::erase_if(streams, [](const auto& entry) { return entry.second->IsIdle(); });
       for (const auto& [peer, stream] : streams) stream->CheckProgress();
     }
     ScheduleTick();
@@ -90,7 +87,8 @@ void TcpNetwork::Disconnect(const Address& peer, Channel channel) {
 std::vector<Address> TcpNetwork::ListStalledPeers(Channel channel, Duration timeout) const {
   std::vector<Address> peers;
   for (const auto& [peer, stream] : state_->outbound_streams[static_cast<size_t>(channel)]) {
-    if (stream->HasOutstandingPackets() && stream->GetSilence() >= timeout) peers.push_back(peer);
+    if (stream->HasOutstandingPackets() && stream->GetProgressAge() >= timeout)
+      peers.push_back(peer);
   }
   std::ranges::sort(peers);
   return peers;

@@ -1,8 +1,8 @@
 #include "protocol/coordinator_link.h"
 
+#include <algorithm>
+
 #include "base/proto.h"
-#include "protocol/link.pb.h"
-#include "protocol/link_payload.h"
 
 namespace dsgd {
 namespace {
@@ -11,9 +11,31 @@ using namespace std::chrono_literals;
 
 // Longer than a change of leader, so that training continues through one.
 constexpr Duration kLeaseDuration = 3s;
-// After this many heartbeat intervals without a reply, the node also looks for another leader.
-constexpr int kIntervalsBeforeDiscovery = 4;
-constexpr int kMaxUndeliveredHeartbeats = 20;
+// After this time without a confirmed heartbeat, the node also looks for another leader.
+constexpr Duration kDiscoveryDelay = 4 * kHeartbeatInterval;
+// A new leader announces itself to the nodes that it knows. So the workers of a cluster that has
+// relays look for it only at this interval, and others back off to it, to spare the meta nodes.
+constexpr Duration kMaxDiscoveryInterval = 10s;
+constexpr int kDiscoveryBackoffDivisor = 10;  // Of the time without a leader.
+// Within this time, the other heartbeats of a relay's group usually arrive.
+constexpr Duration kMaxHeartbeatRelayDelay = 40ms;
+
+proto::link::Identity EncodeIdentity(const NodeIdentity& identity) {
+  proto::link::Identity hello;
+  hello.set_name(identity.name);
+  hello.set_is_meta(identity.role == NodeRole::kMeta);
+  hello.set_failure_domain(identity.failure_domain);
+  hello.set_http_address(identity.http_address);
+  hello.set_incarnation(identity.incarnation);
+  hello.set_pid(identity.pid);
+  hello.set_thread_count(identity.thread_count);
+  hello.set_host_id(identity.capacity.host_id);
+  hello.set_cpu_count(identity.capacity.cpu_count);
+  hello.set_updates_per_cpu_second(identity.capacity.updates_per_cpu_second);
+  hello.set_memory_limit_bytes(identity.memory_limit_bytes);
+  hello.set_certificate_expires_at_ms(identity.certificate_expires_at_ms);
+  return hello;
+}
 
 }  // namespace
 
@@ -22,33 +44,29 @@ CoordinatorLink::CoordinatorLink(NodeIdentity identity, std::vector<Address> met
     : identity_(std::move(identity)),
       meta_addresses_(std::move(meta_addresses)),
       loop_(loop),
-      network_(network) {
-  network_.SetReceiver(
-      Channel::kHeartbeatReply,
-      [this](const Address& sender, const Packet& packet) { ReceiveReply(sender, packet); });
-  network_.SetReceiver(Channel::kFromCoordinator, [this](const Address&, Packet packet) {
-    ReceivePayload(std::move(packet));
-  });
-  loop_.Post(scope_.Bind([this] { RunTick(); }));
-}
-
-CoordinatorLink::~CoordinatorLink() {
-  network_.SetReceiver(Channel::kHeartbeatReply, {});
-  network_.SetReceiver(Channel::kFromCoordinator, {});
+      network_(network),
+      router_(loop, network),
+      confirmed_at_(loop.GetTime()) {
+  router_.Listen(Channel::kHeartbeatReply, std::bind_front(&CoordinatorLink::ReceiveReply, this));
+  router_.Listen(Channel::kFromCoordinator,
+                 [this](const LinkRoute&, Packet packet) { ReceivePayload(std::move(packet)); });
+  if (identity_.role == NodeRole::kWorker) {
+    router_.Listen(Channel::kHeartbeat, {});
+    router_.Listen(Channel::kToCoordinator, {});
+  }
+  loop_.Post(scope_.Bind([this] { DiscoverLeader(); }));
 }
 
 void CoordinatorLink::SetHandler(Topic topic, Handler handler) {
   handlers_[topic] = std::move(handler);
 }
 
-void CoordinatorLink::Send(Topic topic, Packet packet) {
-  if (leader_.empty()) return;
-  network_.Send(leader_, Channel::kToCoordinator,
-                WrapPayload(session_.first, session_.second, topic, std::move(packet)));
+void CoordinatorLink::Send(Topic topic, Packet packet, Urgency urgency) {
+  if (stream_) stream_->Send(topic, std::move(packet), urgency);
 }
 
 bool CoordinatorLink::HasLease() const {
-  return !leader_.empty() && loop_.GetTime() - confirmed_at_ < kLeaseDuration;
+  return stream_ && loop_.GetTime() - confirmed_at_ < kLeaseDuration;
 }
 
 void CoordinatorLink::SetFault(std::string reason) { fault_ = std::move(reason); }
@@ -57,84 +75,81 @@ void CoordinatorLink::SetJoiningReasonSource(std::function<std::string()> get_re
   get_joining_reason_ = std::move(get_reason);
 }
 
-void CoordinatorLink::RunTick() {
-  if (!leader_.empty()) SendHeartbeat();
-  if (leader_.empty() ||
-      loop_.GetTime() - confirmed_at_ > kIntervalsBeforeDiscovery * heartbeat_interval_) {
-    for (const Address& address : meta_addresses_) SendHello(address);
+void CoordinatorLink::DiscoverLeader() {
+  const Duration age = loop_.GetTime() - confirmed_at_;
+  if (!stream_ || age > (is_relayed_ ? kMaxDiscoveryInterval : kDiscoveryDelay)) {
+    const auto stalled = network_.ListStalledPeers(Channel::kHeartbeat, kHeartbeatInterval / 2);
+    for (const Address& address : meta_addresses_) {
+      if (std::ranges::count(stalled, address) == 0) SendHello({address});
+    }
   }
-  loop_.PostAfter(heartbeat_interval_, scope_.Bind([this] { RunTick(); }));
+  loop_.PostAfter(is_relayed_ ? kMaxDiscoveryInterval
+                              : std::clamp(age / kDiscoveryBackoffDivisor, kHeartbeatInterval,
+                                           kMaxDiscoveryInterval),
+                  scope_.Bind([this] { DiscoverLeader(); }));
 }
 
-void CoordinatorLink::SendHello(const Address& meta_address) {
-  if (!undelivered_hellos_.insert(meta_address).second) return;
+void CoordinatorLink::SendHello(const LinkRoute& route) {
   proto::link::Heartbeat heartbeat;
   heartbeat.set_node_time(loop_.GetTime().time_since_epoch().count());
-  proto::link::Identity& hello = *heartbeat.mutable_hello();
-  hello.set_name(identity_.name);
-  hello.set_is_meta(identity_.role == NodeRole::kMeta);
-  hello.set_failure_domain(identity_.failure_domain);
-  hello.set_http_address(identity_.http_address);
-  hello.set_incarnation(identity_.incarnation);
-  hello.set_pid(identity_.pid);
-  hello.set_thread_count(identity_.thread_count);
-  hello.set_host_id(identity_.capacity.host_id);
-  hello.set_cpu_count(identity_.capacity.cpu_count);
-  hello.set_updates_per_cpu_second(identity_.capacity.updates_per_cpu_second);
-  hello.set_memory_limit_bytes(identity_.memory_limit_bytes);
-  hello.set_certificate_expires_at_ms(identity_.certificate_expires_at_ms);
-  network_.Send(meta_address, Channel::kHeartbeat, {heartbeat.SerializeAsString()},
-                scope_.Bind([this, meta_address] { undelivered_hellos_.erase(meta_address); }));
+  *heartbeat.mutable_hello() = EncodeIdentity(identity_);
+  router_.Send(route, Channel::kHeartbeat, {heartbeat.SerializeAsString()},
+               route.relay.empty() ? Duration() : kMaxHeartbeatRelayDelay);
 }
 
-void CoordinatorLink::SendHeartbeat() {
-  if (undelivered_heartbeat_count_ >= kMaxUndeliveredHeartbeats) return;
-  ++undelivered_heartbeat_count_;
+void CoordinatorLink::SendHeartbeat(const LinkRoute& route, int64_t leader_time) {
   proto::link::Heartbeat heartbeat;
   heartbeat.set_term(session_.first);
   heartbeat.set_session(session_.second);
   heartbeat.set_node_time(loop_.GetTime().time_since_epoch().count());
-  heartbeat.set_leader_time(leader_time_);
+  heartbeat.set_leader_time(leader_time);
   heartbeat.set_fault(fault_);
   if (get_joining_reason_) heartbeat.set_joining_reason(get_joining_reason_());
-  network_.Send(leader_, Channel::kHeartbeat, {heartbeat.SerializeAsString()},
-                scope_.Bind([this, session = session_] {
-                  if (session == session_) --undelivered_heartbeat_count_;
-                }));
+  heartbeat.set_received_payload_count(stream_->GetReceivedCount());
+  router_.Send(route, Channel::kHeartbeat, {heartbeat.SerializeAsString()},
+               is_relayed_ ? kMaxHeartbeatRelayDelay : Duration());
 }
 
-void CoordinatorLink::ReceiveReply(const Address& sender, const Packet& packet) {
+void CoordinatorLink::ReceiveReply(const LinkRoute& route, const Packet& packet) {
   const auto reply = ParseProto<proto::link::HeartbeatReply>(packet.header);
-  if (reply.session() == 0 && reply.term() >= session_.first) return SendHello(sender);
+  if (reply.session() == 0 && reply.term() >= session_.first) return SendHello(route);
   const SessionId session{reply.term(), reply.session()};
   if (reply.incarnation() != identity_.incarnation || session < session_) return;
-  leader_time_ = reply.leader_time();
-  confirmed_at_ = std::max(confirmed_at_, TimePoint(Duration(reply.node_time())));
-  heartbeat_interval_ = std::max(kMinHeartbeatInterval, Duration(reply.heartbeat_interval()));
-  if (session > session_) StartSession(sender, session);
-}
-
-void CoordinatorLink::StartSession(const Address& leader, SessionId session) {
-  if (!leader_.empty()) network_.Disconnect(leader_, Channel::kToCoordinator);
-  for (const Address& address : meta_addresses_) {
-    if (address == leader) continue;
-    network_.Disconnect(address, Channel::kHeartbeat);
-    undelivered_hellos_.erase(address);
+  const bool is_new_session = std::exchange(session_, session) != session;
+  const TimePoint node_time{Duration(reply.node_time())};
+  if (is_new_session) {
+    StartSession(route);
+  } else if (node_time > confirmed_at_) {
+    stream_->ConfirmRoute(reply.relay(), reply.received_payload_count());
   }
-  leader_ = leader;
-  session_ = session;
-  undelivered_heartbeat_count_ = 0;
-  SendHeartbeat();
+  confirmed_at_ = std::max(confirmed_at_, node_time);
+  is_relayed_ |= !route.relay.empty();
+  SendHeartbeat(route, reply.leader_time());
+  if (!is_new_session) return;
   for (const auto& [topic, handler] : handlers_) {
     if (handler.on_session_started) handler.on_session_started();
   }
 }
 
+void CoordinatorLink::StartSession(const LinkRoute& route) {
+  leader_ = route.peer;
+  is_relayed_ = false;
+  stream_.emplace(loop_, router_, Channel::kToCoordinator, session_, route);
+  for (const Address& address : meta_addresses_) {
+    if (address == leader_) continue;
+    network_.Disconnect(address, Channel::kHeartbeat);
+    network_.Disconnect(address, Channel::kToCoordinator);
+  }
+}
+
 void CoordinatorLink::ReceivePayload(Packet packet) {
-  const proto::link::Payload payload = UnwrapPayload(packet);
-  if (SessionId{payload.term(), payload.session()} != session_) return;
-  const Handler& handler = handlers_[static_cast<Topic>(payload.topic())];
-  if (handler.on_packet) handler.on_packet(std::move(packet));
+  auto payload = ParseProto<proto::link::Payload>(packet.header);
+  if (!stream_ || SessionId{payload.term(), payload.session()} != session_) return;
+  stream_->Receive(std::move(payload), std::move(packet.attachments),
+                   [this](Topic topic, Packet content) {
+                     const Handler& handler = handlers_[topic];
+                     if (handler.on_packet) handler.on_packet(std::move(content));
+                   });
 }
 
 }  // namespace dsgd

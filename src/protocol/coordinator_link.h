@@ -3,7 +3,7 @@
 
 #include <functional>
 #include <map>
-#include <set>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -11,12 +11,14 @@
 #include "base/event_loop.h"
 #include "net/network.h"
 #include "protocol/node_identity.h"
+#include "protocol/payload_stream.h"
 
 namespace dsgd {
 
-inline constexpr Duration kMinHeartbeatInterval = std::chrono::milliseconds(100);
+inline constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(100);
 
-// Every node has one, meta nodes too. It runs on the event loop.
+// Every node has one, meta nodes too, and a worker's also relays for others. It runs on the event
+// loop.
 //
 // Within a session, messages arrive in order and exactly once. A new session starts with each new
 // leader and after the coordinator has declared this node dead; messages of earlier sessions are
@@ -31,7 +33,6 @@ class CoordinatorLink {
 
   CoordinatorLink(NodeIdentity identity, std::vector<Address> meta_addresses, EventLoop& loop,
                   Network& network);
-  ~CoordinatorLink();
 
   const NodeIdentity& GetIdentity() const { return identity_; }
   // The peer address of the leader of the newest session; empty before the first.
@@ -39,7 +40,7 @@ class CoordinatorLink {
   void SetHandler(Topic topic, Handler handler);
 
   // Drops `packet` if there is no session.
-  void Send(Topic topic, Packet packet);
+  void Send(Topic topic, Packet packet, Urgency urgency = Urgency::kAwaited);
 
   // Whether the coordinator has answered recently. A worker trains only while it has (P5).
   bool HasLease() const;
@@ -51,30 +52,26 @@ class CoordinatorLink {
   void SetJoiningReasonSource(std::function<std::string()> get_reason);
 
  private:
-  // Orders sessions: (the leader's term, its session counter). Zero means no session.
-  using SessionId = std::pair<uint64_t, uint64_t>;
-
-  void RunTick();
-  void SendHello(const Address& meta_address);
-  void SendHeartbeat();
-  void ReceiveReply(const Address& sender, const Packet& packet);
-  void StartSession(const Address& leader, SessionId session);
+  void DiscoverLeader();
+  void SendHello(const LinkRoute& route);
+  void SendHeartbeat(const LinkRoute& route, int64_t leader_time);
+  void ReceiveReply(const LinkRoute& route, const Packet& packet);
+  void StartSession(const LinkRoute& route);
   void ReceivePayload(Packet packet);
 
   const NodeIdentity identity_;
   const std::vector<Address> meta_addresses_;
   EventLoop& loop_;
   Network& network_;
+  LinkRouter router_;
   std::map<Topic, Handler> handlers_;
   std::string fault_;
   std::function<std::string()> get_joining_reason_;
   Address leader_;
   SessionId session_;
-  Duration heartbeat_interval_ = kMinHeartbeatInterval;
-  int64_t leader_time_ = 0;  // From the newest reply; the next heartbeat echoes it.
-  TimePoint confirmed_at_;   // When this node sent the newest packet that the leader answered.
-  int undelivered_heartbeat_count_ = 0;
-  std::set<Address> undelivered_hellos_;
+  std::optional<PayloadStream> stream_;  // Set from the first session on.
+  bool is_relayed_ = false;              // A reply of this session has come through a relay.
+  TimePoint confirmed_at_;  // When this node sent the newest packet that the leader answered.
   CallbackScope scope_;
 };
 

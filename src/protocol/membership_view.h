@@ -22,7 +22,7 @@ struct NodeRecord {
   std::string joining_reason;  // Why a meta node's etcd member does not vote; empty if it does.
   TimePoint last_heard;
   TimePoint session_ended_at;
-  Duration recent_silence{};  // The longest silence that has ended, decaying with its age.
+  Duration peak_heartbeat_age{};  // The highest age that a heartbeat has ended. It decays.
 };
 
 // Valid for one leadership term, on the event loop.

@@ -1,5 +1,5 @@
-// The tree over which a pass's definition spreads and its statistics are summed. Both have rank^2
-// entries, so the coordinator exchanges them only with the first kRelayDegree members of the tree.
+// The tree of segments over which a pass's statistics are summed. They have rank^2 entries, so the
+// coordinator receives them only from the first kRelayDegree segments.
 #pragma once
 
 #include <algorithm>
@@ -23,7 +23,7 @@ inline auto ListRelayChildren(uint32_t index, uint32_t member_count) {
                           std::min((index + 2) * kRelayDegree, member_count));
 }
 
-// Returns the nodes that are members of a segment, in ascending order. They relay each pass.
+// Returns the nodes that are members of a segment, in ascending order.
 inline std::vector<uint32_t> ListMemberNodes(const Placement& placement) {
   std::vector<uint32_t> nodes;
   for (const auto& segment : placement.segments()) {

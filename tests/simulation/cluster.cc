@@ -14,10 +14,11 @@ constexpr Duration kLeaderLease = 1s;  // A shorter pause does not end the term.
 
 }  // namespace
 
-SimulatedCluster::Leader::Leader(SimulatedEtcd& etcd, SimulatedProcess& loop, Network& network)
+SimulatedCluster::Leader::Leader(SimulatedEtcd& etcd, SimulatedProcess& loop, Network& network,
+                                 size_t relay_group_count)
     : snapshot(etcd.StartTerm()),
       store(etcd, loop),
-      coordinator(loop, loop, network, store, snapshot) {}
+      coordinator(loop, loop, network, store, snapshot, {}, relay_group_count) {}
 
 SimulatedCluster::Process::Process(SimulatedCluster& cluster, const NodeIdentity& identity,
                                    SimulatedDisk& disk)
@@ -58,6 +59,7 @@ SimulatedCluster::SimulatedCluster(Simulator& simulator, const Scenario& scenari
   etcd.max_latency = scenario.max_etcd_latency;
   while (meta_names.size() < scenario.meta_count) AddNode(NodeRole::kMeta);
   while (worker_names.size() < scenario.worker_count) AddNode(NodeRole::kWorker);
+  for (const std::string& name : meta_names) links.packet_costs[name] = scenario.meta_packet_cost;
   for (const auto& [name, node] : nodes) StartProcess(name);
   simulator.Schedule({}, [this] { RunElectionTick(); });
 }
@@ -135,7 +137,8 @@ void SimulatedCluster::ElectLeader() {
   if (!HasQuorum(name)) return;
   Process& process = *FindProcess(name);
   process.leader.reset();
-  process.leader = std::make_unique<Leader>(etcd, process.loop, process.network);
+  process.leader =
+      std::make_unique<Leader>(etcd, process.loop, process.network, scenario.relay_group_count);
   spdlog::info("{} leads term {}", name, etcd.term);
   leader_name_ = name;
   lease_ends_at_ = simulator.GetTime() + kLeaderLease;

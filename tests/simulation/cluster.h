@@ -24,7 +24,7 @@ namespace dsgd {
 class SimulatedCluster {
  public:
   struct Leader {
-    Leader(SimulatedEtcd& etcd, SimulatedProcess& loop, Network& network);
+    Leader(SimulatedEtcd& etcd, SimulatedProcess& loop, Network& network, size_t relay_group_count);
 
     const KeyValueMap snapshot;
     SimulatedMetaStore store;

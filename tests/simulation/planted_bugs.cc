@@ -1,9 +1,24 @@
 #include "simulation/planted_bugs.h"
 
 #include "base/proto.h"
-#include "protocol/link_payload.h"
+#include "protocol/payload_stream.h"
 
 namespace dsgd {
+namespace {
+
+void ChangeHeaders(Packet& bundle, const std::function<void(std::string&)>& change_header) {
+  std::vector<RoutedPacket> packets = DecodeBundle(bundle);
+  for (RoutedPacket& routed : packets) change_header(routed.packet.header);
+  bundle = EncodeBundle(std::move(packets));
+}
+
+void ExtendLease(std::string& header) {
+  auto reply = ParseProto<proto::link::HeartbeatReply>(header);
+  reply.set_node_time(reply.node_time() + Duration(std::chrono::hours(1)).count());
+  header = reply.SerializeAsString();
+}
+
+}  // namespace
 
 BugPlanter::BugPlanter(PlantedBug bug, SimulatedCluster& cluster, TraceChecker& trace)
     : bug_(bug), trace_(trace) {
@@ -17,11 +32,9 @@ void BugPlanter::ChangeDelivery(const Address& receiver, Channel channel, Packet
        bug_ == PlantedBug::kNoColumnOrder)) {
     ChangePeerMessage(receiver, packet);
   } else if (channel == Channel::kToCoordinator && bug_ == PlantedBug::kNoDigestComparison) {
-    ChangeReport(packet);
+    ChangeHeaders(packet, std::bind_front(&BugPlanter::ChangeReport, this));
   } else if (channel == Channel::kHeartbeatReply && bug_ == PlantedBug::kNoLease) {
-    auto reply = ParseProto<proto::link::HeartbeatReply>(packet.header);
-    reply.set_node_time(reply.node_time() + Duration(std::chrono::hours(1)).count());
-    packet.header = reply.SerializeAsString();
+    ChangeHeaders(packet, ExtendLease);
   }
 }
 
@@ -43,11 +56,10 @@ void BugPlanter::ChangePeerMessage(const Address& receiver, Packet& packet) {
   packet.header = message.SerializeAsString();
 }
 
-void BugPlanter::ChangeReport(Packet& packet) {
-  Packet content = packet;
-  const proto::link::Payload payload = UnwrapPayload(content);
+void BugPlanter::ChangeReport(std::string& header) {
+  auto payload = ParseProto<proto::link::Payload>(header);
   if (static_cast<Topic>(payload.topic()) != Topic::kJob) return;
-  auto report = ParseProto<proto::job::Report>(content.header);
+  auto report = ParseProto<proto::job::Report>(payload.header());
   if (report.has_pass_report()) report.mutable_pass_report()->set_digest(0);
   if (report.has_saved_shards()) {
     proto::job::SavedShards& shards = *report.mutable_saved_shards();
@@ -55,8 +67,8 @@ void BugPlanter::ChangeReport(Packet& packet) {
                  .try_emplace({GetRunOrder(report.run()), shards.pass(), shards.segment()}, shards)
                  .first->second;
   }
-  content.header = report.SerializeAsString();
-  packet = WrapPayload(payload.term(), payload.session(), Topic::kJob, std::move(content));
+  payload.set_header(report.SerializeAsString());
+  header = payload.SerializeAsString();
 }
 
 }  // namespace dsgd

@@ -25,7 +25,7 @@ class BugPlanter {
 
  private:
   void ChangePeerMessage(const Address& receiver, Packet& packet);
-  void ChangeReport(Packet& packet);
+  void ChangeReport(std::string& header);
 
   const PlantedBug bug_;
   TraceChecker& trace_;

@@ -141,15 +141,17 @@ Scenario Scenario::Draw(Simulator& simulator) {
     AddJob(simulator, scenario);
   }
   AddFaults(simulator, scenario);
-  scenario.cpu_counts = DrawCpuCounts(scenario.jobs.front().request.options.seed);
+  const uint64_t job_seed = scenario.jobs.front().request.options.seed;
+  scenario.cpu_counts = DrawCpuCounts(job_seed);
+  if (job_seed % 4 < 2) scenario.relay_group_count = 1 + job_seed % 4;
   return scenario;
 }
 
 std::string Scenario::Describe() const {
-  std::string text =
-      fmt::format("{} meta nodes, {} workers; delays: link {} s, task {} s, etcd {} s", meta_count,
-                  worker_count, ToSeconds(max_link_delay), ToSeconds(max_task_delay),
-                  ToSeconds(max_etcd_latency));
+  std::string text = fmt::format(
+      "{} meta nodes, {} workers, {} relay groups; delays: link {} s, task {} s, etcd {} s",
+      meta_count, worker_count, relay_group_count, ToSeconds(max_link_delay),
+      ToSeconds(max_task_delay), ToSeconds(max_etcd_latency));
   for (const JobPlan& job : jobs) text += "\n" + job.request.ToJson().dump();
   return text;
 }

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "coordinator/api/job_request.h"
+#include "coordinator/membership/relay_groups.h"
 #include "io/input_source.h"
 #include "support/simulation/simulator.h"
 
@@ -98,6 +99,8 @@ struct Scenario {
   uint64_t segment_cache_bytes = UINT64_MAX;
   // By worker, repeated as needed. If empty, the speeds are unknown.
   std::vector<double> cpu_counts;
+  size_t relay_group_count = kDefaultRelayGroupCount;  // With fewer, small clusters have relays.
+  Duration meta_packet_cost{};                         // See SimulatedLinks::packet_costs.
   Duration max_link_delay{};
   Duration max_bulk_delay{};
   Duration max_task_delay{};

@@ -11,7 +11,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr uint64_t kSeedCount = 5;
 constexpr Duration kWaitTimeout = 5min;
 
 void SimplifyScenario(Scenario& scenario) {
@@ -20,6 +19,7 @@ void SimplifyScenario(Scenario& scenario) {
   scenario.max_bulk_delay = 50ms;
   scenario.max_etcd_latency = 5ms;
   scenario.cpu_counts.clear();
+  scenario.relay_group_count = kDefaultRelayGroupCount;
   scenario.faults.clear();
   scenario.jobs.resize(1);
   JobPlan& job = scenario.jobs.front();
@@ -88,12 +88,13 @@ std::vector<std::string> Script::ListNodes() const {
 }
 
 void ExpectScriptToPass(const std::function<void(Script&)>& script,
-                        const std::function<void(Scenario&)>& change_scenario) {
+                        const std::function<void(Scenario&)>& change_scenario,
+                        uint64_t seed_count) {
   const auto create_scenario = [&](Scenario& scenario) {
     SimplifyScenario(scenario);
     if (change_scenario) change_scenario(scenario);
   };
-  for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
+  for (uint64_t seed = 0; seed < seed_count; ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     const SimulationOptions options{.seed = seed,
                                     .change_scenario = create_scenario,

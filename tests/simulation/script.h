@@ -37,6 +37,7 @@ struct Script {
 // Runs `script` under several seeds, which vary the delays and the ratings, on six workers with one
 // job and no other fault. Expects every promise to hold.
 void ExpectScriptToPass(const std::function<void(Script&)>& script,
-                        const std::function<void(Scenario&)>& change_scenario = {});
+                        const std::function<void(Scenario&)>& change_scenario = {},
+                        uint64_t seed_count = 5);
 
 }  // namespace dsgd

@@ -5,7 +5,7 @@
 
 #include "base/proto.h"
 #include "engine/grid.h"
-#include "protocol/link_payload.h"
+#include "protocol/payload_stream.h"
 #include "worker/replica/peer_batch.h"
 
 namespace dsgd {
@@ -173,12 +173,13 @@ void TraceChecker::ObserveProgress(const std::string& name, const ProgressEvent&
         std::max(run.started_sub_epochs, (pass.trained_epoch - 1) * grid_size +
                                              std::ranges::max(event.finished_sub_epochs));
   }
-  const Duration silence =
+  const Duration heartbeat_age =
       cluster_.simulator.GetTime() -
       std::max(heartbeat_reply_times_[name], faults_.GetResumeTime(name) - kLeaseDuration);
-  record_.Require(silence < kLeaseDuration + kLeaseTolerance,
-                  "P5: {} trains {:.2f} s after it last heard a leader", name, ToSeconds(silence));
-  if (silence > kLeaseDuration * 9 / 10) record_.CountPath("training at the end of a lease");
+  record_.Require(heartbeat_age < kLeaseDuration + kLeaseTolerance,
+                  "P5: {} trains {:.2f} s after it last heard a leader", name,
+                  ToSeconds(heartbeat_age));
+  if (heartbeat_age > kLeaseDuration * 9 / 10) record_.CountPath("training at the end of a lease");
   if (const Placement* placement = history_.FindPlacement(order, event.generation);
       placement != nullptr && event.is_owner) {
     CheckOwnerPosition(
@@ -250,11 +251,15 @@ void TraceChecker::CheckColumnOrder(const std::string& name, Run& run, uint32_t 
 }
 
 void TraceChecker::ObserveSend(const Address& sender, const Address& receiver, Channel channel,
-                               Packet packet) {
+                               const Packet& packet) {
   if (IsPeerChannel(channel)) return ObservePeerMessage(sender, receiver, packet);
   if (channel != Channel::kToCoordinator && channel != Channel::kFromCoordinator) return;
-  if (static_cast<Topic>(UnwrapPayload(packet).topic()) != Topic::kJob) return;
-  channel == Channel::kToCoordinator ? ObserveReport(sender, packet) : ObserveCommand(packet);
+  for (const RoutedPacket& routed : DecodeBundle(packet)) {
+    const auto payload = ParseProto<proto::link::Payload>(routed.packet.header);
+    if (!routed.source.empty() || static_cast<Topic>(payload.topic()) != Topic::kJob) continue;
+    const Packet content{payload.header(), routed.packet.attachments};
+    channel == Channel::kToCoordinator ? ObserveReport(sender, content) : ObserveCommand(content);
+  }
 }
 
 void TraceChecker::ObserveCommand(const Packet& packet) {
@@ -343,8 +348,10 @@ void TraceChecker::ObservePeerMessage(const std::string& sender, const std::stri
 
 void TraceChecker::ObserveDelivery(const Address& /*sender*/, const Address& receiver,
                                    Channel channel, Packet& packet) {
-  if (channel == Channel::kHeartbeatReply)
+  if (channel == Channel::kHeartbeatReply &&
+      std::ranges::count(DecodeBundle(packet), "", &RoutedPacket::destination) > 0) {
     heartbeat_reply_times_[receiver] = cluster_.simulator.GetTime();
+  }
   if (!IsPeerChannel(channel)) return;
   for (Buffer& attachment : packet.attachments) {
     auto owner =

@@ -26,7 +26,8 @@ class TraceChecker {
   TraceChecker(SimulatedCluster& cluster, const StoreHistory& history, FailureTracker& failures,
                FaultInjector& faults, SimulationRecord& record);
 
-  void ObserveSend(const Address& sender, const Address& receiver, Channel channel, Packet packet);
+  void ObserveSend(const Address& sender, const Address& receiver, Channel channel,
+                   const Packet& packet);
   // Overwrites the rows that the receiver must not use, so that using them changes its digest.
   void ObserveDelivery(const Address& sender, const Address& receiver, Channel channel,
                        Packet& packet);

@@ -7,26 +7,20 @@
 #include <utility>
 
 #include "base/proto.h"
+#include "coordinator/membership/failure_timeout.h"
 #include "protocol/coordinator_link.h"
-#include "protocol/link.pb.h"
-#include "protocol/link_payload.h"
 
 namespace dsgd {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kTickInterval = 50ms;
-constexpr Duration kHeartbeatIntervalPerNode = 250us;
-constexpr Duration kMinFailureTimeout = 800ms;  // Plus two heartbeat intervals.
-// Many workers that are silent at once may be overloaded or dead, so that extends the timeout only
-// this far. Silences that have ended prove overload, and extend it up to kMaxFailureTimeout.
-constexpr Duration kMaxUnprovenFailureTimeout = 1300ms;
-constexpr Duration kMaxFailureTimeout = 6s;
-constexpr int kSilenceMargin = 4;
+constexpr int kTicksPerRound = 2;
+constexpr Duration kTickInterval = kHeartbeatInterval / kTicksPerRound;
 constexpr int kRetainedPercentPerTick = 99;  // A half-life of 3.5 s.
 constexpr Duration kIsolationDelay = 2s;     // After the sessions have ended.
-// A term is settled once it is kMinSettleTime old and no session has started for kQuietTime.
+// For nodes that it does not know, a term waits until it is kMinSettleTime old and none has arrived
+// for kQuietTime.
 constexpr Duration kMinSettleTime = 600ms;
 constexpr Duration kQuietTime = 300ms;
 
@@ -44,45 +38,29 @@ NodeIdentity ReadIdentity(const Address& address, const proto::link::Identity& h
           .capacity = {hello.host_id(), hello.cpu_count(), hello.updates_per_cpu_second()}};
 }
 
-// Returns the longest silence after leaving out as many workers as may really have failed.
-Duration GetCommonSilence(std::vector<Duration> silences) {
-  const size_t outlier_count = std::max<size_t>(2, silences.size() / 20);
-  if (silences.size() <= outlier_count) return {};
-  std::ranges::nth_element(silences, silences.begin() + static_cast<ptrdiff_t>(outlier_count),
-                           std::greater());
-  return silences[outlier_count];
-}
-
 }  // namespace
 
-Membership::Membership(uint64_t term, EventLoop& loop, Network& network)
+Membership::Membership(uint64_t term, EventLoop& loop, Network& network, size_t relay_group_count)
     : term_(term),
       loop_(loop),
       network_(network),
-      last_tick_(loop.GetTime()),
-      settles_at_(last_tick_ + kMinSettleTime) {
-  network_.SetReceiver(Channel::kHeartbeat, [this](const Address& sender, const Packet& packet) {
-    ReceiveHeartbeat(sender, packet);
-  });
-  network_.SetReceiver(Channel::kToCoordinator, [this](const Address& sender, Packet packet) {
-    ReceivePayload(sender, std::move(packet));
-  });
+      router_(loop, network),
+      relay_groups_(relay_group_count),
+      started_at_(loop.GetTime()),
+      last_tick_(started_at_),
+      last_arrival_(started_at_),
+      failure_timeout_(ComputeFailureTimeout({})) {
+  router_.Listen(Channel::kHeartbeat, std::bind_front(&Membership::ReceiveHeartbeat, this));
+  router_.Listen(Channel::kToCoordinator, std::bind_front(&Membership::ReceivePayload, this));
   loop_.Post(scope_.Bind([this] { RunTick(); }));
 }
 
 Membership::~Membership() {
-  network_.SetReceiver(Channel::kHeartbeat, {});
-  network_.SetReceiver(Channel::kToCoordinator, {});
   handlers_.clear();
   while (!sessions_.empty()) EndSession(Address(sessions_.begin()->first));
-  for (const Address& address : undelivered_announcements_) {
-    network_.Disconnect(address, Channel::kHeartbeatReply);
-  }
 }
 
 void Membership::SetHandler(Topic topic, Handler handler) { handlers_[topic] = std::move(handler); }
-
-bool Membership::IsSettled() const { return last_tick_ >= settles_at_; }
 
 bool Membership::HasLostMostWorkers() const {
   const TimePoint ended_before = loop_.GetTime() - kIsolationDelay;
@@ -99,9 +77,8 @@ bool Membership::HasLostMostWorkers() const {
 void Membership::Send(const std::string& name, Topic topic, Packet packet) {
   const auto node = nodes_.find(name);
   if (node == nodes_.end() || !node->second.is_live) return;
-  const Address& address = node->second.identity.address;
-  network_.Send(address, Channel::kFromCoordinator,
-                WrapPayload(term_, sessions_.at(address).number, topic, std::move(packet)));
+  sessions_.at(node->second.identity.address)
+      .stream.Send(topic, std::move(packet), Urgency::kAwaited);
 }
 
 void Membership::SendToWorkers(Topic topic, const Packet& packet) {
@@ -110,12 +87,9 @@ void Membership::SendToWorkers(Topic topic, const Packet& packet) {
   }
 }
 
-void Membership::AnnounceTerm(const Address& address) {
-  if (sessions_.contains(address) || !undelivered_announcements_.insert(address).second) return;
-  proto::link::HeartbeatReply announcement;
-  announcement.set_term(term_);
-  network_.Send(address, Channel::kHeartbeatReply, {announcement.SerializeAsString()},
-                scope_.Bind([this, address] { undelivered_announcements_.erase(address); }));
+void Membership::AddKnownNode(const NodeIdentity& identity) {
+  known_nodes_[identity.name] = identity;
+  are_relay_groups_stale_ = true;
 }
 
 void Membership::SetDraining(const std::string& name, bool is_draining) {
@@ -130,122 +104,212 @@ void Membership::SetDraining(const std::string& name, bool is_draining) {
   NotifyHandlers(node->second);
 }
 
-Duration Membership::GetHeartbeatInterval() const {
-  return std::max(kMinHeartbeatInterval,
-                  kHeartbeatIntervalPerNode * static_cast<int64_t>(sessions_.size()));
-}
-
-Duration Membership::GetFailureTimeout() const {
-  // A healthy node's silence is up to two intervals: one for the reply and one for its echo.
-  const Duration round_trip = 2 * GetHeartbeatInterval();
-  const auto compute_timeout = [&](Duration silence, Duration max_timeout) {
-    return round_trip +
-           std::clamp(kSilenceMargin * (silence - round_trip), kMinFailureTimeout, max_timeout);
-  };
-  return std::max(compute_timeout(std::max(common_ended_silence_, own_delay_), kMaxFailureTimeout),
-                  compute_timeout(common_ongoing_silence_, kMaxUnprovenFailureTimeout));
-}
-
-void Membership::MeasureSilences(TimePoint now, Duration own_delay) {
-  std::vector<Duration> ended_silences;
-  std::vector<Duration> ongoing_silences;
-  for (auto& [name, node] : nodes_) {
-    if (!node.is_live) continue;
-    node.last_heard = std::min(now, node.last_heard + own_delay);
-    // Evidence of overload ages only while the node is on time.
-    if (now - node.last_heard <= 3 * GetHeartbeatInterval()) {
-      node.recent_silence = node.recent_silence * kRetainedPercentPerTick / 100;
-    }
-    if (node.identity.role != NodeRole::kWorker) continue;
-    ended_silences.push_back(node.recent_silence);
-    ongoing_silences.push_back(now - node.last_heard);
-  }
-  own_delay_ = std::max(own_delay_ * kRetainedPercentPerTick / 100, own_delay);
-  common_ended_silence_ = GetCommonSilence(std::move(ended_silences));
-  common_ongoing_silence_ = GetCommonSilence(std::move(ongoing_silences));
-}
-
 void Membership::RunTick() {
   const TimePoint now = loop_.GetTime();
   // Time for which this process did not run is no evidence against other nodes.
   const Duration own_delay = std::max(Duration::zero(), now - last_tick_ - 2 * kTickInterval);
-  if (!IsSettled()) settles_at_ += own_delay;
   last_tick_ = now;
-  MeasureSilences(now, own_delay);
-
-  const Duration timeout = GetFailureTimeout();
+  last_arrival_ = std::min(now, last_arrival_ + own_delay);
+  UpdateFailureTimeout(now, own_delay);
   for (const auto& [name, node] : nodes_) {
-    if (!node.is_live || now - node.last_heard <= timeout) continue;
-    spdlog::warn("node {} has been silent for {:.2f} s", name, ToSeconds(now - node.last_heard));
+    if (!node.is_live || now - node.last_heard <= failure_timeout_) continue;
+    spdlog::warn("node {} has timed out at a heartbeat age of {:.2f} s", name,
+                 ToSeconds(now - node.last_heard));
     EndSession(node.identity.address);
   }
+  if (tick_count_++ % kTicksPerRound == 0) StartRound();
+  if (!is_settled_) UpdateSettlement(now);
   loop_.PostAfter(kTickInterval, scope_.Bind([this] { RunTick(); }));
 }
 
-void Membership::ReceiveHeartbeat(const Address& sender, const Packet& packet) {
-  const auto heartbeat = ParseProto<proto::link::Heartbeat>(packet.header);
-  const TimePoint now = loop_.GetTime();
-  if (heartbeat.has_hello()) {
-    OfferSession(sender, ReadIdentity(sender, heartbeat.hello()));
-  } else if (NodeRecord* node = ConfirmSession(sender, heartbeat.term(), heartbeat.session())) {
-    node->recent_silence = std::max(node->recent_silence, now - node->last_heard);
-    node->joining_reason = heartbeat.joining_reason();
-    node->last_heard =
-        std::clamp(TimePoint(Duration(heartbeat.leader_time())), node->last_heard, now);
-    if (node->fault != heartbeat.fault()) {
-      node->fault = heartbeat.fault();
-      NotifyHandlers(*node);
+void Membership::UpdateFailureTimeout(TimePoint now, Duration own_delay) {
+  own_delay_ = std::max(own_delay_ * kRetainedPercentPerTick / 100, own_delay);
+  HeartbeatAges ages{.leader_delay = own_delay_};
+  for (auto& [name, node] : nodes_) {
+    if (!node.is_live) continue;
+    node.last_heard = std::min(now, node.last_heard + own_delay);
+    // Evidence of overload ages only while the node is on time.
+    if (now - node.last_heard <= 3 * kHeartbeatInterval) {
+      node.peak_heartbeat_age = node.peak_heartbeat_age * kRetainedPercentPerTick / 100;
     }
-  } else {
+    if (node.identity.role != NodeRole::kWorker) continue;
+    ages.recent_peaks.push_back(node.peak_heartbeat_age);
+    ages.current_ages.push_back(now - node.last_heard);
+  }
+  for (const NodeIdentity* node : ListAwaitedNodes()) {
+    if (node->role == NodeRole::kWorker) ages.current_ages.push_back(now - last_arrival_);
+  }
+  failure_timeout_ = ComputeFailureTimeout(std::move(ages));
+}
+
+std::vector<const NodeIdentity*> Membership::ListAwaitedNodes() const {
+  if (is_settled_) return {};
+  std::vector<const NodeIdentity*> awaited;
+  for (const auto& [name, identity] : known_nodes_) {
+    if (!nodes_.contains(name)) awaited.push_back(&identity);
+  }
+  return awaited;
+}
+
+// The timeout of an awaited node does not start while other nodes arrive, or while the connections
+// to its relays are being established.
+void Membership::UpdateSettlement(TimePoint now) {
+  const Duration running_time = kTickInterval * static_cast<int64_t>(tick_count_ - 1);
+  if (relay_groups_.HasUnreachedGroup() && running_time < kMaxFailureTimeout) last_arrival_ = now;
+  const size_t awaited_count = ListAwaitedNodes().size();
+  if (running_time < kMinSettleTime ||
+      now - last_arrival_ <= (awaited_count > 0 ? failure_timeout_ : kQuietTime)) {
     return;
   }
-  const Session& session = sessions_.at(sender);
+  spdlog::info("term {} has settled after {:.2f} s, with {} nodes present and {} absent", term_,
+               ToSeconds(now - started_at_), nodes_.size(), awaited_count);
+  is_settled_ = true;
+  are_relay_groups_stale_ = true;
+}
+
+void Membership::StartRound() {
+  ++round_;
+  if (std::exchange(are_relay_groups_stale_, false)) {
+    std::vector<const NodeIdentity*> candidates = ListAwaitedNodes();
+    for (const auto& [name, node] : nodes_) {
+      if (node.is_live) candidates.push_back(&node.identity);
+    }
+    std::vector<Address> addresses;
+    for (const NodeIdentity* node : candidates) {
+      if (node->role == NodeRole::kWorker) addresses.push_back(node->address);
+    }
+    relay_groups_.SetWorkers(addresses);
+  }
+  RequestHeartbeats();
+  AnnounceTerm();
+}
+
+std::optional<LinkRoute> Membership::FindRelayedRoute(const NodeIdentity& node) const {
+  const Address* relay = relay_groups_.FindRelay(node.address, round_);
+  if (relay == nullptr || node.role != NodeRole::kWorker) return std::nullopt;
+  return LinkRoute{node.address, *relay == node.address ? Address() : *relay};
+}
+
+// After half of the failure timeout without a relayed heartbeat, a worker is also asked directly,
+// unless its relays work and the direct route is not known to.
+void Membership::RequestHeartbeats() {
+  const uint64_t overdue_round =
+      round_ - std::min<uint64_t>(round_, failure_timeout_ / kHeartbeatInterval / 2 - 1);
+  for (const auto& [address, session] : sessions_) {
+    if (!session.is_live) continue;
+    const std::optional<LinkRoute> route = FindRelayedRoute(session.identity);
+    if (route) SendReply(session, *route);
+    if (!route || (session.relayed_round < overdue_round &&
+                   (session.stream.GetRelay().empty() ||
+                    relay_groups_.HasLostRelays(address, overdue_round)))) {
+      SendReply(session, {address});
+    }
+  }
+}
+
+// A node does not look for this leader by itself while a deposed one still answers it.
+void Membership::AnnounceTerm() {
+  proto::link::HeartbeatReply announcement;
+  announcement.set_term(term_);
+  const Packet packet{announcement.SerializeAsString()};
+  const bool is_overdue = is_settled_ || last_tick_ - last_arrival_ > failure_timeout_ / 2;
+  for (const auto& [name, identity] : known_nodes_) {
+    const auto session = sessions_.find(identity.address);
+    if (session != sessions_.end() && session->second.is_live) continue;
+    const auto route = is_settled_ ? std::nullopt : FindRelayedRoute(identity);
+    if (route) router_.Send(*route, Channel::kHeartbeatReply, packet);
+    if (!route || is_overdue) router_.Send({identity.address}, Channel::kHeartbeatReply, packet);
+  }
+}
+
+void Membership::SendReply(const Session& session, const LinkRoute& route) {
   proto::link::HeartbeatReply reply;
   reply.set_term(term_);
   reply.set_session(session.number);
   reply.set_incarnation(session.identity.incarnation);
-  reply.set_node_time(heartbeat.node_time());
-  reply.set_leader_time(now.time_since_epoch().count());
-  reply.set_heartbeat_interval(GetHeartbeatInterval().count());
-  network_.Send(sender, Channel::kHeartbeatReply, {reply.SerializeAsString()});
+  reply.set_node_time(session.node_time);
+  reply.set_leader_time(loop_.GetTime().time_since_epoch().count());
+  reply.set_received_payload_count(session.stream.GetReceivedCount());
+  reply.set_relay(session.stream.GetRelay());
+  router_.Send(route, Channel::kHeartbeatReply, {reply.SerializeAsString()});
 }
 
-void Membership::ReceivePayload(const Address& sender, Packet packet) {
-  const proto::link::Payload payload = UnwrapPayload(packet);
-  const NodeRecord* node = ConfirmSession(sender, payload.term(), payload.session());
-  // A copy, because the call may replace the handler.
-  const auto on_packet = handlers_[static_cast<Topic>(payload.topic())].on_packet;
-  if (node != nullptr && on_packet) on_packet(*node, std::move(packet));
-}
-
-void Membership::OfferSession(const Address& sender, NodeIdentity identity) {
-  if (const auto session = sessions_.find(sender); session != sessions_.end()) {
-    if (session->second.identity.incarnation == identity.incarnation) return;
-    EndSession(sender);
+void Membership::ReceiveHeartbeat(const LinkRoute& route, const Packet& packet) {
+  const auto heartbeat = ParseProto<proto::link::Heartbeat>(packet.header);
+  if (!route.relay.empty()) relay_groups_.RecordRelayedPacket(route.peer, round_);
+  if (heartbeat.has_hello()) {
+    Session& session = OfferSession(route, ReadIdentity(route.peer, heartbeat.hello()));
+    session.node_time = std::max(session.node_time, heartbeat.node_time());
+    return SendReply(session, route);
   }
-  if (!IsSettled()) settles_at_ = std::max(settles_at_, loop_.GetTime() + kQuietTime);
-  sessions_[sender] = {.identity = std::move(identity), .number = TakeSequenceNumber()};
+  NodeRecord* node = ConfirmSession(route.peer, heartbeat.term(), heartbeat.session());
+  if (node == nullptr) return;
+  const TimePoint now = loop_.GetTime();
+  node->peak_heartbeat_age = std::max(node->peak_heartbeat_age, now - node->last_heard);
+  node->last_heard =
+      std::clamp(TimePoint(Duration(heartbeat.leader_time())), node->last_heard, now);
+  Session& session = sessions_.at(route.peer);
+  if (!route.relay.empty()) session.relayed_round = round_;
+  if (heartbeat.node_time() < session.node_time) return;  // A newer one took a faster route.
+  session.node_time = heartbeat.node_time();
+  session.stream.ConfirmRoute(route.relay, heartbeat.received_payload_count());
+  node->joining_reason = heartbeat.joining_reason();
+  if (std::exchange(node->fault, heartbeat.fault()) != heartbeat.fault()) NotifyHandlers(*node);
+}
+
+void Membership::ReceivePayload(const LinkRoute& route, Packet packet) {
+  auto payload = ParseProto<proto::link::Payload>(packet.header);
+  const NodeRecord* node = ConfirmSession(route.peer, payload.term(), payload.session());
+  if (node == nullptr) return;
+  const auto deliver = [&](Topic topic, Packet content) {
+    // A copy, because the call may replace the handler.
+    const auto on_packet = handlers_[topic].on_packet;
+    if (on_packet) on_packet(*node, std::move(content));
+  };
+  sessions_.at(route.peer)
+      .stream.Receive(std::move(payload), std::move(packet.attachments), deliver);
+}
+
+Membership::Session& Membership::OfferSession(const LinkRoute& route, NodeIdentity identity) {
+  if (const auto session = sessions_.find(route.peer); session != sessions_.end()) {
+    if (session->second.identity.incarnation == identity.incarnation) return session->second;
+    EndSession(route.peer);
+  }
+  if (!nodes_.contains(identity.name)) last_arrival_ = loop_.GetTime();
+  const uint64_t number = TakeSequenceNumber();
+  Session session{std::move(identity),
+                  number,
+                  {loop_, router_, Channel::kFromCoordinator, {term_, number}, route}};
+  return sessions_.emplace(route.peer, std::move(session)).first->second;
 }
 
 NodeRecord* Membership::ConfirmSession(const Address& sender, uint64_t term, uint64_t number) {
   const auto entry = sessions_.find(sender);
   if (term != term_ || entry == sessions_.end() || entry->second.number != number) return nullptr;
   Session& session = entry->second;
-  NodeRecord& node = nodes_[session.identity.name];
+  const auto [record, is_first] = nodes_.try_emplace(session.identity.name);
+  NodeRecord& node = record->second;
   if (session.is_live) return &node;
   if (node.is_live) EndSession(node.identity.address);  // The node has moved to a new address.
   session.is_live = true;
-  // A process that returns soon after its session timed out was suspected wrongly.
-  const Duration silence = loop_.GetTime() - node.last_heard;
+  const TimePoint now = loop_.GetTime();
+  if (is_first) {
+    node.last_heard = started_at_;
+    last_arrival_ = now;
+  }
+  // A known process that arrives late, or returns soon after it timed out, is evidence of overload.
+  const Duration age = now - node.last_heard;
   const bool was_late =
-      node.identity.incarnation == session.identity.incarnation && silence < kMaxFailureTimeout;
+      known_nodes_[session.identity.name].incarnation == session.identity.incarnation &&
+      age < kMaxFailureTimeout;
+  AddKnownNode(session.identity);
   const bool is_meta = session.identity.role == NodeRole::kMeta;
   node = {.identity = session.identity,
           .is_live = true,
           .is_draining = draining_names_.contains(session.identity.name),
           .joining_reason = is_meta ? "awaiting its first heartbeat" : "",
-          .last_heard = loop_.GetTime(),
-          .recent_silence = was_late ? silence : Duration::zero()};
+          .last_heard = now,
+          .peak_heartbeat_age = was_late ? age : Duration::zero()};
   NotifyHandlers(node);
   return &node;
 }
@@ -253,11 +317,11 @@ NodeRecord* Membership::ConfirmSession(const Address& sender, uint64_t term, uin
 void Membership::EndSession(const Address& address) {
   const Session session = std::move(sessions_.extract(address).mapped());
   network_.Disconnect(address, Channel::kHeartbeatReply);
-  undelivered_announcements_.erase(address);
   network_.Disconnect(address, Channel::kFromCoordinator);
   if (!session.is_live) return;
   NodeRecord& node = nodes_.at(session.identity.name);
   node.is_live = false;
+  are_relay_groups_stale_ = true;
   node.session_ended_at = loop_.GetTime();
   NotifyHandlers(node);
 }

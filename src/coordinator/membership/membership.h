@@ -3,28 +3,32 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "base/event_loop.h"
+#include "coordinator/membership/relay_groups.h"
 #include "net/network.h"
 #include "protocol/membership_view.h"
+#include "protocol/payload_stream.h"
 
 namespace dsgd {
 
 // One instance per leadership term, on the event loop.
 class Membership final : public MembershipView {
  public:
-  Membership(uint64_t term, EventLoop& loop, Network& network);
+  Membership(uint64_t term, EventLoop& loop, Network& network,
+             size_t relay_group_count = kDefaultRelayGroupCount);
   ~Membership() override;
 
   void SetHandler(Topic topic, Handler handler) override;
   const std::map<std::string, NodeRecord>& GetNodes() const override { return nodes_; }
-  bool IsSettled() const override;
+  bool IsSettled() const override { return is_settled_; }
   void Send(const std::string& name, Topic topic, Packet packet) override;
 
-  // Whether most workers of this term have been silent for a while, and more than a job tolerates.
+  // Whether most workers of this term have been dead for a while, and more than a job tolerates.
   // Then this leader may be the one that is cut off.
   bool HasLostMostWorkers() const;
 
@@ -32,51 +36,70 @@ class Membership final : public MembershipView {
   void SetDraining(const std::string& name, bool is_draining);
 
   void SendToWorkers(Topic topic, const Packet& packet);
-  // Asks the node at `address` to start a session, unless it has one. A node does not look for this
-  // leader by itself while a deposed one still answers it.
-  void AnnounceTerm(const Address& address);
-  // Whether the host at `address` refuses that announcement, since the node's process has ended.
+
+  // The term is announced to every known node without a session, and does not settle before each
+  // has had the failure timeout to start one. A node that starts a session becomes known.
+  void AddKnownNode(const NodeIdentity& identity);
+  void RemoveKnownNode(const std::string& name) { known_nodes_.erase(name); }
+  // Whether the host at `address` refuses the term's announcement, since the node's process has
+  // ended.
   bool IsAnnouncementRefused(const Address& address) const {
     return network_.IsRefused(address, Channel::kHeartbeatReply);
   }
   // Returns a number that is higher than any that an earlier call returned in this term.
   uint64_t TakeSequenceNumber() { return ++sequence_number_; }
 
-  // How long a node may be silent. It grows while many nodes are late, as on an overloaded host.
-  Duration GetFailureTimeout() const;
+  // Returns the heartbeat age at which a node counts as dead.
+  Duration GetFailureTimeout() const { return failure_timeout_; }
 
  private:
   // A session is offered in reply to a hello, and is live from the node's first packet in it.
   struct Session {
     NodeIdentity identity;
     uint64_t number = 0;
+    PayloadStream stream;
     bool is_live = false;
+    int64_t node_time = 0;                  // Of the newest heartbeat.
+    std::optional<uint64_t> relayed_round;  // When a heartbeat last came through a relay.
   };
 
   void RunTick();
-  void MeasureSilences(TimePoint now, Duration own_delay);
-  void ReceiveHeartbeat(const Address& sender, const Packet& packet);
-  void ReceivePayload(const Address& sender, Packet packet);
-  void OfferSession(const Address& sender, NodeIdentity identity);
+  void UpdateFailureTimeout(TimePoint now, Duration own_delay);
+  void UpdateSettlement(TimePoint now);
+  std::vector<const NodeIdentity*> ListAwaitedNodes() const;
+  void StartRound();
+  // Returns no route if the node has no relays.
+  std::optional<LinkRoute> FindRelayedRoute(const NodeIdentity& node) const;
+  void RequestHeartbeats();
+  void AnnounceTerm();
+  void SendReply(const Session& session, const LinkRoute& route);
+  void ReceiveHeartbeat(const LinkRoute& route, const Packet& packet);
+  void ReceivePayload(const LinkRoute& route, Packet packet);
+  Session& OfferSession(const LinkRoute& route, NodeIdentity identity);
   NodeRecord* ConfirmSession(const Address& sender, uint64_t term, uint64_t number);
   void EndSession(const Address& address);
   void NotifyHandlers(const NodeRecord& node);
-  Duration GetHeartbeatInterval() const;
 
   const uint64_t term_;
   EventLoop& loop_;
   Network& network_;
+  LinkRouter router_;
+  RelayGroups relay_groups_;
+  bool are_relay_groups_stale_ = false;
   std::map<Topic, Handler> handlers_;
+  std::map<std::string, NodeIdentity> known_nodes_;
   std::map<std::string, NodeRecord> nodes_;
   std::map<Address, Session> sessions_;
-  std::set<Address> undelivered_announcements_;
   std::set<std::string> draining_names_;
   uint64_t sequence_number_ = 0;
+  uint64_t tick_count_ = 0;
+  uint64_t round_ = 0;
+  const TimePoint started_at_;
   TimePoint last_tick_;
-  TimePoint settles_at_;
+  TimePoint last_arrival_;  // Of a node that had no session in this term.
+  bool is_settled_ = false;
   Duration own_delay_{};  // The longest time for which this process did not run, decaying.
-  Duration common_ended_silence_{};
-  Duration common_ongoing_silence_{};
+  Duration failure_timeout_;
   CallbackScope scope_;
 };
 

@@ -63,6 +63,7 @@ NodeRegistry::NodeRegistry(const CoordinatorContext& context, Address leader_add
   LoadRecords(snapshot, kNodePrefix, [this](const Json& record) {
     const KnownNode node{DecodeIdentity(record), record.at("is_draining")};
     nodes_[node.identity.name] = node;
+    if (!node.identity.address.empty()) context_.membership.AddKnownNode(node.identity);
     context_.membership.SetDraining(node.identity.name, node.is_draining);
   });
   Tick();
@@ -94,6 +95,7 @@ void NodeRegistry::RemoveNode(const std::string& name) {
                 "only a dead worker can be removed, but {} is {}", name, state);
   }
   nodes_.erase(name);
+  context_.membership.RemoveKnownNode(name);
   context_.store.Commit({{kNodePrefix + name, std::nullopt}}, [] {});
   context_.membership.SetDraining(name, false);
   UpdateClusterSize();
@@ -159,9 +161,6 @@ Json NodeRegistry::ListNodes(const JobRun* run) {
 
 void NodeRegistry::Tick() {
   RecordNewProcesses();
-  for (const auto& [name, node] : nodes_) {
-    if (!node.identity.address.empty()) context_.membership.AnnounceTerm(node.identity.address);
-  }
   context_.loop.PostAfter(kTickInterval, scope_.Bind([this] { Tick(); }));
 }
 

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <ranges>
-#include <set>
 #include <utility>
 
 #include "base/proto.h"
@@ -19,7 +18,6 @@
 #include "model/schedule/schedule.h"
 #include "model/shard.h"
 #include "protocol/ingest_slots.h"
-#include "protocol/relay_tree.h"
 
 namespace dsgd {
 namespace {
@@ -30,8 +28,6 @@ using Command = proto::job::Command;
 constexpr Duration kTickInterval = 100ms;
 // A large cluster's events are handled in batches, since each step looks at every node.
 constexpr Duration kAdvanceDelayPer100Nodes = 2ms;
-// A worker that lacks a pass for this long gets it directly: it is a spare, or a relay has failed.
-constexpr Duration kRelayTimeout = 300ms;
 constexpr size_t kMaxFailedWorkerCount = 2;
 
 class DirectoryView final : public BlobView {
@@ -139,8 +135,6 @@ class JobRun::State {
     AttemptCounters counters;
     GateVerdict verdict;                     // Set with the final pass.
     std::optional<AttemptEnd> reported_end;  // Caused by a report of a worker.
-    TimePoint released_at;                   // Of the newest pass.
-    std::set<std::string> pass_receivers;    // They relay it to the other workers.
   };
 
   TimePoint GetTime() const { return context_.loop.GetTime(); }
@@ -232,11 +226,6 @@ class JobRun::State {
   void RecordStatus(const NodeRecord& node, proto::job::WorkerStatus status) {
     attempt_->counters.RecordStatus(node.identity.incarnation, status);
     if (attempt_->passes.RecordStatus(node.identity.name, status, GetTime())) ScheduleAdvance();
-    const auto& pass = attempt_->passes.GetPass();
-    if (pass && (!status.has_pass() || status.pass() < pass->spec.index) &&
-        GetTime() - attempt_->released_at > kRelayTimeout) {
-      SendPass(node.identity.name);
-    }
     if (monitor_.RecordStatus(node, std::move(status))) {
       is_placement_stale_ = true;
       ScheduleAdvance();
@@ -372,12 +361,7 @@ class JobRun::State {
                             attempt_->passes.IsUnstarted(step.spec), GetInstant());
     if (step.spec.index == state_.next_pass()) SetProgress(state_, spec_->options, step.spec);
     attempt_->passes.SetPass(std::move(step), GetTime());
-    attempt_->released_at = GetTime();
-    attempt_->pass_receivers.clear();
-    const Placement& placement = state_.placement();
-    for (const uint32_t node : ListMemberNodes(placement) | std::views::take(kRelayDegree)) {
-      SendPass(GetNode(placement, node).name());
-    }
+    Broadcast(MakePassCommand());
   }
 
   void Apply(FinishedPass step) {
@@ -432,6 +416,7 @@ class JobRun::State {
     context_.store.Commit(std::move(writes), scope_.Bind([this, next = std::move(next),
                                                           on_committed = std::move(on_committed)] {
       state_ = next;
+      state_commands_.clear();
       is_busy_ = false;
       on_committed();
       ScheduleAdvance();
@@ -467,21 +452,22 @@ class JobRun::State {
     return MakeCommand(std::move(command), Command::START_PASS, pass.encoded_spec);
   }
 
-  // Returns everything that a worker with a new session needs.
-  std::vector<Packet> MakeRunCommands() const {
-    if (state_.phase() == RunState::WAITING) return {};
+  std::vector<Packet> MakeStateCommands() const {
     std::vector<Packet> commands = {MakeCommand(
         {}, Command::START, Buffer::CopyFrom(DefineRun(*spec_, state_).SerializeAsString()))};
     if (state_.placement().generation() > 0) commands.push_back(MakePlacementCommand());
     if (state_.timer() != RunState::INGEST)
       commands.push_back(MakeCommand({}, Command::END_INGEST));
-    if (attempt_->passes.GetPass()) commands.push_back(MakePassCommand());
     return commands;
   }
 
-  void SendPass(const std::string& worker) {
-    if (!attempt_->pass_receivers.insert(worker).second) return;
-    context_.membership.Send(worker, Topic::kJob, MakePassCommand());
+  // Returns everything that a worker with a new session needs.
+  std::vector<Packet> MakeRunCommands() {
+    if (state_.phase() == RunState::WAITING) return {};
+    if (state_commands_.empty()) state_commands_ = MakeStateCommands();
+    std::vector<Packet> commands = state_commands_;
+    if (attempt_->passes.GetPass()) commands.push_back(MakePassCommand());
+    return commands;
   }
 
   void Broadcast(const Packet& packet) { context_.membership.SendToWorkers(Topic::kJob, packet); }
@@ -490,6 +476,8 @@ class JobRun::State {
   const std::shared_ptr<const JobRunSpec> spec_;  // Shared with background tasks.
   const std::function<void(JobRunResult)> on_finished_;
   RunState state_;
+  // They describe `state_`. All sessions share their bodies, so a relay receives one copy.
+  std::vector<Packet> state_commands_;
   DirectoryView blobs_;
   WorkerMonitor monitor_;
   Checkpointer checkpointer_;

@@ -79,7 +79,7 @@ void Listener::CheckTimeouts() {
     return true;
   });
   for (auto& [key, session] : sessions_) {
-    if (now - session.last_activity < 2 * context_.options.idle_timeout) continue;
+    if (now - session.last_activity < 2 * context_.GetIdleTimeout(session.hello.channel)) continue;
     CloseConnection(session);
     session.decoder.Reset(session.decoder.GetFrameOffset());
   }

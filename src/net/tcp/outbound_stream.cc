@@ -73,9 +73,9 @@ bool OutboundStream::ShouldDial(Duration now) {
     return true;
   }
   if (!connection_) return since_dial >= kDialInterval || dial_count_ < kFastDialCount;
-  const Duration silence = now - last_progress_;
-  return std::min(since_dial, silence) >= kDialInterval &&
-         (silence >= kMinHandshakeTimeout || connection_->IsRetransmitting());
+  const Duration progress_age = now - last_progress_;
+  return std::min(since_dial, progress_age) >= kDialInterval &&
+         (progress_age >= kMinHandshakeTimeout || connection_->IsRetransmitting());
 }
 
 void OutboundStream::Dial() {

@@ -27,7 +27,10 @@ class OutboundStream : public std::enable_shared_from_this<OutboundStream> {
   bool IsRefused() const { return is_refused_; }
   bool HasOutstandingPackets() const { return !encoder_.IsEmpty(); }
   // Returns the time since the last acknowledged byte, or since the queue last became non-empty.
-  Duration GetSilence() const { return context_.clock.GetTime() - last_progress_; }
+  Duration GetProgressAge() const { return context_.clock.GetTime() - last_progress_; }
+  bool IsIdle() const {
+    return !HasOutstandingPackets() && GetProgressAge() > context_.GetIdleTimeout(channel_);
+  }
 
  private:
   using ConnectionPointer = std::shared_ptr<Connection>;

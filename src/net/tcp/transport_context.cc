@@ -15,4 +15,11 @@ void TransportContext::Deliver(const Address& sender, Channel channel, Packet pa
   }
 }
 
+Duration TransportContext::GetIdleTimeout(Channel channel) const {
+  // Commands are a pass apart, and every worker waits for them.
+  constexpr int kCommandIdleTimeoutFactor = 60;
+  return options.idle_timeout *
+         (channel == Channel::kFromCoordinator ? kCommandIdleTimeoutFactor : 1);
+}
+
 }  // namespace dsgd

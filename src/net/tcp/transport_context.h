@@ -36,6 +36,8 @@ class ActiveClock {
 struct TransportContext {
   // Passes `packet` to the channel's receiver, and logs it as malformed if that throws.
   void Deliver(const Address& sender, Channel channel, Packet packet) const;
+  // Returns the time after which an idle stream of `channel` closes its connection.
+  Duration GetIdleTimeout(Channel channel) const;
 
   AsioEventLoop& loop;
   TcpNetworkOptions options;

@@ -136,13 +136,6 @@ void ReplicaHost::SetPass(PassOrder order) {
   if (order_ && order.spec.index <= order_->spec.index) return;
   order_ = std::move(order);
   RequestPoll();
-  const std::vector<uint32_t> nodes = ListMemberNodes(*placement_);
-  const auto index = std::ranges::find(nodes, context_.replica.local_node) - nodes.begin();
-  for (const uint32_t child : ListRelayChildren(index, nodes.size())) {
-    PeerBatch batch{.attachments = {order_->encoded_spec}};
-    batch.message.mutable_pass()->set_is_checkpoint(order_->is_checkpoint);
-    Send(nodes[child], Channel::kTraining, std::move(batch));
-  }
 }
 
 void ReplicaHost::Receive(PeerBatch batch) {

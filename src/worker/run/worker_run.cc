@@ -110,8 +110,6 @@ void WorkerRun::ReceiveCommand(const proto::job::Command& command, const Buffer&
 void WorkerRun::ReceiveFromPeer(PeerBatch batch) {
   if (!batch.message.ingest_header().empty()) {
     if (ingest_) ingest_->Receive(std::move(batch));
-  } else if (batch.message.has_pass() && batch.attachments.size() == 1) {
-    SetPass(batch.attachments[0], batch.message.pass().is_checkpoint());
   } else if (host_) {
     host_->Receive(std::move(batch));
   } else {
@@ -203,14 +201,14 @@ void WorkerRun::ResendReports() {
 }
 
 void WorkerRun::RunTick() {
-  SendStatus();
+  SendStatus(Urgency::kPeriodic);
   if (host_) host_->RequestPoll();  // The lease may have ended or resumed.
   context_.loop.PostAfter(
       std::max(kMinStatusInterval, kStatusIntervalPerNode * placement_->nodes_size()),
       scope_.Bind([this] { RunTick(); }));
 }
 
-void WorkerRun::SendStatus() {
+void WorkerRun::SendStatus(Urgency urgency) {
   proto::job::Report report;
   proto::job::WorkerStatus& status = *report.mutable_status();
   if (ingest_) ingest_->DescribeState(status);
@@ -232,7 +230,7 @@ void WorkerRun::SendStatus() {
                                ToSeconds(task_time - training_start_->task_time) /
                                    static_cast<double>(executor_.GetThreadCount()));
   }
-  SendReport(std::move(report));
+  SendReport(std::move(report), {}, urgency);
 }
 
 std::optional<uint32_t> WorkerRun::FindNode(const Address& address) const {
@@ -271,9 +269,10 @@ uint64_t WorkerRun::GetTrainingByteCount() const {
          network_.GetSentByteCount(Channel::kRepair);
 }
 
-void WorkerRun::SendReport(proto::job::Report report, std::vector<Buffer> attachments) {
+void WorkerRun::SendReport(proto::job::Report report, std::vector<Buffer> attachments,
+                           Urgency urgency) {
   *report.mutable_run() = id_;
-  context_.link.Send(Topic::kJob, {report.SerializeAsString(), std::move(attachments)});
+  context_.link.Send(Topic::kJob, {report.SerializeAsString(), std::move(attachments)}, urgency);
 }
 
 void WorkerRun::Fail(const Error& error) {

@@ -46,13 +46,14 @@ class WorkerRun {
   const std::optional<PassOrder>& GetPass() const { return host_ ? host_->GetPass() : order_; }
   void SendPass(const std::string& digest);
   void RunTick();
-  void SendStatus();
+  void SendStatus(Urgency urgency = Urgency::kAwaited);
   // Returns the newest process at `address`.
   std::optional<uint32_t> FindNode(const Address& address) const;
   void AddLinkUsage(proto::job::WorkerStatus& status);
   void AddStalledNodes(proto::job::WorkerStatus& status) const;
   uint64_t GetTrainingByteCount() const;
-  void SendReport(proto::job::Report report, std::vector<Buffer> attachments = {});
+  void SendReport(proto::job::Report report, std::vector<Buffer> attachments = {},
+                  Urgency urgency = Urgency::kAwaited);
 
   const WorkerContext& context_;
   MeteredExecutor& executor_;

@@ -121,7 +121,7 @@ void TransferService::StartCheck(const OperationPointer& operation) {
 void TransferService::StartOperation(const OperationPointer& operation) {
   // Without a lease, the task may be one that the coordinator has given to another worker.
   if (!link_.HasLease()) {
-    return loop_.PostAfter(kMinHeartbeatInterval,
+    return loop_.PostAfter(kHeartbeatInterval,
                            scope_.Bind([this, operation] { StartOperation(operation); }));
   }
   operation->check_cancellation = [this, count = cancellation_count_.load()] {

@@ -35,6 +35,9 @@ struct SimulatedLinks {
   Duration max_bulk_delay{};  // For ratings and blobs, if it exceeds max_delay.
   std::multiset<std::pair<Address, Address>> blocked;
   std::map<Address, Duration> send_delays;  // Added to every packet of a sender.
+  // The time that a node needs to send or receive a small packet. It handles one at a time, so more
+  // packets than that allows wait ever longer.
+  std::map<Address, Duration> packet_costs;
   std::map<Address, SimulatedNetwork*> endpoints;
   // Both may be empty, and may change the packet.
   using Observer =
@@ -68,10 +71,15 @@ class SimulatedNetwork : public Network {
     if (peer != address_) sent_byte_counts_[static_cast<size_t>(channel)] += byte_count;
     if (links_.on_send) links_.on_send(address_, peer, channel, packet);
     const StreamKey key{channel, peer};
+    const int64_t cost_count = 1 + static_cast<int64_t>(byte_count / kBytesPerPacketCost) +
+                               (streams_.contains(key) ? 0 : kHandshakePacketCount);
+    TimePoint handled_at = ReserveTime(cost_count);
+    if (const auto receiver = links_.endpoints.find(peer); receiver != links_.endpoints.end()) {
+      handled_at = std::max(handled_at, receiver->second->ReserveTime(cost_count));
+    }
     Stream& stream = streams_[key];
-    stream.queue.push_back(
-        {std::move(packet), std::move(on_delivered),
-         process_.GetTime() + links_.DrawDelay(channel) + links_.send_delays[address_]});
+    stream.queue.push_back({std::move(packet), std::move(on_delivered),
+                            handled_at + links_.DrawDelay(channel) + links_.send_delays[address_]});
     if (stream.queue.size() > 1) return;
     stream.progressed_at = process_.GetTime();
     ScheduleDelivery(key, stream.queue.front().arrives_at);
@@ -110,6 +118,8 @@ class SimulatedNetwork : public Network {
 
  private:
   static constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
+  static constexpr uint64_t kBytesPerPacketCost = 16 << 10;
+  static constexpr int64_t kHandshakePacketCount = 4;
 
   using StreamKey = std::pair<Channel, Address>;
   struct QueuedPacket {
@@ -122,6 +132,12 @@ class SimulatedNetwork : public Network {
     TimePoint progressed_at;
     CallbackScope scope;
   };
+
+  // Returns when this node has handled its earlier packets and `packet_count` more.
+  TimePoint ReserveTime(int64_t packet_count) {
+    return idle_at_ = std::max(idle_at_, process_.GetTime()) +
+                      packet_count * links_.packet_costs[address_];
+  }
 
   void ScheduleDelivery(const StreamKey& key, TimePoint time) {
     links_.simulator.Schedule(time, streams_.at(key).scope.Bind([this, key] { Deliver(key); }));
@@ -155,6 +171,7 @@ class SimulatedNetwork : public Network {
   std::array<Receiver, kChannelCount> receivers_;
   std::array<uint64_t, kChannelCount> sent_byte_counts_{};
   std::map<StreamKey, Stream> streams_;
+  TimePoint idle_at_;
 };
 
 }  // namespace dsgd

@@ -79,6 +79,10 @@ struct StorageCluster {
   void ElectLeader(const std::string& name) {
     leader.reset();
     leader = std::make_unique<Leader>(etcd, processes.at(name));
+    if (etcd.term == 1) return;
+    for (const auto& [node_name, process] : processes) {
+      leader->membership.AddKnownNode(process.link.GetIdentity());
+    }
   }
 
   Digest Store(const std::string& text, const std::vector<std::string>& node_names) {
