@@ -360,6 +360,8 @@ class JobRun::State {
     checkpointer_.StartPass(state_, step.spec, step.encoded_spec,
                             attempt_->passes.IsUnstarted(step.spec), GetInstant());
     if (step.spec.index == state_.next_pass()) SetProgress(state_, spec_->options, step.spec);
+    spdlog::info("job {}: pass {} starts, with a definition of {} bytes", spec_->job_id,
+                 step.spec.index, step.encoded_spec.size());
     attempt_->passes.SetPass(std::move(step), GetTime());
     Broadcast(MakePassCommand());
   }

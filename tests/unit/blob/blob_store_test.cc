@@ -157,5 +157,15 @@ TEST(BlobStoreTest, AStalledDiskIsAFaultButAPausedProcessIsNot) {
   EXPECT_TRUE(fixture.simulator.RunUntil([&] { return fixture.fault.empty(); }, 101h));
 }
 
+TEST(BlobStoreTest, WritingAnIntactBlobAgainNeedsNoSpace) {
+  StoreFixture fixture;
+  const Digest digest = fixture.WriteAndWait("content");
+  const uint64_t first_id = fixture.copy_ids.at(digest);
+  fixture.disk.SetFull(true);
+  fixture.WriteAndWait("content");
+  EXPECT_NE(fixture.copy_ids.at(digest), first_id);
+  EXPECT_EQ(fixture.fault, "");
+}
+
 }  // namespace
 }  // namespace dsgd
