@@ -169,6 +169,7 @@ bool OutboundStream::ReadResumeOffset() {
   CloseDials();
   CloseAndReset(connection_);
   connection_ = std::move(candidate_);
+  context_.failed_streams.erase({peer_, channel_});
   connection_input_.clear();
   if (answer.starts_plaintext) connection_->DropTls();
   connection_->RequestWrite();
@@ -200,7 +201,6 @@ void OutboundStream::Acknowledge(uint64_t offset) {
   last_progress_ = context_.clock.GetTime();
   dial_count_ = 0;
   handshake_timeout_ = kMinHandshakeTimeout;
-  is_failure_logged_ = false;
   if (!dials_.empty()) CloseDials();
   const auto self = shared_from_this();  // A callback may disconnect this stream.
   while (connection_) {
@@ -224,7 +224,7 @@ void OutboundStream::HandleFailure(Connection& connection, const Error& error) {
   if (&connection == connection_.get()) connection_ = nullptr;
   std::erase_if(dials_, [&](const ConnectionPointer& dial) { return dial.get() == &connection; });
   if (!HasOutstandingPackets()) return;
-  if (!std::exchange(is_failure_logged_, true)) {
+  if (context_.failed_streams.emplace(peer_, channel_).second) {
     spdlog::log(
         error.GetCode() == ErrorCode::kUnavailable ? spdlog::level::info : spdlog::level::warn,
         "the connection to {} on channel {} failed, retrying: {}", peer_,

@@ -66,7 +66,6 @@ class OutboundStream : public std::enable_shared_from_this<OutboundStream> {
   uint64_t dial_count_ = 0;  // Since the last progress.
   Duration handshake_timeout_;
   bool is_refused_ = false;  // The result of the last dial that has ended.
-  bool is_failure_logged_ = false;
 };
 
 }  // namespace dsgd

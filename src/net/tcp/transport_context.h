@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 #include <memory>
+#include <set>
+#include <utility>
 
 #include "net/openssl.h"
 #include "net/tcp_network.h"
@@ -45,6 +47,8 @@ struct TransportContext {
   uint64_t incarnation = 0;
   uint64_t last_serial_number = 0;  // Numbers sessions and connection attempts.
   ActiveClock clock;
+  // The streams that have logged a failure since their last connection. It outlasts Disconnect.
+  std::set<std::pair<Address, Channel>> failed_streams;
   // Shared, because a receiver may replace itself while it runs.
   std::array<std::shared_ptr<Network::Receiver>, kChannelCount> receivers;
   std::array<uint64_t, kChannelCount> sent_byte_counts{};
