@@ -1,6 +1,7 @@
 // Trains generated plays with each set of options, and ranks all items for 50,000 test users.
 //
-//   generated_plays_quality ratings=3000000000,seed=11 '{"initialization":"random","epochs":8}' '{}'
+//   generated_plays_quality ratings=3000000000,seed=11 '{"initialization":"random","epochs":8}'
+//   '{}'
 //
 // It prints NDCG@10, its ratio to the first model's with the standard error of that ratio, and
 // NDCG@10 of the tail. The last ranks each test item outside the most played 5% among 256 items of
@@ -164,8 +165,8 @@ class Evaluator {
       const uint32_t first = item - item % kTailGroupSize;
       if (item < items.size() / 20 || first + kTailGroupSize > items.size()) continue;
       const float score = ComputeDot(features, items.GetFeatures(item));
-      const size_t position =
-          std::ranges::count_if(std::views::iota(first, first + kTailGroupSize), [&](uint32_t other) {
+      const size_t position = std::ranges::count_if(
+          std::views::iota(first, first + kTailGroupSize), [&](uint32_t other) {
             return other != item && ComputeDot(features, items.GetFeatures(other)) >= score &&
                    std::ranges::count(user.training_items, other) == 0;
           });

@@ -57,12 +57,21 @@ double EstimateSentRowBytes(const JobShape& job) {
   return layout.padded_rank * traits.packed_bits_per_factor / 8 + traits.packed_state_bytes;
 }
 
+// Returns the CPU time of a core start on the worker that trains the core. `update_seconds` is that
+// of one replica's epoch.
+double EstimateCoreSeconds(const JobSize& size, double update_seconds) {
+  if (!size.has_core || size.is_warm_start) return 0;
+  const double core_segments =
+      EstimateCoreShare(size.rating_count, size.user_count) * size.worker_count;
+  return (kCoreEpochCount * core_segments + size.replicas_per_worker) * EstimateHeadShare(size) *
+         update_seconds;
+}
+
 }  // namespace
 
-double EstimateHeadRatings(const JobSize& size) {
+double EstimateHeadShare(const JobSize& size) {
   const double item_count = std::max<double>(static_cast<double>(size.item_count), kHeadItemCount);
-  return static_cast<double>(size.rating_count) * std::log1p(kHeadItemCount / kZipfOffset) /
-         std::log1p(item_count / kZipfOffset);
+  return std::log1p(kHeadItemCount / kZipfOffset) / std::log1p(item_count / kZipfOffset);
 }
 
 CostEstimate EstimateCost(const JobShape& job) {
@@ -92,7 +101,8 @@ CostEstimate EstimateCost(const JobShape& job) {
           .ingest_seconds = kPhaseSeconds +
                             rating_count / kIngestedRatingsPerSecond / job.threads_per_worker +
                             shuffled_bytes / job.link_bytes_per_second,
-          .train_seconds = (kPhaseSeconds + epoch_seconds) * job.epochs,
+          .train_seconds = (kPhaseSeconds + epoch_seconds) * job.epochs +
+                           EstimateCoreSeconds(size, update_seconds) / job.threads_per_worker,
           .commit_seconds = kPhaseSeconds + shard_bytes * kVersionCopyCount / kDiskBytesPerSecond +
                             copied_bytes / job.link_bytes_per_second};
 }

@@ -26,8 +26,7 @@ struct CostEstimate {
 
 CostEstimate EstimateCost(const JobShape& job);
 
-// Returns the ratings of the head items (model/core/core_sample.h), if popularity follows Zipf's
-// law.
-double EstimateHeadRatings(const JobSize& size);
+// Returns HeadShares::ratings (model/core/core_sample.h), if popularity follows Zipf's law.
+double EstimateHeadShare(const JobSize& size);
 
 }  // namespace dsgd

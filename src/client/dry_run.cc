@@ -47,8 +47,8 @@ JobShape CreateJobShape(const Json& request, const WorkerCapacity& workers,
                             .training_count = input.pair_count,
                             .user_count = input.user_count,
                             .item_count = input.item_count};
-  if (NeedsCore(options, summary, EstimateHeadRatings(size)))
-    summary.head_item_count = kHeadItemCount;
+  size.has_core = NeedsCore(options, summary, {.ratings = EstimateHeadShare(size)});
+  if (size.has_core) summary.head_item_count = kHeadItemCount;
   size.replicas_per_worker =
       std::min(request.value("replicas", kDefaultReplicaCount), size.worker_count);
   const TrainingOptions resolved = ResolveOptions(options, summary, size.is_warm_start ? 1 : 0);

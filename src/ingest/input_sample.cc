@@ -9,6 +9,7 @@
 
 #include "base/hash.h"
 #include "ingest/grid_size.h"
+#include "model/core/core_sample.h"
 #include "model/objectives/objective.h"
 
 namespace dsgd {
@@ -196,6 +197,8 @@ JobSize GetJobSize(const InputEstimate& input, const TrainingOptions& options,
       .has_evaluation_routes = !IsValidatedByRanking(options.objective) &&
                                (options.validation_fraction > 0 || input.validation_pair_count > 0),
       .stops_early = options.early_stopping_epochs > 0,
+      .has_core =
+          NeedsCore(options, {.training_count = input.pair_count, .user_count = input.user_count}),
       .rows = input.rows,
       .moves_all_users =
           grid_size != options.grid_size.value_or(GetDefaultGridSize(input.row_count))};

@@ -2,6 +2,7 @@
 
 #include "engine/buffer_limits.h"
 #include "model/comparison.h"
+#include "model/core/core_sample.h"
 #include "model/dataset.h"
 #include "model/pass.h"
 
@@ -84,6 +85,16 @@ uint64_t EstimateIngestBytes(const JobSize& size) {
          std::min(rating_count, size.item_count) * item_bytes;
 }
 
+// About half of the sample's ratings are of head items, and training holds those twice.
+uint64_t EstimateCoreBytes(const JobSize& size) {
+  if (!size.has_core) return 0;
+  const double share = EstimateCoreShare(size.rating_count, size.user_count);
+  const uint64_t row_count =
+      ScaleCount(size.user_count, share) + std::min<uint64_t>(size.item_count, kHeadItemCount);
+  return ScaleCount(size.rating_count, share) * kPackedBytesPerRating +
+         row_count * (GetRowBytes({.rank = size.rank}) + kRowMetadataBytes);
+}
+
 uint64_t EstimateReplicaBytes(const JobSize& size) {
   const uint64_t rating_count = GetShare(size, size.rating_count);
   const uint64_t stop_count = std::min(rating_count, size.item_count);
@@ -111,7 +122,8 @@ uint32_t GetReservedReplicaCount(uint32_t replica_count, uint32_t worker_count) 
 
 MemoryEstimate EstimateWorkerMemory(const JobSize& size) {
   return {.ingest_bytes = EstimateIngestBytes(size),
-          .training_bytes = EstimateReplicaBytes(size) * size.replicas_per_worker};
+          .training_bytes =
+              EstimateReplicaBytes(size) * size.replicas_per_worker + EstimateCoreBytes(size)};
 }
 
 bool CanCopyRows(const JobSize& size, uint64_t limit_bytes) {

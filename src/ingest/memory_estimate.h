@@ -29,6 +29,7 @@ struct JobSize {
   bool is_warm_start = false;  // Each replica then also keeps the initial rows during one pass.
   bool has_evaluation_routes = false;  // Ratings with validation have a second set of routes.
   bool stops_early = false;            // Each replica then also keeps the rows of the best epoch.
+  bool has_core = false;  // One replica then also holds the core, and its rows during one pass.
   RowShape rows;
   uint32_t previous_rank = 0;      // Of the model that the job is compared with, if any.
   bool moves_all_users = false;    // The row count predicts another grid size than the pairs give.

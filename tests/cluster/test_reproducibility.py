@@ -77,6 +77,20 @@ def test_compact_items_halve_the_traffic(ring_cluster, tmp_path, objective):
 
 
 @pytest.mark.parametrize("objective", ["ratings", "plays"])
+def test_core_start_gives_the_local_model_with_less_traffic(ring_cluster, tmp_path, objective):
+    source = "synthetic:ratings=1500000,ratings_per_user=25,ratings_per_item=25"
+    job = (source, "--objective", objective, "--rank", 32, "--initialization")
+    random, core = (
+        ring_cluster.run_json("submit", *job, start, "--model", f"{start}-start", "--wait")
+        for start in ("random", "core")
+    )
+    assert 0 < core["dataset"]["head_item_count"] < core["dataset"]["item_count"]
+    assert core["training_bytes_sent"] < 0.4 * random["training_bytes_sent"]
+    local = run_dsgd_json("train", *job, "core", "--output", tmp_path / "model")
+    assert core["digest"] == local["digest"]
+
+
+@pytest.mark.parametrize("objective", ["ratings", "plays"])
 def test_validation_moves_few_rows(ring_cluster, tmp_path, objective):
     source = "synthetic:ratings=1000000,ratings_per_item=70,test_ratings=500"
     job = (source, "--objective", objective, "--epochs", 2)

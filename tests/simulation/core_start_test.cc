@@ -21,6 +21,17 @@ TEST(CoreStart, KeepsEveryPromiseUnderRandomFaults) {
   }
 }
 
+TEST(CoreStart, DivergenceOfTheCoreFailsTheJob) {
+  const auto run_script = [](Script& script) {
+    EXPECT_THAT(script.WaitForJob().value("error", ""), testing::StartsWith("training diverged"));
+  };
+  ExpectScriptToPass(run_script, [](Scenario& scenario) {
+    UseCoreStart(scenario);
+    scenario.jobs[0].request.options.objective = Objective::kRatings;
+    scenario.jobs[0].request.options.learning_rate = 1e9;
+  });
+}
+
 // The parameter is the index of an initialization pass.
 class CorePass : public testing::TestWithParam<uint32_t> {
  protected:

@@ -4,7 +4,6 @@
 #include <bit>
 
 #include "model/core/core_sample.h"
-#include "model/schedule/hyperparameters.h"
 
 namespace dsgd::shuffle {
 namespace {
@@ -17,9 +16,17 @@ int GetCountBin(uint64_t rating_count) {
   return (std::bit_cast<int>(static_cast<float>(rating_count)) - kBitsOfOne) >> kCountBinShift;
 }
 
-double GetMinBinCount(int bin) {
-  return std::bit_cast<float>((bin << kCountBinShift) + kBitsOfOne);
-}
+// Sums over items, each of which has the lowest count of its bin.
+struct CountSums {
+  void AddItems(int bin, uint64_t item_count) {
+    const double count = std::bit_cast<float>((bin << kCountBinShift) + kBitsOfOne);
+    counts += static_cast<double>(item_count) * count;
+    squares += static_cast<double>(item_count) * count * count;
+  }
+
+  double counts = 0;
+  double squares = 0;
+};
 
 }  // namespace
 
@@ -42,14 +49,18 @@ void MergeCountHistograms(const CountHistogram& histogram, CountHistogram& sum) 
 HeadSelector::HeadSelector(const CountHistogram& histogram, const TrainingOptions& options,
                            const DatasetSummary& summary)
     : lowest_bin_(histogram.size()) {
-  double rating_count = 0;
+  CountSums head;
   for (uint64_t remaining_count = kHeadItemCount; remaining_count > 0 && lowest_bin_ > 0;) {
     lowest_bin_size_ = histogram[--lowest_bin_];
     selected_count_ = std::min(lowest_bin_size_, remaining_count);
     remaining_count -= selected_count_;
-    rating_count += static_cast<double>(selected_count_) * GetMinBinCount(lowest_bin_);
+    head.AddItems(lowest_bin_, selected_count_);
   }
-  if (!NeedsCore(options, summary, rating_count)) lowest_bin_ = histogram.size();
+  CountSums all;
+  for (int bin = 0; bin < histogram.size(); ++bin) all.AddItems(bin, histogram[bin]);
+  if (!NeedsCore(options, summary, {head.counts / all.counts, head.squares / all.squares})) {
+    lowest_bin_ = histogram.size();
+  }
 }
 
 bool HeadSelector::IsHeadItem(uint64_t rating_count, uint64_t hash) const {

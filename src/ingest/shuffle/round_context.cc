@@ -9,6 +9,7 @@
 #include "engine/segment_plan.h"
 #include "ingest/grid_size.h"
 #include "ingest/memory_limit.h"
+#include "model/core/core_sample.h"
 #include "model/objectives/objective.h"
 
 namespace dsgd::shuffle {
@@ -71,6 +72,7 @@ void RoundContext::CheckMemory(const InputFacts& facts, uint64_t rating_count) {
       .is_warm_start = spec.initial_shard_count > 0 && spec.expected_fingerprint.empty(),
       .has_evaluation_routes = HasEvaluationRoutes(facts),
       .stops_early = spec.options.early_stopping_epochs > 0,
+      .has_core = NeedsCore(spec.options, facts.summary),
       .rows = facts.rows,
       .previous_rank = spec.previous_shards.rank,
       .moves_all_users = facts.moves_all_users,

@@ -99,6 +99,25 @@ void CountCoreRatings(uint32_t item_count, std::vector<StripeData>& stripes) {
 
 }  // namespace
 
+bool NeedsCore(const TrainingOptions& options, const DatasetSummary& summary, HeadShares shares) {
+  if (options.initialization) return options.initialization == Initialization::kCore;
+  // Training the core then takes less time than an epoch on one machine.
+  constexpr uint64_t kMinTrainingCount = 10 * kCoreRatingCount;
+  // Popular items decide what the dimensions mean, so the head must hold nearly all of them...
+  constexpr double kMinSquaredShare = 0.97;
+  // ...and enough of a typical user's ratings.
+  constexpr double kMinHeadRatingsPerUser = 8;
+  return summary.training_count >= kMinTrainingCount &&
+         shares.squared_ratings >= kMinSquaredShare &&
+         shares.ratings * static_cast<double>(summary.training_count) >=
+             kMinHeadRatingsPerUser * static_cast<double>(summary.user_count);
+}
+
+double EstimateCoreShare(uint64_t rating_count, uint64_t user_count) {
+  const uint64_t cost = std::max(rating_count + kCoreRatingsPerUser * user_count, kCoreRatingCount);
+  return static_cast<double>(kCoreRatingCount) / static_cast<double>(cost);
+}
+
 std::string SampleCorePart(const StripeData& stripe, uint32_t grid_size, uint64_t seed) {
   const uint32_t core_grid_size = std::min(grid_size, kMaxCoreGridSize);
   // Evenly spaced stripes are on different workers.

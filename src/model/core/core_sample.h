@@ -16,6 +16,20 @@ inline constexpr uint32_t kHeadItemCount = 32768;
 // reach kCoreRatingCount. A user's change of basis takes as long as that many ratings.
 inline constexpr uint64_t kCoreRatingCount = 20'000'000;
 inline constexpr uint64_t kCoreRatingsPerUser = 16;
+inline constexpr uint32_t kCoreEpochCount = 8;  // All users take part in the last one.
+
+// The head's shares of two sums over the items, each of which has n training ratings.
+struct HeadShares {
+  double ratings = 1;          // n
+  double squared_ratings = 1;  // n^2
+};
+
+// Returns whether ingest samples a core. Without `shares`, it returns whether it may.
+bool NeedsCore(const TrainingOptions& options, const DatasetSummary& summary,
+               HeadShares shares = {});
+
+// Returns the approximate share of a dataset's users that are in its core.
+double EstimateCoreShare(uint64_t rating_count, uint64_t user_count);
 
 inline std::span<const HeadStop> GetHeadStops(const StripeData& stripe, uint32_t column) {
   return std::ranges::equal_range(stripe.head_stops.AsSpan<HeadStop>(), column, {},

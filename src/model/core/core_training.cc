@@ -15,7 +15,6 @@
 namespace dsgd {
 namespace {
 
-constexpr uint32_t kCoreEpochCount = 8;
 // Every worker receives the head, so its factors are rounded to this share of their root mean
 // square, or finer. They then take about 5 bits each.
 constexpr float kHeadSpacing = 0.25F;

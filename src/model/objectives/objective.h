@@ -43,7 +43,6 @@ struct ObjectiveTraits {
   // The typical packed size of a compact item row, for the cost model.
   double packed_bits_per_factor;
   double packed_state_bytes;
-  uint64_t min_core_start_ratings;  // Smaller data starts from random rows by default.
 };
 
 // score in the input's units = global_bias + value_scale * score of the rows.

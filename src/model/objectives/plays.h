@@ -16,8 +16,7 @@ class PlaysObjective final : public ObjectiveDefinition {
       .transforms_values = true,
       .clips_outliers = false,
       .packed_bits_per_factor = 4.5,
-      .packed_state_bytes = 9,
-      .min_core_start_ratings = 200'000'000};
+      .packed_state_bytes = 9};
 
   PlaysObjective() : ObjectiveDefinition(kTraits) {}
 

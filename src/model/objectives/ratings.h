@@ -18,8 +18,7 @@ class RatingsObjective final : public ObjectiveDefinition {
       .transforms_values = false,
       .clips_outliers = true,
       .packed_bits_per_factor = 6.8,
-      .packed_state_bytes = 17,
-      .min_core_start_ratings = UINT64_MAX};
+      .packed_state_bytes = 17};
 
   RatingsObjective() : ObjectiveDefinition(kTraits) {}
 

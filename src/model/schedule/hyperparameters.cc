@@ -33,17 +33,6 @@ TrainingOptions ResolveOptions(TrainingOptions options, const DatasetSummary& su
   return ResolveOptions(options, summary, schedule.warm_start().share());
 }
 
-bool NeedsCore(const TrainingOptions& options, const DatasetSummary& summary,
-               double head_rating_count) {
-  if (options.initialization) return options.initialization == Initialization::kCore;
-  // The head must determine the row of a typical user.
-  constexpr double kMinHeadShare = 1.0 / 3;
-  constexpr double kMinHeadRatingsPerUser = 8;
-  return summary.training_count >= GetTraits(options.objective).min_core_start_ratings &&
-         head_rating_count >= kMinHeadShare * static_cast<double>(summary.training_count) &&
-         head_rating_count >= kMinHeadRatingsPerUser * static_cast<double>(summary.user_count);
-}
-
 EpochParameters::EpochParameters(const TrainingOptions& options, const DatasetSummary& summary,
                                  const proto::model::Schedule& schedule) {
   if (std::cmp_greater(schedule.spectrum_size(), PadToGroups(options.rank))) {

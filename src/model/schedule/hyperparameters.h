@@ -27,10 +27,6 @@ TrainingOptions ResolveOptions(TrainingOptions options, const DatasetSummary& su
 TrainingOptions ResolveOptions(TrainingOptions options, const DatasetSummary& summary,
                                const proto::model::Schedule& schedule);
 
-// Returns whether ingest samples a core, given the training ratings of the head.
-bool NeedsCore(const TrainingOptions& options, const DatasetSummary& summary,
-               double head_rating_count);
-
 // An objective's part of EpochParameters, which sets the rank, the spacing scale and
 // the pointers of `kernel`.
 struct EpochPlan {

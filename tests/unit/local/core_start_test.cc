@@ -85,13 +85,12 @@ TEST(CoreStartTest, UsersWithoutAHeadItemGetRowsThatAreNotZero) {
 }
 
 TEST(CoreStartTest, IsTheDefaultOnlyForLargeDataWithADenseHead) {
-  const TrainingOptions plays{.objective = Objective::kPlays};
   const DatasetSummary large{.training_count = 25'000'000'000, .user_count = 400'000'000};
-  EXPECT_TRUE(NeedsCore(plays, large, 11e9));
-  EXPECT_FALSE(NeedsCore(plays, large, 5e9));
-  EXPECT_FALSE(NeedsCore(plays, {.training_count = 20'000'000, .user_count = 100'000}, 20e6));
-  EXPECT_FALSE(NeedsCore(plays, {.training_count = 800'000'000, .user_count = 400'000'000}, 8e8));
-  EXPECT_FALSE(NeedsCore({.initialization = Initialization::kRandom}, large, 11e9));
+  EXPECT_TRUE(NeedsCore({}, large, {.ratings = 0.45, .squared_ratings = 0.99}));
+  EXPECT_FALSE(NeedsCore({}, large, {.ratings = 0.45, .squared_ratings = 0.9}));
+  EXPECT_FALSE(NeedsCore({}, large, {.ratings = 0.1, .squared_ratings = 0.99}));
+  EXPECT_FALSE(NeedsCore({}, {.training_count = 20'000'000, .user_count = 100'000}));
+  EXPECT_FALSE(NeedsCore({.initialization = Initialization::kRandom}, large));
 }
 
 // As the checkpoint of a release without core starts does, after a new ingest.
