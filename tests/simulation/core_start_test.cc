@@ -3,6 +3,7 @@
 
 #include "simulation/script.h"
 #include "simulation/simulation.h"
+#include "support/memory_input_source.h"
 
 namespace dsgd {
 namespace {
@@ -23,12 +24,21 @@ TEST(CoreStart, KeepsEveryPromiseUnderRandomFaults) {
 
 TEST(CoreStart, DivergenceOfTheCoreFailsTheJob) {
   const auto run_script = [](Script& script) {
-    EXPECT_THAT(script.WaitForJob().value("error", ""), testing::StartsWith("training diverged"));
+    const Json status = script.WaitForJob();
+    EXPECT_THAT(status.at("error").dump(), testing::HasSubstr("training diverged"));
+    EXPECT_EQ(status.at("initialization_passes_committed"), 0);
   };
   ExpectScriptToPass(run_script, [](Scenario& scenario) {
     UseCoreStart(scenario);
     scenario.jobs[0].request.options.objective = Objective::kRatings;
-    scenario.jobs[0].request.options.learning_rate = 1e9;
+    scenario.jobs[0].request.options.learning_rate = 1e12;
+    std::vector<TestRating> ratings(900);
+    for (size_t index = 0; index < ratings.size(); ++index) {
+      ratings[index] = {std::to_string(index / 30), std::to_string(index % 30),
+                        static_cast<float>(index % 7)};
+    }
+    scenario.inputs[scenario.jobs[0].request.input.inputs[0]] =
+        std::make_shared<MemoryInputSource>(ratings, std::vector<TestRating>(), 97);
   });
 }
 

@@ -100,8 +100,6 @@ proto::model::Head TrainCore(const TrainingOptions& options, const DatasetSummar
   head.set_rows(EncodeHeadRows(RowLayout(options.rank), summary.head_item_count, rows));
   head.set_summary_json(Json(dataset.summary).dump());
   *head.mutable_schedule() = ParseProto<proto::model::Schedule>(spec.parameters);
-  head.mutable_schedule()->clear_user_transform();
-  head.mutable_schedule()->clear_item_transform();
   return head;
 }
 

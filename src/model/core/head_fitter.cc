@@ -53,9 +53,9 @@ HeadFitter::HeadFitter(const TrainingOptions& options, const DatasetSummary& sum
 void HeadFitter::PrepareRows(const StripeData& stripe, StripeRows& rows) const {
   if (plan_.solver) {
     ShrinkRows(layout_, rows.users);
-  } else {
-    CopyHomeRows(layout_, stripe, item_rows_, rows.items);
+    ShrinkRows(layout_, rows.items);
   }
+  CopyHomeRows(layout_, stripe, item_rows_, rows.items);
 }
 
 void HeadFitter::FitUsers(const StripeData& stripe, StripeRows& rows) const {

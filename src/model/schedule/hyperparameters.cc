@@ -27,19 +27,13 @@ TrainingOptions ResolveOptions(TrainingOptions options, const DatasetSummary& su
   return options;
 }
 
-TrainingOptions ResolveOptions(TrainingOptions options, const DatasetSummary& summary,
-                               const proto::model::Schedule& schedule) {
-  if (!schedule.has_core_start()) options.initialization = Initialization::kRandom;
-  return ResolveOptions(options, summary, schedule.warm_start().share());
-}
-
 EpochParameters::EpochParameters(const TrainingOptions& options, const DatasetSummary& summary,
                                  const proto::model::Schedule& schedule) {
   if (std::cmp_greater(schedule.spectrum_size(), PadToGroups(options.rank))) {
     throw Error(ErrorCode::kCorruption, "the pass has a spectrum of {} values, but the rank is {}",
                 schedule.spectrum_size(), options.rank);
   }
-  const TrainingOptions resolved = ResolveOptions(options, summary, schedule);
+  const TrainingOptions resolved = ResolveOptions(options, summary, schedule.warm_start().share());
   plan_ = GetDefinition(options.objective).PlanEpoch(resolved, summary, schedule);
   plan_.kernel.rank = options.rank;
   plan_.kernel.spacing_scale = GetSpacingScale(*resolved.item_precision, EstimateNoise(schedule));

@@ -22,11 +22,6 @@ namespace dsgd {
 TrainingOptions ResolveOptions(TrainingOptions options, const DatasetSummary& summary,
                                double warm_share);
 
-// The same, for the start that `schedule` has made. A job that an earlier release began continues
-// its random start, even if the dataset now has a core.
-TrainingOptions ResolveOptions(TrainingOptions options, const DatasetSummary& summary,
-                               const proto::model::Schedule& schedule);
-
 // An objective's part of EpochParameters, which sets the rank, the spacing scale and
 // the pointers of `kernel`.
 struct EpochPlan {

@@ -189,6 +189,7 @@ schema::PassKind PlanNextPass(const TrainingOptions& options, const DatasetSumma
   schedule.clear_head();
   if (finished == schema::PASS_KIND_TRAIN_CORE) {
     *schedule.mutable_head() = statistics.head();
+    *schedule.mutable_spectrum() = schedule.head().schedule().spectrum();
     const auto& core_history = schedule.head().schedule().history();
     if (core_history.empty()) throw Error(ErrorCode::kCorruption, "no stripe has trained the core");
     schedule.set_core_training_loss(core_history.rbegin()->training_loss());
@@ -310,7 +311,7 @@ ModelMetadata DescribeModel(const TrainingOptions& options, const DatasetSummary
           .value_scale = scale.value_scale,
           .is_warm_start = schedule.has_warm_start(),
           .warm_start_share = schedule.warm_start().share(),
-          .options = ResolveOptions(options, summary, schedule),
+          .options = ResolveOptions(options, summary, schedule.warm_start().share()),
           .dataset = summary,
           .metrics = DescribeProgress(options, spec),
           .fold_in = DescribeFoldIn(options, summary, GetBestSchedule(schedule)),

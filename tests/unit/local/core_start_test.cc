@@ -93,21 +93,5 @@ TEST(CoreStartTest, IsTheDefaultOnlyForLargeDataWithADenseHead) {
   EXPECT_FALSE(NeedsCore({.initialization = Initialization::kRandom}, large));
 }
 
-// As the checkpoint of a release without core starts does, after a new ingest.
-TEST(CoreStartTest, RandomStartContinuesUnchangedOnADatasetWithACore) {
-  const TrainingOptions options{.objective = Objective::kPlays};
-  DatasetSummary summary{.grid_size = 2048,
-                         .training_count = 25'000'000'000,
-                         .user_count = 400'000'000,
-                         .item_count = 60'000'000,
-                         .mean_sqrt_user_ratings = 7};
-  const PassSpec spec = CreateFirstPass(options, summary, nullptr);
-  const Json expected = DescribeModel(options, summary, spec).options;
-  summary.head_item_count = kHeadItemCount;
-  EXPECT_EQ(Json(DescribeModel(options, summary, spec).options), expected);
-  EXPECT_EQ(DescribeProgress(options, CreateFirstPass(options, summary, nullptr)).epochs_planned,
-            2);
-}
-
 }  // namespace
 }  // namespace dsgd
