@@ -106,7 +106,7 @@ bool NeedsCore(const TrainingOptions& options, const DatasetSummary& summary, He
   // Popular items decide what the dimensions mean, so the head must hold nearly all of them...
   constexpr double kMinSquaredShare = 0.97;
   // ...and enough of a typical user's ratings.
-  constexpr double kMinHeadRatingsPerUser = 8;
+  constexpr double kMinHeadRatingsPerUser = 20;
   return summary.training_count >= kMinTrainingCount &&
          shares.squared_ratings >= kMinSquaredShare &&
          shares.ratings * static_cast<double>(summary.training_count) >=
