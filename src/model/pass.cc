@@ -7,6 +7,7 @@
 #include "model/core/core_training.h"
 #include "model/core/head_fitter.h"
 #include "model/kernel/kernel.h"
+#include "model/linalg/alignment.h"
 #include "model/linalg/basis.h"
 #include "model/ranking.h"
 #include "model/rows/initial_rows.h"
@@ -19,6 +20,7 @@
 #include "model/schedule/hyperparameters.h"
 #include "model/schedule/mean_item.h"
 #include "model/schedule/statistics.h"
+#include "model/schedule/warm_start.h"
 #include "model/shard.h"
 #include "model/training.pb.h"
 
@@ -140,11 +142,9 @@ class ScheduledPass final : public Pass {
       *result.mutable_item_biases() =
           SumBiases(layout_, rows.items, stripe.item_rating_counts, parameters.item_bias_penalty);
     }
+    if (NeedsItemSketch()) SketchItems(layout_, stripe, rows.items, result);
     if (is_first_ && schedule_.has_warm_start()) {
-      result.set_matched_user_rating_count(
-          CountMatchedRatings(options_, stripe, summary_, Side::kUsers, rows.users));
-      result.set_matched_item_rating_count(
-          CountMatchedRatings(options_, stripe, summary_, Side::kItems, rows.items));
+      MeasureInitialRows(options_, summary_, stripe, rows, result);
     }
     if (!IsRanked() && schedule_.kind() == schema::PASS_KIND_EVALUATE) {
       result.set_mean_validation_error(ToFixedPoint(SumSquaredValidationValues(stripe)));
@@ -187,6 +187,15 @@ class ScheduledPass final : public Pass {
            schedule_.kind() == schema::PASS_KIND_FIT_USERS ||
            (schedule_.kind() == schema::PASS_KIND_TRAIN &&
             static_cast<uint32_t>(schedule_.history_size()) + 1 < schedule_.epochs_planned());
+  }
+
+  // Whether the rows are those of a warm start's initial model, or may be aligned with it next.
+  bool NeedsItemSketch() const {
+    const auto epoch_count =
+        static_cast<uint32_t>(schedule_.history_size() + (IsTraining() ? 1 : 0));
+    return schedule_.has_warm_start() && schedule_.kind() != schema::PASS_KIND_ALIGN &&
+           (is_first_ || options_.early_stopping_epochs > 0 ||
+            epoch_count >= schedule_.epochs_planned());
   }
 
   // Returns the validation error of predicting the mean, in normalized units.

@@ -39,9 +39,10 @@ def test_warm_start_with_new_users_and_items(shared_cluster, tmp_path, objective
     cold = cluster.run_json(*today, "cold")
     warm = cluster.run_json(*today, "warm", "--warm-start", objective)
 
-    assert warm["epochs_committed"] <= cold["epochs_committed"] / 2
+    if objective == "ratings":
+        assert warm["epochs_committed"] <= cold["epochs_committed"] / 2
     cold_loss = get_loss(cold["validation"])
-    tolerance = {"ratings": 0.02, "plays": 0.05}[objective]
+    tolerance = {"ratings": 0.02, "plays": 0.001}[objective]
     assert get_loss(warm["validation"]) < cold_loss + tolerance * abs(cold_loss)
     for side, column in (("users", "user_id"), ("items", "item_id")):
         old = load_features(cluster, objective, side, tmp_path / "model")

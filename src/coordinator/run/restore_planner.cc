@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "coordinator/run/worker_selection.h"
+#include "model/schedule/warm_start.h"
 
 namespace dsgd {
 namespace {
@@ -38,6 +39,7 @@ std::string ComputeDatasetKey(const JobRunSpec& spec) {
   options.early_stopping_epochs = defaults.early_stopping_epochs;
   std::string text = Json(options).dump() + Json(spec.input).dump();
   for (const Digest& shard : spec.warm_start_shards) text += shard.ToHex();
+  if (!spec.warm_start_shards.empty() && !MayContinueTraining(spec.options)) text += "no users";
   if (spec.gate.NeedsComparison()) {
     text += "previous";
     for (const Digest& shard : spec.gate.previous->shards) text += shard.ToHex();

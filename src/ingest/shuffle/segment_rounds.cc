@@ -6,6 +6,7 @@
 #include "ingest/shuffle/initial_rows.h"
 #include "ingest/shuffle/rounds.h"
 #include "model/core/core_sample.h"
+#include "model/schedule/warm_start.h"
 
 namespace dsgd::shuffle {
 namespace {
@@ -145,6 +146,9 @@ void SendShard(const SampledSegment& current, RoundContext& context, uint32_t in
                   shard.header.rank, context.spec.options.rank);
     }
     if (index == 0) totals.set_empty_initial_shard(empty_shard);
+    if (!MayContinueTraining(context.spec.options)) {
+      destinations.is_user_needed = [](const IdView& /*id*/) { return false; };
+    }
     SendShardRows(shard, ShardRole::kInitial, destinations, outbox);
   }
   if (index - context.spec.previous_shards.first_index < context.spec.previous_shards.count) {

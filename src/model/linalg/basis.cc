@@ -45,12 +45,6 @@ void WriteTransform(const RowLayout& layout, const Matrix& matrix, PaddedMatrix&
   }
 }
 
-Matrix ReadAccumulatedBasis(const RowLayout& layout, const proto::model::WarmStart& warm_start) {
-  Matrix basis = Matrix::CreateIdentity(layout.rank);
-  std::ranges::copy(warm_start.basis(), basis.values.begin());
-  return basis;
-}
-
 // Returns the square roots of `values`, which rounding errors may have made negative.
 std::vector<double> ComputeRoots(std::vector<double> values) {
   for (double& value : values) value = std::sqrt(std::max(value, 1e-12));
@@ -95,8 +89,7 @@ void PlanRotation(const RowLayout& layout, std::span<const int64_t> triangle,
   *schedule.mutable_previous_spectrum() = schedule.spectrum();
   schedule.clear_spectrum();
   for (const double value : values) schedule.add_spectrum(std::max(value, kMinRidge));
-  WriteTransform(layout, vectors, *schedule.mutable_user_transform());
-  *schedule.mutable_item_transform() = schedule.user_transform();
+  SetRotation(layout, vectors, schedule);
 }
 
 }  // namespace
@@ -160,22 +153,8 @@ void PlanBasisChange(const RowLayout& layout, const proto::model::Statistics& st
   }
 }
 
-void RecordBasisChange(const RowLayout& layout, proto::model::Schedule& schedule) {
-  Matrix transform(layout.rank);
-  for (size_t row = 0; row < layout.rank; ++row) {
-    std::copy_n(schedule.user_transform().data() + row * layout.padded_rank, layout.rank,
-                transform[row]);
-  }
-  const Matrix basis = Multiply(ReadAccumulatedBasis(layout, schedule.warm_start()), transform);
-  schedule.mutable_warm_start()->mutable_basis()->Assign(basis.values.begin(), basis.values.end());
-}
-
-// With the accumulated basis U D V^T, the rotation is V U^T = V D^-1 V^T basis^T.
-void PlanBasisRestoration(const RowLayout& layout, proto::model::Schedule& schedule) {
-  const Matrix basis = ReadAccumulatedBasis(layout, schedule.warm_start());
-  const auto [squares, vectors] = DecomposeSymmetric(Multiply(Transpose(basis), basis));
-  const Matrix rotation = Multiply(ScaleColumns(vectors, ComputeReciprocals(ComputeRoots(squares))),
-                                   Transpose(Multiply(basis, vectors)));
+void SetRotation(const RowLayout& layout, const Matrix& rotation,
+                 proto::model::Schedule& schedule) {
   WriteTransform(layout, rotation, *schedule.mutable_user_transform());
   *schedule.mutable_item_transform() = schedule.user_transform();
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/matrix.h"
 #include "model/rows/row.h"
 #include "model/training.pb.h"
 
@@ -26,10 +27,7 @@ std::vector<int64_t> SumGramian(const RowLayout& layout, const Buffer& rows, dou
 void PlanBasisChange(const RowLayout& layout, const proto::model::Statistics& statistics,
                      proto::model::Schedule& schedule);
 
-// Adds the user transform of `schedule` to the accumulated basis of its warm start.
-void RecordBasisChange(const RowLayout& layout, proto::model::Schedule& schedule);
-
-// Sets both transforms to the rotation that is closest to undoing the accumulated basis.
-void PlanBasisRestoration(const RowLayout& layout, proto::model::Schedule& schedule);
+// Sets both transforms of `schedule` to the orthogonal matrix `rotation`.
+void SetRotation(const RowLayout& layout, const Matrix& rotation, proto::model::Schedule& schedule);
 
 }  // namespace dsgd

@@ -65,7 +65,7 @@ struct InitialValues {
   float factor_norm = 0;
   float factor_accumulator = 0;
   float bias_accumulator = 0;
-  // What a row of a warm start adds to its accumulators. The first is positive.
+  // What a row of a warm start adds to its accumulators.
   float warm_factor_accumulator = 0;
   float warm_bias_accumulator = 0;
 };
@@ -121,9 +121,6 @@ class ObjectiveDefinition {
   // Plans the epoch after schedule.history(). `options` are resolved.
   virtual EpochPlan PlanEpoch(const TrainingOptions& options, const DatasetSummary& summary,
                               const proto::model::Schedule& schedule) const = 0;
-  // Whether the rows of a warm start, whose spectrum is in `schedule`, are too short to grow again.
-  virtual bool AreFactorsCollapsed(const DatasetSummary& summary,
-                                   const proto::model::Schedule& schedule) const = 0;
 
   // `plan` is that of an epoch after the last one.
   virtual FoldInWeights DescribeFoldIn(const DatasetSummary& summary,

@@ -125,7 +125,7 @@ void PlanPrior(const proto::model::Schedule& schedule, SolverParameters& solver)
 // core start only the users have rows, so the items come first, whatever the number of epochs.
 Side GetSolvedSide(const proto::model::Schedule& schedule) {
   if (schedule.has_core_start()) {
-    return static_cast<int>(CountScheduledEpochs(schedule)) % 2 == 0 ? Side::kItems : Side::kUsers;
+    return schedule.history_size() % 2 == 0 ? Side::kItems : Side::kUsers;
   }
   const auto remaining = schedule.epochs_planned() - static_cast<uint32_t>(schedule.history_size());
   return remaining % 2 == 1 ? Side::kUsers : Side::kItems;
@@ -205,7 +205,7 @@ DefaultOptions PlaysObjective::GetDefaultOptions(const DatasetSummary& summary) 
 // others.
 InitialValues PlaysObjective::GetInitialValues(const DatasetSummary& /*summary*/, Side /*side*/,
                                                float /*rating_count*/) const {
-  return {.factor_norm = 0.03F, .warm_factor_accumulator = 1};
+  return {.factor_norm = 0.03F};
 }
 
 BasisRule PlaysObjective::GetBasisRule(const DatasetSummary& summary) const {
@@ -218,11 +218,11 @@ EpochPlan PlaysObjective::PlanEpoch(const TrainingOptions& options, const Datase
                                     const proto::model::Schedule& schedule) const {
   SolverParameters solver{.side = GetSolvedSide(schedule), .rank = options.rank};
   // After the last epoch, its parameters describe the fold-in.
-  const double epoch_count = std::min(CountScheduledEpochs(schedule), *options.epochs - 1.0);
+  const double epoch_count = std::min<double>(schedule.history_size(), *options.epochs - 1.0);
   const double progress =
       epoch_count + kRampEpochs * (schedule.has_core_start() ? 1 : schedule.warm_start().share());
   // The first solution of each side replaces its random rows.
-  if (schedule.has_warm_start() || epoch_count >= 2) {
+  if (schedule.warm_start().share() > 0 || epoch_count >= 2) {
     solver.learning_rate = static_cast<float>(std::min(*options.learning_rate, 1.0) *
                                               GetLearningRateShare(epoch_count));
   }
@@ -261,12 +261,6 @@ EpochPlan PlaysObjective::PlanEpoch(const TrainingOptions& options, const Datase
     PlanRounding(summary, alpha * static_cast<double>(summary.user_count), solver);
   }
   return {.solver = std::move(solver)};
-}
-
-// Rows of zeros have a loss of 1.
-bool PlaysObjective::AreFactorsCollapsed(const DatasetSummary& /*summary*/,
-                                         const proto::model::Schedule& schedule) const {
-  return schedule.warm_start().training_loss() > 0.99;
 }
 
 FoldInWeights PlaysObjective::DescribeFoldIn(const DatasetSummary& summary,

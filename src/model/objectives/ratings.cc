@@ -216,7 +216,7 @@ EpochPlan RatingsObjective::PlanEpoch(const TrainingOptions& options, const Data
                                       const Schedule& schedule) const {
   // A warm start repeats the last third of the default schedule. The core replaces the first half.
   const double warm_share = schedule.warm_start().share();
-  const double progress = CountScheduledEpochs(schedule) / *options.epochs;
+  const double progress = static_cast<double>(schedule.history_size()) / *options.epochs;
   const double start = schedule.has_core_start() ? 0.5 : warm_share * 2 / 3;
   const uint32_t epoch_count = warm_share > 0 ? GetDefaultOptions(summary).epochs : *options.epochs;
   const Position position{.epoch_count = std::max<double>(epoch_count, kMinScheduleEpochs),
@@ -251,14 +251,6 @@ EpochPlan RatingsObjective::PlanEpoch(const TrainingOptions& options, const Data
   kernel.item_count_weight = static_cast<float>(0.15 / std::sqrt(mean_item_ratings + 100));
   PlanObservationWeights(summary, schedule, noise, kernel);
   return plan;
-}
-
-bool RatingsObjective::AreFactorsCollapsed(const DatasetSummary& summary,
-                                           const Schedule& schedule) const {
-  // Weaker rows hold little but noise, and grow only in the early epochs of a cold start.
-  constexpr double kMinStrength = 0.12;
-  return GetStrengths(summary, schedule, static_cast<uint32_t>(schedule.spectrum_size()))[0] <
-         kMinStrength;
 }
 
 FoldInWeights RatingsObjective::DescribeFoldIn(const DatasetSummary& summary,

@@ -31,8 +31,6 @@ class RatingsObjective final : public ObjectiveDefinition {
   BasisRule GetBasisRule(const DatasetSummary& summary) const override;
   EpochPlan PlanEpoch(const TrainingOptions& options, const DatasetSummary& summary,
                       const proto::model::Schedule& schedule) const override;
-  bool AreFactorsCollapsed(const DatasetSummary& summary,
-                           const proto::model::Schedule& schedule) const override;
   FoldInWeights DescribeFoldIn(const DatasetSummary& summary, const EpochPlan& plan) const override;
   FoldInTerm GetFoldInTerm(const FoldInWeights& weights, double value) const override;
   FoldInPenalties GetFoldInPenalties(const FoldInWeights& weights,

@@ -69,18 +69,6 @@ class InitialTable {
     return rows;
   }
 
-  // The engine frees the initial shard, but a row from it has a larger accumulator.
-  uint64_t CountMatchedRatings(const Buffer& rows) const {
-    uint64_t count = 0;
-    for (size_t index = 0; index < ids_.size(); ++index) {
-      const RowState& state = layout_.GetState(rows.data() + index * layout_.row_bytes);
-      if (state.factor_accumulator > GetValues(index).factor_accumulator) {
-        count += rating_counts_[index];
-      }
-    }
-    return count;
-  }
-
   void BlendRows(float retained_share, Buffer& rows) const {
     const auto blend = [retained_share](float& random, float current) {
       if (retained_share > 0) random += retained_share * (current - random);
@@ -149,11 +137,6 @@ StripeRows CreateInitialRows(const TrainingOptions& options, const StripeData& s
   const Shard initial = DecodeInitialShard(options, stripe);
   return {InitialTable(options, stripe, summary, Side::kUsers).CreateRows(initial),
           InitialTable(options, stripe, summary, Side::kItems).CreateRows(initial)};
-}
-
-uint64_t CountMatchedRatings(const TrainingOptions& options, const StripeData& stripe,
-                             const DatasetSummary& summary, Side side, const Buffer& rows) {
-  return InitialTable(options, stripe, summary, side).CountMatchedRatings(rows);
 }
 
 void BlendWithRandomRows(const TrainingOptions& options, const StripeData& stripe,

@@ -13,10 +13,6 @@ namespace dsgd {
 StripeRows CreateInitialRows(const TrainingOptions& options, const StripeData& stripe,
                              const DatasetSummary& summary);
 
-// Returns the training ratings of those initial `rows` that came from stripe.initial_shard.
-uint64_t CountMatchedRatings(const TrainingOptions& options, const StripeData& stripe,
-                             const DatasetSummary& summary, Side side, const Buffer& rows);
-
 // Interpolates `rows`, with their step state, between their random rows at a `retained_share` of 0
 // and themselves at 1.
 void BlendWithRandomRows(const TrainingOptions& options, const StripeData& stripe,

@@ -56,15 +56,11 @@ double GetPairCount(const DatasetSummary& summary) {
                   1.0);
 }
 
-double CountScheduledEpochs(const proto::model::Schedule& schedule) {
-  return schedule.history_size() - static_cast<double>(schedule.discarded_epoch_count());
-}
-
 double EstimateNoise(const proto::model::Schedule& schedule) {
-  if (CountScheduledEpochs(schedule) > 0) {
+  if (!schedule.history().empty()) {
     return std::min(std::sqrt(schedule.history().rbegin()->training_loss()), 1.0);
   }
-  if (schedule.has_warm_start()) {
+  if (schedule.warm_start().share() > 0) {
     return std::min(std::sqrt(schedule.warm_start().training_loss()), 1.0);
   }
   if (schedule.has_core_start()) return std::min(std::sqrt(schedule.core_training_loss()), 1.0);

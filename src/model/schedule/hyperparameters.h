@@ -57,9 +57,6 @@ double GetAffordableEpochs(const DatasetSummary& summary);
 double GetAspectRatio(const DatasetSummary& summary);
 double GetPairCount(const DatasetSummary& summary);
 
-// Returns the finished epochs since the schedule last started.
-double CountScheduledEpochs(const proto::model::Schedule& schedule);
-
 // Returns the root mean squared error of the latest epoch, in normalized units.
 double EstimateNoise(const proto::model::Schedule& schedule);
 

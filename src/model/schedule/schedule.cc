@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "base/proto.h"
+#include "model/linalg/alignment.h"
 #include "model/linalg/basis.h"
 #include "model/ranking.h"
 #include "model/schedule/early_stopping.h"
@@ -59,8 +60,7 @@ PassSpec CreatePass(const TrainingOptions& options, uint32_t index, schema::Pass
 schema::PassKind StartSchedule(const TrainingOptions& options, const DatasetSummary& summary,
                                schema::Schedule& schedule) {
   const TrainingOptions resolved = ResolveOptions(options, summary, schedule.warm_start().share());
-  schedule.set_discarded_epoch_count(static_cast<uint32_t>(schedule.history_size()));
-  schedule.set_epochs_planned(schedule.discarded_epoch_count() + *resolved.epochs);
+  schedule.set_epochs_planned(*resolved.epochs);
   schedule.clear_user_transform();
   schedule.clear_item_transform();
   schedule.clear_spectrum();
@@ -195,7 +195,7 @@ schema::PassKind PlanNextPass(const TrainingOptions& options, const DatasetSumma
     schedule.set_core_training_loss(core_history.rbegin()->training_loss());
     return schema::PASS_KIND_FIT_USERS;
   }
-  if (ReviewWarmStart(options, summary, statistics, schedule)) {
+  if (statistics.has_initial_errors() && DecideWarmShare(statistics, schedule)) {
     return StartSchedule(options, summary, schedule);
   }
   if (stops_early && finished == schema::PASS_KIND_EVALUATE) UpdateBestEpoch(schedule);
@@ -208,23 +208,20 @@ schema::PassKind PlanNextPass(const TrainingOptions& options, const DatasetSumma
     }
     return schema::PASS_KIND_EVALUATE;
   }
-  if (finished != schema::PASS_KIND_RESTORE_BASIS) {
-    if (has_next_epoch) {
-      if (schedule.has_warm_start()) RecordBasisChange(layout, schedule);
-      return schema::PASS_KIND_TRAIN;
-    }
+  if (finished != schema::PASS_KIND_ALIGN) {
+    if (has_next_epoch) return schema::PASS_KIND_TRAIN;
     if (finished != schema::PASS_KIND_RESTORE_BEST && CountEpochsSinceBest(schedule) > 0) {
       RestoreBestSchedule(schedule);
       return schema::PASS_KIND_RESTORE_BEST;
     }
     if (schedule.has_warm_start()) {
-      PlanBasisRestoration(layout, schedule);
-      return schema::PASS_KIND_RESTORE_BASIS;
+      PlanAlignment(layout, statistics, schedule);
+      schedule.mutable_warm_start()->clear_item_sketch();
+      return schema::PASS_KIND_ALIGN;
     }
   }
   schedule.clear_user_transform();
   schedule.clear_item_transform();
-  if (schedule.has_warm_start()) schedule.mutable_warm_start()->clear_basis();
   return schema::PASS_KIND_FINAL;
 }
 

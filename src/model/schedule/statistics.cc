@@ -29,12 +29,14 @@ void AddStatistics(const proto::model::Statistics& addend, proto::model::Statist
   sum.set_training_error(AddSaturating(sum.training_error(), addend.training_error()));
   sum.set_validation_error(AddSaturating(sum.validation_error(), addend.validation_error()));
   sum.set_diverged_row_count(sum.diverged_row_count() + addend.diverged_row_count());
-  if (addend.has_matched_user_rating_count()) {
-    sum.set_matched_user_rating_count(sum.matched_user_rating_count() +
-                                      addend.matched_user_rating_count());
-    sum.set_matched_item_rating_count(sum.matched_item_rating_count() +
-                                      addend.matched_item_rating_count());
+  if (addend.has_initial_errors()) {
+    const proto::model::InitialErrors& added = addend.initial_errors();
+    proto::model::InitialErrors& errors = *sum.mutable_initial_errors();
+    errors.set_pair_count(errors.pair_count() + added.pair_count());
+    errors.set_without_factors(errors.without_factors() + added.without_factors());
+    errors.set_with_factors(errors.with_factors() + added.with_factors());
   }
+  AddSums(addend.item_sketch(), *sum.mutable_item_sketch());
   if (addend.has_mean_validation_error()) {
     sum.set_mean_validation_error(
         AddSaturating(sum.mean_validation_error(), addend.mean_validation_error()));

@@ -3,116 +3,81 @@
 #include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
-#include <numeric>
-#include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/error.h"
+#include "model/rows/row_math.h"
 #include "model/schedule/hyperparameters.h"
+#include "model/schedule/statistics.h"
+#include "scoring/score.h"
 
 namespace dsgd {
 namespace {
 
 namespace schema = proto::model;
 
-// One way in which the initial model may differ from the model that the job would train.
-struct Comparison {
-  double similarity;  // 1 if it does not differ, and 0 if it is of no use.
-  std::string description;
-};
-
-double ToShare(double similarity) {
-  constexpr double kColdSimilarity = 0.4;
-  constexpr double kFullSimilarity = 0.9;
-  return std::clamp((similarity - kColdSimilarity) / (kFullSimilarity - kColdSimilarity), 0.0, 1.0);
+double ToShare(double explained_ratio) {
+  constexpr double kColdRatio = 0.4;
+  constexpr double kFullRatio = 0.9;
+  return std::clamp((explained_ratio - kColdRatio) / (kFullRatio - kColdRatio), 0.0, 1.0);
 }
 
-double DivideCounts(uint64_t count, uint64_t total) {
-  return static_cast<double>(count) / static_cast<double>(std::max<uint64_t>(total, 1));
+bool SolvesSides(const TrainingOptions& options) {
+  return GetTraits(options.objective).kernel.has_all_pairs_penalty;
 }
 
-Comparison CompareOption(const char* name, double initial_value, double value) {
-  const auto [low, high] = std::minmax(initial_value, value);
-  return {high > 0 ? low / high : 1,
-          fmt::format("it has {} {:.3g}, and this job has {:.3g}", name, initial_value, value)};
+// Returns the error that the factors remove from this job's pairs, over what they removed from
+// their own. Unknown ids, ids of another meaning and factors near 0 all lower it.
+double ComputeExplainedRatio(const schema::InitialErrors& errors, double recorded_loss) {
+  // Factors that explain less hold little but noise, and grow only in a cold start's early epochs.
+  constexpr double kMinExplainedVariance = 0.02;
+  if (errors.pair_count() == 0) return 1;
+  const auto count = static_cast<double>(errors.pair_count());
+  const double bias_loss = FromFixedPoint(errors.without_factors()) / count;
+  const double loss = FromFixedPoint(errors.with_factors()) / count;
+  const double standard_error = loss * std::sqrt(2 / count);
+  return (bias_loss - loss) /
+         std::max(bias_loss - recorded_loss - standard_error, kMinExplainedVariance);
 }
 
-std::vector<Comparison> CompareMetadata(const TrainingOptions& options,
-                                        const DatasetSummary& summary,
-                                        const ModelMetadata& metadata) {
-  const TrainingOptions cold = ResolveOptions(options, summary, 0);
-  const TrainingOptions& initial = metadata.options;
-  const uint64_t training_count = metadata.dataset.training_count;
-  std::vector<Comparison> comparisons = {
-      {DivideCounts(training_count, summary.training_count),
-       fmt::format("it was trained on {} pairs, and this job has {}", training_count,
-                   summary.training_count)},
-      CompareOption("regularization", initial.regularization.value_or(0), *cold.regularization)};
-  // A model that continued another one has had that model's steps too.
-  if (!metadata.is_warm_start) {
-    const size_t epoch_count = metadata.metrics.history.size();
-    const double learning_rate = initial.learning_rate.value_or(0);
-    comparisons.push_back(
-        {std::sqrt(DivideCounts(epoch_count, *cold.epochs) * learning_rate / *cold.learning_rate),
-         fmt::format("it had only {} epochs at learning_rate {:.3g}", epoch_count, learning_rate)});
-  }
-  return comparisons;
+// The recorded loss shows what the resolved `options` can reach only if it comes from about the
+// same penalty and not many fewer steps. A model that continued another has had that model's steps
+// too.
+bool HasComparableOptions(const ModelMetadata& metadata, const TrainingOptions& options) {
+  constexpr double kMinRatio = 0.7;
+  const double regularization = metadata.options.regularization.value_or(0);
+  const auto [low, high] = std::minmax(regularization, *options.regularization);
+  const double steps = static_cast<double>(metadata.metrics.history.size()) *
+                       metadata.options.learning_rate.value_or(0);
+  const bool had_earlier_steps =
+      metadata.is_warm_start || metadata.options.initialization == Initialization::kCore;
+  return low >= kMinRatio * high &&
+         (had_earlier_steps || steps >= kMinRatio * *options.epochs * *options.learning_rate);
 }
 
-std::vector<Comparison> CompareRows(const TrainingOptions& options, const DatasetSummary& summary,
-                                    const schema::Statistics& statistics,
-                                    const schema::Schedule& schedule) {
-  std::vector<Comparison> comparisons;
-  for (const auto& [side, count] : {std::pair{"user", statistics.matched_user_rating_count()},
-                                    std::pair{"item", statistics.matched_item_rating_count()}}) {
-    const double share = DivideCounts(count, summary.training_count);
-    comparisons.push_back(
-        {share, fmt::format("it knows the {} of only {:.0f}% of the pairs", side, 100 * share)});
-  }
-  if (GetDefinition(options.objective).AreFactorsCollapsed(summary, schedule)) {
-    comparisons.push_back({0, "its factors are close to 0"});
-  }
-  return comparisons;
-}
-
-// Compares the shares of the variance that the rows explain now and explained at the end of their
-// own job. This finds ids that have changed their meaning.
-Comparison CompareLoss(const TrainingOptions& options, const schema::Schedule& schedule) {
-  constexpr double kMinExplainedShare = 0.2;
-  double initial_loss = schedule.warm_start().training_loss();
-  // A solved row starts an epoch at 0, and so explains half as much on average as a complete one.
-  if (GetTraits(options.objective).kernel.has_all_pairs_penalty)
-    initial_loss = (1 + initial_loss) / 2;
-  const double loss = schedule.history(0).training_loss();
-  const double ratio = 1 - (loss - initial_loss) / std::max(1 - initial_loss, kMinExplainedShare);
-  // The rows adapt during the epoch, so its mean loss shows only a part of the difference.
-  return {ratio * ratio * ratio,
-          fmt::format("its normalized loss rose from {:.3g} to {:.3g} on this input", initial_loss,
-                      loss)};
-}
-
-// Lowers the share to that of the least similar comparison, unless that is above `max_share`.
-bool LowerShare(const std::vector<Comparison>& comparisons, double max_share,
-                schema::Schedule& schedule) {
-  const Comparison& worst = *std::ranges::min_element(comparisons, {}, &Comparison::similarity);
-  const double share = ToShare(worst.similarity);
-  if (share >= max_share) return false;
-  schedule.set_retained_share(share / schedule.warm_start().share());
-  schedule.mutable_warm_start()->set_share(share);
-  if (share == 0) {
-    schedule.clear_warm_start();
-    schedule.add_warnings("training started from random rows, not from the warm-start model: " +
-                          worst.description);
-  }
-  return true;
+void DiscardWarmStart(std::string_view cause, schema::Schedule& schedule) {
+  schedule.clear_warm_start();
+  schedule.set_retained_share(0);
+  schedule.add_warnings(
+      fmt::format("training started from random rows, not from the warm-start model: {}", cause));
 }
 
 }  // namespace
 
+// Solving epochs converge to the minimum of the loss, which can rank 10% worse than an early
+// iterate, and a chain of warm starts is one long run. So rows are continued only if the job has
+// too few epochs for a cold start.
+bool MayContinueTraining(const TrainingOptions& options) {
+  constexpr uint32_t kMinColdEpochs = 5;
+  return !SolvesSides(options) || options.epochs.value_or(kMinColdEpochs) < kMinColdEpochs;
+}
+
 void ReadWarmStart(const TrainingOptions& options, const DatasetSummary& summary,
                    const ModelMetadata& metadata, schema::Schedule& schedule) {
   const Json initial = ResolveOptions(metadata.options, metadata.dataset, 0);
-  const Json expected = ResolveOptions(options, summary, 0);
+  const TrainingOptions cold = ResolveOptions(options, summary, 0);
+  const Json expected = cold;
   for (const char* key : {"objective", "rank"}) {
     if (initial.at(key) == expected.at(key)) continue;
     throw Error(ErrorCode::kInvalidArgument,
@@ -127,23 +92,71 @@ void ReadWarmStart(const TrainingOptions& options, const DatasetSummary& summary
   }
   schedule.mutable_warm_start()->set_training_loss(history[epoch - 1].training_loss /
                                                    (metadata.value_scale * metadata.value_scale));
+  const bool is_core_start_complete =
+      SolvesSides(options) && cold.initialization == Initialization::kCore &&
+      cold.epochs >= GetDefinition(options.objective).GetDefaultOptions(summary).epochs_after_core;
+  if (!MayContinueTraining(options) || is_core_start_complete) return;
   schedule.mutable_warm_start()->set_share(1);
-  LowerShare(CompareMetadata(options, summary, metadata), 1, schedule);
+  // For the few solving epochs of such a job, rows of any options are better than random ones.
+  if (SolvesSides(options) || HasComparableOptions(metadata, cold)) return;
+  DiscardWarmStart(fmt::format("it had regularization {:.3g} and {} epochs at learning_rate "
+                               "{:.3g}, and this job has {:.3g}, {} and {:.3g}",
+                               metadata.options.regularization.value_or(0), history.size(),
+                               metadata.options.learning_rate.value_or(0), *cold.regularization,
+                               *cold.epochs, *cold.learning_rate),
+                   schedule);
 }
 
-bool ReviewWarmStart(const TrainingOptions& options, const DatasetSummary& summary,
-                     const schema::Statistics& statistics, schema::Schedule& schedule) {
-  if (!schedule.has_warm_start()) return false;
-  const double share = schedule.warm_start().share();
-  if (statistics.has_matched_user_rating_count()) {
-    return LowerShare(CompareRows(options, summary, statistics, schedule), share, schedule);
+void MeasureInitialRows(const TrainingOptions& options, const DatasetSummary& summary,
+                        const StripeData& stripe, const StripeRows& rows,
+                        schema::Statistics& statistics) {
+  constexpr double kMaxSquaredError = 100;  // It keeps the sums from overflowing.
+  const RowLayout layout(options.rank);
+  const ValueScale scale = GetDefinition(options.objective).GetValueScale(summary);
+  std::vector<float> user_factors(layout.padded_rank);
+  std::vector<float> item_factors(layout.padded_rank);
+  const auto unpack_row = [&](const Buffer& table, size_t index, std::vector<float>& factors) {
+    const std::byte* const row = table.data() + index * layout.row_bytes;
+    UnpackFactors(layout, row, factors.data());
+    return layout.GetState(row).bias;
+  };
+  double bias_error = 0;
+  double error = 0;
+  VisitRatings(stripe.training.DecodeBlock(stripe.index), [&](uint32_t item, uint32_t user,
+                                                              float value) {
+    double residual = SolvesSides(options) ? 1 : (value - scale.global_bias) / scale.value_scale;
+    residual -=
+        unpack_row(rows.users, user, user_factors) + unpack_row(rows.items, item, item_factors);
+    bias_error += std::min(kMaxSquaredError, residual * residual);
+    residual -= ComputeDot(user_factors, item_factors);
+    error += std::min(kMaxSquaredError, residual * residual);
+  });
+  schema::InitialErrors& errors = *statistics.mutable_initial_errors();
+  errors.set_pair_count(stripe.training.GetRatingCount(stripe.index));
+  errors.set_without_factors(ToFixedPoint(bias_error));
+  errors.set_with_factors(ToFixedPoint(error));
+}
+
+bool DecideWarmShare(const schema::Statistics& statistics, schema::Schedule& schedule) {
+  schema::WarmStart& warm_start = *schedule.mutable_warm_start();
+  for (const int64_t sum : statistics.item_sketch()) {
+    warm_start.add_item_sketch(static_cast<float>(FromFixedPoint(sum)));
   }
-  // Starting again costs an epoch, which a small difference is not worth. Rows that were blended
-  // further than this have a higher loss anyway.
-  constexpr double kMaxRestartShare = 0.7;
-  return schedule.kind() == schema::PASS_KIND_TRAIN && schedule.history_size() == 1 &&
-         share > kMaxRestartShare &&
-         LowerShare({CompareLoss(options, schedule)}, kMaxRestartShare, schedule);
+  if (warm_start.share() > 0) {
+    const double ratio =
+        ComputeExplainedRatio(statistics.initial_errors(), warm_start.training_loss());
+    warm_start.set_share(ToShare(ratio));
+    if (warm_start.share() == 0) {
+      DiscardWarmStart(
+          fmt::format(
+              "its factors explain {:.0f}% as much of this input as of their own last epoch",
+              100 * std::max(ratio, 0.0)),
+          schedule);
+      return true;
+    }
+  }
+  if (warm_start.share() < 1) schedule.set_retained_share(warm_start.share());
+  return schedule.has_retained_share();
 }
 
 }  // namespace dsgd

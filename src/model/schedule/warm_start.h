@@ -1,23 +1,37 @@
 // Decides how much of an initial model a job keeps. With a `share` of 1, training continues from
 // its rows for a third of the epochs. A lower share moves the rows towards random ones and trains
-// longer, and 0 is a cold start. journal/warm-start.md has the measurements.
+// longer, and 0 trains as a cold start does. The result is then aligned with the initial model
+// (model/linalg/alignment.h). journal/warm-start.md has the measurements.
 #pragma once
 
 #include "model/dataset.h"
 #include "model/metadata.h"
 #include "model/options.h"
-#include "model/training.pb.h"
+#include "model/pass.h"
 
 namespace dsgd {
+
+namespace proto::model {
+class Schedule;
+class Statistics;
+}  // namespace proto::model
+
+// Returns false if a warm start with `options` only aligns its model, and so needs no user rows.
+bool MayContinueTraining(const TrainingOptions& options);
 
 // Sets schedule.warm_start() from the `metadata` of the initial model. Throws
 // kInvalidArgument if its rank or objective is not the job's.
 void ReadWarmStart(const TrainingOptions& options, const DatasetSummary& summary,
                    const ModelMetadata& metadata, proto::model::Schedule& schedule);
 
-// Judges the initial model after a pass, whose metrics and spectrum are in `schedule`. Returns true
-// if it has lowered the share: the next pass then blends the rows, and the epochs start again.
-bool ReviewWarmStart(const TrainingOptions& options, const DatasetSummary& summary,
-                     const proto::model::Statistics& statistics, proto::model::Schedule& schedule);
+// Sets statistics.initial_errors() from the initial `rows`, on the stripe's block in its home
+// column. Those blocks are a random sample of the training pairs that needs no rotation.
+void MeasureInitialRows(const TrainingOptions& options, const DatasetSummary& summary,
+                        const StripeData& stripe, const StripeRows& rows,
+                        proto::model::Statistics& statistics);
+
+// Sets the share and the item sketch from the merged `statistics` of the first pass. Returns true
+// if the share is below 1: the schedule then starts again, with a pass that blends the rows.
+bool DecideWarmShare(const proto::model::Statistics& statistics, proto::model::Schedule& schedule);
 
 }  // namespace dsgd

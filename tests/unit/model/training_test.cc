@@ -386,12 +386,16 @@ TEST(WarmStartTest, ContinuesWithNewRowsAndComparableEmbeddings) {
     const TestModel cold = TrainModel(options, grid);
     const TestModel warm =
         TrainModel(options, AddInitialShards(grid, initial.shards), 1, initial.metadata);
-    EXPECT_LT(warm.metadata["options"]["epochs"], cold.metadata["options"]["epochs"]);
     EXPECT_GT(ComputeItemCosine(initial, warm), 0.9);
     if (objective == kRatings) {
+      EXPECT_LT(warm.metadata["options"]["epochs"], cold.metadata["options"]["epochs"]);
       EXPECT_LT(warm.ComputeRmse(today.validation), 1.03 * cold.GetMetric("rmse"));
     } else {
-      EXPECT_GT(warm.GetMetric("recall_at_20"), 0.95 * cold.GetMetric("recall_at_20"));
+      // No loss can accumulate over a chain of nights.
+      for (const TestRating& pair : today.validation) {
+        ASSERT_NEAR(warm.ComputeScore(pair.user, pair.item),
+                    cold.ComputeScore(pair.user, pair.item), 1e-3);
+      }
     }
   }
 }
@@ -426,30 +430,33 @@ class WarmStartQualityTest : public testing::TestWithParam<Objective> {
     return sample;
   }
 
-  const TrainingOptions options_{.objective = GetParam(), .rank = 16};
+  // With more epochs, plays do not continue from the initial rows.
+  const TrainingOptions options_{.objective = GetParam(),
+                                 .rank = 16,
+                                 .epochs = GetParam() == kPlays ? std::optional(4U) : std::nullopt};
   const TestData data_ = GenerateData(GetParam(), 600, 250, 50);
 };
 INSTANTIATE_TEST_SUITE_P(Objectives, WarmStartQualityTest, testing::Values(kRatings, kPlays));
 
 TEST_P(WarmStartQualityTest, ModelOfSmallSampleIsDiscarded) {
-  ExpectColdStart(Train(SampleData(1)), "was trained on");
+  ExpectColdStart(Train(SampleData(1)), "started from random rows");
 }
 
-TEST_P(WarmStartQualityTest, ModelOfLargeSampleIsTrainedLonger) {
-  const TestModel initial = Train(SampleData(65));
-  const TestModel warm = Train(data_, &initial);
-  EXPECT_NEAR(warm.metadata["warm_start_share"].get<double>(), 0.5, 0.05);
-  ExpectQualityOfColdStart(data_, warm);
+TEST_P(WarmStartQualityTest, ModelsOfLargeSamplesReachTheQualityOfAColdStart) {
+  for (const uint64_t percent : {20, 40, 65}) {
+    const TestModel initial = Train(SampleData(percent));
+    ExpectQualityOfColdStart(data_, Train(data_, &initial));
+  }
 }
 
 TEST_P(WarmStartQualityTest, CollapsedFactorsAreDiscarded) {
   TrainingOptions options = options_;
   options.regularization = 100;
   TestModel initial = TrainModel(options, {GetParam(), data_, 3});
-  ExpectColdStart(initial, "regularization 100");
+  ExpectColdStart(initial, GetParam() == kRatings ? "regularization 100" : "its factors explain");
   // Release 0.2.0 passed such factors on to models with default options.
   initial.metadata["options"] = Train(data_).metadata["options"];
-  ExpectColdStart(initial, "close to 0");
+  ExpectColdStart(initial, "its factors explain");
 }
 
 TEST_P(WarmStartQualityTest, ModelOfOtherIdsIsDiscarded) {
@@ -461,7 +468,7 @@ TEST_P(WarmStartQualityTest, ModelOfOtherIdsIsDiscarded) {
     shard.items = {};
     encoded = shard.Encode();
   }
-  ExpectColdStart(initial, "knows the item of only 0%");
+  ExpectColdStart(initial, "its factors explain");
 }
 
 TEST_P(WarmStartQualityTest, RenumberedIdsRestartTheSchedule) {
