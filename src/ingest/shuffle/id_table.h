@@ -31,22 +31,22 @@ struct HashedId {
   IdKind kind;
 };
 
-// For ids, this is faster than a call to memcmp.
-inline bool AreEqualTexts(std::string_view left, std::string_view right) {
-  constexpr size_t kWordBytes = sizeof(uint64_t);
-  if (left.size() != right.size() || left.size() < kWordBytes) return left == right;
-  const auto compare_words = [&](size_t offset) {
-    uint64_t left_word = 0;
-    uint64_t right_word = 0;
-    std::memcpy(&left_word, &left[offset], kWordBytes);
-    std::memcpy(&right_word, &right[offset], kWordBytes);
-    return left_word == right_word;
+// For typical ids, three overlapping chunks are faster than a call of memcmp.
+[[gnu::always_inline]] inline bool AreEqualTexts(std::string_view left, std::string_view right) {
+  using Chunk = uint64_t __attribute__((vector_size(16)));
+  const size_t size = left.size();
+  if (size != right.size() || size < sizeof(Chunk) || size > 3 * sizeof(Chunk))
+    return left == right;
+  const auto compare_chunks = [&](size_t offset) {
+    Chunk left_chunk;
+    Chunk right_chunk;
+    std::memcpy(&left_chunk, &left[offset], sizeof(Chunk));
+    std::memcpy(&right_chunk, &right[offset], sizeof(Chunk));
+    return left_chunk ^ right_chunk;
   };
-  if (!compare_words(left.size() - kWordBytes)) return false;
-  for (size_t offset = 0; offset + kWordBytes < left.size(); offset += kWordBytes) {
-    if (!compare_words(offset)) return false;
-  }
-  return true;
+  const size_t last = size - sizeof(Chunk);
+  const Chunk differences = compare_chunks(0) | compare_chunks(last / 2) | compare_chunks(last);
+  return (differences[0] | differences[1]) == 0;
 }
 
 // Numbers distinct ids in order of insertion. Every `hash` is IdView::ComputeHash with one key.

@@ -96,7 +96,7 @@ class SharedIdTable {
 
  private:
   static constexpr size_t kBytesPerId = 48;  // At a high load, without its text.
-  static constexpr size_t kPrefetchDistance = 12;
+  static constexpr size_t kPrefetchDistance = 24;
   static constexpr int kKindBits = 2;
   static constexpr uint32_t kKindMask = 3;
   static constexpr uint32_t kClaimedTag = 1 << kKindBits;
@@ -125,14 +125,11 @@ class SharedIdTable {
 
     [[gnu::always_inline]] void PrefetchText(const HashedId& id) const {
       if (id.kind != IdKind::kText) return;
-      for (size_t position = id.hash; (data[position & mask].LoadTag() & kKindMask) != 0;
-           ++position) {
-        const Slot& slot = data[position & mask];
-        if (slot.hash != static_cast<uint32_t>(id.hash)) continue;
-        __builtin_prefetch(GetText(slot.word).data());
-        __builtin_prefetch(GetText(slot.word).data() + id.text_size - 1);
-        return;
-      }
+      // A search beyond the first slot would cost more in mispredicted branches than it saves.
+      Slot& slot = data[id.hash & mask];
+      if ((slot.LoadTag() & kKindMask) != GetKindTag(IdKind::kText)) return;
+      __builtin_prefetch(GetText(slot.word).data());
+      __builtin_prefetch(GetText(slot.word).data() + id.text_size - 1);
     }
 
     // Sets `number` if it finds `id`, and otherwise `free_slot`.

@@ -27,8 +27,6 @@ namespace {
 constexpr int64_t kRowsPerRead = 1024;
 // The decoder of DELTA_BYTE_ARRAY copies a shared prefix into every value of one read.
 constexpr int64_t kRowsPerDeltaRead = 16;
-constexpr int64_t kPrefetchDistance = 16;
-constexpr size_t kTypicalIdBytes = 32;
 constexpr uint32_t kNullSize = UINT32_MAX;
 constexpr ErrorCode kInvalid = ErrorCode::kInvalidInput;
 
@@ -39,6 +37,29 @@ arrow::Type::type GetValueTypeId(const parquet::arrow::SchemaField& field) {
 }
 
 bool IsPrintableAscii(char character) { return character >= ' ' && character <= '~'; }
+
+bool IsAscii(std::string_view text) {
+  constexpr size_t kBlockBytes = 256;  // A constant count lets the compiler vectorize the loop.
+  uint8_t bits = 0;
+  for (; text.size() >= kBlockBytes; text.remove_prefix(kBlockBytes)) {
+    for (size_t index = 0; index < kBlockBytes; ++index) bits |= text[index];
+  }
+  for (const char character : text) bits |= character;
+  return bits < 0x80;
+}
+
+// For typical ids, three overlapping chunks are faster than a call of memcpy.
+void CopyShortText(parquet::ByteArray value, char* output) {
+  constexpr uint32_t kChunkBytes = 16;
+  if (value.len < kChunkBytes || value.len > 3 * kChunkBytes) {
+    std::copy_n(reinterpret_cast<const char*>(value.ptr), value.len, output);
+    return;
+  }
+  const uint32_t last = value.len - kChunkBytes;
+  std::memcpy(output, value.ptr, kChunkBytes);
+  std::memcpy(output + last / 2, value.ptr + last / 2, kChunkBytes);
+  std::memcpy(output + last, value.ptr + last, kChunkBytes);
+}
 
 }  // namespace
 
@@ -132,12 +153,10 @@ int64_t ParquetColumn::ReadBytesBatch() {
         reader.ReadBatch(std::min(rows_per_read_, batch_size_ - std::ssize(slots_)), levels.data(),
                          nullptr, values.data(), &value_count);
     if (row_count == 0) break;
+    if constexpr (std::is_same_v<Reader, parquet::ByteArrayReader>) {
+      if (value_count == row_count && TryAppendTexts(std::span(values).first(row_count))) continue;
+    }
     for (int64_t row = 0, value_index = 0; row < row_count; ++row) {
-      // The values of a dictionary are scattered.
-      if (row + kPrefetchDistance < value_count) {
-        __builtin_prefetch(values[row + kPrefetchDistance].ptr);
-        __builtin_prefetch(values[row + kPrefetchDistance].ptr + kTypicalIdBytes);
-      }
       if (levels[row] != defined_level) {
         slots_.push_back({0, kNullSize});
       } else if (value_index < value_count) {
@@ -148,6 +167,28 @@ int64_t ParquetColumn::ReadBytesBatch() {
     }
   }
   return std::ssize(slots_);
+}
+
+// The usual case. The first loop also fetches the values, which a dictionary scatters.
+bool ParquetColumn::TryAppendTexts(std::span<const parquet::ByteArray> values) {
+  size_t end = text_size_;
+  for (const parquet::ByteArray& value : values) {
+    if (value.len > kMaxIdBytes) return false;
+    end += value.len;
+    __builtin_prefetch(value.ptr);
+    __builtin_prefetch(value.ptr + value.len);
+  }
+  if (end > text_.size()) text_.resize(2 * end);
+  slots_.resize(slots_.size() + values.size());
+  TextSlot* slot = &slots_[slots_.size() - values.size()];
+  char* const text = text_.data();
+  uint32_t offset = std::exchange(text_size_, end);
+  for (const parquet::ByteArray value : values) {
+    *slot++ = {offset, value.len};
+    CopyShortText(value, text + offset);
+    offset += value.len;
+  }
+  return true;
 }
 
 inline void ParquetColumn::AppendText(const parquet::ByteArray& value) {
@@ -249,12 +290,18 @@ std::string ParquetColumn::DescribeInvalidId(int64_t index, std::string_view rol
 std::optional<IdColumn> ParquetColumn::TryGetTextIds() const {
   std::vector<uint32_t> sizes(slots_.size());
   for (size_t index = 0; index < slots_.size(); ++index) {
-    const auto [offset, size] = slots_[index];
-    if (size == 0 || size > kMaxIdBytes || (text_[offset] & 0xc0) == 0x80) return std::nullopt;
+    const uint32_t size = slots_[index].size;
+    if (size == 0 || size > kMaxIdBytes) return std::nullopt;
     sizes[index] = size;
   }
   const std::string_view text(text_.data(), text_size_);
-  if (!arrow::util::ValidateUTF8(text)) return std::nullopt;
+  const auto starts_within_character = [&](TextSlot slot) {
+    return (text[slot.offset] & 0xc0) == 0x80;
+  };
+  if (!IsAscii(text) &&
+      (!arrow::util::ValidateUTF8(text) || std::ranges::any_of(slots_, starts_within_character))) {
+    return std::nullopt;
+  }
   return IdColumn::FromTexts(std::string(text), sizes);
 }
 

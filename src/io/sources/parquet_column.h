@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -75,6 +76,7 @@ class ParquetColumn {
   void SetBatch(const arrow::Array& array);
   template <typename Reader>
   int64_t ReadBytesBatch();
+  bool TryAppendTexts(std::span<const parquet::ByteArray> values);
   void AppendText(const parquet::ByteArray& value);
   void AppendText(const parquet::FixedLenByteArray& value);
 
