@@ -18,6 +18,12 @@ constexpr uint32_t kTreeDegree = 8;
 // Messages for a peer with this much in flight wait and are combined.
 constexpr uint64_t kPeerWindowBytes = uint64_t{8} << 20;
 
+// A relay would otherwise forward each packet as one small packet per group member. The bundles
+// that wait for this size count as undelivered, so their sum stays well below the amount that stops
+// readers.
+constexpr uint64_t kMinPacketBytes = 192 << 10;
+constexpr uint64_t kMaxWaitingBytes = 12 << 20;
+
 uint32_t GetParent(uint32_t worker) { return (worker - 1) / kTreeDegree; }
 uint32_t GetFirstChild(uint32_t worker) { return worker * kTreeDegree + 1; }
 
@@ -38,6 +44,17 @@ Collective::Collective(uint32_t worker_count, uint32_t worker_index, uint32_t ro
     source_count_ += GetRelay(source, group_) == worker_index ? 1 : 0;
   }
   RecordReplacements(replacements);
+  ConnectToPeers();
+}
+
+// All handshakes then overlap with the listing, instead of delaying each hop of each first message.
+void Collective::ConnectToPeers() {
+  for (uint32_t peer = 0; peer < worker_count_; ++peer) {
+    if (GetGroup(peer) == group_ || GetRelay(worker_index_, GetGroup(peer)) == peer ||
+        GetParent(peer) == worker_index_ || GetParent(worker_index_) == peer) {
+      SendMessage(peer, {.kind = PacketHeader::CONNECT});
+    }
+  }
 }
 
 uint32_t Collective::GetGroup(uint32_t worker) const {
@@ -163,6 +180,8 @@ bool Collective::IsExpected(uint32_t sender, const Message& message) const {
     case PacketHeader::SPLIT_REQUEST:
     case PacketHeader::READ_TOTALS:
       return is_routed && message.round == kReadRound;
+    case PacketHeader::CONNECT:
+      return true;
     case PacketHeader::SOURCE_END:
       return is_source;
     case PacketHeader::RELAY_END:
@@ -193,6 +212,8 @@ void Collective::Receive(uint32_t sender, Packet packet) {
 void Collective::HandleMessage(uint32_t sender, Message message) {
   Round& round = rounds_[message.round];
   switch (message.kind) {
+    case PacketHeader::CONNECT:
+      break;
     case PacketHeader::SOURCE_END:
       if (message.generation == generation_ && round.ended_sources.insert(sender).second &&
           round.ended_sources.size() == source_count_) {
@@ -261,8 +282,13 @@ void Collective::SendThroughRelay(int kind, uint32_t round, uint32_t destination
 void Collective::SendMessage(uint32_t peer, Message message) {
   if (peer == worker_index_) return HandleMessage(peer, std::move(message));
   undelivered_bytes_ += message.bytes.size();
-  peers_[peer].queue.push_back(std::move(message));
-  queued_peers_.insert(peer);
+  Peer& state = peers_[peer];
+  state.queued_bytes += message.bytes.size();
+  if (message.kind != PacketHeader::BUNDLE ||
+      state.queued_bytes >= std::min(kMinPacketBytes, kMaxWaitingBytes / peers_.size())) {
+    queued_peers_.insert(peer);
+  }
+  state.queue.push_back(std::move(message));
 }
 
 std::vector<Collective::Transmission> Collective::TakeTransmissions() {
@@ -286,6 +312,7 @@ std::vector<Collective::Transmission> Collective::TakeTransmissions() {
       transmission.packet.attachments.push_back(std::move(message.bytes));
     }
     transmission.packet.header = header.SerializeAsString();
+    peer.queued_bytes = 0;
     peer.in_flight_bytes += transmission.byte_count;
   }
   return transmissions;

@@ -53,7 +53,8 @@ class Collective {
   // Throws kCorruption, and changes nothing, if `packet` is malformed or from a later generation.
   void Receive(uint32_t sender, Packet packet);
 
-  // Combines what is queued into one packet for each peer that has little in flight.
+  // Combines what is queued into one packet for each peer that has little in flight. Bundles
+  // alone wait until they fill a packet, or for the end marker that follows them.
   std::vector<Transmission> TakeTransmissions();
   void MarkDelivered(uint32_t peer, uint64_t byte_count, uint32_t generation);
   uint64_t GetUndeliveredByteCount() const { return undelivered_bytes_; }
@@ -96,6 +97,7 @@ class Collective {
   };
   struct Peer {
     std::vector<Message> queue;
+    uint64_t queued_bytes = 0;
     uint64_t in_flight_bytes = 0;
   };
   struct Round {
@@ -118,6 +120,7 @@ class Collective {
   uint32_t GetFirstMember(uint32_t group) const;
   uint32_t GetRelay(uint32_t source, uint32_t group) const;
   uint32_t GetChildCount() const;
+  void ConnectToPeers();
   // Returns the generation in which the stream was last restarted.
   uint32_t GetStreamStart(uint32_t round, uint32_t relay, uint32_t destination) const;
   bool IsExpected(uint32_t sender, const Message& message) const;

@@ -5,6 +5,8 @@
 //   1. PackedBlockHeader.
 //   2. The low `low_bits` bits of each key.
 //   3. The code of each value, in ValueCoding::code_bits bits.
+//      With kEscapedLevels, the number of escape codes follows in 32 bits, and then the level of
+//      each in 16.
 //   4. A bitmap in which rating i sets bit i + (key >> low_bits).
 // Bits are numbered from the least significant one of the first byte.
 #pragma once
@@ -32,6 +34,8 @@ struct ValueCoding {
     kLevels,  // The code indexes float[1 << code_bits], which follows this struct.
     kGrid,    // The value is grid_origin + code * grid_spacing.
     kFloat,   // The code is the value's 32 bits.
+    // As kLevels, but the highest code is an escape, and further levels follow the struct.
+    kEscapedLevels,
   };
 
   Kind kind = Kind::kFloat;

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <cstring>
 #include <limits>
+#include <numeric>
 
 #include "model/blocks/block_format.h"
 
@@ -32,6 +33,16 @@ class LevelTable {
       levels_.push_back(value);
       return slot.code;
     }
+  }
+
+  // Renumbers the levels by descending `counts`, and sorts those too.
+  void SortByCount(std::vector<uint64_t>& counts) {
+    std::vector<float> sorted = levels_;
+    std::ranges::stable_sort(sorted, std::greater(),
+                             [&](float level) { return counts[FindOrInsert(level)]; });
+    std::ranges::sort(counts, std::greater());
+    *this = {};
+    for (const float level : sorted) FindOrInsert(level);
   }
 
  private:
@@ -84,10 +95,12 @@ class BlockPacker {
     if (levels_.GetLevels().empty()) return {};
     ChooseCoding(value_spacing);
     std::vector<uint64_t> offsets = {0};
-    for (const BlockShape& shape : shapes_) offsets.push_back(offsets.back() + CountBytes(shape));
-    Buffer entries = Buffer::Allocate(offsets.back() + kBlockPaddingBytes);
+    size_t byte_count = escape_count_ * sizeof(uint16_t) + kBlockPaddingBytes;
+    for (const BlockShape& shape : shapes_) byte_count += CountBytes(shape);
+    Buffer entries = Buffer::Allocate(byte_count);
     for (size_t column = 0; column < shapes_.size(); ++column) {
-      WriteBlock(column, entries.mutable_data() + offsets[column]);
+      offsets.push_back(WriteBlock(column, entries.mutable_data() + offsets.back()) -
+                        entries.data());
     }
     std::memset(entries.mutable_data() + offsets.back(), 0, kBlockPaddingBytes);
     return {Buffer::FromVector(std::move(offsets)), entries, EncodeCoding()};
@@ -118,7 +131,7 @@ class BlockPacker {
       last_user = user;
       min_value = std::min(min_value, value);
       max_value = std::max(max_value, value);
-      if (!levels_.HasOverflowed()) levels_.FindOrInsert(value);
+      if (!levels_.HasOverflowed()) ++level_counts_[levels_.FindOrInsert(value)];
     });
     min_value_ = min_value;
     max_value_ = max_value;
@@ -134,7 +147,7 @@ class BlockPacker {
   void ChooseCoding(float value_spacing) {
     if (!levels_.HasOverflowed()) {
       coding_ = {ValueCoding::Kind::kLevels, CountBits(levels_.GetLevels().size() - 1)};
-      return;
+      return ChooseEscapeCode();
     }
     // With a wider range, rounding would save little.
     const double range = double{max_value_} - min_value_;
@@ -149,11 +162,31 @@ class BlockPacker {
                static_cast<float>(first_multiple_) * value_spacing, value_spacing};
   }
 
+  // Most play counts are small, so short codes with an escape for the rare levels save half the
+  // bits.
+  void ChooseEscapeCode() {
+    level_counts_.resize(levels_.GetLevels().size());
+    levels_.SortByCount(level_counts_);
+    const uint64_t rating_count = std::reduce(level_counts_.begin(), level_counts_.end());
+    const uint32_t full_bits = coding_.code_bits;
+    // It must save a bit per rating, to pay for the slower decoding.
+    uint64_t best_size = rating_count * (std::max(full_bits, 1U) - 1);
+    for (uint32_t bits = 1; bits < full_bits; ++bits) {
+      const uint64_t escape_count =
+          std::reduce(level_counts_.begin() + (1 << bits) - 1, level_counts_.end());
+      const uint64_t size = rating_count * bits + escape_count * 16 + shapes_.size() * 32;
+      if (size >= best_size) continue;
+      best_size = size;
+      escape_count_ = escape_count;
+      coding_ = {ValueCoding::Kind::kEscapedLevels, bits};
+    }
+  }
+
   Buffer EncodeCoding() const {
     std::vector<float> levels;
-    if (coding_.kind == ValueCoding::Kind::kLevels) {
+    if (!levels_.HasOverflowed()) {
       levels = levels_.GetLevels();
-      levels.resize(size_t{1} << coding_.code_bits);
+      levels.resize(std::max(levels.size(), size_t{1} << coding_.code_bits));
     }
     Buffer encoded = Buffer::Allocate(sizeof(coding_) + levels.size() * sizeof(float));
     std::memcpy(encoded.mutable_data(), &coding_, sizeof(coding_));
@@ -161,25 +194,28 @@ class BlockPacker {
     return encoded;
   }
 
+  // Without the levels of escape codes.
   uint64_t CountBytes(const BlockShape& shape) const {
     const uint32_t count = shape.header.rating_count;
     if (count == 0) return 0;
     return sizeof(PackedBlockHeader) + CountFieldBytes(count, shape.header.low_bits) +
-           CountFieldBytes(count, coding_.code_bits) + shape.bitmap_bytes;
+           CountFieldBytes(count, coding_.code_bits) + shape.bitmap_bytes +
+           (coding_.kind == ValueCoding::Kind::kEscapedLevels ? sizeof(uint32_t) : 0);
   }
 
-  // Writes the parts in their order, because each overwrites the start of the next.
-  void WriteBlock(size_t column, std::byte* output) {
+  // Writes the parts in their order, because each overwrites the start of the next. Returns
+  // their end.
+  std::byte* WriteBlock(size_t column, std::byte* output) {
     const PackedBlockHeader header = shapes_[column].header;
-    if (header.rating_count == 0) return;
+    if (header.rating_count == 0) return output;
     std::memcpy(output, &header, sizeof(header));
     output += sizeof(header);
     bitmap_.assign(shapes_[column].bitmap_bytes / 8 + 1, 0);
     WriteKeys(GetBlock(column), header, output, bitmap_.data());
     output += CountFieldBytes(header.rating_count, header.low_bits);
-    WriteValues(GetBlock(column), output);
-    output += CountFieldBytes(header.rating_count, coding_.code_bits);
+    output = WriteValues(GetBlock(column), header.rating_count, output);
     std::memcpy(output, bitmap_.data(), shapes_[column].bitmap_bytes);
+    return output + shapes_[column].bitmap_bytes;
   }
 
   static void WriteKeys(std::span<const BlockEntry> block, PackedBlockHeader header,
@@ -195,10 +231,12 @@ class BlockPacker {
     });
   }
 
-  void WriteValues(std::span<const BlockEntry> block, std::byte* output) {
+  std::byte* WriteValues(std::span<const BlockEntry> block, uint32_t rating_count,
+                         std::byte* output) {
     const auto write_codes = [&](const auto& encode) {
       FieldWriter writer(output, coding_.code_bits);
       VisitRatings(block, [&](uint32_t, uint32_t, float value) { writer.Append(encode(value)); });
+      return output + CountFieldBytes(rating_count, coding_.code_bits);
     };
     switch (coding_.kind) {
       case ValueCoding::Kind::kLevels:
@@ -209,12 +247,30 @@ class BlockPacker {
         });
       case ValueCoding::Kind::kFloat:
         return write_codes([](float value) { return std::bit_cast<uint32_t>(value); });
+      case ValueCoding::Kind::kEscapedLevels:
+        break;
     }
+    escaped_levels_.resize(rating_count);
+    uint32_t count = 0;
+    std::byte* const end =
+        write_codes([&, escape_code = (1U << coding_.code_bits) - 1](float value) {
+          const uint32_t level = levels_.FindOrInsert(value);
+          escaped_levels_[count] = level;
+          count += level >= escape_code ? 1 : 0;
+          return std::min(level, escape_code);
+        });
+    std::memcpy(end, &count, sizeof(count));
+    return std::ranges::copy(std::as_bytes(std::span(escaped_levels_).first(count)),
+                             end + sizeof(count))
+        .out;
   }
 
   const UnpackedBlockTable& table_;
   std::vector<BlockShape> shapes_;
   LevelTable levels_;
+  std::vector<uint64_t> level_counts_ = std::vector<uint64_t>((1 << kMaxLevelBits) + 1);
+  uint64_t escape_count_ = 0;
+  std::vector<uint16_t> escaped_levels_;
   float min_value_ = std::numeric_limits<float>::max();
   float max_value_ = std::numeric_limits<float>::lowest();
   ValueCoding coding_;

@@ -24,6 +24,8 @@ struct PackedBlock {
   const std::byte* low_fields;
   const std::byte* value_codes;
   std::span<const std::byte> bitmap;
+  size_t level_count;
+  std::span<const std::byte> escaped_levels;
 };
 
 // For each byte, the number of zeros below each of its ones.
@@ -122,7 +124,10 @@ HWY_INLINE void WriteZeroCounts(uint64_t word, uint32_t base, uint32_t* output) 
 class BlockDecoder {
  public:
   BlockDecoder(const PackedBlock& block, BlockEntry* output)
-      : block_(block), bitmap_(block.bitmap), output_(output) {
+      : block_(block),
+        bitmap_(block.bitmap),
+        escaped_levels_(block.escaped_levels),
+        output_(output) {
     items_[kLaneCount - 1] = 0;
   }
 
@@ -201,12 +206,37 @@ class BlockDecoder {
       }
       hn::Store(values, kFloats, &values_[index]);
     }
-    if (coding.kind != ValueCoding::Kind::kLevels || has_few_levels) return;
+    if (coding.kind == ValueCoding::Kind::kEscapedLevels) {
+      ReplaceEscapeCodes(count);
+    } else if (coding.kind != ValueCoding::Kind::kLevels || has_few_levels) {
+      return;
+    }
     // Scalar loads are faster than a gather on AMD cores.
 #pragma GCC unroll 8
     for (uint32_t index = 0; index < count; ++index) {
       values_[index] = levels[std::bit_cast<uint32_t>(values_[index])];
     }
+  }
+
+  // values_ holds the codes.
+  void ReplaceEscapeCodes(uint32_t count) {
+    const Words escape_code = hn::Set(kWords, (1U << block_.coding.code_bits) - 1);
+    uint32_t indices[kChunkSize + kLaneCount];
+    size_t escape_count = 0;
+    for (uint32_t index = 0; index < count; index += kLaneCount) {
+      const Words codes = hn::BitCast(kWords, hn::Load(kFloats, &values_[index]));
+      const auto is_escape = hn::And(hn::Eq(codes, escape_code), hn::FirstN(kWords, count - index));
+      escape_count +=
+          hn::CompressStore(hn::Iota(kWords, index), is_escape, kWords, indices + escape_count);
+    }
+    RequireValid(escape_count * sizeof(uint16_t) <= escaped_levels_.size(), "escape count");
+    for (size_t escape = 0; escape < escape_count; ++escape) {
+      uint16_t level = 0;
+      std::memcpy(&level, &escaped_levels_[escape * sizeof(level)], sizeof(level));
+      RequireValid(level < block_.level_count, "escaped level");
+      values_[indices[escape]] = std::bit_cast<float>(uint32_t{level});
+    }
+    escaped_levels_ = escaped_levels_.subspan(escape_count * sizeof(uint16_t));
   }
 
   bool TryWriteWithoutJumps(uint32_t count) {
@@ -241,7 +271,8 @@ class BlockDecoder {
   // The chunk's items start at kLaneCount, after the last item of the previous chunk.
   HWY_ALIGN uint32_t items_[kLaneCount + kChunkSize];
   const PackedBlock& block_;
-  std::span<const std::byte> bitmap_;  // The part that has not been read.
+  std::span<const std::byte> bitmap_;          // The part that has not been read.
+  std::span<const std::byte> escaped_levels_;  // Likewise.
   BlockEntry* output_;
   uint32_t high_count_ = 0;
   uint32_t zero_count_ = 0;
@@ -284,8 +315,13 @@ PackedBlock ParseBlock(std::span<const std::byte> bytes, const Buffer& value_cod
   const auto coding = ReadHeader<ValueCoding>(value_coding.AsSpan<std::byte>());
   const uint64_t codes_offset =
       sizeof(header) + CountFieldBytes(header.rating_count, header.low_bits);
-  const uint64_t bitmap_offset =
-      codes_offset + CountFieldBytes(header.rating_count, coding.code_bits);
+  uint64_t escapes_offset = codes_offset + CountFieldBytes(header.rating_count, coding.code_bits);
+  uint64_t escape_bytes = 0;
+  if (coding.kind == ValueCoding::Kind::kEscapedLevels && escapes_offset <= bytes.size()) {
+    escape_bytes = ReadHeader<uint32_t>(bytes.subspan(escapes_offset)) * sizeof(uint16_t);
+    escapes_offset += sizeof(uint32_t);
+  }
+  const uint64_t bitmap_offset = escapes_offset + escape_bytes;
   RequireValid(header.user_bits <= BlockEntry::kUserBits && header.low_bits <= kMaxLowBits &&
                    bitmap_offset + CountFieldBytes(header.rating_count, 1) <= bytes.size(),
                "block header");
@@ -294,7 +330,9 @@ PackedBlock ParseBlock(std::span<const std::byte> bytes, const Buffer& value_cod
           reinterpret_cast<const float*>(value_coding.data() + sizeof(coding)),
           bytes.data() + sizeof(header),
           bytes.data() + codes_offset,
-          bytes.subspan(bitmap_offset)};
+          bytes.subspan(bitmap_offset),
+          (value_coding.size() - sizeof(coding)) / sizeof(float),
+          bytes.subspan(escapes_offset, escape_bytes)};
 }
 
 }  // namespace
@@ -315,11 +353,12 @@ void BlockTable::ValidateLayout(uint32_t column_count) const {
                    bounds.back() == entries.size() - kBlockPaddingBytes,
                "offset table");
   const auto coding = ReadHeader<ValueCoding>(value_coding.AsSpan<std::byte>());
-  RequireValid(coding.kind == ValueCoding::Kind::kLevels
-                   ? coding.code_bits <= kMaxLevelBits &&
-                         value_coding.size() == sizeof(coding) + (sizeof(float) << coding.code_bits)
-                   : coding.kind <= ValueCoding::Kind::kFloat && coding.code_bits <= 32,
-               "value coding");
+  RequireValid(
+      coding.kind == ValueCoding::Kind::kLevels || coding.kind == ValueCoding::Kind::kEscapedLevels
+          ? coding.code_bits <= kMaxLevelBits &&
+                value_coding.size() >= sizeof(coding) + (sizeof(float) << coding.code_bits)
+          : coding.kind <= ValueCoding::Kind::kFloat && coding.code_bits <= 32,
+      "value coding");
 }
 
 uint32_t BlockTable::GetRatingCount(uint32_t column) const {

@@ -267,6 +267,19 @@ TEST(PartitionTest, BalancesZipfCountsBeyond32Bits) {
   }
 }
 
+TEST(CollectiveTest, CombinesSmallBundles) {
+  Collective collective(2, 0, 4);
+  collective.TakeTransmissions();
+  size_t packet_count = 0;
+  for (int bundle = 0; bundle < 100; ++bundle) {
+    collective.SendBundle(1, {1, Buffer::Allocate(8 << 10)});
+    packet_count += collective.TakeTransmissions().size();
+  }
+  EXPECT_EQ(packet_count, 4);
+  collective.EndBundles(1);
+  EXPECT_EQ(collective.TakeTransmissions().at(0).byte_count, 4 * (8 << 10));
+}
+
 TEST(CollectiveTest, RejectsMalformedPackets) {
   const auto receive = [](uint32_t sender, PacketHeader::Kind kind, uint32_t round,
                           uint32_t destination, size_t attachment_count) {

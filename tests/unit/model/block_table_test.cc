@@ -74,6 +74,25 @@ TEST_F(BlockTableTest, EveryTargetDecodesTheOriginalEntries) {
   }
 }
 
+TEST_F(BlockTableTest, EscapesTheRareLevelsOfAHeavyTail) {
+  const auto draw_count = [this] {
+    return std::floor(2e6F / static_cast<float>(1000 + random_() % 2000000));
+  };
+  const BlockSetShape shape{4, 6001, 1000, 1000};
+  const auto unpacked = GenerateBlocks(shape, draw_count, random_);
+  BlockTable table = PackBlocks(unpacked);
+  for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    ExpectSameEntries(unpacked, table);
+  }
+  const size_t key_bytes =
+      PackBlocks(GenerateBlocks(shape, [] { return 1; }, random_)).entries.size();
+  EXPECT_LT(8 * (table.entries.size() - key_bytes), 6 * 4 * 6001);
+
+  table.value_coding = table.value_coding.Slice(0, table.value_coding.size() - sizeof(float));
+  ExpectError([&] { ListRatings(table); }, ErrorCode::kCorruption, "escaped level");
+}
+
 TEST_F(BlockTableTest, KeepsUpTo4096LevelsExactDespiteASpacing) {
   const auto unpacked = GenerateBlocks({4, 20000, 1000, 1000}, CreateLevelSource(4096), random_);
   ExpectSameEntries(unpacked, PackBlocks(unpacked, 1));
