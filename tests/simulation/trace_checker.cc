@@ -332,6 +332,13 @@ void TraceChecker::ObservePeerMessage(const std::string& sender, const std::stri
   for (const auto& progress : message.progress()) {
     if (progress.has_pass() && IsFromOwner(message, progress.segment())) {
       CheckOwnerPosition(sender, order, *placement, progress.segment(), Position::Read(progress));
+      // A joining replica that has caught up can lag before it has traced its first block.
+      for (const uint32_t node : progress.caught_up_nodes()) {
+        Run& run = runs_[order];
+        Replica& peer =
+            run.workers[GetNode(*placement, node).incarnation()].replicas[progress.segment()];
+        peer.has_lagged |= run.CountLead(Position::Read(progress), peer.position) > 0;
+      }
     }
   }
   for (const auto& parcel : message.parcels()) {
