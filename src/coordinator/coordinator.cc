@@ -39,7 +39,8 @@ class Coordinator::State {
       : membership(store.GetTerm(), loop, network, relay_group_count),
         blobs(loop, membership,
               [&store](auto on_confirmed) { store.Commit({}, std::move(on_confirmed)); }),
-        context{loop, executor, store, membership, blobs},
+        speeds(snapshot),
+        context{loop, executor, store, membership, blobs, speeds},
         nodes(context, network.GetLocalAddress(), snapshot, meta_names),
         versions(loop, store, blobs, snapshot),
         transfers(loop, store, membership, blobs, versions, snapshot),
@@ -126,6 +127,7 @@ class Coordinator::State {
 
   Membership membership;
   BlobDirectory blobs;
+  WorkerSpeeds speeds;
   CoordinatorContext context;
   NodeRegistry nodes;
   VersionCatalog versions;

@@ -9,8 +9,8 @@ namespace {
 
 constexpr double kMinUnequalGain = 1.05;
 constexpr double kMaxSpareCost = 1.02;
-constexpr uint32_t kMinSpareCount = 2;
-constexpr uint32_t kWorkersPerSpare = 50;
+constexpr uint32_t kWorkersPerRequiredSpare = 100;
+constexpr uint32_t kWorkersPerOptionalSpare = 20;
 constexpr int kBisectionCount = 24;
 
 // The stripe counts of a ring of segments, in which no worker exceeds `peak_load`.
@@ -110,19 +110,27 @@ Grid DivideStripes(uint32_t grid_size, std::span<const uint32_t> speeds, uint32_
 
 }  // namespace
 
+uint32_t GetMinSpareCount(size_t worker_count) {
+  const auto count = static_cast<uint32_t>(worker_count / kWorkersPerRequiredSpare);
+  return count == 0 ? 0 : std::max(2U, count);
+}
+
 Grid PlanSegments(uint32_t grid_size, std::span<const uint32_t> speeds, uint32_t replica_count) {
   const auto worker_count = static_cast<uint32_t>(speeds.size());
   if (worker_count == 0 || worker_count >= grid_size || std::ranges::min(speeds) == 0) {
     return {grid_size, std::min(grid_size, worker_count)};
   }
-  Grid grid = DivideStripes(grid_size, speeds, replica_count);
-  if (worker_count < kMinWorkersForSpares) return grid;
-  // After a crash without a spare, some workers hold an additional segment and set the pace.
+  const auto plan_grid = [&](uint32_t spare_count) {
+    return DivideStripes(grid_size, speeds.first(worker_count - spare_count), replica_count);
+  };
+  const uint32_t min_spare_count = GetMinSpareCount(worker_count);
+  Grid grid = plan_grid(min_spare_count);
+  if (min_spare_count == 0) return grid;
+  // Stripes are whole, so further spares are often free.
   const double max_load = kMaxSpareCost * ComputePeakLoad(grid, speeds, replica_count);
-  for (uint32_t spare_count = worker_count / kWorkersPerSpare; spare_count >= kMinSpareCount;
-       --spare_count) {
-    Grid smaller =
-        DivideStripes(grid_size, speeds.first(worker_count - spare_count), replica_count);
+  for (uint32_t spare_count = worker_count / kWorkersPerOptionalSpare;
+       spare_count > min_spare_count; --spare_count) {
+    Grid smaller = plan_grid(spare_count);
     if (ComputePeakLoad(smaller, speeds, replica_count) <= max_load) return smaller;
   }
   return grid;

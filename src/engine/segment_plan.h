@@ -9,8 +9,9 @@
 
 namespace dsgd {
 
-// From this many workers, the last ones may get no segment and serve as spares.
-inline constexpr uint32_t kMinWorkersForSpares = 100;
+// At least this many of the last workers get no segment and serve as spares. After a crash without
+// a spare, some workers hold an additional segment and set the pace.
+uint32_t GetMinSpareCount(size_t worker_count);
 
 // Worker i will hold the `replica_count` segments from i. The plan minimizes the most stripes per
 // speed on any worker. The segments are equal unless that gains at least 5%, or if a speed is 0.

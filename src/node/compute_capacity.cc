@@ -59,7 +59,7 @@ ComputeCapacity MeasureComputeCapacity(uint32_t thread_count) {
   ComputeCapacity capacity;
   std::string processor_model;  // The vendor, family, model and features.
   std::ifstream("/sys/devices/system/cpu/modalias") >> processor_model;
-  capacity.host_id = Digest::Compute(processor_model).ToHex();
+  capacity.processor_model = Digest::Compute(processor_model).ToHex();
   capacity.cpu_count = std::min(
       static_cast<double>(std::min<size_t>(thread_count, GetAvailableCpuCount())), GetCpuQuota());
   const RandomBlock block = CreateRandomBlock(kRatingCount, kUserCount, kMeanRunSize);

@@ -28,6 +28,7 @@ void RunWorkerNode(const NodeConfig& config) {
        .allowed_roots = config.allowed_roots,
        .on_progress = OpenProgressTrace(config),
        .get_cpu_time = [&runtime] { return runtime.compute_pool.GetCpuTime(); },
+       .get_loop_time = GetThreadCpuTime,
        .replace_busy_threads = [&runtime] { runtime.compute_pool.ReplaceBusyThreads(); },
        .reserve_ingest_heap = ReserveHeapInLargeSteps});
   TransferService transfers(runtime.loop, runtime.link, runtime.blobs, config.allowed_roots);

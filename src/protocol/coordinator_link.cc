@@ -29,7 +29,7 @@ proto::link::Identity EncodeIdentity(const NodeIdentity& identity) {
   hello.set_incarnation(identity.incarnation);
   hello.set_pid(identity.pid);
   hello.set_thread_count(identity.thread_count);
-  hello.set_host_id(identity.capacity.host_id);
+  hello.set_processor_model(identity.capacity.processor_model);
   hello.set_cpu_count(identity.capacity.cpu_count);
   hello.set_updates_per_cpu_second(identity.capacity.updates_per_cpu_second);
   hello.set_memory_limit_bytes(identity.memory_limit_bytes);

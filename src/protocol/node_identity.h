@@ -11,8 +11,8 @@ enum class NodeRole : uint8_t { kMeta, kWorker };
 
 // How fast a worker can train, as measured when it starts.
 struct ComputeCapacity {
-  std::string host_id;   // Equal for the workers that share a kernel.
-  double cpu_count = 0;  // The least of its threads, its CPUs and its quota; 0 if unknown.
+  std::string processor_model;  // An opaque id.
+  double cpu_count = 0;         // The least of its threads, its CPUs and its quota; 0 if unknown.
   double updates_per_cpu_second = 0;
 };
 

@@ -9,8 +9,9 @@
 
 namespace dsgd {
 
-// Returns the CPU time that this process has used.
+// Returns the CPU time that this process, or the calling thread, has used.
 Duration GetProcessCpuTime();
+Duration GetThreadCpuTime();
 
 // Forwards tasks and measures their wall time. Compared with CPU time, it shows a throttled worker.
 class MeteredExecutor : public Executor {

@@ -28,7 +28,9 @@ struct WorkerContext {
   AllowedRoots allowed_roots;
   std::function<void(const ProgressEvent&)> on_progress;  // May be empty.
   std::function<decltype(OpenInputSource)> open_input = OpenInputSource;
-  std::function<Duration()> get_cpu_time = GetProcessCpuTime;
+  // The CPU time of the executor and of the loop.
+  std::function<Duration()> get_cpu_time = Duration::zero;
+  std::function<Duration()> get_loop_time = Duration::zero;
   // Replaces the executor's threads whose tasks hang. May be empty.
   std::function<void()> replace_busy_threads;
   // Its result is held during ingest. May be empty.

@@ -48,8 +48,7 @@ SimulatedCluster::Process::Process(SimulatedCluster& cluster, const NodeIdentity
       .open_input =
           [&cluster](const InputOptions& input, Objective, const AllowedRoots&) {
             return cluster.scenario.inputs.at(input.inputs[0]);
-          },
-      .get_cpu_time = [] { return Duration::zero(); }});
+          }});
 }
 
 SimulatedCluster::SimulatedCluster(Simulator& simulator, const Scenario& scenario)

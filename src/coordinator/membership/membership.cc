@@ -35,7 +35,7 @@ NodeIdentity ReadIdentity(const Address& address, const proto::link::Identity& h
           .thread_count = hello.thread_count(),
           .memory_limit_bytes = hello.memory_limit_bytes(),
           .certificate_expires_at_ms = hello.certificate_expires_at_ms(),
-          .capacity = {hello.host_id(), hello.cpu_count(), hello.updates_per_cpu_second()}};
+          .capacity = {hello.processor_model(), hello.cpu_count(), hello.updates_per_cpu_second()}};
 }
 
 }  // namespace

@@ -1,8 +1,9 @@
-// Rates the workers' speeds and orders the ring by them (journal/unequal-segments.md).
+// Orders the ring by the workers' speeds (journal/unequal-segments.md).
 #pragma once
 
 #include <vector>
 
+#include "coordinator/membership/worker_speeds.h"
 #include "protocol/job.pb.h"
 #include "protocol/membership_view.h"
 
@@ -13,6 +14,7 @@ proto::job::Node DescribeNode(const NodeRecord& record);
 // Returns `workers` with their speeds, from the fastest to the slowest: a segment is only as fast
 // as the slowest of its neighbouring holders. Neighbours are in different failure domains where
 // possible, and the order is that of OrderRing if one domain would otherwise hold a whole segment.
-std::vector<proto::job::Node> ArrangeWorkers(std::vector<const NodeRecord*> workers);
+std::vector<proto::job::Node> ArrangeWorkers(std::vector<const NodeRecord*> workers,
+                                             const WorkerSpeeds& speeds);
 
 }  // namespace dsgd

@@ -1,23 +1,24 @@
-// Finds the worker that the others wait for, and decides whether replacing it saves time
-// (journal/stragglers.md). It does no I/O.
+// Finds the workers whose replacement saves more time than it costs (journal/stragglers.md). It
+// does no I/O.
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "base/event_loop.h"
-#include "protocol/placement.h"
+#include "coordinator/membership/usage_window.h"
+#include "coordinator/membership/worker_speeds.h"
 
 namespace dsgd {
 
-// What a replacement costs, and how long its gain lasts.
-struct JobOutlook {
-  // The time of one ingest and its first standbys. Empty before the attempt's first pass.
+struct ProgressEstimate {
+  // The time of one ingest and its first standbys, which is the scale of a replacement's cost.
+  // Empty before the attempt's first pass.
   std::optional<double> ingest_seconds;
-  double progress = 0;  // The finished fraction of the job's sub-epochs.
+  double remaining_sub_epochs = 0;
 };
 
 struct Straggler {
@@ -25,58 +26,37 @@ struct Straggler {
   std::string reason;  // Follows the worker's name in a sentence.
 };
 
-// It sums the workers' usage over a window. The window is extended for as long as one worker is
-// abnormally slow, and that worker is a straggler once it has delayed the job by enough.
+// The ring advances at the highest cost of any worker. What a worker costs above the highest cost
+// that would remain after the possible replacements is time that the job loses to it.
 class StragglerDetector {
  public:
-  using Status = proto::job::WorkerStatus;
-
   struct Input {
     const Placement& placement;
-    const JobOutlook& outlook;
-    const std::vector<uint32_t>& nodes;  // The healthy ones of the placement.
+    const ProgressEstimate& estimate;
+    const std::vector<uint32_t>& nodes;  // The healthy ones that have work.
     uint32_t replica_count = 0;
-    bool has_spare = false;
-    size_t retired_count = 0;  // In this job.
+    std::function<size_t()> count_spares;
   };
 
-  // `previous` is the preceding status of the same session.
-  void RecordStatus(uint64_t incarnation, uint32_t thread_count, const Status& previous,
-                    const Status& status);
-  void ForgetUsage() { window_.reset(); }
+  void RecordStatus(uint64_t incarnation, uint32_t thread_count,
+                    const UsageWindow::Status& status) {
+    window_.RecordStatus(incarnation, thread_count, status);
+    ++new_status_count_;
+  }
+  void ForgetUsage() { window_ = UsageWindow(window_.IsTraining()); }
 
-  // Call it periodically.
-  std::optional<Straggler> Detect(const Input& input, TimePoint now);
+  // Call it periodically, and retire the workers that it returns.
+  std::vector<Straggler> DetectStragglers(const Input& input);
 
-  struct LinkUsage {
-    double sent_bytes = 0;
-    double busy_seconds = 0;
-  };
-  struct WorkerUsage {
-    double elapsed_seconds = 0;
-    double thread_seconds = 0;
-    double task_seconds = 0;
-    double cpu_seconds = 0;
-    int replica_count = 0;
-    std::map<uint32_t, LinkUsage> links;  // By receiving node.
-    std::vector<uint32_t> stalled_nodes;  // In the newest status.
-  };
+  // Returns the totals of training outside repairs.
+  const TrainingTotalsByWorker& GetTrainingTotals() const { return totals_; }
 
  private:
-  struct Window {
-    TimePoint started_at;
-    TimePoint evaluated_at;
-    double initial_progress = 0;
-    bool is_training = false;
-    std::map<uint64_t, WorkerUsage> usages;  // By incarnation.
-  };
-
-  void StartWindow(const JobOutlook& outlook, TimePoint now);
-  // `lost_fraction` is the part of the window that a replacement would have saved.
-  bool IsReplacementWorthwhile(const Input& input, double lost_fraction, TimePoint now) const;
-
-  std::optional<Window> window_;
-  std::map<uint64_t, TimePoint> suspicion_ends_at_;  // By incarnation.
+  UsageWindow window_{/*is_training=*/false};
+  size_t new_status_count_ = 0;
+  std::map<uint64_t, double> lost_seconds_;  // In recent windows, by incarnation.
+  size_t vacancy_count_ = 0;                 // The workers that were retired without a spare.
+  TrainingTotalsByWorker totals_;
 };
 
 }  // namespace dsgd

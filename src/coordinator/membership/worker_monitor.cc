@@ -7,6 +7,7 @@
 
 #include "base/median.h"
 #include "coordinator/membership/ring_order.h"
+#include "coordinator/run/worker_selection.h"
 
 namespace dsgd {
 namespace {
@@ -20,8 +21,9 @@ bool IsEqual(const proto::job::ReplicaStatus& left, const proto::job::ReplicaSta
 
 }  // namespace
 
-WorkerMonitor::WorkerMonitor(EventLoop& loop, const Membership& membership, uint32_t replica_count)
-    : loop_(loop), membership_(membership), replica_count_(replica_count) {}
+WorkerMonitor::WorkerMonitor(EventLoop& loop, const Membership& membership,
+                             const WorkerSpeeds& speeds, uint32_t replica_count)
+    : loop_(loop), membership_(membership), speeds_(speeds), replica_count_(replica_count) {}
 
 bool WorkerMonitor::RecordStatus(const NodeRecord& node, Status status) {
   const auto [entry, is_first] = workers_.try_emplace(node.identity.name);
@@ -32,10 +34,7 @@ bool WorkerMonitor::RecordStatus(const NodeRecord& node, Status status) {
                           !std::ranges::equal(status.replicas(), worker.status.replicas(), IsEqual);
   worker.incarnation = node.identity.incarnation;
   link_detector_.RecordStatus(worker.incarnation, status, loop_.GetTime());
-  if (!is_first) {
-    straggler_detector_.RecordStatus(worker.incarnation, node.identity.thread_count, worker.status,
-                                     status);
-  }
+  straggler_detector_.RecordStatus(worker.incarnation, node.identity.thread_count, status);
   worker.status = std::move(status);
   return is_changed;
 }
@@ -127,7 +126,7 @@ std::vector<const NodeRecord*> WorkerMonitor::ListHealthyRecords() const {
 }
 
 std::vector<WorkerMonitor::Node> WorkerMonitor::ListHealthyWorkers() const {
-  return ArrangeWorkers(ListHealthyRecords());
+  return ArrangeWorkers(ListHealthyRecords(), speeds_);
 }
 
 void WorkerMonitor::DetectBrokenLinks(const Placement& placement) {
@@ -139,28 +138,29 @@ void WorkerMonitor::DetectBrokenLinks(const Placement& placement) {
                                   loop_.GetTime());
 }
 
-void WorkerMonitor::DetectStragglers(const Placement& placement, const JobOutlook& outlook) {
+void WorkerMonitor::DetectStragglers(const Placement& placement, const ProgressEstimate& estimate) {
   std::vector<uint32_t> nodes;
-  size_t busy_count = 0;
+  std::set<uint64_t> incarnations;
+  std::vector<bool> has_work(placement.nodes_size(), placement.segments().empty());
+  for (const auto& segment : placement.segments()) {
+    for (const Member& member : segment.members()) has_work[member.node()] = true;
+  }
   for (uint32_t index = 0; std::cmp_less(index, placement.nodes_size()); ++index) {
     const Node& node = GetNode(placement, index);
-    const Status* status = FindStatus(node);
-    if (status == nullptr || GetHealth(node) != NodeHealth::kHealthy) continue;
-    nodes.push_back(index);
-    busy_count += placement.segments().empty() || !status->replicas().empty() ? 1 : 0;
+    if (!has_work[index]) continue;
+    incarnations.insert(node.incarnation());
+    if (FindStatus(node) != nullptr && GetHealth(node) == NodeHealth::kHealthy)
+      nodes.push_back(index);
   }
-  const std::optional<Straggler> straggler =
-      straggler_detector_.Detect({.placement = placement,
-                                  .outlook = outlook,
-                                  .nodes = nodes,
-                                  .replica_count = replica_count_,
-                                  .has_spare = ListHealthyRecords().size() > busy_count,
-                                  .retired_count = slow_incarnations_.size()},
-                                 loop_.GetTime());
-  if (!straggler) return;
-  const Node& node = GetNode(placement, straggler->node);
-  slow_incarnations_.insert(node.incarnation());
-  spdlog::warn("worker {} {} and is being replaced", node.name(), straggler->reason);
+  const auto count_spares = [&] {
+    return CountFastSpares(ListHealthyWorkers(), incarnations, replica_count_);
+  };
+  for (const Straggler& straggler : straggler_detector_.DetectStragglers(
+           {placement, estimate, nodes, replica_count_, count_spares})) {
+    const Node& node = GetNode(placement, straggler.node);
+    slow_incarnations_.insert(node.incarnation());
+    spdlog::warn("worker {} {} and is being replaced", node.name(), straggler.reason);
+  }
 }
 
 }  // namespace dsgd

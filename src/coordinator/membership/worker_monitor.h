@@ -20,7 +20,8 @@ namespace dsgd {
 
 class WorkerMonitor final : public WorkerView {
  public:
-  WorkerMonitor(EventLoop& loop, const Membership& membership, uint32_t replica_count);
+  WorkerMonitor(EventLoop& loop, const Membership& membership, const WorkerSpeeds& speeds,
+                uint32_t replica_count);
 
   // Returns whether anything but counters has changed.
   bool RecordStatus(const NodeRecord& node, Status status);
@@ -55,8 +56,12 @@ class WorkerMonitor final : public WorkerView {
   // Call it every 100 ms.
   void DetectBrokenLinks(const Placement& placement);
 
-  // Retires, for the rest of the job, a worker whose replacement saves time. Call it every 100 ms.
-  void DetectStragglers(const Placement& placement, const JobOutlook& outlook);
+  // Retires, for the rest of the job, the workers whose replacement saves time. Call it every 100
+  // ms.
+  void DetectStragglers(const Placement& placement, const ProgressEstimate& estimate);
+  const TrainingTotalsByWorker& GetTrainingTotals() const {
+    return straggler_detector_.GetTrainingTotals();
+  }
 
   // Suspends the workers in a backoff period, unless they are needed. Call it every 100 ms.
   void UpdateBackoffs();
@@ -71,6 +76,7 @@ class WorkerMonitor final : public WorkerView {
 
   EventLoop& loop_;
   const Membership& membership_;
+  const WorkerSpeeds& speeds_;
   const uint32_t replica_count_;
   std::map<std::string, Observation> workers_;
   BrokenLinkDetector link_detector_;

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/proto.h"
+#include "coordinator/catalog/stored_record.h"
 #include "coordinator/membership/worker_monitor.h"
 #include "coordinator/run/attempt_controller.h"
 #include "coordinator/run/attempt_state.h"
@@ -91,7 +92,7 @@ class JobRun::State {
         on_finished_(std::move(on_finished)),
         state_(DecodeRunState(stored_state)),
         blobs_(context.blobs),
-        monitor_(context.loop, context.membership, spec_->replica_count),
+        monitor_(context.loop, context.membership, context.speeds, spec_->replica_count),
         checkpointer_(blobs_, spec_->checkpoint_interval_seconds, state_, GetTime()),
         blob_listener_(context.blobs.AddListener([this] {
           checkpointer_.RecordBlobProgress(GetTime());
@@ -145,16 +146,15 @@ class JobRun::State {
                      PassSequencer(*spec_, blobs_, GetTime()));
   }
 
-  JobOutlook GetOutlook() const {
+  ProgressEstimate EstimateProgress() const {
     if (state_.timer() == RunState::INGEST) return {};
     TrainingProgress progress;
     if (!state_.progress_json().empty()) Json::parse(state_.progress_json()).get_to(progress);
-    const double epoch_count =
-        state_.epochs_committed() +
-        1.0 * attempt_->passes.CountUncommittedSubEpochs(state_) / ParseSummary(state_).grid_size;
+    const double remaining_epochs = 1.0 * progress.epochs_planned - state_.epochs_committed();
     const auto ingest_ms = static_cast<double>(state_.elapsed_ms().at(RunState::INGEST));
     return {.ingest_seconds = ingest_ms / 1e3 / state_.attempt(),
-            .progress = epoch_count / std::max(1U, progress.epochs_planned)};
+            .remaining_sub_epochs = remaining_epochs * ParseSummary(state_).grid_size -
+                                    attempt_->passes.CountUncommittedSubEpochs(state_)};
   }
 
   // Events
@@ -166,7 +166,7 @@ class JobRun::State {
     monitor_.UpdateBackoffs();
     if (state_.phase() != RunState::WAITING) {
       monitor_.DetectBrokenLinks(state_.placement());
-      monitor_.DetectStragglers(state_.placement(), GetOutlook());
+      monitor_.DetectStragglers(state_.placement(), EstimateProgress());
     }
     is_placement_stale_ = true;
     ScheduleAdvance();
@@ -428,6 +428,8 @@ class JobRun::State {
   // The callback comes from the loop, since it may destroy this object.
   void Finish(JobRunResult result) {
     if (std::exchange(is_finished_, true)) return;
+    CommitInBatches(context_.store, context_.speeds.RecordJob(context_.membership.GetNodes(),
+                                                              monitor_.GetTrainingTotals()));
     context_.loop.Post(scope_.Bind(
         [on_finished = on_finished_, result = std::move(result)] { on_finished(result); }));
   }

@@ -12,6 +12,7 @@
 #include "base/json.h"
 #include "blob/blob_directory.h"
 #include "coordinator/membership/membership.h"
+#include "coordinator/membership/worker_speeds.h"
 #include "coordinator/run/run_state.h"
 #include "meta/meta_store.h"
 #include "model/metadata.h"
@@ -25,6 +26,7 @@ struct CoordinatorContext {
   MetaStore& store;
   Membership& membership;
   BlobDirectory& blobs;
+  WorkerSpeeds& speeds;
 };
 
 struct JobRunResult {

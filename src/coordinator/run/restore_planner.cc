@@ -26,6 +26,8 @@ constexpr Duration kListTimeout = 3s;
 // How long a job that has lost its input waits for the workers with its missing segments.
 constexpr Duration kMissingWorkerTimeout = 5min;
 constexpr Duration kCheckpointTimeout = 10s;
+// The number of spares varies by up to this ratio as the speeds of the same workers change.
+constexpr int64_t kSegmentsPerSpare = 12;
 
 // It clears the options that ingest does not read, so a new option is part of the key by default.
 std::string ComputeDatasetKey(const JobRunSpec& spec) {
@@ -79,10 +81,11 @@ class RestorePlanner {
     std::erase_if(candidates_, [&](const auto& entry) {
       const Dataset& dataset = entry.second.dataset;
       const auto summary = Json::parse(dataset.summary_json()).get<DatasetSummary>();
+      const int64_t planned_count = PlanGrid(CreateStepState(RestoreOrder::INGEST).placement(),
+                                             summary.grid_size, spec_.replica_count)
+                                        .segment_count;
       return !entry.second.IsComplete() ||
-             dataset.segment_count() != PlanGrid(CreateStepState(RestoreOrder::INGEST).placement(),
-                                                 summary.grid_size, spec_.replica_count)
-                                            .segment_count;
+             std::abs(planned_count - dataset.segment_count()) > planned_count / kSegmentsPerSpare;
     });
     if (candidates_.empty() || IsLost(GetFirstNode())) return StartStep(RestoreOrder::INGEST);
     const RestoreStatus* first = FindRestoreStatus(workers_, GetFirstNode());

@@ -35,10 +35,11 @@ void OmitSlowWorkers(std::vector<Node>& workers) {
 std::vector<Node> SelectIngestWorkers(std::vector<Node> workers, bool requires_equal_segments) {
   const bool are_speeds_equal =
       std::ranges::adjacent_find(workers, std::not_equal_to(), &Node::speed) == workers.end();
-  if (requires_equal_segments || (are_speeds_equal && workers.size() < kMinWorkersForSpares)) {
+  if (requires_equal_segments || (are_speeds_equal && GetMinSpareCount(workers.size()) == 0)) {
     for (Node& worker : workers) worker.clear_speed();
   } else {
     OmitSlowWorkers(workers);
+    std::ranges::rotate(workers, workers.begin() + GetMinSpareCount(workers.size()));
   }
   return workers;
 }
@@ -49,6 +50,14 @@ Grid PlanGrid(const Placement& placement, uint32_t grid_size, uint32_t replica_c
 
 bool IsFastEnoughSpare(const Node& spare, const Node& failed, uint32_t replica_count) {
   return uint64_t{spare.speed()} * (replica_count + 1) >= uint64_t{failed.speed()} * replica_count;
+}
+
+size_t CountFastSpares(const std::vector<Node>& workers,
+                       const std::set<uint64_t>& busy_incarnations, uint32_t replica_count) {
+  return std::ranges::count_if(workers, [&](const Node& worker) {
+    return !busy_incarnations.contains(worker.incarnation()) &&
+           IsFastEnoughSpare(worker, workers[workers.size() / 2], replica_count);
+  });
 }
 
 void FillRing(const WorkerView& workers, uint32_t replica_count, RunState& state) {

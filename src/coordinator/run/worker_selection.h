@@ -1,6 +1,7 @@
 // Chooses by their speeds the workers that get segments (journal/unequal-segments.md).
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "coordinator/run/run_state.h"
@@ -10,7 +11,8 @@
 
 namespace dsgd {
 
-// Returns the workers of an ingest, in the order of `workers`. A few slow ones are left out and
+// Returns the workers of an ingest, in the ring order of `workers`. In a large cluster the fastest
+// come last and become spares, since they can take any position. A few slow ones are left out and
 // serve as spares, because each worker must receive nearly all item rows, however few stripes it
 // has. The speeds are 0 if they change nothing, or with `requires_equal_segments`.
 std::vector<proto::job::Node> SelectIngestWorkers(std::vector<proto::job::Node> workers,
@@ -23,6 +25,11 @@ Grid PlanGrid(const Placement& placement, uint32_t grid_size, uint32_t replica_c
 // neighbours.
 bool IsFastEnoughSpare(const proto::job::Node& spare, const proto::job::Node& failed,
                        uint32_t replica_count);
+
+// Returns how many of `workers` have no work and are fast enough to replace the median one.
+// `workers` are in ring order.
+size_t CountFastSpares(const std::vector<proto::job::Node>& workers,
+                       const std::set<uint64_t>& busy_incarnations, uint32_t replica_count);
 
 // Gives each position whose node is not healthy to a spare, preferring one of the same name. A ring
 // with fewer positions than a segment has replicas grows.

@@ -349,6 +349,7 @@ void ReplicaHost::Disconnect(uint32_t node) {
 
 void ReplicaHost::DescribeReplicas(proto::job::WorkerStatus& status) const {
   std::optional<uint32_t> finished_sub_epochs;
+  uint64_t grid_size = 0;
   for (const auto& [segment, slot] : slots_) {
     proto::job::ReplicaStatus& replica = *status.add_replicas();
     replica.set_segment(segment);
@@ -358,8 +359,13 @@ void ReplicaHost::DescribeReplicas(proto::job::WorkerStatus& status) const {
     if (!slot.replica || !order_) continue;
     const uint32_t sub_epochs = slot.replica->GetFinishedSubEpochs(order_->spec.index);
     finished_sub_epochs = std::min(finished_sub_epochs.value_or(sub_epochs), sub_epochs);
+    grid_size = slot.data->grid.size;
+    status.set_stripe_count(status.stripe_count() + slot.data->grid.GetStripeCount(segment));
   }
   status.set_finished_sub_epochs(finished_sub_epochs.value_or(0));
+  if (order_ && status.finished_sub_epochs() > 0 && status.finished_sub_epochs() < grid_size) {
+    status.set_sub_epoch_index(order_->spec.index * grid_size + status.finished_sub_epochs());
+  }
   status.set_repeated_sub_epochs(repeated_sub_epochs_);
 }
 

@@ -224,6 +224,7 @@ void WorkerRun::SendStatus(Urgency urgency) {
   status.set_elapsed_seconds(ToSeconds(now.time_since_epoch()));
   status.set_task_seconds(ToSeconds(task_time));
   status.set_cpu_seconds(ToSeconds(context_.get_cpu_time()));
+  status.set_loop_seconds(ToSeconds(context_.get_loop_time()));
   if (training_start_) {
     status.set_training_bytes_sent(GetTrainingByteCount() - training_start_->byte_count);
     status.set_waiting_seconds(ToSeconds(now - training_start_->time) -

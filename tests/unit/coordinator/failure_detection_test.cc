@@ -60,13 +60,14 @@ class FailureDetectionTest : public testing::Test {
   }
 
   WorkerMonitor CreateMonitor(uint32_t replica_count = 3) {
-    return {cluster_.processes.at("meta-0").loop, GetMembership(), replica_count};
+    return {cluster_.processes.at("meta-0").loop, GetMembership(), speeds_, replica_count};
   }
 
   SimulatedProcess& GetLoop(size_t index) {
     return cluster_.processes.at(GetWorkerName(index)).loop;
   }
 
+  WorkerSpeeds speeds_{KeyValueMap()};
   StorageCluster cluster_{kWorkerCount, kWorkerCount};
 };
 

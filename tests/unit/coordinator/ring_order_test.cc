@@ -13,25 +13,40 @@ using testing::ElementsAre;
 
 class RingOrderTest : public testing::Test {
  protected:
-  // The worker's name is its index. An empty `host` or `domain` is one of its own.
-  void AddWorker(double cpu_count, double rate, const std::string& host = "",
+  // The worker's name is its index. An empty `model` or `domain` is one of its own.
+  void AddWorker(double cpu_count, double rate, const std::string& model = "",
                  const std::string& domain = "") {
     const std::string name = std::to_string(records_.size());
     records_.push_back({.identity = {.name = name,
                                      .failure_domain = domain.empty() ? name : domain,
-                                     .capacity = {host.empty() ? name : host, cpu_count, rate}}});
+                                     .capacity = {model.empty() ? name : model, cpu_count, rate}}});
     pointers_.push_back(&records_.back());
   }
 
   // Returns "NAME:SPEED" for each position.
   std::vector<std::string> DescribeRing() const {
     std::vector<std::string> ring;
-    for (const proto::job::Node& node : ArrangeWorkers(pointers_)) {
+    for (const proto::job::Node& node : ArrangeWorkers(pointers_, speeds_)) {
       ring.push_back(fmt::format("{}:{}", node.name(), node.speed()));
     }
     return ring;
   }
 
+  // Worker i trains block_counts[i] blocks, or is a spare if that is 0. The leader changes
+  // afterwards.
+  void RunJob(double busy_seconds, const std::vector<double>& block_counts) {
+    std::map<std::string, NodeRecord> nodes;
+    TrainingTotalsByWorker totals;
+    for (const double block_count : block_counts) {
+      const NodeRecord& record = records_[nodes.size()];
+      nodes[record.identity.name] = record;
+      if (block_count > 0) totals[record.identity.name] = {busy_seconds, block_count};
+    }
+    const MetaWrite write = speeds_.RecordJob(nodes, totals).at(0);
+    speeds_ = WorkerSpeeds({{write.key, write.value.value_or("")}});
+  }
+
+  WorkerSpeeds speeds_{KeyValueMap()};
   std::deque<NodeRecord> records_;
   std::vector<const NodeRecord*> pointers_;
 };
@@ -47,8 +62,29 @@ TEST_F(RingOrderTest, SortsByCpuCountTimesRate) {
 
 TEST_F(RingOrderTest, NoiseChangesNeitherSpeedsNorOrder) {
   for (const double rate : {8.2, 12.2, 10.0}) AddWorker(1, rate);
-  for (const double rate : {4.0, 10.0, 20.0}) AddWorker(1, rate, "shared host");
+  for (const double rate : {4.0, 10.0, 20.0}) AddWorker(1, rate, "shared model");
   EXPECT_THAT(DescribeRing(), ElementsAre("0:100", "1:100", "2:100", "3:100", "4:100", "5:100"));
+}
+
+TEST_F(RingOrderTest, ALongJobSetsTheSpeedsAndAShortOneDoesNot) {
+  for (const double cpu_count : {1, 1, 2}) AddWorker(cpu_count, 10);
+  RunJob(1, {500, 1000, 2000});
+  EXPECT_THAT(DescribeRing(), ElementsAre("2:200", "0:100", "1:100"));
+  RunJob(10'000, {500, 1000, 2000});
+  EXPECT_THAT(DescribeRing(), ElementsAre("2:200", "1:100", "0:50"));
+}
+
+TEST_F(RingOrderTest, SimilarSpeedsInEarlierJobsCountAsEqual) {
+  for (int count = 0; count < 3; ++count) AddWorker(1, 10);
+  RunJob(10'000, {900, 1000, 1100});
+  EXPECT_THAT(DescribeRing(), ElementsAre("0:100", "1:100", "2:100"));
+}
+
+TEST_F(RingOrderTest, AWorkerThatWasLeftOutIsTriedAgain) {
+  for (int count = 0; count < 3; ++count) AddWorker(1, 10);
+  RunJob(10'000, {10, 1000, 1000});
+  RunJob(10'000, {0, 1000, 1000});
+  EXPECT_THAT(DescribeRing(), ElementsAre("1:100", "2:100", "0:50"));
 }
 
 TEST_F(RingOrderTest, NeighboursAreInDifferentDomains) {

@@ -1,184 +1,242 @@
 #include "coordinator/membership/straggler_detector.h"
 
-#include <gtest/gtest.h>
-
-#include <numeric>
+#include <gmock/gmock.h>
 
 namespace dsgd {
 namespace {
 
-using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
 
 constexpr uint32_t kWorkerCount = 8;
 constexpr uint32_t kSlowNode = 5;
 constexpr double kTickSeconds = 0.2;
+constexpr uint32_t kSubEpochsPerTick = 10;
 
 struct WorkerModel {
   double utilization = 0.2;
   double cpu_share = 1;
+  double loop_utilization = 0;
   double link_busy_fraction = 0.05;  // A link has the larger value of its ends.
   int replica_count = 3;
-  std::vector<uint32_t> stalled_nodes;
+  uint32_t sub_epochs_per_tick = kSubEpochsPerTick;
+  uint64_t link_bytes = 1 << 20;
+  std::vector<uint32_t> saturated_peers;
 };
 
-// Each worker sends the same bytes to its two successors in a ring.
+// Each worker sends to its two successors in a ring.
 class StragglerDetectorTest : public testing::Test {
  protected:
   StragglerDetectorTest() {
-    std::iota(nodes_.begin(), nodes_.end(), 0);
-    for (const uint32_t node : nodes_) placement_.add_nodes()->set_incarnation(node);
+    AddWorkers(kWorkerCount);
     placement_.add_segments()->add_members()->set_stage(Member::IN_SYNC);
+  }
+
+  void AddWorkers(size_t total_count) {
+    for (auto node = static_cast<uint32_t>(nodes_.size()); node < total_count; ++node) {
+      nodes_.push_back(node);
+      proto::job::Node& description = *placement_.add_nodes();
+      description.set_incarnation(node);
+      description.set_name(std::to_string(node));
+    }
+    workers_.resize(total_count);
+    statuses_.resize(total_count);
   }
 
   void RecordStatus(uint32_t node) {
     const WorkerModel& worker = workers_[node];
-    StragglerDetector::Status status;
-    status.set_elapsed_seconds(kTickSeconds);
-    status.set_task_seconds(kTickSeconds * worker.utilization);
-    status.set_cpu_seconds(status.task_seconds() * worker.cpu_share);
-    status.mutable_stalled_nodes()->Assign(worker.stalled_nodes.begin(),
-                                           worker.stalled_nodes.end());
+    UsageWindow::Status& status = statuses_[node];
+    const double task_seconds = kTickSeconds * worker.utilization;
+    status.set_elapsed_seconds(status.elapsed_seconds() + kTickSeconds);
+    status.set_task_seconds(status.task_seconds() + task_seconds);
+    status.set_cpu_seconds(status.cpu_seconds() + task_seconds * worker.cpu_share);
+    status.set_loop_seconds(status.loop_seconds() + kTickSeconds * worker.loop_utilization);
+    status.set_sub_epoch_index(status.sub_epoch_index() + worker.sub_epochs_per_tick);
+    status.set_stripe_count(4 * worker.replica_count);
+    status.clear_replicas();
     while (status.replicas_size() < worker.replica_count) status.add_replicas();
-    for (const uint32_t peer : {(node + 1) % kWorkerCount, (node + 2) % kWorkerCount}) {
+    status.clear_links();
+    for (const uint32_t distance : {1U, 2U}) {
+      const auto peer = static_cast<uint32_t>((node + distance) % nodes_.size());
       proto::job::LinkUsage& link = *status.add_links();
       link.set_node(peer);
-      link.set_sent_bytes(1 << 20);
+      link.set_sent_bytes(worker.link_bytes);
+      const bool is_saturated = std::ranges::count(worker.saturated_peers, peer) > 0;
       link.set_busy_seconds(kTickSeconds *
-                            std::max(worker.link_busy_fraction, workers_[peer].link_busy_fraction));
+                            std::max({worker.link_busy_fraction, workers_[peer].link_busy_fraction,
+                                      is_saturated ? 1.0 : 0.0}));
     }
-    detector_.RecordStatus(node, /*thread_count=*/1, {}, status);
+    detector_.RecordStatus(node, /*thread_count=*/1, status);
   }
 
-  // Returns the first straggler within `seconds`.
-  std::optional<uint32_t> FindStraggler(double seconds = 10) {
-    for (int tick = 0; tick * kTickSeconds < seconds; ++tick) {
-      now_ += 200ms;
-      outlook_.progress += progress_per_second_ * kTickSeconds;
+  // Returns the first stragglers within `seconds`, and retires them.
+  std::vector<uint32_t> FindStragglers(double seconds = 10) {
+    std::vector<uint32_t> slow_nodes;
+    for (int tick = 0; slow_nodes.empty() && tick * kTickSeconds < seconds; ++tick) {
+      estimate_.remaining_sub_epochs -= kSubEpochsPerTick;
       for (const uint32_t node : nodes_) RecordStatus(node);
-      const std::optional<Straggler> straggler = detector_.Detect(
-          {placement_, outlook_, nodes_, replica_count_, has_spare_, retired_count_}, now_);
-      if (straggler) return straggler->node;
+      for (const Straggler& straggler : detector_.DetectStragglers(
+               {placement_, estimate_, nodes_, replica_count_, [&] { return spare_count_; }})) {
+        slow_nodes.push_back(straggler.node);
+        std::erase(nodes_, straggler.node);
+      }
     }
-    return std::nullopt;
+    return slow_nodes;
   }
 
   void SetAllWorkers(const WorkerModel& worker) { std::ranges::fill(workers_, worker); }
 
-  std::vector<WorkerModel> workers_{kWorkerCount};
-  std::vector<uint32_t> nodes_ = std::vector<uint32_t>(kWorkerCount);
+  std::vector<WorkerModel> workers_;
+  std::vector<UsageWindow::Status> statuses_;
+  std::vector<uint32_t> nodes_;
   Placement placement_;
-  JobOutlook outlook_{.ingest_seconds = 1};
-  double progress_per_second_ = 0.001;
+  ProgressEstimate estimate_{.ingest_seconds = 1, .remaining_sub_epochs = 50'000};
   uint32_t replica_count_ = 3;
-  bool has_spare_ = false;
-  size_t retired_count_ = 0;
-  TimePoint now_;
+  size_t spare_count_ = 0;
   StragglerDetector detector_;
 };
 
 TEST_F(StragglerDetectorTest, FindsASlowProcessorEvenWithAFullCpuShare) {
   workers_[kSlowNode].utilization = 1;
-  EXPECT_EQ(FindStraggler(1.2), kSlowNode);
+  EXPECT_THAT(FindStragglers(1.2), ElementsAre(kSlowNode));
 }
 
 TEST_F(StragglerDetectorTest, FindsASlowWorkerInAJobThatIsBoundByLatency) {
   SetAllWorkers({.utilization = 0.05});
   workers_[kSlowNode].utilization = 0.25;
-  EXPECT_EQ(FindStraggler(), kSlowNode);
+  EXPECT_THAT(FindStragglers(), ElementsAre(kSlowNode));
 }
 
 TEST_F(StragglerDetectorTest, FindsTheCommonEndOfSlowLinks) {
   workers_[kSlowNode].link_busy_fraction = 1;
-  EXPECT_EQ(FindStraggler(1.2), kSlowNode);
+  EXPECT_THAT(FindStragglers(1.2), ElementsAre(kSlowNode));
 }
 
 TEST_F(StragglerDetectorTest, OneStalledLinkMayBeBrokenButSeveralShowASlowWorker) {
-  workers_[kSlowNode] = {.link_busy_fraction = 1, .stalled_nodes = {kSlowNode + 1}};
-  EXPECT_EQ(FindStraggler(), std::nullopt);
-  workers_[kSlowNode].stalled_nodes.push_back(kSlowNode + 2);
-  EXPECT_EQ(FindStraggler(), kSlowNode);
+  workers_[kSlowNode] = {.saturated_peers = {kSlowNode + 1}};
+  EXPECT_THAT(FindStragglers(), IsEmpty());
+  workers_[kSlowNode].saturated_peers.push_back(kSlowNode + 2);
+  EXPECT_THAT(FindStragglers(), ElementsAre(kSlowNode));
 }
 
 TEST_F(StragglerDetectorTest, KeepsSlowLinksThatNoWorkerWaitsFor) {
   SetAllWorkers({.utilization = 0.8});
   workers_[kSlowNode].link_busy_fraction = 1;
-  EXPECT_EQ(FindStraggler(), std::nullopt);
+  EXPECT_THAT(FindStragglers(), IsEmpty());
 }
 
-TEST_F(StragglerDetectorTest, KeepsMachinesThatDifferAsHealthyOnesDo) {
+TEST_F(StragglerDetectorTest, IngestKeepsMachinesThatDifferAsHealthyOnesDo) {
   SetAllWorkers({.link_busy_fraction = 1.0 / 3});
   workers_[kSlowNode] = {.utilization = 0.4, .cpu_share = 0.5, .link_busy_fraction = 1};
-  outlook_.ingest_seconds.reset();
-  EXPECT_EQ(FindStraggler(), std::nullopt);
-  outlook_.ingest_seconds = 1;
-  EXPECT_EQ(FindStraggler(), std::nullopt);
+  estimate_.ingest_seconds.reset();
+  EXPECT_THAT(FindStragglers(), IsEmpty());
+}
+
+TEST_F(StragglerDetectorTest, KeepsTheSlowestOfEvenlySpreadMachines) {
+  for (const uint32_t node : nodes_) {
+    workers_[node] = {.utilization = 0.5 + node / 14.0, .link_busy_fraction = (1 + node / 3.5) / 3};
+  }
+  EXPECT_THAT(FindStragglers(), IsEmpty());
+}
+
+TEST_F(StragglerDetectorTest, ReplacesModeratelySlowWorkersTogetherIfAllHaveSpares) {
+  AddWorkers(100);
+  SetAllWorkers({.utilization = 0.6});
+  for (const uint32_t node : {10U, 20U, 30U, 40U}) workers_[node].utilization = 1 - node / 400.0;
+  EXPECT_THAT(FindStragglers(), IsEmpty());
+  spare_count_ = 10;
+  EXPECT_THAT(FindStragglers(), ElementsAre(10, 20, 30, 40));
+}
+
+TEST_F(StragglerDetectorTest, FindsASaturatedEventLoop) {
+  workers_[kSlowNode].loop_utilization = 1;
+  EXPECT_THAT(FindStragglers(1.2), ElementsAre(kSlowNode));
+}
+
+TEST_F(StragglerDetectorTest, KeepsAWorkerThatCatchesUpWhileTheOthersWait) {
+  SetAllWorkers({.utilization = 0.02, .sub_epochs_per_tick = 1});
+  workers_[kSlowNode] = {.utilization = 1, .sub_epochs_per_tick = 50};
+  EXPECT_THAT(FindStragglers(), IsEmpty());
+  for (const auto& [name, totals] : detector_.GetTrainingTotals()) {
+    EXPECT_NEAR(totals.block_count / totals.busy_seconds, 3000, 1) << name;
+  }
+  EXPECT_EQ(detector_.GetTrainingTotals().size(), kWorkerCount);
+}
+
+TEST_F(StragglerDetectorTest, IngestKeepsTheOnlyReaderOfTheInput) {
+  estimate_.ingest_seconds.reset();
+  SetAllWorkers({.link_bytes = 1 << 15});
+  workers_[kSlowNode] = {.utilization = 1, .saturated_peers = {kSlowNode + 1, kSlowNode + 2}};
+  EXPECT_THAT(FindStragglers(), IsEmpty());
 }
 
 TEST_F(StragglerDetectorTest, KeepsAWorkerThatWasSlowOnce) {
   workers_[kSlowNode].utilization = 1;
-  EXPECT_EQ(FindStraggler(0.5), std::nullopt);
+  EXPECT_THAT(FindStragglers(0.5), IsEmpty());
   workers_[kSlowNode] = {};
-  EXPECT_EQ(FindStraggler(), std::nullopt);
+  EXPECT_THAT(FindStragglers(), IsEmpty());
 }
 
 TEST_F(StragglerDetectorTest, KeepsAWorkerThatHoldsAdditionalReplicas) {
-  SetAllWorkers({.utilization = 0.3});
+  SetAllWorkers({.utilization = 0.6});
   workers_[kSlowNode] = {.utilization = 1, .replica_count = 5};
-  EXPECT_EQ(FindStraggler(), std::nullopt);
+  EXPECT_THAT(FindStragglers(), IsEmpty());
 }
 
 TEST_F(StragglerDetectorTest, KeepsAWorkerThatIsBusyWithARepair) {
   placement_.mutable_segments(0)->add_members()->set_stage(Member::COPYING);
   workers_[kSlowNode] = {.utilization = 1, .link_busy_fraction = 1};
-  EXPECT_EQ(FindStraggler(), std::nullopt);
+  EXPECT_THAT(FindStragglers(), IsEmpty());
   placement_.mutable_segments(0)->mutable_members(1)->set_stage(Member::IN_SYNC);
   workers_[kSlowNode] = {};
-  EXPECT_EQ(FindStraggler(), std::nullopt);
+  EXPECT_THAT(FindStragglers(), IsEmpty());
 }
 
 TEST_F(StragglerDetectorTest, WithoutASpareTheAdditionalLoadCancelsASmallGain) {
+  SetAllWorkers({.utilization = 0.7});
   workers_[kSlowNode].utilization = 1;
-  workers_[0].utilization = 0.7;
-  EXPECT_EQ(FindStraggler(), std::nullopt);
-  has_spare_ = true;
-  EXPECT_EQ(FindStraggler(), kSlowNode);
+  EXPECT_THAT(FindStragglers(), IsEmpty());
+  spare_count_ = 2;  // Those are needed for failures.
+  EXPECT_THAT(FindStragglers(), IsEmpty());
+  spare_count_ = 3;
+  EXPECT_THAT(FindStragglers(), ElementsAre(kSlowNode));
 }
 
 TEST_F(StragglerDetectorTest, ALargeJobToleratesALongerSlowdown) {
-  outlook_.ingest_seconds = 60;
+  estimate_.ingest_seconds = 60;
   workers_[kSlowNode].utilization = 1;
-  EXPECT_EQ(FindStraggler(7), std::nullopt);
-  EXPECT_EQ(FindStraggler(2), kSlowNode);
+  EXPECT_THAT(FindStragglers(7), IsEmpty());
+  EXPECT_THAT(FindStragglers(2), ElementsAre(kSlowNode));
 }
 
 TEST_F(StragglerDetectorTest, KeepsAStragglerIfTheJobEndsBeforeAReplacementWould) {
-  outlook_ = {.ingest_seconds = 60, .progress = 0.8};
-  progress_per_second_ = 0.01;
+  estimate_ = {.ingest_seconds = 60, .remaining_sub_epochs = 1000};
   workers_[kSlowNode].utilization = 1;
-  EXPECT_EQ(FindStraggler(20), std::nullopt);
+  EXPECT_THAT(FindStragglers(20), IsEmpty());
 }
 
 TEST_F(StragglerDetectorTest, KeepsAStragglerThatTheReplicasNeedOrThatFollowsAnother) {
   workers_[kSlowNode].utilization = 1;
   replica_count_ = kWorkerCount;
-  EXPECT_EQ(FindStraggler(), std::nullopt);
+  EXPECT_THAT(FindStragglers(), IsEmpty());
   replica_count_ = 3;
-  retired_count_ = 1;
-  EXPECT_EQ(FindStraggler(), std::nullopt);
+  EXPECT_THAT(FindStragglers(), ElementsAre(kSlowNode));
+  workers_[0].utilization = 1;
+  EXPECT_THAT(FindStragglers(), IsEmpty());
 }
 
 TEST_F(StragglerDetectorTest, IngestToleratesUnevenWorkButNotALowCpuShare) {
-  outlook_.ingest_seconds.reset();
+  estimate_.ingest_seconds.reset();
   workers_[kSlowNode].utilization = 1;
-  EXPECT_EQ(FindStraggler(1), std::nullopt);
+  EXPECT_THAT(FindStragglers(1), IsEmpty());
   workers_[kSlowNode].cpu_share = 0.2;
-  EXPECT_EQ(FindStraggler(), kSlowNode);
+  EXPECT_THAT(FindStragglers(), ElementsAre(kSlowNode));
 }
 
 TEST_F(StragglerDetectorTest, FindsSlowLinksDuringIngest) {
-  outlook_.ingest_seconds.reset();
+  estimate_.ingest_seconds.reset();
   workers_[kSlowNode].link_busy_fraction = 1;
-  EXPECT_EQ(FindStraggler(1.2), kSlowNode);
+  EXPECT_THAT(FindStragglers(1.2), ElementsAre(kSlowNode));
 }
 
 }  // namespace

@@ -32,6 +32,14 @@ TEST(WorkerSelection, EqualSpeedsMatterOnlyForTheSparesOfALargeCluster) {
   EXPECT_EQ(SelectIngestWorkers(MakeWorkers(100, 0), false).front().speed(), 100);
 }
 
+TEST(WorkerSelection, ALargeClusterHasTwoSparesThatCanTakeAnyPosition) {
+  Placement placement;
+  for (const auto& node : SelectIngestWorkers(MakeWorkers(10, 118), false))
+    *placement.add_nodes() = node;
+  EXPECT_LE(PlanGrid(placement, 832, 3).segment_count, 126);
+  for (const int index : {126, 127}) EXPECT_EQ(placement.nodes(index).speed(), 100);
+}
+
 TEST(WorkerSelection, ASpareMustBeFasterThanAFourthReplicaOnTheNeighbours) {
   const proto::job::Node failed = MakeWorkers(1, 0)[0];
   EXPECT_TRUE(IsFastEnoughSpare(MakeWorkers(0, 1, 75)[0], failed, 3));

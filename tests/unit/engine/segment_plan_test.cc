@@ -48,12 +48,12 @@ TEST(SegmentPlan, TheRemainingStripesGoToFasterWorkers) {
   }
 }
 
-TEST(SegmentPlan, ALargeClusterKeepsSparesThatCostUnderTwoPercent) {
-  EXPECT_EQ(PlanSegments(2048, MakeSpeeds(500, 0), kReplicaCount).segment_count, 490);
-  EXPECT_EQ(PlanSegments(2048, MakeSpeeds(100, 0), kReplicaCount).segment_count, 98);
+TEST(SegmentPlan, ALargeClusterKeepsSparesForFailuresAndAnyThatAreFree) {
+  EXPECT_EQ(PlanSegments(2048, MakeSpeeds(500, 0), kReplicaCount).segment_count, 475);
+  EXPECT_EQ(PlanSegments(2048, MakeSpeeds(100, 0), kReplicaCount).segment_count, 96);
   EXPECT_EQ(PlanSegments(2048, MakeSpeeds(99, 0), kReplicaCount).segment_count, 99);
-  // Any spare would give some workers 13 stripes instead of 12.
-  EXPECT_EQ(PlanSegments(2048, MakeSpeeds(512, 0), kReplicaCount).segment_count, 512);
+  // A sixth spare would give some workers 13 stripes instead of 12.
+  EXPECT_EQ(PlanSegments(2048, MakeSpeeds(517, 0), kReplicaCount).segment_count, 512);
 }
 
 TEST(SegmentPlan, EveryPlanCoversEachStripeOnceAndIsNoSlowerThanEqualSegments) {

@@ -1,0 +1,127 @@
+#include "coordinator/membership/usage_window.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "base/median.h"
+
+namespace dsgd {
+namespace {
+
+constexpr double kMinSubEpochCount = 4;    // A status rounds the progress down to whole sub-epochs.
+constexpr double kMinUtilization = 0.005;  // Below it, the CPU share of a worker is unknown.
+// Fewer bytes are so few packets that one retransmission decides their time.
+constexpr double kMinLinkBytes = 1 << 17;
+
+}  // namespace
+
+void UsageWindow::RecordStatus(uint64_t incarnation, uint32_t thread_count, const Status& status) {
+  WorkerUsage& usage = usages_[incarnation];
+  if (usage.first) {
+    for (const proto::job::LinkUsage& link : status.links()) {
+      usage.links[link.node()].sent_bytes += static_cast<double>(link.sent_bytes());
+      usage.links[link.node()].busy_seconds += link.busy_seconds();
+    }
+  }
+  if (is_training_ && !status.has_sub_epoch_index()) return;
+  usage.last = {.elapsed_seconds = status.elapsed_seconds(),
+                .progress = is_training_ ? static_cast<double>(status.sub_epoch_index())
+                                         : status.elapsed_seconds(),
+                .task_seconds = status.task_seconds() / thread_count,
+                .cpu_seconds = status.cpu_seconds() / thread_count,
+                .loop_seconds = status.loop_seconds(),
+                .replica_count = status.replicas_size(),
+                .stripe_count = status.stripe_count()};
+  if (!usage.first) usage.first = usage.last;
+}
+
+void UsageWindow::StartNextWindow() {
+  for (auto& [incarnation, usage] : usages_) {
+    if (usage.first) usage.first = usage.last;
+    usage.links.clear();
+  }
+}
+
+std::vector<WorkerCost> UsageWindow::ComputeCosts(const Placement& placement,
+                                                  const std::vector<uint32_t>& nodes,
+                                                  double min_seconds) const {
+  std::vector<WorkerCost> costs;
+  std::vector<double> seconds_per_work;
+  for (const uint32_t node : nodes) {
+    const auto usage = usages_.find(GetNode(placement, node).incarnation());
+    if (usage == usages_.end()) return {};
+    const Sample& last = usage->second.last;
+    const Sample first = usage->second.first.value_or(last);
+    const double elapsed_seconds = last.elapsed_seconds - first.elapsed_seconds;
+    const double progress = last.progress - first.progress;
+    if (elapsed_seconds < min_seconds || (is_training_ && progress < kMinSubEpochCount)) return {};
+    double seconds = last.task_seconds - first.task_seconds;
+    if (is_training_) seconds = std::max(seconds, last.loop_seconds - first.loop_seconds);
+    // Segments are sized to take equal time. Ingest divides its work unevenly, so only the CPU time
+    // shows how much of it a worker had.
+    const double work =
+        is_training_ ? progress * last.replica_count
+                     : std::max(last.cpu_seconds - first.cpu_seconds, kMinUtilization * seconds);
+    if (is_training_ || seconds >= kMinUtilization * elapsed_seconds) {
+      seconds_per_work.push_back(seconds / work);
+    }
+    costs.push_back({.node = node,
+                     .elapsed_seconds = elapsed_seconds,
+                     .progress = progress,
+                     .processor_cost = seconds / progress,
+                     .median_cost = work / progress,
+                     .stripe_count = last.stripe_count});
+  }
+  if (costs.empty()) return {};
+  const double median = seconds_per_work.empty() ? 0 : ComputeMedian(std::move(seconds_per_work));
+  for (WorkerCost& cost : costs) cost.median_cost *= median;
+  AddLinkCosts(placement, costs);
+  return costs;
+}
+
+// A link is as slow as its slower end, so a worker is judged by the link to its second busiest
+// peer. That also leaves a single broken link to BrokenLinkDetector.
+void UsageWindow::AddLinkCosts(const Placement& placement, std::vector<WorkerCost>& costs) const {
+  struct Endpoint {
+    double total_bytes = 0;
+    std::map<uint32_t, LinkUsage> links;  // By peer: the busier direction, per unit of progress.
+  };
+  std::map<uint32_t, Endpoint> endpoints;
+  for (const WorkerCost& cost : costs) endpoints.try_emplace(cost.node);
+  for (const WorkerCost& sender : costs) {
+    for (const auto& [receiver, usage] :
+         usages_.at(GetNode(placement, sender.node).incarnation()).links) {
+      if (!endpoints.contains(receiver)) continue;
+      const LinkUsage link{usage.sent_bytes / sender.progress,
+                           usage.busy_seconds / sender.progress};
+      for (const auto& [node, peer] :
+           {std::pair(sender.node, receiver), std::pair(receiver, sender.node)}) {
+        Endpoint& endpoint = endpoints[node];
+        endpoint.total_bytes += usage.sent_bytes;
+        endpoint.links[peer] =
+            std::ranges::max(endpoint.links[peer], link, {}, &LinkUsage::busy_seconds);
+      }
+    }
+  }
+  std::vector<double> bytes;
+  std::vector<double> seconds;
+  for (const WorkerCost& cost : costs) {
+    std::array<LinkUsage, 2> busiest;
+    std::ranges::partial_sort_copy(endpoints[cost.node].links | std::views::values, busiest,
+                                   std::greater(), &LinkUsage::busy_seconds,
+                                   &LinkUsage::busy_seconds);
+    bytes.push_back(1 + busiest[1].sent_bytes);
+    seconds.push_back(busiest[1].busy_seconds);
+  }
+  // A healthy link is busy too, mostly with round trips that nothing waits for.
+  const double median_bytes = ComputeMedian(bytes);
+  const double median_seconds = ComputeMedian(seconds);
+  for (size_t index = 0; index < costs.size(); ++index) {
+    if (endpoints[costs[index].node].total_bytes < kMinLinkBytes) continue;
+    costs[index].link_cost =
+        seconds[index] - median_seconds * std::max(1.0, bytes[index] / median_bytes);
+  }
+}
+
+}  // namespace dsgd

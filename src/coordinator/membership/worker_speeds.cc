@@ -1,0 +1,105 @@
+#include "coordinator/membership/worker_speeds.h"
+
+#include <algorithm>
+#include <cmath>
+#include <nlohmann/json.hpp>
+#include <utility>
+
+#include "base/median.h"
+#include "coordinator/catalog/stored_record.h"
+
+namespace dsgd {
+namespace {
+
+constexpr const char* kSpeedsKey = "catalog/speeds";
+constexpr double kSpeedScale = 100;  // Node.speed of one median CPU.
+// A measured speed within this factor of the median may be noise.
+constexpr double kSpeedTolerance = 1.25;
+// A job in which a worker was busy for this long weighs as much as all earlier ones.
+constexpr double kPriorSeconds = 10;
+constexpr double kMinFactor = 0.25;
+constexpr double kMaxFactor = 2;  // Every worker reserves memory for the largest segment.
+
+// The start-up benchmark is too noisy to tell two processors of one model apart.
+std::vector<double> ComputeNominalSpeeds(const std::vector<const NodeRecord*>& workers) {
+  std::map<std::string, std::vector<double>> rates_by_model;
+  for (const NodeRecord* worker : workers) {
+    const ComputeCapacity& capacity = worker->identity.capacity;
+    rates_by_model[capacity.processor_model].push_back(capacity.updates_per_cpu_second);
+  }
+  std::map<std::string, double> model_rates;
+  for (auto& [model, rates] : rates_by_model) model_rates[model] = ComputeMedian(std::move(rates));
+  std::vector<double> speeds;
+  speeds.reserve(workers.size());
+  for (const NodeRecord* worker : workers) {
+    speeds.push_back(model_rates.at(worker->identity.capacity.processor_model));
+  }
+  const double median_rate = ComputeMedian(speeds);
+  for (size_t index = 0; index < workers.size(); ++index) {
+    double ratio = median_rate > 0 ? speeds[index] / median_rate : 1;
+    if (ratio < kSpeedTolerance && ratio > 1 / kSpeedTolerance) ratio = 1;
+    speeds[index] = kSpeedScale * workers[index]->identity.capacity.cpu_count * ratio;
+  }
+  return speeds;
+}
+
+}  // namespace
+
+WorkerSpeeds::WorkerSpeeds(const KeyValueMap& snapshot) {
+  LoadRecords(snapshot, kSpeedsKey,
+              [this](const Json& record) { record.at("factors").get_to(factors_); });
+}
+
+double WorkerSpeeds::GetFactor(const std::string& name) const {
+  const auto entry = factors_.find(name);
+  return entry != factors_.end() ? entry->second : 1;
+}
+
+std::vector<uint32_t> WorkerSpeeds::RateWorkers(
+    const std::vector<const NodeRecord*>& workers) const {
+  if (workers.empty()) return {};
+  const bool has_slow_worker = std::ranges::any_of(workers, [&](const NodeRecord* worker) {
+    return GetFactor(worker->identity.name) <= 1 / kSpeedTolerance;
+  });
+  std::vector<uint32_t> speeds;
+  for (const double speed : ComputeNominalSpeeds(workers)) {
+    const double factor = has_slow_worker ? GetFactor(workers[speeds.size()]->identity.name) : 1;
+    speeds.push_back(static_cast<uint32_t>(std::lround(speed * factor)));
+  }
+  return speeds;
+}
+
+// A part of a worker's time does not shrink with its segments. The next job shows that as a lower
+// speed, so successive jobs approach equal busy times without a model of that part.
+std::vector<MetaWrite> WorkerSpeeds::RecordJob(const std::map<std::string, NodeRecord>& nodes,
+                                               const TrainingTotalsByWorker& totals) {
+  std::vector<const NodeRecord*> workers;
+  std::map<std::string, double> factors;
+  for (const auto& [name, node] : nodes) {
+    if (totals.contains(name) && totals.at(name).busy_seconds > 0 &&
+        node.identity.capacity.cpu_count > 0) {
+      workers.push_back(&node);
+    } else if (factors_.contains(name)) {
+      // A worker that was left out for its speed is tried again after a few jobs.
+      factors[name] = std::sqrt(factors_.at(name));
+    }
+  }
+  if (workers.empty()) return {};
+  std::vector<double> rates;
+  for (const double speed : ComputeNominalSpeeds(workers)) {
+    const TrainingTotals& total = totals.at(workers[rates.size()]->identity.name);
+    rates.push_back(total.block_count / total.busy_seconds / speed);
+  }
+  const double median_rate = ComputeMedian(rates);
+  for (size_t index = 0; index < workers.size(); ++index) {
+    const std::string& name = workers[index]->identity.name;
+    const double weight = 1 / (1 + kPriorSeconds / totals.at(name).busy_seconds);
+    factors[name] = std::clamp(
+        std::pow(GetFactor(name), 1 - weight) * std::pow(rates[index] / median_rate, weight),
+        kMinFactor, kMaxFactor);
+  }
+  factors_ = std::move(factors);
+  return {{kSpeedsKey, EncodeRecord({{"factors", factors_}})}};
+}
+
+}  // namespace dsgd

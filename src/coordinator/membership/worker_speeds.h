@@ -1,0 +1,40 @@
+// Predicts how fast each worker trains, from its processors and from earlier jobs
+// (journal/unequal-segments.md).
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "meta/meta_store.h"
+#include "protocol/membership_view.h"
+
+namespace dsgd {
+
+struct TrainingTotals {
+  double busy_seconds = 0;
+  double block_count = 0;
+};
+using TrainingTotalsByWorker = std::map<std::string, TrainingTotals>;
+
+class WorkerSpeeds {
+ public:
+  explicit WorkerSpeeds(const KeyValueMap& snapshot);
+
+  // Returns Node.speed for each of `workers`.
+  std::vector<uint32_t> RateWorkers(const std::vector<const NodeRecord*>& workers) const;
+
+  // Learns from one job, and forgets the workers that are not in `nodes`. Returns the writes that
+  // preserve the result for later leaders.
+  std::vector<MetaWrite> RecordJob(const std::map<std::string, NodeRecord>& nodes,
+                                   const TrainingTotalsByWorker& totals);
+
+ private:
+  double GetFactor(const std::string& name) const;
+
+  // By name: the speed in earlier jobs, over the speed that the worker's processors suggest.
+  std::map<std::string, double> factors_;
+};
+
+}  // namespace dsgd
