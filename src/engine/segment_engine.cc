@@ -235,7 +235,7 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
 
   void PublishBatch(Batch& batch, StripePhase phase, uint32_t finished_sub_epochs) {
     unreported_block_count_ += finished_sub_epochs - queue_.GetFinishedSubEpochs(batch.index);
-    if (!batch.parcels.empty()) has_update_ = true;
+    if (!batch.parcels.empty() && engine_options_.blocks_per_update == 0) has_update_ = true;
     std::ranges::move(batch.parcels, std::back_inserter(update_.parcels));
     if (phase == StripePhase::kFinished && --unfinished_count_ == 0) {
       update_.report = segment_.TakeReport();

@@ -59,8 +59,8 @@ struct EngineUpdate {
 using PassFactory = std::function<decltype(Pass::Create)>;
 
 struct EngineOptions {
-  // Finished blocks alone are an update once there are this many, or the engine is idle.
-  // With 0, only parcels, a report and an error are updates.
+  // Finished blocks and their parcels are an update once there are this many, or the engine is
+  // idle. With 0, only parcels, a report and an error are updates.
   uint32_t blocks_per_update = 1;
   PassFactory create_pass = Pass::Create;
 };
