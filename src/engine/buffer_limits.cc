@@ -14,9 +14,9 @@ uint32_t GetColumnsPerUpdate(const Grid& grid) {
   return grid.size >= 4 * grid.segment_count ? 2 : 1;
 }
 
-uint32_t GetAcknowledgementStride(const Grid& grid) {
+uint32_t GetAcknowledgementStride(uint32_t window, uint32_t stripe_count) {
   // At the upper bound, a worker sends its sources about one packet per sub-epoch in total.
-  return std::clamp(grid.size / 16, 4U, kMaxHopCount);
+  return std::clamp((window - stripe_count) / 2, kMinAcknowledgementStride, kMaxHopCount);
 }
 
 uint32_t GetSubEpochWindow(const Grid& grid, uint64_t column_bytes) {
@@ -24,7 +24,7 @@ uint32_t GetSubEpochWindow(const Grid& grid, uint64_t column_bytes) {
   // the number of stripes. A larger window absorbs delays of the network.
   const uint32_t stripe_count =
       grid.first_stripes ? grid.GetMaxStripeCount() : grid.size / grid.segment_count;
-  const uint32_t minimum = std::max(8U, stripe_count + 4);
+  const uint32_t minimum = std::max(8U, stripe_count + kMinAcknowledgementStride);
   return std::max<uint64_t>(
       minimum, std::min<uint64_t>(grid.size / 16, kMaxWindowBytes / (column_bytes + 1)));
 }

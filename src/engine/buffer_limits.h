@@ -10,8 +10,11 @@ namespace dsgd {
 // Returns how many columns a busy replica finishes before it sends their rows and its progress.
 uint32_t GetColumnsPerUpdate(const Grid& grid);
 
+inline constexpr uint32_t kMinAcknowledgementStride = 4;
+
 // Returns the sub-epochs after which a replica reports its progress to its sources again.
-uint32_t GetAcknowledgementStride(const Grid& grid);
+// `window` is its GetSubEpochWindow.
+uint32_t GetAcknowledgementStride(uint32_t window, uint32_t stripe_count);
 
 // Returns the lead, in sub-epochs, that a segment may always have over a destination, if its mean
 // column has `column_bytes`. Sent and received parcels take memory in proportion to it.

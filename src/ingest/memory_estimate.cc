@@ -42,7 +42,7 @@ uint64_t EstimateTransitBytes(const JobSize& size, uint64_t stop_count) {
   const uint64_t row_bytes = GetRowBytes({.rank = size.rank});
   const uint64_t column_bytes = stop_count * row_bytes / grid.size;
   const uint64_t lead =
-      std::min(grid.size, GetSubEpochWindow(grid, column_bytes) + GetAcknowledgementStride(grid));
+      std::min(grid.size, GetSubEpochWindow(grid, column_bytes) + kMinAcknowledgementStride);
   // Every item row is in some segment's column or parcel, and a parcel has a sender and a receiver.
   return 2 * (GetShare(size, size.item_count) * row_bytes + lead * column_bytes);
 }

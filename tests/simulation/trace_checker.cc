@@ -214,7 +214,7 @@ void TraceChecker::CheckOwnerPosition(const std::string& name, const RunOrder& o
   for (const Member& member : placement.segments(static_cast<int>(segment)).members()) {
     const proto::job::Node& node = GetNode(placement, member.node());
     Replica& peer = run.workers[node.incarnation()].replicas[segment];
-    if (member.stage() == Member::IN_SYNC || peer.position.pass) {
+    if (member.stage() != Member::COPYING) {
       peer.has_lagged |= run.CountLead(position, peer.position) > 0;
     }
     if (member.stage() == Member::JOINING && peer.position.pass &&

@@ -53,7 +53,7 @@ void ParcelRequester::RequestParcels(uint32_t pass, uint32_t finished_sub_epochs
     pending.erase(pending.begin(), pending.upper_bound(first_needed_sub_epoch));
     const uint32_t sub_epoch_count = grid_.size + 1 - gap;  // Later rows have reached their home.
     const uint32_t horizon =
-        std::min(sub_epoch_count, finished_sub_epochs + GetAcknowledgementStride(grid_) + window_);
+        std::min(sub_epoch_count, finished_sub_epochs + kMinAcknowledgementStride + window_);
     const uint32_t period = std::max(GetHoldingPeriod(gap), GetColumnsPerUpdate(grid_));
     while (source.next_sub_epoch < horizon) {
       const uint32_t feeder = ChooseFeeder(source, gap == 1);

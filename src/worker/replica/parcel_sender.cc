@@ -73,9 +73,7 @@ void ParcelSender::AddParcel(Parcel parcel) {
   destination->parcels.push_back(std::move(parcel));
 }
 
-bool ParcelSender::HasSpareMemory() const {
-  return retained_bytes_ < (window_ + GetAcknowledgementStride(grid_)) * column_bytes_;
-}
+bool ParcelSender::HasSpareMemory() const { return retained_bytes_ < window_ * column_bytes_; }
 
 ParcelSender::Destination* ParcelSender::FindDestination(uint32_t segment) {
   const auto entry = std::ranges::lower_bound(destinations_, segment, {}, &Destination::segment);
@@ -94,6 +92,7 @@ void ParcelSender::Acknowledge(uint32_t node, const proto::job::Progress& progre
   if (receiver == nullptr || !progress.has_pass()) return;
   receiver->pass = progress.pass();
   receiver->finished_sub_epochs = progress.finished_sub_epochs(0);
+  receiver->next_acknowledgement = progress.next_acknowledgement();
   cached_sub_epoch_limit_.reset();
 }
 
@@ -175,13 +174,14 @@ void ParcelSender::SendParcels(const Destination& destination, Receiver& receive
 
 uint32_t ParcelSender::GetSubEpochLimit() {
   if (cached_sub_epoch_limit_) return *cached_sub_epoch_limit_;
-  const uint32_t stride = GetAcknowledgementStride(grid_);
   uint32_t limit = grid_.size;
   for (const Destination& destination : destinations_) {
-    const uint32_t lead = window_ + std::max(stride, destination.gap);
+    const uint32_t lead = window_ + std::max(kMinAcknowledgementStride, destination.gap);
     for (const Receiver& receiver : destination.receivers) {
       if (receiver.is_joining && HasSpareMemory()) continue;
-      limit = std::min(limit, GetFinishedSubEpochs(receiver) + lead);
+      // A receiver with smaller columns may have a stride above `lead`, which would deadlock.
+      const uint32_t min_limit = receiver.pass == pass_ ? receiver.next_acknowledgement : 0;
+      limit = std::min(limit, std::max(GetFinishedSubEpochs(receiver) + lead, min_limit));
     }
   }
   return cached_sub_epoch_limit_.emplace(limit);

@@ -59,6 +59,7 @@ class ParcelSender {
     bool is_joining = false;
     std::optional<uint32_t> pass;
     uint32_t finished_sub_epochs = 0;                // Of its first stripe, in `pass`.
+    uint32_t next_acknowledgement = 0;               // As in Progress.
     std::deque<proto::job::ParcelRequest> requests;  // In the order of their passes and sub-epochs.
   };
   struct Destination {

@@ -173,6 +173,7 @@ proto::job::Progress Replica::DescribeProgress(const std::vector<uint32_t>& sub_
   progress.set_segment(data_->segment);
   if (pass_) progress.set_pass(*pass_);
   progress.set_rotates(rotates_);
+  progress.set_next_acknowledgement(next_acknowledgement_);
   progress.mutable_caught_up_nodes()->Assign(caught_up_nodes_.begin(), caught_up_nodes_.end());
   progress.set_renewal(lag_rule_.GetRenewal());
   progress.mutable_finished_sub_epochs()->Assign(sub_epochs.begin(), sub_epochs.end());
@@ -476,7 +477,8 @@ bool Replica::IsAcknowledgementDue() const {
 
 void Replica::SendAcknowledgements(PeerBatches& batches) {
   if (!rotates_) return;
-  next_acknowledgement_ = finished_sub_epochs_.front() + GetAcknowledgementStride(data_->grid);
+  next_acknowledgement_ = finished_sub_epochs_.front() +
+                          GetAcknowledgementStride(sender_.GetWindow(), data_->stripes.size());
   std::set<uint32_t> nodes;
   for (const uint32_t source : ListSourceSegments(*data_)) {
     for (const uint32_t node : ListActiveNodes(*placement_, source)) nodes.insert(node);
