@@ -2,6 +2,7 @@
 """Time publishing with and without recommendations on a local cluster, with its peak memory."""
 
 import argparse
+import json
 import re
 import tempfile
 import time
@@ -28,12 +29,20 @@ def measure_publication(cluster: Cluster, target: Path, top_k: int) -> None:
     print(f"top_k {top_k}: {seconds:.1f} s, {peak_kibibytes >> 10} MiB per worker", flush=True)
 
 
+def restart_worker(cluster: Cluster, name: str, memory_limit_bytes: int) -> None:
+    path = cluster.directory / "config" / name / "node.json"
+    config = json.loads(path.read_text()) | {"memory_limit_bytes": memory_limit_bytes}
+    path.write_text(json.dumps(config))
+    run_json(cluster.dsgd, "cluster", "restart-node", "--directory", cluster.directory, name)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("input", nargs="?", default="synthetic:ratings=100000000,seed=11")
     parser.add_argument("--dsgd", type=Path, default=Path("build/release/dsgd"))
     parser.add_argument("--workers", type=int, default=3)
     parser.add_argument("--top-k", type=int, nargs="+", default=[0, 10])
+    parser.add_argument("--memory-limit-mib", type=int, default=6144, help="while publishing")
     arguments = parser.parse_args()
     options = ["--workers", arguments.workers, "--threads", 1, "--meta-nodes", 1]
     with (
@@ -44,8 +53,7 @@ def main() -> None:
         job = [arguments.input, "--objective=plays", "--publish", target, "--publish-top-k=10"]
         print(f"job: {cluster.train_model('m', *job, '--replicas=1')['seconds']}", flush=True)
         for index in range(arguments.workers):  # Releases the memory of training.
-            restart = ["restart-node", "--directory", cluster.directory, f"worker-{index}"]
-            run_json(arguments.dsgd, "cluster", *restart)
+            restart_worker(cluster, f"worker-{index}", arguments.memory_limit_mib << 20)
         for top_k in arguments.top_k:
             measure_publication(cluster, target, top_k)
 
