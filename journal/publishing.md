@@ -22,7 +22,4 @@ rebuilt shards hash differently. A new digest would hide that the model is the s
 with the parts bit for bit; if all are equal, the version keeps the digest, and the manifest has the shards' own in
 `shard_list_digest`.
 
-**Recommendations read the input again.** The job's segments hold each user's items already, but they belong to the run, which has
-ended, and a repeated publication could not rely on them. The price is that every worker reads the whole input and keeps the pairs of its own
-users. A shuffle would read it once in all, and is the next step if reading dominates. The job's input fingerprint is stored with the
-transfer, since a changed input would silently leave out the wrong items.
+Recommendations have [their own entry](published-top-k.md).
