@@ -13,6 +13,7 @@ import dsgd
 import polars as pl
 import pyarrow.dataset
 import pyarrow.fs
+import pyarrow.parquet as pq
 import pytest
 from support.local_cluster import DSGD_BINARY, REPOSITORY, run_dsgd_json, wait_until
 from support.s3_server import make_error_reply, run_proxy, s3_server  # noqa: F401

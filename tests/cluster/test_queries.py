@@ -102,10 +102,16 @@ def test_fold_in_merges_repeated_items(trained):
     )
 
 
-def test_ties_are_ordered_by_id(trained):
-    if trained.objective == "plays":  # A user without plays scores every item 0.
-        result = run_dsgd_json("recommend", trained.path, "--fold-in", "0=0", "--top-k", 4)
-        assert [item["id"] for item in result["items"]] == ["1", "10", "100", "101"]
+def test_ties_are_ordered_by_id(trained, tmp_path):
+    if trained.objective == "plays":  # Items without plays all score 0.
+        tied_ids, rows = ["1", "10", "100", "101", "2"], trained.train
+        plays, model = tmp_path / "plays.parquet", tmp_path / "model"
+        rows = rows.assign(value=rows.value.mask(rows.item_id.isin(tied_ids), 0))
+        rows.to_parquet(plays, index=False)
+        run_dsgd("train", plays, "--objective=plays", "--rank=8", "--output", model)
+        result = run_dsgd_json("recommend", model, "--fold-in", "0=0", "--top-k", 200)
+        assert result["fallback"]
+        assert [item["id"] for item in result["items"] if item["score"] == 0] == tied_ids
     query = ["recommend", trained.path, "--user", 1, "--top-k", 150, "--threads"]
     assert run_dsgd_json(*query, 1) == run_dsgd_json(*query, 7)
 
