@@ -8,7 +8,6 @@
 #include <utility>
 
 #include "base/error.h"
-#include "model/rows/row_codec.h"
 #include "model/rows/row_rounding.h"
 
 namespace dsgd {
@@ -131,7 +130,11 @@ void ParcelRouter::MergeParcels(uint32_t sub_epoch, std::byte* rows) {
   }
 }
 
-void ParcelRouter::SplitColumn(uint32_t sub_epoch, const std::byte* rows,
+void ParcelRouter::DropParcels(uint32_t sub_epoch) {
+  for (ExpectedParcel& parcel : inputs_[sub_epoch].parcels) parcel.rows = {};
+}
+
+void ParcelRouter::SplitColumn(uint32_t sub_epoch, const std::byte* rows, RowContent content,
                                std::vector<Parcel>& parcels) {
   const Grid& grid = data_.grid;
   if (grid.segment_count == 1) return;
@@ -142,7 +145,7 @@ void ParcelRouter::SplitColumn(uint32_t sub_epoch, const std::byte* rows,
     parcels.push_back({.source = data_.segment,
                        .destination = (data_.segment + hop) % grid.segment_count,
                        .sub_epoch = sub_epoch,
-                       .rows = PackRows(rows, departures.GetIndices(hop))});
+                       .rows = PackRows(rows, departures.GetIndices(hop), content)});
   }
 }
 
@@ -151,12 +154,13 @@ bool ParcelRouter::IsValidSize(size_t size, uint64_t row_count) const {
   return size >= GetMinEncodedBytes(row_count) && size <= GetMaxEncodedBytes(layout_, row_count);
 }
 
-Buffer ParcelRouter::PackRows(const std::byte* rows, std::span<const uint32_t> indices) {
+Buffer ParcelRouter::PackRows(const std::byte* rows, std::span<const uint32_t> indices,
+                              RowContent content) {
   if (encodes_rows_) {
     // A parcel is retained for many sub-epochs, so it gets a buffer of its own size.
     Buffer scratch = AllocatePooledBuffer(GetMaxEncodedBytes(layout_, indices.size()));
     Buffer packed =
-        AllocatePooledBuffer(EncodeRows(layout_, rows, indices, scratch.mutable_data()));
+        AllocatePooledBuffer(EncodeRows(layout_, rows, indices, scratch.mutable_data(), content));
     std::memcpy(packed.mutable_data(), scratch.data(), packed.size());
     return packed;
   }

@@ -9,13 +9,13 @@
 #include "base/buffer_pool.h"
 #include "engine/segment_data.h"
 #include "engine/segment_engine.h"
-#include "model/rows/row.h"
+#include "model/rows/row_codec.h"
 
 namespace dsgd {
 
-// AllocateColumn, MergeParcels and SplitColumn may run concurrently with each other and with
-// AddParcel; all other calls need external synchronization. Rows that return to their own segment
-// are never copied: they belong to a home column, whose buffer stays in the segment.
+// AllocateColumn, MergeParcels, DropParcels and SplitColumn may run concurrently with each other
+// and with AddParcel; all other calls need external synchronization. Rows that return to their own
+// segment are never copied: they belong to a home column, whose buffer stays in the segment.
 class ParcelRouter {
  public:
   ParcelRouter(const SegmentData& data, const TrainingOptions& options);
@@ -38,9 +38,11 @@ class ParcelRouter {
   // Copies the parcels of the first stripe's complete sub-epoch `sub_epoch` to `rows` and drops
   // them. Throws kCorruption if one is malformed.
   void MergeParcels(uint32_t sub_epoch, std::byte* rows);
+  void DropParcels(uint32_t sub_epoch);
 
   // Appends the parcels that leave the last stripe after sub-epoch `sub_epoch`, in hop order.
-  void SplitColumn(uint32_t sub_epoch, const std::byte* rows, std::vector<Parcel>& parcels);
+  void SplitColumn(uint32_t sub_epoch, const std::byte* rows, RowContent content,
+                   std::vector<Parcel>& parcels);
 
  private:
   struct ExpectedParcel {
@@ -54,7 +56,7 @@ class ParcelRouter {
   };
 
   bool IsValidSize(size_t size, uint64_t row_count) const;
-  Buffer PackRows(const std::byte* rows, std::span<const uint32_t> indices);
+  Buffer PackRows(const std::byte* rows, std::span<const uint32_t> indices, RowContent content);
   void UnpackRows(const Buffer& packed, std::span<const uint32_t> indices, std::byte* rows) const;
 
   // Reads the routes of a column once, on first use, so that no call scans all routes.

@@ -121,6 +121,8 @@ Buffer& SegmentState::GetColumnRows(uint32_t column) {
 
 void SegmentState::ReceiveColumn(uint32_t sub_epoch) {
   const uint32_t column = data_->grid.GetColumn(first_stripe_, sub_epoch);
+  // The home column's buffer still has the whole rows.
+  if (IsHomeColumn(column) && pass_->ReadsOnlyItemFactors()) return router_.DropParcels(sub_epoch);
   if (!IsHomeColumn(column)) visiting_columns_[column] = router_.AllocateColumn(column);
   GetColumnRows(column).MakeUnique();
   router_.MergeParcels(sub_epoch, GetColumnRows(column).mutable_data());
@@ -129,7 +131,9 @@ void SegmentState::ReceiveColumn(uint32_t sub_epoch) {
 void SegmentState::SendColumn(uint32_t sub_epoch, std::vector<Parcel>& parcels) {
   const uint32_t column = data_->grid.GetColumn(data_->stripes.back().index, sub_epoch);
   const size_t first_parcel = parcels.size();
-  router_.SplitColumn(sub_epoch, GetColumnRows(column).data(), parcels);
+  router_.SplitColumn(sub_epoch, GetColumnRows(column).data(),
+                      pass_->ReadsOnlyItemFactors() ? RowContent::kFactors : RowContent::kAll,
+                      parcels);
   for (size_t index = first_parcel; index < parcels.size(); ++index) {
     AddToDigest(parcels[index].rows, stripes_.back().summary.digest);
   }

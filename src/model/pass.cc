@@ -171,6 +171,10 @@ class ScheduledPass final : public Pass {
     return RestoreRows(options_, stripe);
   }
 
+  bool ReadsOnlyItemFactors() const override {
+    return IsTraining() && IsRanked() && GetSolver() && GetSolver()->side == Side::kUsers;
+  }
+
   void ShareRowsWithShard(const Buffer& shard, StripeRows& rows) const override {
     const Shard decoded = Shard::Decode(shard);
     rows = {decoded.users.rows, decoded.items.rows};

@@ -72,6 +72,9 @@ class Pass {
                             std::byte* item_rows, std::string& statistics,
                             Executor& executor) const = 0;
 
+  // Returns whether RunBlock writes no item row, and reads only their factors and squared bounds.
+  virtual bool ReadsOnlyItemFactors() const { return false; }
+
   // Completes the stripe's `statistics`, after the home column has returned.
   virtual void FinishStripe(const StripeData& stripe, const StripeRows& rows,
                             std::string& statistics, Executor& executor) const = 0;

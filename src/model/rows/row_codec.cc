@@ -36,14 +36,20 @@ constexpr size_t kPrefetchDistance = 4;  // In rows.
 
 // The low bits of a packed row's tag are the number of trailing zeros in its factors.
 constexpr uint32_t kShiftMask = 15;
-constexpr uint32_t kNoBiasFlag = 16;
-constexpr uint32_t kRawTag = 32;
+// Its high bits say which part of the RowState follows.
+constexpr uint32_t kWholeStateTag = 0;
+constexpr uint32_t kStepStateTag = 16;
+constexpr uint32_t kBoundTag = 32;
+constexpr uint32_t kRawTag = 48;
 constexpr uint32_t kMaxWidth = 14;  // Its power of two must fit int16_t.
 constexpr uint32_t kLaneBits = 16;
 constexpr size_t kPaddingBytes = sizeof(Block);
 // The fields of a RowState that are not about the bias.
 constexpr size_t kStepStateOffset = offsetof(RowState, packed_scalars);
 constexpr size_t kStepStateBytes = offsetof(RowState, bias_accumulator) - kStepStateOffset;
+// The squared bound, which is the upper half of packed_scalars.
+constexpr size_t kBoundBytes = sizeof(uint16_t);
+constexpr size_t kBoundOffset = kStepStateOffset + kBoundBytes;
 
 // The constants that pack and unpack a block of factors of one width.
 struct alignas(sizeof(Block)) WidthTables {
@@ -198,7 +204,7 @@ HWY_INLINE void ChooseFormat(const auto& shape, const std::byte* row, RowFormat&
 
 // Returns the end of the row's encoding.
 HWY_INLINE std::byte* EncodeRow(const auto& shape, const std::byte* row, const RowFormat& format,
-                                std::byte* output) {
+                                RowContent content, std::byte* output) {
   const size_t vector_count = CountVectors(shape);
   const int shift = format.shift;
   if (format.is_raw) [[unlikely]] {
@@ -208,11 +214,19 @@ HWY_INLINE std::byte* EncodeRow(const auto& shape, const std::byte* row, const R
   const RowState state = shape.GetLayout().GetState(row);
   const bool has_bias =
       (std::bit_cast<uint32_t>(state.bias) | std::bit_cast<uint32_t>(state.bias_accumulator)) != 0;
-  *output++ = static_cast<std::byte>(shift | (has_bias ? 0 : kNoBiasFlag));
-  std::byte* const widths = std::exchange(output, output + vector_count / 2);
-  output = has_bias ? AppendBytes(&state, sizeof(state), output)
-                    : AppendBytes(reinterpret_cast<const std::byte*>(&state) + kStepStateOffset,
-                                  kStepStateBytes, output);
+  std::byte* const widths = output + 1;
+  const auto append_state = [&](uint32_t tag, size_t offset, size_t size) HWY_ATTR {
+    *output = static_cast<std::byte>(tag | shift);
+    output =
+        AppendBytes(row + vector_count * kVectorBytes + offset, size, widths + vector_count / 2);
+  };
+  if (content == RowContent::kFactors) {
+    append_state(kBoundTag, kBoundOffset, kBoundBytes);
+  } else if (has_bias) {
+    append_state(kWholeStateTag, 0, sizeof(RowState));
+  } else {
+    append_state(kStepStateTag, kStepStateOffset, kStepStateBytes);
+  }
   size_t previous_width = 0;
   DSGD_UNROLL for (size_t vector = 0; vector < vector_count; ++vector) {
     const size_t width = format.widths[vector];
@@ -244,11 +258,13 @@ HWY_INLINE void DecodeRow(const auto& shape, std::span<const std::byte>& input, 
   }
   const std::byte* const widths = TakeBytes(vector_count / 2, input);
   auto* const state = reinterpret_cast<std::byte*>(&shape.GetLayout().GetState(row));
-  if ((tag & kNoBiasFlag) == 0) {
-    std::memcpy(state, TakeBytes(sizeof(RowState), input), sizeof(RowState));
-  } else {
-    std::memset(state, 0, sizeof(RowState));
+  std::memset(state, 0, sizeof(RowState));
+  if (tag >= kBoundTag) {
+    std::memcpy(state + kBoundOffset, TakeBytes(kBoundBytes, input), kBoundBytes);
+  } else if (tag >= kStepStateTag) {
     std::memcpy(state + kStepStateOffset, TakeBytes(kStepStateBytes, input), kStepStateBytes);
+  } else {
+    std::memcpy(state, TakeBytes(sizeof(RowState), input), sizeof(RowState));
   }
   DSGD_UNROLL for (size_t vector = 0; vector < vector_count; ++vector) {
     const size_t width = static_cast<size_t>(widths[vector / 2]) >> (vector % 2 * 4) & 15;
@@ -271,7 +287,8 @@ HWY_INLINE void VisitRows(const auto& shape, auto* rows, std::span<const uint32_
 }
 
 size_t EncodeRowsOnTarget(RowLayout layout, const std::byte* rows,
-                          std::span<const uint32_t> indices, std::byte* output) {
+                          std::span<const uint32_t> indices, std::byte* output,
+                          RowContent content) {
   return VisitPaddedRank(layout.rank, [&]<uint32_t kPaddedRank>() HWY_ATTR {
     const RowShape<kPaddedRank> shape{layout.rank};
     std::byte* end = output;
@@ -281,7 +298,8 @@ size_t EncodeRowsOnTarget(RowLayout layout, const std::byte* rows,
     const std::byte* previous_row = nullptr;
     size_t slot = 0;
     const auto encode_previous_row = [&]() HWY_ATTR __attribute__((always_inline)) {
-      if (previous_row != nullptr) end = EncodeRow(shape, previous_row, formats[slot ^ 1], end);
+      if (previous_row != nullptr)
+        end = EncodeRow(shape, previous_row, formats[slot ^ 1], content, end);
     };
     VisitRows(shape, rows, indices, [&](const std::byte* row) HWY_ATTR {
       ChooseFormat(shape, row, formats[slot]);
@@ -326,12 +344,12 @@ size_t GetMaxEncodedBytes(const RowLayout& layout, size_t row_count) {
 }
 
 size_t GetMinEncodedBytes(size_t row_count) {
-  return row_count * (2 + HWY_NAMESPACE::kStepStateBytes) + HWY_NAMESPACE::kPaddingBytes;
+  return row_count * (2 + HWY_NAMESPACE::kBoundBytes) + HWY_NAMESPACE::kPaddingBytes;
 }
 
 size_t EncodeRows(const RowLayout& layout, const std::byte* rows, std::span<const uint32_t> indices,
-                  std::byte* output) {
-  return HWY_DYNAMIC_DISPATCH(EncodeRowsOnTarget)(layout, rows, indices, output);
+                  std::byte* output, RowContent content) {
+  return HWY_DYNAMIC_DISPATCH(EncodeRowsOnTarget)(layout, rows, indices, output, content);
 }
 
 void DecodeRows(const RowLayout& layout, std::span<const std::byte> encoded,

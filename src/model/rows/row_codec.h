@@ -17,6 +17,9 @@
 
 namespace dsgd {
 
+// With kFactors, the fields of the RowState other than its squared bound may be decoded as 0.
+enum class RowContent : uint8_t { kAll, kFactors };
+
 // Returns the size of the output that EncodeRows needs; it may write beyond the encoding's end.
 size_t GetMaxEncodedBytes(const RowLayout& layout, size_t row_count);
 
@@ -26,7 +29,7 @@ size_t GetMinEncodedBytes(size_t row_count);
 // Encodes the rows with the given `indices` in the array `rows`. Returns the size of the encoding,
 // whose bytes are the same on every instruction set.
 size_t EncodeRows(const RowLayout& layout, const std::byte* rows, std::span<const uint32_t> indices,
-                  std::byte* output);
+                  std::byte* output, RowContent content = RowContent::kAll);
 
 // Writes the rows with the given `indices` in the array `rows`. Throws kCorruption unless `encoded`
 // holds exactly that many.

@@ -57,11 +57,11 @@ class RowCodecTest : public testing::Test {
   }
 
   static Bytes Encode(const RowLayout& layout, const Bytes& rows,
-                      const std::vector<uint32_t>& indices) {
+                      const std::vector<uint32_t>& indices, RowContent content = RowContent::kAll) {
     const size_t capacity = GetMaxEncodedBytes(layout, indices.size());
     const Bytes guard(64, std::byte{0xA5});
     Bytes encoded(capacity + guard.size(), guard[0]);
-    const size_t size = EncodeRows(layout, rows.data(), indices, encoded.data());
+    const size_t size = EncodeRows(layout, rows.data(), indices, encoded.data(), content);
     EXPECT_TRUE(std::ranges::equal(std::span(encoded).subspan(capacity), guard));
     EXPECT_GE(size, GetMinEncodedBytes(indices.size()));
     encoded.resize(size);
@@ -112,6 +112,18 @@ TEST_F(RowCodecTest, SpendsOnlyTheBitsThatEachVectorNeeds) {
     EXPECT_EQ(Encode(layout, rows, ListIndices(16)).size(),
               16 * (5 + (bias == 0 ? 8 : 16) + 2 * (8 + 7)) + 16);
   }
+}
+
+TEST_F(RowCodecTest, FactorsAloneKeepTheirQuantum) {
+  const RowLayout layout(32);
+  Bytes rows;
+  AppendRow(layout, {8, -24}, {0, 0x40803E00, 2.5F, 0}, rows);
+  const Bytes encoded = Encode(layout, rows, {0}, RowContent::kFactors);
+  EXPECT_EQ(encoded.size() + 6, Encode(layout, rows, {0}).size());
+  DecodeRows(layout, encoded, ListIndices(1), rows.data());
+  Bytes expected;
+  AppendRow(layout, {8, -24}, {0, 0x40800000, 0, 0}, expected);
+  EXPECT_EQ(rows, expected);
 }
 
 TEST_F(RowCodecTest, RejectsEveryWrongSize) {
