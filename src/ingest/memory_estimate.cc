@@ -1,10 +1,10 @@
 #include "ingest/memory_estimate.h"
 
 #include "engine/buffer_limits.h"
-#include "model/comparison.h"
 #include "model/core/core_sample.h"
 #include "model/dataset.h"
 #include "model/pass.h"
+#include "model/sampled_users.h"
 
 namespace dsgd {
 namespace {
@@ -50,7 +50,8 @@ uint64_t EstimateTransitBytes(const JobSize& size, uint64_t stop_count) {
 // Returns the bytes of the previous model's rows and of the sampled users' pairs in one replica.
 uint64_t EstimateComparisonBytes(const JobSize& size) {
   if (size.previous_rank == 0 || size.user_count == 0) return 0;
-  const uint64_t user_count = std::min<uint64_t>(size.user_count, kMaxComparedUserCount);
+  const uint64_t user_count = std::min<uint64_t>(
+      size.user_count, GetMaxSampleSize(/*is_ranked=*/true, size.user_count, size.rating_count));
   const uint64_t pair_count = size.rating_count / size.user_count * user_count;
   return GetShare(size, user_count + size.item_count) *
              (GetRowBytes({.rank = size.previous_rank}) + kRowMetadataBytes) +

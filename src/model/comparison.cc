@@ -10,6 +10,8 @@
 #include "model/comparison.pb.h"
 #include "model/objectives/objective.h"
 #include "model/ranking.h"
+#include "model/rows/row_scorer.h"
+#include "model/sampled_users.h"
 #include "model/schedule/statistics.h"
 #include "model/shard.h"
 #include "model/training.pb.h"
@@ -19,12 +21,6 @@ namespace {
 
 namespace schema = proto::model;
 
-// It bounds the size of a pass's statistics, which the coordinator holds for every segment.
-constexpr uint32_t kBatchUserCount = 2048;
-// The comparison ends early after this many users, if the regression is this many standard errors
-// from its limit. The margin allows for the test being repeated after every batch.
-constexpr uint64_t kMinUserCount = 4096;
-constexpr double kDecisiveStandardErrors = 4;
 // In normalized units. It keeps the sums of a model of other values from overflowing.
 constexpr double kMaxSquaredError = 1e6;
 constexpr uint32_t kNoRow = UINT32_MAX;
@@ -74,8 +70,21 @@ ModelComparison Summarize(const TrainingOptions& options, const schema::Comparis
   return result;
 }
 
-void AddBatch(const TrainingOptions& options, const DatasetSummary& summary,
-              schema::Statistics& statistics, schema::Comparison& state) {
+void SetScoredUsers(const TrainingOptions& options, const DatasetSummary& summary,
+                    const schema::Statistics& statistics, schema::Comparison& state) {
+  const schema::Statistics& previous = statistics.previous_model();
+  const RowLayout previous_layout(state.previous_rank());
+  for (const schema::SampledRow& row : previous.sampled_rows()) state.add_slots(row.slot());
+  if (IsRanked(options)) {
+    *state.mutable_previous_users() = PlanRanking(previous_layout, summary, previous);
+  } else {
+    *state.mutable_previous_users() = EncodeSampledUsers(previous_layout, summary, previous);
+    *state.mutable_users() = EncodeSampledUsers(RowLayout(options.rank), summary, statistics);
+  }
+}
+
+void AddScores(const TrainingOptions& options, const DatasetSummary& summary, const PassSpec& spec,
+               const schema::Statistics& statistics, schema::Comparison& state) {
   const auto add_user = [&](double value, double previous_value, double weight) {
     if (weight == 0) return;
     AddUser(value, weight, *state.mutable_trained());
@@ -85,14 +94,13 @@ void AddBatch(const TrainingOptions& options, const DatasetSummary& summary,
   const auto& pair_counts = statistics.user_pair_counts();
   state.set_known_pair_count(
       std::accumulate(pair_counts.begin(), pair_counts.end(), state.known_pair_count()));
-  schema::Statistics& previous = *statistics.mutable_previous_model();
+  const schema::Statistics& previous = statistics.previous_model();
   if (IsRanked(options)) {
-    // A validation item that the previous model lacks is one that it fails to recommend.
-    *previous.mutable_ranking()->mutable_relevant_counts() = statistics.ranking().relevant_counts();
-    const std::vector<double> values = ComputeUserNdcgs(statistics.ranking());
-    const std::vector<double> previous_values = ComputeUserNdcgs(previous.ranking());
-    for (size_t user = 0; user < values.size(); ++user) {
-      add_user(values[user], previous_values[user], 1);
+    const auto schedule = ParseProto<schema::Schedule>(spec.parameters);
+    const std::vector<float> previous_values = ComputeUserNdcgs(previous.ranking());
+    for (int user = 0; user < state.slots_size(); ++user) {
+      add_user(schedule.user_ndcgs().at(static_cast<int>(state.slots(user))),
+               previous_values.at(user), 1);
     }
     return;
   }
@@ -104,64 +112,59 @@ void AddBatch(const TrainingOptions& options, const DatasetSummary& summary,
   }
 }
 
-bool IsDecided(const ModelComparison& result, double max_regression) {
-  return result.user_count >= kMinUserCount &&
-         std::abs(result.regression - max_regression * result.previous_value) >=
-             kDecisiveStandardErrors * result.regression_standard_error;
-}
-
-// Returns the index in `subsequence` of each of `ids`, or kNoRow.
-std::vector<uint32_t> MatchIds(const IdColumn& ids, const IdColumn& subsequence) {
+// Returns the row in `previous` of each item of the stripe's home column, or kNoRow.
+std::vector<uint32_t> MatchItems(const StripeData& stripe, const Shard& previous) {
+  const IdColumn ids = IdColumn::Decode(stripe.item_ids);
   std::vector<uint32_t> rows(ids.size(), kNoRow);
   uint32_t row = 0;
-  for (size_t index = 0; index < ids.size() && row < subsequence.size(); ++index) {
-    if (ids[index] == subsequence[row]) rows[index] = row++;
+  for (size_t index = 0; index < ids.size() && row < previous.items.ids.size(); ++index) {
+    if (ids[index] == previous.items.ids[row]) rows[index] = row++;
   }
   return rows;
 }
 
-// Returns a shard that gives access to `rows` in the input's units. It has no ids.
-Shard ViewRows(const ShardHeader& header, const std::string& user_rows, const Buffer& item_rows) {
-  // Nothing writes to the user rows.
-  const Buffer users(nullptr, const_cast<char*>(user_rows.data()), user_rows.size());
-  return {.header = header, .users = {.rows = users}, .items = {.rows = item_rows}};
+// Returns the stripe's home column and `pairs`, reduced to the items of `previous`.
+StripeData SelectKnownItems(const StripeData& stripe, std::span<const SampledPair> pairs,
+                            const Shard& previous) {
+  const std::vector<uint32_t> rows = MatchItems(stripe, previous);
+  std::vector<uint64_t> counts;
+  for (size_t item = 0; item < rows.size(); ++item) {
+    if (rows[item] != kNoRow) counts.push_back(stripe.item_rating_counts.AsSpan<uint64_t>()[item]);
+  }
+  std::vector<SampledPair> known_pairs;
+  for (SampledPair pair : pairs) {
+    pair.item = rows[pair.item];
+    if (pair.item != kNoRow) known_pairs.push_back(pair);
+  }
+  return {.index = stripe.index,
+          .item_ids = previous.items.ids.Encode(),
+          .item_rating_counts = Buffer::FromVector(std::move(counts)),
+          .sampled_pairs = Buffer::FromVector(std::move(known_pairs))};
 }
 
-class RatingPredictor {
- public:
-  RatingPredictor(Shard rows, double global_bias)
-      : rows_(std::move(rows)),
-        global_bias_(global_bias),
-        user_factors_(rows_.header.rank),
-        item_factors_(rows_.header.rank) {}
-
-  double Predict(uint32_t user, uint32_t item) {
-    float user_bias = 0;
-    float item_bias = 0;
-    rows_.ReadFactors(Side::kUsers, user, user_factors_, {&user_bias, 1});
-    rows_.ReadFactors(Side::kItems, item, item_factors_, {&item_bias, 1});
-    return std::inner_product(user_factors_.begin(), user_factors_.end(), item_factors_.begin(),
-                              global_bias_ + user_bias + item_bias);
+schema::Comparison ParseState(const PassSpec& spec) {
+  auto state = ParseProto<schema::Comparison>(spec.comparison);
+  if (state.previous_rank() == 0 || state.previous_rank() > kMaxRank ||
+      std::cmp_not_equal(state.previous_users().user_count(), state.slots_size()) ||
+      (state.has_users() && state.users().user_count() != state.previous_users().user_count())) {
+    throw Error(ErrorCode::kCorruption, "the comparison pass has invalid rows for {} users",
+                state.slots_size());
   }
-
- private:
-  const Shard rows_;
-  const double global_bias_;
-  std::vector<float> user_factors_;
-  std::vector<float> item_factors_;
-};
+  return state;
+}
 
 class ComparisonPass final : public Pass {
  public:
   ComparisonPass(const TrainingOptions& options, const DatasetSummary& summary,
                  const PassSpec& spec)
       : options_(options),
-        scale_(GetDefinition(options.objective).GetValueScale(summary)),
-        state_(ParseState(options, spec)),
+        summary_(summary),
+        state_(ParseState(spec)),
         layout_(options.rank),
-        ranker_(layout_, state_.user_rows(), summary.item_id_type),
-        previous_ranker_(RowLayout(state_.previous_rank()), state_.previous_user_rows(),
-                         summary.item_id_type) {}
+        previous_layout_(state_.previous_rank()),
+        user_rows_(DecodeSampledUsers(layout_, state_.users())),
+        previous_user_rows_(DecodeSampledUsers(previous_layout_, state_.previous_users())),
+        previous_ranker_(previous_layout_, state_.previous_users(), summary.item_id_type) {}
 
   void BeginStripe(const StripeData& /*stripe*/, StripeRows& /*rows*/) const override {}
 
@@ -187,115 +190,97 @@ class ComparisonPass final : public Pass {
                   previous.header.rank, state_.previous_rank());
     }
     schema::Statistics result;
-    CollectNextBatch(stripe, rows, previous, result);
-    const std::vector<uint32_t> previous_items =
-        MatchIds(IdColumn::Decode(stripe.item_ids), previous.items.ids);
-    if (IsRanked(options_)) {
-      RankItems(stripe, rows, previous, previous_items, result);
+    if (state_.slots().empty()) {
+      CollectUsers(stripe, rows, previous, result);
+    } else if (state_.has_users()) {
+      SumErrors(stripe, rows, previous, result);
     } else {
-      SumErrors(stripe, rows, previous, previous_items, result);
+      RankItems(stripe, previous, result);
     }
     statistics = result.SerializeAsString();
   }
 
  private:
-  static schema::Comparison ParseState(const TrainingOptions& options, const PassSpec& spec) {
-    auto state = ParseProto<schema::Comparison>(spec.comparison);
-    const size_t count = state.slots().size();
-    if (state.previous_rank() == 0 || state.previous_rank() > kMaxRank ||
-        state.user_rows().size() != count * RowLayout(options.rank).row_bytes ||
-        state.previous_user_rows().size() != count * RowLayout(state.previous_rank()).row_bytes) {
-      throw Error(ErrorCode::kCorruption, "the comparison pass has invalid rows for {} users",
-                  count);
-    }
-    return state;
-  }
-
-  void CollectNextBatch(const StripeData& stripe, const StripeRows& rows, const Shard& previous,
-                        schema::Statistics& result) const {
-    const auto add_row = [](uint32_t slot, const Buffer& table, size_t index, size_t row_bytes,
-                            schema::Statistics& statistics) {
-      schema::SampledRow& sampled = *statistics.add_sampled_rows();
-      sampled.set_slot(slot);
-      sampled.set_row(table.Slice(index * row_bytes, row_bytes).AsText());
+  void CollectUsers(const StripeData& stripe, const StripeRows& rows, const Shard& previous,
+                    schema::Statistics& result) const {
+    const auto get_row = [](const RowLayout& layout, const Buffer& table, size_t index) {
+      return table.AsText().substr(index * layout.row_bytes, layout.row_bytes);
     };
+    schema::Statistics& previous_result = *result.mutable_previous_model();
     const IdColumn ids = IdColumn::Decode(stripe.user_ids);
     const IdColumn& previous_ids = previous.users.ids;
-    size_t previous_count = 0;
+    size_t known_count = 0;
     for (const auto [slot, user] : stripe.sampled_users.AsSpan<SampledUser>()) {
-      if (previous_count == previous_ids.size() || previous_ids[previous_count] != ids[user])
-        continue;
-      const size_t previous_user = previous_count++;
-      if (slot < state_.next_slot()) continue;
-      result.set_has_unscored_users(true);
-      if (slot - state_.next_slot() >= kBatchUserCount) return;
-      add_row(slot, rows.users, user, layout_.row_bytes, result);
-      add_row(slot, previous.users.rows, previous_user, previous.header.row_bytes,
-              *result.mutable_previous_model());
+      if (IsRanked(options_) && slot >= summary_.sampled_user_count) break;
+      if (known_count == previous_ids.size() || previous_ids[known_count] != ids[user]) continue;
+      AddSampledRow(slot, get_row(previous_layout_, previous.users.rows, known_count++),
+                    previous_result);
+      if (!IsRanked(options_)) AddSampledRow(slot, get_row(layout_, rows.users, user), result);
     }
+    if (summary_.sampled_user_count == 0) return;
+    AddPopularItems(previous_layout_, summary_.grid_size, summary_.sampled_user_count,
+                    SelectKnownItems(stripe, stripe.sampled_pairs.AsSpan<SampledPair>(), previous),
+                    previous.items.rows, previous_result);
   }
 
-  // Returns the pairs of the batch, with the user's index in the batch as their slot.
-  std::vector<SampledPair> ListBatchPairs(const StripeData& stripe) const {
+  // Returns the pairs of the scored users, with the user's index among those as their slot.
+  std::vector<SampledPair> ListScoredPairs(const StripeData& stripe) const {
     std::vector<SampledPair> pairs;
-    const auto all_pairs = stripe.sampled_pairs.AsSpan<SampledPair>();
-    for (int user = 0; user < state_.slots_size(); ++user) {
-      for (SampledPair pair :
-           std::ranges::equal_range(all_pairs, state_.slots(user), {}, &SampledPair::slot)) {
-        pair.slot = static_cast<uint32_t>(user);
-        pairs.push_back(pair);
-      }
+    for (SampledPair pair : stripe.sampled_pairs.AsSpan<SampledPair>()) {
+      const auto slot = std::ranges::lower_bound(state_.slots(), pair.slot);
+      if (slot == state_.slots().end() || *slot != pair.slot) continue;
+      pair.slot = static_cast<uint32_t>(slot - state_.slots().begin());
+      pairs.push_back(pair);
     }
     return pairs;
   }
 
-  void RankItems(const StripeData& stripe, const StripeRows& rows, const Shard& previous,
-                 const std::vector<uint32_t>& previous_items, schema::Statistics& result) const {
-    if (state_.slots().empty()) return;
-    std::vector<SampledPair> pairs = ListBatchPairs(stripe);
-    *result.mutable_ranking() = ranker_.RankColumn(
-        {.item_ids = stripe.item_ids, .sampled_pairs = Buffer::FromVector(pairs)}, rows.items);
-    for (SampledPair& pair : pairs) pair.item = previous_items[pair.item];
-    std::erase_if(pairs, [](const SampledPair& pair) { return pair.item == kNoRow; });
-    result.add_user_pair_counts(std::ranges::count(pairs, 1U, &SampledPair::is_validation));
-    *result.mutable_previous_model()->mutable_ranking() =
-        previous_ranker_.RankColumn({.item_ids = previous.items.ids.Encode(),
-                                     .sampled_pairs = Buffer::FromVector(std::move(pairs))},
-                                    previous.items.rows);
+  void RankItems(const StripeData& stripe, const Shard& previous,
+                 schema::Statistics& result) const {
+    const std::vector<SampledPair> pairs = ListScoredPairs(stripe);
+    schema::Ranking& ranking = *result.mutable_previous_model()->mutable_ranking();
+    ranking =
+        previous_ranker_.RankColumn(SelectKnownItems(stripe, pairs, previous), previous.items.rows);
+    auto& counts = *ranking.mutable_relevant_counts();
+    result.mutable_user_pair_counts()->Assign(counts.begin(), counts.end());
+    // A validation item that the previous model lacks is one that it fails to recommend.
+    std::ranges::fill(counts, 0);
+    for (const SampledPair& pair : pairs) counts[static_cast<int>(pair.slot)] += pair.is_validation;
   }
 
   void SumErrors(const StripeData& stripe, const StripeRows& rows, const Shard& previous,
-                 const std::vector<uint32_t>& previous_items, schema::Statistics& result) const {
-    const ShardHeader header{.rank = layout_.rank,
-                             .row_bytes = static_cast<uint32_t>(layout_.row_bytes),
-                             .value_scale = scale_.value_scale};
-    RatingPredictor predictor(ViewRows(header, state_.user_rows(), rows.items), scale_.global_bias);
-    RatingPredictor previous_predictor(
-        ViewRows(previous.header, state_.previous_user_rows(), previous.items.rows),
-        state_.previous_global_bias());
+                 schema::Statistics& result) const {
+    const ValueScale scale = GetDefinition(options_.objective).GetValueScale(summary_);
+    const std::vector<uint32_t> previous_items = MatchItems(stripe, previous);
+    RowScorer scorer(layout_, user_rows_, rows.items);
+    RowScorer previous_scorer(previous_layout_, previous_user_rows_, previous.items.rows);
     auto& counts = *result.mutable_user_pair_counts();
     auto& errors = *result.mutable_user_errors();
     auto& previous_errors = *result.mutable_previous_model()->mutable_user_errors();
     for (auto* sums : {&counts, &errors, &previous_errors}) sums->resize(state_.slots_size(), 0);
-    for (const SampledPair& pair : ListBatchPairs(stripe)) {
-      if (previous_items[pair.item] == kNoRow) continue;
-      const auto compute_error = [&](double prediction) {
-        const double error = (prediction - pair.value) / scale_.value_scale;
+    for (const SampledPair& pair : ListScoredPairs(stripe)) {
+      if (!pair.is_validation || previous_items[pair.item] == kNoRow) continue;
+      const auto compute_error = [&](double global_bias, double value_scale, double score) {
+        const double error = (global_bias + value_scale * score - pair.value) / scale.value_scale;
         return ToFixedPoint(std::min(kMaxSquaredError, error * error));
       };
       const auto user = static_cast<int>(pair.slot);
       ++counts[user];
-      errors[user] += compute_error(predictor.Predict(pair.slot, pair.item));
+      errors[user] += compute_error(scale.global_bias, scale.value_scale,
+                                    scorer.ComputeScore(pair.slot, pair.item));
       previous_errors[user] +=
-          compute_error(previous_predictor.Predict(pair.slot, previous_items[pair.item]));
+          compute_error(state_.previous_global_bias(), previous.header.value_scale,
+                        previous_scorer.ComputeScore(pair.slot, previous_items[pair.item]));
     }
   }
 
   const TrainingOptions options_;
-  const ValueScale scale_;
+  const DatasetSummary summary_;
   const schema::Comparison state_;
   const RowLayout layout_;
-  mutable ScoreRanker ranker_;
+  const RowLayout previous_layout_;
+  const Buffer user_rows_;
+  const Buffer previous_user_rows_;
   mutable ScoreRanker previous_ranker_;
 };
 
@@ -306,12 +291,10 @@ std::unique_ptr<Pass> CreateComparisonPass(const TrainingOptions& options,
   return std::make_unique<ComparisonPass>(options, summary, spec);
 }
 
-PassSpec StartComparison(PassSpec final_pass, uint32_t previous_rank, double previous_global_bias,
-                         double max_regression) {
+PassSpec StartComparison(PassSpec final_pass, uint32_t previous_rank, double previous_global_bias) {
   schema::Comparison state;
   state.set_previous_rank(previous_rank);
   state.set_previous_global_bias(previous_global_bias);
-  state.set_max_regression(max_regression);
   final_pass.is_final = false;
   final_pass.comparison = state.SerializeAsString();
   return final_pass;
@@ -320,21 +303,18 @@ PassSpec StartComparison(PassSpec final_pass, uint32_t previous_rank, double pre
 PassSpec ContinueComparison(const TrainingOptions& options, const DatasetSummary& summary,
                             const PassSpec& finished, std::string_view statistics) {
   auto state = ParseProto<schema::Comparison>(finished.comparison);
-  auto merged = ParseProto<schema::Statistics>(statistics);
-  AddBatch(options, summary, merged, state);
+  const auto merged = ParseProto<schema::Statistics>(statistics);
+  if (state.slots().empty()) {
+    SetScoredUsers(options, summary, merged, state);
+  } else {
+    AddScores(options, summary, finished, merged, state);
+    state.clear_slots();
+    state.clear_users();
+    state.clear_previous_users();
+  }
   PassSpec next = finished;
   ++next.index;
-  next.is_final =
-      !merged.has_unscored_users() || IsDecided(Summarize(options, state), state.max_regression());
-  state.clear_slots();
-  state.clear_user_rows();
-  state.clear_previous_user_rows();
-  state.set_next_slot(state.next_slot() + kBatchUserCount);
-  for (int user = 0; !next.is_final && user < merged.sampled_rows_size(); ++user) {
-    state.add_slots(merged.sampled_rows(user).slot());
-    state.mutable_user_rows()->append(merged.sampled_rows(user).row());
-    state.mutable_previous_user_rows()->append(merged.previous_model().sampled_rows(user).row());
-  }
+  next.is_final = state.slots().empty();
   next.comparison = state.SerializeAsString();
   return next;
 }

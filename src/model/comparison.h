@@ -1,9 +1,9 @@
 // Scores a trained model and a previous one on the same validation rows, in passes between the end
 // of training and the final pass. They change no row. journal/quality-gate.md has the design.
 //
-// Each pass scores one batch of sampled users, whose rows it receives in its PassSpec, against the
-// home columns, and collects the rows of the next batch. So the previous model may have any rank
-// and grid size. Users that it lacks are left out, and for ratings so are items that it lacks.
+// The first pass collects the rows of the sampled users, and the second scores them against the
+// home columns. So the previous model may have any rank and grid size. Users that it lacks are left
+// out, and for ratings so are items that it lacks.
 #pragma once
 
 #include <cstdint>
@@ -17,9 +17,6 @@
 
 namespace dsgd {
 
-// The size of the user sample of a job that has a previous model.
-inline constexpr uint32_t kMaxComparedUserCount = 65536;
-
 // The metric is RMSE for ratings and NDCG@10 for plays. Standard errors treat users as independent.
 struct ModelComparison {
   uint64_t user_count = 0;
@@ -31,11 +28,8 @@ struct ModelComparison {
   uint64_t known_pair_count = 0;  // Scored pairs whose user and item the previous model has.
 };
 
-// Returns the pass that takes the place of `final_pass`. The comparison ends when all sampled users
-// are scored, or the regression is clearly above or below `max_regression` times the previous
-// value.
-PassSpec StartComparison(PassSpec final_pass, uint32_t previous_rank, double previous_global_bias,
-                         double max_regression);
+// Returns the pass that replaces `final_pass`.
+PassSpec StartComparison(PassSpec final_pass, uint32_t previous_rank, double previous_global_bias);
 
 inline bool IsComparisonPass(const PassSpec& spec) {
   return !spec.is_final && !spec.comparison.empty();

@@ -50,8 +50,7 @@ struct DatasetSummary {
 void to_json(Json& json, const DatasetSummary& summary);
 void from_json(const Json& json, DatasetSummary& summary);
 
-// A user whose ranking is evaluated after each epoch if `slot` is below sampled_user_count. Further
-// slots serve only the comparison with a previous model (model/comparison.h).
+// See model/sampled_users.h.
 struct SampledUser {
   uint32_t slot;
   uint32_t user;  // Index in the stripe.

@@ -1,6 +1,7 @@
 #include "model/pass.h"
 
 #include <cstring>
+#include <utility>
 
 #include "base/proto.h"
 #include "model/comparison.h"
@@ -15,6 +16,7 @@
 #include "model/rows/row_rounding.h"
 #include "model/rows/row_transform.h"
 #include "model/rows/solver_rows.h"
+#include "model/sampled_users.h"
 #include "model/schedule/bias_sums.h"
 #include "model/schedule/early_stopping.h"
 #include "model/schedule/hyperparameters.h"
@@ -70,7 +72,7 @@ class ScheduledPass final : public Pass {
         is_first_(spec.index == 0),
         schedule_(ParseProto<schema::Schedule>(spec.parameters)),
         epoch_(options, summary, schedule_),
-        ranker_(layout_, schedule_.sampled_user_rows(), summary.item_id_type) {
+        ranker_(layout_, schedule_.sampled_users(), summary.item_id_type) {
     if (schedule_.has_head()) head_fitter_.emplace(options, summary, schedule_.head());
   }
 
@@ -193,13 +195,17 @@ class ScheduledPass final : public Pass {
             static_cast<uint32_t>(schedule_.history_size()) + 1 < schedule_.epochs_planned());
   }
 
-  // Whether the rows are those of a warm start's initial model, or may be aligned with it next.
-  bool NeedsItemSketch() const {
+  // Whether the job may keep the model that it has at the end of this pass.
+  bool MayEndTraining() const {
     const auto epoch_count =
         static_cast<uint32_t>(schedule_.history_size() + (IsTraining() ? 1 : 0));
+    return options_.early_stopping_epochs > 0 || epoch_count >= schedule_.epochs_planned();
+  }
+
+  // Whether the rows are those of a warm start's initial model, or may be aligned with it next.
+  bool NeedsItemSketch() const {
     return schedule_.has_warm_start() && schedule_.kind() != schema::PASS_KIND_ALIGN &&
-           (is_first_ || options_.early_stopping_epochs > 0 ||
-            epoch_count >= schedule_.epochs_planned());
+           (is_first_ || MayEndTraining());
   }
 
   // Returns the validation error of predicting the mean, in normalized units.
@@ -233,19 +239,20 @@ class ScheduledPass final : public Pass {
 
   void AddRankingStatistics(const StripeData& stripe, const StripeRows& rows,
                             schema::Statistics& result) const {
-    if (schedule_.kind() == schema::PASS_KIND_TRAIN) {
-      for (const SampledUser& user : stripe.sampled_users.AsSpan<SampledUser>()) {
-        if (user.slot >= summary_.sampled_user_count) break;
-        schema::SampledRow& sampled = *result.add_sampled_rows();
-        sampled.set_slot(user.slot);
-        sampled.set_row(
-            rows.users.Slice(user.user * layout_.row_bytes, layout_.row_bytes).AsText());
+    const uint32_t user_count = CountRankedUsers(summary_, MayEndTraining());
+    if (IsTraining() && user_count > 0) {
+      for (const auto [slot, user] : stripe.sampled_users.AsSpan<SampledUser>()) {
+        if (slot >= user_count) break;
+        AddSampledRow(slot, rows.users.Slice(user * layout_.row_bytes, layout_.row_bytes).AsText(),
+                      result);
       }
+      AddPopularItems(layout_, summary_.grid_size, user_count, stripe, rows.items, result);
     } else if (schedule_.kind() == schema::PASS_KIND_EVALUATE) {
       *result.mutable_ranking() = ranker_.RankColumn(stripe, rows.items);
-      if (!schedule_.has_popularity()) {
+      // The baseline changes only with the sample.
+      if (std::cmp_not_equal(schedule_.user_ndcgs_size(), user_count)) {
         *result.mutable_popularity() =
-            RankByPopularity(stripe, summary_.sampled_user_count, summary_.item_id_type);
+            RankByPopularity(stripe, schedule_.sampled_users(), summary_.item_id_type);
       }
     }
   }

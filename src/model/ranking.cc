@@ -1,12 +1,18 @@
 #include "model/ranking.h"
 
 #include <algorithm>
-#include <cstring>
+#include <cmath>
 #include <iterator>
+#include <limits>
+#include <map>
+#include <numeric>
+#include <ranges>
+#include <unordered_map>
 #include <utility>
 
 #include "base/error.h"
 #include "model/rows/row_math.h"
+#include "model/sampled_users.h"
 #include "scoring/item_index.h"
 #include "scoring/metrics.h"
 
@@ -114,7 +120,76 @@ std::vector<RankingHits> ListHits(const Ranking& ranking) {
   return slots;
 }
 
+// Returns by slot a float below the last score of a complete ranking.
+google::protobuf::RepeatedField<float> ListLowerBounds(const Ranking& ranking) {
+  constexpr float kNoBound = -std::numeric_limits<float>::infinity();
+  google::protobuf::RepeatedField<float> bounds;
+  bounds.resize(ranking.relevant_counts_size(), kNoBound);
+  const std::vector<Candidate> candidates = ReadCandidates(ranking);
+  for (size_t first = 0; first + kRecallCutoff <= candidates.size(); ++first) {
+    const Candidate& last = candidates[first + kRecallCutoff - 1];
+    if (last.slot != candidates[first].slot) continue;
+    bounds[last.slot] = std::nextafter(static_cast<float>(last.score), kNoBound);
+  }
+  return bounds;
+}
+
 }  // namespace
+
+void AddPopularItems(const RowLayout& layout, uint32_t grid_size, uint32_t user_count,
+                     const StripeData& stripe, const Buffer& item_rows,
+                     proto::model::Statistics& statistics) {
+  constexpr uint32_t kUsersPerItem = 16;  // The items then add little to the users' rows.
+  const auto counts = stripe.item_rating_counts.AsSpan<uint64_t>();
+  std::vector<uint32_t> items(
+      std::min<size_t>(counts.size(), (user_count - 1) / kUsersPerItem / grid_size + 1));
+  const auto get_rank = [&](uint32_t item) { return std::pair(counts[item], item); };
+  std::ranges::partial_sort_copy(std::views::iota(0U, static_cast<uint32_t>(counts.size())), items,
+                                 std::greater(), get_rank, get_rank);
+  std::map<uint32_t, proto::model::PopularItem*> added_items;
+  for (const uint32_t item : items) {
+    proto::model::PopularItem* const added = added_items[item] = statistics.add_popular_items();
+    added->set_key(uint64_t{stripe.index} << 32 | item);
+    added->set_row(item_rows.Slice(item * layout.row_bytes, layout.row_bytes).AsText());
+    added->set_rating_count(counts[item]);
+  }
+  for (const SampledPair& pair : stripe.sampled_pairs.AsSpan<SampledPair>()) {
+    if (pair.slot >= user_count) break;
+    const auto added = added_items.find(pair.item);
+    if (added != added_items.end() && !pair.is_validation) added->second->add_slots(pair.slot);
+  }
+}
+
+proto::model::SampledUsers PlanRanking(const RowLayout& layout, const DatasetSummary& summary,
+                                       const proto::model::Statistics& statistics) {
+  proto::model::SampledUsers users = EncodeSampledUsers(layout, summary, statistics);
+  std::unordered_map<uint32_t, uint32_t> user_indices;
+  for (const proto::model::SampledRow& sampled : statistics.sampled_rows()) {
+    user_indices.emplace(sampled.slot(), user_indices.size());
+  }
+  std::string rows;
+  std::vector<uint64_t> counts;
+  std::vector<SampledPair> pairs;
+  for (const proto::model::PopularItem& item : statistics.popular_items()) {
+    for (const uint32_t slot : item.slots()) {
+      const auto user = user_indices.find(slot);
+      if (user == user_indices.end()) continue;
+      pairs.push_back({user->second, static_cast<uint32_t>(counts.size()), 0});
+    }
+    rows += item.row();
+    counts.push_back(item.rating_count());
+  }
+  std::vector<uint64_t> ids(counts.size());
+  std::iota(ids.begin(), ids.end(), 0);
+  const StripeData column{.item_ids = IdColumn(std::move(ids)).Encode(),
+                          .item_rating_counts = Buffer::FromVector(std::move(counts)),
+                          .sampled_pairs = Buffer::FromVector(std::move(pairs))};
+  *users.mutable_min_scores() = ListLowerBounds(
+      ScoreRanker(layout, users, IdType::kInt64).RankColumn(column, Buffer::CopyFrom(rows)));
+  *users.mutable_min_rating_counts() =
+      ListLowerBounds(RankByPopularity(column, users, IdType::kInt64));
+  return users;
+}
 
 ScoreRanker::UnpackedRows::UnpackedRows(const RowLayout& layout, std::span<const std::byte> rows)
     : biases(rows.size() / layout.row_bytes), features(biases.size() * layout.padded_rank) {
@@ -125,13 +200,15 @@ ScoreRanker::UnpackedRows::UnpackedRows(const RowLayout& layout, std::span<const
   }
 }
 
-ScoreRanker::ScoreRanker(const RowLayout& layout, std::string_view sampled_user_rows,
+ScoreRanker::ScoreRanker(const RowLayout& layout, const proto::model::SampledUsers& users,
                          IdType item_id_type)
     : layout_(layout),
       item_id_type_(item_id_type),
-      users_(layout, std::as_bytes(std::span(sampled_user_rows))),
+      users_(layout, DecodeSampledUsers(layout, users).AsSpan<std::byte>()),
       queries_(Similarity::kPrediction, {layout.padded_rank, users_.features, users_.biases}),
-      thresholds_(queries_.size(), kLowestScore) {}
+      thresholds_(users.min_scores().begin(), users.min_scores().end()) {
+  thresholds_.resize(queries_.size(), kLowestScore);
+}
 
 Ranking ScoreRanker::RankColumn(const StripeData& stripe, const Buffer& item_rows) {
   const IdColumn ids = IdColumn::Decode(stripe.item_ids);
@@ -140,7 +217,6 @@ Ranking ScoreRanker::RankColumn(const StripeData& stripe, const Buffer& item_row
   std::vector<TopEntries<ScoredRow>> best_rows;
   best_rows.reserve(slots.size());
   std::unique_lock lock(mutex_);
-  best_rows.reserve(thresholds_.size());
   for (const double threshold : thresholds_)
     best_rows.emplace_back(kRecallCutoff, order, threshold);
   lock.unlock();
@@ -180,13 +256,19 @@ Ranking ScoreRanker::RankColumn(const StripeData& stripe, const Buffer& item_row
                        [&](uint32_t slot) { return std::move(best_rows[slot]).TakeSorted(); });
 }
 
-Ranking RankByPopularity(const StripeData& stripe, uint32_t slot_count, IdType item_id_type) {
+Ranking RankByPopularity(const StripeData& stripe, const proto::model::SampledUsers& users,
+                         IdType item_id_type) {
   const IdColumn ids = IdColumn::Decode(stripe.item_ids);
   const RankingOrder order{item_id_type, &ids};
   const PopularityRanking popularity(stripe.item_rating_counts.AsSpan<uint64_t>(), order);
-  const std::vector<SlotItems> slots = GroupSampledPairs(stripe, slot_count);
+  const std::vector<SlotItems> slots = GroupSampledPairs(stripe, users.user_count());
   return CreateRanking(slots, order, [&](uint32_t slot) {
-    return popularity.SelectRows(kRecallCutoff, slots[slot].training);
+    std::vector<ScoredRow> rows = popularity.SelectRows(kRecallCutoff, slots[slot].training);
+    if (std::cmp_less(slot, users.min_rating_counts_size())) {
+      const float min_count = users.min_rating_counts(static_cast<int>(slot));
+      std::erase_if(rows, [&](ScoredRow row) { return row.score < min_count; });
+    }
+    return rows;
   });
 }
 
@@ -218,9 +300,11 @@ void MergeRanking(const Ranking& addend, Ranking& sum) {
   }
 }
 
-std::vector<double> ComputeUserNdcgs(const Ranking& ranking) {
-  std::vector<double> ndcgs;
-  for (const RankingHits& hits : ListHits(ranking)) ndcgs.push_back(hits.ComputeNdcg(kNdcgCutoff));
+std::vector<float> ComputeUserNdcgs(const Ranking& ranking) {
+  std::vector<float> ndcgs;
+  for (const RankingHits& hits : ListHits(ranking)) {
+    ndcgs.push_back(static_cast<float>(hits.ComputeNdcg(kNdcgCutoff)));
+  }
   return ndcgs;
 }
 

@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <mutex>
 #include <span>
-#include <string_view>
 #include <vector>
 
 #include "model/dataset.h"
@@ -15,10 +14,21 @@
 
 namespace dsgd {
 
-// Ranks columns for each of `sampled_user_rows`. Thread-safe.
+// Adds the most rated items of the stripe's home column, for a ranking of `user_count` users.
+void AddPopularItems(const RowLayout& layout, uint32_t grid_size, uint32_t user_count,
+                     const StripeData& stripe, const Buffer& item_rows,
+                     proto::model::Statistics& statistics);
+
+// Returns the users of the merged `statistics`, with bounds from ranking only its popular items.
+// The bounds change no result, but most columns then score few items and report none for a user.
+proto::model::SampledUsers PlanRanking(const RowLayout& layout, const DatasetSummary& summary,
+                                       const proto::model::Statistics& statistics);
+
+// Ranks columns for each of `users`. Thread-safe.
 class ScoreRanker {
  public:
-  ScoreRanker(const RowLayout& layout, std::string_view sampled_user_rows, IdType item_id_type);
+  ScoreRanker(const RowLayout& layout, const proto::model::SampledUsers& users,
+              IdType item_id_type);
 
   // Ranks the stripe's home column, without the training items. It omits items that cannot be among
   // the best after a merge with the earlier results. So one result depends on the order of the
@@ -44,13 +54,14 @@ class ScoreRanker {
 
 // Ranks the stripe's home column for the baseline that scores an item by its number of training
 // ratings.
-proto::model::Ranking RankByPopularity(const StripeData& stripe, uint32_t slot_count,
+proto::model::Ranking RankByPopularity(const StripeData& stripe,
+                                       const proto::model::SampledUsers& users,
                                        IdType item_id_type);
 
 void MergeRanking(const proto::model::Ranking& addend, proto::model::Ranking& sum);
 
 // Returns NDCG@10 by slot. It is 0 for a user without a validation pair.
-std::vector<double> ComputeUserNdcgs(const proto::model::Ranking& ranking);
+std::vector<float> ComputeUserNdcgs(const proto::model::Ranking& ranking);
 
 // Averages over the users that have a validation pair.
 proto::model::RankingMetrics ComputeRankingMetrics(const proto::model::Ranking& ranking);

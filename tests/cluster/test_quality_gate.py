@@ -16,7 +16,7 @@ def objective(request):
 
 @pytest.fixture(scope="module")
 def data(objective, tmp_path_factory):
-    """More users than one batch of the comparison, and than the sample of each epoch."""
+    """More users than are ranked after each epoch."""
     directory = tmp_path_factory.mktemp("gate") / "data"
     run_dsgd("generate", "--ratings", 200_000, "--kind", objective, "--output", directory)
     return directory
@@ -69,6 +69,22 @@ def test_both_scores_are_those_of_evaluate(shared_cluster, submit, data, objecti
     local = ("train", data / "train", "--objective", objective, "--rank", 16, *options)
     ungated = run_dsgd_json(*local, "--output", tmp_path)
     assert (status["digest"], status["history"]) == (ungated["digest"], ungated["history"])
+
+
+def test_a_large_job_ranks_enough_users_to_detect_two_percent(shared_cluster, tmp_path):
+    source = "synthetic:kind=plays,ratings=2500000"
+    job = ("submit", source, "--objective", "plays", "--rank", 32, "--model", "large", "--wait")
+    gate = ("--validation", f"{source},split=test", "--max-regression", 0.02)
+    first = shared_cluster.run_json(*job, *gate, "--epochs", 6)
+    second = shared_cluster.run_json(*job, *gate, "--epochs", 8)
+    comparison = second["comparison"]
+    assert comparison["user_count"] == 32768
+    assert 2.5 * comparison["standard_error"] < 0.02 * comparison["version_value"]
+    assert comparison["version_value"] == pytest.approx(first["validation"]["ndcg_at_10"])
+    assert comparison["value"] == pytest.approx(second["validation"]["ndcg_at_10"])
+    shared_cluster.run("model", "export", "large", "--output", tmp_path)
+    metrics = run_dsgd_json("evaluate", tmp_path, "--train", source, "--test", gate[1])
+    assert comparison["value"] == pytest.approx(metrics["ndcg_at_10"], rel=0.01)
 
 
 def test_a_cut_input_is_refused_and_blocks_no_later_night(submit, data, tmp_path):

@@ -354,7 +354,7 @@ class JobRun::State {
   void Apply(PassRelease step) {
     ScheduleAdvance();
     if (step.spec.is_final) {
-      attempt_->verdict = JudgeModel(spec_->gate, ParseSummary(state_), step.spec);
+      attempt_->verdict = EvaluateGate(spec_->gate, ParseSummary(state_), step.spec);
       if (!attempt_->verdict.error.empty()) return Apply(JobFailure{attempt_->verdict.error});
     }
     checkpointer_.StartPass(state_, step.spec, step.encoded_spec,

@@ -133,8 +133,7 @@ PassSpec PlanNextPass(const JobRunSpec& spec, const DatasetSummary& summary,
   PassSpec next = CreateNextPass(spec.options, summary, finished.spec, statistics);
   if (!next.is_final || !spec.gate.NeedsComparison()) return next;
   const ModelMetadata& previous = spec.gate.previous->metadata;
-  return StartComparison(std::move(next), previous.options.rank, previous.global_bias,
-                         *spec.gate.limits.max_regression);
+  return StartComparison(std::move(next), previous.options.rank, previous.global_bias);
 }
 
 RunState CommitPass(RunState state, const TrainingOptions& options, const PassSpec& finished,
@@ -150,16 +149,10 @@ void SetProgress(RunState& state, const TrainingOptions& options, const PassSpec
   state.set_progress_json(Json(DescribeProgress(options, pass)).dump());
 }
 
-GateVerdict JudgeModel(const QualityGate& gate, const DatasetSummary& summary,
-                       const PassSpec& final_pass) {
-  const std::optional<ModelComparison> comparison = GetComparison(gate.options, final_pass);
-  GateVerdict verdict = gate.CheckRegression(summary, comparison);
-  verdict.comparison = comparison;
-  const TrainingProgress progress = DescribeProgress(gate.options, final_pass);
-  if (verdict.error.empty() && comparison)
-    verdict.error = gate.CheckBaseline(summary, progress, *comparison);
-  if (verdict.error.empty()) verdict.error = gate.CheckThreshold(progress.validation);
-  return verdict;
+GateVerdict EvaluateGate(const QualityGate& gate, const DatasetSummary& summary,
+                         const PassSpec& final_pass) {
+  return gate.CheckModel(summary, DescribeProgress(gate.options, final_pass),
+                         GetComparison(gate.options, final_pass));
 }
 
 }  // namespace dsgd

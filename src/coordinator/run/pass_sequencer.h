@@ -91,7 +91,7 @@ RunState CommitPass(RunState state, const TrainingOptions& options, const PassSp
 void SetProgress(RunState& state, const TrainingOptions& options, const PassSpec& pass);
 
 // Applies the gate's limits on the metric to the model of `final_pass`.
-GateVerdict JudgeModel(const QualityGate& gate, const DatasetSummary& summary,
-                       const PassSpec& final_pass);
+GateVerdict EvaluateGate(const QualityGate& gate, const DatasetSummary& summary,
+                         const PassSpec& final_pass);
 
 }  // namespace dsgd

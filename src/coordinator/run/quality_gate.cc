@@ -15,10 +15,9 @@ constexpr double kSignificantStandardErrors = 2.5;
 // A job with less than this share of the previous version's pairs, in total and per user, is known
 // to lack pairs that the previous version trained on.
 constexpr double kMinPairShare = 0.8;
-
-// A model has lost its structure if it keeps less than this share of a gain of at least kClearGain.
+// Rows have lost their structure if a model keeps less than this share of the previous version's
+// gain over the baseline.
 constexpr double kMinGainShare = 0.25;
-constexpr double kClearGain = 0.1;
 
 bool IsLowerBetter(const TrainingOptions& options) {
   return !IsValidatedByRanking(options.objective);
@@ -36,9 +35,13 @@ bool ExceedsLimit(const ModelComparison& comparison, double max_regression) {
   return comparison.regression > max_regression * comparison.previous_value;
 }
 
+bool IsSignificant(double difference, const ModelComparison& comparison) {
+  return difference > kSignificantStandardErrors * comparison.regression_standard_error;
+}
+
 bool FailsLimit(const ModelComparison& comparison, double max_regression) {
   return ExceedsLimit(comparison, max_regression) &&
-         comparison.regression > kSignificantStandardErrors * comparison.regression_standard_error;
+         IsSignificant(comparison.regression, comparison);
 }
 
 // A fraction holds out the pairs whose seeded hash is below it.
@@ -79,27 +82,95 @@ double ComputeBaselineGain(const TrainingOptions& options, const DatasetSummary&
   return progress.popularity ? 1 - progress.popularity->at(name) / value : 0;
 }
 
-}  // namespace
-
-std::string QualityGate::CheckBaseline(const DatasetSummary& dataset,
-                                       const TrainingProgress& progress,
-                                       const ModelComparison& comparison) const {
-  if (comparison.regression == 0) return "";  // It is the same model, or there are no common rows.
-  const ModelMetadata& metadata = previous->metadata;
-  const std::optional<ModelComparison> recorded = UseRecordedMetric(comparison, metadata);
-  if (!recorded || !FailsLimit(*recorded, *limits.max_regression)) return "";
-  const double gain = ComputeBaselineGain(options, dataset, progress);
-  const double previous_gain = ComputeBaselineGain(options, metadata.dataset, metadata.metrics);
-  if (!(previous_gain >= kClearGain && gain < kMinGainShare * previous_gain)) return "";
-  return fmt::format(
-      "quality gate failed: {} {:.6g} is hardly better than {}, and worse than the current "
-      "version's "
-      "{:.6g} (version {}, as its own job measured); check that the input's columns belong "
-      "together",
-      GetMetricName(options), comparison.value,
-      IsLowerBetter(options) ? "predicting the mean" : "ranking by popularity",
-      recorded->previous_value, previous->number);
+// Returns why the previous version may score too well on the job's rows, or an empty string.
+std::string FindAdvantage(const QualityGate& gate) {
+  if (!MayHaveTrainedOnValidationRows(gate.previous->metadata.options, gate.options)) return "";
+  return "may have trained on the validation rows, since its seed or validation_fraction differs";
 }
+
+// Returns why it may score too badly on them, or an empty string.
+std::string FindDisadvantage(const QualityGate& gate, const DatasetSummary& dataset,
+                             const TrainingProgress& progress, const ModelComparison& recorded) {
+  const ModelMetadata& previous = gate.previous->metadata;
+  // A ranking leaves out only this job's training items, so the version's others fill its first
+  // ranks.
+  if (!IsLowerBetter(gate.options) && LacksTrainedPairs(previous.dataset, dataset)) {
+    return fmt::format("had {} pairs to this job's {}", previous.dataset.rating_count,
+                       dataset.rating_count);
+  }
+  // Rows without structure, as after a wrong join, defeat both models.
+  const double gain = ComputeBaselineGain(gate.options, dataset, progress);
+  const double previous_gain =
+      ComputeBaselineGain(gate.options, previous.dataset, previous.metrics);
+  if (IsSignificant(previous_gain * recorded.previous_value, recorded) &&
+      gain < kMinGainShare * previous_gain) {
+    return fmt::format(
+        "found structure, but this model is hardly better than {}, so check that the input's "
+        "columns belong together",
+        IsLowerBetter(gate.options) ? "predicting the mean" : "ranking by popularity");
+  }
+  return "";
+}
+
+GateVerdict CheckRegression(const QualityGate& gate, const DatasetSummary& dataset,
+                            const TrainingProgress& progress,
+                            const std::optional<ModelComparison>& paired) {
+  const double limit = *gate.limits.max_regression;
+  const uint64_t version = gate.previous->number;
+  const auto skip = [&](std::string_view cause) {
+    return GateVerdict{
+        .warnings = {fmt::format("max_regression was not checked: version {} {}", version, cause)}};
+  };
+  const auto describe = [&](const ModelComparison& result, std::string_view rows) {
+    return fmt::format(
+        "{} {:.6g} is more than {:.6g}% worse than the current version's {:.6g} (version {}, {})",
+        GetMetricName(gate.options), result.value, 100 * limit, result.previous_value, version,
+        rows);
+  };
+  if (!paired) return skip("has another objective");
+  if (paired->known_pair_count == 0) {
+    return {.error = fmt::format(
+                "version {} knows none of the validation rows; check the input's user and item "
+                "ids, or submit once without --max-regression if they have changed on purpose",
+                version)};
+  }
+  const bool has_failed = FailsLimit(*paired, limit);
+  const std::optional<ModelComparison> recorded =
+      UseRecordedMetric(*paired, gate.previous->metadata);
+  const bool is_same_model = paired->regression == 0 && paired->value > 0;
+  std::string bias;
+  if (has_failed) {
+    bias = FindAdvantage(gate);
+  } else if (recorded && !is_same_model) {
+    bias = FindDisadvantage(gate, dataset, progress, *recorded);
+  }
+  if (bias.empty()) {
+    const std::string text = describe(
+        *paired, fmt::format("on the same validation rows of {} users", paired->user_count));
+    if (has_failed) return {.error = text};
+    if (!ExceedsLimit(*paired, limit)) return {};
+    return {.warnings = {fmt::format(
+                "{}, but that is within noise: the standard error is {:.2g}; hold out more rows",
+                text, paired->regression_standard_error)}};
+  }
+  if (!recorded) return skip(bias);
+  if (FailsLimit(*recorded, limit)) {
+    return {.error = fmt::format("{}: that version {}",
+                                 describe(*recorded, "as its own job measured"), bias)};
+  }
+  return {.warnings = {fmt::format("max_regression used the metric that version {} recorded: it {}",
+                                   version, bias)}};
+}
+
+std::string CheckThreshold(const QualityGate& gate, const Metrics& validation) {
+  if (!gate.limits.threshold) return "";
+  const double value = validation.at(GetMetricName(gate.options));
+  if (GetRegression(gate.options, value, *gate.limits.threshold) <= 0) return "";
+  return fmt::format("{} {:.6g} is worse than the threshold {:.6g}", GetMetricName(gate.options),
+                     value, *gate.limits.threshold);
+}
+
+}  // namespace
 
 bool QualityGate::NeedsComparison() const {
   return limits.max_regression && previous &&
@@ -127,66 +198,15 @@ std::string QualityGate::CheckDataset(const DatasetSummary& dataset) const {
                      GetMetricName(options));
 }
 
-std::string QualityGate::CheckThreshold(const Metrics& validation) const {
-  if (!limits.threshold) return "";
-  const double value = validation.at(GetMetricName(options));
-  if (GetRegression(options, value, *limits.threshold) <= 0) return "";
-  return fmt::format("quality gate failed: {} {:.6g} is worse than the threshold {:.6g}",
-                     GetMetricName(options), value, *limits.threshold);
-}
-
-GateVerdict QualityGate::CheckRegression(const DatasetSummary& dataset,
-                                         const std::optional<ModelComparison>& comparison) const {
-  if (!limits.max_regression || !previous) return {};
-  const double limit = *limits.max_regression;
-  const auto skip = [&](const char* cause) {
-    return GateVerdict{.warnings = {fmt::format("max_regression was not checked: version {} {}",
-                                                previous->number, cause)}};
-  };
-  if (!comparison) return skip("has another objective");
-  if (comparison->known_pair_count == 0) {
-    return {.error = fmt::format(
-                "quality gate failed: version {} knows none of the validation rows; check the "
-                "input's user and item ids, or submit once without --max-regression if they have "
-                "changed on purpose",
-                previous->number)};
-  }
-  const auto describe = [&](const ModelComparison& result, const std::string& rows) {
-    return fmt::format(
-        "{} {:.6g} is more than {:.6g}% worse than the current version's {:.6g} (version {}, {})",
-        GetMetricName(options), result.value, 100 * limit, result.previous_value, previous->number,
-        rows);
-  };
-  const auto fail = [](const std::string& text) {
-    return GateVerdict{.error = "quality gate failed: " + text};
-  };
-  const ModelMetadata& metadata = previous->metadata;
-  const std::optional<ModelComparison> recorded = UseRecordedMetric(*comparison, metadata);
-  const std::string scored = describe(
-      *comparison, fmt::format("on the same validation rows of {} users", comparison->user_count));
-
-  if (FailsLimit(*comparison, limit)) {
-    if (!MayHaveTrainedOnValidationRows(metadata.options, options)) return fail(scored);
-    const char* cause =
-        "may have trained on the validation rows, since its seed or validation_fraction differs";
-    if (!recorded) return skip(cause);
-    if (FailsLimit(*recorded, limit)) return fail(describe(*recorded, "as its own job measured"));
-    return {
-        .warnings = {fmt::format("max_regression used the metric that version {} recorded: it {}",
-                                 previous->number, cause)}};
-  }
-  // A ranking leaves out only this job's training items. The previous model's other training items
-  // then fill its first ranks, which hides a regression.
-  if (!IsLowerBetter(options) && LacksTrainedPairs(metadata.dataset, dataset) && recorded &&
-      FailsLimit(*recorded, limit)) {
-    return fail(
-        describe(*recorded, fmt::format("as its own job measured, with {} pairs to this job's {}",
-                                        metadata.dataset.rating_count, dataset.rating_count)));
-  }
-  if (!ExceedsLimit(*comparison, limit)) return {};
-  return {.warnings = {fmt::format(
-              "{}, but that is within noise: the standard error is {:.2g}; hold out more rows",
-              scored, comparison->regression_standard_error)}};
+GateVerdict QualityGate::CheckModel(const DatasetSummary& dataset, const TrainingProgress& progress,
+                                    const std::optional<ModelComparison>& comparison) const {
+  GateVerdict verdict;
+  if (limits.max_regression && previous)
+    verdict = CheckRegression(*this, dataset, progress, comparison);
+  if (verdict.error.empty()) verdict.error = CheckThreshold(*this, progress.validation);
+  if (!verdict.error.empty()) verdict.error.insert(0, "quality gate failed: ");
+  verdict.comparison = comparison;
+  return verdict;
 }
 
 }  // namespace dsgd

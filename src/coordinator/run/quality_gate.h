@@ -40,19 +40,16 @@ struct QualityGate {
   // Whether the job must score the previous version on its validation rows.
   bool NeedsComparison() const;
 
-  // These return why the job fails, or an empty string. The first needs only the result of ingest.
+  // Returns why the job fails after ingest, or an empty string.
   std::string CheckDataset(const DatasetSummary& dataset) const;
-  std::string CheckThreshold(const Metrics& validation) const;
 
-  // `comparison` is set if NeedsComparison().
-  GateVerdict CheckRegression(const DatasetSummary& dataset,
-                              const std::optional<ModelComparison>& comparison) const;
-
-  // Returns why the job fails if the previous version was clearly better than its trivial baseline
-  // and this model is not. Rows without structure, as after a wrong join, leave both models that
-  // bad.
-  std::string CheckBaseline(const DatasetSummary& dataset, const TrainingProgress& progress,
-                            const ModelComparison& comparison) const;
+  // Applies the limits on the metric. `comparison` is set if NeedsComparison().
+  //
+  // A model fails max_regression if it is worse than the previous version by more than that, and
+  // significantly so. The version's score is that on the same rows. If a known bias of that score
+  // could explain the outcome, the metric that the version recorded decides instead.
+  GateVerdict CheckModel(const DatasetSummary& dataset, const TrainingProgress& progress,
+                         const std::optional<ModelComparison>& comparison) const;
 
   QualityLimits limits;
   TrainingOptions options;  // The job's.

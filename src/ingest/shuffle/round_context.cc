@@ -11,6 +11,7 @@
 #include "ingest/memory_limit.h"
 #include "model/core/core_sample.h"
 #include "model/objectives/objective.h"
+#include "model/sampled_users.h"
 
 namespace dsgd::shuffle {
 namespace {
@@ -109,7 +110,9 @@ void RoundContext::ReleaseFreeMemory(const InputFacts& facts) {
 bool RoundContext::IsRanked() const { return IsValidatedByRanking(spec.options.objective); }
 
 SampleSpec RoundContext::GetSampleSpec(const InputFacts& facts) const {
-  return {facts.layout.grid.size, spec.options.seed, spec.previous_shards.count > 0, IsRanked()};
+  return {facts.layout.grid.size, spec.options.seed,
+          GetMaxSampleSize(IsRanked(), facts.summary.user_count, facts.summary.training_count),
+          IsRanked()};
 }
 
 }  // namespace dsgd::shuffle

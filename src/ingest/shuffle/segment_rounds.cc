@@ -103,10 +103,7 @@ SampledSegment SampleUsers(BuiltSegment previous, RoundContext& context, RoundIn
   SummarizeStripes(input.totals, facts.summary);
   facts.summary.unknown_validation_count = facts.held_out_count - facts.summary.validation_count;
   const SampleCandidates& sample = input.totals.sample_candidates();
-  if (context.IsRanked()) {
-    facts.summary.sampled_user_count = static_cast<uint32_t>(
-        std::min<size_t>(sample.size(), context.GetSampleSpec(facts).GetEpochSampleSize()));
-  }
+  if (context.IsRanked()) facts.summary.sampled_user_count = static_cast<uint32_t>(sample.size());
   if (facts.summary.head_item_count > 0) SendCoreParts(result.segment, context, outbox);
   if (!sample.empty()) result.max_sampled_hash = sample.rbegin()->hash();
   if (!sample.empty() && facts.layout.stripe_count > 0) {

@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "ingest/shuffle/id_table.h"
-#include "model/comparison.h"
+#include "model/sampled_users.h"
 
 namespace dsgd::shuffle {
 namespace {
@@ -54,15 +54,6 @@ void AssignSlots(const SampleCandidates& sample, SegmentData& segment) {
 
 }  // namespace
 
-// Every stripe scores every sampled user, so a larger grid takes a smaller sample.
-size_t SampleSpec::GetEpochSampleSize() const {
-  return std::clamp((1U << 20) / grid_size, 512U, 2048U);
-}
-
-size_t SampleSpec::GetSampleSize() const {
-  return has_previous_model ? kMaxComparedUserCount : GetEpochSampleSize();
-}
-
 uint64_t SampleSpec::ComputeUserHash(const IdView& id) const {
   return id.ComputeHash(MixBits(GetHashKey(seed, Side::kUsers)));
 }
@@ -77,8 +68,9 @@ SampleCandidates ListSampleCandidates(const StripeData& stripe, const SampleSpec
   }
   // The first slots are exactly the smallest hashes. For the others, twice a stripe's share is
   // enough.
-  const size_t count = std::min(
-      users.size(), std::max(spec.GetEpochSampleSize(), 2 * spec.GetSampleSize() / spec.grid_size));
+  const size_t count = std::min<size_t>(
+      users.size(),
+      std::max(GetProgressSampleSize(spec.grid_size), 2 * spec.max_user_count / spec.grid_size));
   std::ranges::nth_element(users, users.begin() + static_cast<ptrdiff_t>(count));
   SampleCandidates candidates;
   for (const auto& [hash, user] : std::span(users).first(count)) {
@@ -96,7 +88,7 @@ void SelectSample(SampleCandidates& candidates, const SampleSpec& spec) {
               return std::tuple(left->hash(), left->stripe(), left->user()) <
                      std::tuple(right->hash(), right->stripe(), right->user());
             });
-  const int count = std::min(candidates.size(), static_cast<int>(spec.GetSampleSize()));
+  const int count = std::min(candidates.size(), static_cast<int>(spec.max_user_count));
   candidates.DeleteSubrange(count, candidates.size() - count);
 }
 

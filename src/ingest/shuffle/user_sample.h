@@ -15,16 +15,12 @@ using SampleCandidates = google::protobuf::RepeatedPtrField<proto::ingest::Sampl
 
 // The sample is a function of these and the ratings.
 struct SampleSpec {
-  // Returns the number of slots, from 0, that are ranked after each epoch.
-  size_t GetEpochSampleSize() const;
-  // Returns the most slots. The further ones serve only the comparison with a previous model.
-  size_t GetSampleSize() const;
   // Returns the hash by which users are ordered.
   uint64_t ComputeUserHash(const IdView& id) const;
 
   uint32_t grid_size = 1;
   uint64_t seed = 0;
-  bool has_previous_model = false;
+  uint32_t max_user_count = 0;
   bool includes_training_pairs = true;
 };
 

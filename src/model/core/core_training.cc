@@ -1,14 +1,11 @@
 #include "model/core/core_training.h"
 
-#include <cmath>
 #include <cstring>
 #include <nlohmann/json.hpp>
-#include <numeric>
 
 #include "base/proto.h"
 #include "model/core/core_sample.h"
-#include "model/rows/row_codec.h"
-#include "model/rows/row_rounding.h"
+#include "model/rows/row_array.h"
 #include "model/schedule/hyperparameters.h"
 #include "model/schedule/schedule.h"
 
@@ -19,12 +16,6 @@ namespace {
 // square, or finer. They then take about 5 bits each.
 constexpr float kHeadSpacing = 0.25F;
 
-std::vector<uint32_t> ListHeadIndices(size_t item_count) {
-  std::vector<uint32_t> indices(item_count);
-  std::iota(indices.begin(), indices.end(), 0);
-  return indices;
-}
-
 std::string EncodeHeadRows(const RowLayout& layout, size_t item_count,
                            const std::vector<StripeRows>& columns) {
   Buffer rows = Buffer::Allocate(item_count * layout.row_bytes);
@@ -32,13 +23,9 @@ std::string EncodeHeadRows(const RowLayout& layout, size_t item_count,
     std::byte* const row = rows.mutable_data() + item * layout.row_bytes;
     const Buffer& column = columns[item % columns.size()].items;
     std::memcpy(row, column.data() + item / columns.size() * layout.row_bytes, layout.row_bytes);
-    const float variance = layout.GetState(row).GetSquaredBound() / static_cast<float>(layout.rank);
-    RoundRowToNearest(layout, kHeadSpacing * std::sqrt(variance), row);
   }
-  std::string encoded(GetMaxEncodedBytes(layout, item_count), 0);
-  encoded.resize(EncodeRows(layout, rows.data(), ListHeadIndices(item_count),
-                            reinterpret_cast<std::byte*>(encoded.data())));
-  return encoded;
+  RoundRowArray(layout, kHeadSpacing, rows);
+  return EncodeRowArray(layout, rows);
 }
 
 }  // namespace
@@ -104,11 +91,7 @@ proto::model::Head TrainCore(const TrainingOptions& options, const DatasetSummar
 }
 
 Buffer DecodeHeadRows(uint32_t rank, uint32_t item_count, const proto::model::Head& head) {
-  const RowLayout layout(rank);
-  Buffer rows = Buffer::Allocate(item_count * layout.row_bytes);
-  DecodeRows(layout, std::as_bytes(std::span(head.rows())), ListHeadIndices(item_count),
-             rows.mutable_data());
-  return rows;
+  return DecodeRowArray(RowLayout(rank), head.rows(), item_count);
 }
 
 }  // namespace dsgd

@@ -159,8 +159,11 @@ void RecordMetrics(const TrainingOptions& options, const DatasetSummary& summary
       schedule.set_mean_rmse(to_rmse(statistics.mean_validation_error()));
     }
   }
-  if (statistics.has_ranking())
+  if (statistics.has_ranking()) {
     *record.mutable_ranking() = ComputeRankingMetrics(statistics.ranking());
+    const std::vector<float> ndcgs = ComputeUserNdcgs(statistics.ranking());
+    schedule.mutable_user_ndcgs()->Assign(ndcgs.begin(), ndcgs.end());
+  }
   if (statistics.has_popularity()) {
     *schedule.mutable_popularity() = ComputeRankingMetrics(statistics.popularity());
   }
@@ -184,7 +187,7 @@ schema::PassKind PlanNextPass(const TrainingOptions& options, const DatasetSumma
     *schedule.mutable_user_biases() = statistics.user_biases();
     *schedule.mutable_item_biases() = statistics.item_biases();
   }
-  schedule.clear_sampled_user_rows();
+  schedule.clear_sampled_users();
   schedule.clear_retained_share();
   schedule.clear_head();
   if (finished == schema::PASS_KIND_TRAIN_CORE) {
@@ -203,9 +206,7 @@ schema::PassKind PlanNextPass(const TrainingOptions& options, const DatasetSumma
   // The RMSE of a training pass lags the rows at its end, so it cannot select the best epoch.
   if (finished == schema::PASS_KIND_TRAIN && HasValidation(options, summary) &&
       (IsValidatedByRanking(options.objective) || stops_early || !has_next_epoch)) {
-    for (const schema::SampledRow& sampled : statistics.sampled_rows()) {
-      schedule.mutable_sampled_user_rows()->append(sampled.row());
-    }
+    *schedule.mutable_sampled_users() = PlanRanking(layout, summary, statistics);
     return schema::PASS_KIND_EVALUATE;
   }
   if (finished != schema::PASS_KIND_ALIGN) {

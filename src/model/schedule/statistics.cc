@@ -49,18 +49,19 @@ void AddStatistics(const proto::model::Statistics& addend, proto::model::Statist
   AddSums(addend.item_gramian(), *sum.mutable_item_gramian());
   AddSums(addend.mean_item_sums(), *sum.mutable_mean_item_sums());
   sum.mutable_sampled_rows()->MergeFrom(addend.sampled_rows());
+  sum.mutable_popular_items()->MergeFrom(addend.popular_items());
   if (addend.has_ranking()) MergeRanking(addend.ranking(), *sum.mutable_ranking());
   if (addend.has_popularity()) MergeRanking(addend.popularity(), *sum.mutable_popularity());
   if (addend.has_head()) *sum.mutable_head() = addend.head();
   AddSums(addend.user_errors(), *sum.mutable_user_errors());
   AddSums(addend.user_pair_counts(), *sum.mutable_user_pair_counts());
-  sum.set_has_unscored_users(sum.has_unscored_users() || addend.has_unscored_users());
   if (addend.has_previous_model())
     AddStatistics(addend.previous_model(), *sum.mutable_previous_model());
 }
 
 void SortSampledRows(proto::model::Statistics& statistics) {
   std::ranges::sort(*statistics.mutable_sampled_rows(), {}, &proto::model::SampledRow::slot);
+  std::ranges::sort(*statistics.mutable_popular_items(), {}, &proto::model::PopularItem::key);
 }
 
 }  // namespace

@@ -7,10 +7,9 @@
 #include <vector>
 
 #include "base/error.h"
-#include "model/rows/row_math.h"
+#include "model/rows/row_scorer.h"
 #include "model/schedule/hyperparameters.h"
 #include "model/schedule/statistics.h"
-#include "scoring/score.h"
 
 namespace dsgd {
 namespace {
@@ -110,27 +109,21 @@ void ReadWarmStart(const TrainingOptions& options, const DatasetSummary& summary
 void MeasureInitialRows(const TrainingOptions& options, const DatasetSummary& summary,
                         const StripeData& stripe, const StripeRows& rows,
                         schema::Statistics& statistics) {
-  constexpr double kMaxSquaredError = 100;  // It keeps the sums from overflowing.
-  const RowLayout layout(options.rank);
-  const ValueScale scale = GetDefinition(options.objective).GetValueScale(summary);
-  std::vector<float> user_factors(layout.padded_rank);
-  std::vector<float> item_factors(layout.padded_rank);
-  const auto unpack_row = [&](const Buffer& table, size_t index, std::vector<float>& factors) {
-    const std::byte* const row = table.data() + index * layout.row_bytes;
-    UnpackFactors(layout, row, factors.data());
-    return layout.GetState(row).bias;
+  const auto compute_square = [](double residual) {
+    constexpr double kMaxSquare = 100;  // It keeps the sums from overflowing.
+    return std::min(kMaxSquare, residual * residual);
   };
+  const ValueScale scale = GetDefinition(options.objective).GetValueScale(summary);
+  RowScorer scorer(RowLayout(options.rank), rows.users, rows.items);
   double bias_error = 0;
   double error = 0;
-  VisitRatings(stripe.training.DecodeBlock(stripe.index), [&](uint32_t item, uint32_t user,
-                                                              float value) {
-    double residual = SolvesSides(options) ? 1 : (value - scale.global_bias) / scale.value_scale;
-    residual -=
-        unpack_row(rows.users, user, user_factors) + unpack_row(rows.items, item, item_factors);
-    bias_error += std::min(kMaxSquaredError, residual * residual);
-    residual -= ComputeDot(user_factors, item_factors);
-    error += std::min(kMaxSquaredError, residual * residual);
-  });
+  const auto add_errors = [&](uint32_t item, uint32_t user, float value) {
+    const double target =
+        SolvesSides(options) ? 1 : (value - scale.global_bias) / scale.value_scale;
+    bias_error += compute_square(target - scorer.SumBiases(user, item));
+    error += compute_square(target - scorer.ComputeScore(user, item));
+  };
+  VisitRatings(stripe.training.DecodeBlock(stripe.index), add_errors);
   schema::InitialErrors& errors = *statistics.mutable_initial_errors();
   errors.set_pair_count(stripe.training.GetRatingCount(stripe.index));
   errors.set_without_factors(ToFixedPoint(bias_error));

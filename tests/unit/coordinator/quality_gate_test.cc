@@ -28,6 +28,19 @@ ModelComparison CompareNdcg(double value, double previous_value, double standard
   return {8000, value, previous_value, previous_value - value, standard_error, 0.002, 9000};
 }
 
+GateVerdict CheckRegression(const QualityGate& gate, const DatasetSummary& dataset,
+                            const std::optional<ModelComparison>& comparison,
+                            double popularity = 0) {
+  const TrainingProgress progress{
+      .validation = {{"ndcg_at_10", comparison ? comparison->value : 0}},
+      .popularity = Metrics{{"ndcg_at_10", popularity}}};
+  return gate.CheckModel(dataset, progress, comparison);
+}
+
+std::string CheckThreshold(const QualityGate& gate, const Metrics& validation) {
+  return gate.CheckModel(kDataset, {.validation = validation}, std::nullopt).error;
+}
+
 void ExpectSilentPass(const GateVerdict& verdict) {
   EXPECT_THAT(verdict.error, IsEmpty());
   EXPECT_THAT(verdict.warnings, IsEmpty());
@@ -57,52 +70,62 @@ TEST(QualityGateTest, ALimitOnTheMetricNeedsValidationRows) {
 
 TEST(QualityGateTest, TheThresholdFollowsTheDirectionOfTheMetric) {
   QualityGate gate{.limits = {.threshold = 0.5}};
-  EXPECT_THAT(gate.CheckThreshold({{"rmse", 0.5}}), IsEmpty());
-  EXPECT_THAT(gate.CheckThreshold({{"rmse", 0.51}}), HasSubstr("worse than the threshold"));
+  EXPECT_THAT(CheckThreshold(gate, {{"rmse", 0.5}}), IsEmpty());
+  EXPECT_THAT(CheckThreshold(gate, {{"rmse", 0.51}}), HasSubstr("worse than the threshold"));
   gate.options.objective = Objective::kPlays;
-  EXPECT_THAT(gate.CheckThreshold({{"ndcg_at_10", 0.51}}), IsEmpty());
-  EXPECT_THAT(gate.CheckThreshold({{"ndcg_at_10", 0.49}}), HasSubstr("worse than the threshold"));
+  EXPECT_THAT(CheckThreshold(gate, {{"ndcg_at_10", 0.51}}), IsEmpty());
+  EXPECT_THAT(CheckThreshold(gate, {{"ndcg_at_10", 0.49}}), HasSubstr("worse than the threshold"));
 }
 
 TEST(QualityGateTest, TheScoresOnTheSameRowsDecide) {
   const QualityGate gate = CreatePlaysGate();
-  ExpectSilentPass(gate.CheckRegression(kDataset, CompareNdcg(0.05, 0.05, 0)));
-  ExpectSilentPass(gate.CheckRegression(kDataset, CompareNdcg(0.197, 0.2)));
-  EXPECT_THAT(gate.CheckRegression(kDataset, CompareNdcg(0.19, 0.2)).error,
+  ExpectSilentPass(CheckRegression(gate, kDataset, CompareNdcg(0.05, 0.05, 0)));
+  ExpectSilentPass(CheckRegression(gate, kDataset, CompareNdcg(0.197, 0.2)));
+  EXPECT_THAT(CheckRegression(gate, kDataset, CompareNdcg(0.19, 0.2)).error,
               HasSubstr("version 7, on the same validation rows of 8000 users"));
-  ExpectWarning(gate.CheckRegression(kDataset, CompareNdcg(0.19, 0.2, 0.01)), "within noise");
+  ExpectWarning(CheckRegression(gate, kDataset, CompareNdcg(0.19, 0.2, 0.01)), "within noise");
 }
 
-TEST(QualityGateTest, AVersionThatCannotBeScoredGivesAWarning) {
+TEST(QualityGateTest, UnknownRowsFailAndAnotherObjectiveGivesAWarning) {
   QualityGate gate = CreatePlaysGate();
-  EXPECT_THAT(gate.CheckRegression(kDataset, ModelComparison()).error, HasSubstr("knows none"));
+  EXPECT_THAT(CheckRegression(gate, kDataset, ModelComparison()).error, HasSubstr("knows none"));
   gate.options.objective = Objective::kRatings;
   EXPECT_FALSE(gate.NeedsComparison());
-  ExpectWarning(gate.CheckRegression(kDataset, std::nullopt), "another objective");
+  ExpectWarning(CheckRegression(gate, kDataset, std::nullopt), "another objective");
   gate.previous.reset();
-  ExpectSilentPass(gate.CheckRegression(kDataset, std::nullopt));
+  ExpectSilentPass(CheckRegression(gate, kDataset, std::nullopt));
 }
 
 TEST(QualityGateTest, AVersionThatTrainedOnTheRowsCountsWithItsRecordedMetric) {
   QualityGate gate = CreatePlaysGate();
   gate.options.seed = 1;
-  ExpectWarning(gate.CheckRegression(kDataset, CompareNdcg(0.097, 0.4)), "recorded");
-  EXPECT_THAT(gate.CheckRegression(kDataset, CompareNdcg(0.05, 0.4)).error,
+  ExpectWarning(CheckRegression(gate, kDataset, CompareNdcg(0.097, 0.4)), "recorded");
+  EXPECT_THAT(CheckRegression(gate, kDataset, CompareNdcg(0.05, 0.4)).error,
               HasSubstr("as its own job measured"));
   gate.options.seed = 0;
   gate.previous->metadata.options.validation_fraction = 0;
   gate.previous->metadata.metrics.validation.clear();
-  ExpectWarning(gate.CheckRegression(kDataset, CompareNdcg(0.1, 0.4)), "not checked");
+  ExpectWarning(CheckRegression(gate, kDataset, CompareNdcg(0.1, 0.4)), "not checked");
+}
+
+TEST(QualityGateTest, RowsWithoutStructureCannotHideARegression) {
+  QualityGate gate = CreatePlaysGate();
+  gate.previous->metadata.metrics.popularity = {{"ndcg_at_10", 0.05}};
+  EXPECT_THAT(CheckRegression(gate, kDataset, CompareNdcg(0.05, 0.04), 0.049).error,
+              HasSubstr("hardly better than ranking by popularity"));
+  ExpectSilentPass(CheckRegression(gate, kDataset, CompareNdcg(0.05, 0.04), 0.025));
+  gate.previous->metadata.metrics.popularity = {{"ndcg_at_10", 0.099}};
+  ExpectSilentPass(CheckRegression(gate, kDataset, CompareNdcg(0.05, 0.04), 0.05));
 }
 
 TEST(QualityGateTest, MissingPairsCannotHideARegression) {
   const QualityGate gate = CreatePlaysGate();
   DatasetSummary dataset = kDataset;
   dataset.rating_count /= 10;
-  EXPECT_THAT(gate.CheckRegression(dataset, CompareNdcg(0.04, 0.03)).error,
+  EXPECT_THAT(CheckRegression(gate, dataset, CompareNdcg(0.04, 0.03)).error,
               HasSubstr("1000000 pairs to this job's 100000"));
   dataset.user_count /= 10;  // The remaining users have all their pairs.
-  ExpectSilentPass(gate.CheckRegression(dataset, CompareNdcg(0.04, 0.03)));
+  ExpectSilentPass(CheckRegression(gate, dataset, CompareNdcg(0.04, 0.03)));
 }
 
 }  // namespace

@@ -388,7 +388,7 @@ TEST(IngestTest, HoldsOutFractionOfPairs) {
 
 TEST(IngestTest, SamplesUsersWithAllTheirPairs) {
   const DecodedDataset dataset =
-      RunIngest(CreateSpec(GenerateRatings({40000, 6000, 500, 3}, 1),
+      RunIngest(CreateSpec(GenerateRatings({400'000, 70'000, 500, 3}, 1),
                            {.objective = Objective::kPlays, .validation_fraction = 0.3}, 5));
   std::map<uint32_t, std::string> users;
   std::map<std::string, uint32_t> slots;
@@ -396,9 +396,9 @@ TEST(IngestTest, SamplesUsersWithAllTheirPairs) {
     for (const auto [slot, user] : stripe.sampled_users)
       slots[users[slot] = stripe.users[user]] = slot;
   }
-  ASSERT_EQ(dataset.summary.sampled_user_count, 2048);
-  ASSERT_EQ(slots.size(), 2048);
-  EXPECT_EQ(users.rbegin()->first, 2047);
+  ASSERT_EQ(dataset.summary.sampled_user_count, 32768);
+  ASSERT_EQ(slots.size(), 32768);
+  EXPECT_EQ(users.rbegin()->first, 32767);
   for (const uint32_t is_validation : {0, 1}) {
     std::set<IdPair> actual;
     std::set<std::string> actual_users;
@@ -416,7 +416,7 @@ TEST(IngestTest, SamplesUsersWithAllTheirPairs) {
       if (slots.contains(pair.first)) expected.insert(pair);
     }
     EXPECT_EQ(actual, expected);
-    EXPECT_EQ(actual_users.size(), 2048);
+    EXPECT_EQ(actual_users.size(), 32768);
   }
 }
 

@@ -1,0 +1,67 @@
+// journal/quality-gate.md has the measurements behind the sizes.
+#include "model/sampled_users.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/error.h"
+#include "model/rows/row_array.h"
+#include "model/training.pb.h"
+
+namespace dsgd {
+namespace {
+
+// On this many users, a loss of 2% in NDCG@10 is 3 to 5 standard errors of a paired comparison.
+constexpr uint64_t kRankedUserCount = 32768;
+// That is true of far fewer for RMSE. Up to this many rows travel without rounding.
+constexpr uint32_t kExactUserCount = 8192;
+constexpr uint32_t kMaxProgressUserCount = 2048;
+
+}  // namespace
+
+uint32_t GetMaxSampleSize(bool is_ranked, uint64_t user_count, uint64_t pair_count) {
+  if (!is_ranked) return kExactUserCount;
+  // The sample's pairs are stored a second time. Users with more pairs also vary less.
+  constexpr uint64_t kMaxPairCount = 4'000'000;
+  return static_cast<uint32_t>(
+      std::clamp<uint64_t>(kMaxPairCount * user_count / std::max<uint64_t>(pair_count, 1),
+                           kMaxProgressUserCount, kRankedUserCount));
+}
+
+// Every stripe scores every user, so a larger grid takes fewer.
+uint32_t GetProgressSampleSize(uint32_t grid_size) {
+  return std::clamp((1U << 20) / std::max(grid_size, 1U), 512U, kMaxProgressUserCount);
+}
+
+uint32_t CountRankedUsers(const DatasetSummary& summary, bool may_be_kept) {
+  return may_be_kept
+             ? summary.sampled_user_count
+             : std::min(summary.sampled_user_count, GetProgressSampleSize(summary.grid_size));
+}
+
+void AddSampledRow(uint32_t slot, std::string_view row, proto::model::Statistics& statistics) {
+  proto::model::SampledRow& sampled = *statistics.add_sampled_rows();
+  sampled.set_slot(slot);
+  sampled.set_row(row);
+}
+
+proto::model::SampledUsers EncodeSampledUsers(const RowLayout& layout,
+                                              const DatasetSummary& summary,
+                                              const proto::model::Statistics& statistics) {
+  std::string bytes;
+  for (const proto::model::SampledRow& sampled : statistics.sampled_rows()) bytes += sampled.row();
+  Buffer rows = Buffer::CopyFrom(bytes);
+  constexpr float kRelativeSpacing = 0.125F;
+  if (summary.sampled_user_count > kExactUserCount) RoundRowArray(layout, kRelativeSpacing, rows);
+  proto::model::SampledUsers users;
+  users.set_user_count(static_cast<uint32_t>(statistics.sampled_rows_size()));
+  users.set_rows(EncodeRowArray(layout, rows));
+  return users;
+}
+
+Buffer DecodeSampledUsers(const RowLayout& layout, const proto::model::SampledUsers& users) {
+  return users.user_count() == 0 ? Buffer()
+                                 : DecodeRowArray(layout, users.rows(), users.user_count());
+}
+
+}  // namespace dsgd
