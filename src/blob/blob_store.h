@@ -38,7 +38,7 @@ class BlobStore {
 
   BlobStore(EventLoop& loop, Disk& disk, Executor& executor, Handler handler);
 
-  // Retries until the write succeeds. It replaces an existing copy, which may be silently corrupt.
+  // Retries until the write succeeds. It verifies an existing copy, and replaces a corrupt one.
   // `on_written`, if not empty, is called from the loop once the copy is durable.
   void Write(const Digest& digest, Buffer content, std::function<void()> on_written = {});
 

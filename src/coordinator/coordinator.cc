@@ -19,7 +19,7 @@ namespace {
 // A job's end wakes its long polls at once. Its progress is polled, less often on a large cluster,
 // whose status is expensive.
 constexpr Duration kProgressPollInterval = std::chrono::milliseconds(10);
-constexpr Duration kProgressPollIntervalPerNode = std::chrono::microseconds(100);
+constexpr Duration kProgressPollIntervalPerNode = std::chrono::milliseconds(1);
 
 CoordinatorResult CaptureResult(const std::function<Json()>& compute) {
   try {
@@ -175,7 +175,7 @@ class Coordinator::State {
       return true;
     });
     if (waiters_.empty() || std::exchange(is_poll_scheduled_, true)) return;
-    const auto node_count = static_cast<int64_t>(membership.GetNodes().size());
+    const int64_t node_count = jobs.GetRun() != nullptr ? std::ssize(membership.GetNodes()) : 0;
     context.loop.PostAfter(kProgressPollInterval + kProgressPollIntervalPerNode * node_count,
                            scope_.Bind([this] {
                              is_poll_scheduled_ = false;

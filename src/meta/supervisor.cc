@@ -154,7 +154,7 @@ void Supervisor::StartMemberIfPermitted() {
   NodeReports reports = GetReports();
   if (JoinIfAdmitted(reports)) return;
   const std::vector<uint64_t> round = ProposeRound(reports, node_index_);
-  // A forced round leaves out only silent nodes, so it never competes with a visible quorum.
+  // A forced round leaves out only absent nodes, so it never competes with a visible quorum.
   const bool awaits_peer =
       std::ranges::count(round, 0) > 0 &&
       (loop_.GetTime() - creation_time_ < kForcedRecoveryDelay ||

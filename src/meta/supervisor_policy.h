@@ -12,7 +12,7 @@
 namespace dsgd {
 
 using proto::meta::NodeReport;
-// One report per meta node, by node index. That of a silent node is UNAVAILABLE.
+// One report per meta node, by node index. That of an absent node is UNAVAILABLE.
 using NodeReports = std::vector<NodeReport>;
 
 inline size_t GetQuorumSize(size_t node_count) { return (node_count / 2) + 1; }

@@ -10,6 +10,7 @@
 #include "io/synthetic/synthetic_spec.h"
 #include "meta/etcd_wal.h"
 #include "net/address.h"
+#include "protocol/link_router.h"
 #include "unit/net/packet_samples.h"
 
 namespace dsgd {
@@ -35,6 +36,18 @@ TEST(ControlDecoderTest, Frames) {
     Summaries decoded;
     DecodeBytes(decoder, mutator.Mutate(valid).AsText(), decoded);
     EXPECT_LE(decoded.size(), decoder.GetFrameOffset() / sizeof(FramePrefix));
+  });
+}
+
+TEST(ControlDecoderTest, Bundle) {
+  const Packet packet{"header", {Buffer::CopyFrom("body")}};
+  const Packet valid =
+      EncodeBundle({{.source = "a:1", .packet = packet}, {.destination = "b:2", .packet = packet}});
+  RunMutations(10000, [&](Mutator& mutator) {
+    const Packet bundle{std::string(mutator.Mutate(valid.header).AsText()), valid.attachments};
+    for (const RoutedPacket& routed : DecodeBundle(bundle)) {
+      for (const Buffer& buffer : routed.packet.attachments) EXPECT_EQ(buffer.AsText(), "body");
+    }
   });
 }
 

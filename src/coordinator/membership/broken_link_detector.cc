@@ -13,9 +13,9 @@ using namespace std::chrono_literals;
 
 constexpr Duration kFirstExclusion = 10s;  // It doubles with each repetition.
 constexpr Duration kMaxExclusion = 5min;
-// Ingest opens many connections at once and saturates them, and a wrong exclusion repeats all of
-// it.
-constexpr Duration kIngestLinkTimeoutPerWorker = 10ms;
+// A large cluster opens many connections at once and saturates them, and a wrong exclusion costs it
+// more than a late one.
+constexpr Duration kLinkTimeoutPerWorker = 10ms;
 constexpr Duration kMaxLinkTimeout = 30s;
 constexpr int kStallMargin = 3;
 constexpr int kRetainedStallPerMille = 998;  // Per call: a half-life of 35 s.
@@ -46,6 +46,7 @@ void BrokenLinkDetector::RecordStatus(uint64_t incarnation, const proto::job::Wo
     if (!start_times.contains(peer)) stalls.ended_durations[peer] = now - start_time;
   }
   stalls.start_times = std::move(start_times);
+  stalls.reported_at = now;
   if (stalls.start_times.empty() && stalls.ended_durations.empty()) stalls_.erase(incarnation);
 }
 
@@ -72,15 +73,14 @@ void BrokenLinkDetector::DetectBrokenLink(const Placement& placement,
     }
     for (const auto& [peer, start_time] : stalls->second.start_times) {
       if (!is_reachable(peer)) continue;
-      longest_stall = std::max(longest_stall, now - start_time);
+      longest_stall = std::max(longest_stall, stalls->second.reported_at - start_time);
       scores[node.name()] += 2;
       scores[GetNode(placement, peer).name()] += 3;
     }
   }
   // On a congested network stalls come and go, so the timeout follows them (journal/scale.md).
-  const Duration ingest_timeout =
-      kIngestLinkTimeoutPerWorker * (placement.segments().empty() ? placement.nodes_size() : 0);
-  const Duration timeout = std::max({min_timeout, ingest_timeout, kStallMargin * recent_stall_});
+  const Duration timeout = std::max(
+      {min_timeout, kLinkTimeoutPerWorker * placement.nodes_size(), kStallMargin * recent_stall_});
   if (longest_stall <= std::min(timeout, kMaxLinkTimeout)) return;
   recent_stall_ = longest_stall;
   // Excluding a segment's last replica would end the attempt, so the link's other end is preferred.

@@ -28,6 +28,7 @@ class BrokenLinkDetector {
 
  private:
   struct Stalls {
+    TimePoint reported_at;                         // They may have ended since.
     std::map<uint32_t, TimePoint> start_times;     // By peer.
     std::map<uint32_t, Duration> ended_durations;  // Since the last DetectBrokenLink.
   };

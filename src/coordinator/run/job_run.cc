@@ -29,6 +29,8 @@ using Command = proto::job::Command;
 constexpr Duration kTickInterval = 100ms;
 // A large cluster's events are handled in batches, since each step looks at every node.
 constexpr Duration kAdvanceDelayPer100Nodes = 2ms;
+// Without an event, only a timeout can change the placement.
+constexpr Duration kReplanningIntervalPerNode = 500us;
 constexpr size_t kMaxFailedWorkerCount = 2;
 
 class DirectoryView final : public BlobView {
@@ -168,7 +170,10 @@ class JobRun::State {
       monitor_.DetectBrokenLinks(state_.placement());
       monitor_.DetectStragglers(state_.placement(), EstimateProgress());
     }
-    is_placement_stale_ = true;
+    is_placement_stale_ |= GetTime() >= replanning_due_at_;
+    if (is_placement_stale_) {
+      replanning_due_at_ = GetTime() + kReplanningIntervalPerNode * state_.placement().nodes_size();
+    }
     ScheduleAdvance();
     context_.loop.PostAfter(kTickInterval, scope_.Bind([this] { RunTick(); }));
   }
@@ -488,6 +493,7 @@ class JobRun::State {
   std::optional<Attempt> attempt_;  // Always set.
   ReleaseHandle blob_listener_;
   std::optional<JobFailure> failure_;  // As a worker reported it.
+  TimePoint replanning_due_at_;
   bool is_placement_stale_ = true;
   bool is_advance_scheduled_ = false;
   bool is_busy_ = false;  // A commit or a background computation is in progress.

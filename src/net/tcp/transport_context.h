@@ -12,7 +12,7 @@
 namespace dsgd {
 
 // Measures time during which this process was running. It advances by at most kMaxStep between two
-// ticks, so that a local pause or overload is not mistaken for the silence of a peer.
+// ticks, so that a local pause or overload is not mistaken for a stall of a peer.
 class ActiveClock {
  public:
   static constexpr Duration kTickInterval = std::chrono::milliseconds(100);

@@ -160,6 +160,19 @@ TEST_F(FailureDetectionTest, LinkTimeoutFollowsStallsThatEndedByThemselves) {
   EXPECT_TRUE(stall_link(4, 15s));
 }
 
+TEST_F(FailureDetectionTest, OneReportOfAStallExcludesNobody) {
+  WorkerMonitor monitor = CreateMonitor();
+  Placement placement;
+  for (const WorkerMonitor::Node& node : monitor.ListHealthyWorkers())
+    *placement.add_nodes() = node;
+  WorkerMonitor::Status status;
+  status.add_stalled_nodes(1);
+  monitor.RecordStatus(GetMembership().GetNodes().at(placement.nodes(0).name()), status);
+  cluster_.simulator.RunFor(2s);
+  monitor.DetectBrokenLinks(placement);
+  EXPECT_EQ(monitor.ListHealthyWorkers().size(), kWorkerCount);
+}
+
 TEST_F(FailureDetectionTest, BrokenLinkDoesNotExcludeTheLastInSyncReplica) {
   WorkerMonitor monitor = CreateMonitor();
   Placement placement;
