@@ -162,6 +162,10 @@ void TraceChecker::ObserveProgress(const std::string& name, const ProgressEvent&
                     "P3: segment {} on {} repeats a block", event.segment, name);
   }
   if (event.is_owner && event.rotates) CheckSupersededOwner(name, run, event, position);
+  // A promoted standby also traces the blocks that it computed earlier.
+  const bool has_new_blocks =
+      position.pass != event.pass ||
+      !std::ranges::equal(position.finished_sub_epochs, event.computed_sub_epochs);
   position = {event.pass, {event.computed_sub_epochs.begin(), event.computed_sub_epochs.end()}};
   const PassSpec& pass = run.passes.at(event.pass);
   const bool is_snapshot =
@@ -176,7 +180,7 @@ void TraceChecker::ObserveProgress(const std::string& name, const ProgressEvent&
   const Duration heartbeat_age =
       cluster_.simulator.GetTime() -
       std::max(heartbeat_reply_times_[name], faults_.GetResumeTime(name) - kLeaseDuration);
-  record_.Require(heartbeat_age < kLeaseDuration + kLeaseTolerance,
+  record_.Require(!has_new_blocks || heartbeat_age < kLeaseDuration + kLeaseTolerance,
                   "P5: {} trains {:.2f} s after it last heard a leader", name,
                   ToSeconds(heartbeat_age));
   if (heartbeat_age > kLeaseDuration * 9 / 10) record_.CountPath("training at the end of a lease");
