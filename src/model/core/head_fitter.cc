@@ -47,7 +47,10 @@ HeadFitter::HeadFitter(const TrainingOptions& options, const DatasetSummary& sum
       core_epoch_(GetCoreOptions(options, summary),
                   Json::parse(head.summary_json()).get<DatasetSummary>(), head.schedule()),
       plan_(core_epoch_.GetPlan()) {
-  if (plan_.solver) plan_.solver->learning_rate = 1;  // The users have no earlier solution.
+  if (!plan_.solver) return;
+  plan_.solver->learning_rate = 1;  // The users have no earlier solution.
+  plan_.solver->regularization =
+      static_cast<float>(*ResolveOptions(options, summary, 0).regularization);
 }
 
 void HeadFitter::PrepareRows(const StripeData& stripe, StripeRows& rows) const {
