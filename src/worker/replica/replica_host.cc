@@ -17,8 +17,7 @@ ReplicaHost::ReplicaHost(ReplicaHostContext context,
   context_.replica.request_poll = scope_.Bind([this] { RequestPoll(); });
   context_.replica.get_peer_load = std::bind_front(&LoadTable::GetPeerLoad, &loads_);
   context_.replica.send_batch = [this](uint32_t node, PeerBatch batch) {
-    // Not on Channel::kRepair, where a snapshot could wait behind ratings while the segment is
-    // paused.
+    // Not on Channel::kRepair, where a snapshot could wait behind ratings while parcels accumulate.
     Send(node, Channel::kTraining, std::move(batch));
   };
 }
