@@ -106,11 +106,12 @@ bool NeedsCore(const TrainingOptions& options, const DatasetSummary& summary, He
   // Popular items decide what the dimensions mean, so the head must hold nearly all of them...
   constexpr double kMinSquaredShare = 0.97;
   // ...and enough of a typical user's ratings.
-  constexpr double kMinHeadRatingsPerUser = 20;
-  return summary.training_count >= kMinTrainingCount &&
-         shares.squared_ratings >= kMinSquaredShare &&
-         shares.ratings * static_cast<double>(summary.training_count) >=
-             kMinHeadRatingsPerUser * static_cast<double>(summary.user_count);
+  constexpr double kMinRatingShare = 1.0 / 3;
+  // Sparser users can rank worse than after a random start, whose weak dimensions have grown less.
+  constexpr uint64_t kMinRatingsPerUser = 48;
+  return summary.training_count >=
+             std::max(kMinTrainingCount, kMinRatingsPerUser * summary.user_count) &&
+         shares.squared_ratings >= kMinSquaredShare && shares.ratings >= kMinRatingShare;
 }
 
 double EstimateCoreShare(uint64_t rating_count, uint64_t user_count) {

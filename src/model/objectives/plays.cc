@@ -122,7 +122,7 @@ void PlanPrior(const proto::model::Schedule& schedule, SolverParameters& solver)
 }
 
 // The last epoch solves the users, so they fit the final items as a folded-in user does. After a
-// core start only the users have rows, so the items come first, whatever the number of epochs.
+// core start the users have been solved, so the items come first, whatever the number of epochs.
 Side GetSolvedSide(const proto::model::Schedule& schedule) {
   if (schedule.has_core_start()) {
     return schedule.history_size() % 2 == 0 ? Side::kItems : Side::kUsers;

@@ -90,6 +90,7 @@ TEST(CoreStartTest, IsTheDefaultOnlyForLargeDataWithADenseHead) {
   EXPECT_FALSE(NeedsCore({}, large, {.ratings = 0.45, .squared_ratings = 0.9}));
   EXPECT_FALSE(NeedsCore({}, large, {.ratings = 0.1, .squared_ratings = 0.99}));
   EXPECT_FALSE(NeedsCore({}, {.training_count = 20'000'000, .user_count = 100'000}));
+  EXPECT_FALSE(NeedsCore({}, {.training_count = 8'000'000'000, .user_count = 400'000'000}));
   EXPECT_FALSE(NeedsCore({.initialization = Initialization::kRandom}, large));
 }
 
