@@ -35,7 +35,8 @@ def measure_nights(dsgd: Path, days: list[Path], options: list[str], directory: 
 
     def train_model(name: object, *warm_start: object) -> None:
         run_json(
-            *(dsgd, "train", window, "--objective", "plays", "--progress", "none", *options),
+            dsgd,
+            *("train", window, "--objective", "plays", "--progress", "none", *options),
             *("--output", directory / str(name), *warm_start),
         )
 

@@ -136,7 +136,7 @@ void AddSubmitCommand(CLI::App& app) {
                             "Copies of each segment during training (default: 3)", request)
       ->check(CLI::Range(1, 3));
   job.add_option("--warm-start", arguments->warm_start,
-                 "Start from the rows of NAME or NAME@VERSION, matched by id");
+                 "Align with NAME or NAME@VERSION; ratings also start from its rows");
   AddRequestField<double>(job, "--deadline", "/deadline_seconds",
                           "Fail the job this many seconds after submission", request);
   AddRequestField<double>(job, "--checkpoint-interval", "/checkpoint_interval_seconds",

@@ -78,7 +78,7 @@ void AddTrainCommand(CLI::App& app) {
   command.add_option("--output", arguments->output_location, "Model directory or s3:// prefix")
       ->required();
   command.add_option("--warm-start", arguments->warm_start_location,
-                     "Start from the rows of this model directory, matched by id");
+                     "Align with this model directory; ratings also start from its rows");
   command
       .add_option("--memory-limit", arguments->spec.memory_limit_bytes,
                   "Fail if training needs more memory than this, such as 16GiB")

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <ranges>
 #include <string_view>
 #include <utility>
 
@@ -89,7 +90,8 @@ void SegmentState::FinishStripe(uint32_t index) {
 }
 
 PassReport SegmentState::TakeReport() {
-  PassReport report{.statistics = *std::exchange(merged_statistics_, std::nullopt)};
+  PassReport report{.statistics = SumStatistics()};
+  statistics_sums_.clear();
   for (uint32_t index = 0; index < stripes_.size(); ++index) {
     StripeSummary& summary = report.stripes.emplace_back(stripes_[index].summary);
     summary.stripe = first_stripe_ + index;
@@ -140,16 +142,25 @@ void SegmentState::SendColumn(uint32_t sub_epoch, std::vector<Parcel>& parcels) 
   visiting_columns_[column] = {};
 }
 
-// Merges outside the lock, so that stripes that finish together merge in parallel.
+// Merges outside the lock, so that stripes that finish together merge in parallel. Only sums of
+// similar size are merged, so that a large one is not parsed again for every stripe.
 void SegmentState::AddStatistics(std::string statistics) {
   std::unique_lock lock(statistics_mutex_);
-  while (merged_statistics_) {
-    const std::string other = *std::exchange(merged_statistics_, std::nullopt);
+  while (!statistics_sums_.empty() && statistics_sums_.begin()->first <= 2 * statistics.size()) {
+    const auto other = statistics_sums_.extract(statistics_sums_.begin());
     lock.unlock();
-    statistics = MergeStatistics(std::array<std::string_view, 2>{statistics, other});
+    statistics = MergeStatistics(std::array<std::string_view, 2>{statistics, other.mapped()});
     lock.lock();
   }
-  merged_statistics_ = std::move(statistics);
+  const size_t size = statistics.size();
+  statistics_sums_.emplace(size, std::move(statistics));
+}
+
+std::string SegmentState::SumStatistics() const {
+  const auto sums = statistics_sums_ | std::views::values;
+  return sums.size() == 1
+             ? sums.front()
+             : MergeStatistics(std::vector<std::string_view>(sums.begin(), sums.end()));
 }
 
 }  // namespace dsgd

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -76,6 +77,7 @@ class SegmentState {
   void ReceiveColumn(uint32_t sub_epoch);
   void SendColumn(uint32_t sub_epoch, std::vector<Parcel>& parcels);
   void AddStatistics(std::string statistics);
+  std::string SumStatistics() const;
   void InstallStripe(uint32_t index, const proto::engine::StripeProgress& progress,
                      StripeRows rows);
 
@@ -93,7 +95,7 @@ class SegmentState {
   std::vector<Buffer> visiting_columns_;  // By column; empty unless it is inside the segment.
 
   std::mutex statistics_mutex_;
-  std::optional<std::string> merged_statistics_;  // Of the finished stripes.
+  std::multimap<size_t, std::string> statistics_sums_;  // Of the finished stripes, by size.
 };
 
 }  // namespace dsgd

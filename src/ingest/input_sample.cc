@@ -196,6 +196,8 @@ JobSize GetJobSize(const InputEstimate& input, const TrainingOptions& options,
       .worker_count = std::min(worker_count, grid_size),
       .has_evaluation_routes = !IsValidatedByRanking(options.objective) &&
                                (options.validation_fraction > 0 || input.validation_pair_count > 0),
+      .ranks_users = IsValidatedByRanking(options.objective) &&
+                     (options.validation_fraction > 0 || input.validation_pair_count > 0),
       .stops_early = options.early_stopping_epochs > 0,
       .has_core =
           NeedsCore(options, {.training_count = input.pair_count, .user_count = input.user_count}),

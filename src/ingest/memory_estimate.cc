@@ -47,15 +47,18 @@ uint64_t EstimateTransitBytes(const JobSize& size, uint64_t stop_count) {
   return 2 * (GetShare(size, size.item_count) * row_bytes + lead * column_bytes);
 }
 
-// Returns the bytes of the previous model's rows and of the sampled users' pairs in one replica.
-uint64_t EstimateComparisonBytes(const JobSize& size) {
-  if (size.previous_rank == 0 || size.user_count == 0) return 0;
+// Returns the bytes of the user sample and of the previous model's rows in one replica.
+uint64_t EstimateSampleBytes(const JobSize& size) {
+  if ((size.previous_rank == 0 && !size.ranks_users) || size.user_count == 0) return 0;
   const uint64_t user_count = std::min<uint64_t>(
-      size.user_count, GetMaxSampleSize(/*is_ranked=*/true, size.user_count, size.rating_count));
+      size.user_count, GetMaxSampleSize(size.ranks_users, size.user_count, size.rating_count));
   const uint64_t pair_count = size.rating_count / size.user_count * user_count;
-  return GetShare(size, user_count + size.item_count) *
-             (GetRowBytes({.rank = size.previous_rank}) + kRowMetadataBytes) +
-         GetShare(size, pair_count) * sizeof(SampledPair);
+  // A user's unpacked row, and the candidates of two rankings while they are merged.
+  const uint64_t user_bytes = 4 * GetRowBytes({.rank = size.rank}) + 2048;
+  const uint64_t previous_row_bytes =
+      size.previous_rank == 0 ? 0 : GetRowBytes({.rank = size.previous_rank}) + kRowMetadataBytes;
+  return user_count * user_bytes + GetShare(size, pair_count) * sizeof(SampledPair) +
+         GetShare(size, user_count + size.item_count) * previous_row_bytes;
 }
 
 uint64_t ScaleCount(uint64_t count, double factor) {
@@ -108,7 +111,7 @@ uint64_t EstimateReplicaBytes(const JobSize& size) {
          row_bytes * (size.is_warm_start || size.stops_early ? 2 : 1) + checkpoint_bytes +
          stop_count * kRouteBytesPerStop * (size.has_evaluation_routes ? 2 : 1) +
          (size.keeps_known_items ? stop_count * sizeof(uint64_t) : 0) +
-         EstimateTransitBytes(size, stop_count) + EstimateComparisonBytes(size) +
+         EstimateTransitBytes(size, stop_count) + EstimateSampleBytes(size) +
          EstimateIdTextBytes(size);
 }
 

@@ -28,6 +28,7 @@ struct JobSize {
   uint32_t replicas_per_worker = 1;
   bool is_warm_start = false;  // Each replica then also keeps the initial rows during one pass.
   bool has_evaluation_routes = false;  // Ratings with validation have a second set of routes.
+  bool ranks_users = false;            // Plays with validation rank a sample of the users.
   bool stops_early = false;            // Each replica then also keeps the rows of the best epoch.
   bool has_core = false;  // One replica then also holds the core, and its rows during one pass.
   RowShape rows;

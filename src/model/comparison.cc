@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 #include <utility>
 #include <vector>
 
@@ -91,9 +90,9 @@ void AddScores(const TrainingOptions& options, const DatasetSummary& summary, co
     AddUser(previous_value, weight, *state.mutable_previous());
     AddUser(value - previous_value, weight, *state.mutable_difference());
   };
-  const auto& pair_counts = statistics.user_pair_counts();
-  state.set_known_pair_count(
-      std::accumulate(pair_counts.begin(), pair_counts.end(), state.known_pair_count()));
+  for (const int64_t count : statistics.user_pair_counts()) {
+    state.set_known_pair_count(state.known_pair_count() + static_cast<uint64_t>(count));
+  }
   const schema::Statistics& previous = statistics.previous_model();
   if (IsRanked(options)) {
     const auto schedule = ParseProto<schema::Schedule>(spec.parameters);

@@ -72,36 +72,74 @@ void WriteCandidates(std::vector<Candidate> candidates, RankingOrder order, Rank
   ranking.set_item_id_type(static_cast<uint32_t>(order.id_type));
 }
 
-// A sampled user's items in one column, in ascending order.
-struct SlotItems {
-  std::vector<uint32_t> training;
-  std::vector<uint32_t> validation;
+// Orders by slot, and then best first.
+struct CandidateOrder {
+  bool operator()(Candidate left, Candidate right) const {
+    if (left.slot != right.slot) return left.slot < right.slot;
+    return order(ScoredRow{left.score, left.row}, ScoredRow{right.score, right.row});
+  }
+
+  RankingOrder order;
 };
 
-std::vector<SlotItems> GroupSampledPairs(const StripeData& stripe, size_t slot_count) {
-  std::vector<SlotItems> slots(slot_count);
-  for (const SampledPair& pair : stripe.sampled_pairs.AsSpan<SampledPair>()) {
-    if (pair.slot >= slot_count) break;
-    SlotItems& items = slots[pair.slot];
-    (pair.is_validation != 0 ? items.validation : items.training).push_back(pair.item);
-  }
-  return slots;
-}
-
-// select_rows(slot) returns the slot's best rows, best first.
-template <typename SelectRows>
-Ranking CreateRanking(const std::vector<SlotItems>& slots, RankingOrder order,
-                      const SelectRows& select_rows) {
-  Ranking ranking;
-  std::vector<Candidate> candidates;
-  for (uint32_t slot = 0; slot < slots.size(); ++slot) {
-    const std::vector<uint32_t>& relevant_rows = slots[slot].validation;
-    ranking.add_relevant_counts(relevant_rows.size());
-    for (const auto [score, row] : select_rows(slot)) {
-      candidates.push_back({score, row, slot, std::ranges::binary_search(relevant_rows, row)});
+// Returns the first kRecallCutoff of each slot among the sorted `candidates`.
+std::vector<Candidate> SelectBest(const std::vector<Candidate>& candidates) {
+  std::vector<Candidate> best;
+  best.reserve(candidates.size());
+  for (size_t index = 0; index < candidates.size(); ++index) {
+    if (index < kRecallCutoff || candidates[index - kRecallCutoff].slot != candidates[index].slot) {
+      best.push_back(candidates[index]);
     }
   }
-  WriteCandidates(std::move(candidates), order, ranking);
+  return best;
+}
+
+// Calls visit(candidate) for the last candidate of each slot that is complete in `best`.
+void VisitLastCandidates(const std::vector<Candidate>& best, const auto& visit) {
+  for (size_t index = kRecallCutoff - 1; index < best.size(); ++index) {
+    if (best[index + 1 - kRecallCutoff].slot == best[index].slot) visit(best[index]);
+  }
+}
+
+// The training items of each slot among the rows [first, end) of a column, counted from `first`.
+class TrainingRows {
+ public:
+  TrainingRows(const StripeData& stripe, size_t slot_count, uint32_t first, size_t end)
+      : offsets_(slot_count + 1) {
+    for (const SampledPair& pair : stripe.sampled_pairs.AsSpan<SampledPair>()) {
+      if (pair.slot >= slot_count) break;
+      if (pair.is_validation || pair.item < first || pair.item >= end) continue;
+      rows_.push_back(pair.item - first);
+      ++offsets_[pair.slot + 1];
+    }
+    std::inclusive_scan(offsets_.begin(), offsets_.end(), offsets_.begin());
+  }
+
+  std::span<const uint32_t> GetRows(size_t slot) const {
+    return std::span(rows_).subspan(offsets_[slot], offsets_[slot + 1] - offsets_[slot]);
+  }
+
+ private:
+  std::vector<uint32_t> offsets_;
+  std::vector<uint32_t> rows_;
+};
+
+// Adds the stripe's validation pairs to its `best` candidates.
+Ranking CreateRanking(const StripeData& stripe, size_t slot_count, RankingOrder order,
+                      std::vector<Candidate> best) {
+  Ranking ranking;
+  auto& relevant_counts = *ranking.mutable_relevant_counts();
+  relevant_counts.resize(static_cast<int>(slot_count), 0);
+  const auto get_slot = [](const Candidate& candidate) -> uint32_t { return candidate.slot; };
+  for (const SampledPair& pair : stripe.sampled_pairs.AsSpan<SampledPair>()) {
+    if (pair.slot >= slot_count) break;
+    if (!pair.is_validation) continue;
+    ++relevant_counts[static_cast<int>(pair.slot)];
+    for (Candidate& candidate : std::ranges::equal_range(best, pair.slot, {}, get_slot)) {
+      if (candidate.row == pair.item) candidate.is_relevant = 1;
+    }
+  }
+  WriteCandidates(std::move(best), order, ranking);
   return ranking;
 }
 
@@ -125,12 +163,9 @@ google::protobuf::RepeatedField<float> ListLowerBounds(const Ranking& ranking) {
   constexpr float kNoBound = -std::numeric_limits<float>::infinity();
   google::protobuf::RepeatedField<float> bounds;
   bounds.resize(ranking.relevant_counts_size(), kNoBound);
-  const std::vector<Candidate> candidates = ReadCandidates(ranking);
-  for (size_t first = 0; first + kRecallCutoff <= candidates.size(); ++first) {
-    const Candidate& last = candidates[first + kRecallCutoff - 1];
-    if (last.slot != candidates[first].slot) continue;
+  VisitLastCandidates(ReadCandidates(ranking), [&](Candidate last) {
     bounds[last.slot] = std::nextafter(static_cast<float>(last.score), kNoBound);
-  }
+  });
   return bounds;
 }
 
@@ -179,6 +214,7 @@ proto::model::SampledUsers PlanRanking(const RowLayout& layout, const DatasetSum
     rows += item.row();
     counts.push_back(item.rating_count());
   }
+  std::ranges::stable_sort(pairs, {}, &SampledPair::slot);
   std::vector<uint64_t> ids(counts.size());
   std::iota(ids.begin(), ids.end(), 0);
   const StripeData column{.item_ids = IdColumn(std::move(ids)).Encode(),
@@ -213,16 +249,8 @@ ScoreRanker::ScoreRanker(const RowLayout& layout, const proto::model::SampledUse
 Ranking ScoreRanker::RankColumn(const StripeData& stripe, const Buffer& item_rows) {
   const IdColumn ids = IdColumn::Decode(stripe.item_ids);
   const RankingOrder order{item_id_type_, &ids};
-  const std::vector<SlotItems> slots = GroupSampledPairs(stripe, queries_.size());
-  std::vector<TopEntries<ScoredRow>> best_rows;
-  best_rows.reserve(slots.size());
-  std::unique_lock lock(mutex_);
-  for (const double threshold : thresholds_)
-    best_rows.emplace_back(kRecallCutoff, order, threshold);
-  lock.unlock();
-
-  std::vector<std::vector<uint32_t>> excluded_rows(slots.size());
-  std::vector<ItemFilter> filters(slots.size());
+  std::vector<Candidate> best;
+  std::vector<ItemFilter> filters(queries_.size());
   const uint32_t piece_size = kPieceFactorCount / layout_.padded_rank;
   for (uint32_t first = 0; first < ids.size(); first += piece_size) {
     const size_t end = std::min<size_t>(first + piece_size, ids.size());
@@ -231,29 +259,28 @@ Ranking ScoreRanker::RankColumn(const StripeData& stripe, const Buffer& item_row
     const UnpackedRows items(
         layout_, item_rows.AsSpan<std::byte>().subspan(first * layout_.row_bytes,
                                                        (end - first) * layout_.row_bytes));
-    for (size_t slot = 0; slot < slots.size(); ++slot) {
-      const std::vector<uint32_t>& rows = slots[slot].training;
-      excluded_rows[slot].assign(std::ranges::lower_bound(rows, first),
-                                 std::ranges::lower_bound(rows, end));
-      for (uint32_t& row : excluded_rows[slot]) row -= first;
-      filters[slot] = {excluded_rows[slot], best_rows[slot].GetThreshold()};
+    const TrainingRows training(stripe, filters.size(), first, end);
+    std::unique_lock lock(mutex_);
+    for (size_t slot = 0; slot < filters.size(); ++slot) {
+      filters[slot] = {training.GetRows(slot), thresholds_[slot]};
     }
+    lock.unlock();
     const ItemIndex index(Similarity::kPrediction,
                           {layout_.padded_rank, items.features, items.biases},
                           {item_id_type_, &piece_ids});
     const auto rankings = index.Search(queries_, kRecallCutoff, filters);
-    for (size_t slot = 0; slot < slots.size(); ++slot) {
-      for (const auto [score, row] : rankings[slot]) best_rows[slot].Add({score, first + row});
+    const auto old_count = std::ssize(best);
+    for (uint32_t slot = 0; slot < filters.size(); ++slot) {
+      for (const auto [score, row] : rankings[slot]) best.push_back({score, first + row, slot, 0});
     }
+    std::ranges::inplace_merge(best, best.begin() + old_count, CandidateOrder{order});
+    best = SelectBest(best);
+    lock.lock();
+    VisitLastCandidates(best, [&](Candidate last) {
+      thresholds_[last.slot] = std::max(thresholds_[last.slot], last.score);
+    });
   }
-
-  lock.lock();
-  for (size_t slot = 0; slot < slots.size(); ++slot) {
-    thresholds_[slot] = std::max(thresholds_[slot], best_rows[slot].GetThreshold());
-  }
-  lock.unlock();
-  return CreateRanking(slots, order,
-                       [&](uint32_t slot) { return std::move(best_rows[slot]).TakeSorted(); });
+  return CreateRanking(stripe, filters.size(), order, std::move(best));
 }
 
 Ranking RankByPopularity(const StripeData& stripe, const proto::model::SampledUsers& users,
@@ -261,15 +288,17 @@ Ranking RankByPopularity(const StripeData& stripe, const proto::model::SampledUs
   const IdColumn ids = IdColumn::Decode(stripe.item_ids);
   const RankingOrder order{item_id_type, &ids};
   const PopularityRanking popularity(stripe.item_rating_counts.AsSpan<uint64_t>(), order);
-  const std::vector<SlotItems> slots = GroupSampledPairs(stripe, users.user_count());
-  return CreateRanking(slots, order, [&](uint32_t slot) {
-    std::vector<ScoredRow> rows = popularity.SelectRows(kRecallCutoff, slots[slot].training);
-    if (std::cmp_less(slot, users.min_rating_counts_size())) {
-      const float min_count = users.min_rating_counts(static_cast<int>(slot));
-      std::erase_if(rows, [&](ScoredRow row) { return row.score < min_count; });
+  const TrainingRows training(stripe, users.user_count(), 0, ids.size());
+  std::vector<float> min_counts(users.min_rating_counts().begin(), users.min_rating_counts().end());
+  min_counts.resize(users.user_count());
+  std::vector<Candidate> best;
+  for (uint32_t slot = 0; slot < users.user_count(); ++slot) {
+    for (const auto [score, row] :
+         popularity.SelectRows(kRecallCutoff, training.GetRows(slot), min_counts[slot])) {
+      best.push_back({score, row, slot, 0});
     }
-    return rows;
-  });
+  }
+  return CreateRanking(stripe, users.user_count(), order, std::move(best));
 }
 
 void MergeRanking(const Ranking& addend, Ranking& sum) {
@@ -281,18 +310,8 @@ void MergeRanking(const Ranking& addend, Ranking& sum) {
                            &ids};
   std::vector<Candidate> merged;
   merged.reserve(previous.size() + added.size());
-  std::ranges::merge(
-      previous, added, std::back_inserter(merged), [&](Candidate left, Candidate right) {
-        if (left.slot != right.slot) return left.slot < right.slot;
-        return order(ScoredRow{left.score, left.row}, ScoredRow{right.score, right.row});
-      });
-  std::vector<Candidate> kept;
-  for (size_t index = 0; index < merged.size(); ++index) {
-    if (index < kRecallCutoff || merged[index - kRecallCutoff].slot != merged[index].slot) {
-      kept.push_back(merged[index]);
-    }
-  }
-  WriteCandidates(std::move(kept), order, sum);
+  std::ranges::merge(previous, added, std::back_inserter(merged), CandidateOrder{order});
+  WriteCandidates(SelectBest(merged), order, sum);
   auto& counts = *sum.mutable_relevant_counts();
   counts.resize(std::max(counts.size(), addend.relevant_counts_size()), 0);
   for (int slot = 0; slot < addend.relevant_counts_size(); ++slot) {

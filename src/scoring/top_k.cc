@@ -10,11 +10,12 @@ PopularityRanking::PopularityRanking(std::span<const uint64_t> counts, RankingOr
   std::ranges::sort(rows_, order);
 }
 
-std::vector<ScoredRow> PopularityRanking::SelectRows(
-    size_t top_k, std::span<const uint32_t> excluded_rows) const {
+std::vector<ScoredRow> PopularityRanking::SelectRows(size_t top_k,
+                                                     std::span<const uint32_t> excluded_rows,
+                                                     double min_count) const {
   std::vector<ScoredRow> selected;
   for (const ScoredRow& entry : rows_) {
-    if (selected.size() == top_k) break;
+    if (selected.size() == top_k || entry.score < min_count) break;
     if (!std::ranges::binary_search(excluded_rows, entry.row)) selected.push_back(entry);
   }
   return selected;

@@ -132,8 +132,10 @@ class PopularityRanking {
   // `counts` is by row of order.row_ids.
   PopularityRanking(std::span<const uint64_t> counts, RankingOrder order);
 
-  // Returns the best `top_k` rows that are not among the ascending `excluded_rows`.
-  std::vector<ScoredRow> SelectRows(size_t top_k, std::span<const uint32_t> excluded_rows) const;
+  // Returns the best `top_k` rows that are not among the ascending `excluded_rows`, and whose count
+  // is at least `min_count`.
+  std::vector<ScoredRow> SelectRows(size_t top_k, std::span<const uint32_t> excluded_rows,
+                                    double min_count = 0) const;
 
  private:
   std::vector<ScoredRow> rows_;

@@ -95,6 +95,20 @@ def test_fold_in_uses_the_confidence_exponent_of_the_model(trained, tmp_path):
     assert compute_features(path.parent, np.expm1(2)) == pytest.approx(expected, abs=1e-5)
 
 
+@pytest.mark.parametrize("trained", ["plays"], indirect=True)
+def test_fold_in_solves_the_documented_problem(trained):
+    metadata = json.loads((trained.path / "model.json").read_text())
+    weights, items = metadata["fold_in"], trained.factors.items
+    item = items.features[3]
+    penalty = weights["unobserved_weight"] * items.features.T @ items.features
+    penalty += weights["regularization"] * np.eye(len(item))
+    weight = weights["confidence_scale"] * np.log1p(2) ** weights["confidence_exponent"]
+    target = item + weights["prior_plays"] * np.array(metadata["mean_item"])
+    expected = np.linalg.solve(penalty + weight * np.outer(item, item), weight * target)
+    result = run_dsgd_json("recommend", trained.path, "--fold-in", f"{items.ids[3]}=2")
+    assert result["user"]["features"] == pytest.approx(expected, abs=1e-4)
+
+
 def test_fold_in_merges_repeated_items(trained):
     merged = "3=6" if trained.objective == "plays" else "3=3"
     assert run_dsgd_json("recommend", trained.path, "--fold-in", "3=2", "3=4") == run_dsgd_json(

@@ -72,6 +72,7 @@ void RoundContext::CheckMemory(const InputFacts& facts, uint64_t rating_count) {
       // A job that was admitted is not refused when it resumes a checkpoint.
       .is_warm_start = spec.initial_shard_count > 0 && spec.expected_fingerprint.empty(),
       .has_evaluation_routes = HasEvaluationRoutes(facts),
+      .ranks_users = IsRanked() && facts.held_out_count > 0,
       .stops_early = spec.options.early_stopping_epochs > 0,
       .has_core = NeedsCore(spec.options, facts.summary),
       .rows = facts.rows,
