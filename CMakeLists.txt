@@ -76,7 +76,7 @@ dsgd_add_module(engine dsgd_model)
 
 dsgd_add_module(protocol dsgd_net dsgd_model)
 
-dsgd_add_module(blob dsgd_protocol dsgd_storage dsgd_model)
+dsgd_add_module(blob dsgd_protocol dsgd_storage dsgd_model absl::btree)
 
 dsgd_add_module(io dsgd_model absl::strings absl::time ${CMAKE_DL_LIBS}
                 EXCLUDE "/src/io/(sources/|export/|arrow_library_impl)")

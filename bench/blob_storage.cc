@@ -8,10 +8,10 @@
 
 #include "base/thread_pool.h"
 #include "blob/blob_directory.h"
+#include "blob/blob_service.h"
 #include "blob/blob_store.h"
 #include "coordinator/membership/membership.h"
 #include "net/asio_event_loop.h"
-#include "protocol/blob_key.h"
 #include "protocol/coordinator_link.h"
 #include "support/simulation/simulated_meta_store.h"
 #include "support/simulation/simulated_network.h"
@@ -63,28 +63,52 @@ void WriteWithBlobStore(benchmark::State& state) {
     if (stored_count == workload.blobs.size()) loop.Stop();
   };
   BlobStore store(loop, workload.disk, workload.threads,
-                  {count_copies, [](const Digest&) {}, [](const std::string&) {}});
+                  {count_copies, [](const Digest&) {}, [](const std::string&) {}, [] {}});
   while (state.KeepRunning()) {
     for (const auto& [digest, content] : workload.blobs) store.Write(digest, content);
     loop.Run();
   }
 }
 
-// A node that reports an inventory and holds no data.
+// Lists blobs without storing them. They are so large that a read which never ends is no fault.
+class ListingDisk : public Disk {
+ public:
+  void WriteFile(const std::string&, const Buffer&) override {}
+  void SyncFile(const std::string&) override {}
+  void RenameFile(const std::string&, const std::string&) override {}
+  void RemoveFile(const std::string&) override {}
+  void SyncDirectory() override {}
+  uint64_t GetFreeBytes() override { return UINT64_MAX; }
+
+  Buffer ReadFile(const std::string&) override { return {}; }
+
+  std::vector<FileEntry> ListFiles() override {
+    std::vector<FileEntry> files;
+    files.reserve(blob_indices.size());
+    for (const uint32_t index : blob_indices)
+      files.push_back({GetBlobName(index), uint64_t{1} << 40});
+    return files;
+  }
+
+  static Digest GetDigest(uint32_t index) { return Digest::Compute(std::to_string(index)); }
+  static std::string GetBlobName(uint32_t index) { return GetDigest(index).ToHex() + ".blob"; }
+
+  std::vector<uint32_t> blob_indices;
+};
+
 struct ReportingNode {
   ReportingNode(SimulatedLinks& links, const std::string& name)
       : process(links.simulator),
         network(links, process, name),
-        link({.name = name, .failure_domain = name, .address = name}, {"meta"}, process, network) {
-    link.SetHandler(Topic::kBlobs, {.on_session_started = [this] {
-                      link.Send(Topic::kBlobs, {inventory.SerializeAsString()});
-                    }});
-  }
+        link({.name = name, .failure_domain = name, .address = name}, {"meta"}, process, network),
+        disk_executor(links.simulator) {}
 
   SimulatedProcess process;
   SimulatedNetwork network;
   CoordinatorLink link;
-  proto::blob::Report inventory;
+  ListingDisk disk;
+  SimulatedProcess disk_executor;
+  BlobService blobs{process, network, link, disk, disk_executor};
 };
 
 // Returns the seconds that the simulation takes until `is_done`, and its longest event.
@@ -99,11 +123,12 @@ std::pair<double, double> TimeSimulation(Simulator& simulator,
         longest = std::max(longest, now - std::exchange(previous, now));
         return is_done();
       },
-      60s));
+      10min));
   return {ToSeconds(previous - start), ToSeconds(longest)};
 }
 
-// A new leader of 1,000 nodes learns of range(0) versions of 2,048 shards, then loses a node.
+// A new leader of 1,000 nodes learns of range(0) versions of range(1) shards, then loses a node.
+// A job needs one of the versions at once. The times include the work of the nodes.
 void TakeOverDirectory(benchmark::State& state) {
   constexpr size_t kNodeCount = 1000;
   Simulator simulator(0);
@@ -112,14 +137,15 @@ void TakeOverDirectory(benchmark::State& state) {
   std::deque<ReportingNode> nodes;
   for (size_t index = 0; index < kNodeCount; ++index)
     nodes.emplace_back(links, std::to_string(index));
-  std::vector<Digest> digests(state.range(0) * 2048);
-  for (size_t index = 0; index < digests.size(); ++index) {
-    digests[index] = {HashCounter(1, index), HashCounter(2, index)};
+  std::vector<std::vector<Digest>> versions(state.range(0));
+  for (uint32_t index = 0; index < state.range(0) * state.range(1); ++index) {
+    versions[index / state.range(1)].push_back(ListingDisk::GetDigest(index));
     for (size_t copy = 0; copy < 3; ++copy) {
-      EncodeBlobKey(digests[index],
-                    nodes[(index + copy) % kNodeCount].inventory.add_added()->mutable_key());
+      nodes[(index + copy) % kNodeCount].disk.blob_indices.push_back(index);
     }
   }
+  simulator.RunFor(1s);  // The nodes list their disks. They scrub nothing.
+  for (ReportingNode& node : nodes) node.disk_executor.Pause();
   SimulatedProcess process(simulator);
   SimulatedNetwork network(links, process, "meta");
   SimulatedMetaStore store(etcd, process);
@@ -127,14 +153,24 @@ void TakeOverDirectory(benchmark::State& state) {
   BlobDirectory directory(process, membership, [&store](auto on_confirmed) {
     store.Commit({}, std::move(on_confirmed));
   });
-  ReleaseHandle reference;
+  std::vector<ReleaseHandle> references = {directory.AddReference(versions.back(), false)};
+  // As VersionCatalog does, it references one version per read of the store.
+  ReleaseHandle deferral = directory.DeferSettling();
+  const std::function<void()> reference_next_version = [&] {
+    if (references.size() > versions.size()) return deferral.reset();
+    references.push_back(directory.AddVersionReference(versions[references.size() - 1]));
+    store.Commit({}, reference_next_version);
+  };
   while (state.KeepRunning()) {
-    const TimePoint start = Clock::now();
-    reference = directory.AddReference(digests, false);
-    state.counters["references_s"] = ToSeconds(Clock::now() - start);
-    std::tie(state.counters["inventories_s"], state.counters["longest_event_s"]) = TimeSimulation(
-        simulator,
-        [&] { return directory.IsSettled() && directory.CountUnderReplicatedBlobs() == 0; });
+    reference_next_version();
+    const auto job =
+        TimeSimulation(simulator, [&] { return directory.AreDurable(versions.back()); });
+    const auto rest = TimeSimulation(simulator, [&] {
+      return directory.IsSettled() && directory.CountUnderReplicatedBlobs() == 0;
+    });
+    state.counters["job_located_s"] = job.first;
+    state.counters["inventories_s"] = job.first + rest.first;
+    state.counters["longest_event_s"] = std::max(job.second, rest.second);
     simulator.RunFor(20s);  // The review of all blobs ends.
     nodes.pop_back();
     state.counters["node_loss_event_s"] =
@@ -155,7 +191,12 @@ void ConfigureWrites(benchmark::Benchmark* benchmark) {
 
 BENCHMARK(WriteWithOwnDirectorySync)->Apply(ConfigureWrites);
 BENCHMARK(WriteWithBlobStore)->Apply(ConfigureWrites);
-BENCHMARK(TakeOverDirectory)->Arg(30)->Arg(300)->Iterations(1)->Unit(benchmark::kMillisecond);
+BENCHMARK(TakeOverDirectory)
+    ->Args({30, 2048})
+    ->Args({1000, 2048})
+    ->Args({1000, 4096})
+    ->Iterations(1)
+    ->Unit(benchmark::kMillisecond);
 
 }  // namespace
 }  // namespace dsgd

@@ -47,12 +47,36 @@ repair schedule before its third copy arrived. The second version uses hash tabl
 the blob's entry beside a FIFO queue, and reviews all blobs in slices and only once the term has settled.
 These changes were measured together only.
 
-Seconds of reports in the loop's queue would still delay heartbeats and the renewal of the leader's lease,
-so reports wait in their own queue and are applied one per turn of the loop.
+## A year of versions
 
-What remains is the pause to load the manifests, which grows with the number of retained shards, and
-excludes parsing their JSON here. Loading them in slices, with deletion suspended meanwhile, is the next
-step if clusters keep thousands of large versions.
+That design still read and indexed every manifest before the leader served anything, and a job's shard reports waited behind all
+inventories. Now the snapshot has only the manifests' keys and summaries. The leader pulls inventories, at most about 8,192 copies at a time, and
+sends the nodes the digests that jobs and readers need as a query. The table has 1,024 partitions, so no rehash, review or destruction
+is long.
+
+`bench/stored_versions.py` kills the leader of three meta nodes and three workers, all on two cores of a busy machine. Seconds until a small job has
+committed, and until `model versions` answers, in three consecutive kills:
+
+| Injected manifests | 0.3.0: job | Now: job | Now: versions | Without summaries: versions |
+|---|---|---|---|---|
+| None | 1.9, 1.8, 1.8 | 2.2, 2.3, 2.3 | 2.3, 2.3, 2.3 | 1.9, 2.0, 1.8 |
+| 1,000 of 2,048 shards | No leader within 60 | 2.9, 2.9, 3.1 | 24.9, 3.0, 3.2 | 23.1, 20.9, 21.5 |
+| 1,000 of 4,096 shards | No leader within 60 | 3.1, 3.4, 3.4 | 35.4, 3.5, 3.5 | 32.7, 36.5, 32.6 |
+
+The first attempt, in the last column, stored no summaries, on the wrong guess that etcd's gateway would deliver all manifests in 5 s. Only the first leader after an upgrade
+pays that now. That column also predates the relayed heartbeats.
+
+Injected manifests have no copies, so `blob_storage` measures those: 1,000 versions on 1,000 simulated nodes, in seconds on one thread, one run
+each. The new figures include the nodes' work of listing, encoding and answering, which the old ones mostly did not.
+
+| | Before, 2,048 shards | Before, 4,096 | Now, 2,048 | Now, 4,096 |
+|---|---|---|---|---|
+| Longest callback | 3.0 | 6.0 | 0.030 | 0.037 |
+| Until a job's shards are located | Up to 21.7 | Up to 44.9 | 2.0 | 2.1 |
+| Until all inventories are applied | 21.7 | 44.9 | 31.1 | 54.8 |
+| Longest callback at a node's death | 0.034 | 0.061 | 0.008 | 0.008 |
+
+The leader's total work and memory still grow with the copies, and it reads one manifest per model before it starts.
 
 ## Replies without a second copy of the state
 

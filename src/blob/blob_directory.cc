@@ -11,6 +11,7 @@
 #include "blob/blob_orders.h"
 #include "blob/blob_placement.h"
 #include "blob/blob_table.h"
+#include "blob/inventory_collector.h"
 #include "protocol/blob_key.h"
 
 namespace dsgd {
@@ -21,15 +22,23 @@ constexpr Duration kReplicationDelay = std::chrono::seconds(1);
 constexpr Duration kDeletionDelay = std::chrono::seconds(3);
 // A surplus copy is deleted only if the remaining ones were read this recently.
 constexpr Duration kVerificationLifetime = std::chrono::seconds(60);
-constexpr size_t kMaxBlobsPerTick = 32768;
-constexpr int kMaxCopiesPerTurn = 16384;
+constexpr size_t kMaxBlobsPerTick = 8192;
+constexpr size_t kMaxReviewsPerTurn = 4096;
 
 enum class ReferenceKind : uint8_t { kRoutine, kUrgent, kVersion };
+
+// Destroys one element per turn of the loop.
+template <typename Value>
+void DestroyInTurns(EventLoop& loop, std::shared_ptr<std::vector<Value>> values) {
+  if (values->empty()) return;
+  values->pop_back();
+  loop.Post([&loop, values = std::move(values)] { DestroyInTurns(loop, values); });
+}
 
 }  // namespace
 
 // Every event touches only the blobs that it concerns. All blobs are reviewed only when the
-// placement rule changes.
+// placement rule changes. No turn of the loop reviews more than about kMaxReviewsPerTurn.
 class BlobDirectory::State {
  public:
   State(EventLoop& loop, MembershipView& membership, ConfirmLeadership confirm_leadership)
@@ -41,15 +50,32 @@ class BlobDirectory::State {
         Topic::kBlobs,
         {.on_node_changed = scope_.Bind([this](const NodeRecord& node) { UpdateNode(node); }),
          .on_packet = scope_.Bind([this](const NodeRecord& node, const Packet& packet) {
-           QueueReport(node, ParseProto<proto::blob::Report>(packet.header));
+           ApplyReport(node, ParseProto<proto::blob::Report>(packet.header));
          })});
     loop_.PostAfter(kTickInterval, scope_.Bind([this] { Tick(); }));
   }
 
+  ~State() {
+    std::erase_if(blobs_.partitions, [](const auto& partition) { return partition.empty(); });
+    DestroyInTurns(loop_,
+                   std::make_shared<decltype(blobs_.partitions)>(std::move(blobs_.partitions)));
+    auto inventories = std::make_shared<std::vector<Inventory>>();
+    for (auto& [name, inventory] : inventories_) inventories->push_back(std::move(inventory));
+    DestroyInTurns(loop_, std::move(inventories));
+  }
+
   ReleaseHandle AddReference(std::vector<Digest> digests, ReferenceKind kind) {
     ChangeReferenceCounts(digests, kind, +1);
-    return MakeReleaseHandle(scope_.Bind(
-        [this, digests = std::move(digests), kind] { ChangeReferenceCounts(digests, kind, -1); }));
+    ReleaseHandle query = kind == ReferenceKind::kVersion ? nullptr : collector_.AddQuery(digests);
+    return MakeReleaseHandle(
+        scope_.Bind([this, digests = std::move(digests), kind, query = std::move(query)] {
+          ChangeReferenceCounts(digests, kind, -1);
+        }));
+  }
+
+  ReleaseHandle DeferSettling() {
+    ++deferral_count_;
+    return MakeReleaseHandle(scope_.Bind([this] { --deferral_count_; }));
   }
 
   ReleaseHandle SuspendDeletion() {
@@ -63,15 +89,15 @@ class BlobDirectory::State {
     return MakeReleaseHandle(scope_.Bind([this, id] { listeners_.erase(id); }));
   }
 
-  bool IsDurable(const Digest& digest) const {
-    const auto blob = blobs_.find(digest);
-    return blob != blobs_.end() && IsDurable(blob->second);
+  bool IsDurable(const Digest& digest) {
+    const BlobEntry* blob = FindBlob(digest);
+    return blob != nullptr && IsDurable(*blob);
   }
 
-  NodeList ListHolders(const Digest& digest) const {
-    const auto blob = blobs_.find(digest);
-    if (blob == blobs_.end()) return {};
-    NodeList holders = blob->second.ListHolders();
+  NodeList ListHolders(const Digest& digest) {
+    const BlobEntry* blob = FindBlob(digest);
+    if (blob == nullptr) return {};
+    NodeList holders = blob->ListHolders();
     std::erase_if(holders, [](const auto* node) { return !node->is_live; });
     std::ranges::stable_partition(holders, [](const auto* node) { return node->fault.empty(); });
     return holders;
@@ -82,23 +108,59 @@ class BlobDirectory::State {
   }
 
   bool IsSettled() const { return is_settled_; }
+  bool AreReferencesLocated() const {
+    return is_membership_settled_ && collector_.AreQueriesAnswered();
+  }
   size_t CountUnderReplicatedBlobs() const { return under_replicated_count_; }
-  size_t CountUnderReplicatedVersionShards() const { return under_replicated_version_shard_count_; }
+  size_t CountUnderReplicatedVersionShards() const {
+    return is_settled_ ? under_replicated_version_shard_count_ : 0;
+  }
 
   size_t CountCopies(const std::string& node_name) const {
     const auto inventory = inventories_.find(node_name);
-    return inventory == inventories_.end() ? 0 : inventory->second.size();
+    return inventory == inventories_.end() ? 0 : inventory->second.digests->size();
   }
 
-  bool HasReferencedCopies(const std::string& node_name) const {
+  bool HasReferencedCopies(const std::string& node_name) {
     const auto inventory = inventories_.find(node_name);
     return inventory != inventories_.end() &&
-           std::ranges::any_of(inventory->second, [this](const Digest& digest) {
-             return blobs_.at(digest).reference_count > 0;
+           std::ranges::any_of(*inventory->second.digests, [this](const Digest& digest) {
+             return FindBlob(digest)->reference_count > 0;
            });
   }
 
  private:
+  struct Inventory {
+    std::shared_ptr<DigestSet> digests = std::make_shared<DigestSet>();
+    uint64_t first_report_number = 0;  // Copies with a lower one are of an earlier session.
+  };
+
+  // The review of a set of blobs, over several turns of the loop.
+  struct Sweep {
+    std::shared_ptr<const DigestSet> digests;
+    Digest next_digest;
+  };
+
+  BlobEntry* FindBlob(const Digest& digest) {
+    BlobEntry* blob = blobs_.FindEntry(digest);
+    if (blob != nullptr) DropStaleCopies(*blob);
+    return blob;
+  }
+
+  BlobEntry& GetOrAddBlob(const Digest& digest) {
+    BlobEntry& blob = blobs_.GetPartition(digest)[digest];
+    DropStaleCopies(blob);
+    return blob;
+  }
+
+  // The copies of a session that has ended stay in the table until its sweep has reached them.
+  void DropStaleCopies(BlobEntry& blob) const {
+    if (sweeps_.empty()) return;
+    std::erase_if(blob.copies, [this](const ReportedCopy& copy) {
+      return copy.report_number < inventories_.at(copy.node->identity.name).first_report_number;
+    });
+  }
+
   bool IsDurable(const BlobEntry& blob) const {
     NodeList holders = blob.ListHolders();
     // Another handler may ask before this one has heard of a node's death.
@@ -108,7 +170,7 @@ class BlobDirectory::State {
 
   void ChangeReferenceCounts(const std::vector<Digest>& digests, ReferenceKind kind, int change) {
     for (const Digest& digest : digests) {
-      BlobEntry& blob = blobs_[digest];
+      BlobEntry& blob = GetOrAddBlob(digest);
       blob.reference_count += change;
       if (kind == ReferenceKind::kUrgent) blob.urgent_reference_count += change;
       if (kind == ReferenceKind::kVersion) blob.version_reference_count += change;
@@ -119,16 +181,19 @@ class BlobDirectory::State {
 
   void UpdateNode(const NodeRecord& node) {
     const std::string& name = node.identity.name;
-    DigestSet affected = inventories_[name];
-    if (!node.IsEligible()) affected.merge(CancelReplicationsTo(node));
+    Inventory& inventory = inventories_[name];
+    sweeps_.push_back({inventory.digests});
+    if (!node.IsEligible()) CancelReplicationsTo(node);
     if (!node.is_live) {
-      for (const Digest& digest : std::exchange(inventories_[name], {})) RemoveCopy(node, digest);
+      inventory = {.first_report_number = report_count_ + 1};
       orders_.RemoveNode(name);
-      std::erase_if(reports_, [&](const auto& report) { return report.first == &node; });
+      collector_.RemoveNode(name);
     }
     UpdatePlacement();
-    if (node.IsEligible()) affected.merge(std::exchange(blobs_without_target_, {}));
-    for (const Digest& digest : affected) Review(digest);
+    if (node.IsEligible()) {
+      sweeps_.push_back({std::make_shared<DigestSet>(std::exchange(blobs_without_target_, {}))});
+    }
+    ContinueReviews();
     NotifyListeners();
   }
 
@@ -138,57 +203,58 @@ class BlobDirectory::State {
     const size_t seen_count =
         std::ranges::count_if(nodes, [](const auto& entry) { return !entry.second.is_draining; });
     // Until the term has settled, a small cluster cannot be told from one whose nodes are late.
-    placement_.SetNodes(nodes, is_settled_ ? std::max(seen_count, cluster_size_) : SIZE_MAX);
+    placement_.SetNodes(nodes,
+                        is_membership_settled_ ? std::max(seen_count, cluster_size_) : SIZE_MAX);
     if (placement_.GetRule() == previous) return;
     // The rule changes several times as the first nodes of a term arrive.
-    if (is_settled_) StartFullReview();
+    if (is_membership_settled_) StartFullReview();
     NotifyListeners();
   }
 
   void StartFullReview() {
-    unreviewed_.clear();
-    for (const auto& [digest, blob] : blobs_) unreviewed_.push_back(digest);
-    ContinueFullReview();
+    unreviewed_partition_count_ = BlobTable::kPartitionCount;
+    ContinueReviews();
   }
 
-  void ContinueFullReview() {
-    for (size_t count = 0; count < kMaxBlobsPerTick && !unreviewed_.empty(); ++count) {
-      Review(unreviewed_.back());
-      unreviewed_.pop_back();
-    }
-  }
-
-  // One turn of the loop applies about kMaxCopiesPerTurn reported copies. The inventories of a
-  // large cluster take seconds, which must not delay heartbeats.
-  void QueueReport(const NodeRecord& node, proto::blob::Report report) {
-    reports_.emplace_back(&node, std::move(report));
-    ScheduleNextReport();
-  }
-
-  void ScheduleNextReport() {
-    if (reports_.empty() || std::exchange(is_report_scheduled_, true)) return;
-    loop_.Post(scope_.Bind([this] {
-      is_report_scheduled_ = false;
-      for (int count = 0; count < kMaxCopiesPerTurn && !reports_.empty(); reports_.pop_front()) {
-        const auto& [node, report] = reports_.front();
-        count += report.added_size();
-        ApplyReport(*node, report);
+  void ContinueReviews() {
+    size_t review_count = 0;
+    while (review_count < kMaxReviewsPerTurn && !sweeps_.empty()) {
+      Sweep& sweep = sweeps_.front();
+      auto digest = sweep.digests->lower_bound(sweep.next_digest);
+      for (; digest != sweep.digests->end() && review_count < kMaxReviewsPerTurn; ++review_count) {
+        Review(*digest++);
       }
-      ScheduleNextReport();
+      if (digest == sweep.digests->end()) {
+        sweeps_.pop_front();
+      } else {
+        sweep.next_digest = *digest;
+      }
+    }
+    while (review_count < kMaxReviewsPerTurn && unreviewed_partition_count_ > 0) {
+      BlobTable::Partition& partition = blobs_.partitions[--unreviewed_partition_count_];
+      review_count += partition.size();
+      for (auto entry = partition.begin(); entry != partition.end();)
+        Review(Digest((entry++)->first));
+    }
+    if (review_count < kMaxReviewsPerTurn || std::exchange(is_review_scheduled_, true)) return;
+    loop_.Post(scope_.Bind([this] {
+      is_review_scheduled_ = false;
+      ContinueReviews();
     }));
   }
 
   void ApplyReport(const NodeRecord& node, const proto::blob::Report& report) {
-    DigestSet& inventory = inventories_[node.identity.name];
+    collector_.HandleReport(node.identity.name, report);
+    DigestSet& inventory = *inventories_[node.identity.name].digests;
     for (const auto& copy : report.added()) AddCopy(node, inventory, copy);
     for (const auto& key : report.lost()) {
       RemoveCopy(node, DecodeBlobKey(key));
       Review(DecodeBlobKey(key));
     }
     for (const auto& key : report.verified()) {
-      const auto blob = blobs_.find(DecodeBlobKey(key));
-      if (blob == blobs_.end()) continue;
-      for (ReportedCopy& copy : blob->second.copies) {
+      BlobEntry* blob = FindBlob(DecodeBlobKey(key));
+      if (blob == nullptr) continue;
+      for (ReportedCopy& copy : blob->copies) {
         if (copy.node == &node) copy.verified_at = loop_.GetTime();
       }
     }
@@ -198,7 +264,7 @@ class BlobDirectory::State {
 
   void AddCopy(const NodeRecord& node, DigestSet& inventory, const proto::blob::Copy& added) {
     const Digest digest = DecodeBlobKey(added.key());
-    BlobEntry& blob = blobs_[digest];
+    BlobEntry& blob = GetOrAddBlob(digest);
     std::erase_if(blob.copies, [&](const ReportedCopy& copy) { return copy.node == &node; });
     blob.copies.reserve(placement_.GetRule().copy_count);
     blob.size = std::max(blob.size, added.size());
@@ -209,11 +275,10 @@ class BlobDirectory::State {
   }
 
   void RemoveCopy(const NodeRecord& node, const Digest& digest) {
-    const auto blob = blobs_.find(digest);
-    if (blob == blobs_.end()) return;
-    std::erase_if(blob->second.copies,
-                  [&](const ReportedCopy& copy) { return copy.node == &node; });
-    inventories_[node.identity.name].erase(digest);
+    BlobEntry* blob = FindBlob(digest);
+    if (blob == nullptr) return;
+    std::erase_if(blob->copies, [&](const ReportedCopy& copy) { return copy.node == &node; });
+    inventories_[node.identity.name].digests->erase(digest);
   }
 
   void SendLocation(const NodeRecord& node, const Digest& digest) {
@@ -227,7 +292,7 @@ class BlobDirectory::State {
   }
 
   void Review(const Digest& digest) {
-    if (const auto blob = blobs_.find(digest); blob != blobs_.end()) Review(digest, blob->second);
+    if (BlobEntry* blob = FindBlob(digest)) Review(digest, *blob);
   }
 
   // Schedules whatever the blob needs after a change to its references, copies or their nodes. It
@@ -242,12 +307,16 @@ class BlobDirectory::State {
         blob.is_under_replicated && blob.version_reference_count > 0;
     under_replicated_version_shard_count_ += blob.is_under_replicated_version_shard;
     blobs_without_target_.erase(digest);
+    // Other blobs may have copies and references that are not known yet.
+    const bool is_queried = blob.reference_count > blob.version_reference_count;
+    if (!is_settled_ && !is_queried) return blob.replication_due.reset();
 
     const NodeList keepers =
         is_referenced ? placement_.SelectKeepers(blob.ListHolders()) : NodeList();
     if (is_referenced && !blob.copies.empty() && !placement_.IsSufficient(keepers)) {
       if (blob.urgent_reference_count > 0) return OrderReplications(digest, blob);
-      return replications_.Add(digest, blob, loop_.GetTime());
+      return (is_queried ? replications_ : version_replications_)
+          .Add(digest, blob, loop_.GetTime());
     }
     blob.replication_due.reset();
     for (const NodeRecord* target : std::exchange(blob.targets, {})) {
@@ -256,7 +325,7 @@ class BlobDirectory::State {
     if (blob.copies.size() > keepers.size()) {
       deletions_.Add(digest, blob, loop_.GetTime());
     } else if (!is_referenced) {
-      blobs_.erase(digest);
+      blobs_.GetPartition(digest).erase(digest);
     }
   }
 
@@ -275,35 +344,42 @@ class BlobDirectory::State {
     }
   }
 
-  // Returns the blobs concerned, which the caller reviews.
-  DigestSet CancelReplicationsTo(const NodeRecord& node) {
-    DigestSet digests;
+  // The caller continues the reviews.
+  void CancelReplicationsTo(const NodeRecord& node) {
+    auto digests = std::make_shared<DigestSet>();
     for (const Digest& digest : orders_.ListReplications(node.identity.name)) {
       orders_.RemoveReplication(node.identity.name, digest);
-      std::erase(blobs_.at(digest).targets, &node);
-      digests.insert(digest);
+      std::erase(FindBlob(digest)->targets, &node);
+      digests->insert(digest);
     }
-    return digests;
+    sweeps_.push_front({std::move(digests)});
   }
 
   void Tick() {
     loop_.PostAfter(kTickInterval, scope_.Bind([this] { Tick(); }));
     for (const std::string& name : orders_.TakeStalledNodes()) {
-      for (const Digest& digest : CancelReplicationsTo(membership_.GetNodes().at(name))) {
-        Review(digest);
-      }
+      CancelReplicationsTo(membership_.GetNodes().at(name));
+      ContinueReviews();
     }
-    if (!is_settled_) {
-      is_settled_ = membership_.IsSettled() && reports_.empty();
-      if (!is_settled_) return;
+    if (!membership_.IsSettled()) return;
+    if (!std::exchange(is_membership_settled_, true)) {
       UpdatePlacement();
       StartFullReview();
     }
-    ContinueFullReview();
-    for (const Digest& digest : replications_.TakeDue(blobs_, loop_.GetTime(), kMaxBlobsPerTick)) {
-      OrderReplications(digest, blobs_.at(digest));
+    if (!is_settled_ && collector_.IsComplete() && deferral_count_ == 0) {
+      is_settled_ = true;
+      StartFullReview();
     }
+    if (collector_.AreQueriesAnswered()) OrderDueReplications(replications_);
+    if (!is_settled_ || !collector_.IsComplete()) return;
+    OrderDueReplications(version_replications_);
     StartDeletions();
+  }
+
+  void OrderDueReplications(BlobSchedule& schedule) {
+    for (const Digest& digest : schedule.TakeDue(blobs_, loop_.GetTime(), kMaxBlobsPerTick)) {
+      OrderReplications(digest, *FindBlob(digest));
+    }
   }
 
   // A deposed leader does not know the newest versions. So a copy is deleted only if this node was
@@ -313,7 +389,7 @@ class BlobDirectory::State {
     if (is_confirming_leadership_) return;
     std::vector<Digest> digests = deletions_.TakeDue(blobs_, loop_.GetTime(), kMaxBlobsPerTick);
     std::erase_if(digests, [this](const Digest& digest) {
-      if (blobs_.at(digest).reference_count > 0 || suspension_count_ == 0) return false;
+      if (FindBlob(digest)->reference_count > 0 || suspension_count_ == 0) return false;
       Review(digest);
       return true;
     });
@@ -329,10 +405,10 @@ class BlobDirectory::State {
   }
 
   void DeleteSurplusCopies(const Digest& digest, uint64_t last_report_number) {
-    const auto found = blobs_.find(digest);
+    BlobEntry* found = FindBlob(digest);
     // A blob that is scheduled again has changed since leadership was confirmed.
-    if (found == blobs_.end() || found->second.deletion_due) return;
-    BlobEntry& blob = found->second;
+    if (found == nullptr || found->deletion_due) return;
+    BlobEntry& blob = *found;
     NodeList keepers;
     if (blob.reference_count > 0) {
       keepers = placement_.SelectKeepers(blob.ListHolders());
@@ -344,6 +420,8 @@ class BlobDirectory::State {
     for (const ReportedCopy& copy : std::vector(blob.copies)) {
       if (std::ranges::count(keepers, copy.node) > 0) continue;
       if (copy.report_number > last_report_number) continue;
+      // A page that is in flight could report the copy again.
+      if (!collector_.IsComplete(copy.node->identity.name)) continue;
       proto::blob::Copy* removal = orders_.GetOutbox(copy.node->identity.name).add_remove();
       EncodeBlobKey(digest, removal->mutable_key());
       removal->set_id(copy.id);
@@ -379,19 +457,23 @@ class BlobDirectory::State {
   MembershipView& membership_;
   const ConfirmLeadership confirm_leadership_;
   BlobOrders orders_;
+  InventoryCollector collector_{membership_};
   BlobPlacement placement_;
   size_t cluster_size_ = 0;
+  bool is_membership_settled_ = false;
+  size_t deferral_count_ = 0;
   bool is_settled_ = false;
 
   BlobTable blobs_;  // Those with a reference or a copy.
-  std::map<std::string, DigestSet> inventories_;
+  std::map<std::string, Inventory> inventories_;
   size_t under_replicated_count_ = 0;
   size_t under_replicated_version_shard_count_ = 0;
   uint64_t report_count_ = 0;
-  std::deque<std::pair<const NodeRecord*, proto::blob::Report>> reports_;
-  bool is_report_scheduled_ = false;
 
-  std::vector<Digest> unreviewed_;  // Since the placement rule changed.
+  std::deque<Sweep> sweeps_;
+  size_t unreviewed_partition_count_ = 0;  // Since the placement rule changed.
+  bool is_review_scheduled_ = false;
+  BlobSchedule version_replications_{&BlobEntry::replication_due, kReplicationDelay};
   BlobSchedule replications_{&BlobEntry::replication_due, kReplicationDelay};
   DigestSet blobs_without_target_;  // They wait for a node to become eligible.
   BlobSchedule deletions_{&BlobEntry::deletion_due, kDeletionDelay};
@@ -419,6 +501,8 @@ ReleaseHandle BlobDirectory::AddVersionReference(std::vector<Digest> digests) {
   return state_->AddReference(std::move(digests), ReferenceKind::kVersion);
 }
 
+ReleaseHandle BlobDirectory::DeferSettling() { return state_->DeferSettling(); }
+
 ReleaseHandle BlobDirectory::SuspendDeletion() { return state_->SuspendDeletion(); }
 
 bool BlobDirectory::AreDurable(const std::vector<Digest>& digests) const {
@@ -436,6 +520,8 @@ ReleaseHandle BlobDirectory::AddListener(std::function<void()> listener) {
 void BlobDirectory::SetClusterSize(size_t node_count) { state_->SetClusterSize(node_count); }
 
 bool BlobDirectory::IsSettled() const { return state_->IsSettled(); }
+
+bool BlobDirectory::AreReferencesLocated() const { return state_->AreReferencesLocated(); }
 
 size_t BlobDirectory::CountUnderReplicatedBlobs() const {
   return state_->CountUnderReplicatedBlobs();

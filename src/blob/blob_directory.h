@@ -18,20 +18,24 @@ namespace dsgd {
 // have been the leader after the call; otherwise never.
 using ConfirmLeadership = std::function<void(std::function<void()> on_confirmed)>;
 
-// One instance per leadership term, on the event loop. It deletes nothing before its owner has
-// registered the references of all stored versions, which happens before control returns to the
-// loop.
+// One instance per leadership term, on the event loop. Before control returns to the loop, its
+// owner references all stored versions or calls DeferSettling.
 class BlobDirectory {
  public:
   BlobDirectory(EventLoop& loop, MembershipView& membership, ConfirmLeadership confirm_leadership);
   ~BlobDirectory();
 
   // The blobs are referenced until the returned handle is released. Copying starts after a short
-  // delay unless `is_urgent`, since the replicas of a segment each write a copy themselves.
+  // delay unless `is_urgent`, since the replicas of a segment each write a copy themselves. The
+  // nodes report these blobs ahead of their inventories.
   [[nodiscard]] ReleaseHandle AddReference(std::vector<Digest> digests, bool is_urgent);
 
-  // As AddReference, for the shards of a committed version, which are expected to be durable.
+  // For the shards of a committed version, which are located and repaired as the inventories
+  // arrive.
   [[nodiscard]] ReleaseHandle AddVersionReference(std::vector<Digest> digests);
+
+  // The directory is not settled, and so deletes nothing, until the returned handle is released.
+  [[nodiscard]] ReleaseHandle DeferSettling();
 
   // No unreferenced blob is deleted until the returned handle is released. It covers blobs that
   // workers are writing and whose digests are not yet known.
@@ -52,10 +56,13 @@ class BlobDirectory {
 
   // Whether the nodes that were running when the term began have reported their copies.
   bool IsSettled() const;
+  // The same, but only for the blobs of AddReference. That takes one round trip.
+  bool AreReferencesLocated() const;
 
   // Returns the number of referenced blobs that are not durable.
   size_t CountUnderReplicatedBlobs() const;
-  // Returns the number of those that belong to a version, as opposed to being saved by a job.
+  // Returns the number of those that belong to a version, as opposed to being saved by a job. It is
+  // 0 until the directory is settled.
   size_t CountUnderReplicatedVersionShards() const;
 
   // Returns the number of copies on a live node.

@@ -13,7 +13,19 @@
 namespace dsgd {
 namespace {
 
-constexpr size_t kMaxCopiesPerReport = 4096;
+// All nodes send this many copies to a new leader at once.
+constexpr size_t kFirstPageSize = 64;
+
+proto::blob::Report CreateReport(const std::vector<BlobCopy>& copies) {
+  proto::blob::Report report;
+  for (const BlobCopy& copy : copies) {
+    proto::blob::Copy* added = report.add_added();
+    EncodeBlobKey(copy.digest, added->mutable_key());
+    added->set_id(copy.id);
+    added->set_size(copy.size);
+  }
+  return report;
+}
 
 }  // namespace
 
@@ -23,15 +35,20 @@ class BlobService::State {
       : loop_(loop),
         link_(link),
         disk_(disk),
-        store_(loop, disk, executor,
-               {.on_added = [this](const std::vector<BlobCopy>& copies) { ReportAdded(copies); },
-                .on_lost = [this](const Digest& digest) { ReportLost(digest); },
-                .on_fault_changed = [&link](const std::string& reason) { link.SetFault(reason); }}),
+        store_(
+            loop, disk, executor,
+            {.on_added =
+                 [this](const std::vector<BlobCopy>& copies) { SendReport(CreateReport(copies)); },
+             .on_lost = [this](const Digest& digest) { ReportLost(digest); },
+             .on_fault_changed = [&link](const std::string& reason) { link.SetFault(reason); },
+             .on_loaded = [this] { StartInventory(); }}),
         exchange_(loop, network, executor, store_,
                   [this](const std::vector<Digest>& digests) { RequestLocations(digests); }) {
     link_.SetHandler(Topic::kBlobs, {.on_session_started = scope_.Bind([this] { StartSession(); }),
                                      .on_packet = scope_.Bind([this](const Packet& packet) {
                                        ApplyOrders(ParseProto<proto::blob::Orders>(packet.header));
+                                       for (const Buffer& query : packet.attachments)
+                                         AnswerQuery(query);
                                      })});
   }
 
@@ -51,7 +68,40 @@ class BlobService::State {
  private:
   void StartSession() {
     replications_.clear();
-    ReportAdded(store_.ListCopies());
+    StartInventory();
+  }
+
+  void StartInventory() {
+    next_inventory_digest_ = {};
+    remaining_copy_count_ = store_.CountCopies();
+    ReportNextPage(kFirstPageSize);
+  }
+
+  void ReportNextPage(size_t page_size) {
+    std::vector<BlobCopy> copies = store_.ListCopies(next_inventory_digest_, page_size + 1);
+    if (copies.size() > page_size) {
+      next_inventory_digest_ = copies.back().digest;
+      copies.pop_back();
+      // Writes since the first page can make the count too low.
+      remaining_copy_count_ =
+          remaining_copy_count_ > page_size ? remaining_copy_count_ - page_size : kFirstPageSize;
+    } else {
+      remaining_copy_count_ = 0;
+    }
+    proto::blob::Report report = CreateReport(copies);
+    report.set_remaining_copy_count(remaining_copy_count_);
+    SendReport(report);
+  }
+
+  void AnswerQuery(const Buffer& query) {
+    std::vector<BlobCopy> copies;
+    for (const Digest& digest : query.AsSpan<Digest>()) {
+      const std::vector<BlobCopy> next = store_.ListCopies(digest, 1);
+      if (!next.empty() && next.front().digest == digest) copies.push_back(next.front());
+    }
+    proto::blob::Report report = CreateReport(copies);
+    report.set_answers_query(true);
+    SendReport(report);
   }
 
   void ApplyOrders(const proto::blob::Orders& orders) {
@@ -66,6 +116,7 @@ class BlobService::State {
       }
       exchange_.SetSources(DecodeBlobKey(location.key()), sources);
     }
+    if (orders.inventory_page_size() > 0) ReportNextPage(orders.inventory_page_size());
   }
 
   void Replicate(const Digest& digest) {
@@ -96,20 +147,6 @@ class BlobService::State {
     });
   }
 
-  void ReportAdded(const std::vector<BlobCopy>& copies) {
-    for (size_t first = 0; first < copies.size(); first += kMaxCopiesPerReport) {
-      proto::blob::Report report;
-      const size_t count = std::min(kMaxCopiesPerReport, copies.size() - first);
-      for (const BlobCopy& copy : std::span(copies).subspan(first, count)) {
-        proto::blob::Copy* added = report.add_added();
-        EncodeBlobKey(copy.digest, added->mutable_key());
-        added->set_id(copy.id);
-        added->set_size(copy.size);
-      }
-      SendReport(report);
-    }
-  }
-
   void ReportLost(const Digest& digest) {
     proto::blob::Report report;
     EncodeBlobKey(digest, report.add_lost());
@@ -133,6 +170,8 @@ class BlobService::State {
   BlobExchange exchange_;
   std::map<Digest, ReleaseHandle> replications_;
   std::set<Digest> pending_verifications_;
+  Digest next_inventory_digest_;
+  size_t remaining_copy_count_ = 0;
   CallbackScope scope_;
 };
 

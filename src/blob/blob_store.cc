@@ -99,9 +99,11 @@ void BlobStore::Read(const Digest& digest, std::function<void(std::optional<Buff
       });
 }
 
-std::vector<BlobCopy> BlobStore::ListCopies() const {
+std::vector<BlobCopy> BlobStore::ListCopies(const Digest& first, size_t limit) const {
   std::vector<BlobCopy> copies;
-  for (const auto& [digest, copy] : copies_) {
+  for (auto entry = copies_.lower_bound(first); entry != copies_.end() && copies.size() < limit;
+       ++entry) {
+    const auto& [digest, copy] = *entry;
     if (copy.is_readable) copies.push_back({digest, copy.id, copy.size});
   }
   return copies;
@@ -145,7 +147,7 @@ void BlobStore::LoadInventory() {
     if (error) return RecordWriteError(*error);
     is_loaded_ = true;
     for (const auto& [digest, size] : *found) AddCopy(digest, size);
-    handler_.on_added(ListCopies());
+    handler_.on_loaded();
     for (const auto& [digest, content] : pending_writes_) WriteTemporaryFile(digest);
   });
 }

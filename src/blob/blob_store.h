@@ -28,12 +28,14 @@ struct BlobCopy {
 class BlobStore {
  public:
   struct Handler {
-    // The copies are durable. They were just written, or found on the disk.
+    // The copies are durable. They were just written, or have become readable.
     std::function<void(const std::vector<BlobCopy>&)> on_added;
     // The copy is corrupt, missing or unreadable.
     std::function<void(const Digest&)> on_lost;
     // The disk is full, failing or stalled; an empty reason means that it works again.
     std::function<void(const std::string& reason)> on_fault_changed;
+    // ListCopies now has the copies that were on the disk. It precedes every on_added.
+    std::function<void()> on_loaded;
   };
 
   BlobStore(EventLoop& loop, Disk& disk, Executor& executor, Handler handler);
@@ -48,7 +50,9 @@ class BlobStore {
   // Calls `on_read`, from the loop, with the verified content of the durable copy, if there is one.
   void Read(const Digest& digest, std::function<void(std::optional<Buffer>)> on_read);
 
-  std::vector<BlobCopy> ListCopies() const;
+  // Returns up to `limit` readable copies, in the order of their digests, from `first` on.
+  std::vector<BlobCopy> ListCopies(const Digest& first, size_t limit) const;
+  size_t CountCopies() const { return copies_.size(); }
 
   // Blocks, and may be called from any thread. Throws kCorruption or the disk's error.
   static Buffer ReadVerifiedFile(Disk& disk, const Digest& digest);

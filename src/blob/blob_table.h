@@ -3,11 +3,12 @@
 // (journal/blob-storage.md).
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <cstdint>
 #include <deque>
 #include <optional>
 #include <unordered_map>
-#include <unordered_set>
 #include <utility>
 #include <vector>
 
@@ -48,8 +49,26 @@ struct DigestHash {
   size_t operator()(const Digest& digest) const noexcept { return digest.low; }
 };
 
-using BlobTable = std::unordered_map<Digest, BlobEntry, DigestHash>;
-using DigestSet = std::unordered_set<Digest, DigestHash>;
+// It is ordered, so that a traversal can be resumed after changes.
+using DigestSet = absl::btree_set<Digest>;
+
+// A hash table in partitions, each of which is rehashed, traversed or destroyed in a short time.
+struct BlobTable {
+  using Partition = std::unordered_map<Digest, BlobEntry, DigestHash>;
+  static constexpr size_t kPartitionCount = 1024;
+
+  Partition& GetPartition(const Digest& digest) {
+    return partitions[ReduceToRange(digest.high, kPartitionCount)];
+  }
+
+  BlobEntry* FindEntry(const Digest& digest) {
+    Partition& partition = GetPartition(digest);
+    const auto entry = partition.find(digest);
+    return entry == partition.end() ? nullptr : &entry->second;
+  }
+
+  std::vector<Partition> partitions{kPartitionCount};
+};
 
 // Blobs that need attention after a fixed delay. The due time is a field of the blob's entry, and
 // resetting that field cancels the work.
@@ -71,9 +90,9 @@ class BlobSchedule {
     for (; limit > 0 && !queue_.empty() && queue_.front().first <= now; --limit) {
       const auto [time, digest] = queue_.front();
       queue_.pop_front();
-      const auto blob = blobs.find(digest);
-      if (blob == blobs.end() || blob->second.*due_field_ != time) continue;
-      (blob->second.*due_field_).reset();
+      BlobEntry* blob = blobs.FindEntry(digest);
+      if (blob == nullptr || blob->*due_field_ != time) continue;
+      (blob->*due_field_).reset();
       due.push_back(digest);
     }
     return due;

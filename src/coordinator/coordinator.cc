@@ -45,7 +45,9 @@ class Coordinator::State {
         versions(loop, store, blobs, snapshot),
         transfers(loop, store, membership, blobs, versions, snapshot),
         jobs(context, versions, transfers, snapshot, [this] { WakeWaiters(); }),
-        datasets(store, membership, [this] { return ListDatasetIds(); }) {}
+        datasets(store, membership, [this] { return ListDatasetIds(); }) {
+    versions.SetOnManifestsRead([this] { datasets.NotifyAllWorkers(); });
+  }
 
   void Respond(Reply reply, const std::function<Json()>& compute) {
     Deliver(std::move(reply), CaptureResult(compute));
@@ -89,8 +91,9 @@ class Coordinator::State {
   }
 
   // A new leader learns where the shards are only as the nodes start their sessions.
-  Json DescribeManifest(const ModelVersion& version) const {
-    if (!blobs.IsSettled()) {
+  Json DescribeManifest(const ModelVersion& version) {
+    versions.LocateBlobs(version);
+    if (!blobs.AreReferencesLocated()) {
       for (const Digest& shard : version.shards) {
         if (!blobs.ListHolders(shard).empty()) continue;
         throw Error(ErrorCode::kUnavailable, "the new leader is still locating the shards");
@@ -119,7 +122,7 @@ class Coordinator::State {
         .under_replicated_segment_count = CountUnderReplicatedSegments()};
     for (const Json& model : overview.models) {
       const std::string name = model.at("name");
-      overview.versions[name] = versions.ListVersions(name);
+      overview.versions[name] = versions.ListKnownVersions(name);
     }
     transfers.AddToModels(overview.models);
     return overview;
@@ -143,7 +146,8 @@ class Coordinator::State {
     Reply reply;
   };
 
-  std::set<std::string> ListDatasetIds() const {
+  std::optional<std::set<std::string>> ListDatasetIds() const {
+    if (!versions.AreManifestsRead()) return std::nullopt;
     std::set<std::string> ids = versions.ListDatasetIds();
     if (jobs.GetRun() != nullptr) ids.insert(jobs.GetRun()->GetDatasetId());
     return ids;

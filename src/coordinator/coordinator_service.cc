@@ -9,6 +9,7 @@
 #include "coordinator/api/page/assets.h"
 #include "coordinator/api/page/status_page.h"
 #include "coordinator/api/request_fields.h"
+#include "coordinator/catalog/required_manifests.h"
 
 namespace dsgd {
 namespace {
@@ -116,8 +117,10 @@ CoordinatorService::~CoordinatorService() = default;
 
 LeadershipCallbacks CoordinatorService::GetLeadershipCallbacks() {
   State* state = state_.get();
-  return {.on_elected = state->scope.Bind([state](MetaStore& store, const KeyValueMap& snapshot) {
-            state->StartTerm(store, snapshot);
+  return {.on_elected = state->scope.Bind([state](MetaStore& store, KeyValueMap snapshot) {
+            ReadRequiredManifests(
+                store, std::move(snapshot),
+                state->scope.Bind(std::bind_front(&State::StartTerm, state, std::ref(store))));
           }),
           .on_deposed = state->scope.Bind([state] { state->gateway.EndTerm(); })};
 }

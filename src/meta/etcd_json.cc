@@ -45,9 +45,10 @@ Json MakeValueComparison(std::string_view key, std::string_view value) {
 
 Json MakeGet(std::string_view key) { return {{"request_range", EncodeKey(key)}}; }
 
-Json MakeGet(const KeyRange& range, size_t limit) {
+Json MakeGet(const KeyRange& range, size_t limit, bool omits_values) {
   Json request = EncodeRange(range);
   request["limit"] = std::to_string(limit);
+  if (omits_values) request["keys_only"] = true;
   return {{"request_range", std::move(request)}};
 }
 

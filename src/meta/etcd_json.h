@@ -31,7 +31,7 @@ Json MakeRevisionComparison(std::string_view key, uint64_t revision);
 Json MakeValueComparison(std::string_view key, std::string_view value);
 
 Json MakeGet(std::string_view key);
-Json MakeGet(const KeyRange& range, size_t limit);
+Json MakeGet(const KeyRange& range, size_t limit, bool omits_values = false);
 Json MakePut(std::string_view key, std::string_view value);
 Json MakeDelete(std::string_view key);
 Json MakeDelete(const KeyRange& range);

@@ -14,6 +14,7 @@ constexpr size_t kMaxKeyBytes = 2048;
 // So values are stored in chunks.
 constexpr size_t kChunkBytes = 16 << 10;
 constexpr size_t kPageEntryCount = 200;
+constexpr size_t kPageKeyCount = 4000;  // Of manifests, without their values.
 constexpr std::string_view kZeroByte("\0", 1);
 constexpr std::string_view kChunkSeparator("\0\0", 2);
 constexpr std::string_view kEscapedZeroByte("\0\1", 2);
@@ -94,7 +95,12 @@ void EtcdMetaStore::ReadPrefix(std::string prefix, std::function<void(KeyValueMa
 void EtcdMetaStore::ReadSnapshot(std::function<void(KeyValueMap)> on_read) {
   const KeyRange data = GetPrefixRange(keys_.data_prefix);
   const KeyRange archive = GetPrefixRange(keys_.data_prefix + kArchivePrefix);
-  Enqueue({.unread_ranges = {{data.begin, archive.begin}, {archive.end, data.end}},
+  const KeyRange manifests = GetPrefixRange(keys_.data_prefix + kManifestPrefix);
+  Enqueue({.unread_ranges = {{data.begin, archive.begin},
+                             {archive.end, manifests.begin},
+                             manifests,
+                             {manifests.end, data.end}},
+           .is_snapshot = true,
            .on_done = std::move(on_read)});
 }
 
@@ -140,23 +146,28 @@ void EtcdMetaStore::SendCommit() {
 // The pages form one snapshot without pinning a revision, which could be compacted: no other node
 // writes while the term lasts, and this node's writes wait in the queue.
 void EtcdMetaStore::ReadNextPage() {
-  request_ = client_.ExecuteVerifiedRead(
-      MakeTransaction({MakeRevisionComparison(keys_.leader, term_)},
-                      {MakeGet(operations_.front().unread_ranges.back(), kPageEntryCount)}),
-      [this](const Json& response) {
-        if (!HasSucceeded(response)) return std::function{on_superseded_}();
-        Operation& operation = operations_.front();
-        const std::vector<EtcdEntry> page = GetEntries(response, 0);
-        for (const EtcdEntry& chunk : page)
-          AppendChunk(keys_.data_prefix, chunk, operation.entries);
-        if (page.size() == kPageEntryCount) {
-          operation.unread_ranges.back().begin = page.back().key + '\0';
-        } else {
-          operation.unread_ranges.pop_back();
-        }
-        if (operation.unread_ranges.empty()) return FinishOperations(1);
-        ReadNextPage();
-      });
+  const KeyRange& range = operations_.front().unread_ranges.back();
+  const bool omits_values = operations_.front().is_snapshot &&
+                            range.begin.starts_with(keys_.data_prefix + kManifestPrefix);
+  const size_t limit = omits_values ? kPageKeyCount : kPageEntryCount;
+  request_ =
+      client_.ExecuteVerifiedRead(MakeTransaction({MakeRevisionComparison(keys_.leader, term_)},
+                                                  {MakeGet(range, limit, omits_values)}),
+                                  [this, limit](const Json& response) {
+                                    if (!HasSucceeded(response))
+                                      return std::function{on_superseded_}();
+                                    Operation& operation = operations_.front();
+                                    const std::vector<EtcdEntry> page = GetEntries(response, 0);
+                                    for (const EtcdEntry& chunk : page)
+                                      AppendChunk(keys_.data_prefix, chunk, operation.entries);
+                                    if (page.size() == limit) {
+                                      operation.unread_ranges.back().begin = page.back().key + '\0';
+                                    } else {
+                                      operation.unread_ranges.pop_back();
+                                    }
+                                    if (operation.unread_ranges.empty()) return FinishOperations(1);
+                                    ReadNextPage();
+                                  });
 }
 
 void EtcdMetaStore::FinishOperations(size_t operation_count) {

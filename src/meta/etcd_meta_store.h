@@ -39,7 +39,7 @@ class EtcdMetaStore : public MetaStore {
   void ReadPrefix(std::string prefix, std::function<void(KeyValueMap)> on_read) override;
   void Resign() override { on_resigned_(); }
 
-  // Reads every key outside kArchivePrefix.
+  // Reads every key outside kArchivePrefix, and every value outside kManifestPrefix too.
   void ReadSnapshot(std::function<void(KeyValueMap)> on_read);
 
  private:
@@ -47,6 +47,7 @@ class EtcdMetaStore : public MetaStore {
   struct Operation {
     std::vector<Json> writes;
     std::vector<KeyRange> unread_ranges;
+    bool is_snapshot = false;
     KeyValueMap entries;
     std::function<void(KeyValueMap)> on_done;
   };

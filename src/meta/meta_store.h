@@ -49,6 +49,8 @@ class MetaStore {
 
 // Keys under this prefix are left out of the snapshot that a new leader loads.
 inline constexpr const char* kArchivePrefix = "archive/";
+// Keys under this one have empty values in the snapshot.
+inline constexpr const char* kManifestPrefix = "catalog/versions/";
 
 // Both run on the event loop, alternately. `store` is valid until on_deposed returns.
 struct LeadershipCallbacks {

@@ -7,7 +7,7 @@
 namespace dsgd {
 
 DatasetRetention::DatasetRetention(MetaStore& store, MembershipView& membership,
-                                   std::function<std::set<std::string>()> list_dataset_ids)
+                                   DatasetLister list_dataset_ids)
     : store_(store), membership_(membership), list_dataset_ids_(std::move(list_dataset_ids)) {
   membership_.SetHandler(Topic::kSegments, {[this](const NodeRecord& node) {
                                               AddWorker(node);
@@ -34,10 +34,12 @@ void DatasetRetention::AddWorker(const NodeRecord& node) {
 void DatasetRetention::SendAfterConfirmation() {
   if (pending_workers_.empty() || std::exchange(is_confirming_, true)) return;
   store_.Commit({}, scope_.Bind([this, workers = std::exchange(pending_workers_, {})] {
-    proto::job::RetainedDatasets datasets;
-    for (const std::string& id : list_dataset_ids_()) datasets.add_ids(id);
-    const Packet packet{.attachments = {Buffer::CopyFrom(datasets.SerializeAsString())}};
-    for (const std::string& worker : workers) membership_.Send(worker, Topic::kSegments, packet);
+    if (const auto ids = list_dataset_ids_()) {
+      proto::job::RetainedDatasets datasets;
+      for (const std::string& id : *ids) datasets.add_ids(id);
+      const Packet packet{.attachments = {Buffer::CopyFrom(datasets.SerializeAsString())}};
+      for (const std::string& worker : workers) membership_.Send(worker, Topic::kSegments, packet);
+    }
     is_confirming_ = false;
     SendAfterConfirmation();
   }));

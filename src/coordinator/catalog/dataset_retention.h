@@ -4,6 +4,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -15,8 +16,10 @@ namespace dsgd {
 
 class DatasetRetention {
  public:
-  DatasetRetention(MetaStore& store, MembershipView& membership,
-                   std::function<std::set<std::string>()> list_dataset_ids);
+  // Returns nothing until all versions are known. Then call NotifyAllWorkers.
+  using DatasetLister = std::function<std::optional<std::set<std::string>>()>;
+
+  DatasetRetention(MetaStore& store, MembershipView& membership, DatasetLister list_dataset_ids);
   ~DatasetRetention();
 
   // Call it after versions were deleted.
@@ -28,7 +31,7 @@ class DatasetRetention {
 
   MetaStore& store_;
   MembershipView& membership_;
-  const std::function<std::set<std::string>()> list_dataset_ids_;
+  const DatasetLister list_dataset_ids_;
   std::set<std::string> pending_workers_;
   bool is_confirming_ = false;
   CallbackScope scope_;

@@ -13,7 +13,7 @@
 namespace dsgd {
 namespace {
 
-constexpr Duration kDeadlineCheckInterval = std::chrono::milliseconds(200);
+constexpr Duration kJobTickInterval = std::chrono::milliseconds(200);
 constexpr size_t kMaxErrorBytes = 4096;
 constexpr const char* kQueuePrefix = "catalog/queue/";
 constexpr const char* kSequenceKey = "catalog/job_sequence";
@@ -39,22 +39,25 @@ JobQueue::JobQueue(const CoordinatorContext& context, VersionCatalog& versions,
       on_job_finished_(std::move(on_job_finished)) {
   LoadRecords(snapshot, kSequenceKey,
               [this](const Json& record) { last_sequence_ = record.at("sequence"); });
-  LoadRecords(snapshot, kQueuePrefix, [this](const Json& record) {
-    queue_.push_back({record.at("job_id"), record.at("sequence"),
-                      JobRequest::Parse(record.at("request")), record.at("request_digest"),
-                      record.at("submitted_at_ms"), record.at("is_started")});
-    if (const Json version = record.value("compared_version", Json()); !version.is_null()) {
-      queue_.back().compared_version = version.get<uint64_t>();
-    }
-  });
+  LoadRecords(snapshot, kQueuePrefix,
+              [this](const Json& record) { queue_.push_back(DecodeJob(record)); });
   if (!queue_.empty() && queue_.front().is_started) {
     const auto stored_state = snapshot.find(GetRunKey(queue_.front().id));
     CreateRun(stored_state == snapshot.end() ? "" : stored_state->second);
   }
-  context_.loop.Post(scope_.Bind([this] {
-    EnforceDeadlines();
-    StartNextJob();
-  }));
+  context_.loop.Post(scope_.Bind([this] { RunTick(); }));
+}
+
+std::set<VersionId> JobQueue::ListVersionsInUse(const KeyValueMap& snapshot) {
+  std::set<VersionId> versions;
+  LoadRecords(snapshot, kQueuePrefix, [&](const Json& record) {
+    const Job job = DecodeJob(record);
+    if (!job.is_started) return;
+    if (const auto& source = job.request.warm_start)
+      versions.emplace(source->model, source->version.value());
+    if (job.compared_version) versions.emplace(job.request.model, *job.compared_version);
+  });
+  return versions;
 }
 
 std::string JobQueue::Submit(const JobRequest& request, const std::optional<Error>& refusal) {
@@ -148,6 +151,19 @@ MetaWrite JobQueue::EncodeJob(const Job& job) {
                                                    {"compared_version", job.compared_version}})};
 }
 
+JobQueue::Job JobQueue::DecodeJob(const Json& record) {
+  Job job{record.at("job_id"),
+          record.at("sequence"),
+          JobRequest::Parse(record.at("request")),
+          record.at("request_digest"),
+          record.at("submitted_at_ms"),
+          record.at("is_started")};
+  if (const Json version = record.value("compared_version", Json()); !version.is_null()) {
+    job.compared_version = version.get<uint64_t>();
+  }
+  return job;
+}
+
 const JobQueue::Job* JobQueue::FindUnfinished(const std::string& job_id) const {
   const auto job = std::ranges::find(queue_, job_id, &Job::id);
   return job == queue_.end() ? nullptr : &*job;
@@ -197,6 +213,7 @@ void JobQueue::StartNextJob() {
     warm_start.reset();
   }
   if (warm_start) {
+    if (!versions_.RequestManifest(warm_start->model, warm_start->version.value_or(0))) return;
     try {
       warm_start->version = versions_.GetVersion(warm_start->model, warm_start->version).number;
     } catch (const Error& error) {
@@ -317,7 +334,12 @@ void JobQueue::EnforceDeadlines() {
                     job->request.deadline_seconds, GetJobStateName(status.state));
     FailJob(*job, AppendWaitingReason(error, status));
   }
-  context_.loop.PostAfter(kDeadlineCheckInterval, scope_.Bind([this] { EnforceDeadlines(); }));
+}
+
+void JobQueue::RunTick() {
+  EnforceDeadlines();
+  StartNextJob();  // It may have waited for a manifest.
+  context_.loop.PostAfter(kJobTickInterval, scope_.Bind([this] { RunTick(); }));
 }
 
 }  // namespace dsgd

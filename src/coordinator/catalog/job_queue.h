@@ -24,6 +24,9 @@ inline constexpr size_t kMaxUnfinishedJobs = 256;
 // job id throw kNotFound for an unknown one.
 class JobQueue {
  public:
+  // Returns the versions that the running job of `snapshot` reads.
+  static std::set<VersionId> ListVersionsInUse(const KeyValueMap& snapshot);
+
   // Resumes the job that was running, which references its checkpoint before this call returns.
   // `on_job_finished` runs from the loop.
   JobQueue(const CoordinatorContext& context, VersionCatalog& versions, TransferQueue& transfers,
@@ -63,6 +66,7 @@ class JobQueue {
   };
 
   static MetaWrite EncodeJob(const Job& job);
+  static Job DecodeJob(const Json& record);
   const Job* FindUnfinished(const std::string& job_id) const;
   std::optional<std::string> FindRepeatedRequest(const Job& job) const;
   JobStatus GetStatus(const Job& job) const;
@@ -74,6 +78,7 @@ class JobQueue {
   void FailJob(const Job& job, const std::string& error);
   void FinishJob(const Job& job, const JobStatus& status, std::vector<MetaWrite> writes);
   void EnforceDeadlines();
+  void RunTick();
 
   CoordinatorContext context_;
   VersionCatalog& versions_;

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cstring>
 #include <ranges>
 
 #include "base/timestamp.h"
@@ -17,49 +18,74 @@ namespace {
 
 constexpr Duration kLeaseDuration = std::chrono::seconds(60);
 constexpr Duration kExpiryInterval = std::chrono::seconds(1);
+constexpr size_t kMaxDeletedBlobsPerTurn = 4096;
 constexpr size_t kMaxLeaseCount = 100'000;
-constexpr const char* kVersionPrefix = "catalog/versions/";
+constexpr const char* kVersionSummaryPrefix = "catalog/version_summaries/";
 constexpr const char* kDeletionPrefix = "catalog/deletions/";
 constexpr const char* kLeasePrefix = "catalog/leases/";
 
 std::string GetVersionKey(const std::string& model, uint64_t number) {
-  return fmt::format("{}{}/{:020}", kVersionPrefix, model, number);
+  return fmt::format("{}{}/{:020}", kManifestPrefix, model, number);
+}
+
+std::string GetVersionSummaryKey(const std::string& model, uint64_t number) {
+  return fmt::format("{}{}/{:020}", kVersionSummaryPrefix, model, number);
+}
+
+// Returns the versions in ascending order of each model's numbers.
+std::vector<VersionId> ListStoredVersions(const KeyValueMap& snapshot) {
+  std::vector<VersionId> versions;
+  for (auto entry = snapshot.lower_bound(kManifestPrefix);
+       entry != snapshot.end() && entry->first.starts_with(kManifestPrefix); ++entry) {
+    const std::string name = entry->first.substr(std::strlen(kManifestPrefix));
+    const size_t slash_index = name.find('/');
+    versions.emplace_back(name.substr(0, slash_index),
+                          ParseInteger(entry->first, name.substr(slash_index + 1)));
+  }
+  return versions;
 }
 
 std::string GetLeaseKey(const std::string& model, uint64_t number, const std::string& lease_id) {
   return fmt::format("{}{}/{}/{}", kLeasePrefix, model, number, lease_id);
 }
 
-std::string EncodeVersion(const ModelVersion& version) {
-  Json shards = Json::array();
-  for (const Digest& shard : version.shards) shards.push_back(shard.ToHex());
-  return EncodeRecord({{"model", version.model},
-                       {"version", version.number},
-                       {"digest", version.digest},
-                       {"job_id", version.job_id},
-                       {"validation", version.validation},
-                       {"metadata", version.metadata_text},
-                       {"shards", std::move(shards)},
-                       {"imported_shard_digest", version.imported_shard_digest},
-                       {"known_items", version.known_items},
-                       {"dataset_id", version.dataset_id},
-                       {"committed_at_ms", version.committed_at_ms},
-                       {"first_retained_version", version.first_retained_number},
-                       {"rolled_back_to", version.rolled_back_to},
-                       {"request_id", version.request_id}});
+// A summary is a manifest without its large fields.
+Json SummarizeVersion(const ModelVersion& version) {
+  return {{"model", version.model},
+          {"version", version.number},
+          {"digest", version.digest},
+          {"job_id", version.job_id},
+          {"validation", version.validation},
+          {"imported_shard_digest", version.imported_shard_digest},
+          {"dataset_id", version.dataset_id},
+          {"committed_at_ms", version.committed_at_ms},
+          {"first_retained_version", version.first_retained_number},
+          {"rolled_back_to", version.rolled_back_to},
+          {"request_id", version.request_id}};
 }
 
-ModelVersion DecodeVersion(const Json& record) {
+MetaWrite EncodeSummary(const ModelVersion& version) {
+  return {GetVersionSummaryKey(version.model, version.number),
+          EncodeRecord(SummarizeVersion(version))};
+}
+
+MetaWrite EncodeManifest(const ModelVersion& version) {
+  Json record = SummarizeVersion(version);
+  record.update({{"metadata", version.metadata_text}, {"known_items", version.known_items}});
+  Json& shards = record["shards"] = Json::array();
+  for (const Digest& shard : version.shards) shards.push_back(shard.ToHex());
+  return {GetVersionKey(version.model, version.number), EncodeRecord(std::move(record))};
+}
+
+ModelVersion DecodeSummary(const Json& record) {
   ModelVersion version{.model = record.at("model"),
                        .number = record.at("version"),
                        .digest = record.at("digest"),
                        .job_id = record.at("job_id"),
                        .validation = record.at("validation"),
-                       .metadata_text = record.at("metadata"),
                        .committed_at_ms = record.at("committed_at_ms"),
                        .first_retained_number = record.at("first_retained_version"),
                        .request_id = record.at("request_id"),
-                       .known_items = record.value("known_items", KnownItems()),
                        .dataset_id = record.value("dataset_id", "")};
   if (!record.at("rolled_back_to").is_null()) {
     version.rolled_back_to = record["rolled_back_to"].get<uint64_t>();
@@ -67,10 +93,25 @@ ModelVersion DecodeVersion(const Json& record) {
   if (const Json digest = record.value("imported_shard_digest", Json()); !digest.is_null()) {
     version.imported_shard_digest = digest.get<std::string>();
   }
+  return version;
+}
+
+ModelVersion DecodeManifest(const Json& record) {
+  ModelVersion version = DecodeSummary(record);
+  version.metadata_text = record.at("metadata");
+  version.known_items = record.value("known_items", KnownItems());
   for (const Json& shard : record.at("shards")) {
     version.shards.push_back(Digest::ParseHex(shard.get_ref<const std::string&>()));
   }
   return version;
+}
+
+std::vector<Digest> ListBlobs(const ModelVersion& version) {
+  std::vector<Digest> blobs = version.shards;
+  for (const std::vector<Digest>& segment_blobs : version.known_items.segment_blobs) {
+    blobs.insert(blobs.end(), segment_blobs.begin(), segment_blobs.end());
+  }
+  return blobs;
 }
 
 }  // namespace
@@ -88,10 +129,44 @@ Json ModelVersion::Describe() const {
   return description;
 }
 
+// A model's highest manifest says which versions are retained, and FindNewest returns the highest
+// one that is not deleted.
+std::vector<std::string> VersionCatalog::ListRequiredKeys(const KeyValueMap& snapshot,
+                                                          std::set<VersionId> versions) {
+  std::set<VersionId> deleted_versions;
+  LoadRecords(snapshot, kDeletionPrefix, [&](const Json& record) {
+    for (const uint64_t number : record.at("retired_versions")) {
+      deleted_versions.emplace(record.at("model").get<std::string>(), number);
+    }
+  });
+  std::map<std::string, uint64_t> highest_numbers;
+  std::map<std::string, uint64_t> newest_numbers;
+  for (const auto& [model, number] : ListStoredVersions(snapshot)) {
+    highest_numbers[model] = number;
+    if (!deleted_versions.contains({model, number})) newest_numbers[model] = number;
+  }
+  versions.insert(highest_numbers.begin(), highest_numbers.end());
+  versions.insert(newest_numbers.begin(), newest_numbers.end());
+  std::vector<std::string> keys;
+  keys.reserve(versions.size());
+  for (const auto& [model, number] : versions) keys.push_back(GetVersionKey(model, number));
+  return keys;
+}
+
 VersionCatalog::VersionCatalog(EventLoop& loop, MetaStore& store, BlobDirectory& blobs,
                                const KeyValueMap& snapshot)
     : loop_(loop), store_(store), blobs_(blobs) {
-  LoadRecords(snapshot, kVersionPrefix, [this](const Json& record) { LoadVersion(record); });
+  for (const auto& [model, number] : ListStoredVersions(snapshot)) {
+    models_[model][number].version = {.model = model, .number = number};
+    LoadRecords(snapshot, GetVersionSummaryKey(model, number), [&](const Json& record) {
+      models_[model][number] = {.version = DecodeSummary(record), .has_summary = true};
+    });
+    if (const std::string key = GetVersionKey(model, number); snapshot.at(key).empty()) {
+      unread_versions_.emplace(model, number);
+    } else {
+      LoadRecords(snapshot, key, [this](const Json& record) { LoadVersion(record); });
+    }
+  }
   LoadRecords(snapshot, kDeletionPrefix, [this](const Json& record) { LoadDeletions(record); });
   LoadRecords(snapshot, kLeasePrefix, [this](const Json& record) {
     const VersionId version(record.at("model").get<std::string>(),
@@ -100,6 +175,8 @@ VersionCatalog::VersionCatalog(EventLoop& loop, MetaStore& store, BlobDirectory&
         loop_.GetTime() + kLeaseDuration;
   });
   loop_.PostAfter(kExpiryInterval, scope_.Bind([this] { DeleteExpiredRecords(); }));
+  settling_deferral_ = blobs_.DeferSettling();
+  ReadNextManifest();
 }
 
 const ModelVersion* VersionCatalog::FindNewest(const std::string& model) const {
@@ -144,7 +221,20 @@ const ModelVersion* VersionCatalog::FindPinnedVersion(const std::string& model,
                                                       uint64_t number) const {
   const auto versions = models_.find(model);
   if (versions == models_.end() || !versions->second.contains(number)) return nullptr;
+  RequireManifest({model, number});
   return &versions->second.at(number).version;
+}
+
+bool VersionCatalog::RequestManifest(const std::string& model, uint64_t number) const {
+  if (!unread_versions_.contains({model, number})) return true;
+  requested_versions_.emplace(model, number);
+  return false;
+}
+
+void VersionCatalog::LocateBlobs(const ModelVersion& version) {
+  if (blobs_.IsSettled()) return;
+  ReleaseHandle& query = location_queries_[{version.model, version.number}];
+  if (!query) query = blobs_.AddReference(ListBlobs(version), /*is_urgent=*/false);
 }
 
 const ModelVersion& VersionCatalog::AddVersion(ModelVersion version,
@@ -159,13 +249,16 @@ const ModelVersion& VersionCatalog::AddVersion(ModelVersion version,
     version.first_retained_number = numbers[numbers.size() - *keep_versions];
   }
   version.committed_at_ms = loop_.GetUnixMilliseconds();
-  writes.push_back({GetVersionKey(version.model, version.number), EncodeVersion(version)});
+  writes.push_back(EncodeManifest(version));
+  writes.push_back(EncodeSummary(version));
+  models_[version.model][version.number].has_summary = true;
   return InsertVersion(std::move(version));
 }
 
 const ModelVersion& VersionCatalog::RollBack(const std::string& model, uint64_t number,
                                              const std::string& request_id) {
   ValidateRequestId(request_id);
+  RequireDescriptions(model);
   if (!request_id.empty() && models_.contains(model)) {
     for (const auto& [existing_number, entry] : models_.at(model)) {
       if (entry.version.request_id != request_id) continue;
@@ -194,6 +287,9 @@ std::vector<uint64_t> VersionCatalog::DeleteVersions(const VersionRange& range) 
   if (last_number == last_numbers_.end() || range.last_number > last_number->second) {
     throw Error(ErrorCode::kNotFound, "model {} has no version {}", model, range.last_number);
   }
+  std::vector<uint64_t> remaining_numbers = ListNumbers(model);
+  std::erase_if(remaining_numbers, [&](uint64_t number) { return range.Contains(model, number); });
+  if (!remaining_numbers.empty()) RequireManifest({model, remaining_numbers.back()});
   std::vector<uint64_t> deleted_numbers;
   std::vector<uint64_t> retired_numbers;
   for (const auto& [number, entry] : models_[model]) {
@@ -218,7 +314,7 @@ const ModelVersion& VersionCatalog::LeaseVersion(const std::string& model,
   ValidateName("lease_id", lease_id);
   const bool is_renewal = number && lease_expiries_.contains({{model, *number}, lease_id});
   const ModelVersion& version =
-      is_renewal ? models_.at(model).at(*number).version : GetVersion(model, number);
+      is_renewal ? *FindPinnedVersion(model, *number) : GetVersion(model, number);
   if (!is_renewal) {
     if (lease_expiries_.size() >= kMaxLeaseCount) {
       throw Error(ErrorCode::kUnavailable, "{} read leases are open", kMaxLeaseCount);
@@ -255,9 +351,15 @@ Json VersionCatalog::ListModels() const {
 
 Json VersionCatalog::ListVersions(const std::string& model) const {
   GetVersion(model, std::nullopt);  // Throws if the model has no version.
+  RequireDescriptions(model);
+  return ListKnownVersions(model);
+}
+
+Json VersionCatalog::ListKnownVersions(const std::string& model) const {
   Json versions = Json::array();
   for (const uint64_t number : ListNumbers(model)) {
-    versions.push_back(GetVersion(model, number).Describe());
+    const Entry& entry = models_.at(model).at(number);
+    versions.push_back(entry.IsDescribed() ? entry.version.Describe() : Json{{"version", number}});
   }
   return versions;
 }
@@ -288,6 +390,43 @@ std::vector<uint64_t> VersionCatalog::ListNumbers(const std::string& model) cons
   return numbers;
 }
 
+void VersionCatalog::RequireManifest(const VersionId& version) const {
+  if (manifest_errors_.contains(version)) throw Error(manifest_errors_.at(version));
+  if (RequestManifest(version.first, version.second)) return;
+  throw Error(ErrorCode::kUnavailable, "the new leader is still reading the versions of model {}",
+              version.first);
+}
+
+void VersionCatalog::RequireDescriptions(const std::string& model) const {
+  if (!models_.contains(model)) return;
+  for (const auto& [number, entry] : models_.at(model)) {
+    if (!entry.IsDescribed()) RequireManifest({model, number});
+  }
+}
+
+void VersionCatalog::ReadNextManifest() {
+  if (unread_versions_.empty()) {
+    settling_deferral_.reset();
+    if (on_manifests_read_) on_manifests_read_();
+    return;
+  }
+  const VersionId version =
+      *(requested_versions_.empty() ? unread_versions_ : requested_versions_).rbegin();
+  const auto load_manifest = [this, version](const KeyValueMap& values) {
+    unread_versions_.erase(version);
+    requested_versions_.erase(version);
+    try {
+      LoadRecords(values, "", [this](const Json& record) { LoadVersion(record); });
+    } catch (const Error& error) {
+      spdlog::error("{}; no unreferenced blob is deleted while it exists", error.what());
+      manifest_errors_.emplace(version, error);
+      models_.at(version.first).at(version.second).deletion_suspension = blobs_.SuspendDeletion();
+    }
+    ReadNextManifest();
+  };
+  store_.ReadPrefix(GetVersionKey(version.first, version.second), scope_.Bind(load_manifest));
+}
+
 void VersionCatalog::LoadDeletions(const Json& record) {
   const std::string model = record.at("model");
   last_numbers_[model] = std::max(last_numbers_[model], record.at("last_version").get<uint64_t>());
@@ -298,7 +437,9 @@ void VersionCatalog::LoadDeletions(const Json& record) {
 
 // A damaged shard list leaves intact shards unreferenced, and they cannot be told from garbage.
 void VersionCatalog::LoadVersion(const Json& record) {
-  const ModelVersion& version = InsertVersion(DecodeVersion(record));
+  const ModelVersion& version = InsertVersion(DecodeManifest(record));
+  if (!models_.at(version.model).at(version.number).has_summary)
+    missing_summaries_.push_back(EncodeSummary(version));
   if (ComputeModelDigest(version.shards).ToHex() ==
       version.imported_shard_digest.value_or(version.digest)) {
     return;
@@ -310,26 +451,22 @@ void VersionCatalog::LoadVersion(const Json& record) {
   models_.at(version.model).at(version.number).deletion_suspension = blobs_.SuspendDeletion();
 }
 
-// A model's versions are inserted in ascending order.
 const ModelVersion& VersionCatalog::InsertVersion(ModelVersion version) {
   auto& versions = models_[version.model];
   for (const auto& [number, entry] : versions) {
     if (number >= version.first_retained_number) break;
     retired_versions_.emplace(version.model, number);
   }
-  last_numbers_[version.model] = version.number;
+  last_numbers_[version.model] = std::max(last_numbers_[version.model], version.number);
   Entry& entry = versions[version.number];
-  std::vector<Digest> blobs = version.shards;
-  for (const std::vector<Digest>& segment_blobs : version.known_items.segment_blobs) {
-    blobs.insert(blobs.end(), segment_blobs.begin(), segment_blobs.end());
-  }
-  entry.reference = blobs_.AddVersionReference(std::move(blobs));
+  entry.reference = blobs_.AddVersionReference(ListBlobs(version));
   entry.version = std::move(version);
   return entry.version;
 }
 
 // The directory deletes a released blob only after the transactions queued here have committed.
 void VersionCatalog::DeleteExpiredRecords() {
+  CommitInBatches(store_, std::exchange(missing_summaries_, {}));  // Before any is deleted.
   std::vector<MetaWrite> writes;
   std::erase_if(lease_expiries_, [&](const auto& lease) {
     const auto& [version, lease_id] = lease.first;
@@ -337,16 +474,25 @@ void VersionCatalog::DeleteExpiredRecords() {
     writes.push_back({GetLeaseKey(version.first, version.second, lease_id)});
     return true;
   });
+  if (blobs_.IsSettled()) location_queries_.clear();
+  size_t deleted_blob_count = 0;
   std::erase_if(retired_versions_, [&](const VersionId& version) {
-    if (pinned_versions_.contains(version)) return false;
+    if (pinned_versions_.contains(version) || unread_versions_.contains(version) ||
+        deleted_blob_count >= kMaxDeletedBlobsPerTurn)
+      return false;
     const auto lease = lease_expiries_.lower_bound({version, ""});
     if (lease != lease_expiries_.end() && lease->first.first == version) return false;
+    writes.push_back({GetVersionSummaryKey(version.first, version.second)});
     writes.push_back({GetVersionKey(version.first, version.second)});
+    deleted_blob_count += ListBlobs(models_.at(version.first).at(version.second).version).size();
+    manifest_errors_.erase(version);
     models_.at(version.first).erase(version.second);
     return true;
   });
   CommitInBatches(store_, writes);
-  loop_.PostAfter(kExpiryInterval, scope_.Bind([this] { DeleteExpiredRecords(); }));
+  const auto repeat_deletion = scope_.Bind([this] { DeleteExpiredRecords(); });
+  if (deleted_blob_count >= kMaxDeletedBlobsPerTurn) return store_.Commit({}, repeat_deletion);
+  loop_.PostAfter(kExpiryInterval, repeat_deletion);
 }
 
 }  // namespace dsgd

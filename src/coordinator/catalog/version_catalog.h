@@ -22,6 +22,8 @@
 
 namespace dsgd {
 
+using VersionId = std::pair<std::string, uint64_t>;  // A model and a number.
+
 struct ModelVersion {
   // Returns the entry of `dsgd model versions`.
   Json Describe() const;
@@ -60,18 +62,35 @@ struct VersionRange {
 // or a request has deleted is retired: only existing leases can read it. A model's highest number
 // outlives its versions, so numbers are never reused. Methods throw kNotFound for an unknown or
 // retired version; an empty `number` means the newest.
+//
+// It reads the manifests that are empty in the snapshot one at a time, in the background. A method
+// that needs one before that throws kUnavailable, and the manifest is then read next.
 class VersionCatalog {
  public:
+  // Returns the keys of `versions`, and of the manifests that the constructor needs.
+  static std::vector<std::string> ListRequiredKeys(const KeyValueMap& snapshot,
+                                                   std::set<VersionId> versions);
+
   VersionCatalog(EventLoop& loop, MetaStore& store, BlobDirectory& blobs,
                  const KeyValueMap& snapshot);
 
   // Returns null if the model has no version.
   const ModelVersion* FindNewest(const std::string& model) const;
   const ModelVersion& GetVersion(const std::string& model, std::optional<uint64_t> number) const;
-  // Returns null where GetVersion throws.
+  // Returns null where GetVersion throws kNotFound.
   const ModelVersion* FindVersion(const std::string& model, std::optional<uint64_t> number) const;
   // Returns the highest number that the model has ever had, or 0.
   uint64_t GetLastNumber(const std::string& model) const;
+
+  // Returns false if a later call may find the manifest read. The manifest is then read next.
+  bool RequestManifest(const std::string& model, uint64_t number) const;
+  bool AreManifestsRead() const { return unread_versions_.empty(); }
+  // `callback` runs when AreManifestsRead becomes true.
+  void SetOnManifestsRead(std::function<void()> callback) {
+    on_manifests_read_ = std::move(callback);
+  }
+  // Makes the nodes report the version's blobs ahead of their inventories.
+  void LocateBlobs(const ModelVersion& version);
 
   // Keeps the version, if it exists, readable by FindPinnedVersion after it is retired. A pin is
   // not stored: a new leader takes it again before control returns to the loop.
@@ -95,25 +114,32 @@ class VersionCatalog {
   const ModelVersion& LeaseVersion(const std::string& model, std::optional<uint64_t> number,
                                    const std::string& lease_id);
 
-  // Returns the dataset_id of each version that is not retired.
+  // Returns the dataset_id of each version that is not retired. It needs AreManifestsRead.
   std::set<std::string> ListDatasetIds() const;
 
   Json ListModels() const;
   Json ListVersions(const std::string& model) const;
+  // As ListVersions, but a version without a summary whose manifest is unread has only its number.
+  Json ListKnownVersions(const std::string& model) const;
   Json DescribeManifest(const ModelVersion& version) const;
 
  private:
-  using VersionId = std::pair<std::string, uint64_t>;
   using LeaseId = std::pair<VersionId, std::string>;
 
   struct Entry {
+    bool IsDescribed() const { return has_summary || reference; }
+
     ModelVersion version;
-    ReleaseHandle reference;
+    bool has_summary = false;           // Releases before 0.4.0 stored none.
+    ReleaseHandle reference;            // Null until the manifest is read.
     ReleaseHandle deletion_suspension;  // Set if the stored shard list is damaged.
   };
 
   // Returns the numbers of the versions that are not retired, in ascending order.
   std::vector<uint64_t> ListNumbers(const std::string& model) const;
+  void RequireManifest(const VersionId& version) const;
+  void RequireDescriptions(const std::string& model) const;
+  void ReadNextManifest();
   void LoadDeletions(const Json& record);
   void LoadVersion(const Json& record);
   const ModelVersion& InsertVersion(ModelVersion version);
@@ -127,6 +153,13 @@ class VersionCatalog {
   std::set<VersionId> retired_versions_;          // They are deleted without a lease or pin.
   std::multiset<VersionId> pinned_versions_;
   std::map<LeaseId, TimePoint> lease_expiries_;
+  std::set<VersionId> unread_versions_;
+  mutable std::set<VersionId> requested_versions_;  // Those of them that are read first.
+  std::map<VersionId, Error> manifest_errors_;
+  std::vector<MetaWrite> missing_summaries_;
+  std::function<void()> on_manifests_read_;
+  ReleaseHandle settling_deferral_;
+  std::map<VersionId, ReleaseHandle> location_queries_;  // Until the blob directory has settled.
   CallbackScope scope_;
 };
 

@@ -75,7 +75,7 @@ std::optional<TransferOutcome> TransferAttempt::Advance() {
       std::ranges::any_of(ranking_.ListChunks(), is_lost)) {
     outcome_ = {"a worker failed with the only copy of an item chunk", /*is_retryable=*/true};
   }
-  if (!outcome_ && blobs_.IsSettled()) {
+  if (!outcome_ && blobs_.AreReferencesLocated()) {
     AssignTasks(/*needs_holder=*/true);
     if (IsRankingStep()) AssignTasks(/*needs_holder=*/false);
   }

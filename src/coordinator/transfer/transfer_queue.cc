@@ -64,9 +64,13 @@ TransferQueue::~TransferQueue() { membership_.SetHandler(Topic::kTransfers, {});
 
 void TransferQueue::CheckLocation(const TransferRequest& request, bool is_for_job,
                                   RefusalCallback on_checked) {
-  const ModelVersion* version =
-      is_for_job ? nullptr : versions_.FindVersion(request.model, request.version);
-  if (request.is_import || (!is_for_job && version == nullptr)) return on_checked(std::nullopt);
+  if (request.is_import) return on_checked(std::nullopt);
+  const ModelVersion* version = nullptr;
+  try {
+    if (!is_for_job) version = &versions_.GetVersion(request.model, request.version);
+  } catch (const Error& error) {
+    return on_checked(error);
+  }
   const TransferModel model = CreateModel(request, version);
   checker_.CheckLocation(
       request.location, model,
@@ -242,10 +246,16 @@ void TransferQueue::StartAttempt() {
   Transfer& transfer = *queue_.begin()->second;
   std::optional<TransferModel> model;
   if (!transfer.request.is_import) {
-    const ModelVersion* version =
-        versions_.FindPinnedVersion(transfer.request.model, *transfer.version);
+    if (!versions_.RequestManifest(transfer.request.model, *transfer.version)) return;
+    const ModelVersion* version = nullptr;
+    try {
+      version = versions_.FindPinnedVersion(transfer.request.model, *transfer.version);
+    } catch (const Error& error) {
+      return FinishTransfer(transfer, error.what());
+    }
     // Release 0.3.0 could delete the version of a queued publication.
     if (version == nullptr) return FinishTransfer(transfer, "the version was deleted");
+    versions_.LocateBlobs(*version);
     model = CreateModel(transfer.request, version);
     model->shards = version->shards;
     model->known_items = version->known_items;

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "coordinator/catalog/required_manifests.h"
 #include "meta/meta_store.h"
 #include "support/simulation/simulator.h"
 
@@ -20,6 +21,10 @@ struct SimulatedEtcd {
     KeyValueMap snapshot = values;
     std::erase_if(snapshot,
                   [](const auto& entry) { return entry.first.starts_with(kArchivePrefix); });
+    for (auto& [key, value] : snapshot) {
+      if (key.starts_with(kManifestPrefix)) value.clear();
+    }
+    for (const std::string& key : ListRequiredManifests(snapshot)) snapshot[key] = values.at(key);
     return snapshot;
   }
 

@@ -20,12 +20,14 @@ struct StoreFixture {
     store = std::make_unique<BlobStore>(
         *process, disk, *process,
         BlobStore::Handler{
-            .on_added =
-                [this](const std::vector<BlobCopy>& copies) {
-                  for (const BlobCopy& copy : copies) copy_ids[copy.digest] = copy.id;
-                },
+            .on_added = [this](const std::vector<BlobCopy>& copies) { AddCopies(copies); },
             .on_lost = [this](const Digest& digest) { copy_ids.erase(digest); },
-            .on_fault_changed = [this](const std::string& reason) { fault = reason; }});
+            .on_fault_changed = [this](const std::string& reason) { fault = reason; },
+            .on_loaded = [this] { AddCopies(store->ListCopies({}, SIZE_MAX)); }});
+  }
+
+  void AddCopies(const std::vector<BlobCopy>& copies) {
+    for (const BlobCopy& copy : copies) copy_ids[copy.digest] = copy.id;
   }
 
   Digest Write(const std::string& text) {

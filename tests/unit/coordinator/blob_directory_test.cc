@@ -23,6 +23,42 @@ std::set<std::string> ListDomains(StorageCluster& cluster, const Digest& digest)
   return domains;
 }
 
+TEST(BlobDirectoryTest, AJobsBlobsDoNotWaitForLargeInventories) {
+  StorageCluster cluster(4, 4);
+  std::vector<Digest> shards(12'000);
+  SimulatedDisk::Image image;
+  for (size_t index = 0; index < shards.size(); ++index) {
+    const Buffer content = Buffer::CopyFrom(std::to_string(index));
+    shards[index] = Digest::Compute(content.AsText());
+    image[shards[index].ToHex() + ".blob"] = content;
+  }
+  for (const std::string& name : kFirstWorkers) {
+    cluster.disks.at(name).RestoreImage(image);
+    cluster.StartNode(name);
+  }
+  cluster.ElectLeader("meta-1");
+  BlobDirectory& blobs = cluster.leader->blobs;
+  const auto version_reference = blobs.AddVersionReference(shards);
+  const std::vector<Digest> job_blobs = {std::ranges::max(shards),
+                                         cluster.Store("new", kFirstWorkers)};
+  const auto job_reference = blobs.AddReference(job_blobs, /*is_urgent=*/false);
+  ASSERT_TRUE(cluster.simulator.RunUntil([&] { return blobs.AreDurable(job_blobs); }, 5s));
+  EXPECT_GT(blobs.CountUnderReplicatedBlobs(), shards.size() / 2);
+
+  // No event handles a whole inventory, whether it arrives or is lost.
+  size_t previous_count = blobs.CountUnderReplicatedBlobs();
+  const auto has_count = [&](size_t expected_count) {
+    const size_t count = blobs.CountUnderReplicatedBlobs();
+    EXPECT_NEAR(count, std::exchange(previous_count, count), 5000);
+    return count == expected_count && blobs.IsSettled();
+  };
+  ASSERT_TRUE(cluster.simulator.RunUntil([&] { return has_count(0); }, 10s));
+  cluster.processes.erase("worker-0");
+  ASSERT_TRUE(cluster.simulator.RunUntil([&] { return has_count(shards.size() + 1); }, 10s));
+  cluster.StartNode("worker-0");
+  ASSERT_TRUE(cluster.simulator.RunUntil([&] { return has_count(0); }, 10s));
+}
+
 TEST(BlobDirectoryTest, ReplicatesEvenlyAcrossFailureDomains) {
   StorageCluster cluster(9, 3);
   std::vector<Digest> digests(300);

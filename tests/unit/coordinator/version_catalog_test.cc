@@ -50,7 +50,7 @@ TEST_F(VersionCatalogTest, RetentionDeletesShardsAndNeverReusesNumbers) {
   CommitVersion("fourth", 1);
   cluster.simulator.RunFor(10s);
   EXPECT_THAT(cluster.ListIntactCopies(first), IsEmpty());
-  EXPECT_THAT(cluster.etcd.values, SizeIs(1));
+  EXPECT_THAT(cluster.etcd.values, SizeIs(2));  // The manifest and its summary.
   cluster.ElectLeader("meta-1");
   CommitVersion("fifth", 10);
   EXPECT_THAT(ListNumbers(), ElementsAre(4, 5));
@@ -71,7 +71,7 @@ TEST_F(VersionCatalogTest, ALeaseOutlastsRetentionAndChangesOfLeader) {
   cluster.simulator.RunFor(20s);
   EXPECT_THAT(cluster.ListIntactCopies(first), IsEmpty());
   EXPECT_THROW(GetVersions().LeaseVersion("m", 1, "reader"), Error);
-  EXPECT_THAT(cluster.etcd.values, SizeIs(1));
+  EXPECT_THAT(cluster.etcd.values, SizeIs(2));
 }
 
 TEST_F(VersionCatalogTest, ARollbackIsANewVersionAndIsIdempotent) {
@@ -163,7 +163,7 @@ TEST_F(VersionCatalogTest, ShardsThatAJobIsSavingDoNotCountAsShardsOfAVersion) {
 
 TEST_F(VersionCatalogTest, ADamagedShardListDeletesNoShard) {
   const Digest first = CommitVersion("first");
-  std::string& record = cluster.etcd.values.begin()->second;
+  std::string& record = cluster.etcd.values.lower_bound(kManifestPrefix)->second;
   record.at(record.find_first_of("0123456789", record.find(first.ToHex()))) ^= 1;
   cluster.ElectLeader("meta-1");
   cluster.simulator.RunFor(20s);
@@ -174,9 +174,54 @@ TEST_F(VersionCatalogTest, ADamagedShardListDeletesNoShard) {
   EXPECT_THAT(cluster.ListIntactCopies(first), IsEmpty());
 }
 
+TEST_F(VersionCatalogTest, ANewLeaderReadsOlderManifestsLaterAndRequestedOnesFirst) {
+  std::vector<Digest> shards(100);
+  for (size_t index = 0; index < shards.size(); ++index)
+    shards[index] = CommitVersion(std::to_string(index));
+  cluster.etcd.max_latency = 1s;
+  cluster.ElectLeader("meta-1");
+  const auto is_unavailable =
+      testing::Throws<Error>(testing::Property(&Error::GetCode, ErrorCode::kUnavailable));
+  EXPECT_THAT(GetVersions().FindNewest("m")->shards, ElementsAre(shards.back()));
+  EXPECT_THAT([&] { GetVersions().GetVersion("m", 1); }, is_unavailable);
+  cluster.simulator.RunFor(4s);
+  EXPECT_THAT(GetVersions().GetVersion("m", 1).shards, ElementsAre(shards.front()));
+  EXPECT_THAT(ListNumbers(), SizeIs(100));
+  EXPECT_THAT([&] { GetVersions().DeleteVersions({"m", 3, 100}); }, is_unavailable);
+  CommitVersion("next");
+  cluster.simulator.RunFor(4min);
+  EXPECT_THAT(ListNumbers(), SizeIs(101));
+  for (const Digest& shard : shards) EXPECT_THAT(cluster.ListIntactCopies(shard), SizeIs(3));
+}
+
+TEST_F(VersionCatalogTest, AddsTheSummariesThatAnEarlierReleaseDidNotStore) {
+  for (const char* text : {"first", "second", "third"}) CommitVersion(text);
+  const Json expected = GetVersions().ListVersions("m");
+  std::erase_if(cluster.etcd.values,
+                [](const auto& entry) { return !entry.first.starts_with(kManifestPrefix); });
+  cluster.ElectLeader("meta-1");
+  EXPECT_THROW(GetVersions().ListVersions("m"), Error);
+  cluster.simulator.RunFor(2s);
+  EXPECT_THAT(cluster.etcd.values, SizeIs(6));
+  cluster.ElectLeader("meta-2");
+  EXPECT_EQ(GetVersions().ListVersions("m"), expected);
+}
+
+TEST_F(VersionCatalogTest, AnUnreadableOlderManifestIsNamedAndDeletesNoShard) {
+  const Digest first = CommitVersion("first");
+  CommitVersion("second");
+  cluster.etcd.values.lower_bound(kManifestPrefix)->second = "{";
+  cluster.ElectLeader("meta-1");
+  cluster.simulator.RunFor(20s);
+  EXPECT_THAT([&] { GetVersions().GetVersion("m", 1); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr(kManifestPrefix)));
+  EXPECT_EQ(GetVersions().GetVersion("m", 2).number, 2);
+  EXPECT_THAT(cluster.ListIntactCopies(first), SizeIs(3));
+}
+
 TEST_F(VersionCatalogTest, RefusesARecordOfAnotherFormatVersion) {
   CommitVersion("first");
-  cluster.etcd.values.begin()->second = R"({"format_version": 2})";
+  cluster.etcd.values.lower_bound(kManifestPrefix)->second = R"({"format_version": 2})";
   EXPECT_THAT([&] { cluster.ElectLeader("meta-1"); },
               testing::ThrowsMessage<Error>(testing::HasSubstr("format version is 2")));
 }

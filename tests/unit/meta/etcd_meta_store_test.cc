@@ -109,6 +109,15 @@ TEST_F(EtcdMetaStoreTest, RunsOperationsInCallOrder) {
   EXPECT_EQ(ReadPrefix(""), (KeyValueMap{{"c", "nested"}}));
 }
 
+TEST_F(EtcdMetaStoreTest, ASnapshotHasOnlyTheKeysOfManifests) {
+  const std::string key = std::string(kManifestPrefix) + "m/1";
+  const std::string manifest(40'000, 'x');
+  Commit({{"catalog/queue/1", "job"}, {key, manifest}, {"run", "state"}});
+  StartTerm();
+  EXPECT_EQ(snapshot_, (KeyValueMap{{"catalog/queue/1", "job"}, {key, ""}, {"run", "state"}}));
+  EXPECT_EQ(ReadPrefix(key), (KeyValueMap{{key, manifest}}));
+}
+
 TEST_F(EtcdMetaStoreTest, DelayedRequestsHaveNoEffect) {
   Commit({{"key", "first"}});
   Commit({{"key", "second"}});

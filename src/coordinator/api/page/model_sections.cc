@@ -42,6 +42,12 @@ VersionHistory CollectVersions(const ClusterOverview& overview, const std::strin
         .run_seconds = GetRunSeconds(job)};
   }
   for (const Json& version : overview.versions.value(model, Json::array())) {
+    // A new leader may not have read the version's manifest yet.
+    if (!version.contains("committed_at_ms")) {
+      if (history.contains(version.at("version")))
+        history[version.at("version")].is_deleted = false;
+      continue;
+    }
     VersionRecord& record = history[version.at("version")];
     record.committed_at_ms = version.at("committed_at_ms");
     record.validation = version.at("validation");
