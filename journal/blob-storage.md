@@ -85,3 +85,18 @@ apply each change in its transaction's callback. It instead changes its one copy
 each reply at once, and holds the reply until an empty transaction behind all earlier ones confirms the
 leadership. Transactions commit in order and a lost term discards the state, so a delivered reply
 shows only committed changes. It costs one more etcd read after a write; reads needed it anyway.
+
+## Direct writes
+
+**Problem.** The commit of 25B plays on 48 machines of 8 cores took 12.6 s, with 30% of all cores in system time. Each
+worker copied 7.4 GB of shards into the page cache, and a virtual machine's host must first supply every new page.
+
+Sixteen files of 62 MiB, each written and synced by one thread of the shared machine (ext4), in three alternating runs:
+
+| | Seconds | CPU seconds |
+|---|---|---|
+| Through the page cache | 3.72, 0.91, 2.94 | 3.29, 0.56, 2.51 |
+| **`O_DIRECT`** | 0.47, 0.43, 0.44 | 0.024, 0.026, 0.019 |
+
+`PosixDisk` now writes the whole huge pages of a buffer directly, and the tail and small files as before. The cost is that
+the first read of a new shard, by an export or a query, comes from the device.

@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/huge_pages.h"
 
 namespace dsgd {
 namespace {
@@ -45,6 +46,20 @@ void CreateDirectories(const std::filesystem::path& path) {
   CreateSyncedDirectories(path, std::filesystem::perms::owner_all);
 }
 
+// Writes the whole huge pages at the start of `content` without a copy in the page cache, whose new
+// pages cost far more than the write (journal/blob-storage.md). Returns the number of bytes
+// written, which is 0 after an error or on a file system without O_DIRECT.
+size_t WriteHugePages(const OpenFile& file, const Buffer& content) {
+  const size_t size = content.size() / kHugePageBytes * kHugePageBytes;
+  if (size == 0 || reinterpret_cast<uintptr_t>(content.data()) % kHugePageBytes != 0 ||
+      fcntl(file.GetDescriptor(), F_SETFL, O_DIRECT) != 0) {
+    return 0;
+  }
+  const ssize_t count = write(file.GetDescriptor(), content.data(), size);
+  fcntl(file.GetDescriptor(), F_SETFL, 0);
+  return std::max<ssize_t>(count, 0);
+}
+
 }  // namespace
 
 void SyncPath(const std::string& path) {
@@ -70,7 +85,7 @@ void PosixDisk::WriteFile(const std::string& name, const Buffer& content) {
   CreateDirectories(directory_);  // The disk may have been replaced by an empty one.
   const std::string path = GetPath(name);
   const OpenFile file(path, O_WRONLY | O_CREAT | O_TRUNC);
-  for (size_t offset = 0; offset < content.size();) {
+  for (size_t offset = WriteHugePages(file, content); offset < content.size();) {
     const ssize_t count =
         write(file.GetDescriptor(), content.data() + offset, content.size() - offset);
     if (count < 0 && errno != EINTR) ThrowFileError("write", path);

@@ -4,8 +4,10 @@
 #include <unistd.h>
 
 #include <filesystem>
+#include <numeric>
 
 #include "base/error.h"
+#include "base/huge_pages.h"
 
 namespace dsgd {
 namespace {
@@ -31,6 +33,19 @@ TEST_F(PosixDiskTest, RenameReplacesTheTarget) {
   disk.SyncDirectory();
   EXPECT_EQ(disk.ReadFile("b").AsText(), "new");
   EXPECT_THAT(disk.ListFiles(), testing::ElementsAre(testing::FieldsAre("b", 3)));
+}
+
+TEST_F(PosixDiskTest, WritesLargeBuffersOfAnyAlignmentAndSize) {
+  Buffer storage = Buffer::Allocate(3 * kHugePageBytes);
+  const auto words = storage.AsMutableSpan<uint32_t>();
+  std::iota(words.begin(), words.end(), 0);
+  for (const size_t offset : {0, 1, 4096}) {
+    for (const size_t size : {2 * kHugePageBytes + 77, kHugePageBytes, kHugePageBytes - 1}) {
+      const Buffer expected = storage.Slice(offset, size);
+      disk.WriteFile("large", expected);
+      EXPECT_TRUE(disk.ReadFile("large").AsText() == expected.AsText()) << offset << " " << size;
+    }
+  }
 }
 
 TEST_F(PosixDiskTest, ReportsAMissingFileButRemovesItSilently) {
