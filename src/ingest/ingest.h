@@ -45,6 +45,7 @@ struct IngestSpec {
   std::string expected_fingerprint;
   // The shards of a warm start or checkpoint, from any grid. Their rows are matched by id.
   uint32_t initial_shard_count = 0;
+  bool needs_initial_users = true;  // If false, only the items of those shards are kept.
   PreviousShards previous_shards;
   // The indices of the workers that have been replaced so far, in order; it may include this one.
   std::vector<uint32_t> replacements;

@@ -13,6 +13,7 @@
 #include "engine/segment_engine.h"
 #include "ingest/ingest.h"
 #include "model/schedule/schedule.h"
+#include "model/schedule/warm_start.h"
 #include "model/shard.h"
 #include "net/asio_event_loop.h"
 
@@ -122,7 +123,8 @@ std::shared_ptr<const SegmentData> IngestSegment(const LocalTrainingSpec& spec,
                        .source = OpenInputSource(spec.input, spec.options.objective, {}),
                        .max_skipped_rows = spec.input.max_skipped_rows,
                        .memory_limit_bytes = spec.memory_limit_bytes,
-                       .initial_shard_count = static_cast<uint32_t>(spec.initial_shards.size())},
+                       .initial_shard_count = static_cast<uint32_t>(spec.initial_shards.size()),
+                       .needs_initial_users = MayContinueTraining(spec.options)},
                       loop, *runtime, std::move(callbacks));
   loop.Run();
   if (failure) throw *failure;

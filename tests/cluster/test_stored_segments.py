@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import time
 
 import pytest
@@ -70,6 +71,29 @@ def test_a_job_survives_a_restart_of_every_node_without_its_input(
     status = cluster.run_json("job", "wait", job_id)
     assert (status["digest"], status["skipped_ingest"]) == (expected, True)
     assert "does not match its digest" in cluster.read_log("worker-2")
+
+
+@pytest.mark.parametrize("is_warm_start", [False, True])
+def test_plays_resume_a_checkpoint_after_another_ingest(start_cluster, tmp_path, is_warm_start):
+    cluster = start_cluster(3, "--meta-nodes", 1)
+    path = write_input(tmp_path)
+    job = [*LONG_JOB, "--objective=plays"]
+    options, local_options = ["--model=m", "--checkpoint-interval=0"], []
+    if is_warm_start:
+        submit(cluster, path, "--rank=8", "--epochs=2", "--objective=plays")
+        cluster.run("model", "export", "m", "--output", tmp_path / "warm")
+        options.append("--warm-start=m")
+        local_options = ["--warm-start", tmp_path / "warm"]
+    job_id = cluster.run_json("submit", path, *job, *options)["job_id"]
+    wait_until(lambda: cluster.run_json("job", "status", job_id)["checkpoint_epoch"] > 0)
+    cluster.kill(*cluster.list_nodes())
+    for name in cluster.list_nodes("worker"):
+        shutil.rmtree(cluster.get_data_directory(name) / "segments")
+    cluster.start()
+    status = cluster.run_json("job", "wait", job_id)
+    assert status["digest"] == train_locally(path, *job, *local_options)
+    epochs = cluster.run_json("job", "ledger", job_id)["epochs"]
+    assert epochs[0]["attempt"] < epochs[-1]["attempt"]
 
 
 def test_a_job_without_input_waits_for_the_workers_that_have_its_segments(start_cluster, tmp_path):

@@ -6,7 +6,6 @@
 #include "ingest/shuffle/initial_rows.h"
 #include "ingest/shuffle/rounds.h"
 #include "model/core/core_sample.h"
-#include "model/schedule/warm_start.h"
 
 namespace dsgd::shuffle {
 namespace {
@@ -143,7 +142,7 @@ void SendShard(const SampledSegment& current, RoundContext& context, uint32_t in
                   shard.header.rank, context.spec.options.rank);
     }
     if (index == 0) totals.set_empty_initial_shard(empty_shard);
-    if (!MayContinueTraining(context.spec.options)) {
+    if (!context.spec.needs_initial_users) {
       destinations.is_user_needed = [](const IdView& /*id*/) { return false; };
     }
     SendShardRows(shard, ShardRole::kInitial, destinations, outbox);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <utility>
+#include "model/schedule/warm_start.h"
 
 namespace dsgd {
 namespace {
@@ -82,6 +83,8 @@ IngestSpec IngestHost::CreateSpec(uint32_t index) const {
       .memory_limit_bytes = memory_limit_bytes,
       .expected_fingerprint = definition.expected_fingerprint(),
       .initial_shard_count = static_cast<uint32_t>(definition.initial_shards_size()),
+      .needs_initial_users =
+          definition.restore().resumes_checkpoint() || MayContinueTraining(context_.options),
       .previous_shards = {static_cast<uint32_t>(ListFetchedShards(definition).size()) -
                               previous_count,
                           previous_count, definition.previous_rank()},
