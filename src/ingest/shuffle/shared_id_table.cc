@@ -33,8 +33,23 @@ bool SharedIdTable::TryReserveIndices(Inserter& inserter) {
 
 // Only the holder of growth_mutex_ changes the arrays, so it may read them without the shared lock.
 void SharedIdTable::ReserveIndices(Inserter& inserter) {
-  const std::lock_guard lock(growth_mutex_);
+  std::unique_lock lock(growth_mutex_, std::defer_lock);
+  while (!lock.try_lock()) {
+    ClearPendingPages();
+    std::this_thread::sleep_for(std::chrono::microseconds(100));
+  }
   while (!TryReserveIndices(inserter)) Grow();
+}
+
+// The growing thread's exclusive lock waits for the pages that other threads are clearing.
+void SharedIdTable::ClearPendingPages() {
+  const std::shared_lock slots_lock = LockShared();
+  for (std::unique_lock lock(pages_mutex_); !pending_pages_.empty(); lock.lock()) {
+    Buffer page = std::move(pending_pages_.back());
+    pending_pages_.pop_back();
+    lock.unlock();
+    std::memset(page.mutable_data(), 0, page.size());
+  }
 }
 
 void SharedIdTable::Grow() {
@@ -43,8 +58,18 @@ void SharedIdTable::Grow() {
                 "one worker has over {} users or items, which is its limit; add workers",
                 entries_.size());
   }
-  auto slots = Array<Slot>::CreateZeroed(std::max(kMinSlotCount, 2 * slots_.size()));
+  Array<Slot> slots(std::max(kMinSlotCount, 2 * slots_.size()));
   Array<Entry> entries(slots.size() / 8 * 5);
+  // The first touch of the new arrays takes seconds for a large table, so waiting threads share it.
+  for (const Buffer& array :
+       {slots.GetBuffer(), entries.GetBuffer().Slice(0, entries_.GetBuffer().size())}) {
+    const std::lock_guard lock(pages_mutex_);
+    for (size_t offset = 0; offset < array.size(); offset += kHugePageBytes) {
+      pending_pages_.push_back(
+          array.Slice(offset, std::min(kHugePageBytes, array.size() - offset)));
+    }
+  }
+  ClearPendingPages();
   is_growing_ = true;
   const std::lock_guard lock(slots_mutex_);
   const size_t mask = slots.size() - 1;

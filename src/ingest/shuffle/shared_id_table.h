@@ -174,6 +174,7 @@ class SharedIdTable {
   // The first requires the shared lock and fails if the table is full. The second grows it.
   bool TryReserveIndices(Inserter& inserter);
   void ReserveIndices(Inserter& inserter);
+  void ClearPendingPages();
   void Grow();
   uint64_t CreateWord(const HashedId& id, Inserter& inserter) {
     return id.kind == IdKind::kText ? CopyText(id.GetId().text, inserter) : id.word;
@@ -195,6 +196,8 @@ class SharedIdTable {
   alignas(64) std::shared_mutex slots_mutex_;
   alignas(64) std::atomic<uint32_t> index_limit_ = 0;
   std::atomic<uint64_t> text_bytes_ = 0;
+  std::mutex pages_mutex_;
+  std::vector<Buffer> pending_pages_;  // Of the arrays that Grow has allocated.
   std::mutex text_mutex_;
   std::vector<Array<char>> text_chunks_;
 };
