@@ -27,6 +27,10 @@ int main(int argc, char** argv) {
   if (size.grid_size == 0) size.grid_size = dsgd::GetDefaultGridSize(size.rating_count);
   job.link_bytes_per_second = link_megabytes * 1e6;
   const dsgd::CostEstimate cost = dsgd::EstimateCost(job);
+  // As in --dry-run and the workers' check.
+  size.replicas_per_worker =
+      dsgd::GetReservedReplicaCount(size.replicas_per_worker, size.worker_count);
+  if (job.objective == dsgd::Objective::kPlays) size.rows.small_value_share = 0.94;
   fmt::print("d {}, {:.2f} GB per epoch, {:.2f} GB of memory per worker\n", size.grid_size,
              cost.training_bytes_sent / job.epochs / 1e9,
              static_cast<double>(dsgd::EstimateWorkerMemory(size).GetPeakBytes()) / 1e9);

@@ -77,6 +77,7 @@ struct RowSample {
       const uint64_t user_hash = batch.users[row].ComputeHash(kHashKey);
       const uint64_t item_hash = batch.items[row].ComputeHash(kHashKey);
       run_count += std::exchange(previous_user_hash, user_hash) != user_hash ? 1 : 0;
+      small_value_count += IsSmallValue(batch.values[row]) ? 1 : 0;
       users.AddKey(user_hash, chunk, batch.users[row].text.size());
       items.AddKey(item_hash, chunk, batch.items[row].text.size());
       pairs.AddKey(HashCounter(user_hash, item_hash), chunk);
@@ -94,6 +95,7 @@ struct RowSample {
   DistinctCounter pairs;
   double row_count = 0;
   double run_count = 0;
+  double small_value_count = 0;
   double input_row_count = 0;  // Extrapolated to all splits.
 };
 
@@ -135,7 +137,9 @@ class Sampler {
             .rows = {.rows_per_pair = std::max(1.0, rows_per_pair),
                      .rows_per_run = (training.row_count + 1) / (training.run_count + 1),
                      .user_text_bytes = training.users.ComputeMeanTextBytes(),
-                     .item_text_bytes = training.items.ComputeMeanTextBytes()}};
+                     .item_text_bytes = training.items.ComputeMeanTextBytes(),
+                     .small_value_share =
+                         training.small_value_count / std::max(1.0, training.row_count)}};
   }
 
  private:
@@ -175,13 +179,16 @@ class Sampler {
 InputEstimate SampleInput(const InputSource& source) {
   std::vector<InputSplit> training_splits;
   std::vector<InputSplit> validation_splits;
-  for (InputSplit& split : source.ListSplits().splits) {
+  InputListing listing = source.ListSplits();
+  for (InputSplit& split : listing.splits) {
     (split.is_validation ? validation_splits : training_splits).push_back(std::move(split));
   }
   Sampler sampler(source);
   sampler.AddSplits(training_splits, kMaxSampledSplitCount);
   sampler.AddSplits(validation_splits, kMaxSampledValidationSplitCount);
-  return sampler.Extrapolate();
+  InputEstimate estimate = sampler.Extrapolate();
+  if (listing.pair_rules.half_life) estimate.rows.small_value_share = 0;
+  return estimate;
 }
 
 JobSize GetJobSize(const InputEstimate& input, const TrainingOptions& options,
@@ -203,7 +210,8 @@ JobSize GetJobSize(const InputEstimate& input, const TrainingOptions& options,
           NeedsCore(options, {.training_count = input.pair_count, .user_count = input.user_count}),
       .rows = input.rows,
       .moves_all_users =
-          grid_size != options.grid_size.value_or(GetDefaultGridSize(input.row_count))};
+          grid_size != options.grid_size.value_or(GetDefaultGridSize(input.row_count)),
+      .item_precision = options.item_precision};
 }
 
 }  // namespace dsgd

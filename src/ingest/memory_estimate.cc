@@ -1,9 +1,12 @@
 #include "ingest/memory_estimate.h"
 
+#include <cmath>
+
 #include "engine/buffer_limits.h"
 #include "model/core/core_sample.h"
 #include "model/dataset.h"
 #include "model/pass.h"
+#include "model/rows/row_rounding.h"
 #include "model/sampled_users.h"
 
 namespace dsgd {
@@ -17,7 +20,7 @@ constexpr uint64_t kIngestBytesPerItem = 72;
 constexpr double kMovedUserShare = 0.05;
 // The id and the rating count of a row.
 constexpr uint64_t kRowMetadataBytes = 16;
-// Continuous values take about this many; stars and plays take fewer.
+// Continuous values take about this many; small ones take at least 1 less.
 constexpr uint64_t kPackedBytesPerRating = 4;
 constexpr uint64_t kRouteBytesPerStop = 2;
 
@@ -44,7 +47,11 @@ uint64_t EstimateTransitBytes(const JobSize& size, uint64_t stop_count) {
   const uint64_t lead =
       std::min(grid.size, GetSubEpochWindow(grid, column_bytes) + kMinAcknowledgementStride);
   // Every item row is in some segment's column or parcel, and a parcel has a sender and a receiver.
-  return 2 * (GetShare(size, size.item_count) * row_bytes + lead * column_bytes);
+  // Compact rows take less than half of their size in a parcel.
+  const uint64_t item_bytes = GetShare(size, size.item_count) * row_bytes;
+  const bool is_compact = GetItemPrecision({.item_precision = size.item_precision}, size.user_count,
+                                           size.item_count) == ItemPrecision::kCompact;
+  return item_bytes + (item_bytes + 2 * lead * column_bytes) / (is_compact ? 2 : 1);
 }
 
 // Returns the bytes of the user sample and of the previous model's rows in one replica.
@@ -107,7 +114,8 @@ uint64_t EstimateReplicaBytes(const JobSize& size) {
                              GetShare(size, size.user_count + size.item_count) * kRowMetadataBytes;
   const uint64_t checkpoint_bytes = row_bytes * GetCheckpointBatchSize(stripe_count) / stripe_count;
   // The initial rows of a warm start are released before the best rows are first copied.
-  return rating_count * kPackedBytesPerRating + stripe_count * size.grid_size * sizeof(uint64_t) +
+  return ScaleCount(rating_count, kPackedBytesPerRating - size.rows.small_value_share) +
+         stripe_count * size.grid_size * sizeof(uint64_t) +
          row_bytes * (size.is_warm_start || size.stops_early ? 2 : 1) + checkpoint_bytes +
          stop_count * kRouteBytesPerStop * (size.has_evaluation_routes ? 2 : 1) +
          (size.keeps_known_items ? stop_count * sizeof(uint64_t) : 0) +
@@ -116,6 +124,10 @@ uint64_t EstimateReplicaBytes(const JobSize& size) {
 }
 
 }  // namespace
+
+bool IsSmallValue(float value) {
+  return std::abs(value) <= 16 && std::trunc(2 * value) == 2 * value;
+}
 
 uint32_t GetReservedReplicaCount(uint32_t replica_count, uint32_t worker_count) {
   // Two failures displace 2 * replica_count replicas. In a large ring each gets a worker of its

@@ -3,11 +3,17 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
+
+#include "model/options.h"
 
 namespace dsgd {
 
 // If pairs repeat, a stripe's log is compacted whenever it has grown by this factor.
 inline constexpr uint64_t kLogGrowthFactor = 4;
+
+// Returns whether `value` is a multiple of 0.5 up to 16, as stars and most play counts are.
+bool IsSmallValue(float value);
 
 // The default is for integer ids, in files that are sorted by user and have no repeated pair.
 struct RowShape {
@@ -15,6 +21,7 @@ struct RowShape {
   double rows_per_run = 64;    // A run is consecutive rows of one user.
   double user_text_bytes = 0;  // The mean over distinct ids.
   double item_text_bytes = 0;
+  double small_value_share = 0;  // See IsSmallValue.
 };
 
 struct JobSize {
@@ -35,6 +42,7 @@ struct JobSize {
   uint32_t previous_rank = 0;      // Of the model that the job is compared with, if any.
   bool moves_all_users = false;    // The row count predicts another grid size than the pairs give.
   bool keeps_known_items = false;  // Each replica then has a hash of every item that visits it.
+  std::optional<ItemPrecision> item_precision;  // As in TrainingOptions.
 };
 
 struct MemoryEstimate {

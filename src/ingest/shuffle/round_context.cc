@@ -78,7 +78,8 @@ void RoundContext::CheckMemory(const InputFacts& facts, uint64_t rating_count) {
       .rows = facts.rows,
       .previous_rank = spec.previous_shards.rank,
       .moves_all_users = facts.moves_all_users,
-      .keeps_known_items = spec.keeps_known_items};
+      .keeps_known_items = spec.keeps_known_items,
+      .item_precision = spec.options.item_precision};
   const MemoryEstimate estimate = EstimateWorkerMemory(size);
   CheckMemoryLimit(estimate.GetPeakBytes(), spec.memory_limit_bytes);
   estimated_bytes_ = estimate.ingest_bytes;

@@ -10,6 +10,7 @@ namespace {
 
 constexpr uint32_t kIndicesPerReservation = 64;
 constexpr size_t kMinSlotCount = 256;
+constexpr size_t kMinDenseSlotCount = size_t{1} << 23;
 constexpr size_t kMaxSlotCount = size_t{1} << 30;
 constexpr size_t kMinTextChunkBytes = 2048;
 
@@ -59,7 +60,8 @@ void SharedIdTable::Grow() {
                 entries_.size());
   }
   Array<Slot> slots(std::max(kMinSlotCount, 2 * slots_.size()));
-  Array<Entry> entries(slots.size() / 8 * 5);
+  // Doubling a large table costs more than longer probes for its last, rare ids.
+  Array<Entry> entries(slots.size() / 8 * (slots.size() < kMinDenseSlotCount ? 5 : 7));
   // The first touch of the new arrays takes seconds for a large table, so waiting threads share it.
   for (const Buffer& array :
        {slots.GetBuffer(), entries.GetBuffer().Slice(0, entries_.GetBuffer().size())}) {

@@ -63,7 +63,7 @@ SplitDispatcher::Replies SplitDispatcher::DispatchSplits(uint32_t generation,
     } else if (!unassigned_splits_.empty()) {
       Assignment& reply = replies.emplace_back(request.worker(), common_).second;
       for (size_t count = std::max<size_t>(request.thread_count(),
-                                           unassigned_splits_.size() / (3 * speeds_.size()));
+                                           unassigned_splits_.size() / (8 * speeds_.size()));
            count > 0 && !unassigned_splits_.empty(); --count) {
         MoveNextSplit(reply);
       }
@@ -83,8 +83,8 @@ void SplitDispatcher::DealFirstSplits(Replies& replies) {
   using Load = std::pair<double, uint32_t>;  // Rows per speed, and worker.
   std::priority_queue<Load, std::vector<Load>, std::greater<>> loads;
   for (uint32_t worker = 0; worker < speeds_.size(); ++worker) loads.emplace(0, worker);
-  for (size_t count = std::max(unassigned_splits_.size() / 2, 2 * speeds_.size() * thread_count_);
-       count > 0 && !unassigned_splits_.empty(); --count) {
+  for (size_t count = 2 * speeds_.size() * thread_count_; count > 0 && !unassigned_splits_.empty();
+       --count) {
     const auto [load, worker] = loads.top();
     loads.pop();
     MoveNextSplit(assignments[worker]);

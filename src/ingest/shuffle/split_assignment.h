@@ -16,7 +16,7 @@ namespace dsgd::shuffle {
 using proto::ingest::Assignment;
 using proto::ingest::SplitRequest;
 
-// Runs on worker 0. It deals out half of the splits at once, largest first, and the others on
+// Runs on worker 0. It deals out two splits per thread at once, largest first, and the others on
 // request, so that all workers finish together whatever else they have to do. It keeps nothing from
 // one generation to the next: the workers report the splits that they hold.
 class SplitDispatcher {

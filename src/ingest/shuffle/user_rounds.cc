@@ -49,6 +49,21 @@ void MoveGroupUsers(const Layout& layout, const UserStripes& users, uint64_t has
   writer.Flush();
 }
 
+double SampleSmallValueShare(std::span<const RatingGroup> groups) {
+  constexpr size_t kUserStride = 256;
+  double small_count = 0;
+  double value_count = 0;
+  for (const RatingGroup& group : groups) {
+    for (size_t index = 0; index < group.active_users.size(); index += kUserStride) {
+      for (const ItemValue rating : group.training.GetRatings(group.active_users[index])) {
+        small_count += IsSmallValue(rating.value) ? 1 : 0;
+        ++value_count;
+      }
+    }
+  }
+  return small_count / std::max(1.0, value_count);
+}
+
 }  // namespace
 
 GroupedRatings GroupRatings(ReceivedRatings previous, RoundContext& context, RoundInput& input,
@@ -86,7 +101,8 @@ GroupedRatings GroupRatings(ReceivedRatings previous, RoundContext& context, Rou
     context.AddTotals(totals);
   });
   facts.rows = {.user_text_bytes = receiver.GetStore().GetUsers().ComputeMeanTextBytes(),
-                .item_text_bytes = result.item_table->ComputeMeanTextBytes()};
+                .item_text_bytes = result.item_table->ComputeMeanTextBytes(),
+                .small_value_share = SampleSmallValueShare(result.groups)};
   return result;
 }
 

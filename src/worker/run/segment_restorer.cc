@@ -118,7 +118,8 @@ bool SegmentRestorer::FitsIntoMemory(const proto::job::Dataset& dataset) const {
       .ranks_users = summary.validation_count > 0 && IsValidatedByRanking(options.objective),
       .stops_early = options.early_stopping_epochs > 0,
       .previous_rank = definition_.previous_rank(),
-      .keeps_known_items = definition_.keeps_known_items()};
+      .keeps_known_items = definition_.keeps_known_items(),
+      .item_precision = options.item_precision};
   return EstimateWorkerMemory(size).training_bytes <=
          context_.link.GetIdentity().memory_limit_bytes;
 }

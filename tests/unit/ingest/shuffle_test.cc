@@ -41,6 +41,17 @@ TEST(MemoryEstimateTest, CoversRatingsAndRowsOfLargeJob) {
   EXPECT_LT(estimate.GetPeakBytes(), 1.45 * 3 * replica_bytes);
 }
 
+TEST(MemoryEstimateTest, PlayCountsOfLargeJobFitOn40MachinesOf32Gigabytes) {
+  JobSize size{25'000'000'000, 403'000'000, 60'000'000, 128,
+               2048,           40,          0,          GetReservedReplicaCount(3, 40)};
+  size.has_core = true;
+  size.rows.small_value_share = 0.94;
+  constexpr uint64_t kLimitBytes = 28'600'000'000;
+  EXPECT_LT(EstimateWorkerMemory(size).GetPeakBytes(), kLimitBytes);
+  size.item_precision = ItemPrecision::kFull;
+  EXPECT_GT(EstimateWorkerMemory(size).GetPeakBytes(), kLimitBytes);
+}
+
 TEST(MemoryEstimateTest, LargeJobFitsOn48MachinesOf32GigabytesWithoutCopiesOfItsRows) {
   const JobSize size{25'000'000'000, 400'000'000, 60'000'000, 128,
                      2048,           48,          0,          GetReservedReplicaCount(3, 48)};
@@ -197,7 +208,7 @@ TEST(RecordTest, PacksTheRunsOfSmallIntegers) {
   EXPECT_LT(ExpectRoundTrip(items, stars), 2.3 * kMaxRunLength);
 }
 
-TEST(SplitDispatcherTest, GivesTheSecondHalfToTheWorkersThatAsk) {
+TEST(SplitDispatcherTest, GivesMostSplitsToTheWorkersThatAsk) {
   const auto source = std::make_shared<MemoryInputSource>(
       std::vector<TestRating>(40, {"user", "item", 1}), std::vector<TestRating>(), 1);
   SplitDispatcher dispatcher({.source = source, .worker_count = 2}, /*thread_count=*/1);
@@ -213,8 +224,8 @@ TEST(SplitDispatcherTest, GivesTheSecondHalfToTheWorkersThatAsk) {
     }
   };
   while (finished_count < 2) dispatch(0, 1);
-  EXPECT_EQ(requests[0].held_splits_size(), 10);
-  EXPECT_EQ(requests[1].held_splits_size(), 30);
+  EXPECT_EQ(requests[0].held_splits_size(), 2);
+  EXPECT_EQ(requests[1].held_splits_size(), 38);
 
   requests[1].clear_held_splits();
   dispatch(1, 1);
