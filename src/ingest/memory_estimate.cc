@@ -22,6 +22,7 @@ constexpr double kMovedUserShare = 0.05;
 constexpr uint64_t kRowMetadataBytes = 16;
 // Continuous values take about this many; small ones take at least 1 less.
 constexpr uint64_t kPackedBytesPerRating = 4;
+constexpr uint64_t kBufferBytes = 64 << 20;
 constexpr uint64_t kRouteBytesPerStop = 2;
 
 uint64_t GetStripeCount(const JobSize& size) {
@@ -47,11 +48,14 @@ uint64_t EstimateTransitBytes(const JobSize& size, uint64_t stop_count) {
   const uint64_t lead =
       std::min(grid.size, GetSubEpochWindow(grid, column_bytes) + kMinAcknowledgementStride);
   // Every item row is in some segment's column or parcel, and a parcel has a sender and a receiver.
-  // Compact rows take less than half of their size in a parcel.
+  // Compact rows take less than half of their size in a parcel. In a small job, buffers offset
+  // that.
   const uint64_t item_bytes = GetShare(size, size.item_count) * row_bytes;
   const bool is_compact = GetItemPrecision({.item_precision = size.item_precision}, size.user_count,
                                            size.item_count) == ItemPrecision::kCompact;
-  return item_bytes + (item_bytes + 2 * lead * column_bytes) / (is_compact ? 2 : 1);
+  const uint64_t parcel_bytes = item_bytes + 2 * lead * column_bytes;
+  return item_bytes +
+         (is_compact ? std::min(parcel_bytes, parcel_bytes / 2 + kBufferBytes) : parcel_bytes);
 }
 
 // Returns the bytes of the user sample and of the previous model's rows in one replica.

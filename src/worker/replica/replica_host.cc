@@ -53,7 +53,8 @@ void ReplicaHost::SetPlacement(std::shared_ptr<const Placement> placement) {
 
 void ReplicaHost::ReleaseSlot(Slot& slot) {
   slot.replica.reset();
-  ReleaseInBackground(context_.replica.executor, std::move(slot.data));
+  ReleaseInBackground(context_.replica.executor,
+                      std::pair(std::move(slot.data), std::move(slot.fetcher)));
 }
 
 void ReplicaHost::AddIngestedSegments(const std::vector<std::shared_ptr<SegmentData>>& segments) {
@@ -69,6 +70,7 @@ void ReplicaHost::AddIngestedSegments(const std::vector<std::shared_ptr<SegmentD
 
 void ReplicaHost::CreateFirstReplica(Slot& slot, std::shared_ptr<SegmentData> data) {
   slot.data = std::move(data);
+  slot.fetcher.reset();
   context_.cache.StoreSegment(*slot.data, /*is_owner=*/true);
   slot.replica = std::make_unique<Replica>(context_.replica, slot.data, placement_);
 }
@@ -114,11 +116,32 @@ void ReplicaHost::RequestRatings(uint32_t segment, Slot& slot) {
     }
   }
   // The owner is the best source: the coordinator ranks slow and draining members last.
-  slot.ratings_source = placement_->segments(static_cast<int>(segment)).members(0);
-  PeerBatch request;
-  request.message.set_ratings_request(segment);
-  request.message.set_omits_ratings(slot.stored_data != nullptr);
-  Send(slot.ratings_source->node(), Channel::kRepair, std::move(request));
+  const auto& members = placement_->segments(static_cast<int>(segment)).members();
+  const uint32_t owner = slot.ratings_source.emplace(members[0]).node();
+  if (slot.stored_data) {
+    PeerBatch request;
+    request.message.set_ratings_request(segment);
+    request.message.set_omits_ratings(true);
+    return Send(owner, Channel::kRepair, std::move(request));
+  }
+  const uint32_t local_node = context_.replica.local_node;
+  std::optional<uint32_t> other_member;
+  for (const Member& member : members) {
+    if (!other_member && member.node() != owner && member.node() != local_node) {
+      other_member = member.node();
+    }
+  }
+  RequestParts(segment, slot.fetcher.emplace(local_node, owner, other_member));
+}
+
+void ReplicaHost::RequestParts(uint32_t segment, SegmentFetcher& fetcher) {
+  for (const auto [node, part] : fetcher.TakeRequests()) {
+    if (FindMember(*placement_, segment, node) == nullptr) continue;
+    PeerBatch request;
+    request.message.set_ratings_request(segment);
+    request.message.set_ratings_part(part);
+    Send(node, Channel::kRepair, std::move(request));
+  }
 }
 
 void ReplicaHost::DisconnectFormerPeers() {
@@ -168,26 +191,47 @@ void ReplicaHost::ReceiveRepair(const PeerBatch& batch) {
     // A reply to an earlier membership may arrive while the owner is rebuilding the segment. It
     // would make this member JOINING before the owner has a replica to take its snapshot request.
     if (message.generation() >= slot->second.since_generation) AcceptRatings(batch, slot->second);
-  } else if (message.has_ratings_request() && !data) {
-    slot->second.early_requests.push_back(batch);
-  } else if (message.has_ratings_request() &&
-             FindMember(*placement_, segment, message.sender()) != nullptr) {
-    PeerBatch reply;
-    if (message.omits_ratings()) {
-      reply.message.set_omits_ratings(true);
-      for (const StripeData& stripe : data->stripes)
-        reply.attachments.push_back(stripe.initial_shard);
-    } else {
-      reply.attachments = data->Encode();
-    }
-    reply.message.set_ratings_reply(segment);
-    Send(message.sender(), Channel::kRepair, std::move(reply));
+  } else if (message.has_ratings_request()) {
+    SendRatings(batch, slot->second);
   }
 }
 
+void ReplicaHost::SendRatings(const PeerBatch& request, Slot& slot) {
+  const proto::job::PeerMessage& message = request.message;
+  const bool is_fetched =
+      slot.fetcher && !message.omits_ratings() && slot.fetcher->HasPart(message.ratings_part());
+  if (!slot.data && !is_fetched) return slot.early_requests.push_back(request);
+  if (FindMember(*placement_, message.ratings_request(), message.sender()) == nullptr) return;
+  PeerBatch reply;
+  if (message.omits_ratings()) {
+    reply.message.set_omits_ratings(true);
+    for (const StripeData& stripe : slot.data->stripes)
+      reply.attachments.push_back(stripe.initial_shard);
+  } else {
+    RatingsPart part = RatingsPart::Slice(
+        slot.fetcher ? slot.fetcher->GetBuffers() : slot.data->Encode(), message.ratings_part());
+    reply.message.set_ratings_part(part.index);
+    reply.message.mutable_ratings_buffer_sizes()->Assign(part.buffer_sizes.begin(),
+                                                         part.buffer_sizes.end());
+    reply.attachments = std::move(part.slices);
+  }
+  reply.message.set_ratings_reply(message.ratings_request());
+  Send(message.sender(), Channel::kRepair, std::move(reply));
+}
+
 void ReplicaHost::AcceptRatings(const PeerBatch& reply, Slot& slot) {
-  if (!reply.message.omits_ratings()) {
-    slot.data = std::make_shared<SegmentData>(SegmentData::Decode(reply.attachments));
+  const proto::job::PeerMessage& message = reply.message;
+  if (!message.omits_ratings()) {
+    if (!slot.fetcher) return;
+    SegmentFetcher& fetcher = *slot.fetcher;
+    const auto& sizes = message.ratings_buffer_sizes();
+    fetcher.AcceptPart(message.sender(),
+                       {message.ratings_part(), {sizes.begin(), sizes.end()}, reply.attachments});
+    for (const PeerBatch& request : std::exchange(slot.early_requests, {}))
+      SendRatings(request, slot);
+    if (!fetcher.IsComplete()) return RequestParts(message.ratings_reply(), fetcher);
+    slot.data = std::make_shared<SegmentData>(SegmentData::Decode(fetcher.GetBuffers()));
+    slot.fetcher.reset();
     context_.cache.StoreSegment(*slot.data, /*is_owner=*/false);
   } else if (slot.stored_data) {
     std::vector<StripeData>& stripes = slot.stored_data->stripes;

@@ -15,6 +15,7 @@
 #include "worker/replica/load_table.h"
 #include "worker/replica/replica.h"
 #include "worker/replica/segment_cache.h"
+#include "worker/replica/segment_fetcher.h"
 
 namespace dsgd {
 
@@ -64,7 +65,8 @@ class ReplicaHost {
     std::shared_ptr<SegmentData> stored_data;
     bool is_loading = false;
     std::optional<Member> ratings_source;
-    std::vector<PeerBatch> early_requests;  // For ratings that this worker is still building.
+    std::optional<SegmentFetcher> fetcher;
+    std::vector<PeerBatch> early_requests;  // For ratings that are still being built or fetched.
     std::unique_ptr<Replica> replica;
     // Acknowledgements are sent once, so those that arrive before the snapshot are kept for it.
     std::map<std::pair<uint32_t, uint32_t>, proto::job::Progress> early_progress;
@@ -77,6 +79,8 @@ class ReplicaHost {
   void RequestRatings(uint32_t segment, Slot& slot);
   void DisconnectFormerPeers();
   void ReceiveRepair(const PeerBatch& batch);
+  void RequestParts(uint32_t segment, SegmentFetcher& fetcher);
+  void SendRatings(const PeerBatch& request, Slot& slot);
   void AcceptRatings(const PeerBatch& reply, Slot& slot);
   void ReceiveTraining(PeerBatch batch);
   void ReceiveStatistics(const PeerBatch& batch);
