@@ -17,6 +17,8 @@ constexpr double kStallSecondsPerWorker = 0.005;
 constexpr double kStallPerIngestSecond = 0.1;
 // The straggler sets the pace until its successors are in sync.
 constexpr double kCopyPerIngestSecond = 0.5;
+// Work reaches a worker in waves, so one window can show twice or half its cost.
+constexpr double kHistoryDecay = 0.75;
 constexpr size_t kToleratedFailureCount = 2;
 
 bool IsUnderRepair(const Placement& placement) {
@@ -26,10 +28,10 @@ bool IsUnderRepair(const Placement& placement) {
   });
 }
 
-// Returns the lowest cost at which the ring can advance after a replacement of the first workers of
-// `costs`, which are sorted from the highest cost.
-double PredictRingCost(const StragglerDetector::Input& input, const std::vector<WorkerCost>& costs,
+// Returns the lowest cost at which the ring can advance after a replacement of its slowest workers.
+double PredictRingCost(const StragglerDetector::Input& input, std::vector<WorkerCost> costs,
                        size_t spare_count, size_t vacancy_count) {
+  std::ranges::stable_sort(costs, std::greater(), &WorkerCost::GetCost);
   // The others have memory for the replicas of two workers. A small cluster gives up only one, so
   // that an overloaded host causes no cascade.
   const size_t max_vacancy_count = std::min(kToleratedFailureCount, 1 + costs.size() / 10);
@@ -55,12 +57,27 @@ double PredictRingCost(const StragglerDetector::Input& input, const std::vector<
 
 }  // namespace
 
+std::vector<WorkerCost> StragglerDetector::RecordWindow(const Placement& placement,
+                                                        std::vector<WorkerCost> costs) {
+  for (WorkerCost& cost : costs) {
+    TrainingTotals& totals = totals_[GetNode(placement, cost.node).name()];
+    totals.busy_seconds += cost.processor_cost * cost.progress;
+    totals.block_count += cost.stripe_count * cost.progress;
+    History& history = histories_[cost.node];
+    history.busy_seconds = kHistoryDecay * history.busy_seconds + cost.GetCost() * cost.progress;
+    history.progress = kHistoryDecay * history.progress + cost.progress;
+    cost.processor_cost = history.busy_seconds / history.progress;
+    cost.link_cost = 0;
+  }
+  return costs;
+}
+
 std::vector<Straggler> StragglerDetector::DetectStragglers(const Input& input) {
   const bool is_training = input.estimate.ingest_seconds.has_value();
   // A repair loads the processors and the links of a few workers, but only for a while.
   if (window_.IsTraining() != is_training || (is_training && IsUnderRepair(input.placement))) {
     window_ = UsageWindow(is_training);
-    lost_seconds_.clear();
+    histories_.clear();
   }
   if (new_status_count_ < input.nodes.size()) return {};
   const double ingest_seconds = input.estimate.ingest_seconds.value_or(0);
@@ -73,20 +90,20 @@ std::vector<Straggler> StragglerDetector::DetectStragglers(const Input& input) {
   new_status_count_ = 0;
   // The rounds of ingest end at different times on each worker, so only its totals are comparable.
   if (is_training) window_.StartNextWindow();
-  std::ranges::stable_sort(costs, std::greater(), &WorkerCost::GetCost);
+  const std::vector<WorkerCost> mean_costs =
+      is_training ? RecordWindow(input.placement, costs) : costs;
   const size_t spare_count = input.count_spares();
-  const double ring_cost = PredictRingCost(input, costs, spare_count, vacancy_count_);
+  const double ring_cost = PredictRingCost(input, mean_costs, spare_count, vacancy_count_);
 
   std::vector<Straggler> stragglers;
   bool is_worthwhile = false;
-  for (const WorkerCost& cost : costs) {
-    const proto::job::Node& node = GetNode(input.placement, cost.node);
-    const double lost_seconds = (cost.GetCost() - ring_cost) * cost.progress;
+  for (size_t index = 0; index < costs.size(); ++index) {
+    const WorkerCost& cost = costs[index];
+    const double lost_seconds =
+        (std::min(cost.GetCost(), mean_costs[index].GetCost()) - ring_cost) * cost.progress;
     const double lost_fraction = lost_seconds / cost.elapsed_seconds;
     if (is_training) {
-      totals_[node.name()].busy_seconds += cost.processor_cost * cost.progress;
-      totals_[node.name()].block_count += cost.stripe_count * cost.progress;
-      double& recent_seconds = lost_seconds_[node.incarnation()];
+      double& recent_seconds = histories_[cost.node].lost_seconds;
       if (lost_fraction < kMinLostFraction) {
         recent_seconds /= 2;
         continue;
@@ -108,9 +125,11 @@ std::vector<Straggler> StragglerDetector::DetectStragglers(const Input& input) {
       is_worthwhile = true;
     }
     stragglers.push_back(
-        {cost.node, fmt::format("has {} that cost the job {:.0f}% of its time",
-                                cost.link_cost > cost.processor_cost ? "links" : "processors",
-                                100 * std::min(1.0, lost_fraction))});
+        {cost.node,
+         fmt::format(
+             "has {} that cost the job {:.0f}% of its time",
+             cost.link_cost > cost.processor_cost - cost.median_cost ? "links" : "processors",
+             100 * std::min(1.0, lost_fraction))});
   }
   // Simultaneous replacements share one stall.
   if (!is_worthwhile) return {};

@@ -43,7 +43,7 @@ class StragglerDetector {
     window_.RecordStatus(incarnation, thread_count, status);
     ++new_status_count_;
   }
-  void ForgetUsage() { window_ = UsageWindow(window_.IsTraining()); }
+  void ForgetUsage() { window_ = UsageWindow(/*is_training=*/false); }
 
   // Call it periodically, and retire the workers that it returns.
   std::vector<Straggler> DetectStragglers(const Input& input);
@@ -52,10 +52,20 @@ class StragglerDetector {
   const TrainingTotalsByWorker& GetTrainingTotals() const { return totals_; }
 
  private:
+  // Sums over recent windows, in which older ones weigh less.
+  struct History {
+    double busy_seconds = 0;
+    double progress = 0;
+    double lost_seconds = 0;
+  };
+
+  // Adds a window of training to the histories and the totals. Returns the averaged costs.
+  std::vector<WorkerCost> RecordWindow(const Placement& placement, std::vector<WorkerCost> costs);
+
   UsageWindow window_{/*is_training=*/false};
   size_t new_status_count_ = 0;
-  std::map<uint64_t, double> lost_seconds_;  // In recent windows, by incarnation.
-  size_t vacancy_count_ = 0;                 // The workers that were retired without a spare.
+  std::map<uint32_t, History> histories_;  // By node.
+  size_t vacancy_count_ = 0;               // The workers that were retired without a spare.
   TrainingTotalsByWorker totals_;
 };
 

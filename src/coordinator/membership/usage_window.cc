@@ -1,7 +1,8 @@
 #include "coordinator/membership/usage_window.h"
 
 #include <algorithm>
-#include <array>
+#include <cmath>
+#include <numeric>
 #include <utility>
 
 #include "base/median.h"
@@ -13,6 +14,8 @@ constexpr double kMinSubEpochCount = 4;    // A status rounds the progress down 
 constexpr double kMinUtilization = 0.005;  // Below it, the CPU share of a worker is unknown.
 // Fewer bytes are so few packets that one retransmission decides their time.
 constexpr double kMinLinkBytes = 1 << 17;
+// Progress messages are not metered, and a bad link delays the ring by them as it does by rows.
+constexpr double kTrainingLinkWeight = 2;
 
 }  // namespace
 
@@ -80,47 +83,51 @@ std::vector<WorkerCost> UsageWindow::ComputeCosts(const Placement& placement,
   return costs;
 }
 
-// A link is as slow as its slower end, so a worker is judged by the link to its second busiest
-// peer. That also leaves a single broken link to BrokenLinkDetector.
+// A link is as slow as its slower end, so the links to a worker's busiest peer count only as much
+// as those to the second busiest. That also leaves a single broken link to BrokenLinkDetector.
 void UsageWindow::AddLinkCosts(const Placement& placement, std::vector<WorkerCost>& costs) const {
   struct Endpoint {
-    double total_bytes = 0;
-    std::map<uint32_t, LinkUsage> links;  // By peer: the busier direction, per unit of progress.
+    double byte_count = 1;
+    std::map<uint32_t, double> idle_fractions;  // By peer, of both directions at once.
   };
   std::map<uint32_t, Endpoint> endpoints;
   for (const WorkerCost& cost : costs) endpoints.try_emplace(cost.node);
   for (const WorkerCost& sender : costs) {
-    for (const auto& [receiver, usage] :
+    for (const auto& [receiver, link] :
          usages_.at(GetNode(placement, sender.node).incarnation()).links) {
       if (!endpoints.contains(receiver)) continue;
-      const LinkUsage link{usage.sent_bytes / sender.progress,
-                           usage.busy_seconds / sender.progress};
       for (const auto& [node, peer] :
            {std::pair(sender.node, receiver), std::pair(receiver, sender.node)}) {
-        Endpoint& endpoint = endpoints[node];
-        endpoint.total_bytes += usage.sent_bytes;
-        endpoint.links[peer] =
-            std::ranges::max(endpoint.links[peer], link, {}, &LinkUsage::busy_seconds);
+        endpoints[node].byte_count += link.sent_bytes;
+        endpoints[node].idle_fractions.try_emplace(peer, 1).first->second *=
+            std::max(0.0, 1 - link.busy_seconds / sender.elapsed_seconds);
       }
     }
   }
-  std::vector<double> bytes;
-  std::vector<double> seconds;
+  std::vector<double> byte_counts;
+  std::vector<double> idle_fractions;  // Of all links of a worker at once, if they are independent.
   for (const WorkerCost& cost : costs) {
-    std::array<LinkUsage, 2> busiest;
-    std::ranges::partial_sort_copy(endpoints[cost.node].links | std::views::values, busiest,
-                                   std::greater(), &LinkUsage::busy_seconds,
-                                   &LinkUsage::busy_seconds);
-    bytes.push_back(1 + busiest[1].sent_bytes);
-    seconds.push_back(busiest[1].busy_seconds);
+    std::vector<double> fractions = {1, 1};
+    for (const auto& [peer, fraction] : endpoints[cost.node].idle_fractions)
+      fractions.push_back(fraction);
+    std::ranges::sort(fractions);
+    idle_fractions.push_back(
+        std::accumulate(fractions.begin() + 1, fractions.end(), fractions[1], std::multiplies()));
+    byte_counts.push_back(endpoints[cost.node].byte_count);
   }
   // A healthy link is busy too, mostly with round trips that nothing waits for.
-  const double median_bytes = ComputeMedian(bytes);
-  const double median_seconds = ComputeMedian(seconds);
+  const double median_byte_count = ComputeMedian(byte_counts);
+  const double median_idle_fraction = ComputeMedian(idle_fractions);
   for (size_t index = 0; index < costs.size(); ++index) {
-    if (endpoints[costs[index].node].total_bytes < kMinLinkBytes) continue;
-    costs[index].link_cost =
-        seconds[index] - median_seconds * std::max(1.0, bytes[index] / median_bytes);
+    if (byte_counts[index] < kMinLinkBytes) continue;
+    const double expected_fraction =
+        std::pow(median_idle_fraction, std::max(1.0, byte_counts[index] / median_byte_count));
+    WorkerCost& cost = costs[index];
+    const double elapsed_cost = cost.elapsed_seconds / cost.progress;
+    const double waiting_fraction =
+        (is_training_ ? kTrainingLinkWeight : 1) * (expected_fraction - idle_fractions[index]);
+    cost.link_cost = std::max(
+        0.0, std::min(waiting_fraction * elapsed_cost, elapsed_cost - cost.processor_cost));
   }
 }
 

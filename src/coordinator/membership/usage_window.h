@@ -14,7 +14,7 @@ namespace dsgd {
 // so a worker that is catching up is not slow. Ingest has no such measure, and its unit is a
 // second.
 struct WorkerCost {
-  double GetCost() const { return std::max(processor_cost, link_cost); }
+  double GetCost() const { return processor_cost + link_cost; }
 
   uint32_t node = 0;
   double elapsed_seconds = 0;
@@ -22,7 +22,8 @@ struct WorkerCost {
   // The wall time of its average compute thread, which includes preemption by the kernel, other
   // processes and a hypervisor. It is the time of its event loop if that is longer.
   double processor_cost = 0;
-  double link_cost = 0;    // The time for which its links are busy and the median worker's are not.
+  // The part of its idle time that is due to links busier than the median worker's.
+  double link_cost = 0;
   double median_cost = 0;  // The processor cost of the same work on the median worker.
   uint32_t stripe_count = 0;
 };

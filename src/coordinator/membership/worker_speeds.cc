@@ -28,7 +28,7 @@ std::vector<double> ComputeNominalSpeeds(const std::vector<const NodeRecord*>& w
     rates_by_model[capacity.processor_model].push_back(capacity.updates_per_cpu_second);
   }
   std::map<std::string, double> model_rates;
-  for (auto& [model, rates] : rates_by_model) model_rates[model] = ComputeMedian(std::move(rates));
+  for (const auto& [model, rates] : rates_by_model) model_rates[model] = ComputeMedian(rates);
   std::vector<double> speeds;
   speeds.reserve(workers.size());
   for (const NodeRecord* worker : workers) {
@@ -36,9 +36,14 @@ std::vector<double> ComputeNominalSpeeds(const std::vector<const NodeRecord*>& w
   }
   const double median_rate = ComputeMedian(speeds);
   for (size_t index = 0; index < workers.size(); ++index) {
+    const ComputeCapacity& capacity = workers[index]->identity.capacity;
     double ratio = median_rate > 0 ? speeds[index] / median_rate : 1;
+    // An overrated worker would set the pace, so a model counts as fast only on several samples.
+    const auto sample_count =
+        static_cast<double>(rates_by_model.at(capacity.processor_model).size());
+    ratio = std::min(ratio, std::pow(ratio, sample_count / (sample_count + 2)));
     if (ratio < kSpeedTolerance && ratio > 1 / kSpeedTolerance) ratio = 1;
-    speeds[index] = kSpeedScale * workers[index]->identity.capacity.cpu_count * ratio;
+    speeds[index] = kSpeedScale * capacity.cpu_count * ratio;
   }
   return speeds;
 }

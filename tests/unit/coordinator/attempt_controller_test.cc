@@ -184,6 +184,22 @@ TEST_F(AttemptControllerTest, ARestartedWorkerTakesItsOwnPositionInTheRing) {
   EXPECT_EQ(GetNode(state.placement(), state.ring(4)).incarnation(), 6);
 }
 
+TEST_F(AttemptControllerTest, SparesTakeThePositionsOfTwoNeighboursWithoutAFourthReplica) {
+  workers = FakeWorkers(18);
+  StartTraining();
+  SetHealth({4}, NodeHealth::kGone);
+  SetHealth({5}, NodeHealth::kRetiring);
+  std::map<uint32_t, int> replica_counts;
+  for (AttemptStep step = PlanStep(); !IsWaiting(step); step = PlanStep()) {
+    state = std::get<NewPlacement>(step).state;
+    replica_counts.clear();
+    for (const auto& segment : state.placement().segments()) {
+      for (const Member& member : segment.members()) EXPECT_LE(++replica_counts[member.node()], 3);
+    }
+  }
+  EXPECT_THAT(replica_counts, testing::IsSupersetOf({testing::Pair(16, 3), testing::Pair(17, 3)}));
+}
+
 TEST_F(AttemptControllerTest, TheFourthStallFailsTheJob) {
   const AttemptEnd stall{"no progress", /*is_stall=*/true};
   for (int count = 0; count < 3; ++count)

@@ -56,7 +56,7 @@ TEST_F(RingOrderTest, SortsByCpuCountTimesRate) {
   AddWorker(4, 10);
   AddWorker(2, 5);
   AddWorker(0.5, 10);
-  AddWorker(2, 15);
+  AddWorker(2, 33.75);  // The only sample of a faster model counts with its cube root.
   EXPECT_THAT(DescribeRing(), ElementsAre("1:400", "4:300", "0:200", "2:100", "3:50"));
 }
 

@@ -148,6 +148,22 @@ TEST_F(StragglerDetectorTest, ReplacesModeratelySlowWorkersTogetherIfAllHaveSpar
   EXPECT_THAT(FindStragglers(), ElementsAre(10, 20, 30, 40));
 }
 
+TEST_F(StragglerDetectorTest, FindsAWorkerWhoseLinksStallInTurn) {
+  SetAllWorkers({.utilization = 0.3});
+  workers_[kSlowNode].link_busy_fraction = 0.35;
+  EXPECT_THAT(FindStragglers(), ElementsAre(kSlowNode));
+}
+
+TEST_F(StragglerDetectorTest, BurstsOfOtherWorkersDoNotHideAStraggler) {
+  std::vector<uint32_t> stragglers;
+  for (uint32_t index = 0; index < 20 && stragglers.empty(); ++index) {
+    SetAllWorkers({});
+    workers_[kSlowNode].utilization = workers_[index % kSlowNode].utilization = 1;
+    stragglers = FindStragglers(index == 0 ? 0.5 : 0.3);  // One window.
+  }
+  EXPECT_THAT(stragglers, ElementsAre(kSlowNode));
+}
+
 TEST_F(StragglerDetectorTest, FindsASaturatedEventLoop) {
   workers_[kSlowNode].loop_utilization = 1;
   EXPECT_THAT(FindStragglers(1.2), ElementsAre(kSlowNode));
