@@ -31,6 +31,29 @@ The test is paired, which is what removes the noise: after a warm start the diff
 0.0003 to 0.0004 on 6,000 to 9,000 users, or 1% of NDCG. Two seeds differ by 0.001 on 4,096 users. The comparison
 ends once the result is four standard errors from the limit. Its cost at 500 workers has not been measured.
 
+## Enough users in two passes
+
+The batches above have been replaced. They needed up to 33 passes, and the metric that a job recorded still came from 512 users at
+d = 2,048, so thresholds and the fallback below could not see a loss under about 10%. The last epoch now ranks 32,768 users, and the
+comparison ranks only the previous version, for the same users, in one pass. At 2.5M generated plays, 2.5 standard errors of the paired
+difference are then under 2% of NDCG@10.
+
+| Cost of 32,768 users | Plain | Now |
+|---|---|---|
+| The pass that every worker receives | 8.9 MB | 3.9 MB, with rows rounded to about 7 bits per factor |
+| Candidates of the model and of popularity | 21 MB from each segment (calculated) | Only those above a bound: the user's 20th score among about 2,048 of the most rated items |
+
+Planning that pass took 0.35 to 0.8 core-seconds at 400M plays, whatever the number of workers. A column of 30,000 items took 0.12
+core-seconds, and one of 470 items 0.02, most of it allocations per user and merging; flat arrays and merging only sums of similar size
+halved that.
+
+Rejected by reasoning: ranking only the popular items, which is not exact where tastes are narrow, and counting the items above each
+validation item, which needs the users' rows in two passes.
+
+**One rule.** The paired test decides, unless a known bias of the version's score could explain its outcome; then the same test runs on
+the recorded metric. The two biases below remain separate conditions. The version's own drop from its recorded metric would be one
+measurement for both, but a harder night of validation rows causes that too.
+
 ## What the same rows do not fix
 
 - **A version that trained on them.** Another seed holds out other pairs. The version then scored 0.042 to 0.047

@@ -77,7 +77,7 @@ def test_a_job_survives_a_restart_of_every_node_without_its_input(
 def test_plays_resume_a_checkpoint_after_another_ingest(start_cluster, tmp_path, is_warm_start):
     cluster = start_cluster(3, "--meta-nodes", 1)
     path = write_input(tmp_path)
-    job = [*LONG_JOB, "--objective=plays"]
+    job = ["--rank=8", "--grid-size=10", "--epochs=300", "--objective=plays"]
     options, local_options = ["--model=m", "--checkpoint-interval=0"], []
     if is_warm_start:
         submit(cluster, path, "--rank=8", "--epochs=2", "--objective=plays")
