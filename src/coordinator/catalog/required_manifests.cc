@@ -16,7 +16,7 @@ std::vector<std::string> ListRequiredManifests(const KeyValueMap& snapshot) {
 }
 
 void ReadRequiredManifests(MetaStore& store, KeyValueMap snapshot,
-                           std::function<void(const KeyValueMap&)> on_read) {
+                           const std::function<void(const KeyValueMap&)>& on_read) {
   const std::vector<std::string> keys = ListRequiredManifests(snapshot);
   if (keys.empty()) return on_read(snapshot);
   const auto result = std::make_shared<KeyValueMap>(std::move(snapshot));

@@ -14,6 +14,6 @@ std::vector<std::string> ListRequiredManifests(const KeyValueMap& snapshot);
 
 // Calls `on_read` with `snapshot` and the values of those manifests, unless the term ends first.
 void ReadRequiredManifests(MetaStore& store, KeyValueMap snapshot,
-                           std::function<void(const KeyValueMap&)> on_read);
+                           const std::function<void(const KeyValueMap&)>& on_read);
 
 }  // namespace dsgd
