@@ -37,11 +37,13 @@ copy whose source the server has already read does not outlast the whole publica
 `first_retained_version` only increases and lower versions are refused. What remains: a delayed writer can leave a claim, or a
 part without `model.json` in an expired version. The next publication removes the latter.
 
-`tests/simulation/transfer_test.cc` injects seven kinds of fault at every file operation of a publication.
+`tests/simulation/transfer_test.cc` injects seven kinds of fault at every file operation of a publication. It fails with each of these
+changes: recreating the staging directory before its sync, not restoring the previous model, writing `latest.json` in place, and ignoring claims.
 
 ## Readers
 
-pandas and Polars list a table and then open its parts by name, so names that repeat mixed two versions. Names now hold the digest. The
+pandas and Polars list a table and then open its parts by name, so names that repeat mixed two versions. Names now hold the digest. pyarrow skips listed
+files that have vanished, so pandas can still get an empty table at the moment of an exchange; no name prevents that. The
 cost is that an interrupted S3 export of another model can no longer be overwritten without `s3:DeleteObject`. Polars refuses a directory
 with any file that is neither Parquet nor empty, so the empty `_SUCCESS` replaced `_table.json`.
 
