@@ -21,7 +21,7 @@ Under a load average of 40 to 130, with clean times from 10 to 25 s, later trial
 for the first row, 1.19, 0.96 and 1.37 for the second, 0.94, 1.07 and 1.11 for the third, 1.61, 1.17 and 1.51
 for the fourth, and 1.55 and 1.40 for the fifth.
 
-## The signal
+## The signal of release 0.3.0
 
 | Candidate | Why not, or why |
 |---|---|
@@ -37,14 +37,14 @@ price is an immediate acknowledgement for each small packet of rows; we did not 
 In training a processor is judged by its busy time per replica, which also finds a slow CPU with a full
 share. Ingest divides its work unevenly, so there only the CPU share counts.
 
-## The decision
+## Its decision
 
 After a replacement the busiest other worker sets the pace, with a third more work unless there is a
 spare. The difference from the suspect's busy fraction estimates the time that is lost. As in ski rental,
 we wait until that loss is a tenth of the ingest's time, and then replace only if the extrapolated loss
 exceeds half of it. Both fractions are guesses from the cost of a repair, and were not tuned.
 
-## Mistakes
+## Its mistakes
 
 - The first version replaced healthy workers in the simulator, whose packets have random delays of up to
   400 ms: a link with a few packets was 4 to 14 times as slow as the median by chance. A link now needs
@@ -54,3 +54,26 @@ exceeds half of it. Both fractions are guesses from the cost of a repair, and we
   healthy peer was replaced. Now the decision only waits while exactly one of the suspect's links is stalled.
 - On 500 machines, release 0.2.0 replaced a worker for being busy with its neighbours' repair. Nothing is
   judged during a repair now, so a real straggler is found only after it.
+
+## One rule
+
+That detector had separate searches for processors and links, with three slowdown factors. On 128 two-core machines it replaced a
+worker that computed "96.3 times as slowly", and on 500 it kept seven saturated ones that stayed below its factor of 2.5. It compared
+busy fractions, and at the end of a pass the workers that are catching up are busy while the others wait.
+
+Now each worker has one cost: seconds per sub-epoch of its own progress, in its threads or event loop and behind its links. The ring
+runs at the highest cost. The detector predicts the highest cost after as many replacements as spares and memory allow. A worker is
+replaced when what it costs above that has added up to the stall of a replacement, and will do so again in the part of the job that
+remains after the copy. Several workers can go at once, and the last two spares count as needed for failures.
+
+| Version of the link cost | 1% of data delayed by 200 ms, over the clean job |
+|---|---|
+| The second busiest link, less the median worker's; the larger of that and the processor cost | 2.30 to 2.77, not found (8 workers, 8 cores) |
+| All links at once | 1.54, 1.94, not found (6 workers on 3 cores, as below) |
+| Added to the processor cost, up to the idle time | 1.92, 2.20, not found |
+| **Counted twice, for the progress messages that are not metered** | 1.25 to 1.50, found |
+
+The weight of 2 was chosen on this case. Metering progress messages would need an acknowledgement for each.
+
+On 110 two-core machines, one second showed 0.3 to 3.5 times the median cost, with other workers on top each time, where a whole job
+showed at most 1.4. Rows reach a worker in waves. The prediction therefore uses an average over about four windows.

@@ -8,16 +8,43 @@ and stayed so. P7 lets ratings move only at ingest, so speeds must be known befo
 
 ## Measuring a speed
 
-| Option | Verdict |
-|---|---|
-| The previous job's times | A fresh cluster has none, and they mix in network waits |
-| Timing the start of ingest | The segments decide where its first ratings go |
-| Pooling by processor model | Free of noise, but hosts of one model differ, and some lose 30% to their hypervisor |
-| **0.1 s of the kernel when a worker starts** | Costs a job nothing. Misses a slowdown that starts later |
+Release 0.3.0 ran the kernel for 0.1 s when a worker started, and never checked that this predicts training. It does not.
+We ran jobs of 50M generated plays per worker, with two epochs and equal segments, on two-core virtual machines of one
+processor model. A host's cost is its busy time in training: from `/proc/stat` on 64 hosts, where it ranged from 0.76 to 1.52
+of the median, and from the compute threads on 110. The table has each predictor's correlation with that cost.
 
-Only the last was built. Workers often start together, so the time in the host's run queue does not count,
-the workers of a host share their median, and a rate within 1.25x of the cluster's median counts as equal.
-Threads, affinity and the cgroup quota are read, not measured.
+| Predictor | 64 hosts | 110 hosts |
+|---|---|---|
+| 0.1 s of the kernel on cached rows, which differed by 2.3x between hosts | 0.12 | 0.23 |
+| The same for 2 s (`bench/experiments/start_up_speed.cc`) | | 0.33 |
+| The same on 71 MB of user rows per thread | | 0.51 |
+| Copying 500 MB of memory, before and after the jobs | 0.53, 0.62 | |
+| Hashing, page faults, a round trip between two processes | 0.13, 0.27, 0.17 | |
+| Busy time in the job's own ingest | 0.69, 0.81 | 0.63 |
+| **Training in the previous job** | 0.91 | 0.84 |
+
+So 0.3.0 gave up to 1.5 times the stripes to hosts chosen at random. The fourth slowest of the 64 had one of the four best rates.
+Now the workers of one processor model share their median rate, which only tells models apart, and earlier jobs correct it for each
+worker. Threads, affinity and the cgroup quota are read, not measured.
+
+A worker's correction is its blocks per busy second over the median's, stored in etcd when a job ends. A job weighs by its busy time, so
+short ones change nothing, and corrections apply only once some worker is 1.25 times as slow as the median. Received rows fall more
+slowly than stripes. We did not model that: the next job sees the remaining excess and corrects again.
+
+Three consecutive jobs of 5.5B plays on the 110 hosts (`bench/submit_jobs.py`), one run each:
+
+| Job | Stripes per worker | Highest cost over the median | Ingest | Training | Total |
+|---|---|---|---|---|---|
+| First, with equal segments | 21 to 22 | 1.40 | 21.3 s | 54.2 s | 77.5 s |
+| Second | 17 to 28 | 1.24 | 19.3 s | 51.4 s | 71.8 s |
+| Third, two neighbours killed in epoch 1 | 16 to 30 | 1.31 | 20.4 s | 58.9 s | 80.0 s |
+
+The own gain is the 5% of training. On the 64 hosts a second job with equal segments also ingested 3 s sooner, and trained as long as
+the first. We had guessed 20%; by then busy workers already left the sending of rows to their co-replicas. The gain of dropping the
+noisy rates was not measured by itself.
+
+Not built: a start-up benchmark on uncached rows explains a quarter of the variance for 100 MB per thread. Swapping the slowest
+workers of an ingest for spares has a weak predictor and spares of unknown speed.
 
 ## Planning
 
@@ -42,7 +69,9 @@ A worker receives nearly every item row however few stripes it has, and slow pro
 mostly coincided. So a few very slow workers get no segment at all. Such a worker replaces a failed one
 only if it is faster than a fourth replica on the neighbours, which needs 75% of the speed.
 
-Spares for failures are often free: 2,048 stripes put 13 on the busiest of 500 workers, and of 490 too.
+Spares for failures are often free: 2,048 stripes put 13 on the busiest of 500 workers, and of 475 too. Release 0.3.0 kept only
+free ones, so 128 workers had none, and two replacements gave six workers a fourth replica. From 100 workers at least two are now
+kept. They are the fastest workers, because a slow spare cannot hold a fast worker's segments.
 
 ## Memory
 
