@@ -7,6 +7,7 @@
 
 #include "base/hash.h"
 #include "base/thread_pool.h"
+#include "large_stripes.h"
 #include "model/kernel/kernel.h"
 #include "model/kernel/random_block.h"
 #include "model/kernel/solver.h"
@@ -20,28 +21,48 @@ namespace {
 constexpr RowLayout kLayout(128);
 
 // Without a `solved_side`, it takes gradient steps.
+class BlockRunner {
+ public:
+  BlockRunner(std::optional<Side> solved_side, size_t thread_count, bool has_compact_items)
+      : is_solver_(solved_side.has_value()),
+        solver_{.side = solved_side.value_or(Side::kUsers),
+                .rank = kLayout.rank,
+                .penalties = std::vector<float>(kLayout.padded_rank, 0.01F),
+                .regularization = 1,
+                .squared_step_spacing_scale = has_compact_items ? 1e-5F : 0,
+                .max_spacing_factor = 1},
+        kernel_{.rank = kLayout.rank,
+                .learning_rate = 0.1F,
+                .user_penalties = solver_.penalties.data(),
+                .item_penalties = solver_.penalties.data(),
+                .spacing_scale = has_compact_items ? 0.01F : 0},
+        pool_(thread_count) {}
+
+  // Returns the number of ratings.
+  int64_t RunBlock(std::span<const BlockEntry> block, std::byte* user_rows, std::byte* item_rows) {
+    const BlockLoss loss = is_solver_ ? SolveBlock(solver_, block, user_rows, item_rows, pool_)
+                                      : TrainBlock(kernel_, block, user_rows, item_rows, pool_);
+    return static_cast<int64_t>(loss.rating_count);
+  }
+
+ private:
+  const bool is_solver_;
+  const SolverParameters solver_;
+  const KernelParameters kernel_;
+  ThreadPool pool_;
+};
+
 void MeasureTraining(benchmark::State& state, std::optional<Side> solved_side) {
   const auto [block, item_count] = CreateRandomBlock(1 << 20, static_cast<uint32_t>(state.range(0)),
                                                      static_cast<size_t>(state.range(1)));
   Buffer users = CreateRandomRows(kLayout, state.range(0));
   Buffer items = CreateRandomRows(kLayout, item_count, Side::kItems);
-  const std::vector<float> penalties(kLayout.padded_rank, 0.01F);
-  const KernelParameters parameters{.rank = kLayout.rank,
-                                    .learning_rate = 0.1F,
-                                    .user_penalties = penalties.data(),
-                                    .item_penalties = penalties.data()};
-  const SolverParameters solver{.side = solved_side.value_or(Side::kUsers),
-                                .rank = kLayout.rank,
-                                .penalties = penalties,
-                                .regularization = 1};
-  ThreadPool pool(state.range(2));
+  BlockRunner runner(solved_side, state.range(2), /*has_compact_items=*/false);
+  int64_t rating_count = 0;
   for ([[maybe_unused]] auto iteration : state) {
-    benchmark::DoNotOptimize(
-        solved_side
-            ? SolveBlock(solver, block, users.mutable_data(), items.mutable_data(), pool)
-            : TrainBlock(parameters, block, users.mutable_data(), items.mutable_data(), pool));
+    rating_count += runner.RunBlock(block, users.mutable_data(), items.mutable_data());
   }
-  state.SetItemsProcessed(state.iterations() * static_cast<int64_t>(block.size()));
+  state.SetItemsProcessed(rating_count);
 }
 
 void AddTrainingCases(benchmark::Benchmark* cases) {
@@ -52,6 +73,47 @@ void AddTrainingCases(benchmark::Benchmark* cases) {
 BENCHMARK_CAPTURE(MeasureTraining, ratings, std::nullopt)->Apply(AddTrainingCases);
 BENCHMARK_CAPTURE(MeasureTraining, plays_users, Side::kUsers)->Apply(AddTrainingCases);
 BENCHMARK_CAPTURE(MeasureTraining, plays_items, Side::kItems)->Apply(AddTrainingCases);
+
+// An iteration is one block. visit_block returns its number of ratings.
+void VisitLargeStripes(benchmark::State& state, const auto& visit_block) {
+  const LargeStripes stripes(kLayout, state.range(0));
+  int64_t rating_count = 0;
+  for (size_t index = 0; [[maybe_unused]] auto iteration : state) {
+    rating_count += visit_block(stripes.GetBlocks()[index++ % stripes.GetBlocks().size()]);
+  }
+  state.SetItemsProcessed(rating_count);
+}
+
+void MeasureLargeStripes(benchmark::State& state, std::optional<Side> solved_side) {
+  BlockRunner runner(solved_side, /*thread_count=*/1, /*has_compact_items=*/true);
+  VisitLargeStripes(state, [&](const LargeStripes::Block& block) {
+    return runner.RunBlock(block.entries, block.user_rows, block.item_rows);
+  });
+}
+
+// The memory's limit on MeasureLargeStripes: it only fetches each rating's user row.
+void MeasureLargeStripeFetches(benchmark::State& state) {
+  VisitLargeStripes(state, [](const LargeStripes::Block& block) {
+    int64_t rating_count = 0;
+    VisitRatings(block.entries, [&](uint32_t /*item*/, uint32_t user, float /*value*/) {
+#pragma GCC unroll 8
+      for (size_t offset = 0; offset < kLayout.row_bytes; offset += 64) {
+        __builtin_prefetch(block.user_rows + user * kLayout.row_bytes + offset);
+      }
+      ++rating_count;
+    });
+    return rating_count;
+  });
+}
+
+// A segment has 4 stripes on 500 workers, and 43 on 48. A worker trains three segments.
+void AddLargeStripeCases(benchmark::Benchmark* cases) {
+  cases->ArgName("stripes")->ArgsProduct({{4, 12, 43}})->Iterations(2048);
+}
+BENCHMARK_CAPTURE(MeasureLargeStripes, ratings, std::nullopt)->Apply(AddLargeStripeCases);
+BENCHMARK_CAPTURE(MeasureLargeStripes, plays_users, Side::kUsers)->Apply(AddLargeStripeCases);
+BENCHMARK_CAPTURE(MeasureLargeStripes, plays_items, Side::kItems)->Apply(AddLargeStripeCases);
+BENCHMARK(MeasureLargeStripeFetches)->Apply(AddLargeStripeCases);
 
 constexpr size_t kStripeRows = 25000;
 

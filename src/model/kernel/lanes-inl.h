@@ -95,15 +95,18 @@ HWY_INLINE float SumPart(Tag /*tag*/, hn::Vec<Tag> vector) {
   }
 }
 
-// Adds the upper half to the lower half until one lane is left.
-HWY_INLINE float SumLanes(Lanes lanes) {
+// Adds the upper half to the lower half until one part is left.
+HWY_INLINE hn::Vec<FloatTag> SumParts(Lanes lanes) {
   DSGD_UNROLL for (size_t width = kPartCount / 2; width > 0; width /= 2) {
     DSGD_UNROLL for (size_t part = 0; part < width; ++part) {
       lanes.parts[part] = hn::Add(lanes.parts[part], lanes.parts[part + width]);
     }
   }
-  return SumPart(FloatTag(), lanes.parts[0]);
+  return lanes.parts[0];
 }
+
+// Adds the upper half to the lower half until one lane is left.
+HWY_INLINE float SumLanes(const Lanes& lanes) { return SumPart(FloatTag(), SumParts(lanes)); }
 
 }  // namespace dsgd::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();

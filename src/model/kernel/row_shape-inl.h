@@ -28,9 +28,10 @@ struct RowShape {
     return RowLayout(kPaddedRank == 0 ? rank : kPaddedRank);
   }
 
+  template <bool kIsForWriting = true>
   HWY_INLINE void PrefetchRow(const std::byte* row) const {
     DSGD_UNROLL for (size_t offset = 0; offset < GetLayout().row_bytes; offset += kCacheLineBytes) {
-      __builtin_prefetch(row + offset, /*rw=*/1);
+      __builtin_prefetch(row + offset, kIsForWriting ? 1 : 0);
     }
   }
 

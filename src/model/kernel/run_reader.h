@@ -1,7 +1,7 @@
-// Cuts a block into runs, the ratings of one item, and prefetches the rows of later ratings.
+// Cuts a block into runs, the ratings of one item. It reads them in windows, one ahead of their
+// use, so that their item rows can be prefetched.
 #pragma once
 
-#include <algorithm>
 #include <cstddef>
 #include <span>
 
@@ -11,74 +11,65 @@
 namespace dsgd {
 
 struct ItemRun {
-  std::span<const BlockEntry> ratings;  // Empty past the block's end.
+  std::span<const BlockEntry> ratings;
   std::byte* item_row;
+};
+
+struct RunWindow {
+  static constexpr size_t kMaxSize = 16;
+
+  // Past `size`, the runs are empty and have the block's first item row.
+  ItemRun runs[kMaxSize];
+  size_t size;
 };
 
 class RunReader {
  public:
-  // If `item_rows` is null, only users are prefetched and ReadRun must not be called.
-  [[gnu::always_inline]] RunReader(std::span<const BlockEntry> block, size_t row_bytes,
-                                   std::byte* user_rows, std::byte* item_rows)
-      : position_{block.data()},
-        end_(block.data() + block.size()),
-        row_bytes_(row_bytes),
-        user_rows_(user_rows),
-        item_rows_(item_rows) {
-    SkipRun();
+  RunReader(std::span<const BlockEntry> block, size_t row_bytes, std::byte* item_rows)
+      : next_(block.begin()), end_(block.end()), row_bytes_(row_bytes), item_rows_(item_rows) {
+    ReadWindow(windows_[1]);
+  }
+
+  // Moves to the next window, and returns false at the block's end. Call it first.
+  [[gnu::always_inline]] bool Advance() {
+    ReadWindow(windows_[index_]);
+    index_ ^= 1;
+    return GetWindow().size > 0;
+  }
+
+  const RunWindow& GetWindow() const { return windows_[index_]; }
+  const RunWindow& GetNextWindow() const { return windows_[index_ ^ 1]; }
+
+ private:
+  [[gnu::always_inline]] void ReadWindow(RunWindow& window) {
+    size_t size = 0;
+    for (ItemRun& run : window.runs) {
+      size += next_ != end_ ? 1 : 0;
+      run = ReadRun();
+      __builtin_prefetch(run.item_row);  // See model/kernel/translation_prefetch.h.
+    }
+    window.size = size;
   }
 
   [[gnu::always_inline]] ItemRun ReadRun() {
-    const BlockEntry* const first = ReadRating(position_);
-    if (first == nullptr) return {};
-    position_.next = std::find_if_not(position_.next, end_, ContinuesRun);
-    return {{first, position_.next}, item_rows_ + position_.item * row_bytes_};
-  }
-
-  // Call it once per rating of the last run, or else call SkipRun.
-  [[gnu::always_inline]] void PrefetchNextRating() {
-    const BlockEntry* const rating = ReadRating(lookahead_);
-    if (rating == nullptr) return;
-    PrefetchRow(user_rows_, rating->GetUser());
-    if (item_rows_ != nullptr) PrefetchRow(item_rows_, lookahead_.item);
-  }
-
-  [[gnu::always_inline]] void SkipRun() {
-    lookahead_ = position_;
-    for (size_t count = 0; count < kLookaheadRatings; ++count) PrefetchNextRating();
-  }
-
- private:
-  static constexpr size_t kLookaheadRatings = 12;
-
-  struct Position {
-    const BlockEntry* next;
-    size_t item = 0;
-  };
-
-  [[gnu::always_inline]] void PrefetchRow(const std::byte* rows, size_t index) const {
-#pragma GCC unroll 8
-    for (size_t offset = 0; offset < row_bytes_; offset += 64) {
-      __builtin_prefetch(rows + index * row_bytes_ + offset);
+    if (next_ == end_) return {{}, item_rows_};
+    // A jump is always followed by a rating.
+    if (next_->GetUser() == BlockEntry::kJumpUser) [[unlikely]] {
+      item_ = next_++->item;
     }
+    item_ += next_->GetItemDelta();
+    const auto first = next_++;
+    while (next_ != end_ && ContinuesRun(*next_)) ++next_;
+    return {{first, next_}, item_rows_ + item_ * row_bytes_};
   }
 
-  // Returns null at the block's end. A jump is always followed by a rating.
-  [[gnu::always_inline]] const BlockEntry* ReadRating(Position& position) const {
-    if (position.next == end_) return nullptr;
-    if (position.next->GetUser() == BlockEntry::kJumpUser) [[unlikely]] {
-      position.item = position.next++->item;
-    }
-    position.item += position.next->GetItemDelta();
-    return position.next++;
-  }
-
-  Position position_;
-  Position lookahead_{};
-  const BlockEntry* const end_;
+  RunWindow windows_[2];
+  size_t index_ = 0;
+  std::span<const BlockEntry>::iterator next_;
+  const std::span<const BlockEntry>::iterator end_;
   const size_t row_bytes_;
-  std::byte* const user_rows_;
   std::byte* const item_rows_;
+  size_t item_ = 0;
 };
 
 }  // namespace dsgd

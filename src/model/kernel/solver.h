@@ -3,7 +3,7 @@
 //
 // An epoch solves the rows of one side, and only reads the other side. A solved row x minimizes
 //
-//   sum over its ratings w (1 - x.y)^2 + sum over k penalty_k x_k^2
+//   sum over its ratings w (preference - x.y)^2 + sum over k penalty_k x_k^2
 //
 // where y is the rating's other row. Starting from x = 0, each rating takes one exact coordinate
 // step on the dual of that problem, so the row is complete after its last rating.
@@ -31,11 +31,14 @@ inline constexpr size_t kMinChunkedRunSize = 8 * kChunkSize;
 // The steps are in floating point, so the rows of both sides get their range as items do.
 inline constexpr Side kSolverRangeSide = Side::kItems;
 
+// Returns the score that a rating is fitted to. A negative value is a dislike.
+inline float GetPreference(float value) { return value < 0 ? 0 : 1; }
+
 // The constants of one epoch.
 struct SolverParameters {
   Side side = Side::kUsers;  // The one that is solved.
   uint32_t rank = 0;
-  // (stored value - value_offset) * value_multiplier is the weight w of a rating.
+  // (|stored value| - value_offset) * value_multiplier is the weight w of a rating.
   float value_offset = 0;
   float value_multiplier = 1;
   // In (0, 1]. A row starts at (1 - learning_rate) times its previous factors, and the weights in
