@@ -16,7 +16,7 @@ constexpr Duration kDiscoveryDelay = 4 * kHeartbeatInterval;
 // A new leader announces itself to the nodes that it knows. So the workers of a cluster that has
 // relays look for it only at this interval, and others back off to it, to spare the meta nodes.
 constexpr Duration kMaxDiscoveryInterval = 10s;
-constexpr int kDiscoveryBackoffDivisor = 10;  // Of the time without a leader.
+constexpr int kDiscoveryBackoffDivisor = 4;  // Of the time without a leader.
 // Within this time, the other heartbeats of a relay's group usually arrive.
 constexpr Duration kMaxHeartbeatRelayDelay = 40ms;
 

@@ -23,6 +23,21 @@ constexpr Duration kIsolationDelay = 2s;     // After the sessions have ended.
 // for kQuietTime.
 constexpr Duration kMinSettleTime = 600ms;
 constexpr Duration kQuietTime = 300ms;
+// These limit the packets that bypass the relays. Otherwise an overloaded leader, to which all
+// workers seem late, would add to its own load.
+constexpr size_t kMaxDirectRequestsPerRound = 24;
+constexpr size_t kMaxDirectAnnouncementsPerRound = 4;
+
+// Returns up to `max_count` of `values`. The next round continues after them.
+template <typename Value>
+std::vector<Value> SelectRoundRobin(const std::vector<Value>& values, size_t max_count,
+                                    uint64_t round) {
+  std::vector<Value> selected(std::min(values.size(), max_count));
+  for (size_t index = 0; index < selected.size(); ++index) {
+    selected[index] = values[(round * max_count + index) % values.size()];
+  }
+  return selected;
+}
 
 NodeIdentity ReadIdentity(const Address& address, const proto::link::Identity& hello) {
   return {.name = hello.name(),
@@ -170,15 +185,14 @@ void Membership::UpdateSettlement(TimePoint now) {
 void Membership::StartRound() {
   ++round_;
   if (std::exchange(are_relay_groups_stale_, false)) {
-    std::vector<const NodeIdentity*> candidates = ListAwaitedNodes();
-    for (const auto& [name, node] : nodes_) {
-      if (node.is_live) candidates.push_back(&node.identity);
+    std::vector<RelayGroups::Worker> workers;
+    for (const auto& [name, identity] : known_nodes_) {
+      if (identity.role != NodeRole::kWorker) continue;
+      const auto node = nodes_.find(name);
+      workers.push_back(
+          {identity.address, node == nodes_.end() ? is_settled_ : !node->second.is_live});
     }
-    std::vector<Address> addresses;
-    for (const NodeIdentity* node : candidates) {
-      if (node->role == NodeRole::kWorker) addresses.push_back(node->address);
-    }
-    relay_groups_.SetWorkers(addresses);
+    relay_groups_.SetWorkers(workers);
   }
   RequestHeartbeats();
   AnnounceTerm();
@@ -195,15 +209,20 @@ std::optional<LinkRoute> Membership::FindRelayedRoute(const NodeIdentity& node) 
 void Membership::RequestHeartbeats() {
   const uint64_t overdue_round =
       round_ - std::min<uint64_t>(round_, failure_timeout_ / kHeartbeatInterval / 2 - 1);
+  std::vector<const Session*> overdue_sessions;
   for (const auto& [address, session] : sessions_) {
     if (!session.is_live) continue;
     const std::optional<LinkRoute> route = FindRelayedRoute(session.identity);
-    if (route) SendReply(session, *route);
-    if (!route || (session.relayed_round < overdue_round &&
-                   (session.stream.GetRelay().empty() ||
-                    relay_groups_.HasLostRelays(address, overdue_round)))) {
-      SendReply(session, {address});
+    SendReply(session, route.value_or(LinkRoute{address}));
+    if (route && session.relayed_round < overdue_round &&
+        (session.stream.GetRelay().empty() ||
+         relay_groups_.HasLostRelays(address, overdue_round))) {
+      overdue_sessions.push_back(&session);
     }
+  }
+  for (const Session* session :
+       SelectRoundRobin(overdue_sessions, kMaxDirectRequestsPerRound, round_)) {
+    SendReply(*session, {session->identity.address});
   }
 }
 
@@ -212,13 +231,18 @@ void Membership::AnnounceTerm() {
   proto::link::HeartbeatReply announcement;
   announcement.set_term(term_);
   const Packet packet{announcement.SerializeAsString()};
-  const bool is_overdue = is_settled_ || last_tick_ - last_arrival_ > failure_timeout_ / 2;
+  std::vector<const Address*> relayed_addresses;
   for (const auto& [name, identity] : known_nodes_) {
     const auto session = sessions_.find(identity.address);
     if (session != sessions_.end() && session->second.is_live) continue;
-    const auto route = is_settled_ ? std::nullopt : FindRelayedRoute(identity);
-    if (route) router_.Send(*route, Channel::kHeartbeatReply, packet);
-    if (!route || is_overdue) router_.Send({identity.address}, Channel::kHeartbeatReply, packet);
+    const std::optional<LinkRoute> route = FindRelayedRoute(identity);
+    router_.Send(route.value_or(LinkRoute{identity.address}), Channel::kHeartbeatReply, packet);
+    if (route) relayed_addresses.push_back(&identity.address);
+  }
+  if (!is_settled_ && last_tick_ - last_arrival_ <= failure_timeout_ / 2) return;
+  for (const Address* address :
+       SelectRoundRobin(relayed_addresses, kMaxDirectAnnouncementsPerRound, round_)) {
+    router_.Send({*address}, Channel::kHeartbeatReply, packet);
   }
 }
 
@@ -240,7 +264,8 @@ void Membership::ReceiveHeartbeat(const LinkRoute& route, const Packet& packet) 
   if (heartbeat.has_hello()) {
     Session& session = OfferSession(route, ReadIdentity(route.peer, heartbeat.hello()));
     session.node_time = std::max(session.node_time, heartbeat.node_time());
-    return SendReply(session, route);
+    if (!session.is_live) SendReply(session, route);
+    return;
   }
   NodeRecord* node = ConfirmSession(route.peer, heartbeat.term(), heartbeat.session());
   if (node == nullptr) return;

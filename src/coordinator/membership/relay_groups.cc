@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
+#include <utility>
 
 #include "base/hash.h"
 
@@ -19,17 +21,21 @@ size_t RelayGroups::GetGroupIndex(const Address& worker) const {
   return HashAddress(worker) % groups_.size();
 }
 
-void RelayGroups::SetWorkers(const std::vector<Address>& addresses) {
+void RelayGroups::SetWorkers(const std::vector<Worker>& workers) {
   for (Group& group : groups_) group.relays.clear();
-  if (addresses.size() <= kMaxDirectWorkersPerGroup * groups_.size()) return;
-  std::map<uint64_t, const Address*> addresses_by_hash;
-  for (const Address& address : addresses) addresses_by_hash[HashAddress(address)] = &address;
-  for (const auto& [hash, address] : addresses_by_hash) {
-    std::vector<Address>& relays = groups_[GetGroupIndex(*address)].relays;
-    if (relays.size() < kRelaysPerGroup) relays.push_back(*address);
+  if (workers.size() <= kMaxDirectWorkersPerGroup * groups_.size()) return;
+  // For each group, by preference.
+  std::vector<std::map<std::pair<bool, uint64_t>, const Worker*>> members(groups_.size());
+  for (const Worker& worker : workers) {
+    members[GetGroupIndex(worker.address)][{worker.is_dead, HashAddress(worker.address)}] = &worker;
   }
-  for (Group& group : groups_) {
-    if (group.relays.size() == 1) group.relays.clear();
+  for (size_t index = 0; index < groups_.size(); ++index) {
+    if (members[index].size() < 2) continue;
+    const auto candidates = std::views::values(members[index]);
+    for (const Worker* worker : candidates | std::views::take(kRelaysPerGroup)) {
+      if (worker->is_dead == candidates.front()->is_dead)
+        groups_[index].relays.push_back(worker->address);
+    }
   }
 }
 

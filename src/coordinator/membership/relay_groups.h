@@ -19,10 +19,16 @@ inline constexpr size_t kDefaultRelayGroupCount = 16;
 // A round is one heartbeat interval of the leader, so rounds do not pass while the leader is busy.
 class RelayGroups {
  public:
+  struct Worker {
+    Address address;
+    bool is_dead = false;
+  };
+
   explicit RelayGroups(size_t group_count) : groups_(group_count) {}
 
-  // `addresses` are the workers that may be alive. With up to two per group there are no relays.
-  void SetWorkers(const std::vector<Address>& addresses);
+  // With up to two workers per group there are no relays. Dead workers relay only in a group that
+  // has no others, so that it can return through them.
+  void SetWorkers(const std::vector<Worker>& workers);
 
   // Returns the relay of the group of `worker` in `round`, which may be that worker, or null.
   const Address* FindRelay(const Address& worker, uint64_t round) const;

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <numeric>
+#include <ranges>
 
 #include "unit/coordinator/storage_cluster.h"
 
@@ -47,6 +48,24 @@ TEST(LeaderTrafficTest, DoesNotGrowWithTheWorkers) {
     EXPECT_LE(MeasureTraffic(cluster, "meta-1", 1s).peers.size(), 4 * kDefaultRelayGroupCount + 3);
     EXPECT_TRUE(cluster.leader->membership.IsSettled());
     EXPECT_EQ(cluster.leader->membership.GetNodes().size(), worker_count + 3);
+  }
+}
+
+TEST(LeaderTrafficTest, ALoadedLeaderRecoversFromTheTimeoutOfAllWorkers) {
+  StorageCluster cluster(500, 500);
+  const auto count_live_nodes = [&] {
+    return std::ranges::count(std::views::values(cluster.leader->membership.GetNodes()), true,
+                              &NodeRecord::is_live);
+  };
+  cluster.links.packet_costs["meta-0"] = 500us;
+  for (const auto& [name, process] : cluster.processes)
+    cluster.links.blocked.emplace("meta-0", name);
+  cluster.simulator.RunFor(3s);
+  ASSERT_EQ(count_live_nodes(), 0);
+  cluster.links.blocked.clear();
+  for (int count = 0; count < 4; ++count) {
+    cluster.simulator.RunFor(2s);
+    EXPECT_EQ(count_live_nodes(), cluster.processes.size());
   }
 }
 
