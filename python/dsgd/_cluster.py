@@ -71,6 +71,7 @@ class Cluster:
         model: str,
         *,
         validation: Ratings | None = None,
+        with_ratings: Ratings | None = None,
         request_id: str | None = None,
         **options: Unpack[JobOptions],
     ) -> Job:
@@ -82,6 +83,7 @@ class Cluster:
                 *staged.add_input(ratings),
                 model=model,
                 validation=staged.add_input(validation),
+                with_ratings=staged.add_input(with_ratings),
                 request_id=request_id,
                 **options,
             )

@@ -12,6 +12,7 @@ def train(
     output: Location,
     *,
     validation: Ratings | None = None,
+    with_ratings: Ratings | None = None,
     threads: int | None = None,
     memory_limit: int | str | None = None,
     progress: bool = True,
@@ -23,6 +24,7 @@ def train(
         local_options = {
             "output": output,
             "validation": staged.add_input(validation),
+            "with_ratings": staged.add_input(with_ratings),
             "threads": threads,
             "memory_limit": memory_limit,
         }

@@ -131,6 +131,8 @@ class Model:
         test: Ratings,
         top_k: Iterable[int] = (10, 20),
         sample_users: int | None = None,
+        *,
+        with_ratings: Ratings | None = None,
         **options: Unpack[SplitOptions],
     ) -> dict[str, Any]:
         """Return RMSE, recall@k and NDCG@k on `test`, and the popularity baseline's metrics.
@@ -143,6 +145,7 @@ class Model:
                 "evaluate",
                 train=None if train is None else staged.add_input(train),
                 test=staged.add_input(test),
+                with_ratings=staged.add_input(with_ratings),
                 top_k=list(top_k),
                 sample_users=sample_users,
                 **options,

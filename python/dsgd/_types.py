@@ -2,7 +2,7 @@
 
 import datetime
 import os
-from typing import Literal, NotRequired, TypeAlias, TypedDict
+from typing import Any, Literal, NotRequired, TypeAlias, TypedDict
 
 Location: TypeAlias = str | os.PathLike[str]
 Id: TypeAlias = int | float | str
@@ -25,9 +25,20 @@ class ColumnOptions(TypedDict, total=False):
 
 
 class SplitOptions(ColumnOptions, total=False):
-    """How to read an input and divide it by time."""
+    """How to read the inputs, divide them by time, and weigh and filter their pairs."""
 
     validation_after: Time
+    half_life: str
+    min_user_pairs: int
+    min_item_pairs: int
+    neutral_rating: float
+    ratings_user_column: str | int
+    ratings_item_column: str | int
+    ratings_value_column: str | int
+    ratings_time_column: str | int
+    ratings_time_format: str
+    ratings_separator: str
+    ratings_quoting: Literal["standard", "none", "backslash"]
 
 
 class TrainingOptions(SplitOptions, total=False):
@@ -42,8 +53,6 @@ class TrainingOptions(SplitOptions, total=False):
     regularization: float
     item_precision: Literal["full", "compact"]
     initialization: Literal["core", "random"]
-    half_life: str
-    min_user_pairs: int
     validation_fraction: float
     early_stopping: int
     warm_start: Location
@@ -59,6 +68,7 @@ class JobOptions(TrainingOptions, total=False):
     quality_threshold: float
     max_regression: float
     max_shrinkage: float
+    allow_empty_days: bool
     keep_versions: int
     publish: Location
     publish_top_k: int
@@ -98,6 +108,7 @@ class JobStatus(TypedDict):
     training_bytes_sent: int
     validation: dict[str, float]
     warnings: list[str]
+    dataset: NotRequired[dict[str, Any]]
     waiting_reason: NotRequired[str]
     skipped_ingest: NotRequired[bool]
     stored_segment_copies: NotRequired[int]

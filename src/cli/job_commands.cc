@@ -155,6 +155,9 @@ void AddSubmitCommand(CLI::App& app) {
                           "than this fraction; 1 turns it off (default: 0.5)",
                           request)
       ->check(CLI::Range(0.0, 1.0));
+  job.add_flag_callback(
+      "--allow-empty-days", [&request] { request["quality_gate"]["allow_empty_days"] = true; },
+      "Train although the time window lacks days that the newest version had");
   AddRequestField<uint32_t>(
       job, "--keep-versions", "/keep_versions",
       "After the commit, delete all but this many versions, also from --publish DIR/{version}",

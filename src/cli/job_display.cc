@@ -131,8 +131,16 @@ int PrintJobStatus(const Json& status, const Output& output) {
       !columns.empty()) {
     text += fmt::format("{:18}{}\n", "columns", FormatValue(columns));
   }
-  for (const char* key : {"duplicate_count", "skipped_row_count", "unknown_validation_count",
-                          "overlapping_validation_pair_count"}) {
+  for (const char* key : {"rows_per_day", "ratings_per_day"}) {
+    constexpr int kMaxPrintedDayCount = 14;
+    Json days = status.value(Json::json_pointer("/dataset") / key, Json::object());
+    const int omitted_count = std::max(static_cast<int>(days.size()) - kMaxPrintedDayCount, 0);
+    for (int index = 0; index < omitted_count; ++index) days.erase(days.begin());
+    if (days.empty()) continue;
+    text += fmt::format("{:18}{}{}\n", key, omitted_count > 0 ? "... " : "", FormatValue(days));
+  }
+  for (const char* key : {"duplicate_count", "dislike_count", "skipped_row_count",
+                          "unknown_validation_count", "overlapping_validation_pair_count"}) {
     if (const double count = GetNumber(status, (std::string("/dataset/") + key).c_str());
         count > 0) {
       text += fmt::format("{:17} {:.0f}\n", key, count);

@@ -319,6 +319,7 @@ void AddEvaluateOptions(CLI::App& command, EvaluationOptions& options) {
   command.add_option("--validation-after", options.input.validation_after,
                      "Rows from this ISO 8601 time on are test rows, earlier ones training rows");
   AddColumnOptions(command, options.input);
+  AddSignalOptions(command, options.input);
 }
 
 }  // namespace

@@ -11,6 +11,11 @@ namespace {
 
 constexpr size_t kMaxThreadCount = 4096;
 
+std::string FormatFlag(std::string key) {
+  std::ranges::replace(key, '_', '-');
+  return "--" + key;
+}
+
 // Adds the flag of `key`, whose first choice is the default. TrainingOptions' JSON form maps names
 // to values.
 CLI::Option* AddChoiceOption(CLI::App& command, const std::string& key,
@@ -20,11 +25,18 @@ CLI::Option* AddChoiceOption(CLI::App& command, const std::string& key,
     std::ranges::replace(choice, '-', '_');
     from_json(Json::object({{key, choice}}), options);
   };
-  std::string flag = "--" + key;
-  std::ranges::replace(flag, '_', '-');
-  return command.add_option_function<std::string>(flag, set_choice, description)
+  return command.add_option_function<std::string>(FormatFlag(key), set_choice, description)
       ->transform(CLI::IsMember(choices, CLI::ignore_case))
       ->default_str(choices.front());
+}
+
+void AddQuotingOption(CLI::App& command, const std::string& key, const std::string& description,
+                      InputOptions& input) {
+  const auto set_quoting = [key, &input](const std::string& name) {
+    from_json(Json::object({{key, name}}), input);
+  };
+  command.add_option_function<std::string>(FormatFlag(key), set_quoting, description)
+      ->transform(CLI::IsMember({"standard", "none", "backslash"}, CLI::ignore_case));
 }
 
 }  // namespace
@@ -41,15 +53,40 @@ void AddColumnOptions(CLI::App& command, InputOptions& input) {
   group.add_option("--until", input.until, "Keep rows before this ISO 8601 date or time");
   group.add_option("--separator", input.separator,
                    "CSV separator; \\t is a tab (default: inferred)");
-  const auto set_quoting = [&input](const std::string& name) {
-    from_json(Json::object({{"quoting", name}}), input);
-  };
-  group.add_option_function<std::string>("--quoting", set_quoting, "How CSV fields are quoted")
-      ->transform(CLI::IsMember({"standard", "none", "backslash"}, CLI::ignore_case));
+  AddQuotingOption(group, "quoting", "How CSV fields are quoted", input);
   group
       .add_option("--max-skipped-rows", input.max_skipped_rows,
                   "Malformed rows that may be skipped before the command fails")
       ->capture_default_str();
+}
+
+void AddSignalOptions(CLI::App& command, InputOptions& input) {
+  CLI::App& group = *command.add_option_group("Signals");
+  group.add_option("--half-life", input.half_life,
+                   "Halve a training row's weight with each such interval of age, such as 30d");
+  group
+      .add_option("--min-user-pairs", input.min_user_pairs,
+                  "Drop users with fewer distinct training pairs")
+      ->check(CLI::NonNegativeNumber);
+  group
+      .add_option("--min-item-pairs", input.min_item_pairs,
+                  "Drop items with fewer distinct training pairs")
+      ->check(CLI::NonNegativeNumber);
+  RatingsInput& ratings = input.ratings;
+  group
+      .add_option("--with-ratings", ratings.inputs,
+                  "For plays: an input of ratings, read as likes and dislikes; may be repeated")
+      ->allow_extra_args(false);
+  group.add_option("--neutral-rating", ratings.neutral_rating,
+                   "Higher ratings are likes, and lower ones dislikes (default: 0)");
+  group.add_option("--ratings-user-column", ratings.user_column, "Their --user-column");
+  group.add_option("--ratings-item-column", ratings.item_column, "Their --item-column");
+  group.add_option("--ratings-value-column", ratings.value_column, "Their --value-column");
+  group.add_option("--ratings-time-column", ratings.time_column,
+                   "Their --time-column, or none (default: that of the plays)");
+  group.add_option("--ratings-time-format", ratings.time_format, "Their --time-format");
+  group.add_option("--ratings-separator", ratings.separator, "Their --separator");
+  AddQuotingOption(group, "ratings_quoting", "Their --quoting", input);
 }
 
 void AddTrainingOptions(CLI::App& command, InputOptions& input, TrainingOptions& options) {
@@ -58,6 +95,7 @@ void AddTrainingOptions(CLI::App& command, InputOptions& input, TrainingOptions&
                   "A file, a directory, an s3:// prefix or synthetic:ratings=N,seed=S")
       ->required();
   AddColumnOptions(command, input);
+  AddSignalOptions(command, input);
 
   options.is_objective_explicit = false;
   CLI::App& training = *command.add_option_group("Training");
@@ -85,12 +123,6 @@ void AddTrainingOptions(CLI::App& command, InputOptions& input, TrainingOptions&
       ->allow_extra_args(false);
   training.add_option("--validation-after", input.validation_after,
                       "Hold out the rows from this ISO 8601 date or time on");
-  training.add_option("--half-life", input.half_life,
-                      "Halve a row's plays with each such interval of age, such as 30d");
-  training
-      .add_option("--min-user-pairs", input.min_user_pairs,
-                  "Drop users with fewer distinct training pairs")
-      ->check(CLI::NonNegativeNumber);
   training.add_option("--validation-fraction", options.validation_fraction,
                       "Fraction of the input's pairs to hold out");
   training.add_option("--early-stopping", options.early_stopping_epochs,

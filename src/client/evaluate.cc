@@ -96,7 +96,7 @@ class Evaluation {
     return !options_.input.inputs.empty() || options_.input.validation_after;
   }
 
-  // Calls visit(pair, value) for each test or training row of `split` whose ids the model has, and
+  // Calls visit(row) for each test or training row of `split` whose ids the model has, and
   // returns the number of those with other ids.
   template <typename Visitor>
   uint64_t VisitKnownRows(const InputSplit& split, RowKind kind, const Visitor& visit) const {
@@ -110,7 +110,7 @@ class Evaluation {
       const std::vector<uint32_t> items = items_.FindRows(batch.items);
       for (size_t row = 0; row < batch.values.size(); ++row) {
         if (users[row] != FactorTable::kNoRow && items[row] != FactorTable::kNoRow) {
-          visit(Pair{users[row], items[row]}, batch.values[row]);
+          visit(TestRow{users[row], items[row], batch.values[row], batch.is_rating});
         } else {
           ++unknown_count;
         }
@@ -123,9 +123,8 @@ class Evaluation {
     std::vector<std::vector<TestRow>> rows(splits_.size());
     std::atomic<uint64_t> unknown_count = 0;
     RunParallelFor(executor_, splits_.size(), [&](size_t split) {
-      unknown_count += VisitKnownRows(splits_[split], RowKind::kTest, [&](Pair pair, float value) {
-        rows[split].push_back({pair.user, pair.item, value});
-      });
+      unknown_count += VisitKnownRows(splits_[split], RowKind::kTest,
+                                      [&](const TestRow& row) { rows[split].push_back(row); });
     });
     if (std::ranges::all_of(rows, &std::vector<TestRow>::empty)) {
       throw Error(ErrorCode::kInvalidInput,
@@ -164,7 +163,7 @@ class Evaluation {
     if (row_count == 0) {
       throw Error(ErrorCode::kInvalidInput,
                   "no test row is left to evaluate: {} pairs are also training pairs, and the "
-                  "others have no plays or an id that the model lacks",
+                  "others have no plays, a dislike or an id that the model lacks",
                   test_set.CountTrainingPairs());
     }
     result["rmse"] = std::sqrt(SumInAscendingOrder(user_errors) / static_cast<double>(row_count));
@@ -196,19 +195,22 @@ class Evaluation {
     std::erase_if(ranked_users_, [](const RankedUser& user) { return user.test_items.empty(); });
   }
 
-  // Returns the number of training rows of each item.
+  // Returns the number of training rows of each item, without dislikes.
   std::vector<uint64_t> ReadTrainingRows(TestSet& test_set) {
     std::mutex mutex;
     std::vector<uint64_t> row_counts(items_.size());
     std::atomic<size_t> next_split = 0;
+    std::atomic<bool> has_known_row = false;
+    const bool has_dislikes = GetTraits(info_.objective).has_dislikes;
     RunParallelFor(executor_, std::min(executor_.GetThreadCount(), splits_.size()), [&](size_t) {
       std::vector<Pair> ranked_pairs;
       std::vector<uint64_t> thread_counts(items_.size());  // Hit items would contend otherwise.
       for (size_t split = next_split++; split < splits_.size(); split = next_split++) {
-        VisitKnownRows(splits_[split], RowKind::kTraining, [&](Pair pair, float) {
-          ++thread_counts[pair.item];
-          test_set.MarkTrainingPair(pair.user, pair.item);
-          if (ranked_indices_[pair.user] != kNotRanked) ranked_pairs.push_back(pair);
+        VisitKnownRows(splits_[split], RowKind::kTraining, [&](const TestRow& row) {
+          if (!has_known_row) has_known_row = true;
+          if (!has_dislikes || row.value >= 0) ++thread_counts[row.item];
+          test_set.MarkTrainingPair(row.user, row.item);
+          if (ranked_indices_[row.user] != kNotRanked) ranked_pairs.push_back({row.user, row.item});
         });
       }
       const std::lock_guard lock(mutex);
@@ -217,7 +219,7 @@ class Evaluation {
         ranked_users_[ranked_indices_[pair.user]].training_items.push_back(pair.item);
       }
     });
-    if (std::ranges::max(row_counts) == 0) {
+    if (!has_known_row) {
       throw Error(ErrorCode::kInvalidInput,
                   "no row of the --train input has both its user and its item in the model");
     }

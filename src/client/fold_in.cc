@@ -109,9 +109,9 @@ ItemValue ItemValue::Parse(const std::string& text, Objective objective) {
   const char* const end = text.data() + text.size();
   const auto result = std::from_chars(text.data() + (separator + 1), end, value);
   if (separator == std::string::npos || result.ec != std::errc() || result.ptr != end ||
-      !std::isfinite(value) || value < traits.min_value) {
-    throw Error(ErrorCode::kInvalidArgument, "expected ITEM=VALUE with a finite{} VALUE, got {:?}",
-                traits.min_value == 0 ? ", non-negative" : "", text);
+      !std::isfinite(value)) {
+    throw Error(ErrorCode::kInvalidArgument, "expected ITEM=VALUE with a finite VALUE, got {:?}",
+                text);
   }
   return {text.substr(0, separator), value};
 }

@@ -5,6 +5,7 @@
 #include <numeric>
 #include <utility>
 
+#include "io/rated_source.h"
 #include "model/dataset.h"
 #include "model/objectives/objective.h"
 
@@ -27,8 +28,12 @@ TestSet::TestSet(std::vector<std::vector<TestRow>> row_groups, size_t user_count
     std::ranges::sort(rows, {}, [](const TestRow& row) { return std::pair(row.item, row.value); });
     offsets_[user] = kept_count;
     for (size_t first = 0, end = 0; first < rows.size(); first = end) {
-      double sum = 0;
-      while (end < rows.size() && rows[end].item == rows[first].item) sum += rows[end++].value;
+      double value_sum = 0;
+      double rating_sum = 0;
+      for (; end < rows.size() && rows[end].item == rows[first].item; ++end) {
+        (rows[end].is_rating ? rating_sum : value_sum) += rows[end].value;
+      }
+      const double sum = CombinePlaysAndRatings(value_sum, rating_sum);
       if (!GetDefinition(objective).IsEvaluatedValue(sum)) continue;
       for (const TestRow& row : rows.subspan(first, end - first)) rows_[kept_count++] = row;
     }

@@ -14,12 +14,13 @@ struct TestRow {
   uint32_t user = 0;
   uint32_t item = 0;
   float value = 0;
+  bool is_rating = false;  // As in RatingBatch.
   bool is_training_pair = false;
 };
 
 class TestSet {
  public:
-  // Drops the pairs whose summed value fails IsEvaluatedValue.
+  // Drops the pairs whose combined value fails IsEvaluatedValue.
   TestSet(std::vector<std::vector<TestRow>> row_groups, size_t user_count, Objective objective);
 
   // The rows are in ascending order of item.

@@ -32,6 +32,7 @@ struct IngestSpec {
   TrainingOptions options;
   std::shared_ptr<const InputSource> source;
   uint64_t max_skipped_rows = 0;
+  uint64_t min_item_pairs = 0;  // It adds rounds, so every worker needs it before the listing.
   uint32_t worker_count = 1;
   uint32_t worker_index = 0;
   // The arguments of PlanSegments. Without speeds, the segments are equal.

@@ -1,6 +1,10 @@
 #include "io/input_options.h"
 
+#include <absl/strings/str_replace.h>
+
 #include <array>
+#include <cfloat>
+#include <cmath>
 #include <filesystem>
 #include <nlohmann/json.hpp>
 
@@ -32,9 +36,19 @@ void VisitFields(Options& options, Visitor visit) {
   visit("validation_after", options.validation_after);
   visit("half_life", options.half_life);
   visit("min_user_pairs", options.min_user_pairs);
+  visit("min_item_pairs", options.min_item_pairs);
   visit("separator", options.separator);
   visit("quoting", options.quoting);
   visit("max_skipped_rows", options.max_skipped_rows);
+  visit("with_ratings", options.ratings.inputs);
+  visit("neutral_rating", options.ratings.neutral_rating);
+  visit("ratings_user_column", options.ratings.user_column);
+  visit("ratings_item_column", options.ratings.item_column);
+  visit("ratings_value_column", options.ratings.value_column);
+  visit("ratings_time_column", options.ratings.time_column);
+  visit("ratings_time_format", options.ratings.time_format);
+  visit("ratings_separator", options.ratings.separator);
+  visit("ratings_quoting", options.ratings.quoting);
 }
 
 bool ReadField(const Json& json, std::vector<std::string>& field) {
@@ -60,6 +74,11 @@ bool ReadField(const Json& json, std::optional<std::string>& field) {
   return field || json.is_null();
 }
 
+bool ReadField(const Json& json, std::optional<double>& field) {
+  field = json.is_number() ? std::optional(json.get<double>()) : std::nullopt;
+  return field || json.is_null();
+}
+
 bool ReadField(const Json& json, std::optional<Quoting>& field) {
   field.reset();
   if (!json.is_string()) return json.is_null();
@@ -80,6 +99,31 @@ void ValidateSeparator(const std::string& separator) {
         "separator is {:?}; expected 1 to {} bytes without a quote, backslash or line break",
         separator, kMaxSeparatorBytes);
   }
+}
+
+void ValidateRatingsInput(const InputOptions& options) {
+  const RatingsInput& ratings = options.ratings;
+  if (ratings.inputs.empty()) {
+    const Json json = options;
+    for (const auto& [key, value] : json.items()) {
+      if (key != "neutral_rating" && !key.starts_with("ratings_")) continue;
+      throw Error(ErrorCode::kInvalidArgument, "--{} needs --with-ratings",
+                  absl::StrReplaceAll(key, {{"_", "-"}}));
+    }
+    return;
+  }
+  if (const double neutral = ratings.neutral_rating.value_or(0); !(std::abs(neutral) <= FLT_MAX)) {
+    throw Error(ErrorCode::kInvalidArgument, "--neutral-rating is {}; expected a finite float32",
+                neutral);
+  }
+  const InputOptions own_options = GetRatingsOptions(options);
+  if (!ratings.time_column && own_options.time_column &&
+      own_options.time_column->find_first_not_of("0123456789") == std::string::npos) {
+    throw Error(ErrorCode::kInvalidArgument,
+                "--time-column is an index, so --with-ratings needs --ratings-time-column: a name, "
+                "an index, or none to train on all ratings");
+  }
+  RunWithRatingsOptionNames([&] { ValidateInputOptions(own_options); });
 }
 
 }  // namespace
@@ -111,6 +155,49 @@ void ValidateInputOptions(const InputOptions& options) {
   TimeWindow::FromOptions(options);
   ParseHalfLife(options);
   if (options.separator) ValidateSeparator(GetSeparator(options));
+  ValidateRatingsInput(options);
+}
+
+InputOptions GetRatingsOptions(const InputOptions& options) {
+  const RatingsInput& ratings = options.ratings;
+  InputOptions result = {.inputs = ratings.inputs,
+                         .user_column = ratings.user_column,
+                         .item_column = ratings.item_column,
+                         .value_column = ratings.value_column,
+                         .time_format = ratings.time_format,
+                         .separator = ratings.separator,
+                         .quoting = ratings.quoting,
+                         .max_skipped_rows = options.max_skipped_rows};
+  if (ratings.time_column == "none") return result;
+  result.time_column = ratings.time_column;
+  if (!ratings.time_column && !DescribeTimeOptions(options).empty()) {
+    result.time_column = options.time_column;
+    if (!ratings.time_format) result.time_format = options.time_format;
+  }
+  result.since = options.since;
+  result.until = options.until;
+  result.validation_after = options.validation_after;
+  return result;
+}
+
+std::string RenameToRatingsOptions(const std::string& message) {
+  return absl::StrReplaceAll(message, {{"--user-column", "--ratings-user-column"},
+                                       {"--item-column", "--ratings-item-column"},
+                                       {"--value-column", "--ratings-value-column"},
+                                       {"--time-column to", "--ratings-time-column to none,"},
+                                       {"--time-", "--ratings-time-"},
+                                       {"--separator", "--ratings-separator"},
+                                       {"--quoting", "--ratings-quoting"}});
+}
+
+void RunWithRatingsOptionNames(const std::function<void()>& function) {
+  try {
+    function();
+  } catch (const Error& error) {
+    const std::string message = RenameToRatingsOptions(error.what());
+    if (message == error.what()) throw;
+    throw Error(error.GetCode(), "{}", message);
+  }
 }
 
 std::string GetSeparator(const InputOptions& options) {
@@ -129,7 +216,7 @@ std::map<std::string, std::string> DescribeTimeOptions(const InputOptions& optio
 
 void MakeInputPathsAbsolute(InputOptions& options) {
   ValidateInputOptions(options);
-  for (auto* inputs : {&options.inputs, &options.validation_inputs}) {
+  for (auto* inputs : {&options.inputs, &options.validation_inputs, &options.ratings.inputs}) {
     for (std::string& input : *inputs) {
       if (!IsSyntheticInput(input) && !IsS3Location(input)) {
         input = std::filesystem::absolute(input);
@@ -141,7 +228,8 @@ void MakeInputPathsAbsolute(InputOptions& options) {
 void to_json(Json& json, const InputOptions& options) {
   json = Json::object();
   VisitFields(options, [&]<typename Field>(const char* name, const Field& field) {
-    if constexpr (std::is_same_v<Field, std::optional<std::string>>) {
+    if constexpr (std::is_same_v<Field, std::optional<std::string>> ||
+                  std::is_same_v<Field, std::optional<double>>) {
       if (field) json[name] = *field;
     } else if constexpr (std::is_same_v<Field, std::optional<Quoting>>) {
       if (field) json[name] = kQuotingNames[static_cast<size_t>(*field)];
@@ -149,8 +237,10 @@ void to_json(Json& json, const InputOptions& options) {
       json[name] = field;
     }
   });
-  // A request that predates this option keeps its digest, so it can be repeated after an upgrade.
+  // A request that predates these options keeps its digest, so it can be repeated after an upgrade.
   if (options.min_user_pairs == 0) json.erase("min_user_pairs");
+  if (options.min_item_pairs == 0) json.erase("min_item_pairs");
+  if (options.ratings.inputs.empty()) json.erase("with_ratings");
 }
 
 void from_json(const Json& json, InputOptions& options) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -13,6 +14,22 @@ namespace dsgd {
 
 // How quotes are written in CSV: as in RFC 4180, as ordinary text, or escaped with a backslash.
 enum class Quoting : uint8_t { kStandard, kNone, kBackslash };
+
+// Ratings that a job of plays reads as likes and dislikes (io/rated_source.h).
+struct RatingsInput {
+  std::vector<std::string> inputs;
+  std::optional<double> neutral_rating;  // The default is 0.
+  // These are as in InputOptions.
+  std::optional<std::string> user_column;
+  std::optional<std::string> item_column;
+  std::optional<std::string> value_column;
+  // The default is that of the plays, if an option needs times. With "none", all ratings are
+  // training rows and do not age.
+  std::optional<std::string> time_column;
+  std::optional<std::string> time_format;
+  std::optional<std::string> separator;
+  std::optional<Quoting> quoting;
+};
 
 struct InputOptions {
   // Each is a file, a directory, an s3:// prefix or a synthetic: source.
@@ -31,11 +48,13 @@ struct InputOptions {
   std::optional<std::string> until;
   // ISO 8601. The rows of `inputs` from this time on are validation rows.
   std::optional<std::string> validation_after;
-  // A number and a unit, such as "30d". A training row's play count halves with each such interval
-  // of age; see ingest/shuffle/row_decay.h.
+  // A number and a unit, such as "30d". A training row's play count or weight halves with each
+  // such interval of age; see ingest/shuffle/row_decay.h.
   std::optional<std::string> half_life;
   // Users with fewer distinct training pairs are dropped.
   uint64_t min_user_pairs = 0;
+  // The same for items. Both sides are counted before either is dropped.
+  uint64_t min_item_pairs = 0;
   // The CSV separator; see GetSeparator. By default it is inferred.
   std::optional<std::string> separator;
   // The default is kStandard, except that a quoted field must not span lines that look like rows.
@@ -44,12 +63,21 @@ struct InputOptions {
   uint64_t max_skipped_rows = 0;
   // The caller uses only the pairs, so a file needs no value column. It is not part of the JSON.
   bool is_value_optional = false;
+  RatingsInput ratings;
 
   bool HasValidationRows() const { return !validation_inputs.empty() || validation_after; }
 };
 
 // Throws kInvalidArgument if there is no input or one is malformed. It does no I/O.
 void ValidateInputOptions(const InputOptions& options);
+
+// Returns the options with which options.ratings is read, as an input of its own.
+InputOptions GetRatingsOptions(const InputOptions& options);
+
+// Returns `message` with its column options renamed to those of InputOptions::ratings.
+std::string RenameToRatingsOptions(const std::string& message);
+// Calls `function`, and renames the options in its errors.
+void RunWithRatingsOptionNames(const std::function<void()>& function);
 
 // Returns options.separator, which must be set, with "\t" and "tab" replaced by a tab.
 std::string GetSeparator(const InputOptions& options);
@@ -60,7 +88,8 @@ std::map<std::string, std::string> DescribeTimeOptions(const InputOptions& optio
 // Makes local paths absolute, so that they name the same files in another process.
 void MakeInputPathsAbsolute(InputOptions& options);
 
-// Keys are the field names. from_json keeps defaults for missing keys and rejects unknown ones.
+// Keys are the names of the command-line options.
+// from_json keeps defaults for missing keys and rejects unknown ones.
 void to_json(Json& json, const InputOptions& options);
 void from_json(const Json& json, InputOptions& options);
 

@@ -4,7 +4,9 @@
 
 #include "base/error.h"
 #include "io/arrow_library.h"
+#include "io/rated_source.h"
 #include "io/synthetic/synthetic_dataset.h"
+#include "model/objectives/objective.h"
 
 namespace dsgd {
 namespace {
@@ -40,7 +42,8 @@ class CombinedSource : public InputSource {
     InputListing listing;
     listing.pair_rules = {ParseHalfLife(options_), options_.min_user_pairs};
     listing.has_validation_time = options_.validation_after.has_value();
-    listing.has_distinct_pairs = options_.min_user_pairs == 0 && options_.inputs.size() == 1 &&
+    listing.has_distinct_pairs = options_.min_user_pairs == 0 && options_.min_item_pairs == 0 &&
+                                 options_.inputs.size() == 1 &&
                                  IsSyntheticInput(options_.inputs[0]) &&
                                  std::ranges::all_of(options_.validation_inputs, IsSyntheticInput);
     ListInputs(options_.inputs, /*is_validation=*/false, listing);
@@ -95,19 +98,26 @@ class CombinedSource : public InputSource {
 
 }  // namespace
 
-void CheckHalfLifeObjective(const InputOptions& options, Objective objective) {
-  if (options.half_life && objective != Objective::kPlays) {
-    throw Error(
-        ErrorCode::kInvalidArgument,
-        "--half-life needs --objective plays; for ratings, select recent rows with --since");
+void CheckInputObjective(const InputOptions& options, Objective objective) {
+  if (!options.ratings.inputs.empty() && !GetTraits(objective).has_dislikes) {
+    throw Error(ErrorCode::kInvalidArgument,
+                "--with-ratings needs --objective plays; a model of ratings takes them as INPUT");
   }
 }
 
 std::shared_ptr<const InputSource> OpenInputSource(const InputOptions& options, Objective objective,
                                                    const AllowedRoots& roots) {
   ValidateInputOptions(options);
-  CheckHalfLifeObjective(options, objective);
-  return std::make_shared<CombinedSource>(options, objective, roots);
+  CheckInputObjective(options, objective);
+  auto source = std::make_shared<CombinedSource>(options, objective, roots);
+  if (options.ratings.inputs.empty()) return source;
+  // Only the rules of plays allow rows without a value.
+  const bool has_values = options.ratings.value_column != "none";
+  return CreateRatedSource(
+      std::move(source),
+      std::make_shared<CombinedSource>(GetRatingsOptions(options),
+                                       has_values ? Objective::kRatings : objective, roots),
+      static_cast<float>(options.ratings.neutral_rating.value_or(0)));
 }
 
 }  // namespace dsgd

@@ -18,7 +18,7 @@
 
 namespace dsgd {
 
-// Up to about 64K rows. Values are finite, and for plays not negative.
+// Up to about 64K rows. Values are finite.
 struct RatingBatch {
   IdColumn users;
   IdColumn items;
@@ -26,6 +26,8 @@ struct RatingBatch {
   std::vector<RowTime> times;  // Empty without a time column.
   // The rows are from validation_after on, so they are validation rows whatever their split is.
   bool is_validation = false;
+  // The rows are from InputOptions::ratings, and their values are relative to the neutral rating.
+  bool is_rating = false;
 };
 
 struct InputSplit {
@@ -88,8 +90,8 @@ class InputSource {
 // The directories and s3:// prefixes under which a node may read. Empty allows any location.
 using AllowedRoots = std::vector<std::string>;
 
-// Throws kInvalidArgument if options.half_life is set and does not apply to `objective`.
-void CheckHalfLifeObjective(const InputOptions& options, Objective objective);
+// Throws kInvalidArgument if options.ratings is set and does not apply to `objective`.
+void CheckInputObjective(const InputOptions& options, Objective objective);
 
 // Does no I/O. A path that resolves outside `roots` fails with kPermissionDenied when it is used.
 std::shared_ptr<const InputSource> OpenInputSource(const InputOptions& options, Objective objective,

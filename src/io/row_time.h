@@ -11,6 +11,8 @@ namespace dsgd {
 // Microseconds since 1970-01-01T00:00:00Z.
 using RowTime = int64_t;
 
+inline constexpr RowTime kMicrosecondsPerDay = 86'400'000'000;
+
 // Returns options.half_life in microseconds. Throws kInvalidArgument if it is malformed, out of
 // range or has no time column.
 std::optional<RowTime> ParseHalfLife(const InputOptions& options);

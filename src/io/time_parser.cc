@@ -16,8 +16,6 @@
 namespace dsgd {
 namespace {
 
-constexpr int64_t kMicrosecondsPerDay = 86'400'000'000;
-
 // One unit is multiplier / divisor microseconds.
 struct TimeUnit {
   std::string_view name;

@@ -15,9 +15,10 @@ NLOHMANN_JSON_SERIALIZE_ENUM(IdType, {{IdType::kInt64, "int64"},
       largest_block_ratings, forced_block_ratings, user_id_type, item_id_type
 
 // Earlier releases did not store these.
-#define DSGD_OPTIONAL_SUMMARY_FIELDS                                            \
-  overlapping_validation_pair_count, min_value, max_value, clipped_value_count, \
-      farthest_clipped_value, head_item_count, columns, input_warnings
+#define DSGD_OPTIONAL_SUMMARY_FIELDS                                                   \
+  overlapping_validation_pair_count, min_value, max_value, clipped_value_count,        \
+      farthest_clipped_value, head_item_count, columns, input_warnings, dislike_count, \
+      has_rating_weights, rows_per_day, ratings_per_day
 
 void to_json(Json& json, const DatasetSummary& summary) {
 #define DSGD_WRITE_FIELD(field) json[#field] = summary.field;

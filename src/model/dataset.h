@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -14,6 +15,12 @@
 #include "model/options.h"
 
 namespace dsgd {
+
+// Row counts by UTC date, such as "2027-01-31". Days far from the end of the log are summed under
+// the two keys below.
+using DayCounts = std::map<std::string, uint64_t>;
+inline constexpr const char* kEarlierDaysKey = "earlier";
+inline constexpr const char* kLaterDaysKey = "later";
 
 // Global statistics, identical on every node. All but the columns, the id types, the warnings,
 // input_row_count and skipped_row_count are functions of the options and the multiset of ratings.
@@ -31,7 +38,7 @@ struct DatasetSummary {
   uint64_t item_count = 0;
   uint32_t head_item_count = 0;     // 0 unless the dataset has a core (model/core/core_sample.h).
   uint32_t sampled_user_count = 0;  // Users whose ranking is evaluated (plays with validation).
-  double value_mean = 0;            // Of the stored training values.
+  double value_mean = 0;            // Of the stored training values; for a dislike, its magnitude.
   double value_stddev = 0;
   float min_value = 0;
   float max_value = 0;
@@ -45,6 +52,10 @@ struct DatasetSummary {
   IdType item_id_type = IdType::kInt64;
   InputColumns columns;
   std::vector<std::string> input_warnings;
+  uint64_t dislike_count = 0;       // Among the training pairs.
+  bool has_rating_weights = false;  // The training values are as in model/blocks/weighted_value.h.
+  DayCounts rows_per_day;           // Of InputOptions::inputs. Empty without a time column.
+  DayCounts ratings_per_day;        // Of InputOptions::ratings.
 };
 
 void to_json(Json& json, const DatasetSummary& summary);

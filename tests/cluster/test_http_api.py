@@ -86,5 +86,8 @@ def test_an_input_outside_the_allowed_roots_is_refused_before_it_is_queued(start
     cluster = start_cluster(1, "--allowed-root", root)
     request = SMALL_JOB | {"input": {"inputs": [f"{root}/../ratings.csv"]}}
     assert cluster.request(cluster.get_leader(), "/v1/jobs", request)[0] == 403
+    inputs = {"inputs": [f"{root}/plays.csv"], "with_ratings": [f"{tmp_path}/ratings.csv"]}
+    request = SMALL_JOB | {"input": inputs, "options": {"objective": "plays"}}
+    assert cluster.request(cluster.get_leader(), "/v1/jobs", request)[0] == 403
     assert cluster.run_json("job", "list") == []
     assert cluster.request(cluster.get_leader(), "/v1/jobs", SMALL_JOB)[0] == 200

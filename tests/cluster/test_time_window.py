@@ -344,7 +344,6 @@ def test_memory_check_counts_only_the_rows_in_the_window(tmp_path):
         ("2026-03-04", ["--time-column=t", "--until=3/4/2026"], 2, "expected an ISO 8601"),
         ("2026-03-04", ["--time-column=t", "--since", UNTIL, "--until", SINCE], 2, "not before"),
         ("2026-03-04", ["--half-life=30d"], 2, "--half-life needs --time-column"),
-        ("2026-03-04", ["--time-column=t", "--half-life=30d"], 2, "needs --objective plays"),
         ("2026-03-04", ["--time-column=t", "--half-life=30"], 2, "with the unit s, h, d or w"),
         ("2026-03-04", ["--min-user-pairs=2"], 1, "no user has that many"),
         ("2026-03-04", ["--time-column=day"], 1, 'no column matches "day"'),

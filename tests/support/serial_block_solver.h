@@ -104,7 +104,7 @@ class BlockSolver {
   float StepFactors(const Rating& rating, float weight_scale, const Vector& fixed,
                     const Vector& inverse_penalties, Vector& factors) const {
     const Vector direction = Multiply(fixed, inverse_penalties);
-    const float residual = 1 - SumProducts(factors, fixed);
+    const float residual = (rating.value < 0 ? 0.0F : 1.0F) - SumProducts(factors, fixed);
     const float weight = GetWeight(rating) * weight_scale;
     AddScaled(residual * (weight / (1 + weight * SumProducts(direction, fixed))), direction,
               factors);
@@ -112,7 +112,7 @@ class BlockSolver {
   }
 
   float GetWeight(const Rating& rating) const {
-    return (rating.value - parameters_.value_offset) * parameters_.value_multiplier;
+    return (std::abs(rating.value) - parameters_.value_offset) * parameters_.value_multiplier;
   }
 
   Vector InvertPenalties(float addend) const {

@@ -9,6 +9,7 @@
 #include <span>
 #include <vector>
 
+#include "model/blocks/weighted_value.h"
 #include "model/kernel/kernel.h"
 #include "support/serial_rows.h"
 
@@ -72,27 +73,29 @@ class BlockTrainer {
     const std::vector<Rating> ratings = ListRatings(block);
     double squared_error = 0;
     for (std::span<const Rating> rest = ratings; !rest.empty();) {
-      ComputeErrors(TakeFirst(rest, kWindowSize), squared_error);
+      ComputeErrors(TakeFirst(rest, kWindowSize), /*has_weights=*/false, squared_error);
     }
     return squared_error;
   }
 
  private:
-  std::array<float, kWindowSize> ComputeErrors(std::span<const Rating> window,
+  std::array<float, kWindowSize> ComputeErrors(std::span<const Rating> window, bool has_weights,
                                                double& squared_error) const {
     std::array<float, kWindowSize> errors{};
     std::array<float, kWindowSize> squares{};
     for (size_t index = 0; index < window.size(); ++index) {
       const Row user = GetRow(layout_, users_, window[index].user);
       const Row item = GetRow(layout_, items_, window[index].item);
-      const float value =
-          (window[index].value - parameters_.value_offset) * parameters_.value_multiplier;
+      const float stored = window[index].value;
+      const float weight = has_weights ? GetRatingWeight(stored) : 1;
+      const float rating = has_weights ? RemoveRatingWeight(stored) : stored;
+      const float value = (rating - parameters_.value_offset) * parameters_.value_multiplier;
       const auto product = static_cast<int32_t>(SumProducts(user.factors, item.factors));
       const float residual =
           value - item.state.bias - user.state.bias -
           static_cast<float>(product) * (user.state.GetQuantum() * item.state.GetQuantum());
-      errors[index] = residual;
-      squares[index] = errors[index] * residual;
+      errors[index] = residual * weight;
+      squares[index] = errors[index] * errors[index];
     }
     squared_error += SumHalves(squares);
     return errors;
@@ -135,7 +138,7 @@ class BlockTrainer {
   // Returns the sums of each item.
   std::map<uint32_t, WindowSums> TrainUsers(std::span<const Rating> window,
                                             double& squared_error) const {
-    const auto errors = ComputeErrors(window, squared_error);
+    const auto errors = ComputeErrors(window, parameters_.has_weights, squared_error);
     std::array<float, kWindowSize> weights{};
     std::array<float, kWindowSize> magnitudes{};
     for (size_t index = 0; index < window.size(); ++index) {

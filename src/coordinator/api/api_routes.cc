@@ -77,6 +77,7 @@ void RegisterJobRoutes(HttpServer& server, CoordinatorGateway& gateway,
     const JobRequest job = JobRequest::Parse(ParseRequestBody(request.body.AsText()));
     CheckRoots(job.input.inputs, allowed_roots);
     CheckRoots(job.input.validation_inputs, allowed_roots);
+    CheckRoots(job.input.ratings.inputs, allowed_roots);
     if (job.publish) CheckOutputLocation(*job.publish, allowed_roots);
     return CallMethod(gateway, &Coordinator::SubmitJob, job);
   });

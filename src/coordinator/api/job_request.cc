@@ -23,14 +23,16 @@ WarmStartSource ParseWarmStart(const Json& json, const std::string& default_mode
 
 QualityLimits ParseQualityGate(const Json& json, const JobRequest& request) {
   const RequestFields fields(json, "quality_gate",
-                             {"threshold", "max_regression", "max_shrinkage"});
+                             {"threshold", "max_regression", "max_shrinkage", "allow_empty_days"});
+  const std::optional<bool> allows_empty_days = fields.GetBool("allow_empty_days");
   const std::optional<double> max_shrinkage = fields.GetNumber("max_shrinkage", 0, 1);
   const QualityLimits gate{fields.GetNumber("threshold", 0, 1e30),
                            fields.GetNumber("max_regression", 0, 1e30),
-                           max_shrinkage.value_or(QualityLimits::kDefaultMaxShrinkage)};
-  if (!gate.NeedsValidation() && !max_shrinkage) {
+                           max_shrinkage.value_or(QualityLimits::kDefaultMaxShrinkage),
+                           allows_empty_days.value_or(false)};
+  if (!gate.NeedsValidation() && !max_shrinkage && !allows_empty_days) {
     throw Error(ErrorCode::kInvalidArgument,
-                "quality_gate needs threshold, max_regression or max_shrinkage");
+                "quality_gate needs threshold, max_regression, max_shrinkage or allow_empty_days");
   }
   if (gate.NeedsValidation() && !request.input.HasValidationRows() &&
       request.options.validation_fraction == 0) {
@@ -63,7 +65,7 @@ JobRequest JobRequest::Parse(const Json& json) {
   }
   ValidateInputOptions(request.input);  // It also keeps credentials out of the stored record.
   ValidateOptions(request.options);
-  CheckHalfLifeObjective(request.input, request.options.objective);
+  CheckInputObjective(request.input, request.options.objective);
 
   request.replica_count =
       fields.GetInteger("replicas", 1, kMaxReplicaCount).value_or(request.replica_count);
@@ -120,6 +122,7 @@ Json JobRequest::ToJson() const {
   if (quality_gate.max_shrinkage != QualityLimits::kDefaultMaxShrinkage) {
     json["quality_gate"]["max_shrinkage"] = quality_gate.max_shrinkage;
   }
+  if (quality_gate.allows_empty_days) json["quality_gate"]["allow_empty_days"] = true;
   return json;
 }
 

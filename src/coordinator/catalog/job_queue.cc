@@ -249,6 +249,7 @@ void JobQueue::CreateRun(const std::string& stored_state) {
     if (versions_.FindNewest(job.request.model) != nullptr) {
       const ModelVersion& previous = versions_.GetVersion(job.request.model, job.compared_version);
       spec.gate.previous = {previous.number, previous.ParseMetadata(), previous.shards};
+      spec.gate.window = TimeWindow::FromOptions(job.request.input);
     }
     run_ = std::make_unique<JobRun>(
         context_, std::move(spec), stored_state,

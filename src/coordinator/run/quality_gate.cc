@@ -1,10 +1,12 @@
 #include "coordinator/run/quality_gate.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <cmath>
 #include <tuple>
 
+#include "coordinator/run/empty_days.h"
 #include "model/objectives/objective.h"
 
 namespace dsgd {
@@ -170,6 +172,22 @@ std::string CheckThreshold(const QualityGate& gate, const Metrics& validation) {
                      value, *gate.limits.threshold);
 }
 
+std::string CheckDays(const QualityGate& gate, const DatasetSummary& dataset) {
+  if (!gate.previous || gate.limits.allows_empty_days) return "";
+  for (const auto& [name, days] :
+       {std::pair("input", &DatasetSummary::rows_per_day),
+        std::pair("--with-ratings input", &DatasetSummary::ratings_per_day)}) {
+    const std::vector<std::string> dates =
+        FindEmptyDays(dataset.*days, gate.previous->metadata.dataset.*days, gate.window);
+    if (dates.empty()) continue;
+    return fmt::format(
+        "quality gate failed: the {} is empty, or nearly so, on {}, where version {} had a normal "
+        "share of its rows; if that is intended, pass --allow-empty-days",
+        name, fmt::join(dates, ", "), gate.previous->number);
+  }
+  return "";
+}
+
 }  // namespace
 
 bool QualityGate::NeedsComparison() const {
@@ -178,6 +196,7 @@ bool QualityGate::NeedsComparison() const {
 }
 
 std::string QualityGate::CheckDataset(const DatasetSummary& dataset) const {
+  if (std::string error = CheckDays(*this, dataset); !error.empty()) return error;
   if (previous) {
     const DatasetSummary& old = previous->metadata.dataset;
     for (const auto& [side, count, old_count] :

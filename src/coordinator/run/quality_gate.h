@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "io/row_time.h"
 #include "model/comparison.h"
 #include "model/metadata.h"
 
@@ -28,6 +29,7 @@ struct QualityLimits {
   std::optional<double> threshold;
   std::optional<double> max_regression;         // A fraction of the previous version's metric.
   double max_shrinkage = kDefaultMaxShrinkage;  // A fraction of its users, and of its items.
+  bool allows_empty_days = false;               // See FindEmptyDays.
 };
 
 struct GateVerdict {
@@ -54,6 +56,7 @@ struct QualityGate {
   QualityLimits limits;
   TrainingOptions options;  // The job's.
   std::optional<PreviousVersion> previous;
+  TimeWindow window;  // The job's.
 };
 
 }  // namespace dsgd

@@ -27,19 +27,27 @@ void AddMovedUsers(std::vector<Buffer> bundles, const Layout& layout, RoundConte
 
 }  // namespace
 
+SegmentItems ListSegmentItems(const SharedIdTable& item_table,
+                              std::span<const StripeGroups> stripes, const Layout& layout,
+                              RoundContext& context, const Outbox& outbox) {
+  SegmentItems items(item_table, stripes, layout.grid.size, context.GetKey(Side::kItems),
+                     context.executor);
+  // Workers start at different buckets, so that they do not all send to the same one.
+  context.RunParallel(layout.grid.size, [&](size_t index) {
+    const auto bucket = static_cast<uint32_t>((layout.first_stripe + index) % layout.grid.size);
+    SendItemList(items, bucket, layout.grid, context.spec.worker_index, outbox);
+  });
+  return items;
+}
+
 ListedItems ListItems(PlacedUsers previous, RoundContext& context, RoundInput& input,
                       const Outbox& outbox) {
   ListedItems result{std::move(previous.facts), std::move(previous.users)};
   const Layout& layout = result.facts.layout;
   AddMovedUsers(std::move(input.bundles), layout, context, result.users);
   if (layout.stripe_count == 0) return result;
-  result.items.emplace(*result.users.item_table, result.users.groups, layout.grid.size,
-                       context.GetKey(Side::kItems), context.executor);
-  // Workers start at different buckets, so that they do not all send to the same one.
-  context.RunParallel(layout.grid.size, [&](size_t index) {
-    const auto bucket = static_cast<uint32_t>((layout.first_stripe + index) % layout.grid.size);
-    SendItemList(*result.items, bucket, layout.grid, context.spec.worker_index, outbox);
-  });
+  result.items =
+      ListSegmentItems(*result.users.item_table, result.users.groups, layout, context, outbox);
   return result;
 }
 
@@ -82,7 +90,7 @@ RoutedItems RouteItems(WeighedItems previous, RoundContext& context, RoundInput&
   SummarizeValues(facts.value_bins,
                   FindInlierRange(facts.value_clusters, facts.user_concentrations,
                                   input.totals.concentrations()),
-                  facts.summary);
+                  context.spec.options.objective, facts.summary);
   facts.summary.forced_block_ratings = ComputeForcedBlockRatings(
       facts.summary.training_count,
       std::max(result.users.max_rating_count, weights.max_rating_count()), facts.layout.grid.size);

@@ -6,6 +6,8 @@
 #include <utility>
 #include <vector>
 
+#include "model/blocks/weighted_value.h"
+
 namespace dsgd::shuffle {
 namespace {
 
@@ -57,9 +59,10 @@ bool IsPredictable(const Concentration& cluster, double relative_gap) {
 
 }  // namespace
 
-Concentrations MeasureUserConcentrations(const RatingGroup& group, const ValueClusters& clusters,
-                                         const SharedIdTable& items, uint64_t item_hash_key,
-                                         const Grid& grid, const Outbox& outbox) {
+Concentrations MeasureUserConcentrations(const RatingGroup& group, bool has_rating_weights,
+                                         const ValueClusters& clusters, const SharedIdTable& items,
+                                         uint64_t item_hash_key, const Grid& grid,
+                                         const Outbox& outbox) {
   Concentrations concentrations = CreateConcentrations(clusters);
   if (concentrations.empty()) return concentrations;
   std::vector<ByteWriter> lists(grid.size);
@@ -67,9 +70,10 @@ Concentrations MeasureUserConcentrations(const RatingGroup& group, const ValueCl
   for (const uint32_t user : group.active_users) {
     member_counts.assign(clusters.distant.size(), 0);
     for (const ItemValue rating : group.training.GetRatings(user)) {
-      if (clusters.main.Contains(rating.value)) continue;
+      const float value = has_rating_weights ? RemoveRatingWeight(rating.value) : rating.value;
+      if (clusters.main.Contains(value)) continue;
       size_t cluster = 0;
-      while (!clusters.distant.at(cluster).Contains(rating.value)) ++cluster;
+      while (!clusters.distant.at(cluster).Contains(value)) ++cluster;
       ++member_counts[cluster];
       const IdView id = items.GetId(rating.item);
       lists[ReduceToRange(id.ComputeHash(item_hash_key), grid.size)].AppendCountedId(id, cluster);

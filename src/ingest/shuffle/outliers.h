@@ -15,9 +15,10 @@ namespace dsgd::shuffle {
 using Concentrations = google::protobuf::RepeatedPtrField<proto::ingest::Concentration>;
 
 // Also sends the item of each distant value to the worker of its bucket.
-Concentrations MeasureUserConcentrations(const RatingGroup& group, const ValueClusters& clusters,
-                                         const SharedIdTable& items, uint64_t item_hash_key,
-                                         const Grid& grid, const Outbox& outbox);
+Concentrations MeasureUserConcentrations(const RatingGroup& group, bool has_rating_weights,
+                                         const ValueClusters& clusters, const SharedIdTable& items,
+                                         uint64_t item_hash_key, const Grid& grid,
+                                         const Outbox& outbox);
 
 // `pieces` were sent to the bucket of `items`. Throws kCorruption.
 Concentrations MeasureItemConcentrations(const MergedItems& items, const ValueClusters& clusters,

@@ -28,6 +28,14 @@ Pipeline::Pipeline(IngestSpec spec, Executor& executor) : context_(std::move(spe
       {.run = nullptr, .has_exchange = true},  // kReadRound
       {.run = &Pipeline::SumReadTotals, .has_reduction = true},
       {.run = &Pipeline::GroupReceivedRatings, .has_reduction = true},
+  };
+  const std::initializer_list<Round> filter_rounds = {
+      {.run = &Pipeline::Run<CountItemPairs>, .has_exchange = true},
+      {.run = &Pipeline::Run<FindRareItems>, .has_exchange = true},
+      {.run = &Pipeline::Run<DropRarePairs>, .has_reduction = true},
+  };
+  if (context_.FiltersItems()) rounds_.insert(rounds_.end(), filter_rounds);
+  const std::initializer_list<Round> later_rounds = {
       {.run = &Pipeline::Run<WeighUsers>, .has_exchange = clips_outliers, .has_reduction = true},
       {.run = &Pipeline::Run<MoveUsers>, .has_exchange = true},
       {.run = &Pipeline::Run<ListItems>, .has_exchange = true},
@@ -38,6 +46,7 @@ Pipeline::Pipeline(IngestSpec spec, Executor& executor) : context_(std::move(spe
       {&Pipeline::Run<CollectSample>, has_shards, has_shards, has_shards},
       {.run = &Pipeline::Run<FinishSegment>},
   };
+  rounds_.insert(rounds_.end(), later_rounds);
 }
 
 void Pipeline::RunRound(size_t round, RoundInput input, const Outbox& outbox) {

@@ -8,10 +8,20 @@
 
 #include "base/error.h"
 #include "ingest/shuffle/pair_merger.h"
+#include "ingest/shuffle/rating_weights.h"
+#include "io/rated_source.h"
 #include "model/objectives/objective.h"
 
 namespace dsgd::shuffle {
 namespace {
+
+// The series of one pair in one role, training or validation.
+struct RoleSums {
+  bool has_rows = false;
+  double value = 0;
+  double rating = 0;  // Of kRatingSeries.
+  double weight = 0;
+};
 
 class GroupBuilder {
  public:
@@ -28,12 +38,16 @@ class GroupBuilder {
     if (training_.size() < rows.size()) training_.resize(rows.size());
     training_end_ = training_.data();
     validation_.clear();
+    decays_.clear();
     if (merger_.AreDistinctTrainingRows(rows)) {
       for (const LoggedRow& row : rows) AddInputPair(row.item, row.value);
       group_.input_pair_count += rows.size();
     } else {
       std::span<const PairSum> sums = merger_.SumRows(rows);
-      if (rules_.era_scales) user_scale_ = rules_.era_scales->ComputeUserScale(sums);
+      if (rules_.era_scales) {
+        user_scale_ = rules_.has_rating_weights ? rules_.era_scales->ComputeRelativeScale(sums)
+                                                : rules_.era_scales->ComputeUserScale(sums);
+      }
       while (!sums.empty()) {
         size_t count = 1;
         while (count < sums.size() && sums[count].item == sums[0].item) ++count;
@@ -45,6 +59,9 @@ class GroupBuilder {
       training_end_ = training_.data();
     }
     const std::span training(training_.data(), training_end_);
+    if (rules_.has_rating_weights) {
+      AttachUserWeights(training, decays_, rules_.era_scales->ComputeEndFactor(user_scale_));
+    }
     if (!training.empty()) group_.active_users.push_back(user);
     std::ranges::copy(training, group_.training.AddUser(user, training.size()).begin());
     std::ranges::copy(validation_, group_.validation.AddUser(user, validation_.size()).begin());
@@ -67,30 +84,44 @@ class GroupBuilder {
   // `sums` are all series of one pair, in ascending order.
   void AddPair(std::span<const PairSum> sums) {
     const uint32_t item = sums[0].item;
-    std::optional<double> input_value;
-    std::optional<double> validation_value;
+    // At the user's scale, both terms of a very old pair's mean would underflow.
+    const EraScales::UserScale pair_scale =
+        rules_.has_rating_weights ? rules_.era_scales->ComputeRelativeScale(sums) : user_scale_;
+    RoleSums input;
+    RoleSums validation;
     for (const PairSum& sum : sums) {
-      const double value = objective_.MergeValues(sum.value.GetValue(), sum.weight.GetValue());
-      if (sum.series == kValidationSeries) {
-        validation_value = value;
-      } else {
-        input_value = input_value.value_or(0) + value * ComputeScale(sum.series);
-      }
+      RoleSums& role = (sum.series & kValidationSeries) != 0 ? validation : input;
+      const double scale = ComputeScale(sum.series, pair_scale);
+      role.has_rows = true;
+      ((sum.series & kRatingSeries) != 0 ? role.rating : role.value) +=
+          sum.value.GetValue() * scale;
+      role.weight += sum.weight.GetValue() * scale;
     }
-    group_.input_pair_count += input_value ? 1 : 0;
-    if (validation_value && (!input_value || IsHeldOut(item))) {
-      AddValidationPair(item, RoundValue(item, *validation_value));
-    } else {
-      AddInputPair(item, RoundValue(item, input_value.value_or(0)));
-      group_.overlapping_validation_pair_count += validation_value ? 1 : 0;
+    group_.input_pair_count += input.has_rows ? 1 : 0;
+    if (validation.has_rows && (!input.has_rows || IsHeldOut(item))) {
+      return AddValidationPair(item, MergeSums(item, validation));
     }
+    AddInputPair(item, MergeSums(item, input));
+    group_.overlapping_validation_pair_count += validation.has_rows ? 1 : 0;
+    if (rules_.has_rating_weights && !IsHeldOut(item)) decays_.push_back(SumDecays(sums));
   }
 
-  double ComputeScale(Channel series) const {
-    return rules_.era_scales ? rules_.era_scales->ComputeScale(series, user_scale_) : 1;
+  double SumDecays(std::span<const PairSum> sums) const {
+    double weight = 0;
+    for (const PairSum& sum : sums) {
+      if ((sum.series & kValidationSeries) != 0) continue;
+      weight += sum.weight.GetValue() * ComputeScale(sum.series, user_scale_);
+    }
+    return weight;
   }
 
-  float RoundValue(uint32_t logged_item, double value) const {
+  double ComputeScale(Channel series, const EraScales::UserScale& newest_era) const {
+    return rules_.era_scales ? rules_.era_scales->ComputeScale(series, newest_era) : 1;
+  }
+
+  float MergeSums(uint32_t logged_item, const RoleSums& sums) const {
+    const double value =
+        objective_.MergeValues(CombinePlaysAndRatings(sums.value, sums.rating), sums.weight);
     if (!(std::abs(value) <= std::numeric_limits<float>::max())) {
       throw Error(ErrorCode::kInvalidInput,
                   "the values of user {:?} and item {:?} sum to {}, which is not a finite float32",
@@ -109,6 +140,7 @@ class GroupBuilder {
   EraScales::UserScale user_scale_;
   std::vector<ItemValue> training_;
   ItemValue* training_end_ = nullptr;
+  std::vector<double> decays_;  // Like training_, if the ratings have weights.
   std::vector<ItemValue> validation_;
 };
 

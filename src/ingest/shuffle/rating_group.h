@@ -1,6 +1,7 @@
 // The complete, merged ratings of a set of users.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -31,11 +32,20 @@ class UserRatings {
   std::span<const ItemValue> GetRatings(uint32_t user) const {
     return user < ratings_.size() ? ratings_[user] : std::span<ItemValue>();
   }
-  size_t GetRatingCount() const { return entries_.size(); }
+  size_t GetRatingCount() const { return entries_.size() - removed_count_; }
+
+  template <typename Predicate>
+  void RemoveRatingsIf(uint32_t user, Predicate should_remove) {
+    const size_t count = std::ranges::remove_if(GetRatings(user), should_remove).size();
+    if (count == 0) return;
+    ratings_[user] = ratings_[user].first(ratings_[user].size() - count);
+    removed_count_ += count;
+  }
 
  private:
   std::vector<std::span<ItemValue>> ratings_;
   ChunkList entries_;
+  size_t removed_count_ = 0;
 };
 
 struct RatingGroup {
@@ -56,6 +66,7 @@ using StripeGroups = std::vector<RatingGroup>;
 // The defaults leave the ratings of moved users unchanged.
 struct GroupRules : PairRules {
   std::optional<EraScales> era_scales;  // Set if there is a half-life.
+  bool has_rating_weights = false;      // As in DatasetSummary.
 };
 
 // Gives each pair its final value and role. Neither changes for ratings that come from another

@@ -8,6 +8,7 @@
 #include "ingest/memory_limit.h"
 #include "ingest/shuffle/row_decay.h"
 #include "ingest/shuffle/time_histogram.h"
+#include "model/objectives/objective.h"
 
 namespace dsgd::shuffle {
 namespace {
@@ -49,22 +50,13 @@ class RatingSender::SplitReader {
   }
 
   void AddBatch(const RatingBatch& input, Channel channel) {
-    const size_t row_count = input.values.size();
-    RequireValid(!decay_ || input.times.size() == row_count, "half-life without times");
-    const size_t part_count = (row_count + kRowsPerBatch - 1) / kRowsPerBatch;
-    for (size_t part = 0; part < part_count; ++part) {
-      const size_t first = row_count * part / part_count;
-      const size_t end = row_count * (part + 1) / part_count;
-      if (input.users.HasOnlyUnsignedIds() && input.items.HasOnlyUnsignedIds()) {
-        HashRows(UnsignedIds{input.users.GetUnsignedIds()},
-                 UnsignedIds{input.items.GetUnsignedIds()}, input.values, first, end, channel);
-      } else {
-        HashRows(input.users, input.items, input.values, first, end, channel);
-      }
-      if (decay_ && channel == kTrainingSeries) WeighRows(std::span(input.times).subspan(first));
-      DigestRows();
-      DistributeRuns();
+    const bool is_decayed = decay_ && (channel & kValidationSeries) == 0 && !input.times.empty();
+    if (!is_decayed) return AddTerms(input, channel, std::nullopt);
+    if (GetTraits(sender_.spec_.options.objective).repeated_pairs == RepeatedPairs::kSum) {
+      return AddTerms(input, channel, kWholeRow);
     }
+    AddTerms(input, channel, kValueSum);
+    AddTerms(input, channel, kWeightSum);
   }
 
   // Returns the content digest and the bins of the training times.
@@ -77,6 +69,25 @@ class RatingSender::SplitReader {
   }
 
  private:
+  // Without `decayed_term`, it adds whole rows that do not age.
+  void AddTerms(const RatingBatch& input, Channel channel, std::optional<Term> decayed_term) {
+    const size_t row_count = input.values.size();
+    const size_t part_count = (row_count + kRowsPerBatch - 1) / kRowsPerBatch;
+    for (size_t part = 0; part < part_count; ++part) {
+      const size_t first = row_count * part / part_count;
+      const size_t end = row_count * (part + 1) / part_count;
+      if (input.users.HasOnlyUnsignedIds() && input.items.HasOnlyUnsignedIds()) {
+        HashRows(UnsignedIds{input.users.GetUnsignedIds()},
+                 UnsignedIds{input.items.GetUnsignedIds()}, input.values, first, end, channel);
+      } else {
+        HashRows(input.users, input.items, input.values, first, end, channel);
+      }
+      if (decayed_term) WeighRows(std::span(input.times).subspan(first), *decayed_term);
+      DigestRows();
+      DistributeRuns();
+    }
+  }
+
   // Fills batch_ with the rows in [first, end).
   template <typename Ids>
   void HashRows(const Ids& users, const Ids& items, std::span<const float> values, size_t first,
@@ -109,21 +120,22 @@ class RatingSender::SplitReader {
   }
 
   // Applies the half-life to the rows that are not held out, and splits runs between series.
-  void WeighRows(std::span<const RowTime> times) {
+  void WeighRows(std::span<const RowTime> times, Term term) {
     std::swap(batch_.runs, unweighed_runs_);
     batch_.runs.clear();
     for (const RowRun& run : unweighed_runs_) {
       for (uint32_t index = run.first_row; index < run.first_row + run.row_count; ++index) {
         HashedId& row = batch_.rows[index];
-        RowDecay::WeighedRow weighed = {kTrainingSeries, GetRowValue(row)};
+        RowDecay::WeighedRow weighed = {kTrainingSeries, term == kWeightSum ? 1 : GetRowValue(row)};
         if (!hold_out_.Contains(HashPair(run, row))) {
           weighed = decay_->WeighRow(times[index], weighed.value);
-          training_times_->AddRow(times[index]);
+          if (term != kWeightSum) training_times_->AddRow(times[index]);
         }
+        const Channel channel = run.user.payload | weighed.series | term;
         row.payload = std::bit_cast<uint32_t>(weighed.value);
-        if (index == run.first_row || batch_.runs.back().user.payload != weighed.series) {
+        if (index == run.first_row || batch_.runs.back().user.payload != channel) {
           batch_.runs.push_back({run.user, index, 0, run.stripe});
-          batch_.runs.back().user.payload = weighed.series;
+          batch_.runs.back().user.payload = channel;
         }
         ++batch_.runs.back().row_count;
       }
@@ -139,7 +151,7 @@ class RatingSender::SplitReader {
       const bool is_validation = (run.user.payload & kValidationSeries) != 0;
       const uint64_t series_key = MixBits(run.user.payload & ~kTermMask);
       const uint64_t era_key =
-          MixBits(run.user.payload / kDecayedSeries);  // 0 without a half-life.
+          MixBits(run.user.payload / kDecayedSeries);  // 0 without a half-life or ratings.
       for (const HashedId& row : batch_.GetRows(run)) {
         const uint64_t hash = HashPair(run, row);
         const Role role = is_validation              ? kValidationInput
@@ -184,15 +196,21 @@ proto::ingest::Totals RatingSender::ReadSplit(const proto::ingest::Assignment::S
                                               const Outbox& outbox) {
   SplitReader reader(*this, before_batch, outbox);
   std::array<uint64_t, 2> row_counts{};  // By is_validation.
+  TimeHistogram days(kMicrosecondsPerDay);
+  TimeHistogram rating_days(kMicrosecondsPerDay);
   const SplitSummary summary = spec_.source->ReadSplit(
       {split.is_validation(), split.estimated_row_count(), split.source_descriptor()},
       [&](const RatingBatch& batch) {
         before_batch();
         const bool is_validation = split.is_validation() || batch.is_validation;
         row_counts[is_validation ? 1 : 0] += batch.values.size();
-        reader.AddBatch(batch, is_validation ? kValidationSeries : kTrainingSeries);
+        if (!split.is_validation()) (batch.is_rating ? rating_days : days).AddRows(batch.times);
+        reader.AddBatch(batch, (is_validation ? kValidationSeries : kTrainingSeries) |
+                                   (batch.is_rating ? kRatingSeries : 0));
       });
   proto::ingest::Totals totals = reader.Finish();
+  days.WriteBins(*totals.mutable_day_bins());
+  rating_days.WriteBins(*totals.mutable_rating_day_bins());
   totals.set_skipped_row_count(summary.skipped_row_count);
   totals.set_skip_reason(summary.first_skip_reason);
   totals.set_has_float_users(summary.has_float_users);

@@ -83,6 +83,7 @@ class RoundContext {
   void ReleaseFreeMemory(const InputFacts& facts);
 
   uint64_t GetKey(Side side) const { return GetHashKey(spec.options.seed, side); }
+  bool FiltersItems() const { return spec.min_item_pairs > 1; }
   bool IsRanked() const;
   bool HasUserSample() const { return IsRanked() || spec.previous_shards.count > 0; }
   SampleSpec GetSampleSpec(const InputFacts& facts) const;

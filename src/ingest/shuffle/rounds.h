@@ -55,12 +55,29 @@ struct PlacedUsers {
   UserStripes users;
 };
 
+// Adds the totals that WeighUsers needs, once the pairs of `group` are final.
+void AddGroupTotals(const RatingGroup& group, const InputFacts& facts, RoundContext& context);
+
 GroupedRatings GroupRatings(ReceivedRatings previous, RoundContext& context, RoundInput& input,
                             const Outbox& outbox);
 WeighedUsers WeighUsers(GroupedRatings previous, RoundContext& context, RoundInput& input,
                         const Outbox& outbox);
 PlacedUsers MoveUsers(WeighedUsers previous, RoundContext& context, RoundInput& input,
                       const Outbox& outbox);
+
+// filter_rounds.cc. With min_item_pairs, these run between GroupRatings and WeighUsers.
+
+struct CountedItems {
+  GroupedRatings ratings;
+  std::optional<SegmentItems> items;  // Empty beyond the last segment.
+};
+
+CountedItems CountItemPairs(GroupedRatings previous, RoundContext& context, RoundInput& input,
+                            const Outbox& outbox);
+CountedItems FindRareItems(CountedItems previous, RoundContext& context, RoundInput& input,
+                           const Outbox& outbox);
+GroupedRatings DropRarePairs(CountedItems previous, RoundContext& context, RoundInput& input,
+                             const Outbox& outbox);
 
 // item_rounds.cc
 
@@ -83,6 +100,11 @@ struct RoutedItems {
   std::optional<SegmentItems> items;
   std::optional<Partition> item_partition;
 };
+
+// Counts the items of `stripes`, and sends the list of each bucket to its worker.
+SegmentItems ListSegmentItems(const SharedIdTable& item_table,
+                              std::span<const StripeGroups> stripes, const Layout& layout,
+                              RoundContext& context, const Outbox& outbox);
 
 ListedItems ListItems(PlacedUsers previous, RoundContext& context, RoundInput& input,
                       const Outbox& outbox);

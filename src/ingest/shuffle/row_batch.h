@@ -23,6 +23,8 @@ enum Term : uint8_t {
 inline constexpr Channel kTermMask = 3;
 inline constexpr Channel kTrainingSeries = 0;
 inline constexpr Channel kValidationSeries = 4;
+// A flag of any series: its rows are those of RatingBatch::is_rating.
+inline constexpr Channel kRatingSeries = 1 << (kChannelBits - 1);
 
 inline constexpr uint32_t kMaxRunLength = 255;
 // The arrays for this many rows stay in the L2 cache.

@@ -9,7 +9,7 @@ namespace {
 
 constexpr int kHalfLivesPerEra = 32;
 constexpr int kEraShift = 4;
-constexpr uint32_t kEraMask = (1U << (kChannelBits - kEraShift)) - 1;
+constexpr uint32_t kEraMask = (kRatingSeries >> kEraShift) - 1;
 // journal/half-life.md compares other values.
 constexpr double kMinLargestPairValue = 0x1p-5;
 
@@ -25,7 +25,7 @@ double ComputeExp2(double fraction) {
 }
 
 struct EraTime {
-  uint32_t era;   // Modulo 2^20.
+  uint32_t era;   // Modulo 2^19.
   double weight;  // Relative to the end of the era: from 2^-32 to 1.
 };
 
@@ -72,22 +72,35 @@ EraScales::UserScale EraScales::ComputeUserScale(std::span<const PairSum> sums) 
     largest_value = std::max(largest_value, std::abs(pair_value));
     pair_value = 0;
   }
-  user.scale = std::ldexp(end_scale_, -static_cast<int>(user.age) * kHalfLivesPerEra);
+  user.scale = ComputeEndFactor(user);
   if (largest_value > 0) user.scale = std::max(user.scale, kMinLargestPairValue / largest_value);
   return user;
+}
+
+EraScales::UserScale EraScales::ComputeRelativeScale(std::span<const PairSum> sums) const {
+  uint32_t age = kEraMask;
+  for (const PairSum& sum : sums) {
+    if ((sum.series & kDecayedSeries) != 0) age = std::min(age, GetAge(sum.series).value_or(0));
+  }
+  return {age, age == 0 ? end_scale_ : 1};
+}
+
+double EraScales::ComputeEndFactor(const UserScale& scale) const {
+  return std::ldexp(end_scale_ / scale.scale, -static_cast<int>(scale.age) * kHalfLivesPerEra);
 }
 
 double EraScales::ComputeScale(Channel series, const UserScale& user) const {
   if ((series & kDecayedSeries) == 0) return 1;
   const auto age = GetAge(series);
-  if (!age) return outlier_scales_.at(series);
+  if (!age) return outlier_scales_.at(series & ~kRatingSeries);
   // The sums of a newer era than the user's are 0.
   if (*age <= user.age) return user.scale;
   return std::ldexp(user.scale, -static_cast<int>(*age - user.age) * kHalfLivesPerEra);
 }
 
 std::optional<uint32_t> EraScales::GetAge(Channel series) const {
-  if ((series & kDecayedSeries) == 0 || outlier_scales_.contains(series)) return std::nullopt;
+  if ((series & kDecayedSeries) == 0 || outlier_scales_.contains(series & ~kRatingSeries))
+    return std::nullopt;
   return (end_era_ - (series >> kEraShift)) & kEraMask;
 }
 

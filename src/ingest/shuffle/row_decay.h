@@ -16,7 +16,7 @@
 
 namespace dsgd::shuffle {
 
-// Such a series has its era, modulo 2^20, in the bits above this flag.
+// Such a series has its era, modulo 2^19, in the bits above this flag.
 inline constexpr Channel kDecayedSeries = 8;
 
 class RowDecay {
@@ -50,6 +50,10 @@ class EraScales {
   // `sums` are all of one user's, by item. A user's rows stop aging, all at once, when their
   // largest pair has decayed to 1 / 32, so old plays still give a personal ranking.
   UserScale ComputeUserScale(std::span<const PairSum> sums) const;
+  // Returns a scale that keeps the ratios of `sums` and at which the newest does not underflow.
+  UserScale ComputeRelativeScale(std::span<const PairSum> sums) const;
+  // Returns the factor that takes weights at `scale` to those relative to the end of the log.
+  double ComputeEndFactor(const UserScale& scale) const;
   // Returns 1 for a series without kDecayedSeries.
   double ComputeScale(Channel series, const UserScale& user) const;
 

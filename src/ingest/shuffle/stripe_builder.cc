@@ -8,6 +8,7 @@
 
 #include "ingest/shuffle/id_table.h"
 #include "model/blocks/block_packer.h"
+#include "model/blocks/weighted_value.h"
 
 namespace dsgd::shuffle {
 namespace {
@@ -74,12 +75,17 @@ SortedBlocks BuildBlocks(StripeGroups& groups, const std::vector<GroupUser>& use
                             (rating_count + 1) * sizeof(BlockRating) / sizeof(BlockEntry));
   auto* const scratch = reinterpret_cast<BlockRating*>(entries.data() + gap_count);
   SortedBlocks result = {.table = {.offsets = {0}, .entries = entries.GetBuffer()}};
+  const bool has_weights = context.summary.has_rating_weights && role == &RatingGroup::training;
+  const auto clip_value = [=](float value) {
+    return std::min(std::max(value, min_value), max_value);
+  };
   SortBlocks(ratings, items, scratch, [&](std::span<const BlockRating> block) {
     BlockWriter writer(entries.data() + result.table.offsets.back());
     for (const BlockRating& rating : block) {
-      writer.Append(
-          rating.item, rating.user,
-          std::min(std::max(context.converter.ConvertValue(rating.value), min_value), max_value));
+      writer.Append(rating.item, rating.user,
+                    has_weights ? AttachRatingWeight(clip_value(RemoveRatingWeight(rating.value)),
+                                                     GetRatingWeight(rating.value))
+                                : clip_value(context.converter.ConvertValue(rating.value)));
     }
     result.table.offsets.push_back(static_cast<uint64_t>(writer.GetEnd() - entries.data()));
     result.rating_count += block.size();
@@ -114,7 +120,9 @@ BuiltStripe BuildStripe(uint32_t stripe, StripeGroups groups, const StripeContex
   const auto users = IndexUsers(groups, context.user_hash_key, result.data);
   SortedBlocks blocks = BuildBlocks(groups, users, &RatingGroup::training, summary.min_value,
                                     summary.max_value, context);
-  result.data.training = PackBlocks(blocks.table, GetValueSpacing(summary.value_stddev));
+  // Rounding would erase the weights.
+  result.data.training = PackBlocks(
+      blocks.table, summary.has_rating_weights ? 0 : GetValueSpacing(summary.value_stddev));
   result.statistics.set_training_count(blocks.rating_count);
   result.statistics.set_largest_block_ratings(blocks.largest_block_ratings);
   blocks = BuildBlocks(groups, users, &RatingGroup::validation, -FLT_MAX, FLT_MAX, context);

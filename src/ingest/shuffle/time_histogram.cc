@@ -4,11 +4,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace dsgd::shuffle {
 namespace {
 
-constexpr RowTime kMinTimeBinWidth = 86'400'000'000;  // It bounds the size of the totals.
+constexpr RowTime kMinTimeBinWidth = kMicrosecondsPerDay;  // It bounds the size of the totals.
 constexpr uint64_t kMaxTimeOutlierPercent = 5;
 // A bin is nearly empty if the mean bin of the log's newer half has this many times its rows.
 constexpr uint64_t kSparseTimeBinRatio = 16;
@@ -39,10 +40,19 @@ std::string FormatRowTime(RowTime time) {
 TimeHistogram::TimeHistogram(RowTime half_life)
     : bin_width_(std::max(half_life, kMinTimeBinWidth)) {}
 
-void TimeHistogram::AddRow(RowTime time) {
-  Bin& bin = bins_[time / bin_width_];
-  ++bin.row_count;
-  bin.newest_time = std::max(bin.newest_time, time);
+void TimeHistogram::AddRows(std::span<const RowTime> times) {
+  for (size_t row = 0; row < times.size();) {
+    const int64_t index = GetBinIndex(times[row]);
+    const auto start = static_cast<uint64_t>(index) * static_cast<uint64_t>(bin_width_);
+    const size_t first_row = row;
+    RowTime newest_time = times[row];
+    while (++row < times.size() &&
+           std::cmp_less(static_cast<uint64_t>(times[row]) - start, bin_width_)) {
+      newest_time = std::max(newest_time, times[row]);
+    }
+    Bin& bin = bins_[index];
+    bin = {bin.row_count + (row - first_row), std::max(bin.newest_time, newest_time)};
+  }
 }
 
 void TimeHistogram::WriteBins(TimeBins& bins) const {
@@ -90,6 +100,20 @@ LogEnd FindLogEnd(const TimeBins& bins) {
     if (bin->row_count * kSparseTimeBinRatio > mean_count) last_dense_index = bin->index;
   }
   return end;
+}
+
+DayCounts SummarizeDays(const TimeBins& day_bins) {
+  constexpr int64_t kMaxDistanceDays = 366;  // It bounds the size of a job's status.
+  const int64_t end_day = FindLogEnd(day_bins).time / kMicrosecondsPerDay;
+  DayCounts counts;
+  for (const auto& [day, bin] : day_bins) {
+    const std::string key = day < end_day - kMaxDistanceDays ? kEarlierDaysKey
+                            : day > end_day + kMaxDistanceDays
+                                ? kLaterDaysKey
+                                : absl::FormatCivilTime(absl::CivilDay() + day);
+    counts[key] += bin.row_count();
+  }
+  return counts;
 }
 
 std::string DescribeTimeOutliers(const LogEnd& end) {

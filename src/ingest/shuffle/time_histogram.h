@@ -4,11 +4,13 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "ingest/shuffle/shuffle.pb.h"
 #include "io/row_time.h"
+#include "model/dataset.h"
 
 namespace dsgd::shuffle {
 
@@ -19,7 +21,8 @@ class TimeHistogram {
  public:
   explicit TimeHistogram(RowTime half_life);
 
-  void AddRow(RowTime time);
+  void AddRow(RowTime time) { AddRows({&time, 1}); }
+  void AddRows(std::span<const RowTime> times);
   void WriteBins(TimeBins& bins) const;
 
  private:
@@ -27,6 +30,10 @@ class TimeHistogram {
     uint64_t row_count = 0;
     RowTime newest_time = INT64_MIN;
   };
+
+  int64_t GetBinIndex(RowTime time) const {
+    return time / bin_width_ - (time % bin_width_ < 0 ? 1 : 0);
+  }
 
   RowTime bin_width_;
   absl::flat_hash_map<int64_t, Bin> bins_;
@@ -44,6 +51,9 @@ struct LogEnd {
 // its median. A nearly empty bin counts as a gap, since wrong clocks leave a few rows in every bin
 // of a large log.
 LogEnd FindLogEnd(const TimeBins& bins);
+
+// Lists the bins of one day each that are within a year of the log's end, and sums the others.
+DayCounts SummarizeDays(const TimeBins& day_bins);
 
 // Returns a warning about the outliers of `end`, which must have one.
 std::string DescribeTimeOutliers(const LogEnd& end);

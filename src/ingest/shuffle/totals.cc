@@ -32,6 +32,8 @@ void MergeTotals(const Totals& totals, Totals& sum) {
   sum.set_overlapping_validation_pair_count(sum.overlapping_validation_pair_count() +
                                             totals.overlapping_validation_pair_count());
   MergeTimeBins(totals.time_bins(), *sum.mutable_time_bins());
+  MergeTimeBins(totals.day_bins(), *sum.mutable_day_bins());
+  MergeTimeBins(totals.rating_day_bins(), *sum.mutable_rating_day_bins());
   sum.set_content_digest(sum.content_digest() + totals.content_digest());
   if (totals.has_weights()) MergeRowWeights(totals.weights(), *sum.mutable_weights());
   MergeValueBins(totals.value_bins(), *sum.mutable_value_bins());

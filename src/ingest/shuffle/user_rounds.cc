@@ -66,6 +66,17 @@ double SampleSmallValueShare(std::span<const RatingGroup> groups) {
 
 }  // namespace
 
+void AddGroupTotals(const RatingGroup& group, const InputFacts& facts, RoundContext& context) {
+  Totals totals;
+  totals.set_rating_count(group.input_pair_count);
+  totals.set_training_count(group.training.GetRatingCount());
+  totals.set_held_out_count(group.validation.GetRatingCount());
+  totals.set_overlapping_validation_pair_count(group.overlapping_validation_pair_count);
+  *totals.mutable_value_bins() =
+      CountValues(context.spec.options.objective, facts.summary.has_rating_weights, group);
+  context.AddTotals(totals);
+}
+
 GroupedRatings GroupRatings(ReceivedRatings previous, RoundContext& context, RoundInput& input,
                             const Outbox& /*outbox*/) {
   GroupedRatings result{std::move(previous.facts), std::move(previous.item_table)};
@@ -76,6 +87,8 @@ GroupedRatings GroupRatings(ReceivedRatings previous, RoundContext& context, Rou
   facts.read_totals = input.totals;
   CheckRowCounts(input.totals, facts.summary.columns, previous.has_validation_time);
   facts.content_digest = input.totals.content_digest();
+  facts.summary.rows_per_day = SummarizeDays(input.totals.day_bins());
+  facts.summary.ratings_per_day = SummarizeDays(input.totals.rating_day_bins());
   RatingReceiver& receiver = *previous.receiver;
   context.RunParallel(context.executor.GetThreadCount(), [&](size_t) {
     do {
@@ -84,21 +97,18 @@ GroupedRatings GroupRatings(ReceivedRatings previous, RoundContext& context, Rou
   });
   receiver.GetStore().Seal();
   GroupRules rules = {facts.pair_rules};
+  if (context.FiltersItems()) rules.min_user_pairs = 0;  // DropRarePairs applies it.
   if (rules.half_life) {
+    facts.summary.has_rating_weights = rules.has_rating_weights =
+        GetTraits(context.spec.options.objective).repeated_pairs == RepeatedPairs::kAverage;
     const LogEnd end = FindLogEnd(input.totals.time_bins());
     rules.era_scales.emplace(*rules.half_life, end.time, end.outlier_times);
     if (end.outlier_count > 0) facts.summary.input_warnings.push_back(DescribeTimeOutliers(end));
   }
   result.groups.resize(facts.layout.stripe_count);
   context.RunParallel(facts.layout.stripe_count, [&](size_t index) {
-    const RatingGroup& group = result.groups[index] = receiver.GetStore().TakeGroup(index, rules);
-    Totals totals;
-    totals.set_rating_count(group.input_pair_count);
-    totals.set_training_count(group.training.GetRatingCount());
-    totals.set_held_out_count(group.validation.GetRatingCount());
-    totals.set_overlapping_validation_pair_count(group.overlapping_validation_pair_count);
-    *totals.mutable_value_bins() = CountValues(context.spec.options.objective, group);
-    context.AddTotals(totals);
+    result.groups[index] = receiver.GetStore().TakeGroup(index, rules);
+    if (!context.FiltersItems()) AddGroupTotals(result.groups[index], facts, context);
   });
   facts.rows = {.user_text_bytes = receiver.GetStore().GetUsers().ComputeMeanTextBytes(),
                 .item_text_bytes = result.item_table->ComputeMeanTextBytes(),
@@ -118,6 +128,12 @@ WeighedUsers WeighUsers(GroupedRatings previous, RoundContext& context, RoundInp
   facts.summary.overlapping_validation_pair_count =
       input.totals.overlapping_validation_pair_count();
   if (facts.summary.training_count == 0) {
+    if (context.FiltersItems()) {
+      throw Error(
+          ErrorCode::kInvalidInput,
+          "--min-item-pairs {} and --min-user-pairs {} leave none of the {} pairs for training",
+          context.spec.min_item_pairs, facts.pair_rules.min_user_pairs, facts.summary.rating_count);
+    }
     if (const uint64_t minimum = facts.pair_rules.min_user_pairs; minimum > 1) {
       throw Error(ErrorCode::kInvalidInput,
                   "--min-user-pairs is {}, but no user has that many training pairs", minimum);
@@ -144,9 +160,9 @@ WeighedUsers WeighUsers(GroupedRatings previous, RoundContext& context, RoundInp
     }
     Totals totals;
     *totals.mutable_weights() = weigher.Finish();
-    *totals.mutable_concentrations() =
-        MeasureUserConcentrations(group, facts.value_clusters, *result.item_table,
-                                  context.GetKey(Side::kItems), facts.layout.grid, outbox);
+    *totals.mutable_concentrations() = MeasureUserConcentrations(
+        group, facts.summary.has_rating_weights, facts.value_clusters, *result.item_table,
+        context.GetKey(Side::kItems), facts.layout.grid, outbox);
     context.AddTotals(totals);
   });
   return result;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "ingest/shuffle/byte_stream.h"
+#include "model/blocks/weighted_value.h"
 #include "model/objectives/objective.h"
 
 namespace dsgd::shuffle {
@@ -150,7 +151,8 @@ float ValueConverter::ConvertUntabulatedValue(float value) const {
   return objective_.ToStoredValue(value);
 }
 
-ValueBins CountValues(Objective objective, const RatingGroup& group) {
+ValueBins CountValues(Objective objective, bool has_rating_weights, const RatingGroup& group) {
+  const uint32_t value_mask = has_rating_weights ? ~kWeightCodeMask : UINT32_MAX;
   const ValueConverter converter(objective);
   std::vector<Bin> bins(kBinCount);
   // Most inputs have few distinct values, which a direct-mapped cache counts.
@@ -170,7 +172,7 @@ ValueBins CountValues(Objective objective, const RatingGroup& group) {
   };
   for (const uint32_t user : group.active_users) {
     for (const ItemValue& rating : group.training.GetRatings(user)) {
-      const auto bits = std::bit_cast<uint32_t>(rating.value);
+      const auto bits = std::bit_cast<uint32_t>(rating.value) & value_mask;
       CountedValue& cached = cache[bits * 0x9e3779b1 >> (32 - kCacheBits)];
       if (cached.bits != bits) add_to_bin(std::exchange(cached, {bits, 0}));
       ++cached.count;
@@ -215,7 +217,8 @@ ValueClusters FindValueClusters(const ValueBins& messages) {
   return clusters;
 }
 
-void SummarizeValues(const ValueBins& messages, ValueRange inliers, DatasetSummary& summary) {
+void SummarizeValues(const ValueBins& messages, ValueRange inliers, Objective objective,
+                     DatasetSummary& summary) {
   const std::vector<Bin> bins = DecodeBins(messages);
   RequireValid(CountBinnedValues(bins) == summary.training_count, "value count");
   summary.min_value = std::max(inliers.min, bins.front().GetMin());
@@ -224,11 +227,22 @@ void SummarizeValues(const ValueBins& messages, ValueRange inliers, DatasetSumma
   for (const Bin& bin : bins) {
     const float clipped = std::clamp(bin.GetMin(), summary.min_value, summary.max_value);
     if (clipped == bin.GetMin()) {
-      moments.Add(bin.ComputeMoments());
+      Moments bin_moments = bin.ComputeMoments();
+      if (GetTraits(objective).has_dislikes && bin.GetMax() < 0) {
+        bin_moments.mean = -bin_moments.mean;
+        summary.dislike_count += bin.count;
+      }
+      moments.Add(bin_moments);
     } else {
       moments.Add({static_cast<double>(bin.count), clipped, 0});
       summary.clipped_value_count += bin.count;
     }
+  }
+  if (summary.dislike_count == summary.training_count) {
+    throw Error(ErrorCode::kInvalidInput,
+                "all {} training pairs have negative values, which are dislikes; a model of plays "
+                "needs positive ones",
+                summary.training_count);
   }
   summary.value_mean = moments.mean;
   summary.value_stddev = std::sqrt(moments.squared_deviation_sum / moments.count);

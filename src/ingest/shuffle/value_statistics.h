@@ -42,8 +42,8 @@ class ValueConverter {
   std::array<float, 128> table_;
 };
 
-// Counts the stored values of the training ratings.
-ValueBins CountValues(Objective objective, const RatingGroup& group);
+// Counts the stored values of the training ratings, without their weights.
+ValueBins CountValues(Objective objective, bool has_rating_weights, const RatingGroup& group);
 
 void MergeValueBins(const ValueBins& bins, ValueBins& sum);
 
@@ -64,6 +64,8 @@ struct ValueClusters {
 // In both, `bins` hold at least one value.
 ValueClusters FindValueClusters(const ValueBins& bins);
 // Sets the value fields of `summary` for values that are clipped to `inliers`, which splits no bin.
-void SummarizeValues(const ValueBins& bins, ValueRange inliers, DatasetSummary& summary);
+// Throws kInvalidInput if all are dislikes.
+void SummarizeValues(const ValueBins& bins, ValueRange inliers, Objective objective,
+                     DatasetSummary& summary);
 
 }  // namespace dsgd::shuffle

@@ -7,7 +7,6 @@
 #include <cmath>
 
 #include "base/error.h"
-#include "model/objectives/objective.h"
 
 namespace dsgd {
 namespace {
@@ -55,7 +54,6 @@ RowCollector::RowCollector(const ReadRequest& request, const InputLayout& layout
                            RowFormatter format_row)
     : request_(request),
       format_row_(std::move(format_row)),
-      min_value_(GetTraits(request.objective).min_value),
       window_(TimeWindow::FromOptions(request.options)),
       time_parser_(request.options.time_format, request.layout.inferred_time_format()) {
   arrow::util::InitializeUTF8();
@@ -115,7 +113,7 @@ bool RowCollector::TryAppendBatch(RatingBatch batch) {
       return false;
     }
   }
-  if (!std::ranges::all_of(batch.values, [&](float value) { return IsValidValue(value); }))
+  if (!std::ranges::all_of(batch.values, [](float value) { return IsValidValue(value); }))
     return false;
   Flush();
   request_.consume(batch);
@@ -144,9 +142,7 @@ SplitSummary RowCollector::Finish() {
 
 void RowCollector::RejectValue(uint64_t row, double value) {
   if (std::isnan(value)) return RejectRow(row, "the value is NaN, which is not finite");
-  const bool is_finite = std::isfinite(static_cast<float>(value));
-  RejectRow(row, fmt::format("the value {} is {}", value,
-                             is_finite ? "a negative play count" : "not finite as a float32"));
+  RejectRow(row, fmt::format("the value {} is not finite as a float32", value));
 }
 
 bool RowCollector::CheckTextId(uint64_t row, std::string_view role, std::string_view text) {

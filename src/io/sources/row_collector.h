@@ -102,7 +102,7 @@ class RowCollector {
   static constexpr size_t kBatchRows = 65536;
   static constexpr size_t kBatchTextBytes = size_t{1} << 20;
 
-  bool IsValidValue(float value) const { return value >= min_value_ && value <= FLT_MAX; }
+  static bool IsValidValue(float value) { return value >= -FLT_MAX && value <= FLT_MAX; }
   void RejectValue(uint64_t row, double value);
   bool CheckTextId(uint64_t row, std::string_view role, std::string_view text);
   bool SelectPartitionRow(uint64_t row);
@@ -110,7 +110,6 @@ class RowCollector {
 
   const ReadRequest& request_;
   RowFormatter format_row_;
-  float min_value_;
   TimeWindow window_;
   TimeParser time_parser_;
   std::optional<std::string> partition_value_;  // Set if the time is a partition key.

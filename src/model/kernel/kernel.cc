@@ -25,7 +25,7 @@ class BlockTrainer {
   HWY_INLINE BlockTrainer(const KernelParameters& parameters, std::byte* user_rows)
       : users_(parameters),
         items_(parameters),
-        scorer_(parameters),
+        scorer_(parameters, parameters.has_weights),
         shape_{parameters.rank},
         user_rows_(user_rows) {}
 
@@ -198,7 +198,7 @@ BlockLoss TrainBlockOnTarget(const KernelParameters& parameters, std::span<const
 BlockLoss EvaluateBlockOnTarget(const KernelParameters& parameters,
                                 std::span<const BlockEntry> block, const std::byte* user_rows,
                                 const std::byte* item_rows) {
-  const WindowScorer<0> scorer(parameters);
+  const WindowScorer<0> scorer(parameters, /*has_weights=*/false);
   // Nothing writes to the rows.
   WindowReader reader(block, const_cast<std::byte*>(user_rows), const_cast<std::byte*>(item_rows),
                       RowLayout(parameters.rank).row_bytes, SIZE_MAX);

@@ -55,6 +55,8 @@ struct KernelParameters {
   const float* item_penalties = nullptr;
   // Rounds an item after each step (model/rows/row_rounding.h), unless it is 0.
   float spacing_scale = 0;
+  // Training values have weights (model/blocks/weighted_value.h), which multiply their errors.
+  bool has_weights = false;
 };
 
 // Whether `entry` is a further rating of the item of the entry before it.

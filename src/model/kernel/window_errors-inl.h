@@ -12,6 +12,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "model/blocks/weighted_value.h"
 #include "model/kernel/kernel.h"
 #include "model/kernel/row_shape-inl.h"
 #include "model/kernel/step_sizes-inl.h"
@@ -43,10 +44,11 @@ HWY_INLINE float SumWindow(const float (&values)[kWindowSize]) {
 template <uint32_t kPaddedRank>
 class WindowScorer {
  public:
-  explicit WindowScorer(const KernelParameters& parameters)
+  WindowScorer(const KernelParameters& parameters, bool has_weights)
       : shape_{parameters.rank},
         value_offset_(parameters.value_offset),
-        value_multiplier_(parameters.value_multiplier) {}
+        value_multiplier_(parameters.value_multiplier),
+        has_weights_(has_weights) {}
 
   // Prefetches the rows of the windows that no ComputeErrors sees as `ahead`.
   HWY_INLINE void PrefetchFirstWindows(WindowReader& reader) const {
@@ -75,13 +77,17 @@ class WindowScorer {
           StateLanes<FloatTag>::Load(result.user_states + first);
       const auto items = result.items[part] =
           StateLanes<FloatTag>::Load(result.item_states + first);
-      const auto values = (hn::Load(tag, window.values + first) - hn::Set(tag, value_offset_)) *
-                          hn::Set(tag, value_multiplier_);
       const auto dots = hn::ConvertTo(tag, SumEachVector(products + first)) *
                         (users.GetQuantum() * items.GetQuantum());
-      const auto targets = values - items.bias - users.bias;
+      const auto compute_errors = [&](hn::Vec<FloatTag> values) HWY_ATTR {
+        return (values - hn::Set(tag, value_offset_)) * hn::Set(tag, value_multiplier_) -
+               items.bias - users.bias - dots;
+      };
+      const auto values = hn::Load(tag, window.values + first);
       const auto residuals = hn::IfThenElseZero(
-          hn::FirstN(tag, window.size - std::min<size_t>(first, window.size)), targets - dots);
+          hn::FirstN(tag, window.size - std::min<size_t>(first, window.size)),
+          has_weights_ ? compute_errors(RemoveWeights(values)) * GetWeights(values)
+                       : compute_errors(values));
       hn::Store(residuals, tag, result.errors + first);
       hn::StoreU(residuals * residuals, tag, squared_errors + first);
     }
@@ -90,6 +96,19 @@ class WindowScorer {
   }
 
  private:
+  using WordTag = hn::RebindToUnsigned<FloatTag>;
+
+  HWY_INLINE static hn::Vec<FloatTag> RemoveWeights(hn::Vec<FloatTag> values) {
+    return hn::BitCast(FloatTag(),
+                       hn::BitCast(WordTag(), values) & hn::Set(WordTag(), ~kWeightCodeMask));
+  }
+
+  HWY_INLINE static hn::Vec<FloatTag> GetWeights(hn::Vec<FloatTag> values) {
+    const auto codes = hn::BitCast(WordTag(), values) & hn::Set(WordTag(), kWeightCodeMask);
+    return hn::BitCast(FloatTag(),
+                       hn::ShiftLeft<kWeightCodeShift>(codes) + hn::Set(WordTag(), kMinWeightBits));
+  }
+
   // Prefetches the item of the first run in `run_ends`, and removes that run.
   HWY_INLINE void PrefetchItem(const Window& window, uint64_t& run_ends) const {
     shape_.PrefetchRow(window.item_rows[std::countr_zero(run_ends)]);
@@ -114,6 +133,7 @@ class WindowScorer {
   const RowShape<kPaddedRank> shape_;
   const float value_offset_;
   const float value_multiplier_;
+  const bool has_weights_;
 };
 
 }  // namespace dsgd::HWY_NAMESPACE

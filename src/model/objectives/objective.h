@@ -36,7 +36,7 @@ struct ObjectiveTraits {
   KernelTraits kernel;
   ValidationKind validation;
   RepeatedPairs repeated_pairs;
-  float min_value;                     // A lower input value is malformed.
+  bool has_dislikes;  // A negative value is a dislike, whose magnitude is its confidence.
   std::optional<float> default_value;  // Of a row without one. If empty, a value is required.
   bool transforms_values;              // Whether ToStoredValue changes any value.
   bool clips_outliers;

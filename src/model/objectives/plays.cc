@@ -178,10 +178,11 @@ void PlanRounding(const DatasetSummary& summary, double penalty_scale, SolverPar
 }  // namespace
 
 float PlaysObjective::ToStoredValue(double value) const {
-  return static_cast<float>(std::sqrt(ComputeLog1p(value)));
+  const auto magnitude = static_cast<float>(std::sqrt(ComputeLog1p(std::abs(value))));
+  return value < 0 ? -magnitude : magnitude;
 }
 
-// An item that was never played is not relevant.
+// An item that was never played, or is disliked, is not relevant.
 bool PlaysObjective::IsEvaluatedValue(double value) const { return value > 0; }
 
 ValueScale PlaysObjective::GetValueScale(const DatasetSummary& /*summary*/) const { return {}; }
@@ -276,8 +277,9 @@ FoldInTerm PlaysObjective::GetFoldInTerm(const FoldInWeights& weights, double va
   // A model without this key was trained with the exponent 1.
   const double exponent =
       weights.contains("confidence_exponent") ? weights.at("confidence_exponent") : 1;
-  const auto stored_value = static_cast<float>(std::pow(std::log1p(value), exponent));
-  return {.target = 1, .weight = weights.at("confidence_scale") * stored_value};
+  const auto stored_value = static_cast<float>(std::pow(std::log1p(std::abs(value)), exponent));
+  return {.target = GetPreference(static_cast<float>(value)),
+          .weight = weights.at("confidence_scale") * stored_value};
 }
 
 FoldInPenalties PlaysObjective::GetFoldInPenalties(const FoldInWeights& weights,

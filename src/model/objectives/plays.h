@@ -11,7 +11,7 @@ class PlaysObjective final : public ObjectiveDefinition {
       .kernel = {.has_biases = false, .has_all_pairs_penalty = true},
       .validation = ValidationKind::kRanking,
       .repeated_pairs = RepeatedPairs::kSum,
-      .min_value = 0,
+      .has_dislikes = true,
       .default_value = 1,
       .transforms_values = true,
       .clips_outliers = false,

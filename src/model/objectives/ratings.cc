@@ -236,6 +236,7 @@ EpochPlan RatingsObjective::PlanEpoch(const TrainingOptions& options, const Data
 
   KernelParameters& kernel = plan.kernel;
   const ValueScale scale = GetValueScale(summary);
+  kernel.has_weights = summary.has_rating_weights;
   kernel.value_offset = scale.global_bias;
   kernel.value_multiplier = 1 / scale.value_scale;
   kernel.learning_rate =

@@ -1,8 +1,6 @@
 // Explicit ratings: the squared error of normalized values, with biases (docs/model.md).
 #pragma once
 
-#include <limits>
-
 #include "model/objectives/objective.h"
 
 namespace dsgd {
@@ -13,7 +11,7 @@ class RatingsObjective final : public ObjectiveDefinition {
       .kernel = {.has_biases = true, .has_all_pairs_penalty = false},
       .validation = ValidationKind::kRmse,
       .repeated_pairs = RepeatedPairs::kAverage,
-      .min_value = std::numeric_limits<float>::lowest(),
+      .has_dislikes = false,
       .default_value = std::nullopt,
       .transforms_values = false,
       .clips_outliers = true,

@@ -118,8 +118,8 @@ void MeasureInitialRows(const TrainingOptions& options, const DatasetSummary& su
   double bias_error = 0;
   double error = 0;
   const auto add_errors = [&](uint32_t item, uint32_t user, float value) {
-    const double target =
-        SolvesSides(options) ? 1 : (value - scale.global_bias) / scale.value_scale;
+    const double target = SolvesSides(options) ? GetPreference(value)
+                                               : (value - scale.global_bias) / scale.value_scale;
     bias_error += compute_square(target - scorer.SumBiases(user, item));
     error += compute_square(target - scorer.ComputeScore(user, item));
   };

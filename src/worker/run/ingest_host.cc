@@ -71,25 +71,26 @@ IngestSpec IngestHost::CreateSpec(uint32_t index) const {
   const uint64_t memory_limit_bytes =
       context_.worker.link.GetIdentity().memory_limit_bytes / assigned_count_;
   const auto previous_count = static_cast<uint32_t>(definition.previous_shards_size());
-  return {
-      .options = context_.options,
-      .source = context_.open_input(),
-      .max_skipped_rows = Json::parse(definition.input_json()).get<InputOptions>().max_skipped_rows,
-      .worker_count = static_cast<uint32_t>(hosts_.size()),
-      .worker_index = index,
-      .worker_speeds = ListSpeeds(*placement_),
-      .replica_count = definition.replica_count(),
-      .replicas_per_worker = assigned_count_ > 1 ? 1 : definition.replicas_per_worker(),
-      .memory_limit_bytes = memory_limit_bytes,
-      .expected_fingerprint = definition.expected_fingerprint(),
-      .initial_shard_count = static_cast<uint32_t>(definition.initial_shards_size()),
-      .needs_initial_users =
-          definition.restore().resumes_checkpoint() || MayContinueTraining(context_.options),
-      .previous_shards = {static_cast<uint32_t>(ListFetchedShards(definition).size()) -
-                              previous_count,
-                          previous_count, definition.previous_rank()},
-      .max_retained_bytes = hosts_.size() > 1 ? memory_limit_bytes / kRetainedMemoryDivisor : 0,
-      .keeps_known_items = definition.keeps_known_items()};
+  const auto input = Json::parse(definition.input_json()).get<InputOptions>();
+  return {.options = context_.options,
+          .source = context_.open_input(),
+          .max_skipped_rows = input.max_skipped_rows,
+          .min_item_pairs = input.min_item_pairs,
+          .worker_count = static_cast<uint32_t>(hosts_.size()),
+          .worker_index = index,
+          .worker_speeds = ListSpeeds(*placement_),
+          .replica_count = definition.replica_count(),
+          .replicas_per_worker = assigned_count_ > 1 ? 1 : definition.replicas_per_worker(),
+          .memory_limit_bytes = memory_limit_bytes,
+          .expected_fingerprint = definition.expected_fingerprint(),
+          .initial_shard_count = static_cast<uint32_t>(definition.initial_shards_size()),
+          .needs_initial_users =
+              definition.restore().resumes_checkpoint() || MayContinueTraining(context_.options),
+          .previous_shards = {static_cast<uint32_t>(ListFetchedShards(definition).size()) -
+                                  previous_count,
+                              previous_count, definition.previous_rank()},
+          .max_retained_bytes = hosts_.size() > 1 ? memory_limit_bytes / kRetainedMemoryDivisor : 0,
+          .keeps_known_items = definition.keeps_known_items()};
 }
 
 void IngestHost::StartSlot(uint32_t index, const std::vector<uint32_t>& replacements) {

@@ -10,11 +10,11 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-constexpr DatasetSummary kDataset = {.rating_count = 1'000'000,
-                                     .validation_count = 10'000,
-                                     .user_count = 20'000,
-                                     .item_count = 1000,
-                                     .sampled_user_count = 2048};
+const DatasetSummary kDataset = {.rating_count = 1'000'000,
+                                 .validation_count = 10'000,
+                                 .user_count = 20'000,
+                                 .item_count = 1000,
+                                 .sampled_user_count = 2048};
 
 // The previous version recorded NDCG@10 0.1 on the same hold-out.
 QualityGate CreatePlaysGate() {

@@ -56,6 +56,7 @@ class ReplacementTest : public testing::Test {
                          .grid_size = 12,
                          .validation_fraction = 0.2},
              .source = source,
+             .min_item_pairs = min_item_pairs,
              .worker_count = worker_count,
              .max_retained_bytes = max_retained_bytes},
             seed,
@@ -84,6 +85,7 @@ class ReplacementTest : public testing::Test {
     }
   }
 
+  uint64_t min_item_pairs = 0;
   const std::shared_ptr<CountingSource> source =
       std::make_shared<CountingSource>(CreateRatings(), std::vector<TestRating>(), kSplitRowCount);
 };
@@ -93,6 +95,14 @@ TEST_F(ReplacementTest, GivesTheSameSegments) {
 }
 
 TEST_F(ReplacementTest, GivesTheSameSegmentsThroughRelays) { ReplaceRandomWorkers(90, 12); }
+
+TEST_F(ReplacementTest, DropsTheSameRareItems) {
+  const DecodedDataset unfiltered = DecodeDataset(StartIngest(1, 0).Run());
+  min_item_pairs = 17;
+  ASSERT_FALSE(DecodeDataset(StartIngest(1, 0).Run()).stripes == unfiltered.stripes);
+  for (const uint32_t worker_count : {2, 14}) ReplaceRandomWorkers(worker_count, 30);
+  ReplaceRandomWorkers(90, 2);
+}
 
 TEST_F(ReplacementTest, ReadsOnlyTheSplitsOfTheLostWorkerAgain) {
   SimulatedIngest cluster = StartIngest(8, 0);

@@ -98,7 +98,8 @@ TEST(TotalsTest, CountsExceed32Bits) {
   }
   summary.training_count = sum.training_count();
   SummarizeStripes(sum, summary);
-  SummarizeValues(sum.value_bins(), FindValueClusters(sum.value_bins()).main, summary);
+  SummarizeValues(sum.value_bins(), FindValueClusters(sum.value_bins()).main, Objective::kRatings,
+                  summary);
   EXPECT_EQ(sum.input_row_count(), 24'999'999'488);
   EXPECT_EQ(summary.validation_count, 24'999'999'488);
   EXPECT_NEAR(summary.value_mean, 0, 1e-9);

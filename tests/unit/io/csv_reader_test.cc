@@ -146,7 +146,7 @@ TEST_F(CsvReaderTest, CountsAPlayWithoutAValueAsOne) {
   EXPECT_THAT(GetTextError("1;2;3\n1;2;1.200\n"),
               HasSubstr("row 2: the play count \"1.200\" is ambiguous"));
   EXPECT_THAT(ReadText("1;2;0.125\n1;2;1.2000\n"), ElementsAre("1|2|0.125", "1|2|1.2"));
-  EXPECT_THAT(GetTextError("1,2,-1\n"), HasSubstr("negative play count"));
+  EXPECT_THAT(ReadText("1,2,-1\n"), ElementsAre("1|2|-1"));
   EXPECT_THAT(GetTextError("ann,abba\nbob,queen\n"), HasSubstr("is a header"));
   EXPECT_THAT(ReadText("ann,abba\nann,queen\n"), ElementsAre("ann|abba|1", "ann|queen|1"));
   EXPECT_THAT(GetTextError("user_id,item_id,session\n1,2,9\n"), HasSubstr("holds play counts"));

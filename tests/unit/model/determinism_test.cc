@@ -5,6 +5,7 @@
 // Highway must see the target selection first.
 #include <hwy/targets.h>
 
+#include "model/blocks/weighted_value.h"
 #include "model/rows/initial_rows.h"
 #include "support/serial_trainer.h"
 #include "unit/model/expect_error.h"
@@ -84,6 +85,27 @@ TEST_P(DeterminismTest, MatchesOracleWithJumpEntries) {
   }
   ExpectOracleBitsOnEveryTarget({.objective = GetParam(), .rank = 8, .epochs = 2},
                                 {GetParam(), data, 2});
+}
+
+TEST_F(KernelDeterminismTest, MatchesOracleWithDislikes) {
+  TestData data = GenerateData(Objective::kPlays, 70, 40, 12);
+  for (uint32_t user = 0; user < 2 * kMinChunkedRunSize; ++user)
+    data.training.push_back({user, 40, 2});
+  for (size_t index = 0; index < data.training.size(); index += 7) data.training[index].value *= -1;
+  ExpectOracleBitsOnEveryTarget({.objective = Objective::kPlays, .rank = 20, .epochs = 4},
+                                {Objective::kPlays, data, 2});
+}
+
+TEST_F(KernelDeterminismTest, MatchesOracleWithWeightedRatings) {
+  TestData data = GenerateData(Objective::kRatings, 70, 40, 12);
+  for (uint32_t user = 0; user < 3 * kLongRunSize; ++user) data.training.push_back({user, 40, 0});
+  for (TestRating& rating : data.training) {
+    rating.value = AttachRatingWeight(rating.value,
+                                      2 / static_cast<float>(1 + (rating.user + rating.item) % 8));
+  }
+  TestGrid grid(Objective::kRatings, data, 2);
+  grid.summary.has_rating_weights = true;
+  ExpectOracleBitsOnEveryTarget({.rank = 20, .epochs = 3}, grid);
 }
 
 // These users saturate in their steps, and their dot products and gradient norms wrap around.

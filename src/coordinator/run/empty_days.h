@@ -1,0 +1,18 @@
+// Finds the days that a job's input lacks, such as partitions that were not delivered.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "io/row_time.h"
+#include "model/dataset.h"
+
+namespace dsgd {
+
+// Returns the dates, in ascending order, that lie wholly in `window`, held a normal share of
+// `previous`, and have no rows in `current` except strays from wrong clocks. A window without a
+// start begins at the first normal day of `current`, since old partitions expire.
+std::vector<std::string> FindEmptyDays(const DayCounts& current, const DayCounts& previous,
+                                       TimeWindow window);
+
+}  // namespace dsgd
