@@ -33,14 +33,15 @@ and a higher one lowers the scores of hits. Cancelling all of the term without a
 | | Sparse | Wide | `plays-one-hit` | 30Music | Yelp | MovieLens |
 |---|---|---|---|---|---|---|
 | 0.3.0 | .45 | .39 | 1.04 | .92 | .87 | .51 |
-| Now | 1.00 | 1.03 | 1.07 | 1.08 | 1.00 | .97 |
+| Now | 1.01 | 1.04 | 1.07 | 1.08 | 1.00 | .97 |
 
-Six epochs with compact rows at d = 256 were within 1.5% of sixteen on the first two.
+Six epochs with compact rows at d = 256 were within 1.5% of sixteen on the first two. On a log that was not used for tuning
+(150,000 users with 1 to 5 plays, 20,000 items, 32 clusters), NDCG@10 is 0.1393; 0.3.0 has 0.1132, and the best of 6 settings of ALS 0.1426.
 
 **Dense data.** Cancelling half of the term cost the whole of 30Music 2%, and counting an item's plays by their users' activity cost
 Yelp 0.6%. So both end at about 35 plays per user. The five real sets of docs/model.md that were used for tuning keep their ratios. On 100M
 generated plays with another seed and 100,000 ranked users, NDCG@10 is .0896 before and after, and .0566 and .0568 with `shape=spectrum`.
 
 **Misses.** Thinned MovieLens is best ranked by popularity, and the default is 4% below that. A generated log with 280 sharply separated
-styles, more than the rank, loses 5.6%, 5.1% and 1.8% against 0.3.0 at 6, 11 and 20 plays per user, and nothing at 36. It ranks best after
+styles, more than the rank, loses 5.4%, 5.0% and 1.8% against 0.3.0 at 6, 11 and 20 plays per user, and nothing at 36. It ranks best after
 four epochs ([warm starts](warm-start.md)). Cancelling 30% instead of 75% recovers three quarters of that, but costs thinned 30Music 9% and Yelp 5%.

@@ -84,7 +84,7 @@ double GetDefaultRegularization(const DatasetSummary& summary) {
 // but also lowers the hit's scores, so it falls where PlanSelfWeights has that task.
 double GetItemCountWeight(const DatasetSummary& summary) {
   constexpr double kDenseWeight = 0.4;
-  constexpr double kSparseWeight = 0.25;
+  constexpr double kSparseWeight = 0.2;
   return (kDenseWeight + (kSparseWeight - kDenseWeight) * GetSparsity(summary)) /
          summary.mean_sqrt_user_ratings;
 }
