@@ -64,3 +64,9 @@ A block is decoded whole into a buffer of the thread, which the kernels read as 
 ratings, the first decoder took 8% as long as the kernel, and it is 4% of the 45 ns that an update takes on a cluster.
 Decoding in the kernel's stream was not built. It could save only the stores and loads of that buffer, a tenth of the
 decoder's profile, and the kernels look ahead by whole runs, of any length, which several threads may share.
+
+## Escape codes
+
+Play counts have over 1,000 levels in a large stripe, so their codes took 11 bits, although 94% of them are at most 16.
+Levels are now sorted by frequency, and the highest short code is an escape to a 16-bit one. Blocks of 200M generated plays
+went from 3.62 to 2.86 bytes per rating. A code width per block was not built: nearly every block has a rare level.

@@ -1,0 +1,55 @@
+# Ingest on a cluster
+
+## Problem
+
+With the copies to the standbys, ingest took 56 s for 25B plays on 500 machines of 2 cores, and 39 s for 6.4B on 128. Both have
+50M plays per worker, which one process ingests in about 9 CPU seconds.
+
+The machines are virtual. Their traffic passes through tunnels on their own cores, and their speeds differ by up to 2x. Each
+figure is one run of `bench/submit_jobs.py --ingest-only`, unless stated. With `SPDLOG_LEVEL=debug`, workers log each round.
+
+## Roofline
+
+| Cost for a worker with 50M plays, of 128 | CPU seconds |
+|---|---|
+| Generating the rows | 2.4 |
+| Other user time | 6.2 |
+| First touch of new pages | 5.8 |
+| Other system time, and the tunnels, for 0.7 GB received | 5 to 8 |
+
+That is about 11 s on two cores of the median machine. All of it but reading belongs to a segment, so the slowest machine needs 18 s.
+
+The surprise was the pages. The guest returns free memory to its host within seconds. Touching 1 GB of huge pages then took 2.3 to 4.4 s
+on 16 machines, against 0.04 to 0.10 s for pages freed a moment before.
+
+## Changes
+
+| Change | Its own effect |
+|---|---|
+| Runs and item lists carry the gaps of sorted integer ids, and a stop takes 2 bytes instead of 4 | 3.3 to 2.5 bytes sent per row on 4 workers, for about 7 ns more per row |
+| [Escape codes](packed-ratings.md#escape-codes) for rare play counts | A standby fetches 3.62 bytes per rating instead of 4.40 |
+| Bundles wait until they fill 192 KiB. A relay had forwarded each packet as one small packet per group member | Reading on 128 machines: 13.3 to 11.3 s |
+| Splits are assigned on request | The same round: 12.3 to 11.3 s with half of the splits on request. The slowest worker still read for 3 s longer than the others, so now all but two per thread are |
+| Freed huge pages are moved into new buffers with `mremap`. Ingest's own buffer pool served only three kinds of arrays, and is gone | See below |
+| Threads that wait for a dictionary to grow touch its new pages, and a large one fills to 7/8 | With 520M plays per worker, 7 of 8 cores and the network had been idle for 14 s of reading |
+| A standby fetches parts from the owner and from the other standby | Two of 128 hosts sent only 40 to 60 MB/s, so their copies took 7 to 10 s and the median one 3.5 |
+| Stored segments are written from the first pass on | Not measured alone |
+| Block entries overwrite the sorted ratings | 8 bytes less per rating of a stripe that is being built. The peak is in an earlier round, and stayed |
+
+## What failed or was not built
+
+- **A faster generator.** Shorter loops and a vectorized product left its time unchanged, and were dropped.
+- **No relays.** That would save a quarter of the bytes, but each of 500 workers would open 500 connections, and a first packet to a
+  new peer can take seconds on these machines.
+- **Copying stripes while others are built.** On 2 cores both are limited by the CPU, and building takes 2 s. It would need the standbys to be
+  chosen before ingest ends.
+- **The first pass before the copies are complete.** A crash would then repeat finished work, and a late standby would need a snapshot of
+  the rows, which is larger than the ratings.
+- **Packing ids, counts and routes.** They are a fifth of a segment, and have many readers.
+
+## Memory estimate
+
+25B plays on 40 machines of 32 GB were refused at 8.1 GB per replica, for four replicas. On 48 machines, three replicas peaked at 15.5 GB in
+all. The estimate took 4 bytes per rating and unpacked parcels. It now takes 3 bytes for small values, and half the size for parcels of compact rows,
+which gives about 17.4 GB there. Halving all parcels was wrong for a small job: 150M plays with 1.2M items on 12 workers peaked at 807 MB, against 640.
+So the first 128 MiB count in full.
