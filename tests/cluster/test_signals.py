@@ -185,6 +185,18 @@ def test_a_half_life_follows_changed_ratings(shared_cluster, tmp_path, initializ
     assert submit(shared_cluster, parts, "drift", *options)["digest"] == decayed["digest"]
 
 
+def test_a_new_item_with_only_large_weights_is_fitted(tmp_path):
+    old = create_ratings(user_count=1000)[0].assign(time=START)
+    old = pd.concat([old.assign(item_id=old.item_id + 200 * copy) for copy in range(8)])
+    new = old.drop_duplicates("user_id").assign(item_id=-1, value=5)
+    # Other users keep the log dense, so that the new rows are no outliers.
+    others = add_times(old[:50_000].assign(user_id=old.user_id[:50_000] + 1000), 10)
+    rows = pd.concat([old, others, new.assign(time=START + pd.Timedelta(days=9))])
+    train(write_rows(rows, tmp_path / "rows"), "--time-column=time", "--half-life=1d", "--epochs=3")
+    test = write_rows(new, tmp_path / "test")
+    assert run_dsgd_json("evaluate", tmp_path / "model", "--test", test)["rmse"] < 0.3
+
+
 def test_ratings_of_equal_age_give_the_model_without_a_half_life(tmp_path):
     source = write_rows(create_ratings()[0].assign(time=START), tmp_path / "rows")
     options = ["--time-column=time", "--validation-fraction=0.1"]

@@ -21,6 +21,7 @@ struct WindowSums {
   float quantum = 0;
   float error = 0;
   float count = 0;
+  float rating_weight = 0;
 };
 
 inline int16_t ToCoefficient(float value) {
@@ -106,7 +107,7 @@ class BlockTrainer {
       const auto squares = static_cast<float>(SumProducts(sums.gradient, sums.gradient));
       UpdateItem({sums.gradient.begin(), sums.gradient.end()}, sums.quantum,
                  squares * (sums.quantum * sums.quantum), sums.error, sums.count,
-                 GetRow(layout_, items_, item));
+                 sums.rating_weight, GetRow(layout_, items_, item));
     }
   }
 
@@ -131,8 +132,10 @@ class BlockTrainer {
       error += chunk_error;
       squared_error += chunk_squared_error;
     }
+    float rating_weight = 0;
+    for (const Rating& rating : batch) rating_weight += GetWeight(rating);
     UpdateItem(gradient, 1, SumProducts(gradient, gradient), error,
-               static_cast<float>(batch.size()), GetRow(layout_, items_, item));
+               static_cast<float>(batch.size()), rating_weight, GetRow(layout_, items_, item));
   }
 
   // Returns the sums of each item.
@@ -157,6 +160,7 @@ class BlockTrainer {
       sums.quantum = quantum;
       sums.error += errors[index];
       ++sums.count;
+      sums.rating_weight += GetWeight(window[index]);
       const int weight = ToCoefficient(weights[index] * (1 / quantum));
       for (size_t k = 0; k < sums.gradient.size(); ++k) {
         sums.gradient[k] = AddFixed(sums.gradient[k], MultiplyFixed(weight, user.factors[k]));
@@ -164,6 +168,10 @@ class BlockTrainer {
       UpdateUser(errors[index], GetRow(layout_, items_, window[index].item), user);
     }
     return item_sums;
+  }
+
+  float GetWeight(const Rating& rating) const {
+    return parameters_.has_weights ? GetRatingWeight(rating.value) : 1;
   }
 
   float GetObservationWeight(const Row& user, const Row& item) const {
@@ -174,7 +182,7 @@ class BlockTrainer {
   }
 
   void UpdateUser(float error, const Row& item, const Row& user) const {
-    UpdateBias(parameters_.user_bias_penalty, error, 1, user.state);
+    UpdateBias(parameters_.user_bias_penalty, error, 1, 1, user.state);
     const float penalty = user.state.GetInverseSqrtCount() * max_user_penalty_;
     const float step =
         UpdateStepSize(error * error * item.state.GetSquaredBound(), penalty, user.state);
@@ -197,8 +205,8 @@ class BlockTrainer {
 
   // The item's gradient is `direction` times `scale`.
   void UpdateItem(const std::vector<float>& direction, float scale, float squared_gradient_norm,
-                  float error, float count, const Row& item) const {
-    UpdateBias(parameters_.item_bias_penalty, error, count, item.state);
+                  float error, float count, float rating_weight, const Row& item) const {
+    UpdateBias(parameters_.item_bias_penalty, error, count, rating_weight, item.state);
     const float inverse_root = item.state.GetInverseSqrtCount();
     const float weight = count * (inverse_root + parameters_.item_count_weight);
     const float step =
@@ -221,11 +229,12 @@ class BlockTrainer {
            std::max(std::sqrt(state.factor_accumulator), parameters_.learning_rate * max_penalty);
   }
 
-  static void UpdateBias(float bias_penalty, float error, float count, RowState& state) {
+  static void UpdateBias(float bias_penalty, float error, float count, float weight,
+                         RowState& state) {
     const float penalty =
         bias_penalty * count * (state.GetInverseSqrtCount() * state.GetInverseSqrtCount());
-    state.bias += (error - penalty * state.bias) / (state.bias_accumulator + count + penalty);
-    state.bias_accumulator += kBiasAccumulatorGain * count;
+    state.bias += (error - penalty * state.bias) / (state.bias_accumulator + weight + penalty);
+    state.bias_accumulator += kBiasAccumulatorGain * weight;
   }
 
   KernelParameters parameters_;

@@ -10,7 +10,7 @@ namespace dsgd::shuffle {
 namespace {
 
 // Relative to the user's newest rating. No scaled weight then exceeds 16, above which the first
-// steps of a bias would diverge.
+// steps of a user's bias would diverge.
 constexpr double kMinRatingWeight = 1.0 / 16;
 
 }  // namespace

@@ -22,6 +22,7 @@ struct alignas(kCacheLineBytes) ItemSteps {
   float squared_gradient_norms[kWindowSize];
   float errors[kWindowSize];
   float counts[kWindowSize];
+  float rating_weights[kWindowSize];  // Unset without KernelParameters::has_weights.
 
   RowState states[kWindowSize];  // Before PlanSteps, and after it.
   float factor_scales[kWindowSize];
@@ -46,7 +47,10 @@ class ItemUpdater {
   HWY_INLINE void PlanSteps(Tag tag, size_t first, float gradient_scale, ItemSteps& steps) const {
     auto items = StateLanes<Tag>::Load(steps.states + first);
     const auto counts = hn::Load(tag, steps.counts + first);
-    items.UpdateBias(parameters_.item_bias_penalty, hn::Load(tag, steps.errors + first), counts);
+    const auto rating_weights =
+        parameters_.has_weights ? hn::Load(tag, steps.rating_weights + first) : counts;
+    items.UpdateBias(parameters_.item_bias_penalty, hn::Load(tag, steps.errors + first), counts,
+                     rating_weights);
     const auto inverse_roots = items.GetInverseSqrtCount();
     const auto weights = counts * (inverse_roots + hn::Set(tag, parameters_.item_count_weight));
     const auto step_sizes =

@@ -18,6 +18,12 @@ HWY_BEFORE_NAMESPACE();
 namespace dsgd::HWY_NAMESPACE {
 namespace {
 
+HWY_INLINE float SumRatingWeights(std::span<const float> values) {
+  float sum = 0;
+  for (const float value : values) sum += GetRatingWeight(value);
+  return sum;
+}
+
 // kPaddedRank is 0 if the rank is known only at run time.
 template <uint32_t kPaddedRank>
 class BlockTrainer {
@@ -27,7 +33,8 @@ class BlockTrainer {
         items_(parameters),
         scorer_(parameters, parameters.has_weights),
         shape_{parameters.rank},
-        user_rows_(user_rows) {}
+        user_rows_(user_rows),
+        has_weights_(parameters.has_weights) {}
 
   HWY_INLINE BlockLoss Train(std::span<const BlockEntry> block, std::byte* item_rows,
                              Executor& executor) const {
@@ -77,6 +84,9 @@ class BlockTrainer {
       }
       items.gradient_squares[slot] = squares.Finish();
       items.steps.counts[slot] = static_cast<float>(static_cast<int>(end - first));
+      if (has_weights_) [[unlikely]] {
+        items.steps.rating_weights[slot] = SumRatingWeights({window.values + first, end - first});
+      }
       items.steps.states[slot] = errors.item_states[first];
       items.rows[slot] = window.item_rows[first];
       first = end;
@@ -168,6 +178,10 @@ class BlockTrainer {
       DSGD_FOR_EACH_GROUP squares.Add(gradient[index]);
       steps.squared_gradient_norms[0] = squares.Finish();
       steps.counts[0] = static_cast<float>(batch.size());
+      if (has_weights_) {
+        for (const BlockEntry& rating : batch)
+          steps.rating_weights[0] += GetRatingWeight(rating.value);
+      }
       steps.states[0] = shape_.GetLayout().GetState(row);
       items_.PlanSteps(SingleTag(), 0, 1, steps);
       items_.UpdateRow(gradient, steps, 0, row);
@@ -179,6 +193,7 @@ class BlockTrainer {
   const WindowScorer<kPaddedRank> scorer_;
   const RowShape<kPaddedRank> shape_;
   std::byte* const user_rows_;
+  const bool has_weights_;
 };
 
 template <uint32_t kPaddedRank>

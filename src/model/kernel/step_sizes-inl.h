@@ -52,12 +52,12 @@ struct StateLanes {
   }
   HWY_INLINE hn::Vec<WordTag> GetWords() const { return hn::BitCast(WordTag(), packed_scalars); }
 
-  // Steps the bias by the summed `error` of `count` ratings.
-  HWY_INLINE void UpdateBias(float bias_penalty, Vector error, Vector count) {
+  // Steps the bias by the summed `error` of `count` ratings, whose weights add up to `weight`.
+  HWY_INLINE void UpdateBias(float bias_penalty, Vector error, Vector count, Vector weight) {
     const Vector penalty =
         hn::Set(Tag(), bias_penalty) * count * (GetInverseSqrtCount() * GetInverseSqrtCount());
-    bias = bias + (error - penalty * bias) / (bias_accumulator + count + penalty);
-    bias_accumulator = bias_accumulator + hn::Set(Tag(), kBiasAccumulatorGain) * count;
+    bias = bias + (error - penalty * bias) / (bias_accumulator + weight + penalty);
+    bias_accumulator = bias_accumulator + hn::Set(Tag(), kBiasAccumulatorGain) * weight;
   }
 
   // Returns the AdaGrad step size, or 1 / max_penalty if that is smaller: a longer step would decay

@@ -118,7 +118,7 @@ class UserUpdater {
   HWY_INLINE hn::Vec<Tag> PlanSteps(StateLanes<Tag> users, const StateLanes<Tag>& items,
                                     hn::Vec<Tag> errors, size_t first, UserSteps& steps) const {
     const Tag tag;
-    users.UpdateBias(parameters_.user_bias_penalty, errors, hn::Set(tag, 1));
+    users.UpdateBias(parameters_.user_bias_penalty, errors, hn::Set(tag, 1), hn::Set(tag, 1));
     const auto penalties = users.GetInverseSqrtCount() * hn::Set(tag, max_penalty_);
     const auto step_sizes =
         users.UpdateStepSize(parameters_, errors * errors * items.GetSquaredBound(), penalties);
