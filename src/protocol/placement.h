@@ -55,7 +55,7 @@ inline bool IsInSync(const Placement& placement, uint32_t segment, uint32_t node
   return member != nullptr && member->stage() == Member::IN_SYNC;
 }
 
-// Returns the nodes whose replicas of `segment` training waits for: in-sync and joining ones.
+// Returns the nodes whose replicas of `segment` each pass waits for: in-sync and joining ones.
 inline auto ListActiveNodes(const Placement& placement, uint32_t segment) {
   return placement.segments(static_cast<int>(segment)).members() |
          std::views::filter(

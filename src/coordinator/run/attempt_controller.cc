@@ -193,7 +193,7 @@ AttemptStep AttemptController::UpdatePlacement(const RunState& state, bool are_r
     return ConvertOutageStep(outages_.AwaitSegments(state, plan.unreachable_segments, now));
   }
   if (!plan.is_changed) return {};
-  // A new generation voids the snapshots in transit, for which all training is waiting.
+  // A new generation voids the snapshots in transit, for which the pass is waiting.
   if (plan.has_awaited_snapshot && !plan.removes_failed_member) return {};
   Duration batch_time =
       std::max(kRepairBatchTime, kRepairBatchTimePerNode * plan.next.nodes_size());

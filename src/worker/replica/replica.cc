@@ -94,15 +94,16 @@ void Replica::ReceiveProgress(uint32_t node, const proto::job::Progress& progres
   lag_rule_.RecordProgress(node, progress);
   if (lag_rule_.GetRenewal() != renewal) is_progress_sent_ = false;
   if (progress.segment() != data_->segment) return sender_.Acknowledge(node, progress);
-  is_caught_up_ |= std::ranges::count(progress.caught_up_nodes(), context_.local_node) > 0;
   if (progress.has_pass() && node == GetOwner(*placement_, data_->segment)) {
-    if (progress.pass() != owner_progress_.pass() ||
+    // A joiner is promoted only after it has caught up, so its lag counts from that confirmation.
+    if (!is_caught_up_ || progress.pass() != owner_progress_.pass() ||
         !std::ranges::equal(progress.finished_sub_epochs(),
                             owner_progress_.finished_sub_epochs())) {
-      lag_behind_owner_ = is_caught_up_ ? CountLag(progress) : 0;
+      lag_behind_owner_ = CountLag(progress);
     }
     owner_progress_ = progress;
   }
+  is_caught_up_ |= std::ranges::count(progress.caught_up_nodes(), context_.local_node) > 0;
 }
 
 void Replica::ReceiveParcelRequest(uint32_t node, const proto::job::ParcelRequest& request) {
