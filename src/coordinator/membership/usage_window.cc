@@ -85,6 +85,7 @@ std::vector<WorkerCost> UsageWindow::ComputeCosts(const Placement& placement,
 
 // A link is as slow as its slower end, so the links to a worker's busiest peer count only as much
 // as those to the second busiest. That also leaves a single broken link to BrokenLinkDetector.
+// Ingest uses all links and the processors at the same time. In training, their stalls add up.
 void UsageWindow::AddLinkCosts(const Placement& placement, std::vector<WorkerCost>& costs) const {
   struct Endpoint {
     double byte_count = 1;
@@ -105,14 +106,15 @@ void UsageWindow::AddLinkCosts(const Placement& placement, std::vector<WorkerCos
     }
   }
   std::vector<double> byte_counts;
-  std::vector<double> idle_fractions;  // Of all links of a worker at once, if they are independent.
+  std::vector<double> idle_fractions;  // Of all links of a worker at once.
   for (const WorkerCost& cost : costs) {
     std::vector<double> fractions = {1, 1};
     for (const auto& [peer, fraction] : endpoints[cost.node].idle_fractions)
       fractions.push_back(fraction);
     std::ranges::sort(fractions);
-    idle_fractions.push_back(
-        std::accumulate(fractions.begin() + 1, fractions.end(), fractions[1], std::multiplies()));
+    idle_fractions.push_back(is_training_ ? std::accumulate(fractions.begin() + 1, fractions.end(),
+                                                            fractions[1], std::multiplies())
+                                          : fractions[1]);
     byte_counts.push_back(endpoints[cost.node].byte_count);
   }
   // A healthy link is busy too, mostly with round trips that nothing waits for.
@@ -124,8 +126,9 @@ void UsageWindow::AddLinkCosts(const Placement& placement, std::vector<WorkerCos
         std::pow(median_idle_fraction, std::max(1.0, byte_counts[index] / median_byte_count));
     WorkerCost& cost = costs[index];
     const double elapsed_cost = cost.elapsed_seconds / cost.progress;
-    const double waiting_fraction =
-        (is_training_ ? kTrainingLinkWeight : 1) * (expected_fraction - idle_fractions[index]);
+    const double excess_fraction = expected_fraction - idle_fractions[index];
+    const double waiting_fraction = is_training_ ? kTrainingLinkWeight * excess_fraction
+                                                 : excess_fraction - cost.processor_cost;
     cost.link_cost = std::max(
         0.0, std::min(waiting_fraction * elapsed_cost, elapsed_cost - cost.processor_cost));
   }
