@@ -77,3 +77,18 @@ The weight of 2 was chosen on this case. Metering progress messages would need a
 
 On 110 two-core machines, one second showed 0.3 to 3.5 times the median cost, with other workers on top each time, where a whole job
 showed at most 1.4. Rows reach a worker in waves. The prediction therefore uses an average over about four windows.
+
+Against release 0.3.0, with 8 local workers on 8 cores and jobs of 6 to 8 s. Each of three machines ran one trial of each release.
+
+| One worker | 0.3.0 | One rule |
+|---|---|---|
+| Runs for 20% of the time | 1.35, 1.09, 1.16 | 1.23, 1.12, 1.15 |
+| Is paused for 1.3 s of every 2 s | 1.18, 1.15, 1.21 | 1.23, 1.25, 1.28 |
+| Has a quarter of the needed link rate | 1.09, 1.05, 1.11 | 1.52, 1.42, 1.53 |
+| Has 20 ms of delay each way | 1.17, 1.13, 1.16 | 1.43, 1.37, 1.41 |
+| Has 1% of its data delayed by 200 ms | 1.21, 1.40, 1.28 | 1.26, 1.37, 1.35 |
+
+**The third and fourth rows got worse.** 0.3.0 restarted the ingest early, which also avoids a fourth replica. In the third row we had
+applied the independence of links to ingest, whose links are all busy at once, and healthy workers then looked almost as busy as the slow
+one. Ingest is back to the first version of the link cost, with which that row was 1.26, 1.23 and 1.29. The final code was measured only
+on 3 cores, with 4M ratings and 12 epochs: 1.31, 1.61 and 1.33, against 1.31, 1.17 and 1.21 for 0.3.0. The delayed worker is kept.
