@@ -90,3 +90,4 @@ Standbys run ahead, so the lag rule alone let an owner that woke train through t
 sub-epochs: 20 s per epoch at d = 2,048 and 20 ms (calculated). So the owner holds a lease of 0.5 s from its standbys, and falls back to that round trip without it.
 
 With the lag rule removed, `test_two_adjacent_workers_die_with_their_disks` now fails, on standbys that are 5 and 4 sub-epochs behind in two runs.
+`test_a_lagging_standby_is_promoted` fails with a `max_sub_epochs_repeated` of 3, 2 and 5 in three runs.

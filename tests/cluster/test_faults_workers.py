@@ -42,6 +42,18 @@ def test_two_adjacent_workers_die_with_their_disks(start_scenario, objective):
     assert scenario.list_owners(job_id).isdisjoint(victims)
 
 
+def test_a_lagging_standby_is_promoted(start_scenario):
+    """Its pause is too short for an eviction, and it can catch up before the promotion."""
+    scenario = start_scenario()
+    job_id = scenario.start_training(describe_job(30))
+    scenario.cluster.pause("worker-1")
+    time.sleep(0.2)
+    scenario.cluster.kill("worker-2", "worker-3")
+    scenario.cluster.resume("worker-1")
+    assert scenario.wait_for_job(job_id)["max_sub_epochs_repeated"] <= 1
+    scenario.check_promises(job_id)
+
+
 def test_two_of_three_workers_die(start_scenario):
     scenario = start_scenario(3)
     job_id = scenario.start_training()
