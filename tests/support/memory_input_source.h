@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/error.h"
 #include "io/input_source.h"
 
 namespace dsgd {
@@ -40,8 +41,12 @@ class MemoryInputSource : public InputSource {
 
   SplitSummary ReadSplit(const InputSplit& split,
                          const std::function<void(const RatingBatch&)>& consume) const override {
-    const auto rows = std::span(split.is_validation ? validation_ : training_)
-                          .subspan(std::stoull(split.descriptor));
+    std::span<const TestRating> rows = split.is_validation ? validation_ : training_;
+    const size_t first_row = std::stoull(split.descriptor);
+    if (first_row > rows.size()) {
+      throw Error(ErrorCode::kCorruption, "a split starts at row {} of {}", first_row, rows.size());
+    }
+    rows = rows.subspan(first_row);
     RatingBatch batch;
     for (const TestRating& rating : rows.first(std::min(split_row_count_, rows.size()))) {
       batch.users.Append(IdView::FromText(rating.user));
