@@ -49,14 +49,15 @@ def measure_with_ratings(arguments: argparse.Namespace, directory: Path) -> None
     all_pairs = [known, "--value-column=none"]
     model = directory / "model"
     training = ["train", "--output", model, "--objective=plays", "--progress=none"]
-    for name, options in {
-        "marks": marked,
+    variants: dict[str, list[object]] = {
+        "marks": [*marked],
         "marks + likes": [*marked, *likes, "--neutral-rating=3"],
         "marks + ratings": [*marked, *stars, "--neutral-rating=3"],
         "all pairs": all_pairs,
         "all pairs + likes": [*all_pairs, *likes, "--neutral-rating=3"],
         "all pairs + ratings": [*all_pairs, *stars, "--neutral-rating=3"],
-    }.items():
+    }
+    for name, options in variants.items():
         run_json(arguments.dsgd, *training, "--rank", arguments.rank, *options)
         print(f"{name:24} NDCG@20", end="")
         for test in tests:

@@ -46,8 +46,9 @@ void TimeHistogram::AddRows(std::span<const RowTime> times) {
     const auto start = static_cast<uint64_t>(index) * static_cast<uint64_t>(bin_width_);
     const size_t first_row = row;
     RowTime newest_time = times[row];
-    while (++row < times.size() &&
-           std::cmp_less(static_cast<uint64_t>(times[row]) - start, bin_width_)) {
+    for (++row;
+         row < times.size() && std::cmp_less(static_cast<uint64_t>(times[row]) - start, bin_width_);
+         ++row) {
       newest_time = std::max(newest_time, times[row]);
     }
     Bin& bin = bins_[index];
