@@ -2,7 +2,9 @@
 #include <benchmark/benchmark.h>
 
 #include <algorithm>
+#include <array>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "base/hash.h"
@@ -94,13 +96,19 @@ void MeasureLargeStripes(benchmark::State& state, std::optional<Side> solved_sid
 // The memory's limit on MeasureLargeStripes: it only fetches each rating's user row.
 void MeasureLargeStripeFetches(benchmark::State& state) {
   VisitLargeStripes(state, [](const LargeStripes::Block& block) {
+    constexpr size_t kLookahead = 32;
+    std::array<const std::byte*, kLookahead> pending_rows;
+    pending_rows.fill(block.user_rows);
     int64_t rating_count = 0;
     VisitRatings(block.entries, [&](uint32_t /*item*/, uint32_t user, float /*value*/) {
+      const std::byte* const row = block.user_rows + user * kLayout.row_bytes;
+      const std::byte* const fetched_row =
+          std::exchange(pending_rows[rating_count++ % kLookahead], row);
 #pragma GCC unroll 8
       for (size_t offset = 0; offset < kLayout.row_bytes; offset += 64) {
-        __builtin_prefetch(block.user_rows + user * kLayout.row_bytes + offset);
+        __builtin_prefetch(row + offset);
+        benchmark::DoNotOptimize(std::to_integer<int>(fetched_row[offset]));
       }
-      ++rating_count;
     });
     return rating_count;
   });

@@ -152,7 +152,8 @@ class SolverBlock {
   static constexpr size_t kLookahead = 24;  // In entries.
 
   HWY_INLINE void PrefetchTranslations(std::span<const BlockEntry> entries) const {
-    PrefetchUserTranslations(entries, user_rows_, shape_.GetLayout().row_bytes);
+    PrefetchUserTranslations</*kIsForWriting=*/false>(entries, user_rows_,
+                                                      shape_.GetLayout().row_bytes);
   }
 
   Vector penalties_;

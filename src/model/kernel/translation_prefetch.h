@@ -14,12 +14,14 @@ namespace dsgd {
 inline constexpr size_t kTranslationBurstSize = 128;  // In entries.
 
 // A jump entry prefetches an invalid address, which has no effect.
+template <bool kIsForWriting>
 [[gnu::always_inline]] inline void PrefetchUserTranslations(std::span<const BlockEntry> entries,
                                                             const std::byte* user_rows,
                                                             size_t row_bytes) {
 #pragma GCC unroll 8
   for (const BlockEntry& entry : entries) {
-    __builtin_prefetch(user_rows + entry.GetUser() * row_bytes, /*rw=*/0, /*locality=*/2);
+    __builtin_prefetch(user_rows + entry.GetUser() * row_bytes, kIsForWriting ? 1 : 0,
+                       /*locality=*/2);
   }
 }
 

@@ -10,6 +10,7 @@
 
 #include "model/dataset.h"
 #include "model/kernel/kernel.h"
+#include "model/kernel/translation_prefetch.h"
 
 namespace dsgd {
 
@@ -44,7 +45,10 @@ class WindowReader {
   Window& GetWindow(size_t distance = 0) { return windows_[(index_ + distance) % kRingSize]; }
 
   [[gnu::always_inline]] void Advance() {
-    ++index_;
+    if (index_++ % (kTranslationBurstSize / kWindowSize) == 0) {
+      const size_t count = std::min<size_t>(end_ - next_, kTranslationBurstSize);
+      PrefetchUserTranslations</*kIsForWriting=*/true>({next_, count}, user_rows_, row_bytes_);
+    }
     if (end_ - next_ > kPrefetchEntries + static_cast<ptrdiff_t>(kWindowSize)) {
       for (size_t entry = 0; entry < kWindowSize; entry += 64 / sizeof(BlockEntry)) {
         __builtin_prefetch(next_ + kPrefetchEntries + entry);
