@@ -18,7 +18,7 @@ FactorRow ComputeMeanUser(const FactorSource& model) {
   for (uint32_t part = 0; part < model.GetPartCount() && row_count < kMeanUserSampleSize; ++part) {
     model.ScanPart(Side::kUsers, part, {}, [&](const FactorBatch& batch) {
       for (size_t row = 0; row < batch.size(); ++row) {
-        if (IsZeroVector(batch.GetFeatures(row))) continue;
+        if (IsZeroRow(batch.GetFeatures(row), batch.biases[row])) continue;
         std::ranges::transform(batch.GetFeatures(row), sums, sums.begin(), std::plus());
         sums[rank] += batch.biases[row];
         ++row_count;

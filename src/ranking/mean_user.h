@@ -8,8 +8,8 @@
 
 namespace dsgd {
 
-inline bool IsZeroVector(std::span<const float> features) {
-  return std::ranges::all_of(features, [](float feature) { return feature == 0; });
+inline bool IsZeroRow(std::span<const float> features, float bias) {
+  return bias == 0 && std::ranges::all_of(features, [](float feature) { return feature == 0; });
 }
 
 // Returns the mean of the users of the model's first parts, without those that have a zero vector.

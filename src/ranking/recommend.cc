@@ -61,7 +61,7 @@ RankedItems RecommendForUser(const FactorSource& model, const std::string& user_
 RankedItems RecommendForRow(const FactorSource& model, const FactorRow* user,
                             const ItemQuery& query, Executor& executor) {
   const ModelInfo info = ModelInfo::Parse(model.GetMetadata());
-  const bool is_fallback = user == nullptr || IsZeroVector(user->features);
+  const bool is_fallback = user == nullptr || IsZeroRow(user->features, user->bias);
   const FactorRow row = is_fallback ? ComputeMeanUser(model) : *user;
   const QueryScorer scorer(Similarity::kPrediction, row.features, info.global_bias + row.bias);
   return {RankItems(model, query, scorer, executor), is_fallback};

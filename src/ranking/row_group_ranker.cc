@@ -36,7 +36,7 @@ RowGroupRanker::RowGroupRanker(const RankingSpec& spec, size_t first_row, size_t
 }
 
 void RowGroupRanker::AddRow(IdView id, std::span<const float> features, float bias) {
-  const bool is_fallback = spec_.side == Side::kUsers && IsZeroVector(features);
+  const bool is_fallback = spec_.side == Side::kUsers && IsZeroRow(features, bias);
   if (is_fallback) {
     const FactorRow& mean_user = spec_.get_mean_user();
     features = mean_user.features;
