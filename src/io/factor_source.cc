@@ -82,7 +82,7 @@ RebuiltShard RebuildShard(const FactorSource& source, uint32_t stripe) {
 
 std::vector<Buffer> RebuildShards(const FactorSource& source, Executor& executor) {
   std::vector<Buffer> shards(source.GetPartCount());
-  std::vector<StripeSummary> summaries(shards.size());
+  std::vector<PartSummaries> summaries(shards.size());
   RunParallelFor(executor, shards.size(), [&](size_t stripe) {
     RebuiltShard shard = RebuildShard(source, static_cast<uint32_t>(stripe));
     shards[stripe] = std::move(shard.encoded);

@@ -44,7 +44,7 @@ struct PartSummary {
   uint64_t hash = 0;
 };
 
-using StripeSummary = std::array<PartSummary, 2>;  // By Side.
+using PartSummaries = std::array<PartSummary, 2>;  // By Side.
 
 struct FactorRow {
   std::vector<float> features;
@@ -92,7 +92,7 @@ std::map<IdView, FactorRow> FindRows(const FactorSource& source, Side side,
 struct RebuiltShard {
   Buffer encoded;
   bool is_exact = true;  // Whether Shard::ReadFactors returns the source's values bit for bit.
-  StripeSummary summary;
+  PartSummaries summary;
 };
 
 RebuiltShard RebuildShard(const FactorSource& source, uint32_t stripe);

@@ -51,7 +51,7 @@ void VerifyMetadata(const Json& metadata) {
   }
 }
 
-void VerifyStripes(const Json& metadata, std::span<const StripeSummary> stripes) {
+void VerifyStripes(const Json& metadata, std::span<const PartSummaries> stripes) {
   const auto dataset = metadata.at("dataset").get<DatasetSummary>();
   std::map<uint64_t, std::pair<Side, uint32_t>> parts_by_hash;
   for (const Side side : {Side::kUsers, Side::kItems}) {

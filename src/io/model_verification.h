@@ -27,7 +27,7 @@ std::string FormatPartChecksum(const PartSummary& summary, Side side, uint32_t s
 // These throw kCorruption.
 void VerifyMetadata(const Json& metadata);
 // Requires the row counts of `metadata`, and that no part is a copy of another.
-void VerifyStripes(const Json& metadata, std::span<const StripeSummary> stripes);
+void VerifyStripes(const Json& metadata, std::span<const PartSummaries> stripes);
 // For a directory without checksums: requires that its release could have written the factors.
 void VerifyQuantization(const Json& metadata, const FactorBatch& batch);
 

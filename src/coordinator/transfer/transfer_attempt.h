@@ -87,7 +87,7 @@ class TransferAttempt {
   Task::Kind step_ = Task::PREPARE;
   std::set<uint32_t> pending_stripes_;  // A step with a single task uses stripe 0.
   std::map<uint32_t, std::string> workers_by_stripe_;
-  std::vector<StripeSummary> imported_stripes_;
+  std::vector<PartSummaries> imported_stripes_;
   ReleaseHandle deletion_suspension_;
   ReleaseHandle shard_reference_;
   TimePoint progress_time_;
