@@ -2,7 +2,8 @@
 """Submit jobs to a running cluster, one after another, and print the time of each phase.
 
 Each JOB is one argument with the input and options of `dsgd submit`. To compare two releases on the
-same hosts, restart the nodes with empty data directories and run this with each in turn.
+same hosts, start a cluster of each, with its own --base-port and --data-directory, and run this
+with each in turn. Each job's model is deleted afterwards.
 """
 
 from __future__ import annotations
@@ -74,6 +75,7 @@ def main() -> None:
             continue
         status = cluster.train_model(f"benchmark-{time.time_ns()}", *shlex.split(job))
         print(f"{job}\n  {describe_job(status)}", flush=True)
+        cluster.run_json("model", "delete", status["model"], "--all")
 
 
 if __name__ == "__main__":
