@@ -24,8 +24,9 @@ ClusterOverview ReadOverview(CoordinatorGateway& gateway, std::string job_id) {
   ClusterOverview overview = gateway.Call(&Coordinator::DescribeOverview);
   if (overview.jobs.empty() && job_id.empty()) return overview;
   if (job_id.empty()) {
-    const Json* unfinished = FindUnfinishedJob(overview.jobs);
-    job_id = (unfinished != nullptr ? *unfinished : overview.jobs.back()).at("job_id");
+    const std::vector<JobView> jobs = overview.jobs;
+    const JobView* unfinished = FindUnfinishedJob(jobs);
+    job_id = (unfinished != nullptr ? *unfinished : jobs.back()).job_id;
   }
   overview.job = gateway.Call([job_id](Coordinator& coordinator, Coordinator::Reply reply) {
     coordinator.GetJob(job_id, std::move(reply));

@@ -113,6 +113,13 @@ def test_finished_jobs_keep_their_status_and_ledger(cluster, expected):
     assert cluster.run_json("job", "ledger", "job-000001") == expected["ledger"]
 
 
+def test_the_status_page_and_metrics_show_finished_jobs(cluster, expected):
+    for job in expected["jobs"]:
+        status, page = cluster.request("meta-0", f"/?job={job['job_id']}")
+        assert status == 200 and f"<h2>{job['job_id']}, model" in page.decode()
+    assert b'dsgd_model_last_job_failed{model="plays"}' in cluster.request("meta-0", "/metrics")[1]
+
+
 def test_unfinished_jobs_give_the_model_of_a_clean_run(cluster, stored_directory, expected):
     """A release that changes the model's bits must raise kRunFormatVersion to pass this."""
     jobs = {expected["unfinished_job_id"]: (SOURCE, "--rank", 4, "--grid-size", 2, "--epochs", 3)}

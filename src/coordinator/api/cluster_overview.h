@@ -6,8 +6,10 @@
 #include <map>
 #include <nlohmann/json.hpp>
 #include <string>
+#include <vector>
 
 #include "base/json.h"
+#include "coordinator/api/job_view.h"
 
 namespace dsgd {
 
@@ -27,35 +29,28 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterOverview, time_ms, cluster, models, ve
                                    under_replicated_version_shard_count,
                                    under_replicated_segment_count)
 
-inline bool HasJobEnded(const Json& job) {
-  return job.at("state") == "committed" || job.at("state") == "failed";
-}
-
 // Returns the job that runs or is the next to run, or null.
-inline const Json* FindUnfinishedJob(const Json& jobs) {
-  for (const Json& job : jobs) {
-    if (!HasJobEnded(job)) return &job;
+inline const JobView* FindUnfinishedJob(const std::vector<JobView>& jobs) {
+  for (const JobView& job : jobs) {
+    if (!job.HasEnded()) return &job;
   }
   return nullptr;
 }
 
 // Returns the last job of each model that has ended, by the model's name.
-inline std::map<std::string, const Json*> FindLastEndedJobs(const Json& jobs) {
-  std::map<std::string, const Json*> last_jobs;
-  for (const Json& job : jobs) {
-    if (HasJobEnded(job)) last_jobs[job.at("model")] = &job;
+inline std::map<std::string, const JobView*> FindLastEndedJobs(const std::vector<JobView>& jobs) {
+  std::map<std::string, const JobView*> last_jobs;
+  for (const JobView& job : jobs) {
+    if (job.HasEnded()) last_jobs[job.model] = &job;
   }
   return last_jobs;
 }
 
-// `entry` is a job or a model.
-inline bool HasFailedPublication(const Json& entry) {
-  return entry.contains("publication") && entry["publication"].at("state") == "failed";
-}
+// Returns null if the model has no publication.
+inline Json GetPublication(const Json& model) { return model.value("publication", Json()); }
 
-// A final status keeps is_slow as a record, but the worker no longer delays anything.
-inline bool IsStraggler(const Json& job, const Json& worker) {
-  return worker.at("is_slow") && !HasJobEnded(job);
+inline bool HasPublicationFailed(const Json& publication) {
+  return !publication.is_null() && publication.at("state") == "failed";
 }
 
 }  // namespace dsgd

@@ -64,49 +64,55 @@ void AddModelMetrics(Registry& registry, const Json& models) {
                          labels, model.at("validation"));
     AddGauge(registry, "model_publication_failed",
              "1 if the model's newest publication has failed.", labels,
-             HasFailedPublication(model) ? 1 : 0);
+             HasPublicationFailed(GetPublication(model)) ? 1 : 0);
   }
 }
 
-void AddJobCounts(Registry& registry, const Json& jobs) {
+void AddJobCounts(Registry& registry, const std::vector<JobView>& jobs) {
   auto& counts = AddFamily(registry, "jobs", "Remembered jobs by state.");
-  for (const char* state :
-       {"queued", "ingesting", "training", "committing", "committed", "failed"}) {
-    counts.Add({{"state", state}});
+  for (const JobState state : kJobStates) {
+    counts.Add({{"state", std::string(GetJobStateName(state))}})
+        .Set(static_cast<double>(std::ranges::count(jobs, state, &JobView::state)));
   }
-  for (const Json& job : jobs) counts.Add({{"state", job.at("state")}}).Increment();
   for (const auto& [model, job] : FindLastEndedJobs(jobs)) {
     AddGauge(registry, "model_last_job_failed", "1 if the model's last finished job has failed.",
-             {{"model", model}}, job->at("state") == "failed" ? 1 : 0);
+             {{"model", model}}, job->state == JobState::kFailed ? 1 : 0);
   }
 }
 
 // The label "job" is Prometheus's own, so the id goes in "job_id".
-void AddJobMetrics(Registry& registry, const Json& job) {
-  const prometheus::Labels labels = {{"job_id", job.at("job_id")}, {"model", job.at("model")}};
-  for (const std::string key :
-       {"epochs_planned", "epochs_committed", "training_bytes_sent", "max_sub_epochs_repeated"}) {
-    AddGauge(registry, "job_" + key, key + " of the running or newest job.", labels, job.at(key));
+void AddJobMetrics(Registry& registry, const JobView& job) {
+  const prometheus::Labels labels = {{"job_id", job.job_id}, {"model", job.model}};
+  const std::vector<std::pair<std::string, uint64_t>> counts = {
+      {"epochs_planned", job.progress.epochs_planned},
+      {"epochs_committed", job.progress.epochs_committed},
+      {"training_bytes_sent", job.training_bytes_sent},
+      {"max_sub_epochs_repeated", job.max_sub_epochs_repeated}};
+  for (const auto& [key, count] : counts) {
+    AddGauge(registry, "job_" + key, key + " of the running or newest job.", labels, count);
   }
   // Prometheus reserves the suffix "_count" for histograms and summaries.
   AddGauge(registry, "job_ratings", "Ratings of the running or newest job.", labels,
-           job.at("rating_count"));
-  for (const auto& [phase, seconds] : job.at("seconds").items()) {
+           job.rating_count);
+  for (const auto& [phase, seconds] : {std::pair("commit", job.seconds.commit),
+                                       {"ingest", job.seconds.ingest},
+                                       {"total", job.seconds.total},
+                                       {"train", job.seconds.train}}) {
     prometheus::Labels phase_labels = labels;
     phase_labels["phase"] = phase;
     AddGauge(registry, "job_seconds", "Time per phase of the running or newest job.", phase_labels,
              seconds);
   }
   AddValidationMetrics(registry, "job_validation", "Metrics of the running or newest job.", labels,
-                       job.at("validation"));
-  for (const Json& worker : job.value("workers", Json::array())) {
-    const prometheus::Labels worker_labels = {{"node", worker.at("name")}};
+                       job.progress.validation);
+  for (const WorkerProgress& worker : job.workers) {
+    const prometheus::Labels worker_labels = {{"node", worker.name}};
     AddGauge(registry, "worker_progress", "The worker's progress through the current pass.",
-             worker_labels, worker.at("progress"));
+             worker_labels, worker.progress);
     AddGauge(registry, "worker_waiting_seconds", "Idle time of the worker's average thread.",
-             worker_labels, worker.at("waiting_seconds"));
+             worker_labels, worker.waiting_seconds);
     AddGauge(registry, "worker_is_slow", "1 if the worker is a straggler.", worker_labels,
-             IsStraggler(job, worker) ? 1 : 0);
+             job.IsStraggler(worker) ? 1 : 0);
   }
 }
 

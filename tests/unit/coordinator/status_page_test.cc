@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <cmath>
+
 #include "base/timestamp.h"
 #include "coordinator/api/metrics.h"
 #include "protocol/job_status.h"
@@ -124,6 +126,15 @@ TEST(StatusPageTest, EscapesTextAndDrawsAFlatCurve) {
   EXPECT_THAT(page, HasSubstr("&#60;script&#62;"));
   EXPECT_THAT(page, Not(HasSubstr("<b>")));
   EXPECT_THAT(page, HasSubstr(R"(points="70.0,60.0 330.0,60.0 ")"));
+}
+
+TEST(StatusPageTest, OmitsStoredMetricsThatAreNotFinite) {
+  JobStatus job = MakeJob(JobState::kFailed);
+  job.progress.validation["rmse"] = std::nan("");
+  job.progress.history.back() = {2, std::nan(""), job.progress.validation};
+  const ClusterOverview overview = Json::parse(Json(MakeOverview(job)).dump());
+  EXPECT_THAT(RenderPage(overview), HasSubstr("training loss: 2<"));
+  EXPECT_THAT(FormatMetrics(overview), Not(HasSubstr("dsgd_job_validation")));
 }
 
 TEST(MetricsTest, NoGaugeHasASuffixThatPrometheusReserves) {

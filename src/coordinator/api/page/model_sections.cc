@@ -6,7 +6,6 @@
 #include <ranges>
 
 #include "base/quantity_format.h"
-#include "base/timestamp.h"
 #include "coordinator/api/page/chart.h"
 #include "coordinator/api/page/html.h"
 #include "coordinator/api/page/sections.h"
@@ -30,16 +29,16 @@ struct VersionRecord {
 
 using VersionHistory = std::map<uint64_t, VersionRecord>;
 
-VersionHistory CollectVersions(const ClusterOverview& overview, const std::string& model) {
+VersionHistory CollectVersions(const ClusterOverview& overview, const std::vector<JobView>& jobs,
+                               const std::string& model) {
   VersionHistory history;
-  for (const Json& job : overview.jobs) {
-    if (job.at("model") != model || job.at("state") != "committed") continue;
-    const auto total_ms = static_cast<int64_t>(job.at("seconds").at("total").get<double>() * 1000);
-    history[job.at("version")] = {
-        .committed_at_ms = ParseTimestamp(job.at("submitted_at")) + total_ms,
-        .job_id = job.at("job_id"),
-        .validation = job.at("validation"),
-        .run_seconds = GetRunSeconds(job)};
+  for (const JobView& job : jobs) {
+    if (job.model != model || job.state != JobState::kCommitted) continue;
+    const auto total_ms = static_cast<int64_t>(job.seconds.total * 1000);
+    history[job.version.value()] = {.committed_at_ms = job.submitted_at_ms + total_ms,
+                                    .job_id = job.job_id,
+                                    .validation = job.progress.validation,
+                                    .run_seconds = job.GetRunSeconds()};
   }
   for (const Json& version : overview.versions.value(model, Json::array())) {
     // A new leader may not have read the version's manifest yet.
@@ -90,41 +89,41 @@ std::vector<std::string> RenderVersionCells(uint64_t number, const VersionRecord
 
 }  // namespace
 
-std::string RenderModelAlerts(const ClusterOverview& overview) {
+std::string RenderModelAlerts(const ClusterOverview& overview, const std::vector<JobView>& jobs) {
   std::string html;
-  for (const auto& [model, job] : FindLastEndedJobs(overview.jobs)) {
-    if (job->at("state") != "failed" || !overview.versions.contains(model)) continue;
+  for (const auto& [model, job] : FindLastEndedJobs(jobs)) {
+    if (job->state != JobState::kFailed || !overview.versions.contains(model)) continue;
     html += RenderParagraph(
         "alert",
         fmt::format("The last job of model {}, {}, failed: {}", RenderQueryLink("model", model),
-                    RenderQueryLink("job", job->at("job_id")), EscapeHtml(job->at("error"))));
+                    RenderQueryLink("job", job->job_id), EscapeHtml(job->error)));
   }
   for (const Json& model : overview.models) {
-    if (!HasFailedPublication(model)) continue;
-    html += RenderParagraph(
-        "alert", fmt::format("The publication of model {} {}",
-                             RenderQueryLink("model", model.at("name")), RenderPublication(model)));
+    if (!HasPublicationFailed(GetPublication(model))) continue;
+    html += RenderParagraph("alert", fmt::format("The publication of model {} {}",
+                                                 RenderQueryLink("model", model.at("name")),
+                                                 RenderPublication(GetPublication(model))));
   }
   return fmt::format(R"(<div id="model-alerts">{}</div>)", html);
 }
 
-std::string RenderModels(const ClusterOverview& overview) {
+std::string RenderModels(const ClusterOverview& overview, const std::vector<JobView>& jobs) {
   std::vector<Json> models = overview.models;
   std::ranges::stable_sort(models, std::greater(), [](const Json& model) {
     return model.at("committed_at_ms").get<int64_t>();
   });
   std::vector<HtmlRow> rows;
   std::string charts;
-  auto last_jobs = FindLastEndedJobs(overview.jobs);
+  auto last_jobs = FindLastEndedJobs(jobs);
   for (const Json& model : models) {
-    const VersionHistory history = CollectVersions(overview, model.at("name"));
+    const VersionHistory history = CollectVersions(overview, jobs, model.at("name"));
     const std::string link = RenderQueryLink("model", model.at("name"));
     HtmlRow row{EscapeHtml(model.at("name")),
                 RenderVersionCells(model.at("version"), history.at(model.at("version")))};
     row.cells.insert(row.cells.begin(), link);
-    const Json* last_job = last_jobs[model.at("name")];
-    row.cells.push_back(last_job != nullptr ? RenderState(last_job->at("state")) : "");
-    row.cells.push_back(RenderPublication(model));
+    const JobView* last_job = last_jobs[model.at("name")];
+    row.cells.push_back(last_job != nullptr ? RenderState(GetJobStateName(last_job->state)) : "");
+    row.cells.push_back(RenderPublication(GetPublication(model)));
     if (rows.size() < kChartedModelCount && history.size() > 1) {
       charts += fmt::format(R"(<div id="charts-{}"><h3>{} by version</h3>{}</div>)", row.id, link,
                             RenderVersionCharts(history));
@@ -138,8 +137,9 @@ std::string RenderModels(const ClusterOverview& overview) {
   return RenderSection("models", "Models", table + charts);
 }
 
-std::string RenderModel(const ClusterOverview& overview, const std::string& name) {
-  const VersionHistory history = CollectVersions(overview, name);
+std::string RenderModel(const ClusterOverview& overview, const std::vector<JobView>& jobs,
+                        const std::string& name) {
+  const VersionHistory history = CollectVersions(overview, jobs, name);
   std::vector<HtmlRow> rows;
   for (const auto& [number, record] : history | std::views::reverse) {
     rows.push_back({std::to_string(number), RenderVersionCells(number, record),

@@ -24,15 +24,16 @@ std::vector<const Json*> SortNodes(const Json& nodes) {
 }
 
 // A job's first standbys, and the shards that it is saving, are short of copies by design.
-std::string DescribeMissingCopies(const ClusterOverview& overview) {
+std::string DescribeMissingCopies(const ClusterOverview& overview,
+                                  const std::vector<JobView>& jobs) {
   std::string text;
   if (overview.under_replicated_version_shard_count > 0) {
     text += fmt::format(" Shards of committed versions short of copies: {}.",
                         overview.under_replicated_version_shard_count);
   }
-  const Json* job = FindUnfinishedJob(overview.jobs);
+  const JobView* job = FindUnfinishedJob(jobs);
   if (overview.under_replicated_segment_count > 0 && job != nullptr &&
-      job->at("state") != "ingesting") {
+      job->state != JobState::kIngesting) {
     text +=
         fmt::format(" Segments short of replicas: {}.", overview.under_replicated_segment_count);
   }
@@ -41,7 +42,7 @@ std::string DescribeMissingCopies(const ClusterOverview& overview) {
 
 }  // namespace
 
-ClusterHealth RenderHealth(const ClusterOverview& overview) {
+ClusterHealth RenderHealth(const ClusterOverview& overview, const std::vector<JobView>& jobs) {
   const Json& nodes = overview.cluster.at("nodes");
   std::map<std::string, std::vector<std::string>> links_by_state;
   size_t live_count = 0;
@@ -60,7 +61,7 @@ ClusterHealth RenderHealth(const ClusterOverview& overview) {
                         EscapeHtml(state));
   }
   const std::string summary = fmt::format("{} of {} nodes are live", live_count, nodes.size());
-  const std::string missing_copies = DescribeMissingCopies(overview);
+  const std::string missing_copies = DescribeMissingCopies(overview, jobs);
   const bool is_alarm = links_by_state.contains("dead") || links_by_state.contains("faulty") ||
                         !missing_copies.empty();
   const char* css_class = is_alarm ? "alert" : links_by_state.empty() ? "healthy" : "warning";

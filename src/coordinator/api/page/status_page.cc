@@ -33,20 +33,24 @@ std::string RenderDocument(const std::string& title, const std::string& body) {
 }  // namespace
 
 std::string RenderStatusPage(const ClusterOverview& overview, const PageRequest& request) {
-  const ClusterHealth health = RenderHealth(overview);
+  const std::vector<JobView> jobs = overview.jobs;
+  const ClusterHealth health = RenderHealth(overview, jobs);
   std::string body = fmt::format(
       R"({}<p id="source" class="note"><a href="/">dsgd status</a> at <span id="data-time">{}</span>)"
       R"(. All times are UTC. {}</p>)",
-      health.html + RenderModelAlerts(overview), RenderTime(overview.time_ms),
+      health.html + RenderModelAlerts(overview, jobs), RenderTime(overview.time_ms),
       RenderMetaNodeLinks(request));
-  const std::string jobs = RenderJobs(overview, request.model, request.job_page);
+  const std::string job_table = RenderJobs(jobs, request.model, request.job_page);
   if (request.model.empty()) {
-    body += RenderJob(overview) + RenderModels(overview) + jobs + RenderWorkers(overview) +
-            RenderNodes(overview);
+    std::optional<JobView> job;
+    if (!overview.job.is_null()) job = overview.job.get<JobView>();
+    if (job) body += RenderJob(*job, jobs);
+    body += RenderModels(overview, jobs) + job_table;
+    if (job) body += RenderWorkers(*job);
   } else {
-    body += RenderModel(overview, request.model) + jobs + RenderNodes(overview);
+    body += RenderModel(overview, jobs, request.model) + job_table;
   }
-  return RenderDocument(health.title, body);
+  return RenderDocument(health.title, body + RenderNodes(overview));
 }
 
 std::string RenderUnavailablePage(const PageRequest& request) {

@@ -1,0 +1,68 @@
+#include "coordinator/api/job_view.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include "base/error.h"
+#include "base/timestamp.h"
+
+namespace dsgd {
+namespace {
+
+JobState ParseJobState(const std::string& name) {
+  const auto* state = std::ranges::find(kJobStates, name, GetJobStateName);
+  if (state == kJobStates.end())
+    throw Error(ErrorCode::kCorruption, "unknown job state {:?}", name);
+  return *state;
+}
+
+template <typename Value>
+std::optional<Value> ReadNullable(const Json& json, const char* key) {
+  if (!json.contains(key) || json[key].is_null()) return std::nullopt;
+  return json[key].get<Value>();
+}
+
+// JSON encodes a non-finite number as null.
+void ReplaceNullsWithNan(Json& json) {
+  if (json.is_null()) json = std::numeric_limits<double>::quiet_NaN();
+  if (json.is_structured()) std::ranges::for_each(json, ReplaceNullsWithNan);
+}
+
+TrainingProgress ReadTrainingProgress(Json status) {
+  for (const char* key : {"validation", "history", "popularity"}) {
+    if (status.contains(key)) ReplaceNullsWithNan(status[key]);
+  }
+  TrainingProgress progress = status;
+  std::erase_if(progress.validation, [](const auto& metric) { return std::isnan(metric.second); });
+  return progress;
+}
+
+}  // namespace
+
+void from_json(const Json& json, JobView& job) {
+  const Json& seconds = json.at("seconds");
+  job = {.job_id = json.at("job_id"),
+         .model = json.at("model"),
+         .state = ParseJobState(json.at("state")),
+         .waiting_reason = ReadNullable<std::string>(json, "waiting_reason"),
+         .error = ReadNullable<std::string>(json, "error"),
+         .version = ReadNullable<uint64_t>(json, "version"),
+         .submitted_at_ms = ParseTimestamp(json.at("submitted_at")),
+         .rating_count = json.at("rating_count"),
+         .progress = ReadTrainingProgress(json),
+         .seconds = {seconds.at("ingest"), seconds.at("train"), seconds.at("commit"),
+                     seconds.at("total")},
+         .retained_train_seconds =
+             json.value("retained_train_seconds", seconds.at("train").get<double>()),
+         .max_sub_epochs_repeated = json.at("max_sub_epochs_repeated"),
+         .training_bytes_sent = json.at("training_bytes_sent"),
+         .attempt_number = json.value("attempt", 0U),
+         .publication = json.value("publication", Json())};
+  for (const Json& worker : json.value("workers", Json::array())) {
+    job.workers.push_back({worker.at("name"), worker.at("segments"), worker.at("progress"),
+                           worker.at("waiting_seconds"), worker.value("is_slow", false)});
+  }
+}
+
+}  // namespace dsgd

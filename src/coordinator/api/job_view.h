@@ -1,0 +1,49 @@
+// Typed access to an encoded JobStatus. The HTTP API returns a stored status as its release encoded
+// it, so a view is never encoded again.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/job_status.h"
+
+namespace dsgd {
+
+inline constexpr std::array kJobStates = {JobState::kQueued,    JobState::kIngesting,
+                                          JobState::kTraining,  JobState::kCommitting,
+                                          JobState::kCommitted, JobState::kFailed};
+
+struct JobView {
+  bool HasEnded() const { return state == JobState::kCommitted || state == JobState::kFailed; }
+  // A final status keeps is_slow as a record, but the worker no longer delays anything.
+  bool IsStraggler(const WorkerProgress& worker) const { return worker.is_slow && !HasEnded(); }
+  // Returns the time for which the job has run, without its time in the queue.
+  double GetRunSeconds() const { return seconds.ingest + seconds.train + seconds.commit; }
+
+  std::string job_id;
+  std::string model;
+  JobState state = JobState::kQueued;
+  std::optional<std::string> waiting_reason;
+  std::optional<std::string> error;
+  std::optional<uint64_t> version;
+  int64_t submitted_at_ms = 0;
+  uint64_t rating_count = 0;
+  // A summary has no history. A null metric is NaN in `history`, and absent from `validation`.
+  TrainingProgress progress;
+  PhaseSeconds seconds;
+  double retained_train_seconds = 0;
+  uint64_t max_sub_epochs_repeated = 0;
+  uint64_t training_bytes_sent = 0;
+  uint32_t attempt_number = 0;
+  std::vector<WorkerProgress> workers;  // A summary has none.
+  Json publication;                     // The status of its transfer, or null.
+};
+
+// Reads a status or a summary of any release.
+void from_json(const Json& json, JobView& job);
+
+}  // namespace dsgd
