@@ -282,7 +282,7 @@ class BlobDirectory::State {
   }
 
   void SendLocation(const NodeRecord& node, const Digest& digest) {
-    proto::blob::Location* location = orders_.GetOutbox(node.identity.name).add_locations();
+    proto::blob::Location* location = orders_.GetPendingOrders(node.identity.name).add_locations();
     EncodeBlobKey(digest, location->mutable_key());
     for (const NodeRecord* holder : ListHolders(digest)) {
       proto::blob::Source* source = location->add_sources();
@@ -422,7 +422,7 @@ class BlobDirectory::State {
       if (copy.report_number > last_report_number) continue;
       // A page that is in flight could report the copy again.
       if (!collector_.IsComplete(copy.node->identity.name)) continue;
-      proto::blob::Copy* removal = orders_.GetOutbox(copy.node->identity.name).add_remove();
+      proto::blob::Copy* removal = orders_.GetPendingOrders(copy.node->identity.name).add_remove();
       EncodeBlobKey(digest, removal->mutable_key());
       removal->set_id(copy.id);
       RemoveCopy(*copy.node, digest);
@@ -436,7 +436,7 @@ class BlobDirectory::State {
     for (const ReportedCopy& copy : blob.copies) {
       if (std::ranges::count(keepers, copy.node) == 0) continue;
       if (copy.verified_at && loop_.GetTime() - *copy.verified_at < kVerificationLifetime) continue;
-      EncodeBlobKey(digest, orders_.GetOutbox(copy.node->identity.name).add_verify());
+      EncodeBlobKey(digest, orders_.GetPendingOrders(copy.node->identity.name).add_verify());
       is_any_missing = true;
     }
     return is_any_missing;

@@ -18,8 +18,8 @@ constexpr int kMaxTimeoutMultiplier = 64;
 
 }  // namespace
 
-proto::blob::Orders& BlobOrders::GetOutbox(const std::string& node) {
-  return ScheduleFlush(node).outbox;
+proto::blob::Orders& BlobOrders::GetPendingOrders(const std::string& node) {
+  return ScheduleFlush(node).pending_orders;
 }
 
 void BlobOrders::AddReplication(const std::string& node, const Digest& digest, uint64_t size,
@@ -35,7 +35,7 @@ void BlobOrders::RemoveReplication(const std::string& node, const Digest& digest
   if (const auto active = target.active_sizes.extract(digest)) {
     target.active_bytes -= active.mapped();
     target.last_progress = loop_.GetTime();
-    EncodeBlobKey(digest, target.outbox.add_cancel_replication());
+    EncodeBlobKey(digest, target.pending_orders.add_cancel_replication());
   }
 }
 
@@ -79,7 +79,7 @@ void BlobOrders::StartReplications(Target& target) {
     auto queued = target.queued_sizes.extract(target.queue.front());
     target.queue.pop_front();
     if (!queued) continue;
-    EncodeBlobKey(queued.key(), target.outbox.add_replicate());
+    EncodeBlobKey(queued.key(), target.pending_orders.add_replicate());
     target.active_bytes += queued.mapped();
     target.active_sizes.insert(std::move(queued));
   }
@@ -90,7 +90,7 @@ void BlobOrders::Flush() {
     const auto target = targets_.find(node);
     if (target == targets_.end()) continue;
     StartReplications(target->second);
-    std::string header = std::exchange(target->second.outbox, {}).SerializeAsString();
+    std::string header = std::exchange(target->second.pending_orders, {}).SerializeAsString();
     if (!header.empty()) membership_.Send(node, Topic::kBlobs, {.header = std::move(header)});
   }
 }

@@ -21,7 +21,7 @@ class BlobOrders {
   BlobOrders(EventLoop& loop, MembershipView& membership) : loop_(loop), membership_(membership) {}
 
   // Returns the node's next message, which is sent when control returns to the loop.
-  proto::blob::Orders& GetOutbox(const std::string& node);
+  proto::blob::Orders& GetPendingOrders(const std::string& node);
 
   // An urgent replication goes ahead of those that are queued.
   void AddReplication(const std::string& node, const Digest& digest, uint64_t size, bool is_urgent);
@@ -37,7 +37,7 @@ class BlobOrders {
 
  private:
   struct Target {
-    proto::blob::Orders outbox;
+    proto::blob::Orders pending_orders;
     std::deque<Digest> queue;  // May also hold digests that are no longer in `queued_sizes`.
     std::map<Digest, uint64_t> queued_sizes;
     std::map<Digest, uint64_t> active_sizes;

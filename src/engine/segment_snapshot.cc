@@ -2,8 +2,8 @@
 #include <string_view>
 #include <utility>
 
-#include "base/error.h"
 #include "base/proto.h"
+#include "base/validation.h"
 #include "engine/engine.pb.h"
 #include "engine/segment_state.h"
 
@@ -13,9 +13,7 @@ namespace {
 constexpr uint32_t kFormatVersion = 2;
 constexpr size_t kBuffersPerStripe = 4;
 
-void RequireValid(bool is_valid, std::string_view field) {
-  if (!is_valid) throw Error(ErrorCode::kCorruption, "the snapshot has an invalid {}", field);
-}
+constexpr std::string_view kSnapshotSubject = "the snapshot";
 
 // Returns `rows` with the alignment that the kernels need.
 Buffer AlignRows(Buffer rows) {
@@ -25,15 +23,15 @@ Buffer AlignRows(Buffer rows) {
 
 void ValidateHeader(const proto::engine::SnapshotHeader& header, const SegmentData& data,
                     size_t buffer_count) {
-  RequireValid(header.format_version() == kFormatVersion, "format version");
+  RequireValid(header.format_version() == kFormatVersion, kSnapshotSubject, "format version");
   RequireValid(header.grid_size() == data.grid.size &&
                    header.segment_count() == data.grid.segment_count &&
                    header.segment() == data.segment &&
                    std::cmp_equal(header.stripes_size(), data.stripes.size()),
-               "grid or segment");
+               kSnapshotSubject, "grid or segment");
   RequireValid(buffer_count == 1 + kBuffersPerStripe * data.stripes.size() +
                                    header.visiting_columns_size() + header.parcels_size(),
-               "number of buffers");
+               kSnapshotSubject, "number of buffers");
 }
 
 }  // namespace
@@ -79,7 +77,7 @@ std::vector<Buffer> SegmentState::EncodeSnapshot(
 }
 
 void SegmentState::InstallSnapshot(std::vector<Buffer> snapshot) {
-  RequireValid(!snapshot.empty(), "number of buffers");
+  RequireValid(!snapshot.empty(), kSnapshotSubject, "number of buffers");
   const auto header = ParseProto<proto::engine::SnapshotHeader>(snapshot[0].AsText());
   ValidateHeader(header, *data_, snapshot.size());
   if (!header.has_pass_spec()) return;
@@ -96,7 +94,7 @@ void SegmentState::InstallSnapshot(std::vector<Buffer> snapshot) {
   for (const uint32_t column : header.visiting_columns()) {
     RequireValid(column < data_->grid.size && !IsHomeColumn(column) &&
                      next->size() == data_->routes.GetRowCount(column) * GetRowBytes(options_),
-                 "visiting column");
+                 kSnapshotSubject, "visiting column");
     visiting_columns_[column] = AlignRows(std::move(*next++));
   }
   if (IsRotating()) {
@@ -112,24 +110,24 @@ void SegmentState::InstallStripe(uint32_t index, const proto::engine::StripeProg
                                  StripeRows rows) {
   RequireValid(progress.phase() <= static_cast<uint32_t>(StripePhase::kFinished) &&
                    progress.finished_sub_epochs() <= data_->grid.size,
-               "stripe phase");
+               kSnapshotSubject, "stripe phase");
   Stripe& stripe = stripes_[index];
   stripe.phase = static_cast<StripePhase>(progress.phase());
   const bool is_begun = stripe.phase != StripePhase::kNotBegun;
   RequireValid(is_begun
                    ? std::cmp_equal(progress.visited_columns_size(), (data_->grid.size + 63) / 64)
                    : progress.finished_sub_epochs() == 0,
-               "ledger entry");
+               kSnapshotSubject, "ledger entry");
   if (is_begun || (spec_->index != 0 && !restores_rows_)) {
     const size_t row_bytes = GetRowBytes(options_);
     RequireValid(rows.users.size() == data_->stripes[index].GetUserCount() * row_bytes &&
                      rows.items.size() == data_->stripes[index].GetItemCount() * row_bytes,
-                 "number of rows");
+                 kSnapshotSubject, "number of rows");
   }
   RequireValid((rows.best_users.empty() && rows.best_items.empty()) ||
                    (rows.best_users.size() == rows.users.size() &&
                     rows.best_items.size() == rows.items.size()),
-               "number of best rows");
+               kSnapshotSubject, "number of best rows");
   stripe.finished_sub_epochs = progress.finished_sub_epochs();
   stripe.summary = {.block_count = progress.block_count(),
                     .rating_count = progress.rating_count(),

@@ -7,6 +7,7 @@
 
 #include "base/buffer_pool.h"
 #include "base/proto.h"
+#include "base/validation.h"
 #include "net/chunk.pb.h"
 
 namespace dsgd {
@@ -36,9 +37,7 @@ uint64_t CountBytes(const std::vector<Buffer>& buffers) {
                                [](const Buffer& buffer) { return buffer.size(); });
 }
 
-void RequireValid(bool is_valid, const char* field) {
-  if (!is_valid) throw Error(ErrorCode::kCorruption, "a chunk has an invalid {}", field);
-}
+constexpr std::string_view kChunkSubject = "a chunk";
 
 }  // namespace
 
@@ -166,10 +165,10 @@ void StripedNetwork::CopyRange(const proto::net::Chunk_Range& range, Buffer byte
 void StripedNetwork::ReceiveChunk(const Address& sender, Packet packet) {
   const auto chunk = ParseProto<proto::net::Chunk>(packet.header);
   const auto channel = static_cast<Channel>(chunk.channel());
-  RequireValid(chunk.channel() < kChannelCount && IsUnordered(channel), "channel");
+  RequireValid(chunk.channel() < kChannelCount && IsUnordered(channel), kChunkSubject, "channel");
   RequireValid(chunk.buffer_count() > 0 && chunk.buffer_count() <= kMaxBufferCount &&
                    std::cmp_equal(chunk.ranges_size(), packet.attachments.size()),
-               "buffer count");
+               kChunkSubject, "buffer count");
   IncomingPackets& packets = incoming_[sender][chunk.incarnation()];
   packets.erase(packets.begin(), packets.lower_bound(chunk.first_pending_id()));
   IncomingPacket& incoming = packets[chunk.packet_id()];
@@ -177,7 +176,7 @@ void StripedNetwork::ReceiveChunk(const Address& sender, Packet packet) {
   incoming.buffers.resize(chunk.buffer_count());
   auto bytes = packet.attachments.begin();
   for (const proto::net::Chunk::Range& range : chunk.ranges()) {
-    RequireValid(range.buffer() < chunk.buffer_count(), "range");
+    RequireValid(range.buffer() < chunk.buffer_count(), kChunkSubject, "range");
     incoming.received_bytes += bytes->size();
     CopyRange(range, std::move(*bytes++), channel, incoming.buffers[range.buffer()]);
   }

@@ -1,26 +1,24 @@
 // The tree of segments over which a pass's statistics are summed. They have rank^2 entries, so the
-// coordinator receives them only from the first kRelayDegree segments.
+// coordinator receives them only from the first kTreeDegree segments. The coordinator is the root
+// of a reduction tree, and segment i is node i + 1.
 #pragma once
 
 #include <algorithm>
 #include <cstdint>
-#include <ranges>
 #include <vector>
 
+#include "base/reduction_tree.h"
 #include "protocol/placement.h"
 
 namespace dsgd {
 
-inline constexpr uint32_t kRelayDegree = 8;
+inline bool IsRelayRoot(uint32_t segment) { return IsTreeParent(0, segment + 1); }
 
-inline bool IsRelayRoot(uint32_t index) { return index < kRelayDegree; }
+// `segment` is not a root.
+inline uint32_t GetRelayParent(uint32_t segment) { return GetTreeParent(segment + 1) - 1; }
 
-// `index` is not a root.
-inline uint32_t GetRelayParent(uint32_t index) { return index / kRelayDegree - 1; }
-
-inline auto ListRelayChildren(uint32_t index, uint32_t member_count) {
-  return std::views::iota(std::min((index + 1) * kRelayDegree, member_count),
-                          std::min((index + 2) * kRelayDegree, member_count));
+inline size_t CountRelayChildren(uint32_t segment, uint32_t segment_count) {
+  return ListTreeChildren(segment + 1, segment_count + 1).size();
 }
 
 // Returns the nodes that are members of a segment, in ascending order.

@@ -33,13 +33,6 @@ class Array {
   const T* begin() const { return data(); }
   const T* end() const { return data() + size(); }
 
-  // Keeps the first `size` values. It copies them if that releases much memory.
-  void Truncate(size_t size) {
-    const bool should_copy = size < this->size() - this->size() / 8;
-    buffer_ = should_copy ? Buffer::CopyFrom(data(), size * sizeof(T))
-                          : buffer_.Slice(0, size * sizeof(T));
-  }
-
   const Buffer& GetBuffer() const { return buffer_; }
 
  private:

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/proto.h"
+#include "base/reduction_tree.h"
 #include "ingest/shuffle/byte_stream.h"
 #include "ingest/shuffle/shuffle.pb.h"
 
@@ -14,7 +15,6 @@ namespace {
 
 using proto::ingest::PacketHeader;
 
-constexpr uint32_t kTreeDegree = 8;
 // Messages for a peer with this much in flight wait and are combined.
 constexpr uint64_t kPeerWindowBytes = uint64_t{8} << 20;
 
@@ -23,9 +23,6 @@ constexpr uint64_t kPeerWindowBytes = uint64_t{8} << 20;
 // readers.
 constexpr uint64_t kMinPacketBytes = 192 << 10;
 constexpr uint64_t kMaxWaitingBytes = 12 << 20;
-
-uint32_t GetParent(uint32_t worker) { return (worker - 1) / kTreeDegree; }
-uint32_t GetFirstChild(uint32_t worker) { return worker * kTreeDegree + 1; }
 
 }  // namespace
 
@@ -51,7 +48,7 @@ Collective::Collective(uint32_t worker_count, uint32_t worker_index, uint32_t ro
 void Collective::ConnectToPeers() {
   for (uint32_t peer = 0; peer < worker_count_; ++peer) {
     if (GetGroup(peer) == group_ || GetRelay(worker_index_, GetGroup(peer)) == peer ||
-        GetParent(peer) == worker_index_ || GetParent(worker_index_) == peer) {
+        IsTreeParent(worker_index_, peer) || IsTreeParent(peer, worker_index_)) {
       SendMessage(peer, {.kind = PacketHeader::CONNECT});
     }
   }
@@ -68,11 +65,6 @@ uint32_t Collective::GetFirstMember(uint32_t group) const {
 uint32_t Collective::GetRelay(uint32_t source, uint32_t group) const {
   if (GetGroup(source) == group) return source;
   return GetFirstMember(group) + source % (GetFirstMember(group + 1) - GetFirstMember(group));
-}
-
-uint32_t Collective::GetChildCount() const {
-  const uint32_t first_child = GetFirstChild(worker_index_);
-  return first_child < worker_count_ ? std::min(kTreeDegree, worker_count_ - first_child) : 0;
 }
 
 uint32_t Collective::GetStreamStart(uint32_t round, uint32_t relay, uint32_t destination) const {
@@ -121,10 +113,6 @@ void Collective::DiscardRestartedStreams(uint32_t round, uint32_t previous_gener
     return !state.ended_relays.contains(entry.first) &&
            GetStreamStart(round, entry.first, worker_index_) > previous_generation;
   });
-  state.received_bytes = 0;
-  for (const auto& [relay, bundles] : state.bundles) {
-    for (const Buffer& bundle : bundles) state.received_bytes += bundle.size();
-  }
 }
 
 void Collective::ResendRound(uint32_t round, uint32_t previous_generation) {
@@ -142,11 +130,11 @@ void Collective::ResendRound(uint32_t round, uint32_t previous_generation) {
     }
   }
   if (state.is_sent) EndBundles(round);
-  if (state.subtree_totals && worker_index_ > 0 && is_new(GetParent(worker_index_))) {
+  if (state.subtree_totals && worker_index_ > 0 && is_new(GetTreeParent(worker_index_))) {
     SendSubtreeTotals(round, *state.subtree_totals);
   }
-  for (uint32_t index = 0; state.global_totals && index < GetChildCount(); ++index) {
-    const uint32_t child = GetFirstChild(worker_index_) + index;
+  if (!state.global_totals) return;
+  for (const uint32_t child : ListTreeChildren(worker_index_, worker_count_)) {
     if (!is_new(child)) continue;
     SendMessage(
         child,
@@ -187,9 +175,9 @@ bool Collective::IsExpected(uint32_t sender, const Message& message) const {
     case PacketHeader::RELAY_END:
       return is_relay;
     case PacketHeader::SUBTREE_TOTALS:
-      return sender > 0 && GetParent(sender) == worker_index_;
+      return IsTreeParent(worker_index_, sender);
     case PacketHeader::GLOBAL_TOTALS:
-      return worker_index_ > 0 && GetParent(worker_index_) == sender;
+      return IsTreeParent(sender, worker_index_);
     default:
       return false;
   }
@@ -230,8 +218,8 @@ void Collective::HandleMessage(uint32_t sender, Message message) {
       break;
     case PacketHeader::GLOBAL_TOTALS:
       if (round.global_totals) break;
-      for (uint32_t child = 0; child < GetChildCount(); ++child) {
-        SendMessage(GetFirstChild(worker_index_) + child, message);
+      for (const uint32_t child : ListTreeChildren(worker_index_, worker_count_)) {
+        SendMessage(child, message);
       }
       round.global_totals = std::move(message.bytes);
       break;
@@ -255,7 +243,6 @@ void Collective::HandleData(uint32_t relay, Message message) {
   } else if (round.is_complete || round.ended_relays.contains(relay)) {
     return;
   } else if (is_bundle) {
-    round.received_bytes += message.bytes.size();
     round.bundles[relay].push_back(std::move(message.bytes));
   } else {
     read_totals_.push_back(std::move(message.bytes));
@@ -372,7 +359,8 @@ std::vector<Buffer> Collective::TakeBundles(uint32_t round) {
 }
 
 bool Collective::HasChildTotals(uint32_t round) const {
-  return rounds_[round].child_totals.size() == GetChildCount();
+  return rounds_[round].child_totals.size() ==
+         ListTreeChildren(worker_index_, worker_count_).size();
 }
 
 std::vector<Buffer> Collective::TakeChildTotals(uint32_t round) {
@@ -384,7 +372,7 @@ std::vector<Buffer> Collective::TakeChildTotals(uint32_t round) {
 void Collective::SendSubtreeTotals(uint32_t round, Buffer totals) {
   rounds_[round].subtree_totals = totals;
   const bool is_root = worker_index_ == 0;
-  SendMessage(is_root ? 0 : GetParent(worker_index_),
+  SendMessage(is_root ? 0 : GetTreeParent(worker_index_),
               {.kind = is_root ? PacketHeader::GLOBAL_TOTALS : PacketHeader::SUBTREE_TOTALS,
                .round = round,
                .bytes = std::move(totals)});

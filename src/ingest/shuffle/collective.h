@@ -73,7 +73,6 @@ class Collective {
   // Declares that this worker has sent all its bundles of `round`.
   void EndBundles(uint32_t round);
   bool HasAllBundles(uint32_t round) const { return rounds_[round].is_complete; }
-  uint64_t GetReceivedByteCount(uint32_t round) const { return rounds_[round].received_bytes; }
   // Call it once the round has all bundles. In generation 0, the bundles of kReadRound may also be
   // taken earlier; if the round is incomplete when generation 0 ends, all of them arrive again.
   std::vector<Buffer> TakeBundles(uint32_t round);
@@ -109,7 +108,6 @@ class Collective {
     std::set<uint32_t> ended_sources;
     // As a destination.
     std::map<uint32_t, std::vector<Buffer>> bundles;  // By relay.
-    uint64_t received_bytes = 0;
     std::set<uint32_t> ended_relays;
     bool is_complete = false;
     std::map<uint32_t, Buffer> child_totals;
@@ -119,7 +117,6 @@ class Collective {
   uint32_t GetGroup(uint32_t worker) const;
   uint32_t GetFirstMember(uint32_t group) const;
   uint32_t GetRelay(uint32_t source, uint32_t group) const;
-  uint32_t GetChildCount() const;
   void ConnectToPeers();
   // Returns the generation in which the stream was last restarted.
   uint32_t GetStreamStart(uint32_t round, uint32_t relay, uint32_t destination) const;

@@ -7,8 +7,8 @@
 #include <string_view>
 #include <utility>
 
-#include "base/error.h"
 #include "base/simd_targets.h"
+#include "base/validation.h"
 #include "model/blocks/block_format.h"
 
 #ifndef DSGD_BLOCK_TABLE_TYPES
@@ -41,9 +41,7 @@ alignas(64) constexpr auto kZeroCounts = [] {
   return counts;
 }();
 
-void RequireValid(bool is_valid, std::string_view field) {
-  if (!is_valid) throw Error(ErrorCode::kCorruption, "a block table has an invalid {}", field);
-}
+constexpr std::string_view kTableSubject = "a block table";
 
 }  // namespace
 }  // namespace dsgd
@@ -161,7 +159,7 @@ class BlockDecoder {
       high_count += std::popcount(word);
       zero_count += 64 - std::popcount(word);
     }
-    RequireValid(high_count >= count, "bitmap");
+    RequireValid(high_count >= count, kTableSubject, "bitmap");
     hn::StoreU(hn::Zero(kWords), kWords, &high_parts_[high_count]);
     bitmap_ = bitmap_.subspan(std::min(index, bitmap_.size()));
     high_count_ = high_count;
@@ -229,11 +227,12 @@ class BlockDecoder {
       escape_count +=
           hn::CompressStore(hn::Iota(kWords, index), is_escape, kWords, indices + escape_count);
     }
-    RequireValid(escape_count * sizeof(uint16_t) <= escaped_levels_.size(), "escape count");
+    RequireValid(escape_count * sizeof(uint16_t) <= escaped_levels_.size(), kTableSubject,
+                 "escape count");
     for (size_t escape = 0; escape < escape_count; ++escape) {
       uint16_t level = 0;
       std::memcpy(&level, &escaped_levels_[escape * sizeof(level)], sizeof(level));
-      RequireValid(level < block_.level_count, "escaped level");
+      RequireValid(level < block_.level_count, kTableSubject, "escaped level");
       values_[indices[escape]] = std::bit_cast<float>(uint32_t{level});
     }
     escaped_levels_ = escaped_levels_.subspan(escape_count * sizeof(uint16_t));
@@ -304,7 +303,7 @@ std::span<const std::byte> GetBlockBytes(const BlockTable& table, uint32_t colum
 
 template <typename Header>
 Header ReadHeader(std::span<const std::byte> bytes) {
-  RequireValid(bytes.size() >= sizeof(Header), "header size");
+  RequireValid(bytes.size() >= sizeof(Header), kTableSubject, "header size");
   Header header;
   std::memcpy(&header, bytes.data(), sizeof(header));
   return header;
@@ -324,7 +323,7 @@ PackedBlock ParseBlock(std::span<const std::byte> bytes, const Buffer& value_cod
   const uint64_t bitmap_offset = escapes_offset + escape_bytes;
   RequireValid(header.user_bits <= BlockEntry::kUserBits && header.low_bits <= kMaxLowBits &&
                    bitmap_offset + CountFieldBytes(header.rating_count, 1) <= bytes.size(),
-               "block header");
+               kTableSubject, "block header");
   return {header,
           coding,
           reinterpret_cast<const float*>(value_coding.data() + sizeof(coding)),
@@ -351,14 +350,14 @@ void BlockTable::ValidateLayout(uint32_t column_count) const {
   RequireValid(bounds.size() == column_count + 1 && std::ranges::is_sorted(bounds) &&
                    entries.size() >= kBlockPaddingBytes &&
                    bounds.back() == entries.size() - kBlockPaddingBytes,
-               "offset table");
+               kTableSubject, "offset table");
   const auto coding = ReadHeader<ValueCoding>(value_coding.AsSpan<std::byte>());
   RequireValid(
       coding.kind == ValueCoding::Kind::kLevels || coding.kind == ValueCoding::Kind::kEscapedLevels
           ? coding.code_bits <= kMaxLevelBits &&
                 value_coding.size() >= sizeof(coding) + (sizeof(float) << coding.code_bits)
           : coding.kind <= ValueCoding::Kind::kFloat && coding.code_bits <= 32,
-      "value coding");
+      kTableSubject, "value coding");
 }
 
 uint32_t BlockTable::GetRatingCount(uint32_t column) const {

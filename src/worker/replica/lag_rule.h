@@ -17,8 +17,8 @@ namespace dsgd {
 uint32_t CountFinishedSubEpochs(const proto::job::Progress& progress, uint32_t pass,
                                 size_t stripe_index, const Grid& grid);
 
-// Shorter than the silence after which the coordinator replaces a worker, and longer than the round
-// trip of a loaded link.
+// Shorter than the heartbeat age at which the coordinator replaces a worker, and longer than the
+// round trip of a loaded link.
 inline constexpr Duration kOwnerLeaseDuration = std::chrono::milliseconds(500);
 // The sub-epochs that an owner may train without a lease.
 inline constexpr uint32_t kMaxUnleasedSubEpochs = 2;

@@ -26,7 +26,7 @@ Replica::Replica(const ReplicaContext& context, std::shared_ptr<SegmentData> dat
                  context.local_node, context.get_peer_load),
       lag_rule_(data_->grid, data_->segment, context.local_node),
       reducer_(context.loop, context.executor,
-               ListRelayChildren(data_->segment, data_->grid.segment_count).size(),
+               CountRelayChildren(data_->segment, data_->grid.segment_count),
                [&context](const std::optional<Error>& error) {
                  error ? context.on_failed(*error) : context.request_poll();
                }),
