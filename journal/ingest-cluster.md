@@ -13,7 +13,7 @@ figure is one run of `bench/submit_jobs.py --ingest-only`, unless stated. With `
 | Cost for a worker with 50M plays, of 128 | CPU seconds |
 |---|---|
 | Generating the rows | 2.4 |
-| Other user time | 6.2 |
+| Other user time | 6.7 |
 | First touch of new pages | 5.8 |
 | Other system time, and the tunnels, for 0.7 GB received | 5 to 8 |
 
@@ -30,11 +30,29 @@ on 16 machines, against 0.04 to 0.10 s for pages freed a moment before.
 | [Escape codes](packed-ratings.md#escape-codes) for rare play counts | A standby fetches 3.62 bytes per rating instead of 4.40 |
 | Bundles wait until they fill 192 KiB. A relay had forwarded each packet as one small packet per group member | Reading on 128 machines: 13.3 to 11.3 s |
 | Splits are assigned on request | The same round: 12.3 to 11.3 s with half of the splits on request. The slowest worker still read for 3 s longer than the others, so now all but two per thread are |
-| Freed huge pages are moved into new buffers with `mremap`. Ingest's own buffer pool served only three kinds of arrays, and is gone | See below |
+| Freed huge pages are moved into new buffers with `mremap`. Ingest's own buffer pool served only three kinds of arrays, and is gone | Not established: system time varied from 2 to 14 s between runs on a shared machine |
 | Threads that wait for a dictionary to grow touch its new pages, and a large one fills to 7/8 | With 520M plays per worker, 7 of 8 cores and the network had been idle for 14 s of reading |
 | A standby fetches parts from the owner and from the other standby | Two of 128 hosts sent only 40 to 60 MB/s, so their copies took 7 to 10 s and the median one 3.5 |
 | Stored segments are written from the first pass on | Not measured alone |
 | Block entries overwrite the sorted ratings | 8 bytes less per rating of a stripe that is being built. The peak is in an earlier round, and stayed |
+
+## Result
+
+Seconds for each step, with the median worker's own tasks in parentheses. The run on 128 machines lacks the changes to dictionaries and to
+fetching, and had half of the splits on request. Two more runs there, each without one further change, took 25.6 and 24.6 s: the slowest copy varies more than those changes gain.
+
+| | 6.4B on 128 | 25B on 500 |
+|---|---|---|
+| Reading | 11.3 (8.3) | 10.4 (9.2) |
+| Merging pairs and moving users | 1.5 (0.7) | 2.3 (1.0) |
+| Item rounds | 2.8 (1.6) | 5.4 (2.5) |
+| Building stripes and samples | 1.9 (1.1) | 3.6 (2.0) |
+| Copies to standbys | 10.0 | 6.7 |
+| **Ingest** | **28.1** | **28.6** |
+
+For the event log of `ingest-events.md`, text ids take 2.47 to 2.61 s and integer ids 1.57 to 1.65 s (`dsgd train`, 4 threads of a busy machine, three runs).
+That is 1.56x, against a target of 1.5. Release 0.3.0 took 2.67 to 2.86 and 1.40 to 2.06 s in alternation. Short ids are now copied and
+compared in chunks; most of the remaining difference is cache misses on their text.
 
 ## What failed or was not built
 
