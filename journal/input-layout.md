@@ -34,3 +34,11 @@ not tried, since it hashes every value of a plain page. The low-level Parquet re
 and at most 1,025 bytes of each value are copied. The first version kept batches of 32,768 rows, and valid 1,000-byte
 ids still peaked at 736 MiB under a limit of 512 MiB (1,059 MiB in 0.2.0). Text columns now use 2,048 rows, and the
 two files peak at 57 and 456 MiB before they are refused.
+
+## One rule for the header
+
+Each field of the candidate row is ranked as evidence (`Evidence` in `csv_layout.cc`), and the strongest decides whether
+the row is a header. On 600 random files with irregular first rows, the rule and the conditions that it replaced gave
+the same row, user and item counts (242 files) or the same error (358). The choice of the candidate below a title, the
+separator's preference order, the trailing separator and the check for timestamps remain separate: each decides another
+question, and removing one changes the result of an existing input.

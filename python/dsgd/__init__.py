@@ -13,6 +13,7 @@ from dsgd._factors import Factors, FactorTable, load_factors
 from dsgd._inputs import Ratings
 from dsgd._local import train
 from dsgd._model import Model
+from dsgd._tables import write_file_list
 from dsgd._types import JobOptions, JobStatus, RankedItems, TrainingOptions
 
 __all__ = [
@@ -34,4 +35,5 @@ __all__ = [
     "UsageError",
     "load_factors",
     "train",
+    "write_file_list",
 ]

@@ -1,17 +1,19 @@
-"""Turns paths, data frames and sparse matrices into the INPUT arguments of a command."""
+"""Turns paths, tables, data frames and sparse matrices into the INPUT arguments of a command."""
 
 import hashlib
 import numbers
 import os
 import tempfile
 import uuid
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
 from pathlib import Path
 from typing import Any, Protocol, Self, TypeAlias
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from dsgd._tables import FILE_LIST_SUFFIX, Table, format_file_list, is_table
 from dsgd._types import Location
 
 
@@ -27,7 +29,7 @@ class SparseMatrix(Protocol):
     def tocoo(self) -> Any: ...
 
 
-Ratings: TypeAlias = Location | Sequence[Location] | DataFrame | SparseMatrix
+Ratings: TypeAlias = Location | Sequence[Location] | DataFrame | SparseMatrix | Table
 
 
 def format_cell(value: Any) -> str:
@@ -85,7 +87,7 @@ def format_location(location: Location) -> str:
 
 
 class StagedInputs:
-    """Parquet copies of in-memory ratings, which exist until remove_files is called.
+    """Parquet copies of in-memory ratings and file lists of tables, kept until remove_files.
 
     A file's name depends only on `key` and its content, so a repeated submit names the same file.
     """
@@ -112,7 +114,11 @@ class StagedInputs:
             return [format_location(ratings)]
         if isinstance(ratings, Sequence):
             return [format_location(location) for location in ratings]
-        return [str(self._write_table(convert_to_table(ratings)))]
+        if is_table(ratings):
+            content = format_file_list(ratings)
+            return [self._write_file(FILE_LIST_SUFFIX, lambda path: path.write_bytes(content))]
+        write_parquet = partial(pq.write_table, convert_to_table(ratings), use_dictionary=False)
+        return [self._write_file(".parquet", write_parquet)]
 
     def add_list(self, option: str, entries: Sequence[str]) -> dict[str, object]:
         """Return options that pass `entries` in a file, since a command line has a size limit."""
@@ -138,18 +144,18 @@ class StagedInputs:
         for path in self._new_paths:
             path.unlink(missing_ok=True)
 
-    def _write_table(self, table: Any) -> Path:
+    def _write_file(self, suffix: str, write_content: Callable[[Path], object]) -> str:
         partial_path = self._directory / f".dsgd-{uuid.uuid4().hex}"
         try:
             partial_path.touch(self._mode, exist_ok=False)
-            pq.write_table(table, partial_path, use_dictionary=False)
+            write_content(partial_path)
             with partial_path.open("rb") as file:
                 digest = hashlib.file_digest(file, lambda: hashlib.sha256(self._key.encode()))
-            path = self._directory / f"dsgd-{digest.hexdigest()[:32]}.parquet"
+            path = self._directory / f"dsgd-{digest.hexdigest()[:32]}{suffix}"
             # A running job would take a rewritten file for changed input.
             if not path.exists():
                 self._new_paths.append(partial_path.rename(path))
         finally:
             partial_path.unlink(missing_ok=True)
         self._paths.append(path)
-        return path
+        return str(path)

@@ -21,6 +21,7 @@ class ColumnOptions(TypedDict, total=False):
     until: Time
     separator: str
     quoting: Literal["standard", "none", "backslash"]
+    header: bool
     max_skipped_rows: int
 
 
@@ -38,6 +39,7 @@ class SplitOptions(ColumnOptions, total=False):
     ratings_time_column: str | int
     ratings_time_format: str
     ratings_separator: str
+    ratings_header: bool
     ratings_quoting: Literal["standard", "none", "backslash"]
 
 

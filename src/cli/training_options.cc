@@ -54,6 +54,8 @@ void AddColumnOptions(CLI::App& command, InputOptions& input) {
   group.add_option("--separator", input.separator,
                    "CSV separator; \\t is a tab (default: inferred)");
   AddQuotingOption(group, "quoting", "How CSV fields are quoted", input);
+  group.add_flag("--header,!--no-header", input.has_header,
+                 "Every CSV file has a header, or none has (default: inferred)");
   group
       .add_option("--max-skipped-rows", input.max_skipped_rows,
                   "Malformed rows that may be skipped before the command fails")
@@ -87,6 +89,7 @@ void AddSignalOptions(CLI::App& command, InputOptions& input) {
   group.add_option("--ratings-time-format", ratings.time_format, "Their --time-format");
   group.add_option("--ratings-separator", ratings.separator, "Their --separator");
   AddQuotingOption(group, "ratings_quoting", "Their --quoting", input);
+  group.add_flag("--ratings-header,!--no-ratings-header", ratings.has_header, "Their --header");
 }
 
 void AddTrainingOptions(CLI::App& command, InputOptions& input, TrainingOptions& options) {

@@ -39,6 +39,7 @@ void VisitFields(Options& options, Visitor visit) {
   visit("min_item_pairs", options.min_item_pairs);
   visit("separator", options.separator);
   visit("quoting", options.quoting);
+  visit("header", options.has_header);
   visit("max_skipped_rows", options.max_skipped_rows);
   visit("with_ratings", options.ratings.inputs);
   visit("neutral_rating", options.ratings.neutral_rating);
@@ -49,6 +50,7 @@ void VisitFields(Options& options, Visitor visit) {
   visit("ratings_time_format", options.ratings.time_format);
   visit("ratings_separator", options.ratings.separator);
   visit("ratings_quoting", options.ratings.quoting);
+  visit("ratings_header", options.ratings.has_header);
 }
 
 bool ReadField(const Json& json, std::vector<std::string>& field) {
@@ -77,6 +79,11 @@ bool ReadField(const Json& json, std::optional<std::string>& field) {
 bool ReadField(const Json& json, std::optional<double>& field) {
   field = json.is_number() ? std::optional(json.get<double>()) : std::nullopt;
   return field || json.is_null();
+}
+
+bool ReadField(const Json& json, std::optional<bool>& field) {
+  field = json.is_boolean() ? std::optional(json.get<bool>()) : std::nullopt;
+  return field.has_value() || json.is_null();
 }
 
 bool ReadField(const Json& json, std::optional<Quoting>& field) {
@@ -167,6 +174,7 @@ InputOptions GetRatingsOptions(const InputOptions& options) {
                          .time_format = ratings.time_format,
                          .separator = ratings.separator,
                          .quoting = ratings.quoting,
+                         .has_header = ratings.has_header,
                          .max_skipped_rows = options.max_skipped_rows};
   if (ratings.time_column == "none") return result;
   result.time_column = ratings.time_column;
@@ -187,6 +195,8 @@ std::string RenameToRatingsOptions(const std::string& message) {
                                        {"--time-column to", "--ratings-time-column to none,"},
                                        {"--time-", "--ratings-time-"},
                                        {"--separator", "--ratings-separator"},
+                                       {"--header", "--ratings-header"},
+                                       {"--no-header", "--no-ratings-header"},
                                        {"--quoting", "--ratings-quoting"}});
 }
 
@@ -229,7 +239,8 @@ void to_json(Json& json, const InputOptions& options) {
   json = Json::object();
   VisitFields(options, [&]<typename Field>(const char* name, const Field& field) {
     if constexpr (std::is_same_v<Field, std::optional<std::string>> ||
-                  std::is_same_v<Field, std::optional<double>>) {
+                  std::is_same_v<Field, std::optional<double>> ||
+                  std::is_same_v<Field, std::optional<bool>>) {
       if (field) json[name] = *field;
     } else if constexpr (std::is_same_v<Field, std::optional<Quoting>>) {
       if (field) json[name] = kQuotingNames[static_cast<size_t>(*field)];

@@ -29,6 +29,7 @@ struct RatingsInput {
   std::optional<std::string> time_format;
   std::optional<std::string> separator;
   std::optional<Quoting> quoting;
+  std::optional<bool> has_header;
 };
 
 struct InputOptions {
@@ -59,6 +60,8 @@ struct InputOptions {
   std::optional<std::string> separator;
   // The default is kStandard, except that a quoted field must not span lines that look like rows.
   std::optional<Quoting> quoting;
+  // Whether every CSV file has a header, or none has. By default it is inferred for each file.
+  std::optional<bool> has_header;
   // The number of malformed rows that may be skipped before the job fails.
   uint64_t max_skipped_rows = 0;
   // The caller uses only the pairs, so a file needs no value column. It is not part of the JSON.

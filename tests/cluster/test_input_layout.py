@@ -67,6 +67,9 @@ EQUIVALENT_INPUTS = {
     "escaped tab": (format_rows("{user}\t{item}\t{value}"), ["--separator", r"\t"]),
     "aligned with spaces": (format_rows("{user:6}{item:4}{value:4}"), []),
     "padded": ("user \titem\trating\n" + format_rows("{user:<5}\t{item:<4}\t{value}"), []),
+    "header of column numbers": ("0,1,2\n" + CLEAN_ROWS, ["--header"]),
+    "declared header below a title": ("Ratings\n" + HEADER + CLEAN_ROWS, ["--header=True"]),
+    "declared absence of a header": (CLEAN_ROWS, ["--header=False"]),
     "recbole": (
         "user_id:token\titem_id:token\trating:float\ttimestamp:float\n"
         + format_rows("{user}\t{item}\t{value}\t{time}"),
@@ -190,6 +193,34 @@ def test_names_the_cause_and_the_option(tmp_path, content, options, cause, resol
     assert cause in error and resolution[0] in error
     assert train(path, *options, *resolution)["dataset"]["skipped_row_count"] == 0
     assert read_ids(path, "items") == item_ids
+
+
+def test_no_header_reads_a_first_row_of_known_names_as_data(tmp_path):
+    path = write_input(tmp_path, "ann,abba\nbob,queen\n")
+    assert "--header or --no-header" in get_error(path, *PLAYS)
+    path.write_text("listener,song\nbob,queen\n")
+    train(path, *PLAYS, "--no-header")
+    assert read_ids(path, "items") == ["queen", "song"]
+
+
+def test_a_declared_header_of_another_width_does_not_consume_a_data_row(tmp_path):
+    path = write_input(tmp_path, "a,b\n" + CLEAN_ROWS)
+    assert "row 1: --header is set" in get_error(path, "--header", *BY_INDEX)
+
+
+def test_ratings_have_their_own_header_option(tmp_path):
+    path = write_input(tmp_path, CLEAN_ROWS)
+    ratings_path = tmp_path / "ratings.csv"
+    options = [*PLAYS, "--with-ratings", ratings_path]
+    ratings_path.write_text("24,7,5\n")
+    expected = train(path, *options)["digest"]
+    ratings_path.write_text("0,1,2\n24,7,5\n")
+    assert train(path, *options, "--ratings-header")["digest"] == expected
+
+
+def test_an_empty_time_is_not_reported_as_another_format(tmp_path):
+    path = write_input(tmp_path, "user,item,value,day\n1,2,3,2026-01-01\n1,3,4,\n")
+    assert "row 3: the time is empty" in get_error(path, "--time-column=day")
 
 
 REFUSED_INPUTS = {

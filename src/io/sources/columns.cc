@@ -37,8 +37,8 @@ constexpr std::array<Role, kRoleCount> kRoles = {{
 constexpr std::string_view kIgnoredNames =
     "  timestamp ts time date datetime eventtime createdat updatedat index indexlevel0 unnamed0 ";
 // Beside a column whose name contains one of these, the artist may be an attribute of the item.
-constexpr std::array<std::string_view, 8> kWorkNames = {"track",   "song",  "title",     "album",
-                                                        "release", "video", "recording", "item"};
+constexpr std::array<std::string_view, 8> kItemNameParts = {
+    "track", "song", "title", "album", "release", "video", "recording", "item"};
 constexpr std::string_view kNoValueColumn = "none";
 
 // Ignores letter case, spaces, punctuation and the type in RecBole's "user_id:token".
@@ -57,24 +57,32 @@ bool ContainsName(std::string_view names, std::string_view name) {
   return names.find(' ' + NormalizeName(name) + ' ') != std::string_view::npos;
 }
 
-bool NamesWork(std::string_view name) {
-  return std::ranges::any_of(kWorkNames, [normalized = NormalizeName(name)](std::string_view work) {
-    return normalized.find(work) != std::string::npos;
-  });
+bool IsItemColumnName(std::string_view name) {
+  return std::ranges::any_of(kItemNameParts,
+                             [normalized = NormalizeName(name)](std::string_view part) {
+                               return normalized.find(part) != std::string::npos;
+                             });
 }
 
 bool IsIndex(const std::string& option) {
   return option.size() < 10 && option.find_first_not_of("0123456789") == std::string::npos;
 }
 
-// Returns the KEY and VALUE of each directory named KEY=VALUE above the file `location`.
-std::vector<std::pair<std::string_view, std::string_view>> ListPartitionKeys(
-    std::string_view location) {
-  std::vector<std::pair<std::string_view, std::string_view>> keys;
+// Returns the file's partition keys and their values; see FindPartitionValue.
+std::vector<std::pair<std::string_view, std::string>> ListPartitionKeys(
+    const LayoutRequest& request) {
+  std::vector<std::pair<std::string_view, std::string>> keys;
+  if (request.list_entry != nullptr) {
+    for (const auto& partition : request.list_entry->partition_values()) {
+      keys.emplace_back(partition.key(), partition.value());
+    }
+    return keys;
+  }
+  const std::string_view location = request.location;
   for (const auto range : std::views::split(location.substr(0, location.rfind('/')), '/')) {
     const std::string_view name(range.begin(), range.end());
     if (const size_t sign = name.find('='); sign != std::string_view::npos) {
-      keys.emplace_back(name.substr(0, sign), name.substr(sign + 1));
+      keys.emplace_back(name.substr(0, sign), arrow::util::UriUnescape(name.substr(sign + 1)));
     }
   }
   return keys;
@@ -164,8 +172,7 @@ class ColumnSelector {
                                : NormalizeName(column.name) == NormalizeName(option);
       });
     }
-    if (matches.empty() && role == kTimeRole && FindPartitionValue(request_.location, option))
-      return;
+    if (matches.empty() && role == kTimeRole && FindPartitionValue(request_, option)) return;
     if (matches.size() != 1) {
       Fail(role,
            fmt::format("{} column matches {:?}", matches.empty() ? "no" : "more than one", option));
@@ -182,8 +189,9 @@ class ColumnSelector {
           [&](auto& column) { return ContainsName(kRoles[role].known_names, column.name); });
     }
     if (matches.size() == 1 && NormalizeName(columns_[matches[0]].name).starts_with("artist")) {
-      std::ranges::copy(FindUnusedColumns([](auto& column) { return NamesWork(column.name); }),
-                        std::back_inserter(matches));
+      std::ranges::copy(
+          FindUnusedColumns([](auto& column) { return IsItemColumnName(column.name); }),
+          std::back_inserter(matches));
     }
     if (matches.size() > 1) {
       Fail(role, fmt::format("both {:?} and {:?} could be the {} column", columns_[matches[0]].name,
@@ -228,7 +236,7 @@ class ColumnSelector {
 
   // Spark moves a partition column out of the files and into directories named KEY=VALUE.
   void RejectPartitionKey(ColumnRole role) const {
-    for (const auto& [key, value] : ListPartitionKeys(request_.location)) {
+    for (const auto& [key, value] : ListPartitionKeys(request_)) {
       if (!ContainsName(kRoles[role].known_names, key)) continue;
       Fail(role, fmt::format("the {} column {:?} is a partition key, which is not read; "
                              "partition by another column",
@@ -296,10 +304,10 @@ void CheckSameColumns(const InputLayout& first, const InputLayout& second) {
   }
 }
 
-std::optional<std::string> FindPartitionValue(std::string_view location, std::string_view key) {
+std::optional<std::string> FindPartitionValue(const LayoutRequest& request, std::string_view key) {
   std::optional<std::string> result;
-  for (const auto& [name, value] : ListPartitionKeys(location)) {
-    if (NormalizeName(name) == NormalizeName(key)) result = arrow::util::UriUnescape(value);
+  for (const auto& [name, value] : ListPartitionKeys(request)) {
+    if (NormalizeName(name) == NormalizeName(key)) result = value;
   }
   return result;
 }

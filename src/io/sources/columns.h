@@ -13,6 +13,7 @@
 
 namespace dsgd {
 
+using proto::input::FileListEntry;
 using proto::input::InputLayout;
 
 // Indexes InputLayout::column_indexes and column_names.
@@ -30,6 +31,7 @@ struct LayoutRequest {
   const std::string& location;
   const InputOptions& options;
   Objective objective;
+  const FileListEntry* list_entry = nullptr;  // Null unless the input is a file list.
 };
 
 // Returns a layout with the location and the columns. A column with a name is never chosen by its
@@ -40,8 +42,9 @@ InputLayout SelectColumns(std::span<const ColumnDescription> columns, const Layo
 // names, and by index if both are CSV and one has no header.
 void CheckSameColumns(const InputLayout& first, const InputLayout& second);
 
-// Returns the decoded VALUE of the innermost directory above `location` that is named `key`=VALUE.
-std::optional<std::string> FindPartitionValue(std::string_view location, std::string_view key);
+// Returns the file's value of the partition key `key`: that of its list entry if it has one, and
+// otherwise the decoded VALUE of the innermost directory named `key`=VALUE.
+std::optional<std::string> FindPartitionValue(const LayoutRequest& request, std::string_view key);
 
 // Returns whether `fields` holds a name given in `options`, or two of the well-known names.
 bool HasKnownColumnNames(std::span<const std::string> fields, const InputOptions& options);

@@ -132,43 +132,77 @@ struct Header {
   bool is_ambiguous = false;
 };
 
-// Decides whether row `index`, which has no number and no known name, is a header.
-Header InferHeader(const Sample& sample, size_t index, const InputOptions& options) {
-  const std::vector<std::string>& fields = sample.rows[index].fields;
-  const auto later_rows = std::span(sample.rows).subspan(index + 1);
-  bool has_text_above_numbers = false;
-  bool has_digits = false;
-  for (size_t column = 0; column < fields.size(); ++column) {
-    if (CountFields(later_rows, column, [&](auto& field) { return field == fields[column]; })) {
-      return {};
-    }
-    if (!IsMissingValue(fields[column])) {
-      has_text_above_numbers |= IsMostlyNumeric(later_rows, column);
-    } else if (column > 0 || !fields[column].empty()) {  // pandas leaves its index unnamed.
-      return {};
-    }
-    has_digits |= fields[column].find_first_of("0123456789") != std::string::npos;
-  }
-  if (has_text_above_numbers) return {index};
-  return {.is_ambiguous = !has_digits && !options.user_column};
+// What a field indicates about its row, in order of strength. A row is a header if the strongest
+// evidence among its fields is a name.
+enum class Evidence : uint8_t {
+  kNone,
+  kTextWithDigits,
+  kNameAboveNumbers,
+  kMissingOrRepeatedValue,
+  kKnownName,
+  kNumber,
+};
+
+bool IsHeader(Evidence evidence) {
+  return evidence == Evidence::kNameAboveNumbers || evidence == Evidence::kKnownName;
 }
 
-Header FindHeader(const Sample& sample, const InputOptions& options) {
-  std::optional<size_t> first_table_row;
+Evidence ClassifyField(const std::string& field, size_t column,
+                       std::span<const SampleRow> later_rows) {
+  if (IsNumber(field)) return Evidence::kNumber;
+  const bool is_repeated =
+      CountFields(later_rows, column, [&](auto& other) { return other == field; }) > 0;
+  // pandas leaves its index unnamed.
+  if (column == 0 && field.empty() && !is_repeated) return Evidence::kNone;
+  if (is_repeated || IsMissingValue(field)) return Evidence::kMissingOrRepeatedValue;
+  if (IsMostlyNumeric(later_rows, column)) return Evidence::kNameAboveNumbers;
+  const bool has_digits = field.find_first_of("0123456789") != std::string::npos;
+  return has_digits ? Evidence::kTextWithDigits : Evidence::kNone;
+}
+
+Evidence ClassifyRow(const Sample& sample, size_t index, const InputOptions& options) {
+  const std::vector<std::string>& fields = sample.rows[index].fields;
+  const auto later_rows = std::span(sample.rows).subspan(index + 1);
+  Evidence evidence = HasKnownColumnNames(fields, options) ? Evidence::kKnownName : Evidence::kNone;
+  for (size_t column = 0; column < fields.size(); ++column) {
+    evidence = std::max(evidence, ClassifyField(fields[column], column, later_rows));
+  }
+  return evidence;
+}
+
+// The candidate is the first row of the table's width. A title may have that width too, so a row of
+// known names takes precedence if it precedes the first number.
+std::optional<size_t> FindHeaderCandidate(const Sample& sample, const InputOptions& options) {
+  std::optional<size_t> candidate;
   for (size_t index = 0; index < sample.rows.size() && sample.column_count > 0; ++index) {
     const SampleRow& row = sample.rows[index];
-    const bool has_number = std::ranges::any_of(row.fields, IsNumber);
-    if (!has_number && row.fields.size() >= sample.column_count &&
-        HasKnownColumnNames(row.fields, options)) {
-      return {index};
-    }
+    const Evidence evidence = ClassifyRow(sample, index, options);
+    if (evidence == Evidence::kKnownName && row.fields.size() >= sample.column_count) return index;
     if (!IsTableRow(row, sample.column_count)) continue;
-    if (has_number && !first_table_row) return {};
-    first_table_row = first_table_row.value_or(index);
+    candidate = candidate.value_or(index);
     // Rows without a value column have no numbers to tell them from a title.
-    if (has_number || sample.column_count == 2) break;
+    if (evidence == Evidence::kNumber || sample.column_count == 2) break;
   }
-  return first_table_row ? InferHeader(sample, *first_table_row, options) : Header{};
+  return candidate;
+}
+
+Header FindHeader(const Sample& sample, const LayoutRequest& request) {
+  const InputOptions& options = request.options;
+  const auto index = FindHeaderCandidate(sample, options);
+  if (!index || options.has_header == false) return {};
+  const Evidence evidence = ClassifyRow(sample, *index, options);
+  if (IsHeader(evidence)) return {index};
+  if (!options.has_header.has_value()) {
+    return {.is_ambiguous = evidence == Evidence::kNone && !options.user_column};
+  }
+  // Above a row of data, the supposed title may be a header of another width.
+  if (*index > 0 && evidence != Evidence::kNone) {
+    throw Error(kInvalid,
+                "{}, row {}: --header is set, but the row does not name the {} columns; correct "
+                "it, or remove it if it is a title",
+                request.location, sample.rows[*index - 1].number, sample.column_count);
+  }
+  return {index};
 }
 
 std::span<const SampleRow> GetDataRows(const Sample& sample, const Header& header) {
@@ -224,7 +258,7 @@ std::vector<std::string> ListFields(std::span<const SampleRow> rows, size_t colu
 }  // namespace
 
 bool HasCsvHeader(std::string_view head, const LayoutRequest& request) {
-  return FindHeader(ChooseSeparator(head, request), request.options).index.has_value();
+  return FindHeader(ChooseSeparator(head, request), request).index.has_value();
 }
 
 InputLayout DetectCsvLayout(std::string_view head, const LayoutRequest& request) {
@@ -236,11 +270,11 @@ InputLayout DetectCsvLayout(std::string_view head, const LayoutRequest& request)
                 options.separator ? QuoteText(*options.separator)
                                   : "comma, tab, semicolon, '|', '::' or space");
   }
-  const Header header = FindHeader(sample, options);
+  const Header header = FindHeader(sample, request);
   if (header.is_ambiguous) {
     throw Error(kInvalid,
                 "{}: it is ambiguous whether the row that starts with {} is a header; set "
-                "--user-column to its name if it is, and to a 0-based index if it is not",
+                "--header or --no-header",
                 request.location, QuoteText(sample.rows[0].fields[0]));
   }
   InputLayout layout = SelectCsvColumns(sample, header, request);
@@ -260,7 +294,7 @@ InputLayout DetectCsvLayout(std::string_view head, const LayoutRequest& request)
 CsvLayout ApplyCsvLayout(std::string_view head, const InputLayout& input_layout,
                          const LayoutRequest& request) {
   const Sample sample = ChooseSeparator(head, request);
-  const Header header = FindHeader(sample, request.options);
+  const Header header = FindHeader(sample, request);
   if (!header.index) {
     if (!input_layout.separator().empty()) return {input_layout};
     throw Error(kInvalid,

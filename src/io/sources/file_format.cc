@@ -75,7 +75,8 @@ void AddLayoutWarnings(const InputLayout& layout, std::vector<std::string>& warn
   if (layout.has_field_ids()) {
     add_warning(
         "the input's Parquet columns have field ids, as the data files of an Iceberg table do; "
-        "such files may hold deleted and replaced rows, so train on an export of the table");
+        "such files may hold deleted and replaced rows, so train on a file list from "
+        "dsgd.write_file_list");
   }
   if (IsUncertainTimeFormat(layout.inferred_time_format())) {
     add_warning(
@@ -85,13 +86,14 @@ void AddLayoutWarnings(const InputLayout& layout, std::vector<std::string>& warn
   }
 }
 
-InputLayout ChooseInputLayout(std::span<const FileInfo> files, const FileOpener& open_file,
-                              const InputOptions& options, Objective objective) {
+InputLayout ChooseInputLayout(const InputFiles& input, std::span<const FileInfo> files,
+                              const FileOpener& open_file, const InputOptions& options,
+                              Objective objective) {
   // Parquet files always have names, so only CSV files depend on the layout.
   auto other_files =
       files | std::views::filter([](auto& file) { return !HasParquetName(file.path()); });
   for (const FileInfo& file : other_files | std::views::take(kMaxHeaderSearchFiles)) {
-    const LayoutRequest request{file.path(), options, objective};
+    const LayoutRequest request{file.path(), options, objective, input.FindListEntry(file.path())};
     const auto head = ReadCsvHead(open_file(file.path()), file.path());
     if (!head) break;
     if (HasCsvHeader(*head, request)) return DetectCsvLayout(*head, request);
@@ -99,7 +101,8 @@ InputLayout ChooseInputLayout(std::span<const FileInfo> files, const FileOpener&
   const FileInfo& largest = *std::ranges::max_element(files, {}, [](const FileInfo& file) {
     return std::pair(!HasParquetName(file.path()), file.size());
   });
-  const LayoutRequest request{largest.path(), options, objective};
+  const LayoutRequest request{largest.path(), options, objective,
+                              input.FindListEntry(largest.path())};
   const auto file = open_file(largest.path());
   const auto head = ReadCsvHead(file, largest.path());
   if (!head) {
@@ -111,14 +114,16 @@ InputLayout ChooseInputLayout(std::span<const FileInfo> files, const FileOpener&
 
 }  // namespace
 
-InputLayout PlanInput(std::vector<FileInfo>& files, const FileOpener& open_file,
-                      const InputOptions& options, Objective objective) {
-  if (!options.time_column) return ChooseInputLayout(files, open_file, options, objective);
+InputLayout PlanInput(InputFiles& input, const FileOpener& open_file, const InputOptions& options,
+                      Objective objective) {
+  std::vector<FileInfo>& files = input.files;
+  if (!options.time_column) return ChooseInputLayout(input, files, open_file, options, objective);
   const TimeWindow window = TimeWindow::FromOptions(options);
   std::vector<std::string> keys;
   keys.reserve(files.size());
   for (const FileInfo& file : files) {
-    keys.push_back(FindPartitionValue(file.path(), *options.time_column).value_or(""));
+    const LayoutRequest request{file.path(), options, objective, input.FindListEntry(file.path())};
+    keys.push_back(FindPartitionValue(request, *options.time_column).value_or(""));
   }
   const std::string key_format = InferTimeFormat(keys);
   TimeParser key_parser(options.time_format, key_format);
@@ -127,8 +132,8 @@ InputLayout PlanInput(std::vector<FileInfo>& files, const FileOpener& open_file,
     const auto time = key_parser.ParseText(keys[index]);
     if (!time || window.Contains(*time)) selected_files.push_back(files[index]);
   }
-  InputLayout layout = ChooseInputLayout(selected_files.empty() ? files : selected_files, open_file,
-                                         options, objective);
+  InputLayout layout = ChooseInputLayout(input, selected_files.empty() ? files : selected_files,
+                                         open_file, options, objective);
   // A column takes precedence over a partition key of the same name.
   if (!layout.location().empty() && layout.column_indexes(kTimeRole) == kNoColumn) {
     if (!options.time_format && key_format == kSmallUnixTimes) {

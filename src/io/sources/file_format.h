@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "io/sources/file_listing.h"
 #include "io/sources/row_collector.h"
 
 namespace dsgd {
@@ -16,12 +17,12 @@ namespace dsgd {
 using RandomAccessFilePointer = std::shared_ptr<arrow::io::RandomAccessFile>;
 using FileOpener = std::function<RandomAccessFilePointer(const std::string& location)>;
 
-// Returns the layout of one input, and removes the partitions outside the time window from `files`,
-// which are sorted by their locations. The layout is that of the first CSV header among the first
+// Returns the layout of one input, and removes the partitions outside the time window from
+// input.files. The layout is that of the first CSV header among the first
 // few files, or else of the largest file. Each file with names is compared with it when it is read,
 // so another order of the files cannot change the columns.
-InputLayout PlanInput(std::vector<arrow::fs::FileInfo>& files, const FileOpener& open_file,
-                      const InputOptions& options, Objective objective);
+InputLayout PlanInput(InputFiles& input, const FileOpener& open_file, const InputOptions& options,
+                      Objective objective);
 
 // Records the layout of one more input in `listing`. Separate inputs may name their columns
 // differently, but it throws if CSV without a header would be read in another column order than CSV

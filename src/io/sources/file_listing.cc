@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <map>
+#include <ranges>
 #include <set>
 
 #include "io/sources/file_system.h"
@@ -43,11 +45,12 @@ struct DirectoryEntries {
   bool has_symbolic_links = false;
 };
 
-DirectoryEntries ListS3Entries(const std::string& directory, const AllowedRoots& roots) {
+DirectoryEntries ListS3Entries(const std::string& directory, const AllowedRoots& roots,
+                               bool is_recursive = true) {
   const FileSystemPath path = OpenFileSystem(directory, roots);
   arrow::fs::FileSelector selector;
   selector.base_dir = path.path;
-  selector.recursive = true;
+  selector.recursive = is_recursive;
   auto entries = GetValueOrThrow(path.file_system->GetFileInfo(selector), directory);
   for (FileInfo& entry : entries) entry.set_path(std::string(kS3Prefix) + entry.path());
   return {std::move(entries)};
@@ -119,9 +122,31 @@ void RequireLiveFile(const std::string& location, TableInspector& inspector) {
   }
 }
 
+// On S3, one listing of a directory replaces a request for each of its files.
+InputFiles ExpandFileList(const std::string& location, const AllowedRoots& roots) {
+  InputFiles input{.is_dataset = true, .file_list = ReadFileList(location, roots)};
+  std::set<std::string> listed_directories;
+  std::map<std::string, FileInfo> objects;
+  for (const std::string& file : input.file_list | std::views::keys) {
+    if (!IsS3Location(file)) {
+      const auto file_system = OpenFileSystem(file, roots).file_system;
+      input.files.push_back(GetValueOrThrow(file_system->GetFileInfo(file), file));
+      continue;
+    }
+    const std::string directory = file.substr(0, file.rfind('/'));
+    if (listed_directories.insert(directory).second) {
+      const DirectoryEntries listing = ListS3Entries(directory, roots, /*is_recursive=*/false);
+      for (const FileInfo& object : listing.entries) objects.emplace(object.path(), object);
+    }
+    input.files.push_back(objects.try_emplace(file, file, FileType::NotFound).first->second);
+  }
+  return input;
+}
+
 InputFiles ListInput(const std::string& input, const AllowedRoots& roots,
                      TableInspector& inspector) {
   const std::string location = ResolveLocation(input, roots);
+  if (IsFileList(input)) return ExpandFileList(location, roots);
   const FileSystemPath path = OpenFileSystem(location, roots);
   auto result = path.file_system->GetFileInfo(path.path);
   // Credentials that are limited to PREFIX/* may not ask whether PREFIX itself is an object.

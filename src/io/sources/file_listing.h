@@ -7,13 +7,19 @@
 #include <vector>
 
 #include "io/input_source.h"
+#include "io/sources/file_list.h"
 
 namespace dsgd {
 
 struct InputFiles {
-  bool is_directory = false;
+  bool is_dataset = false;  // A directory or a file list, whose files may have no rows.
   // At least one, in order of path. The paths are resolved locations, and no file has 0 bytes.
   std::vector<arrow::fs::FileInfo> files;
+  FileList file_list;  // Empty unless the input is a file list.
+
+  const proto::input::FileListEntry* FindListEntry(const std::string& location) const {
+    return file_list.empty() ? nullptr : &file_list.at(location);
+  }
 };
 
 // Returns the files of each of `inputs`. Throws kNotFound if an input is missing, and kInvalidInput

@@ -154,16 +154,20 @@ void ListFileSplits(const std::vector<std::string>& inputs, bool is_validation,
   const auto open_file = [&](const std::string& location) {
     return InputFile(location, roots).Open();
   };
-  for (auto& [is_directory, files] : ListInputFiles(inputs, roots)) {
+  for (InputFiles& input : ListInputFiles(inputs, roots)) {
+    const std::vector<FileInfo>& files = input.files;
     // The states are recorded first, so that a change after the layout was chosen is noticed.
     std::map<std::string, SplitDescriptor> descriptors;
     for (const FileInfo& file : files) descriptors[file.path()] = DescribeFile(file, roots);
-    const InputLayout layout = PlanInput(files, open_file, options, objective);
+    const InputLayout layout = PlanInput(input, open_file, options, objective);
     AddInputLayout(layout, is_validation, listing);
     const auto samples = SampleFiles(files, roots);
     for (const FileInfo& file : files) {
       SplitDescriptor descriptor = std::move(descriptors.at(file.path()));
-      descriptor.set_may_be_empty(is_directory);
+      descriptor.set_may_be_empty(input.is_dataset);
+      if (const auto* entry = input.FindListEntry(file.path())) {
+        *descriptor.mutable_list_entry() = *entry;
+      }
       *descriptor.mutable_layout() = layout;
       AppendSplits(std::move(descriptor), samples.at(file.extension()), is_validation, listing);
     }
@@ -180,9 +184,10 @@ SplitSummary ReadFileSplit(const SplitDescriptor& split, const InputOptions& opt
   const int64_t time_ns = CheckUnchanged(
       file, split,
       split.entity_tag().empty() ? std::optional(split.modified_at_ns()) : std::nullopt);
+  const FileListEntry* list_entry = split.has_list_entry() ? &split.list_entry() : nullptr;
   SplitSummary summary;
   try {
-    summary = ReadFileRange(file.Open(), {{split.location(), options, objective},
+    summary = ReadFileRange(file.Open(), {{split.location(), options, objective, list_entry},
                                           split.layout(),
                                           split.begin(),
                                           split.end(),

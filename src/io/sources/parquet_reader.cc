@@ -34,19 +34,20 @@ std::unique_ptr<parquet::arrow::FileReader> OpenReader(
   arrow_properties.set_pre_buffer(false);
   parquet::arrow::FileReaderBuilder builder;
   ThrowIfFailed(builder.Open(file, properties), location, kInvalid);
-  // TableInspector cannot find a table whose metadata is stored apart from its data.
-  if (const auto footer = builder.raw_reader()->metadata()->key_value_metadata();
-      footer != nullptr && footer->Contains("iceberg.schema")) {
-    throw Error(kInvalid,
-                "{} is a data file of an Iceberg table (its footer has iceberg.schema), and may "
-                "hold deleted and replaced rows; export the table as plain Parquet",
-                location);
-  }
   builder.memory_pool(arrow::system_memory_pool())->properties(arrow_properties);
   return GetValueOrThrow(builder.Build(), location, kInvalid);
 }
 
 InputLayout SelectFields(const parquet::arrow::FileReader& reader, const LayoutRequest& request) {
+  // TableInspector cannot find a table whose metadata is stored apart from its data.
+  if (const auto footer = reader.parquet_reader()->metadata()->key_value_metadata();
+      request.list_entry == nullptr && footer != nullptr && footer->Contains("iceberg.schema")) {
+    throw Error(kInvalid,
+                "{} is a data file of an Iceberg table (its footer has iceberg.schema), and may "
+                "hold deleted and replaced rows; give a file list from dsgd.write_file_list, or "
+                "export the table as plain Parquet",
+                request.location);
+  }
   std::vector<ColumnDescription> columns;
   for (const auto& field : reader.manifest().schema_fields) {
     columns.push_back({field.field->name(), IsNumericField(field)});
@@ -203,6 +204,7 @@ InputLayout DetectParquetLayout(const std::shared_ptr<arrow::io::RandomAccessFil
   }
   const parquet::schema::GroupNode& schema = *reader->manifest().descr->group_node();
   layout.set_has_field_ids(
+      request.list_entry == nullptr &&
       std::ranges::all_of(std::views::iota(0, schema.field_count()),
                           [&](int index) { return schema.field(index)->field_id() > 0; }));
   return layout;

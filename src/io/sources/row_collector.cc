@@ -58,8 +58,7 @@ RowCollector::RowCollector(const ReadRequest& request, const InputLayout& layout
       time_parser_(request.options.time_format, request.layout.inferred_time_format()) {
   arrow::util::InitializeUTF8();
   if (request.options.time_column && layout.column_indexes(kTimeRole) == kNoColumn) {
-    partition_value_ =
-        FindPartitionValue(request.location, *request.options.time_column).value_or("");
+    partition_value_ = FindPartitionValue(request, *request.options.time_column).value_or("");
     partition_time_ = time_parser_.ParseText(*partition_value_);
   }
 }
@@ -85,6 +84,7 @@ bool RowCollector::SelectRowByText(uint64_t row, std::string_view text) {
 }
 
 void RowCollector::RejectTime(uint64_t row, std::string_view text) {
+  if (TrimSpaces(text).empty()) return RejectRow(row, "the time is empty");
   RejectRow(row, fmt::format("the time {} {}", QuoteText(text), time_parser_.DescribeMismatch()));
 }
 

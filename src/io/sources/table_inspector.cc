@@ -113,10 +113,12 @@ TableInspector::Listing TableInspector::ListMarkerDirectory(const std::string& p
 
 void TableInspector::RefuseTableRoot(const std::string& directory) const {
   const auto refuse_table = [&](std::string_view format, std::string_view marker) {
-    throw Error(kInvalid,
-                "{} belongs to {} table (it has {}), whose files also hold deleted and replaced "
-                "rows; export the table as plain Parquet to a directory outside it",
-                directory, format, marker);
+    throw Error(
+        kInvalid,
+        "{} belongs to {} table (it has {}), whose files also hold deleted and replaced "
+        "rows; export the table as plain Parquet to a directory outside it{}",
+        directory, format, marker,
+        format == "a Hudi" ? "" : ", or give a file list from dsgd.write_file_list in Python");
   };
   if (ListMarkerDirectory(directory, "_delta_log",
                           {"00000000000000000000.json", "_last_checkpoint"})
