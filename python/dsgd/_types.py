@@ -57,6 +57,7 @@ class TrainingOptions(SplitOptions, total=False):
     initialization: Literal["core", "random"]
     validation_fraction: float
     early_stopping: int
+    refit: bool
     warm_start: Location
 
 

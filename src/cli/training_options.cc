@@ -128,6 +128,8 @@ void AddTrainingOptions(CLI::App& command, InputOptions& input, TrainingOptions&
                       "Hold out the rows from this ISO 8601 date or time on");
   training.add_option("--validation-fraction", options.validation_fraction,
                       "Fraction of the input's pairs to hold out");
+  training.add_flag("--refit", options.refit,
+                    "After the quality gate, train two more epochs that include the held-out rows");
   training.add_option("--early-stopping", options.early_stopping_epochs,
                       "Stop after this many epochs without a better validation metric");
 

@@ -38,10 +38,11 @@ std::vector<Buffer> DecodeSections(const Buffer& blob) {
                       preamble.section_sizes);
 }
 
-Buffer EncodeStripePairs(const StripeData& stripe) {
+Buffer EncodeStripePairs(const StripeData& stripe, bool is_refit) {
+  const BlockTable& held_out = is_refit ? stripe.refit : stripe.validation;
   return EncodeSections({stripe.training.offsets, stripe.training.entries,
-                         stripe.training.value_coding, stripe.validation.offsets,
-                         stripe.validation.entries, stripe.validation.value_coding});
+                         stripe.training.value_coding, held_out.offsets, held_out.entries,
+                         held_out.value_coding});
 }
 
 }  // namespace
@@ -75,7 +76,7 @@ std::vector<Buffer> EncodeKnownItemBlobs(const SegmentData& data, size_t first_i
   std::vector<Buffer> blobs(std::min(max_count, CountKnownItemBlobs(data) - first_index));
   for (size_t index = first_index; Buffer& blob : blobs) {
     blob = index == 0 ? EncodeSections({data.routes.offsets, data.item_hashes})
-                      : EncodeStripePairs(data.stripes[index - 1]);
+                      : EncodeStripePairs(data.stripes[index - 1], data.summary.refit.has_value());
     ++index;
   }
   return blobs;

@@ -32,7 +32,7 @@ struct StripePairs {
   static StripePairs Decode(const Buffer& blob, uint32_t grid_size);  // Throws kCorruption.
 
   BlockTable training;
-  BlockTable validation;
+  BlockTable validation;  // After a refit: StripeData::refit, which may repeat training pairs.
 };
 
 // Returns 0 unless data.keeps_known_items.

@@ -35,6 +35,13 @@ void VisitBuffers(Data& data, const Visitor& visit) {
   visit(data.evaluation_routes.previous_hops);
   visit(data.evaluation_routes.next_hops);
   visit(data.item_hashes);
+  if (!data.summary.refit) return;
+  for (auto& stripe : data.stripes) {
+    for (auto* buffer : {&stripe.refit.offsets, &stripe.refit.entries, &stripe.refit.value_coding,
+                         &stripe.refit_user_rating_counts, &stripe.refit_item_rating_counts}) {
+      visit(*buffer);
+    }
+  }
 }
 
 void RequireValid(bool is_valid, std::string_view field) {
@@ -62,6 +69,11 @@ void ValidateLayout(const SegmentData& data) {
     RequireValid(routes.GetRowCount(stripe.index) == stripe.GetItemCount(), "home column size");
     stripe.training.ValidateLayout(data.grid.size);
     stripe.validation.ValidateLayout(data.grid.size);
+    stripe.refit.ValidateLayout(data.grid.size);
+    RequireValid(!data.summary.refit ||
+                     (stripe.refit_user_rating_counts.size() == stripe.user_rating_counts.size() &&
+                      stripe.refit_item_rating_counts.size() == stripe.item_rating_counts.size()),
+                 "number of refit counts");
   }
 }
 

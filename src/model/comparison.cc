@@ -290,13 +290,13 @@ std::unique_ptr<Pass> CreateComparisonPass(const TrainingOptions& options,
   return std::make_unique<ComparisonPass>(options, summary, spec);
 }
 
-PassSpec StartComparison(PassSpec final_pass, uint32_t previous_rank, double previous_global_bias) {
+PassSpec StartComparison(PassSpec gated_pass, uint32_t previous_rank, double previous_global_bias) {
   schema::Comparison state;
   state.set_previous_rank(previous_rank);
   state.set_previous_global_bias(previous_global_bias);
-  final_pass.is_final = false;
-  final_pass.comparison = state.SerializeAsString();
-  return final_pass;
+  gated_pass.is_final = gated_pass.is_refit = false;
+  gated_pass.comparison = state.SerializeAsString();
+  return gated_pass;
 }
 
 PassSpec ContinueComparison(const TrainingOptions& options, const DatasetSummary& summary,
@@ -313,7 +313,7 @@ PassSpec ContinueComparison(const TrainingOptions& options, const DatasetSummary
   }
   PassSpec next = finished;
   ++next.index;
-  next.is_final = state.slots().empty();
+  (options.refit ? next.is_refit : next.is_final) = state.slots().empty();
   next.comparison = state.SerializeAsString();
   return next;
 }

@@ -28,14 +28,14 @@ struct ModelComparison {
   uint64_t known_pair_count = 0;  // Scored pairs whose user and item the previous model has.
 };
 
-// Returns the pass that replaces `final_pass`.
-PassSpec StartComparison(PassSpec final_pass, uint32_t previous_rank, double previous_global_bias);
+// Returns the pass that replaces `gated_pass`: the final pass, or the first of a refit.
+PassSpec StartComparison(PassSpec gated_pass, uint32_t previous_rank, double previous_global_bias);
 
 inline bool IsComparisonPass(const PassSpec& spec) {
-  return !spec.is_final && !spec.comparison.empty();
+  return !spec.is_final && !spec.is_refit && !spec.comparison.empty();
 }
 
-// Returns the next comparison pass or the final pass, given the merged statistics of `finished`.
+// Returns the next comparison pass or the gated pass, given the merged statistics of `finished`.
 PassSpec ContinueComparison(const TrainingOptions& options, const DatasetSummary& summary,
                             const PassSpec& finished, std::string_view statistics);
 

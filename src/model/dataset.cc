@@ -8,6 +8,10 @@ NLOHMANN_JSON_SERIALIZE_ENUM(IdType, {{IdType::kInt64, "int64"},
                                       {IdType::kUint64, "uint64"},
                                       {IdType::kString, "string"}})
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RefitSummary, new_user_count, new_item_count, changed_pair_count,
+                                   training_count, value_mean, value_stddev, mean_sqrt_user_ratings,
+                                   weighted_item_ratings)
+
 #define DSGD_SUMMARY_FIELDS                                                                     \
   grid_size, input_row_count, skipped_row_count, duplicate_count, rating_count, training_count, \
       validation_count, unknown_validation_count, user_count, item_count, sampled_user_count,   \
@@ -20,10 +24,15 @@ NLOHMANN_JSON_SERIALIZE_ENUM(IdType, {{IdType::kInt64, "int64"},
       farthest_clipped_value, head_item_count, columns, input_warnings, dislike_count, \
       has_rating_weights, rows_per_day, ratings_per_day
 
+#define DSGD_NULLABLE_SUMMARY_FIELDS refit, first_validation_time, last_row_time
+
 void to_json(Json& json, const DatasetSummary& summary) {
 #define DSGD_WRITE_FIELD(field) json[#field] = summary.field;
   NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(DSGD_WRITE_FIELD, DSGD_SUMMARY_FIELDS))
   NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(DSGD_WRITE_FIELD, DSGD_OPTIONAL_SUMMARY_FIELDS))
+#define DSGD_WRITE_IF_SET(field) \
+  if (summary.field) json[#field] = *summary.field;
+  NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(DSGD_WRITE_IF_SET, DSGD_NULLABLE_SUMMARY_FIELDS))
 }
 
 void from_json(const Json& json, DatasetSummary& summary) {
@@ -31,6 +40,9 @@ void from_json(const Json& json, DatasetSummary& summary) {
   NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(DSGD_READ_FIELD, DSGD_SUMMARY_FIELDS))
 #define DSGD_READ_OPTIONAL_FIELD(field) summary.field = json.value(#field, summary.field);
   NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(DSGD_READ_OPTIONAL_FIELD, DSGD_OPTIONAL_SUMMARY_FIELDS))
+#define DSGD_READ_IF_SET(field) \
+  if (json.contains(#field)) json[#field].get_to(summary.field.emplace());
+  NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(DSGD_READ_IF_SET, DSGD_NULLABLE_SUMMARY_FIELDS))
 }
 
 }  // namespace dsgd

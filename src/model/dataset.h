@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -21,6 +22,18 @@ namespace dsgd {
 using DayCounts = std::map<std::string, uint64_t>;
 inline constexpr const char* kEarlierDaysKey = "earlier";
 inline constexpr const char* kLaterDaysKey = "later";
+
+// With TrainingOptions::refit: the statistics of the training and held-out pairs together.
+struct RefitSummary {
+  uint64_t new_user_count = 0;  // Rows that have only held-out pairs.
+  uint64_t new_item_count = 0;
+  uint64_t changed_pair_count = 0;  // Those of StripeData::refit.
+  uint64_t training_count = 0;      // This and the following are as in DatasetSummary.
+  double value_mean = 0;
+  double value_stddev = 0;
+  double mean_sqrt_user_ratings = 0;
+  double weighted_item_ratings = 0;
+};
 
 // Global statistics, identical on every node. All but the columns, the id types, the warnings,
 // input_row_count and skipped_row_count are functions of the options and the multiset of ratings.
@@ -56,6 +69,10 @@ struct DatasetSummary {
   bool has_rating_weights = false;  // The training values are as in model/blocks/weighted_value.h.
   DayCounts rows_per_day;           // Of InputOptions::inputs. Empty without a time column.
   DayCounts ratings_per_day;        // Of InputOptions::ratings.
+  std::optional<RefitSummary> refit;
+  // In microseconds since 1970, if all such rows have a time. The second is set only for a refit.
+  std::optional<int64_t> first_validation_time;
+  std::optional<int64_t> last_row_time;
 };
 
 void to_json(Json& json, const DatasetSummary& summary);
@@ -102,6 +119,11 @@ struct StripeData {
   Buffer previous_shard;
   Buffer head_stops;  // HeadStop[], by (column, item). The stripes of a segment share it.
   Buffer core;        // An encoded CoreDataset, in the last stripe of the grid only.
+  // Only for a refit: the pairs that it adds to `training` or whose values it replaces, and the
+  // rating counts after that.
+  BlockTable refit;
+  Buffer refit_user_rating_counts;
+  Buffer refit_item_rating_counts;
 
   size_t GetUserCount() const { return user_rating_counts.size() / sizeof(uint64_t); }
   size_t GetItemCount() const { return item_rating_counts.size() / sizeof(uint64_t); }

@@ -34,6 +34,7 @@ void VisitFields(Options& options, const Visitor& visit) {
   visit("initialization", options.initialization);
   visit("validation_fraction", options.validation_fraction);
   visit("early_stopping_epochs", options.early_stopping_epochs);
+  visit("refit", options.refit);
   visit("partitioning", options.partitioning);
   visit("rotation", options.rotation);
   visit("scheduling", options.scheduling);
@@ -65,6 +66,12 @@ void ReadField(std::string_view key, const Json& json, Value& value) {
       }
     }
     expected = fmt::format("{}", fmt::join(names, " or "));
+  } else if constexpr (std::is_same_v<Value, bool>) {
+    if (json.is_boolean()) {
+      json.get_to(value);
+      return;
+    }
+    expected = "true or false";
   } else if constexpr (std::is_integral_v<Value>) {
     const bool is_unsigned = json.is_number_unsigned() || (json.is_number_integer() && json >= 0);
     if (is_unsigned && json.get<uint64_t>() <= std::numeric_limits<Value>::max()) {
@@ -117,6 +124,7 @@ void to_json(Json& json, const TrainingOptions& options) {
   // A request that predates an option keeps its digest, so it can be repeated after an upgrade.
   if (!options.item_precision) json.erase("item_precision");
   if (!options.initialization) json.erase("initialization");
+  if (!options.refit) json.erase("refit");
   if (!options.is_objective_explicit) json.erase("objective");
 }
 

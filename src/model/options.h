@@ -68,6 +68,8 @@ struct TrainingOptions {
   Scheduling scheduling = Scheduling::kDataflow;
   // False if the user did not choose `objective`. Its key is then absent from the JSON form.
   bool is_objective_explicit = true;
+  // After validation and the quality gate, the held-out rows are trained too (model/refit.h).
+  bool refit = false;
 };
 
 // Throws kInvalidArgument, naming the option and its value, if one is out of range.

@@ -11,6 +11,7 @@
 #include "model/linalg/alignment.h"
 #include "model/linalg/basis.h"
 #include "model/ranking.h"
+#include "model/refit.h"
 #include "model/rows/initial_rows.h"
 #include "model/rows/row_math.h"
 #include "model/rows/row_rounding.h"
@@ -78,6 +79,7 @@ class ScheduledPass final : public Pass {
 
   void BeginStripe(const StripeData& stripe, StripeRows& rows) const override {
     if (schedule_.kind() == schema::PASS_KIND_RESTORE_BEST) return RestoreBestRows(rows);
+    if (IsPreparingRefit()) return PrepareRefitRows(layout_.rank, stripe, GetSolver(), rows);
     if (schedule_.kind() == schema::PASS_KIND_TRAIN && schedule_.best_epoch() > 0 &&
         CountEpochsSinceBest(schedule_) == 0) {
       CopyToBestRows(rows);
@@ -109,12 +111,21 @@ class ScheduledPass final : public Pass {
     StripeErrors errors = StripeErrors::Read(statistics);
     BlockLoss loss;
     if (IsTraining()) {
-      const auto block = stripe.training.DecodeBlock(column);
-      loss = GetSolver() ? SolveBlock(*GetSolver(), block, user_rows, item_rows, executor)
-                         : TrainBlock(parameters, block, user_rows, item_rows, executor);
+      const auto train_block = [&](std::span<const BlockEntry> block) {
+        return GetSolver() ? SolveBlock(*GetSolver(), block, user_rows, item_rows, executor)
+                           : TrainBlock(parameters, block, user_rows, item_rows, executor);
+      };
+      if (IsRefit()) {
+        const RefitBlock block =
+            MergeRefitBlock(stripe, column, GetSolver() ? GetSolver()->learning_rate : 1);
+        loss = train_block(block.entries);
+        loss.squared_error *= block.loss_scale;
+      } else {
+        loss = train_block(stripe.training.DecodeBlock(column));
+      }
       errors.training += loss.squared_error;
     }
-    if (!IsRanked() && stripe.validation.GetRatingCount(column) > 0) {
+    if (!IsRanked() && !IsRefit() && stripe.validation.GetRatingCount(column) > 0) {
       const auto block = stripe.validation.DecodeBlock(column);
       errors.validation += EvaluateBlock(parameters, block, user_rows, item_rows).squared_error;
     }
@@ -122,8 +133,9 @@ class ScheduledPass final : public Pass {
     return loss.rating_count;
   }
 
-  void FinishStripe(const StripeData& stripe, const StripeRows& rows, std::string& statistics,
+  void FinishStripe(const StripeData& data, const StripeRows& rows, std::string& statistics,
                     Executor& executor) const override {
+    const StripeData stripe = IsRefit() ? CreateRefitStripe(data) : data;
     const StripeErrors errors = StripeErrors::Read(statistics);
     schema::Statistics result;
     result.set_training_error(ToFixedPoint(errors.training));
@@ -151,7 +163,7 @@ class ScheduledPass final : public Pass {
     if (!IsRanked() && schedule_.kind() == schema::PASS_KIND_EVALUATE) {
       result.set_mean_validation_error(ToFixedPoint(SumSquaredValidationValues(stripe)));
     }
-    if (IsRanked()) AddRankingStatistics(stripe, rows, result);
+    if (IsRanked() && !IsRefit()) AddRankingStatistics(stripe, rows, result);
     statistics = result.SerializeAsString();
   }
 
@@ -185,12 +197,14 @@ class ScheduledPass final : public Pass {
  private:
   bool IsTraining() const { return schedule_.kind() == schema::PASS_KIND_TRAIN; }
   const std::optional<SolverParameters>& GetSolver() const { return epoch_.GetPlan().solver; }
+  bool IsRefit() const { return schedule_.epochs_before_refit() > 0; }
+  bool IsPreparingRefit() const { return schedule_.kind() == schema::PASS_KIND_PREPARE_REFIT; }
   bool IsRanked() const { return IsValidatedByRanking(options_.objective); }
 
   // Whether an epoch may follow whose basis depends on the rows at the end of this pass.
   bool NeedsGramians() const {
     return schedule_.kind() == schema::PASS_KIND_INITIALIZE ||
-           schedule_.kind() == schema::PASS_KIND_FIT_USERS ||
+           schedule_.kind() == schema::PASS_KIND_FIT_USERS || IsPreparingRefit() ||
            (schedule_.kind() == schema::PASS_KIND_TRAIN &&
             static_cast<uint32_t>(schedule_.history_size()) + 1 < schedule_.epochs_planned());
   }
@@ -220,10 +234,11 @@ class ScheduledPass final : public Pass {
   }
 
   void AddGramians(const StripeRows& rows, schema::Statistics& result) const {
-    const BasisRule rule = GetDefinition(options_.objective).GetBasisRule(summary_);
+    const BasisRule rule =
+        GetDefinition(options_.objective).GetBasisRule(ExcludeRefitRows(summary_));
     // A solving epoch needs only the Gramian of the side that it reads.
     const auto is_needed = [&](Side side) {
-      return !GetSolver() || (GetSolver()->side == side) == IsTraining();
+      return !GetSolver() || IsPreparingRefit() || (GetSolver()->side == side) == IsTraining();
     };
     if (is_needed(Side::kUsers)) {
       const auto users = SumGramian(layout_, rows.users, rule.user_mean_sqrt_count,
@@ -278,6 +293,7 @@ Buffer PassSpec::Encode() const {
   message.set_is_final(is_final);
   message.set_parameters(parameters);
   message.set_is_resumable(is_resumable);
+  message.set_is_refit(is_refit);
   message.set_comparison(comparison);
   message.set_initialization_pass(initialization_pass);
   return Buffer::CopyFrom(message.SerializeAsString());
@@ -296,7 +312,8 @@ PassSpec PassSpec::Decode(const Buffer& encoded) {
           std::move(*message.mutable_parameters()),
           message.is_resumable(),
           std::move(*message.mutable_comparison()),
-          message.initialization_pass()};
+          message.initialization_pass(),
+          message.is_refit()};
 }
 
 size_t GetRowBytes(const TrainingOptions& options) { return RowLayout(options.rank).row_bytes; }
@@ -304,7 +321,7 @@ size_t GetRowBytes(const TrainingOptions& options) { return RowLayout(options.ra
 std::unique_ptr<Pass> Pass::Create(const TrainingOptions& options, const DatasetSummary& summary,
                                    const PassSpec& spec) {
   if (IsComparisonPass(spec)) return CreateComparisonPass(options, summary, spec);
-  return std::make_unique<ScheduledPass>(options, summary, spec);
+  return std::make_unique<ScheduledPass>(options, GetPassSummary(options, summary, spec), spec);
 }
 
 }  // namespace dsgd

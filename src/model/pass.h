@@ -38,6 +38,7 @@ struct PassSpec {
   bool is_resumable = false;
   std::string comparison;            // Private to model/comparison.h.
   uint32_t initialization_pass = 0;  // From 1 in the passes of a core start, and otherwise 0.
+  bool is_refit = false;             // The pass follows the quality gate in a job that refits.
 };
 
 // Returns the bytes of a row: the factors, the bias and the adaptive step state. Rows hold no

@@ -1,10 +1,10 @@
 #include "simulation/reference_model.h"
 
-#include <algorithm>
 #include <optional>
 
 #include "engine/segment_engine.h"
 #include "ingest/ingest.h"
+#include "model/refit.h"
 #include "model/schedule/schedule.h"
 #include "model/shard.h"
 #include "support/first_pass.h"
@@ -43,7 +43,7 @@ ReferenceModel ReferenceModel::Train(const TrainingOptions& options,
   const ReferenceModel initial = warm_start != nullptr ? *warm_start : ReferenceModel();
   const auto segment = IngestSegment({.options = options, .source = std::move(source)},
                                      initial.shards, simulator, process);
-  ReferenceModel model{.training_count = segment->summary.training_count};
+  ReferenceModel model;
   SegmentEngine engine(options, segment, process, [] {});
   PassSpec pass = CreateFirstPassFromJson(options, segment->summary, initial.metadata);
   while (!pass.is_final) {
@@ -52,7 +52,10 @@ ReferenceModel ReferenceModel::Train(const TrainingOptions& options,
     simulator.RunFor(kTimeout);
     const EngineUpdate update = engine.TakeUpdate();
     if (update.error) throw Error(*update.error);
-    model.epoch_count = std::max(model.epoch_count, pass.trained_epoch);
+    if (pass.trained_epoch > 0) {
+      model.training_counts.push_back(
+          GetPassSummary(options, segment->summary, pass).training_count);
+    }
     pass = CreateNextPass(options, segment->summary, pass, update.report.value().statistics);
   }
   model.shards = engine.EncodeShards(pass);

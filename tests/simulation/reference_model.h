@@ -21,8 +21,7 @@ struct ReferenceModel {
   std::vector<Buffer> shards;
   std::string digest;
   Json metadata;
-  uint64_t training_count = 0;
-  uint32_t epoch_count = 0;
+  std::vector<uint64_t> training_counts;  // By epoch.
 };
 
 }  // namespace dsgd

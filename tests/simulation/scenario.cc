@@ -71,6 +71,7 @@ void AddJob(Simulator& simulator, Scenario& scenario) {
     validation = DrawRatings(simulator, 60, user_count, item_count);
   }
   options.early_stopping_epochs = validation_kind < 2 && simulator.DrawBool(0.3) ? 1 : 0;
+  options.refit = validation_kind < 2 && options.seed % 3 == 0;
   scenario.inputs[request.input.inputs.front()] =
       std::make_shared<MemoryInputSource>(std::move(training), std::move(validation), 97);
 

@@ -29,6 +29,7 @@ void SimplifyScenario(Scenario& scenario) {
   job.request.options.grid_size = 12;
   job.request.options.epochs = 8;
   job.request.options.early_stopping_epochs = 0;
+  job.request.options.refit = false;
   job.request.quality_gate = {};
 }
 

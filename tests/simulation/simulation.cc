@@ -156,7 +156,9 @@ class Simulation {
                                                          : "committed job");
     if (JobRequest::Parse(job.request).options.item_precision == ItemPrecision::kCompact)
       record_.CountPath("committed job with compact rows");
-    if (status.value("best_epoch", UINT32_MAX) < status.at("epochs_committed")) {
+    if (JobRequest::Parse(job.request).options.refit) {
+      record_.CountPath("committed refit");
+    } else if (status.value("best_epoch", UINT32_MAX) < status.at("epochs_committed")) {
       record_.CountPath("committed rows of an earlier epoch");
     }
     if (status.value("/comparison/user_count"_json_pointer, 0) > 0) {
@@ -234,12 +236,14 @@ class Simulation {
         }
         rating_count += stripe.at("rating_count").get<uint64_t>();
       }
-      if (epoch.at("epoch") != ++epoch_count || stripe_count != grid_size ||
-          rating_count != reference.training_count) {
+      ++epoch_count;
+      if (epoch.at("epoch") != epoch_count || stripe_count != grid_size ||
+          epoch_count > reference.training_counts.size() ||
+          rating_count != reference.training_counts[epoch_count - 1]) {
         return false;
       }
     }
-    return epoch_count == reference.epoch_count;
+    return epoch_count == reference.training_counts.size();
   }
 
   Simulator& simulator_;

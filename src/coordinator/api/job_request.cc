@@ -21,6 +21,12 @@ WarmStartSource ParseWarmStart(const Json& json, const std::string& default_mode
   return warm_start;
 }
 
+void RequireValidationRows(std::string_view feature, const JobRequest& request) {
+  if (request.input.HasValidationRows() || request.options.validation_fraction > 0) return;
+  throw Error(ErrorCode::kInvalidArgument,
+              "{} needs a validation input, a validation time or a validation fraction", feature);
+}
+
 QualityLimits ParseQualityGate(const Json& json, const JobRequest& request) {
   const RequestFields fields(json, "quality_gate",
                              {"threshold", "max_regression", "max_shrinkage", "allow_empty_days"});
@@ -34,12 +40,7 @@ QualityLimits ParseQualityGate(const Json& json, const JobRequest& request) {
     throw Error(ErrorCode::kInvalidArgument,
                 "quality_gate needs threshold, max_regression, max_shrinkage or allow_empty_days");
   }
-  if (gate.NeedsValidation() && !request.input.HasValidationRows() &&
-      request.options.validation_fraction == 0) {
-    throw Error(
-        ErrorCode::kInvalidArgument,
-        "a quality gate needs a validation input, a validation time or a validation fraction");
-  }
+  if (gate.NeedsValidation()) RequireValidationRows("a quality gate", request);
   return gate;
 }
 
@@ -66,6 +67,7 @@ JobRequest JobRequest::Parse(const Json& json) {
   ValidateInputOptions(request.input);  // It also keeps credentials out of the stored record.
   ValidateOptions(request.options);
   CheckInputObjective(request.input, request.options.objective);
+  if (request.options.refit) RequireValidationRows("refit", request);
 
   request.replica_count =
       fields.GetInteger("replicas", 1, kMaxReplicaCount).value_or(request.replica_count);

@@ -10,7 +10,8 @@ namespace dsgd {
 
 struct KnownItems {
   std::vector<std::vector<Digest>> segment_blobs;  // Empty unless the job had publish_top_k.
-  // Whether the validation pairs were held out of the training input, and so are known too.
+  // Whether the validation pairs were held out of the training input or refitted, and so are known
+  // too.
   bool includes_validation_pairs = false;
 };
 

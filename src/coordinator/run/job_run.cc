@@ -358,7 +358,7 @@ class JobRun::State {
 
   void Apply(PassRelease step) {
     ScheduleAdvance();
-    if (step.spec.is_final) {
+    if (IsGatedPass(step.spec)) {
       attempt_->verdict = EvaluateGate(spec_->gate, ParseSummary(state_), step.spec);
       if (!attempt_->verdict.error.empty()) return Apply(JobFailure{attempt_->verdict.error});
     }

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "coordinator/run/ledger.h"
+#include "model/refit.h"
 #include "model/schedule/schedule.h"
 
 namespace dsgd {
@@ -104,7 +105,8 @@ BarrierStep PassSequencer::CheckBarrier(const RunState& state) const {
                       record.SerializeAsString()});
   }
   if (outcome->mismatch.empty() && spec.trained_epoch > state.epochs_committed()) {
-    outcome->mismatch = AuditEpoch(record, ParseSummary(state));
+    outcome->mismatch =
+        AuditEpoch(record, GetPassSummary(spec_.options, ParseSummary(state), spec));
     writes.push_back({GetLedgerKey(spec_.job_id, spec.trained_epoch), record.SerializeAsString()});
   }
   if (!outcome->mismatch.empty()) return AttemptEnd{outcome->mismatch, /*is_stall=*/true};
@@ -131,7 +133,8 @@ PassSpec PlanNextPass(const JobRunSpec& spec, const DatasetSummary& summary,
     return ContinueComparison(spec.options, summary, finished.spec, statistics);
   }
   PassSpec next = CreateNextPass(spec.options, summary, finished.spec, statistics);
-  if (!next.is_final || !spec.gate.NeedsComparison()) return next;
+  next.comparison = finished.spec.comparison;
+  if (!IsGatedPass(next) || finished.spec.is_refit || !spec.gate.NeedsComparison()) return next;
   const ModelMetadata& previous = spec.gate.previous->metadata;
   return StartComparison(std::move(next), previous.options.rank, previous.global_bias);
 }
@@ -150,9 +153,9 @@ void SetProgress(RunState& state, const TrainingOptions& options, const PassSpec
 }
 
 GateVerdict EvaluateGate(const QualityGate& gate, const DatasetSummary& summary,
-                         const PassSpec& final_pass) {
-  return gate.CheckModel(summary, DescribeProgress(gate.options, final_pass),
-                         GetComparison(gate.options, final_pass));
+                         const PassSpec& gated_pass) {
+  return gate.CheckModel(summary, DescribeProgress(gate.options, gated_pass),
+                         GetComparison(gate.options, gated_pass));
 }
 
 }  // namespace dsgd

@@ -78,7 +78,10 @@ class PassSequencer {
   TimePoint progressed_at_;
 };
 
-// Returns the pass after `finished`. The gate's comparison comes between training and the final
+// Returns whether `spec` may start only if the validated model passes the quality gate.
+inline bool IsGatedPass(const PassSpec& spec) { return spec.is_final || spec.is_refit; }
+
+// Returns the pass after `finished`. The gate's comparison comes before the first gated
 // pass. It may take seconds, and throws kDiverged.
 PassSpec PlanNextPass(const JobRunSpec& spec, const DatasetSummary& summary,
                       const FinishedPass& finished);
@@ -90,8 +93,8 @@ RunState CommitPass(RunState state, const TrainingOptions& options, const PassSp
 // Sets the stored progress to that at the start of `pass`.
 void SetProgress(RunState& state, const TrainingOptions& options, const PassSpec& pass);
 
-// Applies the gate's limits on the metric to the model of `final_pass`.
+// Applies the gate's limits on the metric to the model of `gated_pass`.
 GateVerdict EvaluateGate(const QualityGate& gate, const DatasetSummary& summary,
-                         const PassSpec& final_pass);
+                         const PassSpec& gated_pass);
 
 }  // namespace dsgd

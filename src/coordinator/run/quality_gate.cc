@@ -52,6 +52,14 @@ bool MayHaveTrainedOnValidationRows(const TrainingOptions& previous, const Train
          (previous.seed != job.seed || previous.validation_fraction < job.validation_fraction);
 }
 
+// A refitted version has trained on all of its rows, so only later rows are known to be new to it.
+bool MayHaveRefittedValidationRows(const QualityGate& gate, const DatasetSummary& dataset) {
+  const ModelMetadata& previous = gate.previous->metadata;
+  return previous.options.refit && (gate.options.validation_fraction > 0 ||
+                                    dataset.first_validation_time.value_or(INT64_MIN) <=
+                                        previous.dataset.last_row_time.value_or(INT64_MAX));
+}
+
 bool LacksTrainedPairs(const DatasetSummary& previous, const DatasetSummary& job) {
   const auto get_share = [](uint64_t count, uint64_t previous_count) {
     return static_cast<double>(count) / static_cast<double>(previous_count);
@@ -141,7 +149,9 @@ GateVerdict CheckRegression(const QualityGate& gate, const DatasetSummary& datas
       UseRecordedMetric(*paired, gate.previous->metadata);
   const bool is_same_model = paired->regression == 0 && paired->value > 0;
   std::string bias;
-  if (has_failed) {
+  if (MayHaveRefittedValidationRows(gate, dataset)) {
+    bias = "was refitted, and the validation rows are not known to be later than all of its rows";
+  } else if (has_failed) {
     bias = FindAdvantage(gate);
   } else if (recorded && !is_same_model) {
     bias = FindDisadvantage(gate, dataset, progress, *recorded);
@@ -225,6 +235,9 @@ GateVerdict QualityGate::CheckModel(const DatasetSummary& dataset, const Trainin
   if (verdict.error.empty()) verdict.error = CheckThreshold(*this, progress.validation);
   if (!verdict.error.empty()) verdict.error.insert(0, "quality gate failed: ");
   verdict.comparison = comparison;
+  if (comparison && previous && MayHaveRefittedValidationRows(*this, dataset)) {
+    verdict.comparison = UseRecordedMetric(*comparison, previous->metadata);
+  }
   return verdict;
 }
 

@@ -20,7 +20,7 @@ void SendRareItemFlags(ItemBucket merged, uint32_t bucket, uint64_t min_pair_cou
         std::span(items.indices).subspan(first, items.list_offsets[list + 1] - first);
     std::ranges::sort(indices);
     std::ranges::transform(indices, &flags[first], [&](uint32_t item) {
-      return static_cast<char>(items.counts[item] < min_pair_count);
+      return static_cast<char>(items.CountPairs(item) < min_pair_count);
     });
     pieces.push_back({merged.segments[list], bucket, {&flags[first], indices.size()}});
   }
@@ -80,11 +80,12 @@ GroupedRatings DropRarePairs(CountedItems previous, RoundContext& context, Round
   context.RunParallel(result.groups.size(), [&](size_t index) {
     RatingGroup& group = result.groups[index];
     std::erase_if(group.active_users, [&](uint32_t user) {
-      const bool is_rare_user =
-          group.training.GetRatings(user).size() < facts.pair_rules.min_user_pairs;
-      group.training.RemoveRatingsIf(
-          user, [&](ItemValue rating) { return is_rare_user || is_rare_item[rating.item]; });
-      return group.training.GetRatings(user).empty();
+      const bool is_rare_user = group.CountUserPairs(user) < facts.pair_rules.min_user_pairs;
+      for (UserRatings* ratings : {&group.training, &group.refit, &group.added}) {
+        ratings->RemoveRatingsIf(
+            user, [&](ItemValue rating) { return is_rare_user || is_rare_item[rating.item]; });
+      }
+      return group.CountUserPairs(user) == 0;
     });
     AddGroupTotals(group, facts, context);
   });

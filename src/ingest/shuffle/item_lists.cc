@@ -28,6 +28,8 @@ void ItemListWriter::AppendItem(const IdView& id, uint64_t training_count, bool 
 
 void ItemListWriter::WriteList(ByteWriter& list) {
   hwy::VQSort(packed_items_.data(), packed_items_.size(), hwy::SortAscending());
+  list.AppendUint32(added_items_.size());
+  list.Commit(std::ranges::copy(added_items_.GetBytes(), list.Reserve(added_items_.size())).out);
   list.AppendUint32(packed_items_.size());
   BitWriter bits(list.Reserve(packed_items_.size() * kMaxPackedItemBytes + other_items_.size()));
   GapCoder ids;
@@ -49,8 +51,11 @@ MergedItems MergeItemLists(const std::vector<std::string_view>& lists, uint64_t 
     merged.has_validation.push_back(item.count % 2 != 0);
     merged.indices.push_back(index);
   };
+  std::vector<std::string_view> added_lists;
   for (const std::string_view list : lists) {
     ByteReader reader(list);
+    if (const uint32_t size = reader.ReadUint32(); size > 0)
+      added_lists.push_back(reader.ReadBytes(size));
     const uint32_t packed_count = reader.ReadUint32();
     BitReader bits(reader.GetRemainingBytes());
     GapCoder ids;
@@ -61,6 +66,15 @@ MergedItems MergeItemLists(const std::vector<std::string_view>& lists, uint64_t 
     while (!reader.IsAtEnd()) add_item(reader.ReadCountedId());
     merged.list_offsets.push_back(merged.indices.size());
   }
+  std::vector<uint64_t> added_counts(added_lists.empty() ? 0 : counts.size());
+  for (const std::string_view list : added_lists) {
+    for (ByteReader reader(list); !reader.IsAtEnd();) {
+      const CountedId item = reader.ReadCountedId();
+      const auto index = table.Find(item.id, item.id.ComputeHash(hash_key));
+      RequireValid(index.has_value(), "added item");
+      added_counts[*index] += item.count;
+    }
+  }
   const IdColumn ids = table.TakeIds();
   std::vector<uint32_t> ranks(ids.size());
   merged.ids.reserve(ids.size());
@@ -69,6 +83,7 @@ MergedItems MergeItemLists(const std::vector<std::string_view>& lists, uint64_t 
     ranks[index] = merged.ids.size();
     merged.ids.Append(ids[index]);
     merged.counts.push_back(counts[index]);
+    if (!added_counts.empty()) merged.added_counts.push_back(added_counts[index]);
   }
   for (uint32_t& index : merged.indices) index = ranks[index];
   return merged;

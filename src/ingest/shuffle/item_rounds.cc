@@ -65,8 +65,9 @@ WeighedItems WeighItems(ListedItems previous, RoundContext& context, RoundInput&
     const MergedItems& items = result.buckets[index].items;
     RowWeigher weigher(Side::kItems, facts.layout.grid.size, facts.summary.training_count);
     for (size_t item = 0; item < items.counts.size(); ++item) {
-      if (items.counts[item] == 0) continue;
-      weigher.AddRow(items.ids[item], items.ids[item].ComputeHash(hash_key), items.counts[item]);
+      const uint64_t count = items.CountPairs(item);
+      if (count == 0) continue;
+      weigher.AddRow(items.ids[item], items.ids[item].ComputeHash(hash_key), count);
     }
     Totals totals;
     *totals.mutable_item_count_histogram() = BuildCountHistogram(items.counts);

@@ -11,7 +11,8 @@ namespace dsgd::shuffle {
 namespace {
 
 // A reply is a 32-bit count, that many stops, as many EvaluationHops if the job has evaluation
-// routes, a 32-bit count, that many columns, and a counted id for each stop in a home column.
+// routes, a 32-bit count, that many columns, and for each stop in a home column a counted id and
+// the 32-bit count of its added pairs.
 struct Stop {
   // The column is the reply's next one. Otherwise it has the bucket's index, as most do.
   uint16_t has_other_column : 1;
@@ -22,6 +23,20 @@ struct Stop {
   uint16_t next_hop : 6;
 };
 static_assert(sizeof(Stop) == 2 && kMaxGridSize <= 1 << 16 && kMaxHopCount < 1 << 6);
+
+// A flag of a column in a reply: the item has no training rating.
+constexpr uint16_t kNewItemFlag = 1 << 15;
+static_assert(kMaxGridSize <= kNewItemFlag);
+
+struct StopColumn {
+  size_t column;
+  bool is_new_item;
+};
+
+struct HomeItem {
+  CountedId training;
+  uint32_t added_count;
+};
 
 struct EvaluationHops {
   uint8_t previous_hop = 0;
@@ -161,10 +176,11 @@ struct Reply {
   }
 
   // Call it once for each stop, in order.
-  size_t ReadColumn(Stop stop, size_t bucket) {
-    if (!stop.has_other_column) return bucket;
+  StopColumn ReadColumn(Stop stop, size_t bucket) {
+    if (!stop.has_other_column) return {bucket, false};
     RequireValid(!other_columns.empty(), "column count");
-    return std::exchange(other_columns, other_columns.subspan(1)).front();
+    const size_t code = std::exchange(other_columns, other_columns.subspan(1)).front();
+    return {code % kNewItemFlag, code >= kNewItemFlag};
   }
 
   std::span<const Stop> stops;
@@ -187,6 +203,7 @@ class RouteBuilder {
         head_positions_(range_count),
         offsets_(grid.size + 1) {
     result_.stops.resize(grid.size);
+    result_.new_items.resize(grid.size);
     result_.home_columns.resize(home_count_);
   }
 
@@ -212,7 +229,7 @@ class RouteBuilder {
     for (size_t bucket = GetFirstBucket(range); bucket < GetFirstBucket(range + 1); ++bucket) {
       Reply reply(replies_[bucket], has_evaluation_routes_);
       for (const Stop stop : reply.stops) {
-        const size_t column = reply.ReadColumn(stop, bucket);
+        const size_t column = reply.ReadColumn(stop, bucket).column;
         RequireValid(column < grid_.size, "column");
         positions_[range][column] += stop.has_row;
       }
@@ -236,7 +253,7 @@ class RouteBuilder {
       evaluation_previous_hops_ = Array<uint8_t>(count);
       evaluation_next_hops_ = Array<uint8_t>(count);
     }
-    home_items_ = Array<CountedId>(offsets_[first_home_ + home_count_] - offsets_[first_home_]);
+    home_items_ = Array<HomeItem>(offsets_[first_home_ + home_count_] - offsets_[first_home_]);
   }
 
   void WriteStops(size_t range) {
@@ -246,8 +263,9 @@ class RouteBuilder {
       listed_stops.reserve(reply.stops.size());
       for (size_t index = 0; index < reply.stops.size(); ++index) {
         const Stop stop = reply.stops[index];
-        const size_t column = reply.ReadColumn(stop, bucket);
+        const auto [column, is_new_item] = reply.ReadColumn(stop, bucket);
         const uint64_t position = stop.has_row ? positions_[range][column]++ : kNoStop;
+        if (stop.is_listed && is_new_item) result_.new_items[bucket].push_back(listed_stops.size());
         if (stop.is_listed) listed_stops.push_back(position);
         if (stop.is_head) head_positions_[range].push_back(position);
         if (!stop.has_row) continue;
@@ -258,7 +276,8 @@ class RouteBuilder {
           evaluation_next_hops_[position] = reply.evaluation_hops[index].next_hop;
         }
         if (column >= first_home_ && column < first_home_ + home_count_) {
-          home_items_[position - offsets_[first_home_]] = reply.home_items.ReadCountedId();
+          home_items_[position - offsets_[first_home_]] = {reply.home_items.ReadCountedId(),
+                                                           reply.home_items.ReadUint32()};
         }
       }
     }
@@ -284,9 +303,10 @@ class RouteBuilder {
     HomeColumn& column = result_.home_columns[index];
     column.ids.reserve(items.size());
     column.rating_counts.reserve(items.size());
-    for (const CountedId& item : items) {
+    for (const auto& [item, added_count] : items) {
       column.ids.Append(item.id);
       column.rating_counts.push_back(item.count);
+      column.refit_rating_counts.push_back(item.count + added_count);
     }
   }
 
@@ -302,7 +322,7 @@ class RouteBuilder {
   Array<uint8_t> next_hops_;
   Array<uint8_t> evaluation_previous_hops_;
   Array<uint8_t> evaluation_next_hops_;
-  Array<CountedId> home_items_;
+  Array<HomeItem> home_items_;
   SegmentRoutes result_;
 };
 
@@ -348,7 +368,8 @@ void SendStops(const ItemBucket& items, uint32_t bucket, const Grid& grid, const
   };
   std::vector<Visit> route;
   for (size_t item = 0; item < items.items.counts.size(); ++item) {
-    if (items.items.counts[item] == 0) {
+    const uint64_t training_count = items.items.counts[item];
+    if (items.items.CountPairs(item) == 0) {
       for (const Listing entry : listing.GetListings(item)) {
         add_stop(entry.segment, {.is_listed = true}, {});
       }
@@ -358,18 +379,20 @@ void SendStops(const ItemBucket& items, uint32_t bucket, const Grid& grid, const
     const uint64_t hash = id.ComputeHash(hash_key);
     const uint32_t column = columns.GetPart(id, hash);
     const uint32_t home = grid.GetSegment(column);
-    replies[home].home_items.AppendCountedId(id, items.items.counts[item]);
+    replies[home].home_items.AppendCountedId(id, training_count);
+    replies[home].home_items.AppendUint32(items.items.CountPairs(item) - training_count);
+    const uint32_t column_code = column + (training_count == 0 ? kNewItemFlag : 0);
     PlanRoute(listing.GetListings(item), home, grid.segment_count, max_hop, route);
     if (has_evaluation_routes) PlanEvaluationRoute(grid.segment_count, max_hop, route);
-    const bool is_head = head.IsHeadItem(items.items.counts[item], hash);
+    const bool is_head = training_count > 0 && head.IsHeadItem(training_count, hash);
     uint16_t previous_hop = GetHop(route.back().segment, home, grid.segment_count);
     for (size_t index = 0; index < route.size(); ++index) {
       const Visit& visit = route[index];
       const uint32_t next = index + 1 < route.size() ? route[index + 1].segment : home;
       const uint16_t next_hop = GetHop(visit.segment, next, grid.segment_count);
-      if (column != bucket) replies[visit.segment].other_columns.push_back(column);
+      if (column_code != bucket) replies[visit.segment].other_columns.push_back(column_code);
       add_stop(visit.segment,
-               {column != bucket, visit.is_listed, true, is_head, previous_hop, next_hop},
+               {column_code != bucket, visit.is_listed, true, is_head, previous_hop, next_hop},
                visit.evaluation);
       for (uint32_t hop = 1; is_head && hop < next_hop; ++hop) {
         add_stop((visit.segment + hop) % grid.segment_count, {.is_head = true}, {});

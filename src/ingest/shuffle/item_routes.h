@@ -33,12 +33,13 @@ void SendStops(const ItemBucket& items, uint32_t bucket, const Grid& grid, const
                const HeadSelector& head, const TrainingOptions& options, bool has_evaluation_routes,
                const Outbox& outbox);
 
-// The stop of an item that has no training rating, and so no row.
+// The stop of an item that has no training or added rating, and so no row.
 inline constexpr uint32_t kNoStop = UINT32_MAX;
 
 struct HomeColumn {
   IdColumn ids;
   std::vector<uint64_t> rating_counts;
+  std::vector<uint64_t> refit_rating_counts;
 };
 
 struct SegmentRoutes {
@@ -47,6 +48,8 @@ struct SegmentRoutes {
   std::vector<HomeColumn> home_columns;  // From the segment's first stripe.
   // For each bucket and each item of the segment's list, its index in the arrays of `routes`.
   std::vector<std::vector<uint32_t>> stops;
+  // For each bucket, the indices in that list of the items that have a row but no training rating.
+  std::vector<std::vector<uint32_t>> new_items;
   Buffer head_stops;  // As in StripeData.
   uint32_t head_item_count = 0;
 };

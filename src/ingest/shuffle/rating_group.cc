@@ -39,7 +39,13 @@ class GroupBuilder {
     training_end_ = training_.data();
     validation_.clear();
     decays_.clear();
-    if (merger_.AreDistinctTrainingRows(rows)) {
+    refit_.clear();
+    added_.clear();
+    refit_decays_.clear();
+    has_refit_rows_ = rules_.is_refit && std::ranges::any_of(rows, [](const LoggedRow& row) {
+                        return IsHeldOut(row.item) || (row.channel & kValidationSeries) != 0;
+                      });
+    if (!has_refit_rows_ && merger_.AreDistinctTrainingRows(rows)) {
       for (const LoggedRow& row : rows) AddInputPair(row.item, row.value);
       group_.input_pair_count += rows.size();
     } else {
@@ -55,16 +61,23 @@ class GroupBuilder {
         sums = sums.subspan(count);
       }
     }
-    if (std::cmp_less(training_end_ - training_.data(), rules_.min_user_pairs)) {
+    if (std::cmp_less(training_end_ - training_.data() + std::ssize(added_),
+                      rules_.min_user_pairs)) {
+      refit_.clear();
+      added_.clear();
       training_end_ = training_.data();
     }
     const std::span training(training_.data(), training_end_);
     if (rules_.has_rating_weights) {
-      AttachUserWeights(training, decays_, rules_.era_scales->ComputeEndFactor(user_scale_));
+      const double end_factor = rules_.era_scales->ComputeEndFactor(user_scale_);
+      AttachUserWeights(training, decays_, end_factor);
+      AttachUserWeights(refit_, refit_decays_, end_factor);
     }
-    if (!training.empty()) group_.active_users.push_back(user);
+    if (!training.empty() || !added_.empty()) group_.active_users.push_back(user);
     std::ranges::copy(training, group_.training.AddUser(user, training.size()).begin());
     std::ranges::copy(validation_, group_.validation.AddUser(user, validation_.size()).begin());
+    std::ranges::copy(refit_, group_.refit.AddUser(user, refit_.size()).begin());
+    std::ranges::copy(added_, group_.added.AddUser(user, added_.size()).begin());
   }
 
  private:
@@ -89,13 +102,29 @@ class GroupBuilder {
         rules_.has_rating_weights ? rules_.era_scales->ComputeRelativeScale(sums) : user_scale_;
     RoleSums input;
     RoleSums validation;
+    RoleSums moved_refit;
     for (const PairSum& sum : sums) {
-      RoleSums& role = (sum.series & kValidationSeries) != 0 ? validation : input;
+      RoleSums& role = sum.series == kRefitSeries              ? moved_refit
+                       : (sum.series & kValidationSeries) != 0 ? validation
+                                                               : input;
       const double scale = ComputeScale(sum.series, pair_scale);
       role.has_rows = true;
       ((sum.series & kRatingSeries) != 0 ? role.rating : role.value) +=
           sum.value.GetValue() * scale;
       role.weight += sum.weight.GetValue() * scale;
+    }
+    if (moved_refit.has_rows) {
+      AddRefitPair(item, moved_refit, input.has_rows);
+      if (!input.has_rows && !validation.has_rows) return;
+    }
+    // The weights of a user's ratings are relative to each other, so they all change.
+    if (has_refit_rows_ && (validation.has_rows || IsHeldOut(item) || rules_.has_rating_weights)) {
+      AddRefitPair(item,
+                   {true, input.value + validation.value, input.rating + validation.rating,
+                    input.weight + validation.weight},
+                   input.has_rows);
+      if (rules_.has_rating_weights)
+        refit_decays_.push_back(SumDecays(sums, /*excluded_series=*/0));
     }
     group_.input_pair_count += input.has_rows ? 1 : 0;
     if (validation.has_rows && (!input.has_rows || IsHeldOut(item))) {
@@ -103,13 +132,19 @@ class GroupBuilder {
     }
     AddInputPair(item, MergeSums(item, input));
     group_.overlapping_validation_pair_count += validation.has_rows ? 1 : 0;
-    if (rules_.has_rating_weights && !IsHeldOut(item)) decays_.push_back(SumDecays(sums));
+    if (rules_.has_rating_weights && !IsHeldOut(item))
+      decays_.push_back(SumDecays(sums, kValidationSeries));
   }
 
-  double SumDecays(std::span<const PairSum> sums) const {
+  void AddRefitPair(uint32_t logged_item, const RoleSums& sums, bool has_input_rows) {
+    refit_.push_back({logged_item / 2, MergeSums(logged_item, sums)});
+    if (!has_input_rows || IsHeldOut(logged_item)) added_.push_back(refit_.back());
+  }
+
+  double SumDecays(std::span<const PairSum> sums, Channel excluded_series) const {
     double weight = 0;
     for (const PairSum& sum : sums) {
-      if ((sum.series & kValidationSeries) != 0) continue;
+      if ((sum.series & excluded_series) != 0) continue;
       weight += sum.weight.GetValue() * ComputeScale(sum.series, user_scale_);
     }
     return weight;
@@ -142,6 +177,10 @@ class GroupBuilder {
   ItemValue* training_end_ = nullptr;
   std::vector<double> decays_;  // Like training_, if the ratings have weights.
   std::vector<ItemValue> validation_;
+  bool has_refit_rows_ = false;
+  std::vector<ItemValue> refit_;
+  std::vector<double> refit_decays_;
+  std::vector<ItemValue> added_;
 };
 
 }  // namespace

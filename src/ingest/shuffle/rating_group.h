@@ -52,12 +52,21 @@ struct RatingGroup {
   IdColumn users;
   UserRatings training;
   UserRatings validation;
+  // With GroupRules::is_refit: the pairs whose values the held-out rows change, with their values
+  // over all rows, and those of them that are not in `training`.
+  UserRatings refit;
+  UserRatings added;
   // Distinct pairs of the training inputs, held-out ones included.
   uint64_t input_pair_count = 0;
   // Pairs of the validation inputs that are also training pairs. `validation` omits them.
   uint64_t overlapping_validation_pair_count = 0;
-  // The users that have a training rating and have not moved to another group.
+  // The users that have a training or added rating and have not moved to another group.
   std::vector<uint32_t> active_users;
+
+  // Returns the number of the user's pairs in the final model.
+  size_t CountUserPairs(uint32_t user) const {
+    return training.GetRatings(user).size() + added.GetRatings(user).size();
+  }
 };
 
 // The users that stayed after the first shuffle, and those that moved in.
@@ -67,6 +76,7 @@ using StripeGroups = std::vector<RatingGroup>;
 struct GroupRules : PairRules {
   std::optional<EraScales> era_scales;  // Set if there is a half-life.
   bool has_rating_weights = false;      // As in DatasetSummary.
+  bool is_refit = false;
 };
 
 // Gives each pair its final value and role. Neither changes for ratings that come from another

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 #include <optional>
 #include <utility>
 
@@ -23,6 +24,12 @@ struct UnsignedIds {
 // The role of a row in the content digest.
 enum Role : uint8_t { kTraining, kHeldOut, kValidationInput };
 constexpr int kRoleBits = 2;
+
+// Returns the time of the batch's first row in the order `precedes`, or `fallback` if it has no
+// times.
+RowTime FindExtremeTime(const RatingBatch& batch, auto precedes, RowTime fallback) {
+  return batch.times.empty() ? fallback : std::ranges::min(batch.times, precedes);
+}
 
 }  // namespace
 
@@ -50,7 +57,8 @@ class RatingSender::SplitReader {
   }
 
   void AddBatch(const RatingBatch& input, Channel channel) {
-    const bool is_decayed = decay_ && (channel & kValidationSeries) == 0 && !input.times.empty();
+    const bool is_decayed =
+        decay_ && (IsRefit() || (channel & kValidationSeries) == 0) && !input.times.empty();
     if (!is_decayed) return AddTerms(input, channel, std::nullopt);
     if (GetTraits(sender_.spec_.options.objective).repeated_pairs == RepeatedPairs::kSum) {
       return AddTerms(input, channel, kWholeRow);
@@ -69,6 +77,8 @@ class RatingSender::SplitReader {
   }
 
  private:
+  bool IsRefit() const { return sender_.spec_.options.refit; }
+
   // Without `decayed_term`, it adds whole rows that do not age.
   void AddTerms(const RatingBatch& input, Channel channel, std::optional<Term> decayed_term) {
     const size_t row_count = input.values.size();
@@ -119,7 +129,7 @@ class RatingSender::SplitReader {
            AreEqualTexts(left.text, right.text);
   }
 
-  // Applies the half-life to the rows that are not held out, and splits runs between series.
+  // Applies the half-life to the rows that will be trained, and splits runs between series.
   void WeighRows(std::span<const RowTime> times, Term term) {
     std::swap(batch_.runs, unweighed_runs_);
     batch_.runs.clear();
@@ -127,7 +137,7 @@ class RatingSender::SplitReader {
       for (uint32_t index = run.first_row; index < run.first_row + run.row_count; ++index) {
         HashedId& row = batch_.rows[index];
         RowDecay::WeighedRow weighed = {kTrainingSeries, term == kWeightSum ? 1 : GetRowValue(row)};
-        if (!hold_out_.Contains(HashPair(run, row))) {
+        if (IsRefit() || !hold_out_.Contains(HashPair(run, row))) {
           weighed = decay_->WeighRow(times[index], weighed.value);
           if (term != kWeightSum) training_times_->AddRow(times[index]);
         }
@@ -198,6 +208,8 @@ proto::ingest::Totals RatingSender::ReadSplit(const proto::ingest::Assignment::S
   std::array<uint64_t, 2> row_counts{};  // By is_validation.
   TimeHistogram days(kMicrosecondsPerDay);
   TimeHistogram rating_days(kMicrosecondsPerDay);
+  RowTime first_validation_time = INT64_MAX;
+  RowTime last_row_time = INT64_MIN;
   const SplitSummary summary = spec_.source->ReadSplit(
       {split.is_validation(), split.estimated_row_count(), split.source_descriptor()},
       [&](const RatingBatch& batch) {
@@ -205,12 +217,22 @@ proto::ingest::Totals RatingSender::ReadSplit(const proto::ingest::Assignment::S
         const bool is_validation = split.is_validation() || batch.is_validation;
         row_counts[is_validation ? 1 : 0] += batch.values.size();
         if (!split.is_validation()) (batch.is_rating ? rating_days : days).AddRows(batch.times);
+        if (is_validation && !batch.values.empty()) {
+          first_validation_time =
+              std::min(first_validation_time, FindExtremeTime(batch, std::less(), INT64_MIN));
+        }
+        if (spec_.options.refit && !batch.values.empty()) {
+          last_row_time =
+              std::max(last_row_time, FindExtremeTime(batch, std::greater(), INT64_MAX));
+        }
         reader.AddBatch(batch, (is_validation ? kValidationSeries : kTrainingSeries) |
                                    (batch.is_rating ? kRatingSeries : 0));
       });
   proto::ingest::Totals totals = reader.Finish();
   days.WriteBins(*totals.mutable_day_bins());
   rating_days.WriteBins(*totals.mutable_rating_day_bins());
+  totals.set_first_validation_time(first_validation_time);
+  totals.set_last_row_time(last_row_time);
   totals.set_skipped_row_count(summary.skipped_row_count);
   totals.set_skip_reason(summary.first_skip_reason);
   totals.set_has_float_users(summary.has_float_users);

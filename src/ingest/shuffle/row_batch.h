@@ -23,6 +23,8 @@ enum Term : uint8_t {
 inline constexpr Channel kTermMask = 3;
 inline constexpr Channel kTrainingSeries = 0;
 inline constexpr Channel kValidationSeries = 4;
+// The values of RatingGroup::refit, while their user moves to another group.
+inline constexpr Channel kRefitSeries = 16;
 // A flag of any series: its rows are those of RatingBatch::is_rating.
 inline constexpr Channel kRatingSeries = 1 << (kChannelBits - 1);
 

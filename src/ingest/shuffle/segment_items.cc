@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <ranges>
 #include <utility>
 
 #include "ingest/shuffle/item_lists.h"
@@ -24,6 +25,11 @@ SegmentItems::SegmentItems(const SharedIdTable& dictionary, std::span<const Stri
     : dictionary_(&dictionary),
       training_counts_(Array<uint32_t>::CreateZeroed(dictionary.GetIndexLimit())),
       has_validation_(Array<uint8_t>::CreateZeroed(training_counts_.size())) {
+  if (std::ranges::any_of(stripes | std::views::join, [](const RatingGroup& group) {
+        return group.added.GetRatingCount() > 0;
+      })) {
+    added_counts_ = Array<uint32_t>::CreateZeroed(GetIndexLimit());
+  }
   const size_t task_count = std::min(stripes.size(), executor.GetThreadCount());
   RunParallelFor(executor, task_count,
                  [&](size_t task) { CountRatings(stripes, task, task_count); });
@@ -51,6 +57,9 @@ void SegmentItems::CountRatings(std::span<const StripeGroups> stripes, size_t ta
           }
         }
         if (pending_items.size() >= 4 * kPrefetchDistance) count_pending_items();
+        for (const ItemValue rating : group.added.GetRatings(user)) {
+          AddAtomically(added_counts_[rating.item], 1);
+        }
         for (const ItemValue rating : group.validation.GetRatings(user)) {
           const std::atomic_ref flag(has_validation_[rating.item]);
           if (flag.load(std::memory_order_relaxed) == 0) flag.store(1, std::memory_order_relaxed);
@@ -71,7 +80,8 @@ void SegmentItems::SortItems(uint32_t bucket_count, uint64_t hash_key, Executor&
     const auto end = static_cast<uint32_t>(GetIndexLimit() * (task + 1) / task_count);
     for (auto item = static_cast<uint32_t>(GetIndexLimit() * task / task_count); item < end;
          ++item) {
-      if (training_counts_[item] == 0 && has_validation_[item] == 0) continue;
+      if (training_counts_[item] == 0 && has_validation_[item] == 0 && GetAddedCount(item) == 0)
+        continue;
       visit(item, ReduceToRange(dictionary_->GetId(item).ComputeHash(hash_key), bucket_count));
     }
   };
@@ -108,6 +118,7 @@ void SegmentItems::WriteList(uint32_t bucket, ByteWriter& list) const {
     }
     const uint32_t item = items[index];
     writer.AppendItem(ids[index], training_counts_[item], has_validation_[item] != 0);
+    if (GetAddedCount(item) > 0) writer.AppendAddedPairs(ids[index], GetAddedCount(item));
   }
   writer.WriteList(list);
 }

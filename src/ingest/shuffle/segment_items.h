@@ -29,6 +29,9 @@ class SegmentItems {
   IdColumn CopyIds(size_t bucket) const { return dictionary_->CopyIds(GetBucket(bucket)); }
 
  private:
+  uint32_t GetAddedCount(uint32_t item) const {
+    return item < added_counts_.size() ? added_counts_[item] : 0;
+  }
   void CountRatings(std::span<const StripeGroups> stripes, size_t task, size_t task_count);
   void SortItems(uint32_t bucket_count, uint64_t hash_key, Executor& executor);
 
@@ -36,6 +39,7 @@ class SegmentItems {
   // By dictionary index.
   Array<uint32_t> training_counts_;
   Array<uint8_t> has_validation_;
+  Array<uint32_t> added_counts_;  // Empty if all are 0.
   Array<uint32_t> order_;
   std::vector<size_t> bucket_offsets_;
 };

@@ -4,8 +4,10 @@
 
 #include "engine/known_item_blobs.h"
 #include "ingest/shuffle/initial_rows.h"
+#include "ingest/shuffle/refit_statistics.h"
 #include "ingest/shuffle/rounds.h"
 #include "model/core/core_sample.h"
+#include "model/objectives/objective.h"
 
 namespace dsgd::shuffle {
 namespace {
@@ -34,6 +36,16 @@ Buffer HashRouteItems(const SegmentItems& items, const SegmentRoutes& routes,
   return Buffer::FromVector(std::move(hashes));
 }
 
+// Returns StripeContext::is_new_item.
+std::vector<bool> FlagNewItems(const SegmentItems& items, const SegmentRoutes& routes) {
+  std::vector<bool> is_new(items.GetIndexLimit());
+  for (size_t bucket = 0; bucket < routes.new_items.size(); ++bucket) {
+    for (const uint32_t index : routes.new_items[bucket])
+      is_new[items.GetBucket(bucket)[index]] = true;
+  }
+  return is_new;
+}
+
 }  // namespace
 
 BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInput& input,
@@ -49,7 +61,10 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
       .summary = facts.summary,
       .converter = ValueConverter(context.spec.options.objective),
       .user_hash_key = context.GetKey(Side::kUsers),
-      .items = LocateItems(*previous.items, result.routes, context.executor)};
+      .items = LocateItems(*previous.items, result.routes, context.executor),
+      .is_refit = context.spec.options.refit,
+      .clips_outliers = GetTraits(context.spec.options.objective).clips_outliers,
+      .is_new_item = FlagNewItems(*previous.items, result.routes)};
   if (context.HasUserSample() && facts.held_out_count > 0) {
     result.item_ids.resize(facts.layout.grid.size);
     context.RunParallel(facts.layout.grid.size, [&](size_t bucket) {
@@ -81,6 +96,10 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
     }
     built.statistics.set_squared_item_ratings_sum(square_sum);
     built.data.item_rating_counts = Buffer::FromVector(std::move(home.rating_counts));
+    if (stripe_context.is_refit) {
+      built.data.refit_item_rating_counts = Buffer::FromVector(std::move(home.refit_rating_counts));
+      *built.statistics.mutable_refit() = MeasureRefitPairs(built.data, facts.layout.grid.size);
+    }
     Totals totals;
     totals.set_head_item_count(result.routes.head_item_count);
     *totals.add_stripes() = std::move(built.statistics);

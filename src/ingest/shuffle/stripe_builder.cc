@@ -75,7 +75,7 @@ SortedBlocks BuildBlocks(StripeGroups& groups, const std::vector<GroupUser>& use
                             (rating_count + 1) * sizeof(BlockRating) / sizeof(BlockEntry));
   auto* const scratch = reinterpret_cast<BlockRating*>(entries.data() + gap_count);
   SortedBlocks result = {.table = {.offsets = {0}, .entries = entries.GetBuffer()}};
-  const bool has_weights = context.summary.has_rating_weights && role == &RatingGroup::training;
+  const bool has_weights = context.summary.has_rating_weights && role != &RatingGroup::validation;
   const auto clip_value = [=](float value) {
     return std::min(std::max(value, min_value), max_value);
   };
@@ -93,6 +93,33 @@ SortedBlocks BuildBlocks(StripeGroups& groups, const std::vector<GroupUser>& use
   });
   for (RatingGroup& group : groups) group.*role = {};
   return result;
+}
+
+// Rounding would erase the weights.
+BlockTable PackTrainedBlocks(const SortedBlocks& blocks, const DatasetSummary& summary) {
+  return PackBlocks(blocks.table,
+                    summary.has_rating_weights ? 0 : GetValueSpacing(summary.value_stddev));
+}
+
+// Sets the refit fields of `stripe`, and drops the validation ratings of the rows that only a refit
+// trains.
+void BuildRefitBlocks(StripeGroups& groups, const std::vector<GroupUser>& users,
+                      const StripeContext& context, StripeData& stripe) {
+  const auto training_counts = stripe.user_rating_counts.AsSpan<uint64_t>();
+  std::vector<uint64_t> counts(training_counts.begin(), training_counts.end());
+  for (size_t index = 0; index < users.size(); ++index) {
+    const auto [group, user] = users[index];
+    groups[group].validation.RemoveRatingsIf(user, [&](ItemValue rating) {
+      return training_counts[index] == 0 || context.is_new_item[rating.item];
+    });
+    counts[index] += groups[group].added.GetRatings(user).size();
+  }
+  stripe.refit_user_rating_counts = Buffer::FromVector(std::move(counts));
+  const DatasetSummary& summary = context.summary;
+  const float min_value = context.clips_outliers ? summary.min_value : -FLT_MAX;
+  const float max_value = context.clips_outliers ? summary.max_value : FLT_MAX;
+  stripe.refit = PackTrainedBlocks(
+      BuildBlocks(groups, users, &RatingGroup::refit, min_value, max_value, context), summary);
 }
 
 // The order of a stripe's users is defined, so this sum has the same bits on every cluster.
@@ -120,11 +147,10 @@ BuiltStripe BuildStripe(uint32_t stripe, StripeGroups groups, const StripeContex
   const auto users = IndexUsers(groups, context.user_hash_key, result.data);
   SortedBlocks blocks = BuildBlocks(groups, users, &RatingGroup::training, summary.min_value,
                                     summary.max_value, context);
-  // Rounding would erase the weights.
-  result.data.training = PackBlocks(
-      blocks.table, summary.has_rating_weights ? 0 : GetValueSpacing(summary.value_stddev));
+  result.data.training = PackTrainedBlocks(blocks, summary);
   result.statistics.set_training_count(blocks.rating_count);
   result.statistics.set_largest_block_ratings(blocks.largest_block_ratings);
+  if (context.is_refit) BuildRefitBlocks(groups, users, context, result.data);
   blocks = BuildBlocks(groups, users, &RatingGroup::validation, -FLT_MAX, FLT_MAX, context);
   result.data.validation = PackBlocks(blocks.table);
   result.statistics.set_validation_count(blocks.rating_count);

@@ -18,6 +18,9 @@ struct StripeContext {
   ValueConverter converter;
   uint64_t user_hash_key;
   ItemPositions items;
+  bool is_refit = false;
+  bool clips_outliers = false;
+  std::vector<bool> is_new_item;  // For a refit, by dictionary index: it has no training rating.
 };
 
 struct BuiltStripe {
@@ -28,8 +31,8 @@ struct BuiltStripe {
 // Throws kInvalidArgument if `user_count` does not fit into BlockEntry.
 void CheckStripeUserCount(uint64_t user_count);
 
-// Users are indexed in (hash, id) order. Validation ratings of items without a row are dropped.
-// Values are converted, and outliers among the training values are clipped.
+// Users are indexed in (hash, id) order. Validation ratings of users and items without a training
+// rating are dropped. Values are converted, and outliers among the training values are clipped.
 BuiltStripe BuildStripe(uint32_t stripe, StripeGroups groups, const StripeContext& context);
 
 }  // namespace dsgd::shuffle

@@ -7,14 +7,25 @@
 #include "ingest/shuffle/head_selector.h"
 #include "ingest/shuffle/outliers.h"
 #include "ingest/shuffle/partitioner.h"
+#include "ingest/shuffle/refit_statistics.h"
 #include "ingest/shuffle/time_histogram.h"
 #include "ingest/shuffle/value_statistics.h"
+#include "model/refit.h"
 
 namespace dsgd::shuffle {
 
 using proto::ingest::StripeStatistics;
 
 void MergeTotals(const Totals& totals, Totals& sum) {
+  if (totals.has_first_validation_time() &&
+      (!sum.has_first_validation_time() ||
+       totals.first_validation_time() < sum.first_validation_time())) {
+    sum.set_first_validation_time(totals.first_validation_time());
+  }
+  if (totals.has_last_row_time() &&
+      (!sum.has_last_row_time() || totals.last_row_time() > sum.last_row_time())) {
+    sum.set_last_row_time(totals.last_row_time());
+  }
   sum.set_input_row_count(sum.input_row_count() + totals.input_row_count());
   sum.set_validation_row_count(sum.validation_row_count() + totals.validation_row_count());
   sum.set_skipped_row_count(sum.skipped_row_count() + totals.skipped_row_count());
@@ -99,7 +110,9 @@ void SummarizeStripes(const Totals& totals, DatasetSummary& summary) {
   }
   RequireValid(count == summary.training_count, "training count");
   summary.head_item_count = totals.head_item_count();
-  summary.mean_sqrt_user_ratings = root_sum / static_cast<double>(summary.user_count);
+  if (stripes.front().has_refit()) summary.refit = SummarizeRefit(stripes, summary.user_count);
+  summary.mean_sqrt_user_ratings =
+      root_sum / static_cast<double>(ExcludeRefitRows(summary).user_count);
   summary.weighted_item_ratings = square_sum / static_cast<double>(count);
 }
 

@@ -17,7 +17,8 @@ struct LocalArrivals {
     const std::lock_guard lock(mutex);
     const uint32_t index = group.active_users.emplace_back(group.users.size());
     group.users.Append(source.users[user]);
-    for (const auto role : {&RatingGroup::training, &RatingGroup::validation}) {
+    for (const auto role : {&RatingGroup::training, &RatingGroup::validation, &RatingGroup::refit,
+                            &RatingGroup::added}) {
       const std::span<const ItemValue> ratings = (source.*role).GetRatings(user);
       std::ranges::copy(ratings, (group.*role).AddUser(index, ratings.size()).begin());
     }
@@ -42,6 +43,7 @@ void MoveGroupUsers(const Layout& layout, const UserStripes& users, uint64_t has
       return true;
     }
     writer.AppendUser(stripe, id, kTrainingSeries, group.training.GetRatings(user), get_item_id);
+    writer.AppendUser(stripe, id, kRefitSeries, group.refit.GetRatings(user), get_item_id);
     writer.AppendUser(stripe, id, kValidationSeries, group.validation.GetRatings(user),
                       get_item_id);
     return true;
@@ -62,6 +64,10 @@ double SampleSmallValueShare(std::span<const RatingGroup> groups) {
     }
   }
   return small_count / std::max(1.0, value_count);
+}
+
+std::optional<RowTime> ToKnownTime(RowTime time) {
+  return time == INT64_MIN || time == INT64_MAX ? std::nullopt : std::optional(time);
 }
 
 }  // namespace
@@ -89,6 +95,8 @@ GroupedRatings GroupRatings(ReceivedRatings previous, RoundContext& context, Rou
   facts.content_digest = input.totals.content_digest();
   facts.summary.rows_per_day = SummarizeDays(input.totals.day_bins());
   facts.summary.ratings_per_day = SummarizeDays(input.totals.rating_day_bins());
+  facts.summary.first_validation_time = ToKnownTime(input.totals.first_validation_time());
+  facts.summary.last_row_time = ToKnownTime(input.totals.last_row_time());
   RatingReceiver& receiver = *previous.receiver;
   context.RunParallel(context.executor.GetThreadCount(), [&](size_t) {
     do {
@@ -97,6 +105,7 @@ GroupedRatings GroupRatings(ReceivedRatings previous, RoundContext& context, Rou
   });
   receiver.GetStore().Seal();
   GroupRules rules = {facts.pair_rules};
+  rules.is_refit = context.spec.options.refit;
   if (context.FiltersItems()) rules.min_user_pairs = 0;  // DropRarePairs applies it.
   if (rules.half_life) {
     facts.summary.has_rating_weights = rules.has_rating_weights =
@@ -156,7 +165,7 @@ WeighedUsers WeighUsers(GroupedRatings previous, RoundContext& context, RoundInp
     RowWeigher weigher(Side::kUsers, facts.layout.grid.size, facts.summary.training_count);
     for (const uint32_t user : group.active_users) {
       const IdView id = group.users[user];
-      weigher.AddRow(id, id.ComputeHash(hash_key), group.training.GetRatings(user).size());
+      weigher.AddRow(id, id.ComputeHash(hash_key), group.CountUserPairs(user));
     }
     Totals totals;
     *totals.mutable_weights() = weigher.Finish();

@@ -168,6 +168,7 @@ CoreDataset CoreDataset::Decode(const Buffer& core, const DatasetSummary& full_s
   summary.item_count = std::exchange(summary.head_item_count, 0);
   summary.validation_count = summary.sampled_user_count = 0;
   summary.user_count = summary.training_count = 0;
+  summary.refit.reset();
   for (const StripeData& stripe : dataset.stripes) {
     summary.user_count += stripe.GetUserCount();
     summary.training_count += stripe.training_count;

@@ -216,7 +216,12 @@ EpochPlan RatingsObjective::PlanEpoch(const TrainingOptions& options, const Data
                                       const Schedule& schedule) const {
   // A warm start repeats the last third of the default schedule. The core replaces the first half.
   const double warm_share = schedule.warm_start().share();
-  const double progress = static_cast<double>(schedule.history_size()) / *options.epochs;
+  double progress = static_cast<double>(schedule.history_size()) / *options.epochs;
+  if (schedule.epochs_before_refit() > 0) {
+    // A refit repeats the last epochs, within the second half.
+    const double remaining_epochs = 1.0 * schedule.epochs_planned() - schedule.history_size();
+    progress = std::max(1 - remaining_epochs / *options.epochs, 0.5);
+  }
   const double start = schedule.has_core_start() ? 0.5 : warm_share * 2 / 3;
   const uint32_t epoch_count = warm_share > 0 ? GetDefaultOptions(summary).epochs : *options.epochs;
   const Position position{.epoch_count = std::max<double>(epoch_count, kMinScheduleEpochs),

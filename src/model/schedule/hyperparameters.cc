@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "model/refit.h"
 #include "model/rows/row.h"
 #include "model/rows/row_rounding.h"
 
@@ -11,7 +12,8 @@ namespace dsgd {
 
 TrainingOptions ResolveOptions(TrainingOptions options, const DatasetSummary& summary,
                                double warm_share) {
-  const DefaultOptions defaults = GetDefinition(options.objective).GetDefaultOptions(summary);
+  const DefaultOptions defaults =
+      GetDefinition(options.objective).GetDefaultOptions(ExcludeRefitRows(summary));
   options.is_objective_explicit = true;
   options.grid_size = summary.grid_size;
   const bool has_core_start = summary.head_item_count > 0 && warm_share == 0 &&
@@ -34,7 +36,7 @@ EpochParameters::EpochParameters(const TrainingOptions& options, const DatasetSu
                 schedule.spectrum_size(), options.rank);
   }
   const TrainingOptions resolved = ResolveOptions(options, summary, schedule.warm_start().share());
-  plan_ = GetDefinition(options.objective).PlanEpoch(resolved, summary, schedule);
+  plan_ = GetDefinition(options.objective).PlanEpoch(resolved, ExcludeRefitRows(summary), schedule);
   plan_.kernel.rank = options.rank;
   plan_.kernel.spacing_scale = GetSpacingScale(*resolved.item_precision, EstimateNoise(schedule));
   plan_.kernel.user_penalties = plan_.user_penalties.data();

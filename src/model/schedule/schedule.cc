@@ -10,6 +10,7 @@
 #include "model/linalg/alignment.h"
 #include "model/linalg/basis.h"
 #include "model/ranking.h"
+#include "model/refit.h"
 #include "model/schedule/early_stopping.h"
 #include "model/schedule/hyperparameters.h"
 #include "model/schedule/mean_item.h"
@@ -32,6 +33,8 @@ bool HasValidation(const TrainingOptions& options, const DatasetSummary& summary
                                                  : summary.validation_count > 0;
 }
 
+bool IsRefit(const schema::Schedule& schedule) { return schedule.epochs_before_refit() > 0; }
+
 constexpr std::array kCorePassKinds = {schema::PASS_KIND_TRAIN_CORE, schema::PASS_KIND_FIT_USERS};
 
 // Returns PassSpec::initialization_pass.
@@ -53,7 +56,8 @@ PassSpec CreatePass(const TrainingOptions& options, uint32_t index, schema::Pass
           .is_final = kind == schema::PASS_KIND_FINAL,
           .parameters = schedule.SerializeAsString(),
           .is_resumable = is_training && CountEpochsSinceBest(schedule) == 0,
-          .initialization_pass = GetInitializationPass(kind)};
+          .initialization_pass = GetInitializationPass(kind),
+          .is_refit = IsRefit(schedule)};
 }
 
 // Plans the epochs from the start, and returns the kind of their first pass.
@@ -150,7 +154,8 @@ void RecordMetrics(const TrainingOptions& options, const DatasetSummary& summary
     return;
   }
   schema::EpochRecord& record = *schedule.mutable_history()->rbegin();
-  if (!IsValidatedByRanking(options.objective) && HasValidation(options, summary)) {
+  if (!IsValidatedByRanking(options.objective) && HasValidation(options, summary) &&
+      !IsRefit(schedule)) {
     const auto to_rmse = [&](uint64_t error) {
       return std::sqrt(ComputeMean(error, summary.validation_count)) * schedule.value_scale();
     };
@@ -175,13 +180,37 @@ bool HasNextEpoch(const TrainingOptions& options, const schema::Schedule& schedu
          CountEpochsSinceBest(schedule) < options.early_stopping_epochs;
 }
 
+void StartRefit(schema::Schedule& schedule) {
+  schedule.set_epochs_before_refit(schedule.history_size());
+  schedule.set_epochs_planned(schedule.history_size() + kRefitEpochCount);
+  schedule.set_best_epoch_before_refit(schedule.best_epoch());
+  schedule.clear_best_epoch();
+  schedule.clear_best_schedule();
+}
+
+// A refit solves the items first, so it needs the basis that follows an epoch of each side.
+void PlanSolverRefitBasis(const RowLayout& layout, const schema::Statistics& statistics,
+                          schema::Schedule& schedule) {
+  schema::Statistics items;
+  *items.mutable_item_gramian() = statistics.item_gramian();
+  PlanBasisChange(layout, items, schedule);
+  schema::Statistics users;
+  *users.mutable_user_gramian() = statistics.user_gramian();
+  PlanBasisChange(layout, users, schedule);
+}
+
 // Returns the kind of the pass after schedule.kind(), and adds its input to `schedule`.
 schema::PassKind PlanNextPass(const TrainingOptions& options, const DatasetSummary& summary,
                               const schema::Statistics& statistics, schema::Schedule& schedule) {
   const RowLayout layout(options.rank);
   const schema::PassKind finished = schedule.kind();
   const bool stops_early = options.early_stopping_epochs > 0;
-  PlanBasisChange(layout, statistics, schedule);
+  if (finished == schema::PASS_KIND_PREPARE_REFIT &&
+      GetTraits(options.objective).kernel.has_all_pairs_penalty) {
+    PlanSolverRefitBasis(layout, statistics, schedule);
+  } else {
+    PlanBasisChange(layout, statistics, schedule);
+  }
   RecordMeanItem(statistics, schedule);
   if (statistics.has_user_biases()) {
     *schedule.mutable_user_biases() = statistics.user_biases();
@@ -205,6 +234,7 @@ schema::PassKind PlanNextPass(const TrainingOptions& options, const DatasetSumma
   const bool has_next_epoch = HasNextEpoch(options, schedule);
   // The RMSE of a training pass lags the rows at its end, so it cannot select the best epoch.
   if (finished == schema::PASS_KIND_TRAIN && HasValidation(options, summary) &&
+      !IsRefit(schedule) &&
       (IsValidatedByRanking(options.objective) || stops_early || !has_next_epoch)) {
     *schedule.mutable_sampled_users() = PlanRanking(layout, summary, statistics);
     return schema::PASS_KIND_EVALUATE;
@@ -215,6 +245,7 @@ schema::PassKind PlanNextPass(const TrainingOptions& options, const DatasetSumma
       RestoreBestSchedule(schedule);
       return schema::PASS_KIND_RESTORE_BEST;
     }
+    if (options.refit && !IsRefit(schedule)) return schema::PASS_KIND_PREPARE_REFIT;
     if (schedule.has_warm_start()) {
       PlanAlignment(layout, statistics, schedule);
       schedule.mutable_warm_start()->clear_item_sketch();
@@ -252,6 +283,10 @@ PassSpec CreateFirstPass(const TrainingOptions& options, const DatasetSummary& s
                 "early_stopping_epochs is {}, but the job has no validation ratings",
                 options.early_stopping_epochs);
   }
+  if (options.refit && summary.refit.value().changed_pair_count == 0) {
+    throw Error(ErrorCode::kInvalidArgument,
+                "refit is set, but the job has no held-out rows to train");
+  }
   schema::Schedule schedule;
   for (const std::string& warning : summary.input_warnings) schedule.add_warnings(warning);
   CheckValues(options, summary, schedule);
@@ -264,22 +299,25 @@ PassSpec CreateFirstPass(const TrainingOptions& options, const DatasetSummary& s
 
 PassSpec CreateNextPass(const TrainingOptions& options, const DatasetSummary& summary,
                         const PassSpec& finished, std::string_view statistics) {
+  const DatasetSummary trained = GetPassSummary(options, summary, finished);
   DSGD_CHECK(!finished.is_final);
   auto schedule = ParseProto<schema::Schedule>(finished.parameters);
   const auto merged = ParseProto<schema::Statistics>(statistics);
-  RecordMetrics(options, summary, merged, schedule);
-  const schema::PassKind kind = PlanNextPass(options, summary, merged, schedule);
-  if (kind == schema::PASS_KIND_FINAL) {
-    CheckLoss(options, summary, GetBestSchedule(schedule), kMaxFinalTrainingLoss);
-    CheckBaseline(options, schedule);
+  RecordMetrics(options, trained, merged, schedule);
+  const schema::PassKind kind = PlanNextPass(options, trained, merged, schedule);
+  if (kind == schema::PASS_KIND_FINAL || kind == schema::PASS_KIND_PREPARE_REFIT) {
+    CheckLoss(options, trained, GetBestSchedule(schedule), kMaxFinalTrainingLoss);
+    if (!IsRefit(schedule)) CheckBaseline(options, schedule);
   }
+  if (kind == schema::PASS_KIND_PREPARE_REFIT) StartRefit(schedule);
   return CreatePass(options, finished.index + 1, kind, schedule);
 }
 
-TrainingProgress DescribeProgress(const TrainingOptions& /*options*/, const PassSpec& spec) {
+TrainingProgress DescribeProgress(const TrainingOptions& options, const PassSpec& spec) {
   const auto schedule = ParseProto<schema::Schedule>(spec.parameters);
   TrainingProgress progress{.epochs_planned = schedule.epochs_planned(),
                             .warnings = {schedule.warnings().begin(), schedule.warnings().end()}};
+  if (options.refit && !IsRefit(schedule)) progress.epochs_planned += kRefitEpochCount;
   if (schedule.has_core_start()) {
     progress.initialization_passes_planned = kCorePassKinds.size();
     progress.initialization_passes_committed =
@@ -295,8 +333,11 @@ TrainingProgress DescribeProgress(const TrainingOptions& /*options*/, const Pass
   }
   if (schedule.best_epoch() > 0 && schedule.kind() == schema::PASS_KIND_FINAL) {
     progress.best_epoch = schedule.best_epoch();
-    progress.validation = progress.history.at(schedule.best_epoch() - 1).validation;
+  } else if (schedule.best_epoch_before_refit() > 0) {
+    progress.best_epoch = schedule.best_epoch_before_refit();
   }
+  if (progress.best_epoch)
+    progress.validation = progress.history.at(*progress.best_epoch - 1).validation;
   if (schedule.has_popularity()) progress.popularity = DescribeRanking(schedule.popularity());
   return progress;
 }
@@ -304,15 +345,16 @@ TrainingProgress DescribeProgress(const TrainingOptions& /*options*/, const Pass
 ModelMetadata DescribeModel(const TrainingOptions& options, const DatasetSummary& summary,
                             const PassSpec& spec) {
   const auto schedule = ParseProto<schema::Schedule>(spec.parameters);
+  const DatasetSummary trained = GetPassSummary(options, summary, spec);
   const ValueScale scale = GetDefinition(options.objective).GetValueScale(summary);
   return {.global_bias = scale.global_bias,
           .value_scale = scale.value_scale,
           .is_warm_start = schedule.has_warm_start(),
           .warm_start_share = schedule.warm_start().share(),
           .options = ResolveOptions(options, summary, schedule.warm_start().share()),
-          .dataset = summary,
+          .dataset = trained,
           .metrics = DescribeProgress(options, spec),
-          .fold_in = DescribeFoldIn(options, summary, GetBestSchedule(schedule)),
+          .fold_in = DescribeFoldIn(options, trained, GetBestSchedule(schedule)),
           .mean_item = {schedule.mean_item().begin(), schedule.mean_item().end()}};
 }
 

@@ -1,0 +1,62 @@
+#include "ingest/shuffle/refit_statistics.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "model/refit.h"
+
+namespace dsgd::shuffle {
+
+using proto::ingest::RefitStatistics;
+
+RefitStatistics MeasureRefitPairs(const StripeData& stripe, uint32_t grid_size) {
+  RefitStatistics result;
+  result.set_new_user_count(std::ranges::count(stripe.user_rating_counts.AsSpan<uint64_t>(), 0U));
+  result.set_new_item_count(std::ranges::count(stripe.item_rating_counts.AsSpan<uint64_t>(), 0U));
+  for (const uint64_t count : stripe.refit_user_rating_counts.AsSpan<uint64_t>()) {
+    result.set_training_count(result.training_count() + count);
+    result.set_sqrt_user_ratings_sum(result.sqrt_user_ratings_sum() +
+                                     std::sqrt(static_cast<double>(count)));
+  }
+  for (const uint64_t count : stripe.refit_item_rating_counts.AsSpan<uint64_t>()) {
+    result.set_squared_item_ratings_sum(result.squared_item_ratings_sum() +
+                                        static_cast<double>(count) * static_cast<double>(count));
+  }
+  double magnitude_sum = 0;
+  double square_sum = 0;
+  for (uint32_t column = 0; column < grid_size; ++column) {
+    result.set_changed_pair_count(result.changed_pair_count() +
+                                  stripe.refit.GetRatingCount(column));
+    VisitRatings(MergeRefitBlock(stripe, column).entries, [&](uint32_t, uint32_t, double value) {
+      magnitude_sum += std::abs(value);
+      square_sum += value * value;
+    });
+  }
+  result.set_magnitude_sum(magnitude_sum);
+  result.set_squared_value_sum(square_sum);
+  return result;
+}
+
+RefitSummary SummarizeRefit(std::span<const proto::ingest::StripeStatistics> stripes,
+                            uint64_t user_count) {
+  const auto sum_field = [&]<typename Value>(Value (RefitStatistics::*get_field)() const) {
+    Value sum = 0;
+    for (const auto& stripe : stripes) sum += (stripe.refit().*get_field)();
+    return sum;
+  };
+  const uint64_t training_count = sum_field(&RefitStatistics::training_count);
+  const auto count = static_cast<double>(training_count);
+  const double mean = sum_field(&RefitStatistics::magnitude_sum) / count;
+  const double variance = sum_field(&RefitStatistics::squared_value_sum) / count - mean * mean;
+  return {.new_user_count = sum_field(&RefitStatistics::new_user_count),
+          .new_item_count = sum_field(&RefitStatistics::new_item_count),
+          .changed_pair_count = sum_field(&RefitStatistics::changed_pair_count),
+          .training_count = training_count,
+          .value_mean = mean,
+          .value_stddev = std::sqrt(std::max(variance, 0.0)),
+          .mean_sqrt_user_ratings =
+              sum_field(&RefitStatistics::sqrt_user_ratings_sum) / static_cast<double>(user_count),
+          .weighted_item_ratings = sum_field(&RefitStatistics::squared_item_ratings_sum) / count};
+}
+
+}  // namespace dsgd::shuffle

@@ -1,0 +1,53 @@
+// Failures between the quality gate and the commit of a job that refits.
+#include <gtest/gtest.h>
+
+#include "model/refit.h"
+#include "simulation/script.h"
+
+namespace dsgd {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint32_t kValidatedEpochCount = 3;
+
+void EnableRefit(Scenario& scenario) {
+  JobRequest& request = scenario.jobs.front().request;
+  request.options.epochs = kValidatedEpochCount;
+  request.options.validation_fraction = 0.3;
+  request.options.refit = true;
+  request.checkpoint_interval_seconds = 0;
+}
+
+TEST(Refit, ContinuesAfterACrashOfTheLeaderAndAWorker) {
+  for (const uint32_t epoch : {kValidatedEpochCount, kValidatedEpochCount + 1}) {
+    ExpectScriptToPass(
+        [epoch](Script& script) {
+          script.WaitForEpoch(epoch);
+          script.faults.CrashFor(script.ListMembers(2).front(), 5s);
+          script.faults.CrashFor(script.cluster.GetLeaderName(), 5s);
+          const Json status = script.WaitForJob();
+          EXPECT_EQ(status.at("epochs_committed"), kValidatedEpochCount + kRefitEpochCount);
+          EXPECT_EQ(status.at("attempt"), 1);
+        },
+        EnableRefit);
+  }
+}
+
+TEST(Refit, ResumesACheckpointOfItsEpochs) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        const proto::run::RunState& state = script.history.state;
+        script.WaitUntil([&] { return state.checkpoint().epoch_count() > 0; }, "a checkpoint");
+        for (const std::string& name : script.ListNodes()) script.faults.CrashFor(name, 1s);
+        script.WaitUntil([&] { return state.has_resumed_checkpoint(); }, "the next attempt");
+        EXPECT_EQ(script.WaitForJob().at("epochs_committed"), 1 + kRefitEpochCount);
+      },
+      [](Scenario& scenario) {
+        EnableRefit(scenario);
+        scenario.jobs.front().request.options.epochs = 1;
+      });
+}
+
+}  // namespace
+}  // namespace dsgd
