@@ -4,7 +4,7 @@
 
 Members A and B are down; C, D and E acknowledge a write and stop; E returns with an old or empty
 disk, together with A and B. etcd elects a leader among them, and the write is gone. An old copy
-cannot be told from an intact disk locally. `docs/metadata.md` describes the solution.
+cannot be told from an intact disk locally. [The design](metadata-design.md) describes the solution.
 
 ## Options
 

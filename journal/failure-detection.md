@@ -5,7 +5,7 @@
 A crashed or paused worker may stall a job for 2 s, so the timeout must be near 1 s. An overloaded host
 delays heartbeats by more than that, and must not cause an eviction storm. The first runs on real processes
 showed four weaknesses. All figures are from a shared 32-core machine with a load average of 30 to 210, so
-clean times vary by up to a factor of two. [docs/promises.md](../docs/promises.md) has the current ones.
+clean times vary by up to a factor of two. [The design](fault-tolerance-design.md#what-a-failure-costs) has the current ones.
 
 Stalls and repeats are measured from the workers' traces (`trace_file`). It is off by default because it
 writes a line per replica and sub-epoch and is never truncated; its cost was not measured.

@@ -137,7 +137,7 @@ case its sender resumes. That probably explains the 173 MB in [memory](memory.md
 
 ### Stalls
 
-`bench/fault_stalls.py` gave the figures in [promises](../docs/promises.md#what-a-failure-costs) at a load average of
+`bench/fault_stalls.py` gave the figures in [promises](fault-tolerance-design.md#what-a-failure-costs) at a load average of
 10 to 55. Release 0.1.0 was measured at 55 to 210, so the two do not compare. Its medians were at most 0.13 s higher,
 its worst stall was 3.34 s (two adjacent workers killed), and its straggler ratio was 1.34 (worst 1.63).
 

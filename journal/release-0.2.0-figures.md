@@ -79,7 +79,7 @@ The target is 5 minutes. Each objective gave one digest in all its runs, and no 
 | Phase | Limit per host | At 29 MB/s | At 65 MB/s | Measured |
 |---|---|---|---|---|
 | Ingest and replication | 0.8 GB, over several links | 28 s | 12 s | 13 to 24 s |
-| Epoch of ratings | 557 MB of [compact rows](../docs/model.md#compact-item-rows) | 19 s | 8.6 s | 14 to 20 s |
+| Epoch of ratings | 557 MB of [compact rows](model-design.md#compact-item-rows) | 19 s | 8.6 s | 14 to 20 s |
 | Epoch of plays | 263 MB | 9.1 s | 4.0 s | 8 to 12 s |
 | Commit | 0.47 GB to disk: 1.3 s at 350 MB/s | | | 0.1 to 0.6 s |
 | Export of one 64th (`--shard`) to one client | 0.16 GB | 5.5 s | 2.5 s | 2.4 to 2.9 s, with release 0.1.0 |

@@ -5,7 +5,7 @@
 Only a low CPU share was detected. `bench/fault_stalls.py straggler --ratings 10000000 --epochs 30` runs 8
 local workers, of which one is slow from the submission on. The table has the job's time over that of the
 preceding clean job, in one trial each on a shared 32-core machine with a load average of 30 to 40.
-[docs/promises.md](../docs/promises.md#slow-workers) has the current rules.
+[The design](fault-tolerance-design.md#slow-workers) has the current rules.
 
 | One worker | CPU share only | With link usage and probation |
 |---|---|---|

@@ -1,6 +1,6 @@
-# Ingest
+# Design of ingest
 
-Ingest turns input splits ([input.md](input.md)) into the segments that training reads. The same code runs in
+Ingest turns input splits ([input.md](../docs/input.md)) into the segments that training reads. The same code runs in
 `dsgd train` and on every worker of a cluster. Its result depends only on the seed, the options and the multiset of
 ratings: not on the number of workers or threads, the file order, the splits or the file format.
 
@@ -10,13 +10,13 @@ ratings: not on the number of workers or threads, the file order, the splits or 
 |---|---|
 | Grid size d | `--grid-size`, or a multiple of 16 that grows with the distinct pairs: 16 for 1M, 64 for 20M to 100M, 416 for 2B, 2048 for 25B. It is below 16 only under 1,024 pairs. |
 | Repeated pairs | Averaged (ratings) or summed (plays), exactly, and then rounded to float32. |
-| Stored values | Exact if a stripe has at most 4,096 distinct ones. Otherwise training values are rounded to a grid of at most 1/256 of their standard deviation; zero and signs are kept. Validation values are always exact. With a half-life, a rating has 18 significant bits and its weight 3. A rating then takes 1 to 4 bytes ([journal](../journal/packed-ratings.md)). |
+| Stored values | Exact if a stripe has at most 4,096 distinct ones. Otherwise training values are rounded to a grid of at most 1/256 of their standard deviation; zero and signs are kept. Validation values are always exact. With a half-life, a rating has 18 significant bits and its weight 3. A rating then takes 1 to 4 bytes ([journal](packed-ratings.md)). |
 | Stripes and columns | A row with more than 1/64 of a part's ratings goes to the lightest part. The others go by seeded hash, in 64 buckets per part; a full part passes buckets to the lightest. An item's cost also counts the stripes that it can visit. |
 | Indices | Ascending (seeded hash, id) within a stripe or column. Ids are compared, so equal hashes never merge two ids. |
-| Validation | A hash of (seed, user, item) selects the held-out fraction. Without a [refit](model.md#refit), validation inputs change nothing that is trained. Pairs whose user or item has no training rating are dropped and counted in `unknown_validation_count`, and pairs that are also training pairs in `overlapping_validation_pair_count`. Pairs with 0 plays are dropped too. A pair that is both held out and in a validation input takes its value from that input. |
+| Validation | A hash of (seed, user, item) selects the held-out fraction. Without a [refit](../docs/model.md#refit), validation inputs change nothing that is trained. Pairs whose user or item has no training rating are dropped and counted in `unknown_validation_count`, and pairs that are also training pairs in `overlapping_validation_pair_count`. Pairs with 0 plays are dropped too. A pair that is both held out and in a validation input takes its value from that input. |
 | Sampled users (plays) | Those with validation pairs and the smallest hashes: up to 32,768, and fewer if they would have over 4M pairs. |
 | Routes | An item row stops at its home segment and where it is rated. Evenly spaced relays keep each hop within 32 segments. With validation ratings, a second route links only the stops that have one. |
-| Core | For a [core start](model.md#core-start), a histogram of the items' counts selects the head. Up to 64 evenly spaced stripes each send a seeded sample of their users, with their ratings of head items, to the last stripe. |
+| Core | For a [core start](../docs/model.md#core-start), a histogram of the items' counts selects the head. Up to 64 evenly spaced stripes each send a seeded sample of their users, with their ratings of head items, to the last stripe. |
 | Warm start | Rows are matched by id, from any grid size. Rows of unknown ids are dropped. |
 
 A job reports `largest_block_ratings` beside `forced_block_ratings`. The latter is what no partition by row counts
@@ -33,7 +33,7 @@ maximum of that many Poisson counts. It is an estimate, so the largest block can
 | 0 | Worker 0 lists the input, and assigns splits as the workers ask for them. Read splits and send each row by user hash, to a grid predicted from the estimated row count. Receivers replace ids by indices and merge repeated pairs as rows arrive. | Exchange |
 | 1 | Sum the row counts. | Reduction |
 | 2 | Give each pair its final value and role, and count the values. This fixes d. | Reduction |
-| 3 | Weigh users, and send the items of possible [outliers](model.md#objectives). | Reduction, exchange (ratings) |
+| 3 | Weigh users, and send the items of possible [outliers](model-design.md#objectives). | Reduction, exchange (ratings) |
 | 4 | Move the users whose stripe differs from their hash; all of them if d was predicted wrongly. | Exchange |
 | 5 | Send each segment's item counts to the worker of the item's hash range. | Exchange |
 | 6 | Sum the counts and weigh items. | Reduction |
@@ -95,7 +95,7 @@ the resident size of the process, without the bundles that workers retain for a 
 | 200M generated ratings, 3 runs | Seconds | M rows per CPU second | Peak bytes per row | Bytes sent per row |
 |---|---|---|---|---|
 | 1 worker | 2.4 to 2.9 | 9.2 to 11.0 | 11 | 0 |
-| 8 workers | 3.3 to 3.9 | 6.7 to 7.8 | 12 to 13 | 3.0 |
+| 8 workers | 3.3 to 3.9 | 6.7 to 7.8 | 12 to 13 | 5.0 |
 
 | 60M events of 6M pairs in Parquet, 1 run | Ingest | DuckDB's `GROUP BY` alone |
 |---|---|---|

@@ -1,4 +1,4 @@
-# Storage
+# Design of storage
 
 A version or checkpoint is a list of shards. Each shard is a **blob**: a file named by the XXH3-128
 digest of its content. etcd holds the lists. Where the copies are is not stored anywhere: each node
@@ -61,7 +61,7 @@ jobs and readers use. It collects the other manifests and the nodes' inventories
 requests that need it get 503, which `dsgd` retries. Until the inventories are complete, `under_replicated` is too high, no blob is deleted,
 and versions that nobody reads are not repaired. With 1,000 injected versions of 4,096 shards, a change of leader takes about 1 s longer than with one version
 (`bench/stored_versions.py`, a local cluster on two cores). Inventories of that size take the leader about a minute
-(`build/release/blob_storage`, 1,000 simulated nodes; [journal](../journal/blob-storage.md)).
+(`build/release/blob_storage`, 1,000 simulated nodes; [journal](blob-storage.md)).
 
 ## Stored segments
 
@@ -91,7 +91,7 @@ a mount that caches attributes, and in a benchmark of ingest.
 
 The files stay after the job, so **the workers' disks hold copies of the ratings**. A worker keeps the segments of at
 most four ingests, and only the newest for the same input and options. It deletes the least recently used ones to stay
-within `segment_cache_bytes` of [node.json](operations.md#nodejson), and to leave as much space free as they take. Blobs
+within `segment_cache_bytes` of [node.json](../docs/operations.md#nodejson), and to leave as much space free as they take. Blobs
 have priority: one that finds the disk full deletes all stored segments. A new release deletes them too.
 
 `model delete` deletes all segments but those of the remaining versions and of the running job. A worker does the same whenever
@@ -108,9 +108,9 @@ changes nothing, and answers requests with an error that names the key. For the 
 | `catalog/job_sequence` | The last job number |
 | `catalog/finished/INDEX` | The summary of one of the last 2,000 finished jobs |
 | `archive/catalog/JOB/status` | The whole final status of one of the last 100. A new leader does not load `archive/` |
-| `catalog/versions/MODEL/NUMBER` | A manifest: `model.json`, the digests of the shards and [known items](publishing.md#recommendations), and the first retained version |
+| `catalog/versions/MODEL/NUMBER` | A manifest: `model.json`, the digests of the shards and [known items](../docs/manual.md#precomputed-recommendations), and the first retained version |
 | `catalog/version_summaries/MODEL/NUMBER` | The manifest without its large fields. A leader adds those that an earlier release did not store; until then, listing the model's versions gets 503 |
 | `catalog/deletions/MODEL` | After a `model delete`: the highest version number, and the deleted versions whose manifests were still stored |
 | `catalog/leases/MODEL/NUMBER/ID` | A reader's lease |
-| `catalog/transfers/ID` | The request and outcome of a [publication or import](publishing.md) |
+| `catalog/transfers/ID` | The request and outcome of a [publication or import](../docs/manual.md#publishing) |
 | `catalog/nodes/NAME` | A node's last process, and whether it is draining |

@@ -1,4 +1,4 @@
-# Metadata: etcd, leadership and recovery
+# Design of the metadata: etcd, leadership and recovery
 
 Jobs, placements and version manifests live in etcd. Each meta node runs one etcd member as a child
 process and one coordinator, and one coordinator leads. Use an odd number of meta nodes: five
@@ -16,7 +16,7 @@ With five meta nodes:
 | One or two nodes are down | The cluster keeps working. |
 | A node returns with an intact, old or empty disk | It copies the data from the others, and then votes again. |
 | Three or more nodes restart, as after a power loss | The cluster resumes once **all five** are up. Two disks may be old or empty. |
-| Three or more restart and one stays away, or three disks are lost | The nodes wait and log why. See [forced recovery](#forced-recovery). |
+| Three or more restart and one stays away, or three disks are lost | The nodes wait and log why. See [forced recovery](../docs/manual.md#forced-recovery). |
 
 A node logs each change of state as `etcd member NAME: ...`. Until it votes, it counts as failed and
 `cluster status` shows it as `joining`, so wait for `live` between the steps of a rolling restart. Rejoining takes 10 to 20 s
@@ -24,22 +24,6 @@ longer while another member is paused, because etcd waits for that member when i
 
 etcd's errors are in `etcd.log`, beside its data directory `etcd/`. The directory that a node last
 replaced is kept as `etcd.discarded/`, and may be deleted.
-
-## Forced recovery
-
-An old copy of a disk looks valid, so after an outage the only copy of an acknowledged write may be
-on the absent node. If that node cannot be brought back:
-
-1. Make sure that no absent meta node is running. Otherwise two clusters may result.
-2. Start every meta node that you can, at least three of five. A replacement machine with the same
-   address and configuration and an empty disk counts.
-3. Restart **one** of them with `dsgd meta --force-recovery ...`. After 5 s the cluster resumes from
-   the most up-to-date disk among them.
-4. Remove the flag from that node's command line. Absent nodes rejoin whenever they return.
-
-This loses a write only if all three nodes that held it are absent, empty or old. With one or two
-nodes absent and the other disks intact, nothing is lost. If a write is lost, version numbers may be
-reused. If all five nodes are up and at most two disks were lost, the flag is not needed.
 
 ## Leadership
 
@@ -111,29 +95,3 @@ member is defragmented when its file exceeds 1 GiB and is three quarters free. T
 A member that reaches the quota raises etcd's `NOSPACE` alarm, and every write waits until it is cleared.
 Meta nodes clear it once their file is below 7 GiB, and defragment first if less than 6 GiB of it is live.
 With more live data, the cluster stays blocked.
-
-## Choosing the etcd binary
-
-A meta node runs the `etcd` beside `dsgd`. The build and the bundle put version 3.4 there, the newest on conda-forge,
-which etcd's maintainers no longer support. To run 3.5, pass `--etcd-binary PATH` to `cluster init`, `cluster start`
-or `dsgd meta`. The first two store it as `etcd_binary` in each meta node's `node.json`; an empty path restores the default.
-
-To upgrade a cluster, set the path and restart the meta nodes, one at a time or all at once.
-
-The supervisor reads and rewrites etcd's raft log, so it runs only versions 3.4 and 3.5. A node with any other binary
-exits with an error and leaves its data directory unchanged. So does a node whose directory was written by a newer etcd
-than its binary, because etcd cannot be downgraded. To undo an upgrade that has not reached every node, also delete
-each upgraded node's data directory, one node at a time.
-
-`make test-etcd ETCD_BINARY=PATH` runs the supervisor's fault tests
-and both upgrades on a binary. On Debian, the default is Debian 13's etcd 3.5, which CI tests.
-
-## Your own etcd
-
-With `etcd_endpoints` in the node configuration, meta nodes start no member, and protecting etcd from
-old disks is up to you. It must be version 3.4 or later with the JSON gateway, automatic compaction
-(heartbeats add about seven revisions a second), `--max-txn-ops=1024` and
-`--max-request-bytes=9437184`. [operations.md](operations.md) has the options for its certificates.
-etcd's user authentication must be off: with it, the gateway refuses client
-certificates that have a common name. After a `NOSPACE` alarm, run `etcdctl compact REVISION`,
-`etcdctl defrag --cluster` and `etcdctl alarm disarm`; dsgd retries its writes meanwhile.
