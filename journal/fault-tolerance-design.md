@@ -93,15 +93,15 @@ average 10 to 55; 55 to 210 for `overload`, on release 0.1.0). Every job gave th
 
     bench/fault_stalls.py stalls --ratings 5000000 --epochs 12
 
-| Longest time without a finished block in a segment, 10 trials | Median | Worst | Target |
+| Longest time without a finished block in a segment, 5 trials on 4 CPUs | Median | Worst | Target |
 |---|---|---|---|
-| No fault | 0.05 s | 0.06 s | |
-| A worker is killed | 0.92 s | 0.98 s | 2 s |
-| A worker is paused | 0.92 s | 0.96 s | 2 s |
-| Two adjacent workers are killed | 0.91 s | 0.94 s | |
-| The leader is killed | 1.09 s | 1.14 s | 3 s |
-| The leader is paused | 1.04 s | 1.14 s | 3 s |
-| The leader and a worker are killed | 1.76 s | 1.81 s | |
+| No fault | 0.09 s | 0.11 s | |
+| A worker is killed | 1.07 s | 1.13 s | 2 s |
+| A worker is paused | 1.07 s | 1.11 s | 2 s |
+| Two adjacent workers are killed | 1.05 s | 1.10 s | |
+| The leader is killed | 1.05 s | 1.08 s | 3 s |
+| The leader is paused | 1.07 s | 1.17 s | 3 s |
+| The leader and a worker are killed | 2.27 s | 2.52 s | |
 
     bench/fault_stalls.py overload --ratings 500000 --epochs 10 --trials 3 --busy-processes N
 

@@ -95,7 +95,7 @@ the resident size of the process, without the bundles that workers retain for a 
 | 200M generated ratings, 3 runs | Seconds | M rows per CPU second | Peak bytes per row | Bytes sent per row |
 |---|---|---|---|---|
 | 1 worker | 2.4 to 2.9 | 9.2 to 11.0 | 11 | 0 |
-| 8 workers | 3.3 to 3.9 | 6.7 to 7.8 | 12 to 13 | 5.0 |
+| 8 workers | 3.3 to 3.9 | 6.7 to 7.8 | 12 to 13 | 3.0 |
 
 | 60M events of 6M pairs in Parquet, 1 run | Ingest | DuckDB's `GROUP BY` alone |
 |---|---|---|

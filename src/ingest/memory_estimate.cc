@@ -12,7 +12,7 @@
 namespace dsgd {
 namespace {
 
-// Fitted to the peaks that bench/ingest_benchmark.cc reports (docs/ingest.md).
+// Fitted to the peaks that bench/ingest_benchmark.cc reports (journal/ingest-design.md).
 constexpr double kLogEntryBytes = 8;
 constexpr double kSortBytesPerRating = 4;
 constexpr uint64_t kIngestBytesPerUser = 64;

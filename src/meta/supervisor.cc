@@ -61,8 +61,8 @@ std::string DescribeWait(const std::vector<MetaNodeAddress>& nodes, const NodeRe
     if (reports[index].phase() == NodeReport::UNAVAILABLE)
       absent_names.push_back(nodes[index].name);
   }
-  return fmt::format("waiting: {} (absent: [{}]; docs/metadata.md describes forced recovery)",
-                     reason, fmt::join(absent_names, ", "));
+  return fmt::format("waiting: {} (absent: [{}]; docs/manual.md describes forced recovery)", reason,
+                     fmt::join(absent_names, ", "));
 }
 
 }  // namespace

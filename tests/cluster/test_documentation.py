@@ -77,6 +77,18 @@ def test_links_in_documents_have_targets():
     assert broken_links == []
 
 
+def test_documents_named_in_source_files_exist():
+    missing_documents = [
+        (path.name, name)
+        for directory in ("bench", "cmake", "examples", "python", "src", "tests")
+        for path in (REPOSITORY / directory).rglob("*")
+        if path.suffix in (".cc", ".cmake", ".h", ".proto", ".py")
+        for name in re.findall(r"(?:docs|journal)/[\w.-]+\.md(?:#[\w-]+)?", path.read_text())
+        if not is_valid_link(REPOSITORY / "README.md", name)
+    ]
+    assert missing_documents == []
+
+
 def test_the_options_in_the_manual_and_the_cli_reference_exist():
     option_pattern = re.compile(r"(?<![\w-])--[a-z][a-z-]+")
     text = "".join((REPOSITORY / "docs" / name).read_text() for name in ("manual.md", "cli.md"))

@@ -1,4 +1,4 @@
-"""Follows the workers' trace files (docs/promises.md), and counts repeated sub-epochs in them."""
+"""Counts repeated sub-epochs in the workers' traces (journal/fault-tolerance-design.md)."""
 
 import json
 from collections import defaultdict

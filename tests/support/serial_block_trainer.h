@@ -1,4 +1,4 @@
-// The oracle for the kernel: the training of one block (docs/model.md) in scalar code.
+// The oracle for the kernel: the training of one block (journal/model-design.md) in scalar code.
 #pragma once
 
 #include <algorithm>

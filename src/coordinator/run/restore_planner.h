@@ -1,5 +1,6 @@
 // Decides whether an attempt takes its segments from the workers' disks instead of ingesting
-// (docs/storage.md). Each change of RunState::restore starts a new run of the same attempt.
+// (journal/storage-design.md). Each change of RunState::restore starts a new run of the same
+// attempt.
 #pragma once
 
 #include <optional>

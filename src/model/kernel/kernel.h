@@ -1,4 +1,4 @@
-// Stochastic gradient descent on one block. docs/model.md defines the arithmetic.
+// Stochastic gradient descent on one block. journal/model-design.md defines the arithmetic.
 #pragma once
 
 #include <cstddef>

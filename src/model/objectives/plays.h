@@ -1,4 +1,4 @@
-// Play counts: the loss of implicit ALS, without sampled negatives (docs/model.md).
+// Play counts: the loss of implicit ALS, without sampled negatives (journal/model-design.md).
 #pragma once
 
 #include "model/objectives/objective.h"

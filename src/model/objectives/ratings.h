@@ -1,4 +1,4 @@
-// Explicit ratings: the squared error of normalized values, with biases (docs/model.md).
+// Explicit ratings: the squared error of normalized values, with biases (journal/model-design.md).
 #pragma once
 
 #include "model/objectives/objective.h"
