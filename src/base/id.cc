@@ -2,18 +2,12 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 
 #include "base/error.h"
+#include "base/number_parser.h"
 
 namespace dsgd {
 namespace {
-
-template <typename Integer>
-bool ParseInteger(std::string_view text, Integer& value) {
-  const auto result = std::from_chars(text.begin(), text.end(), value);
-  return result.ec == std::errc() && result.ptr == text.end();
-}
 
 template <typename Container>
 std::byte* WriteBytes(const Container& source, std::byte* output) {
@@ -36,10 +30,10 @@ void ReadBytes(Buffer& input, uint64_t count, Container& target) {
 IdView IdView::FromText(std::string_view text) {
   if (text.starts_with('-')) {
     int64_t value = 0;
-    if (!text.starts_with("-0") && ParseInteger(text, value)) return FromSigned(value);
+    if (!text.starts_with("-0") && ParseWholeText(text, value)) return FromSigned(value);
   } else if (text == "0" || !text.starts_with('0')) {
     uint64_t value = 0;
-    if (ParseInteger(text, value)) return FromUnsigned(value);
+    if (ParseWholeText(text, value)) return FromUnsigned(value);
   }
   return {IdKind::kText, 0, text};
 }

@@ -1,11 +1,11 @@
 #include "client/fold_in.h"
 
-#include <charconv>
 #include <cmath>
 #include <nlohmann/json.hpp>
 #include <numeric>
 
 #include "base/error.h"
+#include "base/number_parser.h"
 #include "model/objectives/objective.h"
 #include "model/rows/row_math.h"
 #include "scoring/least_squares.h"
@@ -106,9 +106,7 @@ ItemValue ItemValue::Parse(const std::string& text, Objective objective) {
   const size_t separator = text.rfind('=');
   if (separator == std::string::npos && traits.default_value) return {text, *traits.default_value};
   float value = 0;
-  const char* const end = text.data() + text.size();
-  const auto result = std::from_chars(text.data() + (separator + 1), end, value);
-  if (separator == std::string::npos || result.ec != std::errc() || result.ptr != end ||
+  if (separator == std::string::npos || !ParseWholeText(text.substr(separator + 1), value) ||
       !std::isfinite(value)) {
     throw Error(ErrorCode::kInvalidArgument, "expected ITEM=VALUE with a finite VALUE, got {:?}",
                 text);

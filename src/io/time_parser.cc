@@ -7,11 +7,11 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 #include <cmath>
 #include <vector>
 
 #include "base/error.h"
+#include "base/number_parser.h"
 
 namespace dsgd {
 namespace {
@@ -63,12 +63,6 @@ constexpr std::array<InferredFormat, 9> kInferredFormats = {{
     {"%Y%m%d%H%M%S", 1970'00'00'00'00'00, 2100'00'00'00'00'00},
     {kSmallUnixTimes, 0, 100'000'000, true},
 }};
-
-template <typename Number>
-bool ParseWholeText(std::string_view text, Number& number) {
-  const auto result = std::from_chars(text.begin(), text.end(), number);
-  return result.ec == std::errc() && result.ptr == text.end();
-}
 
 // Abseil's %Y takes any number of digits, and it has no %f.
 std::string TranslatePattern(std::string_view pattern) {

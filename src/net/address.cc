@@ -1,8 +1,7 @@
 #include "net/address.h"
 
-#include <charconv>
-
 #include "base/error.h"
+#include "base/number_parser.h"
 
 namespace dsgd {
 
@@ -12,9 +11,8 @@ HostPort HostPort::Parse(std::string_view address) {
     std::string_view host = address.substr(0, colon);
     if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
     uint16_t port = 0;
-    const auto [end, error] = std::from_chars(address.begin() + colon + 1, address.end(), port);
     const bool is_host_valid = !host.empty() && host.find_first_of("[]") == std::string_view::npos;
-    if (is_host_valid && error == std::errc() && end == address.end())
+    if (is_host_valid && ParseWholeText(address.substr(colon + 1), port))
       return {std::string(host), port};
   }
   throw Error(ErrorCode::kInvalidArgument, "an address must be HOST:PORT, got {:?}", address);

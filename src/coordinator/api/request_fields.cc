@@ -3,10 +3,10 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <charconv>
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "base/number_parser.h"
 #include "io/location.h"
 #include "net/http_server.h"
 
@@ -64,8 +64,7 @@ void ValidateModelLocation(std::string_view field, std::string_view location) {
 
 uint64_t ParseInteger(std::string_view field, std::string_view text) {
   uint64_t value = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-  if (error != std::errc() || end != text.end()) {
+  if (!ParseWholeText(text, value)) {
     throw Error(ErrorCode::kInvalidArgument, "{} must be a non-negative integer, got {:?}", field,
                 text.substr(0, 32));
   }

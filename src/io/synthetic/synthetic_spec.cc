@@ -1,10 +1,10 @@
 #include "io/synthetic/synthetic_spec.h"
 
-#include <charconv>
 #include <ranges>
 #include <set>
 
 #include "base/error.h"
+#include "base/number_parser.h"
 
 namespace dsgd {
 namespace {
@@ -15,9 +15,7 @@ constexpr uint64_t kMaxRatingCount = 1'000'000'000'000;
 template <typename Number>
 Number ParseNumber(std::string_view key, std::string_view text, Number minimum, Number maximum) {
   Number value = 0;
-  const auto result = std::from_chars(text.begin(), text.end(), value);
-  if (result.ec == std::errc() && result.ptr == text.end() && value >= minimum &&
-      value <= maximum) {
+  if (ParseWholeText(text, value) && value >= minimum && value <= maximum) {
     return value;
   }
   throw Error(ErrorCode::kInvalidArgument, "synthetic data: {} is {:?}; expected {} from {} to {}",
