@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/proto.h"
+#include "base/validation.h"
 #include "engine/engine.pb.h"
 
 namespace dsgd {
@@ -44,36 +45,36 @@ void VisitBuffers(Data& data, const Visitor& visit) {
   }
 }
 
-void RequireValid(bool is_valid, std::string_view field) {
-  if (!is_valid) throw Error(ErrorCode::kCorruption, "segment data has an invalid {}", field);
-}
+constexpr std::string_view kSegmentSubject = "segment data";
 
 void ValidateOffsets(const Buffer& offsets, uint32_t grid_size, uint64_t element_count) {
   const auto bounds = offsets.AsSpan<uint64_t>();
   RequireValid(bounds.size() == grid_size + 1 && std::ranges::is_sorted(bounds) &&
                    bounds.back() <= element_count,
-               "offset table");
+               kSegmentSubject, "offset table");
 }
 
 void ValidateLayout(const SegmentData& data) {
   const Routes& routes = data.routes;
-  RequireValid(routes.previous_hops.size() == routes.next_hops.size(), "number of hops");
+  RequireValid(routes.previous_hops.size() == routes.next_hops.size(), kSegmentSubject,
+               "number of hops");
   ValidateOffsets(routes.offsets, data.grid.size, routes.next_hops.size());
   const Routes& evaluation = data.evaluation_routes;
   const size_t hop_count = evaluation.offsets.empty() ? 0 : routes.next_hops.size();
   RequireValid(
       (evaluation.offsets.empty() || evaluation.offsets.AsText() == routes.offsets.AsText()) &&
           evaluation.previous_hops.size() == hop_count && evaluation.next_hops.size() == hop_count,
-      "evaluation route");
+      kSegmentSubject, "evaluation route");
   for (const StripeData& stripe : data.stripes) {
-    RequireValid(routes.GetRowCount(stripe.index) == stripe.GetItemCount(), "home column size");
+    RequireValid(routes.GetRowCount(stripe.index) == stripe.GetItemCount(), kSegmentSubject,
+                 "home column size");
     stripe.training.ValidateLayout(data.grid.size);
     stripe.validation.ValidateLayout(data.grid.size);
     stripe.refit.ValidateLayout(data.grid.size);
     RequireValid(!data.summary.refit ||
                      (stripe.refit_user_rating_counts.size() == stripe.user_rating_counts.size() &&
                       stripe.refit_item_rating_counts.size() == stripe.item_rating_counts.size()),
-                 "number of refit counts");
+                 kSegmentSubject, "number of refit counts");
   }
 }
 
@@ -120,9 +121,9 @@ std::vector<Buffer> SegmentData::Encode() const {
 }
 
 SegmentData SegmentData::Decode(const std::vector<Buffer>& buffers) {
-  RequireValid(!buffers.empty(), "number of buffers");
+  RequireValid(!buffers.empty(), kSegmentSubject, "number of buffers");
   const auto header = ParseProto<proto::engine::SegmentHeader>(buffers[0].AsText());
-  RequireValid(header.format_version() == kFormatVersion, "format version");
+  RequireValid(header.format_version() == kFormatVersion, kSegmentSubject, "format version");
   SegmentData data;
   data.grid = {.size = header.grid_size(), .segment_count = header.segment_count()};
   data.segment = header.segment();
@@ -131,13 +132,13 @@ SegmentData SegmentData::Decode(const std::vector<Buffer>& buffers) {
   data.next_hop_mask = header.next_hop_mask();
   RequireValid(data.segment < data.grid.segment_count &&
                    data.grid.segment_count <= data.grid.size && data.grid.size <= kMaxGridSize,
-               "grid");
+               kSegmentSubject, "grid");
   if (const auto& first_stripes = header.first_stripes(); !first_stripes.empty()) {
     RequireValid(
         std::cmp_equal(first_stripes.size(), data.grid.segment_count + 1) &&
             *first_stripes.begin() == 0 && *first_stripes.rbegin() == data.grid.size &&
             std::ranges::adjacent_find(first_stripes, std::greater_equal()) == first_stripes.end(),
-        "segment boundaries");
+        kSegmentSubject, "segment boundaries");
     data.grid.first_stripes =
         std::make_shared<const std::vector<uint32_t>>(first_stripes.begin(), first_stripes.end());
   }
@@ -145,16 +146,16 @@ SegmentData SegmentData::Decode(const std::vector<Buffer>& buffers) {
   uint32_t stripe = data.grid.GetFirstStripe(data.segment);
   RequireValid(
       std::cmp_equal(header.training_counts_size(), data.grid.GetStripeCount(data.segment)),
-      "number of stripes");
+      kSegmentSubject, "number of stripes");
   for (const uint64_t training_count : header.training_counts()) {
     data.stripes.push_back({.index = stripe++, .training_count = training_count});
   }
   size_t next_index = 1;
   VisitBuffers(data, [&](Buffer& buffer) {
-    RequireValid(next_index < buffers.size(), "number of buffers");
+    RequireValid(next_index < buffers.size(), kSegmentSubject, "number of buffers");
     buffer = buffers[next_index++];
   });
-  RequireValid(next_index == buffers.size(), "number of buffers");
+  RequireValid(next_index == buffers.size(), kSegmentSubject, "number of buffers");
   for (StripeData& other : data.stripes) other.head_stops = data.stripes.front().head_stops;
   ValidateLayout(data);
   return data;

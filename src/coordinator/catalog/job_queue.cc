@@ -6,6 +6,7 @@
 #include <map>
 #include <utility>
 
+#include "coordinator/api/job_view.h"
 #include "coordinator/catalog/stored_record.h"
 #include "coordinator/catalog/waiting_reason.h"
 #include "coordinator/run/run_state.h"
@@ -94,10 +95,10 @@ std::string JobQueue::Submit(const JobRequest& request, const std::optional<Erro
 
 void JobQueue::Cancel(const std::string& job_id) {
   if (const Job* job = FindUnfinished(job_id)) return FailJob(*job, "cancelled");
-  const Json status = DescribeJob(job_id);
-  if (status.at("state") == "committed") {
+  const JobView status = DescribeJob(job_id);
+  if (status.state == JobState::kCommitted) {
     throw Error(ErrorCode::kConflict, "{} has already committed version {}", job_id,
-                status.at("version").dump());
+                status.version.value());
   }
 }
 

@@ -88,7 +88,7 @@ ItemPositions LocateItems(const SegmentItems& items, const SegmentRoutes& routes
   }
   RunParallelFor(executor, routes.stops.size(), [&](size_t bucket) {
     const std::span<const uint32_t> indices = items.GetBucket(bucket);
-    RequireValid(routes.stops[bucket].size() == indices.size(), "stop count");
+    RequireValid(routes.stops[bucket].size() == indices.size(), kIngestSubject, "stop count");
     size_t column = 0;  // Neighbors in hash order mostly share it.
     for (size_t index = 0; index < indices.size(); ++index) {
       const uint32_t stop = routes.stops[bucket][index];

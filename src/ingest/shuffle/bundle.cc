@@ -45,13 +45,13 @@ std::vector<Pieces> UnpackBundles(std::vector<Buffer> bundles, uint32_t first_ke
                                   uint32_t key_count) {
   std::vector<Pieces> pieces(key_count);
   for (const Buffer& bundle : std::exchange(bundles, {})) {
-    RequireValid(bundle.size() % 8 == 0, "bundle size");
+    RequireValid(bundle.size() % 8 == 0, kIngestSubject, "bundle size");
     const Buffer content = bundle.Slice(0, bundle.size() - kPaddingBytes);
     for (size_t offset = 0; offset < content.size();) {
       const uint64_t header = content.Slice(offset, kHeaderBytes).AsSpan<uint64_t>()[0];
       const uint64_t index = (header >> kSizeBits) - first_key;
       const uint64_t size = header & ((uint64_t{1} << kSizeBits) - 1);
-      RequireValid(index < key_count, "piece key");
+      RequireValid(index < key_count, kIngestSubject, "piece key");
       pieces[index].push_back(content.Slice(offset + kHeaderBytes, size));
       offset += GetFramedSize(size);
     }

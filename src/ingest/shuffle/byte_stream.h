@@ -11,6 +11,7 @@
 
 #include "base/error.h"
 #include "base/id.h"
+#include "base/validation.h"
 
 namespace dsgd::shuffle {
 
@@ -165,11 +166,7 @@ class ByteReader {
   const char* end_;
 };
 
-// Throws kCorruption, naming `subject`, unless `condition` holds for data from another worker.
-inline void RequireValid(bool condition, std::string_view subject) {
-  if (!condition) [[unlikely]] {
-    throw Error(ErrorCode::kCorruption, "malformed ingest data: invalid {}", subject);
-  }
-}
+// The subject of RequireValid for data from another worker.
+inline constexpr std::string_view kIngestSubject = "ingest data";
 
 }  // namespace dsgd::shuffle

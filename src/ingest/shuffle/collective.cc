@@ -74,7 +74,7 @@ uint32_t Collective::GetStreamStart(uint32_t round, uint32_t relay, uint32_t des
 
 void Collective::RecordReplacements(std::span<const uint32_t> replacements) {
   for (const uint32_t worker : replacements.subspan(generation_)) {
-    RequireValid(worker < worker_count_, "replaced worker");
+    RequireValid(worker < worker_count_, kIngestSubject, "replaced worker");
     replaced_in_[worker] = ++generation_;
     for (uint32_t group = 0; group < group_count_; ++group) {
       source_replaced_in_[GetRelay(worker, group)] = generation_;
@@ -187,12 +187,13 @@ void Collective::Receive(uint32_t sender, Packet packet) {
   const auto header = ParseProto<PacketHeader>(packet.header);
   RequireValid(!packet.attachments.empty() &&
                    std::cmp_equal(header.entries_size(), packet.attachments.size()),
-               "attachment count");
+               kIngestSubject, "attachment count");
   std::vector<Message> messages;
   for (const PacketHeader::Entry& entry : header.entries()) {
     messages.push_back({entry.kind(), entry.round(), entry.destination(), entry.generation(),
                         std::move(packet.attachments[messages.size()])});
-    RequireValid(IsExpected(sender, messages.back()), "sender, round, kind or destination");
+    RequireValid(IsExpected(sender, messages.back()), kIngestSubject,
+                 "sender, round, kind or destination");
   }
   for (Message& message : messages) HandleMessage(sender, std::move(message));
 }

@@ -34,7 +34,7 @@ std::vector<bool> ReadRareItemFlags(const SegmentItems& items, const std::vector
     const std::span<const uint32_t> indices = items.GetBucket(bucket);
     if (indices.empty()) continue;
     RequireValid(replies[bucket].size() == 1 && replies[bucket][0].size() == indices.size(),
-                 "list of rare items");
+                 kIngestSubject, "list of rare items");
     const std::string_view flags = replies[bucket][0].AsText();
     for (size_t index = 0; index < indices.size(); ++index)
       is_rare[indices[index]] = flags[index] != 0;

@@ -95,7 +95,7 @@ Shard CollectShardRows(const Pieces& pieces, ShardRole role, ShardHeader header,
     for (ByteReader reader(piece.AsText()); !reader.IsAtEnd();) {
       const auto [id, tag] = reader.ReadCountedId();
       if (tag / 2 % 2 != static_cast<size_t>(role)) break;  // All rows of a piece have one role.
-      RequireValid(tag / 4 == header.row_bytes, "row size of an initial shard");
+      RequireValid(tag / 4 == header.row_bytes, kIngestSubject, "row size of an initial shard");
       sides[tag % 2].AddRow(id, reader.ReadBytes(header.row_bytes));
     }
   }

@@ -71,7 +71,7 @@ MergedItems MergeItemLists(const std::vector<std::string_view>& lists, uint64_t 
     for (ByteReader reader(list); !reader.IsAtEnd();) {
       const CountedId item = reader.ReadCountedId();
       const auto index = table.Find(item.id, item.id.ComputeHash(hash_key));
-      RequireValid(index.has_value(), "added item");
+      RequireValid(index.has_value(), kIngestSubject, "added item");
       added_counts[*index] += item.count;
     }
   }

@@ -166,7 +166,7 @@ struct ReplyWriter {
 struct Reply {
   Reply(const Pieces& pieces, bool has_evaluation_routes) {
     if (pieces.empty()) return;
-    RequireValid(pieces.size() == 1, "reply count");
+    RequireValid(pieces.size() == 1, kIngestSubject, "reply count");
     home_items = ByteReader(pieces[0].AsText());
     const size_t count = home_items.ReadUint32();
     stops = ReadArray<Stop>(home_items, count);
@@ -178,7 +178,7 @@ struct Reply {
   // Call it once for each stop, in order.
   StopColumn ReadColumn(Stop stop, size_t bucket) {
     if (!stop.has_other_column) return {bucket, false};
-    RequireValid(!other_columns.empty(), "column count");
+    RequireValid(!other_columns.empty(), kIngestSubject, "column count");
     const size_t code = std::exchange(other_columns, other_columns.subspan(1)).front();
     return {code % kNewItemFlag, code >= kNewItemFlag};
   }
@@ -230,7 +230,7 @@ class RouteBuilder {
       Reply reply(replies_[bucket], has_evaluation_routes_);
       for (const Stop stop : reply.stops) {
         const size_t column = reply.ReadColumn(stop, bucket).column;
-        RequireValid(column < grid_.size, "column");
+        RequireValid(column < grid_.size, kIngestSubject, "column");
         positions_[range][column] += stop.has_row;
       }
     }
@@ -341,7 +341,8 @@ ItemBucket MergeItemBucket(const Pieces& pieces, const Grid& grid, uint64_t hash
   std::vector<std::string_view> lists_by_segment(grid.segment_count);
   for (const Buffer& piece : pieces) {
     const uint32_t segment = ByteReader(piece.AsText()).ReadUint32();
-    RequireValid(segment < grid.segment_count && lists_by_segment[segment].empty(), "segment");
+    RequireValid(segment < grid.segment_count && lists_by_segment[segment].empty(), kIngestSubject,
+                 "segment");
     lists_by_segment[segment] = piece.AsText().substr(sizeof(segment));
   }
   ItemBucket bucket;

@@ -100,7 +100,8 @@ Concentrations MeasureItemConcentrations(const MergedItems& items, const ValueCl
     for (ByteReader reader(piece.AsText()); !reader.IsAtEnd();) {
       const auto [id, cluster] = reader.ReadCountedId();
       const uint32_t item = table.Find(id, id.ComputeHash(item_hash_key)).value_or(UINT32_MAX);
-      RequireValid(item < items.ids.size() && cluster < cluster_count, "distant value");
+      RequireValid(item < items.ids.size() && cluster < cluster_count, kIngestSubject,
+                   "distant value");
       ++member_counts[item * cluster_count + cluster];
     }
   }
@@ -128,7 +129,7 @@ ValueRange FindInlierRange(const ValueClusters& clusters, const Concentrations& 
                            const Concentrations& by_item) {
   RequireValid(
       std::cmp_equal(by_user.size(), clusters.distant.size()) && by_item.size() == by_user.size(),
-      "cluster count");
+      kIngestSubject, "cluster count");
   const double low = clusters.main.min;
   const double high = clusters.main.max;
   ValueRange inliers = clusters.main;

@@ -77,7 +77,7 @@ void ReadPackedRows(ByteReader& reader, uint64_t item_hash_key, std::span<Hashed
   const size_t scale_index = bits.ReadBits(kScaleIndexBits);
   const uint64_t code_width = bits.ReadNumber(kCodeWidthOrder);
   const uint64_t min_code = bits.ReadNumber(kMinCodeOrder);
-  RequireValid(code_width <= 32, "value width");
+  RequireValid(code_width <= 32, kIngestSubject, "value width");
   GapCoder items;
   bool are_finite = true;
   for (HashedId& row : rows) {
@@ -89,7 +89,7 @@ void ReadPackedRows(ByteReader& reader, uint64_t item_hash_key, std::span<Hashed
     are_finite &= std::isfinite(value);
     row = HashedId::Create(item, item.ComputeHash(item_hash_key), std::bit_cast<uint32_t>(value));
   }
-  RequireValid(are_finite, "value");
+  RequireValid(are_finite, kIngestSubject, "value");
   reader.ReadBytes(bits.GetReadByteCount());
 }
 

@@ -9,7 +9,7 @@
 namespace dsgd::shuffle {
 namespace {
 
-size_t GetHomeSlot(uint32_t item, Channel series, int bit_count) {
+size_t GetHomeSlot(uint32_t item, ValueKind series, int bit_count) {
   return ((uint64_t{series} << 32 | item) * 0x9e3779b97f4a7c15) >> (64 - bit_count);
 }
 
@@ -44,7 +44,7 @@ bool PairMerger::AreDistinctTrainingRows(std::span<const LoggedRow> rows) {
   const uint32_t base = base_;
   uint32_t position = base;
   for (const LoggedRow& row : rows) {
-    if (row.channel != (kTrainingSeries | kWholeRow)) return false;
+    if (row.value_kind != (kTrainingSeries | kWholeRow)) return false;
     size_t slot = GetHomeSlot(row.item, 0, bit_count);
     for (; slots[slot] >= base; slot = (slot + 1) & mask) {
       if (rows[slots[slot] - base].item == row.item) return false;
@@ -58,7 +58,7 @@ std::span<PairSum> PairMerger::SumRows(std::span<const LoggedRow> rows) {
   const int bit_count = ResetTable(rows.size());
   const size_t mask = (size_t{1} << bit_count) - 1;
   sums_.clear();
-  const auto find_sum = [&](uint32_t item, Channel series) -> PairSum& {
+  const auto find_sum = [&](uint32_t item, ValueKind series) -> PairSum& {
     size_t slot = GetHomeSlot(item, series, bit_count);
     for (; slots_[slot] >= base_; slot = (slot + 1) & mask) {
       PairSum& sum = sums_[slots_[slot] - base_];
@@ -68,8 +68,8 @@ std::span<PairSum> PairMerger::SumRows(std::span<const LoggedRow> rows) {
     return sums_.emplace_back(item, series);
   };
   for (const LoggedRow& row : rows) {
-    const Channel term = row.channel & kTermMask;
-    PairSum& sum = find_sum(row.item, row.channel - term);
+    const ValueKind term = row.value_kind & kTermMask;
+    PairSum& sum = find_sum(row.item, row.value_kind - term);
     if (term != kWeightSum) sum.value.Add(row.value);
     if (needs_weights_ && term != kValueSum) sum.weight.Add(term == kWholeRow ? 1 : row.value);
   }
@@ -86,10 +86,10 @@ void PairMerger::CompactRows(std::span<const LoggedRow> rows, const RunConsumer&
   SumRows(rows);
   if (has_several_series_) std::ranges::sort(sums_, {}, &PairSum::series);
   for (size_t index = 0; index < sums_.size(); ++index) {
-    const Channel series = sums_[index].series;
+    const ValueKind series = sums_[index].series;
     AppendTerms(sums_[index]);
     if (index + 1 < sums_.size() && sums_[index + 1].series == series) continue;
-    for (Channel term = 0; term < terms_.size(); ++term) {
+    for (ValueKind term = 0; term < terms_.size(); ++term) {
       if (!terms_[term].empty()) consume(series | term, terms_[term]);
       terms_[term].clear();
     }

@@ -16,7 +16,7 @@ namespace dsgd::shuffle {
 // The rows of one pair in one series.
 struct PairSum {
   uint32_t item;  // As in a log.
-  Channel series;
+  ValueKind series;
   ExactSum value;
   ExactSum weight;  // 0 unless the objective averages.
 };
@@ -33,7 +33,7 @@ class PairMerger {
   std::span<PairSum> SumRows(std::span<const LoggedRow> rows);
 
   // Passes on few rows that have the same exact sums as `rows`, usually one to three for each.
-  using RunConsumer = std::function<void(Channel, std::span<const ItemValue>)>;
+  using RunConsumer = std::function<void(ValueKind, std::span<const ItemValue>)>;
   void CompactRows(std::span<const LoggedRow> rows, const RunConsumer& consume);
 
  private:

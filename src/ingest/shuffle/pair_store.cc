@@ -150,11 +150,12 @@ void PairStore::CompactLog(Stripe& stripe) {
   PairMerger merger(objective_);
   uint32_t user = 0;
   RunBuffer buffer;
-  const PairMerger::RunConsumer append = [&](Channel channel, std::span<const ItemValue> terms) {
+  const PairMerger::RunConsumer append = [&](ValueKind value_kind,
+                                             std::span<const ItemValue> terms) {
     for (size_t first = 0; first < terms.size(); first += kMaxRunLength) {
       const size_t count = std::min<size_t>(kMaxRunLength, terms.size() - first);
       if (!buffer.HasRoom(count)) log.TakeRuns(buffer);
-      std::copy_n(&terms[first], count, buffer.AppendRun(user, channel, count));
+      std::copy_n(&terms[first], count, buffer.AppendRun(user, value_kind, count));
     }
   };
   for (; user < user_count; ++user) merger.CompactRows(rows.GetRows(user), append);
@@ -179,8 +180,9 @@ void PairStore::WriteCompactedRows(size_t index, RecordWriter& writer) {
   const SortedRows rows = stripe.log.TakeSortedRows(users.size());
   PairMerger merger(objective_);
   size_t user = 0;
-  const PairMerger::RunConsumer write = [&](Channel channel, std::span<const ItemValue> terms) {
-    writer.AppendUser(first_stripe_ + static_cast<uint32_t>(index), users[user], channel, terms,
+  const PairMerger::RunConsumer write = [&](ValueKind value_kind,
+                                            std::span<const ItemValue> terms) {
+    writer.AppendUser(first_stripe_ + static_cast<uint32_t>(index), users[user], value_kind, terms,
                       [&](uint32_t item) { return item_table_.GetId(item / 2); });
   };
   for (; user < users.size(); ++user) merger.CompactRows(rows.GetRows(user), write);

@@ -28,7 +28,7 @@ struct HeavyRow {
 std::vector<HeavyRow> SortHeavyRows(const RowWeights& weights, uint64_t hash_key) {
   std::vector<HeavyRow> rows;
   for (const auto& row : weights.heavy_rows()) {
-    RequireValid(row.id_kind() <= static_cast<uint32_t>(IdKind::kText), "id kind");
+    RequireValid(row.id_kind() <= static_cast<uint32_t>(IdKind::kText), kIngestSubject, "id kind");
     const IdView id = {static_cast<IdKind>(row.id_kind()), row.id_bits(), row.id_text()};
     rows.push_back({row.cost(), id.ComputeHash(hash_key), id});
   }
@@ -38,10 +38,11 @@ std::vector<HeavyRow> SortHeavyRows(const RowWeights& weights, uint64_t hash_key
 }
 
 std::vector<uint64_t> SumBucketCosts(const RowWeights& weights, size_t bucket_count) {
-  RequireValid(weights.buckets_size() == weights.bucket_costs_size(), "bucket count");
+  RequireValid(weights.buckets_size() == weights.bucket_costs_size(), kIngestSubject,
+               "bucket count");
   std::vector<uint64_t> costs(bucket_count);
   for (int index = 0; index < weights.buckets_size(); ++index) {
-    RequireValid(weights.buckets(index) < bucket_count, "bucket");
+    RequireValid(weights.buckets(index) < bucket_count, kIngestSubject, "bucket");
     costs[weights.buckets(index)] += weights.bucket_costs(index);
   }
   return costs;

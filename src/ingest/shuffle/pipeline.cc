@@ -65,7 +65,7 @@ void Pipeline::AcceptAssignment(const Assignment& assignment) {
   facts.summary.input_warnings.assign(assignment.warnings().begin(), assignment.warnings().end());
   facts.pair_rules.min_user_pairs = assignment.min_user_pairs();
   if (assignment.has_half_life()) {
-    RequireValid(assignment.half_life() > 0, "half-life");
+    RequireValid(assignment.half_life() > 0, kIngestSubject, "half-life");
     facts.pair_rules.half_life = assignment.half_life();
   }
   inbox_ = merged_inbox_ = CreateInbox();

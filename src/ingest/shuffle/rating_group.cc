@@ -43,7 +43,7 @@ class GroupBuilder {
     added_.clear();
     refit_decays_.clear();
     has_refit_rows_ = rules_.is_refit && std::ranges::any_of(rows, [](const LoggedRow& row) {
-                        return IsHeldOut(row.item) || (row.channel & kValidationSeries) != 0;
+                        return IsHeldOut(row.item) || (row.value_kind & kValidationSeries) != 0;
                       });
     if (!has_refit_rows_ && merger_.AreDistinctTrainingRows(rows)) {
       for (const LoggedRow& row : rows) AddInputPair(row.item, row.value);
@@ -141,7 +141,7 @@ class GroupBuilder {
     if (!has_input_rows || IsHeldOut(logged_item)) added_.push_back(refit_.back());
   }
 
-  double SumDecays(std::span<const PairSum> sums, Channel excluded_series) const {
+  double SumDecays(std::span<const PairSum> sums, ValueKind excluded_series) const {
     double weight = 0;
     for (const PairSum& sum : sums) {
       if ((sum.series & excluded_series) != 0) continue;
@@ -150,7 +150,7 @@ class GroupBuilder {
     return weight;
   }
 
-  double ComputeScale(Channel series, const EraScales::UserScale& newest_era) const {
+  double ComputeScale(ValueKind series, const EraScales::UserScale& newest_era) const {
     return rules_.era_scales ? rules_.era_scales->ComputeScale(series, newest_era) : 1;
   }
 

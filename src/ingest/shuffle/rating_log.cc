@@ -45,8 +45,8 @@ void RatingLog::VisitRuns(const Visitor& visit) const {
     for (auto entries = entries_.GetChunk(chunk); !entries.empty();) {
       RunBuffer::Header header;
       std::memcpy(&header, entries.data(), sizeof(header));
-      const uint32_t row_count = header.channel_and_row_count & kMaxRunLength;
-      visit(header.user, header.channel_and_row_count >> RunBuffer::kRowCountBits,
+      const uint32_t row_count = header.value_kind_and_row_count & kMaxRunLength;
+      visit(header.user, header.value_kind_and_row_count >> RunBuffer::kRowCountBits,
             entries.subspan(1, row_count));
       entries = entries.subspan(1 + row_count);
     }
@@ -57,19 +57,19 @@ SortedRows RatingLog::TakeSortedRows(size_t user_count) {
   // While the rows are distributed, offsets[user + 1] is the user's write position.
   std::vector<uint32_t> offsets(user_count + 2);
   uint64_t row_count = 0;
-  VisitRuns([&](uint32_t user, Channel, std::span<const ItemValue> run) {
-    RequireValid(user < user_count, "stripe of a user");
+  VisitRuns([&](uint32_t user, ValueKind, std::span<const ItemValue> run) {
+    RequireValid(user < user_count, kIngestSubject, "stripe of a user");
     offsets[user + 2] += static_cast<uint32_t>(run.size());
     row_count += run.size();
   });
   CheckStripeRatingCount(row_count);
   std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
   Array<LoggedRow> rows(row_count);
-  VisitRuns([&](uint32_t user, Channel channel, std::span<const ItemValue> run) {
+  VisitRuns([&](uint32_t user, ValueKind value_kind, std::span<const ItemValue> run) {
     LoggedRow* output = rows.data() + offsets[user + 1];
     offsets[user + 1] += static_cast<uint32_t>(run.size());
     __builtin_prefetch(output + 8, 1);
-    for (const ItemValue row : run) *output++ = {row.item, row.value, channel};
+    for (const ItemValue row : run) *output++ = {row.item, row.value, value_kind};
   });
   offsets.pop_back();
   entries_ = {};

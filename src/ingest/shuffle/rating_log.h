@@ -60,7 +60,7 @@ class ChunkList {
 struct LoggedRow {
   uint32_t item;  // As in a log.
   float value;
-  Channel channel;
+  ValueKind value_kind;
 };
 
 struct SortedRows {
@@ -80,9 +80,9 @@ class RunBuffer {
   bool HasRoom(size_t row_count) const { return size_ + row_count < capacity_; }
 
   // Returns the rows to fill in.
-  ItemValue* AppendRun(uint32_t user, Channel channel, size_t row_count) {
+  ItemValue* AppendRun(uint32_t user, ValueKind value_kind, size_t row_count) {
     ItemValue* const output = &entries_[size_];
-    const Header header = {user, channel << kRowCountBits | static_cast<uint32_t>(row_count)};
+    const Header header = {user, value_kind << kRowCountBits | static_cast<uint32_t>(row_count)};
     std::memcpy(output, &header, sizeof(header));
     size_ += static_cast<uint32_t>(row_count) + 1;
     // There are more buffers than the hardware prefetches.
@@ -94,12 +94,12 @@ class RunBuffer {
   friend class RatingLog;
 
   static constexpr uint32_t kCapacity = 512;
-  static constexpr int kRowCountBits = 32 - kChannelBits;
+  static constexpr int kRowCountBits = 32 - kValueKindBits;
   static_assert(kMaxRunLength == (1 << kRowCountBits) - 1);
 
   struct Header {
     uint32_t user;
-    uint32_t channel_and_row_count;
+    uint32_t value_kind_and_row_count;
   };
 
   std::unique_ptr<ItemValue[]> entries_;

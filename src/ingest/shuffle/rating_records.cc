@@ -13,7 +13,7 @@ constexpr size_t kMinMeanPieceBytes = 2048;
 constexpr size_t kMaxFixedBytes = kMaxPackedRowBytes;  // Of a run's header or a row.
 
 // The tag of a run has these above the user's id code.
-constexpr uint32_t kChannelFlag = 1 << kIdCodeBits;
+constexpr uint32_t kValueKindFlag = 1 << kIdCodeBits;
 constexpr int kRowCountShift = kIdCodeBits + 1;
 constexpr uint32_t kMaxInlineRowCount = 14;
 constexpr uint32_t kPackedRowsCode = 15;  // In place of the row count.
@@ -46,7 +46,7 @@ uint32_t WriteValue(char*& output, float value) {
 float ReadValue(ByteReader& reader, uint32_t code) {
   const auto bits = static_cast<uint32_t>(reader.ReadWord(GetValueBytes(code)));
   if (code == kFloatCode) {
-    RequireValid(std::isfinite(std::bit_cast<float>(bits)), "value");
+    RequireValid(std::isfinite(std::bit_cast<float>(bits)), kIngestSubject, "value");
     return std::bit_cast<float>(bits);
   }
   const int32_t mask = -static_cast<int32_t>(code == kHundredthsCode);  // Avoids a branch.
@@ -78,9 +78,9 @@ void RecordWriter::AppendRun(const RowRun& run, std::span<const HashedId> rows) 
   char* const start = stream.Reserve(max_bytes);
   char* output = start + 1;
   uint32_t tag = WriteId(output, run.user.GetId());
-  if (const Channel channel = run.user.payload; channel != 0) {
-    tag |= kChannelFlag;
-    WriteInteger(output, channel, kChannelBits / 8);
+  if (const ValueKind value_kind = run.user.payload; value_kind != 0) {
+    tag |= kValueKindFlag;
+    WriteInteger(output, value_kind, kValueKindBits / 8);
   }
   const bool is_packed = ShouldPackRows(rows);
   if (is_packed) tag |= kPackedRowsCode << kRowCountShift;
@@ -111,13 +111,13 @@ void ReadRun(ByteReader& piece_reader, uint32_t stripe, HashKeys keys, RowBatch&
   ByteReader reader = piece_reader;  // A local copy stays in registers.
   const uint32_t tag = reader.ReadTag();
   const IdView user = reader.ReadId(tag & kIdCodeMask);
-  const auto channel =
-      static_cast<Channel>((tag & kChannelFlag) != 0 ? reader.ReadInteger(kChannelBits / 8) : 0);
+  const auto value_kind = static_cast<ValueKind>(
+      (tag & kValueKindFlag) != 0 ? reader.ReadInteger(kValueKindBits / 8) : 0);
   auto row_count = static_cast<uint16_t>(tag >> kRowCountShift);
   const bool is_packed = row_count == kPackedRowsCode;
   if (row_count == 0 || is_packed) row_count = static_cast<uint16_t>(reader.ReadInteger(1));
-  RequireValid(row_count > 0 && (channel & kTermMask) <= kWeightSum, "run");
-  batch.runs.push_back({HashedId::Create(user, user.ComputeHash(keys.user), channel),
+  RequireValid(row_count > 0 && (value_kind & kTermMask) <= kWeightSum, kIngestSubject, "run");
+  batch.runs.push_back({HashedId::Create(user, user.ComputeHash(keys.user), value_kind),
                         static_cast<uint32_t>(batch.rows.size()), row_count,
                         static_cast<uint16_t>(stripe)});
   if (is_packed) {

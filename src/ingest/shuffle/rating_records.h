@@ -1,8 +1,8 @@
 // Ratings with their original ids, as they travel to the worker of their user.
 //
-// A piece is a sequence of runs. A run is a tag byte, the user, the channel unless it is 0, the row
-// count unless the tag holds it, and the rows. A row is a tag byte, the item, and the value in 0, 2
-// or 4 bytes. The tag may instead announce packed rows (packed_rows.h).
+// A piece is a sequence of runs. A run is a tag byte, the user, the value kind unless it is 0, the
+// row count unless the tag holds it, and the rows. A row is a tag byte, the item, and the value in
+// 0, 2 or 4 bytes. The tag may instead announce packed rows (packed_rows.h).
 #pragma once
 
 #include <algorithm>
@@ -28,7 +28,7 @@ class RecordWriter {
 
   // Appends any number of `rows`, which have a `value` and an `item` for get_item_id.
   template <typename Row, typename GetItemId>
-  void AppendUser(uint32_t stripe, const IdView& user, Channel channel, std::span<Row> rows,
+  void AppendUser(uint32_t stripe, const IdView& user, ValueKind value_kind, std::span<Row> rows,
                   const GetItemId& get_item_id) {
     for (size_t first = 0; first < rows.size(); first += kMaxRunLength) {
       const auto count =
@@ -37,7 +37,7 @@ class RecordWriter {
       for (const Row& row : rows.subspan(first, count)) {
         run_rows_.AppendRow(get_item_id(row.item), 0, row.value);
       }
-      AppendRun({HashedId::Create(user, 0, channel), 0, count, static_cast<uint16_t>(stripe)},
+      AppendRun({HashedId::Create(user, 0, value_kind), 0, count, static_cast<uint16_t>(stripe)},
                 run_rows_.rows);
     }
   }

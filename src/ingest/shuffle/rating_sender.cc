@@ -56,15 +56,15 @@ class RatingSender::SplitReader {
     training_times_.emplace(*sender.half_life_);
   }
 
-  void AddBatch(const RatingBatch& input, Channel channel) {
+  void AddBatch(const RatingBatch& input, ValueKind value_kind) {
     const bool is_decayed =
-        decay_ && (IsRefit() || (channel & kValidationSeries) == 0) && !input.times.empty();
-    if (!is_decayed) return AddTerms(input, channel, std::nullopt);
+        decay_ && (IsRefit() || (value_kind & kValidationSeries) == 0) && !input.times.empty();
+    if (!is_decayed) return AddTerms(input, value_kind, std::nullopt);
     if (GetTraits(sender_.spec_.options.objective).repeated_pairs == RepeatedPairs::kSum) {
-      return AddTerms(input, channel, kWholeRow);
+      return AddTerms(input, value_kind, kWholeRow);
     }
-    AddTerms(input, channel, kValueSum);
-    AddTerms(input, channel, kWeightSum);
+    AddTerms(input, value_kind, kValueSum);
+    AddTerms(input, value_kind, kWeightSum);
   }
 
   // Returns the content digest and the bins of the training times.
@@ -80,7 +80,7 @@ class RatingSender::SplitReader {
   bool IsRefit() const { return sender_.spec_.options.refit; }
 
   // Without `decayed_term`, it adds whole rows that do not age.
-  void AddTerms(const RatingBatch& input, Channel channel, std::optional<Term> decayed_term) {
+  void AddTerms(const RatingBatch& input, ValueKind value_kind, std::optional<Term> decayed_term) {
     const size_t row_count = input.values.size();
     const size_t part_count = (row_count + kRowsPerBatch - 1) / kRowsPerBatch;
     for (size_t part = 0; part < part_count; ++part) {
@@ -88,9 +88,9 @@ class RatingSender::SplitReader {
       const size_t end = row_count * (part + 1) / part_count;
       if (input.users.HasOnlyUnsignedIds() && input.items.HasOnlyUnsignedIds()) {
         HashRows(UnsignedIds{input.users.GetUnsignedIds()},
-                 UnsignedIds{input.items.GetUnsignedIds()}, input.values, first, end, channel);
+                 UnsignedIds{input.items.GetUnsignedIds()}, input.values, first, end, value_kind);
       } else {
-        HashRows(input.users, input.items, input.values, first, end, channel);
+        HashRows(input.users, input.items, input.values, first, end, value_kind);
       }
       if (decayed_term) WeighRows(std::span(input.times).subspan(first), *decayed_term);
       DigestRows();
@@ -101,7 +101,7 @@ class RatingSender::SplitReader {
   // Fills batch_ with the rows in [first, end).
   template <typename Ids>
   void HashRows(const Ids& users, const Ids& items, std::span<const float> values, size_t first,
-                size_t end, Channel channel) {
+                size_t end, ValueKind value_kind) {
     batch_.rows.resize(end - first);
     HashedId* const rows = batch_.rows.data();
     const HashKeys keys = keys_;
@@ -117,7 +117,7 @@ class RatingSender::SplitReader {
       const size_t run_limit = std::min(end, run_start + kMaxRunLength);
       while (row < run_limit && IsSameId(users[row], user)) ++row;
       const uint64_t hash = user.ComputeHash(keys.user);
-      batch_.runs.push_back({HashedId::Create(user, hash, channel),
+      batch_.runs.push_back({HashedId::Create(user, hash, value_kind),
                              static_cast<uint32_t>(run_start - first),
                              static_cast<uint16_t>(row - run_start),
                              static_cast<uint16_t>(ReduceToRange(hash, sender_.grid_.size))});
@@ -141,11 +141,11 @@ class RatingSender::SplitReader {
           weighed = decay_->WeighRow(times[index], weighed.value);
           if (term != kWeightSum) training_times_->AddRow(times[index]);
         }
-        const Channel channel = run.user.payload | weighed.series | term;
+        const ValueKind value_kind = run.user.payload | weighed.series | term;
         row.payload = std::bit_cast<uint32_t>(weighed.value);
-        if (index == run.first_row || batch_.runs.back().user.payload != channel) {
+        if (index == run.first_row || batch_.runs.back().user.payload != value_kind) {
           batch_.runs.push_back({run.user, index, 0, run.stripe});
-          batch_.runs.back().user.payload = channel;
+          batch_.runs.back().user.payload = value_kind;
         }
         ++batch_.runs.back().row_count;
       }

@@ -12,29 +12,29 @@ namespace dsgd::shuffle {
 
 // What a value means. The low bits are a Term, and the other bits name a series. A pair has a
 // separate exact sum in each series, and only BuildRatingGroup combines different series.
-using Channel = uint32_t;
-inline constexpr int kChannelBits = 24;
+using ValueKind = uint32_t;
+inline constexpr int kValueKindBits = 24;
 
 enum Term : uint8_t {
   kWholeRow,   // Adds the value to the pair's sum, and 1 to its weight.
   kValueSum,   // Adds only to the sum.
   kWeightSum,  // Adds only to the weight, which divides the sum if the objective averages.
 };
-inline constexpr Channel kTermMask = 3;
-inline constexpr Channel kTrainingSeries = 0;
-inline constexpr Channel kValidationSeries = 4;
+inline constexpr ValueKind kTermMask = 3;
+inline constexpr ValueKind kTrainingSeries = 0;
+inline constexpr ValueKind kValidationSeries = 4;
 // The values of RatingGroup::refit, while their user moves to another group.
-inline constexpr Channel kRefitSeries = 16;
+inline constexpr ValueKind kRefitSeries = 16;
 // A flag of any series: its rows are those of RatingBatch::is_rating.
-inline constexpr Channel kRatingSeries = 1 << (kChannelBits - 1);
+inline constexpr ValueKind kRatingSeries = 1 << (kValueKindBits - 1);
 
 inline constexpr uint32_t kMaxRunLength = 255;
 // The arrays for this many rows stay in the L2 cache.
 inline constexpr size_t kRowsPerBatch = 2048;
 
-// Consecutive rows of one user and channel: at least 1, and at most kMaxRunLength.
+// Consecutive rows of one user and value kind: at least 1, and at most kMaxRunLength.
 struct RowRun {
-  HashedId user;  // Its payload is the channel.
+  HashedId user;  // Its payload is the value kind.
   uint32_t first_row;
   uint16_t row_count;
   uint16_t stripe;

@@ -39,7 +39,7 @@ EraTime LocateTime(RowTime time, RowTime half_life) {
           ComputeExp2(fraction) * (1U << bits % kHalfLivesPerEra) * 0x1p-32};
 }
 
-Channel GetEraSeries(uint32_t era) { return era << kEraShift | kDecayedSeries; }
+ValueKind GetEraSeries(uint32_t era) { return era << kEraShift | kDecayedSeries; }
 
 }  // namespace
 
@@ -89,7 +89,7 @@ double EraScales::ComputeEndFactor(const UserScale& scale) const {
   return std::ldexp(end_scale_ / scale.scale, -static_cast<int>(scale.age) * kHalfLivesPerEra);
 }
 
-double EraScales::ComputeScale(Channel series, const UserScale& user) const {
+double EraScales::ComputeScale(ValueKind series, const UserScale& user) const {
   if ((series & kDecayedSeries) == 0) return 1;
   const auto age = GetAge(series);
   if (!age) return outlier_scales_.at(series & ~kRatingSeries);
@@ -98,7 +98,7 @@ double EraScales::ComputeScale(Channel series, const UserScale& user) const {
   return std::ldexp(user.scale, -static_cast<int>(*age - user.age) * kHalfLivesPerEra);
 }
 
-std::optional<uint32_t> EraScales::GetAge(Channel series) const {
+std::optional<uint32_t> EraScales::GetAge(ValueKind series) const {
   if ((series & kDecayedSeries) == 0 || outlier_scales_.contains(series & ~kRatingSeries))
     return std::nullopt;
   return (end_era_ - (series >> kEraShift)) & kEraMask;

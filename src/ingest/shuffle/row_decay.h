@@ -17,12 +17,12 @@
 namespace dsgd::shuffle {
 
 // Such a series has its era, modulo 2^19, in the bits above this flag.
-inline constexpr Channel kDecayedSeries = 8;
+inline constexpr ValueKind kDecayedSeries = 8;
 
 class RowDecay {
  public:
   struct WeighedRow {
-    Channel series;
+    ValueKind series;
     float value;
   };
 
@@ -55,15 +55,15 @@ class EraScales {
   // Returns the factor that takes weights at `scale` to those relative to the end of the log.
   double ComputeEndFactor(const UserScale& scale) const;
   // Returns 1 for a series without kDecayedSeries.
-  double ComputeScale(Channel series, const UserScale& user) const;
+  double ComputeScale(ValueKind series, const UserScale& user) const;
 
  private:
   // Returns nothing for an undecayed series or a later era than the log's end.
-  std::optional<uint32_t> GetAge(Channel series) const;
+  std::optional<uint32_t> GetAge(ValueKind series) const;
 
   uint32_t end_era_;
   double end_scale_;
-  std::map<Channel, double> outlier_scales_;
+  std::map<ValueKind, double> outlier_scales_;
 };
 
 }  // namespace dsgd::shuffle

@@ -56,7 +56,7 @@ SplitDispatcher::Replies SplitDispatcher::DispatchSplits(uint32_t generation,
     if (generation == 0) DealFirstSplits(replies);
   }
   for (const SplitRequest& request : requests) {
-    RequireValid(request.worker() < speeds_.size(), "requesting worker");
+    RequireValid(request.worker() < speeds_.size(), kIngestSubject, "requesting worker");
     if (unreported_workers_.erase(request.worker()) > 0) {
       for (const uint32_t index : request.held_splits()) unassigned_splits_.erase(index);
       if (unreported_workers_.empty()) DealFirstSplits(replies);

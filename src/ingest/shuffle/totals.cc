@@ -95,7 +95,7 @@ IdType ChooseIdType(Side side, const RowWeights& weights, const Totals& input_to
 
 void SummarizeStripes(const Totals& totals, DatasetSummary& summary) {
   std::vector<StripeStatistics> stripes(totals.stripes().begin(), totals.stripes().end());
-  RequireValid(stripes.size() == summary.grid_size, "stripe count");
+  RequireValid(stripes.size() == summary.grid_size, kIngestSubject, "stripe count");
   std::ranges::sort(stripes, {}, &StripeStatistics::stripe);
   uint64_t count = 0;
   double root_sum = 0;
@@ -108,7 +108,7 @@ void SummarizeStripes(const Totals& totals, DatasetSummary& summary) {
     summary.largest_block_ratings =
         std::max(summary.largest_block_ratings, stripe.largest_block_ratings());
   }
-  RequireValid(count == summary.training_count, "training count");
+  RequireValid(count == summary.training_count, kIngestSubject, "training count");
   summary.head_item_count = totals.head_item_count();
   if (stripes.front().has_refit()) summary.refit = SummarizeRefit(stripes, summary.user_count);
   summary.mean_sqrt_user_ratings =

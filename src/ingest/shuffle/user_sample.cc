@@ -44,7 +44,8 @@ void AssignSlots(const SampleCandidates& sample, SegmentData& segment) {
   for (int slot = 0; slot < sample.size(); ++slot) {
     const uint32_t index = sample[slot].stripe() - segment.grid.GetFirstStripe(segment.segment);
     if (index >= users.size()) continue;
-    RequireValid(sample[slot].user() < segment.stripes[index].GetUserCount(), "sampled user");
+    RequireValid(sample[slot].user() < segment.stripes[index].GetUserCount(), kIngestSubject,
+                 "sampled user");
     users[index].push_back({static_cast<uint32_t>(slot), sample[slot].user()});
   }
   for (size_t index = 0; index < users.size(); ++index) {
@@ -111,7 +112,8 @@ void SendSampledPairs(const SampleCandidates& sample, const SampleSpec& spec,
     for (const StopPair pair : FindSampledPairs(segment.stripes[stripe], spec, column_offsets)) {
       const auto column_end = std::ranges::upper_bound(column_offsets, pair.stop);
       const auto [bucket, index] = items[pair.stop];
-      RequireValid(bucket < item_ids.size() && index < item_ids[bucket].size(), "item route");
+      RequireValid(bucket < item_ids.size() && index < item_ids[bucket].size(), kIngestSubject,
+                   "item route");
       ByteWriter& column = columns[static_cast<uint32_t>(column_end - column_offsets.begin() - 1)];
       column.AppendCountedId(item_ids[bucket][index], pair.slot_and_role);
       if (pair.slot_and_role % 2 == 1) column.AppendUint32(std::bit_cast<uint32_t>(pair.value));
@@ -134,7 +136,7 @@ Buffer CollectSampledPairs(const Pieces& pieces, const StripeData& stripe, uint6
     for (ByteReader reader(piece.AsText()); !reader.IsAtEnd();) {
       const auto [id, slot_and_role] = reader.ReadCountedId();
       const auto item = items.Find(id, id.ComputeHash(hash_key));
-      RequireValid(item.has_value(), "sampled item");
+      RequireValid(item.has_value(), kIngestSubject, "sampled item");
       const auto is_validation = static_cast<uint32_t>(slot_and_role % 2);
       const auto value =
           static_cast<uint32_t>(is_validation ? reader.ReadInteger(sizeof(float)) : 0);

@@ -133,7 +133,7 @@ std::vector<Bin> DecodeBins(const ValueBins& messages) {
   std::vector<Bin> bins(kBinCount);
   AddBins(messages, bins);
   std::erase_if(bins, [](const Bin& bin) { return bin.count == 0; });
-  RequireValid(!bins.empty(), "value count");
+  RequireValid(!bins.empty(), kIngestSubject, "value count");
   std::ranges::stable_sort(bins, {}, &Bin::GetMin);
   return bins;
 }
@@ -220,7 +220,7 @@ ValueClusters FindValueClusters(const ValueBins& messages) {
 void SummarizeValues(const ValueBins& messages, ValueRange inliers, Objective objective,
                      DatasetSummary& summary) {
   const std::vector<Bin> bins = DecodeBins(messages);
-  RequireValid(CountBinnedValues(bins) == summary.training_count, "value count");
+  RequireValid(CountBinnedValues(bins) == summary.training_count, kIngestSubject, "value count");
   summary.min_value = std::max(inliers.min, bins.front().GetMin());
   summary.max_value = std::min(inliers.max, bins.back().GetMax());
   Moments moments;

@@ -3,9 +3,9 @@
 #include <numeric>
 #include <utility>
 
-#include "base/error.h"
 #include "base/hash.h"
 #include "base/proto.h"
+#include "base/validation.h"
 #include "model/blocks/block_packer.h"
 #include "model/training.pb.h"
 
@@ -65,9 +65,7 @@ Buffer CreateCoreIds(uint32_t stripe, size_t count) {
   return IdColumn(std::move(ids)).Encode();
 }
 
-void RequireValidCore(bool is_valid, std::string_view field) {
-  if (!is_valid) throw Error(ErrorCode::kCorruption, "the core has an invalid {}", field);
-}
+constexpr std::string_view kCoreSubject = "the core";
 
 StripeData DecodeCoreStripe(const proto::model::CoreStripe& encoded) {
   StripeData stripe{
@@ -86,11 +84,11 @@ void CountCoreRatings(uint32_t item_count, std::vector<StripeData>& stripes) {
     std::vector<uint64_t> counts((item_count + grid_size - 1 - home.index) / grid_size);
     for (StripeData& stripe : stripes) {
       stripe.training_count += stripe.training.GetRatingCount(home.index);
-      VisitRatings(stripe.training.DecodeBlock(home.index),
-                   [&](uint32_t item, uint32_t user, float /*value*/) {
-                     RequireValidCore(item < counts.size() && user < stripe.GetUserCount(), "pair");
-                     ++counts[item];
-                   });
+      VisitRatings(stripe.training.DecodeBlock(home.index), [&](uint32_t item, uint32_t user,
+                                                                float /*value*/) {
+        RequireValid(item < counts.size() && user < stripe.GetUserCount(), kCoreSubject, "pair");
+        ++counts[item];
+      });
     }
     home.item_ids = CreateCoreIds(home.index, counts.size());
     home.item_rating_counts = Buffer::FromVector(std::move(counts));
@@ -156,9 +154,9 @@ CoreDataset CoreDataset::Decode(const Buffer& core, const DatasetSummary& full_s
   const auto message = ParseProto<proto::model::Core>(core.AsText());
   for (const auto& stripe : message.stripes()) dataset.stripes.push_back(DecodeCoreStripe(stripe));
   std::ranges::sort(dataset.stripes, {}, &StripeData::index);
-  RequireValidCore(dataset.stripes.size() == grid_size, "number of stripes");
+  RequireValid(dataset.stripes.size() == grid_size, kCoreSubject, "number of stripes");
   for (uint32_t index = 0; index < grid_size; ++index) {
-    RequireValidCore(dataset.stripes[index].index == index, "stripe index");
+    RequireValid(dataset.stripes[index].index == index, kCoreSubject, "stripe index");
     dataset.stripes[index].training.ValidateLayout(grid_size);
   }
   CountCoreRatings(full_summary.head_item_count, dataset.stripes);
