@@ -76,11 +76,9 @@ uint64_t ScaleCount(uint64_t count, double factor) {
   return static_cast<uint64_t>(static_cast<double>(count) * factor);
 }
 
-// An id is in a dictionary and a rating group, or in a segment and a shard, and in a third copy
-// while it passes from one to the other.
 uint64_t EstimateIdTextBytes(const JobSize& size) {
-  return 3 * (ScaleCount(GetShare(size, size.user_count), size.rows.user_text_bytes) +
-              ScaleCount(GetShare(size, size.item_count), size.rows.item_text_bytes));
+  return kIdCopyCount * (ScaleCount(GetShare(size, size.user_count), size.rows.user_text_bytes) +
+                         ScaleCount(GetShare(size, size.item_count), size.rows.item_text_bytes));
 }
 
 uint64_t EstimateIngestBytes(const JobSize& size) {

@@ -11,6 +11,9 @@ namespace dsgd {
 
 // If pairs repeat, a stripe's log is compacted whenever it has grown by this factor.
 inline constexpr uint64_t kLogGrowthFactor = 4;
+// An id is in a dictionary and a rating group, or in a segment and a shard, and in a third copy
+// while it passes from one to the other.
+inline constexpr uint64_t kIdCopyCount = 3;
 
 // Returns whether `value` is a multiple of 0.5 up to 16, as stars and most play counts are.
 bool IsSmallValue(float value);

@@ -36,6 +36,9 @@ class PairStore {
   uint64_t GetByteCount() const {
     return log_bytes_ + users_.GetByteCount() + item_table_.GetByteCount();
   }
+  uint64_t GetMinIdTextByteCount() const {
+    return users_.GetMinTextByteCount() + item_table_.GetMinTextByteCount();
+  }
 
   const SharedIdTable& GetUsers() const { return users_; }
 

@@ -91,7 +91,9 @@ void RoundContext::CheckReceivedMemory(RatingReceiver& receiver) const {
   // The margin exceeds the error of the estimated count.
   const JobSize segment = {.rating_count = store.EstimatePairCount() / 10 * 9,
                            .replicas_per_worker = spec.replicas_per_worker};
-  CheckMemoryLimit(std::max(store.GetByteCount() + receiver.GetQueuedByteCount(),
+  // The ids are copied before CheckMemory knows their counts.
+  const uint64_t id_copy_bytes = (kIdCopyCount - 1) * store.GetMinIdTextByteCount();
+  CheckMemoryLimit(std::max(store.GetByteCount() + receiver.GetQueuedByteCount() + id_copy_bytes,
                             EstimateWorkerMemory(segment).training_bytes),
                    spec.memory_limit_bytes);
 }

@@ -113,6 +113,7 @@ IdColumn SharedIdTable::CopyIds(std::span<const uint32_t> indices) const {
 
 uint64_t SharedIdTable::CopyText(std::string_view text, Inserter& inserter) {
   if (text.size() >= inserter.free_text_.size()) {
+    filled_text_bytes_ += inserter.text_chunk_bytes_ - inserter.free_text_.size();
     inserter.text_chunk_bytes_ = std::max(kMinTextChunkBytes + text.size(),
                                           std::min(2 * inserter.text_chunk_bytes_, kHugePageBytes));
     text_bytes_ += inserter.text_chunk_bytes_;

@@ -79,6 +79,8 @@ class SharedIdTable {
 
   // Thread-safe.
   uint64_t GetByteCount() const { return uint64_t{index_limit_} * kBytesPerId + text_bytes_; }
+  // Thread-safe. It omits the text in each Inserter's current chunk.
+  uint64_t GetMinTextByteCount() const { return filled_text_bytes_; }
 
   // The following must not run concurrently with InsertAll.
   uint32_t GetIndexLimit() const { return index_limit_; }
@@ -196,6 +198,7 @@ class SharedIdTable {
   alignas(64) std::shared_mutex slots_mutex_;
   alignas(64) std::atomic<uint32_t> index_limit_ = 0;
   std::atomic<uint64_t> text_bytes_ = 0;
+  std::atomic<uint64_t> filled_text_bytes_ = 0;
   std::mutex pages_mutex_;
   std::vector<Buffer> pending_pages_;  // Of the arrays that Grow has allocated.
   std::mutex text_mutex_;

@@ -548,6 +548,20 @@ TEST(IngestTest, RefusesJobThatExceedsMemoryLimit) {
   ExpectFailure(spec, ErrorCode::kResourceExhausted, "MiB per worker");
 }
 
+TEST(IngestTest, StopsReadingWhenCopiesOfIdsWouldExceedMemoryLimit) {
+  for (const auto id : {&TestRating::user, &TestRating::item}) {
+    Ratings ratings = GenerateRatings({50000, 9000, 9000}, 1);
+    for (size_t row = 0; row < ratings.size(); ++row)
+      ratings[row].*id = std::string(400, 'x') + std::to_string(row);
+    const auto source = std::make_shared<SkippingSource>(std::move(ratings));
+    IngestSpec spec = {.options = {.rank = 1}, .source = source, .max_skipped_rows = 50};
+    spec.memory_limit_bytes = 30'000'000;  // One copy of the ids takes 20 MB.
+    ExpectFailure(spec, ErrorCode::kResourceExhausted, "MiB per worker");
+    // Of 50 splits, about half, and the sample of 16 for the message.
+    EXPECT_LT(source->read_count, 50);
+  }
+}
+
 TEST(IngestTest, MemoryRefusalNamesAnAmountThatSuffices) {
   for (const std::string& prefix : {std::string(), std::string(400, 'x')}) {
     Ratings ratings = GenerateRatings({50000, 9000, 9000}, 1);
