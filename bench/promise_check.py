@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """Check docs/promises.md on real processes, under random faults and client load.
 
-Three submitters and two readers use the CLI while each round fails up to two nodes, or cuts off a
-minority, and then waits until the cluster has recovered. At the end, every reply, ledger and trace
-is checked. The seed determines the faults, but not their timing relative to the jobs.
+Clients submit, export, publish, import, delete and read published directories. Each round waits for
+a phase of a job or transfer, and then fails up to two nodes, cuts off a minority or kills every
+node. It ends when the cluster has recovered. At the end, every reply, ledger and trace is checked.
+The seed determines the faults, but not their timing relative to the jobs.
 
 Prints a summary as JSON. After a violation it exits with code 1 and keeps the cluster's directory.
 DSGD_BINARY selects the executable (default: build/release/dsgd).
@@ -12,6 +13,7 @@ DSGD_BINARY selects the executable (default: build/release/dsgd).
 from __future__ import annotations
 
 import argparse
+import contextlib
 import itertools
 import json
 import random
@@ -22,7 +24,7 @@ import tempfile
 import threading
 import time
 from collections import Counter, defaultdict
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
 from typing import Any
 
@@ -31,28 +33,61 @@ from support.fault_scenario import FaultScenario
 from support.history import MODEL, train_reference
 from support.local_cluster import LocalCluster, wait_until
 from support.progress_trace import count_repeated_sub_epochs
+from support.transfer_clients import TransferClients
 
 MIN_STRIPED_BYTES = 128 << 10
 MAX_TRAINING_SECONDS_AFTER_PARTITION = 4  # The lease of 3 s, and blocks that had started.
-NODE_FAULTS = ["kill", "kill and wipe", "pause", "partition", "outbound partition"]
-WORKER_FAULTS = [*NODE_FAULTS, "inbound partition", "broken link"]
-INPUT = "synthetic:ratings=2000000,ratings_per_item=80,seed=1"
-LARGE_JOBS = [
-    (INPUT, "--grid-size", 20, "--epochs", 6),
-    (
-        INPUT,
-        "--grid-size",
-        23,
-        "--epochs",
-        4,
-        "--objective",
-        "plays",
-        "--validation-fraction",
-        0.02,
-    ),
-    (INPUT, "--grid-size", 12, "--epochs", 6, "--item-precision", "compact", "--seed", 1),
-    (INPUT, "--grid-size", 31, "--epochs", 5, "--validation-fraction", 0.05, "--early-stopping", 2),
+PROCESS_FAULTS = ["kill", "kill and wipe", "pause"]
+NODE_FAULTS = [*PROCESS_FAULTS, "partition", "outbound partition"]
+WORKER_FAULTS = [*NODE_FAULTS, "inbound partition", "broken link", "partition from meta nodes"]
+UNPROXIED_WORKER_FAULTS = [*PROCESS_FAULTS, "partition from meta nodes"]
+PHASES = [
+    "ingesting",
+    "initializing",
+    "training",
+    "repairing",
+    "committing",
+    "publishing",
+    "importing",
 ]
+PHASE_TIMEOUT_SECONDS = 6
+MAX_WORKERS_WITHOUT_RELAYS = 32
+MAX_PROXIED_WORKER_PAIRS = 125
+INPUT = "synthetic:ratings=2000000,ratings_per_item=80,seed=1"
+CORE_INPUT = "synthetic:ratings=3000000,ratings_per_user=40,ratings_per_item=50,seed=1"
+
+Job = tuple[str, ...]  # Training arguments.
+
+
+def describe_jobs(worker_count: int, *specifications: tuple[int, str]) -> list[Job]:
+    """Each specification has the stripes in excess of `worker_count`, and the other arguments."""
+    return [
+        (*arguments.split(), f"--grid-size={worker_count + extra_stripe_count}")
+        for extra_stripe_count, arguments in specifications
+    ]
+
+
+def describe_large_jobs(worker_count: int) -> list[Job]:
+    return describe_jobs(
+        worker_count,
+        (9, f"{INPUT} --epochs=6"),
+        (7, f"{CORE_INPUT} --rank=64 --initialization=core --objective=plays"),
+        (12, f"{INPUT} --epochs=4 --objective=plays --validation-fraction=0.02"),
+        (1, f"{INPUT} --epochs=6 --item-precision=compact --seed=1"),
+        (3, f"{CORE_INPUT} --rank=64 --initialization=core --validation-fraction=0.02 --refit"),
+        (20, f"{INPUT} --epochs=5 --validation-fraction=0.05 --early-stopping=2"),
+        (5, f"{INPUT} --epochs=2 --objective=plays --validation-fraction=0.05 --refit"),
+    )
+
+
+def describe_published_jobs(worker_count: int) -> list[Job]:
+    job = "synthetic:ratings=200000,seed=2 --rank=16 --epochs=2"
+    return describe_jobs(
+        worker_count,
+        (2, job),
+        (2, f"{job} --learning-rate=0.02 --validation-fraction=0.1"),
+        (5, f"{job} --objective=plays --validation-fraction=0.1 --refit"),
+    )
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -61,7 +96,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--duration", type=float, default=150, help="seconds of faults")
-    parser.add_argument("--workers", type=int, default=11, help="the relay tree needs at least 9")
+    parser.add_argument("--workers", type=int, default=11, help="heartbeat relays need at least 33")
     parser.add_argument("--directory", type=Path, help="parent of the cluster's directory")
     return parser.parse_args()
 
@@ -73,17 +108,30 @@ def log_message(text: str) -> None:
 class RandomFaults:
     """Injects rounds of faults, and checks P5 on the nodes that it cuts off."""
 
-    def __init__(self, scenario: FaultScenario, seed: int) -> None:
+    def __init__(self, scenario: FaultScenario, transfers: TransferClients, seed: int) -> None:
         self.cluster = scenario.cluster
+        self.transfers = transfers
         self.random = random.Random(seed)
         self.counts: Counter[str] = Counter()
         self.recovery_seconds: list[float] = []
         self.refused_request_count = 0
         self.silent_intervals: list[tuple[str, float, float]] = []  # Worker, start and end.
+        self.phase_counts: Counter[str] = Counter()  # Of the phases at each round's first fault.
+        self.restarted_job_ids: set[str] = set()
         self._partition_times: dict[str, float] = {}
 
     def run_round(self) -> None:
-        for name, fault in self._draw_faults():
+        leader = self.cluster.get_leader()
+        faults = self._draw_faults(leader)
+        self._wait_for_rare_phase(leader)
+        if self.random.random() < 0.06:
+            self._restart_all_nodes()
+            return
+        self._inject_fault(*faults[0])
+        if self.random.random() < 0.3 and len(faults) == 2:
+            # The second fault hits while the first node's replicas are being rebuilt.
+            self._wait_for_phases(leader, {"repairing"})
+        for name, fault in faults[1:]:
             time.sleep(self.random.choice([0, 0, 0.3, 1.1, 2]))
             self._inject_fault(name, fault)
         time.sleep(self.random.choice([0.3, 1.5, 3, 6]))
@@ -91,24 +139,71 @@ class RandomFaults:
         self._recover_nodes()
         time.sleep(self.random.uniform(0.5, 3))
 
-    def _draw_faults(self) -> list[tuple[str, str]]:
+    def _list_phases(self, leader: str) -> set[str]:
+        phases = set()
+        code, body = self.cluster.request(leader, "/v1/jobs", timeout=1)
+        for job in json.loads(body) if code == 200 else []:
+            passes = [job.get(f"initialization_passes_{key}") for key in ("planned", "committed")]
+            phases.add(job["state"] if passes[0] == passes[1] else "initializing")
+        if "training" in phases:
+            body = self.cluster.request(leader, "/v1/cluster", timeout=1)[1]
+            if json.loads(body).get("under_replicated"):
+                phases.add("repairing")
+        if self.transfers.is_publishing():
+            phases.add("publishing")
+        if self.transfers.is_importing:
+            phases.add("importing")
+        return phases & set(PHASES)
+
+    def _wait_for_rare_phase(self, leader: str) -> None:
+        self._wait_for_phases(leader, set(sorted(PHASES, key=self.phase_counts.__getitem__)[:3]))
+
+    def _wait_for_phases(self, leader: str, expected_phases: set[str]) -> None:
+        """Return in one of `expected_phases`, after a timeout, or if `leader` does not answer."""
+        deadline = time.monotonic() + PHASE_TIMEOUT_SECONDS
+        phases: set[str] = set()
+        with contextlib.suppress(OSError):
+            while not phases & expected_phases and time.monotonic() < deadline:
+                time.sleep(0.05)
+                phases = self._list_phases(leader)
+        self.phase_counts.update(phases)
+
+    def _restart_all_nodes(self) -> None:
+        """Exceeds the two failures of P4, so the running job may repeat work."""
+        log_message("all nodes: kill")
+        self.counts["all nodes: kill"] += 1
+        self.cluster.kill(*self.cluster.list_nodes())
+        logs = "".join(self.cluster.read_log(name) for name in self.cluster.list_nodes("meta"))
+        self.restarted_job_ids.add(max(re.findall(r"job (\S+): attempt \d+ starts", logs)))
+        self.cluster.kill(*self.random.sample(self.cluster.list_nodes("worker"), 2), wipe=True)
+        self._recover_nodes()
+
+    def _draw_faults(self, leader: str) -> list[tuple[str, str]]:
         workers = self.cluster.list_nodes("worker")
-        leader = self.cluster.get_leader()
         followers = [name for name in self.cluster.list_nodes("meta") if name != leader]
         follower = self.random.choice(followers)
-        index = self.random.randrange(len(workers))
-        neighbors = [workers[index], workers[index - self.random.choice([1, 2])]]
+        proxied_workers = [name for name in workers if name not in self.cluster.unproxied_workers]
         if self.random.random() < 0.12:
             fault = self.random.choice(["partition", "outbound partition"])
-            return [(name, fault) for name in (leader, follower, *neighbors)]
+            return [
+                (name, fault) for name in (leader, follower, *self._draw_neighbors(proxied_workers))
+            ]
+        workers = self.random.choice([workers, proxied_workers])
+        neighbors = self._draw_neighbors(workers)
         pair = self.random.sample(workers, 2)
         names = self.random.choice(
             [neighbors, neighbors, neighbors, pair, [leader, pair[0]], [leader, follower]]
         )
-        return [
-            (name, self.random.choice(WORKER_FAULTS if name in workers else NODE_FAULTS))
-            for name in self.random.sample(names, 2)
-        ]
+        return [(name, self._draw_fault(name)) for name in self.random.sample(names, 2)]
+
+    def _draw_neighbors(self, workers: list[str]) -> list[str]:
+        index = self.random.randrange(len(workers))
+        return [workers[index], workers[index - self.random.choice([1, 2])]]
+
+    def _draw_fault(self, name: str) -> str:
+        if name in self.cluster.unproxied_workers:
+            return self.random.choice(UNPROXIED_WORKER_FAULTS)
+        return self.random.choice(WORKER_FAULTS if name.startswith("worker") else NODE_FAULTS)
 
     def _inject_fault(self, name: str, fault: str) -> None:
         log_message(f"{name}: {fault}")
@@ -117,6 +212,8 @@ class RandomFaults:
             self.cluster.kill(name, wipe=fault == "kill and wipe")
         elif fault == "pause":
             self.cluster.pause(name)
+        elif fault == "partition from meta nodes":
+            self.cluster.partition([name], self.cluster.list_nodes("meta"))
         elif fault == "broken link":
             workers = self.cluster.list_nodes("worker")
             self.cluster.partition([name], [workers[workers.index(name) - 1]], one_way=True)
@@ -173,9 +270,9 @@ def count_sent_bytes(cluster: LocalCluster) -> Counter[str]:
     return byte_counts
 
 
-def check_clean_job(scenario: FaultScenario) -> dict[str, int]:
+def check_clean_job(scenario: FaultScenario, arguments: Job) -> dict[str, int]:
     """Check P7 on a job without faults, and that its parcels are large enough to be striped."""
-    job_id = scenario.submit(LARGE_JOBS[0])
+    job_id = scenario.submit(arguments)
     scenario.wait_for_pass(job_id, 2)
     initial_counts = count_sent_bytes(scenario.cluster)
     last_pass = scenario.trace.get_newest_pass(job_id)
@@ -188,21 +285,25 @@ def check_clean_job(scenario: FaultScenario) -> dict[str, int]:
         assert byte_counts["ingest"] + byte_counts["repair"] < job["rating_count"] / 10, "P7"
     segment_count = len({event["segment"] for event in events})
     parcel_bytes = byte_counts["training"] // (pass_count * job["grid_size"] * segment_count)
-    assert parcel_bytes > MIN_STRIPED_BYTES, f"parcels of {parcel_bytes} bytes are not striped"
+    if segment_count <= MAX_WORKERS_WITHOUT_RELAYS:
+        assert parcel_bytes > MIN_STRIPED_BYTES, f"parcels of {parcel_bytes} bytes are not striped"
     return {"bytes_per_segment_and_sub_epoch": parcel_bytes, **byte_counts}
 
 
-def submit_large_jobs(scenario: FaultScenario, is_stopping: threading.Event) -> None:
-    """Keep the workers busy: one job is always queued behind the running one."""
+def submit_large_jobs(
+    scenario: FaultScenario, jobs: list[Job], is_stopping: threading.Event
+) -> None:
+    """Keep one job queued behind the running one. Repeated jobs can load stored segments."""
     running_job_id = None
-    for index, job in enumerate(itertools.cycle(LARGE_JOBS)):
-        options = ("--checkpoint-interval", 0) if index % 3 == 0 else ()
-        if is_stopping.is_set():
-            return
-        job_id = scenario.submit(job, *options)
-        if running_job_id:
-            scenario.wait_for_job(running_job_id)
-        running_job_id = job_id
+    for index, job in enumerate(itertools.cycle(jobs)):
+        options = ("--checkpoint-interval", 0) if index % 5 < 2 else ()
+        for forces_ingest in (True, False) if index % 5 % 3 == 0 else (True,):
+            if is_stopping.is_set():
+                return
+            job_id = scenario.submit(job, *options, forces_ingest=forces_ingest)
+            if running_job_id:
+                scenario.wait_for_job(running_job_id)
+            running_job_id = job_id
 
 
 def summarize_run(scenario: FaultScenario, faults: RandomFaults) -> dict[str, Any]:
@@ -219,11 +320,17 @@ def summarize_run(scenario: FaultScenario, faults: RandomFaults) -> dict[str, An
                 assert not is_in_interval, f"P5: a worker trains while it is cut off: {event}"
         counts["committed"] += 1
         counts["changed_an_owner"] += any(len(pids) > 1 for pids in owners.values())
-        counts["repeated_a_sub_epoch"] += count_repeated_sub_epochs(events, job["grid_size"])
-        counts["restarted_ingest"] += job["attempt"] > 1
+        if job["job_id"] not in faults.restarted_job_ids:
+            counts["repeated_a_sub_epoch"] += count_repeated_sub_epochs(events, job["grid_size"])
+        counts["had_several_attempts"] += job["attempt"] > 1
+        counts["skipped_ingest"] += scenario.get_job(job["job_id"]).get("skipped_ingest", False)
+    logs = "".join(scenario.cluster.read_log(name) for name in scenario.cluster.list_nodes("meta"))
+    counts["moved_an_ingest_slot"] = len(set(re.findall(r"job (\S+): \S+ takes over ingest", logs)))
     operations = scenario.history.operations
     return {
         "faults": dict(sorted(faults.counts.items())),
+        "phases_at_faults": faults.phase_counts,
+        "transfers": faults.transfers.counts,
         "max_recovery_seconds": round(max(faults.recovery_seconds, default=0), 1),
         "operations": Counter(operation.kind for operation in operations),
         "unavailable_operation_count": sum(operation.exit_code != 0 for operation in operations),
@@ -234,33 +341,62 @@ def summarize_run(scenario: FaultScenario, faults: RandomFaults) -> dict[str, An
 
 
 def run_check(scenario: FaultScenario, seed: int, duration: float) -> dict[str, Any]:
-    faults = RandomFaults(scenario, seed)
+    cluster = scenario.cluster
+    jobs = describe_large_jobs(cluster.worker_count)
     is_stopping = threading.Event()
-    with ThreadPoolExecutor(2) as pool:
-        references = pool.submit(lambda: [train_reference(job) for job in LARGE_JOBS])
+    transfers = TransferClients(
+        cluster,
+        cluster.directory.parent,
+        describe_published_jobs(cluster.worker_count),
+        is_stopping,
+    )
+    faults = RandomFaults(scenario, transfers, seed)
+    with ThreadPoolExecutor(7) as pool:
+        references = pool.submit(lambda: [train_reference(job) for job in jobs])
         scenario.start()
-        clean_job = check_clean_job(scenario)
+        clean_job = check_clean_job(scenario, jobs[0])
         log_message(f"job without faults: {clean_job}")
-        submitter = pool.submit(submit_large_jobs, scenario, is_stopping)
+        shuffled_jobs = random.Random(seed).sample(jobs, len(jobs))
+        publisher = pool.submit(transfers.run_publisher)
+        wait_until(lambda: transfers.published_version >= 2 or publisher.done(), "two publications")
+        clients = [
+            publisher,
+            pool.submit(submit_large_jobs, scenario, shuffled_jobs, is_stopping),
+            pool.submit(transfers.run_republisher),
+            pool.submit(transfers.run_importer),
+            pool.submit(transfers.run_version_reader),
+            pool.submit(transfers.run_table_reader),
+        ]
         try:
             deadline = time.monotonic() + duration
-            while time.monotonic() < deadline and not submitter.done():
+            while time.monotonic() < deadline and not any(client.done() for client in clients):
                 faults.run_round()
         finally:
             is_stopping.set()
-        submitter.result()
-        references.result()
+        for future in as_completed([*clients, references]):
+            if error := future.exception():
+                log_message(f"a client failed: {error!r}")
+                raise error
     log_message("checking the history")
-    scenario.check_promises(scenario.cluster.run_json("job", "list")[-1]["job_id"])
-    return {"seed": seed, "clean_job": clean_job, **summarize_run(scenario, faults)}
+    last_job_id = cluster.run_json("job", "list")[-1]["job_id"]
+    scenario.check_promises(last_job_id, interrupted_job_ids=faults.restarted_job_ids)
+    summary = summarize_run(scenario, faults)
+    transfers.check_deletion()
+    return {"seed": seed, "clean_job": clean_job, **summary}
 
 
 def main() -> None:
     arguments = parse_arguments()
     directory = Path(tempfile.mkdtemp(prefix="promise-check-", dir=arguments.directory))
     log_message(f"logs and traces are in {directory}")
+    workers = [f"worker-{index}" for index in range(arguments.workers)]
     cluster = LocalCluster(
-        directory / "cluster", arguments.workers, "--threads", 1, use_proxies=True
+        directory / "cluster",
+        len(workers),
+        "--threads",
+        1,
+        use_proxies=True,
+        unproxied_workers=workers[max(3, MAX_PROXIED_WORKER_PAIRS // len(workers)) :],
     )
     scenario = FaultScenario(cluster, directory)
     try:

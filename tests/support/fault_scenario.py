@@ -65,10 +65,11 @@ class FaultScenario:
     def create_request_id(self):
         return f"request-{next(self._request_indices)}"
 
-    def submit(self, job, *options):
+    def submit(self, job, *options, forces_ingest=True):
         """Repeats one request until it is acknowledged, and returns the job id."""
         request_id = self.create_request_id()
-        options = ("--force-ingest", *options)  # Faults are aimed at its ingest too.
+        if forces_ingest:  # Faults are aimed at its ingest too.
+            options = ("--force-ingest", *options)
         while (operation := self.history.submit(request_id, job, *options)).exit_code != 0:
             assert operation.exit_code == 3, operation
         return operation.reply["job_id"]
@@ -143,11 +144,13 @@ class FaultScenario:
         stripes = self.cluster.run_json("job", "ledger", job_id)["epochs"][-1]["stripes"]
         return {span["owner"] for stripe in stripes for span in stripe["owners"]}
 
-    def check_promises(self, job_id, restarted=False, untraced_worker=None):
+    def check_promises(self, job_id, restarted=False, untraced_worker=None, interrupted_job_ids=()):
         """Lets every job end, checks the whole history and returns the status of `job_id`.
 
         With `restarted`, that job is expected to resume from a checkpoint, so P4 does not apply.
         `untraced_worker` could not write its trace, so its lag as a standby is unknown.
+        P4 does not apply to `interrupted_job_ids`, which had more than two failures. Of the jobs of
+        other models than MODEL, only the ledgers and traces are checked.
         """
         status = self.wait_for_job(job_id)
         self.stop_clients()
@@ -156,7 +159,8 @@ class FaultScenario:
         self.wait_for_job(self.cluster.run_json("job", "list")[-1]["job_id"])
         assert self.history.export_model().exit_code == 0
         jobs = self.cluster.run_json("job", "list")
-        check_history(self.history, jobs, self.cluster.run_json("model", "versions", MODEL))
+        model_jobs = [job for job in jobs if job["model"] == MODEL]
+        check_history(self.history, model_jobs, self.cluster.run_json("model", "versions", MODEL))
         for job in jobs:
             ledger = self.cluster.run_json("job", "ledger", job["job_id"])
             check_ledger(ledger, self.get_job(job["job_id"]))
@@ -166,11 +170,12 @@ class FaultScenario:
             check_single_owners(events)
             if restarted and job["job_id"] == job_id:
                 assert list_first_passes(events)[-1] > 0, "the job did not use its checkpoint"
-            else:
+            elif job["job_id"] not in interrupted_job_ids:
                 assert list_first_passes(events) == [0], f"P4: {job} trained in several attempts"
                 assert count_repeated_sub_epochs(events, job["grid_size"]) <= 1, f"P4: {job}"
                 assert count_unreplicated_sub_epochs(events) <= 1, f"P4: {job}"
                 assert job["max_sub_epochs_repeated"] <= 1, f"P4: {job}"
+        for job in model_jobs:
             export = self.history.export_model("--version", job["version"])
             reference = train_reference(self.history.requests[job["request_id"]])
             assert export.exported_files == reference.files, f"P4, P6: {export}"

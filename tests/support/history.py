@@ -14,6 +14,7 @@ from support.ratings import read_files
 
 MODEL = "nightly"
 EXIT_UNAVAILABLE = 3
+REFIT_EPOCH_COUNT = 2
 
 
 @dataclass(frozen=True)
@@ -155,15 +156,17 @@ def _check_real_time_order(replies):
 def check_ledger(ledger, job):
     """Asserts P3 for the output of `job ledger`."""
     size = job["grid_size"]
-    training_count = job["dataset"]["training_count"]
     passes = [entry["pass"] for entry in ledger.get("initialization", [])]
     assert passes == list(range(1, job.get("initialization_passes_committed", 0) + 1))
     epochs = ledger["epochs"]
     assert [epoch["epoch"] for epoch in epochs] == list(range(1, job["epochs_committed"] + 1))
     for epoch in epochs:
+        dataset = job["dataset"]
+        if epoch["epoch"] > len(epochs) - REFIT_EPOCH_COUNT:
+            dataset = dataset.get("refit") or dataset
         stripes = epoch["stripes"]
         assert [stripe["stripe"] for stripe in stripes] == list(range(size))
-        assert sum(stripe["rating_count"] for stripe in stripes) == training_count
+        assert sum(stripe["rating_count"] for stripe in stripes) == dataset["training_count"]
         for stripe in stripes:
             assert stripe["block_count"] == stripe["distinct_column_count"] == size, stripe
             next_sub_epoch = 0

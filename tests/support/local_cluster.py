@@ -65,15 +65,19 @@ class LocalCluster:
     """A cluster in `directory`, whose nodes are meta-0, ... and worker-0, ...
 
     `start_options` are passed to `cluster start`. With `use_proxies`, peer traffic goes through
-    TCP proxies, which enables `partition` and `heal`.
+    TCP proxies, which enables `partition` and `heal`. Traffic between two of
+    `unproxied_workers` bypasses them, since one proxy thread cannot serve all links of 40 workers.
     """
 
-    def __init__(self, directory, worker_count, *start_options, use_proxies=False):
+    def __init__(
+        self, directory, worker_count, *start_options, use_proxies=False, unproxied_workers=()
+    ):
         self.directory = Path(directory)
         self.cluster_file = self.directory / "cluster.json"
         self.worker_count = worker_count
         self.start_options = start_options
         self.proxy = PartitionProxy() if use_proxies else None
+        self.unproxied_workers = set(unproxied_workers)
         self._is_routed = False
         self._paused_etcd_members = []
 
@@ -248,7 +252,7 @@ class LocalCluster:
             dial_addresses = {
                 address: self.proxy.add_route(source, target, address)
                 for target, address in addresses.items()
-                if target != source
+                if target != source and not {source, target} <= self.unproxied_workers
             }
             meta_nodes = self.read_config(source)["meta_nodes"]
             for target in meta_nodes:
