@@ -62,13 +62,22 @@ def test_a_repeated_export_succeeds_and_another_is_refused(server, cluster, expe
         run_export(cluster, environment, 1, f"s3://{prefix}-shard", "--shard", "1/2")
 
 
+def deny_commit(method, path):
+    is_commit = method in ("PUT", "POST") and "model.json" in path
+    return make_error_reply(403, "AccessDenied") if is_commit else deny_deletion(method, path)
+
+
+def test_an_interrupted_export_is_replaced_by_another_version(server, cluster, expected_files):
+    prefix = f"{server.bucket}/replaced"
+    with run_proxy(server, deny_commit) as environment:
+        run_export(cluster, environment, 2, f"s3://{prefix}", expected_exit_code=1)
+    assert len(read_files(prefix, server.file_system)) == len(expected_files) - 1
+    run_export(cluster, server.make_environment(), 1, f"s3://{prefix}")
+    assert read_files(prefix, server.file_system) == expected_files
+
+
 def test_an_interrupted_export_is_completed_without_deleting(server, cluster, expected_files):
     prefix = f"{server.bucket}/interrupted"
-
-    def deny_commit(method, path):
-        is_commit = method in ("PUT", "POST") and "model.json" in path
-        return make_error_reply(403, "AccessDenied") if is_commit else deny_deletion(method, path)
-
     with run_proxy(server, deny_commit) as environment:
         run_export(cluster, environment, 1, f"s3://{prefix}", expected_exit_code=1)
     assert read_files(prefix, server.file_system).keys() == expected_files.keys() - {"/model.json"}

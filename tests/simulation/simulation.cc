@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "simulation/known_pairs.h"
 #include "simulation/reference_model.h"
 
 namespace dsgd {
@@ -205,6 +206,12 @@ class Simulation {
     }
     // The jobs of a scenario draw their ids independently.
     if (error.find("knows none of the validation rows") != std::string::npos) {
+      const JobRequest request = JobRequest::Parse(job.request);
+      const uint64_t number = std::stoull(error.substr(error.find_first_of("123456789")));
+      const StoredVersion& version = history_.versions.at({request.model, number});
+      const JobRequest previous = JobRequest::Parse(history_.jobs.at(version.job_id).request);
+      record_.Require(!HasKnownValidationPair(scenario_, request, previous), "P1: {} failed: {}",
+                      job_id, error);
       return record_.CountPath("gated job whose validation rows are unknown");
     }
     try {

@@ -132,6 +132,18 @@ TEST_F(StragglerDetectorTest, IngestKeepsMachinesThatDifferAsHealthyOnesDo) {
   EXPECT_THAT(FindStragglers(), IsEmpty());
 }
 
+TEST_F(StragglerDetectorTest, FindsAWorkerWhoseSaturatedLinksAreThreeTimesAsSlow) {
+  SetAllWorkers({.link_busy_fraction = 1.0 / 3});
+  workers_[kSlowNode] = {.utilization = 0.4, .cpu_share = 0.5, .link_busy_fraction = 1};
+  EXPECT_THAT(FindStragglers(), ElementsAre(kSlowNode));
+}
+
+TEST_F(StragglerDetectorTest, KeepsAnUnsaturatedWorkerWithHalfTheCpuShare) {
+  SetAllWorkers({.link_busy_fraction = 1.0 / 3});
+  workers_[kSlowNode] = {.utilization = 0.4, .cpu_share = 0.5, .link_busy_fraction = 1.0 / 3};
+  EXPECT_THAT(FindStragglers(), IsEmpty());
+}
+
 TEST_F(StragglerDetectorTest, KeepsTheSlowestOfEvenlySpreadMachines) {
   for (const uint32_t node : nodes_) {
     workers_[node] = {.utilization = 0.5 + node / 14.0, .link_busy_fraction = (1 + node / 3.5) / 3};
