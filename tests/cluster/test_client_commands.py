@@ -111,6 +111,7 @@ def test_dry_run_submits_nothing(shared_cluster):
     jobs = shared_cluster.run_json("job", "list")
     arguments = ["submit", "synthetic:ratings=25000000000,seed=1", "--model", "big", "--dry-run"]
     arguments += ["--rank", 256]  # Training then needs more memory than ingest.
+    arguments += ["--initialization", "random"]  # A core does not grow with the replicas.
     estimate = shared_cluster.run_json(*arguments)
     assert estimate["rating_count"] == pytest.approx(25e9, rel=0.1)
     assert estimate["memory_bytes_per_worker"] > 8 * 25e9
