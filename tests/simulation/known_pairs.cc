@@ -1,6 +1,7 @@
 #include "simulation/known_pairs.h"
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 #include <set>
 #include <utility>
@@ -23,6 +24,7 @@ struct JobPairs {
   std::set<Pair> validation;
 };
 
+// Omits the pairs that ingest may drop: those with a dislike, and items below min_item_pairs.
 JobPairs ReadPairs(const Scenario& scenario, const JobRequest& job) {
   const InputSource& source = *scenario.inputs.at(job.input.inputs[0]);
   const shuffle::HoldOut hold_out(job.options.validation_fraction);
@@ -30,16 +32,28 @@ JobPairs ReadPairs(const Scenario& scenario, const JobRequest& job) {
     return id.ComputeHash(shuffle::GetHashKey(job.options.seed, side));
   };
   JobPairs pairs;
+  std::set<Pair> disliked_pairs;
   for (const InputSplit& split : source.ListSplits().splits) {
     source.ReadSplit(split, [&](const RatingBatch& batch) {
       for (size_t row = 0; row < batch.values.size(); ++row) {
         const uint64_t hash = HashCounter(hash_id(batch.users[row], Side::kUsers),
                                           hash_id(batch.items[row], Side::kItems));
+        const Pair pair(batch.users[row].ToText(), batch.items[row].ToText());
+        if (batch.values[row] < 0) disliked_pairs.insert(pair);
         (split.is_validation || hold_out.Contains(hash) ? pairs.validation : pairs.training)
-            .emplace(batch.users[row].ToText(), batch.items[row].ToText());
+            .insert(pair);
       }
     });
   }
+  for (const Pair& pair : disliked_pairs) {
+    pairs.training.erase(pair);
+    pairs.validation.erase(pair);
+  }
+  std::map<std::string, uint64_t> item_pair_counts;
+  for (const Pair& pair : pairs.training) ++item_pair_counts[pair.second];
+  std::erase_if(pairs.training, [&](const Pair& pair) {
+    return item_pair_counts.at(pair.second) < job.input.min_item_pairs;
+  });
   return pairs;
 }
 

@@ -37,13 +37,15 @@ std::shared_ptr<const SegmentData> IngestSegment(IngestSpec spec, const std::vec
 
 ReferenceModel ReferenceModel::Train(const TrainingOptions& options,
                                      std::shared_ptr<const InputSource> source,
-                                     const ReferenceModel* warm_start) {
+                                     uint64_t min_item_pairs, const ReferenceModel* warm_start) {
   Simulator simulator(0);
   SimulatedProcess process(simulator);
   const ReferenceModel initial = warm_start != nullptr ? *warm_start : ReferenceModel();
-  const auto segment = IngestSegment({.options = options, .source = std::move(source)},
-                                     initial.shards, simulator, process);
+  const auto segment = IngestSegment(
+      {.options = options, .source = std::move(source), .min_item_pairs = min_item_pairs},
+      initial.shards, simulator, process);
   ReferenceModel model;
+  model.dislike_count = segment->summary.dislike_count;
   SegmentEngine engine(options, segment, process, [] {});
   PassSpec pass = CreateFirstPassFromJson(options, segment->summary, initial.metadata);
   while (!pass.is_final) {

@@ -15,12 +15,13 @@ namespace dsgd {
 struct ReferenceModel {
   // `warm_start` may be null. Throws Error if the job must fail.
   static ReferenceModel Train(const TrainingOptions& options,
-                              std::shared_ptr<const InputSource> source,
+                              std::shared_ptr<const InputSource> source, uint64_t min_item_pairs,
                               const ReferenceModel* warm_start);
 
   std::vector<Buffer> shards;
   std::string digest;
   Json metadata;
+  uint64_t dislike_count = 0;
   std::vector<uint64_t> training_counts;  // By epoch.
 };
 

@@ -25,6 +25,10 @@ std::vector<TestRating> DrawRatings(Simulator& simulator, uint64_t rating_count,
   return ratings;
 }
 
+void AddDislikes(std::vector<TestRating>& plays) {
+  for (size_t index = 0; index < plays.size(); index += 6) plays[index].value *= -1;
+}
+
 uint32_t DrawGridSize(Simulator& simulator, uint32_t worker_count) {
   if (worker_count == kRelayWorkerCount) return worker_count + simulator.DrawInteger(5);
   if (simulator.DrawBool(0.15)) return 1 + simulator.DrawInteger(worker_count);
@@ -72,6 +76,11 @@ void AddJob(Simulator& simulator, Scenario& scenario) {
   }
   options.early_stopping_epochs = validation_kind < 2 && simulator.DrawBool(0.3) ? 1 : 0;
   options.refit = validation_kind < 2 && options.seed % 3 == 0;
+  request.input.min_item_pairs = options.seed % 5 == 0 ? 2 + rating_count / 300 : 0;
+  if (options.objective == Objective::kPlays && options.seed % 7 < 3) {
+    AddDislikes(training);
+    AddDislikes(validation);
+  }
   scenario.inputs[request.input.inputs.front()] =
       std::make_shared<MemoryInputSource>(std::move(training), std::move(validation), 97);
 

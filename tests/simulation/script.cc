@@ -30,6 +30,7 @@ void SimplifyScenario(Scenario& scenario) {
   job.request.options.epochs = 8;
   job.request.options.early_stopping_epochs = 0;
   job.request.options.refit = false;
+  job.request.input.min_item_pairs = 0;
   job.request.quality_gate = {};
 }
 

@@ -147,7 +147,7 @@ class Simulation {
           history_.versions.at({warm_start->model, warm_start->version.value()}).job_id);
     }
     return ReferenceModel::Train(request.options, scenario_.inputs.at(request.input.inputs[0]),
-                                 initial ? &*initial : nullptr);
+                                 request.input.min_item_pairs, initial ? &*initial : nullptr);
   }
 
   void CheckJob(const std::string& job_id, const StoredJob& job) {
@@ -166,6 +166,9 @@ class Simulation {
       record_.CountPath("comparison with the previous version");
     }
     const ReferenceModel reference = TrainReference(job_id);
+    if (reference.dislike_count > 0) record_.CountPath("committed job with dislikes");
+    if (JobRequest::Parse(job.request).input.min_item_pairs > 0)
+      record_.CountPath("committed job with min_item_pairs");
     const StoredVersion& version = history_.versions.at({status.at("model"), status.at("version")});
     const auto compute_digest = [](const Buffer& shard) { return Digest::Compute(shard.AsText()); };
     record_.Require(

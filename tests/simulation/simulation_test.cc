@@ -133,6 +133,8 @@ TEST_P(Paths, AreReachedAndKeepEveryPromise) {
 std::vector<std::string> ListPathsOfRandomSeeds() {
   std::vector<std::string> paths = {"cancelled job",
                                     "checkpoint",
+                                    "committed job with dislikes",
+                                    "committed job with min_item_pairs",
                                     "committed warm start",
                                     "comparison with the previous version",
                                     "crash with a lost disk",
