@@ -88,6 +88,15 @@ TEST(StatusPageTest, ShowsTheMetricOfTheEpochThatEarlyStoppingKept) {
   EXPECT_THAT(RenderPage(MakeOverview(job)), HasSubstr("validation rmse: 0.5<"));
 }
 
+// A refit continues from the best epoch, so that epoch need not be the committed model.
+TEST(StatusPageTest, DoesNotLabelTheBestEpochAsTheModel) {
+  JobStatus job = MakeJob(JobState::kTraining);
+  job.progress.best_epoch = 1;
+  const std::string page = RenderPage(MakeOverview(job));
+  EXPECT_THAT(page, HasSubstr("<dt>Best epoch</dt><dd>1</dd>"));
+  EXPECT_THAT(page, HasSubstr("(best epoch)"));
+}
+
 TEST(StatusPageTest, AFailedJobOrPublicationIsAnAlertOfItsModel) {
   JobStatus job = MakeJob(JobState::kCommitted);
   job.version = 1;

@@ -96,7 +96,7 @@ std::string RenderJobFacts(const JobView& job, const std::vector<JobView>& jobs)
   if (job.rating_count > 0)
     add_fact("ratings", "Ratings", FormatCount(static_cast<double>(job.rating_count)));
   if (job.progress.best_epoch)
-    add_fact("best-epoch", "Model of epoch", EscapeHtml(job.progress.best_epoch));
+    add_fact("best-epoch", "Best epoch", EscapeHtml(job.progress.best_epoch));
   if (!job.publication.is_null())
     add_fact("publication", "Publication", RenderPublication(job.publication));
   if (job.attempt_number > 1) add_fact("attempt", "Attempt", EscapeHtml(job.attempt_number));
@@ -128,7 +128,7 @@ std::string RenderEpochCharts(const JobView& job) {
   for (const EpochMetrics& entry : job.progress.history) {
     const auto add_point = [&](const std::string& name, double value) {
       if (std::isnan(value)) return;
-      series[name].push_back({entry.epoch, value, entry.epoch == best_epoch ? "(the model)" : ""});
+      series[name].push_back({entry.epoch, value, entry.epoch == best_epoch ? "(best epoch)" : ""});
     };
     add_point("training loss", entry.training_loss);
     for (const auto& [name, value] : entry.validation) add_point("validation " + name, value);
