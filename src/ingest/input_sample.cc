@@ -187,13 +187,17 @@ InputEstimate SampleInput(const InputSource& source) {
   sampler.AddSplits(training_splits, kMaxSampledSplitCount);
   sampler.AddSplits(validation_splits, kMaxSampledValidationSplitCount);
   InputEstimate estimate = sampler.Extrapolate();
-  if (listing.pair_rules.half_life) estimate.rows.small_value_share = 0;
+  estimate.rows.has_half_life = listing.pair_rules.half_life.has_value();
+  if (estimate.rows.has_half_life) estimate.rows.small_value_share = 0;
   return estimate;
 }
 
 JobSize GetJobSize(const InputEstimate& input, const TrainingOptions& options,
                    uint32_t worker_count) {
   const uint32_t grid_size = options.grid_size.value_or(GetDefaultGridSize(input.pair_count));
+  const uint64_t held_out_count =
+      input.validation_pair_count +
+      static_cast<uint64_t>(options.validation_fraction * static_cast<double>(input.pair_count));
   return {
       .rating_count = input.pair_count + input.validation_pair_count,
       .user_count = input.user_count,
@@ -211,7 +215,10 @@ JobSize GetJobSize(const InputEstimate& input, const TrainingOptions& options,
       .rows = input.rows,
       .moves_all_users =
           grid_size != options.grid_size.value_or(GetDefaultGridSize(input.row_count)),
-      .item_precision = options.item_precision};
+      .item_precision = options.item_precision,
+      .has_rating_weights = input.rows.has_half_life &&
+                            GetTraits(options.objective).repeated_pairs == RepeatedPairs::kAverage,
+      .refit_pair_count = options.refit ? held_out_count : 0};
 }
 
 }  // namespace dsgd

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/huge_pages.h"
 #include "engine/buffer_limits.h"
 #include "model/core/core_sample.h"
 #include "model/dataset.h"
@@ -14,6 +15,7 @@ namespace {
 
 // Fitted to the peaks that bench/ingest_benchmark.cc reports (journal/ingest-design.md).
 constexpr double kLogEntryBytes = 8;
+constexpr double kIngestBytesPerWeight = 24;  // Measured with bench/worker_memory.py.
 constexpr double kSortBytesPerRating = 4;
 constexpr uint64_t kIngestBytesPerUser = 64;
 constexpr uint64_t kIngestBytesPerItem = 72;
@@ -81,6 +83,24 @@ uint64_t EstimateIdTextBytes(const JobSize& size) {
                          ScaleCount(GetShare(size, size.item_count), size.rows.item_text_bytes));
 }
 
+// Returns the pairs of one segment's refit tables. With weights, a held-out pair changes all pairs
+// of its user.
+uint64_t EstimateChangedPairCount(const JobSize& size) {
+  if (size.refit_pair_count == 0) return 0;
+  const uint64_t pairs_per_user =
+      size.has_rating_weights && size.user_count > 0 ? size.rating_count / size.user_count + 1 : 1;
+  return GetShare(size, std::min(size.rating_count, size.refit_pair_count * pairs_per_user));
+}
+
+// Returns the bytes of one replica's refit tables and of its second rating counts.
+uint64_t EstimateRefitBytes(const JobSize& size) {
+  if (size.refit_pair_count == 0) return 0;
+  return EstimateChangedPairCount(size) * kPackedBytesPerRating +
+         (GetStripeCount(size) * size.grid_size +
+          GetShare(size, size.user_count + size.item_count)) *
+             sizeof(uint64_t);
+}
+
 uint64_t EstimateIngestBytes(const JobSize& size) {
   const RowShape& rows = size.rows;
   const uint64_t rating_count = GetShare(size, size.rating_count);
@@ -93,9 +113,17 @@ uint64_t EstimateIngestBytes(const JobSize& size) {
   // Each rating of a user that moves to another worker carries its item's id.
   const double moved_bytes = (size.moves_all_users ? 1 : kMovedUserShare) *
                              (1 - 1.0 / size.worker_count) * rows.item_text_bytes;
-  return ScaleCount(rating_count, log_bytes + kSortBytesPerRating + moved_bytes) +
-         GetShare(size, size.user_count) * kIngestBytesPerUser + EstimateIdTextBytes(size) +
-         std::min(rating_count, size.item_count) * item_bytes;
+  const double weight_bytes = size.has_rating_weights ? kIngestBytesPerWeight : 0;
+  // RatingGroup::refit and RatingGroup::added.
+  const uint64_t refit_bytes = ScaleCount(
+      EstimateChangedPairCount(size) + GetShare(size, size.refit_pair_count), kLogEntryBytes);
+  // With a refit, a RatingGroup has four lists. Each large one ends in a partly used huge page.
+  const uint64_t padding_bytes =
+      4 * std::min<uint64_t>(refit_bytes, GetStripeCount(size) * kHugePageBytes);
+  return padding_bytes +
+         ScaleCount(rating_count, log_bytes + weight_bytes + kSortBytesPerRating + moved_bytes) +
+         refit_bytes + GetShare(size, size.user_count) * kIngestBytesPerUser +
+         EstimateIdTextBytes(size) + std::min(rating_count, size.item_count) * item_bytes;
 }
 
 // About half of the sample's ratings are of head items, and training holds those twice.
@@ -122,7 +150,7 @@ uint64_t EstimateReplicaBytes(const JobSize& size) {
          stop_count * kRouteBytesPerStop * (size.has_evaluation_routes ? 2 : 1) +
          (size.keeps_known_items ? stop_count * sizeof(uint64_t) : 0) +
          EstimateTransitBytes(size, stop_count) + EstimateSampleBytes(size) +
-         EstimateIdTextBytes(size);
+         EstimateRefitBytes(size) + EstimateIdTextBytes(size);
 }
 
 }  // namespace

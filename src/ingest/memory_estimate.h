@@ -25,6 +25,7 @@ struct RowShape {
   double user_text_bytes = 0;  // The mean over distinct ids.
   double item_text_bytes = 0;
   double small_value_share = 0;  // See IsSmallValue.
+  bool has_half_life = false;
 };
 
 struct JobSize {
@@ -46,6 +47,8 @@ struct JobSize {
   bool moves_all_users = false;    // The row count predicts another grid size than the pairs give.
   bool keeps_known_items = false;  // Each replica then has a hash of every item that visits it.
   std::optional<ItemPrecision> item_precision;  // As in TrainingOptions.
+  bool has_rating_weights = false;              // As in DatasetSummary.
+  uint64_t refit_pair_count = 0;                // The held-out pairs, if the job refits.
 };
 
 struct MemoryEstimate {

@@ -79,7 +79,9 @@ void RoundContext::CheckMemory(const InputFacts& facts, uint64_t rating_count) {
       .previous_rank = spec.previous_shards.rank,
       .moves_all_users = facts.moves_all_users,
       .keeps_known_items = spec.keeps_known_items,
-      .item_precision = spec.options.item_precision};
+      .item_precision = spec.options.item_precision,
+      .has_rating_weights = facts.summary.has_rating_weights,
+      .refit_pair_count = spec.options.refit ? facts.held_out_count : 0};
   const MemoryEstimate estimate = EstimateWorkerMemory(size);
   CheckMemoryLimit(estimate.GetPeakBytes(), spec.memory_limit_bytes);
   estimated_bytes_ = estimate.ingest_bytes;

@@ -316,7 +316,9 @@ bool Replica::HasMemoryForRowCopy() const {
                         .worker_count = data_->grid.segment_count,
                         .max_stripe_count = data_->grid.GetMaxStripeCount(),
                         .replicas_per_worker = context_.replicas_per_worker,
-                        .stops_early = context_.options.early_stopping_epochs > 0};
+                        .stops_early = context_.options.early_stopping_epochs > 0,
+                        .has_rating_weights = summary.has_rating_weights,
+                        .refit_pair_count = summary.refit ? summary.validation_count : 0};
   return CanCopyRows(size, context_.memory_limit_bytes);
 }
 

@@ -119,7 +119,9 @@ bool SegmentRestorer::FitsIntoMemory(const proto::job::Dataset& dataset) const {
       .stops_early = options.early_stopping_epochs > 0,
       .previous_rank = definition_.previous_rank(),
       .keeps_known_items = definition_.keeps_known_items(),
-      .item_precision = options.item_precision};
+      .item_precision = options.item_precision,
+      .has_rating_weights = summary.has_rating_weights,
+      .refit_pair_count = options.refit ? summary.validation_count : 0};
   return EstimateWorkerMemory(size).training_bytes <=
          context_.link.GetIdentity().memory_limit_bytes;
 }

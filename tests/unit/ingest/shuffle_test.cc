@@ -74,6 +74,19 @@ TEST(MemoryEstimateTest, CoversInitialRowsOfWarmStart) {
   EXPECT_GT(EstimateWorkerMemory(size).training_bytes, cold_bytes + 3 * 460e6 * 272 / 64);
 }
 
+TEST(MemoryEstimateTest, CoversRefitTablesAndRatingWeights) {
+  JobSize size{40'000'000, 400'000, 100'000, 8, 64, 1};
+  const MemoryEstimate plain = EstimateWorkerMemory(size);
+  size.refit_pair_count = 8'000'000;
+  const MemoryEstimate refit = EstimateWorkerMemory(size);
+  EXPECT_GE(refit.ingest_bytes, plain.ingest_bytes + 16 * size.refit_pair_count);
+  EXPECT_GE(refit.training_bytes, plain.training_bytes + 3 * size.refit_pair_count);
+  size.has_rating_weights = true;
+  const MemoryEstimate weighted = EstimateWorkerMemory(size);
+  EXPECT_GE(weighted.ingest_bytes, plain.ingest_bytes + 32 * size.rating_count);
+  EXPECT_GE(weighted.training_bytes, plain.training_bytes + 3 * size.rating_count);
+}
+
 TEST(TotalsTest, CountsExceed32Bits) {
   constexpr uint64_t kStripeRatingCount = 12'207'031;
   DatasetSummary summary{.grid_size = 2048, .user_count = 400'000'000};
