@@ -20,6 +20,7 @@ int main(int argc, char** argv) {
   app.add_option("--replicas", size.replicas_per_worker);
   app.add_option("--link-mb", link_megabytes, "MB/s of the slowest worker");
   app.add_flag_callback("--plays", [&] { job.objective = dsgd::Objective::kPlays; });
+  app.add_flag("--core-start", size.has_core);
   CLI11_PARSE(app, argc, argv);
   size.user_count = size.rating_count / 62;
   size.item_count = size.rating_count / 417;

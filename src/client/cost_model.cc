@@ -13,13 +13,14 @@ namespace dsgd {
 namespace {
 
 // Fitted to the runs on separate machines in docs/performance.md. Rates are per thread.
-constexpr double kIngestedRatingsPerSecond = 6e6;
-constexpr double kShuffledBytesPerRating = 8.6;  // Per hop.
+constexpr double kIngestedRatingsPerSecond = 2e6;
+constexpr double kShuffledBytesPerRating = 2.5;  // Per hop.
 constexpr uint32_t kMaxWorkersForOneHop = 80;
-constexpr double kSegmentBytesPerRating = 4;  // Each standby fetches them.
-constexpr double kUpdateSeconds = 50e-9;      // One rating at rank 128.
-constexpr double kRowSeconds = 0.5e-6;        // One row's Gramian term and change of basis.
-constexpr double kDiskBytesPerSecond = 350e6;
+constexpr double kSegmentBytesPerRating = 3.6;  // Each standby fetches them.
+constexpr double kUpdateSeconds = 80e-9;        // One rating at rank 128.
+constexpr double kRowSeconds = 0.5e-6;          // One row's Gramian term and change of basis.
+constexpr double kDiskBytesPerSecond = 1.5e9;
+constexpr double kReceivedByteSeconds = 35e-9;  // Receiving, decoding, encoding and sending it.
 constexpr double kPhaseSeconds = 0.05;  // Coordination of ingest, of an epoch or of the commit.
 constexpr double kVersionCopyCount = 3;
 // The item of popularity rank r has ratings in proportion to 1 / (r + kZipfOffset).
@@ -88,9 +89,10 @@ CostEstimate EstimateCost(const JobShape& job) {
   const double update_seconds =
       (rating_count * kUpdateSeconds + row_count * kRowSeconds * rank_factor) * rank_factor;
   const double received_bytes = EstimateReceivedRows(size) * EstimateSentRowBytes(job);
+  const double cpu_seconds = update_seconds * replica_count + received_bytes * kReceivedByteSeconds;
   // Transfer overlaps training.
-  const double epoch_seconds = std::max(update_seconds * replica_count / job.threads_per_worker,
-                                        received_bytes / job.link_bytes_per_second);
+  const double epoch_seconds =
+      std::max(cpu_seconds / job.threads_per_worker, received_bytes / job.link_bytes_per_second);
   const int hop_count = (size.worker_count > 1) + (size.worker_count > kMaxWorkersForOneHop);
   const double shuffled_bytes = rating_count * (hop_count * kShuffledBytesPerRating +
                                                 (replica_count - 1) * kSegmentBytesPerRating);
