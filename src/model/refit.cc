@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "base/error.h"
 #include "model/objectives/objective.h"
 #include "model/rows/row_math.h"
 
@@ -36,7 +37,11 @@ DatasetSummary ExcludeRefitRows(DatasetSummary summary) {
 DatasetSummary GetPassSummary(const TrainingOptions& options, DatasetSummary summary,
                               const PassSpec& spec) {
   if (!spec.is_refit) return summary;
-  const RefitSummary refit = std::exchange(summary.refit, std::nullopt).value();
+  if (!summary.refit) {
+    throw Error(ErrorCode::kCorruption,
+                "pass {} has is_refit, but the dataset has no refit summary", spec.index);
+  }
+  const RefitSummary refit = *std::exchange(summary.refit, std::nullopt);
   summary.training_count = refit.training_count;
   summary.mean_sqrt_user_ratings = refit.mean_sqrt_user_ratings;
   summary.weighted_item_ratings = refit.weighted_item_ratings;

@@ -161,6 +161,11 @@ TEST_F(EngineDecoderTest, PassSpec) {
   });
 }
 
+TEST_F(EngineDecoderTest, RejectsARefitPassWithoutARefitSummary) {
+  spec_.is_refit = true;
+  EXPECT_THROW(Pass::Create(kOptions, data_->summary, spec_), Error);
+}
+
 TEST_F(EngineDecoderTest, Snapshot) {
   std::vector<Buffer> valid;
   engine_.TakeSnapshot(
