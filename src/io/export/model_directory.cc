@@ -147,9 +147,9 @@ class ModelDirectory : public FactorSource {
 
  private:
   std::unique_ptr<parquet::ParquetFileReader> OpenPart(const std::string& path) const {
-    parquet::ReaderProperties properties(arrow::system_memory_pool());
-    // A local file is read page by page, into a buffer that stays in the cache.
-    if (directory_.file_system->type_name() == "local") properties.enable_buffered_stream();
+    // Column chunks, of about 16 MiB, are read whole. A buffered stream would allocate the size in
+    // a corrupt page header, up to 2 GiB, before comparing it with the size of the chunk.
+    const parquet::ReaderProperties properties(arrow::system_memory_pool());
     const char* context = metadata_.contains("shard")
                               ? "the directory holds only one --shard of the model"
                               : "the model is incomplete or was replaced";

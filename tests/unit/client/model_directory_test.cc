@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
 #include <cstdlib>
 #include <filesystem>
@@ -8,6 +9,7 @@
 #include "base/error.h"
 #include "base/thread_pool.h"
 #include "io/factor_source.h"
+#include "io/model_verification.h"
 #include "io/model_writer.h"
 #include "unit/client/test_model.h"
 
@@ -101,6 +103,26 @@ TEST_F(ModelDirectoryTest, ReaderFailsIfTheModelIsReplaced) {
   Write(TestModel(4, 2, 11));
   EXPECT_THAT([&] { RebuildShards(*reader, pool_); },
               ThrowsMessage<Error>(HasSubstr("the model is incomplete or was replaced")));
+}
+
+int64_t GetPeakResidentBytes() {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  return usage.ru_maxrss * 1024;
+}
+
+TEST_F(ModelDirectoryTest, ReaderDoesNotAllocateACorruptPageSize) {
+  Write(TestModel(4, 1, 2));
+  const auto reader = OpenModelDirectory(directory_);
+  // A data page's header in Thrift's compact encoding, with a compressed_page_size of 2^31 - 1.
+  constexpr auto kPrefix = std::to_array(
+      "PAR1\x15\x00\x15\x20\x15\xFE\xFF\xFF\xFF\x0F\x2C\x15\x04\x15\x00\x15\x06\x15\x06\x00\x00");
+  std::fstream(directory_ / FindPartPath(reader->GetMetadata(), Side::kUsers, 0))
+      .write(kPrefix.data(), kPrefix.size());
+  const int64_t initial_bytes = GetPeakResidentBytes();
+  EXPECT_THAT([&] { RebuildShards(*reader, pool_); },
+              ThrowsMessage<Error>(HasSubstr("2147483647")));
+  EXPECT_LT(GetPeakResidentBytes() - initial_bytes, int64_t{1} << 30);
 }
 
 TEST_F(ModelDirectoryTest, ReaderRefusesOneShardOfAnExport) {
