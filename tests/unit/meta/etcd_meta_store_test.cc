@@ -188,13 +188,17 @@ TEST_F(EtcdMetaStoreTest, LargestTransactionSurvivesRestartOfEtcd) {
 }
 
 // Flips a bit in each copy of `value` in the database of a running member, which maps that file.
-void DamageValue(const MetaServiceConfig& config, const std::string& value) {
-  std::fstream file(config.data_directory / "etcd/member/snap/db");
+// The member is stopped meanwhile, since it could reuse a free page between the read and the write.
+void DamageValue(const LocalMetaCluster& cluster, size_t index, const std::string& value) {
+  cluster.SignalEtcd(index, SIGSTOP);
+  std::fstream file(cluster.GetConfig(index).data_directory / "etcd/member/snap/db");
   const std::string content(std::istreambuf_iterator<char>(file), {});
   for (size_t offset = content.find(value); offset != std::string::npos;
        offset = content.find(value, offset + 1)) {
     file.seekp(static_cast<std::streamoff>(offset)).put(static_cast<char>(value[0] ^ 1));
   }
+  file.close();
+  cluster.SignalEtcd(index, SIGCONT);
 }
 
 TEST(EtcdDamageTest, ReadsIgnoreTheDamagedDatabaseOfOneMember) {
@@ -223,7 +227,7 @@ TEST(EtcdDamageTest, ReadsIgnoreTheDamagedDatabaseOfOneMember) {
       execute(endpoints[0], MakeTransaction({}, {MakePut(keys.leader, "node"), MakePut(key, value),
                                                  MakeGet(keys.leader)}));
   WaitUntil("member 0 returns a damaged value", [&] {
-    DamageValue(config, value);
+    DamageValue(cluster, 0, value);
     return GetEntry(execute(endpoints[0], MakeTransaction({}, {MakeGet(key)})), 0).value != value;
   });
 

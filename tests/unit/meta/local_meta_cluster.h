@@ -5,6 +5,7 @@
 
 #include <arpa/inet.h>
 #include <sys/socket.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -141,6 +142,7 @@ class LocalMetaCluster {
   }
 
   // Signals the child of this process that has the node's data directory, if there is one.
+  // After SIGSTOP, it waits until all of the child's threads have stopped.
   void SignalEtcd(size_t index, int signal_number) const {
     const std::string argument = "--data-dir=" + GetConfig(index).data_directory.string();
     for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
@@ -148,7 +150,11 @@ class LocalMetaCluster {
       for (pid_t pid = 0; children >> pid;) {
         std::string command_line;
         std::getline(std::ifstream(fmt::format("/proc/{}/cmdline", pid)), command_line);
-        if (command_line.find(argument) != std::string::npos) kill(pid, signal_number);
+        if (command_line.find(argument) == std::string::npos) continue;
+        kill(pid, signal_number);
+        if (siginfo_t state{}; signal_number == SIGSTOP) {
+          TEMP_FAILURE_RETRY(waitid(P_PID, pid, &state, WSTOPPED | WEXITED | WNOWAIT));
+        }
       }
     }
   }
