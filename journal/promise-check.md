@@ -201,3 +201,74 @@ into one span, including the gaps that it had trained before its promotion. It n
 One trial on 8 virtual workers and 5 meta nodes, with 500M ratings. All lost power after the checkpoint of epoch 1, with their
 unsynced writes. 25 s after their restart, the job had committed from stored segments with the digest of the clean job, and an earlier
 model exported with its digest.
+
+## Fourth check: relays, core starts, refits and transfers
+
+A fourth language model, which had written none of the code, reviewed the fault tests that changed since `4c4b618` and extended
+`bench/promise_check.py`. The machine was shared (32 cores); each cluster ran on 4 CPUs, and the largest on 8.
+
+### Further promises
+
+| Promise | Check |
+|---|---|
+| P3, P4 and P6 hold for core starts, refits, stored segments, resumed ingests and joining replicas | The earlier checks, on such jobs. A round's first fault waits up to 6 s for a phase that few faults have hit, and its second one sometimes for a repair |
+| A publication equals the export, and its top-k equals `recommend --all-users --exclude-rated` | Every file is compared with one from a single process without faults |
+| `latest.json` names a complete version and never goes back; retention keeps exactly N | A reader polls it and hashes that version. The root is listed after each publication |
+| A reader that listed a table gets one version or an error | It reads the parts 0.3 s after the listing, while another client replaces the directory |
+| A deletion fails no acknowledged publication | That client also publishes the version that retention deletes next |
+| An import is durable and has one effect; numbers are never reused | Its numbers are consecutive across `model delete --all`, and each version exports to the source's bytes 3 s later |
+| Deleting every model frees the disks | At the end, no node keeps a blob or a stored segment |
+| A restart of all nodes, with two workers' disks lost, loses no job or version | All checks, except P4 for the running job |
+
+### Real processes
+
+Clusters of over 32 workers use relays. The driver does not know which workers those are, but with four in each of 16 groups, most are.
+
+| Seed | Workers | Seconds | Faults | Submits, status requests, lists and exports | Jobs, all committed | Changed an owner | Moved an ingest slot | Skipped the ingest | Publications | Imports | Violations |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 3 | 40 | 200 | 31 | 2,185 | 29 | 6 | 5 | 11 | 4 | 29 | 0 |
+| 4 | 11 | 200 | 47 | 2,279 | 54 | 10 | 8 | 12 | 22 | 50 | 0 |
+| 5 | 40 | 240 | 49 | 2,707 | 34 | 5 | 8 | 9 | 17 | 13 | 0 |
+| 6 | 72 | 240 | 38 | 2,805 | 37 | 6 | 5 | 14 | 11 | 6 | 0 |
+| 7 | 11 | 200 | 45 | 2,359 | 50 | 12 | 12 | 11 | 65 | 36 | 0 |
+| 8 | 40 | 200 | 40 | 2,451 | 36 | 7 | 3 | 13 | 18 | 14 | 0 |
+| 9 | 11 | 200 | 48 | 2,397 | 41 | 8 | 11 | 8 | 49 | 33 | 0 |
+| 10 | 40 | 200 | 36 | 2,401 | 33 | 4 | 4 | 12 | 7 | 3 | 0 |
+| 11 | 11 | 150 | 36 | 2,215 | 35 | 7 | 7 | 10 | 33 | 23 | 0 |
+| 12 | 40 | 110 | 14 | 2,047 | 28 | 3 | 3 | 13 | 7 | 4 | 0 |
+
+Refits are in the runs from seed 7 on. Seeds 9 and 10 ran on `1c47331`, and 11 and 12 on `b06a6ab`. Simulator seeds 60000-63999
+passed on the code of seeds 7 and 8.
+
+Seeds 1 and 2 did not finish, since the driver had an invalid input. In seed 1 all 1,560 links between 40 workers also went through the
+proxy, whose one thread was saturated: workers timed out without any fault, and one ingest stalled for a minute, probably in handshakes.
+Now only three workers of a large cluster can be cut off from other workers. The rest are killed, paused or cut off from the meta nodes.
+
+The list under "Not checked" still holds, and publications on S3 were not run under random faults.
+
+### The changed fault tests
+
+| Change | Verdict |
+|---|---|
+| Simulator: any job may fail because the version "knows none of the validation rows" | Weaker: a gate that lost its counts in a failure would have passed. The checker now derives from the inputs that no validation pair is known |
+| Simulator: a standby may feed an owner over any hop | Stricter, since the column order now applies to every hop |
+| Simulator: the lease applies only to newly computed blocks | As strict for computation. Installing a snapshot, or tracing blocks from before a promotion, trains nothing |
+| Simulator: `max_sub_epochs_repeated` may be 1 if the promoted replica ever lagged | P4's bound and the counter's lower bound are unchanged. A counter that reports 1 instead of 0 is now rarely noticed; its new definition needs that |
+| Cluster: the worker with a full disk is exempt from the lag check | As strict: that check is new, the worker cannot write its trace, and the earlier check still applies |
+| S3: an interrupted export is completed by the same version, where it was replaced by another | Weaker. Replacing now needs `s3:DeleteObject`, but no test did it. One does again |
+| Stragglers: the training half of `KeepsMachinesThatDifferAsHealthyOnesDo` was dropped | It fails, since a worker whose saturated links are three times as slow is now replaced on purpose. One test asserts that, and another that half the CPU share alone is kept |
+| Publishing: unusable locations are refused at submission; top-k crashes wait for a ranking part | As strict. The location now becomes unusable after the acknowledgement |
+
+With the lag rule's limit raised by 99 sub-epochs, all three cluster tests that were run failed: two on lags of 5 and 8 in the traces, and
+one on `max_sub_epochs_repeated`.
+
+### The faults of 0.3.0, repeated through the CLI
+
+| Trial | Result |
+|---|---|
+| The committing worker is paused with `model.json` staged, and resumed after two later publications | The directory was intact in 5 of 5 |
+| pandas and Polars read during 40 replacements | Of 394 reads, none mixed versions and 17 failed. One by pandas gave [an empty table](publishing.md#readers) |
+| Import after a flipped bit (4 trials), a copied part or another `grid_size` | All refused. From a directory of 0.3.0, two of the flipped bits were imported, with a warning and a new digest |
+| One row of 200,000 dated 2038, with `--half-life 30d` | NDCG@10 0.3672, as without it |
+| 600,000 item ids of 1,000 bytes, under a limit of 1,200 MiB | **The job peaked at 1,989 MiB before it was refused.** The check while reading counted one of the ids' three copies. It now counts all, and the peak is 544 MiB |
+| 107 variants of two CSV files | An empty time got the advice to set `--time-format`, which is fixed. Three change the text of ids, and so the model: decomposed Unicode, `"502.0"` and `502,0` |
