@@ -1,4 +1,4 @@
-"""Clients that publish, import, delete and read models, and check docs/publishing.md meanwhile."""
+"""Clients that publish, import, delete and read models, and check docs/manual.md meanwhile."""
 
 import functools
 import hashlib
