@@ -46,6 +46,22 @@ On 500 x 2 the median machine was 64% busy in the item epoch and 71% in the user
 - **A crash without a spare** adds a fourth replica to three workers. With 2B ratings on 8 x 8, training took 66 s instead of 42.
 - The third runs of 0.3.0 on 128 x 2 and on 64 x 8 were stopped before their end, to release the machines.
 
+## One machine, further inputs
+
+`dsgd train` on 8 CPUs of another machine, with `synthetic:` seed 41 and its test split; b344daf and 0.3.0 alternated. Wall seconds.
+
+| Input | 0.3.0 | Now |
+|---|---|---|
+| 400M plays, `shape=spectrum` | 43.5, 40.6, 41.2 | 26.2, 24.9, 24.3 |
+| 100M plays | 10.2, 9.8, 10.0 | 10.4, 9.8, 9.3 |
+| 50M ratings | 3.7, 3.7, 3.7 | 3.8, 3.5, 3.4 |
+| 1M plays | 0.90, 0.93, 0.98 | **1.29, 1.33, 1.18** |
+| 20M ratings from Parquet | 1.86, 1.80, 1.41 | 2.21, 1.87, 1.91 |
+| The same through Python | 2.36, 2.22, 1.65 | 2.43, 2.22, 2.39 |
+
+The smallest job got slower, probably because its last validation now ranks up to 32,768 users instead of 2,048. For the same reason, the two
+releases' NDCG figures are not comparable: on 100M plays ours was 2% lower with this seed and 5% higher with seed 23.
+
 ## Power loss
 
 On 13 machines, during a job of 300M plays, two meta nodes and two workers were cut off, and then all machines lost power. After the restart the job committed
