@@ -46,20 +46,27 @@ def load_ranker(directory: Path) -> Ranker:
     return create_ranker(directory.name, renumber_ids(read_split(directory)))
 
 
+def train_plays(dsgd: Path, directory: Path, *options: object) -> tuple[float, Any]:
+    """Train on the split in `directory`. Return the NDCG of the model and the job's status."""
+    with tempfile.TemporaryDirectory() as temporary:
+        model = Path(temporary) / "model"
+        status = run_json(
+            *(dsgd, "train", directory / "train.parquet", "--objective", "plays"),
+            *("--output", model, "--progress", "none", *options),
+        )
+        users, items = (read_rows(model / f"{side}.parquet")[0] for side in ("users", "items"))
+    return load_ranker(directory).compute_ndcg(users, items), status
+
+
 def measure_cell(arguments: argparse.Namespace, options: str, name: str) -> str:
-    directory = arguments.split_directory / name
     reference = read_references().get(name)
     ndcgs, seconds = [], []
     for seed in range(arguments.seeds):
-        with tempfile.TemporaryDirectory() as temporary:
-            model = Path(temporary) / "model"
-            status = run_json(
-                *(arguments.dsgd, "train", directory / "train.parquet", "--objective", "plays"),
-                *("--threads", arguments.threads, "--seed", seed, "--output", model),
-                *("--progress", "none", *options.split()),
-            )
-            users, items = (read_rows(model / f"{side}.parquet")[0] for side in ("users", "items"))
-        ndcgs.append(load_ranker(directory).compute_ndcg(users, items))
+        seed_ndcg, status = train_plays(
+            *(arguments.dsgd, arguments.split_directory / name),
+            *("--threads", arguments.threads, "--seed", seed, *options.split()),
+        )
+        ndcgs.append(seed_ndcg)
         seconds.append(status["seconds"]["train"])
     ndcg = np.mean(ndcgs)
     ratio = f" {ndcg / reference['ndcg']:.3f}x" if reference else ""
