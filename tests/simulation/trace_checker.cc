@@ -92,8 +92,7 @@ void TraceChecker::InstallGeneration(const std::string& name, const RunOrder& ru
       if (member == nullptr) continue;
       Replica& replica = worker.replicas[segment];
       if (replica.since_generation != member->since_generation())
-        replica = {.since_generation = member->since_generation(),
-                   .has_lagged = replica.has_lagged};
+        replica = {member->since_generation()};
       if (!previous || previous->segments().empty() || GetOwner(*previous, segment) == node ||
           GetOwner(*placement, segment) != node)
         continue;
@@ -146,7 +145,9 @@ void TraceChecker::CheckPromotion(Run& run, uint32_t segment, uint64_t generatio
   record_.Require(repeated_sub_epochs <= 1, "P4: the new owner of segment {} repeats {} sub-epochs",
                   segment, repeated_sub_epochs);
   RepeatBounds& bounds = repeat_bounds_[run.job_id];
-  bounds.max = std::max<uint64_t>({bounds.max, repeated_sub_epochs, replica.has_lagged ? 1U : 0U});
+  const bool was_behind =
+      std::ranges::any_of(replica.was_behind, [](const auto& entry) { return entry.second; });
+  bounds.max = std::max<uint64_t>({bounds.max, repeated_sub_epochs, was_behind ? 1U : 0U});
 }
 
 void TraceChecker::ObserveProgress(const std::string& name, const ProgressEvent& event) {
@@ -217,10 +218,7 @@ void TraceChecker::CheckOwnerPosition(const std::string& name, const RunOrder& o
   if (!run.passes.at(*position.pass).rotates) return;
   for (const Member& member : placement.segments(static_cast<int>(segment)).members()) {
     const proto::job::Node& node = GetNode(placement, member.node());
-    Replica& peer = run.workers[node.incarnation()].replicas[segment];
-    if (member.stage() != Member::COPYING) {
-      peer.has_lagged |= run.CountLead(position, peer.position) > 0;
-    }
+    const Replica& peer = run.workers[node.incarnation()].replicas[segment];
     if (member.stage() == Member::JOINING && peer.position.pass &&
         run.CountLead(position, peer.position) > 2) {
       record_.CountPath("owner far ahead of a joining replica");
@@ -336,13 +334,6 @@ void TraceChecker::ObservePeerMessage(const std::string& sender, const std::stri
   for (const auto& progress : message.progress()) {
     if (progress.has_pass() && IsFromOwner(message, progress.segment())) {
       CheckOwnerPosition(sender, order, *placement, progress.segment(), Position::Read(progress));
-      // A joining replica that has caught up can lag before it has traced its first block.
-      for (const uint32_t node : progress.caught_up_nodes()) {
-        Run& run = runs_[order];
-        Replica& peer =
-            run.workers[GetNode(*placement, node).incarnation()].replicas[progress.segment()];
-        peer.has_lagged |= run.CountLead(Position::Read(progress), peer.position) > 0;
-      }
     }
   }
   for (const auto& parcel : message.parcels()) {
@@ -377,6 +368,7 @@ void TraceChecker::DeliverTraining(const std::string& receiver, Packet& packet) 
   const auto message = ParseProto<proto::job::PeerMessage>(packet.header);
   const RunOrder order = GetRunOrder(message.run());
   Worker& worker = GetWorker(receiver, order);
+  if (message.generation() >= worker.generation) DeliverProgress(receiver, message);
   if (message.generation() < worker.generation) {
     if (message.snapshot().progress().has_pass())
       record_.CountPath("snapshot of an older generation");
@@ -394,12 +386,27 @@ void TraceChecker::DeliverTraining(const std::string& receiver, Packet& packet) 
     Position& position = worker.replicas[progress.segment()].position;
     if (!position.pass) position = Position::Read(progress);
   }
-  if (history_.FindPlacement(order, message.generation() + 1) != nullptr) return;
+}
+
+void TraceChecker::DeliverProgress(const std::string& receiver,
+                                   const proto::job::PeerMessage& message) {
+  const RunOrder order = GetRunOrder(message.run());
+  Worker& worker = GetWorker(receiver, order);
+  const Placement& placement = *history_.FindPlacement(order, message.generation());
+  const uint32_t node = FindNode(placement, receiver).value_or(UINT32_MAX);
+  const bool is_newest = history_.FindPlacement(order, message.generation() + 1) == nullptr;
   for (const auto& progress : message.progress()) {
+    if (!progress.has_pass() || !IsFromOwner(message, progress.segment())) continue;
     Replica& replica = worker.replicas[progress.segment()];
-    if (progress.has_pass() && replica.position.pass && IsFromOwner(message, progress.segment())) {
-      replica.known_owner_position = Position::Read(progress);
-    }
+    const Position position = Position::Read(progress);
+    const bool is_deferred = message.generation() > worker.generation || !replica.position.pass;
+    if (is_newest && !is_deferred) replica.known_owner_position = position;
+    replica.has_caught_up |= IsInSync(placement, progress.segment(), node) ||
+                             std::ranges::count(progress.caught_up_nodes(), node) > 0;
+    if (!replica.has_caught_up) continue;
+    replica.was_behind[position] |= runs_[order].CountLead(position, replica.position) > 0;
+    if (is_deferred) continue;
+    std::erase_if(replica.was_behind, [&](const auto& entry) { return entry.first != position; });
   }
 }
 

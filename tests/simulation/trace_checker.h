@@ -47,6 +47,7 @@ class TraceChecker {
     // Returns the sub-epochs of `other_pass` that were finished on the segment's stripe `index`.
     uint32_t GetSubEpochs(uint32_t other_pass, size_t index) const;
     void AdvanceTo(const Position& other);
+    auto operator<=>(const Position&) const = default;
 
     std::optional<uint32_t> pass;
     std::vector<uint32_t> finished_sub_epochs;
@@ -56,7 +57,10 @@ class TraceChecker {
     uint64_t since_generation = 0;
     Position position;
     Position known_owner_position;  // The last that an owner told this replica.
-    bool has_lagged = false;        // An owner has finished a block before this replica.
+    bool has_caught_up = false;     // The lag of a joiner does not count before that.
+    // The positions that may be the last that it has accepted from an owner, each with whether this
+    // replica was behind when the position was first delivered.
+    std::map<Position, bool> was_behind;
   };
 
   struct Worker {
@@ -104,6 +108,7 @@ class TraceChecker {
   void ObserveReport(const std::string& sender, const Packet& packet);
   void ObservePeerMessage(const std::string& sender, const std::string& receiver,
                           const Packet& packet);
+  void DeliverProgress(const std::string& receiver, const proto::job::PeerMessage& message);
   void DeliverTraining(const std::string& receiver, Packet& packet);
   void CheckNewStandbys(const Placement& previous, const proto::run::RunState& state);
   void CheckRestart(const proto::run::RunState& previous);
