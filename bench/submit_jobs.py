@@ -3,14 +3,17 @@
 
 Each JOB is one argument with the input and options of `dsgd submit`. To compare two releases on the
 same hosts, start a cluster of each, with its own --base-port and --data-directory, and run this
-with each in turn. Each job's model is deleted afterwards.
+with each in turn. Each job's model is deleted afterwards. To measure a crash, run this on a worker's
+host with --kill-pid.
 """
 
 from __future__ import annotations
 
 import argparse
 import json
+import os
 import shlex
+import signal
 import statistics
 import subprocess
 import time
@@ -57,6 +60,26 @@ def time_ingest(cluster: Cluster, job: str) -> str:
     return f"ingest {status['seconds']['ingest']:.1f} s in attempt {status['attempt']}"
 
 
+def train_with_crash(cluster: Cluster, model: str, job: str, pid: int, delay_seconds: float) -> Any:
+    """Submit `job`, kill `pid` after `delay_seconds` of training, and return the final status."""
+    status = cluster.run_json("submit", *shlex.split(job), "--model", model, "--force-ingest")
+    replica_count = None  # Set from the crash on.
+    while status["state"] != "committed":
+        time.sleep(0.25)
+        status = cluster.run_json("job", "status", status["job_id"])
+        if status["state"] == "failed":
+            raise RuntimeError(status["error"])
+        train_seconds = status["seconds"]["train"]
+        if status["state"] != "training" or train_seconds < delay_seconds:
+            continue
+        if replica_count is None:
+            os.kill(pid, signal.SIGKILL)
+        if replica_count != status["replicas"]:
+            replica_count = status["replicas"]
+            print(f"{replica_count} replicas after {train_seconds:.1f} s of training", flush=True)
+    return status
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("jobs", nargs="+", metavar="JOB")
@@ -64,16 +87,22 @@ def main() -> None:
     parser.add_argument("--directory", type=Path, required=True, help="with cluster.json")
     parser.add_argument("--workers", type=int, required=True, help="wait until this many are live")
     parser.add_argument("--ingest-only", action="store_true", help="cancel each job after ingest")
+    parser.add_argument("--kill-pid", type=int, help="a worker to kill during the last job")
+    parser.add_argument("--kill-after", type=float, default=10, help="seconds of training")
     arguments = parser.parse_args()
     cluster = Cluster(arguments.dsgd, arguments.directory)
     while count_live_workers(cluster) < arguments.workers:
         time.sleep(0.5)
     time.sleep(SETTLING_SECONDS)
-    for job in arguments.jobs:
+    for number, job in enumerate(arguments.jobs, 1):
         if arguments.ingest_only:
             print(f"{job}\n  {time_ingest(cluster, job)}", flush=True)
             continue
-        status = cluster.train_model(f"benchmark-{time.time_ns()}", *shlex.split(job))
+        model = f"benchmark-{time.time_ns()}"
+        if arguments.kill_pid and number == len(arguments.jobs):
+            status = train_with_crash(cluster, model, job, arguments.kill_pid, arguments.kill_after)
+        else:
+            status = cluster.train_model(model, *shlex.split(job))
         print(f"{job}\n  {describe_job(status)}", flush=True)
         cluster.run_json("model", "delete", status["model"], "--all")
 
