@@ -3,8 +3,8 @@
 
 Each JOB is one argument with the input and options of `dsgd submit`. To compare two releases on the
 same hosts, start a cluster of each, with its own --base-port and --data-directory, and run this
-with each in turn. Each job's model is deleted afterwards. To measure a crash, run this on a worker's
-host with --kill-pid.
+with each in turn. Each job's model is deleted afterwards. To measure a crash, run this on a
+worker's host with --kill-pid.
 """
 
 from __future__ import annotations
