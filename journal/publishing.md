@@ -42,10 +42,22 @@ changes: recreating the staging directory before its sync, not restoring the pre
 
 ## Readers
 
-pandas and Polars list a table and then open its parts by name, so names that repeat mixed two versions. Names now hold the digest. pyarrow skips listed
-files that have vanished, so pandas can still get an empty table at the moment of an exchange; no name prevents that. The
+pandas and Polars list a table and then open its parts by name, so names that repeat mixed two versions. Names now hold the digest. The
 cost is that an interrupted S3 export of another model can no longer be overwritten without `s3:DeleteObject`. Polars refuses a directory
 with any file that is neither Parquet nor empty, so the empty `_SUCCESS` replaced `_table.json`.
+
+pandas can still get an empty table at the moment of an exchange. The first guess, that the old files are deleted too early, was wrong. PyArrow reads
+the old directory's names, looks each up by its path, which now leads to the new directory, and skips those that are missing.
+`bench/replaced_directory_reads.py` reads a table 3,000 times while it is exchanged every few milliseconds (one run each):
+
+| Part names | Previous directory | Whole | Error | Empty | Mixed |
+|---|---|---|---|---|---|
+| **With the digest** | **Deleted** | 2,100 | 867 | 33 | 0 |
+| With the digest | Kept | 2,100 | 864 | 36 | 0 |
+| Repeated | Kept | 2,371 | 0 | 0 | 629 |
+
+An old name is either missing from the new table or one of its files, so no layout turns that lookup into an error. A symbolic link is resolved again for
+each lookup too. Only a path that is never replaced is safe for such readers, which is what `{version}` gives.
 
 ## Imports
 
