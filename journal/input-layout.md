@@ -35,6 +35,10 @@ and at most 1,025 bytes of each value are copied. The first version kept batches
 ids still peaked at 736 MiB under a limit of 512 MiB (1,059 MiB in 0.2.0). Text columns now use 2,048 rows, and the
 two files peak at 57 and 456 MiB before they are refused.
 
+**Corrupt page sizes.** Arrow's buffered stream allocates and clears the size in a page header before it finds that the chunk is shorter:
+a small file took 1.8 s and 2,092 MiB to fail. Unbuffered reads hold whole chunks, and Arrow has no page size limit, so the reader's memory pool refuses
+an allocation that no chunk in the footer can need. The same file now fails in 0.09 s with 47 MiB.
+
 ## One rule for the header
 
 Each field of the candidate row is ranked as evidence (`Evidence` in `csv_layout.cc`), and the strongest decides whether

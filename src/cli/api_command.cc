@@ -25,12 +25,11 @@ std::unique_ptr<ApiClient> ClusterArguments::Connect() const {
 }
 
 CLI::App& AddApiCommand(CLI::App& parent, const std::string& name, const std::string& description,
-                        std::function<int(ApiClient&, const Output&)> run) {
+                        std::function<void(ApiClient&, const Output&)> run) {
   auto cluster = std::make_shared<ClusterArguments>();
-  CLI::App& command =
-      *AddCommand(parent, name, description, [cluster, run = std::move(run)](const Output& output) {
-        return run(*cluster->Connect(), output);
-      });
+  CLI::App& command = AddCommand(
+      parent, name, description,
+      [cluster, run = std::move(run)](const Output& output) { run(*cluster->Connect(), output); });
   cluster->AddOptions(command);
   return command;
 }

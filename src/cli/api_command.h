@@ -22,6 +22,6 @@ struct ClusterArguments {
 
 // As AddCommand, for a command that always needs a cluster.
 CLI::App& AddApiCommand(CLI::App& parent, const std::string& name, const std::string& description,
-                        std::function<int(ApiClient&, const Output&)> run);
+                        std::function<void(ApiClient&, const Output&)> run);
 
 }  // namespace dsgd

@@ -2,8 +2,11 @@
 #include <nlohmann/json.hpp>
 
 #include "base/timestamp.h"
-#include "cli/node_commands.h"
-#include "cli/status_page_address.h"
+#include "cli/api_command.h"
+#include "cli/commands.h"
+#include "cli/job_display.h"
+#include "cli/shared_options.h"
+#include "cli/text_format.h"
 #include "io/location.h"
 #include "node/host_cluster.h"
 #include "node/local_cluster.h"
@@ -14,17 +17,15 @@ namespace {
 constexpr int kMaxWorkersPerHost = 1000;
 
 // Adds a subcommand of `cluster` whose `run` gets the directory named by --directory.
-CLI::App& AddDirectoryCommand(CLI::App& app, const std::string& name,
+CLI::App& AddDirectoryCommand(CLI::App& group, const std::string& name,
                               const std::string& description, bool may_create,
                               std::function<void(ClusterDirectory&, const Output&)> run) {
   const auto path = std::make_shared<std::string>();
-  CLI::App& command =
-      *AddCommand(GetCommandGroup(app, "cluster", "Manage a cluster"), name, description,
-                  [path, may_create, run = std::move(run)](const Output& output) {
-                    ClusterDirectory directory(*path, may_create);
-                    run(directory, output);
-                    return 0;
-                  });
+  CLI::App& command = AddCommand(group, name, description,
+                                 [path, may_create, run = std::move(run)](const Output& output) {
+                                   ClusterDirectory directory(*path, may_create);
+                                   run(directory, output);
+                                 });
   command.add_option("--directory", *path, "The cluster's directory")->required();
   return command;
 }
@@ -32,11 +33,10 @@ CLI::App& AddDirectoryCommand(CLI::App& app, const std::string& name,
 void AddSettingsOptions(CLI::App& command, ClusterSettings& settings) {
   const auto make_absolute = [](const std::string& root) {
     try {
-      ValidateLocation(root);
+      return MakeAbsoluteLocation(root);
     } catch (const Error& error) {
       throw CLI::ValidationError(error.what());
     }
-    return IsS3Location(root) ? root : std::filesystem::absolute(root).string();
   };
   command
       .add_option_function<std::vector<std::string>>(
@@ -63,7 +63,19 @@ Json DescribeCluster(const ClusterDirectory& directory) {
   return {{"cluster", directory.GetClusterFile()}, {"nodes", nodes}};
 }
 
-void AddStartCommand(CLI::App& app) {
+// Each of `nodes` has a "role" and an "http_address", and is left out if its "state" is "dead".
+std::string FormatStatusPageAddresses(const Json& nodes) {
+  std::string text = "Status page (any user name; the password is the token in cluster.json):";
+  for (const Json& node : nodes) {
+    if (node.at("role") == "meta" && node.value("state", "") != "dead" &&
+        node.at("http_address") != "") {
+      text += "\n  https://" + FormatValue(node.at("http_address")) + "/";
+    }
+  }
+  return text;
+}
+
+void AddStartCommand(CLI::App& group) {
   const auto options = std::make_shared<LocalClusterOptions>();
   const auto run = [options](ClusterDirectory& directory, const Output& output) {
     StartLocalCluster(directory, *options);
@@ -77,7 +89,7 @@ void AddStartCommand(CLI::App& app) {
                     directory.GetClusterFile().string()));
   };
   CLI::App& command = AddDirectoryCommand(
-      app, "start", "Start a cluster of local processes, and wait until it is ready", true, run);
+      group, "start", "Start a cluster of local processes, and wait until it is ready", true, run);
   command.add_option("--workers", options->worker_count, "Workers (default: as before, or 3)")
       ->check(CLI::Range(1, kMaxWorkersPerHost));
   command
@@ -94,26 +106,26 @@ void AddStartCommand(CLI::App& app) {
   AddSettingsOptions(command, options->settings);
 }
 
-void AddStopCommand(CLI::App& app) {
-  AddDirectoryCommand(app, "stop", "Stop a local cluster, keeping its data", false,
+void AddStopCommand(CLI::App& group) {
+  AddDirectoryCommand(group, "stop", "Stop a local cluster, keeping its data", false,
                       [](const ClusterDirectory& directory, const Output& output) {
                         const size_t count = StopLocalCluster(directory);
                         output.Print({{"stopped", count}}, fmt::format("Stopped {} nodes.", count));
                       });
 }
 
-void AddRestartCommand(CLI::App& app) {
+void AddRestartCommand(CLI::App& group) {
   const auto name = std::make_shared<std::string>();
   const auto run = [name](const ClusterDirectory& directory, const Output& output) {
     const int pid = RestartLocalNode(directory, *name);
     output.Print({{"name", *name}, {"pid", pid}}, fmt::format("{} runs as pid {}.", *name, pid));
   };
-  AddDirectoryCommand(app, "restart-node", "Restart one node of a local cluster", false, run)
+  AddDirectoryCommand(group, "restart-node", "Restart one node of a local cluster", false, run)
       .add_option("NODE", *name, "The node's name, such as worker-0")
       ->required();
 }
 
-void AddRenewCommand(CLI::App& app) {
+void AddRenewCommand(CLI::App& group) {
   const auto run = [](const ClusterDirectory& directory, const Output& output) {
     const std::string expires_at = FormatTimestamp(directory.RenewCertificates());
     const size_t node_count = directory.GetNodes().size();
@@ -123,7 +135,8 @@ void AddRenewCommand(CLI::App& app) {
                     "to its host, and restart the nodes one at a time.",
                     node_count, expires_at));
   };
-  AddDirectoryCommand(app, "renew-certificates", "Renew the certificate of every node", false, run);
+  AddDirectoryCommand(group, "renew-certificates", "Renew the certificate of every node", false,
+                      run);
 }
 
 std::string FormatCopyInstructions(const ClusterDirectory& directory) {
@@ -134,7 +147,7 @@ std::string FormatCopyInstructions(const ClusterDirectory& directory) {
   return text + "Clients need only " + directory.GetClusterFile().string();
 }
 
-void AddInitCommand(CLI::App& app) {
+void AddInitCommand(CLI::App& group) {
   const auto options = std::make_shared<HostClusterOptions>();
   const auto etcd_files = std::make_shared<TlsFiles>();
   const auto run = [options, etcd_files](ClusterDirectory& directory, const Output& output) {
@@ -143,7 +156,8 @@ void AddInitCommand(CLI::App& app) {
     output.Print(DescribeCluster(directory), FormatCopyInstructions(directory));
   };
   CLI::App& command = AddDirectoryCommand(
-      app, "init", "Write configuration and credentials for real hosts, or add workers", true, run);
+      group, "init", "Write configuration and credentials for real hosts, or add workers", true,
+      run);
   command.add_option("--meta", options->meta_hosts, "HOST[@RACK] of each meta node; use five")
       ->delimiter(',');
   command.add_option("--worker", options->worker_hosts, "HOST[@RACK] of each worker host")
@@ -176,37 +190,50 @@ void AddInitCommand(CLI::App& app) {
   key->needs(ca);
 }
 
+void ShowCluster(ApiClient& client, const Output& output) {
+  const Json cluster = client.Get("/v1/cluster");
+  const Json& nodes = cluster.at("nodes");
+  const std::string table = FormatTable(nodes, {"name", "role", "state", "pid", "is_leader"});
+  output.Print(cluster, fmt::format("{}\n\nunder-replicated shards: {}\n{}", table,
+                                    FormatValue(cluster.at("under_replicated")),
+                                    FormatStatusPageAddresses(nodes)));
+  PrintWarnings(cluster);
+}
+
+struct MemberArguments {
+  std::string node;
+  bool should_undo = false;
+};
+
+void DrainNode(const MemberArguments& arguments, ApiClient& client, const Output& output) {
+  const Json node = client.Post("/v1/nodes/" + EncodeUrlComponent(arguments.node) + "/drain",
+                                {{"draining", !arguments.should_undo}});
+  output.Print(node, fmt::format("{} is {}.", arguments.node, FormatValue(node.at("state"))));
+}
+
+void RemoveNode(const MemberArguments& arguments, ApiClient& client, const Output& output) {
+  const std::string path = "/v1/nodes/" + EncodeUrlComponent(arguments.node) + "/remove";
+  output.Print(client.Post(path, Json::object()), fmt::format("Removed {}.", arguments.node));
+}
+
 }  // namespace
 
-void AddWorkerResourceOptions(CLI::App& command, std::optional<uint32_t>& thread_count,
-                              std::optional<uint64_t>& memory_limit_bytes) {
-  command
-      .add_option("--threads", thread_count,
-                  "Compute threads per worker (default: the host's CPUs divided among its workers)")
-      ->check(CLI::Range(1, 4096));
-  command
-      .add_option("--memory-limit", memory_limit_bytes,
-                  "Memory per worker, such as 48GiB (default: 85% of the host's, divided likewise)")
-      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true));
-}
-
-void AddEtcdBinaryOption(CLI::App& command, std::optional<std::string>& path) {
-  command
-      .add_option_function<std::string>(
-          "--etcd-binary",
-          [&path](const std::string& value) {
-            path = value.empty() ? value : std::filesystem::absolute(value).string();
-          },
-          "The etcd 3.4 or 3.5 that meta nodes run (default: the one beside dsgd)")
-      ->type_name("PATH");
-}
-
 void AddClusterCommands(CLI::App& app) {
-  AddStartCommand(app);
-  AddStopCommand(app);
-  AddRestartCommand(app);
-  AddInitCommand(app);
-  AddRenewCommand(app);
+  CLI::App& group = AddCommandGroup(app, "cluster", "Manage a cluster");
+  AddStartCommand(group);
+  AddStopCommand(group);
+  AddRestartCommand(group);
+  AddInitCommand(group);
+  AddRenewCommand(group);
+  AddApiCommand(group, "status", "List the nodes, with workers in ring order", ShowCluster);
+  const auto arguments = std::make_shared<MemberArguments>();
+  CLI::App& drain = AddApiCommand(group, "drain", "Move work and shards off a node",
+                                  BindArguments(DrainNode, arguments));
+  drain.add_option("NODE", arguments->node, "Name of the node")->required();
+  drain.add_flag("--undo", arguments->should_undo, "Return the node to service");
+  CLI::App& remove = AddApiCommand(group, "remove", "Remove a dead worker from the list of nodes",
+                                   BindArguments(RemoveNode, arguments));
+  remove.add_option("NODE", arguments->node, "Name of the worker")->required();
 }
 
 }  // namespace dsgd

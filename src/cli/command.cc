@@ -13,6 +13,10 @@
 namespace dsgd {
 namespace {
 
+constexpr int kExitFailure = 1;
+constexpr int kExitUsage = 2;
+constexpr int kExitUnavailable = 3;
+
 int GetExitCode(const Error& error) {
   if (error.GetCode() == ErrorCode::kInvalidArgument) return kExitUsage;
   return error.GetCode() == ErrorCode::kUnavailable ? kExitUnavailable : kExitFailure;
@@ -51,28 +55,27 @@ void Output::Print(const Json& value, const std::string& text) const {
   std::fflush(stdout);
 }
 
-CLI::App* AddCommand(CLI::App& parent, const std::string& name, const std::string& description,
-                     std::function<int(const Output&)> run) {
+CLI::App& AddCommand(CLI::App& parent, const std::string& name, const std::string& description,
+                     std::function<void(const Output&)> run) {
   auto output = std::make_shared<Output>();
   CLI::App* command = parent.add_subcommand(name, description);
   command->add_flag("--json", output->is_json, "Print one JSON value on stdout");
   command->callback([output, run = std::move(run)] {
-    int exit_code = 0;
     try {
-      exit_code = run(*output);
+      run(*output);
+    } catch (const ReportedFailure&) {
+      throw CLI::RuntimeError(kExitFailure);
     } catch (...) {
       const Error error = GetCurrentError();
       PrintError(*output, error.what());
-      exit_code = GetExitCode(error);
+      throw CLI::RuntimeError(GetExitCode(error));
     }
-    if (exit_code != 0) throw CLI::RuntimeError(exit_code);
   });
-  return command;
+  return *command;
 }
 
-CLI::App& GetCommandGroup(CLI::App& parent, const std::string& name,
+CLI::App& AddCommandGroup(CLI::App& parent, const std::string& name,
                           const std::string& description) {
-  if (CLI::App* group = parent.get_subcommand_no_throw(name)) return *group;
   return *parent.add_subcommand(name, description)->require_subcommand(1);
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <string>
 
 #include "base/json.h"
@@ -12,9 +13,8 @@ class App;
 
 namespace dsgd {
 
-inline constexpr int kExitFailure = 1;
-inline constexpr int kExitUsage = 2;
-inline constexpr int kExitUnavailable = 3;
+// Ends a command with exit code 1, after it has printed its result and the error.
+struct ReportedFailure {};
 
 // Prints a command's result on stdout.
 struct Output {
@@ -24,14 +24,19 @@ struct Output {
   bool is_json = false;
 };
 
-// Adds the subcommand `name` with a --json flag. `run` returns the exit code. If it throws Error,
-// the message goes to stderr (under --json also to stdout, as {"error": message}) and the error's
-// code selects the exit code.
-CLI::App* AddCommand(CLI::App& parent, const std::string& name, const std::string& description,
-                     std::function<int(const Output&)> run);
+// Adds the subcommand `name` with a --json flag. If `run` throws Error, the message goes to stderr
+// (under --json also to stdout, as {"error": message}) and the error's code selects the exit code.
+CLI::App& AddCommand(CLI::App& parent, const std::string& name, const std::string& description,
+                     std::function<void(const Output&)> run);
 
-// Returns the subcommand `name` that groups other commands, adding it if it is missing.
-CLI::App& GetCommandGroup(CLI::App& parent, const std::string& name,
+// Returns a function that owns `arguments`, and passes them to `run` before its own.
+template <typename Function, typename Arguments>
+auto BindArguments(Function run, const std::shared_ptr<Arguments>& arguments) {
+  return [run, arguments](auto&... others) { run(*arguments, others...); };
+}
+
+// Adds the subcommand `name`, which groups other commands.
+CLI::App& AddCommandGroup(CLI::App& parent, const std::string& name,
                           const std::string& description);
 
 // Runs the command that `argv` names and returns its exit code. A command line that does not parse

@@ -1,11 +1,10 @@
-#include "cli/generate_command.h"
-
 #include <CLI/CLI.hpp>
 #include <map>
 #include <nlohmann/json.hpp>
 
-#include "base/error.h"
 #include "base/thread_pool.h"
+#include "cli/commands.h"
+#include "cli/shared_options.h"
 #include "io/arrow_library.h"
 #include "io/location.h"
 #include "io/synthetic/synthetic_dataset.h"
@@ -18,9 +17,9 @@ struct GenerateArguments {
   std::map<std::string, std::string> parameters;
   std::string output_directory;
   std::string format = "parquet";
-  std::pair<uint32_t, uint32_t> shard = {0, 1};
+  std::string shard = "0/1";
   EventLogOptions events;
-  size_t thread_count = GetAvailableCpuCount();
+  size_t thread_count = 0;
 };
 
 SyntheticSpec MakeSpec(const GenerateArguments& arguments) {
@@ -31,12 +30,8 @@ SyntheticSpec MakeSpec(const GenerateArguments& arguments) {
   return ParseSyntheticSpec(input, Objective::kRatings);
 }
 
-int RunGenerate(const GenerateArguments& arguments, const Output& output) {
-  const auto [shard_index, shard_count] = arguments.shard;
-  if (shard_index >= shard_count) {
-    throw Error(ErrorCode::kInvalidArgument, "--shard is {}/{}; expected I/N with 0 <= I < N",
-                shard_index, shard_count);
-  }
+void RunGenerate(const GenerateArguments& arguments, const Output& output) {
+  const auto shard = ExportShard::Parse(arguments.shard);
   ValidateLocation(arguments.output_directory);
   const SyntheticSpec spec = MakeSpec(arguments);
   ThreadPool threads(arguments.thread_count);
@@ -45,11 +40,9 @@ int RunGenerate(const GenerateArguments& arguments, const Output& output) {
     split_spec.is_test_split = is_test;
     const auto directory =
         std::filesystem::path(arguments.output_directory) / (is_test ? "test" : "train");
-    return GetArrowLibrary().WriteSyntheticShard(
-        split_spec,
-        {directory, arguments.format == "csv", arguments.shard.first, arguments.shard.second,
-         arguments.events},
-        threads);
+    const SyntheticOutput files{directory, arguments.format == "csv", shard.index, shard.count,
+                                arguments.events};
+    return GetArrowLibrary().write_synthetic_shard(split_spec, files, threads);
   };
   const uint64_t training_count = write_split(false);
   const uint64_t test_count = write_split(true);
@@ -68,42 +61,39 @@ int RunGenerate(const GenerateArguments& arguments, const Output& output) {
           training_count, test_count, arguments.output_directory, dataset.GetUserCount(),
           dataset.GetItemCount(),
           has_noise_floor ? fmt::format("; its noise floor is RMSE {}", spec.noise) : ""));
-  return 0;
 }
 
 }  // namespace
 
 void AddGenerateCommand(CLI::App& app) {
   auto arguments = std::make_shared<GenerateArguments>();
-  CLI::App* command =
+  CLI::App& command =
       AddCommand(app, "generate", "Write skewed synthetic data to DIR/train and DIR/test",
-                 [arguments](const Output& output) { return RunGenerate(*arguments, output); });
+                 BindArguments(RunGenerate, arguments));
   const auto add_parameter = [&](const std::string& key, const char* type, const char* help) {
     std::string flag = "--" + key;
     std::ranges::replace(flag, '_', '-');
-    return command->add_option(flag, arguments->parameters[key], help)->type_name(type);
+    return command.add_option(flag, arguments->parameters[key], help)->type_name(type);
   };
   add_parameter("ratings", "N", "Number of training pairs")->required();
-  command->add_option("--output", arguments->output_directory, "Directory or s3:// prefix")
+  command.add_option("--output", arguments->output_directory, "Directory or s3:// prefix")
       ->type_name("DIR")
       ->required();
   add_parameter("kind", "ratings|plays", "Kind of values (default: ratings)");
-  command->add_option("--format", arguments->format, "File format")
+  command.add_option("--format", arguments->format, "File format")
       ->check(CLI::IsMember({"parquet", "csv"}))
       ->capture_default_str();
   command
-      ->add_option("--repeats", arguments->events.repeat_count,
-                   "Write an event log in time order, with each pair once on each of N days")
+      .add_option("--repeats", arguments->events.repeat_count,
+                  "Write an event log in time order, with each pair once on each of N days")
       ->check(CLI::Range(1, 10'000))
       ->type_name("N");
-  command->add_flag("--text-ids", arguments->events.has_text_ids,
-                    "Write user ids of 36 bytes and item ids of 22 bytes");
+  command.add_flag("--text-ids", arguments->events.has_text_ids,
+                   "Write user ids of 36 bytes and item ids of 22 bytes");
   add_parameter("seed", "S", "Random seed (default: 0)");
-  command->add_option("--shard", arguments->shard, "Write only part I (0-based) of N")
-      ->delimiter('/')
+  command.add_option("--shard", arguments->shard, "Write only part I (0-based) of N")
       ->type_name("I/N");
-  command->add_option("--threads", arguments->thread_count, "Threads (default: one per CPU)")
-      ->check(CLI::Range(1, 1024));
+  AddThreadsOption(command, arguments->thread_count);
   add_parameter("test_ratings", "N", "Approximate limit on test rows (default: 1000000)");
   add_parameter("ratings_per_user", "N", "Mean ratings per user (default: 62)");
   add_parameter("ratings_per_item", "N", "Mean ratings per item (default: 417)");

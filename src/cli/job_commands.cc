@@ -2,10 +2,10 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/api_command.h"
-#include "cli/client_commands.h"
+#include "cli/commands.h"
 #include "cli/job_display.h"
+#include "cli/shared_options.h"
 #include "cli/text_format.h"
-#include "cli/training_options.h"
 #include "client/cluster_model.h"
 #include "client/dry_run.h"
 #include "io/location.h"
@@ -66,17 +66,16 @@ std::string FormatEstimate(const Json& estimate) {
       FormatDuration(seconds.at("commit")));
 }
 
-int RunSubmit(const SubmitArguments& arguments, ApiClient& client, const Output& output) {
+void RunSubmit(const SubmitArguments& arguments, ApiClient& client, const Output& output) {
   const Json request = CreateJobRequest(arguments);
   if (arguments.is_dry_run) {
     const Json estimate = EstimateJob(request, client.Get("/v1/cluster"), arguments.assumptions);
-    output.Print(estimate, FormatEstimate(estimate));
-    return 0;
+    return output.Print(estimate, FormatEstimate(estimate));
   }
   try {
     Json status = client.Post("/v1/jobs", request);
     if (arguments.should_wait) status = FollowJob(client, status, arguments.progress_format);
-    return PrintJobStatus(status, output);
+    if (!PrintJobStatus(status, output)) throw ReportedFailure();
   } catch (const Error& error) {
     if (error.GetCode() != ErrorCode::kUnavailable) throw;
     throw Error(error.GetCode(), "{}; the outcome is unknown, so retry with --request-id {}",
@@ -117,9 +116,7 @@ void AddDryRunOptions(CLI::App& command, SubmitArguments& arguments) {
 void AddSubmitCommand(CLI::App& app) {
   auto arguments = std::make_shared<SubmitArguments>();
   CLI::App& command = AddApiCommand(app, "submit", "Train on a cluster and commit a model version",
-                                    [arguments](ApiClient& client, const Output& output) {
-                                      return RunSubmit(*arguments, client, output);
-                                    });
+                                    BindArguments(RunSubmit, arguments));
   Json& request = arguments->request;
   AddRequestField<std::string>(command, "--model", "/model", "Name of the model", request)
       ->required();
@@ -176,18 +173,18 @@ void AddSubmitCommand(CLI::App& app) {
 
 // Adds a command whose one argument is a job id. `run` receives the job's API path.
 CLI::App& AddJobCommand(CLI::App& group, const std::string& name, const std::string& description,
-                        std::function<int(const std::string&, ApiClient&, const Output&)> run) {
+                        std::function<void(const std::string&, ApiClient&, const Output&)> run) {
   auto job_id = std::make_shared<std::string>();
   CLI::App& command =
       AddApiCommand(group, name, description,
                     [job_id, run = std::move(run)](ApiClient& client, const Output& output) {
-                      return run(GetJobPath(*job_id), client, output);
+                      run(GetJobPath(*job_id), client, output);
                     });
   command.add_option("JOB", *job_id, "The job id that submit printed")->required();
   return command;
 }
 
-int ListJobs(ApiClient& client, const Output& output) {
+void ListJobs(ApiClient& client, const Output& output) {
   const Json jobs = client.Get("/v1/jobs");
   Json rows = jobs;
   for (Json& row : rows) {
@@ -197,23 +194,25 @@ int ListJobs(ApiClient& client, const Output& output) {
   }
   output.Print(jobs, FormatTable(rows, {"job_id", "state", "model", "version", "epochs_committed",
                                         "validation", "publication", "error"}));
-  return 0;
 }
 
 // The query itself succeeds whatever the job's state.
-int ShowJob(const std::string& path, ApiClient& client, const Output& output) {
+void ShowJob(const std::string& path, ApiClient& client, const Output& output) {
   PrintJobStatus(client.Get(path), output);
-  return 0;
 }
 
-int CancelJob(const std::string& path, ApiClient& client, const Output& output) {
+void ShowFinalStatus(ProgressFormat format, const std::string& path, ApiClient& client,
+                     const Output& output) {
+  if (!PrintJobStatus(FollowJob(client, client.Get(path), format), output)) throw ReportedFailure();
+}
+
+void CancelJob(const std::string& path, ApiClient& client, const Output& output) {
   const Json status = client.Post(path + "/cancel", Json::object());
   output.Print(status, fmt::format("{}: {}", FormatValue(status.at("state")),
                                    FormatValue(status.at("error"))));
-  return 0;
 }
 
-int ShowLedger(const std::string& path, ApiClient& client, const Output& output) {
+void ShowLedger(const std::string& path, ApiClient& client, const Output& output) {
   const Json ledger = client.Get(path + "/ledger");
   std::string text;
   if (ledger.contains("initialization")) {
@@ -225,24 +224,19 @@ int ShowLedger(const std::string& path, ApiClient& client, const Output& output)
   output.Print(ledger, text + FormatTable(ledger.at("epochs"),
                                           {"epoch", "attempt", "generation", "grid_size",
                                            "block_count", "rating_count", "agreeing_replicas"}));
-  return 0;
 }
 
 }  // namespace
 
 void AddJobCommands(CLI::App& app) {
   AddSubmitCommand(app);
-  CLI::App& group = GetCommandGroup(app, "job", "Inspect and control jobs");
+  CLI::App& group = AddCommandGroup(app, "job", "Inspect and control jobs");
   AddApiCommand(group, "list", "List jobs, oldest first", ListJobs);
   AddJobCommand(group, "status", "Show a job", ShowJob);
   auto format = std::make_shared<ProgressFormat>(ProgressFormat::kAuto);
-  const auto wait_for_job = [format](const std::string& path, ApiClient& client,
-                                     const Output& output) {
-    return PrintJobStatus(FollowJob(client, client.Get(path), *format), output);
-  };
-  AddProgressOption(
-      AddJobCommand(group, "wait", "Wait until a job is committed or failed", wait_for_job),
-      *format);
+  CLI::App& wait = AddJobCommand(group, "wait", "Wait until a job is committed or failed",
+                                 BindArguments(ShowFinalStatus, format));
+  AddProgressOption(wait, *format);
   AddJobCommand(group, "cancel", "Fail a queued or running job", CancelJob);
   AddJobCommand(group, "ledger", "Show what each committed epoch trained", ShowLedger);
 }

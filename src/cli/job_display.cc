@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/text_format.h"
+#include "io/versioned_location.h"
 
 namespace dsgd {
 namespace {
@@ -30,6 +31,37 @@ std::string FormatBar(const Json& status) {
       GetNumber(status, "/epochs_committed") / std::max(1.0, GetNumber(status, "/epochs_planned"));
   const auto filled_width = static_cast<size_t>(std::min(fraction, 1.0) * kBarWidth);
   return fmt::format("[{:.<{}}]", std::string(filled_width, '#'), kBarWidth);
+}
+
+// Returns the epoch, metric, rate and ETA of `status` as one line.
+std::string DescribeJobProgress(const Json& status) {
+  const std::string state = status.value("state", "");
+  const double planned = GetNumber(status, "/epochs_planned");
+  const double committed = GetNumber(status, "/epochs_committed");
+  const double train_seconds =
+      status.value("retained_train_seconds", GetNumber(status, "/seconds/train"));
+  std::string line = state;
+  const double planned_passes = GetNumber(status, "/initialization_passes_planned");
+  const double committed_passes = GetNumber(status, "/initialization_passes_committed");
+  if (committed_passes < planned_passes) {
+    line += fmt::format("  initialization {}/{}", committed_passes, planned_passes);
+  } else if (planned > 0) {
+    line += fmt::format("  epoch {}/{}", committed, planned);
+  }
+  if (const Json validation = status.value("validation", Json()); !validation.empty()) {
+    line += "  " + FormatValue(validation);
+  } else if (const Json history = status.value("history", Json()); !history.empty()) {
+    line += "  loss " + FormatValue(history.back().value("training_loss", Json()));
+  }
+  if (committed > 0 && train_seconds > 0) {
+    const double epoch_seconds = train_seconds / committed;
+    line += fmt::format("  {} ratings/s",
+                        FormatCount(GetNumber(status, "/rating_count") / epoch_seconds));
+    if (state == "training" && planned > committed) {
+      line += "  ETA " + FormatDuration((planned - committed) * epoch_seconds);
+    }
+  }
+  return line;
 }
 
 }  // namespace
@@ -82,34 +114,8 @@ void ProgressDisplay::Update(const Json& status) {
   std::fputs(text.c_str(), stderr);  // Unlike fmt::print, it does not throw if stderr is closed.
 }
 
-std::string DescribeJobProgress(const Json& status) {
-  const std::string state = status.value("state", "");
-  const double planned = GetNumber(status, "/epochs_planned");
-  const double committed = GetNumber(status, "/epochs_committed");
-  const double train_seconds =
-      status.value("retained_train_seconds", GetNumber(status, "/seconds/train"));
-  std::string line = state;
-  const double planned_passes = GetNumber(status, "/initialization_passes_planned");
-  const double committed_passes = GetNumber(status, "/initialization_passes_committed");
-  if (committed_passes < planned_passes) {
-    line += fmt::format("  initialization {}/{}", committed_passes, planned_passes);
-  } else if (planned > 0) {
-    line += fmt::format("  epoch {}/{}", committed, planned);
-  }
-  if (const Json validation = status.value("validation", Json()); !validation.empty()) {
-    line += "  " + FormatValue(validation);
-  } else if (const Json history = status.value("history", Json()); !history.empty()) {
-    line += "  loss " + FormatValue(history.back().value("training_loss", Json()));
-  }
-  if (committed > 0 && train_seconds > 0) {
-    const double epoch_seconds = train_seconds / committed;
-    line += fmt::format("  {} ratings/s",
-                        FormatCount(GetNumber(status, "/rating_count") / epoch_seconds));
-    if (state == "training" && planned > committed) {
-      line += "  ETA " + FormatDuration((planned - committed) * epoch_seconds);
-    }
-  }
-  return line;
+std::string FormatPublishedLocation(const Json& publication) {
+  return ExpandVersion(FormatValue(publication.at("location")), publication.at("version"));
 }
 
 void PrintWarnings(const Json& status) {
@@ -118,19 +124,17 @@ void PrintWarnings(const Json& status) {
   }
 }
 
-int PrintJobStatus(const Json& status, const Output& output) {
+bool PrintJobStatus(const Json& status, const Output& output) {
   std::string text;
+  const auto add_line = [&](std::string_view label, const Json& value) {
+    if (!value.empty()) text += fmt::format("{:17} {}\n", label, FormatValue(value));
+  };
   for (const char* key :
        {"job_id", "state", "waiting_reason", "model", "version", "output", "digest", "rating_count",
         "grid_size", "epochs_committed", "best_epoch", "validation", "comparison", "seconds"}) {
-    if (const Json value = status.value(key, Json()); !value.empty()) {
-      text += fmt::format("{:18}{}\n", key, FormatValue(value));
-    }
+    add_line(key, status.value(key, Json()));
   }
-  if (const Json columns = status.value("/dataset/columns"_json_pointer, Json());
-      !columns.empty()) {
-    text += fmt::format("{:18}{}\n", "columns", FormatValue(columns));
-  }
+  add_line("columns", status.value("/dataset/columns"_json_pointer, Json()));
   for (const char* key : {"rows_per_day", "ratings_per_day"}) {
     constexpr int kMaxPrintedDayCount = 14;
     Json days = status.value(Json::json_pointer("/dataset") / key, Json::object());
@@ -149,7 +153,7 @@ int PrintJobStatus(const Json& status, const Output& output) {
   const Json publication = status.value("publication", Json::object());
   if (!publication.empty()) {
     text += fmt::format("{:18}{}, to {}\n", "publication", FormatValue(publication.at("state")),
-                        FormatValue(publication.at("location")));
+                        FormatPublishedLocation(publication));
   }
   output.Print(status, text);
   PrintWarnings(status);
@@ -161,11 +165,11 @@ int PrintJobStatus(const Json& status, const Output& output) {
                FormatValue(status.at("model")), FormatValue(status.at("version")),
                FormatValue(publication.at("error")), FormatValue(publication.at("location")),
                top_k > 0 ? fmt::format(" --top-k {}", top_k) : "");
-    return kExitFailure;
+    return false;
   }
-  if (status.at("state") != "failed") return 0;
+  if (status.at("state") != "failed") return true;
   fmt::print(stderr, "error: {}\n", FormatValue(status.value("error", Json())));
-  return kExitFailure;
+  return false;
 }
 
 }  // namespace dsgd

@@ -6,10 +6,6 @@
 #include "base/json.h"
 #include "cli/command.h"
 
-namespace CLI {
-class App;
-}
-
 namespace dsgd {
 
 enum class ProgressFormat {
@@ -38,13 +34,13 @@ class ProgressDisplay {
   std::string shown_step_;  // The state, epoch and waiting reason of the last update.
 };
 
-// Returns the epoch, metric, rate and ETA of `status` as one line.
-std::string DescribeJobProgress(const Json& status);
+// Returns the directory that a transfer's status names, with its number in place of {version}.
+std::string FormatPublishedLocation(const Json& publication);
 
 // Prints the "warnings" of a job's or a cluster's status on stderr.
 void PrintWarnings(const Json& status);
 
-// Prints `status` as the command's result. Returns kExitFailure if the job failed, and otherwise 0.
-int PrintJobStatus(const Json& status, const Output& output);
+// Prints `status` as the command's result. Returns false if the job or its publication failed.
+bool PrintJobStatus(const Json& status, const Output& output);
 
 }  // namespace dsgd

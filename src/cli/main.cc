@@ -1,9 +1,6 @@
 #include <CLI/CLI.hpp>
 
-#include "cli/client_commands.h"
-#include "cli/command.h"
-#include "cli/generate_command.h"
-#include "cli/node_commands.h"
+#include "cli/commands.h"
 #include "io/arrow_library.h"
 #include "net/tls_environment.h"
 
@@ -19,7 +16,6 @@ int main(int argc, char** argv) {
   dsgd::AddModelCommands(app);
   dsgd::AddQueryCommands(app);
   dsgd::AddClusterCommands(app);
-  dsgd::AddNodeStatusCommands(app);
   dsgd::AddNodeCommands(app);
   return dsgd::RunCommandLine(app, argc, argv);
 }

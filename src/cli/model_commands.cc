@@ -5,10 +5,10 @@
 
 #include "base/thread_pool.h"
 #include "cli/api_command.h"
-#include "cli/client_commands.h"
+#include "cli/commands.h"
 #include "cli/job_display.h"
+#include "cli/shared_options.h"
 #include "cli/text_format.h"
-#include "cli/training_options.h"
 #include "client/cluster_model.h"
 #include "io/location.h"
 #include "io/model_writer.h"
@@ -22,37 +22,33 @@ struct ModelArguments {
   std::optional<uint64_t> up_to_version;
   bool deletes_all_versions = false;
   std::string request_id = GenerateRequestId();
-  std::string output_location;
-  std::string transfer_location;
+  std::string location;
   std::optional<uint32_t> top_k;
   std::optional<uint32_t> keep_versions;
   std::string shard = "0/1";
   size_t thread_count = 0;
 };
 
-int ListModels(ApiClient& client, const Output& output) {
+void ListModels(ApiClient& client, const Output& output) {
   const Json models = client.Get("/v1/models");
   output.Print(models, FormatTable(models, {"name", "version", "digest"}));
-  return 0;
 }
 
-int ListVersions(const ModelArguments& arguments, ApiClient& client, const Output& output) {
+void ListVersions(const ModelArguments& arguments, ApiClient& client, const Output& output) {
   const Json versions = client.Get(GetModelPath(arguments.name) + "/versions");
   output.Print(versions, FormatTable(versions, {"version", "digest", "job_id", "committed_at",
                                                 "rolled_back_to", "validation"}));
-  return 0;
 }
 
-int RollBackModel(const ModelArguments& arguments, ApiClient& client, const Output& output) {
+void RollBackModel(const ModelArguments& arguments, ApiClient& client, const Output& output) {
   const Json version =
       client.Post(GetModelPath(arguments.name) + "/rollback",
                   {{"version", *arguments.version}, {"request_id", arguments.request_id}});
   output.Print(version, fmt::format("version {} is a copy of version {}",
                                     FormatValue(version.at("version")), *arguments.version));
-  return 0;
 }
 
-int DeleteVersions(const ModelArguments& arguments, ApiClient& client, const Output& output) {
+void DeleteVersions(const ModelArguments& arguments, ApiClient& client, const Output& output) {
   const auto reference = ModelReference::Parse(arguments.name);
   const std::array selectors = {reference.version.has_value(), arguments.version.has_value(),
                                 arguments.up_to_version.has_value(),
@@ -72,32 +68,29 @@ int DeleteVersions(const ModelArguments& arguments, ApiClient& client, const Out
   output.Print(result, numbers.empty()
                            ? "already deleted"
                            : fmt::format("deleted {}@{}", reference.name, fmt::join(numbers, ",")));
-  return 0;
 }
 
-int ExportModel(const ModelArguments& arguments, ApiClient& client, const Output& output) {
+void ExportModel(const ModelArguments& arguments, ApiClient& client, const Output& output) {
   const auto selection = ExportShard::Parse(arguments.shard);
-  auto reference = ModelReference::Parse(arguments.name);
-  if (arguments.version) reference.version = arguments.version;
+  const auto reference = ModelReference::Parse(arguments.name, arguments.version);
   const ClusterModel model(client, reference);
   const auto model_output =
-      ModelOutput::Open(arguments.output_location, {model.GetMetadata().at("digest"), selection});
+      ModelOutput::Open(arguments.location, {model.GetInfo().digest, selection});
   ThreadPool pool(arguments.thread_count);
   const auto fetch_shard = [&](uint32_t stripe) { return model.FetchShard(stripe); };
   WriteModel(model.GetMetadata(), model.GetPartCount(), fetch_shard, selection, pool,
              *model_output);
-  output.Print({{"model", reference.name},
-                {"version", model.GetVersion()},
-                {"digest", model.GetMetadata().at("digest")},
-                {"output", arguments.output_location}},
-               fmt::format("exported {}@{} to {}", reference.name, model.GetVersion(),
-                           arguments.output_location));
-  return 0;
+  output.Print(
+      {{"model", reference.name},
+       {"version", model.GetVersion()},
+       {"digest", model.GetInfo().digest},
+       {"output", arguments.location}},
+      fmt::format("exported {}@{} to {}", reference.name, model.GetVersion(), arguments.location));
 }
 
 // Submits the transfer to the API's `path`, and returns its status once it has succeeded.
 Json RunTransfer(const std::string& path, const ModelArguments& arguments, ApiClient& client) {
-  const Json request = {{"location", MakeAbsoluteLocation(arguments.transfer_location)},
+  const Json request = {{"location", MakeAbsoluteLocation(arguments.location)},
                         {"top_k", arguments.top_k},
                         {"keep_versions", arguments.keep_versions},
                         {"request_id", arguments.request_id}};
@@ -111,38 +104,30 @@ Json RunTransfer(const std::string& path, const ModelArguments& arguments, ApiCl
   return status;
 }
 
-int PublishModel(const ModelArguments& arguments, ApiClient& client, const Output& output) {
-  auto reference = ModelReference::Parse(arguments.name);
-  if (arguments.version) reference.version = arguments.version;
-  const std::string version = reference.version ? std::to_string(*reference.version) : "latest";
-  const Json status =
-      RunTransfer(fmt::format("{}/versions/{}/publish", GetModelPath(reference.name), version),
-                  arguments, client);
-  output.Print(status, fmt::format("published {}@{} to {}", reference.name,
-                                   FormatValue(status.at("version")), arguments.transfer_location));
-  return 0;
+void PublishModel(const ModelArguments& arguments, ApiClient& client, const Output& output) {
+  const auto reference = ModelReference::Parse(arguments.name, arguments.version);
+  const Json status = RunTransfer(reference.GetApiPath() + "/publish", arguments, client);
+  output.Print(status,
+               fmt::format("published {}@{} to {}", reference.name,
+                           FormatValue(status.at("version")), FormatPublishedLocation(status)));
 }
 
-int ImportModel(const ModelArguments& arguments, ApiClient& client, const Output& output) {
+void ImportModel(const ModelArguments& arguments, ApiClient& client, const Output& output) {
   const Json status = RunTransfer(GetModelPath(arguments.name) + "/import", arguments, client);
-  output.Print(status, fmt::format("imported {} as {}@{}", arguments.transfer_location,
-                                   arguments.name, FormatValue(status.at("version"))));
-  return 0;
+  output.Print(status, fmt::format("imported {} as {}@{}", arguments.location, arguments.name,
+                                   FormatValue(status.at("version"))));
 }
 
 }  // namespace
 
 void AddModelCommands(CLI::App& app) {
-  CLI::App& group = GetCommandGroup(
+  CLI::App& group = AddCommandGroup(
       app, "model", "Inspect, export, publish, import, roll back and delete model versions");
   AddApiCommand(group, "list", "List each model's newest version", ListModels);
 
   auto arguments = std::make_shared<ModelArguments>();  // Only one command runs.
   const auto add_command = [&](const char* name, const char* description, auto run) -> CLI::App& {
-    CLI::App& command = AddApiCommand(group, name, description,
-                                      [arguments, run](ApiClient& client, const Output& output) {
-                                        return run(*arguments, client, output);
-                                      });
+    CLI::App& command = AddApiCommand(group, name, description, BindArguments(run, arguments));
     command.add_option("NAME", arguments->name, "Name of the model")->required();
     return command;
   };
@@ -161,7 +146,7 @@ void AddModelCommands(CLI::App& app) {
 
   CLI::App& export_command = add_command("export", "Write a version as Parquet", ExportModel);
   export_command.add_option("--version", arguments->version, "The version (default: the newest)");
-  export_command.add_option("--output", arguments->output_location, "Directory or s3:// prefix")
+  export_command.add_option("--output", arguments->location, "Directory or s3:// prefix")
       ->required();
   export_command.add_option("--shard", arguments->shard,
                             "I/N writes only the I-th of N disjoint sets of rows, from 0");
@@ -178,7 +163,7 @@ void AddModelCommands(CLI::App& app) {
       add_command("import", "Commit a model directory as the next version", ImportModel);
   for (CLI::App* command : {&publish, &import_command}) {
     command
-        ->add_option("LOCATION", arguments->transfer_location,
+        ->add_option("LOCATION", arguments->location,
                      "Directory that all workers share, or s3:// prefix")
         ->required();
   }

@@ -1,8 +1,8 @@
-#include "cli/node_commands.h"
-
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
+#include "cli/commands.h"
+#include "cli/shared_options.h"
 #include "node/health_probe.h"
 #include "node/host_cluster.h"
 #include "node/node_main.h"
@@ -56,8 +56,8 @@ struct NodeArguments {
 
 void AddNodeCommands(CLI::App& app) {
   const auto arguments = std::make_shared<NodeArguments>();
-  CLI::App& meta = *AddCommand(
-      app, "meta", "Run a meta node in the foreground", [arguments](const Output&) -> int {
+  CLI::App& meta =
+      AddCommand(app, "meta", "Run a meta node in the foreground", [arguments](const Output&) {
         RunMetaNode(arguments->ReadConfig(NodeRole::kMeta), arguments->force_recovery);
       });
   arguments->AddOptions(meta);
@@ -65,21 +65,19 @@ void AddNodeCommands(CLI::App& app) {
   meta.add_flag("--force-recovery", arguments->force_recovery,
                 "Restart etcd after the loss of too many meta nodes; may lose acknowledged jobs");
 
-  CLI::App& worker = *AddCommand(app, "worker", "Run a worker in the foreground",
-                                 [arguments](const Output&) -> int {
-                                   RunWorkerNode(arguments->ReadConfig(NodeRole::kWorker));
-                                 });
+  CLI::App& worker = AddCommand(
+      app, "worker", "Run a worker in the foreground",
+      [arguments](const Output&) { RunWorkerNode(arguments->ReadConfig(NodeRole::kWorker)); });
   arguments->AddOptions(worker);
   AddWorkerResourceOptions(worker, arguments->thread_count, arguments->memory_limit_bytes);
   arguments->AddHostOption(worker);
 
-  CLI::App& health = *AddCommand(
+  CLI::App& health = AddCommand(
       app, "health", "Probe the node that runs on this host", [arguments](const Output& output) {
         const NodeConfig config = arguments->ReadConfig(std::nullopt);
         output.Print(ProbeHealth(config, arguments->requires_readiness),
                      fmt::format("{} is {}.", config.name,
                                  arguments->requires_readiness ? "ready" : "running"));
-        return 0;
       });
   arguments->AddConfigOption(health);
   arguments->AddHostOption(health);

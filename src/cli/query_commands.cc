@@ -7,9 +7,9 @@
 
 #include "base/thread_pool.h"
 #include "cli/api_command.h"
-#include "cli/client_commands.h"
+#include "cli/commands.h"
+#include "cli/shared_options.h"
 #include "cli/text_format.h"
-#include "cli/training_options.h"
 #include "client/cluster_model.h"
 #include "client/evaluate.h"
 #include "client/fold_in.h"
@@ -39,202 +39,180 @@ struct QueryArguments {
   std::vector<std::string> selected_ids;
 };
 
-// The model that NAME_OR_DIR names, and the threads that read it.
-class QueryContext {
- public:
-  explicit QueryContext(const QueryArguments& arguments) : pool_(arguments.thread_count) {
-    const std::string& name = arguments.model;
-    if (!arguments.version &&
-        (arguments.cluster.config_path.empty() || name.find('/') != std::string::npos ||
-         std::filesystem::exists(std::filesystem::path(name) / kMetadataFileName) ||
-         std::filesystem::exists(std::filesystem::path(name) / kLatestFileName))) {
-      model_ = OpenDirectory(name);
-      return;
-    }
-    auto reference = ModelReference::Parse(name);
-    if (arguments.version) reference.version = arguments.version;
-    client_ = arguments.cluster.Connect();
-    auto model = std::make_unique<ClusterModel>(*client_, reference);
-    version_ = model->GetVersion();
-    model_ = std::move(model);
-  }
-
-  const FactorSource& GetModel() const { return *model_; }
-  ModelInfo GetInfo() const { return ModelInfo::Parse(model_->GetMetadata()); }
-  Executor& GetExecutor() { return pool_; }
-
-  std::vector<std::string> ResolveIds(Side side, std::vector<std::string> ids) {
-    return ResolveQueryIds(*model_, side, std::move(ids), pool_);
-  }
-
-  // Adds the fields that say which version gave `result`.
-  Json AddVersion(Json result) const {
-    result["digest"] = model_->GetMetadata().at("digest");
-    if (version_) result["version"] = *version_;
-    return result;
-  }
-
- private:
-  static std::unique_ptr<FactorSource> OpenDirectory(const std::string& name) {
-    if (name.find('/') == std::string::npos && !std::filesystem::exists(name)) {
-      throw Error(ErrorCode::kInvalidArgument,
-                  "{:?} is not a directory; for a model on a cluster, pass --cluster FILE or set "
-                  "DSGD_CLUSTER",
-                  name);
-    }
-    return OpenModelDirectory(name);
-  }
-
-  ThreadPool pool_;
-  std::unique_ptr<ApiClient> client_;
-  std::unique_ptr<FactorSource> model_;
-  std::optional<uint64_t> version_;
-};
-
 // Ids have the JSON type that matches the exported column.
 Json ConvertId(IdView id, IdType type) {
   if (type == IdType::kString) return id.ToText();
   return type == IdType::kInt64 ? Json(static_cast<int64_t>(id.bits)) : Json(id.bits);
 }
 
-void AddWarning(const std::string& message, Json& result) {
-  fmt::print(stderr, "warning: {}\n", message);
-  result["warnings"].push_back(message);
+bool IsDirectoryQuery(const QueryArguments& arguments) {
+  if (arguments.version) return false;
+  if (arguments.model.find('/') != std::string::npos) return true;
+  const std::filesystem::path path = arguments.model;
+  if (!arguments.cluster.config_path.empty()) {
+    return exists(path / kMetadataFileName) || exists(path / kLatestFileName);
+  }
+  if (exists(path)) return true;
+  throw Error(ErrorCode::kInvalidArgument,
+              "{:?} is not a directory; for a model on a cluster, pass --cluster FILE or set "
+              "DSGD_CLUSTER",
+              arguments.model);
 }
 
-// Returns the query with its excluded ids resolved. A list may hold items that the model lacks, but
-// text among integer ids is a header or a further column, which adds a warning to `result`.
-ItemQuery ResolveQuery(ItemQuery query, QueryContext& context, Json& result) {
-  query.excluded_ids = context.ResolveIds(Side::kItems, std::move(query.excluded_ids));
-  const auto is_text = [](auto& id) { return IdView::FromText(id).kind == IdKind::kText; };
-  const auto first_text = std::ranges::find_if(query.excluded_ids, is_text);
-  if (first_text != query.excluded_ids.end() &&
-      context.GetInfo().dataset.item_id_type != IdType::kString) {
-    AddWarning(fmt::format("the model's item ids are integers, but {} of the {} excluded ids are "
-                           "not, such as {:?}",
-                           std::ranges::count_if(query.excluded_ids, is_text),
-                           query.excluded_ids.size(), *first_text),
-               result);
+// One query on the model that NAME_OR_DIR names. Each public method prints the command's result.
+class Query {
+ public:
+  Query(const QueryArguments& arguments, const Output& output)
+      : arguments_(arguments), output_(output), pool_(arguments.thread_count) {
+    if (IsDirectoryQuery(arguments)) {
+      model_ = OpenModelDirectory(arguments.model);
+    } else {
+      const auto reference = ModelReference::Parse(arguments.model, arguments.version);
+      client_ = arguments.cluster.Connect();
+      auto model = std::make_unique<ClusterModel>(*client_, reference);
+      result_["version"] = model->GetVersion();
+      model_ = std::move(model);
+    }
+    result_["digest"] = model_->GetInfo().digest;
+    ExcludeItems(ResolveQueryIds(*model_, Side::kItems, arguments.query.excluded_ids, pool_));
+    WarnOfTextIds(query_.excluded_ids);
   }
-  return query;
-}
 
-int PrintItems(const RankedItems& ranked, Json result, const QueryContext& context,
-               const Output& output) {
-  if (ranked.is_fallback) {
-    fmt::print(stderr,
-               "warning: the id is not in the model, or the user has a zero vector; ranking items "
-               "for the mean user\n");
+  void PrintRecommendations(const std::string& user_text) {
+    const std::string user_id = ResolveQueryIds(*model_, Side::kUsers, {user_text}, pool_)[0];
+    if (!arguments_.rated_input.inputs.empty()) {
+      const auto rated_ids = ReadRatedItems(*model_, arguments_.rated_input, user_id, pool_);
+      ExcludeItems(rated_ids);
+      result_["excluded_rated_count"] = rated_ids.size();
+      if (rated_ids.empty()) {
+        AddWarning(fmt::format(
+            "no row of the --exclude-rated input has user {} and an item of the model", user_id));
+      }
+    }
+    PrintItems(RecommendForUser(*model_, user_id, query_, pool_));
   }
-  const IdType id_type = context.GetInfo().dataset.item_id_type;
-  Json items = Json::array();
-  for (const ScoredItem& item : ranked.items) {
-    items.push_back({{"id", ConvertId(item.GetId(), id_type)}, {"score", item.score}});
-  }
-  const std::string text = output.is_json ? "" : FormatTable(items, {"id", "score"});
-  result["items"] = std::move(items);
-  result["fallback"] = ranked.is_fallback;
-  output.Print(context.AddVersion(std::move(result)), text);
-  return 0;
-}
 
-int RecommendForNewUser(const QueryArguments& arguments, QueryContext& context,
-                        const Output& output) {
-  const Objective objective = context.GetInfo().objective;
-  Json result;
-  ItemQuery query = ResolveQuery(arguments.query, context, result);
-  std::vector<ItemValue> values;
-  std::vector<std::string> item_ids;
-  for (const std::string& text : arguments.item_values) {
-    values.push_back(ItemValue::Parse(text, objective));
-    item_ids.push_back(values.back().item_id);
+  void PrintNewUserRecommendations() {
+    std::vector<ItemValue> values;
+    std::vector<std::string> item_ids;
+    for (const std::string& text : arguments_.item_values) {
+      values.push_back(ItemValue::Parse(text, model_->GetInfo().objective));
+      item_ids.push_back(values.back().item_id);
+    }
+    item_ids = ResolveQueryIds(*model_, Side::kItems, item_ids, pool_);
+    for (size_t index = 0; index < values.size(); ++index) values[index].item_id = item_ids[index];
+    ExcludeItems(item_ids);
+    const auto [user, unknown_ids] = FoldInUser(*model_, values, pool_);
+    for (const std::string& id : unknown_ids) {
+      fmt::print(stderr, "warning: item {:?} is not in the model\n", id);
+    }
+    result_.update({{"unknown_items", unknown_ids}, {"user", nullptr}});
+    if (user) result_["user"] = {{"features", user->features}, {"bias", user->bias}};
+    PrintItems(RecommendForRow(*model_, user ? &*user : nullptr, query_, pool_));
   }
-  item_ids = context.ResolveIds(Side::kItems, std::move(item_ids));
-  for (size_t index = 0; index < values.size(); ++index) values[index].item_id = item_ids[index];
-  query.excluded_ids.insert(query.excluded_ids.end(), item_ids.begin(), item_ids.end());
-  const auto [user, unknown_ids] = FoldInUser(context.GetModel(), values, context.GetExecutor());
-  for (const std::string& id : unknown_ids) {
-    fmt::print(stderr, "warning: item {:?} is not in the model\n", id);
-  }
-  result.update({{"unknown_items", unknown_ids}, {"user", nullptr}});
-  if (user) result["user"] = {{"features", user->features}, {"bias", user->bias}};
-  return PrintItems(
-      RecommendForRow(context.GetModel(), user ? &*user : nullptr, query, context.GetExecutor()),
-      result, context, output);
-}
 
-int RunTableQuery(const QueryArguments& arguments, Side side, const Output& output) {
-  QueryContext context(arguments);
-  Json result;
-  RankingTableOptions options{.side = side,
-                              .query = ResolveQuery(arguments.query, context, result),
-                              .rated_input = arguments.rated_input,
-                              .output = *arguments.table_output};
-  if (!arguments.selects_all) {
-    options.selected_ids = context.ResolveIds(side, arguments.selected_ids);
+  void PrintSimilarItems(const std::string& item_text) {
+    const std::string item_id = ResolveQueryIds(*model_, Side::kItems, {item_text}, pool_)[0];
+    PrintItems(FindSimilarItems(*model_, item_id, query_, pool_));
   }
-  const RankingTableSummary summary =
-      WriteRankingTable(context.GetModel(), options, context.GetExecutor());
-  result.update({{"output", options.output}, {"row_count", summary.row_count}});
-  if (summary.excluded_rated_count) result["excluded_rated_count"] = *summary.excluded_rated_count;
-  for (const std::string& warning : summary.warnings) AddWarning(warning, result);
-  output.Print(context.AddVersion(std::move(result)),
-               fmt::format("wrote the best items of {} {} to {}", summary.row_count,
-                           GetSideName(side), options.output));
-  return 0;
-}
 
-int RunRecommend(const QueryArguments& arguments, const Output& output) {
-  if (arguments.table_output) return RunTableQuery(arguments, Side::kUsers, output);
-  if (!arguments.id && arguments.item_values.empty()) {
+  void WriteTable(Side side, const std::string& location) {
+    RankingTableOptions options{
+        .side = side, .query = query_, .rated_input = arguments_.rated_input, .output = location};
+    if (!arguments_.selects_all) {
+      options.selected_ids = ResolveQueryIds(*model_, side, arguments_.selected_ids, pool_);
+    }
+    const auto [row_count, rated_count, warnings] = WriteRankingTable(*model_, options, pool_);
+    result_.update({{"output", location}, {"row_count", row_count}});
+    if (rated_count) result_["excluded_rated_count"] = *rated_count;
+    for (const std::string& warning : warnings) AddWarning(warning);
+    output_.Print(result_, fmt::format("wrote the best items of {} {} to {}", row_count,
+                                       GetSideName(side), location));
+  }
+
+  void PrintMetrics() {
+    const Json metrics = EvaluateModel(*model_, arguments_.evaluation, pool_);
+    Json rows = Json::array();
+    for (const auto& [name, value] : metrics.items()) {
+      if (name.starts_with("popularity_")) continue;
+      rows.push_back({{"metric", name},
+                      {"model", value},
+                      {"popularity", metrics.value("popularity_" + name, Json())}});
+    }
+    result_.update(metrics);
+    output_.Print(result_, FormatTable(rows, {"metric", "model", "popularity"}));
+  }
+
+ private:
+  void AddWarning(const std::string& message) {
+    fmt::print(stderr, "warning: {}\n", message);
+    result_["warnings"].push_back(message);
+  }
+
+  void ExcludeItems(const std::vector<std::string>& ids) {
+    query_.excluded_ids.insert(query_.excluded_ids.end(), ids.begin(), ids.end());
+  }
+
+  // A list may hold items that the model lacks, but text among integer ids is a header or a further
+  // column.
+  void WarnOfTextIds(const std::vector<std::string>& ids) {
+    if (model_->GetInfo().dataset.item_id_type == IdType::kString) return;
+    const auto is_text = [](auto& id) { return IdView::FromText(id).kind == IdKind::kText; };
+    const auto first_text = std::ranges::find_if(ids, is_text);
+    if (first_text == ids.end()) return;
+    AddWarning(fmt::format(
+        "the model's item ids are integers, but {} of the {} excluded ids are not, such as {:?}",
+        std::ranges::count_if(ids, is_text), ids.size(), *first_text));
+  }
+
+  void PrintItems(const RankedItems& ranked) {
+    if (ranked.is_fallback) {
+      fmt::print(stderr,
+                 "warning: the id is not in the model, or the user has a zero vector; ranking "
+                 "items for the mean user\n");
+    }
+    const IdType id_type = model_->GetInfo().dataset.item_id_type;
+    Json& items = result_["items"] = Json::array();
+    for (const ScoredItem& item : ranked.items) {
+      items.push_back({{"id", ConvertId(item.GetId(), id_type)}, {"score", item.score}});
+    }
+    result_["fallback"] = ranked.is_fallback;
+    output_.Print(result_, output_.is_json ? "" : FormatTable(items, {"id", "score"}));
+  }
+
+  const QueryArguments& arguments_;
+  const Output& output_;
+  ThreadPool pool_;
+  std::unique_ptr<ApiClient> client_;
+  std::unique_ptr<FactorSource> model_;
+  ItemQuery query_{.top_k = arguments_.query.top_k};  // With resolved ids.
+  Json result_;
+};
+
+void RunRecommend(const QueryArguments& arguments, const Output& output) {
+  if (arguments.table_output) {
+    Query(arguments, output).WriteTable(Side::kUsers, *arguments.table_output);
+  } else if (arguments.id) {
+    Query(arguments, output).PrintRecommendations(*arguments.id);
+  } else if (!arguments.item_values.empty()) {
+    Query(arguments, output).PrintNewUserRecommendations();
+  } else {
     throw Error(ErrorCode::kInvalidArgument, "recommend needs --user, --fold-in or --all-users");
   }
-  QueryContext context(arguments);
-  if (!arguments.id) return RecommendForNewUser(arguments, context, output);
-  const std::string user_id = context.ResolveIds(Side::kUsers, {*arguments.id})[0];
-  Json result;
-  ItemQuery query = ResolveQuery(arguments.query, context, result);
-  if (!arguments.rated_input.inputs.empty()) {
-    const std::vector<std::string> rated_ids =
-        ReadRatedItems(context.GetModel(), arguments.rated_input, user_id, context.GetExecutor());
-    query.excluded_ids.insert(query.excluded_ids.end(), rated_ids.begin(), rated_ids.end());
-    result["excluded_rated_count"] = rated_ids.size();
-    if (rated_ids.empty()) {
-      AddWarning(
-          fmt::format("no row of the --exclude-rated input has user {} and an item of the model",
-                      user_id),
-          result);
-    }
-  }
-  return PrintItems(RecommendForUser(context.GetModel(), user_id, query, context.GetExecutor()),
-                    result, context, output);
 }
 
-int RunSimilar(const QueryArguments& arguments, const Output& output) {
-  if (arguments.table_output) return RunTableQuery(arguments, Side::kItems, output);
-  if (!arguments.id)
+void RunSimilar(const QueryArguments& arguments, const Output& output) {
+  if (arguments.table_output) {
+    Query(arguments, output).WriteTable(Side::kItems, *arguments.table_output);
+  } else if (arguments.id) {
+    Query(arguments, output).PrintSimilarItems(*arguments.id);
+  } else {
     throw Error(ErrorCode::kInvalidArgument, "similar needs --item or --all-items");
-  QueryContext context(arguments);
-  const std::string item_id = context.ResolveIds(Side::kItems, {*arguments.id})[0];
-  Json result;
-  const ItemQuery query = ResolveQuery(arguments.query, context, result);
-  return PrintItems(FindSimilarItems(context.GetModel(), item_id, query, context.GetExecutor()),
-                    result, context, output);
+  }
 }
 
-int RunEvaluate(const QueryArguments& arguments, const Output& output) {
-  QueryContext context(arguments);
-  const Json metrics =
-      EvaluateModel(context.GetModel(), arguments.evaluation, context.GetExecutor());
-  Json rows = Json::array();
-  for (const auto& [name, value] : metrics.items()) {
-    if (name.starts_with("popularity_")) continue;
-    rows.push_back({{"metric", name},
-                    {"model", value},
-                    {"popularity", metrics.value("popularity_" + name, Json())}});
-  }
-  output.Print(context.AddVersion(metrics), FormatTable(rows, {"metric", "model", "popularity"}));
-  return 0;
+void RunEvaluate(const QueryArguments& arguments, const Output& output) {
+  Query(arguments, output).PrintMetrics();
 }
 
 const CLI::Range kPositiveCount(uint64_t{1}, uint64_t{INT64_MAX}, "POSITIVE");
@@ -327,9 +305,7 @@ void AddEvaluateOptions(CLI::App& command, EvaluationOptions& options) {
 void AddQueryCommands(CLI::App& app) {
   auto arguments = std::make_shared<QueryArguments>();  // Only one command runs.
   const auto add_command = [&](const char* name, const char* description, auto run) -> CLI::App& {
-    CLI::App& command = *AddCommand(app, name, description, [arguments, run](const Output& output) {
-      return run(*arguments, output);
-    });
+    CLI::App& command = AddCommand(app, name, description, BindArguments(run, arguments));
     command
         .add_option("NAME_OR_DIR", arguments->model,
                     "A model directory, or NAME or NAME@VERSION on a cluster")

@@ -4,9 +4,9 @@
 
 #include "base/event_loop.h"
 #include "base/thread_pool.h"
-#include "cli/client_commands.h"
+#include "cli/commands.h"
 #include "cli/job_display.h"
-#include "cli/training_options.h"
+#include "cli/shared_options.h"
 #include "io/factor_source.h"
 #include "io/model_writer.h"
 #include "local/local_training.h"
@@ -50,7 +50,7 @@ void TrainModel(const TrainArguments& arguments, JobStatus& status) {
   display.Update(status);
 }
 
-int RunTrain(const TrainArguments& arguments, const Output& output) {
+void RunTrain(const TrainArguments& arguments, const Output& output) {
   ValidateOptions(arguments.spec.options);
   ValidateInputOptions(arguments.spec.input);
   const TimePoint start = Clock::now();
@@ -64,7 +64,7 @@ int RunTrain(const TrainArguments& arguments, const Output& output) {
     status.SetFailed(error.what());
   }
   status.seconds.total = ToSeconds(Clock::now() - start);
-  return PrintJobStatus(status, output);
+  if (!PrintJobStatus(status, output)) throw ReportedFailure();
 }
 
 }  // namespace
@@ -72,8 +72,8 @@ int RunTrain(const TrainArguments& arguments, const Output& output) {
 void AddTrainCommand(CLI::App& app) {
   auto arguments = std::make_shared<TrainArguments>();
   CLI::App& command =
-      *AddCommand(app, "train", "Train in this process, to the same bits as a cluster",
-                  [arguments](const Output& output) { return RunTrain(*arguments, output); });
+      AddCommand(app, "train", "Train in this process, to the same bits as a cluster",
+                 BindArguments(RunTrain, arguments));
   AddTrainingOptions(command, arguments->spec.input, arguments->spec.options);
   command.add_option("--output", arguments->output_location, "Model directory or s3:// prefix")
       ->required();

@@ -32,31 +32,36 @@ std::string EncodeRowFilter(const std::set<IdView>& ids) {
 
 }  // namespace
 
-ModelReference ModelReference::Parse(const std::string& text) {
+ModelReference ModelReference::Parse(const std::string& text,
+                                     std::optional<uint64_t> version_option) {
   const size_t separator = text.find('@');
-  ModelReference reference{text.substr(0, separator)};
+  ModelReference reference{text.substr(0, separator), version_option};
   if (separator == std::string::npos || text.substr(separator) == "@latest") return reference;
   const IdView version = IdView::FromText(std::string_view(text).substr(separator + 1));
   if (version.kind != IdKind::kUnsigned || version.bits == 0) {
     throw Error(ErrorCode::kInvalidArgument, "expected NAME or NAME@VERSION, got {:?}", text);
   }
-  reference.version = version.bits;
+  reference.version = version_option.value_or(version.bits);
   return reference;
 }
 
-ClusterModel::ClusterModel(ApiClient& client, const ModelReference& reference)
-    : client_(client), name_(reference.name) {
-  const Json manifest =
-      AcquireLease(reference.version ? std::to_string(*reference.version) : "latest", std::nullopt);
-  version_ = manifest.at("version");
-  metadata_ = std::make_unique<Json>(manifest.at("metadata"));
+std::string ModelReference::GetApiPath() const {
+  return GetModelPath(name) + "/versions/" + (version ? std::to_string(*version) : "latest");
+}
+
+ClusterModel::ClusterModel(ApiClient& client, ModelReference reference)
+    : client_(client), reference_(std::move(reference)) {
+  const Json manifest = AcquireLease(std::nullopt);
+  reference_.version = manifest.at("version").get<uint64_t>();
+  SetMetadata(manifest.at("metadata"));
   for (const Json& shard : manifest.at("shards")) {
     shard_digests_.push_back(Digest::ParseHex(shard.at("digest").get<std::string>()));
   }
-  if (ComputeModelDigest(shard_digests_).ToHex() !=
-      manifest.at("shard_list_digest").get<std::string>()) {
-    throw Error(ErrorCode::kCorruption, "the shards of {}@{} do not match its digest", name_,
-                version_);
+  if (shard_digests_.size() != GetPartCount() ||
+      ComputeModelDigest(shard_digests_).ToHex() !=
+          manifest.at("shard_list_digest").get<std::string>()) {
+    throw Error(ErrorCode::kCorruption, "the shards of {}@{} do not match its digest",
+                reference_.name, GetVersion());
   }
   StoreHolders(manifest);
   renewal_thread_ = std::jthread([this](const std::stop_token& stop) {
@@ -70,12 +75,9 @@ ClusterModel::ClusterModel(ApiClient& client, const ModelReference& reference)
   });
 }
 
-ClusterModel::~ClusterModel() = default;
-
-Json ClusterModel::AcquireLease(const std::string& version,
-                                std::optional<Milliseconds> timeout) const {
+Json ClusterModel::AcquireLease(std::optional<Milliseconds> timeout) const {
   return client_.Send({.method = "POST",
-                       .path = fmt::format("{}/versions/{}/leases", GetModelPath(name_), version),
+                       .path = reference_.GetApiPath() + "/leases",
                        .body = Json{{"lease_id", lease_id_}}.dump(),
                        .timeout = timeout});
 }
@@ -94,7 +96,7 @@ void ClusterModel::RenewLease() const {
   const std::lock_guard lock(renewal_mutex_);
   if (Clock::now() - renewal_time_ < kRetryInterval) return;
   try {
-    StoreHolders(AcquireLease(std::to_string(version_), kLeaseRenewalTimeout));
+    StoreHolders(AcquireLease(kLeaseRenewalTimeout));
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
     // The known holders serve shards without a leader. If they fail too, FetchShard reports it.
   }
@@ -136,8 +138,8 @@ Buffer ClusterModel::CallHolders(uint32_t stripe, HttpCall call,
     std::this_thread::sleep_for(kRetryInterval);
     RenewLease();
   }
-  throw Error(ErrorCode::kUnavailable, "cannot read shard {} of {}@{}: {}", stripe, name_, version_,
-              failure);
+  throw Error(ErrorCode::kUnavailable, "cannot read shard {} of {}@{}: {}", stripe, reference_.name,
+              GetVersion(), failure);
 }
 
 Buffer ClusterModel::FetchShard(uint32_t stripe) const {

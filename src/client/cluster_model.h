@@ -14,8 +14,13 @@ namespace dsgd {
 
 // "NAME" or "NAME@VERSION".
 struct ModelReference {
-  // Throws kInvalidArgument if the version is not a positive number or "latest".
-  static ModelReference Parse(const std::string& text);
+  // Throws kInvalidArgument if the version is not a positive number or "latest". `version_option`
+  // takes precedence over it.
+  static ModelReference Parse(const std::string& text,
+                              std::optional<uint64_t> version_option = std::nullopt);
+
+  // Returns the version's path in the HTTP API.
+  std::string GetApiPath() const;
 
   std::string name;
   std::optional<uint64_t> version;  // The newest if empty.
@@ -25,23 +30,20 @@ struct ModelReference {
 class ClusterModel : public FactorSource {
  public:
   // `client` must outlive this object. Throws kNotFound for an unknown model or version.
-  ClusterModel(ApiClient& client, const ModelReference& reference);
-  ~ClusterModel() override;
+  ClusterModel(ApiClient& client, ModelReference reference);
 
-  uint64_t GetVersion() const { return version_; }
+  uint64_t GetVersion() const { return reference_.version.value(); }
 
   // Returns the shard after verifying its digest. It tries every holder and asks the leader for new
   // ones, and throws kUnavailable once that has failed for twice the client's timeout.
   Buffer FetchShard(uint32_t stripe) const;
 
-  const Json& GetMetadata() const override { return *metadata_; }
-  uint32_t GetPartCount() const override { return shard_digests_.size(); }
   // The holder verifies the shard and sends only the needed rows.
   void ScanPart(Side side, uint32_t part, const std::set<IdView>& needed_ids,
                 const BatchVisitor& visit) const override;
 
  private:
-  Json AcquireLease(const std::string& version, std::optional<Milliseconds> timeout) const;
+  Json AcquireLease(std::optional<Milliseconds> timeout) const;
   void StoreHolders(const Json& manifest) const;
   void RenewLease() const;
   // Returns the holders of `stripe`, those that failed least often first.
@@ -52,10 +54,8 @@ class ClusterModel : public FactorSource {
                      const std::function<void(const Buffer&)>& verify) const;
 
   ApiClient& client_;
-  const std::string name_;
+  ModelReference reference_;
   const std::string lease_id_ = GenerateRequestId();
-  uint64_t version_ = 0;
-  std::unique_ptr<Json> metadata_;
   std::vector<Digest> shard_digests_;
 
   mutable std::mutex mutex_;

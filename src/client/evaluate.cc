@@ -12,6 +12,7 @@
 #include "ranking/factor_table.h"
 #include "scoring/item_index.h"
 #include "scoring/metrics.h"
+#include "scoring/tasks.h"
 
 namespace dsgd {
 namespace {
@@ -20,11 +21,6 @@ constexpr size_t kBlockUserCount = 256;
 constexpr uint32_t kNotRanked = UINT32_MAX;
 
 enum class RowKind : uint8_t { kTraining, kTest };
-
-struct Pair {
-  uint32_t user;
-  uint32_t item;
-};
 
 struct RankedUser {
   uint32_t row = 0;
@@ -70,7 +66,7 @@ class Evaluation {
   Evaluation(const FactorSource& model, const EvaluationOptions& options, Executor& executor)
       : options_(options),
         executor_(executor),
-        info_(ModelInfo::Parse(model.GetMetadata())),
+        info_(model.GetInfo()),
         source_(OpenRows(options.input, info_.objective)),
         splits_(source_->ListSplits().splits),
         users_(model, Side::kUsers, executor),
@@ -138,28 +134,22 @@ class Evaluation {
   void AddRmse(const TestSet& test_set, Json& result) const {
     // Errors are added in ascending order, because the order of the model's rows varies.
     std::vector<double> user_errors(users_.size());
-    std::atomic<uint64_t> row_count = 0;
-    RunParallelFor(
-        executor_, (users_.size() + kBlockUserCount - 1) / kBlockUserCount, [&](size_t block) {
-          uint64_t block_row_count = 0;
-          std::vector<double> errors;
-          const size_t end = std::min(users_.size(), (block + 1) * kBlockUserCount);
-          for (size_t user = block * kBlockUserCount; user < end; ++user) {
-            const QueryScorer scorer(Similarity::kPrediction, users_.GetFeatures(user),
-                                     info_.global_bias + users_.GetBias(user));
-            errors.clear();
-            for (const TestRow& row : test_set.GetRows(user)) {
-              if (row.is_training_pair) continue;
-              const double error =
-                  scorer.ComputeScore(items_.GetFeatures(row.item), items_.GetBias(row.item)) -
-                  row.value;
-              errors.push_back(error * error);
-            }
-            user_errors[user] = SumInAscendingOrder(errors);
-            block_row_count += errors.size();
-          }
-          row_count += block_row_count;
-        });
+    std::vector<uint64_t> user_row_counts(users_.size());
+    RunInTasks(&executor_, users_.size(), kBlockUserCount, [&](size_t user) {
+      const QueryScorer scorer(Similarity::kPrediction, users_.GetFeatures(user),
+                               info_.global_bias + users_.GetBias(user));
+      std::vector<double> errors;
+      errors.reserve(test_set.GetRows(user).size());
+      for (const TestRow& row : test_set.GetRows(user)) {
+        if (row.is_training_pair) continue;
+        const double error =
+            scorer.ComputeScore(items_.GetFeatures(row.item), items_.GetBias(row.item)) - row.value;
+        errors.push_back(error * error);
+      }
+      user_errors[user] = SumInAscendingOrder(errors);
+      user_row_counts[user] = errors.size();
+    });
+    const uint64_t row_count = std::reduce(user_row_counts.begin(), user_row_counts.end());
     if (row_count == 0) {
       throw Error(ErrorCode::kInvalidInput,
                   "no test row is left to evaluate: {} pairs are also training pairs, and the "
@@ -167,7 +157,7 @@ class Evaluation {
                   test_set.CountTrainingPairs());
     }
     result["rmse"] = std::sqrt(SumInAscendingOrder(user_errors) / static_cast<double>(row_count));
-    result["test_row_count"] = row_count.load();
+    result["test_row_count"] = row_count;
   }
 
   void SelectUsers(const TestSet& test_set) {
@@ -203,20 +193,22 @@ class Evaluation {
     std::atomic<bool> has_known_row = false;
     const bool has_dislikes = GetTraits(info_.objective).has_dislikes;
     RunParallelFor(executor_, std::min(executor_.GetThreadCount(), splits_.size()), [&](size_t) {
-      std::vector<Pair> ranked_pairs;
+      std::vector<std::pair<uint32_t, uint32_t>> ranked_pairs;
       std::vector<uint64_t> thread_counts(items_.size());  // Hit items would contend otherwise.
       for (size_t split = next_split++; split < splits_.size(); split = next_split++) {
         VisitKnownRows(splits_[split], RowKind::kTraining, [&](const TestRow& row) {
           if (!has_known_row) has_known_row = true;
           if (!has_dislikes || row.value >= 0) ++thread_counts[row.item];
           test_set.MarkTrainingPair(row.user, row.item);
-          if (ranked_indices_[row.user] != kNotRanked) ranked_pairs.push_back({row.user, row.item});
+          if (ranked_indices_[row.user] != kNotRanked) {
+            ranked_pairs.emplace_back(row.user, row.item);
+          }
         });
       }
       const std::lock_guard lock(mutex);
       std::ranges::transform(row_counts, thread_counts, row_counts.begin(), std::plus());
-      for (const Pair pair : ranked_pairs) {
-        ranked_users_[ranked_indices_[pair.user]].training_items.push_back(pair.item);
+      for (const auto& [user, item] : ranked_pairs) {
+        ranked_users_[ranked_indices_[user]].training_items.push_back(item);
       }
     });
     if (!has_known_row) {
@@ -230,7 +222,7 @@ class Evaluation {
     const RankingOrder order{info_.dataset.item_id_type, &items_.GetIds()};
     const ItemIndex item_index(Similarity::kPrediction, items_.GetRows(), order, &executor_);
     const PopularityRanking popularity(item_row_counts, order);
-    std::vector<MetricSums> sums((ranked_users_.size() + kBlockUserCount - 1) / kBlockUserCount);
+    std::vector<MetricSums> sums(CountGroups(ranked_users_.size(), kBlockUserCount));
     RunParallelFor(executor_, sums.size(), [&](size_t block) {
       const auto rest = std::span(ranked_users_).subspan(block * kBlockUserCount);
       sums[block] =

@@ -116,7 +116,7 @@ ItemValue ItemValue::Parse(const std::string& text, Objective objective) {
 
 FoldInResult FoldInUser(const FactorSource& model, const std::vector<ItemValue>& values,
                         Executor& executor) {
-  const ModelInfo info = ModelInfo::Parse(model.GetMetadata());
+  const ModelInfo& info = model.GetInfo();
   std::set<IdView> ids;
   std::map<IdView, std::vector<double>> values_by_id;
   for (const auto& [item_id, value] : values) {

@@ -5,7 +5,7 @@
 #include <numeric>
 #include <utility>
 
-#include "io/rated_source.h"
+#include "io/input_source.h"
 #include "model/dataset.h"
 #include "model/objectives/objective.h"
 

@@ -26,7 +26,7 @@ std::atomic<const ArrowLibrary*> loaded_library = nullptr;
 const ArrowLibrary& GetArrowLibrary() {
   if (const ArrowLibrary* library = loaded_library) return *library;
   void* handle = dlopen(kLibraryName, RTLD_LAZY);
-  const auto* entry = static_cast<const ArrowLibraryEntry*>(
+  const auto* entry = static_cast<const ArrowLibrary*>(
       handle == nullptr ? nullptr : dlsym(handle, "kDsgdArrowPlugin"));
   if (entry == nullptr) {
     utsname host{};  // A job's error does not otherwise name the worker.
@@ -40,25 +40,25 @@ const ArrowLibrary& GetArrowLibrary() {
     throw Error(ErrorCode::kIo, "{} has version {}, but this process has version {}; restart it",
                 kLibraryName, entry->version, DSGD_VERSION);
   }
-  loaded_library = entry->library;
-  return *entry->library;
+  loaded_library = entry;
+  return *entry;
 }
 
 S3ShutdownGuard::~S3ShutdownGuard() {
-  if (const ArrowLibrary* library = loaded_library) library->FinalizeS3();
+  if (const ArrowLibrary* library = loaded_library) library->finalize_s3();
 }
 
 std::string FindModelDirectory(const std::string& location) {
-  return GetArrowLibrary().FindModelDirectory(location);
+  return GetArrowLibrary().find_model_directory(location);
 }
 
 std::unique_ptr<FactorSource> OpenModelDirectory(const std::string& location) {
-  return GetArrowLibrary().OpenModelDirectory(location);
+  return GetArrowLibrary().open_model_directory(location);
 }
 
 std::unique_ptr<ModelOutput> ModelOutput::Open(const std::string& location,
                                                const ExportIdentity& identity) {
-  return GetArrowLibrary().OpenModelOutput(location, identity);
+  return GetArrowLibrary().open_model_output(location, identity);
 }
 
 }  // namespace dsgd

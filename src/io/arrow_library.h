@@ -29,41 +29,52 @@ struct SyntheticOutput {
   EventLogOptions events;
 };
 
-// Thread-safe. The methods block, and throw Error.
-class ArrowLibrary {
- public:
-  virtual ~ArrowLibrary() = default;
+// The arguments of OpenInputSource.
+struct SourceSpec {
+  InputOptions options;
+  Objective objective;
+  AllowedRoots roots;
+};
 
-  // Appends the splits of `inputs`, and the state of each file to listing.fingerprint. It opens
-  // only a few files per input, so its time does not depend on the files' sizes.
-  virtual void ListFileSplits(const std::vector<std::string>& inputs, bool is_validation,
-                              const InputOptions& options, Objective objective,
-                              const AllowedRoots& roots, InputListing& listing) const = 0;
+// Only the library defines these; other code calls them through ArrowLibrary. They are thread-safe,
+// block, and throw Error.
+namespace plugin {
 
-  // See InputSource::ReadSplit. It fails if the file has changed since it was listed.
-  virtual SplitSummary ReadFileSplit(
-      const proto::input::SplitDescriptor& split, const InputOptions& options, Objective objective,
-      const AllowedRoots& roots, const std::function<void(const RatingBatch&)>& consume) const = 0;
+// Appends the splits of `inputs`, and the state of each file to listing.fingerprint. It opens only
+// a few files per input, so its time does not depend on the files' sizes.
+void ListFileSplits(const std::vector<std::string>& inputs, bool is_validation,
+                    const SourceSpec& spec, InputListing& listing);
 
-  // See InputSource::CountSteps.
-  virtual ReleaseHandle CountSteps(std::atomic<uint64_t>& step_count) const = 0;
+// See InputSource::ReadSplit. It fails if the file has changed since it was listed.
+SplitSummary ReadFileSplit(const proto::input::SplitDescriptor& split, const SourceSpec& spec,
+                           const std::function<void(const RatingBatch&)>& consume);
 
-  // Writes one shard of the split that `spec` names into output.directory, and returns its row
-  // count. Each file appears atomically. Shards may share a directory and may be written again;
-  // files of any other data set in it cause kConflict.
-  virtual uint64_t WriteSyntheticShard(const SyntheticSpec& spec, const SyntheticOutput& output,
-                                       Executor& executor) const = 0;
+// Writes one shard of the split that `spec` names into output.directory, and returns its row count.
+// Each file appears atomically. Shards may share a directory and may be written again; files of any
+// other data set in it cause kConflict.
+uint64_t WriteSyntheticShard(const SyntheticSpec& spec, const SyntheticOutput& output,
+                             Executor& executor);
 
-  // Other modules call these through io/factor_source.h and ModelOutput::Open.
-  virtual std::string FindModelDirectory(const std::string& location) const = 0;
-  virtual std::unique_ptr<FactorSource> OpenModelDirectory(const std::string& location) const = 0;
-  virtual std::unique_ptr<ModelOutput> OpenModelOutput(const std::string& location,
-                                                       const ExportIdentity& identity) const = 0;
-  // See SharedOutput::Open. The location is resolved.
-  virtual std::unique_ptr<SharedOutput> OpenSharedOutput(Publication publication) const = 0;
+// See io/factor_source.h, ModelOutput::Open and, for a resolved location, SharedOutput::Open.
+std::string FindModelDirectory(const std::string& location);
+std::unique_ptr<FactorSource> OpenModelDirectory(const std::string& location);
+std::unique_ptr<ModelOutput> OpenModelOutput(const std::string& location,
+                                             const ExportIdentity& identity);
+std::unique_ptr<SharedOutput> OpenSharedOutput(Publication publication);
 
-  // See S3ShutdownGuard.
-  virtual void FinalizeS3() const = 0;
+}  // namespace plugin
+
+struct ArrowLibrary {
+  const char* version;  // DSGD_VERSION. It stays the first field.
+  decltype(&plugin::ListFileSplits) list_file_splits;
+  decltype(&plugin::ReadFileSplit) read_file_split;
+  decltype(&plugin::WriteSyntheticShard) write_synthetic_shard;
+  decltype(&plugin::FindModelDirectory) find_model_directory;
+  decltype(&plugin::OpenModelDirectory) open_model_directory;
+  decltype(&plugin::OpenModelOutput) open_model_output;
+  decltype(&plugin::OpenSharedOutput) open_shared_output;
+  ReleaseHandle (*count_steps)(std::atomic<uint64_t>&);  // See InputSource::CountSteps.
+  void (*finalize_s3)();                                 // See S3ShutdownGuard.
 };
 
 // Loads the library on the first call. Throws kIo if it is missing or of another release.
@@ -75,12 +86,7 @@ struct S3ShutdownGuard {
   ~S3ShutdownGuard();
 };
 
-struct ArrowLibraryEntry {
-  const char* version;  // DSGD_VERSION. It stays the first field.
-  const ArrowLibrary* library;
-};
-
 // The library's entry point. Only the library defines it.
-extern "C" const ArrowLibraryEntry kDsgdArrowPlugin;
+extern "C" const ArrowLibrary kDsgdArrowPlugin;
 
 }  // namespace dsgd

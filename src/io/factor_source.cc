@@ -47,7 +47,13 @@ void PartSummary::AddRows(const FactorBatch& batch) {
 
 ModelInfo ModelInfo::Parse(const Json& metadata) {
   const auto options = metadata.at("options").get<TrainingOptions>();
-  return {options.objective, options.rank, metadata.at("global_bias"), metadata.at("dataset")};
+  return {metadata.at("digest"),      options.seed,          options.objective, options.rank,
+          metadata.at("global_bias"), metadata.at("dataset")};
+}
+
+void FactorSource::SetMetadata(const Json& metadata) {
+  metadata_ = std::make_shared<Json>(metadata);
+  info_ = ModelInfo::Parse(metadata);
 }
 
 std::map<IdView, FactorRow> FindRows(const FactorSource& source, Side side,

@@ -51,10 +51,16 @@ struct FactorRow {
   float bias = 0;
 };
 
-// What scoring needs from model.json.
+// What readers and writers of parts need from model.json.
 struct ModelInfo {
   static ModelInfo Parse(const Json& metadata);
 
+  IdType GetIdType(Side side) const {
+    return side == Side::kUsers ? dataset.user_id_type : dataset.item_id_type;
+  }
+
+  std::string digest;
+  uint64_t seed = 0;
   Objective objective = Objective::kRatings;
   uint32_t rank = 0;
   double global_bias = 0;
@@ -69,13 +75,22 @@ class FactorSource {
   virtual ~FactorSource() = default;
 
   // The content of model.json.
-  virtual const Json& GetMetadata() const = 0;
-  virtual uint32_t GetPartCount() const = 0;
+  const Json& GetMetadata() const { return *metadata_; }
+  const ModelInfo& GetInfo() const { return info_; }
+  uint32_t GetPartCount() const { return info_.dataset.grid_size; }
 
   // Visits the rows of `part` in order, in batches that fit in the CPU's cache. Unless `needed_ids`
   // is empty, it may skip rows with other ids. It may detect damage only after the last visit.
   virtual void ScanPart(Side side, uint32_t part, const std::set<IdView>& needed_ids,
                         const BatchVisitor& visit) const = 0;
+
+ protected:
+  // A subclass calls it in its constructor.
+  void SetMetadata(const Json& metadata);
+
+ private:
+  std::shared_ptr<const Json> metadata_;
+  ModelInfo info_;
 };
 
 // Returns the directory that latest.json names, if `location` is the root of a versioned
@@ -84,6 +99,14 @@ std::string FindModelDirectory(const std::string& location);
 
 // Opens the result of FindModelDirectory, local or on S3. Throws kNotFound if it has no model.json.
 std::unique_ptr<FactorSource> OpenModelDirectory(const std::string& location);
+
+// The result borrows the strings of `texts`.
+template <typename Texts>
+std::set<IdView> ViewIds(const Texts& texts) {
+  std::set<IdView> ids;
+  for (const std::string& text : texts) ids.insert(IdView::FromText(text));
+  return ids;
+}
 
 // Returns the rows of those `ids` that the model has. The keys borrow their text from `ids`.
 std::map<IdView, FactorRow> FindRows(const FactorSource& source, Side side,

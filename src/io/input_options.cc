@@ -2,24 +2,25 @@
 
 #include <absl/strings/str_replace.h>
 
-#include <array>
 #include <cfloat>
 #include <cmath>
 #include <filesystem>
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "base/json_fields.h"
 #include "io/location.h"
 #include "io/row_time.h"
 #include "io/synthetic/synthetic_spec.h"
 #include "io/time_parser.h"
 
 namespace dsgd {
+
+static EnumNames GetNames(Quoting) { return {"standard", "none", "backslash"}; }
+
 namespace {
 
 constexpr size_t kMaxSeparatorBytes = 16;
-// Indexed by Quoting.
-constexpr std::array<std::string_view, 3> kQuotingNames = {"standard", "none", "backslash"};
 
 // Calls visit(name, field) for each field of `options`.
 template <typename Options, typename Visitor>
@@ -53,51 +54,6 @@ void VisitFields(Options& options, Visitor visit) {
   visit("ratings_header", options.ratings.has_header);
 }
 
-bool ReadField(const Json& json, std::vector<std::string>& field) {
-  if (!json.is_array() || !std::ranges::all_of(json, &Json::is_string)) return false;
-  json.get_to(field);
-  return true;
-}
-
-bool ReadField(const Json& json, uint64_t& field) {
-  if (!json.is_number_integer() || json < 0) return false;
-  json.get_to(field);
-  return true;
-}
-
-bool ReadField(const Json& json, std::optional<std::string>& field) {
-  if (uint64_t index = 0; ReadField(json, index)) {
-    field = std::to_string(index);
-  } else if (json.is_string()) {
-    field = json.get<std::string>();
-  } else {
-    field.reset();
-  }
-  return field || json.is_null();
-}
-
-bool ReadField(const Json& json, std::optional<double>& field) {
-  field = json.is_number() ? std::optional(json.get<double>()) : std::nullopt;
-  return field || json.is_null();
-}
-
-bool ReadField(const Json& json, std::optional<bool>& field) {
-  field = json.is_boolean() ? std::optional(json.get<bool>()) : std::nullopt;
-  return field.has_value() || json.is_null();
-}
-
-bool ReadField(const Json& json, std::optional<Quoting>& field) {
-  field.reset();
-  if (!json.is_string()) return json.is_null();
-  const auto name = std::ranges::find(kQuotingNames, json.get<std::string>());
-  if (name == kQuotingNames.end()) {
-    throw Error(ErrorCode::kInvalidArgument,
-                "quoting is {:?}; expected standard, none or backslash", json.get<std::string>());
-  }
-  field = static_cast<Quoting>(name - kQuotingNames.begin());
-  return true;
-}
-
 void ValidateSeparator(const std::string& separator) {
   if (separator.empty() || separator.size() > kMaxSeparatorBytes ||
       separator.find_first_of("\"\\\r\n") != std::string::npos) {
@@ -108,16 +64,23 @@ void ValidateSeparator(const std::string& separator) {
   }
 }
 
+// Throws if an option that needs `missing_flag` is set. Such options start with one of `prefixes`.
+void RefuseDependentOptions(const InputOptions& options, std::string_view missing_flag,
+                            std::initializer_list<std::string_view> prefixes) {
+  const Json json = options;
+  for (const std::string_view prefix : prefixes) {
+    for (const auto& [key, value] : json.items()) {
+      if (!key.starts_with(prefix)) continue;
+      throw Error(ErrorCode::kInvalidArgument, "--{} needs {}",
+                  absl::StrReplaceAll(key, {{"_", "-"}}), missing_flag);
+    }
+  }
+}
+
 void ValidateRatingsInput(const InputOptions& options) {
   const RatingsInput& ratings = options.ratings;
   if (ratings.inputs.empty()) {
-    const Json json = options;
-    for (const auto& [key, value] : json.items()) {
-      if (key != "neutral_rating" && !key.starts_with("ratings_")) continue;
-      throw Error(ErrorCode::kInvalidArgument, "--{} needs --with-ratings",
-                  absl::StrReplaceAll(key, {{"_", "-"}}));
-    }
-    return;
+    return RefuseDependentOptions(options, "--with-ratings", {"neutral_rating", "ratings_"});
   }
   if (const double neutral = ratings.neutral_rating.value_or(0); !(std::abs(neutral) <= FLT_MAX)) {
     throw Error(ErrorCode::kInvalidArgument, "--neutral-rating is {}; expected a finite float32",
@@ -155,8 +118,9 @@ void ValidateInputOptions(const InputOptions& options) {
     throw Error(ErrorCode::kInvalidArgument,
                 "a column option is empty; expected a name or a 0-based index");
   }
-  if (options.time_format && !options.time_column) {
-    throw Error(ErrorCode::kInvalidArgument, "--time-format needs --time-column");
+  if (!options.time_column) {
+    RefuseDependentOptions(options, "--time-column",
+                           {"time_format", "since", "until", "validation_after", "half_life"});
   }
   const TimeParser validated_parser(options.time_format, "");
   TimeWindow::FromOptions(options);
@@ -237,16 +201,8 @@ void MakeInputPathsAbsolute(InputOptions& options) {
 
 void to_json(Json& json, const InputOptions& options) {
   json = Json::object();
-  VisitFields(options, [&]<typename Field>(const char* name, const Field& field) {
-    if constexpr (std::is_same_v<Field, std::optional<std::string>> ||
-                  std::is_same_v<Field, std::optional<double>> ||
-                  std::is_same_v<Field, std::optional<bool>>) {
-      if (field) json[name] = *field;
-    } else if constexpr (std::is_same_v<Field, std::optional<Quoting>>) {
-      if (field) json[name] = kQuotingNames[static_cast<size_t>(*field)];
-    } else {
-      json[name] = field;
-    }
+  VisitFields(options, [&](const char* key, const auto& field) {
+    if (Json value = WriteJsonField(field); !value.is_null()) json[key] = std::move(value);
   });
   // A request that predates these options keeps its digest, so it can be repeated after an upgrade.
   if (options.min_user_pairs == 0) json.erase("min_user_pairs");
@@ -255,22 +211,7 @@ void to_json(Json& json, const InputOptions& options) {
 }
 
 void from_json(const Json& json, InputOptions& options) {
-  if (!json.is_object()) {
-    throw Error(ErrorCode::kInvalidArgument, "the input options must be a JSON object");
-  }
-  for (const auto& entry : json.items()) {
-    bool is_known = false;
-    VisitFields(options, [&](const char* name, auto& field) {
-      if (entry.key() != name) return;
-      is_known = true;
-      if (!ReadField(entry.value(), field)) {
-        throw Error(ErrorCode::kInvalidArgument, "input option {} has an invalid {} value", name,
-                    entry.value().type_name());
-      }
-    });
-    if (!is_known)
-      throw Error(ErrorCode::kInvalidArgument, "unknown input option {:?}", entry.key());
-  }
+  ReadJsonFields(json, "input option", [&](const auto& visit) { VisitFields(options, visit); });
 }
 
 }  // namespace dsgd

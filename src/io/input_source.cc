@@ -1,10 +1,11 @@
 #include "io/input_source.h"
 
 #include <algorithm>
+#include <cfloat>
 
 #include "base/error.h"
+#include "base/proto.h"
 #include "io/arrow_library.h"
-#include "io/rated_source.h"
 #include "io/synthetic/synthetic_dataset.h"
 #include "model/objectives/objective.h"
 
@@ -33,67 +34,113 @@ void ListSyntheticSplits(const SyntheticSpec& spec, bool is_validation, InputLis
   listing.fingerprint += descriptor.location();
 }
 
+InputListing ListInputs(const SourceSpec& spec) {
+  InputListing listing;
+  for (const bool is_validation : {false, true}) {
+    if (is_validation) listing.fingerprint += "validation\n";
+    std::vector<std::string> files;
+    for (const auto& input : is_validation ? spec.options.validation_inputs : spec.options.inputs) {
+      if (IsSyntheticInput(input)) {
+        ListSyntheticSplits(ParseSyntheticSpec(input, spec.objective), is_validation, listing);
+      } else {
+        files.push_back(input);
+      }
+    }
+    if (!files.empty()) GetArrowLibrary().list_file_splits(files, is_validation, spec, listing);
+  }
+  listing.fingerprint = Digest::Compute(listing.fingerprint).ToHex();
+  return listing;
+}
+
+SplitSummary ReadInputSplit(const SplitDescriptor& split, const SourceSpec& spec,
+                            const std::function<void(const RatingBatch&)>& consume) {
+  if (!IsSyntheticInput(split.location())) {
+    return GetArrowLibrary().read_file_split(split, spec, consume);
+  }
+  const SyntheticDataset dataset(ParseSyntheticSpec(split.location(), spec.objective));
+  for (uint64_t chunk = split.begin(); chunk < split.end(); ++chunk) {
+    consume(dataset.GenerateChunk(chunk));
+  }
+  return {};
+}
+
+// Drops the rows with exactly `neutral_rating`.
+RatingBatch SubtractNeutralRating(const RatingBatch& batch, float neutral_rating) {
+  RatingBatch result = {.is_validation = batch.is_validation, .is_rating = true};
+  for (size_t row = 0; row < batch.values.size(); ++row) {
+    if (batch.values[row] == neutral_rating) continue;
+    result.users.Append(batch.users[row]);
+    result.items.Append(batch.items[row]);
+    result.values.push_back(std::clamp(batch.values[row] - neutral_rating, -FLT_MAX, FLT_MAX));
+    if (!batch.times.empty()) result.times.push_back(batch.times[row]);
+  }
+  return result;
+}
+
 class CombinedSource : public InputSource {
  public:
-  CombinedSource(InputOptions options, Objective objective, AllowedRoots roots)
-      : options_(std::move(options)), objective_(objective), roots_(std::move(roots)) {}
+  // Only the rules of plays allow ratings without a value.
+  explicit CombinedSource(const SourceSpec& spec)
+      : spec_(spec),
+        ratings_spec_{
+            GetRatingsOptions(spec.options),
+            spec.options.ratings.value_column == "none" ? spec.objective : Objective::kRatings,
+            spec.roots} {}
 
   InputListing ListSplits() const override {
-    InputListing listing;
-    listing.pair_rules = {ParseHalfLife(options_), options_.min_user_pairs};
-    listing.has_validation_time = options_.validation_after.has_value();
-    listing.has_distinct_pairs = options_.min_user_pairs == 0 && options_.min_item_pairs == 0 &&
-                                 options_.inputs.size() == 1 &&
-                                 IsSyntheticInput(options_.inputs[0]) &&
-                                 std::ranges::all_of(options_.validation_inputs, IsSyntheticInput);
-    ListInputs(options_.inputs, /*is_validation=*/false, listing);
-    listing.fingerprint += "validation\n";
-    ListInputs(options_.validation_inputs, /*is_validation=*/true, listing);
-    listing.fingerprint = Digest::Compute(listing.fingerprint).ToHex();
+    const InputOptions& options = spec_.options;
+    InputListing listing = ListInputs(spec_);
+    listing.pair_rules = {ParseHalfLife(options), options.min_user_pairs};
+    listing.has_validation_time = options.validation_after.has_value();
+    listing.has_distinct_pairs = options.min_user_pairs == 0 && options.min_item_pairs == 0 &&
+                                 options.inputs.size() == 1 && options.ratings.inputs.empty() &&
+                                 IsSynthetic();
+    if (!options.ratings.inputs.empty()) AddRatingSplits(listing);
     return listing;
   }
 
   SplitSummary ReadSplit(const InputSplit& split,
                          const std::function<void(const RatingBatch&)>& consume) const override {
-    SplitDescriptor descriptor;
-    if (!descriptor.ParseFromString(split.descriptor)) {
-      throw Error(ErrorCode::kCorruption, "malformed split descriptor");
-    }
-    if (!IsSyntheticInput(descriptor.location())) {
-      return GetArrowLibrary().ReadFileSplit(descriptor, options_, objective_, roots_, consume);
-    }
-    const SyntheticDataset dataset(ParseSyntheticSpec(descriptor.location(), objective_));
-    for (uint64_t chunk = descriptor.begin(); chunk < descriptor.end(); ++chunk) {
-      consume(dataset.GenerateChunk(chunk));
-    }
-    return {};
+    const auto descriptor = ParseProto<SplitDescriptor>(split.descriptor);
+    if (!descriptor.is_rating()) return ReadInputSplit(descriptor, spec_, consume);
+    const auto neutral = static_cast<float>(spec_.options.ratings.neutral_rating.value_or(0));
+    SplitSummary summary;
+    RunWithRatingsOptionNames([&] {
+      summary = ReadInputSplit(descriptor, ratings_spec_, [&](const RatingBatch& batch) {
+        const RatingBatch centered = SubtractNeutralRating(batch, neutral);
+        if (!centered.values.empty()) consume(centered);
+      });
+    });
+    return summary;
   }
 
   ReleaseHandle CountSteps(std::atomic<uint64_t>& step_count) const override {
-    const bool is_synthetic = std::ranges::all_of(options_.inputs, IsSyntheticInput) &&
-                              std::ranges::all_of(options_.validation_inputs, IsSyntheticInput);
-    return is_synthetic ? nullptr : GetArrowLibrary().CountSteps(step_count);
+    return IsSynthetic() ? nullptr : GetArrowLibrary().count_steps(step_count);
   }
 
  private:
-  void ListInputs(const std::vector<std::string>& inputs, bool is_validation,
-                  InputListing& listing) const {
-    std::vector<std::string> locations;
-    for (const std::string& input : inputs) {
-      if (IsSyntheticInput(input)) {
-        ListSyntheticSplits(ParseSyntheticSpec(input, objective_), is_validation, listing);
-      } else {
-        locations.push_back(input);
-      }
-    }
-    if (!locations.empty())
-      GetArrowLibrary().ListFileSplits(locations, is_validation, options_, objective_, roots_,
-                                       listing);
+  bool IsSynthetic() const {
+    return std::ranges::all_of(spec_.options.inputs, IsSyntheticInput) &&
+           std::ranges::all_of(spec_.options.validation_inputs, IsSyntheticInput) &&
+           std::ranges::all_of(spec_.options.ratings.inputs, IsSyntheticInput);
   }
 
-  InputOptions options_;
-  Objective objective_;
-  AllowedRoots roots_;
+  void AddRatingSplits(InputListing& listing) const {
+    InputListing ratings;
+    RunWithRatingsOptionNames([&] { ratings = ListInputs(ratings_spec_); });
+    for (InputSplit& split : ratings.splits) {
+      auto descriptor = ParseProto<SplitDescriptor>(split.descriptor);
+      descriptor.set_is_rating(true);
+      split.descriptor = descriptor.SerializeAsString();
+      listing.splits.push_back(std::move(split));
+    }
+    listing.fingerprint = Digest::Compute(listing.fingerprint + ratings.fingerprint).ToHex();
+    std::ranges::transform(ratings.warnings, std::back_inserter(listing.warnings),
+                           RenameToRatingsOptions);
+  }
+
+  const SourceSpec spec_;
+  const SourceSpec ratings_spec_;  // Of InputOptions::ratings, as an input of its own.
 };
 
 }  // namespace
@@ -109,15 +156,7 @@ std::shared_ptr<const InputSource> OpenInputSource(const InputOptions& options, 
                                                    const AllowedRoots& roots) {
   ValidateInputOptions(options);
   CheckInputObjective(options, objective);
-  auto source = std::make_shared<CombinedSource>(options, objective, roots);
-  if (options.ratings.inputs.empty()) return source;
-  // Only the rules of plays allow rows without a value.
-  const bool has_values = options.ratings.value_column != "none";
-  return CreateRatedSource(
-      std::move(source),
-      std::make_shared<CombinedSource>(GetRatingsOptions(options),
-                                       has_values ? Objective::kRatings : objective, roots),
-      static_cast<float>(options.ratings.neutral_rating.value_or(0)));
+  return std::make_shared<CombinedSource>(SourceSpec{options, objective, roots});
 }
 
 }  // namespace dsgd

@@ -30,6 +30,12 @@ struct RatingBatch {
   bool is_rating = false;
 };
 
+// Returns the value of a pair from the sums of its two kinds of rows. They add up if they agree in
+// sign. Otherwise the ratings decide, because users also play what they then reject.
+inline double CombinePlaysAndRatings(double play_sum, double rating_sum) {
+  return rating_sum * play_sum < 0 ? rating_sum : play_sum + rating_sum;
+}
+
 struct InputSplit {
   bool is_validation = false;
   uint64_t estimated_row_count = 0;  // For balancing and early memory checks only.

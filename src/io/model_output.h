@@ -12,6 +12,7 @@
 
 #include "base/id.h"
 #include "base/json.h"
+#include "io/factor_source.h"
 #include "model/shard.h"
 
 namespace dsgd {
@@ -70,11 +71,10 @@ class ModelOutput {
 
   // Each of these writes one durable Parquet file, whose bytes are a function of the arguments.
   // Thread-safe. A ranking part holds each batch that `produce_batches` passes to its argument.
-  virtual void WriteModelPart(uint32_t stripe, const Shard& shard, Side side, IdType id_type,
-                              const std::string& model_digest) = 0;
-  virtual void WriteRankingPart(
-      uint32_t stripe, const RankingTableSchema& schema,
-      const std::function<void(const RankingConsumer&)>& produce_batches) = 0;
+  virtual void WriteModelPart(uint32_t stripe, const Shard& shard, Side side,
+                              const ModelInfo& model) = 0;
+  virtual void WriteRankingPart(uint32_t stripe, const RankingTableSchema& schema,
+                                const RankingProducer& produce_batches) = 0;
 
   // Writes model.json, or a table's empty marker, and makes the output visible.
   virtual void Commit(const std::string& metadata_text) = 0;

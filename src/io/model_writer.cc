@@ -1,20 +1,19 @@
 #include "io/model_writer.h"
 
 #include <nlohmann/json.hpp>
-#include <regex>
 
 #include "base/error.h"
+#include "base/number_parser.h"
 #include "io/model_verification.h"
-#include "model/dataset.h"
 
 namespace dsgd {
 
 ExportShard ExportShard::Parse(std::string_view text) {
-  std::cmatch match;
-  if (std::regex_match(text.begin(), text.end(), match, std::regex(R"((\d{1,9})/(\d{1,9}))"))) {
-    const ExportShard shard{static_cast<uint32_t>(std::stoul(match[1])),
-                            static_cast<uint32_t>(std::stoul(match[2]))};
-    if (shard.index < shard.count) return shard;
+  const size_t slash = text.find('/');
+  ExportShard shard;
+  if (slash != std::string_view::npos && ParseWholeText(text.substr(0, slash), shard.index) &&
+      ParseWholeText(text.substr(slash + 1), shard.count) && shard.index < shard.count) {
+    return shard;
   }
   throw Error(ErrorCode::kInvalidArgument, "--shard must be I/N with 0 <= I < N, got {:?}", text);
 }
@@ -25,13 +24,10 @@ std::string FormatMetadataFile(const Json& metadata) {
 
 void WriteModel(const Json& metadata, uint32_t stripe_count, const ShardLoader& load_shard,
                 ExportShard selection, Executor& executor, ModelOutput& output) {
-  const auto summary = metadata.at("dataset").get<DatasetSummary>();
-  const auto digest = metadata.at("digest").get<std::string>();
+  const ModelInfo model = ModelInfo::Parse(metadata);
   const auto write_parts = [&](const Shard& shard, uint32_t stripe) {
     RunParallelFor(executor, 2, [&](size_t index) {
-      const auto side = static_cast<Side>(index);
-      const IdType id_type = side == Side::kUsers ? summary.user_id_type : summary.item_id_type;
-      output.WriteModelPart(stripe, shard, side, id_type, digest);
+      output.WriteModelPart(stripe, shard, static_cast<Side>(index), model);
     });
   };
   if (selection.index >= stripe_count) {

@@ -11,12 +11,9 @@
 namespace dsgd {
 namespace {
 
-RowTime ParseBound(std::string_view name, const std::optional<std::string>& text, RowTime unbounded,
-                   const InputOptions& options) {
+RowTime ParseBound(std::string_view name, const std::optional<std::string>& text,
+                   RowTime unbounded) {
   if (!text) return unbounded;
-  if (!options.time_column) {
-    throw Error(ErrorCode::kInvalidArgument, "--{} needs --time-column", name);
-  }
   if (const auto time = ParseCalendarTime(*text)) return *time;
   throw Error(ErrorCode::kInvalidArgument,
               "--{} is {:?}; expected an ISO 8601 date or time, such as 2027-01-31 or "
@@ -28,9 +25,6 @@ RowTime ParseBound(std::string_view name, const std::optional<std::string>& text
 
 std::optional<RowTime> ParseHalfLife(const InputOptions& options) {
   if (!options.half_life) return std::nullopt;
-  if (!options.time_column) {
-    throw Error(ErrorCode::kInvalidArgument, "--half-life needs --time-column");
-  }
   static const std::map<std::string_view, double> seconds_by_unit = {
       {"s", 1}, {"h", 3600}, {"d", 86'400}, {"w", 604'800}};
   const std::string_view text = *options.half_life;
@@ -48,10 +42,9 @@ std::optional<RowTime> ParseHalfLife(const InputOptions& options) {
 }
 
 TimeWindow TimeWindow::FromOptions(const InputOptions& options) {
-  const TimeWindow window = {
-      ParseBound("since", options.since, INT64_MIN, options),
-      ParseBound("until", options.until, INT64_MAX, options),
-      ParseBound("validation-after", options.validation_after, INT64_MAX, options)};
+  const TimeWindow window = {ParseBound("since", options.since, INT64_MIN),
+                             ParseBound("until", options.until, INT64_MAX),
+                             ParseBound("validation-after", options.validation_after, INT64_MAX)};
   if (window.since >= window.until) {
     throw Error(ErrorCode::kInvalidArgument, "--since {} is not before --until {}",
                 options.since.value_or(""), options.until.value_or(""));

@@ -13,12 +13,12 @@ using RowTime = int64_t;
 
 inline constexpr RowTime kMicrosecondsPerDay = 86'400'000'000;
 
-// Returns options.half_life in microseconds. Throws kInvalidArgument if it is malformed, out of
-// range or has no time column.
+// Returns options.half_life in microseconds. Throws kInvalidArgument if it is malformed or out
+// of range.
 std::optional<RowTime> ParseHalfLife(const InputOptions& options);
 
 struct TimeWindow {
-  // Throws kInvalidArgument if a bound is malformed, has no time column or selects no rows.
+  // Throws kInvalidArgument if a bound is malformed or selects no rows.
   static TimeWindow FromOptions(const InputOptions& options);
 
   bool Contains(RowTime time) const { return time >= since && time < until; }

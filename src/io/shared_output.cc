@@ -28,7 +28,7 @@ std::unique_ptr<SharedOutput> SharedOutput::Open(Publication publication,
     ResolveLocation(versioned->GetLocation(publication.version), roots);
     ResolveLocation(versioned->root + "/" + kLatestFileName, roots);
   }
-  return GetArrowLibrary().OpenSharedOutput(std::move(publication));
+  return GetArrowLibrary().open_shared_output(std::move(publication));
 }
 
 }  // namespace dsgd

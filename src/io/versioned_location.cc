@@ -1,5 +1,7 @@
 #include "io/versioned_location.h"
 
+#include <absl/strings/str_replace.h>
+
 #include <charconv>
 #include <nlohmann/json.hpp>
 
@@ -9,11 +11,12 @@
 
 namespace dsgd {
 
+constexpr std::string_view kPlaceholder = "{version}";
+
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LatestVersion, model, version, digest, path,
                                    first_retained_version)
 
 std::optional<VersionedLocation> VersionedLocation::Parse(std::string_view location) {
-  constexpr std::string_view kPlaceholder = "{version}";
   const size_t index = location.find(kPlaceholder);
   if (index == std::string_view::npos) return std::nullopt;
   if (location.ends_with('/')) location.remove_suffix(1);
@@ -39,6 +42,10 @@ std::optional<uint64_t> VersionedLocation::ParseName(std::string_view name) cons
   std::from_chars(name.begin() + name_prefix.size(), name.end() - name_suffix.size(), version);
   if (version == 0 || GetLocation(version) != fmt::format("{}/{}", root, name)) return std::nullopt;
   return version;
+}
+
+std::string ExpandVersion(std::string_view location, uint64_t version) {
+  return absl::StrReplaceAll(location, {{kPlaceholder, std::to_string(version)}});
 }
 
 LatestVersion LatestVersion::Parse(const std::string& text, const std::string& location) {

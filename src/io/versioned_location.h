@@ -22,6 +22,9 @@ struct VersionedLocation {
   std::string name_suffix;
 };
 
+// Returns the directory of `version` in a publication to `location`, for a message.
+std::string ExpandVersion(std::string_view location, uint64_t version);
+
 // The content of ROOT/latest.json.
 struct LatestVersion {
   // Throws kConflict, naming `location`, if dsgd has not written `text`.

@@ -10,7 +10,7 @@ namespace dsgd {
 
 FactorTable::FactorTable(const FactorSource& model, Side side, Executor& executor,
                          const std::set<IdView>& omitted_ids) {
-  const ModelInfo info = ModelInfo::Parse(model.GetMetadata());
+  const ModelInfo& info = model.GetInfo();
   const uint64_t row_count =
       side == Side::kUsers ? info.dataset.user_count : info.dataset.item_count;
   rank_ = info.rank;

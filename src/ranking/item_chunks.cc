@@ -30,10 +30,10 @@ struct ChunkItem {
 // The first segment's view of the whole model.
 class ShardBlobSource final : public FactorSource {
  public:
-  explicit ShardBlobSource(const SegmentBlobs& segment) : segment_(segment) {}
+  explicit ShardBlobSource(const SegmentBlobs& segment) : segment_(segment) {
+    SetMetadata(segment.metadata);
+  }
 
-  const Json& GetMetadata() const override { return segment_.metadata; }
-  uint32_t GetPartCount() const override { return static_cast<uint32_t>(segment_.shards.size()); }
   void ScanPart(Side side, uint32_t part, const std::set<IdView>& /*needed_ids*/,
                 const BatchVisitor& visit) const override {
     const Shard shard = Shard::Decode(segment_.FetchBlob(segment_.shards[part]));

@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
 #include <tuple>
 #include <utility>
 
@@ -29,7 +28,6 @@ ItemStream::ItemStream(const SegmentBlobs& segment, const proto::ranking::ItemCa
     : segment_(segment),
       executor_(executor),
       model_(ModelInfo::Parse(segment.metadata)),
-      seed_(segment.metadata.at("options").at("seed")),
       route_items_(RouteItems::Decode(segment.FetchBlob(segment.known_items.at(0)),
                                       model_.dataset.grid_size)),
       route_rows_(route_items_.hashes.AsSpan<uint64_t>().size(), kNoRow) {
@@ -137,7 +135,7 @@ void ItemStream::SetRouteRows(const ItemChunk& chunk, const IdColumn& ids, size_
   absl::flat_hash_map<uint64_t, uint32_t> rows_by_hash;
   rows_by_hash.reserve(ids.size());
   for (size_t row = 0; row < ids.size(); ++row) {
-    rows_by_hash[ComputeItemHash(ids[row], seed_)] = static_cast<uint32_t>(first_row + row);
+    rows_by_hash[ComputeItemHash(ids[row], model_.seed)] = static_cast<uint32_t>(first_row + row);
   }
   const std::span<uint32_t> rows = GetRouteRows(chunk);
   const auto hashes =

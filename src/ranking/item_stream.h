@@ -55,7 +55,6 @@ class ItemStream {
   const SegmentBlobs& segment_;
   Executor& executor_;
   const ModelInfo model_;
-  const uint64_t seed_;
   const RouteItems route_items_;
   std::vector<uint32_t> route_rows_;  // All are kNoRow between groups.
   std::vector<Group> groups_;

@@ -12,7 +12,7 @@ constexpr uint64_t kMeanUserSampleSize = 10000;
 }  // namespace
 
 FactorRow ComputeMeanUser(const FactorSource& model) {
-  const size_t rank = ModelInfo::Parse(model.GetMetadata()).rank;
+  const size_t rank = model.GetInfo().rank;
   std::vector<double> sums(rank + 1);
   uint64_t row_count = 0;
   for (uint32_t part = 0; part < model.GetPartCount() && row_count < kMeanUserSampleSize; ++part) {

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <atomic>
 #include <mutex>
-#include <nlohmann/json.hpp>
 #include <set>
 #include <utility>
 
@@ -16,12 +15,6 @@
 namespace dsgd {
 namespace {
 
-std::set<IdView> ViewIds(const std::vector<std::string>& texts) {
-  std::set<IdView> ids;
-  for (const std::string& text : texts) ids.insert(IdView::FromText(text));
-  return ids;
-}
-
 class TableWriter {
  public:
   TableWriter(const FactorSource& model, const RankingTableOptions& options, Executor& executor)
@@ -30,7 +23,7 @@ class TableWriter {
         executor_(executor),
         selected_ids_(options.selected_ids ? ViewIds(*options.selected_ids) : std::set<IdView>()),
         items_(model, Side::kItems, executor, ViewIds(options.query.excluded_ids)),
-        spec_{.model = ModelInfo::Parse(model.GetMetadata()),
+        spec_{.model = model.GetInfo(),
               .side = options.side,
               .top_k = std::clamp<size_t>(items_.size(), 1, options.query.top_k),
               .get_mean_user = std::bind_front(&TableWriter::GetMeanUser, this)},
@@ -44,7 +37,7 @@ class TableWriter {
       ReadRatedItems(*rated_source);
       CheckRatedItems(summary);
     }
-    const RankingTableSchema schema = spec_.GetSchema(model_.GetMetadata());
+    const RankingTableSchema schema = spec_.GetSchema();
     RunParallelFor(executor_, model_.GetPartCount(), [&](size_t index) {
       const auto part = static_cast<uint32_t>(index);
       output.WriteRankingPart(part, schema, [&](const auto& consume) { RankPart(part, consume); });
@@ -162,8 +155,7 @@ RankingTableSummary WriteRankingTable(const FactorSource& model, const RankingTa
   const auto rated_source =
       options.rated_input.inputs.empty()
           ? nullptr
-          : OpenInputSource(options.rated_input, ModelInfo::Parse(model.GetMetadata()).objective,
-                            {});
+          : OpenInputSource(options.rated_input, model.GetInfo().objective, {});
   RankingTableSummary summary =
       TableWriter(model, options, executor).Write(rated_source.get(), *output);
   output->Commit("");

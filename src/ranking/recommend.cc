@@ -15,12 +15,10 @@ constexpr size_t kSampledRowsPerSplit = 256;
 // One query gains nothing from an ItemIndex, which takes longer to build than a scan.
 std::vector<ScoredItem> RankItems(const FactorSource& model, const ItemQuery& query,
                                   const QueryScorer& scorer, Executor& executor) {
-  std::set<IdView> excluded_ids;
-  for (const std::string& id : query.excluded_ids) excluded_ids.insert(IdView::FromText(id));
+  const std::set<IdView> excluded_ids = ViewIds(query.excluded_ids);
 
   std::mutex mutex;
-  TopEntries<ScoredItem> best(query.top_k,
-                              {ModelInfo::Parse(model.GetMetadata()).dataset.item_id_type});
+  TopEntries<ScoredItem> best(query.top_k, {model.GetInfo().dataset.item_id_type});
   const auto rank_batch = [&](const FactorBatch& batch) {
     std::vector<double> scores(batch.size());
     for (size_t row = 0; row < batch.size(); ++row) {
@@ -41,10 +39,8 @@ std::vector<ScoredItem> RankItems(const FactorSource& model, const ItemQuery& qu
 std::vector<std::string> SelectKnownItems(const FactorSource& model,
                                           const std::set<std::string>& item_ids,
                                           Executor& executor) {
-  std::set<IdView> ids;
-  for (const std::string& id : item_ids) ids.insert(IdView::FromText(id));
   std::vector<std::string> known_ids;
-  for (const auto& [id, row] : FindRows(model, Side::kItems, ids, executor)) {
+  for (const auto& [id, row] : FindRows(model, Side::kItems, ViewIds(item_ids), executor)) {
     known_ids.push_back(id.ToText());
   }
   return known_ids;
@@ -60,7 +56,7 @@ RankedItems RecommendForUser(const FactorSource& model, const std::string& user_
 
 RankedItems RecommendForRow(const FactorSource& model, const FactorRow* user,
                             const ItemQuery& query, Executor& executor) {
-  const ModelInfo info = ModelInfo::Parse(model.GetMetadata());
+  const ModelInfo& info = model.GetInfo();
   const bool is_fallback = user == nullptr || IsZeroRow(user->features, user->bias);
   const FactorRow row = is_fallback ? ComputeMeanUser(model) : *user;
   const QueryScorer scorer(Similarity::kPrediction, row.features, info.global_bias + row.bias);
@@ -79,7 +75,7 @@ RankedItems FindSimilarItems(const FactorSource& model, const std::string& item_
 std::vector<std::string> ReadRatedItems(const FactorSource& model, const InputOptions& input,
                                         const std::string& user_id, Executor& executor) {
   const IdView user = IdView::FromText(user_id);
-  const auto source = OpenInputSource(input, ModelInfo::Parse(model.GetMetadata()).objective, {});
+  const auto source = OpenInputSource(input, model.GetInfo().objective, {});
   const std::vector<InputSplit> splits = source->ListSplits().splits;
   std::mutex mutex;
   std::set<std::string> rated_ids;

@@ -1,7 +1,6 @@
 #include "ranking/row_group_ranker.h"
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
 #include <utility>
 
 #include "base/error.h"
@@ -22,11 +21,10 @@ size_t RankingSpec::GetRowGroupSize() const {
   return std::clamp<size_t>(kMaxRowGroupItemCount / top_k, 1, kMaxRowGroupFactorCount / model.rank);
 }
 
-RankingTableSchema RankingSpec::GetSchema(const Json& model_metadata) const {
-  const DatasetSummary& dataset = model.dataset;
-  return {.id_type = side == Side::kUsers ? dataset.user_id_type : dataset.item_id_type,
-          .item_id_type = dataset.item_id_type,
-          .model_digest = model_metadata.at("digest"),
+RankingTableSchema RankingSpec::GetSchema() const {
+  return {.id_type = model.GetIdType(side),
+          .item_id_type = model.dataset.item_id_type,
+          .model_digest = model.digest,
           .has_fallback_column = side == Side::kUsers};
 }
 

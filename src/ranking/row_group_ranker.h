@@ -19,7 +19,7 @@ namespace dsgd {
 struct RankingSpec {
   // Returns the rows of a full row group.
   size_t GetRowGroupSize() const;
-  RankingTableSchema GetSchema(const Json& model_metadata) const;
+  RankingTableSchema GetSchema() const;
   Similarity GetSimilarity() const {
     return side == Side::kUsers ? Similarity::kPrediction : Similarity::kCosine;
   }

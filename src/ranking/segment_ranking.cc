@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <memory>
-#include <nlohmann/json.hpp>
 
 #include "base/error.h"
 #include "ranking/item_stream.h"
@@ -134,7 +133,7 @@ class SegmentRanker {
     }
     const uint64_t max_user_count = GetUnusedBytes(stripe_bytes) / EstimateUserBytes();
     const bool is_complete = RankLeadingRowGroups(row_groups, max_user_count) == row_groups.size();
-    const RankingTableSchema schema = spec_.GetSchema(segment_.metadata);
+    const RankingTableSchema schema = spec_.GetSchema();
     RunInTasks(is_complete ? &executor_ : nullptr, stripes.size(), 1, [&](size_t stripe_index) {
       const StripeUsers& stripe = stripes[stripe_index];
       options_.write_part(stripe.shard.header.stripe, schema, [&](const RankingConsumer& consume) {

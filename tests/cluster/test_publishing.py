@@ -170,7 +170,9 @@ def test_versions_get_their_own_directories(server, start_cluster, tmp_path, is_
         for seed, options in enumerate([["--publish", location], [], ["--publish", location]]):
             status = run_job(cluster, "m", "--seed", seed, *options)
         assert_versions(1, 3)
-        cluster.run("model", "publish", "m@2", location)
+        assert f"to {root}/3\n" in cluster.run("job", "status", status["job_id"]).stdout
+        assert f"version 3 to {root}/3" in str(cluster.request(cluster.get_leader(), "/")[1])
+        assert f"to {root}/2\n" in cluster.run("model", "publish", "m@2", location).stdout
         assert_versions(1, 2, 3)
         status = run_job(cluster, "m", "--seed", 9, "--publish", location, "--keep-versions", 2)
         assert_versions(3, 4)

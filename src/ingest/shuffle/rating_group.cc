@@ -9,7 +9,6 @@
 #include "base/error.h"
 #include "ingest/shuffle/pair_merger.h"
 #include "ingest/shuffle/rating_weights.h"
-#include "io/rated_source.h"
 #include "model/objectives/objective.h"
 
 namespace dsgd::shuffle {

@@ -1,5 +1,4 @@
-#include "io/export/file_output.h"
-
+// Writes models and ranking tables from one process, to a local directory or to S3.
 #include <fcntl.h>
 #include <sys/file.h>
 #include <unistd.h>
@@ -11,9 +10,9 @@
 #include <set>
 
 #include "base/error.h"
+#include "io/arrow_library.h"
 #include "io/export/output_layout.h"
 #include "io/export/part_writer.h"
-#include "io/export/ranking_writer.h"
 #include "io/export/staging_directory.h"
 #include "io/location.h"
 #include "io/model_layout.h"
@@ -28,15 +27,14 @@ class FileOutput : public ModelOutput {
   explicit FileOutput(const ExportIdentity& identity)
       : layout_(CreateLayout(identity.kind)), top_k_(identity.top_k) {}
 
-  void WriteModelPart(uint32_t stripe, const Shard& shard, Side side, IdType id_type,
-                      const std::string& model_digest) final {
-    WriteFile(GetPartPath(side, stripe, model_digest), [&](const auto& sink) {
-      WritePart(stripe, shard, side, id_type, model_digest, sink);
-    });
+  void WriteModelPart(uint32_t stripe, const Shard& shard, Side side,
+                      const ModelInfo& model) final {
+    WriteFile(GetPartPath(side, stripe, model.digest),
+              [&](const auto& sink) { dsgd::WriteModelPart(stripe, shard, side, model, sink); });
   }
 
   void WriteRankingPart(uint32_t stripe, const RankingTableSchema& schema,
-                        const std::function<void(const RankingConsumer&)>& produce_batches) final {
+                        const RankingProducer& produce_batches) final {
     WriteFile(GetRankingPartName(stripe, schema.model_digest, top_k_),
               [&](const auto& sink) { dsgd::WriteRankingPart(schema, produce_batches, sink); });
   }
@@ -204,8 +202,8 @@ class S3Output : public FileOutput {
 
 }  // namespace
 
-std::unique_ptr<ModelOutput> OpenFileOutput(const std::string& location,
-                                            const ExportIdentity& identity) {
+std::unique_ptr<ModelOutput> plugin::OpenModelOutput(const std::string& location,
+                                                     const ExportIdentity& identity) {
   const std::string resolved = ResolveLocation(location, {});
   if (IsS3Location(resolved)) return std::make_unique<S3Output>(resolved, identity);
   return std::make_unique<LocalOutput>(resolved, identity);

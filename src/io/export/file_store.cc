@@ -25,30 +25,23 @@ Error MakeRenameError(const std::string& source, const std::string& target, int 
 class S3Store : public ObjectStore {
  public:
   std::vector<StoredEntry> ListEntries(const std::string& directory, bool is_recursive) override {
-    const FileSystemPath base = OpenFileSystem(directory);
-    arrow::fs::FileSelector selector;
-    selector.base_dir = base.path;
-    selector.allow_not_found = true;
-    selector.recursive = is_recursive;
-    const auto listing = base.file_system->GetFileInfo(selector);
+    const auto listing =
+        OpenFileSystem(directory).ListEntries(is_recursive, /*may_be_missing=*/true);
     ThrowIfRefused(listing.status(), directory);
     std::vector<StoredEntry> entries;
     for (const auto& entry : *listing) {
       entries.push_back(
-          {entry.path().substr(base.path.size() + 1), entry.IsDirectory(), entry.size()});
+          {entry.path().substr(directory.size() + 1), entry.IsDirectory(), entry.size()});
     }
     return entries;
   }
 
   bool HasFile(const std::string& location) override {
-    const FileSystemPath file = OpenFileSystem(location);
-    return GetValueOrThrow(file.file_system->GetFileInfo(file.path), location).IsFile();
+    return GetValueOrThrow(OpenFileSystem(location).GetInfo(), location).IsFile();
   }
 
-  std::string ReadFile(const std::string& location) override { return ReadWholeFile(location); }
-
   int64_t WriteFile(const std::string& location, const WriteContent& write_content) override {
-    return WriteAtomically(OpenFileSystem(location), write_content);
+    return WriteAtomically(location, write_content);
   }
 
   void RemoveTree(const std::string& directory) override {
@@ -98,6 +91,8 @@ WriteContent MakeTextWriter(std::string text) {
   };
 }
 
+std::string FileStore::ReadFile(const std::string& location) { return ReadWholeFile(location); }
+
 DirectoryStore& DirectoryStore::GetDefault() {
   static DirectoryStore& store = *new DirectoryStore();  // It outlives every thread.
   return store;
@@ -125,10 +120,6 @@ std::vector<StoredEntry> DirectoryStore::ListEntries(const std::string& director
 }
 
 bool DirectoryStore::HasFile(const std::string& location) { return fs::exists(location); }
-
-std::string DirectoryStore::ReadFile(const std::string& location) {
-  return ReadWholeFile(location);
-}
 
 int64_t DirectoryStore::WriteFile(const std::string& location, const WriteContent& write_content) {
   const auto file = GetValueOrThrow(arrow::io::FileOutputStream::Open(location), location);

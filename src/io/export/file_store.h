@@ -32,7 +32,7 @@ class FileStore {
   // A missing `directory` has no entries.
   virtual std::vector<StoredEntry> ListEntries(const std::string& directory, bool is_recursive) = 0;
   virtual bool HasFile(const std::string& location) = 0;
-  virtual std::string ReadFile(const std::string& location) = 0;
+  virtual std::string ReadFile(const std::string& location);
   // Writes durable content and returns its size. It never creates a directory.
   virtual int64_t WriteFile(const std::string& location, const WriteContent& write_content) = 0;
   // It is not atomic.
@@ -48,7 +48,6 @@ class DirectoryStore : public FileStore {
 
   std::vector<StoredEntry> ListEntries(const std::string& directory, bool is_recursive) override;
   bool HasFile(const std::string& location) override;
-  std::string ReadFile(const std::string& location) override;
   int64_t WriteFile(const std::string& location, const WriteContent& write_content) override;
   // It leaves what it cannot remove, such as a file on NFS that a paused process has open.
   void RemoveTree(const std::string& directory) override;

@@ -1,5 +1,4 @@
-#include "io/export/model_directory.h"
-
+// Reads the Parquet parts of a model directory.
 #include <arrow/io/interfaces.h>
 #include <arrow/memory_pool.h>
 #include <arrow/util/key_value_metadata.h>
@@ -10,6 +9,7 @@
 #include <cstring>
 #include <nlohmann/json.hpp>
 
+#include "io/arrow_library.h"
 #include "io/export/part_writer.h"
 #include "io/model_layout.h"
 #include "io/model_verification.h"
@@ -49,8 +49,8 @@ IdColumn ReadIds(parquet::ColumnReader& reader) {
   return ids;
 }
 
-// Copies the values of a page that WritePart wrote. They are its last bytes, and the levels before
-// them carry no information, since every list has `rank` values.
+// Copies the values of a page that WriteModelPart wrote. They are its last bytes, and the levels
+// before them carry no information, since every list has `rank` values.
 void ReadFeaturePage(const parquet::Page& page, std::vector<float>& features) {
   const auto* data_page = dynamic_cast<const parquet::DataPageV1*>(&page);
   if (data_page == nullptr || data_page->encoding() != parquet::Encoding::PLAIN ||
@@ -94,45 +94,34 @@ void ScanRowGroup(parquet::RowGroupReader& group, size_t rank, const std::set<Id
 class ModelDirectory : public FactorSource {
  public:
   explicit ModelDirectory(const std::string& location) : directory_(OpenFileSystem(location)) {
-    const std::string path = directory_.path + "/" + kMetadataFileName;
-    const auto file = GetValueOrThrow(directory_.file_system->OpenInputFile(path),
-                                      "no model in " + location, ErrorCode::kNotFound);
+    const std::string path = directory_.location + "/" + kMetadataFileName;
+    const auto file = GetValueOrThrow(OpenFileSystem(path).OpenFile(), "no model in " + location,
+                                      ErrorCode::kNotFound);
     const auto text = GetValueOrThrow(file->Read(GetValueOrThrow(file->GetSize(), path)), path);
     try {
-      metadata_ = Json::parse(std::string_view(*text));
-      metadata_.at("digest").get_to(digest_);
-      part_count_ = ModelInfo::Parse(metadata_).dataset.grid_size;
+      SetMetadata(Json::parse(std::string_view(*text)));
     } catch (const std::exception& error) {
-      throw Error(ErrorCode::kInvalidInput, "invalid {}: {}", path, error.what());
+      throw Error(kInvalid, "invalid {}: {}", path, error.what());
     }
-    if (part_count_ == 0 || part_count_ > kMaxGridSize) {
-      throw Error(ErrorCode::kInvalidInput, "invalid {}: grid_size is {}", path, part_count_);
+    if (GetPartCount() == 0 || GetPartCount() > kMaxGridSize) {
+      throw Error(kInvalid, "invalid {}: grid_size is {}", path, GetPartCount());
     }
-    rank_ = CreateShardHeader(metadata_).rank;
+    CreateShardHeader(GetMetadata());  // Validates the rank.
   }
-
-  ModelDirectory(const std::string& location, const Json& metadata)
-      : directory_(OpenFileSystem(location)),
-        metadata_(AddChecksum(metadata)),
-        digest_(metadata.at("digest")),
-        part_count_(ModelInfo::Parse(metadata).dataset.grid_size),
-        rank_(CreateShardHeader(metadata).rank) {}
-
-  const Json& GetMetadata() const override { return metadata_; }
-  uint32_t GetPartCount() const override { return part_count_; }
 
   void ScanPart(Side side, uint32_t part, const std::set<IdView>& needed_ids,
                 const BatchVisitor& visit) const override {
-    const std::string path = directory_.path + "/" + FindPartPath(metadata_, side, part);
+    const std::string path = directory_.path + "/" + FindPartPath(GetMetadata(), side, part);
     try {
       const auto reader = OpenPart(path);
-      const bool verifies_checksum = needed_ids.empty() && HasChecksum(metadata_);
+      const bool verifies_checksum = needed_ids.empty() && HasChecksum(GetMetadata());
       PartSummary summary;
       for (int group = 0; group < reader->metadata()->num_row_groups(); ++group) {
-        ScanRowGroup(*reader->RowGroup(group), rank_, needed_ids, [&](const FactorBatch& batch) {
-          if (verifies_checksum) summary.AddRows(batch);
-          visit(batch);
-        });
+        ScanRowGroup(*reader->RowGroup(group), GetInfo().rank, needed_ids,
+                     [&](const FactorBatch& batch) {
+                       if (verifies_checksum) summary.AddRows(batch);
+                       visit(batch);
+                     });
       }
       if (verifies_checksum &&
           reader->metadata()->key_value_metadata()->Get(kPartChecksumKey).ValueOr("") !=
@@ -150,44 +139,39 @@ class ModelDirectory : public FactorSource {
     // Column chunks, of about 16 MiB, are read whole. A buffered stream would allocate the size in
     // a corrupt page header, up to 2 GiB, before comparing it with the size of the chunk.
     const parquet::ReaderProperties properties(arrow::system_memory_pool());
-    const char* context = metadata_.contains("shard")
+    const char* context = GetMetadata().contains("shard")
                               ? "the directory holds only one --shard of the model"
                               : "the model is incomplete or was replaced";
     auto reader = parquet::ParquetFileReader::Open(
         GetValueOrThrow(directory_.file_system->OpenInputFile(path), context), properties);
     // This also detects a model that was replaced after model.json was read.
     const auto& footer = reader->metadata()->key_value_metadata();
-    if (footer == nullptr || footer->Get(kPartDigestKey).ValueOr("") != digest_) {
+    if (footer == nullptr || footer->Get(kPartDigestKey).ValueOr("") != GetInfo().digest) {
       throw Error(ErrorCode::kCorruption, "the file is not a part of the model with digest {}",
-                  digest_);
+                  GetInfo().digest);
     }
     return reader;
   }
 
   const FileSystemPath directory_;
-  Json metadata_;
-  std::string digest_;
-  uint32_t part_count_ = 0;
-  uint32_t rank_ = 0;
 };
 
 }  // namespace
 
-std::string FindParquetModel(const std::string& location) {
+std::string plugin::FindModelDirectory(const std::string& location) {
   const auto versioned = VersionedLocation::Parse(location);
   const std::string root = ResolveLocation(versioned ? versioned->root : location, {});
   const std::string latest_path = root + "/" + kLatestFileName;
   // Any failure counts as absence, since S3 denies the read of a missing object to a client without
   // s3:ListBucket. The read of model.json reports a real one.
-  const FileSystemPath latest = OpenFileSystem(latest_path);
-  if (!latest.file_system->OpenInputFile(latest.path).ok()) return location;
+  if (!OpenFileSystem(latest_path).OpenFile().ok()) return location;
   // Only the name is used, so that a root can be copied or mounted elsewhere.
   const std::string path = LatestVersion::Parse(ReadWholeFile(latest_path), latest_path).path;
   return root + "/" + path.substr(path.rfind('/') + 1);
 }
 
-std::unique_ptr<FactorSource> OpenParquetModel(const std::string& location) {
-  return std::make_unique<ModelDirectory>(FindParquetModel(location));
+std::unique_ptr<FactorSource> plugin::OpenModelDirectory(const std::string& location) {
+  return std::make_unique<ModelDirectory>(plugin::FindModelDirectory(location));
 }
 
 }  // namespace dsgd

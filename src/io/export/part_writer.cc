@@ -184,10 +184,9 @@ class PartWriter {
 
 }  // namespace
 
-void WritePart(uint32_t stripe, const Shard& shard, Side side, IdType id_type,
-               const std::string& model_digest,
-               const std::shared_ptr<arrow::io::OutputStream>& sink) {
-  PartWriter(shard, side, id_type, sink).Write(stripe, model_digest);
+void WriteModelPart(uint32_t stripe, const Shard& shard, Side side, const ModelInfo& model,
+                    const std::shared_ptr<arrow::io::OutputStream>& sink) {
+  PartWriter(shard, side, model.GetIdType(side), sink).Write(stripe, model.digest);
 }
 
 }  // namespace dsgd

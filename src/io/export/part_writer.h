@@ -1,11 +1,9 @@
-// Writes the rows of one side of a shard as a Parquet file (docs/formats.md).
+// Writes the Parquet parts of models and ranking tables (docs/formats.md).
 #pragma once
 
 #include <memory>
-#include <string>
 
-#include "model/dataset.h"
-#include "model/shard.h"
+#include "io/model_output.h"
 
 namespace arrow::io {
 class OutputStream;
@@ -18,10 +16,11 @@ inline constexpr const char* kPartDigestKey = "dsgd.digest";
 // The key of FormatPartChecksum.
 inline constexpr const char* kPartChecksumKey = "dsgd.checksum";
 
-// The bytes are a function of the arguments. Memory does not depend on the number of rows. `sink`
-// stays open.
-void WritePart(uint32_t stripe, const Shard& shard, Side side, IdType id_type,
-               const std::string& model_digest,
-               const std::shared_ptr<arrow::io::OutputStream>& sink);
+// These implement the methods of ModelOutput. `sink` stays open. The memory of the first does not
+// depend on the number of rows.
+void WriteModelPart(uint32_t stripe, const Shard& shard, Side side, const ModelInfo& model,
+                    const std::shared_ptr<arrow::io::OutputStream>& sink);
+void WriteRankingPart(const RankingTableSchema& schema, const RankingProducer& produce_batches,
+                      const std::shared_ptr<arrow::io::OutputStream>& sink);
 
 }  // namespace dsgd

@@ -1,5 +1,4 @@
-#include "io/export/ranking_writer.h"
-
+// Writes one part of a ranking table: the best items of each user or item.
 #include <arrow/array/array_nested.h>
 #include <arrow/array/builder_binary.h>
 #include <arrow/array/builder_primitive.h>
@@ -50,8 +49,7 @@ std::shared_ptr<arrow::Array> MakeLists(const RankingBatch& batch,
 
 }  // namespace
 
-void WriteRankingPart(const RankingTableSchema& schema,
-                      const std::function<void(const RankingConsumer&)>& produce_batches,
+void WriteRankingPart(const RankingTableSchema& schema, const RankingProducer& produce_batches,
                       const std::shared_ptr<arrow::io::OutputStream>& sink) {
   arrow::FieldVector fields = {
       arrow::field("id", GetArrowType(schema.id_type), false),

@@ -1,8 +1,9 @@
 #include "io/export/shared_file_output.h"
 
 #include "base/error.h"
+#include "io/arrow_library.h"
 #include "io/export/part_writer.h"
-#include "io/export/ranking_writer.h"
+#include "io/location.h"
 #include "io/model_layout.h"
 
 namespace dsgd {
@@ -15,6 +16,12 @@ std::string GetRankingPartPath(uint32_t stripe, const std::string& model_digest,
 
 }  // namespace
 
+std::unique_ptr<SharedOutput> plugin::OpenSharedOutput(Publication publication) {
+  return IsS3Location(publication.location)
+             ? OpenSharedPrefix(ObjectStore::GetDefault(), std::move(publication))
+             : OpenSharedDirectory(DirectoryStore::GetDefault(), std::move(publication));
+}
+
 SharedFileOutput::SharedFileOutput(FileStore& store, Publication publication)
     : publication_(std::move(publication)),
       root_(VersionRoot::Open(store, publication_)),
@@ -22,12 +29,10 @@ SharedFileOutput::SharedFileOutput(FileStore& store, Publication publication)
       identity_{publication_.metadata.is_null() ? "" : publication_.metadata.value("digest", "")} {}
 
 void SharedFileOutput::WriteStripe(uint32_t stripe, const Shard& shard) {
-  const auto summary = publication_.metadata.at("dataset").get<DatasetSummary>();
+  const ModelInfo model = ModelInfo::Parse(publication_.metadata);
   for (const Side side : {Side::kUsers, Side::kItems}) {
-    const IdType id_type = side == Side::kUsers ? summary.user_id_type : summary.item_id_type;
-    WriteFile(GetPartPath(side, stripe, identity_.digest), [&](const auto& sink) {
-      WritePart(stripe, shard, side, id_type, identity_.digest, sink);
-    });
+    WriteFile(GetPartPath(side, stripe, model.digest),
+              [&](const auto& sink) { WriteModelPart(stripe, shard, side, model, sink); });
   }
 }
 

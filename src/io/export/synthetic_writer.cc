@@ -1,5 +1,4 @@
-#include "io/export/synthetic_writer.h"
-
+// Writes a synthetic data set as files.
 #include <arrow/io/interfaces.h>
 #include <fmt/compile.h>
 #include <parquet/api/writer.h>
@@ -7,6 +6,7 @@
 #include <algorithm>
 #include <atomic>
 
+#include "io/arrow_library.h"
 #include "io/sources/file_system.h"
 #include "io/synthetic/event_log.h"
 
@@ -121,22 +121,10 @@ uint64_t WriteParquet(const ChunkRange& chunks,
   return row_count;
 }
 
-uint64_t WriteFile(const ChunkRange& chunks, bool is_csv, const FileSystemPath& directory,
-                   const std::string& name) {
-  const std::string path = directory.path + "/" + name;
-  uint64_t row_count = 0;
-  WriteAtomically({directory.file_system, path}, [&](const auto& stream) {
-    row_count = is_csv ? WriteCsv(chunks, *stream, path) : WriteParquet(chunks, stream);
-  });
-  return row_count;
-}
-
 void PrepareDirectory(const FileSystemPath& directory, const std::string& suffix) {
   ThrowIfFailed(directory.file_system->CreateDir(directory.path), directory.path);
-  arrow::fs::FileSelector selector;
-  selector.base_dir = directory.path;
-  for (const auto& file :
-       GetValueOrThrow(directory.file_system->GetFileInfo(selector), directory.path)) {
+  const auto entries = directory.ListEntries(/*is_recursive=*/false);
+  for (const auto& file : GetValueOrThrow(entries, directory.location)) {
     const std::string name = file.base_name();
     if (!name.starts_with('.') && !name.ends_with(suffix)) {
       throw Error(ErrorCode::kConflict,
@@ -149,8 +137,8 @@ void PrepareDirectory(const FileSystemPath& directory, const std::string& suffix
 
 }  // namespace
 
-uint64_t WriteSyntheticShard(const SyntheticSpec& spec, const SyntheticOutput& output,
-                             Executor& executor) {
+uint64_t plugin::WriteSyntheticShard(const SyntheticSpec& spec, const SyntheticOutput& output,
+                                     Executor& executor) {
   std::string identity = fmt::format("{}/{}", FormatSyntheticSpec(spec), output.shard_count);
   if (output.events.repeat_count)
     identity += fmt::format(",repeats={}", *output.events.repeat_count);
@@ -169,8 +157,12 @@ uint64_t WriteSyntheticShard(const SyntheticSpec& spec, const SyntheticOutput& o
   std::atomic<uint64_t> row_count = 0;
   RunParallelFor(executor, (end - begin + step - 1) / step, [&](size_t index) {
     const uint64_t first = begin + index * step;
-    row_count += WriteFile({log, first, std::min(first + step, end)}, output.is_csv, directory,
-                           fmt::format("part-{:08}{}", first, suffix));
+    const ChunkRange chunks{log, first, std::min(first + step, end)};
+    const std::string location = fmt::format("{}/part-{:08}{}", directory.location, first, suffix);
+    WriteAtomically(location, [&](const auto& stream) {
+      row_count +=
+          output.is_csv ? WriteCsv(chunks, *stream, location) : WriteParquet(chunks, stream);
+    });
   });
   return row_count;
 }

@@ -1,5 +1,6 @@
 #include "io/sources/columns.h"
 
+#include <absl/strings/str_split.h>
 #include <arrow/util/uri.h>
 #include <fmt/ranges.h>
 
@@ -79,8 +80,7 @@ std::vector<std::pair<std::string_view, std::string>> ListPartitionKeys(
     return keys;
   }
   const std::string_view location = request.location;
-  for (const auto range : std::views::split(location.substr(0, location.rfind('/')), '/')) {
-    const std::string_view name(range.begin(), range.end());
+  for (const std::string_view name : absl::StrSplit(location.substr(0, location.rfind('/')), '/')) {
     if (const size_t sign = name.find('='); sign != std::string_view::npos) {
       keys.emplace_back(name.substr(0, sign), arrow::util::UriUnescape(name.substr(sign + 1)));
     }
@@ -112,12 +112,12 @@ class ColumnSelector {
     layout.set_has_names(std::ranges::any_of(columns_, [&](const ColumnDescription& column) {
       return column.name != std::to_string(&column - columns_.data());
     }));
-    if (layout.has_names()) {
-      for (const ColumnRole role : missing_roles) SelectByName(role);
-      std::erase_if(missing_roles, [&](ColumnRole role) { return selected_[role] != kNoColumn; });
-      CheckMissingNames(missing_roles);
-    } else if (!missing_roles.empty()) {
-      SelectByPosition(missing_roles);
+    // An index is no known name, so this selects nothing in a file without a header.
+    for (const ColumnRole role : missing_roles) SelectByName(role);
+    std::erase_if(missing_roles, [&](ColumnRole role) { return selected_[role] != kNoColumn; });
+    for (const ColumnRole role : missing_roles) RejectPartitionKey(role);
+    if (!missing_roles.empty()) {
+      layout.has_names() ? CheckMissingNames(missing_roles) : SelectByPosition(missing_roles);
     }
     for (const int index : selected_) {
       layout.add_column_indexes(index);
@@ -201,10 +201,8 @@ class ColumnSelector {
   }
 
   void CheckMissingNames(std::vector<ColumnRole> roles) const {
-    for (const ColumnRole role : roles) RejectPartitionKey(role);
     if (roles.size() > 1 && IsOptional(roles.back())) roles.pop_back();
     if (roles.size() == 1) return CheckMissingName(roles[0]);
-    if (roles.empty()) return;
     const auto names = roles | std::views::transform([](auto role) { return kRoles[role].name; });
     Fail(roles[0], fmt::format("the {} columns are ambiguous or missing: no column has a known "
                                "name, so each needs its option",
@@ -246,7 +244,6 @@ class ColumnSelector {
 
   // The remaining columns take the remaining roles in order, if their numbers are equal.
   void SelectByPosition(std::vector<ColumnRole> roles) {
-    for (const ColumnRole role : roles) RejectPartitionKey(role);
     auto candidates = FindUnusedColumns([](auto&) { return true; });
     // With "none", the column in the value's position is left unread.
     if (request_.options.value_column && selected_[kValueRole] == kNoColumn && roles.size() == 2 &&

@@ -1,9 +1,10 @@
-// Infers a CSV file's separator, header and columns from its first rows. In each function, `head`
-// is the start of the decompressed file, and errors are kInvalidInput with the cause.
+// Infers a CSV file's separator, header and columns from its first rows (journal/input-layout.md).
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "io/sources/columns.h"
 
@@ -17,14 +18,49 @@ struct CsvLayout {
   uint64_t header_row_count = 0;  // The rows before data_offset.
 };
 
-bool HasCsvHeader(std::string_view head, const LayoutRequest& request);
+// The first rows that are not blank, as one separator divides them.
+struct CsvSample {
+  struct Row {
+    std::vector<std::string> fields;
+    size_t end_offset = 0;
+    size_t number = 0;
+  };
 
-// Returns the layout that this file gives to its input. Throws if it is unsupported or ambiguous.
-InputLayout DetectCsvLayout(std::string_view head, const LayoutRequest& request);
+  // Returns the fields of `column` in rows[first_row] and the rows below it.
+  std::vector<std::string> ListFields(size_t column, size_t first_row) const;
+  // Returns whether at least half of those rows have a number there.
+  bool IsNumericColumn(size_t column, size_t first_row) const;
 
-// A file without a header takes `input_layout`. Throws if a header disagrees with it.
-CsvLayout ApplyCsvLayout(std::string_view head, const InputLayout& input_layout,
-                         const LayoutRequest& request);
+  std::string separator;
+  std::vector<Row> rows;
+  size_t column_count = 0;  // The most frequent field count above 1.
+  size_t matching_row_count = 0;
+};
+
+// Errors are kInvalidInput with the cause.
+class CsvLayoutDetector {
+ public:
+  // `head` is the start of the decompressed file. The referents of `request` outlive this object.
+  CsvLayoutDetector(std::string_view head, const LayoutRequest& request);
+
+  bool HasHeader() const { return first_data_row_ > 0; }
+
+  // Returns the layout that this file gives to its input. Throws if it is unsupported or ambiguous.
+  InputLayout DetectLayout() const;
+
+  // A file without a header takes `input_layout`. Throws if a header disagrees with it.
+  CsvLayout ApplyLayout(const InputLayout& input_layout) const;
+
+ private:
+  InputLayout SelectCsvColumns() const;
+
+  const std::string head_;
+  const LayoutRequest request_;
+  const CsvSample sample_;
+  // In sample_.rows. The row above it is the header, and any rows above that are a title.
+  size_t first_data_row_ = 0;
+  bool is_ambiguous_ = false;  // The first row could as well be a header.
+};
 
 // Returns whether `head` has only blank rows.
 bool IsBlankText(std::string_view head);

@@ -1,12 +1,10 @@
-#include "io/sources/csv_reader.h"
-
 #include <algorithm>
 
-#include "base/error.h"
 #include "io/csv_id.h"
 #include "io/csv_tokenizer.h"
 #include "io/sources/csv_layout.h"
-#include "io/sources/text_file.h"
+#include "io/sources/file_readers.h"
+#include "io/sources/file_system.h"
 #include "model/objectives/objective.h"
 
 namespace dsgd {
@@ -19,28 +17,11 @@ constexpr size_t kMaxRowBytes = size_t{4} << 20;
 // may have, the scan is limited so that the total work stays linear.
 constexpr uint64_t kMaxScanBytesForSkippedRow = uint64_t{128} << 20;
 constexpr std::string_view kNoQuotingAdvice = "set --quoting none if quotes are ordinary text";
-constexpr ErrorCode kInvalid = ErrorCode::kInvalidInput;
 
-// Calls visit(const CsvRow&) for each row from `begin` to `end`. Returns false if it stopped at a
-// row that is too long or does not end.
-template <typename Visitor>
-bool ScanRows(TextFile file, uint64_t begin, uint64_t end, CsvTokenizer tokenizer, Visitor visit) {
-  file.Seek(begin, end);
-  std::string buffer;
-  for (bool has_more = true; has_more && buffer.size() <= kMaxRowBytes;) {
-    has_more = file.Read(kTextReadBytes, buffer);
-    // A CR waits for its LF, which would otherwise count as an empty row.
-    std::string_view text =
-        RemovePartialLine({buffer.data(), buffer.size() - (buffer.ends_with('\r') ? 1 : 0)});
-    while (!text.empty()) {
-      const CsvRow row = tokenizer.ParseRow(text);
-      if (row.status == CsvRowStatus::kUnclosedQuote) break;
-      visit(row);
-      text.remove_prefix(row.text.size());
-    }
-    buffer.erase(0, text.data() - buffer.data());
-  }
-  return buffer.empty();
+// A final CR waits for its LF, which would otherwise count as an empty row.
+std::string_view GetCompleteLines(std::string_view text) {
+  if (text.ends_with('\r')) text.remove_suffix(1);
+  return RemovePartialLine(text);
 }
 
 // Returns whether `text` has the form 1.200, 12.000 or 120.000.
@@ -50,10 +31,8 @@ bool MayHaveThousandsPoint(std::string_view text) {
 
 class CsvRangeReader {
  public:
-  CsvRangeReader(std::shared_ptr<arrow::io::RandomAccessFile> file, bool is_gzip, CsvLayout layout,
-                 const ReadRequest& request)
-      : file_(std::move(file)),
-        is_gzip_(is_gzip),
+  CsvRangeReader(const InputFile& file, CsvLayout layout, const ReadRequest& request)
+      : file_(file),
         request_(request),
         collector_(request, layout.input, std::bind_front(&CsvRangeReader::FormatRow, this)),
         layout_(std::move(layout)),
@@ -65,21 +44,23 @@ class CsvRangeReader {
   }
 
   SplitSummary Read() {
-    const bool is_last = is_gzip_ || request_.end >= OpenText().GetStoredSize();
-    begin_ = request_.begin == 0 ? layout_.data_offset : FindRowBoundary(request_.begin);
-    const uint64_t end = is_last ? UINT64_MAX : FindRowBoundary(request_.end);
+    const bool is_last = file_.format == FileFormat::kGzipCsv || request_.split.end() >= file_.size;
+    begin_ =
+        request_.split.begin() == 0 ? layout_.data_offset : FindRowBoundary(request_.split.begin());
+    const uint64_t end = is_last ? UINT64_MAX : FindRowBoundary(request_.split.end());
     const auto read_row = [this](const CsvRow& row) {
       ReadRow(row);
       ++row_index_;
     };
-    if (!ScanRows(OpenText(), begin_, end, tokenizer_, read_row)) {
+    if (!ScanRows(begin_, end, read_row)) {
       Fail(fmt::format(
           "a quote is not closed, or the row exceeds {} bytes; {}{}", kMaxRowBytes,
           kNoQuotingAdvice,
           is_last ? "" : "; if it has long quoted fields with line breaks, gzip the file"));
     }
     SplitSummary summary = collector_.Finish();
-    if (request_.begin == 0 && is_last && !request_.may_be_empty && !collector_.HasSeenRows()) {
+    if (request_.split.begin() == 0 && is_last && !request_.split.may_be_empty() &&
+        !collector_.HasSeenRows()) {
       throw Error(kInvalid, "{}: the file is empty: it has no data rows", request_.location);
     }
     summary.has_float_users = users_.HasAssumedNumbers();
@@ -88,7 +69,26 @@ class CsvRangeReader {
   }
 
  private:
-  TextFile OpenText() const { return {file_, is_gzip_, request_.location}; }
+  // Calls visit(const CsvRow&) for each row from `begin` to `end`. Returns false if it stopped at a
+  // row that is too long or does not end.
+  template <typename Visitor>
+  bool ScanRows(uint64_t begin, uint64_t end, Visitor visit) const {
+    TextStream stream(file_, begin, end);
+    CsvTokenizer tokenizer = tokenizer_;
+    std::string buffer;
+    for (bool has_more = true; has_more && buffer.size() <= kMaxRowBytes;) {
+      has_more = stream.Read(kTextReadBytes, buffer);
+      std::string_view text = GetCompleteLines(buffer);
+      while (!text.empty()) {
+        const CsvRow row = tokenizer.ParseRow(text);
+        if (row.status == CsvRowStatus::kUnclosedQuote) break;
+        visit(row);
+        text.remove_prefix(row.text.size());
+      }
+      buffer.erase(0, text.data() - buffer.data());
+    }
+    return buffer.empty();
+  }
 
   // For an error that no row may be skipped for, because it may affect several.
   [[noreturn]] void Fail(const std::string& cause) const {
@@ -117,31 +117,26 @@ class CsvRangeReader {
   // Returns the start of a row after `offset`. Both adjacent ranges compute the same guess, and the
   // earlier one fails if it ends inside a quoted field, so a wrong guess never goes unnoticed.
   uint64_t FindRowBoundary(uint64_t offset) const {
-    TextFile file = OpenText();
-    for (; offset < file.GetStoredSize(); offset += kTextWindowBytes - 1) {
-      const std::string buffer = file.ReadWindow(offset);
+    for (; offset < file_.size; offset += kTextWindowBytes - 1) {
+      const std::string buffer = file_.ReadTextWindow(offset);
       // A final CR may be half of a CRLF, so the next window starts with it.
-      const std::string_view window =
-          RemovePartialLine({buffer.data(), buffer.size() - (buffer.ends_with('\r') ? 1 : 0)});
+      const std::string_view window = GetCompleteLines(buffer);
       if (window.empty()) continue;
       const auto find_next_line = [&](size_t start) {
         const size_t terminator = window.find_first_of("\r\n", start);
         return terminator + (window.substr(terminator).starts_with("\r\n") ? 2 : 1);
       };
-      size_t boundary = find_next_line(0);
+      const size_t first_line = find_next_line(0);
       if (request_.options.quoting != Quoting::kNone && window.find('"') != std::string::npos) {
-        size_t candidate = boundary;
-        for (int count = 0; count < kMaxBoundaryCandidates && candidate < window.size(); ++count) {
-          if (StartsAtRow(window.substr(candidate))) {
-            boundary = candidate;
-            break;
-          }
-          candidate = find_next_line(candidate);
+        size_t line = first_line;
+        for (int count = 0; count < kMaxBoundaryCandidates && line < window.size(); ++count) {
+          if (StartsAtRow(window.substr(line))) return offset + line;
+          line = find_next_line(line);
         }
       }
-      return std::min(offset + boundary, file.GetStoredSize());
+      return std::min(offset + first_line, file_.size);
     }
-    return file.GetStoredSize();
+    return file_.size;
   }
 
   // `row` counts from 0 at begin_.
@@ -150,7 +145,7 @@ class CsvRangeReader {
       return fmt::format("row {} after byte {}", row + 1, begin_);
     }
     row += layout_.header_row_count;
-    ScanRows(OpenText(), layout_.data_offset, begin_, tokenizer_, [&](const CsvRow&) { ++row; });
+    ScanRows(layout_.data_offset, begin_, [&](const CsvRow&) { ++row; });
     return fmt::format("row {}", row + 1);
   }
 
@@ -248,8 +243,7 @@ class CsvRangeReader {
     collector_.AppendRow(row_index_, user, item, value);
   }
 
-  std::shared_ptr<arrow::io::RandomAccessFile> file_;
-  bool is_gzip_;
+  const InputFile& file_;
   const ReadRequest& request_;
   RowCollector collector_;
   CsvLayout layout_;
@@ -267,35 +261,34 @@ class CsvRangeReader {
 
 }  // namespace
 
-FileSample SampleCsvFile(const std::shared_ptr<arrow::io::RandomAccessFile>& file, bool is_gzip,
-                         const std::string& location) {
-  TextFile text_file(file, is_gzip, location);
-  const uint64_t size = text_file.GetStoredSize();
+FileSample SampleCsvFile(const InputFile& file) {
+  const bool is_gzip = file.format == FileFormat::kGzipCsv;
+  const uint64_t size = file.size;
   // Rows get longer along a file that is sorted by id. An estimate from its start alone would
   // predict the wrong grid size, which costs a second shuffle.
   const uint64_t window_count = is_gzip || size <= kTextReadBytes ? 1 : kSampleWindows;
   int64_t row_count = 0;
   uint64_t byte_count = 0;
   for (uint64_t window = 0; window < window_count; ++window) {
-    const uint64_t offset = window_count == 1 ? 0 : size / (2 * window_count) * (2 * window + 1);
-    const std::string text = text_file.ReadWindow(offset, kTextReadBytes / window_count);
+    TextStream stream(file, window_count == 1 ? 0 : size / (2 * window_count) * (2 * window + 1));
+    std::string text;
+    stream.Read(kTextReadBytes / window_count, text);
     row_count += std::max(std::ranges::count(text, '\n'), std::ranges::count(text, '\r'));
-    byte_count += text_file.GetStoredPosition();
+    byte_count += stream.GetStoredPosition();
   }
   return {static_cast<double>(row_count) / static_cast<double>(std::max<uint64_t>(1, byte_count)),
           is_gzip ? size : 2 * kMaxRowBytes};
 }
 
-SplitSummary ReadCsvRange(const std::shared_ptr<arrow::io::RandomAccessFile>& file, bool is_gzip,
-                          const ReadRequest& request) {
-  if (is_gzip && request.begin > 0) return {};
-  const std::string head = TextFile(file, is_gzip, request.location).ReadWindow(0);
+SplitSummary ReadCsvRange(const InputFile& file, const ReadRequest& request) {
+  if (file.format == FileFormat::kGzipCsv && request.split.begin() > 0) return {};
+  const std::string head = file.ReadTextWindow(0);
   if (IsBlankText(head) && head.size() < kTextWindowBytes) {
-    if (request.may_be_empty) return {};
+    if (request.split.may_be_empty()) return {};
     throw Error(kInvalid, "{}: the file is empty or has only blank rows", request.location);
   }
-  return CsvRangeReader(file, is_gzip, ApplyCsvLayout(head, request.layout, request), request)
-      .Read();
+  const CsvLayoutDetector detector(head, request);
+  return CsvRangeReader(file, detector.ApplyLayout(request.split.layout()), request).Read();
 }
 
 }  // namespace dsgd

@@ -10,8 +10,6 @@ namespace {
 
 using proto::input::FileListEntry;
 
-constexpr ErrorCode kInvalid = ErrorCode::kInvalidInput;
-
 // An unknown key could describe deleted rows, so it is an error.
 FileListEntry ParseEntry(const Json& file) {
   FileListEntry entry;

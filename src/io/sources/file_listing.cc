@@ -1,5 +1,7 @@
 #include "io/sources/file_listing.h"
 
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 #include <filesystem>
 #include <map>
@@ -15,15 +17,10 @@ namespace {
 using arrow::fs::FileInfo;
 using arrow::fs::FileType;
 
-constexpr ErrorCode kInvalid = ErrorCode::kInvalidInput;
-
 // As in Spark and Hive, a component that starts with '.', or with '_' and is no partition, is
 // hidden. S3 gateways mark directories with "_$folder$" objects.
 bool IsHidden(std::string_view relative_path) {
-  for (size_t slash = 0; slash != std::string_view::npos;) {
-    const size_t begin = slash + 1;
-    slash = relative_path.find('/', begin);
-    const std::string_view name = relative_path.substr(begin, slash - begin);
+  for (const std::string_view name : absl::StrSplit(relative_path, '/')) {
     if (name.starts_with('.') || name.ends_with("_$folder$") ||
         (name.starts_with('_') && name.find('=') == std::string_view::npos)) {
       return true;
@@ -47,13 +44,7 @@ struct DirectoryEntries {
 
 DirectoryEntries ListS3Entries(const std::string& directory, const AllowedRoots& roots,
                                bool is_recursive = true) {
-  const FileSystemPath path = OpenFileSystem(directory, roots);
-  arrow::fs::FileSelector selector;
-  selector.base_dir = path.path;
-  selector.recursive = is_recursive;
-  auto entries = GetValueOrThrow(path.file_system->GetFileInfo(selector), directory);
-  for (FileInfo& entry : entries) entry.set_path(std::string(kS3Prefix) + entry.path());
-  return {std::move(entries)};
+  return {GetValueOrThrow(OpenFileSystem(directory, roots).ListEntries(is_recursive), directory)};
 }
 
 // Arrow's listing would omit dangling symbolic links and follow others out of `roots`.
@@ -129,8 +120,7 @@ InputFiles ExpandFileList(const std::string& location, const AllowedRoots& roots
   std::map<std::string, FileInfo> objects;
   for (const std::string& file : input.file_list | std::views::keys) {
     if (!IsS3Location(file)) {
-      const auto file_system = OpenFileSystem(file, roots).file_system;
-      input.files.push_back(GetValueOrThrow(file_system->GetFileInfo(file), file));
+      input.files.push_back(GetValueOrThrow(OpenFileSystem(file, roots).GetInfo(), file));
       continue;
     }
     const std::string directory = file.substr(0, file.rfind('/'));
@@ -147,8 +137,7 @@ InputFiles ListInput(const std::string& input, const AllowedRoots& roots,
                      TableInspector& inspector) {
   const std::string location = ResolveLocation(input, roots);
   if (IsFileList(input)) return ExpandFileList(location, roots);
-  const FileSystemPath path = OpenFileSystem(location, roots);
-  auto result = path.file_system->GetFileInfo(path.path);
+  const auto result = OpenFileSystem(location, roots).GetInfo();
   // Credentials that are limited to PREFIX/* may not ask whether PREFIX itself is an object.
   if (IsS3Location(location) && IsAccessDenied(result.status())) {
     try {
@@ -158,9 +147,8 @@ InputFiles ListInput(const std::string& input, const AllowedRoots& roots,
       throw Error(ErrorCode::kIo, "{}; {}", error.what(), result.status().message());
     }
   }
-  FileInfo info = GetValueOrThrow(std::move(result), location);
+  const FileInfo info = GetValueOrThrow(result, location);
   if (info.IsDirectory()) return {true, ListDataFiles(location, roots, inspector)};
-  info.set_path(location);
   if (info.IsFile()) {
     RequireLiveFile(location, inspector);
     if (const std::filesystem::path link = input; !IsS3Location(input) && is_symlink(link)) {

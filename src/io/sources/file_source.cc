@@ -1,17 +1,17 @@
-#include "io/sources/file_source.h"
-
-#include <sys/stat.h>
-
+// Lists input files as byte ranges and reads them, checking that they have not changed.
 #include <arrow/util/key_value_metadata.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <chrono>
 #include <map>
 #include <optional>
 
-#include "io/sources/file_format.h"
+#include "io/arrow_library.h"
 #include "io/sources/file_listing.h"
+#include "io/sources/file_readers.h"
 #include "io/sources/file_system.h"
+#include "io/sources/input_plan.h"
 
 namespace dsgd {
 namespace {
@@ -24,37 +24,17 @@ constexpr uint32_t kSemanticsRevision = 1;
 // S3 reports times in whole seconds, so a recently written object could be replaced within the same
 // second. Its entity tag is recorded too. The interval includes a margin for clock skew.
 constexpr std::chrono::seconds kRecentWriteInterval(10);
-constexpr ErrorCode kInvalid = ErrorCode::kInvalidInput;
 
-class InputFile {
- public:
-  InputFile(const std::string& location, const AllowedRoots& roots)
-      : location_(location), path_(OpenFileSystem(location, roots)) {}
-
-  FileInfo GetInfo() const { return Unwrap(path_.file_system->GetFileInfo(path_.path)); }
-
-  std::shared_ptr<arrow::io::RandomAccessFile> Open() const {
-    return Unwrap(path_.file_system->OpenInputFile(path_.path));
-  }
-
-  std::string FetchEntityTag() const {
-    return Unwrap(Open()->ReadMetadata())->Get("ETag").ValueOr("");
-  }
-
- private:
-  template <typename T>
-  T Unwrap(arrow::Result<T> result) const {
-    return GetValueOrThrow(std::move(result), location_, kInvalid);
-  }
-
-  std::string location_;
-  FileSystemPath path_;
-};
+std::string FetchEntityTag(const FileSystemPath& path) {
+  const auto file = GetValueOrThrow(path.OpenFile(), path.location, kInvalid);
+  return GetValueOrThrow(file->ReadMetadata(), path.location, kInvalid)->Get("ETag").ValueOr("");
+}
 
 // An S3 listing may report milliseconds that a HEAD request omits.
-int64_t GetModificationTime(const FileInfo& info, const std::string& location) {
+int64_t GetModificationTime(const FileInfo& info) {
   const std::chrono::nanoseconds time = info.mtime().time_since_epoch();
-  return (IsS3Location(location) ? std::chrono::floor<std::chrono::seconds>(time) : time).count();
+  return (IsS3Location(info.path()) ? std::chrono::floor<std::chrono::seconds>(time) : time)
+      .count();
 }
 
 // Samples the largest file of each extension.
@@ -66,8 +46,10 @@ std::map<std::string, FileSample> SampleFiles(const std::vector<FileInfo>& files
     if (largest == nullptr || file.size() > largest->size()) largest = &file;
   }
   std::map<std::string, FileSample> samples;
-  for (const auto& [extension, file] : largest_files) {
-    samples[extension] = SampleFile(InputFile(file->path(), roots).Open(), file->path());
+  for (const auto& [extension, info] : largest_files) {
+    const InputFile file = InputFile::Open(info->path(), roots);
+    samples[extension] =
+        file.format == FileFormat::kParquet ? SampleParquetFile(file) : SampleCsvFile(file);
   }
   return samples;
 }
@@ -94,12 +76,12 @@ SplitDescriptor DescribeFile(const FileInfo& file, const AllowedRoots& roots) {
   descriptor.set_location(file.path());
   descriptor.set_semantics_revision(kSemanticsRevision);
   descriptor.set_file_size(file.size());
-  descriptor.set_modified_at_ns(GetModificationTime(file, file.path()));
-  if (IsS3Location(file.path()) &&
-      file.mtime() > std::chrono::system_clock::now() - kRecentWriteInterval) {
-    descriptor.set_entity_tag(InputFile(file.path(), roots).FetchEntityTag());
+  descriptor.set_modified_at_ns(GetModificationTime(file));
+  if (!IsS3Location(file.path())) {
+    descriptor.set_file_version(GetLocalFileVersion(file.path()));
+  } else if (file.mtime() > std::chrono::system_clock::now() - kRecentWriteInterval) {
+    descriptor.set_entity_tag(FetchEntityTag(OpenFileSystem(file.path(), roots)));
   }
-  if (!IsS3Location(file.path())) descriptor.set_file_version(GetLocalFileVersion(file.path()));
   return descriptor;
 }
 
@@ -125,10 +107,10 @@ void AppendSplits(SplitDescriptor descriptor, const FileSample& sample, bool is_
 
 // Throws unless `file` has the size and entity tag of `split`, and `expected_time_ns` if that is
 // set. Returns its modification time.
-int64_t CheckUnchanged(const InputFile& file, const SplitDescriptor& split,
+int64_t CheckUnchanged(const FileSystemPath& path, const SplitDescriptor& split,
                        std::optional<int64_t> expected_time_ns) {
-  const FileInfo info = file.GetInfo();
-  const int64_t time_ns = GetModificationTime(info, split.location());
+  const FileInfo info = GetValueOrThrow(path.GetInfo(), split.location(), kInvalid);
+  const int64_t time_ns = GetModificationTime(info);
   std::string change;
   if (!info.IsFile()) {
     change = "it is missing";
@@ -136,7 +118,7 @@ int64_t CheckUnchanged(const InputFile& file, const SplitDescriptor& split,
     change = fmt::format("its size is {} bytes instead of {}", info.size(), split.file_size());
   } else if (expected_time_ns && time_ns != *expected_time_ns) {
     change = "its modification time differs";
-  } else if (!split.entity_tag().empty() && file.FetchEntityTag() != split.entity_tag()) {
+  } else if (!split.entity_tag().empty() && FetchEntityTag(path) != split.entity_tag()) {
     change = "its ETag differs";
   } else {
     return time_ns;
@@ -148,20 +130,16 @@ int64_t CheckUnchanged(const InputFile& file, const SplitDescriptor& split,
 
 }  // namespace
 
-void ListFileSplits(const std::vector<std::string>& inputs, bool is_validation,
-                    const InputOptions& options, Objective objective, const AllowedRoots& roots,
-                    InputListing& listing) {
-  const auto open_file = [&](const std::string& location) {
-    return InputFile(location, roots).Open();
-  };
-  for (InputFiles& input : ListInputFiles(inputs, roots)) {
+void plugin::ListFileSplits(const std::vector<std::string>& inputs, bool is_validation,
+                            const SourceSpec& spec, InputListing& listing) {
+  for (InputFiles& input : ListInputFiles(inputs, spec.roots)) {
     const std::vector<FileInfo>& files = input.files;
     // The states are recorded first, so that a change after the layout was chosen is noticed.
     std::map<std::string, SplitDescriptor> descriptors;
-    for (const FileInfo& file : files) descriptors[file.path()] = DescribeFile(file, roots);
-    const InputLayout layout = PlanInput(input, open_file, options, objective);
+    for (const FileInfo& file : files) descriptors[file.path()] = DescribeFile(file, spec.roots);
+    const InputLayout layout = PlanInput(input, spec);
     AddInputLayout(layout, is_validation, listing);
-    const auto samples = SampleFiles(files, roots);
+    const auto samples = SampleFiles(files, spec.roots);
     for (const FileInfo& file : files) {
       SplitDescriptor descriptor = std::move(descriptors.at(file.path()));
       descriptor.set_may_be_empty(input.is_dataset);
@@ -174,31 +152,29 @@ void ListFileSplits(const std::vector<std::string>& inputs, bool is_validation,
   }
 }
 
-SplitSummary ReadFileSplit(const SplitDescriptor& split, const InputOptions& options,
-                           Objective objective, const AllowedRoots& roots,
-                           const std::function<void(const RatingBatch&)>& consume) {
-  const InputFile file(split.location(), roots);
+SplitSummary plugin::ReadFileSplit(const SplitDescriptor& split, const SourceSpec& spec,
+                                   const std::function<void(const RatingBatch&)>& consume) {
+  const FileSystemPath path = OpenFileSystem(split.location(), spec.roots);
   // A PUT that its client retried can complete after the listing, with the same content and a later
   // time, so an entity tag takes precedence. The time must still be constant during the read,
   // because the tag would miss a change that was reverted.
   const int64_t time_ns = CheckUnchanged(
-      file, split,
+      path, split,
       split.entity_tag().empty() ? std::optional(split.modified_at_ns()) : std::nullopt);
   const FileListEntry* list_entry = split.has_list_entry() ? &split.list_entry() : nullptr;
+  const ReadRequest request{
+      {split.location(), spec.options, spec.objective, list_entry}, split, consume};
   SplitSummary summary;
   try {
-    summary = ReadFileRange(file.Open(), {{split.location(), options, objective, list_entry},
-                                          split.layout(),
-                                          split.begin(),
-                                          split.end(),
-                                          split.may_be_empty(),
-                                          consume});
+    const InputFile file = InputFile::Open(split.location(), spec.roots);
+    summary = file.format == FileFormat::kParquet ? ReadParquetRange(file, request)
+                                                  : ReadCsvRange(file, request);
   } catch (const Error&) {
     // A concurrent write is the real cause of any malformed row or refused range that it produced.
-    CheckUnchanged(file, split, time_ns);
+    CheckUnchanged(path, split, time_ns);
     throw;
   }
-  CheckUnchanged(file, split, time_ns);
+  CheckUnchanged(path, split, time_ns);
   return summary;
 }
 

@@ -83,13 +83,30 @@ std::shared_ptr<arrow::fs::FileSystem> CreateS3FileSystem() {
 
 }  // namespace
 
+arrow::Result<arrow::fs::FileInfo> FileSystemPath::GetInfo() const {
+  ARROW_ASSIGN_OR_RAISE(auto info, file_system->GetFileInfo(path));
+  info.set_path(location);
+  return info;
+}
+
+arrow::Result<arrow::fs::FileInfoVector> FileSystemPath::ListEntries(bool is_recursive,
+                                                                     bool may_be_missing) const {
+  arrow::fs::FileSelector selector;
+  selector.base_dir = path;
+  selector.recursive = is_recursive;
+  selector.allow_not_found = may_be_missing;
+  ARROW_ASSIGN_OR_RAISE(auto entries, file_system->GetFileInfo(selector));
+  for (auto& entry : entries) entry.set_path(location + entry.path().substr(path.size()));
+  return entries;
+}
+
 FileSystemPath OpenFileSystem(const std::string& location, const std::vector<std::string>& roots) {
-  std::string resolved = ResolveLocation(location, roots);
+  const std::string resolved = ResolveLocation(location, roots);
   if (IsS3Location(resolved)) {
     static const auto s3_file_system = CreateS3FileSystem();
-    return {s3_file_system, resolved.substr(kS3Prefix.size())};
+    return {s3_file_system, resolved.substr(kS3Prefix.size()), resolved};
   }
-  return {std::make_shared<arrow::fs::LocalFileSystem>(GetIoContext()), std::move(resolved)};
+  return {std::make_shared<arrow::fs::LocalFileSystem>(GetIoContext()), resolved, resolved};
 }
 
 void FinalizeS3() {
@@ -97,8 +114,7 @@ void FinalizeS3() {
 }
 
 std::string ReadWholeFile(const std::string& location, const std::vector<std::string>& roots) {
-  const FileSystemPath path = OpenFileSystem(location, roots);
-  const auto file = GetValueOrThrow(path.file_system->OpenInputFile(path.path), location);
+  const auto file = GetValueOrThrow(OpenFileSystem(location, roots).OpenFile(), location);
   const int64_t size = GetValueOrThrow(file->GetSize(), location);
   return GetValueOrThrow(file->ReadAt(0, size), location)->ToString();
 }
@@ -114,15 +130,12 @@ void AbortStream(const std::shared_ptr<arrow::io::OutputStream>& stream) {
 }
 
 int64_t WriteAtomically(
-    const FileSystemPath& file,
+    const std::string& location,
     const std::function<void(const std::shared_ptr<arrow::io::OutputStream>&)>& write_content) {
-  // An S3 object appears atomically by itself.
-  const bool is_local = file.file_system->type_name() == "local";
-  const std::string location = is_local ? file.path : std::string(kS3Prefix) + file.path;
-  const size_t name_index = file.path.rfind('/') + 1;
-  const std::string written_path =
-      is_local ? fmt::format("{}.{}", file.path.substr(0, name_index), file.path.substr(name_index))
-               : file.path;
+  const FileSystemPath file = OpenFileSystem(location);
+  const bool is_local = !IsS3Location(location);  // An S3 object appears atomically by itself.
+  std::string written_path = file.path;
+  if (is_local) written_path.insert(written_path.rfind('/') + 1, ".");
   const auto stream = GetValueOrThrow(file.file_system->OpenOutputStream(written_path), location);
   int64_t size = 0;
   try {

@@ -18,10 +18,20 @@
 
 namespace dsgd {
 
+// The code of most errors of the readers.
+inline constexpr ErrorCode kInvalid = ErrorCode::kInvalidInput;
+
+// The paths in the results of its methods are locations.
 struct FileSystemPath {
+  arrow::Result<arrow::fs::FileInfo> GetInfo() const;
+  arrow::Result<arrow::fs::FileInfoVector> ListEntries(bool is_recursive,
+                                                       bool may_be_missing = false) const;
+  auto OpenFile() const { return file_system->OpenInputFile(path); }
+
   // It does all I/O on the calling thread and allocates from arrow::system_memory_pool().
   std::shared_ptr<arrow::fs::FileSystem> file_system;
-  std::string path;  // An absolute path, or BUCKET/KEY; no trailing slash.
+  std::string path;      // An absolute path, or BUCKET/KEY; no trailing slash.
+  std::string location;  // Resolved.
 };
 
 // Applies ResolveLocation and returns the file system that serves the result. S3 takes its
@@ -40,7 +50,7 @@ void AbortStream(const std::shared_ptr<arrow::io::OutputStream>& stream);
 
 // Writes a file that appears whole or not at all, and returns its size. It does not sync.
 int64_t WriteAtomically(
-    const FileSystemPath& file,
+    const std::string& location,
     const std::function<void(const std::shared_ptr<arrow::io::OutputStream>&)>& write_content);
 
 // Returns "`context`: cause" for the failed `status`. A failure to access the file, which another

@@ -28,7 +28,6 @@ constexpr int64_t kRowsPerRead = 1024;
 // The decoder of DELTA_BYTE_ARRAY copies a shared prefix into every value of one read.
 constexpr int64_t kRowsPerDeltaRead = 16;
 constexpr uint32_t kNullSize = UINT32_MAX;
-constexpr ErrorCode kInvalid = ErrorCode::kInvalidInput;
 
 arrow::Type::type GetValueTypeId(const parquet::arrow::SchemaField& field) {
   const arrow::DataType& type = *field.field->type();

@@ -1,15 +1,15 @@
-#include "io/sources/parquet_reader.h"
-
 #include <arrow/io/interfaces.h>
 #include <arrow/util/key_value_metadata.h>
 #include <parquet/arrow/reader.h>
 #include <parquet/arrow/schema.h>
+#include <parquet/exception.h>
 #include <parquet/metadata.h>
 
 #include <algorithm>
 #include <array>
 #include <ranges>
 
+#include "io/sources/file_readers.h"
 #include "io/sources/file_system.h"
 #include "io/sources/parquet_column.h"
 
@@ -21,11 +21,53 @@ constexpr int64_t kNumberBatchRows = 32768;
 constexpr int64_t kTextBatchRows = 2048;
 // Per column. It bounds memory for any row group size, and is the size of an S3 request.
 constexpr int64_t kReadBufferBytes = int64_t{4} << 20;
-constexpr ErrorCode kInvalid = ErrorCode::kInvalidInput;
 
-std::unique_ptr<parquet::arrow::FileReader> OpenReader(
-    const std::shared_ptr<arrow::io::RandomAccessFile>& file, const std::string& location) {
-  parquet::ReaderProperties properties(arrow::system_memory_pool());
+// Arrow allocates the size in a page header, up to 2 GiB, before it compares it with the column
+// chunk. This pool refuses an allocation that no chunk in the footer can need.
+class PageMemoryPool : public arrow::ProxyMemoryPool {
+ public:
+  PageMemoryPool() : ProxyMemoryPool(arrow::system_memory_pool()) {}
+
+  void AllowChunks(const parquet::FileMetaData& footer) {
+    for (int group_index = 0; group_index < footer.num_row_groups(); ++group_index) {
+      const auto group = footer.RowGroup(group_index);
+      for (int column = 0; column < group->num_columns(); ++column) {
+        const auto chunk = group->ColumnChunk(column);
+        max_chunk_size_ =
+            std::max({max_chunk_size_, chunk->total_uncompressed_size(), chunk->num_values()});
+      }
+    }
+  }
+
+  arrow::Status Allocate(int64_t size, int64_t alignment, uint8_t** data) override {
+    ARROW_RETURN_NOT_OK(CheckSize(size));
+    return ProxyMemoryPool::Allocate(size, alignment, data);
+  }
+
+  arrow::Status Reallocate(int64_t old_size, int64_t size, int64_t alignment,
+                           uint8_t** data) override {
+    ARROW_RETURN_NOT_OK(CheckSize(size));
+    return ProxyMemoryPool::Reallocate(old_size, size, alignment, data);
+  }
+
+ private:
+  // A decoded dictionary has 16 bytes for each 4 stored ones, and a decoded length 4 for each
+  // value.
+  arrow::Status CheckSize(int64_t size) const {
+    if (size / 4 <= max_chunk_size_) return arrow::Status::OK();
+    return arrow::Status::Invalid("a page needs ", size,
+                                  " bytes, which exceeds its column chunk; the file is corrupt");
+  }
+
+  int64_t max_chunk_size_ = int64_t{32} << 20;  // The minimum covers the reader's other buffers.
+};
+
+// Returns read(parquet::arrow::FileReader&), and converts the Parquet library's exceptions to
+// Error.
+template <typename Reader>
+auto RunWithReader(const InputFile& file, const Reader& read) {
+  PageMemoryPool pool;
+  parquet::ReaderProperties properties(&pool);
   properties.enable_buffered_stream();
   properties.set_buffer_size(kReadBufferBytes);
   properties.set_page_checksum_verification(true);
@@ -33,9 +75,16 @@ std::unique_ptr<parquet::arrow::FileReader> OpenReader(
   arrow_properties.set_coerce_int96_timestamp_unit(arrow::TimeUnit::MICRO);
   arrow_properties.set_pre_buffer(false);
   parquet::arrow::FileReaderBuilder builder;
-  ThrowIfFailed(builder.Open(file, properties), location, kInvalid);
-  builder.memory_pool(arrow::system_memory_pool())->properties(arrow_properties);
-  return GetValueOrThrow(builder.Build(), location, kInvalid);
+  try {
+    ThrowIfFailed(builder.Open(file.content, properties), file.location, kInvalid);
+    pool.AllowChunks(*builder.raw_reader()->metadata());
+    builder.memory_pool(arrow::system_memory_pool())->properties(arrow_properties);
+    return read(*GetValueOrThrow(builder.Build(), file.location, kInvalid));
+  } catch (const parquet::ParquetStatusException& error) {
+    throw MakeArrowError(error.status(), file.location, kInvalid);
+  } catch (const parquet::ParquetException& error) {
+    throw Error(kInvalid, "{}: {}", file.location, error.what());
+  }
 }
 
 InputLayout SelectFields(const parquet::arrow::FileReader& reader, const LayoutRequest& request) {
@@ -186,53 +235,52 @@ uint64_t GetMidpoint(const parquet::RowGroupMetaData& group, int64_t file_size) 
 
 }  // namespace
 
-FileSample SampleParquetFile(const std::shared_ptr<arrow::io::RandomAccessFile>& file,
-                             const std::string& location) {
-  const auto metadata = OpenReader(file, location)->parquet_reader()->metadata();
-  const int64_t file_size = GetValueOrThrow(file->GetSize(), location, kInvalid);
-  return {static_cast<double>(metadata->num_rows()) / static_cast<double>(file_size),
-          static_cast<uint64_t>(file_size / std::max(1, metadata->num_row_groups()))};
+FileSample SampleParquetFile(const InputFile& file) {
+  return RunWithReader(file, [&](const parquet::arrow::FileReader& reader) -> FileSample {
+    const auto row_count = static_cast<double>(reader.parquet_reader()->metadata()->num_rows());
+    return {row_count / static_cast<double>(file.size),
+            file.size / std::max(1, reader.num_row_groups())};
+  });
 }
 
-InputLayout DetectParquetLayout(const std::shared_ptr<arrow::io::RandomAccessFile>& file,
-                                const LayoutRequest& request) {
-  const auto reader = OpenReader(file, request.location);
-  if (reader->parquet_reader()->metadata()->num_rows() == 0) return {};
-  InputLayout layout = SelectFields(*reader, request);
-  if (const int index = layout.column_indexes(kTimeRole); index != kNoColumn) {
-    layout.set_inferred_time_format(InferTimeFormat(SampleTimes(*reader, index, request.location)));
-  }
-  const parquet::schema::GroupNode& schema = *reader->manifest().descr->group_node();
-  layout.set_has_field_ids(
-      request.list_entry == nullptr &&
-      std::ranges::all_of(std::views::iota(0, schema.field_count()),
-                          [&](int index) { return schema.field(index)->field_id() > 0; }));
-  return layout;
-}
-
-SplitSummary ReadParquetRange(const std::shared_ptr<arrow::io::RandomAccessFile>& file,
-                              const ReadRequest& request) {
-  const std::string& location = request.location;
-  const auto reader = OpenReader(file, location);
-  const auto metadata = reader->parquet_reader()->metadata();
-  if (metadata->num_rows() == 0) {
-    if (request.may_be_empty) return {};
-    throw Error(kInvalid, "{}: the file is empty: it has no rows", location);
-  }
-  const int64_t file_size = GetValueOrThrow(file->GetSize(), location, kInvalid);
-  const InputLayout layout = SelectFields(*reader, request);
-  CheckSameColumns(request.layout, layout);
-  RowGroupReader group_reader(*reader, layout, request);
-  uint64_t first_row = 1;
-  for (int group_index = 0; group_index < metadata->num_row_groups(); ++group_index) {
-    const auto group = metadata->RowGroup(group_index);
-    const uint64_t midpoint = GetMidpoint(*group, file_size);
-    if (midpoint >= request.begin && midpoint < request.end) {
-      group_reader.ReadRowGroup(group_index, first_row, group->num_rows());
+InputLayout DetectParquetLayout(const InputFile& file, const LayoutRequest& request) {
+  return RunWithReader(file, [&](parquet::arrow::FileReader& reader) -> InputLayout {
+    if (reader.parquet_reader()->metadata()->num_rows() == 0) return {};
+    InputLayout layout = SelectFields(reader, request);
+    if (const int index = layout.column_indexes(kTimeRole); index != kNoColumn) {
+      layout.set_inferred_time_format(
+          InferTimeFormat(SampleTimes(reader, index, request.location)));
     }
-    first_row += group->num_rows();
-  }
-  return group_reader.Finish();
+    const parquet::schema::GroupNode& schema = *reader.manifest().descr->group_node();
+    layout.set_has_field_ids(
+        request.list_entry == nullptr &&
+        std::ranges::all_of(std::views::iota(0, schema.field_count()),
+                            [&](int index) { return schema.field(index)->field_id() > 0; }));
+    return layout;
+  });
+}
+
+SplitSummary ReadParquetRange(const InputFile& file, const ReadRequest& request) {
+  return RunWithReader(file, [&](parquet::arrow::FileReader& reader) -> SplitSummary {
+    const auto metadata = reader.parquet_reader()->metadata();
+    if (metadata->num_rows() == 0) {
+      if (request.split.may_be_empty()) return {};
+      throw Error(kInvalid, "{}: the file is empty: it has no rows", file.location);
+    }
+    const InputLayout layout = SelectFields(reader, request);
+    CheckSameColumns(request.split.layout(), layout);
+    RowGroupReader group_reader(reader, layout, request);
+    uint64_t first_row = 1;
+    for (int group_index = 0; group_index < metadata->num_row_groups(); ++group_index) {
+      const auto group = metadata->RowGroup(group_index);
+      const uint64_t midpoint = GetMidpoint(*group, static_cast<int64_t>(file.size));
+      if (midpoint >= request.split.begin() && midpoint < request.split.end()) {
+        group_reader.ReadRowGroup(group_index, first_row, group->num_rows());
+      }
+      first_row += group->num_rows();
+    }
+    return group_reader.Finish();
+  });
 }
 
 }  // namespace dsgd

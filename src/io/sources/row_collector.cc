@@ -3,25 +3,15 @@
 #include <arrow/util/utf8.h>
 
 #include <algorithm>
-#include <charconv>
 #include <cmath>
 
 #include "base/error.h"
+#include "base/number_parser.h"
 
 namespace dsgd {
 namespace {
 
 constexpr size_t kMaxQuotedBytes = 80;
-
-// Inlined, because returning an optional<double> from a call stalls on store forwarding.
-[[gnu::always_inline]] inline std::optional<double> ParseNumber(std::string_view text) {
-  double value = 0;
-  const auto result = std::from_chars(text.begin(), text.end(), value);
-  if (result.ec != std::errc() || result.ptr != text.end()) return std::nullopt;
-  return value;
-}
-
-}  // namespace
 
 std::string_view TrimSpaces(std::string_view text) {
   while (text.starts_with(' ') || text.starts_with('\t')) text.remove_prefix(1);
@@ -29,8 +19,11 @@ std::string_view TrimSpaces(std::string_view text) {
   return text;
 }
 
+}  // namespace
+
 std::optional<double> ParseValue(std::string_view text) {
-  if (const auto value = ParseNumber(text)) return value;
+  double value = 0;
+  if (ParseWholeText(text, value)) return value;
   text = TrimSpaces(text);
   if (text.starts_with('+') && !text.starts_with("+-")) text.remove_prefix(1);
   std::string normalized(text);
@@ -38,7 +31,7 @@ std::optional<double> ParseValue(std::string_view text) {
   if (comma != std::string::npos && (text.size() - comma != 4 || text.starts_with("0,"))) {
     normalized[comma] = '.';
   }
-  return ParseNumber(normalized);
+  return ParseWholeText(normalized, value) ? std::optional(value) : std::nullopt;
 }
 
 std::string DescribeLongId(std::string_view role, size_t byte_count) {
@@ -55,7 +48,7 @@ RowCollector::RowCollector(const ReadRequest& request, const InputLayout& layout
     : request_(request),
       format_row_(std::move(format_row)),
       window_(TimeWindow::FromOptions(request.options)),
-      time_parser_(request.options.time_format, request.layout.inferred_time_format()) {
+      time_parser_(request.options.time_format, request.split.layout().inferred_time_format()) {
   arrow::util::InitializeUTF8();
   if (request.options.time_column && layout.column_indexes(kTimeRole) == kNoColumn) {
     partition_value_ = FindPartitionValue(request, *request.options.time_column).value_or("");
@@ -90,7 +83,8 @@ void RowCollector::RejectTime(uint64_t row, std::string_view text) {
 
 void RowCollector::AppendRow(uint64_t row, const IdView& user, const IdView& item,
                              std::string_view value_text) {
-  if (const auto value = ParseNumber(value_text)) return AppendRow(row, user, item, *value);
+  // The usual case avoids ParseValue, since returning an optional<double> stalls store forwarding.
+  if (double value = 0; ParseWholeText(value_text, value)) return AppendRow(row, user, item, value);
   if (const auto value = ParseValue(value_text)) return AppendRow(row, user, item, *value);
   if (TrimSpaces(value_text).empty()) return RejectRow(row, "the value is empty");
   RejectRow(row, fmt::format("the value {} is not a number{}", QuoteText(value_text),

@@ -12,30 +12,20 @@
 
 #include "io/input_source.h"
 #include "io/sources/columns.h"
+#include "io/split.pb.h"
 #include "io/time_parser.h"
 
 namespace dsgd {
 
 // What a reader needs besides the open file.
 struct ReadRequest : LayoutRequest {
-  const InputLayout& layout;
-  // The byte range. Ranges that tile the file yield each row exactly once.
-  uint64_t begin;
-  uint64_t end;
-  bool may_be_empty;
+  // Splits that tile the file yield each row exactly once.
+  const proto::input::SplitDescriptor& split;
   const std::function<void(const RatingBatch&)>& consume;
 };
 
 // A layout is inferred from this many rows at the start of a file.
 inline constexpr size_t kSampleRowCount = 40;
-
-// What a sample of one file predicts about files of its kind.
-struct FileSample {
-  double rows_per_byte = 0;
-  uint64_t min_split_bytes = 0;
-};
-
-std::string_view TrimSpaces(std::string_view text);
 
 // Parses a decimal number with optional surrounding spaces. A decimal comma is accepted unless it
 // could be a thousands separator.

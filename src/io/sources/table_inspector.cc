@@ -13,7 +13,6 @@
 namespace dsgd {
 namespace {
 
-constexpr ErrorCode kInvalid = ErrorCode::kInvalidInput;
 constexpr std::string_view kStartMarkerPrefix = "_started_";
 constexpr std::string_view kCommitMarkerPrefix = "_committed_";
 
@@ -52,20 +51,19 @@ std::string GetTransactionId(const std::string& name) {
   return name.substr(begin, name.find_first_of("-.", begin) - begin);
 }
 
-// Returns the names of the log files that describe all batches: the last compaction, which repeats
-// the earlier entries, and the batches after it.
-std::vector<std::string> SelectSinkLogFiles(const std::set<std::string>& names) {
+// Returns the log files that describe all batches, by batch number: the last compaction, which
+// repeats the earlier entries, and the batches after it.
+std::map<uint64_t, std::string> SelectSinkLogFiles(const std::set<std::string>& names) {
   static const std::regex pattern(R"(\d{1,18}(\.compact)?)");
-  std::map<uint64_t, std::string> names_by_batch;
+  std::map<uint64_t, std::string> files;
+  uint64_t first_batch = 0;
   for (const std::string& name : names) {
-    if (std::regex_match(name, pattern)) names_by_batch[std::stoull(name)] = name;
+    if (!std::regex_match(name, pattern)) continue;
+    const uint64_t batch = std::stoull(name);
+    files[batch] = name;
+    if (name.ends_with(".compact")) first_batch = std::max(first_batch, batch);
   }
-  std::vector<std::string> selected;
-  for (const auto& [batch, name] : names_by_batch) {
-    if (name.ends_with(".compact")) selected.clear();
-    selected.push_back(name);
-  }
-  return selected;
+  return {files.lower_bound(first_batch), files.end()};
 }
 
 }  // namespace
@@ -81,9 +79,7 @@ void TableInspector::AddListedEntry(std::string_view location) {
 TableInspector::Listing TableInspector::ListDirectory(const std::string& directory,
                                                       const Names& probed_names) const {
   const FileSystemPath path = OpenFileSystem(directory + "/");
-  arrow::fs::FileSelector selector;
-  selector.base_dir = path.path;
-  const auto entries = path.file_system->GetFileInfo(selector);
+  const auto entries = path.ListEntries(/*is_recursive=*/false);
   Listing listing{.exists = entries.ok(), .is_complete = !IsAccessDenied(entries.status())};
   ThrowUnlessMissingOrDenied(entries.status(), directory);
   if (entries.ok()) {
@@ -139,10 +135,10 @@ void TableInspector::RefuseTableRoot(const std::string& directory) const {
   }
 }
 
-std::optional<TableInspector::SinkLog> TableInspector::ReadSinkLog(
+std::shared_ptr<TableInspector::SinkLog> TableInspector::ReadSinkLog(
     const std::string& directory) const {
   const Listing listing = ListMarkerDirectory(directory, "_spark_metadata", {"0"});
-  if (!listing.exists) return std::nullopt;
+  if (!listing.exists) return nullptr;
   const auto refuse_log = [&](const std::string& cause) {
     throw Error(kInvalid,
                 "{} is a Spark streaming sink, which may hold uncommitted files, and its "
@@ -153,15 +149,13 @@ std::optional<TableInspector::SinkLog> TableInspector::ReadSinkLog(
     refuse_log("is outside the allowed roots");
   }
   if (!listing.is_complete) refuse_log("cannot be listed");
-  SinkLog log{.directory = directory};
-  std::optional<uint64_t> previous_batch;
-  for (const std::string& name : SelectSinkLogFiles(listing.names)) {
-    const uint64_t batch = std::stoull(name);
-    if (previous_batch && batch != *previous_batch + 1) {
-      refuse_log(fmt::format("lacks batch {}", *previous_batch + 1));
+  auto log = std::make_shared<SinkLog>(SinkLog{.directory = directory});
+  uint64_t next_batch = 0;
+  for (const auto& [batch, name] : SelectSinkLogFiles(listing.names)) {
+    if (batch != next_batch && !name.ends_with(".compact")) {
+      refuse_log(fmt::format("lacks batch {}", next_batch));
     }
-    if (!previous_batch && batch != 0 && !name.ends_with(".compact")) refuse_log("lacks batch 0");
-    previous_batch = batch;
+    next_batch = batch + 1;
     std::istringstream lines(
         ReadWholeFile(fmt::format("{}/_spark_metadata/{}", directory, name), roots_));
     std::string line;
@@ -174,9 +168,9 @@ std::optional<TableInspector::SinkLog> TableInspector::ReadSinkLog(
         const Json entry = Json::parse(line);
         const std::string path = arrow::util::UriUnescape(entry.at("path").get<std::string>());
         if (entry.value("action", "add") == "add") {
-          log.paths_by_name[GetName(path)].insert("/" + path);
+          log->paths_by_name[GetName(path)].insert("/" + path);
         } else {
-          log.paths_by_name[GetName(path)].erase("/" + path);
+          log->paths_by_name[GetName(path)].erase("/" + path);
         }
       } catch (const Json::exception&) {
         refuse_log(fmt::format("file {} is malformed", name));
@@ -186,13 +180,14 @@ std::optional<TableInspector::SinkLog> TableInspector::ReadSinkLog(
   return log;
 }
 
-const TableInspector::SinkLog* TableInspector::InspectAncestors(const std::string& directory) {
+std::shared_ptr<TableInspector::SinkLog> TableInspector::InspectAncestors(
+    const std::string& directory) {
   if (const auto known = enclosing_sinks_.find(directory); known != enclosing_sinks_.end()) {
     return known->second;
   }
-  const SinkLog* sink = HasParent(directory) ? InspectAncestors(GetParent(directory)) : nullptr;
+  auto sink = HasParent(directory) ? InspectAncestors(GetParent(directory)) : nullptr;
   RefuseTableRoot(directory);
-  if (auto log = ReadSinkLog(directory)) sink = &(sink_logs_[directory] = std::move(*log));
+  if (auto log = ReadSinkLog(directory)) sink = std::move(log);
   return enclosing_sinks_[directory] = sink;
 }
 
@@ -262,7 +257,7 @@ std::optional<std::string> TableInspector::FindExclusionReason(const std::string
                 "and copy it again",
                 location);
   }
-  const SinkLog* sink = InspectAncestors(GetParent(location));
+  const auto sink = InspectAncestors(GetParent(location));
   if (sink == nullptr) return FindTransactionExclusionReason(location);
   // The sink may have been moved or mounted elsewhere, so only the path below it is compared.
   const std::string relative_path = location.substr(sink->directory.size());

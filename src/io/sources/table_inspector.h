@@ -52,16 +52,15 @@ class TableInspector {
   Listing ListMarkerDirectory(const std::string& parent, const std::string& name,
                               const Names& probed_names) const;
   void RefuseTableRoot(const std::string& directory) const;
-  std::optional<SinkLog> ReadSinkLog(const std::string& directory) const;
+  std::shared_ptr<SinkLog> ReadSinkLog(const std::string& directory) const;
   // Inspects `directory` and its ancestors. Returns the sink that contains it, or null.
-  const SinkLog* InspectAncestors(const std::string& directory);
+  std::shared_ptr<SinkLog> InspectAncestors(const std::string& directory);
   const Transactions& ReadTransactions(const std::string& directory);
   std::optional<std::string> FindTransactionExclusionReason(const std::string& location);
 
   const AllowedRoots roots_;
   std::map<std::string, Names, std::less<>> listed_markers_;  // The maps' keys are directories.
-  std::map<std::string, SinkLog> sink_logs_;
-  std::map<std::string, const SinkLog*> enclosing_sinks_;
+  std::map<std::string, std::shared_ptr<SinkLog>> enclosing_sinks_;
   std::map<std::string, Transactions> transactions_;
 };
 

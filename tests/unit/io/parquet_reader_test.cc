@@ -3,6 +3,8 @@
 #include <arrow/json/from_string.h>
 #include <parquet/arrow/writer.h>
 
+#include <sstream>
+
 #include "unit/io/input_test_support.h"
 
 namespace dsgd {
@@ -126,6 +128,20 @@ TEST_F(ParquetReaderTest, RejectsUnusableFiles) {
   const std::string path = WriteWithColumn({"value", arrow::int8(), "[1, 2, 3]"});
   std::filesystem::resize_file(path, std::filesystem::file_size(path) - 1);
   EXPECT_THAT(GetReadError(path), HasSubstr("input.parquet: Parquet magic bytes not found"));
+}
+
+TEST_F(ParquetReaderTest, RefusesAPageSizeBeyondTheColumnChunk) {
+  objective = Objective::kPlays;
+  for (const TestColumn& users : {TestColumn{"user_id", arrow::int64(), "[1]"},
+                                  TestColumn{"user_id", arrow::utf8(), R"(["abcd"])"}}) {
+    const std::string path = WriteColumns({users, {"item_id", arrow::int64(), "[2]"}});
+    std::string bytes = (std::stringstream() << std::ifstream(path).rdbuf()).str();
+    // The Thrift header of the first page has its type, its uncompressed size and its stored size.
+    ASSERT_EQ(bytes.substr(0, 10), "PAR1\x15\x04\x15\x10\x15\x10");
+    bytes.replace(9, 1, "\xFE\xFF\xFF\xFF\x07");  // 1 GiB
+    EXPECT_THAT(GetReadError(WriteFile("corrupt.parquet", bytes)),
+                HasSubstr("exceeds its column chunk; the file is corrupt"));
+  }
 }
 
 TEST_F(ParquetReaderTest, RangesYieldEachRowGroupOnce) {

@@ -160,14 +160,14 @@ TEST_F(SyntheticSourceTest, WritesTheSameRowsInEveryFormatAndShardCount) {
     for (const uint64_t shard_count : {1, 5}) {
       SyntheticOutput output = {directory / fmt::format("{}-{}", is_csv, shard_count), is_csv, 0,
                                 shard_count};
-      GetArrowLibrary().WriteSyntheticShard(spec, output, threads);
+      GetArrowLibrary().write_synthetic_shard(spec, output, threads);
       for (; output.shard_index < shard_count; ++output.shard_index)
-        GetArrowLibrary().WriteSyntheticShard(spec, output, threads);
+        GetArrowLibrary().write_synthetic_shard(spec, output, threads);
       EXPECT_TRUE(ReadRows(output.directory) == expected);
       EXPECT_THAT(CatchError(
                       [&] {
-                        GetArrowLibrary().WriteSyntheticShard({.rating_count = 9},
-                                                              {output.directory}, threads);
+                        GetArrowLibrary().write_synthetic_shard({.rating_count = 9},
+                                                                {output.directory}, threads);
                       },
                       ErrorCode::kConflict),
                   testing::HasSubstr("another data set"));

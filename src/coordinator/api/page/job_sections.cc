@@ -10,6 +10,7 @@
 #include "coordinator/api/page/chart.h"
 #include "coordinator/api/page/html.h"
 #include "coordinator/api/page/sections.h"
+#include "io/versioned_location.h"
 #include "net/http_message.h"
 
 namespace dsgd {
@@ -156,8 +157,10 @@ HtmlRow CreateJobRow(const JobView& job) {
 
 std::string RenderPublication(const Json& publication) {
   if (publication.is_null()) return "";
+  const std::string location =
+      ExpandVersion(publication.at("location").get<std::string>(), publication.at("version"));
   return fmt::format("{}, version {} to {}{}{}", RenderState(publication.at("state")),
-                     EscapeHtml(publication.at("version")), EscapeHtml(publication.at("location")),
+                     EscapeHtml(publication.at("version")), EscapeHtml(location),
                      HasPublicationFailed(publication) ? ": " : "",
                      EscapeHtml(publication.at("error")));
 }

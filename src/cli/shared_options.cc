@@ -1,4 +1,4 @@
-#include "cli/training_options.h"
+#include "cli/shared_options.h"
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
@@ -146,6 +146,29 @@ void AddThreadsOption(CLI::App& command, size_t& thread_count) {
   thread_count = GetAvailableCpuCount();
   command.add_option("--threads", thread_count, "Threads to use (default: one per CPU)")
       ->check(CLI::Range(size_t{1}, kMaxThreadCount));
+}
+
+void AddWorkerResourceOptions(CLI::App& command, std::optional<uint32_t>& thread_count,
+                              std::optional<uint64_t>& memory_limit_bytes) {
+  command
+      .add_option("--threads", thread_count,
+                  "Compute threads per worker (default: the host's CPUs divided among its workers)")
+      ->check(CLI::Range(1, 4096));
+  command
+      .add_option("--memory-limit", memory_limit_bytes,
+                  "Memory per worker, such as 48GiB (default: 85% of the host's, divided likewise)")
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true));
+}
+
+void AddEtcdBinaryOption(CLI::App& command, std::optional<std::string>& path) {
+  command
+      .add_option_function<std::string>(
+          "--etcd-binary",
+          [&path](const std::string& value) {
+            path = value.empty() ? value : std::filesystem::absolute(value).string();
+          },
+          "The etcd 3.4 or 3.5 that meta nodes run (default: the one beside dsgd)")
+      ->type_name("PATH");
 }
 
 }  // namespace dsgd

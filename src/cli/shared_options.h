@@ -1,16 +1,13 @@
-// The input and training options that `train` and `submit` share.
+// The options that several commands share.
 #pragma once
 
+#include "cli/command.h"
 #include "io/input_options.h"
 #include "model/options.h"
 
-namespace CLI {
-class App;
-}
-
 namespace dsgd {
 
-// Each function adds options that write to its last argument, which must outlive `command`.
+// Each function adds options that write to its other arguments, which must outlive `command`.
 void AddColumnOptions(CLI::App& command, InputOptions& input);
 
 // Adds the options that weigh and filter the training pairs, and those of --with-ratings.
@@ -18,5 +15,11 @@ void AddSignalOptions(CLI::App& command, InputOptions& input);
 void AddTrainingOptions(CLI::App& command, InputOptions& input, TrainingOptions& options);
 // Sets `thread_count` to the number of available CPUs as the default.
 void AddThreadsOption(CLI::App& command, size_t& thread_count);
+
+// Adds --threads and --memory-limit.
+void AddWorkerResourceOptions(CLI::App& command, std::optional<uint32_t>& thread_count,
+                              std::optional<uint64_t>& memory_limit_bytes);
+// Adds --etcd-binary, which sets `path` to an absolute path, or to "" for the bundled etcd.
+void AddEtcdBinaryOption(CLI::App& command, std::optional<std::string>& path);
 
 }  // namespace dsgd

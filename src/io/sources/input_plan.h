@@ -1,0 +1,21 @@
+// Chooses the layout that the files of one input share. Errors are kInvalidInput.
+#pragma once
+
+#include "io/arrow_library.h"
+#include "io/sources/columns.h"
+#include "io/sources/file_listing.h"
+
+namespace dsgd {
+
+// Returns the layout of one input, and removes the partitions outside the time window from
+// input.files. The layout is that of the first CSV header among the first few files, or else of the
+// largest file. Each file with names is compared with it when it is read, so another order of the
+// files cannot change the columns.
+InputLayout PlanInput(InputFiles& input, const SourceSpec& spec);
+
+// Records the layout of one more input in `listing`. Separate inputs may name their columns
+// differently, but it throws if CSV without a header would be read in another column order than CSV
+// with one.
+void AddInputLayout(const InputLayout& layout, bool is_validation, InputListing& listing);
+
+}  // namespace dsgd
