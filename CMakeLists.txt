@@ -58,7 +58,7 @@ file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/generated)
 # A module depends only on the modules above it.
 dsgd_add_module(base dsgd_common_libraries Threads::Threads ${XXHASH_LIBRARY})
 
-dsgd_add_module(net dsgd_base OpenSSL::SSL OpenSSL::Crypto CURL::libcurl anl ${CMAKE_DL_LIBS})
+dsgd_add_module(net dsgd_base absl::strings OpenSSL::SSL OpenSSL::Crypto CURL::libcurl anl ${CMAKE_DL_LIBS})
 
 dsgd_add_module(storage dsgd_base)
 

@@ -54,6 +54,14 @@ validation item, which needs the users' rows in two passes.
 the recorded metric. The two biases below remain separate conditions. The version's own drop from its recorded metric would be one
 measurement for both, but a harder night of validation rows causes that too.
 
+Three constants remain. These ways to remove one were rejected by reasoning, since each changes a verdict:
+
+| Option | Why not |
+|---|---|
+| No `kMinPairShare`: any loss of pairs is a bias | A sliding window would lose the paired test on every night with fewer rows |
+| No `kMinGainShare`: the model's gain over the baseline must be significant | After a wrong join of users, item biases still give a gain that a large sample makes significant |
+| One share for both | 0.8 takes a harder night for lost structure, and 0.25 misses a job with half of the pairs |
+
 ## What the same rows do not fix
 
 - **A version that trained on them.** Another seed holds out other pairs. The version then scored 0.042 to 0.047

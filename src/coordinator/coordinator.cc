@@ -53,16 +53,19 @@ class Coordinator::State {
     Deliver(std::move(reply), CaptureResult(compute));
   }
 
-  // `compute` returns a job status, to which the archive adds the details of a finished job.
-  void RespondWithJob(Reply reply, const std::function<Json()>& compute) {
-    CoordinatorResult result = CaptureResult(compute);
+  // `apply_request` returns the id of a job. The archive adds the details of a finished one.
+  void RespondWithJob(Reply reply, const std::function<std::string()>& apply_request) {
+    std::string job_id;
+    CoordinatorResult result = CaptureResult([&] {
+      job_id = apply_request();
+      return jobs.DescribeJob(job_id);
+    });
     const Json* status = std::get_if<Json>(&result);
-    if (status == nullptr || !jobs.GetHistory().GetJobs().contains(status->at("job_id"))) {
+    if (status == nullptr || !jobs.GetHistory().GetJobs().contains(job_id)) {
       return Deliver(std::move(reply), std::move(result));
     }
     jobs.GetHistory().ReadStatus(
-        status->at("job_id"),
-        scope_.Bind([summary = *status, reply = std::move(reply)](Json archived) {
+        job_id, scope_.Bind([summary = *status, reply = std::move(reply)](Json archived) {
           archived.update(summary);  // Only the summary has the state of the publication.
           reply(std::move(archived));
         }));
@@ -165,17 +168,13 @@ class Coordinator::State {
   }
 
   void WakeWaiters() {
-    std::map<std::string, CoordinatorResult> statuses;
+    std::map<std::string, std::optional<uint64_t>> revisions;
     waiters_.remove_if([&](Waiter& waiter) {
-      const auto describe_job = [&] { return jobs.DescribeJob(waiter.job_id); };
-      const auto [entry, is_new] = statuses.try_emplace(waiter.job_id);
-      if (is_new) entry->second = CaptureResult(describe_job);
-      const Json* status = std::get_if<Json>(&entry->second);
-      if (status != nullptr && status->at("revision") == waiter.revision &&
-          context.loop.GetTime() < waiter.deadline) {
+      const auto [entry, is_new] = revisions.try_emplace(waiter.job_id);
+      if (is_new) entry->second = jobs.FindRevision(waiter.job_id);
+      if (entry->second == waiter.revision && context.loop.GetTime() < waiter.deadline)
         return false;
-      }
-      RespondWithJob(std::move(waiter.reply), describe_job);
+      RespondWithJob(std::move(waiter.reply), [&] { return waiter.job_id; });
       return true;
     });
     if (waiters_.empty() || std::exchange(is_poll_scheduled_, true)) return;
@@ -203,8 +202,7 @@ Coordinator::~Coordinator() = default;
 void Coordinator::SubmitJob(const JobRequest& request, Reply reply) {
   const auto submit_job = [this, request,
                            reply = std::move(reply)](const std::optional<Error>& refusal) {
-    state_->RespondWithJob(
-        reply, [&] { return state_->jobs.DescribeJob(state_->jobs.Submit(request, refusal)); });
+    state_->RespondWithJob(reply, [&] { return state_->jobs.Submit(request, refusal); });
   };
   if (!request.publish) return submit_job(std::nullopt);
   state_->transfers.CheckLocation(request.CreatePublicationRequest(), /*is_for_job=*/true,
@@ -216,7 +214,7 @@ void Coordinator::ListJobs(Reply reply) {
 }
 
 void Coordinator::GetJob(const std::string& job_id, Reply reply) {
-  state_->RespondWithJob(std::move(reply), [&] { return state_->jobs.DescribeJob(job_id); });
+  state_->RespondWithJob(std::move(reply), [&] { return job_id; });
 }
 
 void Coordinator::WaitForJob(const std::string& job_id, uint64_t revision, Duration timeout,
@@ -227,7 +225,7 @@ void Coordinator::WaitForJob(const std::string& job_id, uint64_t revision, Durat
 void Coordinator::CancelJob(const std::string& job_id, Reply reply) {
   state_->RespondWithJob(std::move(reply), [&] {
     state_->jobs.Cancel(job_id);
-    return state_->jobs.DescribeJob(job_id);
+    return job_id;
   });
 }
 

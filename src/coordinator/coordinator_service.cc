@@ -46,98 +46,83 @@ std::optional<ClusterOverview> ReadIfAvailable(const std::function<ClusterOvervi
 
 }  // namespace
 
-class CoordinatorService::State {
- public:
-  explicit State(CoordinatorServiceContext service_context)
-      : context(std::move(service_context)),
-        gateway(context.loop),
-        leader_client(context.http_client_options) {}
-
-  void StartTerm(MetaStore& store, const KeyValueMap& snapshot) {
-    std::vector<std::string> meta_names;
-    meta_names.reserve(context.meta_nodes.size());
-    for (const NodeIdentity& node : context.meta_nodes) meta_names.push_back(node.name);
-    gateway.StartTerm([&] {
-      return std::make_unique<Coordinator>(context.loop, context.executor, context.network, store,
-                                           snapshot, meta_names);
-    });
-  }
-
-  HttpResponse ServeMetrics() {
-    const auto overview = ReadIfAvailable([this] { return ReadOverview(gateway, ""); });
-    return {.content_type = "text/plain; version=0.0.4; charset=utf-8",
-            .body = Buffer::CopyFrom(FormatMetrics(overview))};
-  }
-
-  HttpResponse ServeStatusPage(const HttpRequest& request) {
-    const PageRequest page{.node_name = context.link.GetIdentity().name,
-                           .meta_nodes = context.meta_nodes,
-                           .model = GetQueryText(request, "model"),
-                           .job_page = GetQueryInteger(request, "page")};
-    const auto overview =
-        ReadIfAvailable([&] { return ReadOverviewFromLeader(GetQueryText(request, "job")); });
-    return {.status = overview ? 200 : kStatusUnavailable,
-            .content_type = "text/html; charset=utf-8",
-            .body = Buffer::CopyFrom(overview ? RenderStatusPage(*overview, page)
-                                              : RenderUnavailablePage(page)),
-            .headers = {{"Cache-Control", "no-store"},
-                        {"Content-Security-Policy",
-                         "default-src 'none'; script-src 'self'; connect-src 'self'; "
-                         "style-src 'unsafe-inline'; img-src data:; frame-ancestors 'none'"}}};
-  }
-
-  ClusterOverview ReadOverviewFromLeader(const std::string& job_id) {
-    const std::string leader = gateway.CallOnLoop([this] { return FindOtherLeader(); });
-    if (leader.empty()) return ReadOverview(gateway, job_id);
-    const HttpResponse response =
-        leader_client.Send({.url = fmt::format("https://{}{}?job={}", leader, kOverviewPath,
-                                               EncodeUrlComponent(job_id)),
-                            .timeout = kLeaderTimeout});
-    response.ThrowIfFailed();
-    return response.ParseJson();
-  }
-
-  // Returns the leader's HTTP address, or an empty string.
-  std::string FindOtherLeader() const {
-    const Address& leader = context.link.GetLeaderAddress();
-    if (!context.link.HasLease() || leader == context.network.GetLocalAddress()) return "";
-    const auto node = std::ranges::find(context.meta_nodes, leader, &NodeIdentity::address);
-    return node == context.meta_nodes.end() ? "" : node->http_address;
-  }
-
-  CoordinatorServiceContext context;
-  CoordinatorGateway gateway;
-  HttpClient leader_client;
-  CallbackScope scope;
-};
-
 CoordinatorService::CoordinatorService(CoordinatorServiceContext context)
-    : state_(std::make_shared<State>(std::move(context))) {}
+    : context_(std::move(context)),
+      gateway_(context_.loop),
+      leader_client_(context_.http_client_options) {}
 
-CoordinatorService::~CoordinatorService() = default;
+void CoordinatorService::StartTerm(MetaStore& store, const KeyValueMap& snapshot) {
+  std::vector<std::string> meta_names;
+  meta_names.reserve(context_.meta_nodes.size());
+  for (const NodeIdentity& node : context_.meta_nodes) meta_names.push_back(node.name);
+  gateway_.StartTerm([&] {
+    return std::make_unique<Coordinator>(context_.loop, context_.executor, context_.network, store,
+                                         snapshot, meta_names);
+  });
+}
+
+HttpResponse CoordinatorService::ServeMetrics() {
+  const auto overview = ReadIfAvailable([this] { return ReadOverview(gateway_, ""); });
+  return {.content_type = "text/plain; version=0.0.4; charset=utf-8",
+          .body = Buffer::CopyFrom(FormatMetrics(overview))};
+}
+
+HttpResponse CoordinatorService::ServeStatusPage(const HttpRequest& request) {
+  const PageRequest page{.node_name = context_.link.GetIdentity().name,
+                         .meta_nodes = context_.meta_nodes,
+                         .model = GetQueryText(request, "model"),
+                         .job_page = GetQueryInteger(request, "page")};
+  const auto overview =
+      ReadIfAvailable([&] { return ReadOverviewFromLeader(GetQueryText(request, "job")); });
+  return {.status = overview ? 200 : kStatusUnavailable,
+          .content_type = "text/html; charset=utf-8",
+          .body = Buffer::CopyFrom(overview ? RenderStatusPage(*overview, page)
+                                            : RenderUnavailablePage(page)),
+          .headers = {{"Cache-Control", "no-store"},
+                      {"Content-Security-Policy",
+                       "default-src 'none'; script-src 'self'; connect-src 'self'; "
+                       "style-src 'unsafe-inline'; img-src data:; frame-ancestors 'none'"}}};
+}
+
+ClusterOverview CoordinatorService::ReadOverviewFromLeader(const std::string& job_id) {
+  const std::string leader = gateway_.CallOnLoop([this] { return FindOtherLeader(); });
+  if (leader.empty()) return ReadOverview(gateway_, job_id);
+  const HttpResponse response = leader_client_.Send(
+      {.url = fmt::format("https://{}{}?job={}", leader, kOverviewPath, EncodeUrlComponent(job_id)),
+       .timeout = kLeaderTimeout});
+  response.ThrowIfFailed();
+  return response.ParseJson();
+}
+
+// Returns the leader's HTTP address, or an empty string.
+std::string CoordinatorService::FindOtherLeader() const {
+  const Address& leader = context_.link.GetLeaderAddress();
+  if (!context_.link.HasLease() || leader == context_.network.GetLocalAddress()) return "";
+  const auto node = std::ranges::find(context_.meta_nodes, leader, &NodeIdentity::address);
+  return node == context_.meta_nodes.end() ? "" : node->http_address;
+}
 
 LeadershipCallbacks CoordinatorService::GetLeadershipCallbacks() {
-  State* state = state_.get();
-  return {.on_elected = state->scope.Bind([state](MetaStore& store, KeyValueMap snapshot) {
-            ReadRequiredManifests(
-                store, std::move(snapshot),
-                state->scope.Bind(std::bind_front(&State::StartTerm, state, std::ref(store))));
+  return {.on_elected = scope_.Bind([this](MetaStore& store, KeyValueMap snapshot) {
+            ReadRequiredManifests(store, std::move(snapshot),
+                                  scope_.Bind(std::bind_front(&CoordinatorService::StartTerm, this,
+                                                              std::ref(store))));
           }),
-          .on_deposed = state->scope.Bind([state] { state->gateway.EndTerm(); })};
+          .on_deposed = scope_.Bind([this] { gateway_.EndTerm(); })};
 }
 
 void CoordinatorService::RegisterRoutes(HttpServer& server) {
-  RegisterApiRoutes(server, state_->gateway, state_->context.allowed_roots);
-  server.AddRoute("GET", "/metrics", [this](const HttpRequest&) { return state_->ServeMetrics(); });
+  RegisterApiRoutes(server, gateway_, context_.allowed_roots);
+  server.AddRoute("GET", "/metrics", [this](const HttpRequest&) { return ServeMetrics(); });
   server.AddRoute("GET", kOverviewPath, [this](const HttpRequest& request) {
-    return HttpResponse::FromJson(ReadOverview(state_->gateway, GetQueryText(request, "job")));
+    return HttpResponse::FromJson(ReadOverview(gateway_, GetQueryText(request, "job")));
   });
   server.AddRoute("GET", kPageScriptPath, [](const HttpRequest&) {
     return HttpResponse{.content_type = "text/javascript; charset=utf-8",
                         .body = Buffer::CopyFrom(kPageScript)};
   });
   server.AddRoute("GET", "/",
-                  [this](const HttpRequest& request) { return state_->ServeStatusPage(request); });
+                  [this](const HttpRequest& request) { return ServeStatusPage(request); });
 }
 
 }  // namespace dsgd

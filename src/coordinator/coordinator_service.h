@@ -7,6 +7,7 @@
 
 #include "base/event_loop.h"
 #include "base/executor.h"
+#include "coordinator/api/coordinator_gateway.h"
 #include "io/input_source.h"
 #include "meta/meta_store.h"
 #include "net/http_client.h"
@@ -17,6 +18,8 @@
 namespace dsgd {
 
 class HttpServer;
+struct ClusterOverview;
+struct HttpRequest;
 
 struct CoordinatorServiceContext {
   EventLoop& loop;
@@ -34,7 +37,6 @@ struct CoordinatorServiceContext {
 class CoordinatorService {
  public:
   explicit CoordinatorService(CoordinatorServiceContext context);
-  ~CoordinatorService();
 
   LeadershipCallbacks GetLeadershipCallbacks();
 
@@ -42,8 +44,16 @@ class CoordinatorService {
   void RegisterRoutes(HttpServer& server);
 
  private:
-  class State;
-  std::shared_ptr<State> state_;
+  void StartTerm(MetaStore& store, const KeyValueMap& snapshot);
+  HttpResponse ServeMetrics();
+  HttpResponse ServeStatusPage(const HttpRequest& request);
+  ClusterOverview ReadOverviewFromLeader(const std::string& job_id);
+  std::string FindOtherLeader() const;
+
+  CoordinatorServiceContext context_;
+  CoordinatorGateway gateway_;
+  HttpClient leader_client_;
+  CallbackScope scope_;
 };
 
 }  // namespace dsgd

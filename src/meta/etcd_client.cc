@@ -8,6 +8,8 @@
 #include <ranges>
 #include <utility>
 
+#include "meta/etcd_json.h"
+
 namespace dsgd {
 namespace {
 
@@ -36,7 +38,7 @@ Json ExtractEntries(const Json& response) {
   for (const Json& result : response.value("responses", Json::array())) {
     entries.push_back(result.value("/response_range/kvs"_json_pointer, Json()));
   }
-  return {{"succeeded", response.value("succeeded", false)}, {"entries", std::move(entries)}};
+  return {{"succeeded", HasSucceeded(response)}, {"entries", std::move(entries)}};
 }
 
 }  // namespace

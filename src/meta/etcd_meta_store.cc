@@ -7,7 +7,6 @@
 namespace dsgd {
 namespace {
 
-constexpr size_t kMaxWriteCount = 100;
 constexpr size_t kMaxCommitBytes = 8 << 20;
 constexpr size_t kMaxKeyBytes = 2048;
 // The gateway cannot return more than 4 MiB, and etcd limits a page only by its number of entries.
@@ -21,7 +20,7 @@ constexpr std::string_view kEscapedZeroByte("\0\1", 2);
 
 // etcd rejects such transactions on every retry, which would block the queue for ever.
 void CheckWrites(const std::vector<MetaWrite>& writes) {
-  DSGD_CHECK(writes.size() <= kMaxWriteCount, "{} writes", writes.size());
+  DSGD_CHECK(writes.size() <= kMaxWritesPerTransaction, "{} writes", writes.size());
   size_t byte_count = 0;
   for (const MetaWrite& write : writes) {
     DSGD_CHECK(write.key.size() <= kMaxKeyBytes, "a key of {} bytes", write.key.size());
@@ -150,24 +149,23 @@ void EtcdMetaStore::ReadNextPage() {
   const bool omits_values = operations_.front().is_snapshot &&
                             range.begin.starts_with(keys_.data_prefix + kManifestPrefix);
   const size_t limit = omits_values ? kPageKeyCount : kPageEntryCount;
+  const auto append_page = [this, limit](const Json& response) {
+    if (!HasSucceeded(response)) return std::function{on_superseded_}();
+    Operation& operation = operations_.front();
+    const std::vector<EtcdEntry> page = GetEntries(response, 0);
+    for (const EtcdEntry& chunk : page) AppendChunk(keys_.data_prefix, chunk, operation.entries);
+    if (page.size() == limit) {
+      operation.unread_ranges.back().begin = page.back().key + '\0';
+    } else {
+      operation.unread_ranges.pop_back();
+    }
+    if (operation.unread_ranges.empty()) return FinishOperations(1);
+    ReadNextPage();
+  };
   request_ =
       client_.ExecuteVerifiedRead(MakeTransaction({MakeRevisionComparison(keys_.leader, term_)},
                                                   {MakeGet(range, limit, omits_values)}),
-                                  [this, limit](const Json& response) {
-                                    if (!HasSucceeded(response))
-                                      return std::function{on_superseded_}();
-                                    Operation& operation = operations_.front();
-                                    const std::vector<EtcdEntry> page = GetEntries(response, 0);
-                                    for (const EtcdEntry& chunk : page)
-                                      AppendChunk(keys_.data_prefix, chunk, operation.entries);
-                                    if (page.size() == limit) {
-                                      operation.unread_ranges.back().begin = page.back().key + '\0';
-                                    } else {
-                                      operation.unread_ranges.pop_back();
-                                    }
-                                    if (operation.unread_ranges.empty()) return FinishOperations(1);
-                                    ReadNextPage();
-                                  });
+                                  append_page);
 }
 
 void EtcdMetaStore::FinishOperations(size_t operation_count) {

@@ -20,14 +20,6 @@ size_t FindNodeIndex(const MetaServiceConfig& config) {
   return static_cast<size_t>(node - config.nodes.begin());
 }
 
-void ValidateSupervisorConfig(const MetaServiceConfig& config) {
-  // With an even number, replacing a member would shrink the quorum.
-  if (config.nodes.size() % 2 == 0) {
-    throw Error(ErrorCode::kInvalidArgument, "the number of meta nodes must be odd, but is {}",
-                config.nodes.size());
-  }
-}
-
 // The local member comes first.
 std::vector<std::string> ListEndpoints(const MetaServiceConfig& config) {
   std::vector<std::string> endpoints = config.external_endpoints;
@@ -93,7 +85,11 @@ struct MetaService::Components {
 MetaService::MetaService(const MetaServiceConfig& config, EventLoop& loop, Network& network,
                          LeadershipCallbacks callbacks) {
   const bool is_supervised = config.external_endpoints.empty();
-  if (is_supervised) ValidateSupervisorConfig(config);
+  // With an even number, replacing a member would shrink the quorum.
+  if (is_supervised && config.nodes.size() % 2 == 0) {
+    throw Error(ErrorCode::kInvalidArgument, "the number of meta nodes must be odd, but is {}",
+                config.nodes.size());
+  }
   components_ = std::make_unique<Components>(config, loop, std::move(callbacks));
   if (!is_supervised) return;
   components_->supervisor.emplace(config, FindNodeIndex(config), loop, network,

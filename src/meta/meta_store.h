@@ -20,6 +20,8 @@ struct MetaWrite {
   bool is_prefix = false;            // Deletes every key that starts with `key`.
 };
 
+inline constexpr size_t kMaxWritesPerTransaction = 100;
+
 // The store as one leader sees it, for one term. Methods and callbacks run on the event loop.
 //
 // Operations take effect, and their callbacks run, in call order. Each is retried until it succeeds

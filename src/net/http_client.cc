@@ -1,13 +1,12 @@
 #include "net/http_client.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <curl/curl.h>
 
 #include <algorithm>
 #include <array>
 #include <cstring>
-#include <mutex>
 #include <optional>
-#include <vector>
 
 namespace dsgd {
 namespace {
@@ -16,10 +15,6 @@ using Clock = std::chrono::steady_clock;
 
 constexpr int kPollMilliseconds = 50;
 constexpr long kReceiveBufferBytes = 256 << 10;
-
-struct CurlDeleter {
-  void operator()(curl_slist* list) const { curl_slist_free_all(list); }
-};
 
 // Collects a response body in one Buffer, allocated once if the server states the length.
 struct BodySink {
@@ -54,10 +49,12 @@ struct BodySink {
   std::optional<Error> error;
 };
 
+}  // namespace
+
 // One call at a time, with its own cache of connections.
-class CurlSession {
+class HttpClient::Session {
  public:
-  explicit CurlSession(const HttpClientOptions& options) {
+  explicit Session(const HttpClientOptions& options) {
     if (multi_ == nullptr || handle_ == nullptr) throw std::bad_alloc();
     AddHeader("Content-Type: application/json");
     AddHeader("Expect:");
@@ -80,9 +77,9 @@ class CurlSession {
     SetBlob(CURLOPT_SSLKEY_BLOB, options.tls.identity.private_key_pem);
     curl_multi_setopt(multi_, CURLMOPT_MAXCONNECTS, 16L);
   }
-  CurlSession(const CurlSession&) = delete;
-  CurlSession& operator=(const CurlSession&) = delete;
-  ~CurlSession() {
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
+  ~Session() {
     curl_easy_cleanup(handle_);
     curl_multi_cleanup(multi_);
   }
@@ -150,54 +147,33 @@ class CurlSession {
 
   CURLM* multi_ = curl_multi_init();
   CURL* handle_ = curl_easy_init();
-  std::unique_ptr<curl_slist, CurlDeleter> headers_;
+  std::unique_ptr<curl_slist, void (*)(curl_slist*)> headers_{nullptr, curl_slist_free_all};
   std::array<char, CURL_ERROR_SIZE> error_text_{};
 };
 
-}  // namespace
-
-class HttpClient::State {
- public:
-  explicit State(HttpClientOptions options) : options_(std::move(options)) {}
-
-  std::unique_ptr<CurlSession> AcquireSession() {
-    const std::lock_guard lock(mutex_);
-    if (idle_sessions_.empty()) return std::make_unique<CurlSession>(options_);
-    std::unique_ptr<CurlSession> session = std::move(idle_sessions_.back());
-    idle_sessions_.pop_back();
-    return session;
-  }
-
-  void ReleaseSession(std::unique_ptr<CurlSession> session) {
-    const std::lock_guard lock(mutex_);
-    idle_sessions_.push_back(std::move(session));
-  }
-
- private:
-  const HttpClientOptions options_;
-  std::mutex mutex_;
-  std::vector<std::unique_ptr<CurlSession>> idle_sessions_;
-};
-
-HttpClient::HttpClient(HttpClientOptions options)
-    : state_(std::make_unique<State>(std::move(options))) {
+HttpClient::HttpClient(HttpClientOptions options) : options_(std::move(options)) {
   static const CURLcode kInitialization = curl_global_init(CURL_GLOBAL_DEFAULT);
   DSGD_CHECK(kInitialization == CURLE_OK);
 }
 
 HttpClient::~HttpClient() = default;
 
+std::unique_ptr<HttpClient::Session> HttpClient::AcquireSession() {
+  const std::lock_guard lock(mutex_);
+  if (idle_sessions_.empty()) return std::make_unique<Session>(options_);
+  std::unique_ptr<Session> session = std::move(idle_sessions_.back());
+  idle_sessions_.pop_back();
+  return session;
+}
+
 HttpResponse HttpClient::Send(const HttpCall& call) {
-  std::unique_ptr<CurlSession> session = state_->AcquireSession();
-  try {
-    HttpResponse response = session->Send(call);
-    state_->ReleaseSession(std::move(session));
-    return response;
-  } catch (const Error&) {
-    // The session's connections to other servers remain usable.
-    state_->ReleaseSession(std::move(session));
-    throw;
-  }
+  std::unique_ptr<Session> session = AcquireSession();
+  // After a failure, the session's connections to other servers remain usable.
+  const absl::Cleanup release_session = [&] {
+    const std::lock_guard lock(mutex_);
+    idle_sessions_.push_back(std::move(session));
+  };
+  return session->Send(call);
 }
 
 }  // namespace dsgd

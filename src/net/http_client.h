@@ -4,8 +4,9 @@
 #include <chrono>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <string>
-#include <string_view>
+#include <vector>
 
 #include "net/credentials.h"
 #include "net/http_message.h"
@@ -43,8 +44,13 @@ class HttpClient {
   HttpResponse Send(const HttpCall& call);
 
  private:
-  class State;
-  std::unique_ptr<State> state_;
+  class Session;
+
+  std::unique_ptr<Session> AcquireSession();
+
+  const HttpClientOptions options_;
+  std::mutex mutex_;
+  std::vector<std::unique_ptr<Session>> idle_sessions_;
 };
 
 }  // namespace dsgd

@@ -3,6 +3,7 @@
 #define CPPHTTPLIB_OPENSSL_SUPPORT
 #define CPPHTTPLIB_LISTEN_BACKLOG 1024
 #define CPPHTTPLIB_KEEPALIVE_TIMEOUT_CHECK_INTERVAL_USECOND 100000
+#include <absl/strings/escaping.h>
 #include <httplib.h>
 
 #include <condition_variable>
@@ -17,6 +18,8 @@
 namespace dsgd {
 namespace {
 
+// An open connection occupies one thread. Threads start on demand and end when idle.
+constexpr size_t kMaxThreadCount = 256;
 constexpr size_t kMaxQueuedConnections = 1024;
 constexpr size_t kCopiedBodyBytes = 64 << 10;
 
@@ -24,12 +27,10 @@ constexpr size_t kCopiedBodyBytes = 64 << 10;
 // behind a long poll while it is below its limit.
 class ConnectionThreads : public httplib::TaskQueue {
  public:
-  explicit ConnectionThreads(size_t max_thread_count) : max_thread_count_(max_thread_count) {}
-
   bool enqueue(std::function<void()> connection) override {
     const std::lock_guard lock(mutex_);
     if (connections_.size() >= kMaxQueuedConnections) return false;
-    if (thread_count_ < max_thread_count_) {
+    if (thread_count_ < kMaxThreadCount) {
       try {
         std::thread([this] { ServeConnections(); }).detach();
       } catch (const std::system_error&) {
@@ -61,7 +62,6 @@ class ConnectionThreads : public httplib::TaskQueue {
     thread_ended_.notify_all();
   }
 
-  const size_t max_thread_count_;
   std::mutex mutex_;
   std::condition_variable thread_ended_;
   std::deque<std::function<void()>> connections_;
@@ -75,13 +75,8 @@ std::string ExtractToken(const std::string& authorization) {
   std::string value = authorization.substr(space + 1);
   if (strcasecmp(scheme.c_str(), "Bearer") == 0) return value;
   if (strcasecmp(scheme.c_str(), "Basic") != 0) return "";
-  std::string decoded(value.size() + 1, '\0');
-  if (EVP_DecodeBlock(reinterpret_cast<unsigned char*>(decoded.data()),
-                      reinterpret_cast<const unsigned char*>(value.data()),
-                      static_cast<int>(value.size())) < 0) {
-    return "";
-  }
-  decoded.resize(decoded.find('\0'));
+  std::string decoded;
+  if (!absl::Base64Unescape(value, &decoded)) return "";
   return decoded.substr(decoded.find(':') + 1);
 }
 
@@ -159,9 +154,7 @@ HttpServer::HttpServer(const HttpServerOptions& options)
   DSGD_CHECK(!options.token.empty());
   httplib::Server& server = state_->server;
   CheckOpenSsl(server.is_valid(), "load the HTTPS certificate");
-  server.new_task_queue = [count = options.max_thread_count] {
-    return new ConnectionThreads(count);
-  };
+  server.new_task_queue = [] { return new ConnectionThreads(); };
   // The default is SO_REUSEPORT, which would let two processes share one port.
   server.set_socket_options(
       [](socket_t socket) { httplib::set_socket_opt(socket, SOL_SOCKET, SO_REUSEADDR, 1); });

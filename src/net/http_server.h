@@ -27,8 +27,6 @@ struct HttpServerOptions {
   std::string listen_address;  // "host:port"; port 0 picks a free one.
   CertifiedKey identity;
   std::string token;  // Required on every route, as a bearer token or as the Basic password.
-  // An open connection occupies one thread. Threads start on demand and end when idle.
-  size_t max_thread_count = 256;
   size_t max_request_bytes = size_t{1} << 20;
 };
 

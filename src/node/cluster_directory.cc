@@ -129,7 +129,7 @@ void ClusterDirectory::Create(const ClusterFoundation& foundation,
   }
   ClusterConfig{common.meta_http_addresses, authority.certificate_pem, common.token}.Write(
       GetClusterFile());
-  for (const char* name : {"authority", "config", "."}) PosixDisk(path_ / name).SyncDirectory();
+  for (const char* name : {"authority", "config", "."}) SyncPath(path_ / name);
 }
 
 void ClusterDirectory::Update(const std::vector<NodePlan>& worker_plans,
@@ -153,7 +153,7 @@ int64_t ClusterDirectory::RenewCertificates() const {
   ThreadPool pool(kWriterThreadCount);
   RunParallelFor(pool, nodes_.size(), [&](size_t index) {
     WritePrivateFile(nodes_[index].GetTlsFiles().certificate_path, certificates[index]);
-    PosixDisk(nodes_[index].directory).SyncDirectory();
+    SyncPath(nodes_[index].directory);
   });
   return GetExpiryMilliseconds({authority.certificate_pem, {certificates.front()}});
 }
@@ -188,7 +188,7 @@ void ClusterDirectory::WriteNodes(const CertifiedKey& authority, size_t first_ne
     node.host_worker_count = std::max(1U, host_worker_counts.at(GetHost(node)));
     if (index >= first_new_index) WriteCredentials(authority, node);
     node.Write();
-    PosixDisk(node.directory).SyncDirectory();
+    SyncPath(node.directory);
   });
 }
 

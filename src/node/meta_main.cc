@@ -21,13 +21,12 @@ std::vector<NodeIdentity> ListMetaIdentities(const NodeConfig& config) {
 
 MetaServiceConfig MakeMetaServiceConfig(const NodeConfig& config, bool force_recovery) {
   const bool has_etcd_credentials = std::filesystem::exists(config.GetEtcdTlsFiles().ca_path);
-  const TlsFiles tls = has_etcd_credentials ? config.GetEtcdTlsFiles() : config.GetTlsFiles();
   return {.node_name = config.name,
           .cluster_id = config.cluster_id,
           .data_directory = config.GetDataDirectory() / "meta",
           .nodes = config.meta_nodes,
           .listen_host = HostPort::Parse(config.listen_address).host,
-          .tls = {tls.ca_path, tls.certificate_path, tls.private_key_path},
+          .tls = has_etcd_credentials ? config.GetEtcdTlsFiles() : config.GetTlsFiles(),
           .etcd_binary = config.GetEtcdBinary(),
           .external_endpoints = config.etcd_endpoints,
           .force_recovery = force_recovery};

@@ -11,33 +11,11 @@
 namespace dsgd {
 namespace {
 
-const char* GetChannelName(Channel channel) {
-  switch (channel) {
-    case Channel::kHeartbeat:
-      return "heartbeat";
-    case Channel::kHeartbeatReply:
-      return "heartbeat_reply";
-    case Channel::kToCoordinator:
-      return "to_coordinator";
-    case Channel::kFromCoordinator:
-      return "from_coordinator";
-    case Channel::kTraining:
-      return "training";
-    case Channel::kProgress:
-      return "progress";
-    case Channel::kRepair:
-      return "repair";
-    case Channel::kIngest:
-      return "ingest";
-    case Channel::kBlobs:
-      return "blobs";
-    case Channel::kSupervisor:
-      return "supervisor";
-    case Channel::kFirstSubflow:
-      break;
-  }
-  return "unknown";
-}
+// In the order of Channel.
+constexpr std::array kChannelNames = {
+    "heartbeat", "heartbeat_reply", "to_coordinator", "from_coordinator", "training", "progress",
+    "repair",    "ingest",          "blobs",          "supervisor"};
+static_assert(kChannelNames.size() == static_cast<size_t>(Channel::kFirstSubflow));
 
 // Runs on the event loop.
 void CollectMetrics(const NodeRuntime& runtime, prometheus::Registry& registry) {
@@ -59,9 +37,9 @@ void CollectMetrics(const NodeRuntime& runtime, prometheus::Registry& registry) 
       .Add({})
       .Increment(ToSeconds(GetProcessCpuTime()));
   auto& sent_bytes = add_counters("dsgd_sent_bytes_total", "Bytes sent to other nodes");
-  for (size_t index = 0; index < static_cast<size_t>(Channel::kFirstSubflow); ++index) {
+  for (size_t index = 0; index < kChannelNames.size(); ++index) {
     const auto channel = static_cast<Channel>(index);
-    sent_bytes.Add({{"channel", GetChannelName(channel)}})
+    sent_bytes.Add({{"channel", kChannelNames[index]}})
         .Increment(static_cast<double>(runtime.network.GetSentByteCount(channel)));
   }
 }

@@ -1,5 +1,7 @@
 #include "protocol/job_status.h"
 
+#include <fmt/format.h>
+
 #include <array>
 #include <nlohmann/json.hpp>
 #include <utility>
@@ -8,21 +10,6 @@
 #include "base/timestamp.h"
 
 namespace dsgd {
-namespace {
-
-// The revision depends only on the job's progress, so it survives a change of leader. It fits the
-// integers of every JSON parser.
-uint64_t ComputeRevision(const Json& status) {
-  std::string progress;
-  for (const char* key : {"state", "rating_count", "initialization_passes_committed",
-                          "epochs_committed", "attempt", "generation", "replicas"}) {
-    progress += status.value(key, Json()).dump() + ",";
-  }
-  progress += status.value("waiting_reason", "");
-  return (HashBytes(progress.data(), progress.size()) >> 12) + 1;
-}
-
-}  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_ONLY_SERIALIZE(PhaseSeconds, ingest, train, commit, total)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_ONLY_SERIALIZE(WorkerProgress, name, segments, progress,
@@ -48,6 +35,15 @@ void JobStatus::SetCommitted(const ModelMetadata& metadata) {
   digest = metadata.digest;
   progress = metadata.metrics;
   waiting_reason.clear();
+}
+
+uint64_t JobStatus::ComputeRevision() const {
+  std::string text = fmt::format(
+      "{},{},{},{},{}", GetJobStateName(state), dataset ? dataset->rating_count : 0,
+      progress.initialization_passes_committed, progress.epochs_committed, waiting_reason);
+  if (attempt)
+    text += fmt::format(",{},{},{}", attempt->number, attempt->generation, attempt->replica_count);
+  return (HashBytes(text.data(), text.size()) >> 12) + 1;
 }
 
 void to_json(Json& json, const JobStatus& status) {
@@ -84,7 +80,7 @@ void to_json(Json& json, const JobStatus& status) {
     json["request_id"] = submission->request_id;
     json["submitted_at"] = FormatTimestamp(submission->submitted_at_ms);
     if (submission->warm_start) json["warm_start"] = *submission->warm_start;
-    json["revision"] = ComputeRevision(json);
+    json["revision"] = status.ComputeRevision();
   }
 }
 

@@ -69,6 +69,9 @@ struct VersionComparison {
 struct JobStatus {
   void SetFailed(std::string reason);
   void SetCommitted(const ModelMetadata& metadata);
+  // The revision depends only on the job's progress, so it survives a change of leader. It fits the
+  // integers of every JSON parser.
+  uint64_t ComputeRevision() const;
 
   std::string job_id;
   JobState state = JobState::kQueued;

@@ -46,11 +46,4 @@ inline std::map<std::string, const JobView*> FindLastEndedJobs(const std::vector
   return last_jobs;
 }
 
-// Returns null if the model has no publication.
-inline Json GetPublication(const Json& model) { return model.value("publication", Json()); }
-
-inline bool HasPublicationFailed(const Json& publication) {
-  return !publication.is_null() && publication.at("state") == "failed";
-}
-
 }  // namespace dsgd

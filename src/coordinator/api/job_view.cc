@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/timestamp.h"
+#include "coordinator/catalog/stored_record.h"
 
 namespace dsgd {
 namespace {
@@ -15,12 +16,6 @@ JobState ParseJobState(const std::string& name) {
   if (state == kJobStates.end())
     throw Error(ErrorCode::kCorruption, "unknown job state {:?}", name);
   return *state;
-}
-
-template <typename Value>
-std::optional<Value> ReadNullable(const Json& json, const char* key) {
-  if (!json.contains(key) || json[key].is_null()) return std::nullopt;
-  return json[key].get<Value>();
 }
 
 // JSON encodes a non-finite number as null.
@@ -40,6 +35,13 @@ TrainingProgress ReadTrainingProgress(Json status) {
 
 }  // namespace
 
+std::optional<PublicationView> ReadPublication(const Json& owner) {
+  const std::optional<Json> json = ReadNullable<Json>(owner, "publication");
+  if (!json) return std::nullopt;
+  return PublicationView{json->at("state"), json->at("version"), json->at("location"),
+                         ReadNullable<std::string>(*json, "error")};
+}
+
 void from_json(const Json& json, JobView& job) {
   const Json& seconds = json.at("seconds");
   job = {.job_id = json.at("job_id"),
@@ -58,7 +60,7 @@ void from_json(const Json& json, JobView& job) {
          .max_sub_epochs_repeated = json.at("max_sub_epochs_repeated"),
          .training_bytes_sent = json.at("training_bytes_sent"),
          .attempt_number = json.value("attempt", 0U),
-         .publication = json.value("publication", Json())};
+         .publication = ReadPublication(json)};
   for (const Json& worker : json.value("workers", Json::array())) {
     job.workers.push_back({worker.at("name"), worker.at("segments"), worker.at("progress"),
                            worker.at("waiting_seconds"), worker.value("is_slow", false)});

@@ -17,6 +17,17 @@ inline constexpr std::array kJobStates = {JobState::kQueued,    JobState::kInges
                                           JobState::kTraining,  JobState::kCommitting,
                                           JobState::kCommitted, JobState::kFailed};
 
+// The status of a transfer that publishes a version.
+struct PublicationView {
+  std::string state;
+  uint64_t version = 0;
+  std::string location;
+  std::optional<std::string> error;  // Set if it has failed.
+};
+
+// `owner` is a job's status, or a model of a ClusterOverview.
+std::optional<PublicationView> ReadPublication(const Json& owner);
+
 struct JobView {
   bool HasEnded() const { return state == JobState::kCommitted || state == JobState::kFailed; }
   // A final status keeps is_slow as a record, but the worker no longer delays anything.
@@ -40,7 +51,7 @@ struct JobView {
   uint64_t training_bytes_sent = 0;
   uint32_t attempt_number = 0;
   std::vector<WorkerProgress> workers;  // A summary has none.
-  Json publication;                     // The status of its transfer, or null.
+  std::optional<PublicationView> publication;
 };
 
 // Reads a status or a summary of any release.

@@ -62,9 +62,10 @@ void AddModelMetrics(Registry& registry, const Json& models) {
              labels, model.at("committed_at_ms").get<double>() / 1000);
     AddValidationMetrics(registry, "model_validation", "The newest version's validation metrics.",
                          labels, model.at("validation"));
+    const auto publication = ReadPublication(model);
     AddGauge(registry, "model_publication_failed",
              "1 if the model's newest publication has failed.", labels,
-             HasPublicationFailed(GetPublication(model)) ? 1 : 0);
+             publication && publication->error ? 1 : 0);
   }
 }
 

@@ -1,5 +1,6 @@
 #include "coordinator/api/request_fields.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -17,11 +18,6 @@ constexpr size_t kMaxNameLength = 128;
 constexpr size_t kMaxRequestIdLength = 256;
 constexpr int kMaxJsonDepth = 8;
 
-bool IsAlphanumeric(char character) {
-  return (character >= '0' && character <= '9') || (character >= 'a' && character <= 'z') ||
-         (character >= 'A' && character <= 'Z');
-}
-
 [[noreturn]] void ThrowInvalidField(const char* key, std::string_view expected, const Json& value) {
   throw Error(ErrorCode::kInvalidArgument, "{} must be {}, got {}", key, expected,
               value.is_number() ? value.dump() : fmt::format("a JSON {}", value.type_name()));
@@ -31,9 +27,10 @@ bool IsAlphanumeric(char character) {
 
 void ValidateName(std::string_view field, std::string_view name) {
   const auto is_allowed = [](char character) {
-    return IsAlphanumeric(character) || character == '.' || character == '_' || character == '-';
+    return absl::ascii_isalnum(character) || character == '.' || character == '_' ||
+           character == '-';
   };
-  if (name.empty() || name.size() > kMaxNameLength || !IsAlphanumeric(name.front()) ||
+  if (name.empty() || name.size() > kMaxNameLength || !absl::ascii_isalnum(name.front()) ||
       !std::ranges::all_of(name, is_allowed)) {
     throw Error(ErrorCode::kInvalidArgument,
                 "{} must be 1 to {} letters, digits, '.', '_' or '-', starting with a letter or "
@@ -43,8 +40,8 @@ void ValidateName(std::string_view field, std::string_view name) {
 }
 
 void ValidateRequestId(std::string_view request_id) {
-  const auto is_printable = [](char character) { return character >= ' ' && character <= '~'; };
-  if (request_id.size() > kMaxRequestIdLength || !std::ranges::all_of(request_id, is_printable)) {
+  if (request_id.size() > kMaxRequestIdLength ||
+      !std::ranges::all_of(request_id, absl::ascii_isprint)) {
     throw Error(ErrorCode::kInvalidArgument,
                 "request_id must be at most {} printable ASCII characters, got {:?}",
                 kMaxRequestIdLength, request_id.substr(0, kMaxRequestIdLength));

@@ -28,6 +28,16 @@ Json UpgradeStatus(Json status) {
   return status;
 }
 
+FinishedJob DecodeFinishedJob(const Json& record) {
+  const Json& status = record.at("status");
+  return {.id = status.at("job_id"),
+          .revision = status.at("revision"),
+          .sequence = record.at("sequence"),
+          .request_id = record.at("request_id"),
+          .request_digest = record.at("request_digest"),
+          .status = UpgradeStatus(status)};
+}
+
 }  // namespace
 
 Json SummarizeStatus(Json status) {
@@ -37,9 +47,9 @@ Json SummarizeStatus(Json status) {
 
 JobHistory::JobHistory(MetaStore& store, const KeyValueMap& snapshot) : store_(store) {
   LoadRecords(snapshot, kSummaryPrefix, [this](const Json& record) {
-    finish_order_.push_back(record.at("status").at("job_id"));
-    jobs_[finish_order_.back()] = {record.at("sequence"), record.at("request_id"),
-                                   record.at("request_digest"), UpgradeStatus(record.at("status"))};
+    FinishedJob job = DecodeFinishedJob(record);
+    finish_order_.push_back(job.id);
+    jobs_[finish_order_.back()] = std::move(job);
     finished_count_ = record.at("finish_index").get<uint64_t>() + 1;
   });
   for (size_t index = 0; index + kArchivedJobCount < finish_order_.size(); ++index) {
@@ -48,7 +58,7 @@ JobHistory::JobHistory(MetaStore& store, const KeyValueMap& snapshot) : store_(s
 }
 
 void JobHistory::AddJob(FinishedJob job, std::vector<MetaWrite>& writes) {
-  const std::string job_id = job.status.at("job_id");
+  const std::string job_id = job.id;
   writes.push_back({GetArchivedStatusKey(job_id), EncodeRecord(job.status)});
   newest_status_ = job.status;
   job.status = SummarizeStatus(std::move(job.status));
@@ -76,7 +86,7 @@ void JobHistory::AddJob(FinishedJob job, std::vector<MetaWrite>& writes) {
 }
 
 void JobHistory::ReadStatus(const std::string& job_id, std::function<void(Json)> on_read) const {
-  if (newest_status_.value("job_id", "") == job_id) {
+  if (!newest_status_.is_null() && job_id == finish_order_.back()) {
     return store_.Commit(
         {}, [status = newest_status_, on_read = std::move(on_read)] { on_read(status); });
   }

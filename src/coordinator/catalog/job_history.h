@@ -19,6 +19,8 @@ inline constexpr size_t kFinishedJobCount = 2000;
 inline constexpr size_t kArchivedJobCount = 100;
 
 struct FinishedJob {
+  std::string id;
+  uint64_t revision = 0;
   uint64_t sequence = 0;  // The order of submission.
   std::string request_id;
   std::string request_digest;
@@ -49,7 +51,7 @@ class JobHistory {
   std::deque<std::string> finish_order_;
   uint64_t finished_count_ = 0;
   // The whole status of the last job that finished in this term, which all its waiters ask for.
-  Json newest_status_ = Json::object();
+  Json newest_status_;
 };
 
 }  // namespace dsgd

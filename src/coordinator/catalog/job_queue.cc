@@ -127,8 +127,17 @@ Json JobQueue::DescribeJob(const std::string& job_id) const {
     throw Error(ErrorCode::kNotFound, "there is no job {:?}", job_id.substr(0, 128));
   }
   Json status = finished->second.status;
-  transfers_.AddToJobStatus(status);
+  if (transfers_.FindRevision(job_id)) {
+    status.update(
+        {{"publication", transfers_.DescribeTransfer(job_id)}, {"revision", FindRevision(job_id)}});
+  }
   return status;
+}
+
+std::optional<uint64_t> JobQueue::FindRevision(const std::string& job_id) const {
+  if (const Job* job = FindUnfinished(job_id)) return GetStatus(*job).ComputeRevision();
+  if (!history_.GetJobs().contains(job_id)) return std::nullopt;
+  return history_.GetJobs().at(job_id).revision + transfers_.FindRevision(job_id).value_or(0);
 }
 
 Json JobQueue::ListJobs() const {
@@ -153,16 +162,13 @@ MetaWrite JobQueue::EncodeJob(const Job& job) {
 }
 
 JobQueue::Job JobQueue::DecodeJob(const Json& record) {
-  Job job{record.at("job_id"),
+  return {record.at("job_id"),
           record.at("sequence"),
           JobRequest::Parse(record.at("request")),
           record.at("request_digest"),
           record.at("submitted_at_ms"),
-          record.at("is_started")};
-  if (const Json version = record.value("compared_version", Json()); !version.is_null()) {
-    job.compared_version = version.get<uint64_t>();
-  }
-  return job;
+          record.at("is_started"),
+          ReadNullable<uint64_t>(record, "compared_version")};
 }
 
 const JobQueue::Job* JobQueue::FindUnfinished(const std::string& job_id) const {
@@ -310,7 +316,9 @@ void JobQueue::FinishJob(const Job& job, const JobStatus& status, std::vector<Me
                                                          job.request.model, status.version.value());
   writes.push_back({GetQueueKey(job.sequence)});
   writes.push_back({GetRunKey(job.id)});
-  history_.AddJob({job.sequence, job.request.request_id, job.request_digest, status}, writes);
+  history_.AddJob({job.id, status.ComputeRevision(), job.sequence, job.request.request_id,
+                   job.request_digest, status},
+                  writes);
   context_.store.Commit(std::move(writes), scope_.Bind([this, message, has_run = job.is_started] {
     spdlog::info("{}", message);
     if (has_run) ReleaseWorkers(context_);

@@ -45,6 +45,8 @@ class JobQueue {
 
   // Returns the job's status; for a finished job, its summary.
   Json DescribeJob(const std::string& job_id) const;
+  // Returns the `revision` of that status, or nothing for an unknown job.
+  std::optional<uint64_t> FindRevision(const std::string& job_id) const;
   // Returns the summaries of all jobs, oldest first.
   Json ListJobs() const;
 

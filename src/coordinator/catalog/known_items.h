@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "base/hash.h"
-#include "base/json.h"
 
 namespace dsgd {
 
@@ -14,8 +13,5 @@ struct KnownItems {
   // too.
   bool includes_validation_pairs = false;
 };
-
-void to_json(Json& json, const KnownItems& items);
-void from_json(const Json& json, KnownItems& items);
 
 }  // namespace dsgd

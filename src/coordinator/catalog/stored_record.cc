@@ -1,7 +1,6 @@
 #include "coordinator/catalog/stored_record.h"
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
 #include <span>
 
 #include "base/error.h"
@@ -10,7 +9,6 @@ namespace dsgd {
 namespace {
 
 constexpr int kFormatVersion = 1;
-constexpr size_t kMaxWritesPerTransaction = 100;
 
 }  // namespace
 

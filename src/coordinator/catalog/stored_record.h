@@ -3,6 +3,8 @@
 #pragma once
 
 #include <functional>
+#include <nlohmann/json.hpp>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,6 +19,13 @@ std::string EncodeRecord(Json record);
 // if a record has another format version or `load` throws.
 void LoadRecords(const KeyValueMap& values, const std::string& prefix,
                  const std::function<void(const Json&)>& load);
+
+// Returns nothing if the field is null or missing.
+template <typename Value>
+std::optional<Value> ReadNullable(const Json& record, const char* key) {
+  if (!record.contains(key) || record[key].is_null()) return std::nullopt;
+  return record[key].get<Value>();
+}
 
 // Commits independent writes in as many transactions as the store's limit requires.
 void CommitInBatches(MetaStore& store, const std::vector<MetaWrite>& writes);

@@ -14,6 +14,13 @@
 #include "model/shard.h"
 
 namespace dsgd {
+
+void to_json(Json& json, const Digest& digest) { json = digest.ToHex(); }
+void from_json(const Json& json, Digest& digest) {
+  digest = Digest::ParseHex(json.get_ref<const std::string&>());
+}
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KnownItems, segment_blobs, includes_validation_pairs)
+
 namespace {
 
 constexpr Duration kLeaseDuration = std::chrono::seconds(60);
@@ -71,38 +78,31 @@ MetaWrite EncodeSummary(const ModelVersion& version) {
 
 MetaWrite EncodeManifest(const ModelVersion& version) {
   Json record = SummarizeVersion(version);
-  record.update({{"metadata", version.metadata_text}, {"known_items", version.known_items}});
-  Json& shards = record["shards"] = Json::array();
-  for (const Digest& shard : version.shards) shards.push_back(shard.ToHex());
+  record.update({{"metadata", version.metadata_text},
+                 {"known_items", version.known_items},
+                 {"shards", version.shards}});
   return {GetVersionKey(version.model, version.number), EncodeRecord(std::move(record))};
 }
 
 ModelVersion DecodeSummary(const Json& record) {
-  ModelVersion version{.model = record.at("model"),
-                       .number = record.at("version"),
-                       .digest = record.at("digest"),
-                       .job_id = record.at("job_id"),
-                       .validation = record.at("validation"),
-                       .committed_at_ms = record.at("committed_at_ms"),
-                       .first_retained_number = record.at("first_retained_version"),
-                       .request_id = record.at("request_id"),
-                       .dataset_id = record.value("dataset_id", "")};
-  if (!record.at("rolled_back_to").is_null()) {
-    version.rolled_back_to = record["rolled_back_to"].get<uint64_t>();
-  }
-  if (const Json digest = record.value("imported_shard_digest", Json()); !digest.is_null()) {
-    version.imported_shard_digest = digest.get<std::string>();
-  }
-  return version;
+  return {.model = record.at("model"),
+          .number = record.at("version"),
+          .digest = record.at("digest"),
+          .job_id = record.at("job_id"),
+          .validation = record.at("validation"),
+          .imported_shard_digest = ReadNullable<std::string>(record, "imported_shard_digest"),
+          .committed_at_ms = record.at("committed_at_ms"),
+          .first_retained_number = record.at("first_retained_version"),
+          .rolled_back_to = ReadNullable<uint64_t>(record, "rolled_back_to"),
+          .request_id = record.at("request_id"),
+          .dataset_id = record.value("dataset_id", "")};
 }
 
 ModelVersion DecodeManifest(const Json& record) {
   ModelVersion version = DecodeSummary(record);
   version.metadata_text = record.at("metadata");
   version.known_items = record.value("known_items", KnownItems());
-  for (const Json& shard : record.at("shards")) {
-    version.shards.push_back(Digest::ParseHex(shard.get_ref<const std::string&>()));
-  }
+  record.at("shards").get_to(version.shards);
   return version;
 }
 
@@ -283,8 +283,7 @@ const ModelVersion& VersionCatalog::RollBack(const std::string& model, uint64_t 
 std::vector<uint64_t> VersionCatalog::DeleteVersions(const VersionRange& range) {
   const std::string& model = range.model;
   ValidateName("model", model);
-  const auto last_number = last_numbers_.find(model);
-  if (last_number == last_numbers_.end() || range.last_number > last_number->second) {
+  if (range.last_number > GetLastNumber(model)) {
     throw Error(ErrorCode::kNotFound, "model {} has no version {}", model, range.last_number);
   }
   std::vector<uint64_t> remaining_numbers = ListNumbers(model);
@@ -300,7 +299,7 @@ std::vector<uint64_t> VersionCatalog::DeleteVersions(const VersionRange& range) 
   }
   if (deleted_numbers.empty()) return {};
   const Json record = {{"model", model},
-                       {"last_version", last_number->second},
+                       {"last_version", GetLastNumber(model)},
                        {"retired_versions", retired_numbers}};
   store_.Commit({{kDeletionPrefix + model, EncodeRecord(record)}}, [model, deleted_numbers] {
     spdlog::info("deleted model {} versions {}", model, fmt::join(deleted_numbers, ", "));
@@ -331,9 +330,8 @@ const ModelVersion& VersionCatalog::LeaseVersion(const std::string& model,
 std::set<std::string> VersionCatalog::ListDatasetIds() const {
   std::set<std::string> ids;
   for (const auto& [model, versions] : models_) {
-    for (const auto& [number, entry] : versions) {
-      if (!retired_versions_.contains({model, number})) ids.insert(entry.version.dataset_id);
-    }
+    for (const uint64_t number : ListNumbers(model))
+      ids.insert(versions.at(number).version.dataset_id);
   }
   return ids;
 }

@@ -92,16 +92,21 @@ double ComputeBaselineGain(const TrainingOptions& options, const DatasetSummary&
   return progress.popularity ? 1 - progress.popularity->at(name) / value : 0;
 }
 
-// Returns why the previous version may score too well on the job's rows, or an empty string.
-std::string FindAdvantage(const QualityGate& gate) {
-  if (!MayHaveTrainedOnValidationRows(gate.previous->metadata.options, gate.options)) return "";
-  return "may have trained on the validation rows, since its seed or validation_fraction differs";
-}
-
-// Returns why it may score too badly on them, or an empty string.
-std::string FindDisadvantage(const QualityGate& gate, const DatasetSummary& dataset,
-                             const TrainingProgress& progress, const ModelComparison& recorded) {
+// Returns the bias of the previous version's score on the job's rows that could explain the outcome
+// of the `paired` test, or an empty string.
+std::string FindBias(const QualityGate& gate, const DatasetSummary& dataset,
+                     const TrainingProgress& progress, const ModelComparison& paired,
+                     const std::optional<ModelComparison>& recorded) {
   const ModelMetadata& previous = gate.previous->metadata;
+  if (MayHaveRefittedValidationRows(gate, dataset)) {
+    return "was refitted, and the validation rows are not known to be later than all of its rows";
+  }
+  if (FailsLimit(paired, *gate.limits.max_regression)) {
+    if (!MayHaveTrainedOnValidationRows(previous.options, gate.options)) return "";
+    return "may have trained on the validation rows, since its seed or validation_fraction differs";
+  }
+  const bool is_same_model = paired.regression == 0 && paired.value > 0;
+  if (!recorded || is_same_model) return "";
   // A ranking leaves out only this job's training items, so the version's others fill its first
   // ranks.
   if (!IsLowerBetter(gate.options) && LacksTrainedPairs(previous.dataset, dataset)) {
@@ -112,7 +117,7 @@ std::string FindDisadvantage(const QualityGate& gate, const DatasetSummary& data
   const double gain = ComputeBaselineGain(gate.options, dataset, progress);
   const double previous_gain =
       ComputeBaselineGain(gate.options, previous.dataset, previous.metrics);
-  if (IsSignificant(previous_gain * recorded.previous_value, recorded) &&
+  if (IsSignificant(previous_gain * recorded->previous_value, *recorded) &&
       gain < kMinGainShare * previous_gain) {
     return fmt::format(
         "found structure, but this model is hardly better than {}, so check that the input's "
@@ -144,22 +149,13 @@ GateVerdict CheckRegression(const QualityGate& gate, const DatasetSummary& datas
                 "ids, or submit once without --max-regression if they have changed on purpose",
                 version)};
   }
-  const bool has_failed = FailsLimit(*paired, limit);
   const std::optional<ModelComparison> recorded =
       UseRecordedMetric(*paired, gate.previous->metadata);
-  const bool is_same_model = paired->regression == 0 && paired->value > 0;
-  std::string bias;
-  if (MayHaveRefittedValidationRows(gate, dataset)) {
-    bias = "was refitted, and the validation rows are not known to be later than all of its rows";
-  } else if (has_failed) {
-    bias = FindAdvantage(gate);
-  } else if (recorded && !is_same_model) {
-    bias = FindDisadvantage(gate, dataset, progress, *recorded);
-  }
+  const std::string bias = FindBias(gate, dataset, progress, *paired, recorded);
   if (bias.empty()) {
     const std::string text = describe(
         *paired, fmt::format("on the same validation rows of {} users", paired->user_count));
-    if (has_failed) return {.error = text};
+    if (FailsLimit(*paired, limit)) return {.error = text};
     if (!ExceedsLimit(*paired, limit)) return {};
     return {.warnings = {fmt::format(
                 "{}, but that is within noise: the standard error is {:.2g}; hold out more rows",

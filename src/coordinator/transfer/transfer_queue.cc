@@ -18,11 +18,6 @@ constexpr size_t kMaxUnfinishedTransfers = 256;
 constexpr size_t kRetainedTransferCount = 2 * kFinishedJobCount;
 constexpr uint32_t kMaxTransferAttempts = 5;
 
-template <typename Value>
-std::optional<Value> GetNullable(const Json& json) {
-  return json.is_null() ? std::nullopt : std::optional(json.get<Value>());
-}
-
 }  // namespace
 
 TransferQueue::TransferQueue(EventLoop& loop, MetaStore& store, MembershipView& membership,
@@ -34,12 +29,12 @@ TransferQueue::TransferQueue(EventLoop& loop, MetaStore& store, MembershipView& 
     transfer = {.id = record.at("transfer_id"),
                 .sequence = record.at("sequence"),
                 .request = {record.at("kind") == "import", record.at("model"),
-                            GetNullable<uint64_t>(record.at("requested_version")),
+                            ReadNullable<uint64_t>(record, "requested_version"),
                             record.at("location"), record.at("request_id"), record.at("top_k"),
                             record.value("keep_versions", uint64_t{0})},
-                .version = GetNullable<uint64_t>(record.at("version")),
-                .digest = GetNullable<std::string>(record.at("digest")),
-                .error = GetNullable<std::string>(record.at("error")),
+                .version = ReadNullable<uint64_t>(record, "version"),
+                .digest = ReadNullable<std::string>(record, "digest"),
+                .error = ReadNullable<std::string>(record, "error"),
                 .is_finished = record.at("state") != "running"};
     transfer.warnings = record.value("warnings", transfer.warnings);
     transfer.retry_count = record.value("retry_count", uint64_t{0});
@@ -153,12 +148,10 @@ Json TransferQueue::DescribeTransfer(const std::string& id) const {
   return DescribeTransfer(transfers_.at(id));
 }
 
-void TransferQueue::AddToJobStatus(Json& status) const {
-  const auto transfer = transfers_.find(status.at("job_id"));
-  if (transfer == transfers_.end()) return;
-  status["publication"] = DescribeTransfer(transfer->second);
-  status["revision"] = status.at("revision").get<uint64_t>() + 2 * transfer->second.retry_count +
-                       (transfer->second.is_finished ? 1 : 0);
+std::optional<uint64_t> TransferQueue::FindRevision(const std::string& id) const {
+  const auto transfer = transfers_.find(id);
+  if (transfer == transfers_.end()) return std::nullopt;
+  return 2 * transfer->second.retry_count + (transfer->second.is_finished ? 1 : 0);
 }
 
 void TransferQueue::AddToModels(Json& models) const {

@@ -44,8 +44,8 @@ class TransferQueue {
 
   // Returns the status in docs/http-api.md. Throws kNotFound for an unknown id.
   Json DescribeTransfer(const std::string& id) const;
-  // Adds `publication` to a job's status, if the job has one.
-  void AddToJobStatus(Json& status) const;
+  // Returns a number that grows with each change of that status, or nothing for an unknown id.
+  std::optional<uint64_t> FindRevision(const std::string& id) const;
   // Adds `publication` to each model that has one: the last that was requested for the highest
   // version.
   void AddToModels(Json& models) const;

@@ -98,8 +98,7 @@ std::string RenderJobFacts(const JobView& job, const std::vector<JobView>& jobs)
     add_fact("ratings", "Ratings", FormatCount(static_cast<double>(job.rating_count)));
   if (job.progress.best_epoch)
     add_fact("best-epoch", "Best epoch", EscapeHtml(job.progress.best_epoch));
-  if (!job.publication.is_null())
-    add_fact("publication", "Publication", RenderPublication(job.publication));
+  if (job.publication) add_fact("publication", "Publication", RenderPublication(job.publication));
   if (job.attempt_number > 1) add_fact("attempt", "Attempt", EscapeHtml(job.attempt_number));
   return fmt::format("<dl>{}</dl>", html);
 }
@@ -139,8 +138,9 @@ std::string RenderEpochCharts(const JobView& job) {
 
 std::string RenderJobResult(const JobView& job) {
   if (job.error) return EscapeHtml(job.error);
-  return HasPublicationFailed(job.publication) ? "Publication " + RenderPublication(job.publication)
-                                               : RenderMetrics(job.progress.validation);
+  if (job.publication && job.publication->error)
+    return "Publication " + RenderPublication(job.publication);
+  return RenderMetrics(job.progress.validation);
 }
 
 HtmlRow CreateJobRow(const JobView& job) {
@@ -155,14 +155,12 @@ HtmlRow CreateJobRow(const JobView& job) {
 
 }  // namespace
 
-std::string RenderPublication(const Json& publication) {
-  if (publication.is_null()) return "";
-  const std::string location =
-      ExpandVersion(publication.at("location").get<std::string>(), publication.at("version"));
-  return fmt::format("{}, version {} to {}{}{}", RenderState(publication.at("state")),
-                     EscapeHtml(publication.at("version")), EscapeHtml(location),
-                     HasPublicationFailed(publication) ? ": " : "",
-                     EscapeHtml(publication.at("error")));
+std::string RenderPublication(const std::optional<PublicationView>& publication) {
+  if (!publication) return "";
+  return fmt::format("{}, version {} to {}{}{}", RenderState(publication->state),
+                     publication->version,
+                     EscapeHtml(ExpandVersion(publication->location, publication->version)),
+                     publication->error ? ": " : "", EscapeHtml(publication->error));
 }
 
 std::string RenderJob(const JobView& job, const std::vector<JobView>& jobs) {

@@ -22,14 +22,14 @@ std::string RenderNodes(const ClusterOverview& overview);
 // job_sections.cc
 
 std::string RenderJob(const JobView& job, const std::vector<JobView>& jobs);
+// The result is empty without a publication.
+std::string RenderPublication(const std::optional<PublicationView>& publication);
 std::string RenderWorkers(const JobView& job);
 // Lists the jobs of `model`, or of all models if it is empty, newest first. `page` counts from 0.
 std::string RenderJobs(const std::vector<JobView>& jobs, const std::string& model, size_t page);
 
 // model_sections.cc
 
-// The result is empty if `publication` is null.
-std::string RenderPublication(const Json& publication);
 // Names the models whose last job or newest publication has failed.
 std::string RenderModelAlerts(const ClusterOverview& overview, const std::vector<JobView>& jobs);
 std::string RenderModels(const ClusterOverview& overview, const std::vector<JobView>& jobs);
