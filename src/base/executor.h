@@ -13,6 +13,9 @@ class Executor {
   // Queues `task`, which must not throw and must not wait for another task. Thread-safe.
   virtual void Submit(std::function<void()> task) = 0;
   virtual size_t GetThreadCount() const = 0;
+  // Returns the executor for work during which the other workers of this host are idle.
+  // Thread-safe.
+  virtual Executor& GetHostExecutor() { return *this; }
 };
 
 // Calls body(index) for every index in [0, count) on up to GetThreadCount() threads, and returns

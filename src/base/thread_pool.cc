@@ -23,8 +23,10 @@ size_t CountCpusWithinQuota(double cpu_quota) {
 
 size_t GetAvailableCpuCount() { return CountCpusWithinQuota(GetCpuQuota()); }
 
-ThreadPool::ThreadPool(size_t thread_count, int nice_increment)
-    : thread_count_(thread_count), nice_increment_(nice_increment) {
+ThreadPool::ThreadPool(size_t thread_count, int nice_increment, size_t host_thread_count)
+    : thread_count_(thread_count),
+      nice_increment_(nice_increment),
+      host_thread_count_(host_thread_count) {
   for (size_t index = 0; index < thread_count; ++index) StartThread();
 }
 
@@ -43,6 +45,14 @@ void ThreadPool::Submit(std::function<void()> task) {
     tasks_.push_back(std::move(task));
   }
   task_available_.notify_one();
+}
+
+Executor& ThreadPool::GetHostExecutor() {
+  if (host_thread_count_ <= thread_count_) return *this;
+  const std::lock_guard lock(mutex_);
+  // Its threads inherit the nice value of the calling task.
+  if (!host_pool_) host_pool_ = std::make_unique<ThreadPool>(host_thread_count_);
+  return *host_pool_;
 }
 
 std::chrono::nanoseconds ThreadPool::GetCpuTime() {

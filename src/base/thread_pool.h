@@ -3,6 +3,7 @@
 #include <chrono>
 #include <condition_variable>
 #include <deque>
+#include <memory>
 #include <mutex>
 #include <thread>
 
@@ -19,11 +20,13 @@ size_t GetAvailableCpuCount();
 class ThreadPool : public Executor {
  public:
   // A positive `nice_increment` keeps compute threads from delaying heartbeats on a busy host.
-  explicit ThreadPool(size_t thread_count, int nice_increment = 0);
+  // If `host_thread_count` exceeds `thread_count`, GetHostExecutor starts a pool of that size.
+  explicit ThreadPool(size_t thread_count, int nice_increment = 0, size_t host_thread_count = 0);
   ~ThreadPool() override;
 
   void Submit(std::function<void()> task) override;
   size_t GetThreadCount() const override { return thread_count_; }
+  Executor& GetHostExecutor() override;
 
   // Returns the CPU time that the pool's threads have used, without replaced ones.
   std::chrono::nanoseconds GetCpuTime();
@@ -44,7 +47,9 @@ class ThreadPool : public Executor {
 
   const size_t thread_count_;
   const int nice_increment_;
+  const size_t host_thread_count_;
   std::mutex mutex_;
+  std::unique_ptr<ThreadPool> host_pool_;
   std::condition_variable task_available_;
   std::deque<std::function<void()>> tasks_;
   bool is_stopping_ = false;

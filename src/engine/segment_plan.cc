@@ -117,12 +117,15 @@ uint32_t GetMinSpareCount(size_t worker_count) {
 
 Grid PlanSegments(uint32_t grid_size, std::span<const uint32_t> speeds, uint32_t replica_count) {
   const auto worker_count = static_cast<uint32_t>(speeds.size());
-  if (worker_count == 0 || worker_count >= grid_size || std::ranges::min(speeds) == 0) {
+  if (worker_count == 0 || worker_count >= grid_size || speeds.front() == 0) {
     return {grid_size, std::min(grid_size, worker_count)};
   }
   const auto plan_grid = [&](uint32_t spare_count) {
     return DivideStripes(grid_size, speeds.first(worker_count - spare_count), replica_count);
   };
+  if (const auto spare = std::ranges::find(speeds, 0U); spare != speeds.end()) {
+    return plan_grid(static_cast<uint32_t>(speeds.end() - spare));
+  }
   const uint32_t min_spare_count = GetMinSpareCount(worker_count);
   Grid grid = plan_grid(min_spare_count);
   if (min_spare_count == 0) return grid;

@@ -60,7 +60,8 @@ struct MemoryEstimate {
 
 // Returns the replicas for which a worker needs room: its own, and those that it takes over when
 // two workers fail or are drained.
-uint32_t GetReservedReplicaCount(uint32_t replica_count, uint32_t worker_count);
+uint32_t GetReservedReplicaCount(uint32_t replica_count, uint32_t worker_count,
+                                 uint32_t max_workers_per_host = 1);
 
 // Estimates the memory of a worker that has the largest segment.
 MemoryEstimate EstimateWorkerMemory(const JobSize& size);

@@ -145,7 +145,7 @@ class ScheduledPass final : public Pass {
         CountDivergedRows(layout_, rows.items.data(), stripe.GetItemCount()));
     if (schedule_.kind() == schema::PASS_KIND_TRAIN_CORE && !stripe.core.empty()) {
       *result.mutable_head() =
-          TrainCore(options_, summary_, stripe.core, CreateGridRunner(executor));
+          TrainCore(options_, summary_, stripe.core, CreateGridRunner(executor.GetHostExecutor()));
     }
     if (GetSolver()) SumMeanItem(layout_, summary_, stripe, rows.items, result);
     if (NeedsGramians()) AddGramians(rows, result);

@@ -79,7 +79,8 @@ NodeRuntime::NodeRuntime(const NodeConfig& config)
       network(connections, identity.incarnation),
       // A meta node's background work is part of the control plane, so it keeps its priority.
       compute_pool(identity.thread_count,
-                   config.role == NodeRole::kWorker ? kComputeNiceIncrement : 0),
+                   config.role == NodeRole::kWorker ? kComputeNiceIncrement : 0,
+                   config.thread_count == 0 ? GetAvailableCpuCount() : 0),
       disk_pool(std::min<size_t>(identity.thread_count + 1, kMaxDiskThreadCount)),
       link(identity, ListMetaAddresses(config), loop, network),
       blobs(loop, network, link, blob_disk, disk_pool),

@@ -2,7 +2,9 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 
+#include "base/hash.h"
 #include "net/network.h"
 
 namespace dsgd {
@@ -18,6 +20,15 @@ struct ComputeCapacity {
 
 // What a node tells the coordinator about itself.
 struct NodeIdentity {
+  // As in proto::job::Node.
+  uint32_t GetDomainId() const {
+    return static_cast<uint32_t>(HashBytes(failure_domain.data(), failure_domain.size()));
+  }
+  uint32_t GetHostId() const {
+    const std::string_view host = std::string_view(address).substr(0, address.rfind(':'));
+    return static_cast<uint32_t>(HashBytes(host.data(), host.size(), GetDomainId()));
+  }
+
   std::string name;
   NodeRole role = NodeRole::kWorker;
   std::string failure_domain;  // A rack or host; copies go to different domains where possible.

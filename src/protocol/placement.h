@@ -3,6 +3,8 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <map>
+#include <numeric>
 #include <ranges>
 #include <utility>
 #include <vector>
@@ -21,6 +23,25 @@ inline std::pair<uint64_t, uint64_t> GetRunOrder(const proto::job::RunId& run) {
 
 inline const proto::job::Node& GetNode(const Placement& placement, uint32_t node) {
   return placement.nodes(static_cast<int>(node));
+}
+
+inline bool IsOnSameHost(const proto::job::Node& left, const proto::job::Node& right) {
+  return left.host_id() != 0 && left.host_id() == right.host_id();
+}
+
+// Returns, for each of `nodes`, the index of the first node on its host. If all are on one host,
+// each counts as a host of its own.
+std::vector<uint32_t> ListHostIndices(const auto& nodes) {
+  std::map<uint32_t, uint32_t> first_indices;  // By host_id.
+  std::vector<uint32_t> hosts(nodes.size());
+  for (uint32_t index = 0; const proto::job::Node& node : nodes) {
+    hosts[index] =
+        node.host_id() == 0 ? index : first_indices.emplace(node.host_id(), index).first->second;
+    ++index;
+  }
+  if (std::cmp_equal(std::ranges::count(hosts, 0U), hosts.size()))
+    std::iota(hosts.begin(), hosts.end(), 0);
+  return hosts;
 }
 
 // Returns those of the nodes on which ingest started.
@@ -64,7 +85,7 @@ inline auto ListActiveNodes(const Placement& placement, uint32_t segment) {
 }
 
 // Returns the nodes that may deliver the rows of `source` to a replica on `receiver`. A replica on
-// the same node is preferred to all others.
+// the same node is preferred to all others, and then those on the same host.
 inline std::vector<uint32_t> ListFeeders(const Placement& placement, uint32_t source,
                                          uint32_t receiver) {
   if (IsInSync(placement, source, receiver)) return {receiver};
@@ -72,6 +93,10 @@ inline std::vector<uint32_t> ListFeeders(const Placement& placement, uint32_t so
   for (const Member& member : placement.segments(static_cast<int>(source)).members()) {
     if (member.stage() == Member::IN_SYNC) nodes.push_back(member.node());
   }
+  const auto is_remote = [&](uint32_t node) {
+    return !IsOnSameHost(GetNode(placement, node), GetNode(placement, receiver));
+  };
+  if (!std::ranges::all_of(nodes, is_remote)) std::erase_if(nodes, is_remote);
   return nodes;
 }
 

@@ -20,6 +20,7 @@ class MeteredExecutor : public Executor {
 
   void Submit(std::function<void()> task) override;
   size_t GetThreadCount() const override { return executor_.GetThreadCount(); }
+  Executor& GetHostExecutor() override { return executor_.GetHostExecutor(); }  // Not measured.
 
   // Returns the wall time in tasks so far, running ones included, summed over threads.
   Duration GetTaskTime() const;

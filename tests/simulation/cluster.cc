@@ -67,10 +67,13 @@ std::string SimulatedCluster::AddNode(NodeRole role) {
   const bool is_meta = role == NodeRole::kMeta;
   std::vector<std::string>& names = is_meta ? meta_names : worker_names;
   std::string name = fmt::format("{}-{}", is_meta ? "meta" : "worker", names.size());
+  const size_t host = names.size() / scenario.workers_per_host;
+  if (!is_meta && scenario.workers_per_host > 1)
+    name = fmt::format("host-{}:{}", host, names.size());
   NodeIdentity identity{
       .name = name,
       .role = role,
-      .failure_domain = is_meta ? name : std::to_string(names.size() % scenario.domain_count),
+      .failure_domain = is_meta ? name : std::to_string(host % scenario.domain_count),
       .address = name,
       .http_address = name,
       .thread_count = scenario.thread_count};

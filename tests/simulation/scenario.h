@@ -95,6 +95,7 @@ struct Scenario {
   uint32_t meta_count = 3;
   uint32_t worker_count = 1;
   uint32_t domain_count = 1;
+  uint32_t workers_per_host = 1;  // With more, the workers are named "host-H:INDEX".
   uint32_t thread_count = 1;
   uint64_t segment_cache_bytes = UINT64_MAX;
   // By worker, repeated as needed. If empty, the speeds are unknown.

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <tuple>
 #include <utility>
 
 #include "base/proto.h"
@@ -356,31 +355,6 @@ void Membership::NotifyHandlers(const NodeRecord& node) {
   for (const auto& [topic, handler] : std::map(handlers_)) {
     if (handler.on_node_changed) handler.on_node_changed(node);
   }
-}
-
-std::vector<const NodeRecord*> OrderRing(std::vector<const NodeRecord*> nodes) {
-  // Shorter names come first, so that "worker-2" precedes "worker-10".
-  std::ranges::sort(nodes, {}, [](const NodeRecord* node) {
-    return std::pair<size_t, const std::string&>(node->identity.name.size(), node->identity.name);
-  });
-  std::map<std::string, std::vector<size_t>> domains;
-  for (size_t index = 0; index < nodes.size(); ++index) {
-    domains[nodes[index]->identity.failure_domain].push_back(index);
-  }
-  // Each domain's nodes are spread evenly over the ring.
-  std::vector<std::tuple<double, size_t, size_t>> positions;
-  for (const auto& [domain, indices] : domains) {
-    for (size_t rank = 0; rank < indices.size(); ++rank) {
-      positions.emplace_back(
-          (static_cast<double>(rank) + 0.5) / static_cast<double>(indices.size()), indices.front(),
-          indices[rank]);
-    }
-  }
-  std::ranges::sort(positions);
-  std::vector<const NodeRecord*> ring;
-  ring.reserve(nodes.size());
-  for (const auto& [position, domain_order, index] : positions) ring.push_back(nodes[index]);
-  return ring;
 }
 
 }  // namespace dsgd

@@ -103,8 +103,4 @@ class Membership final : public MembershipView {
   CallbackScope scope_;
 };
 
-// Returns `nodes` in ring order: sorted by name, then interleaved so that three neighbours are in
-// different failure domains where possible.
-std::vector<const NodeRecord*> OrderRing(std::vector<const NodeRecord*> nodes);
-
 }  // namespace dsgd

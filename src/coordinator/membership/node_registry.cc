@@ -7,6 +7,7 @@
 
 #include "base/timestamp.h"
 #include "coordinator/catalog/stored_record.h"
+#include "coordinator/membership/ring_order.h"
 
 namespace dsgd {
 namespace {

@@ -2,79 +2,83 @@
 
 #include <algorithm>
 #include <list>
+#include <tuple>
 #include <utility>
 
-#include "coordinator/membership/membership.h"
+#include "coordinator/run/host_order.h"
 
 namespace dsgd {
 namespace {
 
-struct RatedWorker {
-  const NodeRecord* record = nullptr;
-  uint32_t speed = 0;
-};
-
-bool IsInSameDomain(const RatedWorker& left, const RatedWorker& right) {
-  return left.record->identity.failure_domain == right.record->identity.failure_domain;
-}
+using Node = proto::job::Node;
 
 // Takes next the fastest worker whose domain differs from those of the last two, or the last one.
-std::vector<RatedWorker> OrderBySpeed(std::vector<RatedWorker> workers) {
-  std::ranges::stable_sort(workers, std::greater(), &RatedWorker::speed);
-  std::list<RatedWorker> remaining(workers.begin(), workers.end());
-  std::vector<RatedWorker> ring;
+std::vector<Node> OrderBySpeed(std::vector<Node> workers) {
+  std::ranges::stable_sort(workers, std::greater(), &Node::speed);
+  std::list<Node> remaining(workers.begin(), workers.end());
+  std::vector<Node> ring;
   while (!remaining.empty()) {
     auto next = remaining.end();
     for (auto count = std::min<ptrdiff_t>(2, std::ssize(ring)); next == remaining.end(); --count) {
-      next = std::ranges::find_if(remaining, [&](const RatedWorker& worker) {
-        return std::none_of(ring.end() - count, ring.end(),
-                            std::bind_front(IsInSameDomain, worker));
+      next = std::ranges::find_if(remaining, [&](const Node& worker) {
+        return std::ranges::count(ring.end() - count, ring.end(), worker.domain_id(),
+                                  &Node::domain_id) == 0;
       });
     }
-    ring.push_back(*next);
+    ring.push_back(std::move(*next));
     remaining.erase(next);
   }
   return ring;
 }
 
-size_t CountSingleDomainSegments(const std::vector<RatedWorker>& ring) {
-  size_t count = 0;
-  for (size_t index = 0; index < ring.size(); ++index) {
-    const bool is_single = IsInSameDomain(ring[index], ring[(index + 1) % ring.size()]) &&
-                           IsInSameDomain(ring[index], ring[(index + 2) % ring.size()]);
-    count += is_single ? 1 : 0;
-  }
-  return count;
-}
-
 }  // namespace
 
-proto::job::Node DescribeNode(const NodeRecord& record) {
-  proto::job::Node node;
+Node DescribeNode(const NodeRecord& record) {
+  Node node;
   node.set_name(record.identity.name);
   node.set_address(record.identity.address);
   node.set_incarnation(record.identity.incarnation);
+  node.set_domain_id(record.identity.GetDomainId());
+  node.set_host_id(record.identity.GetHostId());
   return node;
 }
 
-std::vector<proto::job::Node> ArrangeWorkers(std::vector<const NodeRecord*> workers,
-                                             const WorkerSpeeds& speeds) {
-  workers = OrderRing(std::move(workers));
-  std::vector<RatedWorker> ring;
-  for (const uint32_t speed : speeds.RateWorkers(workers))
-    ring.push_back({workers[ring.size()], speed});
-  if (std::ranges::adjacent_find(ring, std::not_equal_to(), &RatedWorker::speed) != ring.end()) {
-    std::vector<RatedWorker> sorted = OrderBySpeed(ring);
-    if (CountSingleDomainSegments(sorted) <= CountSingleDomainSegments(ring)) {
-      ring = std::move(sorted);
+std::vector<const NodeRecord*> OrderRing(std::vector<const NodeRecord*> nodes) {
+  // Shorter names come first, so that "worker-2" precedes "worker-10".
+  std::ranges::sort(nodes, {}, [](const NodeRecord* node) {
+    return std::pair<size_t, const std::string&>(node->identity.name.size(), node->identity.name);
+  });
+  std::map<std::string, std::vector<size_t>> domains;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    domains[nodes[index]->identity.failure_domain].push_back(index);
+  }
+  // Each domain's nodes are spread evenly over the ring.
+  std::vector<std::tuple<double, size_t, size_t>> positions;
+  for (const auto& [domain, indices] : domains) {
+    for (size_t rank = 0; rank < indices.size(); ++rank) {
+      positions.emplace_back(
+          (static_cast<double>(rank) + 0.5) / static_cast<double>(indices.size()), indices.front(),
+          indices[rank]);
     }
   }
-  std::vector<proto::job::Node> nodes;
-  nodes.reserve(ring.size());
-  for (const RatedWorker& worker : ring) {
-    nodes.emplace_back(DescribeNode(*worker.record)).set_speed(worker.speed);
+  std::ranges::sort(positions);
+  std::vector<const NodeRecord*> ring;
+  ring.reserve(nodes.size());
+  for (const auto& [position, domain_order, index] : positions) ring.push_back(nodes[index]);
+  return ring;
+}
+
+std::vector<Node> ArrangeWorkers(std::vector<const NodeRecord*> workers,
+                                 const WorkerSpeeds& speeds) {
+  workers = OrderRing(std::move(workers));
+  std::vector<Node> ring;
+  for (const uint32_t speed : speeds.RateWorkers(workers)) {
+    ring.emplace_back(DescribeNode(*workers[ring.size()])).set_speed(speed);
   }
-  return nodes;
+  if (std::ranges::adjacent_find(ring, std::not_equal_to(), &Node::speed) == ring.end())
+    return ring;
+  std::vector<Node> sorted = OrderBySpeed(ring);
+  return CountSingleDomainSegments(sorted) <= CountSingleDomainSegments(ring) ? sorted : ring;
 }
 
 }  // namespace dsgd

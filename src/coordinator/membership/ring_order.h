@@ -11,6 +11,10 @@ namespace dsgd {
 
 proto::job::Node DescribeNode(const NodeRecord& record);
 
+// Returns `nodes` in ring order: sorted by name, then interleaved so that three neighbours are in
+// different failure domains where possible.
+std::vector<const NodeRecord*> OrderRing(std::vector<const NodeRecord*> nodes);
+
 // Returns `workers` with their speeds, from the fastest to the slowest: a segment is only as fast
 // as the slowest of its neighbouring holders. Neighbours are in different failure domains where
 // possible, and the order is that of OrderRing if one domain would otherwise hold a whole segment.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 namespace dsgd {
@@ -28,11 +29,14 @@ bool IsUnderRepair(const Placement& placement) {
   });
 }
 
-// Returns the lowest cost at which the ring can advance after a replacement of its slowest workers.
+// Returns the lowest cost at which the ring can advance after a replacement of its slowest hosts.
+// The workers of a host share its processors and link, so it has the cost of its slowest worker.
 double PredictRingCost(const StragglerDetector::Input& input, std::vector<WorkerCost> costs,
                        size_t spare_count, size_t vacancy_count) {
   std::ranges::stable_sort(costs, std::greater(), &WorkerCost::GetCost);
-  // The others have memory for the replicas of two workers. A small cluster gives up only one, so
+  std::set<uint32_t> hosts;
+  std::erase_if(costs, [&](const WorkerCost& cost) { return !hosts.insert(cost.host).second; });
+  // The others have memory for the replicas of two hosts. A small cluster gives up only one, so
   // that an overloaded host causes no cascade.
   const size_t max_vacancy_count = std::min(kToleratedFailureCount, 1 + costs.size() / 10);
   const size_t max_count =
@@ -96,6 +100,7 @@ std::vector<Straggler> StragglerDetector::DetectStragglers(const Input& input) {
   const double ring_cost = PredictRingCost(input, mean_costs, spare_count, vacancy_count_);
 
   std::vector<Straggler> stragglers;
+  std::set<uint32_t> hosts;
   bool is_worthwhile = false;
   for (size_t index = 0; index < costs.size(); ++index) {
     const WorkerCost& cost = costs[index];
@@ -124,6 +129,7 @@ std::vector<Straggler> StragglerDetector::DetectStragglers(const Input& input) {
       if (lost_seconds < std::max(stall_seconds, cost.elapsed_seconds - lost_seconds)) continue;
       is_worthwhile = true;
     }
+    hosts.insert(cost.host);
     stragglers.push_back(
         {cost.node,
          fmt::format(
@@ -133,7 +139,7 @@ std::vector<Straggler> StragglerDetector::DetectStragglers(const Input& input) {
   }
   // Simultaneous replacements share one stall.
   if (!is_worthwhile) return {};
-  vacancy_count_ += stragglers.size() - std::min(stragglers.size(), spare_count);
+  vacancy_count_ += hosts.size() - std::min(hosts.size(), spare_count);
   return stragglers;
 }
 

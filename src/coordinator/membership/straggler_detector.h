@@ -35,7 +35,7 @@ class StragglerDetector {
     const ProgressEstimate& estimate;
     const std::vector<uint32_t>& nodes;  // The healthy ones that have work.
     uint32_t replica_count = 0;
-    std::function<size_t()> count_spares;
+    std::function<size_t()> count_spares;  // Hosts that have no work.
   };
 
   void RecordStatus(uint64_t incarnation, uint32_t thread_count,
@@ -65,7 +65,7 @@ class StragglerDetector {
   UsageWindow window_{/*is_training=*/false};
   size_t new_status_count_ = 0;
   std::map<uint32_t, History> histories_;  // By node.
-  size_t vacancy_count_ = 0;               // The workers that were retired without a spare.
+  size_t vacancy_count_ = 0;               // The hosts that lost workers without a spare.
   TrainingTotalsByWorker totals_;
 };
 

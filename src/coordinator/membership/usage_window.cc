@@ -51,6 +51,7 @@ std::vector<WorkerCost> UsageWindow::ComputeCosts(const Placement& placement,
                                                   double min_seconds) const {
   std::vector<WorkerCost> costs;
   std::vector<double> seconds_per_work;
+  const std::vector<uint32_t> hosts = ListHostIndices(placement.nodes());
   for (const uint32_t node : nodes) {
     const auto usage = usages_.find(GetNode(placement, node).incarnation());
     if (usage == usages_.end()) return {};
@@ -70,6 +71,7 @@ std::vector<WorkerCost> UsageWindow::ComputeCosts(const Placement& placement,
       seconds_per_work.push_back(seconds / work);
     }
     costs.push_back({.node = node,
+                     .host = hosts[node],
                      .elapsed_seconds = elapsed_seconds,
                      .progress = progress,
                      .processor_cost = seconds / progress,
@@ -83,7 +85,7 @@ std::vector<WorkerCost> UsageWindow::ComputeCosts(const Placement& placement,
   return costs;
 }
 
-// A link is as slow as its slower end, so the links to a worker's busiest peer count only as much
+// A link is as slow as its slower end, so the links to a host's busiest peer count only as much
 // as those to the second busiest. That also leaves a single broken link to BrokenLinkDetector.
 // Ingest uses all links and the processors at the same time. In training, their stalls add up.
 void UsageWindow::AddLinkCosts(const Placement& placement, std::vector<WorkerCost>& costs) const {
@@ -92,30 +94,37 @@ void UsageWindow::AddLinkCosts(const Placement& placement, std::vector<WorkerCos
     std::map<uint32_t, double> idle_fractions;  // By peer, of both directions at once.
   };
   std::map<uint32_t, Endpoint> endpoints;
-  for (const WorkerCost& cost : costs) endpoints.try_emplace(cost.node);
+  std::map<uint32_t, uint32_t> hosts;  // By node.
+  for (const WorkerCost& cost : costs) hosts[cost.node] = cost.host;
+  // The workers of two hosts share one link, which is as busy as their busiest connection.
+  std::map<std::pair<uint32_t, uint32_t>, double> busy_fractions;
   for (const WorkerCost& sender : costs) {
     for (const auto& [receiver, link] :
          usages_.at(GetNode(placement, sender.node).incarnation()).links) {
-      if (!endpoints.contains(receiver)) continue;
-      for (const auto& [node, peer] :
-           {std::pair(sender.node, receiver), std::pair(receiver, sender.node)}) {
-        endpoints[node].byte_count += link.sent_bytes;
-        endpoints[node].idle_fractions.try_emplace(peer, 1).first->second *=
-            std::max(0.0, 1 - link.busy_seconds / sender.elapsed_seconds);
-      }
+      const auto host = hosts.find(receiver);
+      if (host == hosts.end() || host->second == sender.host) continue;
+      for (const uint32_t end : {sender.host, host->second})
+        endpoints[end].byte_count += link.sent_bytes;
+      double& fraction = busy_fractions[{sender.host, host->second}];
+      fraction = std::clamp(link.busy_seconds / sender.elapsed_seconds, fraction, 1.0);
+    }
+  }
+  for (const auto& [link, fraction] : busy_fractions) {
+    for (const auto& [host, peer] : {link, std::pair(link.second, link.first)}) {
+      endpoints[host].idle_fractions.try_emplace(peer, 1).first->second *= 1 - fraction;
     }
   }
   std::vector<double> byte_counts;
-  std::vector<double> idle_fractions;  // Of all links of a worker at once.
+  std::vector<double> idle_fractions;  // Of all links of a worker's host at once.
   for (const WorkerCost& cost : costs) {
     std::vector<double> fractions = {1, 1};
-    for (const auto& [peer, fraction] : endpoints[cost.node].idle_fractions)
+    for (const auto& [peer, fraction] : endpoints[cost.host].idle_fractions)
       fractions.push_back(fraction);
     std::ranges::sort(fractions);
     idle_fractions.push_back(is_training_ ? std::accumulate(fractions.begin() + 1, fractions.end(),
                                                             fractions[1], std::multiplies())
                                           : fractions[1]);
-    byte_counts.push_back(endpoints[cost.node].byte_count);
+    byte_counts.push_back(endpoints[cost.host].byte_count);
   }
   // A healthy link is busy too, mostly with round trips that nothing waits for.
   const double median_byte_count = ComputeMedian(byte_counts);

@@ -17,12 +17,13 @@ struct WorkerCost {
   double GetCost() const { return processor_cost + link_cost; }
 
   uint32_t node = 0;
+  uint32_t host = 0;  // As in ListHostIndices.
   double elapsed_seconds = 0;
   double progress = 0;
   // The wall time of its average compute thread, which includes preemption by the kernel, other
   // processes and a hypervisor. It is the time of its event loop if that is longer.
   double processor_cost = 0;
-  // The part of its idle time that is due to links busier than the median worker's.
+  // The part of its idle time that is due to its host's links being busier than the median host's.
   double link_cost = 0;
   double median_cost = 0;  // The processor cost of the same work on the median worker.
   uint32_t stripe_count = 0;

@@ -20,6 +20,12 @@ constexpr double kPriorSeconds = 10;
 constexpr double kMinFactor = 0.25;
 constexpr double kMaxFactor = 2;  // Every worker reserves memory for the largest segment.
 
+struct HostTotals {
+  double busy_seconds = 0;
+  double blocks_per_cpu = 0;
+  int worker_count = 0;
+};
+
 // The start-up benchmark is too noisy to tell two processors of one model apart.
 std::vector<double> ComputeNominalSpeeds(const std::vector<const NodeRecord*>& workers) {
   std::map<std::string, std::vector<double>> rates_by_model;
@@ -71,6 +77,7 @@ std::vector<uint32_t> WorkerSpeeds::RateWorkers(
     const double factor = has_slow_worker ? GetFactor(workers[speeds.size()]->identity.name) : 1;
     speeds.push_back(static_cast<uint32_t>(std::lround(speed * factor)));
   }
+  if (std::ranges::min(speeds) == 0) std::ranges::fill(speeds, 0);
   return speeds;
 }
 
@@ -78,10 +85,18 @@ std::vector<uint32_t> WorkerSpeeds::RateWorkers(
 // speed, so successive jobs approach equal busy times without a model of that part.
 std::vector<MetaWrite> WorkerSpeeds::RecordJob(const std::map<std::string, NodeRecord>& nodes,
                                                const TrainingTotalsByWorker& totals) {
+  std::map<uint32_t, HostTotals> host_totals;
+  for (const auto& [name, node] : nodes) {
+    HostTotals& total = host_totals[node.identity.GetHostId()];
+    if (!totals.contains(name) || node.identity.capacity.cpu_count == 0) continue;
+    total.busy_seconds += totals.at(name).busy_seconds;
+    total.blocks_per_cpu += totals.at(name).block_count / node.identity.capacity.cpu_count;
+    ++total.worker_count;
+  }
   std::vector<const NodeRecord*> workers;
   std::map<std::string, double> factors;
   for (const auto& [name, node] : nodes) {
-    if (totals.contains(name) && totals.at(name).busy_seconds > 0 &&
+    if (host_totals.at(node.identity.GetHostId()).busy_seconds > 0 &&
         node.identity.capacity.cpu_count > 0) {
       workers.push_back(&node);
     } else if (factors_.contains(name)) {
@@ -92,13 +107,16 @@ std::vector<MetaWrite> WorkerSpeeds::RecordJob(const std::map<std::string, NodeR
   if (workers.empty()) return {};
   std::vector<double> rates;
   for (const double speed : ComputeNominalSpeeds(workers)) {
-    const TrainingTotals& total = totals.at(workers[rates.size()]->identity.name);
-    rates.push_back(total.block_count / total.busy_seconds / speed);
+    const NodeIdentity& identity = workers[rates.size()]->identity;
+    const HostTotals& total = host_totals.at(identity.GetHostId());
+    rates.push_back(total.blocks_per_cpu * identity.capacity.cpu_count / total.busy_seconds /
+                    speed);
   }
   const double median_rate = ComputeMedian(rates);
   for (size_t index = 0; index < workers.size(); ++index) {
     const std::string& name = workers[index]->identity.name;
-    const double weight = 1 / (1 + kPriorSeconds / totals.at(name).busy_seconds);
+    const HostTotals& total = host_totals.at(workers[index]->identity.GetHostId());
+    const double weight = 1 / (1 + kPriorSeconds * total.worker_count / total.busy_seconds);
     factors[name] = std::clamp(
         std::pow(GetFactor(name), 1 - weight) * std::pow(rates[index] / median_rate, weight),
         kMinFactor, kMaxFactor);

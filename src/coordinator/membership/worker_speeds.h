@@ -22,11 +22,11 @@ class WorkerSpeeds {
  public:
   explicit WorkerSpeeds(const KeyValueMap& snapshot);
 
-  // Returns Node.speed for each of `workers`.
+  // Returns Node.speed for each of `workers`. All are 0 if any is unknown.
   std::vector<uint32_t> RateWorkers(const std::vector<const NodeRecord*>& workers) const;
 
-  // Learns from one job, and forgets the workers that are not in `nodes`. Returns the writes that
-  // preserve the result for later leaders.
+  // Learns from one job, with one factor for all workers of a host, and forgets the workers that
+  // are not in `nodes`. Returns the writes that preserve the result for later leaders.
   std::vector<MetaWrite> RecordJob(const std::map<std::string, NodeRecord>& nodes,
                                    const TrainingTotalsByWorker& totals);
 

@@ -13,6 +13,7 @@
 #include "coordinator/run/attempt_controller.h"
 #include "coordinator/run/attempt_state.h"
 #include "coordinator/run/checkpointer.h"
+#include "coordinator/run/host_order.h"
 #include "coordinator/run/pass_sequencer.h"
 #include "coordinator/run/run_status.h"
 #include "ingest/memory_estimate.h"
@@ -62,7 +63,9 @@ proto::job::RunDefinition DefineRun(const JobRunSpec& spec, const RunState& stat
   const Placement& placement = state.placement();
   const int node_count = placement.slot_count() > 0 ? static_cast<int>(placement.slot_count())
                                                     : placement.nodes_size();
-  definition.set_replicas_per_worker(GetReservedReplicaCount(spec.replica_count, node_count));
+  definition.set_replicas_per_worker(GetReservedReplicaCount(
+      spec.replica_count, node_count,
+      GetMaxWorkersPerHost({placement.nodes().begin(), placement.nodes().begin() + node_count})));
   definition.mutable_restore()->set_resumes_checkpoint(state.restore().resumes_checkpoint());
   if (state.timer() != RunState::INGEST || ListSlotHosts(placement).empty()) return definition;
   if (placement.generation() == 0) *definition.mutable_restore() = state.restore();

@@ -1,6 +1,7 @@
 #include "coordinator/run/placement_policy.h"
 
 #include <algorithm>
+#include <set>
 #include <tuple>
 
 namespace dsgd {
@@ -78,7 +79,8 @@ void ApplyTargets(const PlacementInput& input, const std::vector<uint32_t>& targ
 
 // Returns the nodes that should hold each segment, preferred owner first. Beyond a segment's
 // predecessors it prefers current members, and counts the replicas that a node has yet to drop. So
-// the load stays within GetReservedReplicaCount during a repair too.
+// the load stays within GetReservedReplicaCount during a repair too. A host gets a second replica
+// of a segment only if no other host has room for it, and only within that load.
 std::vector<std::vector<uint32_t>> ComputeTargets(const PlacementInput& input) {
   const size_t size = input.ring.size();
   std::vector<std::vector<uint32_t>> targets(input.current.segments_size());
@@ -86,6 +88,14 @@ std::vector<std::vector<uint32_t>> ComputeTargets(const PlacementInput& input) {
   const size_t healthy_count = std::ranges::count_if(input.ring, is_healthy);
   if (healthy_count == 0) return targets;
   const size_t target_count = std::min<size_t>(input.replica_count, healthy_count);
+  const std::vector<uint32_t> hosts = ListHostIndices(input.current.nodes());
+  std::set<uint32_t> healthy_hosts;
+  for (const uint32_t node : std::views::filter(input.ring, is_healthy)) {
+    healthy_hosts.insert(hosts[node]);
+  }
+  size_t missing_count = targets.size() * target_count;
+  bool separates_hosts = true;
+  const auto get_unit = [&](uint32_t node) { return separates_hosts ? hosts[node] : node; };
   std::vector<size_t> target_loads(input.health.size());
   std::vector<size_t> held_loads(input.health.size());  // Targets and current members.
   for (const auto& segment : input.current.segments()) {
@@ -97,23 +107,33 @@ std::vector<std::vector<uint32_t>> ComputeTargets(const PlacementInput& input) {
       for (size_t distance = 0; distance < max_distance && nodes.size() < target_count;
            ++distance) {
         const uint32_t node = input.ring[(segment + size - distance) % size];
-        if (!is_healthy(node) || std::ranges::find(nodes, node) != nodes.end()) continue;
+        if (!is_healthy(node) || std::ranges::count(nodes, get_unit(node), get_unit) > 0) continue;
         const bool is_member = FindMember(input.current, segment, node) != nullptr;
         if (is_member ? target_loads[node] >= max_target_load : held_loads[node] >= max_held_load) {
           continue;
         }
         nodes.push_back(node);
+        --missing_count;
         ++target_loads[node];
         if (!is_member) ++held_loads[node];
       }
     }
   };
+  const auto fill_evenly = [&](size_t min_load, size_t max_load) {
+    for (size_t load = min_load; load <= max_load && missing_count > 0; ++load) {
+      fill(size, load, 0);
+      fill(size, load, load);
+    }
+  };
   fill(target_count, SIZE_MAX, SIZE_MAX);
-  const size_t even_load = (targets.size() * target_count + healthy_count - 1) / healthy_count;
-  for (const size_t max_load : {even_load, even_load + 1, SIZE_MAX}) {
-    fill(size, max_load, 0);
-    fill(size, max_load, max_load);
-  }
+  const size_t separate_count = targets.size() * std::min(target_count, healthy_hosts.size());
+  const size_t even_load = (separate_count + healthy_count - 1) / healthy_count;
+  const size_t max_load = target_count + 2;
+  fill_evenly(even_load, std::max(even_load, std::min(even_load + 1, max_load)));
+  if (healthy_hosts.size() == healthy_count) fill_evenly(even_load + 1, size + 1);
+  separates_hosts = false;
+  fill(target_count, target_count, SIZE_MAX);
+  fill_evenly(target_count, max_load);
   return targets;
 }
 

@@ -9,7 +9,9 @@
 #include <utility>
 #include <vector>
 
+#include "coordinator/run/host_order.h"
 #include "coordinator/run/worker_selection.h"
+#include "ingest/grid_size.h"
 #include "model/schedule/warm_start.h"
 
 namespace dsgd {
@@ -17,6 +19,7 @@ namespace {
 
 using namespace std::chrono_literals;
 using proto::job::Dataset;
+using proto::job::InputState;
 using proto::job::RestoreOrder;
 using proto::job::RestoreStatus;
 using Node = WorkerView::Node;
@@ -56,6 +59,10 @@ const RestoreStatus* FindRestoreStatus(const WorkerView& workers, const Node& no
   return status != nullptr ? &status->restore() : nullptr;
 }
 
+bool MayLoadOtherJobsSegments(const JobRunSpec& spec, const RunState& state) {
+  return spec.reuses_segments && !state.has_content_digest();
+}
+
 struct Holder {
   uint32_t node;
   bool was_owner;
@@ -76,23 +83,26 @@ class RestorePlanner {
 
   std::optional<RestoreStep> PlanFurtherJob() {
     CollectCandidates();
-    if (!has_deferring_worker_) return std::nullopt;
+    const bool needs_input = state_.restore().step() == RestoreOrder::LIST_WITH_INPUT;
+    if (!needs_input && !has_deferring_worker_) return std::nullopt;
+    if (needs_input && IsLost(GetFirstNode())) return EndAfterLoss(GetFirstNode());
+    const InputState* input = FindInput();
+    if (needs_input && input == nullptr) return RestoreStep();
+    if (!MayLoadOtherJobsSegments(spec_, state_)) return StartStep(RestoreOrder::INGEST);
     if (IsAnyListMissing()) return RestoreStep();
     std::erase_if(candidates_, [&](const auto& entry) {
       const Dataset& dataset = entry.second.dataset;
       const auto summary = Json::parse(dataset.summary_json()).get<DatasetSummary>();
-      const int64_t planned_count = PlanGrid(CreateStepState(RestoreOrder::INGEST).placement(),
-                                             summary.grid_size, spec_.replica_count)
-                                        .segment_count;
+      const int64_t planned_count =
+          PlanGrid(PlaceIngest(summary.grid_size), summary.grid_size, spec_.replica_count)
+              .segment_count;
       return !entry.second.IsComplete() ||
              std::abs(planned_count - dataset.segment_count()) > planned_count / kSegmentsPerSpare;
     });
     if (candidates_.empty() || IsLost(GetFirstNode())) return StartStep(RestoreOrder::INGEST);
-    const RestoreStatus* first = FindRestoreStatus(workers_, GetFirstNode());
-    if (first == nullptr || !first->has_input()) return RestoreStep();
+    if (input == nullptr) return RestoreStep();
     for (const auto& [id, candidate] : candidates_) {
-      if (candidate.dataset.input_version() == first->input().version())
-        return StartLoad(candidate);
+      if (candidate.dataset.input_version() == input->version()) return StartLoad(candidate);
     }
     return StartStep(RestoreOrder::INGEST);
   }
@@ -109,10 +119,9 @@ class RestorePlanner {
     if (state_.restore().step() == RestoreOrder::LIST) {
       return StartStep(RestoreOrder::LIST_WITH_INPUT);
     }
-    const RestoreStatus* first = FindRestoreStatus(workers_, GetFirstNode());
-    if (first == nullptr || !first->has_input()) return {};
-    if (first->input().fingerprint() == state_.fingerprint())
-      return StartStep(RestoreOrder::INGEST);
+    const InputState* input = FindInput();
+    if (input == nullptr) return {};
+    if (input->fingerprint() == state_.fingerprint()) return StartStep(RestoreOrder::INGEST);
     const size_t segment_count = state_.dataset().segment_count();
     return RestoreWait{fmt::format(
         "the input has changed or cannot be listed, and {} of {} segments are stored on no worker "
@@ -141,6 +150,11 @@ class RestorePlanner {
 
  private:
   const Node& GetFirstNode() const { return state_.placement().nodes(0); }
+  // Returns null until the first node has listed the input.
+  const InputState* FindInput() const {
+    const RestoreStatus* status = FindRestoreStatus(workers_, GetFirstNode());
+    return status != nullptr && status->has_input() ? &status->input() : nullptr;
+  }
   bool IsLost(const Node& node) const {
     return workers_.GetHealth(node) >= NodeHealth::kUnreachable;
   }
@@ -173,13 +187,28 @@ class RestorePlanner {
     }
   }
 
+  uint32_t PredictGridSize() const {
+    if (!state_.summary_json().empty()) return ParseSummary(state_).grid_size;
+    const InputState* input = FindInput();
+    const uint64_t row_count = input != nullptr ? input->estimated_row_count() : 0;
+    return spec_.options.grid_size.value_or(row_count > 0 ? GetDefaultGridSize(row_count)
+                                                          : kMaxGridSize);
+  }
+
+  Placement PlaceIngest(uint32_t grid_size) const {
+    const std::vector<Node> nodes =
+        ArrangeSharedHosts(SelectIngestWorkers(nodes_, state_.requires_equal_segments()), grid_size,
+                           spec_.replica_count);
+    Placement placement;
+    placement.mutable_nodes()->Assign(nodes.begin(), nodes.end());
+    return placement;
+  }
+
   RunState CreateStepState(RestoreOrder::Step step) const {
     RunState next = state_;
     next.mutable_restore()->set_step(step);
-    const std::vector<Node> nodes =
-        step == RestoreOrder::INGEST ? SelectIngestWorkers(nodes_, state_.requires_equal_segments())
-                                     : nodes_;
-    next.mutable_placement()->mutable_nodes()->Assign(nodes.begin(), nodes.end());
+    next.mutable_placement()->mutable_nodes()->Assign(nodes_.begin(), nodes_.end());
+    if (step == RestoreOrder::INGEST) *next.mutable_placement() = PlaceIngest(PredictGridSize());
     return next;
   }
 
@@ -259,7 +288,10 @@ void StartRestore(const JobRunSpec& spec, RunState& state) {
   if (state.has_dataset()) {
     order.set_step(RestoreOrder::LIST);
     order.set_dataset_id(state.dataset().id());
-  } else if (spec.reuses_segments && !state.has_content_digest()) {
+  } else if (const auto& nodes = state.placement().nodes();
+             GetMaxWorkersPerHost({nodes.begin(), nodes.end()}) > 1) {
+    order.set_step(RestoreOrder::LIST_WITH_INPUT);  // Their order depends on the grid size.
+  } else if (MayLoadOtherJobsSegments(spec, state)) {
     order.set_step(RestoreOrder::INGEST_UNLESS_STORED);
   }
 }

@@ -1,10 +1,12 @@
 #include "coordinator/run/worker_selection.h"
 
 #include <algorithm>
+#include <functional>
 #include <numeric>
 #include <set>
 
 #include "base/median.h"
+#include "coordinator/run/host_order.h"
 #include "engine/segment_plan.h"
 
 namespace dsgd {
@@ -44,6 +46,19 @@ std::vector<Node> SelectIngestWorkers(std::vector<Node> workers, bool requires_e
   return workers;
 }
 
+std::vector<Node> ArrangeSharedHosts(std::vector<Node> workers, uint32_t grid_size,
+                                     uint32_t replica_count) {
+  if (GetMaxWorkersPerHost(workers) == 1) return workers;
+  std::vector<uint32_t> speeds(workers.size());
+  std::ranges::transform(workers, speeds.begin(), &Node::speed);
+  const uint32_t segment_count = PlanSegments(grid_size, speeds, replica_count).segment_count;
+  workers = OrderByHost(std::move(workers), segment_count, replica_count);
+  workers.resize(std::min<size_t>(workers.size(), grid_size));
+  // The new order of the speeds could otherwise give another number of spares.
+  for (Node& spare : std::views::drop(workers, segment_count)) spare.clear_speed();
+  return workers;
+}
+
 Grid PlanGrid(const Placement& placement, uint32_t grid_size, uint32_t replica_count) {
   return PlanSegments(grid_size, ListSpeeds(placement), replica_count);
 }
@@ -54,48 +69,70 @@ bool IsFastEnoughSpare(const Node& spare, const Node& failed, uint32_t replica_c
 
 size_t CountFastSpares(const std::vector<Node>& workers,
                        const std::set<uint64_t>& busy_incarnations, uint32_t replica_count) {
-  return std::ranges::count_if(workers, [&](const Node& worker) {
-    return !busy_incarnations.contains(worker.incarnation()) &&
-           IsFastEnoughSpare(worker, workers[workers.size() / 2], replica_count);
-  });
+  const std::vector<uint32_t> hosts = ListHostIndices(workers);
+  std::set<uint32_t> spare_hosts(hosts.begin(), hosts.end());
+  for (size_t index = 0; index < workers.size(); ++index) {
+    if (busy_incarnations.contains(workers[index].incarnation()) ||
+        !IsFastEnoughSpare(workers[index], workers[workers.size() / 2], replica_count)) {
+      spare_hosts.erase(hosts[index]);
+    }
+  }
+  return spare_hosts.size();
 }
 
 void FillRing(const WorkerView& workers, uint32_t replica_count, RunState& state) {
   Placement& placement = *state.mutable_placement();
-  std::vector<int> vacancies;
-  for (int position = 0; position < state.ring_size(); ++position) {
-    if (workers.GetHealth(GetNode(placement, state.ring(position))) != NodeHealth::kHealthy) {
-      vacancies.push_back(position);
-    }
-  }
-  const auto is_full = [&] {
-    return vacancies.empty() && std::cmp_greater_equal(state.ring_size(), replica_count);
+  const size_t size = state.ring_size();
+  const auto get_node = [&](size_t position) -> const Node& {
+    return GetNode(placement, state.ring(static_cast<int>(position % size)));
   };
-  if (is_full()) return;
+  std::set<size_t> vacancies;
+  for (size_t position = 0; position < size; ++position) {
+    if (workers.GetHealth(get_node(position)) != NodeHealth::kHealthy) vacancies.insert(position);
+  }
+  if (vacancies.empty() && size >= replica_count) return;
   std::set<uint64_t> ring_incarnations;
   for (const uint32_t node : state.ring())
     ring_incarnations.insert(GetNode(placement, node).incarnation());
-  for (const Node& spare : workers.ListHealthyWorkers()) {
-    if (is_full() || ring_incarnations.contains(spare.incarnation())) continue;
-    const auto is_too_fast = [&](int position) {
-      return !IsFastEnoughSpare(spare, GetNode(placement, state.ring(position)), replica_count);
-    };
-    if (!vacancies.empty() && vacancies.size() <= kMaxSharedVacancyCount &&
-        std::cmp_greater_equal(state.ring_size(), vacancies.size() + replica_count) &&
-        std::ranges::all_of(vacancies, is_too_fast)) {
-      continue;
+  std::vector<Node> spares = workers.ListHealthyWorkers();
+  std::erase_if(spares,
+                [&](const Node& node) { return ring_incarnations.contains(node.incarnation()); });
+
+  // In order of preference: the restarted process, a worker on its host, one that continues the run
+  // of another host, one on a host that holds none of the position's segments, and any.
+  const size_t back_offset = size - replica_count % size;
+  const std::function<bool(const Node&, size_t)> criteria[] = {
+      [&](const Node& spare, size_t position) { return spare.name() == get_node(position).name(); },
+      [&](const Node& spare, size_t position) { return IsOnSameHost(spare, get_node(position)); },
+      [&](const Node& spare, size_t position) {
+        return IsOnSameHost(spare, get_node(position + back_offset));
+      },
+      [&](const Node& spare, size_t position) {
+        return std::ranges::none_of(std::views::iota(1U, 2 * replica_count), [&](size_t offset) {
+          return IsOnSameHost(spare, get_node(position + back_offset + offset));
+        });
+      },
+      [](const Node&, size_t) { return true; }};
+  for (const bool allows_slow_spares : {false, true}) {
+    for (const auto& is_suitable : criteria) {
+      for (const size_t position : std::set(vacancies)) {
+        const bool needs_any_spare =
+            allows_slow_spares &&
+            (vacancies.size() > kMaxSharedVacancyCount || size < vacancies.size() + replica_count);
+        const auto spare = std::ranges::find_if(spares, [&](const Node& node) {
+          return (needs_any_spare || IsFastEnoughSpare(node, get_node(position), replica_count)) &&
+                 is_suitable(node, position);
+        });
+        if (spare == spares.end()) continue;
+        state.set_ring(static_cast<int>(position), FindOrAddNode(placement, *spare));
+        spares.erase(spare);
+        vacancies.erase(position);
+      }
     }
-    const uint32_t node = FindOrAddNode(placement, spare);
-    if (vacancies.empty()) {
-      state.add_ring(node);
-      continue;
-    }
-    auto vacancy = std::ranges::find(vacancies, spare.name(), [&](int position) {
-      return GetNode(placement, state.ring(position)).name();
-    });
-    if (vacancy == vacancies.end()) vacancy = vacancies.begin();
-    state.set_ring(*vacancy, node);
-    vacancies.erase(vacancy);
+  }
+  for (const Node& spare :
+       std::views::take(spares, replica_count - std::min<size_t>(size, replica_count))) {
+    state.add_ring(FindOrAddNode(placement, spare));
   }
 }
 

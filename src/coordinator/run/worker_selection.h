@@ -18,6 +18,11 @@ namespace dsgd {
 std::vector<proto::job::Node> SelectIngestWorkers(std::vector<proto::job::Node> workers,
                                                   bool requires_equal_segments);
 
+// Returns the result of SelectIngestWorkers in the order of OrderByHost if it has shared hosts.
+// At most `grid_size` workers then ingest, since more would add connections but no hosts.
+std::vector<proto::job::Node> ArrangeSharedHosts(std::vector<proto::job::Node> workers,
+                                                 uint32_t grid_size, uint32_t replica_count);
+
 // Returns the grid that an ingest on the nodes of `placement` builds.
 Grid PlanGrid(const Placement& placement, uint32_t grid_size, uint32_t replica_count);
 
@@ -26,13 +31,13 @@ Grid PlanGrid(const Placement& placement, uint32_t grid_size, uint32_t replica_c
 bool IsFastEnoughSpare(const proto::job::Node& spare, const proto::job::Node& failed,
                        uint32_t replica_count);
 
-// Returns how many of `workers` have no work and are fast enough to replace the median one.
+// Returns how many hosts of `workers` have no work and are fast enough to replace the median one.
 // `workers` are in ring order.
 size_t CountFastSpares(const std::vector<proto::job::Node>& workers,
                        const std::set<uint64_t>& busy_incarnations, uint32_t replica_count);
 
-// Gives each position whose node is not healthy to a spare, preferring one of the same name. A ring
-// with fewer positions than a segment has replicas grows.
+// Gives each position whose node is not healthy to a spare. A ring with fewer positions than a
+// segment has replicas grows.
 void FillRing(const WorkerView& workers, uint32_t replica_count, RunState& state);
 
 }  // namespace dsgd

@@ -26,8 +26,13 @@ class ObservedSource final : public InputSource {
   InputListing ListSplits() const override {
     InputListing listing = source_->ListSplits();
     std::string descriptors = listing.fingerprint;
-    for (const InputSplit& split : listing.splits) descriptors += split.descriptor;
+    uint64_t row_count = 0;
+    for (const InputSplit& split : listing.splits) {
+      descriptors += split.descriptor;
+      if (!split.is_validation) row_count += split.estimated_row_count;
+    }
     proto::job::InputState state;
+    state.set_estimated_row_count(row_count);
     state.set_fingerprint(listing.fingerprint);
     state.set_version(Digest::Compute(descriptors).ToHex());
     on_listed_(std::move(state));

@@ -19,6 +19,7 @@ using testing::ElementsAre;
 struct Ring {
   Ring(uint32_t node_count, uint32_t segment_count) : nodes(node_count), health(node_count) {
     std::iota(nodes.begin(), nodes.end(), 0);
+    for (uint32_t node = 0; node < node_count; ++node) placement.add_nodes();
     for (uint32_t segment = 0; segment < segment_count; ++segment) {
       Member& owner = *placement.add_segments()->add_members();
       owner.set_node(segment);

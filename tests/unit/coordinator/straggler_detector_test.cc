@@ -176,6 +176,20 @@ TEST_F(StragglerDetectorTest, BurstsOfOtherWorkersDoNotHideAStraggler) {
   EXPECT_THAT(stragglers, ElementsAre(kSlowNode));
 }
 
+TEST_F(StragglerDetectorTest, JudgesTheWorkersOfAHostTogether) {
+  AddWorkers(36);
+  // Each host has every third of 12 positions, and only its first worker has busy links.
+  for (const uint32_t node : nodes_) {
+    placement_.mutable_nodes(static_cast<int>(node))->set_host_id(1 + node / 12 * 3 + node % 3);
+    if (node % 12 < 3) workers_[node] = {.utilization = 0.4, .link_busy_fraction = 0.5};
+  }
+  spare_count_ = 20;
+  EXPECT_THAT(FindStragglers(), IsEmpty());
+  spare_count_ = 0;
+  for (const uint32_t node : {13U, 16U, 19U, 22U}) workers_[node].utilization = 1;
+  EXPECT_THAT(FindStragglers(), ElementsAre(13, 16, 19, 22));
+}
+
 TEST_F(StragglerDetectorTest, FindsASaturatedEventLoop) {
   workers_[kSlowNode].loop_utilization = 1;
   EXPECT_THAT(FindStragglers(1.2), ElementsAre(kSlowNode));

@@ -1,0 +1,97 @@
+// Several workers on each host.
+#include <gmock/gmock.h>
+
+#include "simulation/script.h"
+#include "simulation/simulation.h"
+#include "support/memory_input_source.h"
+
+namespace dsgd {
+namespace {
+
+using namespace std::chrono_literals;
+
+std::string GetHostName(const Address& address) { return address.substr(0, address.find(':')); }
+
+auto UseSharedHosts(uint32_t host_count, uint32_t workers_per_host, uint32_t grid_size) {
+  return [=](Scenario& scenario) {
+    scenario.worker_count = host_count * workers_per_host;
+    scenario.workers_per_host = workers_per_host;
+    scenario.domain_count = host_count;
+    scenario.jobs[0].request.options.grid_size = grid_size;
+  };
+}
+
+void CrashHostOf(Script& script, const std::string& worker) {
+  for (const std::string& name : script.cluster.worker_names) {
+    if (GetHostName(name) == GetHostName(worker)) script.faults.CrashFor(name, 10min);
+  }
+}
+
+uint64_t CountRowBytesBetweenHosts(uint32_t workers_per_host) {
+  uint64_t byte_count = 0;
+  ExpectScriptToPass(
+      [&](Script& script) {
+        script.cluster.links.on_send = [&byte_count, on_send = script.cluster.links.on_send](
+                                           const Address& sender, const Address& receiver,
+                                           Channel channel, Packet& packet) {
+          if (channel == Channel::kTraining && GetHostName(sender) != GetHostName(receiver)) {
+            for (const Buffer& attachment : packet.attachments) byte_count += attachment.size();
+          }
+          on_send(sender, receiver, channel, packet);
+        };
+        EXPECT_EQ(script.WaitForJob().at("state"), "committed");
+      },
+      [=](Scenario& scenario) {
+        UseSharedHosts(7, workers_per_host, 28)(scenario);
+        std::vector<TestRating> ratings(20'000);
+        for (size_t index = 0; index < ratings.size(); ++index) {
+          ratings[index] = {std::to_string(index % 997), std::to_string(index % 500),
+                            static_cast<float>(1 + index % 5)};
+        }
+        JobRequest& request = scenario.jobs[0].request;
+        request.input.validation_inputs.clear();
+        scenario.inputs[request.input.inputs.front()] =
+            std::make_shared<MemoryInputSource>(std::move(ratings), std::vector<TestRating>(), 997);
+        request.options = {.rank = 32, .epochs = 2, .grid_size = 28};
+        scenario.max_link_delay = 1ms;
+      },
+      /*seed_count=*/1);
+  return byte_count;
+}
+
+TEST(SharedHost, AHostReceivesEachRowOnceHoweverManyWorkersItHas) {
+  const uint64_t byte_count = CountRowBytesBetweenHosts(1);
+  for (const uint32_t workers_per_host : {4, 6}) {  // Six exceed the grid size.
+    EXPECT_LT(CountRowBytesBetweenHosts(workers_per_host), byte_count / 4 * 5);
+  }
+}
+
+TEST(SharedHost, TrainingSurvivesTheLossOfTwoHosts) {
+  for (const auto& [host_count, grid_size] : {std::pair(3, 12), {5, 12}, {5, 20}}) {
+    ExpectScriptToPass(
+        [](Script& script) {
+          script.WaitForEpoch(2);
+          const std::vector<std::string> members = script.ListMembers(1);
+          for (const size_t index : {0U, 1U}) CrashHostOf(script, members[index]);
+          const Json status = script.WaitForJob();
+          EXPECT_EQ(status.at("state"), "committed");
+          EXPECT_EQ(status.at("attempt"), 1);
+          EXPECT_LE(status.at("max_sub_epochs_repeated"), 1);
+        },
+        UseSharedHosts(host_count, 4, grid_size), /*seed_count=*/3);
+  }
+}
+
+TEST(SharedHost, RandomFaultsBreakNoPromise) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    const auto change_scenario = [=](Scenario& scenario) {
+      scenario.workers_per_host = 2 + seed % 2;
+    };
+    EXPECT_THAT(RunSimulation({.seed = seed, .change_scenario = change_scenario}).violations,
+                testing::IsEmpty())
+        << "seed " << seed;
+  }
+}
+
+}  // namespace
+}  // namespace dsgd
