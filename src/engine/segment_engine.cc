@@ -61,7 +61,7 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
         on_update_(std::move(on_update)),
         engine_options_(std::move(engine_options)),
         segment_(options, std::move(data), executor, engine_options_.create_pass),
-        queue_(grid_, data_->segment) {}
+        queue_(grid_, data_->segment, executor.GetThreadCount()) {}
 
   void Stop() {
     const std::lock_guard lock(mutex_);
@@ -289,7 +289,9 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
   void RunTask(uint32_t preferred) {
     Lock lock(mutex_);
     uint64_t work_bytes = 0;
-    while (!is_destroyed_ && work_bytes < kTaskBytes) {
+    // Another replica's task would evict the rows of an unfinished tile from the cache.
+    bool continues_tile = false;
+    while (!is_destroyed_ && (work_bytes < kTaskBytes || continues_tile)) {
       if (IsSnapshotDue()) {
         DeliverSnapshot(lock);
       } else if (CountReadyWork() == 0) {
@@ -300,6 +302,7 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
         const uint32_t index = queue_.Claim(preferred);
         work_bytes += AdvanceStripe(lock, index);
         preferred = queue_.GetPreferredSuccessor(index);
+        continues_tile = queue_.CanContinueTile(index);
       }
     }
     const bool notifies = !is_destroyed_ && IsNotificationDue();

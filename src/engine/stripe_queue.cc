@@ -10,11 +10,19 @@ namespace {
 constexpr uint32_t kNotReady = UINT32_MAX;
 static_assert(kMaxGridSize <= UINT16_MAX / 2, "step counts and ranks must fit in 16 bits");
 
+// A segment holds about one column per stripe, and each thread needs a tile.
+uint32_t ChooseTileColumnCount(const Grid& grid, uint32_t segment, size_t thread_count) {
+  constexpr size_t kMaxTileColumnCount = 8;
+  if (grid.segment_count == 1) return 1;
+  return std::clamp<size_t>(grid.GetStripeCount(segment) / thread_count, 1, kMaxTileColumnCount);
+}
+
 }  // namespace
 
-StripeQueue::StripeQueue(const Grid& grid, uint32_t segment)
+StripeQueue::StripeQueue(const Grid& grid, uint32_t segment, size_t thread_count)
     : grid_(grid),
       return_sub_epoch_gap_(grid.GetSubEpochGap(segment, segment)),
+      tile_column_count_(ChooseTileColumnCount(grid, segment, thread_count)),
       slots_(grid.GetStripeCount(segment)),
       keys_(slots_.size(), kNotReady) {}
 
@@ -41,8 +49,12 @@ uint32_t StripeQueue::GetSubEpochBound(uint32_t index) const {
   return std::min<uint32_t>(slots_[index].sub_epoch_limit, GetInputSubEpochCount(index));
 }
 
+bool StripeQueue::CanContinueTile(uint32_t index) const {
+  return IsReady(index) && GetColumnPosition(index) % tile_column_count_ != 0;
+}
+
 uint32_t StripeQueue::GetPreferredSuccessor(uint32_t index) const {
-  if (grid_.segment_count == 1) return index;
+  if (grid_.segment_count == 1 || CanContinueTile(index)) return index;
   return index + 1 < slots_.size() ? index + 1 : kNoStripe;
 }
 
@@ -83,14 +95,17 @@ bool StripeQueue::IsReady(uint32_t index) const {
          (sub_epoch < grid_.size ? GetSubEpochBound(index) : GetInputSubEpochCount(index));
 }
 
+// Returns the number of columns that leave the segment before the stripe's next column.
+uint32_t StripeQueue::GetColumnPosition(uint32_t index) const {
+  return slots_[index].finished_sub_epochs + slots_.size() - 1 - index;
+}
+
 uint32_t StripeQueue::ComputeRank(uint32_t index) const {
-  const uint32_t sub_epoch = slots_[index].finished_sub_epochs;
   // A single segment runs the lower triangle of the grid stripe by stripe and then the upper one,
   // so user rows are loaded into a cache twice per pass.
-  if (grid_.segment_count == 1) return sub_epoch > index ? 1 : 0;
-  // In a ring the lag rule keeps a thread from staying on a stripe, so the item rows stay in the
-  // cache instead: the column that entered the segment first runs first.
-  return sub_epoch + slots_.size() - index;
+  if (grid_.segment_count == 1) return slots_[index].finished_sub_epochs > index ? 1 : 0;
+  // The next segment waits for the tile that entered this one first.
+  return GetColumnPosition(index) / tile_column_count_;
 }
 
 void StripeQueue::UpdateKey(uint32_t index) {

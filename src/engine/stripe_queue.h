@@ -15,9 +15,12 @@ inline constexpr uint32_t kNoStripe = UINT32_MAX;
 // Stripes are named by their index in the segment. A stripe is ready if no task has claimed it and
 // its next operation (its beginning, a block or its end) may start. The queue needs a lock, under
 // which a cache miss delays all threads; so it keeps its own compact copy of the stripes' progress.
+//
+// In a ring, a thread carries a tile of consecutive columns from stripe to stripe. It never waits
+// for the rest of a tile.
 class StripeQueue {
  public:
-  StripeQueue(const Grid& grid, uint32_t segment);
+  StripeQueue(const Grid& grid, uint32_t segment, size_t thread_count);
 
   // Sets every sub-epoch limit to 0. Each stripe counts as claimed until its first Release.
   void StartPass(bool rotates);
@@ -32,6 +35,9 @@ class StripeQueue {
 
   // The stripe may run the blocks of the sub-epochs below the result.
   uint32_t GetSubEpochBound(uint32_t index) const;
+
+  // Returns whether the stripe is ready to run a further block of its tile.
+  bool CanContinueTile(uint32_t index) const;
 
   // Returns the stripe whose next block reuses the most rows of a block of `index`, or kNoStripe.
   uint32_t GetPreferredSuccessor(uint32_t index) const;
@@ -50,11 +56,13 @@ class StripeQueue {
 
   uint32_t GetInputSubEpochCount(uint32_t index) const;
   bool IsReady(uint32_t index) const;
+  uint32_t GetColumnPosition(uint32_t index) const;
   uint32_t ComputeRank(uint32_t index) const;
   void UpdateKey(uint32_t index);
 
   const Grid grid_;
   const uint32_t return_sub_epoch_gap_;
+  const uint32_t tile_column_count_;
   bool rotates_ = false;
   uint32_t complete_sub_epoch_count_ = 0;
   uint32_t ready_count_ = 0;
