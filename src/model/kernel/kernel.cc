@@ -4,7 +4,6 @@
 #include <bit>
 
 #include "base/simd_targets.h"
-#include "model/kernel/window_reader.h"
 #include "model/rows/row.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -43,7 +42,7 @@ class BlockTrainer {
     WindowReader reader(block, user_rows_, item_rows, shape_.GetLayout().row_bytes, kLongRunSize);
     for (scorer_.PrefetchFirstWindows(reader); reader.GetWindow().size > 0; reader.Advance()) {
       const Window& window = reader.GetWindow();
-      TrainWindow(window, reader.GetWindow(WindowReader::kLookahead), items, loss);
+      TrainWindow(reader, items, loss);
       if (!window.long_run.empty()) [[unlikely]] {
         BlockTrainer(*this).TrainLargeBatches(window, loss, executor);
       }
@@ -63,10 +62,11 @@ class BlockTrainer {
     std::byte* rows[kWindowSize];
   };
 
-  HWY_INLINE void TrainWindow(const Window& window, const Window& ahead, WindowItems& items,
-                              BlockLoss& loss) const {
+  HWY_INLINE void TrainWindow(WindowReader& reader, WindowItems& items, BlockLoss& loss) const {
+    const Window& window = reader.GetWindow();
+    const Window& next = reader.GetWindow(1);
     WindowErrors errors;
-    scorer_.ComputeErrors(window, ahead, errors, loss);
+    scorer_.ComputeErrors(window, reader.GetWindow(WindowReader::kLookahead), errors, loss);
     UserSteps steps;
     users_.PlanWindow(errors, window.size, steps);
     size_t item_count = 0;
@@ -76,7 +76,7 @@ class BlockTrainer {
       const size_t slot = item_count++;
       Groups gradient;
       items.steps.errors[slot] =
-          users_.UpdateRun(window, ahead, first, end, errors, steps, gradient);
+          users_.UpdateRun(window, next, first, end, errors, steps, gradient);
       ProductAccumulator squares;
       DSGD_FOR_EACH_GROUP {
         items.gradients[slot][index] = gradient[index];
@@ -138,8 +138,8 @@ class BlockTrainer {
       UserSteps steps;
       trainer.users_.PlanWindow(errors, window.size, steps);
       Groups gradient;
-      sums.error +=
-          trainer.users_.UpdateRun(window, ahead, 0, window.size, errors, steps, gradient);
+      sums.error += trainer.users_.UpdateRun(window, reader.GetWindow(1), 0, window.size, errors,
+                                             steps, gradient);
       AddGradient(gradient, steps.gradient_quantum / kWideningFactor, sums.gradient);
     }
     result = sums;
@@ -219,10 +219,9 @@ BlockLoss EvaluateBlockOnTarget(const KernelParameters& parameters,
                       RowLayout(parameters.rank).row_bytes, SIZE_MAX);
   BlockLoss loss;
   for (scorer.PrefetchFirstWindows(reader); reader.GetWindow().size > 0; reader.Advance()) {
-    const Window& ahead = reader.GetWindow(WindowReader::kLookahead);
-    scorer.PrefetchUsers(ahead);
     WindowErrors errors;
-    scorer.ComputeErrors(reader.GetWindow(), ahead, errors, loss);
+    scorer.ComputeErrors(reader.GetWindow(), reader.GetWindow(WindowReader::kLookahead), errors,
+                         loss);
   }
   return loss;
 }

@@ -35,6 +35,12 @@ struct RowShape {
     }
   }
 
+  HWY_INLINE void PrefetchRowToL2(const std::byte* row) const {
+    DSGD_UNROLL for (size_t offset = 0; offset < GetLayout().row_bytes; offset += kCacheLineBytes) {
+      __builtin_prefetch(row + offset, /*rw=*/0, /*locality=*/2);
+    }
+  }
+
   uint32_t rank;
 };
 

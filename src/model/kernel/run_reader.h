@@ -46,7 +46,7 @@ class RunReader {
     for (ItemRun& run : window.runs) {
       size += next_ != end_ ? 1 : 0;
       run = ReadRun();
-      __builtin_prefetch(run.item_row);  // See model/kernel/translation_prefetch.h.
+      __builtin_prefetch(run.item_row);  // See SolverBlock::PrefetchTranslations.
     }
     window.size = size;
   }

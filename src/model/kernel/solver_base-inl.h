@@ -15,7 +15,6 @@
 #include "model/kernel/row_shape-inl.h"
 #include "model/kernel/run_reader.h"
 #include "model/kernel/solver.h"
-#include "model/kernel/translation_prefetch.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace dsgd::HWY_NAMESPACE {
@@ -102,17 +101,18 @@ class SolverBlock {
   // Returns the user row to prefetch at `rating`, an entry of the block. It may be invalid.
   HWY_INLINE const std::byte* AdvanceLookahead(const BlockEntry& rating) const {
     const size_t remaining_count = last_entry_ - &rating;
-    const BlockEntry* const entry = &rating + std::min(kLookahead, remaining_count);
+    const BlockEntry* const entry = &rating + std::min(kL2Lookahead, remaining_count);
+    shape_.PrefetchRowToL2(GetUserRow(*entry));
     if (remaining_count % kTranslationBurstSize == 0) [[unlikely]] {
       PrefetchTranslations(GetPart({entry, last_entry_ + 1}, 0, kTranslationBurstSize));
     }
-    return GetUserRow(*entry);
+    return GetUserRow(*(&rating + std::min(kL1Lookahead, remaining_count)));
   }
 
   // Prefetches what AdvanceLookahead does not cover when it starts at the first of `ratings`.
   HWY_INLINE void PrefetchFirstUsers(std::span<const BlockEntry> ratings) const {
-    PrefetchTranslations(GetPart(ratings, 0, kLookahead + kTranslationBurstSize));
-    for (const BlockEntry& rating : GetPart(ratings, 0, kLookahead)) {
+    PrefetchTranslations(GetPart(ratings, 0, kL2Lookahead + kTranslationBurstSize));
+    for (const BlockEntry& rating : GetPart(ratings, 0, kL1Lookahead)) {
       PrefetchRow(GetUserRow(rating));
     }
   }
@@ -149,11 +149,18 @@ class SolverBlock {
   }
 
  private:
-  static constexpr size_t kLookahead = 24;  // In entries.
+  // In entries.
+  static constexpr size_t kL1Lookahead = 16;
+  static constexpr size_t kL2Lookahead = 48;
+  static constexpr size_t kTranslationBurstSize = 128;
 
+  // Loads the TLB. A prefetch that misses it does not retire before its page walk ends, so only the
+  // walks of a burst overlap. A jump entry prefetches an invalid address, which has no effect.
   HWY_INLINE void PrefetchTranslations(std::span<const BlockEntry> entries) const {
-    PrefetchUserTranslations</*kIsForWriting=*/false>(entries, user_rows_,
-                                                      shape_.GetLayout().row_bytes);
+#pragma GCC unroll 8
+    for (const BlockEntry& entry : entries) {
+      __builtin_prefetch(GetUserRow(entry), /*rw=*/0, /*locality=*/2);
+    }
   }
 
   Vector penalties_;

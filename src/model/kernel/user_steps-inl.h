@@ -74,8 +74,8 @@ class UserUpdater {
   }
 
   // Updates the users of ratings [first, end), which is not empty, sets the `gradient` of their
-  // common item and returns their summed error. Prefetches the user rows of `ahead` in that range.
-  HWY_INLINE float UpdateRun(const Window& window, const Window& ahead, size_t first, size_t end,
+  // common item and returns their summed error. Prefetches the user rows of `next` in that range.
+  HWY_INLINE float UpdateRun(const Window& window, const Window& next, size_t first, size_t end,
                              const WindowErrors& errors, UserSteps& steps, Groups& gradient) const {
     Groups item;
     float error = 0;
@@ -85,7 +85,7 @@ class UserUpdater {
     }
     size_t rating = first;
     do {
-      shape_.PrefetchRow(ahead.user_rows[rating]);
+      shape_.PrefetchRow(next.user_rows[rating]);
       std::byte* const row = window.user_rows[rating];
       RowState& state = shape_.GetLayout().GetState(row);
       // NOLINTNEXTLINE(bugprone-suspicious-memory-comparison): any changed bit counts.

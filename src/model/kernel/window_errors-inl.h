@@ -16,7 +16,7 @@
 #include "model/kernel/kernel.h"
 #include "model/kernel/row_shape-inl.h"
 #include "model/kernel/step_sizes-inl.h"
-#include "model/kernel/window_reader.h"
+#include "model/kernel/window_reader-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace dsgd::HWY_NAMESPACE {
@@ -64,7 +64,7 @@ class WindowScorer {
       shape_.PrefetchRow(window.user_rows[rating]);
   }
 
-  // Also prefetches the item rows of `ahead`, one at a time: a burst would stall the core.
+  // Also prefetches the rows of `ahead`, one at a time: a burst would stall the core.
   HWY_INLINE void ComputeErrors(const Window& window, const Window& ahead, WindowErrors& result,
                                 BlockLoss& loss) const {
     ProductSums products[kWindowSize];
@@ -120,6 +120,7 @@ class WindowScorer {
     uint64_t run_ends = ahead.run_ends;
     for (size_t rating = 0; rating < kWindowSize; ++rating) {
       if (run_ends != 0) PrefetchItem(ahead, run_ends);
+      shape_.PrefetchRowToL2(ahead.user_rows[rating]);
       const std::byte* const user = window.user_rows[rating];
       const std::byte* const item = window.item_rows[rating];
       ProductAccumulator sums;

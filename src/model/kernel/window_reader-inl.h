@@ -1,6 +1,13 @@
 // Cuts a block into the windows of model/kernel/kernel.h, ahead of their use, so that their rows
-// can be prefetched.
-#pragma once
+// can be prefetched. Highway includes this file once per target.
+#if defined(DSGD_MODEL_WINDOW_READER_INL_H_) == defined(HWY_TARGET_TOGGLE)
+#ifdef DSGD_MODEL_WINDOW_READER_INL_H_
+#undef DSGD_MODEL_WINDOW_READER_INL_H_
+#else
+#define DSGD_MODEL_WINDOW_READER_INL_H_
+#endif
+
+#include <hwy/highway.h>
 
 #include <algorithm>
 #include <bit>
@@ -10,9 +17,10 @@
 
 #include "model/dataset.h"
 #include "model/kernel/kernel.h"
-#include "model/kernel/translation_prefetch.h"
+#include "model/kernel/lanes-inl.h"
 
-namespace dsgd {
+HWY_BEFORE_NAMESPACE();
+namespace dsgd::HWY_NAMESPACE {
 
 // Consecutive ratings. Past `size`, the arrays repeat an earlier rating.
 struct Window {
@@ -27,7 +35,8 @@ struct Window {
 
 class WindowReader {
  public:
-  static constexpr size_t kLookahead = 1;  // In windows.
+  // In windows. User rows are prefetched to the L2 cache at this distance, and to L1 at 1.
+  static constexpr size_t kLookahead = 2;
 
   // A run is long once it has `long_run_size` ratings at the end of a window.
   WindowReader(std::span<const BlockEntry> block, std::byte* user_rows, std::byte* item_rows,
@@ -44,11 +53,8 @@ class WindowReader {
   // Returns the window `distance` <= kLookahead after the current one. Its size is 0 past the end.
   Window& GetWindow(size_t distance = 0) { return windows_[(index_ + distance) % kRingSize]; }
 
-  [[gnu::always_inline]] void Advance() {
-    if (index_++ % (kTranslationBurstSize / kWindowSize) == 0) {
-      const size_t count = std::min<size_t>(end_ - next_, kTranslationBurstSize);
-      PrefetchUserTranslations</*kIsForWriting=*/true>({next_, count}, user_rows_, row_bytes_);
-    }
+  HWY_INLINE void Advance() {
+    ++index_;
     if (end_ - next_ > kPrefetchEntries + static_cast<ptrdiff_t>(kWindowSize)) {
       for (size_t entry = 0; entry < kWindowSize; entry += 64 / sizeof(BlockEntry)) {
         __builtin_prefetch(next_ + kPrefetchEntries + entry);
@@ -58,35 +64,45 @@ class WindowReader {
   }
 
  private:
-  static constexpr size_t kRingSize = 2;
+  static constexpr size_t kRingSize = 4;
   static_assert(kLookahead < kRingSize);
   static constexpr ptrdiff_t kPrefetchEntries = 128;
 
-  [[gnu::always_inline]] void Decode(Window& window) {
+  HWY_INLINE void Decode(Window& window) {
     if (end_ - next_ < static_cast<ptrdiff_t>(kWindowSize) || !TryDecodeWhole(window)) {
       DecodeEntries(window);
     }
     TrackRun(window);
   }
 
-  // Decodes kWindowSize entries in loops that the compiler vectorizes. Fails if one is a jump.
-  [[gnu::always_inline]] bool TryDecodeWhole(Window& __restrict window) {
-    const BlockEntry* __restrict const entries = next_;
-    std::byte* const user_rows = user_rows_;
-    const uint32_t row_bytes = row_bytes_;
-    uint32_t item_steps[kWindowSize];
-    uint32_t run_starts = 0;
-    uint32_t jumps = 0;
-    for (uint32_t index = 0; index < kWindowSize; ++index) {
-      const uint32_t user = entries[index].GetUser();
-      const uint32_t delta = entries[index].GetItemDelta();
-      window.values[index] = entries[index].value;
-      window.user_rows[index] = user_rows + uint64_t{user} * row_bytes;
-      item_steps[index] = delta * row_bytes;
-      run_starts |= static_cast<uint32_t>(delta != 0) << index;
-      jumps |= static_cast<uint32_t>(user == BlockEntry::kJumpUser);
+  // Decodes kWindowSize entries. Fails if one is a jump.
+  HWY_INLINE bool TryDecodeWhole(Window& __restrict window) {
+    const hn::RebindToUnsigned<FloatTag> tag;
+    const hn::Repartition<uint64_t, FloatTag> address_tag;
+    const hn::Repartition<uint8_t, FloatTag> byte_tag;  // Bytes may alias pointers.
+    const auto user_mask = hn::Set(tag, BlockEntry::kJumpUser);
+    const auto row_bytes = hn::Set(tag, row_bytes_);
+    const auto user_rows = hn::Set(address_tag, reinterpret_cast<uint64_t>(user_rows_));
+    const auto* const words = reinterpret_cast<const uint32_t*>(next_);
+    HWY_ALIGN uint32_t item_steps[kWindowSize];
+    uint64_t run_starts = 0;
+    DSGD_UNROLL for (size_t first = 0; first < kWindowSize; first += kPartLanes) {
+      const auto decode_users = [&](size_t index) HWY_ATTR {
+        const auto entries = hn::LoadU(tag, words + 2 * index);
+        hn::Store(hn::BitCast(byte_tag, user_rows + hn::MulEven(entries & user_mask, row_bytes)),
+                  byte_tag, reinterpret_cast<uint8_t*>(window.user_rows + index));
+        return entries;
+      };
+      const auto lower = decode_users(first);
+      const auto upper = decode_users(first + kPartLanes / 2);
+      const auto keys = hn::ConcatEven(tag, upper, lower);
+      if (!hn::AllFalse(tag, (keys & user_mask) == user_mask)) return false;
+      hn::Store(hn::BitCast(FloatTag(), hn::ConcatOdd(tag, upper, lower)), FloatTag(),
+                window.values + first);
+      const auto deltas = hn::ShiftRight<BlockEntry::kUserBits>(keys);
+      hn::Store(deltas * row_bytes, tag, item_steps + first);
+      run_starts |= hn::BitsFromMask(tag, deltas != hn::Zero(tag)) << first;
     }
-    if (jumps != 0) return false;
     std::byte* item_row = item_row_;
 #pragma GCC unroll 32
     for (size_t index = 0; index < kWindowSize; ++index) {
@@ -99,7 +115,7 @@ class WindowReader {
     return true;
   }
 
-  [[gnu::noinline]] void DecodeEntries(Window& window) {
+  HWY_NOINLINE void DecodeEntries(Window& window) {
     uint32_t size = 0;
     uint64_t run_starts = 0;
     for (; size < kWindowSize && next_ != end_; ++next_) {
@@ -122,7 +138,7 @@ class WindowReader {
     }
   }
 
-  [[gnu::always_inline]] void TrackRun(Window& window) {
+  HWY_INLINE void TrackRun(Window& window) {
     window.long_run = {};
     const uint64_t inner_ends = window.run_ends & ~(uint64_t{1} << window.size >> 1);
     run_size_ = (inner_ends == 0 ? run_size_ : 0) + window.size - std::bit_width(inner_ends);
@@ -145,4 +161,7 @@ class WindowReader {
   size_t index_ = 0;
 };
 
-}  // namespace dsgd
+}  // namespace dsgd::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif
