@@ -9,6 +9,7 @@
 #include "model/comparison.pb.h"
 #include "model/objectives/objective.h"
 #include "model/ranking.h"
+#include "model/ranking_bounds.h"
 #include "model/rows/row_scorer.h"
 #include "model/sampled_users.h"
 #include "model/schedule/statistics.h"
@@ -73,7 +74,7 @@ void SetScoredUsers(const TrainingOptions& options, const DatasetSummary& summar
                     const schema::Statistics& statistics, schema::Comparison& state) {
   const schema::Statistics& previous = statistics.previous_model();
   const RowLayout previous_layout(state.previous_rank());
-  for (const schema::SampledRow& row : previous.sampled_rows()) state.add_slots(row.slot());
+  *state.mutable_slots() = previous.sampled_rows().slots();
   if (IsRanked(options)) {
     *state.mutable_previous_users() = PlanRanking(previous_layout, summary, previous);
   } else {

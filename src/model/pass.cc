@@ -11,6 +11,7 @@
 #include "model/linalg/alignment.h"
 #include "model/linalg/basis.h"
 #include "model/ranking.h"
+#include "model/ranking_bounds.h"
 #include "model/refit.h"
 #include "model/rows/initial_rows.h"
 #include "model/rows/row_math.h"

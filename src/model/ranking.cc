@@ -1,17 +1,10 @@
 #include "model/ranking.h"
 
 #include <algorithm>
-#include <cmath>
-#include <iterator>
-#include <limits>
-#include <map>
 #include <numeric>
-#include <ranges>
-#include <unordered_map>
 #include <utility>
 
 #include "base/error.h"
-#include "model/rows/row_math.h"
 #include "model/sampled_users.h"
 #include "scoring/item_index.h"
 #include "scoring/metrics.h"
@@ -22,7 +15,6 @@ namespace {
 using proto::model::Ranking;
 
 constexpr size_t kNdcgCutoff = 10;
-constexpr size_t kRecallCutoff = 20;
 // A column is searched in pieces of this many factors, which bounds the memory of a thread.
 constexpr size_t kPieceFactorCount = size_t{1} << 19;
 
@@ -72,33 +64,23 @@ void WriteCandidates(std::vector<Candidate> candidates, RankingOrder order, Rank
   ranking.set_item_id_type(static_cast<uint32_t>(order.id_type));
 }
 
-// Orders by slot, and then best first.
-struct CandidateOrder {
-  bool operator()(Candidate left, Candidate right) const {
-    if (left.slot != right.slot) return left.slot < right.slot;
-    return order(ScoredRow{left.score, left.row}, ScoredRow{right.score, right.row});
-  }
-
-  RankingOrder order;
-};
-
-// Returns the first kRecallCutoff of each slot among the sorted `candidates`.
-std::vector<Candidate> SelectBest(const std::vector<Candidate>& candidates) {
+// Returns the first kRecallCutoff of each slot. All are sorted by slot, and then best first.
+std::vector<Candidate> MergeCandidates(std::span<const Candidate> left,
+                                       std::span<const Candidate> right, RankingOrder order) {
+  const auto is_before = [&](const Candidate& first, const Candidate& second) {
+    if (first.slot != second.slot) return first.slot < second.slot;
+    return order(ScoredRow{first.score, first.row}, ScoredRow{second.score, second.row});
+  };
   std::vector<Candidate> best;
-  best.reserve(candidates.size());
-  for (size_t index = 0; index < candidates.size(); ++index) {
-    if (index < kRecallCutoff || candidates[index - kRecallCutoff].slot != candidates[index].slot) {
-      best.push_back(candidates[index]);
+  best.reserve(left.size() + right.size());
+  while (!left.empty() || !right.empty()) {
+    auto& source = left.empty() || (!right.empty() && is_before(right[0], left[0])) ? right : left;
+    if (best.size() < kRecallCutoff || best[best.size() - kRecallCutoff].slot != source[0].slot) {
+      best.push_back(source[0]);
     }
+    source = source.subspan(1);
   }
   return best;
-}
-
-// Calls visit(candidate) for the last candidate of each slot that is complete in `best`.
-void VisitLastCandidates(const std::vector<Candidate>& best, const auto& visit) {
-  for (size_t index = kRecallCutoff - 1; index < best.size(); ++index) {
-    if (best[index + 1 - kRecallCutoff].slot == best[index].slot) visit(best[index]);
-  }
 }
 
 // The training items of each slot among the rows [first, end) of a column, counted from `first`.
@@ -158,90 +140,14 @@ std::vector<RankingHits> ListHits(const Ranking& ranking) {
   return slots;
 }
 
-// Returns by slot a float below the last score of a complete ranking.
-google::protobuf::RepeatedField<float> ListLowerBounds(const Ranking& ranking) {
-  constexpr float kNoBound = -std::numeric_limits<float>::infinity();
-  google::protobuf::RepeatedField<float> bounds;
-  bounds.resize(ranking.relevant_counts_size(), kNoBound);
-  VisitLastCandidates(ReadCandidates(ranking), [&](Candidate last) {
-    bounds[last.slot] = std::nextafter(static_cast<float>(last.score), kNoBound);
-  });
-  return bounds;
-}
-
 }  // namespace
-
-void AddPopularItems(const RowLayout& layout, uint32_t grid_size, uint32_t user_count,
-                     const StripeData& stripe, const Buffer& item_rows,
-                     proto::model::Statistics& statistics) {
-  constexpr uint32_t kUsersPerItem = 16;  // The items then add little to the users' rows.
-  const auto counts = stripe.item_rating_counts.AsSpan<uint64_t>();
-  std::vector<uint32_t> items(
-      std::min<size_t>(counts.size(), (user_count - 1) / kUsersPerItem / grid_size + 1));
-  const auto get_rank = [&](uint32_t item) { return std::pair(counts[item], item); };
-  std::ranges::partial_sort_copy(std::views::iota(0U, static_cast<uint32_t>(counts.size())), items,
-                                 std::greater(), get_rank, get_rank);
-  std::map<uint32_t, proto::model::PopularItem*> added_items;
-  for (const uint32_t item : items) {
-    proto::model::PopularItem* const added = added_items[item] = statistics.add_popular_items();
-    added->set_key(uint64_t{stripe.index} << 32 | item);
-    added->set_row(item_rows.Slice(item * layout.row_bytes, layout.row_bytes).AsText());
-    added->set_rating_count(counts[item]);
-  }
-  for (const SampledPair& pair : stripe.sampled_pairs.AsSpan<SampledPair>()) {
-    if (pair.slot >= user_count) break;
-    const auto added = added_items.find(pair.item);
-    if (added != added_items.end() && !pair.is_validation) added->second->add_slots(pair.slot);
-  }
-}
-
-proto::model::SampledUsers PlanRanking(const RowLayout& layout, const DatasetSummary& summary,
-                                       const proto::model::Statistics& statistics) {
-  proto::model::SampledUsers users = EncodeSampledUsers(layout, summary, statistics);
-  std::unordered_map<uint32_t, uint32_t> user_indices;
-  for (const proto::model::SampledRow& sampled : statistics.sampled_rows()) {
-    user_indices.emplace(sampled.slot(), user_indices.size());
-  }
-  std::string rows;
-  std::vector<uint64_t> counts;
-  std::vector<SampledPair> pairs;
-  for (const proto::model::PopularItem& item : statistics.popular_items()) {
-    for (const uint32_t slot : item.slots()) {
-      const auto user = user_indices.find(slot);
-      if (user == user_indices.end()) continue;
-      pairs.push_back({user->second, static_cast<uint32_t>(counts.size()), 0});
-    }
-    rows += item.row();
-    counts.push_back(item.rating_count());
-  }
-  std::ranges::stable_sort(pairs, {}, &SampledPair::slot);
-  std::vector<uint64_t> ids(counts.size());
-  std::iota(ids.begin(), ids.end(), 0);
-  const StripeData column{.item_ids = IdColumn(std::move(ids)).Encode(),
-                          .item_rating_counts = Buffer::FromVector(std::move(counts)),
-                          .sampled_pairs = Buffer::FromVector(std::move(pairs))};
-  *users.mutable_min_scores() = ListLowerBounds(
-      ScoreRanker(layout, users, IdType::kInt64).RankColumn(column, Buffer::CopyFrom(rows)));
-  *users.mutable_min_rating_counts() =
-      ListLowerBounds(RankByPopularity(column, users, IdType::kInt64));
-  return users;
-}
-
-ScoreRanker::UnpackedRows::UnpackedRows(const RowLayout& layout, std::span<const std::byte> rows)
-    : biases(rows.size() / layout.row_bytes), features(biases.size() * layout.padded_rank) {
-  for (size_t index = 0; index < biases.size(); ++index) {
-    const std::byte* row = &rows[index * layout.row_bytes];
-    biases[index] = layout.GetState(row).bias;
-    UnpackFactors(layout, row, &features[index * layout.padded_rank]);
-  }
-}
 
 ScoreRanker::ScoreRanker(const RowLayout& layout, const proto::model::SampledUsers& users,
                          IdType item_id_type)
     : layout_(layout),
       item_id_type_(item_id_type),
-      users_(layout, DecodeSampledUsers(layout, users).AsSpan<std::byte>()),
-      queries_(Similarity::kPrediction, {layout.padded_rank, users_.features, users_.biases}),
+      users_(UnpackRows(layout, DecodeSampledUsers(layout, users).AsSpan<std::byte>())),
+      queries_(Similarity::kPrediction, users_.GetView()),
       thresholds_(users.min_scores().begin(), users.min_scores().end()) {
   thresholds_.resize(queries_.size(), kLowestScore);
 }
@@ -256,29 +162,28 @@ Ranking ScoreRanker::RankColumn(const StripeData& stripe, const Buffer& item_row
     const size_t end = std::min<size_t>(first + piece_size, ids.size());
     IdColumn piece_ids;
     for (size_t row = first; row < end; ++row) piece_ids.Append(ids[row]);
-    const UnpackedRows items(
-        layout_, item_rows.AsSpan<std::byte>().subspan(first * layout_.row_bytes,
-                                                       (end - first) * layout_.row_bytes));
+    const UnpackedRows items =
+        UnpackRows(layout_, item_rows.AsSpan<std::byte>().subspan(
+                                first * layout_.row_bytes, (end - first) * layout_.row_bytes));
     const TrainingRows training(stripe, filters.size(), first, end);
     std::unique_lock lock(mutex_);
     for (size_t slot = 0; slot < filters.size(); ++slot) {
       filters[slot] = {training.GetRows(slot), thresholds_[slot]};
     }
     lock.unlock();
-    const ItemIndex index(Similarity::kPrediction,
-                          {layout_.padded_rank, items.features, items.biases},
-                          {item_id_type_, &piece_ids});
+    const ItemIndex index(Similarity::kPrediction, items.GetView(), {item_id_type_, &piece_ids});
     const auto rankings = index.Search(queries_, kRecallCutoff, filters);
-    const auto old_count = std::ssize(best);
+    std::vector<Candidate> added;
     for (uint32_t slot = 0; slot < filters.size(); ++slot) {
-      for (const auto [score, row] : rankings[slot]) best.push_back({score, first + row, slot, 0});
+      for (const auto [score, row] : rankings[slot]) added.push_back({score, first + row, slot, 0});
     }
-    std::ranges::inplace_merge(best, best.begin() + old_count, CandidateOrder{order});
-    best = SelectBest(best);
+    best = MergeCandidates(best, added, order);
     lock.lock();
-    VisitLastCandidates(best, [&](Candidate last) {
+    for (size_t index = kRecallCutoff - 1; index < best.size(); ++index) {
+      const Candidate last = best[index];
+      if (best[index + 1 - kRecallCutoff].slot != last.slot) continue;
       thresholds_[last.slot] = std::max(thresholds_[last.slot], last.score);
-    });
+    }
   }
   return CreateRanking(stripe, filters.size(), order, std::move(best));
 }
@@ -308,10 +213,7 @@ void MergeRanking(const Ranking& addend, Ranking& sum) {
   // A ranking that was never written has no type.
   const RankingOrder order{static_cast<IdType>(std::max(sum.item_id_type(), addend.item_id_type())),
                            &ids};
-  std::vector<Candidate> merged;
-  merged.reserve(previous.size() + added.size());
-  std::ranges::merge(previous, added, std::back_inserter(merged), CandidateOrder{order});
-  WriteCandidates(SelectBest(merged), order, sum);
+  WriteCandidates(MergeCandidates(previous, added, order), order, sum);
   auto& counts = *sum.mutable_relevant_counts();
   counts.resize(std::max(counts.size(), addend.relevant_counts_size()), 0);
   for (int slot = 0; slot < addend.relevant_counts_size(); ++slot) {

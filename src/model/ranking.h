@@ -8,21 +8,13 @@
 #include <vector>
 
 #include "model/dataset.h"
-#include "model/rows/row.h"
+#include "model/rows/unpacked_rows.h"
 #include "model/training.pb.h"
 #include "scoring/query_batch.h"
 
 namespace dsgd {
 
-// Adds the most rated items of the stripe's home column, for a ranking of `user_count` users.
-void AddPopularItems(const RowLayout& layout, uint32_t grid_size, uint32_t user_count,
-                     const StripeData& stripe, const Buffer& item_rows,
-                     proto::model::Statistics& statistics);
-
-// Returns the users of the merged `statistics`, with bounds from ranking only its popular items.
-// The bounds change no result, but most columns then score few items and report none for a user.
-proto::model::SampledUsers PlanRanking(const RowLayout& layout, const DatasetSummary& summary,
-                                       const proto::model::Statistics& statistics);
+inline constexpr size_t kRecallCutoff = 20;  // The size of a complete ranking.
 
 // Ranks columns for each of `users`. Thread-safe.
 class ScoreRanker {
@@ -36,13 +28,6 @@ class ScoreRanker {
   proto::model::Ranking RankColumn(const StripeData& stripe, const Buffer& item_rows);
 
  private:
-  struct UnpackedRows {
-    UnpackedRows(const RowLayout& layout, std::span<const std::byte> rows);
-
-    std::vector<float> biases;
-    std::vector<float> features;
-  };
-
   const RowLayout layout_;
   const IdType item_id_type_;
   const UnpackedRows users_;

@@ -2,7 +2,8 @@
 #include "model/sampled_users.h"
 
 #include <algorithm>
-#include <cstring>
+#include <utility>
+#include <vector>
 
 #include "base/error.h"
 #include "model/rows/row_array.h"
@@ -40,21 +41,33 @@ uint32_t CountRankedUsers(const DatasetSummary& summary, bool may_be_kept) {
 }
 
 void AddSampledRow(uint32_t slot, std::string_view row, proto::model::Statistics& statistics) {
-  proto::model::SampledRow& sampled = *statistics.add_sampled_rows();
-  sampled.set_slot(slot);
-  sampled.set_row(row);
+  statistics.mutable_sampled_rows()->add_slots(slot);
+  statistics.mutable_sampled_rows()->mutable_rows()->append(row);
+}
+
+void MergeSampledRows(const proto::model::Statistics& addend, proto::model::Statistics& sum) {
+  if (addend.sampled_rows().slots().empty()) return;
+  const proto::model::SampledRows previous = std::exchange(*sum.mutable_sampled_rows(), {});
+  std::vector<std::pair<uint32_t, std::string_view>> rows;
+  for (const auto* part : {&previous, &addend.sampled_rows()}) {
+    for (std::string_view rest = part->rows(); const uint32_t slot : part->slots()) {
+      rows.emplace_back(slot, rest.substr(0, part->rows().size() / part->slots_size()));
+      rest.remove_prefix(rows.back().second.size());
+    }
+  }
+  std::ranges::inplace_merge(rows, rows.begin() + previous.slots_size());
+  for (const auto& [slot, row] : rows) AddSampledRow(slot, row, sum);
 }
 
 proto::model::SampledUsers EncodeSampledUsers(const RowLayout& layout,
                                               const DatasetSummary& summary,
                                               const proto::model::Statistics& statistics) {
-  std::string bytes;
-  for (const proto::model::SampledRow& sampled : statistics.sampled_rows()) bytes += sampled.row();
-  Buffer rows = Buffer::CopyFrom(bytes);
+  const proto::model::SampledRows& sampled = statistics.sampled_rows();
+  Buffer rows = Buffer::CopyFrom(sampled.rows());
   constexpr float kRelativeSpacing = 0.125F;
   if (summary.sampled_user_count > kExactUserCount) RoundRowArray(layout, kRelativeSpacing, rows);
   proto::model::SampledUsers users;
-  users.set_user_count(static_cast<uint32_t>(statistics.sampled_rows_size()));
+  users.set_user_count(static_cast<uint32_t>(sampled.slots_size()));
   users.set_rows(EncodeRowArray(layout, rows));
   return users;
 }

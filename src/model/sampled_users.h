@@ -28,7 +28,10 @@ uint32_t GetProgressSampleSize(uint32_t grid_size);
 // model.
 uint32_t CountRankedUsers(const DatasetSummary& summary, bool may_be_kept);
 
+// `slot` exceeds all slots of `statistics`.
 void AddSampledRow(uint32_t slot, std::string_view row, proto::model::Statistics& statistics);
+
+void MergeSampledRows(const proto::model::Statistics& addend, proto::model::Statistics& sum);
 
 // Returns the sampled rows of the merged `statistics`, by ascending slot. Those of a large sample
 // are rounded to about 7 bits per factor, because every worker receives them.

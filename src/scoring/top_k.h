@@ -82,8 +82,13 @@ class TopEntries {
   void Add(Entry entry) {
     if (!(entry.score >= threshold_)) return;
     if (entries_.empty()) entries_.reserve(kMinBufferSize);
-    if (capacity_ <= kMaxTrackedCount) TrackScore(entry.score);
     entries_.push_back(std::move(entry));
+    if (!best_scores_.empty()) {
+      TrackScore(entries_.back().score);
+    } else if (entries_.size() == capacity_ && capacity_ <= kMaxTrackedCount) {
+      best_scores_.assign(capacity_, threshold_);
+      for (const Entry& kept : entries_) TrackScore(kept.score);
+    }
     if (entries_.size() >= kMinBufferSize && entries_.size() / 2 >= capacity_) DropWorstEntries();
   }
 
@@ -100,7 +105,6 @@ class TopEntries {
 
   // Inserts `score` into best_scores_ without a branch, so that the threshold is always tight.
   void TrackScore(double score) {
-    if (best_scores_.empty()) best_scores_.assign(capacity_, threshold_);
     double limit = score;
     for (double& best_score : best_scores_) {
       const double previous = best_score;
@@ -122,7 +126,8 @@ class TopEntries {
   size_t capacity_;
   RankingOrder order_;
   double threshold_;
-  std::vector<double> best_scores_;  // Descending. Empty if capacity_ exceeds kMaxTrackedCount.
+  // Descending. Empty before capacity_ entries were added, and if that exceeds kMaxTrackedCount.
+  std::vector<double> best_scores_;
   std::vector<Entry> entries_;
 };
 

@@ -10,6 +10,7 @@
 #include "model/linalg/alignment.h"
 #include "model/linalg/basis.h"
 #include "model/ranking.h"
+#include "model/ranking_bounds.h"
 #include "model/refit.h"
 #include "model/schedule/early_stopping.h"
 #include "model/schedule/hyperparameters.h"

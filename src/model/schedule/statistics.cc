@@ -5,6 +5,7 @@
 #include "base/proto.h"
 #include "model/pass.h"
 #include "model/ranking.h"
+#include "model/sampled_users.h"
 #include "model/schedule/bias_sums.h"
 #include "model/training.pb.h"
 
@@ -48,7 +49,7 @@ void AddStatistics(const proto::model::Statistics& addend, proto::model::Statist
   AddSums(addend.user_gramian(), *sum.mutable_user_gramian());
   AddSums(addend.item_gramian(), *sum.mutable_item_gramian());
   AddSums(addend.mean_item_sums(), *sum.mutable_mean_item_sums());
-  sum.mutable_sampled_rows()->MergeFrom(addend.sampled_rows());
+  MergeSampledRows(addend, sum);
   sum.mutable_popular_items()->MergeFrom(addend.popular_items());
   if (addend.has_ranking()) MergeRanking(addend.ranking(), *sum.mutable_ranking());
   if (addend.has_popularity()) MergeRanking(addend.popularity(), *sum.mutable_popularity());
@@ -59,20 +60,20 @@ void AddStatistics(const proto::model::Statistics& addend, proto::model::Statist
     AddStatistics(addend.previous_model(), *sum.mutable_previous_model());
 }
 
-void SortSampledRows(proto::model::Statistics& statistics) {
-  std::ranges::sort(*statistics.mutable_sampled_rows(), {}, &proto::model::SampledRow::slot);
+void SortPopularItems(proto::model::Statistics& statistics) {
   std::ranges::sort(*statistics.mutable_popular_items(), {}, &proto::model::PopularItem::key);
 }
 
 }  // namespace
 
 std::string MergeStatistics(std::span<const std::string_view> statistics) {
-  proto::model::Statistics sum;
-  for (const std::string_view encoded : statistics) {
+  if (statistics.empty()) return {};
+  auto sum = ParseProto<proto::model::Statistics>(statistics.front());
+  for (const std::string_view encoded : statistics.subspan(1)) {
     AddStatistics(ParseProto<proto::model::Statistics>(encoded), sum);
   }
-  SortSampledRows(sum);
-  if (sum.has_previous_model()) SortSampledRows(*sum.mutable_previous_model());
+  SortPopularItems(sum);
+  if (sum.has_previous_model()) SortPopularItems(*sum.mutable_previous_model());
   return sum.SerializeAsString();
 }
 
