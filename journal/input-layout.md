@@ -39,10 +39,21 @@ two files peak at 57 and 456 MiB before they are refused.
 a small file took 1.8 s and 2,092 MiB to fail. Unbuffered reads hold whole chunks, and Arrow has no page size limit, so the reader's memory pool refuses
 an allocation that no chunk in the footer can need. The same file now fails in 0.09 s with 47 MiB.
 
-## One rule for the header
+## Candidates for the separator and the header
 
-Each field of the candidate row is ranked as evidence (`Evidence` in `csv_layout.cc`), and the strongest decides whether
-the row is a header. On 600 random files with irregular first rows, the rule and the conditions that it replaced gave
-the same row, user and item counts (242 files) or the same error (358). The choice of the candidate below a title, the
-separator's preference order, the trailing separator and the check for timestamps remain separate: each decides another
-question, and removing one changes the result of an existing input.
+`csv_layout.cc` parses the sample with each separator and takes the one that gives the most rows of one width. It then tests the table's first row as a
+header and as data, and fails if both fit. On 40,000 random files with irregular first rows and options, this gave the same rows (10,383 files) or the
+same message (29,617) as the six ranks of evidence that it replaced.
+
+The plain rule, "fail unless all candidates that parse agree", would be shorter, but refuses ordinary files: `1;10;3,5` also parses with commas, and a
+timestamp with spaces. Each remaining preference was removed in turn, on the same files:
+
+| Without | Readable files that fail | That give other rows |
+|---|---|---|
+| A choice among separators that fit most rows | 2,030 | 0 |
+| The precedence of a row of known names | 663 | 306 |
+| The trailing separator | 343 | 0 |
+| A digit as the sign of data, if the row fits both | 221 | 0 |
+| The lower weight of spaces | 92 | 68 |
+| Titles padded with empty fields | 31 | 21 |
+| Two text ids as a row of data | 0 | 3 |

@@ -1,7 +1,8 @@
 #include "cli/shared_options.h"
 
+#include <absl/strings/str_replace.h>
+
 #include <CLI/CLI.hpp>
-#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "base/thread_pool.h"
@@ -10,33 +11,20 @@ namespace dsgd {
 namespace {
 
 constexpr size_t kMaxThreadCount = 4096;
+const std::vector<std::string> kQuotingChoices = {"standard", "none", "backslash"};
 
-std::string FormatFlag(std::string key) {
-  std::ranges::replace(key, '_', '-');
-  return "--" + key;
-}
-
-// Adds the flag of `key`, whose first choice is the default. TrainingOptions' JSON form maps names
-// to values.
-CLI::Option* AddChoiceOption(CLI::App& command, const std::string& key,
-                             const std::vector<std::string>& choices,
-                             const std::string& description, TrainingOptions& options) {
-  const auto set_choice = [key, &options](std::string choice) {
-    std::ranges::replace(choice, '-', '_');
-    from_json(Json::object({{key, choice}}), options);
+// Adds the flag of `key`. The JSON form of `options` maps names to values.
+template <typename Options>
+void AddChoiceOption(CLI::App& command, const std::string& key,
+                     const std::vector<std::string>& choices, const std::string& description,
+                     Options& options) {
+  const auto set_choice = [key, &options](const std::string& choice) {
+    from_json(Json::object({{key, absl::StrReplaceAll(choice, {{"-", "_"}})}}), options);
   };
-  return command.add_option_function<std::string>(FormatFlag(key), set_choice, description)
+  const std::string flag = "--" + absl::StrReplaceAll(key, {{"_", "-"}});
+  command.add_option_function<std::string>(flag, set_choice, description)
       ->transform(CLI::IsMember(choices, CLI::ignore_case))
-      ->default_str(choices.front());
-}
-
-void AddQuotingOption(CLI::App& command, const std::string& key, const std::string& description,
-                      InputOptions& input) {
-  const auto set_quoting = [key, &input](const std::string& name) {
-    from_json(Json::object({{key, name}}), input);
-  };
-  command.add_option_function<std::string>(FormatFlag(key), set_quoting, description)
-      ->transform(CLI::IsMember({"standard", "none", "backslash"}, CLI::ignore_case));
+      ->default_str(Json(Options()).value(key, ""));
 }
 
 }  // namespace
@@ -53,7 +41,7 @@ void AddColumnOptions(CLI::App& command, InputOptions& input) {
   group.add_option("--until", input.until, "Keep rows before this ISO 8601 date or time");
   group.add_option("--separator", input.separator,
                    "CSV separator; \\t is a tab (default: inferred)");
-  AddQuotingOption(group, "quoting", "How CSV fields are quoted", input);
+  AddChoiceOption(group, "quoting", kQuotingChoices, "How CSV fields are quoted", input);
   group.add_flag("--header,!--no-header", input.has_header,
                  "Every CSV file has a header, or none has (default: inferred)");
   group
@@ -88,7 +76,7 @@ void AddSignalOptions(CLI::App& command, InputOptions& input) {
                    "Their --time-column, or none (default: that of the plays)");
   group.add_option("--ratings-time-format", ratings.time_format, "Their --time-format");
   group.add_option("--ratings-separator", ratings.separator, "Their --separator");
-  AddQuotingOption(group, "ratings_quoting", "Their --quoting", input);
+  AddChoiceOption(group, "ratings_quoting", kQuotingChoices, "Their --quoting", input);
   group.add_flag("--ratings-header,!--no-ratings-header", ratings.has_header, "Their --header");
 }
 
@@ -114,12 +102,10 @@ void AddTrainingOptions(CLI::App& command, InputOptions& input, TrainingOptions&
   training.add_option("--regularization", options.regularization,
                       "L2 penalty (default: by the objective and the data)");
   AddChoiceOption(training, "item_precision", {"full", "compact"},
-                  "compact halves the traffic between workers (default: by the data)", options)
-      ->default_str("");
+                  "compact halves the traffic between workers (default: by the data)", options);
   AddChoiceOption(training, "initialization", {"core", "random"},
                   "core trains a sample first, and needs fewer epochs (default: by the data)",
-                  options)
-      ->default_str("");
+                  options);
   training
       .add_option("--validation", input.validation_inputs,
                   "Held-out input, whose metric is reported per epoch; may be repeated")

@@ -2,26 +2,22 @@
 
 #include <algorithm>
 #include <atomic>
-#include <numeric>
+#include <ranges>
 #include <utility>
 
 #include "io/input_source.h"
-#include "model/dataset.h"
 #include "model/objectives/objective.h"
+#include "ranking/grouped_values.h"
 
 namespace dsgd {
 
 TestSet::TestSet(std::vector<std::vector<TestRow>> row_groups, size_t user_count,
-                 Objective objective)
-    : offsets_(user_count + 1) {
-  for (const auto& group : row_groups) {
-    for (const TestRow& row : group) ++offsets_[row.user];
-  }
-  std::partial_sum(offsets_.begin(), offsets_.end(), offsets_.begin());
-  rows_.resize(offsets_.back());
-  for (auto& group : row_groups) {
-    for (const TestRow& row : std::exchange(group, {})) rows_[--offsets_[row.user]] = row;
-  }
+                 Objective objective) {
+  auto grouped = GroupedValues<TestRow>::Create(user_count, [&](const auto& visit) {
+    for (const TestRow& row : std::views::join(row_groups)) visit(row.user, row);
+  });
+  offsets_ = std::move(grouped.offsets);
+  rows_ = std::move(grouped.values);
   size_t kept_count = 0;
   for (size_t user = 0; user < user_count; ++user) {
     const std::span rows(rows_.data() + offsets_[user], rows_.data() + offsets_[user + 1]);

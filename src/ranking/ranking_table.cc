@@ -121,7 +121,7 @@ class TableWriter {
     const auto own_rows = is_for_items ? items_.FindRows(ranker.GetIds()) : std::vector<uint32_t>();
     const auto list_excluded = [&](size_t row, std::vector<uint32_t>& excluded_rows) {
       if (rated_items_) {
-        const std::span<const uint32_t> rated_rows = rated_items.GetItems(row);
+        const std::span<const uint32_t> rated_rows = rated_items.GetGroup(row);
         excluded_rows.insert(excluded_rows.end(), rated_rows.begin(), rated_rows.end());
       }
       if (is_for_items && own_rows[row - first_row] != FactorTable::kNoRow) {

@@ -1,7 +1,6 @@
 #include "ranking/rated_items.h"
 
 #include <algorithm>
-#include <numeric>
 #include <utility>
 
 #include "ranking/id_index.h"
@@ -49,7 +48,6 @@ RatedItems::RatedItems(const InputSource& source, std::vector<IdColumn> part_use
   });
 }
 
-// A counting sort by part.
 void RatedItems::WritePairs(const std::vector<Pair>& pairs) {
   size_t current_part = 0;
   const auto find_part = [&](size_t user) {
@@ -58,16 +56,14 @@ void RatedItems::WritePairs(const std::vector<Pair>& pairs) {
     }
     return current_part;
   };
-  std::vector<size_t> starts(first_users_.size());
-  for (const Pair pair : pairs) ++starts[find_part(pair.user)];
-  std::partial_sum(starts.begin(), starts.end(), starts.begin());
-  std::vector<Pair> sorted(pairs.size());
-  for (const Pair pair : pairs) sorted[--starts[find_part(pair.user)]] = pair;
-  const uint64_t offset = file_.Append(std::as_bytes(std::span(sorted)));
+  const auto sorted = GroupedValues<Pair>::Create(extents_.size(), [&](const auto& visit) {
+    for (const Pair pair : pairs) visit(find_part(pair.user), pair);
+  });
+  const uint64_t offset = file_.Append(std::as_bytes(std::span(sorted.values)));
   const std::lock_guard lock(mutex_);
   for (size_t part = 0; part < extents_.size(); ++part) {
-    if (const size_t count = starts[part + 1] - starts[part]; count > 0) {
-      extents_[part].push_back({offset + starts[part] * sizeof(Pair), count});
+    if (const size_t count = sorted.GetGroup(part).size(); count > 0) {
+      extents_[part].push_back({offset + sorted.offsets[part] * sizeof(Pair), count});
     }
   }
 }
@@ -82,7 +78,7 @@ UserItems RatedItems::ReadPart(size_t part) const {
       for (const Pair pair : pairs) visit(pair.user - first_user, pair.item);
     }
   };
-  return UserItems::GroupPairs(first_users_[part + 1] - first_user, visit_pairs);
+  return UserItems::Create(first_users_[part + 1] - first_user, visit_pairs);
 }
 
 }  // namespace dsgd

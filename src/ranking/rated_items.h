@@ -9,8 +9,8 @@
 #include "base/executor.h"
 #include "io/input_source.h"
 #include "ranking/factor_table.h"
+#include "ranking/grouped_values.h"
 #include "ranking/temporary_file.h"
-#include "ranking/user_items.h"
 
 namespace dsgd {
 

@@ -4,10 +4,10 @@
 #include <memory>
 
 #include "base/error.h"
+#include "ranking/grouped_values.h"
 #include "ranking/item_stream.h"
 #include "ranking/row_group_ranker.h"
 #include "ranking/shard_scan.h"
-#include "ranking/user_items.h"
 #include "scoring/tasks.h"
 
 namespace dsgd {
@@ -68,7 +68,7 @@ class SegmentRanker {
 
  private:
   static uint64_t CountStripeBytes(const StripeUsers& stripe) {
-    uint64_t byte_count = std::span(stripe.known_items.items).size_bytes() +
+    uint64_t byte_count = std::span(stripe.known_items.values).size_bytes() +
                           std::span(stripe.known_items.offsets).size_bytes();
     for (const ShardTable* table : {&stripe.shard.users, &stripe.shard.items}) {
       // The ids are in the blob and in their column.
@@ -99,7 +99,7 @@ class SegmentRanker {
     if (!segment_.excludes_validation_pairs) pairs.validation = {};
     const size_t user_count = stripe.shard.users.ids.size();
     const std::span<const uint64_t> offsets = items_.GetRouteOffsets();
-    stripe.known_items = UserItems::GroupPairs(user_count, [&](const auto& visit) {
+    stripe.known_items = UserItems::Create(user_count, [&](const auto& visit) {
       for (uint32_t column = 0; column < grid_size; ++column) {
         const uint64_t first_item = offsets[column];
         const uint64_t item_count = offsets[column + 1] - first_item;
@@ -184,7 +184,7 @@ class SegmentRanker {
   void SearchItems(const UserRowGroup& row_group, const ItemIndex& items,
                    std::span<const uint32_t> route_rows) const {
     const auto list_known_rows = [&](size_t user, std::vector<uint32_t>& rows) {
-      const std::span<const uint32_t> known_items = row_group.stripe->known_items.GetItems(user);
+      const std::span<const uint32_t> known_items = row_group.stripe->known_items.GetGroup(user);
       size_t row_count = rows.size();
       rows.resize(row_count + known_items.size());
       for (const uint32_t item : known_items) {  // Without a branch, so that cache misses overlap.

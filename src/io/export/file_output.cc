@@ -5,7 +5,6 @@
 
 #include <filesystem>
 #include <mutex>
-#include <nlohmann/json.hpp>
 #include <random>
 #include <set>
 

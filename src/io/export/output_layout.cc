@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <regex>
 
 #include "base/error.h"
 #include "io/model_layout.h"
@@ -77,12 +78,13 @@ void OutputLayout::RequireUnclaimed(const std::string& location, const FileSizes
 }
 
 FileSizes OutputLayout::ListFiles(FileStore& store, const std::string& location) const {
+  const std::regex pattern(file_pattern);
   FileSizes files;
   for (const auto& [path, is_directory, size] :
        store.ListEntries(location, /*is_recursive=*/true)) {
-    if (is_directory ? std::ranges::count(directories, path) == 0 && path != optional_directory
-                     : path != commit_file && path != metadata_file &&
-                           !std::regex_match(path, file_pattern)) {
+    if (is_directory
+            ? std::ranges::count(directories, path) == 0 && path != optional_directory
+            : path != commit_file && path != metadata_file && !std::regex_match(path, pattern)) {
       throw Error(ErrorCode::kConflict,
                   "the output {} contains {:?}, which is not part of a {}; choose another output",
                   location, path, name);
@@ -99,7 +101,7 @@ OutputLayout CreateLayout(OutputKind kind) {
             .commit_file = kRankingMarkerName,
             .metadata_file = "_table.json",
             .metadata_key = "top_k",
-            .file_pattern = std::regex(ranking_part)};
+            .file_pattern = ranking_part};
   }
   return {.name = "model",
           .commit_file = kMetadataFileName,
@@ -107,10 +109,10 @@ OutputLayout CreateLayout(OutputKind kind) {
           .metadata_key = "global_bias",
           .directories = {GetTableName(Side::kUsers), GetTableName(Side::kItems)},
           .optional_directory = kRecommendationsName,
-          .file_pattern = std::regex(R"((users|items)\.parquet/part-\d+(-[0-9a-f]{16})?\.parquet|)"
-                                     R"(\.dsgd-claim-[^/]+|)"
-                                     R"(recommendations\.parquet/(_SUCCESS|_table\.json|)" +
-                                     ranking_part + ")")};
+          .file_pattern = R"((users|items)\.parquet/part-\d+(-[0-9a-f]{16})?\.parquet|)"
+                          R"(\.dsgd-claim-[^/]+|)"
+                          R"(recommendations\.parquet/(_SUCCESS|_table\.json|)" +
+                          ranking_part + ")"};
 }
 
 }  // namespace dsgd

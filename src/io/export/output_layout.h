@@ -4,7 +4,6 @@
 #include <filesystem>
 #include <map>
 #include <optional>
-#include <regex>
 #include <string>
 #include <vector>
 
@@ -38,7 +37,7 @@ struct OutputLayout {
   std::string metadata_key;   // One that it has besides "digest".
   std::vector<std::string> directories;
   std::optional<std::string> optional_directory;
-  std::regex file_pattern;  // Of all other files.
+  std::string file_pattern;  // A regular expression for all other files.
 };
 
 OutputLayout CreateLayout(OutputKind kind);

@@ -85,19 +85,20 @@ std::shared_ptr<parquet::schema::GroupNode> CreateSchema(const EventLogOptions& 
 }
 
 template <typename Writer>
-void WriteColumn(parquet::RowGroupWriter& group, const typename Writer::T* values, size_t count) {
+void WriteNextColumn(parquet::RowGroupWriter& group, const typename Writer::T* values,
+                     size_t count) {
   static_cast<Writer*>(group.NextColumn())
       ->WriteBatch(static_cast<int64_t>(count), nullptr, nullptr, values);
 }
 
-void WriteIds(parquet::RowGroupWriter& group, const IdColumn& ids) {
+void WriteNextIdColumn(parquet::RowGroupWriter& group, const IdColumn& ids) {
   if (ids.HasOnlyUnsignedIds()) {
-    return WriteColumn<parquet::Int64Writer>(
+    return WriteNextColumn<parquet::Int64Writer>(
         group, reinterpret_cast<const int64_t*>(ids.GetUnsignedIds().data()), ids.size());
   }
   std::vector<parquet::ByteArray> texts(ids.size());
   for (size_t row = 0; row < ids.size(); ++row) texts[row] = ids[row].text;
-  WriteColumn<parquet::ByteArrayWriter>(group, texts.data(), texts.size());
+  WriteNextColumn<parquet::ByteArrayWriter>(group, texts.data(), texts.size());
 }
 
 uint64_t WriteParquet(const ChunkRange& chunks,
@@ -111,11 +112,11 @@ uint64_t WriteParquet(const ChunkRange& chunks,
       parquet::ParquetFileWriter::Open(stream, CreateSchema(chunks.log.GetOptions()), properties);
   const uint64_t row_count = chunks.GenerateRowGroups([&](const RatingBatch& batch) {
     parquet::RowGroupWriter& group = *writer->AppendRowGroup();
-    WriteIds(group, batch.users);
-    WriteIds(group, batch.items);
-    WriteColumn<parquet::FloatWriter>(group, batch.values.data(), batch.values.size());
+    WriteNextIdColumn(group, batch.users);
+    WriteNextIdColumn(group, batch.items);
+    WriteNextColumn<parquet::FloatWriter>(group, batch.values.data(), batch.values.size());
     if (batch.times.empty()) return;
-    WriteColumn<parquet::Int64Writer>(group, batch.times.data(), batch.times.size());
+    WriteNextColumn<parquet::Int64Writer>(group, batch.times.data(), batch.times.size());
   });
   writer->Close();
   return row_count;

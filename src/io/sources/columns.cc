@@ -116,8 +116,10 @@ class ColumnSelector {
     for (const ColumnRole role : missing_roles) SelectByName(role);
     std::erase_if(missing_roles, [&](ColumnRole role) { return selected_[role] != kNoColumn; });
     for (const ColumnRole role : missing_roles) RejectPartitionKey(role);
-    if (!missing_roles.empty()) {
-      layout.has_names() ? CheckMissingNames(missing_roles) : SelectByPosition(missing_roles);
+    if (layout.has_names()) {
+      CheckMissingNames(missing_roles);
+    } else if (!missing_roles.empty()) {
+      SelectByPosition(missing_roles);
     }
     for (const int index : selected_) {
       layout.add_column_indexes(index);
@@ -203,6 +205,7 @@ class ColumnSelector {
   void CheckMissingNames(std::vector<ColumnRole> roles) const {
     if (roles.size() > 1 && IsOptional(roles.back())) roles.pop_back();
     if (roles.size() == 1) return CheckMissingName(roles[0]);
+    if (roles.empty()) return;
     const auto names = roles | std::views::transform([](auto role) { return kRoles[role].name; });
     Fail(roles[0], fmt::format("the {} columns are ambiguous or missing: no column has a known "
                                "name, so each needs its option",

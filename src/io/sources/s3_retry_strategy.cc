@@ -1,8 +1,8 @@
 #include "io/sources/s3_retry_strategy.h"
 
 #include <algorithm>
+#include <array>
 #include <random>
-#include <regex>
 
 namespace dsgd {
 namespace {
@@ -15,8 +15,9 @@ constexpr int64_t kMaxDelayMilliseconds = 10'000;
 // The SDK gives every libcurl failure one error type, and its code only in the message. These are
 // the codes for name resolution, connecting, timeouts, the TLS handshake and certificates.
 bool IsConnectFailure(const std::string& message) {
-  static const std::regex pattern(R"(^curlCode: (5|6|7|28|35|60|77),)");
-  return std::regex_search(message, pattern);
+  return std::ranges::any_of(std::array{5, 6, 7, 28, 35, 60, 77}, [&](int code) {
+    return message.starts_with("curlCode: " + std::to_string(code) + ",");
+  });
 }
 
 }  // namespace
