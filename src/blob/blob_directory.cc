@@ -270,7 +270,12 @@ class BlobDirectory::State {
     blob.size = std::max(blob.size, added.size());
     blob.copies.push_back({&node, added.id(), ++report_count_});
     inventory.insert(digest);
-    if (std::erase(blob.targets, &node) > 0) orders_.RemoveReplication(node.identity.name, digest);
+    if (std::erase(blob.targets, &node) > 0) {
+      orders_.RemoveReplication(node.identity.name, digest);
+    } else if (blob.reference_count > blob.version_reference_count &&
+               blob.copies.size() < placement_.GetRule().copy_count) {
+      last_write_time_ = loop_.GetTime();
+    }
     Review(digest, blob);
   }
 
@@ -370,7 +375,10 @@ class BlobDirectory::State {
       is_settled_ = true;
       StartFullReview();
     }
-    if (collector_.AreQueriesAnswered()) OrderDueReplications(replications_);
+    if (collector_.AreQueriesAnswered() &&
+        loop_.GetTime() >= last_write_time_ + kReplicationDelay) {
+      OrderDueReplications(replications_);
+    }
     if (!is_settled_ || !collector_.IsComplete()) return;
     OrderDueReplications(version_replications_);
     StartDeletions();
@@ -475,6 +483,9 @@ class BlobDirectory::State {
   bool is_review_scheduled_ = false;
   BlobSchedule version_replications_{&BlobEntry::replication_due, kReplicationDelay};
   BlobSchedule replications_{&BlobEntry::replication_due, kReplicationDelay};
+  // Of the last copy that a job wrote itself, other than a blob's third. Until those end all disks
+  // are busy, and copying would only add to their work. Afterwards it bypasses the slowest disk.
+  TimePoint last_write_time_;
   DigestSet blobs_without_target_;  // They wait for a node to become eligible.
   BlobSchedule deletions_{&BlobEntry::deletion_due, kDeletionDelay};
   size_t suspension_count_ = 0;
