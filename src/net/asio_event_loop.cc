@@ -1,10 +1,14 @@
 #include "net/asio_event_loop.h"
 
+#include <spdlog/spdlog.h>
+
 #include <asio/executor_work_guard.hpp>
 #include <asio/io_context.hpp>
 #include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
 #include <future>
+
+#include "base/cpu_time.h"
 
 namespace dsgd {
 
@@ -30,7 +34,15 @@ void AsioEventLoop::PostAfter(Duration delay, std::function<void()> callback) {
 
 void AsioEventLoop::Run() {
   const auto work = asio::make_work_guard(*context_);
-  context_->run();
+  const bool measures_callbacks = spdlog::should_log(spdlog::level::debug);
+  for (Duration start = GetThreadCpuTime(); context_->run_one() > 0;) {
+    if (!measures_callbacks) continue;
+    const Duration end = GetThreadCpuTime();
+    const Duration duration = end - std::exchange(start, end);
+    if (duration >= std::chrono::milliseconds(2)) {
+      spdlog::debug("a callback used {:.1f} ms of CPU time", 1e3 * ToSeconds(duration));
+    }
+  }
   context_->restart();
 }
 

@@ -11,9 +11,9 @@
 #include <fstream>
 
 #include "base/cgroups.h"
+#include "base/cpu_time.h"
 #include "base/release_handle.h"
 #include "node/json_log.h"
-#include "worker/metered_executor.h"
 
 namespace dsgd {
 namespace {

@@ -1,3 +1,4 @@
+#include "base/cpu_time.h"
 #include "node/node_main.h"
 #include "node/node_runtime.h"
 #include "node/process_setup.h"

@@ -5,8 +5,8 @@
 #include <prometheus/registry.h>
 #include <prometheus/text_serializer.h>
 
+#include "base/cpu_time.h"
 #include "base/resident_size.h"
-#include "worker/metered_executor.h"
 
 namespace dsgd {
 namespace {

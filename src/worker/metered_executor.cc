@@ -1,23 +1,9 @@
 #include "worker/metered_executor.h"
 
-#include <ctime>
 #include <mutex>
 #include <utility>
 
 namespace dsgd {
-namespace {
-
-Duration ReadClock(clockid_t clock) {
-  timespec time{};
-  clock_gettime(clock, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
-
-}  // namespace
-
-Duration GetProcessCpuTime() { return ReadClock(CLOCK_PROCESS_CPUTIME_ID); }
-
-Duration GetThreadCpuTime() { return ReadClock(CLOCK_THREAD_CPUTIME_ID); }
 
 // Integrates the number of running tasks over time.
 class MeteredExecutor::Meter {

@@ -9,10 +9,6 @@
 
 namespace dsgd {
 
-// Returns the CPU time that this process, or the calling thread, has used.
-Duration GetProcessCpuTime();
-Duration GetThreadCpuTime();
-
 // Forwards tasks and measures their wall time. Compared with CPU time, it shows a throttled worker.
 class MeteredExecutor : public Executor {
  public:
