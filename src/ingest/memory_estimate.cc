@@ -173,9 +173,13 @@ MemoryEstimate EstimateWorkerMemory(const JobSize& size) {
               EstimateReplicaBytes(size) * size.replicas_per_worker + EstimateCoreBytes(size)};
 }
 
-bool CanCopyRows(const JobSize& size, uint64_t limit_bytes) {
-  return (EstimateReplicaBytes(size) + GetSegmentRowBytes(size)) * size.replicas_per_worker <=
-         limit_bytes;
+SpareMemory EstimateSpareMemory(const JobSize& size, uint64_t limit_bytes) {
+  const uint64_t row_bytes = GetSegmentRowBytes(size);
+  const uint64_t required_bytes = EstimateReplicaBytes(size) + row_bytes;
+  const uint64_t available_bytes = limit_bytes / size.replicas_per_worker;
+  if (available_bytes < required_bytes) return {};
+  return {.can_copy_rows = true,
+          .parcel_bytes = std::min(row_bytes, available_bytes - required_bytes)};
 }
 
 }  // namespace dsgd

@@ -66,7 +66,14 @@ uint32_t GetReservedReplicaCount(uint32_t replica_count, uint32_t worker_count,
 // Estimates the memory of a worker that has the largest segment.
 MemoryEstimate EstimateWorkerMemory(const JobSize& size);
 
-// Returns whether `limit_bytes` leaves room for a second copy of the rows of every replica.
-bool CanCopyRows(const JobSize& size, uint64_t limit_bytes);
+// What a memory limit leaves to each replica beyond its estimate.
+struct SpareMemory {
+  bool can_copy_rows = false;
+  // What remains after that copy. It is at most the size of the rows, which is what a joining
+  // replica receives while its sources retain its parcels.
+  uint64_t parcel_bytes = 0;
+};
+
+SpareMemory EstimateSpareMemory(const JobSize& size, uint64_t limit_bytes);
 
 }  // namespace dsgd

@@ -193,8 +193,6 @@ AttemptStep AttemptController::UpdatePlacement(const RunState& state, bool are_r
     return ConvertOutageStep(outages_.AwaitSegments(state, plan.unreachable_segments, now));
   }
   if (!plan.is_changed) return {};
-  // A new generation voids the snapshots in transit, for which the pass is waiting.
-  if (plan.has_awaited_snapshot && !plan.removes_failed_member) return {};
   Duration batch_time =
       std::max(kRepairBatchTime, kRepairBatchTimePerNode * plan.next.nodes_size());
   // The first pass waits for the slowest copy, so a generation for the faster ones saves no time.

@@ -41,7 +41,6 @@ std::vector<Member> AdvanceMembers(const PlacementInput& input, uint32_t segment
       member.set_stage(Member::JOINING);
     } else if (!IsMemberInSync(member)) {
       plan.has_waiting_member = true;
-      plan.has_awaited_snapshot |= member.stage() == Member::JOINING;
     }
     members.push_back(std::move(member));
   }

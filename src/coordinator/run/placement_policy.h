@@ -35,7 +35,6 @@ struct PlacementPlan {
   bool removes_failed_member = false;
   bool has_unfinished_member = false;          // In `next`, a member is not yet in sync.
   bool has_waiting_member = false;             // One such member stays in the stage that it is in.
-  bool has_awaited_snapshot = false;           // A joining member lacks its rows.
   std::vector<uint32_t> unreachable_segments;  // None of their in-sync replicas is reachable.
   bool has_lost_segment = false;               // None of its in-sync replicas exists any more.
 };

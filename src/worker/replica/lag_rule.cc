@@ -41,7 +41,10 @@ void LagRule::RecordProgress(uint32_t node, const proto::job::Progress& progress
 }
 
 void LagRule::ExemptJoiner(uint32_t node) {
-  if (replicas_.erase(node) > 0) exempt_nodes_.insert(node);
+  const auto entry = replicas_.find(node);
+  if (entry == replicas_.end() || entry->second) return;
+  replicas_.erase(entry);
+  exempt_nodes_.insert(node);
 }
 
 bool LagRule::AllowsLimit(uint32_t node, uint32_t pass, uint32_t stripe_index,

@@ -38,7 +38,7 @@ class LagRule {
   void SetPlacement(const Placement& placement);
   void RecordProgress(uint32_t node, const proto::job::Progress& progress);
 
-  // The owner does not wait for `node`, whose snapshot is under way, until that reports progress.
+  // The owner does not wait for `node`, whose snapshot is under way, until its first report.
   void ExemptJoiner(uint32_t node);
   // Returns whether `node` has reported progress that allows a stripe the limit `sub_epoch_limit`.
   bool AllowsLimit(uint32_t node, uint32_t pass, uint32_t stripe_index,

@@ -26,12 +26,14 @@ std::vector<uint32_t> ListSourceSegments(const SegmentData& data) {
   return sources;
 }
 
-ParcelSender::ParcelSender(const SegmentData& data, size_t row_bytes, uint32_t local_node)
+ParcelSender::ParcelSender(const SegmentData& data, size_t row_bytes, uint32_t local_node,
+                           uint64_t spare_bytes)
     : grid_(data.grid),
       segment_(data.segment),
       local_node_(local_node),
       column_bytes_(data.routes.next_hops.size() * row_bytes / grid_.size),
-      window_(GetSubEpochWindow(grid_, column_bytes_)) {
+      window_(GetSubEpochWindow(grid_, column_bytes_)),
+      spare_bytes_(spare_bytes) {
   for (const uint32_t hop : ListDistinctHops(grid_, data.next_hop_mask)) {
     const uint32_t destination = (segment_ + hop) % grid_.segment_count;
     destinations_.push_back({destination, grid_.GetSubEpochGap(segment_, destination)});
@@ -73,7 +75,9 @@ void ParcelSender::AddParcel(Parcel parcel) {
   destination->parcels.push_back(std::move(parcel));
 }
 
-bool ParcelSender::HasSpareMemory() const { return retained_bytes_ < window_ * column_bytes_; }
+bool ParcelSender::HasSpareMemory() const {
+  return retained_bytes_ < window_ * column_bytes_ + spare_bytes_;
+}
 
 ParcelSender::Destination* ParcelSender::FindDestination(uint32_t segment) {
   const auto entry = std::ranges::lower_bound(destinations_, segment, {}, &Destination::segment);

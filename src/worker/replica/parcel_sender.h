@@ -25,7 +25,9 @@ std::vector<uint32_t> ListSourceSegments(const SegmentData& data);
 // that any of them can send it again after a failover.
 class ParcelSender {
  public:
-  ParcelSender(const SegmentData& data, size_t row_bytes, uint32_t local_node);
+  // The parcels that a joining replica has yet to consume may exceed the window by `spare_bytes`.
+  ParcelSender(const SegmentData& data, size_t row_bytes, uint32_t local_node,
+               uint64_t spare_bytes);
 
   // Forgets acknowledgements and requests: each generation repeats both.
   void SetPlacement(const Placement& placement);
@@ -84,6 +86,7 @@ class ParcelSender {
   const uint32_t local_node_;
   const uint64_t column_bytes_;  // The mean, without encoding.
   const uint32_t window_;
+  const uint64_t spare_bytes_;
   uint64_t retained_bytes_ = 0;
   uint32_t pass_ = 0;
   uint32_t finished_sub_epochs_ = 0;  // At the last SendDueParcels.

@@ -6,22 +6,41 @@
 #include "base/hash.h"
 #include "engine/buffer_limits.h"
 #include "engine/known_item_blobs.h"
-#include "ingest/memory_estimate.h"
 #include "protocol/relay_tree.h"
 
 namespace dsgd {
+namespace {
+
+SpareMemory EstimateSpareMemory(const ReplicaContext& context, const SegmentData& data) {
+  const DatasetSummary& summary = data.summary;
+  const JobSize size = {.rating_count = summary.training_count + summary.validation_count,
+                        .user_count = summary.user_count,
+                        .item_count = summary.item_count,
+                        .rank = context.options.rank,
+                        .grid_size = data.grid.size,
+                        .worker_count = data.grid.segment_count,
+                        .max_stripe_count = data.grid.GetMaxStripeCount(),
+                        .replicas_per_worker = context.replicas_per_worker,
+                        .stops_early = context.options.early_stopping_epochs > 0,
+                        .has_rating_weights = summary.has_rating_weights,
+                        .refit_pair_count = summary.refit ? summary.validation_count : 0};
+  return dsgd::EstimateSpareMemory(size, context.memory_limit_bytes);
+}
+
+}  // namespace
 
 Replica::Replica(const ReplicaContext& context, std::shared_ptr<SegmentData> data,
                  std::shared_ptr<const Placement> placement)
     : context_(context),
       data_(std::move(data)),
+      spare_memory_(EstimateSpareMemory(context, *data_)),
       engine_(std::make_shared<SegmentEngine>(
           context.options, data_, context.executor,
           [&loop = context.loop, poll = context.request_poll] { loop.Post(poll); },
           // Each update costs packets and wake-ups on other nodes (journal/cluster-epoch.md).
           EngineOptions{.blocks_per_update = GetColumnsPerUpdate(data_->grid) *
                                              static_cast<uint32_t>(data_->stripes.size())})),
-      sender_(*data_, GetRowBytes(context.options), context.local_node),
+      sender_(*data_, GetRowBytes(context.options), context.local_node, spare_memory_.parcel_bytes),
       requester_(data_->grid, data_->segment, ListSourceSegments(*data_), sender_.GetWindow(),
                  context.local_node, context.get_peer_load),
       lag_rule_(data_->grid, data_->segment, context.local_node),
@@ -123,7 +142,13 @@ void Replica::ReceiveStatistics(uint32_t segment, uint32_t pass, Buffer statisti
   reducer_.AddChild(segment, pass, std::move(statistics));
 }
 
-void Replica::RequestSnapshot(uint32_t node) { snapshot_requests_.insert(node); }
+void Replica::ReceiveSnapshotRequest(uint32_t node, uint64_t min_generation) {
+  if (snapshot_generations_[node] < min_generation) {
+    snapshot_requests_.insert(node);
+  } else if (spare_memory_.can_copy_rows) {  // Training copies the rows that the snapshot shares.
+    lag_rule_.ExemptJoiner(node);
+  }
+}
 
 void Replica::ResendReports() {
   is_report_sent_ = false;
@@ -306,22 +331,6 @@ void Replica::SaveKnownItems() {
                         .has_write_timeout = false});
 }
 
-bool Replica::HasMemoryForRowCopy() const {
-  const DatasetSummary& summary = data_->summary;
-  const JobSize size = {.rating_count = summary.training_count + summary.validation_count,
-                        .user_count = summary.user_count,
-                        .item_count = summary.item_count,
-                        .rank = context_.options.rank,
-                        .grid_size = data_->grid.size,
-                        .worker_count = data_->grid.segment_count,
-                        .max_stripe_count = data_->grid.GetMaxStripeCount(),
-                        .replicas_per_worker = context_.replicas_per_worker,
-                        .stops_early = context_.options.early_stopping_epochs > 0,
-                        .has_rating_weights = summary.has_rating_weights,
-                        .refit_pair_count = summary.refit ? summary.validation_count : 0};
-  return CanCopyRows(size, context_.memory_limit_bytes);
-}
-
 void Replica::SaveShards(const PassOrder& order) {
   const auto report = [this, order,
                        known_items = known_item_digests_](const std::vector<Digest>& digests) {
@@ -346,7 +355,7 @@ void Replica::SaveShards(const PassOrder& order) {
       .encode_shards = std::bind_front(&SegmentEngine::EncodeShards, engine_, order.spec),
       .stripe_count = static_cast<uint32_t>(data_->stripes.size()),
       .is_final = order.spec.is_final,
-      .can_copy_rows = HasMemoryForRowCopy(),
+      .can_copy_rows = spare_memory_.can_copy_rows,
       .store_blob = context_.store_blob,
       .on_finished = report,
       .on_failed = context_.on_failed,
@@ -374,8 +383,9 @@ void Replica::TakeSnapshot() {
     if (generation != placement_->generation()) return;  // The joiners will ask again.
     for (const uint32_t node : nodes) {
       context_.send_batch(node, EncodeSnapshot(engine_buffers));
-      // Training copies the rows that it shares with the snapshot.
-      if (pass_ && HasMemoryForRowCopy()) lag_rule_.ExemptJoiner(node);
+      if (!pass_) continue;
+      snapshot_generations_[node] = generation;
+      if (spare_memory_.can_copy_rows) lag_rule_.ExemptJoiner(node);
     }
   };
   if (!pass_) return send({});

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -12,6 +13,7 @@
 #include "base/event_loop.h"
 #include "base/hash.h"
 #include "engine/segment_engine.h"
+#include "ingest/memory_estimate.h"
 #include "protocol/placement.h"
 #include "worker/progress_event.h"
 #include "worker/replica/lag_rule.h"
@@ -65,7 +67,7 @@ class Replica {
   void ReceiveParcelRequest(uint32_t node, const proto::job::ParcelRequest& request);
   void ReceiveParcel(uint32_t pass, Parcel parcel);
   void ReceiveStatistics(uint32_t segment, uint32_t pass, Buffer statistics);
-  void RequestSnapshot(uint32_t node);
+  void ReceiveSnapshotRequest(uint32_t node, uint64_t min_generation);
   // Makes the next Poll send its reports again, for a new session with the coordinator.
   void ResendReports();
   void ForgetSavedShards() {
@@ -99,7 +101,6 @@ class Replica {
   void StartPass(const PassOrder& order);
   void ReleaseUnneededData(const PassSpec& next);
   void SaveKnownItems();
-  bool HasMemoryForRowCopy() const;
   void SaveShards(const PassOrder& order);
   // Returns the most sub-epochs of a stripe that the owner has finished and this replica has not.
   uint32_t CountLag(const proto::job::Progress& owner_progress) const;
@@ -122,6 +123,7 @@ class Replica {
 
   const ReplicaContext& context_;
   const std::shared_ptr<SegmentData> data_;
+  const SpareMemory spare_memory_;
   std::shared_ptr<SegmentEngine> engine_;
   std::shared_ptr<const Placement> placement_;
   ParcelSender sender_;
@@ -152,6 +154,7 @@ class Replica {
   uint32_t next_acknowledgement_ = 0;  // A sub-epoch of the first stripe.
   bool is_report_sent_ = false;
 
+  std::map<uint32_t, uint64_t> snapshot_generations_;  // Of the last rows sent, by node.
   bool is_caught_up_ = true;
   bool is_engine_busy_ = false;  // A snapshot is being taken, or shards are being saved.
   std::optional<ShardSaver> shard_saver_;

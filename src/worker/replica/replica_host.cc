@@ -87,10 +87,21 @@ void ReplicaHost::UpdateSlot(uint32_t segment, const Member& member) {
   } else if (member.stage() == Member::COPYING && !slot.data) {
     if (!TryLoadRatings(segment, slot)) RequestRatings(segment, slot);
   } else if (member.stage() == Member::JOINING && slot.data) {
-    PeerBatch request;
-    request.message.add_snapshot_requests(segment);
-    Send(GetOwner(*placement_, segment), Channel::kTraining, std::move(request));
+    RequestSnapshot(segment, slot);
   }
+}
+
+void ReplicaHost::RequestSnapshot(uint32_t segment, Slot& slot) {
+  const uint32_t owner = GetOwner(*placement_, segment);
+  // The ledger in an earlier owner's snapshot lacks the change of owner.
+  if (std::exchange(slot.snapshot_source, owner) != owner) {
+    slot.min_snapshot_generation = placement_->generation();
+  }
+  PeerBatch batch;
+  proto::job::SnapshotRequest& request = *batch.message.add_snapshot_requests();
+  request.set_segment(segment);
+  request.set_min_generation(slot.min_snapshot_generation);
+  Send(owner, Channel::kTraining, std::move(batch));
 }
 
 // Returns whether the ratings are being loaded. They are requested afterwards in any case.
@@ -169,9 +180,10 @@ void ReplicaHost::Receive(PeerBatch batch) {
     throw Error(ErrorCode::kCorruption, "message from unknown node {}", message.sender());
   }
   if (message.has_ratings_request() || message.has_ratings_reply()) return ReceiveRepair(batch);
-  if (message.generation() < placement_->generation()) return;  // Fencing.
   if (message.has_snapshot()) {
     InstallSnapshot(std::move(batch));
+  } else if (message.generation() < placement_->generation()) {
+    return;  // Fencing.
   } else if (message.has_statistics()) {
     ReceiveStatistics(batch);
   } else {
@@ -267,8 +279,10 @@ void ReplicaHost::ReceiveTraining(PeerBatch batch) {
       replica->ReceiveParcel(header.pass(), std::move(parcel));
     }
   }
-  for (const uint32_t segment : message.snapshot_requests()) {
-    if (Replica* replica = FindReplica(segment)) replica->RequestSnapshot(message.sender());
+  for (const auto& request : message.snapshot_requests()) {
+    if (Replica* replica = FindReplica(request.segment())) {
+      replica->ReceiveSnapshotRequest(message.sender(), request.min_generation());
+    }
   }
 }
 
@@ -305,6 +319,12 @@ void ReplicaHost::InstallSnapshot(PeerBatch batch) {
   const auto entry = slots_.find(batch.message.snapshot().progress().segment());
   if (entry == slots_.end() || !entry->second.data || entry->second.replica) return;
   Slot& slot = entry->second;
+  // Without a pass, the replica is caught up at once, which only the current generation can assert.
+  const bool has_pass = batch.message.snapshot().progress().has_pass();
+  if (batch.message.generation() <
+      (has_pass ? slot.min_snapshot_generation : placement_->generation())) {
+    return;
+  }
   auto replica = std::make_unique<Replica>(context_.replica, slot.data, placement_);
   // The snapshot's pass is released, even if the coordinator failed before it told this worker.
   auto order = replica->InstallSnapshot(batch.message.snapshot(), std::move(batch.attachments));

@@ -67,6 +67,8 @@ class ReplicaHost {
     std::optional<Member> ratings_source;
     std::optional<SegmentFetcher> fetcher;
     std::vector<PeerBatch> early_requests;  // For ratings that are still being built or fetched.
+    std::optional<uint32_t> snapshot_source;
+    uint64_t min_snapshot_generation = UINT64_MAX;  // As in SnapshotRequest.
     std::unique_ptr<Replica> replica;
     // Acknowledgements are sent once, so those that arrive before the snapshot are kept for it.
     std::map<std::pair<uint32_t, uint32_t>, proto::job::Progress> early_progress;
@@ -77,6 +79,7 @@ class ReplicaHost {
   void UpdateSlot(uint32_t segment, const Member& member);
   bool TryLoadRatings(uint32_t segment, Slot& slot);
   void RequestRatings(uint32_t segment, Slot& slot);
+  void RequestSnapshot(uint32_t segment, Slot& slot);
   void DisconnectFormerPeers();
   void ReceiveRepair(const PeerBatch& batch);
   void RequestParts(uint32_t segment, SegmentFetcher& fetcher);

@@ -57,8 +57,8 @@ TEST(MemoryEstimateTest, LargeJobFitsOn48MachinesOf32GigabytesWithoutCopiesOfIts
                      2048,           48,          0,          GetReservedReplicaCount(3, 48)};
   constexpr uint64_t kLimitBytes = 28'700'000'000;
   EXPECT_LT(EstimateWorkerMemory(size).GetPeakBytes(), kLimitBytes);
-  EXPECT_FALSE(CanCopyRows(size, kLimitBytes));
-  EXPECT_TRUE(CanCopyRows(size, 2 * kLimitBytes));
+  EXPECT_FALSE(EstimateSpareMemory(size, kLimitBytes).can_copy_rows);
+  EXPECT_TRUE(EstimateSpareMemory(size, 2 * kLimitBytes).can_copy_rows);
 }
 
 TEST(MemoryEstimateTest, StepWindowShrinksForLargeColumnsButCoversTheStripes) {

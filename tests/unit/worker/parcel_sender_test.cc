@@ -7,6 +7,7 @@ namespace {
 
 constexpr uint32_t kGridSize = 64;
 constexpr size_t kColumnBytes = 100;
+constexpr size_t kSpareBytes = 1000;
 
 // Segment 0 of 16 sends to segments 3 and 5, which are 9 and 17 sub-epochs ahead. Node 1 owns both.
 class ParcelSenderTest : public testing::Test {
@@ -34,7 +35,8 @@ class ParcelSenderTest : public testing::Test {
                        .routes = {.next_hops = Buffer::Allocate(kGridSize)},
                        .next_hop_mask = 1 << 3 | 1 << 5},
                       kColumnBytes,
-                      0};
+                      0,
+                      kSpareBytes};
 };
 
 TEST_F(ParcelSenderTest, HeldParcelsLeaveWithDueOnes) {
@@ -61,7 +63,7 @@ TEST_F(ParcelSenderTest, LetsAReceiverReachItsNextAcknowledgement) {
   EXPECT_EQ(sender.GetSubEpochLimit(), 32);
 }
 
-TEST_F(ParcelSenderTest, WaitsForAJoiningReplicaOnlyWhenItsParcelsFillTheWindow) {
+TEST_F(ParcelSenderTest, WaitsForAJoiningReplicaOnlyWhenItsParcelsFillTheSpareMemory) {
   Member& joiner = *placement.mutable_segments(3)->add_members();
   joiner.set_node(2);
   joiner.set_stage(Member::JOINING);
@@ -71,6 +73,9 @@ TEST_F(ParcelSenderTest, WaitsForAJoiningReplicaOnlyWhenItsParcelsFillTheWindow)
   sender.AddParcel({0, 3, 0, Buffer::Allocate(sender.GetWindow() * kColumnBytes)});
   PeerBatches batches;
   sender.SendDueParcels(1, batches);
+  EXPECT_EQ(sender.GetSubEpochLimit(), kGridSize);
+  sender.AddParcel({0, 3, 1, Buffer::Allocate(kSpareBytes)});
+  sender.SendDueParcels(2, batches);
   EXPECT_EQ(sender.GetSubEpochLimit(), sender.GetWindow() + 9);
 }
 
