@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "coordinator/run/attempt_state.h"
+#include "coordinator/run/restore_planner.h"
 #include "coordinator/run/slot_planner.h"
 #include "coordinator/run/worker_selection.h"
 
@@ -27,13 +28,23 @@ constexpr int kFirstReplicationBatchDivisor = 8;  // Of the attempt's age.
 AttemptStep AttemptController::PlanStep(const RunState& state, bool are_replicas_needed,
                                         Instant now) {
   waiting_reason_.clear();
+  AttemptStep step = SelectStep(state, are_replicas_needed, now);
+  const auto* wait = std::get_if<AttemptWait>(&step);
+  if (wait != nullptr && !wait->reason.empty()) waiting_reason_ = wait->reason;
+  return step;
+}
+
+AttemptStep AttemptController::SelectStep(const RunState& state, bool are_replicas_needed,
+                                          Instant now) {
   if (state.phase() == RunState::WAITING) return StartAttempt(state, now);
   is_ingesting_ = false;
   if (state.phase() == RunState::INGESTING) {
     waiting_reason_ = SlotPlanner(state.placement(), workers_).DescribeStalledRead();
     if (state.placement().generation() > 0) return AwaitIngest(state, now.time);
     auto step = PlanRestoreStep(spec_, state, workers_, blobs_, now.time - created_at_);
-    return step ? ConvertRestoreStep(*std::move(step)) : AwaitIngest(state, now.time);
+    if (!step) return AwaitIngest(state, now.time);
+    auto* owners = std::get_if<NewPlacement>(&*step);
+    return owners != nullptr ? PlaceStandbys(std::move(owners->state)) : *std::move(step);
   }
   if (state.timer() == RunState::INGEST) {
     std::string violation = spec_.gate.CheckDataset(ParseSummary(state));
@@ -50,30 +61,11 @@ void AttemptController::RecordPlacement(TimePoint now) {
 
 AttemptStep AttemptController::StartAttempt(const RunState& state, Instant now) {
   const std::vector<Node> workers = workers_.ListHealthyWorkers();
-  if (auto step = outages_.AwaitWorkers(state, workers.size(), now.time)) {
-    return ConvertOutageStep(*std::move(step));
-  }
+  if (auto step = outages_.AwaitWorkers(state, workers.size(), now.time)) return *step;
   RunState next =
       BeginAttempt(spec_, state, workers, HasReadableCheckpoint(state, blobs_), now.unix_ms);
   // Without a summary, the ledger can hold only epochs that an upgrade has discarded.
   return NewAttempt{std::move(next), state.attempt() > 0 && state.summary_json().empty()};
-}
-
-AttemptStep AttemptController::ConvertRestoreStep(RestoreStep step) {
-  if (auto* next = std::get_if<NextRestoreStep>(&step)) return NewAttempt{std::move(next->state)};
-  if (auto* restored = std::get_if<RestoredSegments>(&step)) {
-    return PlaceStandbys(std::move(restored->state));
-  }
-  if (auto* end = std::get_if<AttemptEnd>(&step)) return std::move(*end);
-  waiting_reason_ = std::get<RestoreWait>(step).reason;
-  return {};
-}
-
-AttemptStep AttemptController::ConvertOutageStep(OutageStep step) {
-  if (auto* end = std::get_if<AttemptEnd>(&step)) return std::move(*end);
-  if (auto* failure = std::get_if<JobFailure>(&step)) return std::move(*failure);
-  if (auto* wait = std::get_if<OutageWait>(&step)) waiting_reason_ = std::move(wait->reason);
-  return {};
 }
 
 AttemptStep AttemptController::AwaitIngest(const RunState& state, TimePoint now) {
@@ -102,7 +94,7 @@ AttemptStep AttemptController::AwaitIngest(const RunState& state, TimePoint now)
     return PlaceStandbys(RecordIngestResult(spec_, state, workers_, *finished.front()));
   }
   if (std::optional<AttemptEnd> end = CheckForStraggler(state, now)) return *std::move(end);
-  return is_ingesting_ ? ConvertOutageStep(outages_.AwaitShards(state, now)) : AttemptStep();
+  return is_ingesting_ ? outages_.AwaitShards(state, now) : AttemptStep();
 }
 
 // Soon after the start, ingesting again is cheaper than going at a straggler's pace and copying its
@@ -190,7 +182,7 @@ AttemptStep AttemptController::UpdatePlacement(const RunState& state, bool are_r
   // the other unreachable replicas return as well, so none of them is dropped.
   if (has_unreachable_segment) {
     if (!are_replicas_needed) return {};
-    return ConvertOutageStep(outages_.AwaitSegments(state, plan.unreachable_segments, now));
+    return outages_.AwaitSegments(state, plan.unreachable_segments, now);
   }
   if (!plan.is_changed) return {};
   Duration batch_time =

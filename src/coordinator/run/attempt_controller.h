@@ -5,24 +5,12 @@
 #include <optional>
 #include <set>
 #include <string>
-#include <variant>
-#include <vector>
 
 #include "coordinator/run/outage_policy.h"
-#include "coordinator/run/restore_planner.h"
 #include "coordinator/run/run_state.h"
 #include "coordinator/run/worker_view.h"
 
 namespace dsgd {
-
-struct NewAttempt {
-  RunState state;  // The caller sets its run id.
-  bool deletes_ledger = false;
-};
-struct NewPlacement {
-  RunState state;
-};
-using AttemptStep = std::variant<std::monostate, NewAttempt, NewPlacement, AttemptEnd, JobFailure>;
 
 // One instance serves one attempt, or the wait before it. The references outlive it.
 class AttemptController {
@@ -49,9 +37,8 @@ class AttemptController {
   bool IsAwaitingSegments() const { return is_ingesting_ || !waiting_reason_.empty(); }
 
  private:
+  AttemptStep SelectStep(const RunState& state, bool are_replicas_needed, Instant now);
   AttemptStep StartAttempt(const RunState& state, Instant now);
-  AttemptStep ConvertRestoreStep(RestoreStep step);
-  AttemptStep ConvertOutageStep(OutageStep step);
   AttemptStep AwaitIngest(const RunState& state, TimePoint now);
   bool HasEverySegmentBeenReplicated(const RunState& state);
   std::optional<AttemptEnd> CheckForStraggler(const RunState& state, TimePoint now) const;

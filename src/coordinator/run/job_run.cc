@@ -149,6 +149,7 @@ class JobRun::State {
   void CreateAttempt() {
     attempt_.emplace(AttemptController(*spec_, monitor_, blobs_, GetTime()),
                      PassSequencer(*spec_, blobs_, GetTime()));
+    monitor_.ForgetStatuses();
   }
 
   ProgressEstimate EstimateProgress() const {
@@ -286,14 +287,15 @@ class JobRun::State {
     }
   }
 
-  // Returns whether `step` holds one.
+  // Returns false for the first alternative, which does nothing.
   template <typename... Steps>
-  bool ApplyStep(std::variant<std::monostate, Steps...> step) {
+  bool ApplyStep(std::variant<Steps...> step) {
     std::visit([this](auto& alternative) { this->Apply(std::move(alternative)); }, step);
     return step.index() > 0;
   }
 
   void Apply(std::monostate /*step*/) {}
+  void Apply(const AttemptWait& /*step*/) {}
 
   void Apply(JobFailure step) { Finish({.error = std::move(step.reason)}); }
 
@@ -307,7 +309,6 @@ class JobRun::State {
       spdlog::info("job {}: attempt {} starts on {} workers after epoch {} with {}", spec_->job_id,
                    state_.attempt(), state_.placement().nodes_size(), state_.epochs_committed(),
                    proto::job::RestoreOrder::Step_Name(state_.restore().step()));
-      monitor_.ForgetStatuses();
       CreateAttempt();
       checkpointer_.ResetToState(state_);
       for (const Packet& packet : MakeRunCommands()) Broadcast(packet);
@@ -324,7 +325,6 @@ class JobRun::State {
     CommitState(std::move(state), {}, [this] {
       CreateAttempt();
       checkpointer_.ResetToState(state_);
-      monitor_.ForgetStatuses();
       is_placement_stale_ = true;
       Broadcast(MakeCommand({}, Command::RELEASE));
     });

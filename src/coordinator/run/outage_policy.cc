@@ -52,8 +52,8 @@ Duration OutagePolicy::RecordBlocked(bool is_blocked, TimePoint now) {
   return MeasureBlockedTime(is_blocked, now, blocked_since_);
 }
 
-std::optional<OutageStep> OutagePolicy::AwaitWorkers(const RunState& state, size_t worker_count,
-                                                     TimePoint now) {
+std::optional<AttemptStep> OutagePolicy::AwaitWorkers(const RunState& state, size_t worker_count,
+                                                      TimePoint now) {
   const bool has_checkpoint = HasReadableCheckpoint(state, blobs_);
   // After a power cut the nodes return at different times. Two failures are no reason to wait.
   const size_t previous_count = CountWorkerNames(state.placement());
@@ -63,22 +63,22 @@ std::optional<OutageStep> OutagePolicy::AwaitWorkers(const RunState& state, size
   const Duration blocked_time = RecordBlocked(worker_count == 0 || is_recovering, now);
   if (worker_count == 0 && blocked_time > kNoWorkerTimeout)
     return CreateNoWorkerFailure(blocked_time);
-  if (worker_count == 0) return OutageStep();
+  if (worker_count == 0) return AttemptStep();
   if (state.has_checkpoint() && !has_checkpoint) {
     const Duration timeout = std::max<Duration>(
         kRecoveryTimeout, std::chrono::milliseconds(state.checkpoint().training_ms()));
     if (blocked_time < timeout) {
-      return OutageWait{fmt::format(
+      return AttemptWait{fmt::format(
           "a shard of the checkpoint after epoch {} has no reachable copy; after {:.0f} s the job "
           "starts without it",
           state.checkpoint().epoch_count(), ToSeconds(timeout))};
     }
   }
-  if (is_recovering && blocked_time < kRecoveryTimeout) return OutageStep();
+  if (is_recovering && blocked_time < kRecoveryTimeout) return AttemptStep();
   return std::nullopt;
 }
 
-OutageStep OutagePolicy::AwaitShards(const RunState& state, TimePoint now) {
+AttemptStep OutagePolicy::AwaitShards(const RunState& state, TimePoint now) {
   const bool lacks_initial_shard = !blobs_.AreReadable(ListInitialShards(spec_, state));
   const bool lacks_previous_shard =
       spec_.gate.NeedsComparison() && !blobs_.AreReadable(spec_.gate.previous->shards);
@@ -96,14 +96,14 @@ OutageStep OutagePolicy::AwaitShards(const RunState& state, TimePoint now) {
 // An outage is expected to last about as long again as it has lasted. So a restart is expected to
 // be faster once the outage is longer than the work that the restart would repeat
 // (journal/recovery.md).
-OutageStep OutagePolicy::AwaitSegments(const RunState& state, const std::vector<uint32_t>& segments,
-                                       Instant now) {
+AttemptStep OutagePolicy::AwaitSegments(const RunState& state,
+                                        const std::vector<uint32_t>& segments, Instant now) {
   const Duration blocked_time = RecordBlocked(true, now.time);
   const Placement& placement = state.placement();
   const size_t worker_count = workers_.ListHealthyWorkers().size();
   if (worker_count == 0) {
     if (blocked_time > kNoWorkerTimeout) return CreateNoWorkerFailure(blocked_time);
-    return OutageWait{"no worker is in service"};
+    return AttemptWait{"no worker is in service"};
   }
   std::set<std::string> names;
   bool has_ended_segment = false;
@@ -139,7 +139,7 @@ OutageStep OutagePolicy::AwaitSegments(const RunState& state, const std::vector<
     return AttemptEnd{fmt::format("no replica of segment {} has been reachable for {:.0f} s",
                                   segments.front(), ToSeconds(blocked_time))};
   }
-  return OutageWait{fmt::format(
+  return AttemptWait{fmt::format(
       "no replica of segment {} is reachable ({}){}; after {:.0f} s the job restarts from epoch {}",
       segments.front(), fmt::join(names, ", "),
       segments.size() > 1 ? fmt::format(", nor of {} more", segments.size() - 1) : "", timeout,

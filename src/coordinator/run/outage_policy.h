@@ -3,20 +3,12 @@
 
 #include <cstdint>
 #include <optional>
-#include <string>
-#include <variant>
 #include <vector>
 
 #include "coordinator/run/run_state.h"
 #include "coordinator/run/worker_view.h"
 
 namespace dsgd {
-
-struct OutageWait {
-  std::string reason;
-};
-// std::monostate is a wait that the job's status does not report.
-using OutageStep = std::variant<std::monostate, OutageWait, AttemptEnd, JobFailure>;
 
 bool HasReadableCheckpoint(const RunState& state, const BlobView& blobs);
 
@@ -27,12 +19,13 @@ class OutagePolicy {
       : spec_(spec), workers_(workers), blobs_(blobs) {}
 
   // Returns nothing if an attempt should start on the `worker_count` healthy workers.
-  std::optional<OutageStep> AwaitWorkers(const RunState& state, size_t worker_count, TimePoint now);
+  std::optional<AttemptStep> AwaitWorkers(const RunState& state, size_t worker_count,
+                                          TimePoint now);
   // Covers the shards that an ingest fetches.
-  OutageStep AwaitShards(const RunState& state, TimePoint now);
+  AttemptStep AwaitShards(const RunState& state, TimePoint now);
   // No in-sync replica of `segments` is reachable.
-  OutageStep AwaitSegments(const RunState& state, const std::vector<uint32_t>& segments,
-                           Instant now);
+  AttemptStep AwaitSegments(const RunState& state, const std::vector<uint32_t>& segments,
+                            Instant now);
 
   // Starts or ends the outage that AwaitWorkers and AwaitSegments time. Returns its duration.
   Duration RecordBlocked(bool is_blocked, TimePoint now);

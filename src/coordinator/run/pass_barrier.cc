@@ -24,7 +24,7 @@ void PassBarrier::AddReport(const Placement& placement, const std::string& node_
     }
   }
   for (const uint32_t node : ListActiveNodes(placement, report.segment())) {
-    if (placement.nodes(static_cast<int>(node)).name() != node_name) continue;
+    if (GetNode(placement, node).name() != node_name) continue;
     const std::pair key(report.segment(), node);
     entries_[key] = {std::move(report), std::move(statistics)};
     return;
@@ -48,9 +48,9 @@ std::optional<PassOutcome> PassBarrier::GetOutcome(const Placement& placement,
     for (const uint32_t node : ListActiveNodes(placement, segment)) {
       ++replica_count;
       if (entries_.at({segment, node}).report.digest() == owner_entry.report.digest()) continue;
-      outcome.mismatch = fmt::format("the replicas of segment {} on {} and {} differ after pass {}",
-                                     segment, placement.nodes(static_cast<int>(owner)).name(),
-                                     placement.nodes(static_cast<int>(node)).name(), pass);
+      outcome.mismatch =
+          fmt::format("the replicas of segment {} on {} and {} differ after pass {}", segment,
+                      GetNode(placement, owner).name(), GetNode(placement, node).name(), pass);
     }
     record.set_agreeing_replica_count(std::min(record.agreeing_replica_count(), replica_count));
     record.mutable_stripes()->MergeFrom(owner_entry.report.stripes());
@@ -58,8 +58,7 @@ std::optional<PassOutcome> PassBarrier::GetOutcome(const Placement& placement,
   }
   for (const auto& entry : record.stripes()) {
     for (const auto& span : entry.owners()) {
-      (*record.mutable_node_names())[span.node()] =
-          placement.nodes(static_cast<int>(span.node())).name();
+      (*record.mutable_node_names())[span.node()] = GetNode(placement, span.node()).name();
     }
   }
   return outcome;

@@ -81,15 +81,15 @@ class RestorePlanner {
                  Duration step_time)
       : spec_(spec), state_(state), workers_(workers), step_time_(step_time) {}
 
-  std::optional<RestoreStep> PlanFurtherJob() {
+  std::optional<AttemptStep> PlanFurtherJob() {
     CollectCandidates();
     const bool needs_input = state_.restore().step() == RestoreOrder::LIST_WITH_INPUT;
     if (!needs_input && !has_deferring_worker_) return std::nullopt;
     if (needs_input && IsLost(GetFirstNode())) return EndAfterLoss(GetFirstNode());
     const InputState* input = FindInput();
-    if (needs_input && input == nullptr) return RestoreStep();
+    if (needs_input && input == nullptr) return AttemptStep();
     if (!MayLoadOtherJobsSegments(spec_, state_)) return StartStep(RestoreOrder::INGEST);
-    if (IsAnyListMissing()) return RestoreStep();
+    if (IsAnyListMissing()) return AttemptStep();
     std::erase_if(candidates_, [&](const auto& entry) {
       const Dataset& dataset = entry.second.dataset;
       const auto summary = Json::parse(dataset.summary_json()).get<DatasetSummary>();
@@ -100,14 +100,14 @@ class RestorePlanner {
              std::abs(planned_count - dataset.segment_count()) > planned_count / kSegmentsPerSpare;
     });
     if (candidates_.empty() || IsLost(GetFirstNode())) return StartStep(RestoreOrder::INGEST);
-    if (input == nullptr) return RestoreStep();
+    if (input == nullptr) return AttemptStep();
     for (const auto& [id, candidate] : candidates_) {
       if (candidate.dataset.input_version() == input->version()) return StartLoad(candidate);
     }
     return StartStep(RestoreOrder::INGEST);
   }
 
-  RestoreStep PlanResumption() {
+  AttemptStep PlanResumption() {
     CollectCandidates();
     if (nodes_.empty() || IsLost(GetFirstNode())) return EndAfterLoss(GetFirstNode());
     if (IsAnyListMissing()) return {};
@@ -123,14 +123,14 @@ class RestorePlanner {
     if (input == nullptr) return {};
     if (input->fingerprint() == state_.fingerprint()) return StartStep(RestoreOrder::INGEST);
     const size_t segment_count = state_.dataset().segment_count();
-    return RestoreWait{fmt::format(
+    return AttemptWait{fmt::format(
         "the input has changed or cannot be listed, and {} of {} segments are stored on no worker "
         "in service; the job waits up to {:.0f} s for the missing workers",
         segment_count - (own != candidates_.end() ? own->second.holders.size() : 0), segment_count,
         ToSeconds(kMissingWorkerTimeout))};
   }
 
-  RestoreStep AwaitLoad(const BlobView& blobs) const {
+  AttemptStep AwaitLoad(const BlobView& blobs) const {
     bool is_loaded = true;
     for (const uint32_t loader : state_.restore().loaders()) {
       const Node& node = GetNode(state_.placement(), loader);
@@ -212,20 +212,20 @@ class RestorePlanner {
     return next;
   }
 
-  RestoreStep StartStep(RestoreOrder::Step step) const {
+  AttemptStep StartStep(RestoreOrder::Step step) const {
     if (nodes_.empty()) return EndAfterLoss(GetFirstNode());
-    return NextRestoreStep{CreateStepState(step)};
+    return NewAttempt{CreateStepState(step)};
   }
 
   // The worker has dropped the segment, so another holder or ingest follows.
-  RestoreStep RestartListing() const {
+  AttemptStep RestartListing() const {
     RunState next = state_;
     StartRestore(spec_, next);
-    return NextRestoreStep{std::move(next)};
+    return NewAttempt{std::move(next)};
   }
 
   // Former owners load their segments, and the other segments go to their least loaded holders.
-  RestoreStep StartLoad(const Candidate& candidate) const {
+  AttemptStep StartLoad(const Candidate& candidate) const {
     RunState next = CreateStepState(RestoreOrder::LOAD);
     *next.mutable_dataset() = candidate.dataset;
     RestoreOrder& order = *next.mutable_restore();
@@ -242,12 +242,12 @@ class RestorePlanner {
       }
     }
     for (const auto& [segment, node] : loaders) order.add_loaders(node);
-    return NextRestoreStep{std::move(next)};
+    return NewAttempt{std::move(next)};
   }
 
   // A node has one position in the ring. Its further segments have a position whose node is gone,
   // as after a failure.
-  RestoredSegments PlaceSegments() const {
+  NewPlacement PlaceSegments() const {
     RunState next = state_;
     next.set_summary_json(next.dataset().summary_json());
     next.set_fingerprint(next.dataset().fingerprint());
@@ -315,7 +315,7 @@ void RecordDataset(const WorkerView& workers, RunState& state) {
   dataset.set_worker_count(placement.slot_count());
 }
 
-std::optional<RestoreStep> PlanRestoreStep(const JobRunSpec& spec, const RunState& state,
+std::optional<AttemptStep> PlanRestoreStep(const JobRunSpec& spec, const RunState& state,
                                            const WorkerView& workers, const BlobView& blobs,
                                            Duration step_time) {
   RestorePlanner planner(spec, state, workers, step_time);

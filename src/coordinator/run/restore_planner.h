@@ -4,8 +4,6 @@
 #pragma once
 
 #include <optional>
-#include <string>
-#include <variant>
 
 #include "coordinator/run/run_state.h"
 #include "coordinator/run/worker_view.h"
@@ -19,20 +17,9 @@ void StartRestore(const JobRunSpec& spec, RunState& state);
 // its segments.
 void RecordDataset(const WorkerView& workers, RunState& state);
 
-struct RestoreWait {
-  std::string reason;  // Empty unless an operator can help.
-};
-struct NextRestoreStep {
-  RunState state;
-};
-// The state has its summary, its ring and an owner for each segment.
-struct RestoredSegments {
-  RunState state;
-};
-using RestoreStep = std::variant<RestoreWait, NextRestoreStep, RestoredSegments, AttemptEnd>;
-
 // Returns nothing if the workers ingest. `step_time` is the time since the current step started.
-std::optional<RestoreStep> PlanRestoreStep(const JobRunSpec& spec, const RunState& state,
+// The state of a NewPlacement has its summary, its ring and only an owner for each segment.
+std::optional<AttemptStep> PlanRestoreStep(const JobRunSpec& spec, const RunState& state,
                                            const WorkerView& workers, const BlobView& blobs,
                                            Duration step_time);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "base/digest_list.h"
 #include "base/proto.h"
 #include "coordinator/run/ledger.h"
 
@@ -69,8 +70,7 @@ void SwitchTimer(RunState& state, RunState::Timer timer, int64_t unix_ms) {
 
 std::vector<Digest> ListCheckpointBlobs(const proto::run::Checkpoint& checkpoint,
                                         bool includes_pass) {
-  std::vector<Digest> digests;
-  for (const std::string& shard : checkpoint.shards()) digests.push_back(Digest::ParseHex(shard));
+  std::vector<Digest> digests = ParseDigests(checkpoint.shards());
   if (includes_pass) digests.push_back(Digest::ParseHex(checkpoint.pass_digest()));
   return digests;
 }

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <variant>
 #include <vector>
 
 #include "base/event_loop.h"
@@ -51,6 +52,19 @@ struct AttemptEnd {
 struct JobFailure {
   std::string reason;
 };
+
+// The steps of AttemptController and its policies.
+struct AttemptWait {
+  std::string reason;  // For the job's status. It is empty unless an operator can help.
+};
+struct NewAttempt {
+  RunState state;  // The caller sets its run id.
+  bool deletes_ledger = false;
+};
+struct NewPlacement {
+  RunState state;
+};
+using AttemptStep = std::variant<AttemptWait, NewAttempt, NewPlacement, AttemptEnd, JobFailure>;
 
 // As the methods of BlobDirectory.
 class BlobView {

@@ -33,8 +33,7 @@ const std::vector<Digest>* ShardCollector::GetDurableShards(const Placement& pla
       fewest_member_count = std::min(fewest_member_count, members.size());
       for (const Member& member : members) {
         if (member.stage() == Member::IN_SYNC && !is_pass_committed &&
-            !reporters_.contains(
-                {segment, placement.nodes(static_cast<int>(member.node())).name()})) {
+            !reporters_.contains({segment, GetNode(placement, member.node()).name()})) {
           return nullptr;
         }
       }

@@ -328,7 +328,7 @@ void ReplicaHost::InstallSnapshot(PeerBatch batch) {
   auto replica = std::make_unique<Replica>(context_.replica, slot.data, placement_);
   // The snapshot's pass is released, even if the coordinator failed before it told this worker.
   auto order = replica->InstallSnapshot(batch.message.snapshot(), std::move(batch.attachments));
-  if (order && (!order_ || order->spec.index > order_->spec.index)) order_ = std::move(order);
+  if (order) SetPass(*std::move(order));
   for (const auto& [key, progress] : std::exchange(slot.early_progress, {})) {
     replica->ReceiveProgress(key.first, progress);
   }
@@ -341,17 +341,21 @@ Replica* ReplicaHost::FindReplica(uint32_t segment) {
   return slot == slots_.end() ? nullptr : slot->second.replica.get();
 }
 
-void ReplicaHost::ResendReports() {
+std::vector<Replica*> ReplicaHost::ListReplicas() {
+  std::vector<Replica*> replicas;
   for (auto& [segment, slot] : slots_) {
-    if (slot.replica) slot.replica->ResendReports();
+    if (slot.replica) replicas.push_back(slot.replica.get());
   }
+  return replicas;
+}
+
+void ReplicaHost::ResendReports() {
+  for (Replica* replica : ListReplicas()) replica->ResendReports();
   RequestPoll();
 }
 
 void ReplicaHost::SaveShardsAgain() {
-  for (auto& [segment, slot] : slots_) {
-    if (slot.replica) slot.replica->ForgetSavedShards();
-  }
+  for (Replica* replica : ListReplicas()) replica->ForgetSavedShards();
   RequestPoll();
 }
 
@@ -370,10 +374,7 @@ void ReplicaHost::RequestPoll() {
 void ReplicaHost::Poll() {
   PeerBatches batches;
   const bool has_lease = context_.has_lease();
-  std::vector<Replica*> replicas;
-  for (auto& [segment, slot] : slots_) {
-    if (slot.replica) replicas.push_back(slot.replica.get());
-  }
+  const std::vector<Replica*> replicas = ListReplicas();
   for (Replica* replica : replicas) replica->Poll(order_, has_lease, batches);
   const bool acknowledges = std::ranges::any_of(replicas, &Replica::IsAcknowledgementDue);
   for (Replica* replica : replicas) {

@@ -42,7 +42,7 @@ class ReplicaHost {
   void SetPlacement(std::shared_ptr<const Placement> placement);
   // Creates the replicas that the placement expects this worker to build.
   void AddIngestedSegments(const std::vector<std::shared_ptr<SegmentData>>& segments);
-  // Relays the pass to this worker's children. Ignores one that is not newer than the current one.
+  // Ignores a pass that is not newer than the current one.
   void SetPass(PassOrder order);
   const std::optional<PassOrder>& GetPass() const { return order_; }
 
@@ -90,6 +90,7 @@ class ReplicaHost {
   void ReceiveProgress(uint32_t node, const proto::job::Progress& progress);
   void InstallSnapshot(PeerBatch batch);
   Replica* FindReplica(uint32_t segment);
+  std::vector<Replica*> ListReplicas();
   void Poll();
   void Send(uint32_t node, Channel channel, PeerBatch batch);
   void Disconnect(uint32_t node);

@@ -109,7 +109,7 @@ inline RunState CreateTrainingState(const FakeWorkers& workers) {
 
 template <typename Step>
 bool IsWaiting(const Step& step) {
-  return std::holds_alternative<std::monostate>(step);
+  return step.index() == 0;
 }
 
 }  // namespace dsgd

@@ -50,15 +50,15 @@ class RestorePlannerTest : public testing::Test {
     StartRestore(spec, state);
   }
 
-  RestoreStep PlanStep(Duration step_time = {}) {
+  AttemptStep PlanStep(Duration step_time = {}) {
     return PlanRestoreStep(spec, state, workers, blobs, step_time)
         .value_or(AttemptEnd{"ingesting"});
   }
   bool IsWaitingAt(Duration step_time) {
-    return std::holds_alternative<RestoreWait>(PlanStep(step_time));
+    return std::holds_alternative<AttemptWait>(PlanStep(step_time));
   }
   RestoreOrder::Step CommitStep(Duration step_time = {}) {
-    state = std::get<NextRestoreStep>(PlanStep(step_time)).state;
+    state = std::get<NewAttempt>(PlanStep(step_time)).state;
     return state.restore().step();
   }
 
@@ -90,7 +90,7 @@ TEST_F(RestorePlannerTest, ANeighbourLoadsTheSegmentOfAMissingWorker) {
   EXPECT_THAT(state.restore().loaders(), ElementsAre(0, 1, 1, 2, 3));
   EXPECT_TRUE(IsWaitingAt(1min));
   for (size_t index = 0; index < 5; ++index) GetStatus(index).set_state(RestoreStatus::LOADED);
-  state = std::get<RestoredSegments>(PlanStep()).state;
+  state = std::get<NewPlacement>(PlanStep()).state;
   EXPECT_THAT(state.ring(), ElementsAre(0, 1, 4, 2, 3));
   EXPECT_EQ(GetOwner(state.placement(), 2), 1);
 }
@@ -108,7 +108,7 @@ TEST_F(RestorePlannerTest, WaitsForMissingWorkersOnlyIfTheInputIsGone) {
   StartAttempt(true);
   EXPECT_EQ(CommitStep(), RestoreOrder::LIST_WITH_INPUT);
   GetStatus(0).mutable_input();
-  EXPECT_THAT(std::get<RestoreWait>(PlanStep(4min)).reason, testing::HasSubstr("1 of 5 segments"));
+  EXPECT_THAT(std::get<AttemptWait>(PlanStep(4min)).reason, testing::HasSubstr("1 of 5 segments"));
   const RunState waiting = state;
   EXPECT_EQ(CommitStep(6min), RestoreOrder::INGEST);
   state = waiting;
