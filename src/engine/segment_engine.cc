@@ -95,6 +95,11 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
     SubmitTasksAndUnlock(lock);
   }
 
+  uint32_t GetCompleteSubEpochCount() {
+    const std::lock_guard lock(mutex_);
+    return segment_.GetCompleteSubEpochCount();
+  }
+
   bool HasUpdate() {
     const std::lock_guard lock(mutex_);
     return has_update_;
@@ -358,6 +363,10 @@ void SegmentEngine::SetSubEpochLimits(const std::vector<uint32_t>& limits) {
 }
 
 void SegmentEngine::AddParcel(Parcel parcel) { state_->AddParcel(std::move(parcel)); }
+
+uint32_t SegmentEngine::GetCompleteSubEpochCount() const {
+  return state_->GetCompleteSubEpochCount();
+}
 
 bool SegmentEngine::HasUpdate() const { return state_->HasUpdate(); }
 

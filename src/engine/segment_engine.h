@@ -96,6 +96,8 @@ class SegmentEngine {
   // kCorruption if the routes contain no such parcel or its size is impossible. A parcel that
   // cannot be decoded stops the engine with kCorruption when its sub-epoch starts.
   void AddParcel(Parcel parcel);
+  // Every parcel has arrived for the first stripe's sub-epochs below the result.
+  uint32_t GetCompleteSubEpochCount() const;
 
   // Returns whether there has been an update since the previous TakeUpdate.
   bool HasUpdate() const;

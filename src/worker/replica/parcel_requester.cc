@@ -42,13 +42,14 @@ void ParcelRequester::SetPlacement(const Placement& placement) {
 }
 
 void ParcelRequester::RequestParcels(uint32_t pass, uint32_t finished_sub_epochs,
-                                     PeerBatches& batches) {
+                                     uint32_t complete_sub_epochs, PeerBatches& batches) {
   const bool is_new_pass = std::exchange(pass_, pass) != pass;
   for (auto& [segment, source] : sources_) {
     const uint32_t gap = grid_.GetSubEpochGap(segment, segment_);
     const uint32_t first_needed_sub_epoch = std::max(finished_sub_epochs, gap) - gap;
     if (is_new_pass)
-      source = {.feeders = std::move(source.feeders), .next_sub_epoch = first_needed_sub_epoch};
+      source = {.feeders = std::move(source.feeders),
+                .next_sub_epoch = std::max(complete_sub_epochs, gap) - gap};
     auto& pending = source.pending_feeders;
     pending.erase(pending.begin(), pending.upper_bound(first_needed_sub_epoch));
     const uint32_t sub_epoch_count = grid_.size + 1 - gap;  // Later rows have reached their home.

@@ -22,12 +22,13 @@ class ParcelRequester {
   ParcelRequester(const Grid& grid, uint32_t segment, const std::vector<uint32_t>& sources,
                   uint32_t window, uint32_t local_node, GetPeerLoad get_peer_load);
 
-  // Forgets all requests: each generation repeats them.
+  // Forgets all requests: each generation repeats those for parcels that are missing.
   void SetPlacement(const Placement& placement);
 
   // Adds the requests that are due when the first stripe has finished `finished_sub_epochs` of
-  // `pass`.
-  void RequestParcels(uint32_t pass, uint32_t finished_sub_epochs, PeerBatches& batches);
+  // `pass`, and has all parcels of `complete_sub_epochs`.
+  void RequestParcels(uint32_t pass, uint32_t finished_sub_epochs, uint32_t complete_sub_epochs,
+                      PeerBatches& batches);
   void RecordArrival(const Parcel& parcel);
 
  private:

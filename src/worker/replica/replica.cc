@@ -503,7 +503,9 @@ void Replica::SendAcknowledgements(PeerBatches& batches) {
     nodes.insert(GetOwner(*placement_, GetRelayParent(data_->segment)));
   }
   AddProgress(nodes, batches);
-  if (!statistics_) requester_.RequestParcels(*pass_, finished_sub_epochs_.front(), batches);
+  if (!statistics_)
+    requester_.RequestParcels(*pass_, finished_sub_epochs_.front(),
+                              engine_->GetCompleteSubEpochCount(), batches);
 }
 
 void Replica::SendPassReport() {

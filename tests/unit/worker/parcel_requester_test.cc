@@ -35,7 +35,7 @@ uint32_t RunPass(const std::array<uint32_t, 3>& periods) {
   for (uint32_t finished_sub_epochs = 1; finished_sub_epochs <= kGrid.size && tick < 100'000;
        ++tick) {
     PeerBatches batches;
-    requester.RequestParcels(0, finished_sub_epochs, batches);
+    requester.RequestParcels(0, finished_sub_epochs, finished_sub_epochs, batches);
     for (uint32_t node = 0; node < queues.size(); ++node) {
       for (const auto& request : batches[node].message.parcel_requests()) {
         for (uint32_t index = request.first_sub_epoch(); index < request.end_sub_epoch(); ++index) {
@@ -59,6 +59,14 @@ TEST(ParcelRequester, UsesTheSumOfTheFeedersRates) {
   EXPECT_LE(RunPass({4, 8, 4}), 1.1 * 1.6 * kGrid.size);
 }
 
+TEST(ParcelRequester, ANewGenerationOmitsTheParcelsThatHaveArrived) {
+  ParcelRequester requester(kGrid, 3, {2}, kWindow, 2, [](uint32_t) { return 0.F; });
+  requester.SetPlacement(CreateRing(kGrid.segment_count));
+  PeerBatches batches;
+  requester.RequestParcels(0, /*finished_sub_epochs=*/5, /*complete_sub_epochs=*/15, batches);
+  EXPECT_EQ(batches.at(2).message.parcel_requests(0).first_sub_epoch(), 14);
+}
+
 // Returns the nodes that the replicas on node 11 ask for the rows of segments 2 to 9.
 std::set<uint32_t> ListAskedNodes(std::map<uint32_t, float> loads) {
   PeerBatches batches;
@@ -66,7 +74,7 @@ std::set<uint32_t> ListAskedNodes(std::map<uint32_t, float> loads) {
     ParcelRequester requester({600, 20}, segment, {2, 3, 4, 5, 6, 7, 8, 9}, kWindow, 11,
                               [&](uint32_t node) { return loads[node]; });
     requester.SetPlacement(CreateRing(20));
-    requester.RequestParcels(0, 0, batches);
+    requester.RequestParcels(0, 0, 0, batches);
   }
   const auto nodes = std::views::keys(batches);
   return {nodes.begin(), nodes.end()};
