@@ -171,6 +171,9 @@ void TraceChecker::ObserveProgress(const std::string& name, const ProgressEvent&
   const PassSpec& pass = run.passes.at(event.pass);
   const bool is_snapshot =
       !event.is_owner && std::ranges::equal(event.previous_sub_epochs, event.computed_sub_epochs);
+  const auto sent = run.snapshot_generations.extract({event.segment, name});
+  if (is_snapshot && sent && sent.mapped() < event.generation)
+    record_.CountPath("snapshot installed in a later generation");
   if (!pass.rotates || is_snapshot) return;
   if (pass.trained_epoch > 0) {
     const uint64_t grid_size = history_.jobs.at(run.job_id).request.at("options").at("grid_size");
@@ -309,6 +312,7 @@ void TraceChecker::ObservePeerMessage(const std::string& sender, const std::stri
   const bool has_started = !runs_[order].passes.empty();
   if (const auto& progress = message.snapshot().progress(); progress.has_pass()) {
     record_.CountPath("snapshot sent");
+    runs_[order].snapshot_generations[{progress.segment(), receiver}] = message.generation();
     if (IsValidationPass(runs_[order].passes.at(progress.pass())) &&
         !message.snapshot().is_pass_finished()) {
       record_.CountPath("snapshot in a validation pass");

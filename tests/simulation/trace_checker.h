@@ -85,6 +85,8 @@ class TraceChecker {
     std::string job_id;
     Grid grid;  // Set by the first progress event.
     std::map<uint32_t, PassSpec> passes;
+    // Of the last snapshot that was sent and not yet installed, by segment and receiver.
+    std::map<std::pair<uint32_t, std::string>, uint64_t> snapshot_generations;
     std::map<uint64_t, Worker> workers;                                // By incarnation.
     std::map<uint32_t, std::map<uint64_t, Position>> owner_positions;  // By segment and generation.
     std::map<uint32_t, std::vector<uint32_t>> sources;                 // By destination segment.

@@ -92,6 +92,26 @@ TEST(BlobDirectoryTest, ThreeCopiesInTwoOfThreeDomainsAreNotDurable) {
   EXPECT_THAT(ListDomains(cluster, digest), SizeIs(3));
 }
 
+TEST(BlobDirectoryTest, CopiesAJobsBlobsOnlyAfterItsSecondCopiesHaveEnded) {
+  StorageCluster cluster(4, 4);
+  std::vector<Digest> digests(10);
+  for (size_t index = 0; index < digests.size(); ++index) {
+    digests[index] = cluster.Store(std::to_string(index), {"worker-0"});
+  }
+  BlobDirectory& blobs = cluster.leader->blobs;
+  const auto reference = blobs.AddReference(digests, /*is_urgent=*/false);
+  const auto write_copies = [&](const std::string& worker, size_t count) {
+    for (size_t index = 0; index < count; ++index) {
+      cluster.Store(std::to_string(index), {worker});
+      cluster.simulator.RunFor(500ms);
+    }
+  };
+  write_copies("worker-1", digests.size());
+  EXPECT_EQ(blobs.CountCopies("worker-2") + blobs.CountCopies("worker-3"), 0);
+  write_copies("worker-2", 3);
+  EXPECT_TRUE(blobs.AreDurable(digests));
+}
+
 TEST(BlobDirectoryTest, MetaNodesStandInUntilThereAreThreeWorkers) {
   StorageCluster cluster(1, 1);
   const Digest digest = cluster.Store("shard", {"worker-0"});

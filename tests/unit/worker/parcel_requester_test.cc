@@ -14,6 +14,7 @@ constexpr uint32_t kWindow = 20;
 Placement CreateRing(uint32_t segment_count) {
   Placement placement;
   for (uint32_t segment = 0; segment < segment_count; ++segment) {
+    placement.add_nodes();
     auto& members = *placement.add_segments()->mutable_members();
     for (uint32_t distance = 0; distance < 3; ++distance) {
       Member& member = *members.Add();
