@@ -11,7 +11,7 @@ namespace dsgd {
 namespace {
 
 // It also covers model/blocks/block_format.h and ComputeItemHash.
-constexpr uint64_t kKnownItemFormatVersion = 1;
+constexpr uint64_t kKnownItemFormatVersion = 2;
 
 // Followed by the output of ConcatenateBuffers.
 struct KnownItemPreamble {

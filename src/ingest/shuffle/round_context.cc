@@ -103,7 +103,7 @@ void RoundContext::CheckReceivedMemory(RatingReceiver& receiver) const {
 void RoundContext::ReleaseFreeMemoryNearLimit() const {
   const uint64_t threshold_bytes = spec.memory_limit_bytes / 2;
   if (estimated_bytes_ < threshold_bytes || GetResidentBytes() < threshold_bytes) return;
-  ClearHugePageCache();
+  ShrinkHugePageCache(SIZE_MAX);
   malloc_trim(0);
 }
 

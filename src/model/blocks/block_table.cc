@@ -1,7 +1,6 @@
 #include "model/blocks/block_table.h"
 
 #include <algorithm>
-#include <array>
 #include <bit>
 #include <cstring>
 #include <string_view>
@@ -21,25 +20,9 @@ struct PackedBlock {
   PackedBlockHeader header;
   ValueCoding coding;
   const float* levels;
-  const std::byte* low_fields;
-  const std::byte* value_codes;
-  std::span<const std::byte> bitmap;
-  size_t level_count;
-  std::span<const std::byte> escaped_levels;
+  const PackedGroupHeader* group_headers;
+  std::span<const std::byte> groups;
 };
-
-// For each byte, the number of zeros below each of its ones.
-alignas(64) constexpr auto kZeroCounts = [] {
-  std::array<std::array<uint32_t, 8>, 256> counts{};
-  for (uint32_t byte = 0; byte < counts.size(); ++byte) {
-    for (uint32_t bit = 0, one_count = 0; bit < 8; ++bit) {
-      if ((byte >> bit & 1) == 0) continue;
-      counts[byte][one_count] = bit - one_count;
-      ++one_count;
-    }
-  }
-  return counts;
-}();
 
 constexpr std::string_view kTableSubject = "a block table";
 
@@ -89,113 +72,90 @@ HWY_INLINE Words LoadFields(const std::byte* fields, uint32_t field_bits, uint64
                  hn::Set(kWords, static_cast<uint32_t>((uint64_t{1} << field_bits) - 1)));
 }
 
-// Writes `base` plus the number of zeros below each one of `word`. It may write 64 values.
-HWY_INLINE void WriteZeroCounts(uint64_t word, uint32_t base, uint32_t* output) {
-#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3_DL
-  const hn::ScalableTag<uint8_t> bytes;
-  const hn::Rebind<uint8_t, WordTag> quarter;
-  const auto mask = hn::LoadMaskBits(bytes, reinterpret_cast<const uint8_t*>(&word));
-  HWY_ALIGN uint8_t counts[64];
-  hn::Store(hn::Sub(hn::Compress(hn::Iota(bytes, 0), mask), hn::Iota(bytes, 0)), bytes, counts);
-  // Two fifths of the bits are ones, so most words have at most 32.
-  const size_t count = std::popcount(word) <= 32 ? 32 : 64;
-  for (size_t index = 0; index < count; index += kLaneCount) {
-    hn::StoreU(
-        hn::Add(hn::PromoteTo(kWords, hn::Load(quarter, counts + index)), hn::Set(kWords, base)),
-        kWords, output + index);
+template <uint32_t kDistance = 1>
+HWY_INLINE Words ComputePrefixSums(Words words) {
+  if constexpr (kDistance < kLaneCount) {
+    return ComputePrefixSums<2 * kDistance>(
+        hn::Add(words, hn::SlideUpLanes(kWords, words, kDistance)));
   }
-#else
-  const hn::CappedTag<uint32_t, 8> tag;
-#pragma GCC unroll 8
-  for (int shift = 0; shift < 64; shift += 8) {
-    const auto byte = static_cast<uint32_t>(word >> shift & 0xFF);
-    for (size_t lane = 0; lane < 8; lane += hn::Lanes(tag)) {
-      hn::StoreU(hn::Add(hn::Load(tag, &kZeroCounts[byte][lane]), hn::Set(tag, base)), tag,
-                 output + lane);
-    }
-    output += std::popcount(byte);
-    base += 8 - std::popcount(byte);
-  }
-#endif
+  return words;
 }
 
 class BlockDecoder {
  public:
   BlockDecoder(const PackedBlock& block, BlockEntry* output)
-      : block_(block),
-        bitmap_(block.bitmap),
-        escaped_levels_(block.escaped_levels),
-        output_(output) {
-    items_[kLaneCount - 1] = 0;
-  }
+      : block_(block), next_header_(block.group_headers), groups_(block.groups), output_(output) {}
 
   // Returns the end of the entries.
   BlockEntry* Decode() {
-    for (uint32_t first = 0; first < block_.header.rating_count;) {
-      const uint32_t count = std::min(kChunkSize, block_.header.rating_count - first);
-      ReadHighParts(count);
-      DecodeKeys(first, count);
-      DecodeValues(first, count);
+    for (uint32_t remaining_count = block_.header.rating_count; remaining_count > 0;) {
+      const uint32_t count = std::min(kChunkSize, remaining_count);
+      ReadGroups(count);
+      DecodeValues(count);
       if (!TryWriteWithoutJumps(count)) WriteWithJumps(count);
-      items_[kLaneCount - 1] = items_[kLaneCount - 1 + count];
-      high_count_ -= count;
-      std::memmove(high_parts_, high_parts_ + count, high_count_ * sizeof(uint32_t));
-      first += count;
+      remaining_count -= count;
     }
     return output_;
   }
 
  private:
-  // Fills high_parts_ to at least `count`, and zeroes the lanes after them.
-  void ReadHighParts(uint32_t count) {
-    uint32_t high_count = high_count_;
-    uint32_t zero_count = zero_count_;
-    size_t index = 0;
-    for (const auto bitmap = bitmap_; high_count < count && index < bitmap.size(); index += 8) {
-      uint64_t word = 0;
-      std::memcpy(&word, &bitmap[index], sizeof(word));
-      if (bitmap.size() - index < 8) word &= (uint64_t{1} << (bitmap.size() - index) * 8) - 1;
-      WriteZeroCounts(word, zero_count, &high_parts_[high_count]);
-      high_count += std::popcount(word);
-      zero_count += 64 - std::popcount(word);
-    }
-    RequireValid(high_count >= count, kTableSubject, "bitmap");
-    hn::StoreU(hn::Zero(kWords), kWords, &high_parts_[high_count]);
-    bitmap_ = bitmap_.subspan(std::min(index, bitmap_.size()));
-    high_count_ = high_count;
-    zero_count_ = zero_count;
-  }
-
-  void DecodeKeys(uint64_t first, uint32_t count) {
-    const std::byte* const fields = block_.low_fields;
-    const int low_bits = block_.header.low_bits;
+  // Fills users_, item_deltas_ and codes_.
+  void ReadGroups(uint32_t count) {
     const int user_bits = block_.header.user_bits;
-    for (uint32_t index = 0; index < count; index += kLaneCount) {
-      const Words low = LoadFields(fields, low_bits, first + index);
-      const Words high = hn::Load(kWords, &high_parts_[index]);
-      hn::Store(hn::And(hn::Or(hn::ShiftLeftSame(high, low_bits), low),
-                        hn::Set(kWords, (1U << user_bits) - 1)),
-                kWords, &users_[index]);
-      hn::Store(low_bits <= user_bits ? hn::ShiftRightSame(high, user_bits - low_bits)
-                                      : hn::Or(hn::ShiftLeftSame(high, low_bits - user_bits),
-                                               hn::ShiftRightSame(low, user_bits)),
-                kWords, &items_[kLaneCount + index]);
+    const Words user_mask = hn::Set(kWords, (1U << user_bits) - 1);
+    Words gap_sum = hn::Set(kWords, last_user_);
+    std::span<const std::byte> groups = groups_;
+    for (uint32_t first = 0; first < count; first += kRatingsPerGroup) {
+      const uint32_t size = std::min(kRatingsPerGroup, count - first);
+      const PackedGroupHeader header = *next_header_++;
+      const uint32_t low_bits = std::min<uint32_t>(header.gap_bits, 32);
+      const uint32_t high_bits = header.gap_bits - low_bits;
+      const size_t high_offset = CountFieldBytes(size, low_bits);
+      const size_t code_offset = high_offset + CountFieldBytes(size, high_bits);
+      const size_t byte_count = code_offset + CountFieldBytes(size, header.code_bits);
+      RequireValid(high_bits <= block_.header.user_bits &&
+                       header.code_bits <= block_.coding.code_bits && byte_count <= groups.size(),
+                   kTableSubject, "group header");
+      for (uint32_t index = 0; index < size; index += kLaneCount) {
+        const Words gaps = LoadFields(groups.data(), low_bits, index);
+        const Words low = hn::And(gaps, user_mask);
+        Words high = hn::ShiftRightSame(gaps, user_bits);
+        if (high_bits > 0) [[unlikely]] {
+          const Words rest = LoadFields(groups.data() + high_offset, high_bits, index);
+          high = hn::Or(high, hn::ShiftLeftSame(rest, 32 - user_bits));
+        }
+        const Words sums = ComputePrefixSums(low);
+        const Words users = hn::And(hn::Add(gap_sum, sums), user_mask);
+        gap_sum = hn::Add(gap_sum, hn::BroadcastLane<kLaneCount - 1>(sums));
+        hn::Store(users, kWords, &users_[first + index]);
+        // A user index that wraps around carries into the item index.
+        hn::Store(hn::Sub(high, hn::VecFromMask(kWords, hn::Lt(users, low))), kWords,
+                  &item_deltas_[first + index]);
+        hn::Store(LoadFields(groups.data() + code_offset, header.code_bits, index), kWords,
+                  &codes_[first + index]);
+      }
+      groups = groups.subspan(byte_count);
     }
+    groups_ = groups;
+    last_user_ = users_[count - 1];
   }
 
-  void DecodeValues(uint64_t first, uint32_t count) {
-    const std::byte* const fields = block_.value_codes;
+  void DecodeValues(uint32_t count) {
     const float* const levels = block_.levels;
     const ValueCoding coding = block_.coding;
-    const size_t level_count = size_t{1} << coding.code_bits;
-    const bool has_few_levels =
-        coding.kind == ValueCoding::Kind::kLevels && level_count <= kLaneCount;
-    const auto few_levels = hn::LoadN(kFloats, levels, has_few_levels ? level_count : 0);
+    const size_t level_count =
+        coding.kind == ValueCoding::Kind::kLevels ? size_t{1} << coding.code_bits : 0;
+    if (level_count > kLaneCount) {
+      // Scalar loads are faster than a gather on AMD cores.
+#pragma GCC unroll 8
+      for (uint32_t index = 0; index < count; ++index) values_[index] = levels[codes_[index]];
+      return;
+    }
+    const auto few_levels = hn::LoadN(kFloats, levels, level_count);
     for (uint32_t index = 0; index < count; index += kLaneCount) {
-      const auto codes =
-          hn::BitCast(kIntegers, LoadFields(fields, coding.code_bits, first + index));
+      const auto codes = hn::BitCast(kIntegers, hn::Load(kWords, &codes_[index]));
       auto values = hn::BitCast(kFloats, codes);
-      if (has_few_levels) {
+      if (level_count > 0) {
         values = hn::TableLookupLanes(few_levels, hn::IndicesFromVec(kFloats, codes));
       } else if (coding.kind == ValueCoding::Kind::kGrid) {
         values =
@@ -204,77 +164,45 @@ class BlockDecoder {
       }
       hn::Store(values, kFloats, &values_[index]);
     }
-    if (coding.kind == ValueCoding::Kind::kEscapedLevels) {
-      ReplaceEscapeCodes(count);
-    } else if (coding.kind != ValueCoding::Kind::kLevels || has_few_levels) {
-      return;
-    }
-    // Scalar loads are faster than a gather on AMD cores.
-#pragma GCC unroll 8
-    for (uint32_t index = 0; index < count; ++index) {
-      values_[index] = levels[std::bit_cast<uint32_t>(values_[index])];
-    }
-  }
-
-  // values_ holds the codes.
-  void ReplaceEscapeCodes(uint32_t count) {
-    const Words escape_code = hn::Set(kWords, (1U << block_.coding.code_bits) - 1);
-    uint32_t indices[kChunkSize + kLaneCount];
-    size_t escape_count = 0;
-    for (uint32_t index = 0; index < count; index += kLaneCount) {
-      const Words codes = hn::BitCast(kWords, hn::Load(kFloats, &values_[index]));
-      const auto is_escape = hn::And(hn::Eq(codes, escape_code), hn::FirstN(kWords, count - index));
-      escape_count +=
-          hn::CompressStore(hn::Iota(kWords, index), is_escape, kWords, indices + escape_count);
-    }
-    RequireValid(escape_count * sizeof(uint16_t) <= escaped_levels_.size(), kTableSubject,
-                 "escape count");
-    for (size_t escape = 0; escape < escape_count; ++escape) {
-      uint16_t level = 0;
-      std::memcpy(&level, &escaped_levels_[escape * sizeof(level)], sizeof(level));
-      RequireValid(level < block_.level_count, kTableSubject, "escaped level");
-      values_[indices[escape]] = std::bit_cast<float>(uint32_t{level});
-    }
-    escaped_levels_ = escaped_levels_.subspan(escape_count * sizeof(uint16_t));
   }
 
   bool TryWriteWithoutJumps(uint32_t count) {
     auto* const output = reinterpret_cast<uint32_t*>(output_);
     Words delta_union = hn::Zero(kWords);
+    Words delta_sum = hn::Zero(kWords);
     for (size_t index = 0; index < count; index += kLaneCount) {
-      const Words deltas =
-          hn::IfThenElseZero(hn::FirstN(kWords, count - index),
-                             hn::Sub(hn::Load(kWords, &items_[kLaneCount + index]),
-                                     hn::LoadU(kWords, &items_[kLaneCount + index - 1])));
+      const Words deltas = hn::IfThenElseZero(hn::FirstN(kWords, count - index),
+                                              hn::Load(kWords, &item_deltas_[index]));
       delta_union = hn::Or(delta_union, deltas);
+      delta_sum = hn::Add(delta_sum, deltas);
       hn::StoreInterleaved2(
           hn::Or(hn::ShiftLeft<BlockEntry::kUserBits>(deltas), hn::Load(kWords, &users_[index])),
           hn::BitCast(kWords, hn::Load(kFloats, &values_[index])), kWords, output + 2 * index);
     }
     if (hn::ReduceMax(kWords, delta_union) > BlockEntry::kMaxItemDelta) return false;
+    last_item_ += hn::ReduceSum(kWords, delta_sum);
     output_ += count;
     return true;
   }
 
   void WriteWithJumps(uint32_t count) {
-    BlockWriter writer(output_, items_[kLaneCount - 1]);
+    BlockWriter writer(output_, last_item_);
     for (uint32_t index = 0; index < count; ++index) {
-      writer.Append(items_[kLaneCount + index], users_[index], values_[index]);
+      writer.Append(last_item_ += item_deltas_[index], users_[index], values_[index]);
     }
     output_ = writer.GetEnd();
   }
 
-  HWY_ALIGN uint32_t high_parts_[kChunkSize + 64 + kLaneCount];
   HWY_ALIGN uint32_t users_[kChunkSize];
+  HWY_ALIGN uint32_t item_deltas_[kChunkSize];
+  HWY_ALIGN uint32_t codes_[kChunkSize];
   HWY_ALIGN float values_[kChunkSize];
-  // The chunk's items start at kLaneCount, after the last item of the previous chunk.
-  HWY_ALIGN uint32_t items_[kLaneCount + kChunkSize];
   const PackedBlock& block_;
-  std::span<const std::byte> bitmap_;          // The part that has not been read.
-  std::span<const std::byte> escaped_levels_;  // Likewise.
+  const PackedGroupHeader* next_header_;
+  std::span<const std::byte> groups_;  // Those that have not been read.
   BlockEntry* output_;
-  uint32_t high_count_ = 0;
-  uint32_t zero_count_ = 0;
+  uint32_t last_user_ = 0;
+  uint32_t last_item_ = 0;
 };
 
 BlockEntry* DecodeBlockOnTarget(const PackedBlock& block, BlockEntry* output) {
@@ -312,26 +240,13 @@ Header ReadHeader(std::span<const std::byte> bytes) {
 PackedBlock ParseBlock(std::span<const std::byte> bytes, const Buffer& value_coding) {
   const auto header = ReadHeader<PackedBlockHeader>(bytes);
   const auto coding = ReadHeader<ValueCoding>(value_coding.AsSpan<std::byte>());
-  const uint64_t codes_offset =
-      sizeof(header) + CountFieldBytes(header.rating_count, header.low_bits);
-  uint64_t escapes_offset = codes_offset + CountFieldBytes(header.rating_count, coding.code_bits);
-  uint64_t escape_bytes = 0;
-  if (coding.kind == ValueCoding::Kind::kEscapedLevels && escapes_offset <= bytes.size()) {
-    escape_bytes = ReadHeader<uint32_t>(bytes.subspan(escapes_offset)) * sizeof(uint16_t);
-    escapes_offset += sizeof(uint32_t);
-  }
-  const uint64_t bitmap_offset = escapes_offset + escape_bytes;
-  RequireValid(header.user_bits <= BlockEntry::kUserBits && header.low_bits <= kMaxLowBits &&
-                   bitmap_offset + CountFieldBytes(header.rating_count, 1) <= bytes.size(),
+  const size_t header_bytes =
+      sizeof(header) + CountGroups(header.rating_count) * sizeof(PackedGroupHeader);
+  RequireValid(header.user_bits <= BlockEntry::kUserBits && header_bytes <= bytes.size(),
                kTableSubject, "block header");
-  return {header,
-          coding,
-          reinterpret_cast<const float*>(value_coding.data() + sizeof(coding)),
-          bytes.data() + sizeof(header),
-          bytes.data() + codes_offset,
-          bytes.subspan(bitmap_offset),
-          (value_coding.size() - sizeof(coding)) / sizeof(float),
-          bytes.subspan(escapes_offset, escape_bytes)};
+  return {header, coding, reinterpret_cast<const float*>(value_coding.data() + sizeof(coding)),
+          reinterpret_cast<const PackedGroupHeader*>(bytes.data() + sizeof(header)),
+          bytes.subspan(header_bytes)};
 }
 
 }  // namespace
@@ -352,12 +267,11 @@ void BlockTable::ValidateLayout(uint32_t column_count) const {
                    bounds.back() == entries.size() - kBlockPaddingBytes,
                kTableSubject, "offset table");
   const auto coding = ReadHeader<ValueCoding>(value_coding.AsSpan<std::byte>());
-  RequireValid(
-      coding.kind == ValueCoding::Kind::kLevels || coding.kind == ValueCoding::Kind::kEscapedLevels
-          ? coding.code_bits <= kMaxLevelBits &&
-                value_coding.size() >= sizeof(coding) + (sizeof(float) << coding.code_bits)
-          : coding.kind <= ValueCoding::Kind::kFloat && coding.code_bits <= 32,
-      kTableSubject, "value coding");
+  RequireValid(coding.kind == ValueCoding::Kind::kLevels
+                   ? coding.code_bits <= kMaxLevelBits &&
+                         value_coding.size() >= sizeof(coding) + (sizeof(float) << coding.code_bits)
+                   : coding.kind <= ValueCoding::Kind::kFloat && coding.code_bits <= 32,
+               kTableSubject, "value coding");
 }
 
 uint32_t BlockTable::GetRatingCount(uint32_t column) const {

@@ -30,5 +30,18 @@ TEST(HugePageCacheTest, JoinsAndSplitsTheReleasedPages) {
   EXPECT_EQ(std::ranges::count(kept.AsText(), 'k'), kept.size());
 }
 
+TEST(HugePageCacheTest, ReusesAdjacentPagesAtTheirAddress) {
+  EXPECT_FALSE(TryGrowHugePageCache(kHugePageBytes));
+  const ReleaseHandle cache = EnableHugePageCache();
+  ASSERT_TRUE(TryGrowHugePageCache(6 * kHugePageBytes));
+  const std::byte* const start = Buffer::Allocate(kHugePageBytes).data();
+  EXPECT_EQ(AllocateScratchBuffer(5 * kHugePageBytes + 1).data(), start);
+  EXPECT_EQ(GetHugePageCacheBytes(), 6 * kHugePageBytes);
+  EXPECT_EQ(AllocateFilledBuffer(4 * kHugePageBytes + 1, 'b').data(), start);
+  EXPECT_EQ(GetHugePageCacheBytes(), 5 * kHugePageBytes);  // Without the partly used page.
+  ShrinkHugePageCache(4 * kHugePageBytes);
+  EXPECT_EQ(GetHugePageCacheBytes(), kHugePageBytes);
+}
+
 }  // namespace
 }  // namespace dsgd

@@ -9,6 +9,7 @@
 #include <tuple>
 #include <vector>
 
+#include "model/blocks/block_format.h"
 #include "model/blocks/block_packer.h"
 #include "support/random_blocks.h"
 #include "unit/model/expect_error.h"
@@ -74,13 +75,13 @@ TEST_F(BlockTableTest, EveryTargetDecodesTheOriginalEntries) {
   }
 }
 
-TEST_F(BlockTableTest, EscapesTheRareLevelsOfAHeavyTail) {
+TEST_F(BlockTableTest, GivesShortCodesToTheFrequentLevelsOfAHeavyTail) {
   const auto draw_count = [this] {
     return std::floor(2e6F / static_cast<float>(1000 + random_() % 2000000));
   };
   const BlockSetShape shape{4, 6001, 1000, 1000};
   const auto unpacked = GenerateBlocks(shape, draw_count, random_);
-  BlockTable table = PackBlocks(unpacked);
+  const BlockTable table = PackBlocks(unpacked);
   for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
     hwy::SetSupportedTargetsForTest(target);
     ExpectSameEntries(unpacked, table);
@@ -88,9 +89,6 @@ TEST_F(BlockTableTest, EscapesTheRareLevelsOfAHeavyTail) {
   const size_t key_bytes =
       PackBlocks(GenerateBlocks(shape, [] { return 1; }, random_)).entries.size();
   EXPECT_LT(8 * (table.entries.size() - key_bytes), 6 * 4 * 6001);
-
-  table.value_coding = table.value_coding.Slice(0, table.value_coding.size() - sizeof(float));
-  ExpectError([&] { ListRatings(table); }, ErrorCode::kCorruption, "escaped level");
 }
 
 TEST_F(BlockTableTest, KeepsUpTo4096LevelsExactDespiteASpacing) {
@@ -131,7 +129,7 @@ TEST_F(BlockTableTest, TakesAtMostFourBytesPerRatingAtScale) {
       return static_cast<double>(PackBlocks(unpacked, GetValueSpacing(1)).entries.size()) /
              (2.0 * rating_count);
     };
-    EXPECT_LT(compute_bytes(CreateLevelSource(5)), 2.8);
+    EXPECT_LT(compute_bytes(CreateLevelSource(5)), 2.95);
     EXPECT_LT(compute_bytes(CreateNormalSource(3, 1)), 4);
   }
 }
@@ -143,10 +141,30 @@ TEST_F(BlockTableTest, TinyBlocksTakeFewBytes) {
   EXPECT_LT(PackBlocks(unpacked).entries.size(), 11 * 1000);
 }
 
-TEST_F(BlockTableTest, RejectsABitmapWithTooFewRatings) {
-  BlockTable table = PackBlocks(GenerateBlocks({1, 100, 50, 50}, CreateLevelSource(5), random_));
-  table.entries.mutable_data()[table.offsets.AsSpan<uint64_t>()[1] - 1] = std::byte{0};
-  ExpectError([&] { table.DecodeBlock(0); }, ErrorCode::kCorruption, "bitmap");
+TEST_F(BlockTableTest, RatingsOfPopularItemsTakeFewBits) {
+  constexpr uint32_t kUserCount = 100'000;
+  std::vector<BlockEntry> entries(kUserCount);
+  BlockWriter writer(entries.data());
+  for (uint32_t item = 0; item < 10'000; ++item) {
+    const uint32_t stride = item % 1000 == 0 ? 100 : kUserCount;
+    for (uint32_t user = random_() % stride; user < kUserCount; user += stride)
+      writer.Append(item, user, 1);
+  }
+  const auto rating_count = static_cast<uint64_t>(writer.GetEnd() - entries.data());
+  const UnpackedBlockTable unpacked{{0, rating_count}, Buffer::FromVector(std::move(entries))};
+  const BlockTable table = PackBlocks(unpacked);
+  ExpectSameEntries(unpacked, table);
+  // With one width for the whole block, a key would take 18 bits.
+  EXPECT_LT(8 * table.entries.size(), 14 * rating_count);
+}
+
+TEST_F(BlockTableTest, RejectsGroupsThatAreWiderThanTheBlockOrTheLevels) {
+  for (const size_t field :
+       {offsetof(PackedGroupHeader, gap_bits), offsetof(PackedGroupHeader, code_bits)}) {
+    BlockTable table = PackBlocks(GenerateBlocks({1, 100, 50, 50}, CreateLevelSource(5), random_));
+    table.entries.mutable_data()[sizeof(PackedBlockHeader) + field] = std::byte{20};
+    ExpectError([&] { table.DecodeBlock(0); }, ErrorCode::kCorruption, "group header");
+  }
 }
 
 }  // namespace
