@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
-#include <numbers>
 #include <numeric>
 
-#include "base/hash.h"
+#include "io/synthetic/planted_rows.h"
+#include "io/synthetic/random_streams.h"
 
 namespace dsgd {
 namespace {
@@ -29,136 +29,9 @@ constexpr double kSpectrumZipfOffset = 50;
 constexpr uint64_t kMaxLeafCount = 128;
 constexpr uint64_t kLeavesPerUser = 4;
 constexpr std::array<int, 8> kAncestorDepths = {0, 3, 5, 6, 7, 7, 7, 7};  // Equally likely.
-constexpr uint64_t kUserIdStride = 37;
-constexpr uint64_t kItemIdStride = 11;
-
-constexpr int kSignalRank = 8;
-constexpr float kMeanRating = 3.5F;
-constexpr float kBiasDeviation = 0.3F;
-constexpr float kSignalDeviation = 0.7F;
-
-// Independent random sequences.
-enum Stream : uint8_t {
-  kActivity,
-  kCluster,
-  kHit,
-  kDraws,
-  kNoise,
-  kUser,
-  kItem,
-  kCentroid,
-  kLeaves,
-};
-
-uint64_t GetRandomBits(uint64_t key, Stream stream, uint64_t counter) {
-  return HashCounter(HashCounter(key, stream), counter);
-}
 
 uint64_t ScaleByFraction(uint64_t value, uint64_t numerator, uint64_t denominator) {
   return static_cast<unsigned __int128>(value) * numerator / denominator;
-}
-
-// Returns a uniform value in (0, 1).
-double ToUniform(uint64_t bits) { return (static_cast<uint32_t>(bits >> 32) + 0.5) * 0x1p-32; }
-
-// Returns a nearly normal value with mean 0 and variance 1: a sum of four uniform values.
-float ToNormal(uint64_t bits) {
-  const auto sum = static_cast<int>((bits & 0xffff) + (bits >> 16 & 0xffff) +
-                                    (bits >> 32 & 0xffff) + (bits >> 48));
-  return static_cast<float>(sum - 2 * 0xffff) * (1.7320508F / 65536);
-}
-
-// Returns a log-logistic value with median 1 and tail exponent 1.6.
-double ToHeavyTailed(uint64_t bits) {
-  const double uniform = ToUniform(bits);
-  const double root = std::sqrt(uniform / (1 - uniform));
-  return root * std::sqrt(std::sqrt(root));
-}
-
-// A user, an item or a cluster centroid.
-struct PlantedRow {
-  // Each factor is a uniform odd integer in [-255, 255].
-  static constexpr float kFactorVariance = 21845;
-
-  PlantedRow(uint64_t key, Stream stream, uint64_t index)
-      : factor_bits(GetRandomBits(key, stream, index)), other_bits(MixBits(factor_bits)) {}
-
-  int GetFactor(int index) const {
-    return 2 * static_cast<int>(factor_bits >> 8 * index & 255) - 255;
-  }
-  float GetBias() const { return kBiasDeviation * ToNormal(other_bits); }
-  // Ids increase with the index, with random gaps.
-  uint64_t GetId(uint64_t index, uint64_t stride) const {
-    return 1 + index * stride + ReduceToRange(other_bits << 40, stride);
-  }
-
-  // The signs of 128 further factors.
-  std::array<uint64_t, 2> GetSigns() const {
-    return {HashCounter(factor_bits, 0), HashCounter(factor_bits, 1)};
-  }
-
-  uint64_t factor_bits;
-  uint64_t other_bits;
-};
-
-// Returns the product of dimensions 8 to 127, with variance 1. Each octave of them has an equal
-// share.
-float MultiplyWeakFactors(const std::array<uint64_t, 2>& left,
-                          const std::array<uint64_t, 2>& right) {
-  float product = 0;
-  for (const int first : {8, 16, 32, 64}) {
-    const uint64_t differences = first == 64
-                                     ? left[1] ^ right[1]
-                                     : (left[0] ^ right[0]) >> first & ((uint64_t{1} << first) - 1);
-    product += static_cast<float>(first - 2 * std::popcount(differences)) /
-               std::sqrt(static_cast<float>(4 * first));
-  }
-  return product;
-}
-
-// A user's noise-free rating of any item. Half of the variance comes from the user's cluster.
-class UserTaste {
- public:
-  UserTaste(const PlantedRow& user, const PlantedRow& centroid, bool has_spectrum)
-      : offset_(kMeanRating + user.GetBias()),
-        has_spectrum_(has_spectrum),
-        signs_(user.GetSigns()) {
-    for (int index = 0; index < kSignalRank; ++index) {
-      factors_[index] = user.GetFactor(index) + centroid.GetFactor(index);
-    }
-  }
-
-  float ComputeScore(const PlantedRow& item) const {
-    static_assert(2 * kSignalRank == 4 * 4);
-    constexpr float kScale = kSignalDeviation / (4 * PlantedRow::kFactorVariance);
-    int product = 0;
-#pragma GCC unroll 8
-    for (int index = 0; index < kSignalRank; ++index) {
-      product += factors_[index] * item.GetFactor(index);
-    }
-    float signal = kScale * static_cast<float>(product);
-    if (has_spectrum_) {
-      signal = (signal + kSignalDeviation * MultiplyWeakFactors(signs_, item.GetSigns())) /
-               std::numbers::sqrt2_v<float>;
-    }
-    return offset_ + item.GetBias() + signal;
-  }
-
- private:
-  float offset_;
-  bool has_spectrum_;
-  std::array<uint64_t, 2> signs_;
-  std::array<int, kSignalRank> factors_;
-};
-
-// Ratings are multiples of 0.01, so that they are short in CSV. They are not clipped.
-float ComputeValue(const SyntheticSpec& spec, float score, uint64_t noise_bits) {
-  if (spec.HasPlayCounts()) {
-    const double count = 1 + 0.2 * score * score * ToHeavyTailed(noise_bits);
-    return static_cast<float>(static_cast<int>(std::min(count, 10'000.0)));
-  }
-  const float hundredths = 100 * (score + static_cast<float>(spec.noise) * ToNormal(noise_bits));
-  return static_cast<float>(static_cast<int>(hundredths + std::copysign(0.5F, hundredths))) / 100;
 }
 
 uint64_t ComputeUserCount(const SyntheticSpec& spec) {
@@ -252,7 +125,8 @@ std::vector<uint32_t> SyntheticDataset::ComputeUserRowCounts(uint64_t training_c
   const uint64_t first_user = GetFirstUser(training_chunk);
   std::vector<int64_t> weights(GetFirstUser(training_chunk + 1) - first_user);
   for (size_t index = 0; index < weights.size(); ++index) {
-    const double weight = ToHeavyTailed(GetRandomBits(key_, kActivity, first_user + index));
+    const double weight =
+        ToHeavyTailed(GetRandomBits(key_, RandomStream::kActivity, first_user + index));
     weights[index] = 1 + static_cast<int64_t>(1024 * std::min(weight, 400.0));
   }
   const auto max_extra_rows =
@@ -274,7 +148,7 @@ std::vector<uint32_t> SyntheticDataset::ComputeUserRowCounts(uint64_t training_c
 }
 
 uint64_t SyntheticDataset::GetUserCluster(uint64_t user) const {
-  return ReduceToRange(GetRandomBits(key_, kCluster, user), cluster_count_);
+  return ReduceToRange(GetRandomBits(key_, RandomStream::kCluster, user), cluster_count_);
 }
 
 // An item's index is its popularity rank, and the low bits of the index are its cluster.
@@ -295,12 +169,12 @@ void SyntheticDataset::DrawUserItems(uint64_t user, uint32_t training_count, uin
   const double hit_probability =
       spec_.hit_share * static_cast<double>(spec_.rating_count) / static_cast<double>(user_count_);
   if (items.GetItems().size() < training_count &&
-      ToUniform(GetRandomBits(key_, kHit, user)) < hit_probability) {
+      ToUniform(GetRandomBits(key_, RandomStream::kHit, user)) < hit_probability) {
     items.Insert(item_count_);
   }
   const uint64_t cluster = GetUserCluster(user);
-  const uint64_t leaves = GetRandomBits(key_, kLeaves, user);  // One per byte.
-  const uint64_t draw_key = GetRandomBits(key_, kDraws, user);
+  const uint64_t leaves = GetRandomBits(key_, RandomStream::kLeaves, user);  // One per byte.
+  const uint64_t draw_key = GetRandomBits(key_, RandomStream::kDraws, user);
   for (uint64_t draw = 0; items.GetItems().size() < count; ++draw) {
     const uint64_t bits = HashCounter(draw_key, draw);
     if (HasSpectrum()) {
@@ -332,17 +206,12 @@ RatingBatch SyntheticDataset::GenerateChunk(uint64_t chunk) const {
     const uint32_t begin = spec_.is_test_split ? training_count : 0;
     const uint32_t end = training_count + (spec_.is_test_split ? test_count : 0);
     DrawUserItems(user, training_count, end, items);
-    const PlantedRow user_row(key_, kUser, user);
-    const UserTaste taste(user_row, PlantedRow(key_, kCentroid, GetUserCluster(user)),
-                          HasSpectrum());
-    const uint64_t noise_key = GetRandomBits(key_, kNoise, user);
-    user_ids.insert(user_ids.end(), end - begin, user_row.GetId(user, kUserIdStride));
-    for (const uint64_t item : items.GetItems().subspan(begin)) {
-      const PlantedRow item_row(key_, kItem, item);
-      item_ids.push_back(item_row.GetId(item, kItemIdStride));
-      values.push_back(
-          ComputeValue(spec_, taste.ComputeScore(item_row), HashCounter(noise_key, item)));
-    }
+    const size_t first_row = values.size();
+    user_ids.insert(user_ids.end(), end - begin, GetPlantedUserId(key_, user));
+    item_ids.insert(item_ids.end(), items.GetItems().begin() + begin, items.GetItems().end());
+    values.resize(item_ids.size());
+    ComputePlantedRatings(spec_, key_, user, GetUserCluster(user),
+                          std::span(item_ids).subspan(first_row), values.data() + first_row);
     ++user;
   }
   return {IdColumn(std::move(user_ids)), IdColumn(std::move(item_ids)), std::move(values)};

@@ -1,4 +1,5 @@
 #include <fmt/ranges.h>
+#include <hwy/targets.h>
 
 #include <bit>
 #include <cmath>
@@ -18,6 +19,8 @@ struct Rating {
   uint64_t user;
   uint64_t item;
   float value;
+
+  bool operator==(const Rating&) const = default;
 };
 
 std::vector<Rating> GenerateRatings(const SyntheticSpec& spec) {
@@ -56,6 +59,20 @@ void CheckCountsAndPairs(SyntheticSpec spec) {
   const auto get_pair = [](const Rating& rating) { return std::pair(rating.user, rating.item); };
   std::ranges::sort(ratings, {}, get_pair);
   EXPECT_EQ(std::ranges::adjacent_find(ratings, {}, get_pair), ratings.end());
+}
+
+TEST_F(SyntheticSourceTest, EveryTargetGeneratesTheSameRatings) {
+  for (const Objective kind : {Objective::kRatings, Objective::kPlays}) {
+    for (const SyntheticShape shape : {SyntheticShape::kClusters, SyntheticShape::kSpectrum}) {
+      const SyntheticSpec spec{.rating_count = 50'000, .kind = kind, .shape = shape};
+      const std::vector<Rating> expected = GenerateRatings(spec);
+      for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+        hwy::SetSupportedTargetsForTest(target);
+        EXPECT_TRUE(GenerateRatings(spec) == expected) << hwy::TargetName(target);
+      }
+      hwy::SetSupportedTargetsForTest(0);
+    }
+  }
 }
 
 TEST_F(SyntheticSourceTest, HasExactCountsAndDistinctPairsAtEverySize) {
