@@ -5,20 +5,21 @@
 #include <ranges>
 
 #include "base/error.h"
+#include "base/packed_words.h"
 
 namespace dsgd {
 namespace {
 
 constexpr size_t kMaxRequestsPerSource = 3;
+// The transport reassembles only the slices that span two of its chunks.
+constexpr uint64_t kMaxSliceBytes = 32 << 10;
 
 uint64_t GetPartBytes(const std::vector<uint64_t>& buffer_sizes) {
   return std::clamp<uint64_t>(std::reduce(buffer_sizes.begin(), buffer_sizes.end()) / 16, 256 << 10,
                               4 << 20);
 }
 
-}  // namespace
-
-RatingsPart RatingsPart::Slice(const std::vector<Buffer>& buffers, uint32_t index) {
+RatingsPart SliceBuffers(const std::vector<Buffer>& buffers, uint32_t index) {
   RatingsPart part{index};
   for (const Buffer& buffer : buffers) part.buffer_sizes.push_back(buffer.size());
   uint64_t remaining_bytes = GetPartBytes(part.buffer_sizes);
@@ -26,10 +27,19 @@ RatingsPart RatingsPart::Slice(const std::vector<Buffer>& buffers, uint32_t inde
   for (const Buffer& buffer : buffers) {
     const uint64_t offset = std::min(skipped_bytes, buffer.size());
     const uint64_t size = std::min(remaining_bytes, buffer.size() - offset);
-    if (size > 0) part.slices.push_back(buffer.Slice(offset, size));
+    for (uint64_t start = 0; start < size; start += kMaxSliceBytes)
+      part.slices.push_back(buffer.Slice(offset + start, std::min(kMaxSliceBytes, size - start)));
     skipped_bytes -= offset;
     remaining_bytes -= size;
   }
+  return part;
+}
+
+}  // namespace
+
+RatingsPart RatingsPart::Slice(const std::vector<Buffer>& buffers, uint32_t index) {
+  RatingsPart part = SliceBuffers(buffers, index);
+  for (Buffer& slice : part.slices) slice = PackWords(slice);
   return part;
 }
 
@@ -83,14 +93,13 @@ void SegmentFetcher::AcceptPart(uint32_t node, const RatingsPart& part) {
   }
   (node == owner_ ? owner_requests_ : other_requests_).erase(part.index);
   if (missing_parts_.erase(part.index) == 0) return;
-  std::vector<Buffer> targets = RatingsPart::Slice(buffers_, part.index).slices;
-  if (buffers_.empty() ||
-      !std::ranges::equal(targets, part.slices, {}, &Buffer::size, &Buffer::size)) {
+  std::vector<Buffer> targets = SliceBuffers(buffers_, part.index).slices;
+  if (buffers_.empty() || targets.size() != part.slices.size()) {
     throw Error(ErrorCode::kCorruption, "part {} of a segment does not match its buffer sizes",
                 part.index);
   }
   for (size_t index = 0; index < targets.size(); ++index) {
-    std::ranges::copy(part.slices[index].AsSpan<std::byte>(), targets[index].mutable_data());
+    UnpackWords(part.slices[index], targets[index].AsMutableSpan<std::byte>());
   }
 }
 

@@ -18,7 +18,7 @@ struct RatingsPart {
 
   uint32_t index = 0;
   std::vector<uint64_t> buffer_sizes;  // Of the whole encoding.
-  std::vector<Buffer> slices;
+  std::vector<Buffer> slices;          // Results of PackWords.
 };
 
 // The owner alone suffices, so the other member's replies may be late or never come.
