@@ -3,7 +3,10 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <utility>
+
+#include "model/pass.h"
 #include "model/schedule/warm_start.h"
+#include "worker/run/page_reserve.h"
 
 namespace dsgd {
 namespace {
@@ -107,6 +110,11 @@ void IngestHost::StartSlot(uint32_t index, const std::vector<uint32_t>& replacem
   };
   callbacks.on_finished = [this, &slot](IngestResult result) {
     slot.heap_reservation.reset();
+    if (result.segment) {
+      slot.page_reservation = ReserveReplicaPages(
+          *result.segment, GetRowBytes(context_.options), context_.definition.replica_count(),
+          context_.worker.link.GetIdentity().memory_limit_bytes, context_.executor);
+    }
     slot.result = std::move(result);
     context_.on_state_changed();
   };

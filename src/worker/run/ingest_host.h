@@ -52,6 +52,7 @@ class IngestHost {
     std::unique_ptr<Ingest> ingest;
     std::optional<IngestResult> result;
     ReleaseHandle heap_reservation;
+    ReleaseHandle page_reservation;
     std::map<uint32_t, ReleaseHandle> shard_fetches;
   };
 

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "base/background_release.h"
 #include "base/proto.h"
 
 namespace dsgd {
@@ -174,6 +175,8 @@ void WorkerRun::SetPass(const Buffer& encoded_spec, bool is_checkpoint) {
     training_start_ = {context_.loop.GetTime(), executor_.GetTaskTime(), GetTrainingByteCount()};
   }
   PassOrder order{PassSpec::Decode(encoded_spec), encoded_spec, is_checkpoint};
+  if (page_cache_ && GetPass() && order.spec.index > GetPass()->spec.index)
+    ReleaseInBackground(executor_, std::move(page_cache_));
   if (host_) {
     host_->SetPass(std::move(order));
   } else if (!order_ || order.spec.index > order_->spec.index) {

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/huge_pages.h"
 #include "base/release_handle.h"
 #include "worker/metered_executor.h"
 #include "worker/metered_network.h"
@@ -63,6 +64,8 @@ class WorkerRun {
   const TrainingOptions options_;
   std::shared_ptr<const Placement> placement_;
 
+  // Until the first pass has allocated the rows, in the pages that ingest has released.
+  ReleaseHandle page_cache_ = EnableHugePageCache();
   std::optional<SegmentRestorer> restorer_;  // Always set.
   std::optional<IngestHost> ingest_;
   bool has_stalled_read_ = false;

@@ -1,0 +1,40 @@
+#include "worker/run/page_reserve.h"
+
+#include <algorithm>
+#include <atomic>
+#include <memory>
+
+#include "base/huge_pages.h"
+#include "base/resident_size.h"
+
+namespace dsgd {
+
+ReleaseHandle ReserveReplicaPages(const SegmentData& segment, size_t row_bytes,
+                                  uint32_t replica_count, uint64_t memory_limit_bytes,
+                                  Executor& executor) {
+  constexpr int64_t kStepBytes = 16 * kHugePageBytes;
+  replica_count = std::min(replica_count, segment.grid.segment_count);
+  size_t byte_count = 0;
+  for (const Buffer& buffer : segment.Encode())
+    byte_count += (replica_count - 1) * RoundDownToHugePages(buffer.size());
+  for (const StripeData& stripe : segment.stripes) {
+    for (const size_t row_count : {stripe.GetUserCount(), stripe.GetItemCount()})
+      byte_count += replica_count * RoundDownToHugePages(row_count * row_bytes);
+  }
+  const size_t cached_bytes = GetHugePageCacheBytes();
+  if (cached_bytes > byte_count)
+    executor.Submit([size = cached_bytes - byte_count] { ShrinkHugePageCache(size); });
+  if (cached_bytes >= byte_count) return {};
+  const auto missing_bytes = std::make_shared<std::atomic<int64_t>>(byte_count - cached_bytes);
+  // Half of the threads leave the processors that the network needs.
+  for (size_t task = 0; 2 * task < executor.GetThreadCount(); ++task) {
+    executor.Submit([missing_bytes, memory_limit_bytes] {
+      while ((*missing_bytes -= kStepBytes) >= 0 && GetResidentBytes() < memory_limit_bytes / 2 &&
+             TryGrowHugePageCache(kStepBytes)) {
+      }
+    });
+  }
+  return MakeReleaseHandle([missing_bytes] { *missing_bytes = 0; });
+}
+
+}  // namespace dsgd
