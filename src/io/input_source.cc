@@ -16,7 +16,7 @@ using proto::input::SplitDescriptor;
 
 // A synthetic source has about this many splits, of at most kMaxChunksPerSplit chunks each.
 constexpr uint64_t kSyntheticSplitCount = 1024;
-constexpr uint64_t kMaxChunksPerSplit = 32;
+constexpr uint64_t kMaxChunksPerSplit = 16;
 
 void ListSyntheticSplits(const SyntheticSpec& spec, bool is_validation, InputListing& listing) {
   const SyntheticDataset dataset(spec);

@@ -15,7 +15,7 @@ template <typename T>
 class Array {
  public:
   Array() = default;
-  explicit Array(size_t size) : buffer_(Buffer::Allocate(size * sizeof(T))) {}
+  explicit Array(size_t size) : buffer_(AllocateScratchBuffer(size * sizeof(T))) {}
 
   static Array CreateZeroed(size_t size) {
     Array array(size);

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <cstring>
 #include <string_view>
+#include <utility>
 
 #include "ingest/shuffle/byte_stream.h"
 
@@ -29,11 +30,15 @@ class BitWriter {
   }
 
   // Writes the exponential Golomb code of `order`, which suits numbers near 2^order.
-  void WriteNumber(uint64_t number, uint32_t order) {
+  [[gnu::always_inline]] void WriteNumber(uint64_t number, uint32_t order) {
     const uint64_t shifted = number + (uint64_t{1} << order);
     const uint32_t bit_count = 63 - __builtin_clzll(shifted);
-    WriteBits(uint64_t{1} << (bit_count - order), bit_count - order + 1);
-    WriteBits(shifted ^ uint64_t{1} << bit_count, bit_count);
+    uint32_t zero_count = bit_count - order;
+    if (zero_count + bit_count >= kMaxFieldBits) [[unlikely]] {
+      WriteBits(0, std::exchange(zero_count, 0));
+    }
+    WriteBits((2 * (shifted ^ uint64_t{1} << bit_count) + 1) << zero_count,
+              zero_count + 1 + bit_count);
   }
 
   char* GetEnd() const { return output_ + (pending_bit_count_ + 7) / 8; }

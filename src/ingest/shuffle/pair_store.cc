@@ -11,6 +11,7 @@ namespace dsgd::shuffle {
 namespace {
 
 constexpr uint64_t kMinCompactionBytes = 16 << 10;
+constexpr size_t kSparePageBytes = 4 * kHugePageBytes;
 
 }  // namespace
 
@@ -99,7 +100,7 @@ void PairStore::BufferRuns(const RowBatch& batch, Writer& writer) {
     const uint32_t stripe = run.stripe - first_stripe_;
     RunBuffer& buffer = writer.buffers[stripe];
     if (!buffer.HasRoom(run.row_count)) [[unlikely]] {
-      if (FlushBuffer(buffer, stripes_[stripe])) CompactLog(stripes_[stripe]);
+      FlushBuffer(buffer, stripes_[stripe]);
     }
     ItemValue* output = buffer.AppendRun(*user++, run.user.payload, run.row_count);
     const uint32_t* item = &writer.items[run.first_row];
@@ -115,13 +116,22 @@ void PairStore::BufferRuns(const RowBatch& batch, Writer& writer) {
   log_bytes_ += (batch.rows.size() + batch.runs.size()) * sizeof(ItemValue);
 }
 
-bool PairStore::FlushBuffer(RunBuffer& buffer, Stripe& stripe) {
-  const std::lock_guard lock(stripe.mutex);
-  stripe.log.TakeRuns(buffer);
-  return pair_counter_.HasRepeats() &&
-         stripe.log.GetByteCount() >=
-             std::max(kMinCompactionBytes, kLogGrowthFactor * stripe.compacted_bytes) &&
-         !std::exchange(stripe.is_compacting, true);
+void PairStore::FlushBuffer(RunBuffer& buffer, Stripe& stripe) {
+  std::unique_lock lock(stripe.mutex);
+  const bool has_new_huge_page = stripe.log.TakeRuns(buffer);
+  const bool should_compact =
+      pair_counter_.HasRepeats() &&
+      stripe.log.GetByteCount() >=
+          std::max(kMinCompactionBytes, kLogGrowthFactor * stripe.compacted_bytes) &&
+      !std::exchange(stripe.is_compacting, true);
+  lock.unlock();
+  if (should_compact) CompactLog(stripe);
+  // Every thread needs each stripe's lock within a millisecond, and a new huge page can take
+  // several. So the pages of later chunks are touched here.
+  for (int count = 0; has_new_huge_page && count < 2 && GetHugePageCacheBytes() < kSparePageBytes;
+       ++count) {
+    TryGrowHugePageCache(kHugePageBytes);
+  }
 }
 
 void PairStore::Seal() {

@@ -63,8 +63,7 @@ class PairStore {
   std::unique_ptr<Writer> TakeWriter();
   void IndexIds(const RowBatch& batch, Writer& writer);
   void BufferRuns(const RowBatch& batch, Writer& writer);
-  // Returns whether the caller must compact the stripe's log.
-  bool FlushBuffer(RunBuffer& buffer, Stripe& stripe);
+  void FlushBuffer(RunBuffer& buffer, Stripe& stripe);
   void CompactLog(Stripe& stripe);
 
   const uint32_t first_stripe_;

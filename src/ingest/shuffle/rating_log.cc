@@ -30,13 +30,16 @@ void ChunkList::Splice(ChunkList other) {
   std::ranges::move(other.chunks_, std::back_inserter(chunks_));
 }
 
-void RatingLog::TakeRuns(RunBuffer& buffer) {
+bool RatingLog::TakeRuns(RunBuffer& buffer) {
   if (buffer.capacity_ == 0) {
     buffer.entries_ = std::make_unique_for_overwrite<ItemValue[]>(RunBuffer::kCapacity);
     buffer.capacity_ = RunBuffer::kCapacity;
   }
   const size_t size = std::exchange(buffer.size_, 0);
-  if (size > 0) std::copy_n(buffer.entries_.get(), size, entries_.Allocate(size).data());
+  if (size == 0) return false;
+  ItemValue* const output = entries_.Allocate(size).data();
+  std::copy_n(buffer.entries_.get(), size, output);
+  return reinterpret_cast<uintptr_t>(output) % kHugePageBytes == 0;
 }
 
 template <typename Visitor>

@@ -109,8 +109,8 @@ class RunBuffer {
 
 class RatingLog {
  public:
-  // Moves the runs of `buffer` to the log.
-  void TakeRuns(RunBuffer& buffer);
+  // Moves the runs of `buffer` to the log. Returns whether they start a huge page.
+  bool TakeRuns(RunBuffer& buffer);
 
   void Splice(RatingLog other) { entries_.Splice(std::move(other.entries_)); }
   uint64_t GetByteCount() const { return entries_.size() * sizeof(ItemValue); }

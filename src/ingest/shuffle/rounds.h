@@ -123,8 +123,10 @@ struct Partitions {
 struct BuiltSegment {
   InputFacts facts;
   Partitions partitions;
-  std::vector<IdColumn> item_ids;  // By bucket. Empty unless the job samples users.
-  SegmentRoutes routes;
+  // Both are empty unless the job samples users. The second has each rated stop's index in the
+  // first.
+  std::unique_ptr<SharedIdTable> item_table;
+  Array<uint32_t> stop_items;
   SegmentData segment;
 };
 

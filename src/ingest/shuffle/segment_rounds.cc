@@ -22,18 +22,15 @@ void SendCoreParts(const SegmentData& segment, RoundContext& context, const Outb
   });
 }
 
-// Returns SegmentData::item_hashes.
-Buffer HashRouteItems(const SegmentItems& items, const SegmentRoutes& routes,
-                      RoundContext& context) {
-  std::vector<uint64_t> hashes(routes.routes.offsets.AsSpan<uint64_t>().back());
+// Calls visit(stop, item) in parallel, with the dictionary index of each rated stop.
+void VisitRatedStops(const SegmentItems& items, const SegmentRoutes& routes, RoundContext& context,
+                     const auto& visit) {
   context.RunParallel(routes.stops.size(), [&](size_t bucket) {
-    const IdColumn ids = items.CopyIds(bucket);
-    for (size_t index = 0; index < ids.size(); ++index) {
-      const uint32_t stop = routes.stops[bucket][index];
-      if (stop != kNoStop) hashes[stop] = ComputeItemHash(ids[index], context.spec.options.seed);
+    for (auto item = items.GetBucket(bucket).begin(); const uint32_t stop : routes.stops[bucket]) {
+      if (stop != kNoStop) visit(stop, *item);
+      ++item;
     }
   });
-  return Buffer::FromVector(std::move(hashes));
 }
 
 // Returns StripeContext::is_new_item.
@@ -54,42 +51,48 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
                       {std::move(previous.users.partition), std::move(previous.item_partition)}};
   const InputFacts& facts = result.facts;
   if (facts.layout.stripe_count == 0) return result;
-  result.routes = BuildRoutes(UnpackBundles(std::move(input.bundles), 0, facts.layout.grid.size),
-                              facts.layout.grid, context.spec.worker_index,
-                              context.HasEvaluationRoutes(facts), context.executor);
+  SegmentRoutes routes = BuildRoutes(
+      UnpackBundles(std::move(input.bundles), 0, facts.layout.grid.size), facts.layout.grid,
+      context.spec.worker_index, context.HasEvaluationRoutes(facts), context.executor);
   const StripeContext stripe_context = {
       .summary = facts.summary,
       .converter = ValueConverter(context.spec.options.objective),
       .user_hash_key = context.GetKey(Side::kUsers),
-      .items = LocateItems(*previous.items, result.routes, context.executor),
+      .items = LocateItems(*previous.items, routes, context.executor),
       .is_refit = context.spec.options.refit,
       .clips_outliers = GetTraits(context.spec.options.objective).clips_outliers,
-      .is_new_item = FlagNewItems(*previous.items, result.routes)};
-  if (context.HasUserSample() && facts.held_out_count > 0) {
-    result.item_ids.resize(facts.layout.grid.size);
-    context.RunParallel(facts.layout.grid.size, [&](size_t bucket) {
-      result.item_ids[bucket] = previous.items->CopyIds(bucket);
+      .is_new_item = FlagNewItems(*previous.items, routes)};
+  const uint64_t stop_count = routes.routes.offsets.AsSpan<uint64_t>().back();
+  std::vector<uint64_t> item_hashes(context.spec.keeps_known_items ? stop_count : 0);
+  if (!item_hashes.empty()) {
+    VisitRatedStops(*previous.items, routes, context, [&](uint32_t stop, uint32_t item) {
+      item_hashes[stop] =
+          ComputeItemHash(previous.users.item_table->GetId(item), context.spec.options.seed);
     });
   }
-  const Buffer item_hashes = context.spec.keeps_known_items
-                                 ? HashRouteItems(*previous.items, result.routes, context)
-                                 : Buffer();
+  if (context.HasUserSample() && facts.held_out_count > 0) {
+    result.item_table = std::move(previous.users.item_table);
+    result.stop_items = Array<uint32_t>(stop_count);
+    VisitRatedStops(*previous.items, routes, context,
+                    [&](uint32_t stop, uint32_t item) { result.stop_items[stop] = item; });
+  }
+  routes.stops = {};
   previous.items.reset();
   previous.users.item_table.reset();
   result.segment = {.grid = facts.layout.grid,
                     .segment = context.spec.worker_index,
-                    .routes = result.routes.routes,
-                    .evaluation_routes = result.routes.evaluation_routes,
+                    .routes = routes.routes,
+                    .evaluation_routes = routes.evaluation_routes,
                     .keeps_known_items = context.spec.keeps_known_items,
-                    .item_hashes = item_hashes};
+                    .item_hashes = Buffer::FromVector(std::move(item_hashes))};
   result.segment.ComputeHopMasks();
   result.segment.stripes.resize(facts.layout.stripe_count);
   context.RunParallel(facts.layout.stripe_count, [&](size_t index) {
     BuiltStripe built = BuildStripe(static_cast<uint32_t>(facts.layout.first_stripe + index),
                                     std::move(previous.users.groups[index]), stripe_context);
-    HomeColumn home = std::move(result.routes.home_columns[index]);
+    HomeColumn home = std::move(routes.home_columns[index]);
     built.data.item_ids = home.ids.Encode();
-    built.data.head_stops = result.routes.head_stops;
+    built.data.head_stops = routes.head_stops;
     double square_sum = 0;
     for (const uint64_t count : home.rating_counts) {
       square_sum += static_cast<double>(count) * static_cast<double>(count);
@@ -101,7 +104,7 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
       *built.statistics.mutable_refit() = MeasureRefitPairs(built.data, facts.layout.grid.size);
     }
     Totals totals;
-    totals.set_head_item_count(result.routes.head_item_count);
+    totals.set_head_item_count(routes.head_item_count);
     *totals.add_stripes() = std::move(built.statistics);
     if (context.HasUserSample() && !built.data.validation.entries.empty()) {
       *totals.mutable_sample_candidates() =
@@ -125,8 +128,10 @@ SampledSegment SampleUsers(BuiltSegment previous, RoundContext& context, RoundIn
   if (facts.summary.head_item_count > 0) SendCoreParts(result.segment, context, outbox);
   if (!sample.empty()) result.max_sampled_hash = sample.rbegin()->hash();
   if (!sample.empty() && facts.layout.stripe_count > 0) {
-    SendSampledPairs(sample, context.GetSampleSpec(facts), previous.item_ids, previous.routes,
-                     result.segment, context.executor, outbox);
+    SendSampledPairs(
+        sample, context.GetSampleSpec(facts),
+        [&](uint32_t stop) { return previous.item_table->GetId(previous.stop_items[stop]); },
+        result.segment, context.executor, outbox);
   }
   return result;
 }

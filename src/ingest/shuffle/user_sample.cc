@@ -94,28 +94,16 @@ void SelectSample(SampleCandidates& candidates, const SampleSpec& spec) {
 }
 
 void SendSampledPairs(const SampleCandidates& sample, const SampleSpec& spec,
-                      const std::vector<IdColumn>& item_ids, const SegmentRoutes& routes,
-                      SegmentData& segment, Executor& executor, const Outbox& outbox) {
+                      const std::function<IdView(uint32_t stop)>& get_item_id, SegmentData& segment,
+                      Executor& executor, const Outbox& outbox) {
   AssignSlots(sample, segment);
-  const auto column_offsets = routes.routes.offsets.AsSpan<uint64_t>();
-  // By stop: the bucket and the index in the bucket's list. A relay stop has neither.
-  std::vector<std::pair<uint32_t, uint32_t>> items(column_offsets.back(), {0, kNoStop});
-  RunParallelFor(executor, routes.stops.size(), [&](size_t bucket) {
-    for (size_t index = 0; index < routes.stops[bucket].size(); ++index) {
-      if (const uint32_t stop = routes.stops[bucket][index]; stop != kNoStop) {
-        items[stop] = {bucket, index};
-      }
-    }
-  });
+  const auto column_offsets = segment.routes.offsets.AsSpan<uint64_t>();
   RunParallelFor(executor, segment.stripes.size(), [&](size_t stripe) {
     std::map<uint32_t, ByteWriter> columns;
     for (const StopPair pair : FindSampledPairs(segment.stripes[stripe], spec, column_offsets)) {
       const auto column_end = std::ranges::upper_bound(column_offsets, pair.stop);
-      const auto [bucket, index] = items[pair.stop];
-      RequireValid(bucket < item_ids.size() && index < item_ids[bucket].size(), kIngestSubject,
-                   "item route");
       ByteWriter& column = columns[static_cast<uint32_t>(column_end - column_offsets.begin() - 1)];
-      column.AppendCountedId(item_ids[bucket][index], pair.slot_and_role);
+      column.AppendCountedId(get_item_id(pair.stop), pair.slot_and_role);
       if (pair.slot_and_role % 2 == 1) column.AppendUint32(std::bit_cast<uint32_t>(pair.value));
     }
     std::vector<OutgoingPiece> pieces;

@@ -31,10 +31,9 @@ SampleCandidates ListSampleCandidates(const StripeData& stripe, const SampleSpec
 void SelectSample(SampleCandidates& candidates, const SampleSpec& spec);
 
 // Sets the sampled users of each stripe, and sends their pairs to the items' home columns.
-// `item_ids` are the segment's lists by bucket, to which routes.stops refers.
 void SendSampledPairs(const SampleCandidates& sample, const SampleSpec& spec,
-                      const std::vector<IdColumn>& item_ids, const SegmentRoutes& routes,
-                      SegmentData& segment, Executor& executor, const Outbox& outbox);
+                      const std::function<IdView(uint32_t stop)>& get_item_id, SegmentData& segment,
+                      Executor& executor, const Outbox& outbox);
 
 // Returns StripeData::sampled_pairs from the pieces sent to one home column.
 Buffer CollectSampledPairs(const Pieces& pieces, const StripeData& stripe, uint64_t seed);
