@@ -108,7 +108,8 @@ std::vector<std::vector<uint32_t>> ComputeTargets(const PlacementInput& input) {
         const uint32_t node = input.ring[(segment + size - distance) % size];
         if (!is_healthy(node) || std::ranges::count(nodes, get_unit(node), get_unit) > 0) continue;
         const bool is_member = FindMember(input.current, segment, node) != nullptr;
-        if (is_member ? target_loads[node] >= max_target_load : held_loads[node] >= max_held_load) {
+        if (target_loads[node] >= max_target_load ||
+            (!is_member && held_loads[node] >= max_held_load)) {
           continue;
         }
         nodes.push_back(node);
