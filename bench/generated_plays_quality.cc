@@ -15,9 +15,9 @@
 #include <unordered_map>
 
 #include "base/thread_pool.h"
+#include "engine/blocking_engine.h"
 #include "io/synthetic/synthetic_dataset.h"
 #include "local/local_training.h"
-#include "model/core/core_training.h"
 #include "model/rows/row_math.h"
 #include "model/schedule/schedule.h"
 #include "scoring/item_index.h"
@@ -183,15 +183,14 @@ class Evaluator {
   std::vector<TestUser> users_;
 };
 
-std::vector<StripeRows> TrainRows(const TrainingOptions& options, const SegmentData& segment,
+std::vector<StripeRows> TrainRows(const TrainingOptions& options,
+                                  const std::shared_ptr<const SegmentData>& segment,
                                   Executor& executor) {
-  const GridRunner run_pass = CreateGridRunner(executor);
-  std::vector<StripeRows> rows(segment.stripes.size());
-  for (PassSpec spec = CreateFirstPass(options, segment.summary, nullptr); !spec.is_final;) {
-    spec = CreateNextPass(options, segment.summary, spec,
-                          run_pass(options, segment.summary, segment.stripes, spec, rows));
+  BlockingEngine engine(options, segment, executor);
+  for (PassSpec spec = CreateFirstPass(options, segment->summary, nullptr); !spec.is_final;) {
+    spec = CreateNextPass(options, segment->summary, spec, engine.RunPass(spec));
   }
-  return rows;
+  return engine.TakeRows();
 }
 
 void PrintMetrics(std::string_view name, const std::vector<UserMetrics>& metrics,
@@ -224,7 +223,7 @@ void CompareOptions(const std::string& input, std::span<char*> option_texts) {
   for (const char* text : option_texts) {
     TrainingOptions options{.objective = Objective::kPlays};
     Json::parse(text).get_to(options);
-    const auto metrics = evaluator.EvaluateRows(TrainRows(options, *segment, pool));
+    const auto metrics = evaluator.EvaluateRows(TrainRows(options, segment, pool));
     if (baseline.empty()) baseline = metrics;
     PrintMetrics(text, metrics, baseline);
   }

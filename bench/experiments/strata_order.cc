@@ -43,7 +43,7 @@ std::string RunPass(const Pass& pass, bool rotates, const std::vector<StripeData
     });
   }
   RunParallelFor(executor, size, [&](size_t index) {
-    pass.FinishStripe(stripes[index], rows[index], statistics[index], executor);
+    pass.FinishStripe(stripes[index], rows[index], statistics[index]);
   });
   return MergeStatistics(std::vector<std::string_view>(statistics.begin(), statistics.end()));
 }

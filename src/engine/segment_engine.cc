@@ -114,6 +114,8 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
     return segment_.EncodeShards(next, first_index, max_count);
   }
 
+  std::vector<StripeRows> TakeRows() { return segment_.TakeRows(); }
+
   void TakeSnapshot(SnapshotCallback done) {
     Lock lock(mutex_);
     DSGD_CHECK(!snapshot_callback_);
@@ -376,6 +378,8 @@ std::vector<Buffer> SegmentEngine::EncodeShards(const PassSpec& next, size_t fir
                                                 size_t max_count) {
   return state_->EncodeShards(next, first_index, max_count);
 }
+
+std::vector<StripeRows> SegmentEngine::TakeRows() { return state_->TakeRows(); }
 
 void SegmentEngine::TakeSnapshot(SnapshotCallback done) { state_->TakeSnapshot(std::move(done)); }
 

@@ -109,6 +109,9 @@ class SegmentEngine {
   std::vector<Buffer> EncodeShards(const PassSpec& next, size_t first_index = 0,
                                    size_t max_count = SIZE_MAX);
 
+  // Returns the rows by stripe. Call it between passes; no pass may start afterwards.
+  std::vector<StripeRows> TakeRows();
+
   // Stops starting work, waits for running work, and calls `done` from a task with a copy of all
   // mutable state: the current pass, rows, unconsumed parcels and partial ledger entries. Then work
   // continues. `update` is what TakeUpdate would have returned at that instant: the copy includes

@@ -9,6 +9,8 @@
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "engine/blocking_engine.h"
+#include "model/core/core_training.h"
 
 namespace dsgd {
 namespace {
@@ -81,10 +83,14 @@ void SegmentState::RunBlock(uint32_t index, std::vector<Parcel>& parcels) {
 void SegmentState::FinishStripe(uint32_t index) {
   Stripe& stripe = stripes_[index];
   if (IsRotating() && index == 0) ReceiveColumn(data_->grid.size);
-  pass_->FinishStripe(data_->stripes[index], stripe.rows, stripe.statistics, executor_);
+  pass_->FinishStripe(data_->stripes[index], stripe.rows, stripe.statistics);
   AddToDigest(stripe.rows.users, stripe.summary.digest);
   AddToDigest(stripe.rows.items, stripe.summary.digest);
   AddStatistics(std::exchange(stripe.statistics, {}));
+  if (TrainsCore(*spec_, data_->stripes[index])) {
+    AddStatistics(TrainCoreInEngine(options_, data_->summary, data_->stripes[index].core,
+                                    executor_.GetHostExecutor()));
+  }
   stripe.finished_sub_epochs = data_->grid.size;
   stripe.phase = StripePhase::kFinished;
 }
@@ -114,6 +120,13 @@ std::vector<Buffer> SegmentState::EncodeShards(const PassSpec& next, size_t firs
     if (next.is_final) pass->ShareRowsWithShard(shards[index], rows);
   });
   return shards;
+}
+
+std::vector<StripeRows> SegmentState::TakeRows() {
+  std::vector<StripeRows> rows;
+  rows.reserve(stripes_.size());
+  for (Stripe& stripe : stripes_) rows.push_back(std::move(stripe.rows));
+  return rows;
 }
 
 Buffer& SegmentState::GetColumnRows(uint32_t column) {

@@ -1,16 +1,13 @@
 #include "local/local_training.h"
 
-#include <algorithm>
 #include <chrono>
-#include <condition_variable>
 #include <memory>
-#include <mutex>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <utility>
 
 #include "base/hash.h"
-#include "engine/segment_engine.h"
+#include "engine/blocking_engine.h"
 #include "ingest/ingest.h"
 #include "model/schedule/schedule.h"
 #include "model/schedule/warm_start.h"
@@ -36,58 +33,6 @@ class IngestRuntime : public Executor, public std::enable_shared_from_this<Inges
  private:
   Executor& executor_;
   AsioEventLoop loop_;
-};
-
-class AutoResetEvent {
- public:
-  void Set() {
-    const std::lock_guard lock(mutex_);
-    is_set_ = true;
-    changed_.notify_one();
-  }
-  void Wait() {
-    std::unique_lock lock(mutex_);
-    changed_.wait(lock, [this] { return std::exchange(is_set_, false); });
-  }
-
- private:
-  std::mutex mutex_;
-  std::condition_variable changed_;
-  bool is_set_ = false;
-};
-
-// Runs the passes of a single segment while the calling thread waits.
-class BlockingEngine {
- public:
-  BlockingEngine(const TrainingOptions& options, const std::shared_ptr<const SegmentData>& segment,
-                 Executor& executor)
-      : grid_size_(segment->grid.size),
-        uses_barriers_(options.scheduling == Scheduling::kBarrier),
-        engine_(options, segment, executor, [updates = updates_] { updates->Set(); },
-                {.blocks_per_update = uses_barriers_ ? 1U : 0U}) {}
-
-  // Returns the merged statistics of all stripes.
-  std::string RunPass(const PassSpec& pass) {
-    engine_.StartPass(pass);
-    uint32_t common_steps = 0;
-    while (true) {
-      engine_.SetSubEpochLimits(
-          std::vector<uint32_t>(grid_size_, uses_barriers_ ? common_steps + 1 : grid_size_));
-      updates_->Wait();
-      EngineUpdate update = engine_.TakeUpdate();
-      if (update.error) throw *update.error;
-      if (update.report) return std::move(update.report->statistics);
-      common_steps = std::ranges::min(update.finished_sub_epochs);
-    }
-  }
-
-  std::vector<Buffer> EncodeShards(const PassSpec& next) { return engine_.EncodeShards(next); }
-
- private:
-  const uint32_t grid_size_;
-  const bool uses_barriers_;
-  const std::shared_ptr<AutoResetEvent> updates_ = std::make_shared<AutoResetEvent>();
-  SegmentEngine engine_;
 };
 
 Digest ComputeDigest(const std::vector<Buffer>& shards, Executor& executor) {

@@ -182,8 +182,8 @@ class ComparisonPass final : public Pass {
     throw Error(ErrorCode::kCorruption, "a comparison pass is not resumable");
   }
 
-  void FinishStripe(const StripeData& stripe, const StripeRows& rows, std::string& statistics,
-                    Executor& /*executor*/) const override {
+  void FinishStripe(const StripeData& stripe, const StripeRows& rows,
+                    std::string& statistics) const override {
     const Shard previous = Shard::Decode(stripe.previous_shard);
     if (previous.header.rank != state_.previous_rank()) {
       throw Error(ErrorCode::kCorruption, "a shard of the previous model has rank {}, expected {}",

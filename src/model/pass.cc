@@ -5,7 +5,6 @@
 
 #include "base/proto.h"
 #include "model/comparison.h"
-#include "model/core/core_training.h"
 #include "model/core/head_fitter.h"
 #include "model/kernel/kernel.h"
 #include "model/linalg/alignment.h"
@@ -134,8 +133,8 @@ class ScheduledPass final : public Pass {
     return loss.rating_count;
   }
 
-  void FinishStripe(const StripeData& data, const StripeRows& rows, std::string& statistics,
-                    Executor& executor) const override {
+  void FinishStripe(const StripeData& data, const StripeRows& rows,
+                    std::string& statistics) const override {
     const StripeData stripe = IsRefit() ? CreateRefitStripe(data) : data;
     const StripeErrors errors = StripeErrors::Read(statistics);
     schema::Statistics result;
@@ -144,10 +143,6 @@ class ScheduledPass final : public Pass {
     result.set_diverged_row_count(
         CountDivergedRows(layout_, rows.users.data(), stripe.GetUserCount()) +
         CountDivergedRows(layout_, rows.items.data(), stripe.GetItemCount()));
-    if (schedule_.kind() == schema::PASS_KIND_TRAIN_CORE && !stripe.core.empty()) {
-      *result.mutable_head() =
-          TrainCore(options_, summary_, stripe.core, CreateGridRunner(executor.GetHostExecutor()));
-    }
     if (GetSolver()) SumMeanItem(layout_, summary_, stripe, rows.items, result);
     if (NeedsGramians()) AddGramians(rows, result);
     if (NeedsGramians() && GetTraits(options_.objective).kernel.has_biases) {

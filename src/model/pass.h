@@ -78,7 +78,7 @@ class Pass {
 
   // Completes the stripe's `statistics`, after the home column has returned.
   virtual void FinishStripe(const StripeData& stripe, const StripeRows& rows,
-                            std::string& statistics, Executor& executor) const = 0;
+                            std::string& statistics) const = 0;
 
   // Returns the encoded shard (model/shard.h) of the rows at the start of this pass. If a job
   // resumes at this pass, the shard arrives as StripeData::initial_shard and RestoreStripe turns it

@@ -86,14 +86,22 @@ inline std::string RunPass(const TrainingOptions& options, const DatasetSummary&
       }
     }
   }
-  ThreadPool pool(1);
   std::string merged;
   for (size_t stripe = 0; stripe < size; ++stripe) {
     std::string encoded;
-    pass->FinishStripe(stripes[stripe], rows[stripe], encoded, pool);
+    pass->FinishStripe(stripes[stripe], rows[stripe], encoded);
     auto statistics = ParseProto<proto::model::Statistics>(encoded);
-    if (statistics.has_head()) {
-      *statistics.mutable_head() = TrainCore(options, summary, stripes[stripe].core, RunPass);
+    if (TrainsCore(spec, stripes[stripe])) {
+      const auto train_grid = [](const TrainingOptions& core_options, const CoreDataset& core,
+                                 const PassLoop& run_passes) {
+        std::vector<StripeRows> core_rows(core.stripes.size());
+        run_passes([&](const PassSpec& core_spec) {
+          return RunPass(core_options, core.summary, core.stripes, core_spec, core_rows);
+        });
+        return core_rows;
+      };
+      statistics.MergeFrom(ParseProto<proto::model::Statistics>(
+          TrainCore(options, summary, stripes[stripe].core, train_grid)));
     }
     statistics.set_training_error(ToFixedPoint(training_errors[stripe]));
     statistics.set_validation_error(ToFixedPoint(validation_errors[stripe]));

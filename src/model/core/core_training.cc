@@ -4,7 +4,6 @@
 #include <nlohmann/json.hpp>
 
 #include "base/proto.h"
-#include "model/core/core_sample.h"
 #include "model/rows/row_array.h"
 #include "model/schedule/hyperparameters.h"
 #include "model/schedule/schedule.h"
@@ -30,29 +29,6 @@ std::string EncodeHeadRows(const RowLayout& layout, size_t item_count,
 
 }  // namespace
 
-GridRunner CreateGridRunner(Executor& executor) {
-  return [&executor](const TrainingOptions& options, const DatasetSummary& summary,
-                     std::span<const StripeData> stripes, const PassSpec& spec,
-                     std::vector<StripeRows>& rows) {
-    const std::unique_ptr<Pass> pass = Pass::Create(options, summary, spec);
-    const size_t size = stripes.size();
-    std::vector<std::string> statistics(size);
-    RunParallelFor(executor, size,
-                   [&](size_t index) { pass->BeginStripe(stripes[index], rows[index]); });
-    for (size_t sub_epoch = 0; spec.rotates && sub_epoch < size; ++sub_epoch) {
-      RunParallelFor(executor, size, [&](size_t index) {
-        const auto column = static_cast<uint32_t>((index + size - sub_epoch) % size);
-        pass->RunBlock(stripes[index], column, rows[index].users.mutable_data(),
-                       rows[column].items.mutable_data(), statistics[index], executor);
-      });
-    }
-    RunParallelFor(executor, size, [&](size_t index) {
-      pass->FinishStripe(stripes[index], rows[index], statistics[index], executor);
-    });
-    return MergeStatistics(std::vector<std::string_view>(statistics.begin(), statistics.end()));
-  };
-}
-
 TrainingOptions GetCoreOptions(const TrainingOptions& options, const DatasetSummary& summary) {
   const TrainingOptions resolved = ResolveOptions(options, summary, 0);
   return {
@@ -67,27 +43,28 @@ TrainingOptions GetCoreOptions(const TrainingOptions& options, const DatasetSumm
       .item_precision = ItemPrecision::kFull};
 }
 
-proto::model::Head TrainCore(const TrainingOptions& options, const DatasetSummary& summary,
-                             const Buffer& core, const GridRunner& run_pass) {
+std::string TrainCore(const TrainingOptions& options, const DatasetSummary& summary,
+                      const Buffer& core, const GridTrainer& train_grid) {
   const CoreDataset dataset = CoreDataset::Decode(core, summary);
   const TrainingOptions core_options = GetCoreOptions(options, summary);
-  std::vector<StripeRows> rows(dataset.stripes.size());
   PassSpec spec = CreateFirstPass(core_options, dataset.summary, nullptr);
-  while (spec.trained_epoch < *core_options.epochs) {
-    spec = CreateNextPass(core_options, dataset.summary, spec,
-                          run_pass(core_options, dataset.summary, dataset.stripes, spec, rows));
-  }
+  std::vector<StripeRows> rows = train_grid(core_options, dataset, [&](const PassRunner& run_pass) {
+    while (spec.trained_epoch < *core_options.epochs) {
+      spec = CreateNextPass(core_options, dataset.summary, spec, run_pass(spec));
+    }
+  });
   // The last epoch is left to all users of the dataset, so it only changes the items' basis here.
   const std::unique_ptr<Pass> last_pass = Pass::Create(core_options, dataset.summary, spec);
   for (const StripeData& stripe : dataset.stripes) {
     rows[stripe.index].users = {};
     last_pass->BeginStripe(stripe, rows[stripe.index]);
   }
-  proto::model::Head head;
+  proto::model::Statistics statistics;
+  proto::model::Head& head = *statistics.mutable_head();
   head.set_rows(EncodeHeadRows(RowLayout(options.rank), summary.head_item_count, rows));
   head.set_summary_json(Json(dataset.summary).dump());
   *head.mutable_schedule() = ParseProto<proto::model::Schedule>(spec.parameters);
-  return head;
+  return statistics.SerializeAsString();
 }
 
 Buffer DecodeHeadRows(uint32_t rank, uint32_t item_count, const proto::model::Head& head) {

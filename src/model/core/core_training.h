@@ -7,23 +7,28 @@
 #include <string>
 #include <vector>
 
-#include "base/executor.h"
+#include "model/core/core_sample.h"
 #include "model/pass.h"
 #include "model/training.pb.h"
 
 namespace dsgd {
 
-// Runs one pass on all `stripes` of a grid, and returns their merged statistics.
-using GridRunner = std::function<std::string(const TrainingOptions&, const DatasetSummary&,
-                                             std::span<const StripeData> stripes, const PassSpec&,
-                                             std::vector<StripeRows>& rows)>;
+// Runs one pass on all stripes of a grid, and returns their merged statistics.
+using PassRunner = std::function<std::string(const PassSpec&)>;
+using PassLoop = std::function<void(const PassRunner&)>;
+// Calls the loop with a runner for the dataset, and returns the rows after it.
+using GridTrainer = std::function<std::vector<StripeRows>(const TrainingOptions&,
+                                                          const CoreDataset&, const PassLoop&)>;
 
-// The runner has a barrier after each sub-epoch, and may be called from a task of `executor`.
-GridRunner CreateGridRunner(Executor& executor);
+// Returns whether the statistics of `stripe` in that pass must be merged with those of TrainCore.
+inline bool TrainsCore(const PassSpec& spec, const StripeData& stripe) {
+  return spec.initialization_pass == 1 && !stripe.core.empty();
+}
 
-// `options` and `summary` are those of the job, and `core` is StripeData::core.
-proto::model::Head TrainCore(const TrainingOptions& options, const DatasetSummary& summary,
-                             const Buffer& core, const GridRunner& run_pass);
+// Returns statistics that hold the head. `options` and `summary` are those of the job, and `core`
+// is StripeData::core.
+std::string TrainCore(const TrainingOptions& options, const DatasetSummary& summary,
+                      const Buffer& core, const GridTrainer& train_grid);
 
 // Returns the options with which TrainCore trains.
 TrainingOptions GetCoreOptions(const TrainingOptions& options, const DatasetSummary& summary);

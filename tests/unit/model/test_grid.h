@@ -185,7 +185,7 @@ class TestTrainer {
       });
     }
     RunParallelFor(pool_, size, [&](size_t index) {
-      pass->FinishStripe(grid_.stripes[index], rows_[index], statistics[index], pool_);
+      pass->FinishStripe(grid_.stripes[index], rows_[index], statistics[index]);
     });
     const std::vector<std::string_view> views(statistics.begin(), statistics.end());
     spec = PassSpec::Decode(
