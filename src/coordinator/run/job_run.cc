@@ -13,13 +13,11 @@
 #include "coordinator/run/attempt_controller.h"
 #include "coordinator/run/attempt_state.h"
 #include "coordinator/run/checkpointer.h"
-#include "coordinator/run/host_order.h"
 #include "coordinator/run/pass_sequencer.h"
+#include "coordinator/run/run_commands.h"
 #include "coordinator/run/run_status.h"
-#include "ingest/memory_estimate.h"
 #include "model/schedule/schedule.h"
 #include "model/shard.h"
-#include "protocol/ingest_slots.h"
 
 namespace dsgd {
 namespace {
@@ -53,35 +51,6 @@ class DirectoryView final : public BlobView {
  private:
   BlobDirectory& blobs_;
 };
-
-proto::job::RunDefinition DefineRun(const JobRunSpec& spec, const RunState& state) {
-  proto::job::RunDefinition definition;
-  definition.set_job_id(spec.job_id);
-  definition.set_options_json(Json(spec.options).dump());
-  definition.set_replica_count(spec.replica_count);
-  definition.set_keeps_known_items(spec.keeps_known_items);
-  const Placement& placement = state.placement();
-  const int node_count = placement.slot_count() > 0 ? static_cast<int>(placement.slot_count())
-                                                    : placement.nodes_size();
-  definition.set_replicas_per_worker(GetReservedReplicaCount(
-      spec.replica_count, node_count,
-      GetMaxWorkersPerHost({placement.nodes().begin(), placement.nodes().begin() + node_count})));
-  definition.mutable_restore()->set_resumes_checkpoint(state.restore().resumes_checkpoint());
-  if (state.timer() != RunState::INGEST || ListSlotHosts(placement).empty()) return definition;
-  if (placement.generation() == 0) *definition.mutable_restore() = state.restore();
-  definition.set_input_json(Json(spec.input).dump());
-  definition.mutable_ingest_nodes()->Assign(placement.nodes().begin(),
-                                            placement.nodes().begin() + node_count);
-  definition.set_expected_fingerprint(state.fingerprint());
-  for (const Digest& shard : ListInitialShards(spec, state))
-    definition.add_initial_shards(shard.ToHex());
-  if (spec.gate.NeedsComparison()) {
-    for (const Digest& shard : spec.gate.previous->shards)
-      definition.add_previous_shards(shard.ToHex());
-    definition.set_previous_rank(spec.gate.previous->metadata.options.rank);
-  }
-  return definition;
-}
 
 }  // namespace
 
@@ -326,7 +295,7 @@ class JobRun::State {
       CreateAttempt();
       checkpointer_.ResetToState(state_);
       is_placement_stale_ = true;
-      Broadcast(MakeCommand({}, Command::RELEASE));
+      Broadcast(MakeCommand(state_, Command::RELEASE));
     });
   }
 
@@ -343,20 +312,20 @@ class JobRun::State {
       attempt_->controller.RecordPlacement(GetTime());
       attempt_->passes.RecordProgress(GetTime());
       is_placement_stale_ = true;
-      Broadcast(MakePlacementCommand());
+      Broadcast(MakePlacementCommand(state_));
     });
   }
 
   void Apply(TrainingStart step) {
     CommitState(std::move(step.state), {},
-                [this] { Broadcast(MakeCommand({}, Command::END_INGEST)); });
+                [this] { Broadcast(MakeCommand(state_, Command::END_INGEST)); });
   }
 
   void Apply(const PassRequest& step) {
     Command request;
     request.set_pass_digest(step.pass_digest);
     context_.membership.Send(step.worker, Topic::kJob,
-                             MakeCommand(std::move(request), Command::SEND_PASS));
+                             MakeCommand(state_, Command::SEND_PASS, {}, std::move(request)));
   }
 
   void Apply(PassRelease step) {
@@ -403,7 +372,7 @@ class JobRun::State {
   void Apply(SaveAgain /*step*/) {
     spdlog::warn("job {}: a shard has no copy, so the replicas save their shards again",
                  spec_->job_id);
-    Broadcast(MakeCommand({}, Command::SAVE_AGAIN));
+    Broadcast(MakeCommand(state_, Command::SAVE_AGAIN));
   }
 
   void Apply(DurableModel step) {
@@ -444,39 +413,17 @@ class JobRun::State {
 
   // Commands
 
-  Packet MakeCommand(Command command, Command::Kind kind, Buffer body = {}) const {
-    *command.mutable_run() = state_.run();
-    command.set_kind(kind);
-    return {command.SerializeAsString(), {std::move(body)}};
-  }
-
-  Packet MakePlacementCommand() const {
-    Command command;
-    *command.mutable_dataset() = state_.dataset();
-    return MakeCommand(std::move(command), Command::SET_PLACEMENT,
-                       Buffer::CopyFrom(state_.placement().SerializeAsString()));
-  }
-
   Packet MakePassCommand() const {
     const PassRelease& pass = *attempt_->passes.GetPass();
     Command command;
     command.set_is_checkpoint(checkpointer_.GetSavedPass() == pass.spec.index);
-    return MakeCommand(std::move(command), Command::START_PASS, pass.encoded_spec);
-  }
-
-  std::vector<Packet> MakeStateCommands() const {
-    std::vector<Packet> commands = {MakeCommand(
-        {}, Command::START, Buffer::CopyFrom(DefineRun(*spec_, state_).SerializeAsString()))};
-    if (state_.placement().generation() > 0) commands.push_back(MakePlacementCommand());
-    if (state_.timer() != RunState::INGEST)
-      commands.push_back(MakeCommand({}, Command::END_INGEST));
-    return commands;
+    return MakeCommand(state_, Command::START_PASS, pass.encoded_spec, std::move(command));
   }
 
   // Returns everything that a worker with a new session needs.
   std::vector<Packet> MakeRunCommands() {
     if (state_.phase() == RunState::WAITING) return {};
-    if (state_commands_.empty()) state_commands_ = MakeStateCommands();
+    if (state_commands_.empty()) state_commands_ = MakeStateCommands(*spec_, state_);
     std::vector<Packet> commands = state_commands_;
     if (attempt_->passes.GetPass()) commands.push_back(MakePassCommand());
     return commands;

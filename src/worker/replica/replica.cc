@@ -5,7 +5,6 @@
 #include "base/background_release.h"
 #include "base/hash.h"
 #include "engine/buffer_limits.h"
-#include "engine/known_item_blobs.h"
 #include "protocol/relay_tree.h"
 
 namespace dsgd {
@@ -49,6 +48,7 @@ Replica::Replica(const ReplicaContext& context, std::shared_ptr<SegmentData> dat
                [&context](const std::optional<Error>& error) {
                  error ? context.on_failed(*error) : context.request_poll();
                }),
+      saver_(std::in_place, context, *data_, spare_memory_.can_copy_rows),
       computed_sub_epochs_(data_->stripes.size()),
       finished_sub_epochs_(data_->stripes.size()),
       ledger_(data_->stripes.size()),
@@ -58,7 +58,7 @@ Replica::Replica(const ReplicaContext& context, std::shared_ptr<SegmentData> dat
 
 Replica::~Replica() {
   engine_->Stop();
-  shard_saver_.reset();
+  saver_.reset();
   ReleaseInBackground(context_.executor, std::move(engine_));
 }
 
@@ -142,45 +142,24 @@ void Replica::ReceiveStatistics(uint32_t segment, uint32_t pass, Buffer statisti
   reducer_.AddChild(segment, pass, std::move(statistics));
 }
 
-void Replica::ReceiveSnapshotRequest(uint32_t node, uint64_t min_generation) {
-  if (snapshot_generations_[node] < min_generation) {
-    snapshot_requests_.insert(node);
-  } else if (spare_memory_.can_copy_rows) {  // Training copies the rows that the snapshot shares.
-    lag_rule_.ExemptJoiner(node);
-  }
-}
-
 void Replica::ResendReports() {
   is_report_sent_ = false;
-  are_shards_reported_ = false;
+  saver_->ResendReport();
 }
 
 void Replica::Poll(const std::optional<PassOrder>& order, bool has_lease, PeerBatches& batches) {
   RenewLease();  // After a pause, it must expire before a promoted standby reports its lead.
-  if (!is_engine_busy_ && engine_->HasUpdate()) ApplyUpdate(engine_->TakeUpdate());
-  if (!is_engine_busy_ && order) FollowOrder(*order);
-  if (!is_engine_busy_ && !snapshot_requests_.empty()) TakeSnapshot();
+  if (!IsEngineBusy() && engine_->HasUpdate()) ApplyUpdate(engine_->TakeUpdate());
+  if (!IsEngineBusy() && order) FollowOrder(*order);
+  if (!IsEngineBusy() && !snapshot_requests_.empty()) TakeSnapshot();
   if (is_taking_over_) UpdateFinishedSubEpochs(computed_sub_epochs_);
   RenewLease();
   UpdateSubEpochLimits(has_lease);
   sender_.SendDueParcels(finished_sub_epochs_.back(), batches);
   ConfirmJoiners();
   SendProgress(batches);
-  SendReports();
-}
-
-void Replica::ConfirmJoiners() {
-  std::erase_if(joining_nodes_, [this](uint32_t node) {
-    for (uint32_t index = 0; index < finished_sub_epochs_.size(); ++index) {
-      // Blocks that started while the joiner was exempt may still be running.
-      const uint32_t limit =
-          rotates_ ? std::max(finished_sub_epochs_[index], max_owner_limits_[index]) : 0;
-      if (!lag_rule_.AllowsLimit(node, pass_.value_or(0), index, limit)) return false;
-    }
-    caught_up_nodes_.push_back(node);
-    is_progress_sent_ = false;
-    return true;
-  });
+  if (statistics_ && !is_report_sent_) SendPassReport();
+  saver_->SendReport();
 }
 
 void Replica::RenewLease() {
@@ -267,11 +246,8 @@ void Replica::FollowOrder(const PassOrder& order) {
   const uint32_t index = order.spec.index;
   if (pass_ && (!statistics_ || index != *pass_ + 1)) return;
   if (pass_) ReleaseUnneededData(order.spec);
-  const bool is_saved = saved_shards_ && saved_shards_->pass() == index;
-  if ((order.is_checkpoint || order.spec.is_final) && pass_ && !is_saved) {
-    const bool needs_known_items =
-        order.spec.is_final && data_->keeps_known_items && known_item_digests_.empty();
-    needs_known_items ? SaveKnownItems() : SaveShards(order);
+  if ((order.is_checkpoint || order.spec.is_final) && pass_ && !saver_->HasSaved(index)) {
+    saver_->StartStep(order, engine_);
   } else if (!order.spec.is_final) {
     StartPass(order);
   }
@@ -312,56 +288,6 @@ void Replica::ReleaseUnneededData(const PassSpec& next) {
   if (!buffers.empty()) ReleaseInBackground(context_.executor, std::move(buffers));
 }
 
-void Replica::SaveKnownItems() {
-  const auto finish = [this](const std::vector<Digest>& digests) {
-    known_item_digests_ = digests;
-    is_engine_busy_ = false;
-    context_.request_poll();
-  };
-  is_engine_busy_ = true;
-  shard_saver_.emplace(
-      ShardSaverContext{.loop = context_.loop,
-                        .executor = context_.executor,
-                        .encode_shards = std::bind_front(EncodeKnownItemBlobs, *data_),
-                        .stripe_count = CountKnownItemBlobs(*data_),
-                        .store_blob = context_.store_blob,
-                        .on_finished = finish,
-                        .on_failed = context_.on_failed,
-                        .queued_shard_count = std::make_shared<size_t>(),
-                        .has_write_timeout = false});
-}
-
-void Replica::SaveShards(const PassOrder& order) {
-  const auto report = [this, order,
-                       known_items = known_item_digests_](const std::vector<Digest>& digests) {
-    saved_shards_.emplace();
-    saved_shards_->set_pass(order.spec.index);
-    saved_shards_->set_segment(data_->segment);
-    for (const Digest& digest : digests) saved_shards_->add_digests(digest.ToHex());
-    for (const Digest& digest : known_items) {
-      saved_shards_->add_known_item_digests(digest.ToHex());
-    }
-    if (!order.spec.is_final && data_->segment == 0) {
-      context_.store_blob(Digest::Compute(order.encoded_spec.AsText()), order.encoded_spec, {});
-    }
-    are_shards_reported_ = false;
-    is_engine_busy_ = false;
-    context_.request_poll();
-  };
-  is_engine_busy_ = true;
-  shard_saver_.emplace(ShardSaverContext{
-      .loop = context_.loop,
-      .executor = context_.executor,
-      .encode_shards = std::bind_front(&SegmentEngine::EncodeShards, engine_, order.spec),
-      .stripe_count = static_cast<uint32_t>(data_->stripes.size()),
-      .is_final = order.spec.is_final,
-      .can_copy_rows = spare_memory_.can_copy_rows,
-      .store_blob = context_.store_blob,
-      .on_finished = report,
-      .on_failed = context_.on_failed,
-      .queued_shard_count = queued_shard_count_});
-}
-
 void Replica::RecordOwner() {
   const uint32_t owner = GetOwner(*placement_, data_->segment);
   for (size_t index = 0; pass_ && index < ledger_.size(); ++index) {
@@ -375,78 +301,6 @@ void Replica::RecordOwner() {
     spans.rbegin()->set_node(owner);
     spans.rbegin()->set_generation(placement_->generation());
   }
-}
-
-void Replica::TakeSnapshot() {
-  auto send = [this, nodes = std::exchange(snapshot_requests_, {}),
-               generation = placement_->generation()](const std::vector<Buffer>& engine_buffers) {
-    if (generation != placement_->generation()) return;  // The joiners will ask again.
-    for (const uint32_t node : nodes) {
-      context_.send_batch(node, EncodeSnapshot(engine_buffers));
-      if (!pass_) continue;
-      snapshot_generations_[node] = generation;
-      if (spare_memory_.can_copy_rows) lag_rule_.ExemptJoiner(node);
-    }
-  };
-  if (!pass_) return send({});
-  is_engine_busy_ = true;
-  auto finish = scope_.Bind([this, send](const std::vector<Buffer>& buffers, EngineUpdate update) {
-    const bool has_failed = update.error.has_value();
-    ApplyUpdate(std::move(update));
-    if (has_failed) return;
-    send(buffers);
-    is_engine_busy_ = false;
-    context_.request_poll();
-  });
-  engine_->TakeSnapshot(
-      [&loop = context_.loop, finish](std::vector<Buffer> buffers, EngineUpdate update) {
-        loop.Post([finish = finish, buffers = std::move(buffers),
-                   update = std::move(update)]() mutable { finish(buffers, std::move(update)); });
-      });
-}
-
-PeerBatch Replica::EncodeSnapshot(const std::vector<Buffer>& engine_buffers) const {
-  PeerBatch batch;
-  proto::job::Snapshot& snapshot = *batch.message.mutable_snapshot();
-  *snapshot.mutable_progress() = DescribeProgress(computed_sub_epochs_);
-  if (!pass_) return batch;
-  snapshot.mutable_stripes()->Assign(ledger_.begin(), ledger_.end());
-  snapshot.set_is_pass_finished(statistics_.has_value());
-  for (const Parcel& parcel : sender_.ListParcels()) {
-    WriteParcel(*pass_, parcel, *snapshot.add_parcels(), batch.attachments);
-  }
-  batch.attachments.push_back(encoded_spec_);
-  batch.attachments.push_back(statistics_.value_or(Buffer()));
-  batch.attachments.insert(batch.attachments.end(), engine_buffers.begin(), engine_buffers.end());
-  return batch;
-}
-
-std::optional<PassOrder> Replica::InstallSnapshot(const proto::job::Snapshot& snapshot,
-                                                  std::vector<Buffer> attachments) {
-  const proto::job::Progress& progress = snapshot.progress();
-  if (!progress.has_pass()) return std::nullopt;
-  is_caught_up_ = false;
-  if (attachments.size() < snapshot.parcels_size() + size_t{2} ||
-      std::cmp_not_equal(snapshot.stripes_size(), ledger_.size()) ||
-      std::cmp_not_equal(progress.finished_sub_epochs_size(), ledger_.size())) {
-    throw Error(ErrorCode::kCorruption, "malformed snapshot of segment {}", data_->segment);
-  }
-  pass_ = progress.pass();
-  rotates_ = progress.rotates();
-  computed_sub_epochs_.assign(progress.finished_sub_epochs().begin(),
-                              progress.finished_sub_epochs().end());
-  finished_sub_epochs_ = computed_sub_epochs_;
-  ledger_.assign(snapshot.stripes().begin(), snapshot.stripes().end());
-  sender_.StartPass(*pass_);
-  auto attachment = attachments.begin();
-  for (const auto& header : snapshot.parcels())
-    sender_.AddParcel(ReadParcel(header, *attachment++));
-  encoded_spec_ = attachment[0];
-  if (snapshot.is_pass_finished()) statistics_ = attachment[1];
-  attachments.erase(attachments.begin(), attachment + 2);
-  engine_->InstallSnapshot(std::move(attachments));
-  if (context_.on_progress) TraceProgress(computed_sub_epochs_);
-  return PassOrder{PassSpec::Decode(encoded_spec_), encoded_spec_};
 }
 
 void Replica::UpdateSubEpochLimits(bool has_lease) {
@@ -532,15 +386,6 @@ void Replica::SendPassReport() {
   if (IsOwner()) content.mutable_stripes()->Assign(ledger_.begin(), ledger_.end());
   context_.send_report(std::move(report), std::move(attachments));
   is_report_sent_ = true;
-}
-
-void Replica::SendReports() {
-  if (statistics_ && !is_report_sent_) SendPassReport();
-  if (saved_shards_ && !std::exchange(are_shards_reported_, true)) {
-    proto::job::Report report;
-    *report.mutable_saved_shards() = *saved_shards_;
-    context_.send_report(std::move(report), {});
-  }
 }
 
 }  // namespace dsgd

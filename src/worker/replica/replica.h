@@ -1,8 +1,7 @@
-// One copy of a segment, owner or standby: an engine, kept in sub-epoch with the other copies.
+// One copy of a segment, owner or standby: an engine, synchronized with the other copies.
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -11,43 +10,17 @@
 #include <vector>
 
 #include "base/event_loop.h"
-#include "base/hash.h"
 #include "engine/segment_engine.h"
 #include "ingest/memory_estimate.h"
 #include "protocol/placement.h"
-#include "worker/progress_event.h"
 #include "worker/replica/lag_rule.h"
 #include "worker/replica/parcel_requester.h"
 #include "worker/replica/parcel_sender.h"
 #include "worker/replica/peer_batch.h"
+#include "worker/replica/replica_saver.h"
 #include "worker/replica/statistics_reducer.h"
-#include "worker/run/shard_saver.h"
 
 namespace dsgd {
-
-// A pass that the coordinator has released.
-struct PassOrder {
-  PassSpec spec;
-  Buffer encoded_spec;
-  bool is_checkpoint = false;
-};
-
-// What a replica needs from its worker. Callbacks run on the loop.
-struct ReplicaContext {
-  EventLoop& loop;
-  Executor& executor;
-  TrainingOptions options;
-  uint32_t local_node = 0;
-  uint32_t replicas_per_worker = 1;  // Those that memory_limit_bytes must have room for.
-  uint64_t memory_limit_bytes = UINT64_MAX;
-  std::function<void()> request_poll;
-  StoreBlob store_blob;
-  std::function<void(proto::job::Report, std::vector<Buffer>)> send_report;
-  std::function<void(uint32_t node, PeerBatch)> send_batch;
-  GetPeerLoad get_peer_load;
-  std::function<void(const Error&)> on_failed;
-  std::function<void(ProgressEvent)> on_progress;  // May be empty.
-};
 
 // The methods that receive input only record it; Poll acts on it.
 class Replica {
@@ -70,10 +43,7 @@ class Replica {
   void ReceiveSnapshotRequest(uint32_t node, uint64_t min_generation);
   // Makes the next Poll send its reports again, for a new session with the coordinator.
   void ResendReports();
-  void ForgetSavedShards() {
-    saved_shards_.reset();
-    known_item_digests_.clear();
-  }
+  void ForgetSavedShards() { saver_->ForgetShards(); }
 
   // `order` is the newest pass, if any. No new block starts without `has_lease`.
   void Poll(const std::optional<PassOrder>& order, bool has_lease, PeerBatches& batches);
@@ -94,14 +64,13 @@ class Replica {
 
  private:
   bool IsOwner() const { return GetOwner(*placement_, data_->segment) == context_.local_node; }
+  bool IsEngineBusy() const { return is_taking_snapshot_ || saver_->IsBusy(); }
   proto::job::Progress DescribeProgress(const std::vector<uint32_t>& sub_epochs) const;
 
   void ApplyUpdate(EngineUpdate update);
   void FollowOrder(const PassOrder& order);
   void StartPass(const PassOrder& order);
   void ReleaseUnneededData(const PassSpec& next);
-  void SaveKnownItems();
-  void SaveShards(const PassOrder& order);
   // Returns the most sub-epochs of a stripe that the owner has finished and this replica has not.
   uint32_t CountLag(const proto::job::Progress& owner_progress) const;
   void ConfirmJoiners();
@@ -119,7 +88,6 @@ class Replica {
   void SendProgress(PeerBatches& batches);
   void AddProgress(const std::set<uint32_t>& nodes, PeerBatches& batches) const;
   void SendPassReport();
-  void SendReports();
 
   const ReplicaContext& context_;
   const std::shared_ptr<SegmentData> data_;
@@ -130,6 +98,7 @@ class Replica {
   ParcelRequester requester_;
   LagRule lag_rule_;
   StatisticsReducer reducer_;
+  std::optional<ReplicaSaver> saver_;  // It shares the engine, so the destructor resets it first.
 
   // The current pass.
   std::optional<uint32_t> pass_;
@@ -156,12 +125,7 @@ class Replica {
 
   std::map<uint32_t, uint64_t> snapshot_generations_;  // Of the last rows sent, by node.
   bool is_caught_up_ = true;
-  bool is_engine_busy_ = false;  // A snapshot is being taken, or shards are being saved.
-  std::optional<ShardSaver> shard_saver_;
-  const std::shared_ptr<size_t> queued_shard_count_ = std::make_shared<size_t>();
-  std::optional<proto::job::SavedShards> saved_shards_;
-  std::vector<Digest> known_item_digests_;  // Empty until they are saved.
-  bool are_shards_reported_ = false;
+  bool is_taking_snapshot_ = false;
   proto::job::Progress owner_progress_;  // The last that it knows of an owner.
   uint32_t lag_behind_owner_ = 0;        // When owner_progress_ last changed.
   uint32_t repeated_sub_epochs_ = 0;

@@ -1,0 +1,68 @@
+#include "coordinator/run/run_commands.h"
+
+#include <nlohmann/json.hpp>
+#include <utility>
+
+#include "coordinator/run/host_order.h"
+#include "ingest/memory_estimate.h"
+#include "protocol/ingest_slots.h"
+
+namespace dsgd {
+namespace {
+
+using Command = proto::job::Command;
+
+proto::job::RunDefinition DefineRun(const JobRunSpec& spec, const RunState& state) {
+  proto::job::RunDefinition definition;
+  definition.set_job_id(spec.job_id);
+  definition.set_options_json(Json(spec.options).dump());
+  definition.set_replica_count(spec.replica_count);
+  definition.set_keeps_known_items(spec.keeps_known_items);
+  const Placement& placement = state.placement();
+  const int node_count = placement.slot_count() > 0 ? static_cast<int>(placement.slot_count())
+                                                    : placement.nodes_size();
+  definition.set_replicas_per_worker(GetReservedReplicaCount(
+      spec.replica_count, node_count,
+      GetMaxWorkersPerHost({placement.nodes().begin(), placement.nodes().begin() + node_count})));
+  definition.mutable_restore()->set_resumes_checkpoint(state.restore().resumes_checkpoint());
+  if (state.timer() != RunState::INGEST || ListSlotHosts(placement).empty()) return definition;
+  if (placement.generation() == 0) *definition.mutable_restore() = state.restore();
+  definition.set_input_json(Json(spec.input).dump());
+  definition.mutable_ingest_nodes()->Assign(placement.nodes().begin(),
+                                            placement.nodes().begin() + node_count);
+  definition.set_expected_fingerprint(state.fingerprint());
+  for (const Digest& shard : ListInitialShards(spec, state))
+    definition.add_initial_shards(shard.ToHex());
+  if (spec.gate.NeedsComparison()) {
+    for (const Digest& shard : spec.gate.previous->shards)
+      definition.add_previous_shards(shard.ToHex());
+    definition.set_previous_rank(spec.gate.previous->metadata.options.rank);
+  }
+  return definition;
+}
+
+}  // namespace
+
+Packet MakeCommand(const RunState& state, Command::Kind kind, Buffer body, Command command) {
+  *command.mutable_run() = state.run();
+  command.set_kind(kind);
+  return {command.SerializeAsString(), {std::move(body)}};
+}
+
+Packet MakePlacementCommand(const RunState& state) {
+  Command command;
+  *command.mutable_dataset() = state.dataset();
+  return MakeCommand(state, Command::SET_PLACEMENT,
+                     Buffer::CopyFrom(state.placement().SerializeAsString()), std::move(command));
+}
+
+std::vector<Packet> MakeStateCommands(const JobRunSpec& spec, const RunState& state) {
+  std::vector<Packet> commands = {MakeCommand(
+      state, Command::START, Buffer::CopyFrom(DefineRun(spec, state).SerializeAsString()))};
+  if (state.placement().generation() > 0) commands.push_back(MakePlacementCommand(state));
+  if (state.timer() != RunState::INGEST)
+    commands.push_back(MakeCommand(state, Command::END_INGEST));
+  return commands;
+}
+
+}  // namespace dsgd

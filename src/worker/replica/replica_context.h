@@ -1,0 +1,38 @@
+// What a replica gets from its worker.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include "model/pass.h"
+#include "worker/progress_event.h"
+#include "worker/replica/parcel_requester.h"
+#include "worker/run/shard_saver.h"
+
+namespace dsgd {
+
+// A pass that the coordinator has released.
+struct PassOrder {
+  PassSpec spec;
+  Buffer encoded_spec;
+  bool is_checkpoint = false;
+};
+
+// Callbacks run on the loop.
+struct ReplicaContext {
+  EventLoop& loop;
+  Executor& executor;
+  TrainingOptions options;
+  uint32_t local_node = 0;
+  uint32_t replicas_per_worker = 1;  // Those that memory_limit_bytes must have room for.
+  uint64_t memory_limit_bytes = UINT64_MAX;
+  std::function<void()> request_poll;
+  StoreBlob store_blob;
+  std::function<void(proto::job::Report, std::vector<Buffer>)> send_report;
+  std::function<void(uint32_t node, PeerBatch)> send_batch;
+  GetPeerLoad get_peer_load;
+  std::function<void(const Error&)> on_failed;
+  std::function<void(ProgressEvent)> on_progress;  // May be empty.
+};
+
+}  // namespace dsgd
