@@ -125,7 +125,7 @@ class Coordinator::State {
         .under_replicated_segment_count = CountUnderReplicatedSegments()};
     for (const Json& model : overview.models) {
       const std::string name = model.at("name");
-      overview.versions[name] = versions.ListKnownVersions(name);
+      overview.versions[name] = versions.ListKnownVersions(name, kMaxOverviewVersionCount);
     }
     transfers.AddToModels(overview.models);
     return overview;

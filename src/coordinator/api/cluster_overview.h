@@ -13,12 +13,14 @@
 
 namespace dsgd {
 
+inline constexpr size_t kMaxOverviewVersionCount = 100;  // Per model.
+
 // Each Json field has the form of another reply of the HTTP API.
 struct ClusterOverview {
   int64_t time_ms = 0;  // On the leader's clock.
   Json cluster;
   Json models;    // Each has `publication`, the status of its newest one, if it has any.
-  Json versions;  // The list of versions of each model, by name.
+  Json versions;  // The newest versions of each model, by name.
   Json jobs;
   Json job;  // The whole status of one job, usually the running or the newest one, or null.
   size_t under_replicated_version_shard_count = 0;

@@ -350,15 +350,17 @@ Json VersionCatalog::ListModels() const {
 Json VersionCatalog::ListVersions(const std::string& model) const {
   GetVersion(model, std::nullopt);  // Throws if the model has no version.
   RequireDescriptions(model);
-  return ListKnownVersions(model);
+  return ListKnownVersions(model, SIZE_MAX);
 }
 
-Json VersionCatalog::ListKnownVersions(const std::string& model) const {
-  Json versions = Json::array();
-  for (const uint64_t number : ListNumbers(model)) {
-    const Entry& entry = models_.at(model).at(number);
+Json VersionCatalog::ListKnownVersions(const std::string& model, size_t max_count) const {
+  Json::array_t versions;
+  for (const auto& [number, entry] : models_.at(model) | std::views::reverse) {
+    if (versions.size() == max_count) break;
+    if (retired_versions_.contains({model, number})) continue;
     versions.push_back(entry.IsDescribed() ? entry.version.Describe() : Json{{"version", number}});
   }
+  std::ranges::reverse(versions);
   return versions;
 }
 

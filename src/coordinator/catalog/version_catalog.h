@@ -119,8 +119,9 @@ class VersionCatalog {
 
   Json ListModels() const;
   Json ListVersions(const std::string& model) const;
-  // As ListVersions, but a version without a summary whose manifest is unread has only its number.
-  Json ListKnownVersions(const std::string& model) const;
+  // As ListVersions, for the newest `max_count` versions. One without a summary whose manifest is
+  // unread has only its number.
+  Json ListKnownVersions(const std::string& model, size_t max_count) const;
   Json DescribeManifest(const ModelVersion& version) const;
 
  private:

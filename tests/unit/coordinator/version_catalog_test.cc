@@ -191,6 +191,8 @@ TEST_F(VersionCatalogTest, ANewLeaderReadsOlderManifestsLaterAndRequestedOnesFir
   CommitVersion("next");
   cluster.simulator.RunFor(4min);
   EXPECT_THAT(ListNumbers(), SizeIs(101));
+  const Json versions = GetVersions().ListVersions("m");
+  EXPECT_THAT(GetVersions().ListKnownVersions("m", 2), ElementsAre(versions[99], versions[100]));
   for (const Digest& shard : shards) EXPECT_THAT(cluster.ListIntactCopies(shard), SizeIs(3));
 }
 

@@ -40,7 +40,11 @@ VersionHistory CollectVersions(const ClusterOverview& overview, const std::vecto
                                     .validation = job.progress.validation,
                                     .run_seconds = job.GetRunSeconds()};
   }
-  for (const Json& version : overview.versions.value(model, Json::array())) {
+  const Json versions = overview.versions.value(model, Json::array());
+  // An older version may still exist, so it must not appear as deleted.
+  if (versions.size() == kMaxOverviewVersionCount)
+    history.erase(history.begin(), history.lower_bound(versions.front().at("version")));
+  for (const Json& version : versions) {
     // A new leader may not have read the version's manifest yet.
     if (!version.contains("committed_at_ms")) {
       if (history.contains(version.at("version")))
