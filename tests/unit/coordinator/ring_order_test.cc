@@ -66,6 +66,17 @@ TEST_F(RingOrderTest, NoiseChangesNeitherSpeedsNorOrder) {
   EXPECT_THAT(DescribeRing(), ElementsAre("0:100", "1:100", "2:100", "3:100", "4:100", "5:100"));
 }
 
+TEST_F(RingOrderTest, OneUnknownSpeedMakesAllUnknown) {
+  for (const double cpu_count : {1, 0, 2}) AddWorker(cpu_count, 10);
+  EXPECT_THAT(DescribeRing(), ElementsAre("0:0", "1:0", "2:0"));
+}
+
+TEST_F(RingOrderTest, TheWorkersOfAHostShareTheirLearnedSpeed) {
+  for (const char* host : {"a", "a", "b", "b", "c", "c"}) AddWorker(1, 10, "", host);
+  RunJob(10'000, {500, 0, 900, 1100, 1000, 0});
+  EXPECT_THAT(DescribeRing(), ElementsAre("2:100", "4:100", "0:50", "3:100", "5:100", "1:50"));
+}
+
 TEST_F(RingOrderTest, ALongJobSetsTheSpeedsAndAShortOneDoesNot) {
   for (const double cpu_count : {1, 1, 2}) AddWorker(cpu_count, 10);
   RunJob(1, {500, 1000, 2000});

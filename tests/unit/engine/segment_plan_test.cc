@@ -34,11 +34,15 @@ TEST(SegmentPlan, HalfTheWorkersAtHalfTheSpeedCostLittleMoreThanTheirSpeed) {
 }
 
 TEST(SegmentPlan, EqualSimilarOrUnknownSpeedsGiveEqualSegments) {
-  for (const auto& speeds : {MakeSpeeds(8, 0), MakeSpeeds(4, 4, 96), MakeSpeeds(200, 1, 0)}) {
+  for (const auto& speeds : {MakeSpeeds(8, 0), MakeSpeeds(4, 4, 96), MakeSpeeds(0, 201, 0)}) {
     const Grid grid = PlanSegments(1024, speeds, kReplicaCount);
     EXPECT_EQ(grid.segment_count, speeds.size());
     EXPECT_EQ(grid.first_stripes, nullptr);
   }
+}
+
+TEST(SegmentPlan, TrailingSpeedsOfZeroSelectTheSpares) {
+  EXPECT_EQ(PlanSegments(1024, MakeSpeeds(200, 1, 0), kReplicaCount).segment_count, 200);
 }
 
 TEST(SegmentPlan, TheRemainingStripesGoToFasterWorkers) {
