@@ -70,6 +70,8 @@ set_source_files_properties(src/scoring/tile_kernel.cc PROPERTIES
 dsgd_add_module(model dsgd_scoring)
 # Vectorizes element-wise loops, which leaves their results unchanged.
 target_compile_options(dsgd_model PRIVATE -ftree-vectorize)
+# With these passes, GCC computes all products of an unrolled sum first, and spills them.
+target_compile_options(dsgd_model PRIVATE "$<$<CXX_COMPILER_ID:GNU>:-fno-tree-ter;-fno-tree-reassoc>")
 set_source_files_properties(src/base/matrix.cc PROPERTIES COMPILE_OPTIONS -ftree-vectorize)
 
 dsgd_add_module(engine dsgd_model)
