@@ -156,3 +156,31 @@ text. The load varied between about 10 and 40 during these runs, which are liste
 | dsgd | 1.37 | 4.11 | 11.9 | 0.5660 |
 | LIBMF | 1.65 | 9.92 | 124.6 | 0.5664 |
 | dsgd | 0.72 | 2.16 | 8.8 | 0.5660 |
+
+## Tiles in a ring
+
+Standbys wait for no other replica, so the tiles that failed under the first lag rule (`cluster-epoch.md`) now stay together. A thread runs
+several consecutive columns on a stripe, and then carries them to the next stripe. Seconds of training in a local cluster with three
+replicas; each row is another Zen 3 virtual machine of 8 cores:
+
+| Columns per tile | 1 | 2 | 4 | 8 |
+|---|---|---|---|---|
+| 50M ratings, 3 epochs, 8 workers of 1 thread | 7.48, 8.19 | 8.49 | 8.24, 7.96 | 7.46, 7.83 |
+| | 5.57, 5.64 | 5.77 | 5.22, 5.27 | 5.13, 5.11 |
+| | 4.85, 5.79 | 5.30 | 5.15, 5.62 | 5.05, 4.95 |
+| Stripes and blocks of the size of 2B ratings, 2 epochs, 3 workers of 3 threads | 17.67 | | 14.24 | 13.93 |
+| | 19.55 | | 16.21 | 15.18 |
+
+The second input is `synthetic:ratings=100000000,seed=11,ratings_per_user=14,ratings_per_item=96` with `--grid-size 96 --initialization random`.
+A tile has the segment's stripes divided by the threads, and at most 8 columns. Wider ones were not measured.
+
+## The core
+
+The core had a scheduler of its own, with a barrier after each sub-epoch. It now runs in the engine, in stripe order. A task may not wait for
+another one, so `BlockingExecutor` runs the engine's tasks on the waiting thread too. Seconds for 30M rows with `--initialization core --epochs 1`,
+on 5 CPUs of a shared Ice Lake, with equal digests:
+
+| | Barriers | Engine |
+|---|---|---|
+| Ratings | 2.19, 2.02, 2.45 | 1.80, 1.74, 2.09 |
+| Plays | 2.52, 2.56, 2.51 | 2.08, 2.20, 2.34 |

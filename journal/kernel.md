@@ -181,4 +181,8 @@ There, 4 threads take 43 ns per update and 32 take 125; rank 32 is four times fa
 samples are on the loads of the dot products. A tile of users and items that fits a shared L3 cache would load a fifth of the
 rows (calculated), but needs to know which CPUs share a cache, and a virtual machine does not say.
 
+**With 8 threads on Zen 3, the limit is arithmetic.** For 50M ratings LIBMF takes 170 ns per rating and thread, so 5x would be 34 ns with everything included.
+With 2,048 users, whose rows fit the L2 cache, the kernel alone takes 39 to 48 ns on five such machines, and with a whole stripe 49 to 57. On Ice Lake
+it takes 37 and 45. Reaching 5x there needs an update rule with fewer operations.
+
 **Not tried:** a change of basis in fewer epochs.

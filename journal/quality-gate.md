@@ -78,3 +78,17 @@ Each replica copies its rows at the start of the epoch after a best one. Saving 
 needs no memory, but writes the model to three disks after most epochs, and restoring it needs a new ingest.
 Checkpoints with both sets of rows would double their size and change the shard format. Instead only a best epoch
 can be a checkpoint, which delays one by at most `--early-stopping` epochs.
+
+## The time of the bounds
+
+Ranking 16,000 users instead of 2,048 made `dsgd train` of 1M plays a third slower. In a profile on 5 CPUs of a shared Ice Lake, one thread spent 0.62 of 2.1 s
+in `PlanRanking`, which ranked the popular items exactly, and merging statistics took 0.38 s.
+
+A bound needs neither ids nor the exact 20th score. It now comes from one matrix product and the maxima of 64 groups of items, less a margin for rounding.
+With 128 groups that took 0.23 s. Merging the sampled rows as one array, and not copying the first operand, reduced the merges to 0.25 s. The metrics did not change.
+
+| Seconds in all, alternating | |
+|---|---|
+| Release 0.3.0, with 2,048 users | 1.45, 1.63, 1.47 |
+| Exact bounds | 1.99, 2.04, 1.92 |
+| Both changes, with 128 groups | 1.41, 1.36, 1.36 |

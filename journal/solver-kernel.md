@@ -64,10 +64,35 @@ and lost 8 of 10 pairs by about 6% on 100M rows, so that kernel's burst prefetch
   also touches each row's last line: no gain.
 - A shorter dependency chain for items, with the dot product in all lanes and no broadcast: 0 to 4%, not kept.
 
+## Two stages
+
+On Zen 3 and Ice Lake, a burst of one line per row gained nothing for ratings. Both kernels now prefetch whole rows to L2, 48 to 64 ratings ahead, and
+then to L1. Only the solvers keep the burst. CPU ns per update, with variants alternating every 8 blocks on 8 threads of a Zen 3 virtual machine (the
+median of five) and on 5 of a shared Ice Lake. "Large" has 8 stripes per thread, and "small" is one stripe of 50M ratings. No variant changed a bit.
+
+| Ratings | Zen 3: small | large | Ice Lake: small | large |
+|---|---|---|---|---|
+| Before | 53.8 | 129.4 | 51.9 | 146.3 |
+| Windows decoded with Highway, since GCC left part of that loop scalar | 52.4 | 128.5 | 50.1 | 145.7 |
+| That, and a burst of whole rows per window | 55.7 | 117.0 | 52.6 | 116.5 |
+| That, and only L2, in the users' steps | 53.7 | 139.2 | 50.0 | 126.5 |
+| **That, L2 during the dot products and L1 during the users' steps** | 55.3 | 109.5 | 49.4 | 107.0 |
+
+| Plays, Zen 3 | Users: small | large | Items: small | large |
+|---|---|---|---|---|
+| Before | 70.7 | 150.5 | 66.5 | 114.6 |
+| Bursts of whole rows | 73.9 | 133.8 | 69.4 | 111.1 |
+| Two stages without the burst | 72.2 | 130.2 | 67.2 | 139.2 |
+| **Two stages and the burst** | 72.9 | 112.6 | 66.6 | 104.3 |
+
+So rows that are in the cache lose up to 5%. These gained at most 4% in one case, and lost or gained nothing in the others: prefetching three of a row's five lines,
+dividing the lines between the two loops, a distance of three windows, overlapping the steps of two items, and keeping a solved user's widened row.
+Rows that are aligned to cache lines would gain about 6% on Ice Lake.
+
+**The change of basis with AVX2** took 9% of a local cluster's time on Zen 3, because GCC computed all products of the unrolled loop first and spilled
+them. On Ice Lake with AVX2, a row took 414 ns, with `-fno-tree-reassoc` 418, with `-fno-tree-ter` 301, and with both 283. The kernels' times did not change.
+
 ## Not done
 
-- **Several columns per visit of a stripe.** With 43 stripes, 1, 2, 4 and 8 consecutive blocks of a stripe took 45.9, 40.0, 37.6 and 36.0 ns
-  for items, and 44.1, 39.9, 38.2 and 36.5 for users. That is an upper limit, since the benchmark's columns share one buffer. It delays
-  columns, which a segment of 4 stripes cannot afford.
 - **The change of basis** takes 123 to 168 ns per row, against 85 for its 512 VNNI instructions on an otherwise idle core.
 - **Random initial rows** were 0.4% of a worker's busy time, and a core start reads them. The cost of that pass is the first use of the rows' pages.
