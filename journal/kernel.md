@@ -186,3 +186,24 @@ With 2,048 users, whose rows fit the L2 cache, the kernel alone takes 39 to 48 n
 it takes 37 and 45. Reaching 5x there needs an update rule with fewer operations.
 
 **Not tried:** a change of basis in fewer epochs.
+
+## After tiles and two-stage prefetching
+
+Seconds per epoch for 50M ratings with the options of `bench/compare_libmf.py`, at fixed epoch counts (LIBMF 5, dsgd 3), in alternating runs. They precede
+the faster change of basis (`solver-kernel.md`). The cluster has one worker per thread and three replicas.
+
+| | LIBMF | One process: 1a5e2aa | c13edce | Cluster: 1a5e2aa | c13edce |
+|---|---|---|---|---|---|
+| Zen 3, 8 threads | 1.03, 1.06, 1.09 | 0.45, 0.41, 0.41 | 0.46, 0.45, 0.45 | 2.43, 2.42, 2.46 | 1.89, 1.82, 1.86 |
+| Shared Ice Lake, 5 threads | 1.59, 1.60 | 0.67, 0.63 | 0.55, 0.66 | 3.03, 3.24 | 2.74, 2.65 |
+
+In a profile of that cluster on Zen 3, the kernel took 55% of the CPU time (43 ns per update), the change of basis 9%, idle CPUs 6%, new pages 4% and etcd 4%.
+
+Seconds on 8 CPUs of an idle Zen 3, with seed 41:
+
+| | Release 0.3.0 | 8c60760 |
+|---|---|---|
+| 1M plays with validation, in all | 0.71, 0.79, 0.80 | 0.82, 0.85, 0.89 |
+| 20M ratings from Parquet, in all | 1.13, 1.17, 1.16 | 1.16, 1.25, 1.36 |
+| 50M ratings, 3 epochs of training | 0.93, 0.92, 0.90, 0.91, 0.87, 0.88 | 0.95, 0.92, 0.91, 0.94, 1.10, 0.91 |
+| The same on 8 local workers | 4.24, 5.05, 4.68 | 3.85, 4.16, 4.03 |
