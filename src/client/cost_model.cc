@@ -55,7 +55,12 @@ double EstimateSentRowBytes(const JobShape& job) {
   const RowLayout layout(job.size.rank);
   if (job.item_precision == ItemPrecision::kFull) return static_cast<double>(layout.row_bytes);
   const ObjectiveTraits& traits = GetTraits(job.objective);
-  return layout.padded_rank * traits.packed_bits_per_factor / 8 + traits.packed_state_bytes;
+  // After a core start, gradient steps round the items more coarsely.
+  constexpr double kCoreSavedBits = 2;
+  const bool is_coarse =
+      job.size.has_core && !job.size.is_warm_start && !traits.kernel.has_all_pairs_penalty;
+  const double factor_bits = traits.packed_bits_per_factor - (is_coarse ? kCoreSavedBits : 0);
+  return layout.padded_rank * factor_bits / 8 + traits.packed_state_bytes;
 }
 
 // Returns the CPU time of a core start on the worker that trains the core. `update_seconds` is that

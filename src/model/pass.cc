@@ -93,7 +93,8 @@ class ScheduledPass final : public Pass {
       head_fitter_->FitUsers(stripe, rows);
     } else if (IsTraining() && GetSolver()) {
       return PrepareSolverRows(*GetSolver(), schedule_.user_transform(), rows);
-    } else if (!is_first_ && schedule_.kind() != schema::PASS_KIND_EVALUATE) {
+    } else if (!schedule_.user_transform().empty() &&
+               schedule_.kind() != schema::PASS_KIND_EVALUATE) {
       TransformRows(layout_, GetRangeSide(options_.objective, Side::kUsers),
                     schedule_.user_transform(), rows.users);
       TransformRows(layout_, Side::kItems, schedule_.item_transform(), rows.items);
@@ -107,7 +108,8 @@ class ScheduledPass final : public Pass {
   uint64_t RunBlock(const StripeData& stripe, uint32_t column, std::byte* user_rows,
                     std::byte* item_rows, std::string& statistics,
                     Executor& executor) const override {
-    const KernelParameters& parameters = epoch_.GetKernelParameters();
+    const KernelParameters parameters = epoch_.GetSubEpochParameters(
+        (stripe.index + summary_.grid_size - column) % summary_.grid_size);
     StripeErrors errors = StripeErrors::Read(statistics);
     BlockLoss loss;
     if (IsTraining()) {
@@ -200,7 +202,7 @@ class ScheduledPass final : public Pass {
   // Whether an epoch may follow whose basis depends on the rows at the end of this pass.
   bool NeedsGramians() const {
     return schedule_.kind() == schema::PASS_KIND_INITIALIZE ||
-           schedule_.kind() == schema::PASS_KIND_FIT_USERS || IsPreparingRefit() ||
+           (schedule_.kind() == schema::PASS_KIND_FIT_USERS && GetSolver()) || IsPreparingRefit() ||
            (schedule_.kind() == schema::PASS_KIND_TRAIN &&
             static_cast<uint32_t>(schedule_.history_size()) + 1 < schedule_.epochs_planned());
   }

@@ -76,7 +76,8 @@ inline std::string RunPass(const TrainingOptions& options, const DatasetSummary&
                                        .Solve(stripes[stripe].training.DecodeBlock(column));
         continue;
       }
-      const BlockTrainer trainer(epoch.GetKernelParameters(), rows[stripe], rows[column]);
+      const KernelParameters parameters = epoch.GetSubEpochParameters(step);
+      const BlockTrainer trainer(parameters, rows[stripe], rows[column]);
       if (spec.trained_epoch > 0) {
         training_errors[stripe] += trainer.Train(stripes[stripe].training.DecodeBlock(column));
       }

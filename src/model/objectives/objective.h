@@ -118,6 +118,11 @@ class ObjectiveDefinition {
   virtual InitialValues GetInitialValues(const DatasetSummary& summary, Side side,
                                          float rating_count) const = 0;
   virtual BasisRule GetBasisRule(const DatasetSummary& summary) const = 0;
+  // Sets the statistics of `schedule` that the first epoch after a core start takes from
+  // schedule.head(). It is called with the core's spectrum.
+  virtual void AdoptCoreStatistics(const DatasetSummary& /*core_summary*/,
+                                   const DatasetSummary& /*summary*/,
+                                   proto::model::Schedule& /*schedule*/) const {}
   // Plans the epoch after schedule.history(). `options` are resolved.
   virtual EpochPlan PlanEpoch(const TrainingOptions& options, const DatasetSummary& summary,
                               const proto::model::Schedule& schedule) const = 0;

@@ -29,11 +29,15 @@ double GetSideImbalance(const DatasetSummary& summary) {
   return ratio / std::clamp(ratio, 0.03, 3.0);
 }
 
+double GetStrengthScale(const DatasetSummary& summary) {
+  return std::sqrt(GetSideImbalance(summary) / GetPairCount(summary));
+}
+
 // Returns the singular values of the factors' scores, one per padded dimension, after each row and
 // column is divided by the fourth root of its count. The penalties have the same unit.
 std::vector<double> GetStrengths(const DatasetSummary& summary, const Schedule& schedule,
                                  uint32_t rank) {
-  const double scale = std::sqrt(GetSideImbalance(summary) / GetPairCount(summary));
+  const double scale = GetStrengthScale(summary);
   std::vector<double> strengths(PadToGroups(rank));
   std::ranges::transform(schedule.spectrum(), strengths.begin(),
                          [scale](double value) { return scale * value; });
@@ -74,6 +78,15 @@ struct Position {
   double progress;     // From 0 to 1.
   double warm_share;
 };
+
+// Returns the finished share of the job's epochs after `further_epoch_count` more of them.
+double GetProgress(const TrainingOptions& options, const Schedule& schedule,
+                   int further_epoch_count) {
+  const double finished_epochs = schedule.history_size() + further_epoch_count;
+  if (schedule.epochs_before_refit() == 0) return finished_epochs / *options.epochs;
+  // A refit repeats the last epochs, within the second half.
+  return std::max(1 - (schedule.epochs_planned() - finished_epochs) / *options.epochs, 0.5);
+}
 
 // Returns 1 while the dimensions are growing, and tends to 0 in a long run or a chain of warm
 // starts.
@@ -158,6 +171,10 @@ double GetLearningRateShare(double training_error, Position position) {
   return share * (1 - kDecay * position.progress) * gain / ComputeFourthRoot(gain);
 }
 
+// Returns the Position::progress that gives the learning rate at `progress` of the epochs after a
+// core start. The rate is constant in their first half, and then falls with every sub-epoch.
+double GetRateProgressAfterCore(double progress) { return std::max(1 + 2 * progress, 2.0) / 3; }
+
 // Returns one penalty for all dimensions: the geometric mean of the strong dimensions' and the
 // weakest one's.
 double ComputeFoldInPenalty(std::span<const double> penalties, std::span<const double> spectrum) {
@@ -189,7 +206,7 @@ ValueScale RatingsObjective::GetValueScale(const DatasetSummary& summary) const 
 
 DefaultOptions RatingsObjective::GetDefaultOptions(const DatasetSummary& summary) const {
   return {.epochs = static_cast<uint32_t>(GetAffordableEpochs(summary)),
-          .epochs_after_core = 3,
+          .epochs_after_core = 2,
           .learning_rate = 2,
           .regularization = 1};
 }
@@ -212,16 +229,25 @@ BasisRule RatingsObjective::GetBasisRule(const DatasetSummary& summary) const {
           .item_mean_sqrt_count = 1};
 }
 
+// Most items are still untrained, so the dataset's own statistics would understate their side.
+void RatingsObjective::AdoptCoreStatistics(const DatasetSummary& core_summary,
+                                           const DatasetSummary& summary,
+                                           Schedule& schedule) const {
+  const double spectrum_scale = GetStrengthScale(core_summary) / GetStrengthScale(summary);
+  for (double& value : *schedule.mutable_spectrum()) value *= spectrum_scale;
+  *schedule.mutable_user_biases() = schedule.head().schedule().user_biases();
+  *schedule.mutable_item_biases() = schedule.head().schedule().item_biases();
+  for (auto* sums : {schedule.mutable_user_biases(), schedule.mutable_item_biases()}) {
+    sums->set_weighted_sum(ToFixedPoint(FromFixedPoint(sums->weighted_sum()) *
+                                        GetRatingCount(summary) / GetRatingCount(core_summary)));
+  }
+}
+
 EpochPlan RatingsObjective::PlanEpoch(const TrainingOptions& options, const DatasetSummary& summary,
                                       const Schedule& schedule) const {
   // A warm start repeats the last third of the default schedule. The core replaces the first half.
   const double warm_share = schedule.warm_start().share();
-  double progress = static_cast<double>(schedule.history_size()) / *options.epochs;
-  if (schedule.epochs_before_refit() > 0) {
-    // A refit repeats the last epochs, within the second half.
-    const double remaining_epochs = 1.0 * schedule.epochs_planned() - schedule.history_size();
-    progress = std::max(1 - remaining_epochs / *options.epochs, 0.5);
-  }
+  const double progress = GetProgress(options, schedule, 0);
   const double start = schedule.has_core_start() ? 0.5 : warm_share * 2 / 3;
   const uint32_t epoch_count = warm_share > 0 ? GetDefaultOptions(summary).epochs : *options.epochs;
   const Position position{.epoch_count = std::max<double>(epoch_count, kMinScheduleEpochs),
@@ -230,7 +256,10 @@ EpochPlan RatingsObjective::PlanEpoch(const TrainingOptions& options, const Data
   const std::vector<double> strengths = GetStrengths(summary, schedule, options.rank);
   const double training_error = EstimateNoise(schedule);
   const double noise = CorrectNoise(summary, training_error, strengths);
-  const double threshold = *options.regularization * ComputeThreshold(summary, noise, position);
+  // The dimensions that the core was too small to find have only these epochs to grow.
+  constexpr double kCoreThresholdShare = 0.8;
+  const double threshold = *options.regularization * ComputeThreshold(summary, noise, position) *
+                           (UsesCoreLoss(schedule) ? kCoreThresholdShare : 1);
   std::vector<double> penalties(strengths.size());
   std::ranges::transform(strengths, penalties.begin(), [&](double strength) {
     return ComputePenalty(strength, threshold, GetGrowthShare(position));
@@ -244,8 +273,22 @@ EpochPlan RatingsObjective::PlanEpoch(const TrainingOptions& options, const Data
   kernel.has_weights = summary.has_rating_weights;
   kernel.value_offset = scale.global_bias;
   kernel.value_multiplier = 1 / scale.value_scale;
-  kernel.learning_rate =
-      static_cast<float>(*options.learning_rate * GetLearningRateShare(training_error, position));
+  // The accumulators after a core start hold no large errors, which would restrain a higher rate.
+  constexpr double kMinErrorAfterCore = 0.35;
+  const double rate_error =
+      std::max(training_error, UsesCoreLoss(schedule) ? kMinErrorAfterCore : 0);
+  const auto get_learning_rate = [&](double rate_progress) {
+    return static_cast<float>(
+        *options.learning_rate *
+        GetLearningRateShare(rate_error, {position.epoch_count, rate_progress, warm_share}));
+  };
+  kernel.learning_rate = get_learning_rate(position.progress);
+  if (schedule.has_core_start()) {
+    kernel.learning_rate = get_learning_rate(GetRateProgressAfterCore(progress));
+    plan.learning_rate_decrease =
+        kernel.learning_rate -
+        get_learning_rate(GetRateProgressAfterCore(GetProgress(options, schedule, 1)));
+  }
   kernel.regularization =
       static_cast<float>(ComputeFoldInPenalty(penalties, schedule.spectrum()) / side_scale);
   kernel.user_bias_penalty = static_cast<float>(EstimateBiasPenalty(schedule.user_biases(), noise));

@@ -27,6 +27,8 @@ class RatingsObjective final : public ObjectiveDefinition {
   InitialValues GetInitialValues(const DatasetSummary& summary, Side side,
                                  float rating_count) const override;
   BasisRule GetBasisRule(const DatasetSummary& summary) const override;
+  void AdoptCoreStatistics(const DatasetSummary& core_summary, const DatasetSummary& summary,
+                           proto::model::Schedule& schedule) const override;
   EpochPlan PlanEpoch(const TrainingOptions& options, const DatasetSummary& summary,
                       const proto::model::Schedule& schedule) const override;
   FoldInWeights DescribeFoldIn(const DatasetSummary& summary, const EpochPlan& plan) const override;

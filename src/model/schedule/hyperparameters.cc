@@ -30,7 +30,8 @@ TrainingOptions ResolveOptions(TrainingOptions options, const DatasetSummary& su
 }
 
 EpochParameters::EpochParameters(const TrainingOptions& options, const DatasetSummary& summary,
-                                 const proto::model::Schedule& schedule) {
+                                 const proto::model::Schedule& schedule)
+    : grid_size_(summary.grid_size) {
   if (std::cmp_greater(schedule.spectrum_size(), PadToGroups(options.rank))) {
     throw Error(ErrorCode::kCorruption, "the pass has a spectrum of {} values, but the rank is {}",
                 schedule.spectrum_size(), options.rank);
@@ -39,8 +40,19 @@ EpochParameters::EpochParameters(const TrainingOptions& options, const DatasetSu
   plan_ = GetDefinition(options.objective).PlanEpoch(resolved, ExcludeRefitRows(summary), schedule);
   plan_.kernel.rank = options.rank;
   plan_.kernel.spacing_scale = GetSpacingScale(*resolved.item_precision, EstimateNoise(schedule));
+  // Rounding mostly harms dimensions that grow from noise, and the core has found most of them.
+  constexpr float kCoreSpacingFactor = 4;
+  if (UsesCoreLoss(schedule)) plan_.kernel.spacing_scale *= kCoreSpacingFactor;
   plan_.kernel.user_penalties = plan_.user_penalties.data();
   plan_.kernel.item_penalties = plan_.item_penalties.data();
+}
+
+KernelParameters EpochParameters::GetSubEpochParameters(uint32_t sub_epoch) const {
+  KernelParameters parameters = plan_.kernel;
+  parameters.learning_rate -= plan_.learning_rate_decrease *
+                              (static_cast<float>(sub_epoch) + 0.5F) /
+                              static_cast<float>(grid_size_);
+  return parameters;
 }
 
 double GetAffordableEpochs(const DatasetSummary& summary) {
@@ -59,13 +71,13 @@ double GetPairCount(const DatasetSummary& summary) {
 }
 
 double EstimateNoise(const proto::model::Schedule& schedule) {
+  if (UsesCoreLoss(schedule)) return std::min(std::sqrt(schedule.core_training_loss()), 1.0);
   if (!schedule.history().empty()) {
     return std::min(std::sqrt(schedule.history().rbegin()->training_loss()), 1.0);
   }
   if (schedule.warm_start().share() > 0) {
     return std::min(std::sqrt(schedule.warm_start().training_loss()), 1.0);
   }
-  if (schedule.has_core_start()) return std::min(std::sqrt(schedule.core_training_loss()), 1.0);
   return 0.55;
 }
 

@@ -26,6 +26,7 @@ TrainingOptions ResolveOptions(TrainingOptions options, const DatasetSummary& su
 // the pointers of `kernel`.
 struct EpochPlan {
   KernelParameters kernel;
+  float learning_rate_decrease = 0;  // From the start of the epoch to its end.
   std::vector<float> user_penalties;
   std::vector<float> item_penalties;
   // If set, the epoch solves one side instead of taking the gradient steps of `kernel`.
@@ -41,9 +42,11 @@ class EpochParameters {
   EpochParameters& operator=(const EpochParameters&) = delete;
 
   const KernelParameters& GetKernelParameters() const { return plan_.kernel; }
+  KernelParameters GetSubEpochParameters(uint32_t sub_epoch) const;
   const EpochPlan& GetPlan() const { return plan_; }
 
  private:
+  const uint32_t grid_size_;
   EpochPlan plan_;
 };
 
@@ -57,7 +60,13 @@ double GetAffordableEpochs(const DatasetSummary& summary);
 double GetAspectRatio(const DatasetSummary& summary);
 double GetPairCount(const DatasetSummary& summary);
 
-// Returns the root mean squared error of the latest epoch, in normalized units.
+// Returns whether the core's loss estimates the noise. That of the first epoch after a core start
+// includes the errors of untrained items.
+inline bool UsesCoreLoss(const proto::model::Schedule& schedule) {
+  return schedule.has_core_start() && schedule.history_size() <= 1;
+}
+
+// Returns the root mean squared error of the latest epoch or of the core, in normalized units.
 double EstimateNoise(const proto::model::Schedule& schedule);
 
 // Returns `values` times `scale`, padded with zeros to the padded rank.

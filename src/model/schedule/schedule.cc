@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <nlohmann/json.hpp>
 
 #include "base/proto.h"
 #include "model/linalg/alignment.h"
@@ -226,6 +227,9 @@ schema::PassKind PlanNextPass(const TrainingOptions& options, const DatasetSumma
     const auto& core_history = schedule.head().schedule().history();
     if (core_history.empty()) throw Error(ErrorCode::kCorruption, "no stripe has trained the core");
     schedule.set_core_training_loss(core_history.rbegin()->training_loss());
+    GetDefinition(options.objective)
+        .AdoptCoreStatistics(Json::parse(schedule.head().summary_json()).get<DatasetSummary>(),
+                             summary, schedule);
     return schema::PASS_KIND_FIT_USERS;
   }
   if (statistics.has_initial_errors() && DecideWarmShare(statistics, schedule)) {
