@@ -9,7 +9,6 @@
 
 #include "base/hash.h"
 #include "ingest/grid_size.h"
-#include "model/core/core_sample.h"
 #include "model/objectives/objective.h"
 
 namespace dsgd {
@@ -198,27 +197,20 @@ JobSize GetJobSize(const InputEstimate& input, const TrainingOptions& options,
   const uint64_t held_out_count =
       input.validation_pair_count +
       static_cast<uint64_t>(options.validation_fraction * static_cast<double>(input.pair_count));
-  return {
-      .rating_count = input.pair_count + input.validation_pair_count,
-      .user_count = input.user_count,
-      .item_count = input.item_count,
-      .rank = options.rank,
-      .grid_size = grid_size,
-      .worker_count = std::min(worker_count, grid_size),
-      .has_evaluation_routes = !IsValidatedByRanking(options.objective) &&
-                               (options.validation_fraction > 0 || input.validation_pair_count > 0),
-      .ranks_users = IsValidatedByRanking(options.objective) &&
-                     (options.validation_fraction > 0 || input.validation_pair_count > 0),
-      .stops_early = options.early_stopping_epochs > 0,
-      .has_core =
-          NeedsCore(options, {.training_count = input.pair_count, .user_count = input.user_count}),
-      .rows = input.rows,
-      .moves_all_users =
-          grid_size != options.grid_size.value_or(GetDefaultGridSize(input.row_count)),
-      .item_precision = options.item_precision,
-      .has_rating_weights = input.rows.has_half_life &&
-                            GetTraits(options.objective).repeated_pairs == RepeatedPairs::kAverage,
-      .refit_pair_count = options.refit ? held_out_count : 0};
+  const uint64_t training_count = input.pair_count + input.validation_pair_count - held_out_count;
+  const bool is_averaged = GetTraits(options.objective).repeated_pairs == RepeatedPairs::kAverage;
+  JobSize size = GetJobSize({.grid_size = grid_size,
+                             .training_count = training_count,
+                             .validation_count = held_out_count,
+                             .user_count = input.user_count,
+                             .item_count = input.item_count,
+                             .has_rating_weights = input.rows.has_half_life && is_averaged},
+                            options);
+  size.worker_count = std::min(worker_count, grid_size);
+  size.rows = input.rows;
+  size.moves_all_users =
+      grid_size != options.grid_size.value_or(GetDefaultGridSize(input.row_count));
+  return size;
 }
 
 }  // namespace dsgd

@@ -155,18 +155,6 @@ uint64_t EstimateReplicaBytes(const JobSize& size) {
 
 }  // namespace
 
-bool IsSmallValue(float value) {
-  return std::abs(value) <= 16 && std::trunc(2 * value) == 2 * value;
-}
-
-uint32_t GetReservedReplicaCount(uint32_t replica_count, uint32_t worker_count,
-                                 uint32_t max_workers_per_host) {
-  // Each worker of two failed hosts displaces replica_count replicas. In a large ring each of those
-  // gets a worker of its own.
-  const uint32_t extra_count = worker_count / max_workers_per_host >= 3 * replica_count + 2 ? 1 : 2;
-  return std::min(worker_count, replica_count + std::min(replica_count, extra_count));
-}
-
 MemoryEstimate EstimateWorkerMemory(const JobSize& size) {
   return {.ingest_bytes = EstimateIngestBytes(size),
           .training_bytes =

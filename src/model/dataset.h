@@ -63,6 +63,9 @@ struct DatasetSummary {
   uint64_t forced_block_ratings = 0;  // What the heaviest row and sampling noise force.
   IdType user_id_type = IdType::kInt64;
   IdType item_id_type = IdType::kInt64;
+  uint64_t user_text_bytes = 0;  // Of all ids that are not integers.
+  uint64_t item_text_bytes = 0;
+  uint64_t small_value_count = 0;  // Training values as in IsSmallValue (ingest/job_size.h).
   InputColumns columns;
   std::vector<std::string> input_warnings;
   uint64_t dislike_count = 0;       // Among the training pairs.

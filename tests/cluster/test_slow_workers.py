@@ -52,6 +52,20 @@ def test_a_job_that_fits_only_in_equal_segments_gets_them(unequal_cluster, tmp_p
     assert "unequal segments or spares do not fit" in cluster.read_log(cluster.get_leader())
 
 
+def test_the_next_version_gets_unequal_segments_that_fit_at_once(unequal_cluster):
+    cluster = unequal_cluster
+    estimate = cluster.run_json("submit", *JOB, "--model=m", "--dry-run")
+    limit_bytes = int(1.4 * estimate["memory_bytes_per_worker"])
+    reconfigure_workers(cluster, cluster.list_workers(), memory_limit_bytes=limit_bytes)
+    submit = ("submit", *JOB, "--epochs", 1, "--model=m", "--force-ingest", "--wait")
+    first, second = (cluster.run_json(*submit) for _ in range(2))
+    assert (first["attempt"], second["attempt"]) == (2, 1)
+    assert first["digest"] == second["digest"]
+    stripes = cluster.run_json("job", "ledger", second["job_id"])["epochs"][0]["stripes"]
+    # Equal segments have at most 11 stripes.
+    assert max(Counter(stripe["owners"][0]["owner"] for stripe in stripes).values()) > 11
+
+
 def test_a_worker_with_a_slow_link_is_replaced(start_cluster, tmp_path):
     cluster = start_cluster(5, "--meta-nodes", 1, "--threads", 1, use_proxies=True)
     shapes = LinkShape(bytes_per_second=3e5), LinkShape(bytes_per_second=3e5)

@@ -73,6 +73,13 @@ const WorkerMonitor::Status* WorkerMonitor::FindStatus(const Node& node) const {
   return &worker->second.status;
 }
 
+uint64_t WorkerMonitor::GetMinMemoryBytes() const {
+  uint64_t bytes = UINT64_MAX;
+  for (const NodeRecord* worker : ListHealthyRecords())
+    bytes = std::min(bytes, worker->identity.memory_limit_bytes);
+  return bytes;
+}
+
 bool WorkerMonitor::HasLittleMemory(const NodeRecord& node) const {
   const auto get_limit = [](const NodeRecord& record) {
     return static_cast<double>(record.identity.memory_limit_bytes);

@@ -51,6 +51,7 @@ class WorkerMonitor final : public WorkerView {
                             const Member& member) const override;
 
   std::vector<Node> ListHealthyWorkers() const override;
+  uint64_t GetMinMemoryBytes() const override;
 
   // Excludes, for a time, one end of a link that has stalled although both ends are alive.
   // Call it every 100 ms.

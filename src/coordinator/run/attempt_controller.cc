@@ -63,7 +63,7 @@ AttemptStep AttemptController::StartAttempt(const RunState& state, Instant now) 
   const std::vector<Node> workers = workers_.ListHealthyWorkers();
   if (auto step = outages_.AwaitWorkers(state, workers.size(), now.time)) return *step;
   RunState next =
-      BeginAttempt(spec_, state, workers, HasReadableCheckpoint(state, blobs_), now.unix_ms);
+      BeginAttempt(spec_, state, workers_, HasReadableCheckpoint(state, blobs_), now.unix_ms);
   // Without a summary, the ledger can hold only epochs that an upgrade has discarded.
   return NewAttempt{std::move(next), state.attempt() > 0 && state.summary_json().empty()};
 }

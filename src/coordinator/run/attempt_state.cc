@@ -19,14 +19,14 @@ constexpr uint32_t kMaxStallCount = 3;
 
 }  // namespace
 
-RunState BeginAttempt(const JobRunSpec& spec, const RunState& state,
-                      const std::vector<Node>& workers, bool has_checkpoint, int64_t unix_ms) {
+RunState BeginAttempt(const JobRunSpec& spec, const RunState& state, const WorkerView& workers,
+                      bool has_checkpoint, int64_t unix_ms) {
   RunState next = state;
   next.set_phase(RunState::INGESTING);
   next.set_attempt(state.attempt() + 1);
   next.set_attempt_started_at_ms(unix_ms);
   next.clear_placement();
-  const std::vector<Node> selected = SelectIngestWorkers(workers, state.requires_equal_segments());
+  const std::vector<Node> selected = SelectIngestWorkers(spec, state, workers);
   next.mutable_placement()->mutable_nodes()->Assign(selected.begin(), selected.end());
   next.clear_resumed_checkpoint();
   if (has_checkpoint) {

@@ -12,9 +12,8 @@ namespace dsgd {
 
 // Returns the state in which the next attempt ingests or loads its segments on `workers`. It
 // resumes from the job's checkpoint if `has_checkpoint`.
-RunState BeginAttempt(const JobRunSpec& spec, const RunState& state,
-                      const std::vector<WorkerView::Node>& workers, bool has_checkpoint,
-                      int64_t unix_ms);
+RunState BeginAttempt(const JobRunSpec& spec, const RunState& state, const WorkerView& workers,
+                      bool has_checkpoint, int64_t unix_ms);
 
 // Returns the state in which the host of each slot owns its segment. `first_status` is that of a
 // finished slot.

@@ -196,9 +196,8 @@ class RestorePlanner {
   }
 
   Placement PlaceIngest(uint32_t grid_size) const {
-    const std::vector<Node> nodes =
-        ArrangeSharedHosts(SelectIngestWorkers(nodes_, state_.requires_equal_segments()), grid_size,
-                           spec_.replica_count);
+    const std::vector<Node> nodes = ArrangeSharedHosts(SelectIngestWorkers(spec_, state_, workers_),
+                                                       grid_size, spec_.replica_count);
     Placement placement;
     placement.mutable_nodes()->Assign(nodes.begin(), nodes.end());
     return placement;

@@ -8,6 +8,7 @@
 #include "base/median.h"
 #include "coordinator/run/host_order.h"
 #include "engine/segment_plan.h"
+#include "ingest/memory_estimate.h"
 
 namespace dsgd {
 namespace {
@@ -20,6 +21,9 @@ constexpr double kMaxOmittedFraction = 0.08;  // Of the total speed.
 // The workers have memory for the replicas of this many others (GetReservedReplicaCount).
 constexpr size_t kMaxSharedVacancyCount = 2;
 
+// A job's memory may exceed that of the previous version by this part.
+constexpr uint64_t kGrowthDivisor = 20;
+
 // Omits all slow workers or none, since any that remained would still set the pace.
 void OmitSlowWorkers(std::vector<Node>& workers) {
   if (workers.size() < kMinWorkersForOmission) return;
@@ -30,6 +34,25 @@ void OmitSlowWorkers(std::vector<Node>& workers) {
   for (const double speed : speeds) slow_total += speed < min_speed ? speed : 0;
   if (slow_total > kMaxOmittedFraction * std::reduce(speeds.begin(), speeds.end())) return;
   std::erase_if(workers, [&](const Node& worker) { return worker.speed() < min_speed; });
+}
+
+bool FitsIntoMemory(const JobRunSpec& spec, const DatasetSummary& summary,
+                    const std::vector<Node>& workers, uint64_t limit_bytes) {
+  JobSize size = GetJobSize(summary, spec.options);
+  size.grid_size = spec.options.grid_size.value_or(summary.grid_size);
+  Placement placement;
+  for (Node& node : ArrangeSharedHosts(workers, size.grid_size, spec.replica_count))
+    *placement.add_nodes() = std::move(node);
+  size.worker_count = placement.nodes_size();
+  size.max_stripe_count =
+      PlanGrid(placement, size.grid_size, spec.replica_count).GetMaxStripeCount();
+  size.replicas_per_worker =
+      GetReservedReplicaCount(spec.replica_count, size.worker_count, GetMaxWorkersPerHost(workers));
+  size.is_warm_start = !spec.warm_start_shards.empty();
+  if (spec.gate.NeedsComparison()) size.previous_rank = spec.gate.previous->metadata.options.rank;
+  size.keeps_known_items = spec.keeps_known_items;
+  const uint64_t bytes = EstimateWorkerMemory(size).GetPeakBytes();
+  return bytes + bytes / kGrowthDivisor <= limit_bytes;
 }
 
 }  // namespace
@@ -44,6 +67,27 @@ std::vector<Node> SelectIngestWorkers(std::vector<Node> workers, bool requires_e
     std::ranges::rotate(workers, workers.begin() + GetMinSpareCount(workers.size()));
   }
   return workers;
+}
+
+std::vector<Node> SelectIngestWorkers(const JobRunSpec& spec, const RunState& state,
+                                      const WorkerView& workers) {
+  const std::vector<Node> healthy = workers.ListHealthyWorkers();
+  const auto select = [&](uint32_t max_speed) {
+    std::vector<Node> capped = healthy;
+    for (Node& worker : capped) worker.set_speed(std::min(worker.speed(), max_speed));
+    return SelectIngestWorkers(std::move(capped),
+                               state.requires_equal_segments() || max_speed == 0);
+  };
+  const bool has_summary = !state.summary_json().empty();
+  if (healthy.empty() || (!has_summary && !spec.gate.previous)) return select(UINT32_MAX);
+  const DatasetSummary summary =
+      has_summary ? ParseSummary(state) : spec.gate.previous->metadata.dataset;
+  const auto fits = [&, limit_bytes = workers.GetMinMemoryBytes()](uint32_t max_speed) {
+    return FitsIntoMemory(spec, summary, select(max_speed), limit_bytes);
+  };
+  const uint32_t top_speed = std::ranges::max(healthy, {}, &Node::speed).speed();
+  if (top_speed == 0 || fits(top_speed)) return select(top_speed);
+  return select(*std::ranges::partition_point(std::views::iota(1U, top_speed + 1), fits) - 1);
 }
 
 std::vector<Node> ArrangeSharedHosts(std::vector<Node> workers, uint32_t grid_size,

@@ -18,6 +18,11 @@ namespace dsgd {
 std::vector<proto::job::Node> SelectIngestWorkers(std::vector<proto::job::Node> workers,
                                                   bool requires_equal_segments);
 
+// As above, but it caps the speeds until the largest segment fits into every worker's memory. The
+// job is assumed to be slightly larger than its model's previous version, until its size is known.
+std::vector<proto::job::Node> SelectIngestWorkers(const JobRunSpec& spec, const RunState& state,
+                                                  const WorkerView& workers);
+
 // Returns the result of SelectIngestWorkers in the order of OrderByHost if it has shared hosts.
 // At most `grid_size` workers then ingest, since more would add connections but no hosts.
 std::vector<proto::job::Node> ArrangeSharedHosts(std::vector<proto::job::Node> workers,

@@ -28,6 +28,8 @@ class WorkerView {
 
   // Returns the workers that may be given segments, in ring order.
   virtual std::vector<Node> ListHealthyWorkers() const = 0;
+  // Returns the lowest memory limit of those workers.
+  virtual uint64_t GetMinMemoryBytes() const = 0;
 };
 
 }  // namespace dsgd

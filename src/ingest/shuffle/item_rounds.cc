@@ -87,6 +87,7 @@ RoutedItems RouteItems(WeighedItems previous, RoundContext& context, RoundInput&
   InputFacts& facts = result.facts;
   const RowWeights& weights = input.totals.weights();
   facts.summary.item_count = weights.row_count();
+  facts.summary.item_text_bytes = weights.text_bytes();
   facts.summary.item_id_type = ChooseIdType(Side::kItems, weights, facts.read_totals);
   SummarizeValues(facts.value_bins,
                   FindInlierRange(facts.value_clusters, facts.user_concentrations,
@@ -95,7 +96,7 @@ RoutedItems RouteItems(WeighedItems previous, RoundContext& context, RoundInput&
   facts.summary.forced_block_ratings = ComputeForcedBlockRatings(
       facts.summary.training_count,
       std::max(result.users.max_rating_count, weights.max_rating_count()), facts.layout.grid.size);
-  context.CheckMemory(facts, facts.summary.training_count + facts.held_out_count);
+  context.CheckMemory(facts);
   if (!context.NeedsPartitions(facts)) return result;
   result.item_partition.emplace(weights, facts.layout.grid.size, context.GetKey(Side::kItems),
                                 context.spec.options.partitioning);

@@ -121,6 +121,7 @@ RowWeigher::RowWeigher(Side side, uint32_t grid_size, uint64_t training_count)
 void RowWeigher::AddRow(const IdView& id, uint64_t hash, uint64_t rating_count) {
   weights_.set_row_count(weights_.row_count() + 1);
   weights_.set_max_rating_count(std::max(weights_.max_rating_count(), rating_count));
+  weights_.set_text_bytes(weights_.text_bytes() + id.text.size());
   if (id.kind == IdKind::kText) weights_.set_has_text_id(true);
   if (id.kind == IdKind::kNegative) weights_.set_has_negative_id(true);
   if (id.kind == IdKind::kUnsigned && id.bits > INT64_MAX) weights_.set_has_id_above_int64(true);
@@ -157,9 +158,11 @@ RowWeights RowWeigher::Finish() {
 
 void MergeRowWeights(const RowWeights& weights, RowWeights& total) {
   const uint64_t row_count = total.row_count() + weights.row_count();
+  const uint64_t text_bytes = total.text_bytes() + weights.text_bytes();
   const uint64_t max_rating_count = std::max(total.max_rating_count(), weights.max_rating_count());
   total.MergeFrom(weights);  // Concatenates the lists and keeps every flag that is set.
   total.set_row_count(row_count);
+  total.set_text_bytes(text_bytes);
   total.set_max_rating_count(max_rating_count);
 }
 

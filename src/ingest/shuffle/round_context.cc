@@ -9,7 +9,6 @@
 #include "engine/segment_plan.h"
 #include "ingest/grid_size.h"
 #include "ingest/memory_limit.h"
-#include "model/core/core_sample.h"
 #include "model/objectives/objective.h"
 #include "model/sampled_users.h"
 
@@ -58,30 +57,20 @@ void RoundContext::CheckSkippedRows(const Totals& totals) const {
               totals.skipped_row_count(), spec.max_skipped_rows, totals.skip_reason());
 }
 
-void RoundContext::CheckMemory(const InputFacts& facts, uint64_t rating_count) {
+void RoundContext::CheckMemory(const InputFacts& facts, uint64_t min_rating_count) {
   if (facts.layout.stripe_count == 0) return;
-  const JobSize size = {
-      .rating_count = rating_count,
-      .user_count = facts.summary.user_count,
-      .item_count = facts.summary.item_count,
-      .rank = spec.options.rank,
-      .grid_size = facts.layout.grid.size,
-      .worker_count = spec.worker_count,
-      .max_stripe_count = facts.layout.grid.GetMaxStripeCount(),
-      .replicas_per_worker = spec.replicas_per_worker,
-      // A job that was admitted is not refused when it resumes a checkpoint.
-      .is_warm_start = spec.initial_shard_count > 0 && spec.expected_fingerprint.empty(),
-      .has_evaluation_routes = HasEvaluationRoutes(facts),
-      .ranks_users = IsRanked() && facts.held_out_count > 0,
-      .stops_early = spec.options.early_stopping_epochs > 0,
-      .has_core = NeedsCore(spec.options, facts.summary),
-      .rows = facts.rows,
-      .previous_rank = spec.previous_shards.rank,
-      .moves_all_users = facts.moves_all_users,
-      .keeps_known_items = spec.keeps_known_items,
-      .item_precision = spec.options.item_precision,
-      .has_rating_weights = facts.summary.has_rating_weights,
-      .refit_pair_count = spec.options.refit ? facts.held_out_count : 0};
+  JobSize size = GetJobSize(facts.summary, spec.options);
+  size.rating_count = std::max(size.rating_count, min_rating_count);
+  size.grid_size = facts.layout.grid.size;
+  size.worker_count = spec.worker_count;
+  size.max_stripe_count = facts.layout.grid.GetMaxStripeCount();
+  size.replicas_per_worker = spec.replicas_per_worker;
+  // A job that was admitted is not refused when it resumes a checkpoint.
+  size.is_warm_start = spec.initial_shard_count > 0 && spec.expected_fingerprint.empty();
+  size.previous_rank = spec.previous_shards.rank;
+  size.moves_all_users = facts.moves_all_users;
+  size.keeps_known_items = spec.keeps_known_items;
+  if (size.item_count == 0) size.rows.item_text_bytes = facts.local_item_text_bytes;
   const MemoryEstimate estimate = EstimateWorkerMemory(size);
   CheckMemoryLimit(estimate.GetPeakBytes(), spec.memory_limit_bytes);
   estimated_bytes_ = estimate.ingest_bytes;

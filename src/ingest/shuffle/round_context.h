@@ -27,8 +27,8 @@ struct Layout {
   uint32_t stripe_count = 0;  // 0 beyond the last segment.
 };
 
-// What the rounds so far have found out. All but the stripes of `layout` and `rows` are equal on
-// every worker.
+// What the rounds so far have found out. All but the stripes of `layout` and the last member are
+// equal on every worker.
 struct InputFacts {
   // Chosen from the estimated row count at first, and from the rating count in WeighUsers.
   Layout layout;
@@ -42,7 +42,7 @@ struct InputFacts {
   ValueBins value_bins;
   ValueClusters value_clusters;
   Concentrations user_concentrations;
-  RowShape rows;  // The lengths of this worker's ids.
+  double local_item_text_bytes = 0;  // The mean over this worker's items.
 };
 
 // What the previous round delivered to this worker.
@@ -73,7 +73,7 @@ class RoundContext {
 
   void CheckSkippedRows(const Totals& totals) const;
   // The user and item counts of `facts` are 0 until they are known.
-  void CheckMemory(const InputFacts& facts, uint64_t rating_count);
+  void CheckMemory(const InputFacts& facts, uint64_t min_rating_count = 0);
   // Checks the rows that have arrived so far, and the training of their distinct pairs.
   void CheckReceivedMemory(RatingReceiver& receiver) const;
   // Returns the part of the memory limit that the last estimate for ingest leaves.

@@ -122,7 +122,7 @@ SampledSegment SampleUsers(BuiltSegment previous, RoundContext& context, RoundIn
                         std::move(previous.segment)};
   InputFacts& facts = result.facts;
   SummarizeStripes(input.totals, facts.summary);
-  facts.summary.unknown_validation_count = facts.held_out_count - facts.summary.validation_count;
+  facts.summary.unknown_validation_count -= facts.summary.validation_count;
   const SampleCandidates& sample = input.totals.sample_candidates();
   if (context.IsRanked()) facts.summary.sampled_user_count = static_cast<uint32_t>(sample.size());
   if (facts.summary.head_item_count > 0) SendCoreParts(result.segment, context, outbox);

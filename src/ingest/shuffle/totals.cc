@@ -39,6 +39,7 @@ void MergeTotals(const Totals& totals, Totals& sum) {
   sum.set_has_float_items(sum.has_float_items() || totals.has_float_items());
   sum.set_rating_count(sum.rating_count() + totals.rating_count());
   sum.set_training_count(sum.training_count() + totals.training_count());
+  sum.set_small_value_count(sum.small_value_count() + totals.small_value_count());
   sum.set_held_out_count(sum.held_out_count() + totals.held_out_count());
   sum.set_overlapping_validation_pair_count(sum.overlapping_validation_pair_count() +
                                             totals.overlapping_validation_pair_count());

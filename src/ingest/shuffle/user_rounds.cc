@@ -51,21 +51,6 @@ void MoveGroupUsers(const Layout& layout, const UserStripes& users, uint64_t has
   writer.Flush();
 }
 
-double SampleSmallValueShare(std::span<const RatingGroup> groups) {
-  constexpr size_t kUserStride = 256;
-  double small_count = 0;
-  double value_count = 0;
-  for (const RatingGroup& group : groups) {
-    for (size_t index = 0; index < group.active_users.size(); index += kUserStride) {
-      for (const ItemValue rating : group.training.GetRatings(group.active_users[index])) {
-        small_count += IsSmallValue(rating.value) ? 1 : 0;
-        ++value_count;
-      }
-    }
-  }
-  return small_count / std::max(1.0, value_count);
-}
-
 std::optional<RowTime> ToKnownTime(RowTime time) {
   return time == INT64_MIN || time == INT64_MAX ? std::nullopt : std::optional(time);
 }
@@ -73,13 +58,12 @@ std::optional<RowTime> ToKnownTime(RowTime time) {
 }  // namespace
 
 void AddGroupTotals(const RatingGroup& group, const InputFacts& facts, RoundContext& context) {
-  Totals totals;
+  Totals totals =
+      CountValues(context.spec.options.objective, facts.summary.has_rating_weights, group);
   totals.set_rating_count(group.input_pair_count);
   totals.set_training_count(group.training.GetRatingCount());
   totals.set_held_out_count(group.validation.GetRatingCount());
   totals.set_overlapping_validation_pair_count(group.overlapping_validation_pair_count);
-  *totals.mutable_value_bins() =
-      CountValues(context.spec.options.objective, facts.summary.has_rating_weights, group);
   context.AddTotals(totals);
 }
 
@@ -119,9 +103,7 @@ GroupedRatings GroupRatings(ReceivedRatings previous, RoundContext& context, Rou
     result.groups[index] = receiver.GetStore().TakeGroup(index, rules);
     if (!context.FiltersItems()) AddGroupTotals(result.groups[index], facts, context);
   });
-  facts.rows = {.user_text_bytes = receiver.GetStore().GetUsers().ComputeMeanTextBytes(),
-                .item_text_bytes = result.item_table->ComputeMeanTextBytes(),
-                .small_value_share = SampleSmallValueShare(result.groups)};
+  facts.local_item_text_bytes = result.item_table->ComputeMeanTextBytes();
   return result;
 }
 
@@ -133,7 +115,8 @@ WeighedUsers WeighUsers(GroupedRatings previous, RoundContext& context, RoundInp
   facts.summary.rating_count = input.totals.rating_count();
   facts.summary.duplicate_count = facts.summary.input_row_count - facts.summary.rating_count;
   facts.summary.training_count = input.totals.training_count();
-  facts.held_out_count = input.totals.held_out_count();
+  // Every held-out pair counts as unknown until the stripes are built.
+  facts.held_out_count = facts.summary.unknown_validation_count = input.totals.held_out_count();
   facts.summary.overlapping_validation_pair_count =
       input.totals.overlapping_validation_pair_count();
   if (facts.summary.training_count == 0) {
@@ -156,6 +139,7 @@ WeighedUsers WeighUsers(GroupedRatings previous, RoundContext& context, RoundInp
   facts.summary.grid_size = facts.layout.grid.size;
   result.has_predicted_grid = facts.layout.grid.size == predicted_grid_size;
   facts.value_bins = input.totals.value_bins();
+  facts.summary.small_value_count = input.totals.small_value_count();
   if (GetTraits(context.spec.options.objective).clips_outliers) {
     facts.value_clusters = FindValueClusters(facts.value_bins);
   }
@@ -187,11 +171,12 @@ PlacedUsers MoveUsers(WeighedUsers previous, RoundContext& context, RoundInput& 
   facts.user_concentrations = input.totals.concentrations();
   const RowWeights& weights = input.totals.weights();
   facts.summary.user_count = weights.row_count();
+  facts.summary.user_text_bytes = weights.text_bytes();
   facts.summary.user_id_type = ChooseIdType(Side::kUsers, weights, facts.read_totals);
   users.max_rating_count = weights.max_rating_count();
   facts.moves_all_users = !previous.has_predicted_grid;
   CheckStripeUserCount(facts.summary.user_count / facts.layout.grid.size);
-  context.CheckMemory(facts, facts.summary.training_count + facts.held_out_count);
+  context.CheckMemory(facts);
   if (!context.NeedsPartitions(facts) && previous.groups.empty()) return result;
   users.partition.emplace(weights, facts.layout.grid.size, context.GetKey(Side::kUsers),
                           context.spec.options.partitioning);

@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "ingest/job_size.h"
 #include "ingest/shuffle/byte_stream.h"
 #include "model/blocks/weighted_value.h"
 #include "model/objectives/objective.h"
@@ -151,7 +152,8 @@ float ValueConverter::ConvertUntabulatedValue(float value) const {
   return objective_.ToStoredValue(value);
 }
 
-ValueBins CountValues(Objective objective, bool has_rating_weights, const RatingGroup& group) {
+proto::ingest::Totals CountValues(Objective objective, bool has_rating_weights,
+                                  const RatingGroup& group) {
   const uint32_t value_mask = has_rating_weights ? ~kWeightCodeMask : UINT32_MAX;
   const ValueConverter converter(objective);
   std::vector<Bin> bins(kBinCount);
@@ -162,8 +164,11 @@ ValueBins CountValues(Objective objective, bool has_rating_weights, const Rating
   };
   constexpr int kCacheBits = 12;
   std::vector<CountedValue> cache(1 << kCacheBits);
+  proto::ingest::Totals totals;
   const auto add_to_bin = [&](CountedValue value) {
     if (value.count == 0) return;
+    if (!has_rating_weights && IsSmallValue(std::bit_cast<float>(value.bits)))
+      totals.set_small_value_count(totals.small_value_count() + value.count);
     const auto bits =
         std::bit_cast<uint32_t>(converter.ConvertValue(std::bit_cast<float>(value.bits)));
     const uint64_t mantissa = bits & kMantissaMask;
@@ -179,7 +184,8 @@ ValueBins CountValues(Objective objective, bool has_rating_weights, const Rating
     }
   }
   std::ranges::for_each(cache, add_to_bin);
-  return EncodeBins(bins);
+  *totals.mutable_value_bins() = EncodeBins(bins);
+  return totals;
 }
 
 void MergeValueBins(const ValueBins& bins, ValueBins& sum) {

@@ -43,7 +43,9 @@ class ValueConverter {
 };
 
 // Counts the stored values of the training ratings, without their weights.
-ValueBins CountValues(Objective objective, bool has_rating_weights, const RatingGroup& group);
+// Sets only value_bins and small_value_count.
+proto::ingest::Totals CountValues(Objective objective, bool has_rating_weights,
+                                  const RatingGroup& group);
 
 void MergeValueBins(const ValueBins& bins, ValueBins& sum);
 

@@ -11,18 +11,11 @@ namespace dsgd {
 namespace {
 
 SpareMemory EstimateSpareMemory(const ReplicaContext& context, const SegmentData& data) {
-  const DatasetSummary& summary = data.summary;
-  const JobSize size = {.rating_count = summary.training_count + summary.validation_count,
-                        .user_count = summary.user_count,
-                        .item_count = summary.item_count,
-                        .rank = context.options.rank,
-                        .grid_size = data.grid.size,
-                        .worker_count = data.grid.segment_count,
-                        .max_stripe_count = data.grid.GetMaxStripeCount(),
-                        .replicas_per_worker = context.replicas_per_worker,
-                        .stops_early = context.options.early_stopping_epochs > 0,
-                        .has_rating_weights = summary.has_rating_weights,
-                        .refit_pair_count = summary.refit ? summary.validation_count : 0};
+  JobSize size = GetJobSize(data.summary, context.options);
+  size.worker_count = data.grid.segment_count;
+  size.max_stripe_count = data.grid.GetMaxStripeCount();
+  size.replicas_per_worker = context.replicas_per_worker;
+  size.keeps_known_items = data.keeps_known_items;
   return dsgd::EstimateSpareMemory(size, context.memory_limit_bytes);
 }
 

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "ingest/memory_estimate.h"
-#include "model/objectives/objective.h"
 
 namespace dsgd {
 namespace {
@@ -107,26 +106,13 @@ std::vector<proto::job::StoredDataset> SegmentRestorer::ListUsableDatasets() con
 
 bool SegmentRestorer::FitsIntoMemory(const proto::job::Dataset& dataset) const {
   const auto summary = Json::parse(dataset.summary_json()).get<DatasetSummary>();
-  const TrainingOptions options = ParseOptions(definition_);
-  const JobSize size = {
-      .rating_count = summary.training_count + summary.validation_count,
-      .user_count = summary.user_count,
-      .item_count = summary.item_count,
-      .rank = options.rank,
-      .grid_size = summary.grid_size,
-      .worker_count = dataset.segment_count(),
-      .max_stripe_count = dataset.max_stripe_count(),
-      .replicas_per_worker = definition_.replicas_per_worker(),
-      .is_warm_start = definition_.initial_shards_size() > 0,
-      .has_evaluation_routes =
-          summary.validation_count > 0 && !IsValidatedByRanking(options.objective),
-      .ranks_users = summary.validation_count > 0 && IsValidatedByRanking(options.objective),
-      .stops_early = options.early_stopping_epochs > 0,
-      .previous_rank = definition_.previous_rank(),
-      .keeps_known_items = definition_.keeps_known_items(),
-      .item_precision = options.item_precision,
-      .has_rating_weights = summary.has_rating_weights,
-      .refit_pair_count = options.refit ? summary.validation_count : 0};
+  JobSize size = GetJobSize(summary, ParseOptions(definition_));
+  size.worker_count = dataset.segment_count();
+  size.max_stripe_count = dataset.max_stripe_count();
+  size.replicas_per_worker = definition_.replicas_per_worker();
+  size.is_warm_start = definition_.initial_shards_size() > 0;
+  size.previous_rank = definition_.previous_rank();
+  size.keeps_known_items = definition_.keeps_known_items();
   return EstimateWorkerMemory(size).training_bytes <=
          context_.link.GetIdentity().memory_limit_bytes;
 }

@@ -45,6 +45,7 @@ class FakeWorkers final : public WorkerView {
   NodeHealth GetHealth(const Node& node) const override {
     return processes[node.incarnation()].health;
   }
+  uint64_t GetMinMemoryBytes() const override { return UINT64_MAX; }
   bool IsRefusing(const Node& node) const override {
     return processes[node.incarnation()].is_refusing;
   }
