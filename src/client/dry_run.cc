@@ -41,6 +41,7 @@ JobShape CreateJobShape(const Json& request, const WorkerCapacity& workers,
   input.user_count = assumptions.user_count.value_or(input.user_count);
   input.item_count = assumptions.item_count.value_or(input.item_count);
   JobSize size = GetJobSize(input, options, workers.count);
+  size.thread_count = workers.thread_count;
   size.is_warm_start = request.contains("warm_start");
   if (request.contains("/quality_gate/max_regression"_json_pointer)) size.previous_rank = size.rank;
   DatasetSummary summary = {.grid_size = size.grid_size,

@@ -33,9 +33,10 @@ constexpr uint64_t kMaxUndeliveredBytes = uint64_t{32} << 20;
 
 // The checks during ingest know only a part of the job, so a refusal takes its amount from a
 // sample.
-void CheckSampledMemory(const IngestSpec& spec) {
+void CheckSampledMemory(const IngestSpec& spec, size_t thread_count) {
   JobSize size = GetJobSize(SampleInput(*spec.source), spec.options, spec.worker_count);
   size.replicas_per_worker = spec.replicas_per_worker;
+  size.thread_count = thread_count;
   size.is_warm_start = spec.initial_shard_count > 0;
   size.previous_rank = spec.previous_shards.rank;
   size.keeps_known_items = spec.keeps_known_items;
@@ -189,7 +190,8 @@ class Ingest::State : public std::enable_shared_from_this<State> {
   void ReportFailure() {
     if (error_->GetCode() != ErrorCode::kResourceExhausted) return callbacks_.on_failed(*error_);
     RunInBackground(
-        executor_, loop_, [spec = spec_] { CheckSampledMemory(spec); },
+        executor_, loop_,
+        [spec = spec_, count = executor_.GetThreadCount()] { CheckSampledMemory(spec, count); },
         [weak_state = weak_from_this()](const std::optional<Error>& error) {
           const auto state = weak_state.lock();
           if (!state) return;

@@ -43,6 +43,7 @@ struct JobSize {
   std::optional<ItemPrecision> item_precision;  // As in TrainingOptions.
   bool has_rating_weights = false;              // As in DatasetSummary.
   uint64_t refit_pair_count = 0;                // The held-out pairs, if the job refits.
+  uint64_t thread_count = 1;  // Of one worker. Only ingest's memory depends on it.
 };
 
 // Returns the size of a job on one worker with one replica, without a warm start or a comparison.

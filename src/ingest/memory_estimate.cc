@@ -15,8 +15,12 @@ namespace {
 
 // Fitted to the peaks that bench/ingest_benchmark.cc reports (journal/ingest-design.md).
 constexpr double kLogEntryBytes = 8;
-constexpr double kIngestBytesPerWeight = 24;  // Measured with bench/worker_memory.py.
-constexpr double kSortBytesPerRating = 4;
+constexpr double kLogSlackBytes = 4;
+constexpr double kSortedRowBytes = 12;
+// A reader's pages and records; the bundles that are being sent and received.
+constexpr uint64_t kIngestBytesPerThread = 16 << 20;
+constexpr uint64_t kIngestNetworkBytes = 64 << 20;
+constexpr uint64_t kMaxBufferBytesPerRating = 24;
 constexpr uint64_t kIngestBytesPerUser = 64;
 constexpr uint64_t kIngestBytesPerItem = 72;
 constexpr double kMovedUserShare = 0.05;
@@ -104,24 +108,36 @@ uint64_t EstimateRefitBytes(const JobSize& size) {
 uint64_t EstimateIngestBytes(const JobSize& size) {
   const RowShape& rows = size.rows;
   const uint64_t rating_count = GetShare(size, size.rating_count);
+  // A weighted rating is logged as a value and a weight.
+  const double term_count = size.has_rating_weights ? 2 : 1;
+  const uint64_t stripe_count = GetStripeCount(size);
+  // Each thread sorts a copy of one stripe.
+  const double sort_bytes = kSortedRowBytes * term_count *
+                            static_cast<double>(std::min(size.thread_count, stripe_count)) /
+                            static_cast<double>(stripe_count);
+  // A log ends in a partly used huge page. A small job fills neither those nor the buffers.
+  const uint64_t buffer_bytes =
+      std::min(rating_count * kMaxBufferBytesPerRating,
+               stripe_count * kHugePageBytes + size.thread_count * kIngestBytesPerThread +
+                   (size.worker_count > 1 ? kIngestNetworkBytes : 0));
+  // Such rows have times, and each starts a run if they are in time order.
+  const double rows_per_run = size.has_rating_weights ? 1 : rows.rows_per_run;
   const double log_bytes =
-      kLogEntryBytes *
-      std::min(rows.rows_per_pair * (1 + 1 / rows.rows_per_run), double{kLogGrowthFactor});
+      kLogEntryBytes * term_count *
+      std::min(rows.rows_per_pair * (1 + 1 / rows_per_run), double{kLogGrowthFactor});
   // An item is in the worker's dictionary and in its list, of which another worker gets a copy.
   const uint64_t item_bytes =
       kIngestBytesPerItem + ScaleCount(size.worker_count > 1 ? 3 : 2, rows.item_text_bytes);
   // Each rating of a user that moves to another worker carries its item's id.
   const double moved_bytes = (size.moves_all_users ? 1 : kMovedUserShare) *
                              (1 - 1.0 / size.worker_count) * rows.item_text_bytes;
-  const double weight_bytes = size.has_rating_weights ? kIngestBytesPerWeight : 0;
   // RatingGroup::refit and RatingGroup::added.
   const uint64_t refit_bytes = ScaleCount(
       EstimateChangedPairCount(size) + GetShare(size, size.refit_pair_count), kLogEntryBytes);
   // With a refit, a RatingGroup has four lists. Each large one ends in a partly used huge page.
-  const uint64_t padding_bytes =
-      4 * std::min<uint64_t>(refit_bytes, GetStripeCount(size) * kHugePageBytes);
-  return padding_bytes +
-         ScaleCount(rating_count, log_bytes + weight_bytes + kSortBytesPerRating + moved_bytes) +
+  const uint64_t padding_bytes = 4 * std::min<uint64_t>(refit_bytes, stripe_count * kHugePageBytes);
+  return buffer_bytes + padding_bytes +
+         ScaleCount(rating_count, log_bytes + std::max(sort_bytes, kLogSlackBytes) + moved_bytes) +
          refit_bytes + GetShare(size, size.user_count) * kIngestBytesPerUser +
          EstimateIdTextBytes(size) + std::min(rating_count, size.item_count) * item_bytes;
 }

@@ -112,7 +112,7 @@ void PairStore::BufferRuns(const RowBatch& batch, Writer& writer) {
       *output++ = {*item++ * 2 + (hold_out.Contains(hash) ? 1 : 0), GetRowValue(row)};
     }
   }
-  pair_counter_.AddRows(batch.rows.size(), sampled_hashes);
+  pair_counter_.AddRows(batch.CountValueRows(), sampled_hashes);
   log_bytes_ += (batch.rows.size() + batch.runs.size()) * sizeof(ItemValue);
 }
 

@@ -175,7 +175,7 @@ class RatingSender::SplitReader {
       }
     }
     content_digest_ += digest;
-    if (has_peers) sender_.read_pairs_.AddRows(batch_.rows.size(), sampled_hashes);
+    if (has_peers) sender_.read_pairs_.AddRows(batch_.CountValueRows(), sampled_hashes);
   }
 
   void DistributeRuns() {

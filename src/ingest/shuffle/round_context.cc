@@ -67,6 +67,7 @@ void RoundContext::CheckMemory(const InputFacts& facts, uint64_t min_rating_coun
   size.replicas_per_worker = spec.replicas_per_worker;
   // A job that was admitted is not refused when it resumes a checkpoint.
   size.is_warm_start = spec.initial_shard_count > 0 && spec.expected_fingerprint.empty();
+  size.thread_count = executor.GetThreadCount();
   size.previous_rank = spec.previous_shards.rank;
   size.moves_all_users = facts.moves_all_users;
   size.keeps_known_items = spec.keeps_known_items;
@@ -76,7 +77,7 @@ void RoundContext::CheckMemory(const InputFacts& facts, uint64_t min_rating_coun
   estimated_bytes_ = estimate.ingest_bytes;
 }
 
-void RoundContext::CheckReceivedMemory(RatingReceiver& receiver) const {
+void RoundContext::CheckReceivedMemory(RatingReceiver& receiver) {
   ThrowIfCancelled();
   const PairStore& store = receiver.GetStore();
   // The margin exceeds the error of the estimated count.
@@ -84,8 +85,11 @@ void RoundContext::CheckReceivedMemory(RatingReceiver& receiver) const {
                            .replicas_per_worker = spec.replicas_per_worker};
   // The ids are copied before CheckMemory knows their counts.
   const uint64_t id_copy_bytes = (kIdCopyCount - 1) * store.GetMinIdTextByteCount();
-  CheckMemoryLimit(std::max(store.GetByteCount() + receiver.GetQueuedByteCount() + id_copy_bytes,
-                            EstimateWorkerMemory(segment).training_bytes),
+  const uint64_t received_bytes =
+      store.GetByteCount() + receiver.GetQueuedByteCount() + id_copy_bytes;
+  estimated_bytes_ =
+      std::min(2 * received_bytes, spec.memory_limit_bytes);  // With their sorted copies.
+  CheckMemoryLimit(std::max(received_bytes, EstimateWorkerMemory(segment).training_bytes),
                    spec.memory_limit_bytes);
 }
 

@@ -75,7 +75,7 @@ class RoundContext {
   // The user and item counts of `facts` are 0 until they are known.
   void CheckMemory(const InputFacts& facts, uint64_t min_rating_count = 0);
   // Checks the rows that have arrived so far, and the training of their distinct pairs.
-  void CheckReceivedMemory(RatingReceiver& receiver) const;
+  void CheckReceivedMemory(RatingReceiver& receiver);
   // Returns the part of the memory limit that the last estimate for ingest leaves.
   uint64_t GetSpareByteCount() const { return spec.memory_limit_bytes - estimated_bytes_; }
   // The estimate counts only live data, so a job near the limit returns the heap's free pages.

@@ -47,6 +47,13 @@ struct RowBatch {
   std::span<const HashedId> GetRows(const RowRun& run) const {
     return {rows.data() + run.first_row, run.row_count};
   }
+  // Omits weights, since each belongs to another row and is no repeat of its pair.
+  size_t CountValueRows() const {
+    size_t count = 0;
+    for (const RowRun& run : runs)
+      count += (run.user.payload & kTermMask) != kWeightSum ? run.row_count : 0;
+    return count;
+  }
   void Clear() {
     rows.clear();
     runs.clear();

@@ -74,6 +74,19 @@ TEST(MemoryEstimateTest, CoversInitialRowsOfWarmStart) {
   EXPECT_GT(EstimateWorkerMemory(size).training_bytes, cold_bytes + 3 * 460e6 * 272 / 64);
 }
 
+// The peaks of bench/worker_memory.py with the estimate as the limit (journal/memory.md).
+TEST(MemoryEstimateTest, CoversMeasuredPeaksOfIngest) {
+  JobSize size{30'000'000, 483'870, 71'942, 4, 64, 3};
+  size.rows.rows_per_run = 1;
+  for (const auto& [thread_count, has_weights, peak_bytes] :
+       {std::tuple(2, false, 316e6), {8, false, 432e6}, {2, true, 515e6}}) {
+    size.thread_count = thread_count;
+    size.has_rating_weights = has_weights;
+    EXPECT_GT(EstimateWorkerMemory(size).ingest_bytes, peak_bytes);
+    EXPECT_LT(EstimateWorkerMemory(size).ingest_bytes, 1.25 * peak_bytes);
+  }
+}
+
 TEST(MemoryEstimateTest, CoversRefitTablesAndRatingWeights) {
   JobSize size{40'000'000, 400'000, 100'000, 8, 64, 1};
   const MemoryEstimate plain = EstimateWorkerMemory(size);
