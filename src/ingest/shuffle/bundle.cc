@@ -4,8 +4,6 @@
 #include <span>
 #include <utility>
 
-#include "ingest/shuffle/byte_stream.h"
-
 namespace dsgd::shuffle {
 namespace {
 
@@ -39,6 +37,16 @@ void SendPieces(const std::vector<OutgoingPiece>& pieces, const Outbox& outbox) 
     bundles.push_back({pieces[first].destination, PackBundle({&pieces[first], end - first})});
   }
   if (!bundles.empty()) outbox(std::move(bundles));
+}
+
+void SendStripeStreams(const Grid& grid, std::span<const ByteWriter> streams,
+                       const Outbox& outbox) {
+  std::vector<OutgoingPiece> pieces;
+  for (uint32_t stripe = 0; stripe < grid.size; ++stripe) {
+    if (streams[stripe].size() == 0) continue;
+    pieces.push_back({grid.GetSegment(stripe), stripe, streams[stripe].GetBytes()});
+  }
+  SendPieces(pieces, outbox);
 }
 
 std::vector<Pieces> UnpackBundles(std::vector<Buffer> bundles, uint32_t first_key,

@@ -8,6 +8,8 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "engine/grid.h"
+#include "ingest/shuffle/byte_stream.h"
 
 namespace dsgd::shuffle {
 
@@ -31,6 +33,8 @@ struct OutgoingPiece {
 
 // Copies `pieces`, in which equal destinations are adjacent, into bundles and sends them.
 void SendPieces(const std::vector<OutgoingPiece>& pieces, const Outbox& outbox);
+// Sends each of `streams` that is not empty to the worker of the stripe with its index as the key.
+void SendStripeStreams(const Grid& grid, std::span<const ByteWriter> streams, const Outbox& outbox);
 
 // Returns the pieces of each key in [first_key, first_key + key_count). Throws kCorruption if a
 // bundle is malformed or has another key.

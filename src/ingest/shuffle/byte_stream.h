@@ -65,6 +65,9 @@ class ByteWriter {
   // Ends the stream at `end`, which is within the last reservation.
   void Commit(const char* end) { size_ = end - bytes_.data(); }
 
+  void AppendBytes(std::string_view bytes) {
+    Commit(std::ranges::copy(bytes, Reserve(bytes.size())).out);
+  }
   void AppendUint32(uint32_t value) {
     char* output = Reserve(sizeof(value));
     WriteInteger(output, value, sizeof(value));

@@ -74,16 +74,10 @@ void SendShardRows(const Shard& shard, ShardRole role, const RowDestinations& de
       ByteWriter& stream = streams[partition.GetPart(id, id.ComputeHash(hash_key))];
       stream.AppendCountedId(
           id, row_bytes * 4 + static_cast<size_t>(role) * 2 + static_cast<size_t>(side));
-      const char* row = table.rows.AsText().data() + index * row_bytes;
-      stream.Commit(std::copy_n(row, row_bytes, stream.Reserve(row_bytes)));
+      stream.AppendBytes(table.rows.AsText().substr(index * row_bytes, row_bytes));
     }
   }
-  std::vector<OutgoingPiece> pieces;
-  for (uint32_t stripe = 0; stripe < grid.size; ++stripe) {
-    if (streams[stripe].size() == 0) continue;
-    pieces.push_back({grid.GetSegment(stripe), stripe, streams[stripe].GetBytes()});
-  }
-  SendPieces(pieces, outbox);
+  SendStripeStreams(grid, streams, outbox);
 }
 
 Shard CollectShardRows(const Pieces& pieces, ShardRole role, ShardHeader header,

@@ -29,7 +29,7 @@ void ItemListWriter::AppendItem(const IdView& id, uint64_t training_count, bool 
 void ItemListWriter::WriteList(ByteWriter& list) {
   hwy::VQSort(packed_items_.data(), packed_items_.size(), hwy::SortAscending());
   list.AppendUint32(added_items_.size());
-  list.Commit(std::ranges::copy(added_items_.GetBytes(), list.Reserve(added_items_.size())).out);
+  list.AppendBytes(added_items_.GetBytes());
   list.AppendUint32(packed_items_.size());
   BitWriter bits(list.Reserve(packed_items_.size() * kMaxPackedItemBytes + other_items_.size()));
   GapCoder ids;

@@ -147,13 +147,12 @@ std::span<const T> ReadArray(ByteReader& reader, size_t count) {
 struct ReplyWriter {
   ByteWriter Encode() const {
     ByteWriter bytes;
-    const std::vector stop_count = {static_cast<uint32_t>(stops.size())};
-    const std::vector column_count = {static_cast<uint32_t>(other_columns.size())};
-    for (const std::string_view part :
-         {ViewBytes(stop_count), ViewBytes(stops), ViewBytes(evaluation_hops),
-          ViewBytes(column_count), ViewBytes(other_columns), home_items.GetBytes()}) {
-      bytes.Commit(std::ranges::copy(part, bytes.Reserve(part.size())).out);
-    }
+    bytes.AppendUint32(stops.size());
+    bytes.AppendBytes(ViewBytes(stops));
+    bytes.AppendBytes(ViewBytes(evaluation_hops));
+    bytes.AppendUint32(other_columns.size());
+    bytes.AppendBytes(ViewBytes(other_columns));
+    bytes.AppendBytes(home_items.GetBytes());
     return bytes;
   }
 

@@ -80,12 +80,7 @@ Concentrations MeasureUserConcentrations(const RatingGroup& group, bool has_rati
     }
     AddRow(group.training.GetRatings(user).size(), member_counts, concentrations);
   }
-  std::vector<OutgoingPiece> pieces;
-  for (uint32_t bucket = 0; bucket < grid.size; ++bucket) {
-    if (lists[bucket].size() == 0) continue;
-    pieces.push_back({grid.GetSegment(bucket), bucket, lists[bucket].GetBytes()});
-  }
-  SendPieces(pieces, outbox);
+  SendStripeStreams(grid, lists, outbox);
   return concentrations;
 }
 

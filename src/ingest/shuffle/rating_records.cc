@@ -97,12 +97,7 @@ void RecordWriter::AppendRun(const RowRun& run, std::span<const HashedId> rows) 
 }
 
 void RecordWriter::Flush() {
-  std::vector<OutgoingPiece> pieces;
-  for (uint32_t stripe = 0; stripe < grid_.size; ++stripe) {
-    if (streams_[stripe].size() == 0) continue;
-    pieces.push_back({grid_.GetSegment(stripe), stripe, streams_[stripe].GetBytes()});
-  }
-  SendPieces(pieces, outbox_);
+  SendStripeStreams(grid_, streams_, outbox_);
   for (ByteWriter& stream : streams_) stream.Clear();
   buffered_bytes_ = 0;
 }

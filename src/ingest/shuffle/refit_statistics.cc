@@ -1,7 +1,7 @@
 #include "ingest/shuffle/refit_statistics.h"
 
 #include <algorithm>
-#include <cmath>
+#include <numeric>
 
 #include "model/refit.h"
 
@@ -13,15 +13,9 @@ RefitStatistics MeasureRefitPairs(const StripeData& stripe, uint32_t grid_size) 
   RefitStatistics result;
   result.set_new_user_count(std::ranges::count(stripe.user_rating_counts.AsSpan<uint64_t>(), 0U));
   result.set_new_item_count(std::ranges::count(stripe.item_rating_counts.AsSpan<uint64_t>(), 0U));
-  for (const uint64_t count : stripe.refit_user_rating_counts.AsSpan<uint64_t>()) {
-    result.set_training_count(result.training_count() + count);
-    result.set_sqrt_user_ratings_sum(result.sqrt_user_ratings_sum() +
-                                     std::sqrt(static_cast<double>(count)));
-  }
-  for (const uint64_t count : stripe.refit_item_rating_counts.AsSpan<uint64_t>()) {
-    result.set_squared_item_ratings_sum(result.squared_item_ratings_sum() +
-                                        static_cast<double>(count) * static_cast<double>(count));
-  }
+  const auto user_counts = stripe.refit_user_rating_counts.AsSpan<uint64_t>();
+  result.set_training_count(std::reduce(user_counts.begin(), user_counts.end()));
+  SumCountPowers(stripe.refit_user_rating_counts, stripe.refit_item_rating_counts, result);
   double magnitude_sum = 0;
   double square_sum = 0;
   for (uint32_t column = 0; column < grid_size; ++column) {

@@ -34,13 +34,6 @@ struct GroupedRatings {
   std::vector<RatingGroup> groups;  // By own stripe of the predicted grid.
 };
 
-struct WeighedUsers {
-  InputFacts facts;
-  std::unique_ptr<SharedIdTable> item_table;
-  std::vector<RatingGroup> groups;
-  bool has_predicted_grid = false;
-};
-
 // A partition is empty on a worker that does not need it.
 struct UserStripes {
   std::optional<Partition> partition;
@@ -60,9 +53,9 @@ void AddGroupTotals(const RatingGroup& group, const InputFacts& facts, RoundCont
 
 GroupedRatings GroupRatings(ReceivedRatings previous, RoundContext& context, RoundInput& input,
                             const Outbox& outbox);
-WeighedUsers WeighUsers(GroupedRatings previous, RoundContext& context, RoundInput& input,
-                        const Outbox& outbox);
-PlacedUsers MoveUsers(WeighedUsers previous, RoundContext& context, RoundInput& input,
+GroupedRatings WeighUsers(GroupedRatings previous, RoundContext& context, RoundInput& input,
+                          const Outbox& outbox);
+PlacedUsers MoveUsers(GroupedRatings previous, RoundContext& context, RoundInput& input,
                       const Outbox& outbox);
 
 // filter_rounds.cc. With min_item_pairs, these run between GroupRatings and WeighUsers.

@@ -93,12 +93,8 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
     HomeColumn home = std::move(routes.home_columns[index]);
     built.data.item_ids = home.ids.Encode();
     built.data.head_stops = routes.head_stops;
-    double square_sum = 0;
-    for (const uint64_t count : home.rating_counts) {
-      square_sum += static_cast<double>(count) * static_cast<double>(count);
-    }
-    built.statistics.set_squared_item_ratings_sum(square_sum);
     built.data.item_rating_counts = Buffer::FromVector(std::move(home.rating_counts));
+    SumCountPowers(built.data.user_rating_counts, built.data.item_rating_counts, built.statistics);
     if (stripe_context.is_refit) {
       built.data.refit_item_rating_counts = Buffer::FromVector(std::move(home.refit_rating_counts));
       *built.statistics.mutable_refit() = MeasureRefitPairs(built.data, facts.layout.grid.size);

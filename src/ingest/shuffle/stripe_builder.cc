@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cfloat>
-#include <cmath>
 #include <span>
 #include <utility>
 
@@ -122,15 +121,6 @@ void BuildRefitBlocks(StripeGroups& groups, const std::vector<GroupUser>& users,
       BuildBlocks(groups, users, &RatingGroup::refit, min_value, max_value, context), summary);
 }
 
-// The order of a stripe's users is defined, so this sum has the same bits on every cluster.
-void SumUserRoots(const StripeData& stripe, proto::ingest::StripeStatistics& statistics) {
-  double root_sum = 0;
-  for (const uint64_t count : stripe.user_rating_counts.AsSpan<uint64_t>()) {
-    root_sum += std::sqrt(static_cast<double>(count));
-  }
-  statistics.set_sqrt_user_ratings_sum(root_sum);
-}
-
 }  // namespace
 
 void CheckStripeUserCount(uint64_t user_count) {
@@ -155,7 +145,6 @@ BuiltStripe BuildStripe(uint32_t stripe, StripeGroups groups, const StripeContex
   result.data.validation = PackBlocks(blocks.table);
   result.statistics.set_validation_count(blocks.rating_count);
   result.statistics.set_stripe(stripe);
-  SumUserRoots(result.data, result.statistics);
   return result;
 }
 

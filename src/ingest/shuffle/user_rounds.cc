@@ -107,10 +107,9 @@ GroupedRatings GroupRatings(ReceivedRatings previous, RoundContext& context, Rou
   return result;
 }
 
-WeighedUsers WeighUsers(GroupedRatings previous, RoundContext& context, RoundInput& input,
-                        const Outbox& outbox) {
-  WeighedUsers result{std::move(previous.facts), std::move(previous.item_table),
-                      std::move(previous.groups)};
+GroupedRatings WeighUsers(GroupedRatings previous, RoundContext& context, RoundInput& input,
+                          const Outbox& outbox) {
+  GroupedRatings result = std::move(previous);
   InputFacts& facts = result.facts;
   facts.summary.rating_count = input.totals.rating_count();
   facts.summary.duplicate_count = facts.summary.input_row_count - facts.summary.rating_count;
@@ -137,7 +136,7 @@ WeighedUsers WeighUsers(GroupedRatings previous, RoundContext& context, RoundInp
   const uint32_t predicted_grid_size = facts.layout.grid.size;
   facts.layout = Layout::Choose(context.spec, facts.summary.rating_count);
   facts.summary.grid_size = facts.layout.grid.size;
-  result.has_predicted_grid = facts.layout.grid.size == predicted_grid_size;
+  facts.moves_all_users = facts.layout.grid.size != predicted_grid_size;
   facts.value_bins = input.totals.value_bins();
   facts.summary.small_value_count = input.totals.small_value_count();
   if (GetTraits(context.spec.options.objective).clips_outliers) {
@@ -161,7 +160,7 @@ WeighedUsers WeighUsers(GroupedRatings previous, RoundContext& context, RoundInp
   return result;
 }
 
-PlacedUsers MoveUsers(WeighedUsers previous, RoundContext& context, RoundInput& input,
+PlacedUsers MoveUsers(GroupedRatings previous, RoundContext& context, RoundInput& input,
                       const Outbox& outbox) {
   PlacedUsers result{std::move(previous.facts)};
   InputFacts& facts = result.facts;
@@ -174,7 +173,6 @@ PlacedUsers MoveUsers(WeighedUsers previous, RoundContext& context, RoundInput& 
   facts.summary.user_text_bytes = weights.text_bytes();
   facts.summary.user_id_type = ChooseIdType(Side::kUsers, weights, facts.read_totals);
   users.max_rating_count = weights.max_rating_count();
-  facts.moves_all_users = !previous.has_predicted_grid;
   CheckStripeUserCount(facts.summary.user_count / facts.layout.grid.size);
   context.CheckMemory(facts);
   if (!context.NeedsPartitions(facts) && previous.groups.empty()) return result;
@@ -185,9 +183,8 @@ PlacedUsers MoveUsers(WeighedUsers previous, RoundContext& context, RoundInput& 
   context.RunParallel(previous.groups.size(), [&](size_t index) {
     RatingGroup group = std::move(previous.groups[index]);
     MoveGroupUsers(facts.layout, users, context.GetKey(Side::kUsers), group,
-                   previous.has_predicted_grid
-                       ? std::optional<size_t>(facts.layout.first_stripe + index)
-                       : std::nullopt,
+                   !facts.moves_all_users ? std::optional<size_t>(facts.layout.first_stripe + index)
+                                          : std::nullopt,
                    arrivals, outbox);
     if (!group.active_users.empty()) users.groups[index].push_back(std::move(group));
   });

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <map>
 #include <tuple>
 #include <utility>
 
@@ -99,19 +98,14 @@ void SendSampledPairs(const SampleCandidates& sample, const SampleSpec& spec,
   AssignSlots(sample, segment);
   const auto column_offsets = segment.routes.offsets.AsSpan<uint64_t>();
   RunParallelFor(executor, segment.stripes.size(), [&](size_t stripe) {
-    std::map<uint32_t, ByteWriter> columns;
+    std::vector<ByteWriter> columns(segment.grid.size);
     for (const StopPair pair : FindSampledPairs(segment.stripes[stripe], spec, column_offsets)) {
       const auto column_end = std::ranges::upper_bound(column_offsets, pair.stop);
-      ByteWriter& column = columns[static_cast<uint32_t>(column_end - column_offsets.begin() - 1)];
+      ByteWriter& column = columns[column_end - column_offsets.begin() - 1];
       column.AppendCountedId(get_item_id(pair.stop), pair.slot_and_role);
       if (pair.slot_and_role % 2 == 1) column.AppendUint32(std::bit_cast<uint32_t>(pair.value));
     }
-    std::vector<OutgoingPiece> pieces;
-    pieces.reserve(columns.size());
-    for (const auto& [column, bytes] : columns) {
-      pieces.push_back({segment.grid.GetSegment(column), column, bytes.GetBytes()});
-    }
-    SendPieces(pieces, outbox);
+    SendStripeStreams(segment.grid, columns, outbox);
   });
 }
 
