@@ -71,3 +71,27 @@ compared in chunks; most of the remaining difference is cache misses on their te
 all. The estimate took 4 bytes per rating and unpacked parcels. It now takes 3 bytes for small values, and half the size for parcels of compact rows,
 which gives about 17.4 GB there. Halving all parcels was wrong for a small job: 150M plays with 1.2M items on 12 workers peaked at 807 MB, against 640.
 So the first 128 MiB count in full.
+
+## Eight machines of eight cores
+
+For 2B ratings, a worker received 0.8 GB in the shuffle and 1.9 GB of copies, and used 81 CPU seconds. Seven hosts of the first cluster copied at
+290 to 390 MB/s, near the 320 to 420 of `bench/link_rate.py`, and needed about 16 s in all. The eighth had half their speed, and ingest took 29.6 s.
+The guesses that the copies lacked peers or waited for new receive buffers were wrong.
+
+| Change | Its own effect |
+|---|---|
+| A log's next huge pages are touched outside its stripe's lock. A fault takes 6 ms, and every merging thread soon waited for that lock | Busy cores while reading: 4.5 to 6.5 before, 7.3 to 7.8 after, on different clusters |
+| The generator computes values in batches of 16, which vectorize. Without whole batches, the scalar remainder kept two thirds of the time | From 12% of a local profile to 5% |
+| [Groups with their own widths](packed-ratings.md#groups) | 0.44 bytes less per rating |
+| Copies omit the byte positions that are 0 in all ids or counts of a slice | About 0.2 bytes less per rating (calculated) |
+| Copies travel in slices of 32 KiB, most of which need no reassembly | Not measured alone |
+| Cached huge pages are reused at their address | A slow host had spent 3.9 s instead of 0.8 on merging pairs, much of it in the locks and interrupts of `mremap`. Not measured alone |
+| The rows' pages are touched during the copies | The first pass took 2.1 s instead of 3.5. The copies are somewhat slower for their first 2 s |
+| The sample reads item ids from the dictionary, not from a copy | Removes a serial step of up to 2 s with 60M items. Not measured afterwards |
+
+On one cluster, reading took 4.7 and 4.3 s instead of 6.4, and ingest 15.5 and 14.1 s instead of 16.7. **The copies took 7.7 and 7.2 s, against 7.4**, despite 15% fewer bytes:
+the slowest receiver set their end.
+
+Dealing out one first split per thread instead of two would spare a host that only has time to merge. It was dropped for synthetic splits of half the size.
+Copying stripes while others are built would save at most 1.3 s. The largest remaining cost is a slow host in a cluster's first job, before any speed is learned.
+Two seconds of reading do not identify it: a second host looked as slow for that long, and then recovered.

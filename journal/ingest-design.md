@@ -79,7 +79,7 @@ input. Otherwise a pair is sent once for each time that this memory fills. A rea
 - Memory is estimated (`src/ingest/memory_estimate.h`) while receiving and before each large allocation, and for
   `synthetic:` before reading. A job that does not fit fails once a worker's distinct pairs show it. The error and
   `--dry-run` give the amount from a sample of the input, with its id lengths and repeats. The sample misses repeats
-  that are further apart than its 16 splits, and then overstates the amount. The estimate covers ratings, ids, rows, routes, parcels, checkpoints and the initial rows of a
+  that are further apart than its 16 splits, and then overstates the amount. The estimate covers ingest's buffers, ratings, ids, rows, routes, parcels, checkpoints and the initial rows of a
   warm start. It reserves room for the replicas that two failures add to a worker: one with 11 or more workers, and
   otherwise two. It leaves out the process itself, the pairs that a reader combines, up to 128 MiB of blobs that are being copied, and the initial rows
   that a restart from a checkpoint holds during its first pass.

@@ -150,3 +150,18 @@ rows against 2.5M.
 comparisons 7%, Parquet decoding more than 12%, appending to batches 10%, UTF-8 validation 4%. Keeping the capacity of a
 batch's text between batches gained nothing and was dropped. Passing Parquet's dictionary indices instead of each row's
 text would remove most of the reading round, which takes 58% of the time; it was not built.
+
+## Ingest's buffers
+
+The estimate lacked the readers' and the network's buffers, the last page of each log, and the stripe that each thread sorts. With `--half-life`, a
+rating's weight also counted as a repeat of its pair, which started the combiner. Private MB while ingesting 30M Parquet rows in time order on 3 workers,
+with `--replicas 1 --rank 4` and a limit of 1.03 times the estimate; one run each.
+
+| Threads | Before: estimate, peak | After: estimate, peak |
+|---|---|---|
+| 2 | 222, 303 | 369, 316 |
+| 8 | 222, 426 | 473, 432 |
+| 2, `--half-life` | 470, 510 | 534, 515 |
+| 8, `--half-life` | 470, 819 | 683, **694** |
+
+The peaks include the process itself. Under a generous limit they are up to 1.4 times the estimate, because a worker then keeps its sent bundles and free pages.

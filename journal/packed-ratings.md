@@ -70,3 +70,17 @@ decoder's profile, and the kernels look ahead by whole runs, of any length, whic
 Play counts have over 1,000 levels in a large stripe, so their codes took 11 bits, although 94% of them are at most 16.
 Levels are now sorted by frequency, and the highest short code is an escape to a 16-bit one. Blocks of 200M generated plays
 went from 3.62 to 2.86 bytes per rating. A code width per block was not built: nearly every block has a rare level.
+
+## Groups
+
+Elias-Fano coding gave every key of a block the same width, although more than half of the ratings belong to items with many users in the stripe.
+A block now stores the gaps between keys, and the value codes, in groups of 16 with their own widths. That also replaced the escape codes.
+
+| Bytes per rating in blocks | Elias-Fano | Groups (chosen) |
+|---|---|---|
+| 400M generated ratings of 4.8M items, d = 96 | 3.64 | 3.20 |
+| The same as plays | 3.01 | 2.68 |
+| Uniformly random pairs with 5 levels (`block_codec`) | 2.75 | **2.89** |
+
+On a busy Ice Lake machine, decoding took 1.0 to 1.8 ns per rating instead of 0.7 to 1.2, and packing 11 to 18 instead of 9. The guess had been 18% fewer bytes.
+The real data sets above were not measured again. Rice codes would save a further 0.75 bits (calculated), and keep the bitmap.

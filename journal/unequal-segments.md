@@ -75,7 +75,13 @@ kept. They are the fastest workers, because a slow spare cannot hold a fast work
 
 ## Memory
 
-The counts of users and items are unknown when the segments are planned, and after failures any worker may
-hold the largest segment. So every worker reserves room for replicas of that size, and a job that does not
-fit starts again with equal segments on all workers. A bound per worker would keep part of the gain for
-such jobs; it is not built.
+After failures any worker may hold the largest segment, so every worker reserves room for replicas of that size. The counts of users and
+items are unknown when the segments are planned. A job that does not fit starts again with equal segments on all workers, and it did so every night.
+
+| Option | Verdict |
+|---|---|
+| Sample the input first | Not built: it delays every job, and overstates an event log's pairs |
+| Remember the failure | Not built: nothing says when to try again |
+| **Estimate from the model's previous version, plus 5%, and cap the speeds until the largest segment fits** | Chosen. It also keeps a part of the gain |
+
+A model's first job, or one that has grown by more, can still start twice.
