@@ -56,13 +56,13 @@ include(cmake/modules.cmake)
 file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/generated)
 
 # A module depends only on the modules above it.
-dsgd_add_module(base dsgd_common_libraries Threads::Threads ${XXHASH_LIBRARY})
+dsgd_add_module(base dsgd_common_libraries Threads::Threads ${XXHASH_LIBRARY} hwy::hwy)
 
 dsgd_add_module(net dsgd_base absl::strings OpenSSL::SSL OpenSSL::Crypto CURL::libcurl anl ${CMAKE_DL_LIBS})
 
 dsgd_add_module(storage dsgd_base)
 
-dsgd_add_module(scoring dsgd_base hwy::hwy hwy::hwy_contrib)
+dsgd_add_module(scoring dsgd_base hwy::hwy_contrib)
 # With this pass, GCC copies every sum between registers in each iteration of the inner loop.
 set_source_files_properties(src/scoring/tile_kernel.cc PROPERTIES
                             COMPILE_OPTIONS $<$<CXX_COMPILER_ID:GNU>:-fno-tree-pre>)
@@ -72,7 +72,6 @@ dsgd_add_module(model dsgd_scoring)
 target_compile_options(dsgd_model PRIVATE -ftree-vectorize)
 # With these passes, GCC computes all products of an unrolled sum first, and spills them.
 target_compile_options(dsgd_model PRIVATE "$<$<CXX_COMPILER_ID:GNU>:-fno-tree-ter;-fno-tree-reassoc>")
-set_source_files_properties(src/base/matrix.cc PROPERTIES COMPILE_OPTIONS -ftree-vectorize)
 
 dsgd_add_module(engine dsgd_model)
 

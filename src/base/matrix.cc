@@ -5,28 +5,48 @@
 #include <limits>
 #include <numeric>
 
-namespace dsgd {
+#include "base/simd_targets.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "base/matrix.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace dsgd::HWY_NAMESPACE {
 namespace {
 
-// The compiler may vectorize element-wise loops, which does not change their results.
-void AddScaled(double scale, const double* __restrict source, size_t count,
-               double* __restrict target) {
-  for (size_t index = 0; index < count; ++index) target[index] += scale * source[index];
+namespace hn = hwy::HWY_NAMESPACE;
+
+// Calls visit(tag, index) for whole vectors, and then for single elements. An element-wise
+// operation has the same result at any vector width.
+HWY_INLINE void VisitVectors(size_t count, const auto& visit) {
+  const hn::ScalableTag<double> tag;
+  size_t index = 0;
+  for (; index + hn::Lanes(tag) <= count; index += hn::Lanes(tag)) visit(tag, index);
+  for (; index < count; ++index) visit(hn::CappedTag<double, 1>(), index);
 }
 
-void RotateRows(double cosine, double sine, size_t count, double* __restrict first,
-                double* __restrict second) {
-  for (size_t index = 0; index < count; ++index) {
-    const double previous = second[index];
-    second[index] = sine * first[index] + cosine * previous;
-    first[index] = cosine * first[index] - sine * previous;
-  }
+HWY_INLINE void AddScaled(double scale, const double* source, size_t count, double* target) {
+  VisitVectors(count, [=](auto tag, size_t index) HWY_ATTR {
+    const auto addend = hn::Set(tag, scale) * hn::LoadU(tag, source + index);
+    hn::StoreU(hn::LoadU(tag, target + index) + addend, tag, target + index);
+  });
+}
+
+HWY_INLINE void RotateRows(double cosine, double sine, size_t count, double* first,
+                           double* second) {
+  VisitVectors(count, [=](auto tag, size_t index) HWY_ATTR {
+    const auto upper = hn::LoadU(tag, first + index);
+    const auto lower = hn::LoadU(tag, second + index);
+    hn::StoreU(hn::Set(tag, sine) * upper + hn::Set(tag, cosine) * lower, tag, second + index);
+    hn::StoreU(hn::Set(tag, cosine) * upper - hn::Set(tag, sine) * lower, tag, first + index);
+  });
 }
 
 // Returns the sum of weights[row] * matrix[row] over the rows from `first`.
-std::vector<double> CombineRows(const Matrix& matrix, const std::vector<double>& weights,
-                                size_t first) {
-  std::vector<double> sum(matrix.size);
+Matrix::Values CombineRows(const Matrix& matrix, const Matrix::Values& weights, size_t first) {
+  Matrix::Values sum(matrix.size);
   for (size_t row = first; row < matrix.size; ++row) {
     AddScaled(weights[row], matrix[row], matrix.size, sum.data());
   }
@@ -37,7 +57,7 @@ std::vector<double> CombineRows(const Matrix& matrix, const std::vector<double>&
 void Tridiagonalize(Matrix& matrix, Matrix& basis) {
   const size_t size = matrix.size;
   for (size_t first = 1; first + 1 < size; ++first) {
-    std::vector<double> normal(matrix[first - 1], matrix[first - 1] + size);
+    Matrix::Values normal(matrix[first - 1], matrix[first - 1] + size);
     std::fill_n(normal.begin(), first, 0);
     const double squared_norm =
         std::inner_product(normal.begin(), normal.end(), normal.begin(), 0.);
@@ -46,13 +66,15 @@ void Tridiagonalize(Matrix& matrix, Matrix& basis) {
     normal[first] += norm;
     const double scale = 1 / (norm * normal[first]);  // The reflection is I - scale * n n^T.
 
-    std::vector<double> update = CombineRows(matrix, normal, first);
+    Matrix::Values update = CombineRows(matrix, normal, first);
     const double projection = std::inner_product(normal.begin(), normal.end(), update.begin(), 0.);
     AddScaled(-scale * projection / 2, normal.data(), size, update.data());
-    const std::vector<double> reflected = CombineRows(basis, normal, first);
+    std::fill_n(update.begin(), first, 0);
+    const Matrix::Values reflected = CombineRows(basis, normal, first);
+    const size_t column = first / 8 * 8;  // Aligned; both vectors are zero before `first`.
     for (size_t row = first; row < size; ++row) {
-      AddScaled(-scale * normal[row], &update[first], size - first, matrix[row] + first);
-      AddScaled(-scale * update[row], &normal[first], size - first, matrix[row] + first);
+      AddScaled(-scale * normal[row], &update[column], size - column, matrix[row] + column);
+      AddScaled(-scale * update[row], &normal[column], size - column, matrix[row] + column);
       AddScaled(-scale * normal[row], reflected.data(), size, basis[row]);
     }
     matrix[first - 1][first] = -norm;
@@ -114,7 +136,37 @@ std::vector<double> Diagonalize(const Matrix& matrix, Matrix& basis) {
   return diagonal;
 }
 
+Matrix MultiplyOnTarget(const Matrix& left, const Matrix& right) {
+  Matrix result(left.size);
+  for (size_t row = 0; row < left.size; ++row) {
+    for (size_t inner = 0; inner < left.size; ++inner) {
+      if (left[row][inner] != 0) AddScaled(left[row][inner], right[inner], left.size, result[row]);
+    }
+  }
+  return result;
+}
+
+Matrix SolveTransposedOnTarget(const Matrix& lower, Matrix right) {
+  for (size_t row = lower.size; row-- > 0;) {
+    for (size_t column = 0; column < lower.size; ++column) right[row][column] /= lower[row][row];
+    for (size_t earlier = 0; earlier < row; ++earlier) {
+      AddScaled(-lower[row][earlier], right[row], lower.size, right[earlier]);
+    }
+  }
+  return right;
+}
+
 }  // namespace
+}  // namespace dsgd::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace dsgd {
+
+HWY_EXPORT(Tridiagonalize);
+HWY_EXPORT(Diagonalize);
+HWY_EXPORT(MultiplyOnTarget);
+HWY_EXPORT(SolveTransposedOnTarget);
 
 Matrix Matrix::CreateIdentity(size_t dimension) {
   Matrix identity(dimension);
@@ -133,13 +185,7 @@ Matrix Transpose(const Matrix& matrix) {
 }
 
 Matrix Multiply(const Matrix& left, const Matrix& right) {
-  Matrix result(left.size);
-  for (size_t row = 0; row < left.size; ++row) {
-    for (size_t inner = 0; inner < left.size; ++inner) {
-      if (left[row][inner] != 0) AddScaled(left[row][inner], right[inner], left.size, result[row]);
-    }
-  }
-  return result;
+  return HWY_DYNAMIC_DISPATCH(MultiplyOnTarget)(left, right);
 }
 
 Matrix ScaleColumns(Matrix matrix, std::span<const double> scales) {
@@ -163,19 +209,13 @@ Matrix FactorCholesky(const Matrix& matrix, double min_pivot) {
 }
 
 Matrix SolveTransposed(const Matrix& lower, Matrix right) {
-  for (size_t row = lower.size; row-- > 0;) {
-    for (size_t column = 0; column < lower.size; ++column) right[row][column] /= lower[row][row];
-    for (size_t earlier = 0; earlier < row; ++earlier) {
-      AddScaled(-lower[row][earlier], right[row], lower.size, right[earlier]);
-    }
-  }
-  return right;
+  return HWY_DYNAMIC_DISPATCH(SolveTransposedOnTarget)(lower, std::move(right));
 }
 
 EigenDecomposition DecomposeSymmetric(Matrix matrix) {
   Matrix basis = Matrix::CreateIdentity(matrix.size);
-  Tridiagonalize(matrix, basis);
-  const std::vector<double> values = Diagonalize(matrix, basis);
+  HWY_DYNAMIC_DISPATCH(Tridiagonalize)(matrix, basis);
+  const std::vector<double> values = HWY_DYNAMIC_DISPATCH(Diagonalize)(matrix, basis);
   std::vector<size_t> order(matrix.size);
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, std::greater(), [&](size_t index) { return values[index]; });
@@ -190,3 +230,4 @@ EigenDecomposition DecomposeSymmetric(Matrix matrix) {
 }
 
 }  // namespace dsgd
+#endif

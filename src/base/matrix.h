@@ -2,6 +2,8 @@
 // and cache size; this code has one order, so every machine computes the same bits.
 #pragma once
 
+#include <hwy/aligned_allocator.h>
+
 #include <cstddef>
 #include <span>
 #include <vector>
@@ -9,6 +11,8 @@
 namespace dsgd {
 
 struct Matrix {
+  using Values = hwy::AlignedVector<double>;
+
   explicit Matrix(size_t dimension) : size(dimension), values(dimension * dimension) {}
   static Matrix CreateIdentity(size_t dimension);
 
@@ -17,7 +21,7 @@ struct Matrix {
   const double* operator[](size_t index) const { return values.data() + index * size; }
 
   size_t size;
-  std::vector<double> values;
+  Values values;
 };
 
 Matrix Transpose(const Matrix& matrix);
