@@ -16,7 +16,7 @@ namespace dsgd::shuffle {
 namespace {
 
 // Below this many ratings per worker, trimming the heap costs more than it gains.
-constexpr uint64_t kMinRatingsToTrim = 1 << 20;
+constexpr uint64_t kMinRatingsToTrim = 1 << 24;
 
 }  // namespace
 

@@ -56,13 +56,6 @@ std::vector<double> ComputeReciprocals(std::vector<double> values) {
   return values;
 }
 
-std::span<float> AllocateFloats(size_t count, Buffer& storage) {
-  storage = Buffer::Allocate(count * sizeof(float));
-  const std::span<float> floats = storage.AsMutableSpan<float>();
-  std::ranges::fill(floats, 0);
-  return floats;
-}
-
 // With the user Gramian C C^T and C^T (item Gramian) C = X S^2 X^T, the user transform is
 // C^-T X S^(1/2) and the item transform is C X S^(-1/2). Both Gramians become S.
 void PlanEqualGramians(const RowLayout& layout, const proto::model::Statistics& statistics,
@@ -105,10 +98,9 @@ std::vector<int64_t> SumGramian(const RowLayout& layout, const Buffer& rows, dou
   constexpr size_t kTileRows = 256;  // Summed in single precision, and then in double precision.
   const size_t width = layout.padded_rank;
   const size_t row_count = rows.size() / layout.row_bytes;
-  Buffer tile_storage;
-  Buffer product_storage;
-  const std::span<float> tile = AllocateFloats(kTileRows * width, tile_storage);
-  const std::span<float> product = AllocateFloats(width * width, product_storage);
+  Buffer storage = Buffer::Allocate((kTileRows + width) * width * sizeof(float));
+  const std::span<float> tile = storage.AsMutableSpan<float>().first(kTileRows * width);
+  const std::span<float> product = storage.AsMutableSpan<float>().last(width * width);
   std::vector<double> sums(layout.rank * (layout.rank + 1) / 2);
   for (size_t index = 0; index < row_count;) {
     size_t count = 0;
