@@ -56,7 +56,7 @@ double EstimateSentRowBytes(const JobShape& job) {
   if (job.item_precision == ItemPrecision::kFull) return static_cast<double>(layout.row_bytes);
   const ObjectiveTraits& traits = GetTraits(job.objective);
   // After a core start, gradient steps round the items more coarsely.
-  constexpr double kCoreSavedBits = 2;
+  constexpr double kCoreSavedBits = 1;
   const bool is_coarse =
       job.size.has_core && !job.size.is_warm_start && !traits.kernel.has_all_pairs_penalty;
   const double factor_bits = traits.packed_bits_per_factor - (is_coarse ? kCoreSavedBits : 0);

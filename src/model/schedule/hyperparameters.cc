@@ -41,7 +41,7 @@ EpochParameters::EpochParameters(const TrainingOptions& options, const DatasetSu
   plan_.kernel.rank = options.rank;
   plan_.kernel.spacing_scale = GetSpacingScale(*resolved.item_precision, EstimateNoise(schedule));
   // Rounding mostly harms dimensions that grow from noise, and the core has found most of them.
-  constexpr float kCoreSpacingFactor = 4;
+  constexpr float kCoreSpacingFactor = 2;
   if (UsesCoreLoss(schedule)) plan_.kernel.spacing_scale *= kCoreSpacingFactor;
   plan_.kernel.user_penalties = plan_.user_penalties.data();
   plan_.kernel.item_penalties = plan_.item_penalties.data();

@@ -84,6 +84,15 @@ TEST(CoreStartTest, UsersWithoutAHeadItemGetRowsThatAreNotZero) {
   }
 }
 
+// The core's error is then so small that an unbounded learning rate gives an RMSE of 0.65.
+TEST(CoreStartTest, ConvergesOnRatingsWithLittleNoise) {
+  const std::string input = "synthetic:ratings=6000000,noise=0.02,ratings_per_item=62";
+  const LocalModel model =
+      TrainCoreModel({.options = {.rank = 16, .initialization = Initialization::kCore},
+                      .input = {.inputs = {input}, .validation_inputs = {input + ",split=test"}}});
+  EXPECT_LT(model.metadata.metrics.validation.at("rmse"), 0.25);
+}
+
 TEST(CoreStartTest, IsTheDefaultOnlyForLargeDataWithADenseHead) {
   const DatasetSummary large{.training_count = 25'000'000'000, .user_count = 400'000'000};
   EXPECT_TRUE(NeedsCore({}, large, {.ratings = 0.45, .squared_ratings = 0.99}));
