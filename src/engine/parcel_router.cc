@@ -13,11 +13,6 @@
 namespace dsgd {
 namespace {
 
-// Hops from 1 to below the result leave the segment.
-uint32_t GetRemoteHopBound(uint32_t segment_count) {
-  return std::min(segment_count, kMaxHopCount + 1);
-}
-
 // The indices of a column's rows, grouped by hop.
 class RowsByHop {
  public:
@@ -70,8 +65,18 @@ ParcelRouter::ParcelRouter(const SegmentData& data, const TrainingOptions& optio
       inputs_(data.grid.size + 1) {}
 
 void ParcelRouter::StartPass(const Routes& routes, uint32_t first_sub_epoch) {
-  if (&routes != std::exchange(routes_, &routes)) std::ranges::fill(inputs_, SubEpochInput());
+  routes_ = &routes;
+  const size_t hop_bound = GetRemoteHopBound(data_.grid);
   // Sub-epoch 0 trains the home column, which needs no input.
+  for (uint32_t sub_epoch = 1; sub_epoch <= data_.grid.size; ++sub_epoch) {
+    const uint32_t column = data_.grid.GetColumn(data_.stripes.front().index, sub_epoch);
+    const auto counts = routes.arrival_counts.AsSpan<uint32_t>();
+    inputs_[sub_epoch].clear();
+    for (uint32_t hop = 1; hop < hop_bound; ++hop) {
+      const uint32_t row_count = counts[column * hop_bound + hop];
+      if (row_count > 0) inputs_[sub_epoch].push_back({.hop = hop, .row_count = row_count});
+    }
+  }
   AdvanceCompleteSubEpochs(data_.grid.segment_count == 1 ? data_.grid.size + 1
                                                          : std::max(first_sub_epoch, 1U));
 }
@@ -86,7 +91,7 @@ void ParcelRouter::AddParcel(Parcel parcel) {
       parcel.sub_epoch + grid.GetSubEpochGap(parcel.source, parcel.destination);
   if (sub_epoch > grid.size) throw MakeUnexpectedParcelError(parcel, data_.segment);
   const uint32_t hop = (data_.segment + grid.segment_count - parcel.source) % grid.segment_count;
-  std::vector<ExpectedParcel>& parcels = GetExpectedParcels(sub_epoch);
+  std::vector<ExpectedParcel>& parcels = inputs_[sub_epoch];
   const auto expected = std::ranges::find(parcels, hop, &ExpectedParcel::hop);
   if (expected == parcels.end() || !IsValidSize(parcel.rows.size(), expected->row_count)) {
     throw MakeUnexpectedParcelError(parcel, data_.segment);
@@ -100,7 +105,7 @@ std::vector<Parcel> ParcelRouter::GetUnconsumedParcels() const {
   const Grid& grid = data_.grid;
   std::vector<Parcel> parcels;
   for (uint32_t sub_epoch = 0; sub_epoch <= grid.size; ++sub_epoch) {
-    for (const ExpectedParcel& expected : inputs_[sub_epoch].parcels) {
+    for (const ExpectedParcel& expected : inputs_[sub_epoch]) {
       if (expected.rows.empty()) continue;
       const uint32_t source =
           (data_.segment + grid.segment_count - expected.hop) % grid.segment_count;
@@ -121,7 +126,7 @@ Buffer ParcelRouter::AllocateColumn(uint32_t column) {
 }
 
 void ParcelRouter::MergeParcels(uint32_t sub_epoch, std::byte* rows) {
-  std::vector<ExpectedParcel>& parcels = inputs_[sub_epoch].parcels;
+  std::vector<ExpectedParcel>& parcels = inputs_[sub_epoch];
   if (parcels.empty()) return;
   const uint32_t column = data_.grid.GetColumn(data_.stripes.front().index, sub_epoch);
   const RowsByHop arrivals(routes_->GetPreviousHops(column));
@@ -131,7 +136,7 @@ void ParcelRouter::MergeParcels(uint32_t sub_epoch, std::byte* rows) {
 }
 
 void ParcelRouter::DropParcels(uint32_t sub_epoch) {
-  for (ExpectedParcel& parcel : inputs_[sub_epoch].parcels) parcel.rows = {};
+  for (ExpectedParcel& parcel : inputs_[sub_epoch]) parcel.rows = {};
 }
 
 void ParcelRouter::SplitColumn(uint32_t sub_epoch, const std::byte* rows, RowContent content,
@@ -140,7 +145,7 @@ void ParcelRouter::SplitColumn(uint32_t sub_epoch, const std::byte* rows, RowCon
   if (grid.segment_count == 1) return;
   const uint32_t column = grid.GetColumn(data_.stripes.back().index, sub_epoch);
   const RowsByHop departures(routes_->GetNextHops(column));
-  for (uint32_t hop = 1; hop < GetRemoteHopBound(grid.segment_count); ++hop) {
+  for (uint32_t hop = 1; hop < GetRemoteHopBound(grid); ++hop) {
     if (departures.GetIndices(hop).empty()) continue;
     parcels.push_back({.source = data_.segment,
                        .destination = (data_.segment + hop) % grid.segment_count,
@@ -179,24 +184,9 @@ void ParcelRouter::UnpackRows(const Buffer& packed, std::span<const uint32_t> in
   });
 }
 
-std::vector<ParcelRouter::ExpectedParcel>& ParcelRouter::GetExpectedParcels(uint32_t sub_epoch) {
-  SubEpochInput& input = inputs_[sub_epoch];
-  if (!input.is_counted) {
-    input.is_counted = true;
-    const uint32_t column = data_.grid.GetColumn(data_.stripes.front().index, sub_epoch);
-    std::array<uint64_t, UINT8_MAX + 1> row_counts{};
-    for (const uint8_t hop : routes_->GetPreviousHops(column)) ++row_counts[hop];
-    for (uint32_t hop = 1; hop < GetRemoteHopBound(data_.grid.segment_count); ++hop) {
-      if (row_counts[hop] > 0) input.parcels.push_back({.hop = hop, .row_count = row_counts[hop]});
-    }
-  }
-  return input.parcels;
-}
-
 void ParcelRouter::AdvanceCompleteSubEpochs(uint32_t sub_epoch) {
   const auto is_missing = [](const ExpectedParcel& parcel) { return parcel.rows.empty(); };
-  while (sub_epoch <= data_.grid.size &&
-         std::ranges::none_of(GetExpectedParcels(sub_epoch), is_missing)) {
+  while (sub_epoch <= data_.grid.size && std::ranges::none_of(inputs_[sub_epoch], is_missing)) {
     ++sub_epoch;
   }
   complete_sub_epoch_count_ = sub_epoch;

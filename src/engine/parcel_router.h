@@ -50,17 +50,11 @@ class ParcelRouter {
     uint64_t row_count = 0;
     Buffer rows;  // Empty until the parcel arrives, and after it is merged.
   };
-  struct SubEpochInput {
-    bool is_counted = false;
-    std::vector<ExpectedParcel> parcels;
-  };
 
   bool IsValidSize(size_t size, uint64_t row_count) const;
   Buffer PackRows(const std::byte* rows, std::span<const uint32_t> indices, RowContent content);
   void UnpackRows(const Buffer& packed, std::span<const uint32_t> indices, std::byte* rows) const;
 
-  // Reads the routes of a column once, on first use, so that no call scans all routes.
-  std::vector<ExpectedParcel>& GetExpectedParcels(uint32_t sub_epoch);
   void AdvanceCompleteSubEpochs(uint32_t sub_epoch);
 
   const SegmentData& data_;
@@ -68,7 +62,8 @@ class ParcelRouter {
   const bool encodes_rows_;  // With model/rows/row_codec.h. Otherwise a parcel is an array of rows.
   const Routes* routes_ = nullptr;  // Of the latest rotating pass.
   const ReleaseHandle pool_handle_ = RetainPooledBuffers();
-  std::vector<SubEpochInput> inputs_;  // By sub-epoch of the first stripe, in [0, grid.size].
+  // By sub-epoch of the first stripe, in [0, grid.size].
+  std::vector<std::vector<ExpectedParcel>> inputs_;
   uint32_t complete_sub_epoch_count_ = 0;
 };
 

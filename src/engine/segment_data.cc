@@ -1,6 +1,7 @@
 #include "engine/segment_data.h"
 
 #include <algorithm>
+#include <array>
 #include <nlohmann/json.hpp>
 #include <string_view>
 
@@ -17,9 +18,12 @@ constexpr uint32_t kFormatVersion = 4;
 // Calls visit(buffer) for each buffer of `data`, in the order of the encoding.
 template <typename Data, typename Visitor>
 void VisitBuffers(Data& data, const Visitor& visit) {
-  visit(data.routes.offsets);
-  visit(data.routes.previous_hops);
-  visit(data.routes.next_hops);
+  for (auto* routes : {&data.routes, &data.evaluation_routes}) {
+    visit(routes->offsets);
+    visit(routes->previous_hops);
+    visit(routes->next_hops);
+    visit(routes->arrival_counts);
+  }
   for (auto& stripe : data.stripes) {
     for (auto* buffer :
          {&stripe.user_ids, &stripe.user_rating_counts, &stripe.item_ids,
@@ -32,9 +36,6 @@ void VisitBuffers(Data& data, const Visitor& visit) {
   }
   visit(data.stripes.front().head_stops);
   visit(data.stripes.back().core);
-  visit(data.evaluation_routes.offsets);
-  visit(data.evaluation_routes.previous_hops);
-  visit(data.evaluation_routes.next_hops);
   visit(data.item_hashes);
   if (!data.summary.refit) return;
   for (auto& stripe : data.stripes) {
@@ -65,6 +66,11 @@ void ValidateLayout(const SegmentData& data) {
       (evaluation.offsets.empty() || evaluation.offsets.AsText() == routes.offsets.AsText()) &&
           evaluation.previous_hops.size() == hop_count && evaluation.next_hops.size() == hop_count,
       kSegmentSubject, "evaluation route");
+  const size_t count_bytes = sizeof(uint32_t) * data.grid.size * GetRemoteHopBound(data.grid);
+  for (const bool is_training : {false, true}) {
+    RequireValid(data.GetRoutes(is_training).arrival_counts.size() == count_bytes, kSegmentSubject,
+                 "number of arrival counts");
+  }
   for (const StripeData& stripe : data.stripes) {
     RequireValid(routes.GetRowCount(stripe.index) == stripe.GetItemCount(), kSegmentSubject,
                  "home column size");
@@ -88,17 +94,23 @@ DatasetSummary ParseSummary(const std::string& text) {
 
 }  // namespace
 
-void SegmentData::ComputeHopMasks() {
+void SegmentData::SummarizeRoutes() {
   static_assert(kMaxHopCount < 64);
-  const auto compute_mask = [this](Buffer Routes::* hops) {
-    uint64_t mask = 0;
-    for (const Routes* source : {&routes, &evaluation_routes}) {
-      for (const uint8_t hop : (source->*hops).AsSpan<uint8_t>()) mask |= uint64_t{1} << hop % 64;
+  for (Routes* source : {&routes, &evaluation_routes}) {
+    std::vector<uint32_t> counts;
+    for (uint32_t column = 0; !source->offsets.empty() && column < grid.size; ++column) {
+      std::array<uint32_t, UINT8_MAX + 1> row_counts{};
+      for (const uint8_t hop : source->GetPreviousHops(column)) ++row_counts[hop];
+      for (uint32_t hop = 0; hop < GetRemoteHopBound(grid); ++hop) {
+        counts.push_back(row_counts[hop]);
+        if (row_counts[hop] > 0) previous_hop_mask |= uint64_t{1} << hop;
+      }
     }
-    return mask;
-  };
-  previous_hop_mask = compute_mask(&Routes::previous_hops);
-  next_hop_mask = compute_mask(&Routes::next_hops);
+    source->arrival_counts = Buffer::FromVector(std::move(counts));
+    uint64_t mask = 0;
+    for (const uint8_t hop : source->next_hops.AsSpan<uint8_t>()) mask |= uint64_t{1} << hop % 64;
+    next_hop_mask |= mask;
+  }
 }
 
 std::vector<Buffer> SegmentData::Encode() const {

@@ -1,6 +1,7 @@
 // The immutable data of one segment: what ingest produces and every replica holds.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -35,7 +36,14 @@ struct Routes {
   Buffer offsets;        // uint64_t[grid.size + 1]: each column's range in the two arrays below.
   Buffer previous_hops;  // uint8_t[]: the row comes from segment - hop (mod segment_count).
   Buffer next_hops;      // uint8_t[]: the row goes to segment + hop (mod segment_count).
+  // uint32_t[grid.size][GetRemoteHopBound(grid)]: the rows of each column by their previous hop.
+  Buffer arrival_counts;
 };
+
+// Hops from 1 to below the result leave the segment.
+inline uint32_t GetRemoteHopBound(const Grid& grid) {
+  return std::min(grid.segment_count, kMaxHopCount + 1);
+}
 
 struct SegmentData {
   // The first buffer describes the others, which are shared and not copied. Decode throws
@@ -43,8 +51,8 @@ struct SegmentData {
   std::vector<Buffer> Encode() const;
   static SegmentData Decode(const std::vector<Buffer>& buffers);
 
-  // Sets the two hop masks. It reads every route.
-  void ComputeHopMasks();
+  // Sets the hop masks and the arrival counts, so that no event loop has to read the routes.
+  void SummarizeRoutes();
 
   const Routes& GetRoutes(bool is_training) const {
     return is_training || evaluation_routes.offsets.empty() ? routes : evaluation_routes;

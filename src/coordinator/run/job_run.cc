@@ -344,19 +344,20 @@ class JobRun::State {
   }
 
   void Apply(FinishedPass step) {
-    const auto next = std::make_shared<PassSpec>();
+    const auto next = std::make_shared<PassRelease>();
     const auto commit = [this, next,
                          writes = std::move(step.writes)](const std::optional<Error>& error) {
       if (error) return Apply(JobFailure{error->what()});
-      CommitState(CommitPass(state_, spec_->options, attempt_->passes.GetPass()->spec, *next,
+      CommitState(CommitPass(state_, spec_->options, attempt_->passes.GetPass()->spec, next->spec,
                              GetInstant().unix_ms),
-                  writes, [this, next] { Apply(PassRelease{*next, next->Encode()}); });
+                  writes, [this, next] { Apply(std::move(*next)); });
     };
     is_busy_ = true;
     RunInBackground(
         context_.executor, context_.loop,
         [next, spec = spec_, summary = ParseSummary(state_), finished = std::move(step)] {
-          *next = PlanNextPass(*spec, summary, finished);
+          next->spec = PlanNextPass(*spec, summary, finished);
+          next->encoded_spec = next->spec.Encode();
         },
         scope_.Bind(commit));
   }

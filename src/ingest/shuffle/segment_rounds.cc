@@ -85,7 +85,7 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
                     .evaluation_routes = routes.evaluation_routes,
                     .keeps_known_items = context.spec.keeps_known_items,
                     .item_hashes = Buffer::FromVector(std::move(item_hashes))};
-  result.segment.ComputeHopMasks();
+  result.segment.SummarizeRoutes();
   result.segment.stripes.resize(facts.layout.stripe_count);
   context.RunParallel(facts.layout.stripe_count, [&](size_t index) {
     BuiltStripe built = BuildStripe(static_cast<uint32_t>(facts.layout.first_stripe + index),

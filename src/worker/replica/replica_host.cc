@@ -181,7 +181,8 @@ void ReplicaHost::Receive(PeerBatch batch) {
   }
   if (message.has_ratings_request() || message.has_ratings_reply()) return ReceiveRepair(batch);
   if (message.has_snapshot()) {
-    InstallSnapshot(std::move(batch));
+    InstallSnapshot(batch);
+    ReleaseInBackground(context_.replica.executor, std::move(batch.attachments));  // If rejected.
   } else if (message.generation() < placement_->generation()) {
     return;  // Fencing.
   } else if (message.has_statistics()) {
@@ -315,7 +316,7 @@ void ReplicaHost::ReceiveProgress(uint32_t node, const proto::job::Progress& pro
   }
 }
 
-void ReplicaHost::InstallSnapshot(PeerBatch batch) {
+void ReplicaHost::InstallSnapshot(PeerBatch& batch) {
   const auto entry = slots_.find(batch.message.snapshot().progress().segment());
   if (entry == slots_.end() || !entry->second.data || entry->second.replica) return;
   Slot& slot = entry->second;

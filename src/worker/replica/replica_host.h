@@ -88,7 +88,7 @@ class ReplicaHost {
   void ReceiveTraining(PeerBatch batch);
   void ReceiveStatistics(const PeerBatch& batch);
   void ReceiveProgress(uint32_t node, const proto::job::Progress& progress);
-  void InstallSnapshot(PeerBatch batch);
+  void InstallSnapshot(PeerBatch& batch);
   Replica* FindReplica(uint32_t segment);
   std::vector<Replica*> ListReplicas();
   void Poll();

@@ -1,6 +1,8 @@
 // How a new replica joins: the owner sends it a snapshot, and confirms when it has caught up.
 #include <algorithm>
 
+#include "base/background_release.h"
+#include "base/huge_pages.h"
 #include "worker/replica/replica.h"
 
 namespace dsgd {
@@ -53,7 +55,17 @@ PeerBatch Replica::EncodeSnapshot(const std::vector<Buffer>& engine_buffers) con
   }
   batch.attachments.push_back(encoded_spec_);
   batch.attachments.push_back(statistics_.value_or(Buffer()));
-  batch.attachments.insert(batch.attachments.end(), engine_buffers.begin(), engine_buffers.end());
+  // Once training has copied a stripe, the network holds the last reference to its former rows.
+  const auto release = scope_.Bind([this](Buffer rows) {
+    if (rows.size() >= kHugePageBytes) ReleaseInBackground(context_.executor, std::move(rows));
+  });
+  for (Buffer rows : engine_buffers) {
+    batch.attachments.emplace_back(
+        MakeReleaseHandle([release = release, held = std::make_shared<Buffer>(rows)]() mutable {
+          release(std::exchange(*held, {}));
+        }),
+        rows.mutable_data(), rows.size());
+  }
   return batch;
 }
 

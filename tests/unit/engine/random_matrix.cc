@@ -148,6 +148,7 @@ std::vector<std::shared_ptr<const SegmentData>> RandomMatrix::BuildSegments(
       data.stripes.push_back(
           BuildStripe(grid.GetFirstStripe(data.segment) + index, list.items_by_column));
     }
+    data.SummarizeRoutes();
     segments.push_back(std::make_shared<SegmentData>(std::move(data)));
   }
   return segments;

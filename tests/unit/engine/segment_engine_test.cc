@@ -278,7 +278,7 @@ TEST_F(SegmentEngineTest, SegmentDataSharesItsBuffersAndRejectsMalformedOnes) {
   EXPECT_THAT([&] { SegmentData::Decode({valid.begin(), valid.end() - 1}); }, ThrowsCorruption());
   // The header, the routes, and the first stripe's item counts, block offsets, entries and value
   // coding.
-  for (const size_t index : {0, 1, 2, 3, 7, 8, 9, 10}) {
+  for (const size_t index : {0, 1, 2, 3, 4, 12, 13, 14, 15}) {
     std::vector<Buffer> buffers = valid;
     buffers[index] = valid[index].Slice(0, valid[index].size() - 1);
     EXPECT_THAT([&] { SegmentData::Decode(buffers); }, ThrowsCorruption()) << index;

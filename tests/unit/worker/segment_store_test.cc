@@ -18,6 +18,7 @@ constexpr uint64_t kSegmentBytes = 5 << 20;  // Enough for several parts.
 SegmentData CreateSegment(uint32_t segment) {
   SegmentData data{.grid = {.size = 3, .segment_count = 3}, .segment = segment};
   data.routes.offsets = Buffer::FromVector(std::vector<uint64_t>(4));
+  data.SummarizeRoutes();
   data.stripes.push_back({.index = segment,
                           .user_ids = Buffer::CopyFrom("ids"),
                           .initial_shard = Buffer::CopyFrom(std::string(kSegmentBytes, 'x')),
