@@ -76,7 +76,7 @@ finished it. Standbys wait for no other replica and are usually ahead, so no sub
 | Digests cover all rows at the end of a pass and every parcel | A replica with bad memory is found before its epoch commits |
 
 A new replica goes through three stages. While **copying** it fetches the ratings from the owner and one other replica, beside training.
-While **joining** it fetches the owner's snapshot, and its sources retain its parcels. Its segment keeps training as far as memory
+While **joining** it fetches the owner's snapshot, which outlasts generations, and its sources retain its parcels. Its segment keeps training as far as memory
 allows, and then waits for it to catch up. Once the owner confirms that the lag rule holds, it is **in sync**. Failed, returning, drained and slow workers all use this
 path; a worker that is still running is dropped only after its replacement is in sync.
 
