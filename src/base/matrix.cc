@@ -112,9 +112,10 @@ void RunQlStep(size_t first, size_t last, std::vector<double>& diagonal,
   off_diagonal[first] = pivot;
 }
 
-// Returns the eigenvalues of the tridiagonal `matrix`; the rows of `basis` become eigenvectors.
-std::vector<double> Diagonalize(const Matrix& matrix, Matrix& basis) {
+// Returns the eigenvalues of the symmetric `matrix`; the rows of `basis` become eigenvectors.
+std::vector<double> Diagonalize(Matrix matrix, Matrix& basis) {
   constexpr int kMaxStepsPerValue = 64;  // Two or three are typical.
+  Tridiagonalize(matrix, basis);
   const size_t size = matrix.size;
   std::vector<double> diagonal(size);
   std::vector<double> off_diagonal(size);
@@ -163,7 +164,6 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace dsgd {
 
-HWY_EXPORT(Tridiagonalize);
 HWY_EXPORT(Diagonalize);
 HWY_EXPORT(MultiplyOnTarget);
 HWY_EXPORT(SolveTransposedOnTarget);
@@ -214,15 +214,14 @@ Matrix SolveTransposed(const Matrix& lower, Matrix right) {
 
 EigenDecomposition DecomposeSymmetric(Matrix matrix) {
   Matrix basis = Matrix::CreateIdentity(matrix.size);
-  HWY_DYNAMIC_DISPATCH(Tridiagonalize)(matrix, basis);
-  const std::vector<double> values = HWY_DYNAMIC_DISPATCH(Diagonalize)(matrix, basis);
-  std::vector<size_t> order(matrix.size);
+  const std::vector<double> values = HWY_DYNAMIC_DISPATCH(Diagonalize)(std::move(matrix), basis);
+  std::vector<size_t> order(basis.size);
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, std::greater(), [&](size_t index) { return values[index]; });
-  EigenDecomposition result{{}, Matrix(matrix.size)};
-  for (size_t column = 0; column < matrix.size; ++column) {
+  EigenDecomposition result{{}, Matrix(basis.size)};
+  for (size_t column = 0; column < basis.size; ++column) {
     result.values.push_back(values[order[column]]);
-    for (size_t row = 0; row < matrix.size; ++row) {
+    for (size_t row = 0; row < basis.size; ++row) {
       result.vectors[row][column] = basis[order[column]][row];
     }
   }
