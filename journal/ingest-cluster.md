@@ -95,3 +95,11 @@ the slowest receiver set their end.
 Dealing out one first split per thread instead of two would spare a host that only has time to merge. It was dropped for synthetic splits of half the size.
 Copying stripes while others are built would save at most 1.3 s. The largest remaining cost is a slow host in a cluster's first job, before any speed is learned.
 Two seconds of reading do not identify it: a second host looked as slow for that long, and then recovered.
+
+On a further cluster the two builds alternated, each on newly started processes. The links' drift, which made the copies take 4.7 to 9.4 s, exceeds the gain.
+
+| Ingest seconds | Before | After |
+|---|---|---|
+| 2B ratings | 12.7, 15.9, 17.5 | 12.9, 10.7, 16.8 |
+| Of that, reading | 4.9, 4.9, 7.9 | 4.3, 3.8, 4.4 |
+| 500M ratings | 3.6, 3.5, 3.9 | 3.3, 3.0, **5.4** |
