@@ -2,9 +2,9 @@
 """Check docs/promises.md on real processes, under random faults and client load.
 
 Clients submit, export, publish, import, delete and read published directories. Each round waits for
-a phase of a job or transfer, and then fails up to two nodes, cuts off a minority or kills every
-node. It ends when the cluster has recovered. At the end, every reply, ledger and trace is checked.
-The seed determines the faults, but not their timing relative to the jobs.
+a phase of a job or transfer, and then fails up to two nodes or hosts, cuts off a minority or kills
+every node. It ends when the cluster has recovered. At the end, every reply, ledger and trace is
+checked. The seed determines the faults, but not their timing relative to the jobs.
 
 Prints a summary as JSON. After a violation it exits with code 1 and keeps the cluster's directory.
 DSGD_BINARY selects the executable (default: build/release/dsgd).
@@ -55,6 +55,9 @@ MAX_WORKERS_WITHOUT_RELAYS = 32
 MAX_PROXIED_WORKER_PAIRS = 125
 INPUT = "synthetic:ratings=2000000,ratings_per_item=80,seed=1"
 CORE_INPUT = "synthetic:ratings=3000000,ratings_per_user=40,ratings_per_item=50,seed=1"
+# With 11 workers, the rows of each stripe exceed a huge page.
+SPARSE_INPUT = "synthetic:ratings=1500000,ratings_per_user=25,ratings_per_item=25,seed=1"
+MAX_IDLE_WORKER_BYTES = 48 << 20
 
 Job = tuple[str, ...]  # Training arguments.
 
@@ -77,6 +80,7 @@ def describe_large_jobs(worker_count: int) -> list[Job]:
         (3, f"{CORE_INPUT} --rank=64 --initialization=core --validation-fraction=0.02 --refit"),
         (20, f"{INPUT} --epochs=5 --validation-fraction=0.05 --early-stopping=2"),
         (5, f"{INPUT} --epochs=2 --objective=plays --validation-fraction=0.05 --refit"),
+        (1, f"{SPARSE_INPUT} --epochs=3"),
     )
 
 
@@ -97,6 +101,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--duration", type=float, default=150, help="seconds of faults")
     parser.add_argument("--workers", type=int, default=11, help="heartbeat relays need at least 33")
+    parser.add_argument(
+        "--workers-per-host", type=int, default=1, help="above 1, whole hosts fail too"
+    )
     parser.add_argument("--directory", type=Path, help="parent of the cluster's directory")
     return parser.parse_args()
 
@@ -118,6 +125,10 @@ class RandomFaults:
         self.silent_intervals: list[tuple[str, float, float]] = []  # Worker, start and end.
         self.phase_counts: Counter[str] = Counter()  # Of the phases at each round's first fault.
         self.restarted_job_ids: set[str] = set()
+        self._worker_hosts = {
+            name: self.cluster.read_config(name)["failure_domain"]
+            for name in self.cluster.list_nodes("worker")
+        }
         self._partition_times: dict[str, float] = {}
 
     def run_round(self) -> None:
@@ -188,6 +199,11 @@ class RandomFaults:
             return [
                 (name, fault) for name in (leader, follower, *self._draw_neighbors(proxied_workers))
             ]
+        hosts = sorted(set(self._worker_hosts.values()))
+        if len(hosts) < len(workers) and self.random.random() < 0.6:
+            names = self.random.sample(hosts, 2)
+            names[1] = self.random.choice([names[1], names[1], leader])
+            return [(name, self._draw_fault(name)) for name in names]
         workers = self.random.choice([workers, proxied_workers])
         neighbors = self._draw_neighbors(workers)
         pair = self.random.sample(workers, 2)
@@ -201,6 +217,8 @@ class RandomFaults:
         return [workers[index], workers[index - self.random.choice([1, 2])]]
 
     def _draw_fault(self, name: str) -> str:
+        if name.startswith("host"):
+            return self.random.choice(PROCESS_FAULTS)
         if name in self.cluster.unproxied_workers:
             return self.random.choice(UNPROXIED_WORKER_FAULTS)
         return self.random.choice(WORKER_FAULTS if name.startswith("worker") else NODE_FAULTS)
@@ -208,10 +226,11 @@ class RandomFaults:
     def _inject_fault(self, name: str, fault: str) -> None:
         log_message(f"{name}: {fault}")
         self.counts[f"{name.split('-')[0]}: {fault}"] += 1
+        names = [worker for worker, host in self._worker_hosts.items() if host == name] or [name]
         if fault.startswith("kill"):
-            self.cluster.kill(name, wipe=fault == "kill and wipe")
+            self.cluster.kill(*names, wipe=fault == "kill and wipe")
         elif fault == "pause":
-            self.cluster.pause(name)
+            self.cluster.pause(*names)
         elif fault == "partition from meta nodes":
             self.cluster.partition([name], self.cluster.list_nodes("meta"))
         elif fault == "broken link":
@@ -318,7 +337,9 @@ def summarize_run(scenario: FaultScenario, faults: RandomFaults) -> dict[str, An
             for name, start_time, end_time in faults.silent_intervals:
                 is_in_interval = event["worker"] == name and start_time < event["time"] < end_time
                 assert not is_in_interval, f"P5: a worker trains while it is cut off: {event}"
+        stripe_counts = [len(event["finished_steps"]) for event in events]
         counts["committed"] += 1
+        counts["had_unequal_segments"] += max(stripe_counts) > min(stripe_counts) + 1
         counts["changed_an_owner"] += any(len(pids) > 1 for pids in owners.values())
         if job["job_id"] not in faults.restarted_job_ids:
             counts["repeated_a_sub_epoch"] += count_repeated_sub_epochs(events, job["grid_size"])
@@ -338,6 +359,24 @@ def summarize_run(scenario: FaultScenario, faults: RandomFaults) -> dict[str, An
         "refused_minority_request_count": faults.refused_request_count,
         "checked_worker_partition_count": len(faults.silent_intervals),
     }
+
+
+def configure_workers(cluster: LocalCluster, workers_per_host: int) -> None:
+    """Workers with the same address and failure domain count as one host.
+
+    Those of half the hosts have two threads, which makes the segments unequal.
+    """
+    cluster.configure()
+    for index, name in enumerate(cluster.list_nodes("worker")):
+        host_index = index // workers_per_host
+        thread_count = 2 if host_index * workers_per_host < cluster.worker_count / 2 else 1
+        cluster.update_config(name, failure_domain=f"host-{host_index}", thread_count=thread_count)
+
+
+def get_max_worker_bytes(cluster: LocalCluster) -> int:
+    """Return the largest resident anonymous memory of a worker."""
+    usages = [cluster.get_process(name).memory_info() for name in cluster.list_nodes("worker")]
+    return int(max(usage.rss - usage.shared for usage in usages))
 
 
 def run_check(scenario: FaultScenario, seed: int, duration: float) -> dict[str, Any]:
@@ -382,6 +421,11 @@ def run_check(scenario: FaultScenario, seed: int, duration: float) -> dict[str, 
     scenario.check_promises(last_job_id, interrupted_job_ids=faults.restarted_job_ids)
     summary = summarize_run(scenario, faults)
     transfers.check_deletion()
+    wait_until(
+        lambda: get_max_worker_bytes(cluster) < MAX_IDLE_WORKER_BYTES,
+        "idle workers to release their memory",
+    )
+    summary["max_idle_worker_bytes"] = get_max_worker_bytes(cluster)
     return {"seed": seed, "clean_job": clean_job, **summary}
 
 
@@ -393,13 +437,12 @@ def main() -> None:
     cluster = LocalCluster(
         directory / "cluster",
         len(workers),
-        "--threads",
-        1,
         use_proxies=True,
         unproxied_workers=workers[max(3, MAX_PROXIED_WORKER_PAIRS // len(workers)) :],
     )
     scenario = FaultScenario(cluster, directory)
     try:
+        configure_workers(cluster, arguments.workers_per_host)
         print(json.dumps(run_check(scenario, arguments.seed, arguments.duration), indent=2))
     finally:
         scenario.stop_clients()
