@@ -175,6 +175,8 @@ class BlobDirectory::State {
       if (kind == ReferenceKind::kUrgent) blob.urgent_reference_count += change;
       if (kind == ReferenceKind::kVersion) blob.version_reference_count += change;
       blob.deletion_due.reset();
+      // A version's shard leaves replications_, which a job's checkpoints can delay indefinitely.
+      if (kind == ReferenceKind::kRoutine && change < 0) blob.replication_due.reset();
       Review(digest, blob);
     }
   }

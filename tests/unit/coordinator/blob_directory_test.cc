@@ -112,6 +112,23 @@ TEST(BlobDirectoryTest, CopiesAJobsBlobsOnlyAfterItsSecondCopiesHaveEnded) {
   EXPECT_TRUE(blobs.AreDurable(digests));
 }
 
+TEST(BlobDirectoryTest, CheckpointsDoNotDelayTheRepairOfAVersionAfterItsQueryEnds) {
+  StorageCluster cluster(4, 4);
+  BlobDirectory& blobs = cluster.leader->blobs;
+  const Digest shard = cluster.Store("shard", {"worker-0"});
+  cluster.simulator.RunFor(500ms);
+  auto query = blobs.AddReference({shard}, /*is_urgent=*/false);
+  const auto version = blobs.AddVersionReference({shard});
+  query.reset();
+  for (int index = 0; index < 10; ++index) {
+    const std::string content = std::to_string(index);
+    const auto checkpoint = blobs.AddReference({Digest::Compute(content)}, /*is_urgent=*/false);
+    cluster.Store(content, {"worker-0", "worker-1", "worker-2"});
+    cluster.simulator.RunFor(500ms);
+  }
+  EXPECT_TRUE(blobs.AreDurable({shard}));
+}
+
 TEST(BlobDirectoryTest, MetaNodesStandInUntilThereAreThreeWorkers) {
   StorageCluster cluster(1, 1);
   const Digest digest = cluster.Store("shard", {"worker-0"});
