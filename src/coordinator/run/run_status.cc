@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <nlohmann/json.hpp>
+#include <set>
 
 namespace dsgd {
 namespace {
@@ -112,8 +113,21 @@ size_t CountUnderReplicatedSegments(const RunState& state, const WorkerView& wor
   };
   const ptrdiff_t expected_count = std::min<ptrdiff_t>(
       replica_count, std::ranges::count(state.ring(), NodeHealth::kHealthy, get_health));
+  const auto is_healthy = [&](const Member& member) {
+    return get_health(member.node()) == NodeHealth::kHealthy;
+  };
+  const std::vector<uint32_t> hosts = ListHostIndices(state.placement().nodes());
+  const auto count_hosts = [&](const auto& members, const auto& is_counted) {
+    std::set<uint32_t> member_hosts;
+    for (const Member& member : members) {
+      if (is_counted(member)) member_hosts.insert(hosts[member.node()]);
+    }
+    return std::min<size_t>(member_hosts.size(), replica_count);
+  };
   return std::ranges::count_if(state.placement().segments(), [&](const auto& segment) {
-    return std::ranges::count_if(segment.members(), is_intact) < expected_count;
+    const auto& members = segment.members();
+    return std::ranges::count_if(members, is_intact) < expected_count ||
+           count_hosts(members, is_intact) < count_hosts(members, is_healthy);
   });
 }
 

@@ -6,9 +6,11 @@
 #include <set>
 
 #include "coordinator/run/placement_policy.h"
+#include "coordinator/run/run_status.h"
 #include "coordinator/run/worker_selection.h"
 #include "ingest/memory_estimate.h"
 #include "support/simulation/simulator.h"
+#include "unit/coordinator/fake_run_views.h"
 
 namespace dsgd {
 namespace {
@@ -98,7 +100,7 @@ TEST(HostOrder, EachHostHoldsAtMostTwoRunsAndEachSegmentIsOnThreeHosts) {
     std::vector<uint32_t> worker_counts(3 + random.DrawInteger(12));
     for (uint32_t& count : worker_counts) count = 1 + random.DrawInteger(1 + trial % 8);
     const HostRing workers = MakeHosts(worker_counts, 4);
-    if (3 * GetMaxWorkersPerHost(workers) > workers.size()) continue;
+    if (size_t{3} * GetMaxWorkersPerHost(workers) > workers.size()) continue;
     SCOPED_TRACE(testing::PrintToString(worker_counts));
     const HostRing ring = OrderByHost(workers, workers.size(), 3);
     EXPECT_EQ(CountFewestHosts(PlaceHostRing(ring)), 3);
@@ -163,6 +165,21 @@ TEST(HostOrder, TheLossOfAnyTwoHostsIsRepairedWithinTheReservedMemory) {
       }
     }
   }
+}
+
+TEST(HostOrder, ASegmentIsUnderReplicatedWhileAReplicaMovesToAThirdHost) {
+  FakeWorkers workers(4);
+  for (uint32_t index = 0; index < 4; ++index)
+    workers.processes[index].node.set_host_id(std::max(1U, index));
+  RunState state = CreateTrainingState(workers);
+  for (uint32_t node = 0; node < 4; ++node) state.add_ring(node);
+  Member& member = *state.mutable_placement()->mutable_segments(0)->mutable_members(3);
+  member.set_stage(Member::JOINING);
+  EXPECT_EQ(CountUnderReplicatedSegments(state, workers, 3), 1);
+  member.set_stage(Member::IN_SYNC);
+  EXPECT_EQ(CountUnderReplicatedSegments(state, workers, 3), 0);
+  workers.processes[3].health = NodeHealth::kGone;  // No third host remains.
+  EXPECT_EQ(CountUnderReplicatedSegments(state, workers, 3), 0);
 }
 
 }  // namespace
