@@ -69,7 +69,7 @@ The default requires 48 ratings per user.
 
 ## Ratings
 
-The same two passes work for gradient steps, if the head's rows are kept. Test RMSE, with a smaller head where stated:
+The same two passes work for gradient steps, if the head's rows are kept. [A later schedule](epochs-after-core.md) needs only two epochs. Test RMSE, with a smaller head where stated:
 
 | Data | 5 epochs from random rows | Core and 3 epochs, from 20%, 40% or **50%** of the schedule |
 |---|---|---|

@@ -8,7 +8,7 @@ round trips. A timeline of each pass, with samples of every host's processors, s
 | Seconds | Core | Fit of the users | Epoch | Validation | Commit |
 |---|---|---|---|---|---|
 | 8 x 8 | 2.2, mostly page faults | 2.4 | 9.3, 8.1, 8.0 | 0.5 | 1.1 |
-| 64 x 8, with the coarser rounding below | 0.8 | 0.6 | 6.7, 6.2 | 1.1 | 0.3 |
+| 64 x 8, with 4 times the spacing | 0.8 | 0.6 | 6.7, 6.2 | 1.1 | 0.3 |
 
 On 8 x 8 the processors are the limit: 48 core-seconds per worker and epoch, or 64 ns per rating and replica. On 64 x 8 the median host is 70% idle,
 and the queue forms before hosts that lose 30 to 50% of their time to the hypervisor. Fewer epochs help in both cases.
@@ -58,5 +58,8 @@ a core start they do not, and the steps were unstable.
 
 Under the three rules, one epoch loses 0.8 to 0.9% on the real sets, and a third gains 0.2%. Fitting the users to half of their head ratings loses
 up to 0.05% on them, and no fit 0.3%. A search over 21 constants gained 0.2% on them, by scaling accumulators and penalties; it was not adopted.
+
+At full size the spacing costs more: 2B `clusters` ratings reach .5622 with 4 times the spacing and .5616 with **twice** the spacing, which was chosen.
+The former three epochs reached .5610. At rank 32, 250M ratings with `noise=0.02` went from .258 to .113.
 
 **Remaining loss.** With `noise=0.02`, 10M ratings reach an RMSE of .113, against .088 after five epochs from random rows. Five epochs after the core reach .082.
