@@ -190,3 +190,16 @@ def test_deleting_a_model_deletes_its_segments_on_every_worker(start_cluster, tm
     wait_until(lambda: count_files(workers[0], "deleted") == 0)
     wait_for_segments(9)
     assert train_model("kept")["skipped_ingest"]
+
+
+def test_a_later_job_skips_the_ingest_on_hosts_with_several_workers(start_cluster, tmp_path):
+    cluster = start_cluster(6, "--meta-nodes", 1, "--threads", 1)
+    for index, name in enumerate(cluster.list_nodes("worker")):
+        cluster.update_config(name, failure_domain=f"host-{index // 2}")
+    cluster.stop()
+    cluster.start()
+    path = write_input(tmp_path)
+    first, second = (submit(cluster, path, *LONG_JOB) for _ in range(2))
+    assert not first["skipped_ingest"] and second["skipped_ingest"]
+    assert first["digest"] == second["digest"]
+    assert not submit(cluster, path, *LONG_JOB, "--force-ingest")["skipped_ingest"]

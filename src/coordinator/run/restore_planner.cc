@@ -323,7 +323,7 @@ std::optional<AttemptStep> PlanRestoreStep(const JobRunSpec& spec, const RunStat
       return planner.PlanFurtherJob();
     case RestoreOrder::LIST:
     case RestoreOrder::LIST_WITH_INPUT:
-      return planner.PlanResumption();
+      return state.has_dataset() ? planner.PlanResumption() : planner.PlanFurtherJob();
     case RestoreOrder::LOAD:
       return planner.AwaitLoad(blobs);
     default:
