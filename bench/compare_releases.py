@@ -2,7 +2,7 @@
 """Time one job with default options on several releases, in alternation, through each interface.
 
 Each CHECKOUT has build/release/dsgd and python/. The last one generates the Parquet input, and
-evaluates every release's model on the same held-out rows. The times are wall seconds of:
+each evaluates its own model on the same held-out rows. The times are wall seconds of:
 
     train    `dsgd train`
     python   `dsgd.train` on a DataFrame that is already in memory
@@ -28,7 +28,7 @@ PYTHON_PROGRAM = """
 import sys, time, dsgd, pandas
 rows = pandas.read_parquet(sys.argv[1])
 start_time = time.monotonic()
-dsgd.train(rows, sys.argv[2], objective=sys.argv[3])
+dsgd.train(rows, sys.argv[2], objective=sys.argv[3], progress=False)
 print(time.monotonic() - start_time)
 """
 
@@ -73,11 +73,11 @@ class Job:
             cluster.run_json("submit", *self.input_arguments, *options)
             return time.monotonic() - start_time
 
-    def evaluate_model(self, evaluator: Path) -> float:
-        options: list[object] = ["--test", self.data_directory / "test"]
-        if self.objective == "plays":
-            options += ["--train", self.data_directory / "train", "--sample-users", 20000]
-        metrics = run_json(evaluator, "evaluate", self.model_directory, *options)
+    def evaluate_model(self) -> float:
+        options = ("--test", self.data_directory / "test", "--train", self.data_directory / "train")
+        metrics = run_json(
+            self.dsgd, "evaluate", self.model_directory, *options, "--sample-users", 20000
+        )
         return float(metrics["ndcg_at_10" if self.objective == "plays" else "rmse"])
 
 
@@ -95,7 +95,7 @@ def compare_releases(arguments: argparse.Namespace, directory: Path) -> None:
     )
     for job in jobs:
         job.time_train()
-        quality = round(job.evaluate_model(jobs[-1].dsgd), 5)
+        quality = round(job.evaluate_model(), 5)
         shutil.rmtree(job.model_directory)
         print(json.dumps({"release": job.checkout.name, "quality": quality}), flush=True)
     for interface in arguments.interfaces:
