@@ -8,7 +8,13 @@ import time
 
 import pyarrow.parquet as pq
 import pytest
-from fixtures.write_format_fixture import RUNNING_JOB, SOURCE, make_job_arguments, read_first_users
+from fixtures.write_format_fixture import (
+    PUBLISHED_TOP_K,
+    RUNNING_JOB,
+    SOURCE,
+    make_job_arguments,
+    read_first_users,
+)
 from support.local_cluster import (
     DSGD_BINARY,
     REPOSITORY,
@@ -19,7 +25,7 @@ from support.local_cluster import (
 )
 from support.ports import find_free_ports
 
-ARCHIVES = ["format-1", "format-1-running", "format-2", "format-3"]
+ARCHIVES = ["format-1", "format-1-running", "format-2", "format-3", "format-4"]
 
 
 @pytest.fixture(scope="module", params=ARCHIVES)
@@ -133,3 +139,30 @@ def test_unfinished_jobs_give_the_model_of_a_clean_run(cluster, stored_directory
         clean_run = run_dsgd_json("train", *arguments, "--output", stored_directory / job_id)
         assert cluster.run_json("job", "wait", job_id)["digest"] == clean_run["digest"]
     assert cluster.run_json("job", "status", expected["unfinished_job_id"])["version"] == 2
+
+
+@pytest.fixture
+def publication_root(stored_directory):
+    """The root to which version 1 of the model `published` was published, with its top-k."""
+    if not (stored_directory / "root").exists():
+        pytest.skip("versioned roots exist from format 4 on")
+    return stored_directory / "root"
+
+
+def test_a_published_root_imports_with_the_digest_of_its_version(cluster, publication_root):
+    digest = json.loads((publication_root / "latest.json").read_text())["digest"]
+    assert cluster.run_json("model", "import", "imported", publication_root)["digest"] == digest
+
+
+def test_stored_pairs_give_the_same_published_top_k(cluster, publication_root, tmp_path):
+    cluster.run("model", "publish", "published@1", tmp_path / "model", "--top-k", PUBLISHED_TOP_K)
+    expected_table = pq.read_table(publication_root / "1/recommendations.parquet")
+    assert expected_table["items"].combine_chunks().flatten()
+    assert pq.read_table(tmp_path / "model/recommendations.parquet").equals(expected_table)
+
+
+def test_a_published_root_accepts_the_next_version(cluster, publication_root):
+    options = ("--model", "published", "--publish", publication_root / "{version}", "--wait")
+    cluster.run("submit", *make_job_arguments("plays", 8), *options)
+    assert json.loads((publication_root / "latest.json").read_text())["version"] == 2
+    assert sorted(path.parent.name for path in publication_root.glob("*/model.json")) == ["1", "2"]
