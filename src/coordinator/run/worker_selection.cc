@@ -174,9 +174,9 @@ void FillRing(const WorkerView& workers, uint32_t replica_count, RunState& state
       }
     }
   }
-  for (const Node& spare :
-       std::views::take(spares, replica_count - std::min<size_t>(size, replica_count))) {
-    state.add_ring(FindOrAddNode(placement, spare));
+  for (const Node& spare : spares) {
+    if (std::cmp_less(state.ring_size(), replica_count))
+      state.add_ring(FindOrAddNode(placement, spare));
   }
 }
 
