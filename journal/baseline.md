@@ -57,10 +57,14 @@ epochs. Three alternating runs, in wall seconds. Python starts from a DataFrame,
 | | Python | 8.70, 8.31, 7.70 | 7.27, 6.30, 6.03 | 6.70, 6.28, 6.10 | 6.80, 6.20, 6.20 | |
 | 50M plays | `train` | 8.44, 8.25, 8.23 | 3.33, 2.84, 2.91 | 3.62, 3.54, 3.37 | 3.24, 3.64, 3.23 | .0668, .0955, .0971, .0971 |
 | | Python | 11.05, 11.46, 11.16 | 6.11, 6.24, 5.71 | 6.69, 6.07, 6.26 | 6.34, 5.98, 6.45 | |
+| 250M ratings | `train` | | | 14.81, 15.78, 16.46 | 11.08, 11.63, 10.22 | .5600, .5624 |
+| 250M plays | `train` | | | 17.73, 18.44, 18.09 | 10.76, 12.02, 12.20 | .0847, .0840 |
 
 Up to 50M rows the ranges of 0.3.0 and 0.4.0 overlap in every row but the cluster's 20M ratings. The median of `train` on 50M ratings is 4%
 higher in 0.4.0. Release 0.2.0 has the fastest `train` on both 50M inputs, at slightly lower quality, and the best NDCG on 20M plays.
 Python takes about 3 s more than `train` on 50M rows in every release.
+Only the 250M inputs get a core start, which saves 30 to 34% of the time and costs 0.4% of RMSE and 0.8% of NDCG (20,000 users, one seed).
+They ran on a second machine of the same kind.
 
 Each release evaluates its own model, since the baseline precedes 0.1.0 and its `model.json` lacks `weighted_item_ratings`, which the releases require.
 On 2M plays, with that key added, each evaluator gave the same NDCG as that of 0.4.0 to 12 digits.
