@@ -272,3 +272,30 @@ one on `max_sub_epochs_repeated`.
 | One row of 200,000 dated 2038, with `--half-life 30d` | NDCG@10 0.3672, as without it |
 | 600,000 item ids of 1,000 bytes, under a limit of 1,200 MiB | **The job peaked at 1,989 MiB before it was refused.** The check while reading counted one of the ids' three copies. It now counts all, and the peak is 544 MiB |
 | 107 variants of two CSV files | An empty time got the advice to set `--time-format`, which is fixed. Three change the text of ids, and so the model: decomposed Unicode, `"502.0"` and `502,0` |
+
+## Fifth check: shared hosts and parallel joins
+
+A fifth language model, which had written none of the code, reviewed the protocol and fault tests from `1a5e2aa` to `dcb0893`. The driver
+now fails whole hosts (`--workers-per-host`), gives half the workers two threads, has a job whose stripes exceed a huge page, and bounds the
+memory of idle workers. Each cluster ran on 2 to 4 CPUs of a shared machine.
+
+| Seed | Workers (per host) | Seconds | Faults | Client operations | Jobs, all committed | Unequal segments | Changed an owner | Skipped the ingest | Largest idle worker, MB | Violations |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 103 | 11 (1) | 200 | 31 | 1,959 | 35 | 31 | 7 | 10 | 21 | 0 |
+| 104 | 11 (2) | 200 | 38 | 2,153 | 34 | 30 | 5 | 0 | 21 | 0 |
+| 105 | 40 (8) | 200 | 29 | 2,279 | 30 | 3 | 7 | 1 | 17 | 0 |
+| 106 | 40 (1) | 200 | 34 | 3,295 | 34 | 0 | 6 | 13 | 20 | 0 |
+
+Seeds from 111 on ran on the release candidate, with the first three fixes below and without the fourth. Seeds 101 and 102 passed the checks of
+their replies and traces, and then stopped on an error in the driver's summary. Few faults hit a core start: at most two per run in seeds 103 to 106.
+Of about 4,000 simulator seeds with two or three workers per host, one failed.
+
+| Finding | Fix |
+|---|---|
+| Frequent checkpoints could delay the repair of a version indefinitely, if a new leader had located its shards before it settled. Found by reading | Such a shard returns to the versions' schedule |
+| `under_replicated` was 0 while a segment's replica was still moving to a third host. Found by reading | The segment counts until then |
+| A new job on shared hosts never loaded stored segments (seed 104), and did not wait for the listing that predicts its grid size | It is planned as a new job, not as a resumed one |
+| **Two crashes restarted training** (simulator seed 80715). With no room for three targets on shared hosts, the leader dropped healthy in-sync replicas | They stay while a segment has too few targets |
+
+The simulator's new bound on the repeat counter is stricter: it allows 1 only if the replica was behind at the owner's last delivered report.
+Delayed shard copies cannot starve a commit: a job saves one set of shards at a time, and with fewer than three replicas its copies are not delayed.
