@@ -13,11 +13,11 @@ namespace dsgd {
 namespace {
 
 // Fitted to the runs on separate machines in docs/performance.md. Rates are per thread.
-constexpr double kIngestedRatingsPerSecond = 2e6;
+constexpr double kIngestedRatingsPerSecond = 4e6;
 constexpr double kShuffledBytesPerRating = 2.5;  // Per hop.
 constexpr uint32_t kMaxWorkersForOneHop = 80;
-constexpr double kSegmentBytesPerRating = 3.6;  // Each standby fetches them.
-constexpr double kUpdateSeconds = 80e-9;        // One rating at rank 128.
+constexpr double kSegmentBytesPerRating = 3.2;  // Each standby fetches them.
+constexpr double kUpdateSeconds = 65e-9;        // One rating at rank 128.
 constexpr double kRowSeconds = 0.5e-6;          // One row's Gramian term and change of basis.
 constexpr double kDiskBytesPerSecond = 1.5e9;
 constexpr double kReceivedByteSeconds = 35e-9;  // Receiving, decoding, encoding and sending it.
