@@ -38,8 +38,9 @@ The rooflines are calculated as [below](#rooflines), with links of 300 MB/s. Ing
 
 The RMSE is 0.18% above 0.3.0's at 500M and 0.25% at 2B, with [two epochs](epochs-after-core.md) instead of five.
 
-**Not explained:** the NDCG@10 reported after the first epoch exceeds the final one by 15% at 25B (.0722, .0628) and at 6.4B (.0775, .0671). The first is of
-2,048 users and the last of 32,768, so sampling may be the cause. At 400M plays, seeds 29 to 31 gave +1%, -2% and +4%.
+The NDCG@10 reported after the first epoch exceeds the final one by 15% at 25B (.0722, .0628) and at 6.4B (.0775, .0671). The first is of
+only 512 and 1,260 users and the last of 32,768, so sampling is the likely cause, but the epochs were not compared on the same users. With 2,048 users at
+400M plays, seeds 29 to 31 gave +1%, -2% and +4%; with that cap lifted, 1.2B plays gave +1%.
 
 Seconds to 0.99 of the tuned ALS's NDCG:
 
