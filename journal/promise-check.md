@@ -286,9 +286,11 @@ memory of idle workers. Each cluster ran on 2 to 4 CPUs of a shared machine.
 | 105 | 40 (8) | 200 | 29 | 2,279 | 30 | 3 | 7 | 1 | 17 | 0 |
 | 106 | 40 (1) | 200 | 34 | 3,295 | 34 | 0 | 6 | 13 | 20 | 0 |
 | 111 | 11 (1) | 90 | 10 | 1,691 | 26 | 22 | 1 | 10 | 19 | 0 |
+| 112 | 12 (3) | 90 | 10 | 1,933 | 29 | 0 | 3 | 12 | 18 | 0 |
 
 Seeds from 111 on ran on the release candidate, with the first three fixes below and without the fourth. Seeds 101 and 102 passed the checks of
 their replies and traces, and then stopped on an error in the driver's summary. Few faults hit a core start: at most two per run in seeds 103 to 106.
+Seed 113, with 40 workers at a load average of 95, stopped before any fault: the driver measured no training bytes for its first job.
 Of about 4,000 simulator seeds with two or three workers per host, one failed.
 
 | Finding | Fix |
