@@ -76,6 +76,22 @@ void ApplyTargets(const PlacementInput& input, const std::vector<uint32_t>& targ
   });
 }
 
+// An owner waits for the owner before it, so consecutive owners should share a host. Prefers the
+// target that comes earliest in its host's run, which has its rows last.
+void PreferRunStarts(const PlacementInput& input, const std::vector<uint32_t>& hosts,
+                     std::vector<std::vector<uint32_t>>& targets) {
+  const size_t size = input.ring.size();
+  std::vector<size_t> run_offsets(hosts.size());  // By node.
+  for (size_t position = 0; position < 2 * size; ++position) {
+    const uint32_t node = input.ring[position % size];
+    const uint32_t next = input.ring[(position + input.replica_count) % size];
+    if (next != node && hosts[next] == hosts[node]) run_offsets[next] = run_offsets[node] + 1;
+  }
+  for (std::vector<uint32_t>& nodes : targets) {
+    std::ranges::stable_sort(nodes, {}, [&](uint32_t node) { return run_offsets[node]; });
+  }
+}
+
 // Returns the nodes that should hold each segment, preferred owner first. Beyond a segment's
 // predecessors it prefers current members, and counts the replicas that a node has yet to drop. So
 // the load stays within GetReservedReplicaCount during a repair too. A host gets a second replica
@@ -126,6 +142,7 @@ std::vector<std::vector<uint32_t>> ComputeTargets(const PlacementInput& input) {
     }
   };
   fill(target_count, SIZE_MAX, SIZE_MAX);
+  PreferRunStarts(input, hosts, targets);
   const size_t separate_count = targets.size() * std::min(target_count, healthy_hosts.size());
   const size_t even_load = (separate_count + healthy_count - 1) / healthy_count;
   const size_t max_load = target_count + 2;

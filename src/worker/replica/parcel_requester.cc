@@ -29,15 +29,25 @@ ParcelRequester::ParcelRequester(const Grid& grid, uint32_t segment,
 
 void ParcelRequester::SetPlacement(const Placement& placement) {
   pass_.reset();
-  // Consecutive sources have a worker in common. Each replica of this worker counts them from the
-  // same segment, so that all prefer every third worker, whose parcels then share packets.
+  // Consecutive sources have a worker in common. Each replica of this worker prefers the same ones,
+  // and as few as possible, so that their parcels share packets.
   const uint32_t count = grid_.segment_count;
-  uint32_t origin = 0;
-  while (origin + 1 < count && GetOwner(placement, origin) != local_node_) ++origin;
-  for (auto& [segment, source] : sources_) {
-    std::vector<uint32_t>& feeders = source.feeders = ListFeeders(placement, segment, local_node_);
-    const uint32_t distance = (origin + count - segment) % count;
-    std::ranges::rotate(feeders, feeders.end() - distance % std::ssize(feeders));
+  const auto get_source = [&](uint32_t hop) { return (segment_ + count - hop) % count; };
+  uint32_t preferred_node = local_node_;
+  for (uint32_t hop = 1; hop < std::min(count, kMaxHopCount + 1); ++hop) {
+    std::vector<uint32_t> feeders = ListFeeders(placement, get_source(hop), local_node_);
+    auto preferred = std::ranges::find(feeders, preferred_node);
+    if (preferred == feeders.end()) {
+      preferred = std::ranges::max_element(feeders, {}, [&](uint32_t node) {
+        uint32_t end_hop = hop;
+        while (end_hop < count && IsInSync(placement, get_source(end_hop), node)) ++end_hop;
+        return end_hop;
+      });
+    }
+    preferred_node = *preferred;
+    std::ranges::rotate(feeders, preferred);
+    const auto source = sources_.find(get_source(hop));
+    if (source != sources_.end()) source->second.feeders = std::move(feeders);
   }
 }
 

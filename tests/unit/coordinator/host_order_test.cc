@@ -118,6 +118,18 @@ TEST(HostOrder, ASmallGridUsesAllHostsEvenly) {
   }
 }
 
+TEST(HostOrder, EachHostOwnsOneRunOfSegments) {
+  const Placement placement = PlaceHostRing(OrderByHost(MakeHosts(std::vector(8, 5U)), 40, 3));
+  int boundary_count = 0;
+  for (uint32_t segment = 0; segment < 40; ++segment) {
+    boundary_count += IsOnSameHost(GetNode(placement, GetOwner(placement, segment)),
+                                   GetNode(placement, GetOwner(placement, (segment + 1) % 40)))
+                          ? 0
+                          : 1;
+  }
+  EXPECT_EQ(boundary_count, 8);
+}
+
 TEST(HostOrder, IngestKeepsTheSparesThatTheOrderAssumes) {
   HostRing workers = MakeHosts(std::vector(16, 16U));
   for (auto& worker : workers) worker.set_speed(200 - worker.incarnation() % 97);
