@@ -61,27 +61,16 @@ double PredictRingCost(const StragglerDetector::Input& input, std::vector<Worker
 
 }  // namespace
 
-std::vector<WorkerCost> StragglerDetector::RecordWindow(const Placement& placement,
-                                                        std::vector<WorkerCost> costs) {
-  for (WorkerCost& cost : costs) {
-    TrainingTotals& totals = totals_[GetNode(placement, cost.node).name()];
-    totals.busy_seconds += cost.processor_cost * cost.progress;
-    totals.block_count += cost.stripe_count * cost.progress;
-    History& history = histories_[cost.node];
-    history.busy_seconds = kHistoryDecay * history.busy_seconds + cost.GetCost() * cost.progress;
-    history.progress = kHistoryDecay * history.progress + cost.progress;
-    cost.processor_cost = history.busy_seconds / history.progress;
-    cost.link_cost = 0;
-  }
-  return costs;
+void StragglerDetector::RestartWindows(bool is_training) {
+  window_ = history_ = UsageWindow(is_training);
+  lost_seconds_.clear();
 }
 
 std::vector<Straggler> StragglerDetector::DetectStragglers(const Input& input) {
   const bool is_training = input.estimate.ingest_seconds.has_value();
   // A repair loads the processors and the links of a few workers, but only for a while.
   if (window_.IsTraining() != is_training || (is_training && IsUnderRepair(input.placement))) {
-    window_ = UsageWindow(is_training);
-    histories_.clear();
+    RestartWindows(is_training);
   }
   if (new_status_count_ < input.nodes.size()) return {};
   const double ingest_seconds = input.estimate.ingest_seconds.value_or(0);
@@ -92,10 +81,13 @@ std::vector<Straggler> StragglerDetector::DetectStragglers(const Input& input) {
       input.placement, input.nodes, std::max(kMinWindowSeconds, stall_seconds / 3));
   if (costs.empty()) return {};
   new_status_count_ = 0;
+  const std::vector<WorkerCost> mean_costs = history_.ComputeCosts(input.placement, input.nodes, 0);
+  if (mean_costs.empty()) return {};
   // The rounds of ingest end at different times on each worker, so only its totals are comparable.
-  if (is_training) window_.StartNextWindow();
-  const std::vector<WorkerCost> mean_costs =
-      is_training ? RecordWindow(input.placement, costs) : costs;
+  if (is_training) {
+    window_.ScaleSums(0);
+    history_.ScaleSums(kHistoryDecay);
+  }
   const size_t spare_count = input.count_spares();
   const double ring_cost = PredictRingCost(input, mean_costs, spare_count, vacancy_count_);
 
@@ -103,20 +95,25 @@ std::vector<Straggler> StragglerDetector::DetectStragglers(const Input& input) {
   std::set<uint32_t> hosts;
   bool is_worthwhile = false;
   for (size_t index = 0; index < costs.size(); ++index) {
-    const WorkerCost& cost = costs[index];
-    const double lost_seconds =
-        (std::min(cost.GetCost(), mean_costs[index].GetCost()) - ring_cost) * cost.progress;
+    const WorkerCost& cost = mean_costs[index];
+    const double lost_seconds = (cost.GetCost() - ring_cost) * cost.progress;
     const double lost_fraction = lost_seconds / cost.elapsed_seconds;
     if (is_training) {
-      double& recent_seconds = histories_[cost.node].lost_seconds;
+      const WorkerCost& latest = costs[index];
+      TrainingTotals& totals = totals_[GetNode(input.placement, cost.node).name()];
+      totals.busy_seconds += latest.processor_cost * latest.progress;
+      totals.block_count += latest.stripe_count * latest.progress;
+      double& recent_seconds = lost_seconds_[cost.node];
       if (lost_fraction < kMinLostFraction) {
-        recent_seconds /= 2;
+        recent_seconds = 0;
         continue;
       }
       // A slowdown is expected to last once it has cost as much as a replacement. One window cannot
       // show that, so a single pause retires no worker.
-      const double counted_seconds = std::min(lost_seconds, stall_seconds / 2);
-      const bool is_repeated = recent_seconds >= counted_seconds / 2;
+      const double counted_seconds =
+          std::clamp((latest.GetCost() - ring_cost) * latest.progress, 0.0,
+                     std::min(lost_fraction * latest.elapsed_seconds, stall_seconds / 2));
+      const bool is_repeated = recent_seconds > 0 && counted_seconds > 0;
       recent_seconds += counted_seconds;
       if (!is_repeated) continue;
       const double remaining_seconds =

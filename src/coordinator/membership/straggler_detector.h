@@ -41,9 +41,10 @@ class StragglerDetector {
   void RecordStatus(uint64_t incarnation, uint32_t thread_count,
                     const UsageWindow::Status& status) {
     window_.RecordStatus(incarnation, thread_count, status);
+    history_.RecordStatus(incarnation, thread_count, status);
     ++new_status_count_;
   }
-  void ForgetUsage() { window_ = UsageWindow(/*is_training=*/false); }
+  void ForgetUsage() { RestartWindows(/*is_training=*/false); }
 
   // Call it periodically, and retire the workers that it returns.
   std::vector<Straggler> DetectStragglers(const Input& input);
@@ -52,20 +53,13 @@ class StragglerDetector {
   const TrainingTotalsByWorker& GetTrainingTotals() const { return totals_; }
 
  private:
-  // Sums over recent windows, in which older ones weigh less.
-  struct History {
-    double busy_seconds = 0;
-    double progress = 0;
-    double lost_seconds = 0;
-  };
-
-  // Adds a window of training to the histories and the totals. Returns the averaged costs.
-  std::vector<WorkerCost> RecordWindow(const Placement& placement, std::vector<WorkerCost> costs);
+  void RestartWindows(bool is_training);
 
   UsageWindow window_{/*is_training=*/false};
+  UsageWindow history_{/*is_training=*/false};  // Older windows weigh less in it.
   size_t new_status_count_ = 0;
-  std::map<uint32_t, History> histories_;  // By node.
-  size_t vacancy_count_ = 0;               // The hosts that lost workers without a spare.
+  std::map<uint32_t, double> lost_seconds_;  // By node, since its cost in `history_` has been high.
+  size_t vacancy_count_ = 0;                 // The hosts that lost workers without a spare.
   TrainingTotalsByWorker totals_;
 };
 

@@ -39,10 +39,16 @@ void UsageWindow::RecordStatus(uint64_t incarnation, uint32_t thread_count, cons
   if (!usage.first) usage.first = usage.last;
 }
 
-void UsageWindow::StartNextWindow() {
+void UsageWindow::ScaleSums(double factor) {
   for (auto& [incarnation, usage] : usages_) {
-    if (usage.first) usage.first = usage.last;
-    usage.links.clear();
+    for (auto& [receiver, link] : usage.links) {
+      link = {factor * link.sent_bytes, factor * link.busy_seconds};
+    }
+    if (!usage.first) continue;
+    for (const auto counter : {&Sample::elapsed_seconds, &Sample::progress, &Sample::task_seconds,
+                               &Sample::cpu_seconds, &Sample::loop_seconds}) {
+      (*usage.first).*counter = std::lerp(usage.last.*counter, (*usage.first).*counter, factor);
+    }
   }
 }
 

@@ -42,8 +42,8 @@ class UsageWindow {
   std::vector<WorkerCost> ComputeCosts(const Placement& placement,
                                        const std::vector<uint32_t>& nodes,
                                        double min_seconds) const;
-  // Starts the next window where the measurement of each worker has ended.
-  void StartNextWindow();
+  // Multiplies the sums by `factor`. With 0, the window restarts at each worker's last status.
+  void ScaleSums(double factor);
 
  private:
   struct Sample {

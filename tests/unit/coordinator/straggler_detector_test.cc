@@ -166,6 +166,15 @@ TEST_F(StragglerDetectorTest, FindsAWorkerWhoseLinksStallInTurn) {
   EXPECT_THAT(FindStragglers(), ElementsAre(kSlowNode));
 }
 
+TEST_F(StragglerDetectorTest, FindsAWorkerWithOneStalledLinkInEachWindow) {
+  std::vector<uint32_t> stragglers;
+  for (uint32_t index = 0; index < 6 && stragglers.empty(); ++index) {
+    workers_[kSlowNode].saturated_peers = {kSlowNode + 1 + index % 2};
+    stragglers = FindStragglers(index == 0 ? 0.5 : 0.3);  // One window.
+  }
+  EXPECT_THAT(stragglers, ElementsAre(kSlowNode));
+}
+
 TEST_F(StragglerDetectorTest, BurstsOfOtherWorkersDoNotHideAStraggler) {
   std::vector<uint32_t> stragglers;
   for (uint32_t index = 0; index < 20 && stragglers.empty(); ++index) {
