@@ -34,6 +34,7 @@ class Membership final : public MembershipView {
 
   // May be called before the node has a session. The caller persists the setting.
   void SetDraining(const std::string& name, bool is_draining);
+  bool IsDraining(const std::string& name) const { return draining_names_.contains(name); }
 
   void SendToWorkers(Topic topic, const Packet& packet);
 

@@ -59,18 +59,18 @@ NodeRegistry::NodeRegistry(const CoordinatorContext& context, Address leader_add
                            const KeyValueMap& snapshot, const std::vector<std::string>& meta_names)
     : context_(context), leader_address_(std::move(leader_address)) {
   for (const std::string& name : meta_names) {
-    nodes_[name].identity = {.name = name, .role = NodeRole::kMeta};
+    nodes_[name] = {.name = name, .role = NodeRole::kMeta};
   }
   LoadRecords(snapshot, kNodePrefix, [this](const Json& record) {
-    const KnownNode node{DecodeIdentity(record), record.at("is_draining")};
-    nodes_[node.identity.name] = node;
-    if (!node.identity.address.empty()) context_.membership.AddKnownNode(node.identity);
-    context_.membership.SetDraining(node.identity.name, node.is_draining);
+    const NodeIdentity node = DecodeIdentity(record);
+    nodes_[node.name] = node;
+    if (!node.address.empty()) context_.membership.AddKnownNode(node);
+    context_.membership.SetDraining(node.name, record.at("is_draining"));
   });
   Tick();
 }
 
-NodeRegistry::KnownNode& NodeRegistry::GetNode(const std::string& name) {
+const NodeIdentity& NodeRegistry::GetNode(const std::string& name) {
   RecordNewProcesses();
   const auto node = nodes_.find(name);
   if (node == nodes_.end()) {
@@ -80,15 +80,13 @@ NodeRegistry::KnownNode& NodeRegistry::GetNode(const std::string& name) {
 }
 
 void NodeRegistry::SetDraining(const std::string& name, bool is_draining) {
-  KnownNode& node = GetNode(name);
-  node.is_draining = is_draining;
-  context_.store.Commit({EncodeNode(node.identity, is_draining)}, [] {});
+  context_.store.Commit({EncodeNode(GetNode(name), is_draining)}, [] {});
   context_.membership.SetDraining(name, is_draining);
   UpdateClusterSize();
 }
 
 void NodeRegistry::RemoveNode(const std::string& name) {
-  if (GetNode(name).identity.role == NodeRole::kMeta) {
+  if (GetNode(name).role == NodeRole::kMeta) {
     throw Error(ErrorCode::kConflict, "{} is a meta node, and those cannot be removed", name);
   }
   if (const std::string state = GetState(name, nullptr); state != "dead") {
@@ -103,8 +101,8 @@ void NodeRegistry::RemoveNode(const std::string& name) {
 }
 
 Json NodeRegistry::DescribeNode(const std::string& name, const JobRun* run) const {
-  const KnownNode& node = nodes_.at(name);
-  Json description = DescribeIdentity(node.identity);
+  const NodeIdentity& node = nodes_.at(name);
+  Json description = DescribeIdentity(node);
   description["state"] = GetState(name, run);
   description["fault"] = description["state"] == "faulty"
                              ? Json(context_.membership.GetNodes().at(name).fault)
@@ -112,10 +110,10 @@ Json NodeRegistry::DescribeNode(const std::string& name, const JobRun* run) cons
   description["joining_reason"] = description["state"] == "joining"
                                       ? Json(context_.membership.GetNodes().at(name).joining_reason)
                                       : Json();
-  description["is_leader"] = node.identity.address == leader_address_;
-  description["is_draining"] = node.is_draining;
+  description["is_leader"] = node.address == leader_address_;
+  description["is_draining"] = context_.membership.IsDraining(name);
   description["blob_count"] = context_.blobs.CountCopies(name);
-  const int64_t expires_at_ms = node.identity.certificate_expires_at_ms;
+  const int64_t expires_at_ms = node.certificate_expires_at_ms;
   description["certificate_expires_at"] =
       expires_at_ms != 0 ? Json(FormatTimestamp(expires_at_ms)) : Json();
   return description;
@@ -125,7 +123,7 @@ std::vector<std::string> NodeRegistry::ListWarnings() const {
   const std::chrono::milliseconds now(context_.loop.GetUnixMilliseconds());
   std::set<std::pair<int64_t, std::string>> expiries;
   for (const auto& [name, node] : nodes_) {
-    const int64_t expires_at_ms = node.identity.certificate_expires_at_ms;
+    const int64_t expires_at_ms = node.certificate_expires_at_ms;
     if (expires_at_ms != 0 &&
         std::chrono::milliseconds(expires_at_ms) < now + kCertificateWarningPeriod) {
       expiries.emplace(expires_at_ms, name);
@@ -152,7 +150,7 @@ Json NodeRegistry::ListNodes(const JobRun* run) {
     }
   };
   for (const auto& [name, node] : nodes_) {
-    if (node.identity.role == NodeRole::kMeta) append_node(name);
+    if (node.role == NodeRole::kMeta) append_node(name);
   }
   for (const std::string& name : ListRing(run)) append_node(name);
   for (const std::string& name : ListRing(nullptr)) append_node(name);
@@ -169,21 +167,19 @@ void NodeRegistry::RecordNewProcesses() {
   std::vector<MetaWrite> writes;
   for (const auto& [name, record] : context_.membership.GetNodes()) {
     if (!record.is_live && !nodes_.contains(name)) continue;  // It may have been removed.
-    KnownNode& node = nodes_[name];
-    if (node.identity.incarnation == record.identity.incarnation &&
-        node.identity.address == record.identity.address) {
+    NodeIdentity& node = nodes_[name];
+    if (node.incarnation == record.identity.incarnation && node.address == record.identity.address)
       continue;
-    }
-    node.identity = record.identity;
-    writes.push_back(EncodeNode(node.identity, node.is_draining));
+    node = record.identity;
+    writes.push_back(EncodeNode(node, record.is_draining));
   }
   CommitInBatches(context_.store, writes);
   UpdateClusterSize();
 }
 
 void NodeRegistry::UpdateClusterSize() {
-  context_.blobs.SetClusterSize(
-      std::ranges::count_if(nodes_, [](const auto& entry) { return !entry.second.is_draining; }));
+  context_.blobs.SetClusterSize(std::ranges::count_if(
+      nodes_, [&](const auto& entry) { return !context_.membership.IsDraining(entry.first); }));
 }
 
 std::string NodeRegistry::GetState(const std::string& name, const JobRun* run) const {

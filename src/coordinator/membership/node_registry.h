@@ -32,12 +32,7 @@ class NodeRegistry {
   std::vector<std::string> ListWarnings() const;
 
  private:
-  struct KnownNode {
-    NodeIdentity identity;
-    bool is_draining = false;
-  };
-
-  KnownNode& GetNode(const std::string& name);
+  const NodeIdentity& GetNode(const std::string& name);
   void Tick();
   void RecordNewProcesses();
   void UpdateClusterSize();
@@ -46,7 +41,7 @@ class NodeRegistry {
 
   CoordinatorContext context_;
   Address leader_address_;
-  std::map<std::string, KnownNode> nodes_;
+  std::map<std::string, NodeIdentity> nodes_;
   CallbackScope scope_;
 };
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <list>
-#include <tuple>
+#include <ranges>
 #include <utility>
 
 #include "coordinator/run/host_order.h"
@@ -53,19 +53,14 @@ std::vector<const NodeRecord*> OrderRing(std::vector<const NodeRecord*> nodes) {
     domains[nodes[index]->identity.failure_domain].push_back(index);
   }
   // Each domain's nodes are spread evenly over the ring.
-  std::vector<std::tuple<double, size_t, size_t>> positions;
+  std::map<std::pair<double, size_t>, const NodeRecord*> ring;
   for (const auto& [domain, indices] : domains) {
-    for (size_t rank = 0; rank < indices.size(); ++rank) {
-      positions.emplace_back(
-          (static_cast<double>(rank) + 0.5) / static_cast<double>(indices.size()), indices.front(),
-          indices[rank]);
+    for (double rank = 0.5; const size_t index : indices) {
+      ring[{rank++ / static_cast<double>(indices.size()), indices.front()}] = nodes[index];
     }
   }
-  std::ranges::sort(positions);
-  std::vector<const NodeRecord*> ring;
-  ring.reserve(nodes.size());
-  for (const auto& [position, domain_order, index] : positions) ring.push_back(nodes[index]);
-  return ring;
+  std::ranges::copy(std::views::values(ring), nodes.begin());
+  return nodes;
 }
 
 std::vector<Node> ArrangeWorkers(std::vector<const NodeRecord*> workers,

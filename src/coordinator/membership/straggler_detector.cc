@@ -6,6 +6,8 @@
 #include <set>
 #include <utility>
 
+#include "coordinator/run/placement_policy.h"
+
 namespace dsgd {
 namespace {
 
@@ -20,7 +22,6 @@ constexpr double kStallPerIngestSecond = 0.1;
 constexpr double kCopyPerIngestSecond = 0.5;
 // Work reaches a worker in waves, so one window can show twice or half its cost.
 constexpr double kHistoryDecay = 0.75;
-constexpr size_t kToleratedFailureCount = 2;
 
 bool IsUnderRepair(const Placement& placement) {
   return std::ranges::any_of(placement.segments(), [](const auto& segment) {
@@ -36,8 +37,7 @@ double PredictRingCost(const StragglerDetector::Input& input, std::vector<Worker
   std::ranges::stable_sort(costs, std::greater(), &WorkerCost::GetCost);
   std::set<uint32_t> hosts;
   std::erase_if(costs, [&](const WorkerCost& cost) { return !hosts.insert(cost.host).second; });
-  // The others have memory for the replicas of two hosts. A small cluster gives up only one, so
-  // that an overloaded host causes no cascade.
+  // A small cluster gives up only one host, so that an overloaded machine causes no cascade.
   const size_t max_vacancy_count = std::min(kToleratedFailureCount, 1 + costs.size() / 10);
   const size_t max_count =
       spare_count + max_vacancy_count - std::min(max_vacancy_count, vacancy_count);

@@ -8,6 +8,7 @@
 #include "base/median.h"
 #include "coordinator/membership/ring_order.h"
 #include "coordinator/run/worker_selection.h"
+#include "protocol/relay_tree.h"
 
 namespace dsgd {
 namespace {
@@ -26,27 +27,27 @@ WorkerMonitor::WorkerMonitor(EventLoop& loop, const Membership& membership,
     : loop_(loop), membership_(membership), speeds_(speeds), replica_count_(replica_count) {}
 
 bool WorkerMonitor::RecordStatus(const NodeRecord& node, Status status) {
-  const auto [entry, is_first] = workers_.try_emplace(node.identity.name);
-  Observation& worker = entry->second;
-  const bool is_changed = is_first || status.ingest_state() != worker.status.ingest_state() ||
-                          status.restore().state() != worker.status.restore().state() ||
-                          status.restore().has_input() != worker.status.restore().has_input() ||
-                          !std::ranges::equal(status.replicas(), worker.status.replicas(), IsEqual);
-  worker.incarnation = node.identity.incarnation;
-  link_detector_.RecordStatus(worker.incarnation, status, loop_.GetTime());
-  straggler_detector_.RecordStatus(worker.incarnation, node.identity.thread_count, status);
-  worker.status = std::move(status);
+  const uint64_t incarnation = node.identity.incarnation;
+  const auto [entry, is_first] = statuses_.try_emplace(incarnation);
+  Status& previous = entry->second;
+  const bool is_changed = is_first || status.ingest_state() != previous.ingest_state() ||
+                          status.restore().state() != previous.restore().state() ||
+                          status.restore().has_input() != previous.restore().has_input() ||
+                          !std::ranges::equal(status.replicas(), previous.replicas(), IsEqual);
+  link_detector_.RecordStatus(incarnation, status, loop_.GetTime());
+  straggler_detector_.RecordStatus(incarnation, node.identity.thread_count, status);
+  previous = std::move(status);
   return is_changed;
 }
 
 void WorkerMonitor::RecordSessionEnd(const NodeRecord& node) {
-  workers_.erase(node.identity.name);
+  statuses_.erase(node.identity.incarnation);
   link_detector_.ForgetStatus(node.identity.incarnation);
   backoff_.RecordSessionEnd(node, loop_.GetTime());
 }
 
 void WorkerMonitor::ForgetStatuses() {
-  workers_.clear();
+  statuses_.clear();
   link_detector_.ForgetStatuses();
   straggler_detector_.ForgetUsage();
 }
@@ -68,9 +69,8 @@ void WorkerMonitor::UpdateBackoffs() {
 }
 
 const WorkerMonitor::Status* WorkerMonitor::FindStatus(const Node& node) const {
-  const auto worker = workers_.find(node.name());
-  if (worker == workers_.end() || worker->second.incarnation != node.incarnation()) return nullptr;
-  return &worker->second.status;
+  const auto entry = statuses_.find(node.incarnation());
+  return entry == statuses_.end() ? nullptr : &entry->second;
 }
 
 uint64_t WorkerMonitor::GetMinMemoryBytes() const {
@@ -148,13 +148,10 @@ void WorkerMonitor::DetectBrokenLinks(const Placement& placement) {
 void WorkerMonitor::DetectStragglers(const Placement& placement, const ProgressEstimate& estimate) {
   std::vector<uint32_t> nodes;
   std::set<uint64_t> incarnations;
-  std::vector<bool> has_work(placement.nodes_size(), placement.segments().empty());
-  for (const auto& segment : placement.segments()) {
-    for (const Member& member : segment.members()) has_work[member.node()] = true;
-  }
+  const std::vector<uint32_t> members = ListMemberNodes(placement);
   for (uint32_t index = 0; std::cmp_less(index, placement.nodes_size()); ++index) {
     const Node& node = GetNode(placement, index);
-    if (!has_work[index]) continue;
+    if (!members.empty() && !std::ranges::binary_search(members, index)) continue;
     incarnations.insert(node.incarnation());
     if (FindStatus(node) != nullptr && GetHealth(node) == NodeHealth::kHealthy)
       nodes.push_back(index);

@@ -68,18 +68,13 @@ class WorkerMonitor final : public WorkerView {
   void UpdateBackoffs();
 
  private:
-  struct Observation {
-    uint64_t incarnation = 0;
-    Status status;
-  };
-
   std::vector<const NodeRecord*> ListHealthyRecords() const;
 
   EventLoop& loop_;
   const Membership& membership_;
   const WorkerSpeeds& speeds_;
   const uint32_t replica_count_;
-  std::map<std::string, Observation> workers_;
+  std::map<uint64_t, Status> statuses_;  // By incarnation.
   BrokenLinkDetector link_detector_;
   RejoinBackoff backoff_;
   std::set<uint64_t> suspended_incarnations_;  // In a backoff period, and not needed.

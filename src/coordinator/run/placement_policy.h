@@ -10,6 +10,9 @@
 
 namespace dsgd {
 
+// The workers have memory for the replicas of this many failed hosts (GetReservedReplicaCount).
+inline constexpr size_t kToleratedFailureCount = 2;
+
 enum class NodeHealth : uint8_t {
   kHealthy,
   kRetiring,     // Slow, draining or without a working disk: it works until it is replaced.

@@ -12,8 +12,6 @@ namespace {
 using Node = WorkerView::Node;
 using Status = WorkerView::Status;
 
-// The memory of a worker has room for the replicas of two failed ones.
-constexpr size_t kMaxSharedHostCount = 2;
 // An input that makes workers crash would otherwise be retried until the deadline (P1).
 constexpr int kMaxSlotMoveCount = 1000;
 
@@ -111,7 +109,8 @@ std::variant<std::monostate, Placement, AttemptEnd> SlotPlanner::MoveLostSlots()
     const size_t slot_count =
         host == candidates.end() ? SIZE_MAX : slot_counts[host->incarnation()]++;
     const bool is_endless = next.slot_moves_size() >= kMaxSlotMoveCount;
-    if (slot_count > 1 || (slot_count == 1 && ++shared_count > kMaxSharedHostCount) || is_endless) {
+    if (slot_count > 1 || (slot_count == 1 && ++shared_count > kToleratedFailureCount) ||
+        is_endless) {
       return AttemptEnd{fmt::format("worker {} was lost during ingest", name), is_endless};
     }
     proto::job::SlotMove& move = *next.add_slot_moves();

@@ -18,8 +18,6 @@ using Node = proto::job::Node;
 constexpr size_t kMinWorkersForOmission = 16;
 constexpr double kSlowSpeedRatio = 0.65;      // To the median.
 constexpr double kMaxOmittedFraction = 0.08;  // Of the total speed.
-// The workers have memory for the replicas of this many others (GetReservedReplicaCount).
-constexpr size_t kMaxSharedVacancyCount = 2;
 
 // A job's memory may exceed that of the previous version by this part.
 constexpr uint64_t kGrowthDivisor = 20;
@@ -162,7 +160,7 @@ void FillRing(const WorkerView& workers, uint32_t replica_count, RunState& state
       for (const size_t position : std::set(vacancies)) {
         const bool needs_any_spare =
             allows_slow_spares &&
-            (vacancies.size() > kMaxSharedVacancyCount || size < vacancies.size() + replica_count);
+            (vacancies.size() > kToleratedFailureCount || size < vacancies.size() + replica_count);
         const auto spare = std::ranges::find_if(spares, [&](const Node& node) {
           return (needs_any_spare || IsFastEnoughSpare(node, get_node(position), replica_count)) &&
                  is_suitable(node, position);
