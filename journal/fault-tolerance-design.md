@@ -129,28 +129,29 @@ job that does not fit into memory that way starts again with equal segments on a
 **Stragglers.** The coordinator measures each worker's seconds per sub-epoch, with its threads, event loop and links.
 It replaces a worker for the rest of the job when the predicted saving exceeds the cost of the move. Without a spare,
 that cost includes a fourth replica on the neighbours. In the first 10 s of an attempt the ingest starts again without
-the worker. No worker is judged during a repair, and no segment loses a replica ([journal](stragglers.md)).
+the worker. The workers of one host are judged together. No worker is judged during a repair, and no segment loses a replica ([journal](stragglers.md)).
 
 **Workers that come and go.** A worker that counted as dead gets work again after it has answered for 3 s. Each
 repetition in a job quadruples that time, up to 5 minutes. It does not apply if the replicas need the worker, or if
 many workers timed out at once.
 
-Measured on 8 local workers on 8-core virtual machines, with jobs of 6 to 8 s and no spare:
+Measured on 8 local workers on 16 cores of a quiet machine, with jobs of 7 to 8 s and no spare:
 
     bench/fault_stalls.py straggler --ratings 10000000 --epochs 20 --trials 3
 
 | Throughout the job, one worker | Time over the clean job's: median (worst); target 1.5 |
 |---|---|
-| Runs for 20% of the time | 1.15 (1.23) |
-| Is paused for 1.3 s of every 2 s | 1.25 (1.28) |
-| Has a link with a quarter of the needed rate (on 3 cores, 4M ratings, 12 epochs) | 1.33 (1.61) |
-| Has 20 ms of delay each way | 1.41 (1.43) |
-| Has 1% of its data delayed by 200 ms | 1.35 (1.37) |
+| Runs for 20% of the time | 1.39 (1.50) |
+| Is paused for 1.3 s of every 2 s | 1.23 (1.29) |
+| Has a link with a quarter of the needed rate | 1.29 (1.33) |
+| Has 20 ms of delay each way | 1.26 (1.31) |
+| Has 1% of its data delayed by 200 ms | 1.22 (1.23) |
+| The same, in nine trials with `--cases stall` | 1.40 (1.52) |
 
     bench/fault_stalls.py unequal --ratings 40000000 --epochs 3 --workers 4 --threads 2 --trials 3
 
-If half the workers have one thread instead of two, training takes 0.86 times what the total of the threads allows
-(median; worst 0.94; target 1.2). It is below 1 because a second thread does not double a worker's speed here.
+If half the workers have one thread instead of two, training takes 0.95 times what the total of the threads allows
+(median; worst 0.96; target 1.2). It is below 1 because a second thread does not double a worker's speed here.
 
 **Limit.** Segments keep their sizes until the next ingest. A worker that is slower than expected, but not worth
 replacing, sets the pace until then.

@@ -10,7 +10,8 @@ One job runs at a time, and the others queue.
    consecutive stripes. Up to min(workers, d) segments form a ring, with sizes that follow the
    [workers' speeds](fault-tolerance-design.md#slow-workers); further workers are spares.
 2. **Replication.** Each segment's ratings are copied to two **standbys**, its two predecessors in
-   the ring. Neighbours are in different failure domains where possible.
+   the ring. Neighbours are in different failure domains where possible, and the
+   [workers of one host](shared-hosts.md) take every third position.
 3. **Passes.** An epoch is one pass; validation may add passes that train nothing. A [core start](../docs/model.md#core-start)
    adds two without a rotation: the last segment's replicas train the core, and the next pass carries its item rows to every worker. Inside a pass
    there is no barrier and the coordinator takes no part. At its end every replica reports a digest,
@@ -46,7 +47,7 @@ without ids.
   lossless, but omits the step state in an epoch that only reads the items. Otherwise a parcel is an array of rows.
 - **Evaluation routes.** The last pass of a validated ratings job only reads rows. A row then goes just
   to the segments with a validation rating for it, and does not return. Ranking plays moves no rows.
-- **Feeders.** A replica takes a parcel from a replica on its own worker if there is one. Otherwise it requests it: the
+- **Feeders.** A replica takes a parcel from a replica on its own worker or host if there is one. Otherwise it requests it: the
   previous segment's from the replica with the fewest outstanding requests, so that a slow link carries less, and all others from
   every third worker, so that they share packets. It avoids a worker whose threads are much busier than those of the source's
   other replicas.

@@ -32,3 +32,37 @@ that order and uses fewer hosts.
 
 Repair puts a segment's replicas on different hosts while one has room. Workers reserve memory for the loss of two hosts: one further replica from
 11 hosts on, and otherwise two. If four hosts or fewer remain, that room may not give every segment three hosts again.
+
+## Other changes
+
+| Change | Why | Effect by itself |
+|---|---|---|
+| A host has the cost of its slowest worker, and only an idle host is a spare | A spare on a busy host adds neither a link nor a processor | No replacement in 13 jobs; 20 in one job before |
+| The core is trained on all of a host's CPUs | Its three holders had one thread each, and all others waited | That pass of the large job: 8.8 s before, 1.0 to 3.0 after |
+| The owner is the replica that comes earliest in its host's run | An owner waits for the owner before it, which was always on another host | See below |
+| A host's workers share one learned speed, which sets its share of the ring | An untried worker of a slow host would otherwise count as fast | Not measured |
+
+## Results
+
+Sixteen eight-core virtual machines ran `bench/submit_jobs.py` with `ratings_per_item=104,seed=11 --grid-size 104`. That gives each host the 6.5 segments of
+2B ratings on 64 machines. The **large** job (500M ratings) also has their bytes per host, and the **small** one (125M, `--epochs 4 --item-precision compact
+--initialization core`) their block size. Each figure is one run, from submit to commit, and each block of rows is another cluster.
+
+| Job | Version | One worker per host | 16 per host |
+|---|---|---|---|
+| Large | The order alone | 25.5 s | 42.3 s |
+| *Up to four cores stolen on three hosts:* small | Before | | 31.0 s |
+| Small | With the core on all CPUs | 10.6 s | 21.2 s |
+| | And owners by host | | **25.3 s** |
+| Large | With the core on all CPUs | 21.6 s | 40.0 s |
+| | And owners by host | | 38.4, 37.1 s |
+| *With the window of d = 416:* small | With the core on all CPUs | 7.8, 7.4 s | 14.1, 16.0 s |
+| | And progress acknowledged every 200 ms | | 14.0, 12.6 s |
+| | And owners by host | | 12.1, 12.0 s |
+
+In the first row a host received 0.49 GB per epoch, as one worker does. The later acknowledgement was dropped: it saved 2% of the packets, probably
+because TCP's own acknowledgements had traveled with the transport's.
+
+An epoch of the small job still takes twice as long, although the compute threads wait 85% of the time. Rows are packed and sent again for every worker
+inside the host, which quadruples the bytes that workers send. Owners and standbys exchange progress for every segment, so a host receives four times
+the packets. One worker per host remains the fastest layout.

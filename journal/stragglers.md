@@ -92,3 +92,18 @@ Against release 0.3.0, with 8 local workers on 8 cores and jobs of 6 to 8 s. Eac
 applied the independence of links to ingest, whose links are all busy at once, and healthy workers then looked almost as busy as the slow
 one. Ingest is back to the first version of the link cost, with which that row was 1.26, 1.23 and 1.29. The final code was measured only
 on 3 cores, with 4M ratings and 12 epochs: 1.31, 1.61 and 1.33, against 1.31, 1.17 and 1.21 for 0.3.0. The delayed worker is kept.
+
+## Links that stall in turn
+
+With 1% of one worker's data delayed by 200 ms, a window often has one stalled link or none. One link counts for nothing, and such a window halved the
+evidence. Now the usage of each link is averaged before the links are compared, and the evidence lasts while the averaged cost stays high. That also
+replaced the detector's own history by a second `UsageWindow`.
+
+| 8 workers on 16 cores of a quiet machine | Time over the clean job's |
+|---|---|
+| Costs averaged | 1.25, 1.29, 1.67 |
+| **Usage averaged** | 1.18, 1.22, 1.23 |
+| The same, with `--cases stall` alone; the first version was not run that way | 1.30, 1.32, 1.34, 1.36, 1.40, 1.44, 1.49, 1.51, 1.52 |
+
+Each of those trials replaced one worker, and no clean job did. We do not know why the case costs less after the other four.
+[Workers that share a host](shared-hosts.md) are judged together.

@@ -15,6 +15,12 @@ bool ContainsDomainOf(const NodeList& nodes, const NodeRecord* node) {
   });
 }
 
+bool ContainsHostOf(const NodeList& nodes, const NodeRecord* node) {
+  return std::ranges::any_of(nodes, [&](const NodeRecord* other) {
+    return other->identity.GetHostId() == node->identity.GetHostId();
+  });
+}
+
 // Returns the first node of each failure domain, at most `limit` in all.
 NodeList SelectDistinctDomains(const NodeList& nodes, size_t limit) {
   NodeList selected;
@@ -49,6 +55,10 @@ NodeList BlobPlacement::SelectKeepers(NodeList holders) const {
   if (rule_.uses_meta_nodes) std::ranges::stable_partition(holders, IsWorker);
   NodeList keepers = SelectDistinctDomains(holders, rule_.copy_count);
   for (const NodeRecord* node : holders) {
+    if (keepers.size() < rule_.copy_count && !ContainsHostOf(keepers, node))
+      keepers.push_back(node);
+  }
+  for (const NodeRecord* node : holders) {
     if (keepers.size() < rule_.copy_count && std::ranges::count(keepers, node) == 0) {
       keepers.push_back(node);
     }
@@ -61,16 +71,16 @@ const NodeRecord* BlobPlacement::ChooseTarget(const NodeList& holders) {
   if (IsSufficient(keepers)) return nullptr;
   const bool needs_new_domain =
       SelectDistinctDomains(keepers, rule_.domain_count).size() < rule_.domain_count;
-  const NodeRecord* meta_node = nullptr;
+  const NodeRecord* fallback = nullptr;  // A worker on the host of a keeper, or else a meta node.
   for (size_t step = 0; step < candidates_.size(); ++step) {
     const NodeRecord* node = candidates_[next_candidate_index_++ % candidates_.size()];
     if (std::ranges::count(holders, node) > 0) continue;
     if (needs_new_domain && ContainsDomainOf(keepers, node)) continue;
-    if (IsWorker(node)) return node;
-    if (meta_node == nullptr) meta_node = node;
+    if (IsWorker(node) && !ContainsHostOf(keepers, node)) return node;
+    if (fallback == nullptr || (IsWorker(node) && !IsWorker(fallback))) fallback = node;
   }
   ++next_candidate_index_;  // After a whole turn, the next search would start at the same node.
-  return meta_node;
+  return fallback;
 }
 
 bool BlobPlacement::IsCandidate(const NodeRecord& node) const {
