@@ -55,6 +55,11 @@ include(cmake/compile_time.cmake)
 include(cmake/modules.cmake)
 file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/generated)
 
+# With this pass, GCC copies every sum between registers in each iteration of the inner loop.
+set_source_files_properties(src/scoring/tile_kernel.cc PROPERTIES
+                            COMPILE_OPTIONS $<$<CXX_COMPILER_ID:GNU>:-fno-tree-pre>)
+set_source_files_properties(src/net/http_server.cc PROPERTIES COMPILE_OPTIONS "${DSGD_COLD_CODE_OPTIONS}")
+
 # A module depends only on the modules above it.
 dsgd_add_module(base dsgd_common_libraries Threads::Threads ${XXHASH_LIBRARY} hwy::hwy)
 
@@ -63,9 +68,6 @@ dsgd_add_module(net dsgd_base absl::strings OpenSSL::SSL OpenSSL::Crypto CURL::l
 dsgd_add_module(storage dsgd_base)
 
 dsgd_add_module(scoring dsgd_base hwy::hwy_contrib)
-# With this pass, GCC copies every sum between registers in each iteration of the inner loop.
-set_source_files_properties(src/scoring/tile_kernel.cc PROPERTIES
-                            COMPILE_OPTIONS $<$<CXX_COMPILER_ID:GNU>:-fno-tree-pre>)
 
 dsgd_add_module(model dsgd_scoring)
 # Vectorizes element-wise loops, which leaves their results unchanged.
@@ -104,8 +106,13 @@ target_compile_definitions(dsgd_node PRIVATE DSGD_VERSION="${PROJECT_VERSION}")
 
 dsgd_add_module(cli dsgd_client dsgd_local dsgd_node dsgd_cli11)
 
+foreach(target dsgd_meta dsgd_node dsgd_cli)
+  target_compile_options(${target} PRIVATE ${DSGD_COLD_CODE_OPTIONS})
+endforeach()
+
 add_executable(dsgd src/cli/main.cc)
-target_link_libraries(dsgd PRIVATE dsgd_cli)
+# The linker keeps the first copy of an inline function, so fully optimized modules come first.
+target_link_libraries(dsgd PRIVATE dsgd_worker dsgd_ingest dsgd_coordinator dsgd_cli)
 target_precompile_headers(dsgd REUSE_FROM dsgd_pch)
 target_compile_definitions(dsgd PRIVATE DSGD_VERSION="${PROJECT_VERSION}")
 # This puts Abseil's 80 libraries last in the loader's search.

@@ -1,4 +1,12 @@
-# Third-party code that is compiled once instead of in every source file; see journal/build-time.md.
+# Reduces the CPU time of a build; see journal/build-time.md.
+
+# For code that is on no hot path.
+set(DSGD_COLD_CODE_OPTIONS $<$<CONFIG:Release>:-O1>)
+if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU" AND CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+  # -O2 implies these, and a precompiled header is valid only with equal target options.
+  list(APPEND DSGD_COLD_CODE_OPTIONS $<$<CONFIG:Release>:-munroll-only-small-loops>
+                                     $<$<CONFIG:Release>:-mvzeroupper>)
+endif()
 
 add_library(dsgd_common_libraries INTERFACE)
 target_include_directories(dsgd_common_libraries INTERFACE ${PROJECT_SOURCE_DIR}/src)

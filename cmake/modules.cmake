@@ -26,6 +26,7 @@ function(dsgd_add_module name)
     # libdsgd_arrow.so may link them.
     protobuf_generate(TARGET dsgd_${name} PLUGIN_OPTIONS lite IMPORT_DIRS ${PROJECT_SOURCE_DIR}/src
                       PROTOC_OUT_DIR ${PROJECT_BINARY_DIR}/generated OUT_VAR generated_files)
+    set_source_files_properties(${generated_files} PROPERTIES UNITY_GROUP group_0)
     add_custom_target(${name}_schemas DEPENDS ${generated_files})
     add_dependencies(schemas ${name}_schemas)
   endif()

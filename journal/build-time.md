@@ -51,8 +51,41 @@ Whole builds of `dsgd`, user and system time. The source grew by 27% in lines fr
 | Groups of 16 files per module | 13.4 | 43 |
 | Also protobuf's lite runtime | 11.8 | 33 |
 
-**The release misses the target.** With the features that followed, `bench/build_time.sh` gave 16.7 CPU minutes and 82 s at `c72dab0`, in one
+**Release 0.3.0 missed the target.** With the features that followed, `bench/build_time.sh` gave 16.7 CPU minutes and 82 s at `c72dab0`, in one
 run with 32 jobs and no other load.
+
+## Fewer translation units
+
+0.4.0 had grown to 82 translation units, and each paid again for its headers and for the templates that it shared with others.
+`nm` found 10 MB of code in the object files, of which 1.3 MB was nlohmann_json. There are now about 36 units, and 0.5 MB of it.
+
+`bench/build_time.sh` on an idle machine with 32 cores (AMD EPYC), alternating. The first pair ran just after the machine had started.
+
+| | CPU minutes | Elapsed seconds |
+|---|---|---|
+| `a8459e8` | 17.0, 13.9, 13.3 | 61, 49, 50 |
+| The same source with the options below | 10.2, 9.6, 8.8 | 64, 62, 60 |
+
+So 32 cores wait 12 s longer, for the largest unit, and a compiler needs up to 1.5 GB.
+
+Each option alone, in user seconds on a busy Xeon, one run each. Differences under 15% are noise.
+
+| Option | Without | With | Used |
+|---|---|---|---|
+| `ParseJsonText` instead of `Json::parse`: the cost of one call, in each unit that has one | 6.4 | Once in all | yes |
+| `extern template` for `Json::dump`, likewise. It needs nlohmann_json in the precompiled header | 2.8 | 0.2 | yes |
+| `-O1` for cli, node, meta and the HTTP server | 83 | 61 | yes |
+| The model's seven Highway files as one unit; parsing Highway for five targets takes 4 to 5 s per unit | 82 | 74, at another load | yes |
+| Generated protobuf code in its module's group; the smallest of the 16 files takes 1.6 s alone | | Not measured alone | yes |
+| Groups of 32, and no splits for repeated aliases, comments or about 30 private names | | Not measured alone | yes |
+| A 512 MiB threshold for GCC's garbage collector, on three large units | 133 | 134 | no |
+| `-g0`, on three units | 47 | 43 | no |
+| `-fvisibility-inlines-hidden`, on two units | 24 | 24 | no |
+
+The coordinator stays at `-O2`, since it limits large clusters. No Highway target was dropped: four files use instructions of `AVX3_DL`.
+The grouped files give the same 378 SIMD functions, 19 of them with a size that differs by at most 145 bytes.
+
+At first `-O1` gained only 15%, because GCC rejected the precompiled header: `-O2` also sets two x86 options.
 
 ## What went wrong
 
@@ -68,4 +101,4 @@ run with 32 jobs and no other load.
 ## Run-time cost
 
 `dsgd train` on 20M synthetic ratings in CSV, rank 32, 3 epochs, 4 threads, alternating, on the busy machine: 5.41, 5.00 and 4.86 s
-of user time with groups, and 5.21, 5.06 and 4.79 s without. The digests are equal. Files that use Highway are never grouped.
+of user time with groups, and 5.21, 5.06 and 4.79 s without. The digests are equal.

@@ -2,9 +2,14 @@
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
+#include <string_view>
 
 namespace dsgd {
 
 using Json = nlohmann::json;
+
+// Json::parse, whose parser is compiled only here. Malformed text throws Json::exception, or gives
+// a discarded value unless `allow_exceptions`.
+Json ParseJsonText(std::string_view text, bool allow_exceptions = true);
 
 }  // namespace dsgd

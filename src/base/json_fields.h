@@ -71,8 +71,8 @@ void ReadJsonField(std::string_view key, const Json& json, Value& value) {
 
 template <typename Value>
 void ReadJsonField(std::string_view key, const Json& json, std::optional<Value>& value) {
-  value.reset();
-  if (!json.is_null()) ReadJsonField(key, json, value.emplace());
+  if (json.is_null()) return value.reset();
+  ReadJsonField(key, json, value.emplace());
 }
 
 // visit_fields(visit) calls visit(key, field) for every field. A field whose key is missing keeps

@@ -1,8 +1,5 @@
 // The headers that are parsed once and reused by every source file; see cmake/compile_time.cmake.
 // A source file still includes what it uses. A change here rebuilds everything.
-//
-// GCC instantiates the templates that these headers' inline functions use again in every source
-// file. That is why nlohmann/json.hpp, which only some files need, is not listed.
 #pragma once
 
 #include <fmt/format.h>
@@ -26,6 +23,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <nlohmann/json.hpp>
 #include <optional>
 #include <random>
 #include <ranges>
@@ -34,3 +32,6 @@
 #include <string>
 #include <thread>
 #include <vector>
+
+// Instantiated in base/json.cc.
+extern template std::string nlohmann::json::dump(int, char, bool, error_handler_t) const;
