@@ -9,7 +9,7 @@
 namespace dsgd {
 namespace {
 
-constexpr Duration kTickInterval = std::chrono::seconds(1);
+constexpr Duration kExchangeTickInterval = std::chrono::seconds(1);
 constexpr Duration kPeerStallTimeout = std::chrono::seconds(3);
 constexpr uint64_t kMaxDownloadTimeoutSeconds = 600;
 constexpr size_t kMaxActiveUploads = 8;
@@ -34,7 +34,7 @@ BlobExchange::BlobExchange(EventLoop& loop, Network& network, Executor& executor
   network_.SetReceiver(Channel::kBlobs, [this](const Address& sender, const Packet& packet) {
     ReceivePacket(sender, packet);
   });
-  loop_.PostAfter(kTickInterval, scope_.Bind([this] { Tick(); }));
+  loop_.PostAfter(kExchangeTickInterval, scope_.Bind([this] { Tick(); }));
 }
 
 BlobExchange::~BlobExchange() { network_.SetReceiver(Channel::kBlobs, {}); }
@@ -175,7 +175,7 @@ void BlobExchange::Tick() {
     digests.push_back(digest);
   }
   if (!digests.empty()) locate_(digests);
-  loop_.PostAfter(kTickInterval, scope_.Bind([this] { Tick(); }));
+  loop_.PostAfter(kExchangeTickInterval, scope_.Bind([this] { Tick(); }));
 }
 
 }  // namespace dsgd

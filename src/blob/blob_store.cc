@@ -10,12 +10,12 @@ namespace dsgd {
 namespace {
 
 // Time is counted in ticks, so that a pause of the process is not mistaken for a stalled disk.
-constexpr Duration kTickInterval = std::chrono::seconds(1);
+constexpr Duration kStoreTickInterval = std::chrono::seconds(1);
 constexpr uint64_t kProbeIntervalSeconds = 10;
 // The disk is stalled if no task ends for this long, plus the time that the unfinished tasks take
 // at the slowest acceptable rate.
 constexpr uint64_t kStallTimeoutSeconds = 15;
-constexpr uint64_t kSlowestBytesPerSecond = 10 << 20;
+constexpr uint64_t kSlowestDiskBytesPerSecond = 10 << 20;
 
 constexpr uint64_t kMinScrubCycleSeconds = 10;
 constexpr int64_t kScrubBytesPerSecond = 8 << 20;
@@ -54,7 +54,7 @@ void WriteSyncedFile(Disk& disk, const std::string& name, const Buffer& content)
 BlobStore::BlobStore(EventLoop& loop, Disk& disk, Executor& executor, Handler handler)
     : loop_(loop), disk_(disk), executor_(executor), handler_(std::move(handler)) {
   LoadInventory();
-  loop_.PostAfter(kTickInterval, scope_.Bind([this] { Tick(); }));
+  loop_.PostAfter(kStoreTickInterval, scope_.Bind([this] { Tick(); }));
 }
 
 // An intact copy only gets a new id, because the disk may have no room for a second one.
@@ -255,7 +255,7 @@ void BlobStore::Tick() {
   scrub_budget_bytes_ = std::min(scrub_budget_bytes_ + kScrubBytesPerSecond, kScrubBytesPerSecond);
   if (tick_count_ % kMinScrubCycleSeconds == 0) is_scrub_cycle_running_ = true;
   ScrubNextCopy();
-  loop_.PostAfter(kTickInterval, scope_.Bind([this] { Tick(); }));
+  loop_.PostAfter(kStoreTickInterval, scope_.Bind([this] { Tick(); }));
 }
 
 // No write task is running, so every pending write has failed. The fault lasts until they all
@@ -271,7 +271,7 @@ void BlobStore::ResumeWrites() {
 
 void BlobStore::UpdateFault() {
   const uint64_t timeout_seconds =
-      kStallTimeoutSeconds + (reads_.byte_count + writes_.byte_count) / kSlowestBytesPerSecond;
+      kStallTimeoutSeconds + (reads_.byte_count + writes_.byte_count) / kSlowestDiskBytesPerSecond;
   const bool is_stalled =
       std::max(reads_.seconds_without_progress, writes_.seconds_without_progress) > timeout_seconds;
   const std::string fault =

@@ -14,7 +14,7 @@ using Clock = std::chrono::steady_clock;
 
 constexpr Milliseconds kLeaseRenewalInterval = 15s;
 constexpr Milliseconds kLeaseRenewalTimeout = 3s;
-constexpr Milliseconds kRetryInterval = 200ms;
+constexpr Milliseconds kDownloadRetryInterval = 200ms;
 // It doubles with each round over the holders, so a slow disk delays a read but does not fail it.
 constexpr Milliseconds kFirstStallTimeout = 1s;
 constexpr Milliseconds kMaxStallTimeout = 30s;
@@ -94,7 +94,7 @@ void ClusterModel::StoreHolders(const Json& manifest) const {
 // Threads that fail together share one request.
 void ClusterModel::RenewLease() const {
   const std::lock_guard lock(renewal_mutex_);
-  if (Clock::now() - renewal_time_ < kRetryInterval) return;
+  if (Clock::now() - renewal_time_ < kDownloadRetryInterval) return;
   try {
     StoreHolders(AcquireLease(kLeaseRenewalTimeout));
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
@@ -135,7 +135,7 @@ Buffer ClusterModel::CallHolders(uint32_t stripe, HttpCall call,
         ++failure_counts_[holder];
       }
     }
-    std::this_thread::sleep_for(kRetryInterval);
+    std::this_thread::sleep_for(kDownloadRetryInterval);
     RenewLease();
   }
   throw Error(ErrorCode::kUnavailable, "cannot read shard {} of {}@{}: {}", stripe, reference_.name,

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/error.h"
+#include "base/json.h"
 #include "base/proto.h"
 #include "base/validation.h"
 #include "engine/engine.pb.h"
@@ -86,7 +87,7 @@ void ValidateLayout(const SegmentData& data) {
 
 DatasetSummary ParseSummary(const std::string& text) {
   try {
-    return Json::parse(text).get<DatasetSummary>();
+    return ParseJsonText(text).get<DatasetSummary>();
   } catch (const std::exception& error) {
     throw Error(ErrorCode::kCorruption, "segment data has an invalid summary: {}", error.what());
   }

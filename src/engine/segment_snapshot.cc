@@ -10,7 +10,7 @@
 namespace dsgd {
 namespace {
 
-constexpr uint32_t kFormatVersion = 2;
+constexpr uint32_t kSnapshotFormatVersion = 2;
 constexpr size_t kBuffersPerStripe = 4;
 
 constexpr std::string_view kSnapshotSubject = "the snapshot";
@@ -23,7 +23,8 @@ Buffer AlignRows(Buffer rows) {
 
 void ValidateHeader(const proto::engine::SnapshotHeader& header, const SegmentData& data,
                     size_t buffer_count) {
-  RequireValid(header.format_version() == kFormatVersion, kSnapshotSubject, "format version");
+  RequireValid(header.format_version() == kSnapshotFormatVersion, kSnapshotSubject,
+               "format version");
   RequireValid(header.grid_size() == data.grid.size &&
                    header.segment_count() == data.grid.segment_count &&
                    header.segment() == data.segment &&
@@ -39,7 +40,7 @@ void ValidateHeader(const proto::engine::SnapshotHeader& header, const SegmentDa
 std::vector<Buffer> SegmentState::EncodeSnapshot(
     const std::vector<Parcel>& unconsumed_parcels) const {
   proto::engine::SnapshotHeader header;
-  header.set_format_version(kFormatVersion);
+  header.set_format_version(kSnapshotFormatVersion);
   header.set_grid_size(data_->grid.size);
   header.set_segment_count(data_->grid.segment_count);
   header.set_segment(data_->segment);

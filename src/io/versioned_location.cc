@@ -50,7 +50,7 @@ std::string ExpandVersion(std::string_view location, uint64_t version) {
 
 LatestVersion LatestVersion::Parse(const std::string& text, const std::string& location) {
   try {
-    return Json::parse(text);
+    return ParseJsonText(text);
   } catch (const Json::exception&) {
     throw Error(ErrorCode::kConflict, "{} is damaged or was not written by dsgd", location);
   }

@@ -36,7 +36,7 @@ void CheckWrites(const std::vector<MetaWrite>& writes) {
 }
 
 // Escapes zero bytes, so that the chunks of a key directly follow it and no other key is between.
-std::string EncodeKey(const std::string& data_prefix, std::string_view key) {
+std::string EscapeKey(const std::string& data_prefix, std::string_view key) {
   return data_prefix + absl::StrReplaceAll(key, {{kZeroByte, kEscapedZeroByte}});
 }
 
@@ -47,7 +47,7 @@ std::string GetChunkKey(const std::string& key, size_t chunk_index) {
 
 void AppendWrite(const std::string& data_prefix, const MetaWrite& write,
                  std::vector<Json>& operations) {
-  const std::string key = EncodeKey(data_prefix, write.key);
+  const std::string key = EscapeKey(data_prefix, write.key);
   if (write.is_prefix) return operations.push_back(MakeDelete(GetPrefixRange(key)));
   size_t chunk_count = 0;
   if (write.value) {
@@ -87,7 +87,7 @@ void EtcdMetaStore::Commit(std::vector<MetaWrite> writes, std::function<void()> 
 }
 
 void EtcdMetaStore::ReadPrefix(std::string prefix, std::function<void(KeyValueMap)> on_read) {
-  Enqueue({.unread_ranges = {GetPrefixRange(EncodeKey(keys_.data_prefix, prefix))},
+  Enqueue({.unread_ranges = {GetPrefixRange(EscapeKey(keys_.data_prefix, prefix))},
            .on_done = std::move(on_read)});
 }
 

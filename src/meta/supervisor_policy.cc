@@ -18,7 +18,7 @@ using namespace std::chrono_literals;
 constexpr Duration kMinorityTimeout = 1s;
 constexpr Duration kRaftElectionTimeout = 10s;
 constexpr Duration kCatchUpTimeout = 120s;
-constexpr uint32_t kMaxDoublingCount = 4;
+constexpr uint32_t kMaxRoundDoublingCount = 4;
 // A restart keeps the membership unless this many rounds have failed with it.
 constexpr uint32_t kMaxRestartRoundCount = 2;
 
@@ -175,7 +175,7 @@ bool ShouldStopMember(const NodeReports& reports, size_t self, Duration leaderle
   const bool is_leaderless_minority = running_count < quorum_size && voting_count == 0;
   const Duration timeout = is_leaderless_minority ? kMinorityTimeout : kRaftElectionTimeout;
   return leaderless_duration >
-         timeout * (1 << std::min(reports[self].failed_round_count(), kMaxDoublingCount));
+         timeout * (1 << std::min(reports[self].failed_round_count(), kMaxRoundDoublingCount));
 }
 
 std::optional<MembershipChange> PlanMembershipChange(const NodeReports& reports,

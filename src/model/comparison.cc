@@ -25,7 +25,9 @@ namespace schema = proto::model;
 constexpr double kMaxSquaredError = 1e6;
 constexpr uint32_t kNoRow = UINT32_MAX;
 
-bool IsRanked(const TrainingOptions& options) { return IsValidatedByRanking(options.objective); }
+bool IsComparedByRanking(const TrainingOptions& options) {
+  return IsValidatedByRanking(options.objective);
+}
 
 void AddUser(double value, double weight, schema::RatioSums& sums) {
   sums.set_value(sums.value() + value);
@@ -55,7 +57,7 @@ ModelComparison Summarize(const TrainingOptions& options, const schema::Comparis
                          .regression_standard_error = ComputeStandardError(state.difference()),
                          .value_standard_error = ComputeStandardError(state.trained()),
                          .known_pair_count = state.known_pair_count()};
-  if (IsRanked(options)) {
+  if (IsComparedByRanking(options)) {
     result.regression = result.previous_value - result.value;
     return result;
   }
@@ -75,7 +77,7 @@ void SetScoredUsers(const TrainingOptions& options, const DatasetSummary& summar
   const schema::Statistics& previous = statistics.previous_model();
   const RowLayout previous_layout(state.previous_rank());
   *state.mutable_slots() = previous.sampled_rows().slots();
-  if (IsRanked(options)) {
+  if (IsComparedByRanking(options)) {
     *state.mutable_previous_users() = PlanRanking(previous_layout, summary, previous);
   } else {
     *state.mutable_previous_users() = EncodeSampledUsers(previous_layout, summary, previous);
@@ -95,7 +97,7 @@ void AddScores(const TrainingOptions& options, const DatasetSummary& summary, co
     state.set_known_pair_count(state.known_pair_count() + static_cast<uint64_t>(count));
   }
   const schema::Statistics& previous = statistics.previous_model();
-  if (IsRanked(options)) {
+  if (IsComparedByRanking(options)) {
     const auto schedule = ParseProto<schema::Schedule>(spec.parameters);
     const std::vector<float> previous_values = ComputeUserNdcgs(previous.ranking());
     for (int user = 0; user < state.slots_size(); ++user) {
@@ -211,11 +213,12 @@ class ComparisonPass final : public Pass {
     const IdColumn& previous_ids = previous.users.ids;
     size_t known_count = 0;
     for (const auto [slot, user] : stripe.sampled_users.AsSpan<SampledUser>()) {
-      if (IsRanked(options_) && slot >= summary_.sampled_user_count) break;
+      if (IsComparedByRanking(options_) && slot >= summary_.sampled_user_count) break;
       if (known_count == previous_ids.size() || previous_ids[known_count] != ids[user]) continue;
       AddSampledRow(slot, get_row(previous_layout_, previous.users.rows, known_count++),
                     previous_result);
-      if (!IsRanked(options_)) AddSampledRow(slot, get_row(layout_, rows.users, user), result);
+      if (!IsComparedByRanking(options_))
+        AddSampledRow(slot, get_row(layout_, rows.users, user), result);
     }
     if (summary_.sampled_user_count == 0) return;
     AddPopularItems(previous_layout_, summary_.grid_size, summary_.sampled_user_count,

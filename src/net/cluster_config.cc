@@ -2,24 +2,25 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/json.h"
 #include "net/address.h"
 #include "net/private_file.h"
 
 namespace dsgd {
 namespace {
 
-constexpr int kFormatVersion = 1;
+constexpr int kClusterFileFormatVersion = 1;
 
 }  // namespace
 
 ClusterConfig ClusterConfig::Read(const std::string& path) {
   try {
     // The parser's own message would quote the file, which holds the token.
-    const Json value = Json::parse(ReadConfigFile(path), nullptr, /*allow_exceptions=*/false);
-    if (!value.is_object() || value.value("format_version", 0) != kFormatVersion) {
+    const Json value = ParseJsonText(ReadConfigFile(path), /*allow_exceptions=*/false);
+    if (!value.is_object() || value.value("format_version", 0) != kClusterFileFormatVersion) {
       throw Error(ErrorCode::kInvalidArgument,
                   "{} is not a cluster file: expected a JSON object with format_version {}", path,
-                  kFormatVersion);
+                  kClusterFileFormatVersion);
     }
     ClusterConfig config{value.at("meta_http_addresses"), value.at("ca_pem"), value.at("token")};
     if (config.meta_http_addresses.empty()) {
@@ -35,7 +36,7 @@ ClusterConfig ClusterConfig::Read(const std::string& path) {
 }
 
 void ClusterConfig::Write(const std::string& path) const {
-  const Json value = {{"format_version", kFormatVersion},
+  const Json value = {{"format_version", kClusterFileFormatVersion},
                       {"meta_http_addresses", meta_http_addresses},
                       {"ca_pem", ca_pem},
                       {"token", token}};

@@ -43,7 +43,7 @@ void HttpResponse::ThrowIfFailed() const {
   if (status / 100 == 2) return;
   const auto* mapping = std::ranges::find(kStatusMappings, status, &StatusMapping::status);
   const ErrorCode code = mapping != kStatusMappings.end() ? mapping->code : ErrorCode::kIo;
-  const Json value = Json::parse(body.AsText(), nullptr, /*allow_exceptions=*/false);
+  const Json value = ParseJsonText(body.AsText(), /*allow_exceptions=*/false);
   if (value.contains("error") && value["error"].is_string()) {
     throw Error(code, "{}", value["error"].get<std::string>());
   }
@@ -51,7 +51,7 @@ void HttpResponse::ThrowIfFailed() const {
 }
 
 Json HttpResponse::ParseJson() const {
-  Json value = Json::parse(body.AsText(), nullptr, /*allow_exceptions=*/false);
+  Json value = ParseJsonText(body.AsText(), /*allow_exceptions=*/false);
   if (value.is_discarded()) {
     throw Error(ErrorCode::kCorruption, "the HTTP response of {} bytes with status {} is not JSON",
                 body.size(), status);

@@ -75,8 +75,7 @@ void Validate(const NodeConfig& config) {
 NodeConfig NodeConfig::Read(const std::filesystem::path& path) {
   try {
     // The parser's own message would quote the file, which holds the token.
-    NodeConfig config =
-        Decode(Json::parse(ReadConfigFile(path), nullptr, /*allow_exceptions=*/false));
+    NodeConfig config = Decode(ParseJsonText(ReadConfigFile(path), /*allow_exceptions=*/false));
     config.directory = std::filesystem::canonical(path).parent_path();
     Validate(config);
     return config;

@@ -23,7 +23,7 @@ void LoadRecords(const KeyValueMap& values, const std::string& prefix,
   for (auto entry = values.lower_bound(prefix);
        entry != values.end() && entry->first.starts_with(prefix); ++entry) {
     try {
-      Json record = Json::parse(entry->second);
+      Json record = ParseJsonText(entry->second);
       if (record.at("format_version") != kFormatVersion) {
         throw Error(ErrorCode::kCorruption, "its format version is {}, and this release reads {}",
                     record["format_version"].dump(), kFormatVersion);

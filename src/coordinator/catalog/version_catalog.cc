@@ -116,7 +116,7 @@ std::vector<Digest> ListBlobs(const ModelVersion& version) {
 
 }  // namespace
 
-ModelMetadata ModelVersion::ParseMetadata() const { return Json::parse(metadata_text); }
+ModelMetadata ModelVersion::ParseMetadata() const { return ParseJsonText(metadata_text); }
 
 Json ModelVersion::Describe() const {
   Json description = {{"version", number},
@@ -377,7 +377,7 @@ Json VersionCatalog::DescribeManifest(const ModelVersion& version) const {
           {"version", version.number},
           {"digest", version.digest},
           {"shard_list_digest", version.imported_shard_digest.value_or(version.digest)},
-          {"metadata", AddChecksum(Json::parse(version.metadata_text))},
+          {"metadata", AddChecksum(ParseJsonText(version.metadata_text))},
           {"shards", std::move(shards)}};
 }
 

@@ -124,7 +124,7 @@ class JobRun::State {
   ProgressEstimate EstimateProgress() const {
     if (state_.timer() == RunState::INGEST) return {};
     TrainingProgress progress;
-    if (!state_.progress_json().empty()) Json::parse(state_.progress_json()).get_to(progress);
+    if (!state_.progress_json().empty()) ParseJsonText(state_.progress_json()).get_to(progress);
     const double remaining_epochs = 1.0 * progress.epochs_planned - state_.epochs_committed();
     const auto ingest_ms = static_cast<double>(state_.elapsed_ms().at(RunState::INGEST));
     return {.ingest_seconds = ingest_ms / 1e3 / state_.attempt(),

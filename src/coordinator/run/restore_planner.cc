@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/json.h"
 #include "coordinator/run/host_order.h"
 #include "coordinator/run/worker_selection.h"
 #include "ingest/grid_size.h"
@@ -92,7 +93,7 @@ class RestorePlanner {
     if (IsAnyListMissing()) return AttemptStep();
     std::erase_if(candidates_, [&](const auto& entry) {
       const Dataset& dataset = entry.second.dataset;
-      const auto summary = Json::parse(dataset.summary_json()).get<DatasetSummary>();
+      const auto summary = ParseJsonText(dataset.summary_json()).get<DatasetSummary>();
       const int64_t planned_count =
           PlanGrid(PlaceIngest(summary.grid_size), summary.grid_size, spec_.replica_count)
               .segment_count;

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/digest_list.h"
+#include "base/json.h"
 #include "base/proto.h"
 #include "coordinator/run/ledger.h"
 
@@ -42,7 +43,7 @@ RunState DecodeRunState(const std::string& encoded) {
 std::string EncodeRunState(RunState state) {
   constexpr size_t kMaxProgressBytes = 8 << 10;
   if (state.progress_json().size() > kMaxProgressBytes) {
-    Json progress = Json::parse(state.progress_json());
+    Json progress = ParseJsonText(state.progress_json());
     progress.erase("history");
     state.set_progress_json(progress.dump());
   }
@@ -51,7 +52,7 @@ std::string EncodeRunState(RunState state) {
 
 DatasetSummary ParseSummary(const RunState& state) {
   if (state.summary_json().empty()) return {};
-  return Json::parse(state.summary_json()).get<DatasetSummary>();
+  return ParseJsonText(state.summary_json()).get<DatasetSummary>();
 }
 
 int64_t GetRetainedTrainingMs(const RunState& state, int64_t unix_ms) {

@@ -5,6 +5,8 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "base/json.h"
+
 namespace dsgd {
 namespace {
 
@@ -82,7 +84,7 @@ JobStatus DescribeRun(const RunState& state, const WorkerView& workers,
   JobStatus status{.state = kStatesByTimer.at(state.timer())};
   const DatasetSummary summary = ParseSummary(state);
   if (!state.summary_json().empty()) status.dataset = summary;
-  if (!state.progress_json().empty()) Json::parse(state.progress_json()).get_to(status.progress);
+  if (!state.progress_json().empty()) ParseJsonText(state.progress_json()).get_to(status.progress);
   status.progress.epochs_committed = state.epochs_committed();
   status.max_sub_epochs_repeated = counters.GetMaxRepeatedSubEpochs(state);
   status.training_bytes_sent = counters.GetBytesSent(state);

@@ -11,7 +11,7 @@
 namespace dsgd {
 namespace {
 
-constexpr Duration kProgressTimeout = std::chrono::minutes(10);
+constexpr Duration kTransferProgressTimeout = std::chrono::minutes(10);
 constexpr size_t kMaxTaskErrorBytes = 1024;
 
 bool IsEligibleWorker(const NodeRecord& node) {
@@ -45,7 +45,7 @@ std::vector<const NodeRecord*> ListEligibleWorkers(const MembershipView& members
 
 std::string GetTaskError(const proto::transfer::Result& result) {
   const Json error = result.error().substr(0, kMaxTaskErrorBytes);
-  return Json::parse(error.dump(-1, ' ', false, Json::error_handler_t::replace));
+  return ParseJsonText(error.dump(-1, ' ', false, Json::error_handler_t::replace));
 }
 
 TransferAttempt::TransferAttempt(EventLoop& loop, MembershipView& membership, BlobDirectory& blobs,
@@ -66,9 +66,10 @@ TransferAttempt::TransferAttempt(EventLoop& loop, MembershipView& membership, Bl
 
 std::optional<TransferOutcome> TransferAttempt::Advance() {
   if (!outcome_ && pending_stripes_.empty() && workers_by_stripe_.empty()) StartNextStep();
-  if (!outcome_ && loop_.GetTime() - progress_time_ > kProgressTimeout) {
+  if (!outcome_ && loop_.GetTime() - progress_time_ > kTransferProgressTimeout) {
     outcome_ = {fmt::format("no progress for {:.0f} s, with {} workers in service",
-                            ToSeconds(kProgressTimeout), ListEligibleWorkers(membership_).size())};
+                            ToSeconds(kTransferProgressTimeout),
+                            ListEligibleWorkers(membership_).size())};
   }
   const auto is_lost = [&](const Digest& chunk) { return blobs_.ListHolders(chunk).empty(); };
   if (!outcome_ && std::exchange(may_lack_chunks_, false) &&
@@ -115,7 +116,8 @@ void TransferAttempt::HandleResult(const NodeRecord& node, const proto::transfer
     ranking_.RecordSplit(node.identity.name, result, packet.attachments.at(1));
   } else if (step_ == Task::INSPECT) {
     model_.metadata_text = packet.attachments.at(0).AsText();
-    model_.shards.resize(Json::parse(model_.metadata_text).get<ModelMetadata>().dataset.grid_size);
+    model_.shards.resize(
+        ParseJsonText(model_.metadata_text).get<ModelMetadata>().dataset.grid_size);
     imported_stripes_.resize(model_.shards.size());
     location_ = result.model_directory();
   } else if (step_ == Task::READ_STRIPE) {
@@ -149,7 +151,7 @@ void TransferAttempt::StartNextStep() {
   if (step_ == Task::INSPECT) return StartStep(Task::READ_STRIPE, model_.shards.size());
   try {
     if (step_ == Task::READ_STRIPE)
-      VerifyStripes(Json::parse(model_.metadata_text), imported_stripes_);
+      VerifyStripes(ParseJsonText(model_.metadata_text), imported_stripes_);
   } catch (const Error& error) {
     outcome_ = {fmt::format("{}: {}", location_, error.what())};
     return;

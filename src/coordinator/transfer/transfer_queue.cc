@@ -290,7 +290,7 @@ void TransferQueue::AdvanceAttempt() {
 void TransferQueue::CommitImport(Transfer& transfer, std::vector<MetaWrite>& writes) {
   const TransferModel& model = attempt_->GetModel();
   const std::string shard_list_digest = ComputeModelDigest(model.shards).ToHex();
-  Json metadata = Json::parse(model.metadata_text);
+  Json metadata = ParseJsonText(model.metadata_text);
   if (!HasChecksum(metadata)) {
     transfer.warnings.push_back(fmt::format(
         "the directory is of a release before 0.4.0 and has no checksums, so not all damage can be "

@@ -13,16 +13,16 @@ namespace {
 // A reply is a 32-bit count, that many stops, as many EvaluationHops if the job has evaluation
 // routes, a 32-bit count, that many columns, and for each stop in a home column a counted id and
 // the 32-bit count of its added pairs.
-struct Stop {
+struct RouteStop {
   // The column is the reply's next one. Otherwise it has the bucket's index, as most do.
   uint16_t has_other_column : 1;
   uint16_t is_listed : 1;  // The item is the next one in the segment's list.
   uint16_t has_row : 1;    // If not, only is_listed and is_head apply.
-  uint16_t is_head : 1;    // Every segment gets a Stop for such an item, and so knows its index.
+  uint16_t is_head : 1;    // Every segment gets a stop for such an item, and so knows its index.
   uint16_t previous_hop : 6;
   uint16_t next_hop : 6;
 };
-static_assert(sizeof(Stop) == 2 && kMaxGridSize <= 1 << 16 && kMaxHopCount < 1 << 6);
+static_assert(sizeof(RouteStop) == 2 && kMaxGridSize <= 1 << 16 && kMaxHopCount < 1 << 6);
 
 // A flag of a column in a reply: the item has no training rating.
 constexpr uint16_t kNewItemFlag = 1 << 15;
@@ -156,7 +156,7 @@ struct ReplyWriter {
     return bytes;
   }
 
-  std::vector<Stop> stops;
+  std::vector<RouteStop> stops;
   std::vector<EvaluationHops> evaluation_hops;
   std::vector<uint16_t> other_columns;
   ByteWriter home_items;
@@ -168,21 +168,21 @@ struct Reply {
     RequireValid(pieces.size() == 1, kIngestSubject, "reply count");
     home_items = ByteReader(pieces[0].AsText());
     const size_t count = home_items.ReadUint32();
-    stops = ReadArray<Stop>(home_items, count);
+    stops = ReadArray<RouteStop>(home_items, count);
     if (has_evaluation_routes) evaluation_hops = ReadArray<EvaluationHops>(home_items, count);
     const size_t column_count = home_items.ReadUint32();
     other_columns = ReadArray<uint16_t>(home_items, column_count);
   }
 
   // Call it once for each stop, in order.
-  StopColumn ReadColumn(Stop stop, size_t bucket) {
+  StopColumn ReadColumn(RouteStop stop, size_t bucket) {
     if (!stop.has_other_column) return {bucket, false};
     RequireValid(!other_columns.empty(), kIngestSubject, "column count");
     const size_t code = std::exchange(other_columns, other_columns.subspan(1)).front();
     return {code % kNewItemFlag, code >= kNewItemFlag};
   }
 
-  std::span<const Stop> stops;
+  std::span<const RouteStop> stops;
   std::span<const EvaluationHops> evaluation_hops;
   std::span<const uint16_t> other_columns;
   ByteReader home_items{{}};
@@ -227,7 +227,7 @@ class RouteBuilder {
   void CountStops(size_t range) {
     for (size_t bucket = GetFirstBucket(range); bucket < GetFirstBucket(range + 1); ++bucket) {
       Reply reply(replies_[bucket], has_evaluation_routes_);
-      for (const Stop stop : reply.stops) {
+      for (const RouteStop stop : reply.stops) {
         const size_t column = reply.ReadColumn(stop, bucket).column;
         RequireValid(column < grid_.size, kIngestSubject, "column");
         positions_[range][column] += stop.has_row;
@@ -261,7 +261,7 @@ class RouteBuilder {
       std::vector<uint32_t>& listed_stops = result_.stops[bucket];
       listed_stops.reserve(reply.stops.size());
       for (size_t index = 0; index < reply.stops.size(); ++index) {
-        const Stop stop = reply.stops[index];
+        const RouteStop stop = reply.stops[index];
         const auto [column, is_new_item] = reply.ReadColumn(stop, bucket);
         const uint64_t position = stop.has_row ? positions_[range][column]++ : kNoStop;
         if (stop.is_listed && is_new_item) result_.new_items[bucket].push_back(listed_stops.size());
@@ -362,7 +362,7 @@ void SendStops(const ItemBucket& items, uint32_t bucket, const Grid& grid, const
   const uint32_t max_hop = options.rotation == Rotation::kWholeColumn ? 1 : kMaxHopCount;
   const ListingSegments listing(items);
   std::vector<ReplyWriter> replies(grid.segment_count);
-  const auto add_stop = [&](uint32_t segment, Stop stop, EvaluationHops hops) {
+  const auto add_stop = [&](uint32_t segment, RouteStop stop, EvaluationHops hops) {
     replies[segment].stops.push_back(stop);
     if (has_evaluation_routes) replies[segment].evaluation_hops.push_back(hops);
   };

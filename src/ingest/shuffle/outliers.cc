@@ -25,7 +25,8 @@ Concentrations CreateConcentrations(const ValueClusters& clusters) {
 }
 
 // Adds a row with `value_count` values, of which each cluster has one of `member_counts`.
-void AddRow(uint64_t value_count, std::span<const uint64_t> member_counts, Concentrations& sums) {
+void AddOutlierRow(uint64_t value_count, std::span<const uint64_t> member_counts,
+                   Concentrations& sums) {
   for (auto sum = sums.begin(); const uint64_t member_count : member_counts) {
     Concentration& cluster = *sum++;
     cluster.set_member_row_count(cluster.member_row_count() + (member_count > 0 ? 1 : 0));
@@ -78,7 +79,7 @@ Concentrations MeasureUserConcentrations(const RatingGroup& group, bool has_rati
       const IdView id = items.GetId(rating.item);
       lists[ReduceToRange(id.ComputeHash(item_hash_key), grid.size)].AppendCountedId(id, cluster);
     }
-    AddRow(group.training.GetRatings(user).size(), member_counts, concentrations);
+    AddOutlierRow(group.training.GetRatings(user).size(), member_counts, concentrations);
   }
   SendStripeStreams(grid, lists, outbox);
   return concentrations;
@@ -101,8 +102,8 @@ Concentrations MeasureItemConcentrations(const MergedItems& items, const ValueCl
     }
   }
   for (size_t item = 0; item < items.ids.size(); ++item) {
-    AddRow(items.counts[item], {&member_counts[item * cluster_count], cluster_count},
-           concentrations);
+    AddOutlierRow(items.counts[item], {&member_counts[item * cluster_count], cluster_count},
+                  concentrations);
   }
   return concentrations;
 }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/background_release.h"
+#include "base/json.h"
 #include "base/proto.h"
 #include "model/objectives/objective.h"
 
@@ -61,7 +62,7 @@ void Pipeline::AcceptAssignment(const Assignment& assignment) {
   InputFacts& facts = received.facts;
   facts.layout = Layout::Choose(context_.spec, assignment.estimated_training_rows());
   facts.fingerprint = assignment.fingerprint();
-  Json::parse(assignment.columns_json()).get_to(facts.summary.columns);
+  ParseJsonText(assignment.columns_json()).get_to(facts.summary.columns);
   facts.summary.input_warnings.assign(assignment.warnings().begin(), assignment.warnings().end());
   facts.pair_rules.min_user_pairs = assignment.min_user_pairs();
   if (assignment.has_half_life()) {

@@ -12,7 +12,7 @@ namespace {
 
 // Each task counts the items below this index, which include the popular ones, in its own array.
 constexpr size_t kPrivateCountLimit = 2 << 20;
-constexpr size_t kPrefetchDistance = 16;
+constexpr size_t kCountPrefetchDistance = 16;
 
 void AddAtomically(uint32_t& counter, uint32_t count) {
   std::atomic_ref(counter).fetch_add(count, std::memory_order_relaxed);
@@ -56,7 +56,7 @@ void SegmentItems::CountRatings(std::span<const StripeGroups> stripes, size_t ta
             pending_items.push_back(rating.item);
           }
         }
-        if (pending_items.size() >= 4 * kPrefetchDistance) count_pending_items();
+        if (pending_items.size() >= 4 * kCountPrefetchDistance) count_pending_items();
         for (const ItemValue rating : group.added.GetRatings(user)) {
           AddAtomically(added_counts_[rating.item], 1);
         }
@@ -112,9 +112,9 @@ void SegmentItems::WriteList(uint32_t bucket, ByteWriter& list) const {
   const IdColumn ids = CopyIds(bucket);
   ItemListWriter writer;
   for (size_t index = 0; index < items.size(); ++index) {
-    if (index + kPrefetchDistance < items.size()) {
-      __builtin_prefetch(&training_counts_[items[index + kPrefetchDistance]]);
-      __builtin_prefetch(&has_validation_[items[index + kPrefetchDistance]]);
+    if (index + kCountPrefetchDistance < items.size()) {
+      __builtin_prefetch(&training_counts_[items[index + kCountPrefetchDistance]]);
+      __builtin_prefetch(&has_validation_[items[index + kCountPrefetchDistance]]);
     }
     const uint32_t item = items[index];
     writer.AppendItem(ids[index], training_counts_[item], has_validation_[item] != 0);

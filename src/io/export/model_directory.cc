@@ -9,6 +9,7 @@
 #include <cstring>
 #include <nlohmann/json.hpp>
 
+#include "base/json.h"
 #include "io/arrow_library.h"
 #include "io/export/part_writer.h"
 #include "io/model_layout.h"
@@ -99,7 +100,7 @@ class ModelDirectory : public FactorSource {
                                       ErrorCode::kNotFound);
     const auto text = GetValueOrThrow(file->Read(GetValueOrThrow(file->GetSize(), path)), path);
     try {
-      SetMetadata(Json::parse(std::string_view(*text)));
+      SetMetadata(ParseJsonText(std::string_view(*text)));
     } catch (const std::exception& error) {
       throw Error(kInvalid, "invalid {}: {}", path, error.what());
     }

@@ -8,6 +8,7 @@
 #include <regex>
 
 #include "base/error.h"
+#include "base/json.h"
 #include "io/model_layout.h"
 #include "io/model_verification.h"
 
@@ -39,7 +40,8 @@ void OutputLayout::RequireReplaceableTarget(FileStore& store, const fs::path& ta
   }
   const FileSizes files = ListFiles(store, location);
   if (files.contains(metadata_file)) {
-    const Json metadata = Json::parse(store.ReadFile(target / metadata_file), nullptr, false);
+    const Json metadata =
+        ParseJsonText(store.ReadFile(target / metadata_file), /*allow_exceptions=*/false);
     if (metadata.contains("digest") && metadata.contains(metadata_key)) return;
   } else if (files.empty() || files.contains(commit_file)) {
     return;
@@ -53,7 +55,8 @@ void OutputLayout::RequireSameExport(FileStore& store, const std::string& locati
                                      const ExportIdentity& identity) const {
   const char* difference = "";
   if (!identity.digest.empty()) {
-    Json metadata = Json::parse(store.ReadFile(location + "/" + metadata_file), nullptr, false);
+    Json metadata =
+        ParseJsonText(store.ReadFile(location + "/" + metadata_file), /*allow_exceptions=*/false);
     const bool is_same_model = metadata.is_object() && metadata["digest"] == identity.digest &&
                                metadata["shard"] == identity.shard.ToJson();
     if (is_same_model && HasChecksum(metadata)) return;

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <nlohmann/json.hpp>
 
+#include "base/json.h"
 #include "io/sources/file_system.h"
 
 namespace dsgd {
@@ -51,7 +52,7 @@ FileList ParseFileList(const Json& json, const std::filesystem::path& directory,
 FileList ReadFileList(const std::string& location, const AllowedRoots& roots) {
   const std::string text = ReadWholeFile(location, roots);
   try {
-    return ParseFileList(Json::parse(text), std::filesystem::path(location).parent_path(), roots);
+    return ParseFileList(ParseJsonText(text), std::filesystem::path(location).parent_path(), roots);
   } catch (const Json::exception& error) {
     throw Error(kInvalid, R"({}: expected {{"files": [{{"path": ...}}, ...]}}: {:?})", location,
                 std::string_view(error.what()));

@@ -165,7 +165,7 @@ std::shared_ptr<TableInspector::SinkLog> TableInspector::ReadSinkLog(
     while (std::getline(lines, line)) {
       if (line.empty()) continue;
       try {
-        const Json entry = Json::parse(line);
+        const Json entry = ParseJsonText(line);
         const std::string path = arrow::util::UriUnescape(entry.at("path").get<std::string>());
         if (entry.value("action", "add") == "add") {
           log->paths_by_name[GetName(path)].insert("/" + path);
@@ -207,7 +207,7 @@ const TableInspector::Transactions& TableInspector::ReadTransactions(const std::
     } else if (name.starts_with(kCommitMarkerPrefix)) {
       const std::string location = fmt::format("{}/{}", directory, name);
       try {
-        const Json changes = Json::parse(ReadWholeFile(location, roots_));
+        const Json changes = ParseJsonText(ReadWholeFile(location, roots_));
         transactions.added_names[name.substr(kCommitMarkerPrefix.size())] =
             changes.at("added").get<Names>();
         transactions.removed_names.merge(changes.value("removed", Names()));

@@ -42,28 +42,28 @@ namespace {
 
 namespace hn = hwy::HWY_NAMESPACE;
 
-using WordTag = hn::CappedTag<uint32_t, kBlockPaddingBytes / sizeof(uint32_t)>;
-using Words = hn::Vec<WordTag>;
-constexpr WordTag kWords;
-constexpr hn::RebindToSigned<WordTag> kIntegers;
-constexpr hn::RebindToFloat<WordTag> kFloats;
-constexpr uint32_t kLaneCount = hn::MaxLanes(kWords);
+using FieldTag = hn::CappedTag<uint32_t, kBlockPaddingBytes / sizeof(uint32_t)>;
+using Words = hn::Vec<FieldTag>;
+constexpr FieldTag kWords;
+constexpr hn::RebindToSigned<FieldTag> kIntegers;
+constexpr hn::RebindToFloat<FieldTag> kFloats;
+constexpr uint32_t kWordLaneCount = hn::MaxLanes(kWords);
 // Ratings are decoded in chunks whose intermediate arrays stay in the L1 cache.
-constexpr uint32_t kChunkSize = 256;
+constexpr uint32_t kEntryChunkSize = 256;
 
-// Returns the `field_bits` <= 32 bit fields from `index` on, which is a multiple of kLaneCount.
+// Returns the `field_bits` <= 32 bit fields from `index` on, which is a multiple of kWordLaneCount.
 // They are within one vector's bytes.
 HWY_INLINE Words LoadFields(const std::byte* fields, uint32_t field_bits, uint64_t index) {
   const uint64_t first_bit = index * field_bits;
   const Words words =
-      hn::BitCast(kWords, hn::LoadU(hn::Repartition<uint8_t, WordTag>(),
+      hn::BitCast(kWords, hn::LoadU(hn::Repartition<uint8_t, FieldTag>(),
                                     reinterpret_cast<const uint8_t*>(fields + first_bit / 8)));
   // Eight fields end at a byte boundary.
   const Words bits = hn::MulAdd(hn::Iota(kWords, 0), hn::Set(kWords, field_bits),
-                                hn::Set(kWords, kLaneCount % 8 == 0 ? 0 : first_bit % 8));
+                                hn::Set(kWords, kWordLaneCount % 8 == 0 ? 0 : first_bit % 8));
   const Words lanes = hn::ShiftRight<5>(bits);
   const Words next_lanes =
-      hn::Min(hn::Add(lanes, hn::Set(kWords, 1)), hn::Set(kWords, kLaneCount - 1));
+      hn::Min(hn::Add(lanes, hn::Set(kWords, 1)), hn::Set(kWords, kWordLaneCount - 1));
   const Words low = hn::TableLookupLanes(words, hn::IndicesFromVec(kWords, lanes));
   const Words high = hn::TableLookupLanes(words, hn::IndicesFromVec(kWords, next_lanes));
   const Words shift_mask = hn::Set(kWords, 31);
@@ -74,7 +74,7 @@ HWY_INLINE Words LoadFields(const std::byte* fields, uint32_t field_bits, uint64
 
 template <uint32_t kDistance = 1>
 HWY_INLINE Words ComputePrefixSums(Words words) {
-  if constexpr (kDistance < kLaneCount) {
+  if constexpr (kDistance < kWordLaneCount) {
     return ComputePrefixSums<2 * kDistance>(
         hn::Add(words, hn::SlideUpLanes(kWords, words, kDistance)));
   }
@@ -89,7 +89,7 @@ class BlockDecoder {
   // Returns the end of the entries.
   BlockEntry* Decode() {
     for (uint32_t remaining_count = block_.header.rating_count; remaining_count > 0;) {
-      const uint32_t count = std::min(kChunkSize, remaining_count);
+      const uint32_t count = std::min(kEntryChunkSize, remaining_count);
       ReadGroups(count);
       DecodeValues(count);
       if (!TryWriteWithoutJumps(count)) WriteWithJumps(count);
@@ -116,7 +116,7 @@ class BlockDecoder {
       RequireValid(high_bits <= block_.header.user_bits &&
                        header.code_bits <= block_.coding.code_bits && byte_count <= groups.size(),
                    kTableSubject, "group header");
-      for (uint32_t index = 0; index < size; index += kLaneCount) {
+      for (uint32_t index = 0; index < size; index += kWordLaneCount) {
         const Words gaps = LoadFields(groups.data(), low_bits, index);
         const Words low = hn::And(gaps, user_mask);
         Words high = hn::ShiftRightSame(gaps, user_bits);
@@ -126,7 +126,7 @@ class BlockDecoder {
         }
         const Words sums = ComputePrefixSums(low);
         const Words users = hn::And(hn::Add(gap_sum, sums), user_mask);
-        gap_sum = hn::Add(gap_sum, hn::BroadcastLane<kLaneCount - 1>(sums));
+        gap_sum = hn::Add(gap_sum, hn::BroadcastLane<kWordLaneCount - 1>(sums));
         hn::Store(users, kWords, &users_[first + index]);
         // A user index that wraps around carries into the item index.
         hn::Store(hn::Sub(high, hn::VecFromMask(kWords, hn::Lt(users, low))), kWords,
@@ -145,14 +145,14 @@ class BlockDecoder {
     const ValueCoding coding = block_.coding;
     const size_t level_count =
         coding.kind == ValueCoding::Kind::kLevels ? size_t{1} << coding.code_bits : 0;
-    if (level_count > kLaneCount) {
+    if (level_count > kWordLaneCount) {
       // Scalar loads are faster than a gather on AMD cores.
 #pragma GCC unroll 8
       for (uint32_t index = 0; index < count; ++index) values_[index] = levels[codes_[index]];
       return;
     }
     const auto few_levels = hn::LoadN(kFloats, levels, level_count);
-    for (uint32_t index = 0; index < count; index += kLaneCount) {
+    for (uint32_t index = 0; index < count; index += kWordLaneCount) {
       const auto codes = hn::BitCast(kIntegers, hn::Load(kWords, &codes_[index]));
       auto values = hn::BitCast(kFloats, codes);
       if (level_count > 0) {
@@ -170,7 +170,7 @@ class BlockDecoder {
     auto* const output = reinterpret_cast<uint32_t*>(output_);
     Words delta_union = hn::Zero(kWords);
     Words delta_sum = hn::Zero(kWords);
-    for (size_t index = 0; index < count; index += kLaneCount) {
+    for (size_t index = 0; index < count; index += kWordLaneCount) {
       const Words deltas = hn::IfThenElseZero(hn::FirstN(kWords, count - index),
                                               hn::Load(kWords, &item_deltas_[index]));
       delta_union = hn::Or(delta_union, deltas);
@@ -193,10 +193,10 @@ class BlockDecoder {
     output_ = writer.GetEnd();
   }
 
-  HWY_ALIGN uint32_t users_[kChunkSize];
-  HWY_ALIGN uint32_t item_deltas_[kChunkSize];
-  HWY_ALIGN uint32_t codes_[kChunkSize];
-  HWY_ALIGN float values_[kChunkSize];
+  HWY_ALIGN uint32_t users_[kEntryChunkSize];
+  HWY_ALIGN uint32_t item_deltas_[kEntryChunkSize];
+  HWY_ALIGN uint32_t codes_[kEntryChunkSize];
+  HWY_ALIGN float values_[kEntryChunkSize];
   const PackedBlock& block_;
   const PackedGroupHeader* next_header_;
   std::span<const std::byte> groups_;  // Those that have not been read.

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <vector>
 
+#include "base/json.h"
 #include "model/core/core_sample.h"
 #include "model/core/core_training.h"
 
@@ -45,7 +46,7 @@ HeadFitter::HeadFitter(const TrainingOptions& options, const DatasetSummary& sum
       layout_(options.rank),
       item_rows_(DecodeHeadRows(options.rank, summary.head_item_count, head)),
       core_epoch_(GetCoreOptions(options, summary),
-                  Json::parse(head.summary_json()).get<DatasetSummary>(), head.schedule()),
+                  ParseJsonText(head.summary_json()).get<DatasetSummary>(), head.schedule()),
       plan_(core_epoch_.GetPlan()) {
   if (!plan_.solver) return;
   plan_.solver->learning_rate = 1;  // The users have no earlier solution.

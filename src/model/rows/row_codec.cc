@@ -20,16 +20,16 @@ HWY_BEFORE_NAMESPACE();
 namespace dsgd::HWY_NAMESPACE {
 namespace {
 
-using WordTag = hn::CappedTag<uint16_t, kLaneCount>;
-using SignedTag = hn::RebindToSigned<WordTag>;
-using PairTag = hn::Repartition<int32_t, WordTag>;
-using QuadTag = hn::Repartition<uint64_t, WordTag>;
+using CodecWordTag = hn::CappedTag<uint16_t, kLaneCount>;
+using SignedTag = hn::RebindToSigned<CodecWordTag>;
+using CodecPairTag = hn::Repartition<int32_t, CodecWordTag>;
+using QuadTag = hn::Repartition<uint64_t, CodecWordTag>;
 using BlockTag = hn::Full128<uint16_t>;
-using Words = hn::Vec<WordTag>;
+using CodecWords = hn::Vec<CodecWordTag>;
 using Block = hn::Vec<BlockTag>;
 constexpr size_t kBlockLanes = hn::MaxLanes(BlockTag());
-constexpr size_t kBlocksPerPart = hn::MaxLanes(WordTag()) / kBlockLanes;
-constexpr size_t kPartCount = kLaneCount / hn::MaxLanes(WordTag());  // In a vector.
+constexpr size_t kBlocksPerPart = hn::MaxLanes(CodecWordTag()) / kBlockLanes;
+constexpr size_t kCodecPartCount = kLaneCount / hn::MaxLanes(CodecWordTag());  // In a vector.
 constexpr size_t kVectorBytes = kLaneCount * sizeof(uint16_t);
 constexpr size_t kMaxVectorCount = kMaxRank / kLaneCount;
 constexpr size_t kPrefetchDistance = 4;  // In rows.
@@ -98,12 +98,12 @@ HWY_INLINE void StoreWords(Vector values, std::byte* bytes) {
 }
 
 // Writes `width` bytes per block of `factors`, and up to kPaddingBytes beyond them.
-HWY_INLINE void PackFactors(Words factors, int shift, size_t width, std::byte* output) {
+HWY_INLINE void PackFields(CodecWords factors, int shift, size_t width, std::byte* output) {
   const WidthTables& tables = kWidthTables[width];
-  const Words fields =
-      hn::And(hn::ShiftRightSame(factors, shift), hn::LoadDup128(WordTag(), tables.low_masks));
+  const CodecWords fields =
+      hn::And(hn::ShiftRightSame(factors, shift), hn::LoadDup128(CodecWordTag(), tables.low_masks));
   const auto pairs = hn::BitCast(
-      QuadTag(), hn::WidenMulPairwiseAdd(PairTag(), hn::BitCast(SignedTag(), fields),
+      QuadTag(), hn::WidenMulPairwiseAdd(CodecPairTag(), hn::BitCast(SignedTag(), fields),
                                          hn::LoadDup128(SignedTag(), tables.pair_multipliers)));
   const auto pair_bits = hn::LoadDup128(QuadTag(), tables.pair_bits);
   const auto quads = hn::OrAnd(hn::Shl(hn::ShiftRight<32>(pairs), pair_bits), pairs,
@@ -116,19 +116,20 @@ HWY_INLINE void PackFactors(Words factors, int shift, size_t width, std::byte* o
     StoreWords(hn::ExtractBlock<kBlocksPerPart - 1>(blocks), output + width);
 }
 
-// Reads what PackFactors writes.
-HWY_INLINE Words UnpackFactors(const std::byte* input, uint32_t shift, size_t width) {
+// Reads what PackFields writes.
+HWY_INLINE CodecWords UnpackFields(const std::byte* input, uint32_t shift, size_t width) {
   const WidthTables& tables = kWidthTables[width];
-  const WordTag tag;
-  Words bytes = hn::ResizeBitCast(tag, LoadWords(BlockTag(), input));
+  const CodecWordTag tag;
+  CodecWords bytes = hn::ResizeBitCast(tag, LoadWords(BlockTag(), input));
   if constexpr (kBlocksPerPart > 1) {
     bytes = hn::InsertBlock<kBlocksPerPart - 1>(bytes, LoadWords(BlockTag(), input + width));
   }
-  const Words multipliers = hn::LoadDup128(tag, tables.alignment_multipliers);
-  const Words upper = hn::TableLookupBytes(bytes, hn::LoadDup128(tag, tables.upper_bytes));
-  const Words lower = hn::TableLookupBytes(bytes, hn::LoadDup128(tag, tables.lower_bytes));
-  const Words fields = hn::And(hn::Or(hn::Mul(upper, multipliers), hn::MulHigh(lower, multipliers)),
-                               hn::LoadDup128(tag, tables.high_masks));
+  const CodecWords multipliers = hn::LoadDup128(tag, tables.alignment_multipliers);
+  const CodecWords upper = hn::TableLookupBytes(bytes, hn::LoadDup128(tag, tables.upper_bytes));
+  const CodecWords lower = hn::TableLookupBytes(bytes, hn::LoadDup128(tag, tables.lower_bytes));
+  const CodecWords fields =
+      hn::And(hn::Or(hn::Mul(upper, multipliers), hn::MulHigh(lower, multipliers)),
+              hn::LoadDup128(tag, tables.high_masks));
   return hn::BitCast(tag,
                      hn::ShiftRightSame(hn::BitCast(SignedTag(), fields),
                                         static_cast<int>((kLaneBits - width - shift) % kLaneBits)));
@@ -137,31 +138,31 @@ HWY_INLINE Words UnpackFactors(const std::byte* input, uint32_t shift, size_t wi
 // Combines the lanes of type T in each half of a block with those in the other half. The results
 // for `left` and `right` alternate.
 template <typename T>
-HWY_INLINE Words FoldLanes(Words left, Words right) {
-  const hn::Repartition<T, WordTag> tag;
+HWY_INLINE CodecWords FoldLanes(CodecWords left, CodecWords right) {
+  const hn::Repartition<T, CodecWordTag> tag;
   const auto first = hn::BitCast(tag, left);
   const auto second = hn::BitCast(tag, right);
-  return hn::BitCast(WordTag(), hn::Or(hn::InterleaveLower(tag, first, second),
-                                       hn::InterleaveUpper(tag, first, second)));
+  return hn::BitCast(CodecWordTag(), hn::Or(hn::InterleaveLower(tag, first, second),
+                                            hn::InterleaveUpper(tag, first, second)));
 }
 
 // Returns, for each of the first `count` vectors, the bits that differ from the next lower bit in
 // some factor. Those outside their range are trailing zeros and copies of the sign.
 HWY_INLINE Block FindSignificantBits(const std::byte* vectors, size_t count) {
-  Words bits[kBlockLanes];
+  CodecWords bits[kBlockLanes];
   DSGD_UNROLL for (size_t vector = 0; vector < kBlockLanes; ++vector) {
-    bits[vector] = hn::Zero(WordTag());
-    for (size_t part = 0; vector < count && part < kPartCount; ++part) {
-      const Words factors =
-          LoadWords(WordTag(), vectors + vector * kVectorBytes + part * sizeof(Words));
+    bits[vector] = hn::Zero(CodecWordTag());
+    for (size_t part = 0; vector < count && part < kCodecPartCount; ++part) {
+      const CodecWords factors =
+          LoadWords(CodecWordTag(), vectors + vector * kVectorBytes + part * sizeof(CodecWords));
       bits[vector] = hn::Or(bits[vector], hn::Xor(factors, hn::Add(factors, factors)));
     }
   }
-  const auto fold_four = [](const Words* four) HWY_ATTR {
+  const auto fold_four = [](const CodecWords* four) HWY_ATTR {
     return FoldLanes<uint32_t>(FoldLanes<uint16_t>(four[0], four[1]),
                                FoldLanes<uint16_t>(four[2], four[3]));
   };
-  const Words blocks = FoldLanes<uint64_t>(fold_four(bits), fold_four(bits + 4));
+  const CodecWords blocks = FoldLanes<uint64_t>(fold_four(bits), fold_four(bits + 4));
   return hn::Or(hn::ExtractBlock<0>(blocks), hn::ExtractBlock<kBlocksPerPart - 1>(blocks));
 }
 
@@ -232,9 +233,9 @@ HWY_INLINE std::byte* EncodeRow(const auto& shape, const std::byte* row, const R
     const size_t width = format.widths[vector];
     if (vector % 2 == 1) widths[vector / 2] = static_cast<std::byte>(previous_width | width << 4);
     previous_width = width;
-    for (size_t part = 0; part < kPartCount; ++part, output += kBlocksPerPart * width) {
-      PackFactors(LoadWords(WordTag(), row + vector * kVectorBytes + part * sizeof(Words)), shift,
-                  width, output);
+    for (size_t part = 0; part < kCodecPartCount; ++part, output += kBlocksPerPart * width) {
+      PackFields(LoadWords(CodecWordTag(), row + vector * kVectorBytes + part * sizeof(CodecWords)),
+                 shift, width, output);
     }
   }
   return output;
@@ -268,9 +269,9 @@ HWY_INLINE void DecodeRow(const auto& shape, std::span<const std::byte>& input, 
   }
   DSGD_UNROLL for (size_t vector = 0; vector < vector_count; ++vector) {
     const size_t width = static_cast<size_t>(widths[vector / 2]) >> (vector % 2 * 4) & 15;
-    for (size_t part = 0; part < kPartCount; ++part) {
-      StoreWords(UnpackFactors(TakeBytes(kBlocksPerPart * width, input), tag & kShiftMask, width),
-                 row + vector * kVectorBytes + part * sizeof(Words));
+    for (size_t part = 0; part < kCodecPartCount; ++part) {
+      StoreWords(UnpackFields(TakeBytes(kBlocksPerPart * width, input), tag & kShiftMask, width),
+                 row + vector * kVectorBytes + part * sizeof(CodecWords));
     }
   }
 }

@@ -51,7 +51,8 @@ constexpr size_t kTileRows = kPartCount == 1 ? 8 : 4;
 constexpr size_t kMaxTileVectors = kPartCount == 1 ? 2 : 1;
 
 template <size_t kTileVectors>
-HWY_INLINE void MultiplyTile(const MatrixProduct& product, size_t first_row, size_t first_column) {
+HWY_INLINE void MultiplyMatrixTile(const MatrixProduct& product, size_t first_row,
+                                   size_t first_column) {
   const size_t row_stride = product.is_left_transposed ? 1 : product.inner_count;
   const size_t inner_stride = product.is_left_transposed ? product.row_count : 1;
   const float* left = product.left + first_row * row_stride;
@@ -79,9 +80,9 @@ void MultiplyMatricesOnTarget(MatrixProduct product) {
     const size_t first_row = product.is_lower_triangle ? column : 0;
     for (size_t row = first_row; row < product.row_count; row += kTileRows) {
       if (column + kTileColumns <= product.column_count) {
-        MultiplyTile<kMaxTileVectors>(product, row, column);
+        MultiplyMatrixTile<kMaxTileVectors>(product, row, column);
       } else {
-        MultiplyTile<1>(product, row, column);
+        MultiplyMatrixTile<1>(product, row, column);
       }
     }
   }

@@ -21,9 +21,9 @@ namespace dsgd::HWY_NAMESPACE {
 namespace {
 
 // A tile's sums fill half of the vector registers.
-constexpr size_t kTileRows = kPartCount == 1 ? 8 : 4;
-constexpr size_t kTileVectors = 2;
-constexpr size_t kTileColumns = kTileVectors * kPartLanes;
+constexpr size_t kTransformTileRows = kPartCount == 1 ? 8 : 4;
+constexpr size_t kTransformTileVectors = 2;
+constexpr size_t kTransformTileColumns = kTransformTileVectors * kPartLanes;
 
 // The matrix in fixed point. Each column has its own quantum.
 class FixedPointMatrix {
@@ -40,9 +40,9 @@ class FixedPointMatrix {
     for (float& quantum : quanta_) quantum = std::sqrt(quantum + 1e-30F) / kColumnNorm;
     // By tile of columns, then by pair of rows, then by column.
     int16_t* target = storage_.AsMutableSpan<int16_t>().data();
-    for (size_t first = 0; first < size; first += kTileColumns) {
+    for (size_t first = 0; first < size; first += kTransformTileColumns) {
       for (size_t row = 0; row < size; row += 2) {
-        for (size_t column = first; column < first + kTileColumns; ++column) {
+        for (size_t column = first; column < first + kTransformTileColumns; ++column) {
           for (const float value :
                {values[row * size + column], values[(row + 1) * size + column]}) {
             *target++ = static_cast<int16_t>(
@@ -53,26 +53,29 @@ class FixedPointMatrix {
     }
   }
 
-  // Sets kTileColumns columns of `products`, which has kTileRows rows.
+  // Sets kTransformTileColumns columns of `products`, which has kTransformTileRows rows.
   HWY_INLINE void MultiplyTile(const RowLayout& layout, const std::byte* const* rows,
                                size_t first_column, float* products) const {
     const int16_t* pairs = storage_.AsSpan<int16_t>().data() + first_column * size_;
-    ProductAccumulator sums[kTileRows * kTileVectors];
+    ProductAccumulator sums[kTransformTileRows * kTransformTileVectors];
     // GCC copies every accumulator once per iteration, so an iteration is long.
     for (size_t first = 0; first < size_; first += kGroupSize) {
-      DSGD_UNROLL for (size_t k = 0; k < kGroupSize; k += 2, pairs += 2 * kTileColumns) {
-        DSGD_UNROLL for (size_t index = 0; index < kTileRows * kTileVectors; ++index) {
+      DSGD_UNROLL for (size_t k = 0; k < kGroupSize; k += 2, pairs += 2 * kTransformTileColumns) {
+        DSGD_UNROLL for (size_t index = 0; index < kTransformTileRows * kTransformTileVectors;
+                         ++index) {
           int32_t pair = 0;
-          std::memcpy(&pair, rows[index / kTileVectors] + (first + k) * sizeof(int16_t),
+          std::memcpy(&pair, rows[index / kTransformTileVectors] + (first + k) * sizeof(int16_t),
                       sizeof(pair));
-          sums[index].Add(hn::BitCast(FactorTag(), hn::Set(PairTag(), pair)),
-                          hn::Load(FactorTag(), pairs + index % kTileVectors * 2 * kPartLanes));
+          sums[index].Add(
+              hn::BitCast(FactorTag(), hn::Set(PairTag(), pair)),
+              hn::Load(FactorTag(), pairs + index % kTransformTileVectors * 2 * kPartLanes));
         }
       }
     }
-    DSGD_UNROLL for (size_t index = 0; index < kTileRows * kTileVectors; ++index) {
-      const size_t row = index / kTileVectors;
-      const size_t column = first_column + index % kTileVectors * kPartLanes;
+    DSGD_UNROLL for (size_t index = 0; index < kTransformTileRows * kTransformTileVectors;
+                     ++index) {
+      const size_t row = index / kTransformTileVectors;
+      const size_t column = first_column + index % kTransformTileVectors * kPartLanes;
       const auto quanta = hn::LoadU(FloatTag(), &quanta_[column]) *
                           hn::Set(FloatTag(), layout.GetState(rows[row]).GetQuantum());
       const auto sum = sums[index].Finish();
@@ -90,16 +93,16 @@ class FixedPointMatrix {
 void TransformRowsOnTarget(RowLayout layout, Side side, std::span<const float> transform,
                            std::span<std::byte> rows) {
   const FixedPointMatrix matrix(transform, layout.padded_rank);
-  Buffer storage = Buffer::Allocate(kTileRows * layout.padded_rank * sizeof(float));
+  Buffer storage = Buffer::Allocate(kTransformTileRows * layout.padded_rank * sizeof(float));
   float* const products = storage.AsMutableSpan<float>().data();
   const size_t row_count = rows.size() / layout.row_bytes;
-  for (size_t first = 0; first < row_count; first += kTileRows) {
-    const size_t count = std::min(kTileRows, row_count - first);
-    const std::byte* tile_rows[kTileRows];
-    for (size_t row = 0; row < kTileRows; ++row) {
+  for (size_t first = 0; first < row_count; first += kTransformTileRows) {
+    const size_t count = std::min(kTransformTileRows, row_count - first);
+    const std::byte* tile_rows[kTransformTileRows];
+    for (size_t row = 0; row < kTransformTileRows; ++row) {
       tile_rows[row] = &rows[(first + std::min(row, count - 1)) * layout.row_bytes];
     }
-    for (size_t column = 0; column < layout.padded_rank; column += kTileColumns) {
+    for (size_t column = 0; column < layout.padded_rank; column += kTransformTileColumns) {
       matrix.MultiplyTile(layout, tile_rows, column, products);
     }
     PackFactors(layout, side, products, count, &rows[first * layout.row_bytes]);

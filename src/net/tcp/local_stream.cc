@@ -6,7 +6,7 @@ namespace dsgd {
 namespace {
 
 constexpr size_t kAlignment = 64;
-constexpr size_t kBytesPerTurn = 1 << 20;
+constexpr size_t kLocalBytesPerTurn = 1 << 20;
 
 }  // namespace
 
@@ -21,7 +21,7 @@ void LocalStream::DropPackets() {
 }
 
 bool LocalStream::AlignAttachments(Entry& entry) {
-  size_t budget = kBytesPerTurn;
+  size_t budget = kLocalBytesPerTurn;
   std::vector<Buffer>& attachments = entry.packet.attachments;
   for (size_t& index = entry.aligned_attachment_count; index < attachments.size(); ++index) {
     Buffer& source = attachments[index];

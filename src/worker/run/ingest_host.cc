@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "base/json.h"
 #include "model/pass.h"
 #include "model/schedule/warm_start.h"
 #include "worker/run/page_reserve.h"
@@ -74,7 +75,7 @@ IngestSpec IngestHost::CreateSpec(uint32_t index) const {
   const uint64_t memory_limit_bytes =
       context_.worker.link.GetIdentity().memory_limit_bytes / assigned_count_;
   const auto previous_count = static_cast<uint32_t>(definition.previous_shards_size());
-  const auto input = Json::parse(definition.input_json()).get<InputOptions>();
+  const auto input = ParseJsonText(definition.input_json()).get<InputOptions>();
   return {.options = context_.options,
           .source = context_.open_input(),
           .max_skipped_rows = input.max_skipped_rows,

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/background_release.h"
+#include "base/json.h"
 #include "base/proto.h"
 
 namespace dsgd {
@@ -49,7 +50,7 @@ WorkerRun::WorkerRun(const WorkerContext& context, MeteredExecutor& executor,
       network_(network),
       id_(std::move(id)),
       definition_(std::move(definition)),
-      options_(Json::parse(definition_.options_json()).get<TrainingOptions>()) {
+      options_(ParseJsonText(definition_.options_json()).get<TrainingOptions>()) {
   Placement placement;
   *placement.mutable_nodes() = definition_.ingest_nodes();
   placement_ = std::make_shared<const Placement>(std::move(placement));

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/json.h"
 #include "base/proto.h"
 #include "io/factor_source.h"
 #include "io/location.h"
@@ -186,7 +187,7 @@ void TransferService::RunOperation(Operation& operation,
         Buffer::CopyFrom(OpenImportSource(location, 0, roots_, runtime_)->GetMetadata().dump());
     return;
   }
-  const Json metadata = Json::parse(std::exchange(operation.metadata_text, {}).AsText());
+  const Json metadata = ParseJsonText(std::exchange(operation.metadata_text, {}).AsText());
   const RankingTaskContext ranking{task,   metadata,        link_.GetIdentity(),         loop_,
                                    blobs_, report_progress, operation.check_cancellation};
   if (task.kind() == Task::SPLIT_ITEMS) {
