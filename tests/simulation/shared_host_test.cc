@@ -82,6 +82,13 @@ TEST(SharedHost, TrainingSurvivesTheLossOfTwoHosts) {
   }
 }
 
+// Two of three workers crash, and one crash is detected first. The other two workers share a host.
+TEST(SharedHost, ALackOfRoomDropsNoReplica) {
+  const auto change_scenario = [](Scenario& scenario) { scenario.workers_per_host = 3; };
+  EXPECT_THAT(RunSimulation({.seed = 80715, .change_scenario = change_scenario}).violations,
+              testing::IsEmpty());
+}
+
 TEST(SharedHost, RandomFaultsBreakNoPromise) {
   for (uint64_t seed = 0; seed < 40; ++seed) {
     const auto change_scenario = [=](Scenario& scenario) {

@@ -69,6 +69,11 @@ void ApplyTargets(const PlacementInput& input, const std::vector<uint32_t>& targ
         return get_rank(member) == targets.size() || IsMemberInSync(member);
       });
   std::erase_if(members, [&](const Member& member) {
+    // Shared hosts may lack room for every target, which is no reason to drop an existing replica.
+    if (targets.size() < input.replica_count && IsMemberInSync(member) &&
+        input.health[member.node()] == NodeHealth::kHealthy) {
+      return false;
+    }
     return get_rank(member) == targets.size() && (are_targets_in_sync || !IsMemberInSync(member));
   });
   std::ranges::stable_sort(members, {}, [&](const Member& member) {
