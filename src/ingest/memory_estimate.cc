@@ -160,7 +160,8 @@ uint64_t EstimateReplicaBytes(const JobSize& size) {
                              GetShare(size, size.user_count + size.item_count) * kRowMetadataBytes;
   const uint64_t checkpoint_bytes = row_bytes * GetCheckpointBatchSize(stripe_count) / stripe_count;
   // The initial rows of a warm start are released before the best rows are first copied.
-  return ScaleCount(rating_count, kPackedBytesPerRating - size.rows.small_value_share) +
+  return ScaleCount(rating_count,
+                    kPackedBytesPerRating - std::min(size.rows.small_value_share, 1.0)) +
          stripe_count * size.grid_size * sizeof(uint64_t) +
          row_bytes * (size.is_warm_start || size.stops_early ? 2 : 1) + checkpoint_bytes +
          stop_count * kRouteBytesPerStop * (size.has_evaluation_routes ? 2 : 1) +
