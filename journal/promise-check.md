@@ -302,3 +302,7 @@ Of about 4,000 simulator seeds with two or three workers per host, one failed.
 
 The simulator's new bound on the repeat counter is stricter: it allows 1 only if the replica was behind at the owner's last delivered report.
 Delayed shard copies cannot starve a commit: a job saves one set of shards at a time, and with fewer than three replicas its copies are not delayed.
+
+**Open: simulator seed 5128.** It is the one failure among seeds 0 to 9,999. A stale leader at the cluster's first start leaves its successor with one of three
+workers. The job trains on that worker alone, and restarts when it crashes, while the checker expects three replicas. Whether the other workers join too late
+or the checker counts them too early is not established.
