@@ -287,6 +287,7 @@ memory of idle workers. Each cluster ran on 2 to 4 CPUs of a shared machine.
 | 106 | 40 (1) | 200 | 34 | 3,295 | 34 | 0 | 6 | 13 | 20 | 0 |
 | 111 | 11 (1) | 90 | 10 | 1,691 | 26 | 22 | 1 | 10 | 19 | 0 |
 | 112 | 12 (3) | 90 | 10 | 1,933 | 29 | 0 | 3 | 12 | 18 | 0 |
+| 114 | 40 (4) | 50 | 13 | 1,253 | 26 | 1 | 6 | 8 | 16 | 0 |
 
 Seeds from 111 on ran on the release candidate, with the first three fixes below and without the fourth. Seeds 101 and 102 passed the checks of
 their replies and traces, and then stopped on an error in the driver's summary. Few faults hit a core start: at most two per run in seeds 103 to 106.
