@@ -24,7 +24,10 @@ enum class ItemPrecision : uint8_t { kFull, kCompact };
 
 // How a cold start gets the rows for its first epoch.
 enum class Initialization : uint8_t {
-  kCore,  // From the trained core of the data (model/core/).
+  // From the trained core of the data (model/core/). It about halves the training time from 200M
+  // pairs on, but does not train users whose items are outside the head, so it suits only data
+  // with a single market (journal/bug-core-start-markets.md).
+  kCore,
   kRandom,
 };
 
