@@ -101,7 +101,7 @@ class Evaluation {
     if (!is_split_by_time && HasTrainingRows() && split.is_validation != needs_test_rows) return 0;
     uint64_t unknown_count = 0;
     source_->ReadSplit(split, [&](const RatingBatch& batch) {
-      if (is_split_by_time && batch.is_validation != needs_test_rows) return;
+      if (batch.is_neutral || (is_split_by_time && batch.is_validation != needs_test_rows)) return;
       const std::vector<uint32_t> users = users_.FindRows(batch.users);
       const std::vector<uint32_t> items = items_.FindRows(batch.items);
       for (size_t row = 0; row < batch.values.size(); ++row) {

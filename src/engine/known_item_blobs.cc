@@ -38,11 +38,10 @@ std::vector<Buffer> DecodeSections(const Buffer& blob) {
                       preamble.section_sizes);
 }
 
-Buffer EncodeStripePairs(const StripeData& stripe, bool is_refit) {
-  const BlockTable& held_out = is_refit ? stripe.refit : stripe.validation;
+Buffer EncodeStripePairs(const StripeData& stripe) {
   return EncodeSections({stripe.training.offsets, stripe.training.entries,
-                         stripe.training.value_coding, held_out.offsets, held_out.entries,
-                         held_out.value_coding});
+                         stripe.training.value_coding, stripe.untrained.offsets,
+                         stripe.untrained.entries, stripe.untrained.value_coding});
 }
 
 }  // namespace
@@ -76,7 +75,7 @@ std::vector<Buffer> EncodeKnownItemBlobs(const SegmentData& data, size_t first_i
   std::vector<Buffer> blobs(std::min(max_count, CountKnownItemBlobs(data) - first_index));
   for (size_t index = first_index; Buffer& blob : blobs) {
     blob = index == 0 ? EncodeSections({data.routes.offsets, data.item_hashes})
-                      : EncodeStripePairs(data.stripes[index - 1], data.summary.refit.has_value());
+                      : EncodeStripePairs(data.stripes[index - 1]);
     ++index;
   }
   return blobs;

@@ -32,7 +32,7 @@ struct StripePairs {
   static StripePairs Decode(const Buffer& blob, uint32_t grid_size);  // Throws kCorruption.
 
   BlockTable training;
-  BlockTable validation;  // After a refit: StripeData::refit, which may repeat training pairs.
+  BlockTable validation;  // StripeData::untrained. From release 0.4.0 it may repeat training pairs.
 };
 
 // Returns 0 unless data.keeps_known_items.

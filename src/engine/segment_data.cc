@@ -14,7 +14,7 @@
 namespace dsgd {
 namespace {
 
-constexpr uint32_t kFormatVersion = 4;
+constexpr uint32_t kFormatVersion = 5;
 
 // Calls visit(buffer) for each buffer of `data`, in the order of the encoding.
 template <typename Data, typename Visitor>
@@ -38,6 +38,11 @@ void VisitBuffers(Data& data, const Visitor& visit) {
   visit(data.stripes.front().head_stops);
   visit(data.stripes.back().core);
   visit(data.item_hashes);
+  for (auto& stripe : data.stripes) {
+    if (!data.keeps_known_items) break;
+    auto& table = stripe.untrained;
+    for (auto* buffer : {&table.offsets, &table.entries, &table.value_coding}) visit(*buffer);
+  }
   if (!data.summary.refit) return;
   for (auto& stripe : data.stripes) {
     for (auto* buffer : {&stripe.refit.offsets, &stripe.refit.entries, &stripe.refit.value_coding,
@@ -78,6 +83,7 @@ void ValidateLayout(const SegmentData& data) {
     stripe.training.ValidateLayout(data.grid.size);
     stripe.validation.ValidateLayout(data.grid.size);
     stripe.refit.ValidateLayout(data.grid.size);
+    stripe.untrained.ValidateLayout(data.grid.size);
     RequireValid(!data.summary.refit ||
                      (stripe.refit_user_rating_counts.size() == stripe.user_rating_counts.size() &&
                       stripe.refit_item_rating_counts.size() == stripe.item_rating_counts.size()),

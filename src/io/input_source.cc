@@ -64,17 +64,21 @@ SplitSummary ReadInputSplit(const SplitDescriptor& split, const SourceSpec& spec
   return {};
 }
 
-// Drops the rows with exactly `neutral_rating`.
-RatingBatch SubtractNeutralRating(const RatingBatch& batch, float neutral_rating) {
-  RatingBatch result = {.is_validation = batch.is_validation, .is_rating = true};
+// Passes on the likes and dislikes, and then the rows with exactly `neutral_rating`.
+void SubtractNeutralRating(const RatingBatch& batch, float neutral_rating,
+                           const std::function<void(const RatingBatch&)>& consume) {
+  RatingBatch centered = {.is_validation = batch.is_validation, .is_rating = true};
+  RatingBatch neutral = {.is_rating = true, .is_neutral = true};
   for (size_t row = 0; row < batch.values.size(); ++row) {
-    if (batch.values[row] == neutral_rating) continue;
+    RatingBatch& result = batch.values[row] == neutral_rating ? neutral : centered;
     result.users.Append(batch.users[row]);
     result.items.Append(batch.items[row]);
     result.values.push_back(std::clamp(batch.values[row] - neutral_rating, -FLT_MAX, FLT_MAX));
-    if (!batch.times.empty()) result.times.push_back(batch.times[row]);
+    if (!batch.times.empty() && !result.is_neutral) result.times.push_back(batch.times[row]);
   }
-  return result;
+  for (const RatingBatch* result : {&centered, &neutral}) {
+    if (!result->values.empty()) consume(*result);
+  }
 }
 
 class CombinedSource : public InputSource {
@@ -107,8 +111,7 @@ class CombinedSource : public InputSource {
     SplitSummary summary;
     RunWithRatingsOptionNames([&] {
       summary = ReadInputSplit(descriptor, ratings_spec_, [&](const RatingBatch& batch) {
-        const RatingBatch centered = SubtractNeutralRating(batch, neutral);
-        if (!centered.values.empty()) consume(centered);
+        SubtractNeutralRating(batch, neutral, consume);
       });
     });
     return summary;

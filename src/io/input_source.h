@@ -28,6 +28,9 @@ struct RatingBatch {
   bool is_validation = false;
   // The rows are from InputOptions::ratings, and their values are relative to the neutral rating.
   bool is_rating = false;
+  // The rows have exactly the neutral rating. Their pairs are known, but neither trained nor
+  // validated, so the batch has no times and its values are 0.
+  bool is_neutral = false;
 };
 
 // Returns the value of a pair from the sums of its two kinds of rows. They add up if they agree in

@@ -76,6 +76,7 @@ struct DatasetSummary {
   // In microseconds since 1970, if all such rows have a time. The second is set only for a refit.
   std::optional<int64_t> first_validation_time;
   std::optional<int64_t> last_row_time;
+  bool has_validation_time = false;  // InputOptions::validation_after is set.
 };
 
 void to_json(Json& json, const DatasetSummary& summary);
@@ -127,6 +128,8 @@ struct StripeData {
   BlockTable refit;
   Buffer refit_user_rating_counts;
   Buffer refit_item_rating_counts;
+  // With SegmentData::keeps_known_items: the known pairs that `training` lacks, with the value 0.
+  BlockTable untrained;
 
   size_t GetUserCount() const { return user_rating_counts.size() / sizeof(uint64_t); }
   size_t GetItemCount() const { return item_rating_counts.size() / sizeof(uint64_t); }

@@ -278,9 +278,7 @@ void JobQueue::CommitVersion(const JobRunResult& result, JobStatus status) {
   const Job& job = queue_.front();
   ModelMetadata metadata = result.metadata;
   metadata.input = DescribeTimeOptions(job.request.input);
-  const KnownItems known_items{
-      result.known_item_blobs,
-      job.request.input.validation_inputs.empty() || job.request.options.refit};
+  const KnownItems known_items{result.known_item_blobs, /*includes_validation_pairs=*/true};
   std::vector<MetaWrite> writes;
   const ModelVersion& version = versions_.AddVersion({.model = job.request.model,
                                                       .digest = metadata.digest,

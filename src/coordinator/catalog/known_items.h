@@ -9,8 +9,7 @@ namespace dsgd {
 
 struct KnownItems {
   std::vector<std::vector<Digest>> segment_blobs;  // Empty unless the job had publish_top_k.
-  // Whether the validation pairs were held out of the training input or refitted, and so are known
-  // too.
+  // Whether StripePairs::validation holds known pairs. Only release 0.4.0 stored others there.
   bool includes_validation_pairs = false;
 };
 

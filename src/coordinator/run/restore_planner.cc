@@ -11,6 +11,7 @@
 
 #include "base/json.h"
 #include "coordinator/run/host_order.h"
+#include "coordinator/run/ledger.h"
 #include "coordinator/run/worker_selection.h"
 #include "ingest/grid_size.h"
 #include "model/schedule/warm_start.h"
@@ -43,7 +44,8 @@ std::string ComputeDatasetKey(const JobRunSpec& spec) {
   options.regularization = defaults.regularization;
   options.item_precision = defaults.item_precision;
   options.early_stopping_epochs = defaults.early_stopping_epochs;
-  std::string text = Json(options).dump() + Json(spec.input).dump();
+  std::string text =
+      std::to_string(kRunFormatVersion) + Json(options).dump() + Json(spec.input).dump();
   for (const Digest& shard : spec.warm_start_shards) text += shard.ToHex();
   if (!spec.warm_start_shards.empty() && !MayContinueTraining(spec.options)) text += "no users";
   if (spec.gate.NeedsComparison()) {

@@ -58,8 +58,8 @@ void Pipeline::RunRound(size_t round, RoundInput input, const Outbox& outbox) {
 
 void Pipeline::AcceptAssignment(const Assignment& assignment) {
   auto& received = std::get<ReceivedRatings>(result_);
-  received.has_validation_time = assignment.has_validation_time();
   InputFacts& facts = received.facts;
+  facts.summary.has_validation_time = assignment.has_validation_time();
   facts.layout = Layout::Choose(context_.spec, assignment.estimated_training_rows());
   facts.fingerprint = assignment.fingerprint();
   ParseJsonText(assignment.columns_json()).get_to(facts.summary.columns);

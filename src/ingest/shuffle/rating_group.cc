@@ -90,12 +90,14 @@ class GroupBuilder {
   }
 
   void AddValidationPair(uint32_t logged_item, float value) {
-    if (objective_.IsEvaluatedValue(value)) validation_.push_back({logged_item / 2, value});
+    validation_.push_back({logged_item / 2, value});
+    group_.evaluated_pair_count += objective_.IsEvaluatedValue(value) ? 1 : 0;
   }
 
   // `sums` are all series of one pair, in ascending order.
   void AddPair(std::span<const PairSum> sums) {
     const uint32_t item = sums[0].item;
+    if (sums.size() == 1 && sums[0].series == kNeutralSeries) return AddValidationPair(item, 0);
     // At the user's scale, both terms of a very old pair's mean would underflow.
     const EraScales::UserScale pair_scale =
         rules_.has_rating_weights ? rules_.era_scales->ComputeRelativeScale(sums) : user_scale_;
@@ -103,6 +105,7 @@ class GroupBuilder {
     RoleSums validation;
     RoleSums moved_refit;
     for (const PairSum& sum : sums) {
+      if (sum.series == kNeutralSeries) continue;
       RoleSums& role = sum.series == kRefitSeries              ? moved_refit
                        : (sum.series & kValidationSeries) != 0 ? validation
                                                                : input;

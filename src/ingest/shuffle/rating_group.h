@@ -51,13 +51,14 @@ class UserRatings {
 struct RatingGroup {
   IdColumn users;
   UserRatings training;
-  UserRatings validation;
+  UserRatings validation;  // With those that fail IsEvaluatedValue, and the neutral pairs as 0.
   // With GroupRules::is_refit: the pairs whose values the held-out rows change, with their values
   // over all rows, and those of them that are not in `training`.
   UserRatings refit;
   UserRatings added;
   // Distinct pairs of the training inputs, held-out ones included.
   uint64_t input_pair_count = 0;
+  uint64_t evaluated_pair_count = 0;  // The pairs of `validation` that pass IsEvaluatedValue.
   // Pairs of the validation inputs that are also training pairs. `validation` omits them.
   uint64_t overlapping_validation_pair_count = 0;
   // The users that have a training or added rating and have not moved to another group.
@@ -81,7 +82,7 @@ struct GroupRules : PairRules {
 
 // Gives each pair its final value and role. Neither changes for ratings that come from another
 // group. A held-out pair that is also in a validation input takes its value from there. Validation
-// pairs that are also training pairs, or fail IsEvaluatedValue, are dropped.
+// pairs that are also training pairs are dropped.
 // Throws kInvalidInput if a merged value is not finite.
 RatingGroup BuildRatingGroup(IdColumn users, const SortedRows& rows, const SharedIdTable& items,
                              Objective objective, const GroupRules& rules);

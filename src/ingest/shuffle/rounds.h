@@ -21,7 +21,6 @@ namespace dsgd::shuffle {
 
 struct ReceivedRatings {
   InputFacts facts;
-  bool has_validation_time = false;
   std::unique_ptr<SharedIdTable> item_table;
   std::unique_ptr<RatingReceiver> receiver;
 };

@@ -25,6 +25,8 @@ inline constexpr ValueKind kTrainingSeries = 0;
 inline constexpr ValueKind kValidationSeries = 4;
 // The values of RatingGroup::refit, while their user moves to another group.
 inline constexpr ValueKind kRefitSeries = 16;
+// The rows of RatingBatch::is_neutral.
+inline constexpr ValueKind kNeutralSeries = 32;
 // A flag of any series: its rows are those of RatingBatch::is_rating.
 inline constexpr ValueKind kRatingSeries = 1 << (kValueKindBits - 1);
 

@@ -8,6 +8,7 @@
 #include "ingest/shuffle/id_table.h"
 #include "model/blocks/block_packer.h"
 #include "model/blocks/weighted_value.h"
+#include "model/objectives/objective.h"
 
 namespace dsgd::shuffle {
 namespace {
@@ -100,6 +101,39 @@ BlockTable PackTrainedBlocks(const SortedBlocks& blocks, const DatasetSummary& s
                     summary.has_rating_weights ? 0 : GetValueSpacing(summary.value_stddev));
 }
 
+// Returns StripeData::untrained.
+BlockTable BuildUntrainedBlocks(const StripeGroups& groups, const std::vector<GroupUser>& users,
+                                const StripeContext& context) {
+  const ObjectiveDefinition& objective = GetDefinition(context.objective);
+  StripeGroups untrained(groups.size());
+  std::vector<uint32_t> items;
+  for (size_t group = 0; group < groups.size(); ++group) {
+    for (const uint32_t user : groups[group].active_users) {
+      items.clear();
+      for (const ItemValue pair : groups[group].added.GetRatings(user)) items.push_back(pair.item);
+      for (const ItemValue pair : groups[group].validation.GetRatings(user)) {
+        if (context.are_validation_pairs_known || !objective.IsEvaluatedValue(pair.value))
+          items.push_back(pair.item);
+      }
+      std::ranges::sort(items);
+      items.erase(std::ranges::unique(items).begin(), items.end());
+      std::ranges::transform(items, untrained[group].validation.AddUser(user, items.size()).begin(),
+                             [](uint32_t item) { return ItemValue{item, 0}; });
+    }
+  }
+  return PackBlocks(BuildBlocks(untrained, users, &RatingGroup::validation, 0, 0, context).table);
+}
+
+void DropUnevaluatedPairs(StripeGroups& groups, const StripeContext& context) {
+  const ObjectiveDefinition& objective = GetDefinition(context.objective);
+  for (RatingGroup& group : groups) {
+    for (const uint32_t user : group.active_users) {
+      group.validation.RemoveRatingsIf(
+          user, [&](ItemValue pair) { return !objective.IsEvaluatedValue(pair.value); });
+    }
+  }
+}
+
 // Sets the refit fields of `stripe`, and drops the validation ratings of the rows that only a refit
 // trains.
 void BuildRefitBlocks(StripeGroups& groups, const std::vector<GroupUser>& users,
@@ -140,6 +174,9 @@ BuiltStripe BuildStripe(uint32_t stripe, StripeGroups groups, const StripeContex
   result.data.training = PackTrainedBlocks(blocks, summary);
   result.statistics.set_training_count(blocks.rating_count);
   result.statistics.set_largest_block_ratings(blocks.largest_block_ratings);
+  if (context.keeps_known_items)
+    result.data.untrained = BuildUntrainedBlocks(groups, users, context);
+  DropUnevaluatedPairs(groups, context);
   if (context.is_refit) BuildRefitBlocks(groups, users, context, result.data);
   blocks = BuildBlocks(groups, users, &RatingGroup::validation, -FLT_MAX, FLT_MAX, context);
   result.data.validation = PackBlocks(blocks.table);

@@ -62,7 +62,7 @@ void AddGroupTotals(const RatingGroup& group, const InputFacts& facts, RoundCont
       CountValues(context.spec.options.objective, facts.summary.has_rating_weights, group);
   totals.set_rating_count(group.input_pair_count);
   totals.set_training_count(group.training.GetRatingCount());
-  totals.set_held_out_count(group.validation.GetRatingCount());
+  totals.set_held_out_count(group.evaluated_pair_count);
   totals.set_overlapping_validation_pair_count(group.overlapping_validation_pair_count);
   context.AddTotals(totals);
 }
@@ -75,7 +75,7 @@ GroupedRatings GroupRatings(ReceivedRatings previous, RoundContext& context, Rou
   facts.summary.input_row_count = input.totals.input_row_count();
   facts.summary.skipped_row_count = input.totals.skipped_row_count();
   facts.read_totals = input.totals;
-  CheckRowCounts(input.totals, facts.summary.columns, previous.has_validation_time);
+  CheckRowCounts(input.totals, facts.summary.columns, facts.summary.has_validation_time);
   facts.content_digest = input.totals.content_digest();
   facts.summary.rows_per_day = SummarizeDays(input.totals.day_bins());
   facts.summary.ratings_per_day = SummarizeDays(input.totals.rating_day_bins());
