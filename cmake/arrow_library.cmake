@@ -3,6 +3,9 @@ file(GLOB arrow_sources CONFIGURE_DEPENDS src/io/sources/*.cc src/io/export/*.cc
 add_library(dsgd_arrow_code STATIC ${arrow_sources})
 dsgd_group_sources(dsgd_arrow_code ${arrow_sources})
 target_link_libraries(dsgd_arrow_code PUBLIC dsgd_io dsgd_storage Arrow::arrow_shared Parquet::parquet_shared)
+# The AWS SDK that Arrow loads; see src/io/sources/s3_http_client.h.
+find_library(AWS_CORE_LIBRARY aws-cpp-sdk-core REQUIRED)
+target_link_libraries(dsgd_arrow_code PRIVATE ${AWS_CORE_LIBRARY} CURL::libcurl)
 
 add_library(dsgd_arrow MODULE src/io/arrow_library_impl.cc)
 target_link_libraries(dsgd_arrow PRIVATE dsgd_arrow_code)

@@ -47,14 +47,31 @@ class S3Server:
         with self.file_system.open_output_stream(f"{BUCKET}/{key}", compression=None) as stream:
             stream.write(content)
 
+    def read_objects(self, prefix):
+        return read_tree(f"{BUCKET}/{prefix}", self.file_system)
+
+
+def read_tree(directory, file_system=None):
+    """Return the content of each file below `directory`, by relative path."""
+    file_system = file_system or pyarrow.fs.LocalFileSystem()
+    selector = pyarrow.fs.FileSelector(str(directory), recursive=True, allow_not_found=True)
+    return {
+        entry.path.removeprefix(f"{directory}/"): file_system.open_input_file(entry.path).read()
+        for entry in file_system.get_file_info(selector)
+        if entry.is_file
+    }
+
 
 def make_error_reply(status, code):
     return status, f"<Error><Code>{code}</Code><Message>{code}</Message></Error>".encode()
 
 
 @contextlib.contextmanager
-def run_proxy(server, intercept, tls_context=None):
+def run_proxy(server, intercept, tls_context=None, relay=lambda request, forward: forward()):
     """Forward requests to `server`, except when intercept(method, path) returns (status, body).
+
+    `relay` returns the bytes that the client receives before its connection is closed. It gets the
+    request handler, and a function that forwards the request and returns the server's raw reply.
 
     Yields the environment for a process that uses the proxy.
     """
@@ -82,15 +99,19 @@ def run_proxy(server, intercept, tls_context=None):
                 self.end_headers()
                 self.wfile.write(b"" if self.command == "HEAD" else reply[1])
                 return
+            self.wfile.write(relay(self, lambda: self.fetch_reply(body)))
+
+        def fetch_reply(self, body):
             with contextlib.closing(http.client.HTTPConnection("127.0.0.1", server.port)) as target:
                 target.request(self.command, self.path, body or None, dict(self.headers))
                 response = target.getresponse()
-                self.send_response_only(response.status)
-                for name, value in response.getheaders():
-                    if name.lower() != "transfer-encoding":
-                        self.send_header(name, value)
-                self.end_headers()
-                self.wfile.write(response.read())
+                headers = "".join(
+                    f"{name}: {value}\r\n"
+                    for name, value in response.getheaders()
+                    if name.lower() != "transfer-encoding"
+                )
+                status_line = f"HTTP/1.0 {response.status} {response.reason}\r\n"
+                return f"{status_line}{headers}\r\n".encode("latin-1") + response.read()
 
         def log_message(self, *arguments):
             pass

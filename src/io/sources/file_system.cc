@@ -12,6 +12,7 @@
 #include <deque>
 #include <mutex>
 
+#include "io/sources/s3_http_client.h"
 #include "io/sources/s3_retry_strategy.h"
 
 namespace dsgd {
@@ -68,6 +69,7 @@ std::shared_ptr<arrow::fs::FileSystem> CreateS3FileSystem() {
     global_options.install_sigpipe_handler = true;
     ThrowIfFailed(arrow::fs::InitializeS3(global_options), "initializing S3");
   }
+  InstallS3HttpClient();
 
   auto options = arrow::fs::S3Options::Defaults();
   options.region = GetEnvironmentValue({"AWS_REGION", "AWS_DEFAULT_REGION"});
