@@ -11,6 +11,7 @@
 #include "coordinator/catalog/version_catalog.h"
 #include "coordinator/membership/membership.h"
 #include "coordinator/membership/node_registry.h"
+#include "coordinator/membership/resignation_policy.h"
 #include "coordinator/run/job_run.h"
 
 namespace dsgd {
@@ -42,6 +43,7 @@ class Coordinator::State {
         speeds(snapshot),
         context{loop, executor, store, membership, blobs, speeds},
         nodes(context, network.GetLocalAddress(), snapshot, meta_names),
+        resignations(context, network.GetLocalAddress(), snapshot),
         versions(loop, store, blobs, snapshot),
         transfers(loop, store, membership, blobs, versions, snapshot),
         jobs(context, versions, transfers, snapshot, [this] { WakeWaiters(); }),
@@ -136,6 +138,7 @@ class Coordinator::State {
   WorkerSpeeds speeds;
   CoordinatorContext context;
   NodeRegistry nodes;
+  ResignationPolicy resignations;
   VersionCatalog versions;
   TransferQueue transfers;
   JobQueue jobs;

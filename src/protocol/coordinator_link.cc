@@ -77,16 +77,17 @@ void CoordinatorLink::SetJoiningReasonSource(std::function<std::string()> get_re
 
 void CoordinatorLink::DiscoverLeader() {
   const Duration age = loop_.GetTime() - confirmed_at_;
-  if (!stream_ || age > (is_relayed_ ? kMaxDiscoveryInterval : kDiscoveryDelay)) {
+  if (!stream_ || is_unrecorded_ || age > (is_relayed_ ? kMaxDiscoveryInterval : kDiscoveryDelay)) {
     const auto stalled = network_.ListStalledPeers(Channel::kHeartbeat, kHeartbeatInterval / 2);
     for (const Address& address : meta_addresses_) {
       if (std::ranges::count(stalled, address) == 0) SendHello({address});
     }
   }
-  loop_.PostAfter(is_relayed_ ? kMaxDiscoveryInterval
-                              : std::clamp(age / kDiscoveryBackoffDivisor, kHeartbeatInterval,
-                                           kMaxDiscoveryInterval),
-                  scope_.Bind([this] { DiscoverLeader(); }));
+  loop_.PostAfter(
+      is_relayed_ && !is_unrecorded_
+          ? kMaxDiscoveryInterval
+          : std::clamp(age / kDiscoveryBackoffDivisor, kHeartbeatInterval, kMaxDiscoveryInterval),
+      scope_.Bind([this] { DiscoverLeader(); }));
 }
 
 void CoordinatorLink::SendHello(const LinkRoute& route) {
@@ -124,6 +125,8 @@ void CoordinatorLink::ReceiveReply(const LinkRoute& route, const Packet& packet)
   }
   confirmed_at_ = std::max(confirmed_at_, node_time);
   is_relayed_ |= !route.relay.empty();
+  if (std::exchange(is_unrecorded_, reply.is_unrecorded()) && !is_unrecorded_)
+    DisconnectOtherMetaNodes();
   SendHeartbeat(route, reply.leader_time());
   if (!is_new_session) return;
   for (const auto& [topic, handler] : handlers_) {
@@ -135,6 +138,10 @@ void CoordinatorLink::StartSession(const LinkRoute& route) {
   leader_ = route.peer;
   is_relayed_ = false;
   stream_.emplace(loop_, router_, Channel::kToCoordinator, session_, route);
+  DisconnectOtherMetaNodes();
+}
+
+void CoordinatorLink::DisconnectOtherMetaNodes() {
   for (const Address& address : meta_addresses_) {
     if (address == leader_) continue;
     network_.Disconnect(address, Channel::kHeartbeat);

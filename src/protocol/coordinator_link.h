@@ -57,6 +57,7 @@ class CoordinatorLink {
   void SendHeartbeat(const LinkRoute& route, int64_t leader_time);
   void ReceiveReply(const LinkRoute& route, const Packet& packet);
   void StartSession(const LinkRoute& route);
+  void DisconnectOtherMetaNodes();
   void ReceivePayload(Packet packet);
 
   const NodeIdentity identity_;
@@ -71,6 +72,7 @@ class CoordinatorLink {
   SessionId session_;
   std::optional<PayloadStream> stream_;  // Set from the first session on.
   bool is_relayed_ = false;              // A reply of this session has come through a relay.
+  bool is_unrecorded_ = false;           // As in the last HeartbeatReply.
   TimePoint confirmed_at_;  // When this node sent the newest packet that the leader answered.
   CallbackScope scope_;
 };

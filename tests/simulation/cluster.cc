@@ -76,7 +76,8 @@ std::string SimulatedCluster::AddNode(NodeRole role) {
       .failure_domain = is_meta ? name : std::to_string(host % scenario.domain_count),
       .address = name,
       .http_address = name,
-      .thread_count = scenario.thread_count};
+      .thread_count = scenario.thread_count,
+      .memory_limit_bytes = scenario.memory_limit_bytes};
   if (const std::vector<double>& counts = scenario.cpu_counts; !counts.empty()) {
     identity.capacity.cpu_count = counts[names.size() % counts.size()];
   }

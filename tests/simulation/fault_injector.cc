@@ -91,6 +91,18 @@ void FaultInjector::CutOffFor(const Names& workers, const Names& others, Duratio
             /*may_be_one_way=*/false);
 }
 
+void FaultInjector::CutOffMetaNodeFor(const std::string& meta_node, const Names& workers,
+                                      Duration duration) {
+  has_injected_fault_ = true;
+  failures_.AddLinkFailure(meta_node, simulator_.GetTime() + duration);
+  Partition({meta_node}, workers, simulator_.GetTime() + duration, /*may_be_one_way=*/false);
+}
+
+void FaultInjector::AddWorker() {
+  cluster_.StartProcess(cluster_.AddNode(NodeRole::kWorker));
+  failures_.AddUnavailability(cluster_.worker_names.back(), simulator_.GetTime());
+}
+
 void FaultInjector::Fire(FaultPlan fault, const std::string& name) {
   failures_.Update();
   std::string worker = DrawElement(simulator_, cluster_.worker_names);
@@ -139,8 +151,7 @@ bool FaultInjector::Inject(FaultKind kind, const std::string& worker) {
     case FaultKind::kDrain:
       return Drain(worker);
     case FaultKind::kJoin:
-      cluster_.StartProcess(cluster_.AddNode(NodeRole::kWorker));
-      failures_.AddUnavailability(cluster_.worker_names.back(), simulator_.GetTime());
+      AddWorker();
       break;
     case FaultKind::kSlowWorker:
       if (!cluster_.IsRunning(worker)) return false;
@@ -169,6 +180,10 @@ bool FaultInjector::Inject(FaultKind kind, const std::string& worker) {
     case FaultKind::kRowBitFlip:
       ++due_row_flip_count_;
       break;
+    case FaultKind::kLeaderIsolation:
+      return IsolateLeader(worker);
+    case FaultKind::kFailingLinks:
+      return BreakLinksInSequence(worker);
   }
   return true;
 }
@@ -215,6 +230,30 @@ bool FaultInjector::BreakLink(const std::string& worker) {
   return true;
 }
 
+bool FaultInjector::IsolateLeader(const std::string& worker) {
+  const std::string leader = cluster_.GetLeaderName();
+  if (leader.empty() || !CanFail({leader})) return false;
+  const size_t worker_count = cluster_.worker_names.size();
+  const Names workers = DrawNeighbours(
+      worker, simulator_.DrawBool(0.5) ? worker_count : 1 + simulator_.DrawInteger(worker_count));
+  CutOffMetaNodeFor(leader, workers, DrawEndTime() - simulator_.GetTime());
+  return true;
+}
+
+bool FaultInjector::BreakLinksInSequence(const std::string& worker) {
+  if (!CanFail({worker})) return false;
+  const Names peers = ListOthers(DrawNeighbours(worker, 4), {worker});
+  const Duration interval = simulator_.DrawDuration(4s);
+  const TimePoint ends_at = DrawEndTime() + interval * std::ssize(peers);
+  AddWorkerFailures({worker}, ends_at);
+  recovery_time_ = std::max(recovery_time_, ends_at);
+  for (TimePoint time = simulator_.GetTime(); const std::string& peer : peers) {
+    simulator_.Schedule(time, [=, this] { Partition({worker}, {peer}, ends_at); });
+    time += interval;
+  }
+  return true;
+}
+
 bool FaultInjector::PartitionMinority(const std::string& worker) {
   const size_t max_count = cluster_.scenario.limits_failures ? 2 : cluster_.worker_names.size();
   const Names workers = DrawNeighbours(worker, 1 + simulator_.DrawInteger(max_count));
@@ -243,14 +282,19 @@ bool FaultInjector::Drain(const std::string& worker) {
 
 bool FaultInjector::StallDisk(const std::string& name) {
   if (!cluster_.IsRunning(name)) return false;
-  const TimePoint ends_at = DrawEndTime();
+  StallDiskFor(name, DrawEndTime() - simulator_.GetTime());
+  return true;
+}
+
+void FaultInjector::StallDiskFor(const std::string& name, Duration duration) {
+  has_injected_fault_ = true;
+  const TimePoint ends_at = simulator_.GetTime() + duration;
   failures_.AddUnavailability(name, ends_at + kDiskProbeTime);
   cluster_.FindProcess(name)->disk_executor.Pause();
   ScheduleRecovery(ends_at, [this, name] {
     if (SimulatedCluster::Process* process = cluster_.FindProcess(name))
       process->disk_executor.Resume();
   });
-  return true;
 }
 
 bool FaultInjector::CorruptDisk(const std::string& name) {

@@ -36,6 +36,11 @@ class FaultInjector {
   void PauseFor(const std::string& worker, Duration duration);
   void CutOffFor(const std::vector<std::string>& workers, const std::vector<std::string>& others,
                  Duration duration);
+  // It is one failure, that of `meta_node`, however many `workers` there are.
+  void CutOffMetaNodeFor(const std::string& meta_node, const std::vector<std::string>& workers,
+                         Duration duration);
+  void StallDiskFor(const std::string& name, Duration duration);
+  void AddWorker();
   // Delays every packet that `worker` sends from now on.
   void DelayLinks(const std::string& worker, Duration delay);
 
@@ -59,6 +64,8 @@ class FaultInjector {
   bool CrashWorkers(const Names& names);
   bool Isolate(const std::string& worker);
   bool BreakLink(const std::string& worker);
+  bool IsolateLeader(const std::string& worker);
+  bool BreakLinksInSequence(const std::string& worker);
   bool PartitionMinority(const std::string& worker);
   bool Drain(const std::string& worker);
   bool StallDisk(const std::string& name);

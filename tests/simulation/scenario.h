@@ -55,6 +55,9 @@ enum class FaultKind : uint8_t {
   kPowerCut,
   kControlPlanePartition,  // No worker reaches the leader, or any meta node.
   kRowBitFlip,
+  // Scenario::Draw does not select these two. Each is one failure.
+  kLeaderIsolation,  // The leader loses its links to some or all workers.
+  kFailingLinks,     // One worker loses its links to the other workers, one after another.
 };
 inline constexpr std::array kFaultNames = {"leader crash",
                                            "leader pause",
@@ -74,7 +77,9 @@ inline constexpr std::array kFaultNames = {"leader crash",
                                            "three neighbours crash",
                                            "power cut",
                                            "control plane partition",
-                                           "row bit flip"};
+                                           "row bit flip",
+                                           "leader isolation",
+                                           "failing links"};
 
 struct FaultPlan {
   FaultKind kind;
@@ -97,6 +102,7 @@ struct Scenario {
   uint32_t domain_count = 1;
   uint32_t workers_per_host = 1;  // With more, the workers are named "host-H:INDEX".
   uint32_t thread_count = 1;
+  uint64_t memory_limit_bytes = UINT64_MAX;
   uint64_t segment_cache_bytes = UINT64_MAX;
   // By worker, repeated as needed. If empty, the speeds are unknown.
   std::vector<double> cpu_counts;

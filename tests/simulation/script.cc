@@ -63,15 +63,35 @@ Json Script::WaitForJob() const {
   return history.jobs.begin()->second.final_status;
 }
 
-Json Script::GetStatus() const {
-  const auto status = std::make_shared<std::optional<Json>>();
+Json Script::CallLeader(const std::function<void(Coordinator&, Coordinator::Reply)>& call) const {
+  const auto reply = std::make_shared<std::optional<Json>>();
   WaitUntil([&] { return !cluster.GetLeaderName().empty(); }, "a leader");
-  cluster.FindProcess(cluster.GetLeaderName())
-      ->leader->coordinator.WaitForJob(
-          history.jobs.begin()->first, 0, 0s,
-          [status](const CoordinatorResult& result) { *status = std::get<Json>(result); });
-  WaitUntil([&] { return status->has_value(); }, "a status");
-  return **status;
+  call(cluster.FindProcess(cluster.GetLeaderName())->leader->coordinator,
+       [reply](const CoordinatorResult& result) { *reply = std::get<Json>(result); });
+  WaitUntil([&] { return reply->has_value(); }, "a reply");
+  return **reply;
+}
+
+Json Script::GetStatus() const {
+  return CallLeader([&](Coordinator& coordinator, Coordinator::Reply reply) {
+    coordinator.WaitForJob(history.jobs.begin()->first, 0, 0s, std::move(reply));
+  });
+}
+
+Json Script::GetClusterStatus() const { return CallLeader(&Coordinator::DescribeCluster); }
+
+std::vector<std::string> Script::ListFewestReplicas() const {
+  const Placement& placement = history.state.placement();
+  std::optional<std::vector<std::string>> fewest;
+  for (const auto& segment : placement.segments()) {
+    std::vector<std::string> names;
+    for (const Member& member : segment.members()) {
+      if (member.stage() == Member::IN_SYNC)
+        names.push_back(GetNode(placement, member.node()).name());
+    }
+    if (!fewest || names.size() < fewest->size()) fewest = std::move(names);
+  }
+  return fewest.value_or(std::vector<std::string>());
 }
 
 std::vector<std::string> Script::ListMembers(int segment) const {

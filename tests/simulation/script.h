@@ -23,8 +23,12 @@ struct Script {
   // Returns the final status.
   Json WaitForJob() const;
 
+  Json CallLeader(const std::function<void(Coordinator&, Coordinator::Reply)>& call) const;
   // Returns the status as the leader reports it.
   Json GetStatus() const;
+  Json GetClusterStatus() const;
+  // Returns the workers with an in-sync replica of the segment that has the fewest.
+  std::vector<std::string> ListFewestReplicas() const;
   std::vector<std::string> ListMembers(int segment) const;
   std::vector<std::string> ListNodes() const;
 

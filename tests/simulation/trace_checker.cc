@@ -488,8 +488,13 @@ void TraceChecker::CheckRestart(const RunState& previous) {
     const bool has_faulty_worker =
         std::ranges::any_of(previous.placement().nodes(),
                             [&](const auto& node) { return !failures_.IsAvailable(node.name()); });
-    return record_.Require(has_faulty_worker || failure_count + failures_.CountDiskFailures() > 0,
-                           "P4: ingest restarts without a failure");
+    const size_t worker_count = cluster_.worker_names.size();
+    const bool may_lack_memory = cluster_.scenario.memory_limit_bytes != UINT64_MAX &&
+                                 (std::cmp_less(previous.placement().nodes_size(), worker_count) ||
+                                  worker_count > cluster_.scenario.worker_count);
+    return record_.Require(
+        has_faulty_worker || may_lack_memory || failure_count + failures_.CountDiskFailures() > 0,
+        "P4: ingest restarts without a failure");
   }
   record_.CountPath("restart beyond the tolerated failures");
   record_.Require(failure_count >= failures_.GetExpectedReplicaCount(),

@@ -60,6 +60,7 @@ void BrokenLinkDetector::DetectBrokenLink(const Placement& placement,
                                           Duration min_timeout, TimePoint now) {
   // The node with the most broken links is excluded; of two, the one that does not answer.
   std::map<std::string, int> scores;
+  std::map<std::string, std::set<std::string>> peers;  // The other ends of each node's links.
   Duration longest_stall{};
   recent_stall_ = recent_stall_ * kRetainedStallPerMille / 1000;
   for (int index = 0; index < placement.nodes_size(); ++index) {
@@ -74,8 +75,11 @@ void BrokenLinkDetector::DetectBrokenLink(const Placement& placement,
     for (const auto& [peer, start_time] : stalls->second.start_times) {
       if (!is_reachable(peer)) continue;
       longest_stall = std::max(longest_stall, stalls->second.reported_at - start_time);
+      const std::string& peer_name = GetNode(placement, peer).name();
       scores[node.name()] += 2;
-      scores[GetNode(placement, peer).name()] += 3;
+      scores[peer_name] += 3;
+      peers[node.name()].insert(peer_name);
+      peers[peer_name].insert(node.name());
     }
   }
   // On a congested network stalls come and go, so the timeout follows them (journal/scale.md).
@@ -83,14 +87,25 @@ void BrokenLinkDetector::DetectBrokenLink(const Placement& placement,
       {min_timeout, kLinkTimeoutPerWorker * placement.nodes_size(), kStallMargin * recent_stall_});
   if (longest_stall <= std::min(timeout, kMaxLinkTimeout)) return;
   recent_stall_ = longest_stall;
+  // The link of an excluded worker carries no traffic, but still counts against its other end.
+  std::set<std::string> suspects;
+  for (const auto& [name, exclusion] : exclusions_) {
+    if (now < exclusion.ends_at && scores.contains(exclusion.peer)) suspects.insert(exclusion.peer);
+  }
   // Excluding a segment's last replica would end the attempt, so the link's other end is preferred.
   for (const uint32_t node : ListLastHolders(placement, is_reachable)) {
     const auto score = scores.find(GetNode(placement, node).name());
     if (score != scores.end()) score->second -= 2;
+    suspects.erase(GetNode(placement, node).name());
   }
+  for (const std::string& suspect : suspects) scores[suspect] += 2 + 3;
   const std::string& name =
       std::ranges::max_element(scores, {}, &decltype(scores)::value_type::second)->first;
+  for (auto& [other_name, other] : exclusions_) {
+    if (other.peer == name) other.ends_at = std::min(other.ends_at, now);
+  }
   Exclusion& exclusion = exclusions_[name];
+  exclusion.peer = peers[name].size() == 1 ? *peers[name].begin() : "";
   exclusion.duration = std::clamp(2 * exclusion.duration, kFirstExclusion, kMaxExclusion);
   exclusion.ends_at = now + exclusion.duration;
   spdlog::warn("worker {} has a broken link to another worker and is excluded for {:.0f} s", name,

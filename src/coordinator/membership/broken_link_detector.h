@@ -35,6 +35,7 @@ class BrokenLinkDetector {
   struct Exclusion {
     TimePoint ends_at;
     Duration duration{};
+    std::string peer;  // If only one link had stalled: its other end, which may be the faulty one.
   };
 
   std::map<uint64_t, Stalls> stalls_;  // By the incarnation that reported them.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/proto.h"
@@ -18,6 +19,8 @@ constexpr int kTicksPerRound = 2;
 constexpr Duration kTickInterval = kHeartbeatInterval / kTicksPerRound;
 constexpr int kRetainedPercentPerTick = 99;  // A half-life of 3.5 s.
 constexpr Duration kIsolationDelay = 2s;     // After the sessions have ended.
+// The network forgets a refusal whenever the router closes the stalled stream.
+constexpr Duration kRefusalLifetime = 5s;
 // For nodes that it does not know, a term waits until it is kMinSettleTime old and none has arrived
 // for kQuietTime.
 constexpr Duration kMinSettleTime = 600ms;
@@ -86,6 +89,41 @@ bool Membership::HasLostMostWorkers() const {
     lost_count += !node.is_live && node.session_ended_at < ended_before ? 1 : 0;
   }
   return 2 * lost_count > worker_count && lost_count >= std::min<size_t>(worker_count, 3);
+}
+
+bool Membership::IsExpectedWorker(const NodeIdentity& node) const {
+  return node.role == NodeRole::kWorker && !IsDraining(node.name);
+}
+
+size_t Membership::CountExpectedWorkers() const {
+  return std::ranges::count_if(
+      known_nodes_, [this](const auto& entry) { return IsExpectedWorker(entry.second); });
+}
+
+size_t Membership::CountKnownNodes(NodeRole role) const {
+  return std::ranges::count(std::views::values(known_nodes_), role, &NodeIdentity::role);
+}
+
+std::set<std::string> Membership::ListSilentWorkers(Duration min_age) const {
+  std::set<std::string> names;
+  for (const auto& [name, identity] : known_nodes_) {
+    const auto node = nodes_.find(name);
+    if (!IsExpectedWorker(identity) || (node != nodes_.end() && node->second.is_live)) continue;
+    const TimePoint since = node != nodes_.end() ? node->second.session_ended_at : last_arrival_;
+    if (loop_.GetTime() - since >= min_age && !IsAnnouncementRefused(identity.address))
+      names.insert(name);
+  }
+  return names;
+}
+
+Duration Membership::GetEarlierSilence(const std::string& name) const {
+  return earlier_silences_.contains(name) && !nodes_.contains(name) ? earlier_silences_.at(name)
+                                                                    : Duration();
+}
+
+bool Membership::IsAnnouncementRefused(const Address& address) const {
+  const auto refusal = refusal_times_.find(address);
+  return refusal != refusal_times_.end() && loop_.GetTime() - refusal->second < kRefusalLifetime;
 }
 
 void Membership::Send(const std::string& name, Topic topic, Packet packet) {
@@ -234,6 +272,8 @@ void Membership::AnnounceTerm() {
   for (const auto& [name, identity] : known_nodes_) {
     const auto session = sessions_.find(identity.address);
     if (session != sessions_.end() && session->second.is_live) continue;
+    if (network_.IsRefused(identity.address, Channel::kHeartbeatReply))
+      refusal_times_[identity.address] = last_tick_;
     const std::optional<LinkRoute> route = FindRelayedRoute(identity);
     router_.Send(route.value_or(LinkRoute{identity.address}), Channel::kHeartbeatReply, packet);
     if (route) relayed_addresses.push_back(&identity.address);
@@ -254,6 +294,7 @@ void Membership::SendReply(const Session& session, const LinkRoute& route) {
   reply.set_leader_time(loop_.GetTime().time_since_epoch().count());
   reply.set_received_payload_count(session.stream.GetReceivedCount());
   reply.set_relay(session.stream.GetRelay());
+  reply.set_is_unrecorded(is_recorded_ && !is_recorded_(session.identity));
   router_.Send(route, Channel::kHeartbeatReply, {reply.SerializeAsString()});
 }
 
@@ -316,6 +357,7 @@ NodeRecord* Membership::ConfirmSession(const Address& sender, uint64_t term, uin
   if (session.is_live) return &node;
   if (node.is_live) EndSession(node.identity.address);  // The node has moved to a new address.
   session.is_live = true;
+  refusal_times_.erase(sender);
   const TimePoint now = loop_.GetTime();
   if (is_first) {
     node.last_heard = started_at_;
@@ -328,6 +370,7 @@ NodeRecord* Membership::ConfirmSession(const Address& sender, uint64_t term, uin
       age < kMaxFailureTimeout;
   AddKnownNode(session.identity);
   const bool is_meta = session.identity.role == NodeRole::kMeta;
+  if (!is_meta) last_session_change_ = now;
   node = {.identity = session.identity,
           .is_live = true,
           .is_draining = draining_names_.contains(session.identity.name),
@@ -347,6 +390,7 @@ void Membership::EndSession(const Address& address) {
   node.is_live = false;
   are_relay_groups_stale_ = true;
   node.session_ended_at = loop_.GetTime();
+  if (node.identity.role == NodeRole::kWorker) last_session_change_ = node.session_ended_at;
   NotifyHandlers(node);
 }
 

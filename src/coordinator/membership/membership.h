@@ -2,6 +2,7 @@
 // detector.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -32,6 +33,20 @@ class Membership final : public MembershipView {
   // Then this leader may be the one that is cut off.
   bool HasLostMostWorkers() const;
 
+  // Returns the known workers that are not draining, with or without a session.
+  size_t CountExpectedWorkers() const;
+  size_t CountKnownNodes(NodeRole role) const;
+  // Returns the expected workers that have had no session for `min_age`, and whose processes are
+  // not known to have ended.
+  std::set<std::string> ListSilentWorkers(Duration min_age) const;
+  // For how long earlier leaders had not heard a worker. It is 0 once the worker has had a session.
+  void SetEarlierSilence(const std::string& name, Duration silence) {
+    earlier_silences_[name] = silence;
+  }
+  Duration GetEarlierSilence(const std::string& name) const;
+  // Returns when a worker's session last started or ended, or else the start of the term.
+  TimePoint GetLastSessionChange() const { return last_session_change_; }
+
   // May be called before the node has a session. The caller persists the setting.
   void SetDraining(const std::string& name, bool is_draining);
   bool IsDraining(const std::string& name) const { return draining_names_.contains(name); }
@@ -42,11 +57,13 @@ class Membership final : public MembershipView {
   // has had the failure timeout to start one. A node that starts a session becomes known.
   void AddKnownNode(const NodeIdentity& identity);
   void RemoveKnownNode(const std::string& name) { known_nodes_.erase(name); }
+  // A node for which `is_recorded` returns false keeps looking for a newer leader.
+  void SetRecordCheck(std::function<bool(const NodeIdentity&)> is_recorded) {
+    is_recorded_ = std::move(is_recorded);
+  }
   // Whether the host at `address` refuses the term's announcement, since the node's process has
   // ended.
-  bool IsAnnouncementRefused(const Address& address) const {
-    return network_.IsRefused(address, Channel::kHeartbeatReply);
-  }
+  bool IsAnnouncementRefused(const Address& address) const;
   // Returns a number that is higher than any that an earlier call returned in this term.
   uint64_t TakeSequenceNumber() { return ++sequence_number_; }
 
@@ -68,6 +85,7 @@ class Membership final : public MembershipView {
   void UpdateFailureTimeout(TimePoint now, Duration own_delay);
   void UpdateSettlement(TimePoint now);
   std::vector<const NodeIdentity*> ListAwaitedNodes() const;
+  bool IsExpectedWorker(const NodeIdentity& node) const;
   void StartRound();
   // Returns no route if the node has no relays.
   std::optional<LinkRoute> FindRelayedRoute(const NodeIdentity& node) const;
@@ -92,12 +110,16 @@ class Membership final : public MembershipView {
   std::map<std::string, NodeRecord> nodes_;
   std::map<Address, Session> sessions_;
   std::set<std::string> draining_names_;
+  std::map<std::string, Duration> earlier_silences_;
+  std::map<Address, TimePoint> refusal_times_;  // Of the last refused announcement.
   uint64_t sequence_number_ = 0;
   uint64_t tick_count_ = 0;
   uint64_t round_ = 0;
   const TimePoint started_at_;
   TimePoint last_tick_;
   TimePoint last_arrival_;  // Of a node that had no session in this term.
+  TimePoint last_session_change_ = started_at_;
+  std::function<bool(const NodeIdentity&)> is_recorded_;
   bool is_settled_ = false;
   Duration own_delay_{};  // The longest time for which this process did not run, decaying.
   Duration failure_timeout_;

@@ -66,6 +66,11 @@ NodeRegistry::NodeRegistry(const CoordinatorContext& context, Address leader_add
     nodes_[node.name] = node;
     if (!node.address.empty()) context_.membership.AddKnownNode(node);
     context_.membership.SetDraining(node.name, record.at("is_draining"));
+    committed_addresses_[node.name] = node.address;
+  });
+  context_.membership.SetRecordCheck([this](const NodeIdentity& node) {
+    const auto entry = committed_addresses_.find(node.name);
+    return entry != committed_addresses_.end() && entry->second == node.address;
   });
   Tick();
 }
@@ -94,6 +99,7 @@ void NodeRegistry::RemoveNode(const std::string& name) {
                 "only a dead worker can be removed, but {} is {}", name, state);
   }
   nodes_.erase(name);
+  committed_addresses_.erase(name);
   context_.membership.RemoveKnownNode(name);
   context_.store.Commit({{kNodePrefix + name, std::nullopt}}, [] {});
   context_.membership.SetDraining(name, false);
@@ -165,6 +171,7 @@ void NodeRegistry::Tick() {
 
 void NodeRegistry::RecordNewProcesses() {
   std::vector<MetaWrite> writes;
+  std::map<std::string, Address> addresses;
   for (const auto& [name, record] : context_.membership.GetNodes()) {
     if (!record.is_live && !nodes_.contains(name)) continue;  // It may have been removed.
     NodeIdentity& node = nodes_[name];
@@ -172,8 +179,14 @@ void NodeRegistry::RecordNewProcesses() {
       continue;
     node = record.identity;
     writes.push_back(EncodeNode(node, record.is_draining));
+    addresses[name] = node.address;
   }
   CommitInBatches(context_.store, writes);
+  if (!addresses.empty()) {
+    context_.store.Commit({}, scope_.Bind([this, addresses] {
+      for (const auto& [name, address] : addresses) committed_addresses_[name] = address;
+    }));
+  }
   UpdateClusterSize();
 }
 

@@ -15,6 +15,7 @@ class NodeRegistry {
  public:
   NodeRegistry(const CoordinatorContext& context, Address leader_address,
                const KeyValueMap& snapshot, const std::vector<std::string>& meta_names);
+  ~NodeRegistry() { context_.membership.SetRecordCheck({}); }
 
   // Throws kNotFound for an unknown node.
   void SetDraining(const std::string& name, bool is_draining);
@@ -42,6 +43,7 @@ class NodeRegistry {
   CoordinatorContext context_;
   Address leader_address_;
   std::map<std::string, NodeIdentity> nodes_;
+  std::map<std::string, Address> committed_addresses_;  // By name.
   CallbackScope scope_;
 };
 

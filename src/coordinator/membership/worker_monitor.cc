@@ -80,6 +80,26 @@ uint64_t WorkerMonitor::GetMinMemoryBytes() const {
   return bytes;
 }
 
+size_t WorkerMonitor::CountExpectedWorkers() const {
+  return membership_.CountExpectedWorkers() -
+         std::ranges::count_if(membership_.GetNodes(), [this](const auto& entry) {
+           const NodeRecord& node = entry.second;
+           return node.is_live && !node.is_draining &&
+                  failed_incarnations_.contains(node.identity.incarnation);
+         });
+}
+
+bool WorkerMonitor::MayGainWorkers() const {
+  return ListHealthyRecords().size() < CountExpectedWorkers() ||
+         membership_.CountExpectedWorkers() > initial_worker_count_;
+}
+
+void WorkerMonitor::ReinstateWorkers() {
+  slow_incarnations_.clear();
+  suspended_incarnations_.clear();
+  backoff_ = {};
+}
+
 bool WorkerMonitor::HasLittleMemory(const NodeRecord& node) const {
   const auto get_limit = [](const NodeRecord& record) {
     return static_cast<double>(record.identity.memory_limit_bytes);

@@ -47,11 +47,19 @@ class WorkerMonitor final : public WorkerView {
   bool IsRefusing(const Node& node) const override {
     return membership_.IsAnnouncementRefused(node.address());
   }
+  Duration GetEarlierSilence(const Node& node) const override {
+    return membership_.GetEarlierSilence(node.name());
+  }
   ReplicaContent GetContent(const Node& node, uint32_t segment,
                             const Member& member) const override;
 
   std::vector<Node> ListHealthyWorkers() const override;
   uint64_t GetMinMemoryBytes() const override;
+  size_t CountExpectedWorkers() const override;
+  bool MayGainWorkers() const override;
+  TimePoint GetLastSessionChange() const override { return membership_.GetLastSessionChange(); }
+  // Makes slow workers, and those in a backoff period, healthy again.
+  void ReinstateWorkers();
 
   // Excludes, for a time, one end of a link that has stalled although both ends are alive.
   // Call it every 100 ms.
@@ -74,6 +82,7 @@ class WorkerMonitor final : public WorkerView {
   const Membership& membership_;
   const WorkerSpeeds& speeds_;
   const uint32_t replica_count_;
+  const size_t initial_worker_count_ = membership_.CountExpectedWorkers();
   std::map<uint64_t, Status> statuses_;  // By incarnation.
   BrokenLinkDetector link_detector_;
   RejoinBackoff backoff_;

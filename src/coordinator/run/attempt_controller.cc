@@ -102,7 +102,7 @@ AttemptStep AttemptController::AwaitIngest(const RunState& state, TimePoint now)
 std::optional<AttemptEnd> AttemptController::CheckForStraggler(const RunState& state,
                                                                TimePoint now) const {
   if (workers_.CountSlowWorkers() != 1 || now - created_at_ >= kMaxRestartAge ||
-      !state.placement().slot_moves().empty() ||
+      !state.placement().slot_moves().empty() || state.insufficient_worker_count() > 0 ||
       state.restore().step() == proto::job::RestoreOrder::LOAD) {
     return std::nullopt;
   }
@@ -122,21 +122,29 @@ NewPlacement AttemptController::PlaceStandbys(RunState state) const {
   return {std::move(state)};
 }
 
-PlacementPlan AttemptController::PlanNextPlacement(const RunState& state) const {
+PlacementPlan AttemptController::PlanNextPlacement(const RunState& state,
+                                                   bool retains_replicas) const {
   const Placement& placement = state.placement();
   std::vector<NodeHealth> health;
   for (const Node& node : placement.nodes()) health.push_back(workers_.GetHealth(node));
   const SlotPlanner slots(placement, workers_);
   const bool may_build = state.timer() == RunState::INGEST;
-  return PlanPlacement({.current = placement,
-                        .ring = state.ring(),
-                        .health = health,
-                        .replica_count = spec_.replica_count,
-                        .get_content = [&](uint32_t segment, const Member& member) {
-                          if (may_build) return slots.GetContent(segment, member);
-                          return workers_.GetContent(GetNode(placement, member.node()), segment,
-                                                     member);
-                        }});
+  return PlanPlacement(
+      {.current = placement,
+       .ring = state.ring(),
+       .health = health,
+       .replica_count = spec_.replica_count,
+       .get_content =
+           [&](uint32_t segment, const Member& member) {
+             if (may_build) return slots.GetContent(segment, member);
+             return workers_.GetContent(GetNode(placement, member.node()), segment, member);
+           },
+       .may_retain =
+           [&](uint32_t node) {
+             return retains_replicas && !workers_.IsRefusing(GetNode(placement, node));
+           },
+       .has_memory_for =
+           [&](size_t load) { return HasMemoryForReplicas(spec_, state, workers_, load); }});
 }
 
 // A replica that is lost afterwards is a failure like one during training, so the first pass need
@@ -163,7 +171,13 @@ AttemptStep AttemptController::UpdatePlacement(const RunState& state, bool are_r
   const bool is_reassigned =
       is_ingesting_ &&
       SlotPlanner(state.placement(), workers_).AssignMissingSegments(*next.mutable_placement());
-  PlacementPlan plan = PlanNextPlacement(next);
+  PlacementPlan plan = PlanNextPlacement(
+      next, are_replicas_needed && !is_ingesting_ && spec_.replica_count > kToleratedFailureCount);
+  if (const std::optional<AttemptWait> wait = outages_.AwaitReplacements(plan, now.time)) {
+    waiting_reason_ = wait->reason;
+  } else if (!plan.retaining_segments.empty()) {
+    plan = PlanNextPlacement(next);
+  }
   plan.is_changed |= is_reassigned;
   plan.removes_failed_member |= is_reassigned;
   const bool has_unreachable_segment = !plan.unreachable_segments.empty();
@@ -174,7 +188,7 @@ AttemptStep AttemptController::UpdatePlacement(const RunState& state, bool are_r
   if (state.timer() == RunState::INGEST) {
     is_replicated_ = HasEverySegmentBeenReplicated(state) ||
                      (!is_ingesting_ && !plan.is_changed && !plan.has_unfinished_member &&
-                      !has_unreachable_segment);
+                      !has_unreachable_segment && plan.retaining_segments.empty());
   }
   if (are_replicas_needed && plan.has_lost_segment)
     return AttemptEnd{"every replica of a segment was lost"};
@@ -184,7 +198,7 @@ AttemptStep AttemptController::UpdatePlacement(const RunState& state, bool are_r
     if (!are_replicas_needed) return {};
     return outages_.AwaitSegments(state, plan.unreachable_segments, now);
   }
-  if (!plan.is_changed) return {};
+  if (!plan.is_changed || outages_.AreWorkersReconnecting(state.placement(), now.time)) return {};
   Duration batch_time =
       std::max(kRepairBatchTime, kRepairBatchTimePerNode * plan.next.nodes_size());
   // The first pass waits for the slowest copy, so a generation for the faster ones saves no time.

@@ -44,7 +44,7 @@ class AttemptController {
   std::optional<AttemptEnd> CheckForStraggler(const RunState& state, TimePoint now) const;
   AttemptStep UpdatePlacement(const RunState& state, bool are_replicas_needed, Instant now);
   NewPlacement PlaceStandbys(RunState state) const;
-  PlacementPlan PlanNextPlacement(const RunState& state) const;
+  PlacementPlan PlanNextPlacement(const RunState& state, bool retains_replicas = false) const;
 
   const JobRunSpec& spec_;
   const WorkerView& workers_;

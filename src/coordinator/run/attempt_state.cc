@@ -76,6 +76,10 @@ std::variant<RunState, JobFailure> EndAttempt(RunState state, const AttemptEnd& 
   state.clear_ring();
   if (end.requires_equal_segments) state.set_requires_equal_segments(true);
   if (end.discards_dataset) state.clear_dataset();
+  if (end.needs_more_workers) {
+    state.set_insufficient_worker_count(
+        std::max(state.insufficient_worker_count(), state.healthy_worker_count()));
+  }
   state.mutable_placement()->clear_segments();
   state.set_finished_sub_epochs(uint64_t{state.epochs_committed()} * ParseSummary(state).grid_size +
                                 uncommitted_sub_epochs);

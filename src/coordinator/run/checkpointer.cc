@@ -11,6 +11,8 @@ using namespace std::chrono_literals;
 constexpr Duration kCheckpointTimeout = 5min;
 // A shard without a copy counts as lost once nothing has progressed for this long.
 constexpr Duration kLostShardTimeout = 30s;
+constexpr Duration kCommitPollInterval = 2s;
+constexpr Duration kCommitStallTimeout = 30s;  // Until the job's status has a waiting reason.
 
 }  // namespace
 
@@ -37,6 +39,7 @@ void Checkpointer::StartPass(const RunState& state, const PassSpec& spec,
   const Duration age = now.time - checkpointed_at_;
   if (spec.is_final) {
     collector_ = ShardCollector(blobs_, spec.index, std::nullopt);
+    commit_polled_at_ = commit_progressed_at_ = now.time;
   } else if (is_unstarted && spec.is_resumable && spec.trained_epoch > 1 &&
              ToSeconds(age) >= interval_seconds_ && (!collector_ || age > kCheckpointTimeout)) {
     checkpointed_at_ = now.time;
@@ -100,8 +103,18 @@ std::optional<uint32_t> Checkpointer::GetSavedPass() const {
   return collector_ ? std::optional(collector_->GetPass()) : std::nullopt;
 }
 
-bool Checkpointer::IsModelStored() const {
-  return collector_ && !collector_->GetPassDigest() && collector_->AreShardsStored();
+bool Checkpointer::IsModelStored() const { return IsCommitting() && collector_->AreShardsStored(); }
+
+bool Checkpointer::PollCommitProgress(TimePoint now) {
+  if (!IsCommitting() || now - commit_polled_at_ < kCommitPollInterval) return false;
+  commit_polled_at_ = now;
+  if (!collector_->UpdateCopyCounts()) return false;
+  commit_progressed_at_ = now;
+  return true;
+}
+
+bool Checkpointer::IsCommitStalled(TimePoint now) const {
+  return IsCommitting() && now - commit_progressed_at_ > kCommitStallTimeout;
 }
 
 }  // namespace dsgd

@@ -47,14 +47,20 @@ class Checkpointer {
   std::optional<uint32_t> GetSavedPass() const;
   // Whether each final shard has a copy, so that the replicas are no longer needed.
   bool IsModelStored() const;
+  // Returns whether the final shards have gained a copy since it last returned true.
+  bool PollCommitProgress(TimePoint now);
+  bool IsCommitStalled(TimePoint now) const;
 
  private:
+  bool IsCommitting() const { return collector_ && !collector_->GetPassDigest(); }
   std::optional<AttemptEnd> ApplyReports(uint32_t pass);
 
   BlobView& blobs_;
   const double interval_seconds_;
   TimePoint checkpointed_at_;
   TimePoint progressed_at_;
+  TimePoint commit_polled_at_;
+  TimePoint commit_progressed_at_;
   std::optional<ShardCollector> collector_;
   proto::run::Checkpoint pending_;  // The one that `collector_` follows, without its shards.
   std::vector<std::pair<std::string, proto::job::SavedShards>> reports_;

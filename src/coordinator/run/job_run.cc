@@ -9,6 +9,7 @@
 
 #include "base/proto.h"
 #include "coordinator/catalog/stored_record.h"
+#include "coordinator/catalog/waiting_reason.h"
 #include "coordinator/membership/worker_monitor.h"
 #include "coordinator/run/attempt_controller.h"
 #include "coordinator/run/attempt_state.h"
@@ -34,7 +35,8 @@ constexpr size_t kMaxFailedWorkerCount = 2;
 
 class DirectoryView final : public BlobView {
  public:
-  explicit DirectoryView(BlobDirectory& blobs) : blobs_(blobs) {}
+  DirectoryView(BlobDirectory& blobs, const Membership& membership)
+      : blobs_(blobs), membership_(membership) {}
 
   bool AreReadable(const std::vector<Digest>& digests) const override {
     return std::ranges::none_of(
@@ -43,6 +45,16 @@ class DirectoryView final : public BlobView {
   bool AreDurable(const std::vector<Digest>& digests) const override {
     return blobs_.AreDurable(digests);
   }
+  std::map<std::string, size_t> CountCopiesByNode(
+      const std::vector<Digest>& digests) const override {
+    std::map<std::string, size_t> counts;
+    for (const Digest& digest : digests) {
+      for (const NodeRecord* holder : blobs_.ListHolders(digest)) ++counts[holder->identity.name];
+    }
+    if (!digests.empty()) return counts;
+    for (const auto& [name, node] : membership_.GetNodes()) counts[name] = blobs_.CountCopies(name);
+    return counts;
+  }
   ReleaseHandle AddReference(std::vector<Digest> digests, bool is_urgent) override {
     return blobs_.AddReference(std::move(digests), is_urgent);
   }
@@ -50,6 +62,7 @@ class DirectoryView final : public BlobView {
 
  private:
   BlobDirectory& blobs_;
+  const Membership& membership_;
 };
 
 }  // namespace
@@ -65,7 +78,7 @@ class JobRun::State {
         spec_(std::make_shared<JobRunSpec>(std::move(spec))),
         on_finished_(std::move(on_finished)),
         state_(DecodeRunState(stored_state)),
-        blobs_(context.blobs),
+        blobs_(context.blobs, context.membership),
         monitor_(context.loop, context.membership, context.speeds, spec_->replica_count),
         checkpointer_(blobs_, spec_->checkpoint_interval_seconds, state_, GetTime()),
         blob_listener_(context.blobs.AddListener([this] {
@@ -91,6 +104,11 @@ class JobRun::State {
         DescribeRun(state_, monitor_, attempt_->counters,
                     pass ? std::optional(pass->spec.index) : std::nullopt, GetInstant().unix_ms);
     status.waiting_reason = attempt_->controller.GetWaitingReason();
+    if (status.waiting_reason.empty() && checkpointer_.IsCommitStalled(GetTime()) &&
+        FindWaitingReason(context_.membership, /*is_committing=*/true).empty()) {
+      status.waiting_reason =
+          "the shards are not reaching three disks; check the workers' disks and links";
+    }
     if (const auto& comparison = attempt_->verdict.comparison) {
       status.comparison = {spec_->gate.previous->number, comparison->user_count, comparison->value,
                            comparison->previous_value, comparison->regression_standard_error};
@@ -99,7 +117,9 @@ class JobRun::State {
   }
 
   size_t CountUnderReplicatedSegments() const {
-    return dsgd::CountUnderReplicatedSegments(state_, monitor_, spec_->replica_count);
+    const size_t worker_count = context_.membership.CountKnownNodes(NodeRole::kWorker);
+    return dsgd::CountUnderReplicatedSegments(state_, monitor_,
+                                              std::min<size_t>(spec_->replica_count, worker_count));
   }
 
  private:
@@ -136,8 +156,6 @@ class JobRun::State {
 
   void RunTick() {
     if (is_finished_) return;
-    // A successor that does not reach these workers either never loses them, so it stays.
-    if (context_.membership.HasLostMostWorkers()) context_.store.Resign();
     monitor_.UpdateBackoffs();
     if (state_.phase() != RunState::WAITING) {
       monitor_.DetectBrokenLinks(state_.placement());
@@ -194,7 +212,7 @@ class JobRun::State {
           .requires_equal_segments = true,
           .discards_dataset = true};
     } else if (report.has_memory_failure() && !monitor_.HasLittleMemory(node)) {
-      if (!failure_) failure_ = {report.memory_failure()};
+      RecordMemoryFailure(report.memory_failure());
     } else if (report.has_memory_failure() || report.has_local_failure()) {
       ExcludeWorker(node, report.memory_failure() + report.local_failure());
     }
@@ -210,13 +228,25 @@ class JobRun::State {
     }
   }
 
+  // It is final only if the attempt had every worker, or the job has waited for the others in vain.
+  void RecordMemoryFailure(const std::string& reason) {
+    monitor_.ReinstateWorkers();
+    const uint32_t worker_count = state_.healthy_worker_count();
+    if (monitor_.ListHealthyWorkers().size() > worker_count ||
+        (monitor_.MayGainWorkers() && worker_count > state_.insufficient_worker_count())) {
+      attempt_->reported_end = {.reason = reason, .needs_more_workers = true};
+    } else if (!failure_) {
+      failure_ = {reason};
+    }
+  }
+
   // The job continues as after a crash, until so many workers fail that the cause is not theirs.
   void ExcludeWorker(const NodeRecord& node, const std::string& reason) {
     spdlog::warn("job {}: worker {} is excluded: {}", spec_->job_id, node.identity.name, reason);
     monitor_.RecordFailure(node);
     is_placement_stale_ = true;
     const bool is_widespread = monitor_.CountFailedWorkers() > kMaxFailedWorkerCount ||
-                               monitor_.ListHealthyWorkers().empty();
+                               monitor_.CountExpectedWorkers() == 0;
     if (is_widespread && !failure_) failure_ = {reason};
   }
 
@@ -247,7 +277,8 @@ class JobRun::State {
     }
     if (state_.phase() != RunState::TRAINING) return;
     PassSequencer& passes = attempt_->passes;
-    if (attempt_->controller.IsAwaitingSegments()) passes.RecordProgress(GetTime());
+    if (checkpointer_.PollCommitProgress(GetTime()) || attempt_->controller.IsAwaitingSegments())
+      passes.RecordProgress(GetTime());
     if (const std::optional<AttemptEnd> end = passes.CheckProgress(GetTime())) return Apply(*end);
     if (passes.NeedsRecovery()) {
       ApplyStep(passes.RecoverPass(state_, attempt_->controller.IsReplicated(), GetInstant()));
@@ -271,6 +302,7 @@ class JobRun::State {
   void Apply(NewAttempt step) {
     step.state.mutable_run()->set_term(context_.store.GetTerm());
     step.state.mutable_run()->set_sequence(context_.membership.TakeSequenceNumber());
+    step.state.set_healthy_worker_count(monitor_.ListHealthyWorkers().size());
     std::vector<MetaWrite> writes;
     if (step.deletes_ledger)
       writes.push_back({.key = GetLedgerPrefix(spec_->job_id), .is_prefix = true});
@@ -310,7 +342,7 @@ class JobRun::State {
       spdlog::info("job {}: generation {}, with {} under-replicated segments", spec_->job_id,
                    state_.placement().generation(), CountUnderReplicatedSegments());
       attempt_->controller.RecordPlacement(GetTime());
-      attempt_->passes.RecordProgress(GetTime());
+      if (!checkpointer_.IsModelStored()) attempt_->passes.RecordProgress(GetTime());
       is_placement_stale_ = true;
       Broadcast(MakePlacementCommand(state_));
     });

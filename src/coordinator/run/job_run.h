@@ -56,7 +56,8 @@ class JobRun {
   // Returns the id under which workers store the segments; empty during ingest.
   const std::string& GetDatasetId() const;
 
-  // Returns the number of segments that have fewer in-sync replicas than the workers allow.
+  // Returns the number of segments that have fewer in-sync replicas than the job asks for,
+  // or than the cluster has workers, dead and draining ones included.
   size_t CountUnderReplicatedSegments() const;
 
   // Returns the workers of the run in ring order; empty before ingest starts.

@@ -7,6 +7,8 @@
 #include <cmath>
 #include <set>
 
+#include "protocol/relay_tree.h"
+
 namespace dsgd {
 namespace {
 
@@ -21,6 +23,8 @@ constexpr Duration kRecoveryTimeout = 10s;
 // It depends on the input being unchanged, so it is not worth a few seconds.
 constexpr Duration kMinOutageTimeout = 90s;
 constexpr Duration kVersionShardTimeout = 2min;
+// The time within which the workers behind a partition reconnect after the first of them has.
+constexpr Duration kReconnectionTimeout = 3s;
 
 JobFailure CreateNoWorkerFailure(Duration blocked_time) {
   return {fmt::format("no worker has been available for {:.0f} s", ToSeconds(blocked_time))};
@@ -55,12 +59,12 @@ Duration OutagePolicy::RecordBlocked(bool is_blocked, TimePoint now) {
 std::optional<AttemptStep> OutagePolicy::AwaitWorkers(const RunState& state, size_t worker_count,
                                                       TimePoint now) {
   const bool has_checkpoint = HasReadableCheckpoint(state, blobs_);
-  // After a power cut the nodes return at different times. Two failures are no reason to wait.
-  const size_t previous_count = CountWorkerNames(state.placement());
-  const bool is_recovering =
-      (2 * worker_count < previous_count && worker_count + 2 < previous_count) ||
-      state.has_checkpoint() != has_checkpoint;
-  const Duration blocked_time = RecordBlocked(worker_count == 0 || is_recovering, now);
+  const bool lacks_memory =
+      worker_count <= state.insufficient_worker_count() && workers_.MayGainWorkers();
+  const Duration blocked_time = RecordBlocked(
+      worker_count == 0 || lacks_memory || state.has_checkpoint() != has_checkpoint, now);
+  const bool awaits_arrivals =
+      AwaitArrivals(state, worker_count, worker_count > 0 && !lacks_memory, now);
   if (worker_count == 0 && blocked_time > kNoWorkerTimeout)
     return CreateNoWorkerFailure(blocked_time);
   if (worker_count == 0) return AttemptStep();
@@ -74,8 +78,62 @@ std::optional<AttemptStep> OutagePolicy::AwaitWorkers(const RunState& state, siz
           state.checkpoint().epoch_count(), ToSeconds(timeout))};
     }
   }
-  if (is_recovering && blocked_time < kRecoveryTimeout) return AttemptStep();
+  if (lacks_memory && blocked_time <= kNoWorkerTimeout) {
+    return AttemptWait{fmt::format(
+        "the job does not fit into the memory of {} of the cluster's {} workers; it waits up to "
+        "{:.0f} s for more",
+        worker_count, workers_.CountExpectedWorkers(), ToSeconds(kNoWorkerTimeout))};
+  }
+  if (awaits_arrivals) return AttemptStep();
   return std::nullopt;
+}
+
+// After a power cut or a partition the workers return at different times. A job that has lacked
+// most of them waits for all, for kRecoveryTimeout from the moment at which it could start.
+bool OutagePolicy::AwaitArrivals(const RunState& state, size_t worker_count, bool can_start,
+                                 TimePoint now) {
+  const size_t expected_count = workers_.CountExpectedWorkers();
+  const size_t previous_count = CountWorkerNames(state.placement());
+  has_lacked_workers_ |= !can_start ||
+                         (2 * worker_count < previous_count && worker_count + 2 < previous_count) ||
+                         (2 * worker_count < expected_count &&
+                          now - workers_.GetLastSessionChange() < kRecoveryTimeout);
+  if (!can_start || !has_lacked_workers_ || worker_count >= expected_count) return false;
+  return MeasureBlockedTime(true, now, startable_since_) < kRecoveryTimeout;
+}
+
+std::optional<AttemptWait> OutagePolicy::AwaitReplacements(const PlacementPlan& plan,
+                                                           TimePoint now) {
+  const bool is_blocked = !plan.retaining_segments.empty() && plan.unreachable_segments.empty();
+  const Duration blocked_time = MeasureBlockedTime(is_blocked, now, retaining_since_);
+  if (!is_blocked) return std::nullopt;
+  std::set<std::string> names;
+  bool has_replacement = false;
+  for (const uint32_t segment : plan.retaining_segments) {
+    for (const Member& member : plan.next.segments(static_cast<int>(segment)).members()) {
+      const Node& node = GetNode(plan.next, member.node());
+      has_replacement |= member.stage() != Member::IN_SYNC;
+      if (segment == plan.retaining_segments.front() &&
+          workers_.GetHealth(node) == NodeHealth::kUnreachable) {
+        names.insert(node.name());
+      }
+    }
+  }
+  const Duration timeout = has_replacement ? kMinOutageTimeout : kRecoveryTimeout;
+  if (blocked_time > timeout) return std::nullopt;
+  return AttemptWait{fmt::format(
+      "segment {} has one reachable replica; the job waits up to {:.0f} s for {} or a replacement",
+      plan.retaining_segments.front(), ToSeconds(timeout), fmt::join(names, ", "))};
+}
+
+bool OutagePolicy::AreWorkersReconnecting(const Placement& placement, TimePoint now) const {
+  if (!segments_awaited_at_ || now - *segments_awaited_at_ > kReconnectionTimeout) return false;
+  const auto is_silent = [&](uint32_t index) {
+    const Node& node = GetNode(placement, index);
+    return workers_.GetHealth(node) == NodeHealth::kUnreachable && !workers_.IsRefusing(node);
+  };
+  return std::cmp_greater(std::ranges::count_if(ListMemberNodes(placement), is_silent),
+                          kToleratedFailureCount);
 }
 
 AttemptStep OutagePolicy::AwaitShards(const RunState& state, TimePoint now) {
@@ -98,7 +156,8 @@ AttemptStep OutagePolicy::AwaitShards(const RunState& state, TimePoint now) {
 // (journal/recovery.md).
 AttemptStep OutagePolicy::AwaitSegments(const RunState& state,
                                         const std::vector<uint32_t>& segments, Instant now) {
-  const Duration blocked_time = RecordBlocked(true, now.time);
+  Duration blocked_time = RecordBlocked(true, now.time);
+  segments_awaited_at_ = now.time;
   const Placement& placement = state.placement();
   const size_t worker_count = workers_.ListHealthyWorkers().size();
   if (worker_count == 0) {
@@ -107,6 +166,7 @@ AttemptStep OutagePolicy::AwaitSegments(const RunState& state,
   }
   std::set<std::string> names;
   bool has_ended_segment = false;
+  Duration earlier_time = Duration::max();  // The part of the outage before this term.
   for (const uint32_t segment : segments) {
     bool may_be_alive = false;
     for (const Member& member : placement.segments(static_cast<int>(segment)).members()) {
@@ -115,9 +175,11 @@ AttemptStep OutagePolicy::AwaitSegments(const RunState& state,
         continue;
       if (segment == segments.front()) names.insert(node.name());
       may_be_alive |= !workers_.IsRefusing(node);
+      earlier_time = std::min(earlier_time, workers_.GetEarlierSilence(node));
     }
     has_ended_segment |= !may_be_alive;
   }
+  blocked_time += earlier_time;
   const proto::run::Checkpoint kept =
       HasReadableCheckpoint(state, blobs_) ? state.checkpoint() : proto::run::Checkpoint();
   const Duration repeated_time =

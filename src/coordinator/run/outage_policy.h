@@ -26,17 +26,27 @@ class OutagePolicy {
   // No in-sync replica of `segments` is reachable.
   AttemptStep AwaitSegments(const RunState& state, const std::vector<uint32_t>& segments,
                             Instant now);
+  // Returns nothing unless `plan` retains unreachable replicas and may continue to.
+  std::optional<AttemptWait> AwaitReplacements(const PlacementPlan& plan, TimePoint now);
+  // Whether segments have just become reachable again, and many of their workers are yet to follow.
+  bool AreWorkersReconnecting(const Placement& placement, TimePoint now) const;
 
   // Starts or ends the outage that AwaitWorkers and AwaitSegments time. Returns its duration.
   Duration RecordBlocked(bool is_blocked, TimePoint now);
   void RecordProgress() { blocked_since_.reset(); }
 
  private:
+  bool AwaitArrivals(const RunState& state, size_t worker_count, bool can_start, TimePoint now);
+
   const JobRunSpec& spec_;
   const WorkerView& workers_;
   const BlobView& blobs_;
   std::optional<TimePoint> shard_missing_since_;
   std::optional<TimePoint> blocked_since_;
+  std::optional<TimePoint> startable_since_;
+  std::optional<TimePoint> retaining_since_;
+  std::optional<TimePoint> segments_awaited_at_;
+  bool has_lacked_workers_ = false;
 };
 
 }  // namespace dsgd

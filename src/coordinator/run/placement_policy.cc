@@ -15,12 +15,12 @@ bool IsEqual(const Member& left, const Member& right) {
 bool IsMemberInSync(const Member& member) { return member.stage() == Member::IN_SYNC; }
 
 // Returns the members that still work, each moved to its next stage if it is ready for it. If none
-// of them is in sync, returns none and marks the segment in `plan`.
+// of them is in sync, returns none and marks the segment in `plan`. Adds the unreachable in-sync
+// members to `unreachable`.
 std::vector<Member> AdvanceMembers(const PlacementInput& input, uint32_t segment,
-                                   PlacementPlan& plan) {
+                                   PlacementPlan& plan, std::vector<Member>& unreachable) {
   const auto& current = input.current.segments(static_cast<int>(segment)).members();
   std::vector<Member> members;
-  bool may_recover = false;
   for (Member member : current) {
     const NodeHealth health = input.health[member.node()];
     const ReplicaContent content = input.get_content(segment, member);
@@ -32,7 +32,7 @@ std::vector<Member> AdvanceMembers(const PlacementInput& input, uint32_t segment
       continue;
     }
     if (health == NodeHealth::kUnreachable) {
-      may_recover |= IsMemberInSync(member);
+      if (IsMemberInSync(member)) unreachable.push_back(std::move(member));
       continue;
     }
     if (member.stage() == Member::JOINING && content == ReplicaContent::kRows) {
@@ -44,12 +44,9 @@ std::vector<Member> AdvanceMembers(const PlacementInput& input, uint32_t segment
     }
     members.push_back(std::move(member));
   }
-  if (std::ranges::any_of(members, IsMemberInSync)) {
-    plan.removes_failed_member |= std::cmp_less(members.size(), current.size());
-    return members;
-  }
-  if (may_recover) plan.unreachable_segments.push_back(segment);
-  plan.has_lost_segment |= !may_recover;
+  if (std::ranges::any_of(members, IsMemberInSync)) return members;
+  if (!unreachable.empty()) plan.unreachable_segments.push_back(segment);
+  plan.has_lost_segment |= unreachable.empty();
   return {};
 }
 
@@ -100,7 +97,8 @@ void PreferRunStarts(const PlacementInput& input, const std::vector<uint32_t>& h
 // Returns the nodes that should hold each segment, preferred owner first. Beyond a segment's
 // predecessors it prefers current members, and counts the replicas that a node has yet to drop. So
 // the load stays within GetReservedReplicaCount during a repair too. A host gets a second replica
-// of a segment only if no other host has room for it, and only within that load.
+// of a segment only if no other host has room for it, and only within that load or the
+// workers' memory.
 std::vector<std::vector<uint32_t>> ComputeTargets(const PlacementInput& input) {
   const size_t size = input.ring.size();
   std::vector<std::vector<uint32_t>> targets(input.current.segments_size());
@@ -156,6 +154,10 @@ std::vector<std::vector<uint32_t>> ComputeTargets(const PlacementInput& input) {
   separates_hosts = false;
   fill(target_count, target_count, SIZE_MAX);
   fill_evenly(target_count, max_load);
+  for (size_t load = max_load + 1; missing_count > 0 && load <= size && input.has_memory_for(load);
+       ++load) {
+    fill_evenly(load, load);
+  }
   return targets;
 }
 
@@ -174,11 +176,19 @@ PlacementPlan PlanPlacement(const PlacementInput& input) {
   plan.next.set_generation(input.current.generation() + 1);
   const auto targets = ComputeTargets(input);
   for (uint32_t segment = 0; segment < targets.size(); ++segment) {
-    std::vector<Member> members = AdvanceMembers(input, segment, plan);
+    std::vector<Member> retained;
+    std::vector<Member> members = AdvanceMembers(input, segment, plan, retained);
     if (members.empty()) continue;
-    ApplyTargets(input, targets[segment], members);
-    plan.has_unfinished_member |= !std::ranges::all_of(members, IsMemberInSync);
+    const bool has_standby = std::ranges::count_if(members, IsMemberInSync) > 1;
+    std::erase_if(retained, [&](const Member& member) {
+      return has_standby || !input.may_retain(member.node());
+    });
+    if (!retained.empty()) plan.retaining_segments.push_back(segment);
     auto& planned = *plan.next.mutable_segments(static_cast<int>(segment))->mutable_members();
+    plan.removes_failed_member |= std::cmp_less(members.size() + retained.size(), planned.size());
+    ApplyTargets(input, targets[segment], members);
+    members.insert(members.end(), retained.begin(), retained.end());
+    plan.has_unfinished_member |= !std::ranges::all_of(members, IsMemberInSync);
     if (std::ranges::equal(members, planned, IsEqual)) continue;
     planned.Assign(members.begin(), members.end());
     plan.is_changed = true;

@@ -30,6 +30,10 @@ struct PlacementInput {
   std::span<const NodeHealth> health;  // By node.
   uint32_t replica_count;
   std::function<ReplicaContent(uint32_t segment, const Member&)> get_content;
+  // Whether an unreachable node may keep a replica of a segment that has only one other in sync.
+  std::function<bool(uint32_t node)> may_retain = [](uint32_t) { return false; };
+  // Whether a worker has the memory for `load` replicas, which exceeds the reserved number.
+  std::function<bool(size_t load)> has_memory_for = [](size_t) { return false; };
 };
 
 struct PlacementPlan {
@@ -39,6 +43,7 @@ struct PlacementPlan {
   bool has_unfinished_member = false;          // In `next`, a member is not yet in sync.
   bool has_waiting_member = false;             // One such member stays in the stage that it is in.
   std::vector<uint32_t> unreachable_segments;  // None of their in-sync replicas is reachable.
+  std::vector<uint32_t> retaining_segments;    // They keep unreachable replicas, so training waits.
   bool has_lost_segment = false;               // None of its in-sync replicas exists any more.
 };
 
@@ -47,7 +52,8 @@ uint32_t FindOrAddNode(Placement& placement, const proto::job::Node& node);
 
 // Takes one step toward each segment's targets: the healthy nodes at and before its position in the
 // ring. After failures the load is spread evenly over the survivors. A working replica is dropped
-// only after all targets are in sync, and the last in-sync replicas are never dropped.
+// only after all targets are in sync, and the last in-sync replicas are never dropped. One
+// network fault can make two replicas unreachable, so those stay until a replacement is in sync.
 PlacementPlan PlanPlacement(const PlacementInput& input);
 
 }  // namespace dsgd

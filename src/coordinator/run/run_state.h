@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <variant>
@@ -47,7 +48,8 @@ struct AttemptEnd {
   std::string reason;
   bool is_stall = false;  // The cause is not a node failure. Only a few of those are retried.
   bool requires_equal_segments = false;
-  bool discards_dataset = false;  // The next attempt is to build other segments.
+  bool discards_dataset = false;    // The next attempt is to build other segments.
+  bool needs_more_workers = false;  // The job does not fit into the memory of this attempt's.
 };
 struct JobFailure {
   std::string reason;
@@ -74,6 +76,9 @@ class BlobView {
   // Whether each blob has a copy on a live node.
   virtual bool AreReadable(const std::vector<Digest>& digests) const = 0;
   virtual bool AreDurable(const std::vector<Digest>& digests) const = 0;
+  // Counts the copies of `digests` on live nodes, or of all blobs if it is empty.
+  virtual std::map<std::string, size_t> CountCopiesByNode(
+      const std::vector<Digest>& digests) const = 0;
   virtual ReleaseHandle AddReference(std::vector<Digest> digests, bool is_urgent) = 0;
   virtual ReleaseHandle SuspendDeletion() = 0;
 };

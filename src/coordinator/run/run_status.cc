@@ -113,8 +113,6 @@ size_t CountUnderReplicatedSegments(const RunState& state, const WorkerView& wor
   const auto is_intact = [&](const Member& member) {
     return member.stage() == Member::IN_SYNC && get_health(member.node()) <= NodeHealth::kRetiring;
   };
-  const ptrdiff_t expected_count = std::min<ptrdiff_t>(
-      replica_count, std::ranges::count(state.ring(), NodeHealth::kHealthy, get_health));
   const auto is_healthy = [&](const Member& member) {
     return get_health(member.node()) == NodeHealth::kHealthy;
   };
@@ -128,7 +126,7 @@ size_t CountUnderReplicatedSegments(const RunState& state, const WorkerView& wor
   };
   return std::ranges::count_if(state.placement().segments(), [&](const auto& segment) {
     const auto& members = segment.members();
-    return std::ranges::count_if(members, is_intact) < expected_count ||
+    return std::ranges::count_if(members, is_intact) < replica_count ||
            count_hosts(members, is_intact) < count_hosts(members, is_healthy);
   });
 }

@@ -42,6 +42,7 @@ const std::vector<Digest>* ShardCollector::GetDurableShards(const Placement& pla
       shards_.insert(shards_.end(), digests.begin(), digests.end());
     }
     all_blobs_ = shards_;
+    max_copy_counts_.clear();
     if (pass_digest_) all_blobs_.push_back(*pass_digest_);
     for (const auto& [segment, digests] : segment_known_items_) {
       all_blobs_.insert(all_blobs_.end(), digests.begin(), digests.end());
@@ -54,6 +55,16 @@ const std::vector<Digest>* ShardCollector::GetDurableShards(const Placement& pla
 std::vector<std::vector<Digest>> ShardCollector::ListKnownItemBlobs() const {
   const auto blobs = std::views::values(segment_known_items_);
   return {blobs.begin(), blobs.end()};
+}
+
+bool ShardCollector::UpdateCopyCounts() {
+  bool has_grown = false;
+  for (const auto& [name, count] : blobs_->CountCopiesByNode(all_blobs_)) {
+    size_t& max_count = max_copy_counts_[name];
+    has_grown |= count > max_count;
+    max_count = std::max(max_count, count);
+  }
+  return has_grown;
 }
 
 bool ShardCollector::AreShardsStored() const {

@@ -37,6 +37,9 @@ class ShardCollector {
   std::vector<std::vector<Digest>> ListKnownItemBlobs() const;
   // Whether the shards are known and each has a copy, so that the replicas are no longer needed.
   bool AreShardsStored() const;
+  // Returns whether a node has more copies than at any earlier call. Until the segments have
+  // reported their digests, every blob counts.
+  bool UpdateCopyCounts();
 
  private:
   BlobView* blobs_;
@@ -46,7 +49,8 @@ class ShardCollector {
   std::map<uint32_t, std::vector<Digest>> segment_known_items_;
   std::set<std::pair<uint32_t, std::string>> reporters_;
   std::vector<Digest> shards_;
-  std::vector<Digest> all_blobs_;  // With the PassSpec or the known items.
+  std::vector<Digest> all_blobs_;                  // With the PassSpec or the known items.
+  std::map<std::string, size_t> max_copy_counts_;  // By node.
   ReleaseHandle retention_;
 };
 

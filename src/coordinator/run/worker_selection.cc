@@ -34,6 +34,13 @@ void OmitSlowWorkers(std::vector<Node>& workers) {
   std::erase_if(workers, [&](const Node& worker) { return worker.speed() < min_speed; });
 }
 
+auto EstimateJobMemory(const JobRunSpec& spec, JobSize size) {
+  size.is_warm_start = !spec.warm_start_shards.empty();
+  if (spec.gate.NeedsComparison()) size.previous_rank = spec.gate.previous->metadata.options.rank;
+  size.keeps_known_items = spec.keeps_known_items;
+  return EstimateWorkerMemory(size);
+}
+
 bool FitsIntoMemory(const JobRunSpec& spec, const DatasetSummary& summary,
                     const std::vector<Node>& workers, uint64_t limit_bytes) {
   JobSize size = GetJobSize(summary, spec.options);
@@ -46,10 +53,7 @@ bool FitsIntoMemory(const JobRunSpec& spec, const DatasetSummary& summary,
       PlanGrid(placement, size.grid_size, spec.replica_count).GetMaxStripeCount();
   size.replicas_per_worker =
       GetReservedReplicaCount(spec.replica_count, size.worker_count, GetMaxWorkersPerHost(workers));
-  size.is_warm_start = !spec.warm_start_shards.empty();
-  if (spec.gate.NeedsComparison()) size.previous_rank = spec.gate.previous->metadata.options.rank;
-  size.keeps_known_items = spec.keeps_known_items;
-  const uint64_t bytes = EstimateWorkerMemory(size).GetPeakBytes();
+  const uint64_t bytes = EstimateJobMemory(spec, size).GetPeakBytes();
   return bytes + bytes / kGrowthDivisor <= limit_bytes;
 }
 
@@ -103,6 +107,15 @@ std::vector<Node> ArrangeSharedHosts(std::vector<Node> workers, uint32_t grid_si
 
 Grid PlanGrid(const Placement& placement, uint32_t grid_size, uint32_t replica_count) {
   return PlanSegments(grid_size, ListSpeeds(placement), replica_count);
+}
+
+bool HasMemoryForReplicas(const JobRunSpec& spec, const RunState& state, const WorkerView& workers,
+                          size_t replica_count) {
+  JobSize size = GetJobSize(ParseSummary(state), spec.options);
+  size.worker_count = state.placement().segments_size();
+  size.max_stripe_count = state.dataset().max_stripe_count();
+  size.replicas_per_worker = replica_count;
+  return EstimateJobMemory(spec, size).training_bytes <= workers.GetMinMemoryBytes();
 }
 
 bool IsFastEnoughSpare(const Node& spare, const Node& failed, uint32_t replica_count) {

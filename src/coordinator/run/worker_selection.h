@@ -31,6 +31,10 @@ std::vector<proto::job::Node> ArrangeSharedHosts(std::vector<proto::job::Node> w
 // Returns the grid that an ingest on the nodes of `placement` builds.
 Grid PlanGrid(const Placement& placement, uint32_t grid_size, uint32_t replica_count);
 
+// Whether each healthy worker has the memory to train `replica_count` of the attempt's segments.
+bool HasMemoryForReplicas(const JobRunSpec& spec, const RunState& state, const WorkerView& workers,
+                          size_t replica_count);
+
 // Whether `spare` in the position of `failed` is faster than an additional replica on its
 // neighbours.
 bool IsFastEnoughSpare(const proto::job::Node& spare, const proto::job::Node& failed,

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/event_loop.h"
 #include "coordinator/run/placement_policy.h"
 #include "protocol/job.pb.h"
 
@@ -21,6 +22,8 @@ class WorkerView {
   virtual NodeHealth GetHealth(const Node& node) const = 0;
   // Whether the node's host answers that no process listens at its address.
   virtual bool IsRefusing(const Node& node) const = 0;
+  // As Membership::GetEarlierSilence.
+  virtual Duration GetEarlierSilence(const Node& node) const = 0;
   virtual bool IsSlow(const Node& node) const = 0;
   virtual size_t CountSlowWorkers() const = 0;
   virtual ReplicaContent GetContent(const Node& node, uint32_t segment,
@@ -30,6 +33,12 @@ class WorkerView {
   virtual std::vector<Node> ListHealthyWorkers() const = 0;
   // Returns the lowest memory limit of those workers.
   virtual uint64_t GetMinMemoryBytes() const = 0;
+  // Returns how many there would be if every worker of the cluster had recovered.
+  virtual size_t CountExpectedWorkers() const = 0;
+  // Whether an expected worker is not healthy, or the cluster has been growing during the job.
+  virtual bool MayGainWorkers() const = 0;
+  // As Membership::GetLastSessionChange.
+  virtual TimePoint GetLastSessionChange() const = 0;
 };
 
 }  // namespace dsgd

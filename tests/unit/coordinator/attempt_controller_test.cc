@@ -162,6 +162,10 @@ TEST_F(AttemptControllerTest, AReadableCheckpointShortensTheWaitToItsMinimum) {
               HasSubstr("after 90 s the job restarts from epoch 3"));
   SetHealth({1}, NodeHealth::kHealthy);
   EXPECT_TRUE(std::holds_alternative<NewPlacement>(PlanStepAfter(89s)));
+  EXPECT_EQ(controller->GetWaitingReason(),
+            "segment 2 has one reachable replica; the job waits up to 90 s for worker-0, worker-2 "
+            "or a replacement");
+  CommitPlacements();
   EXPECT_EQ(controller->GetWaitingReason(), "");
 }
 

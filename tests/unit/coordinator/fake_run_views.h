@@ -46,9 +46,17 @@ class FakeWorkers final : public WorkerView {
     return processes[node.incarnation()].health;
   }
   uint64_t GetMinMemoryBytes() const override { return UINT64_MAX; }
+  size_t CountExpectedWorkers() const override {
+    return processes.size() - std::ranges::count(processes, NodeHealth::kGone, &Worker::health);
+  }
+  bool MayGainWorkers() const override {
+    return ListHealthyWorkers().size() < CountExpectedWorkers();
+  }
+  TimePoint GetLastSessionChange() const override { return {}; }
   bool IsRefusing(const Node& node) const override {
     return processes[node.incarnation()].is_refusing;
   }
+  Duration GetEarlierSilence(const Node& /*node*/) const override { return {}; }
   bool IsSlow(const Node& node) const override { return processes[node.incarnation()].is_slow; }
   size_t CountSlowWorkers() const override {
     return std::ranges::count_if(processes, &Worker::is_slow);
@@ -75,6 +83,10 @@ class FakeBlobs final : public BlobView {
  public:
   bool AreReadable(const std::vector<Digest>& /*digests*/) const override { return are_readable; }
   bool AreDurable(const std::vector<Digest>& /*digests*/) const override { return are_durable; }
+  std::map<std::string, size_t> CountCopiesByNode(
+      const std::vector<Digest>& /*digests*/) const override {
+    return {};
+  }
 
   ReleaseHandle AddReference(std::vector<Digest> digests, bool /*is_urgent*/) override {
     reference_count += digests.size();

@@ -1,0 +1,84 @@
+// A node that answers the leader, or the leader itself, cannot do its part while others could.
+#include <gmock/gmock.h>
+
+#include "simulation/script.h"
+
+namespace dsgd {
+namespace {
+
+using namespace std::chrono_literals;
+using proto::run::RunState;
+
+void ExpectVersionWithin(const Script& script, Duration timeout, size_t version_count = 1) {
+  EXPECT_TRUE(script.cluster.simulator.RunUntil(
+      [&] { return script.history.versions.size() == version_count; }, timeout));
+}
+
+void DelaySubmission(Scenario& scenario) {
+  scenario.meta_count = 5;
+  scenario.jobs.front().submit_delay = 10s;
+}
+
+TEST(IsolatedLeader, ResignsWithoutAJob) {
+  ExpectScriptToPass([](Script& script) {
+    script.WaitForJob();
+    const std::string leader = script.cluster.GetLeaderName();
+    script.faults.CutOffMetaNodeFor(leader, script.cluster.worker_names, 100s);
+    script.RunFor(60s);
+    EXPECT_NE(script.cluster.GetLeaderName(), leader);
+  });
+}
+
+TEST(IsolatedLeader, ResignsIfItHasNeverReachedAWorker) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        script.RunFor(3s);
+        for (const char* name : {"meta-0", "meta-1"})
+          script.faults.CutOffMetaNodeFor(name, script.cluster.worker_names, 200s);
+        while (script.cluster.etcd.term == 1 || script.cluster.GetLeaderName() != "meta-0") {
+          script.cluster.EndTerm({});
+          script.WaitUntil([&] { return !script.cluster.GetLeaderName().empty(); }, "a leader");
+        }
+        ExpectVersionWithin(script, 100s);
+      },
+      DelaySubmission);
+}
+
+TEST(IsolatedLeader, ResignationsEndIfNoMetaNodeReachesTheWorkers) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        script.RunFor(3s);
+        script.faults.CutOffFor(script.cluster.worker_names, script.cluster.meta_names, 200s);
+        script.RunFor(90s);
+        const uint64_t term = script.cluster.etcd.term;
+        script.RunFor(130s);
+        EXPECT_EQ(script.cluster.etcd.term, term);
+        // The outage has ended, so it does not limit the resignations in the next one.
+        script.faults.CutOffMetaNodeFor(script.cluster.GetLeaderName(), script.cluster.worker_names,
+                                        30s);
+        script.RunFor(20s);
+        EXPECT_GT(script.cluster.etcd.term, term);
+      },
+      DelaySubmission, /*seed_count=*/2);
+}
+
+TEST(SlowCommit, IsNotRestartedWhileCopiesAreWritten) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        script.WaitForTimer(RunState::COMMIT);
+        script.cluster.FindProcess("worker-0")->disk_executor.SetMaxTaskDelay(12s);
+        ExpectVersionWithin(script, 1h);
+        const Json status = script.WaitForJob();
+        EXPECT_GT(status.at("seconds").at("commit"), 620);
+        EXPECT_EQ(status.at("attempt"), 1);
+      },
+      [](Scenario& scenario) {
+        scenario.worker_count = scenario.domain_count = 1;
+        scenario.jobs.front().request.options.grid_size = 512;
+        scenario.jobs.front().request.options.epochs = 1;
+      },
+      /*seed_count=*/1);
+}
+
+}  // namespace
+}  // namespace dsgd

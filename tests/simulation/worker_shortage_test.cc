@@ -1,0 +1,170 @@
+// A job starts or restarts while some of the cluster's workers are missing.
+#include <gmock/gmock.h>
+
+#include "simulation/script.h"
+#include "simulation/simulation.h"
+#include "support/memory_input_source.h"
+
+namespace dsgd {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+// Most of the job's memory is user rows, which the workers divide among them.
+auto UseMemoryLimit(uint64_t limit_bytes) {
+  return [=](Scenario& scenario) {
+    std::vector<TestRating> ratings(6000);
+    for (size_t index = 0; index < ratings.size(); ++index) {
+      ratings[index] = {std::to_string(index), std::to_string(index % 20),
+                        static_cast<float>(1 + index % 5)};
+    }
+    scenario.worker_count = scenario.domain_count = 12;
+    scenario.thread_count = 1;
+    scenario.memory_limit_bytes = limit_bytes;
+    scenario.cpu_counts.clear();
+    scenario.faults.clear();
+    scenario.jobs = {{.submit_delay = 5s}};
+    JobRequest& request = scenario.jobs.front().request;
+    request.model = "model";
+    request.request_id = "request";
+    request.input.inputs = {"/users"};
+    request.options = {.rank = 256, .epochs = 2, .grid_size = 12};
+    request.options.validation_fraction = 0;
+    scenario.inputs["/users"] = std::make_shared<MemoryInputSource>(std::move(ratings));
+  };
+}
+
+// Returns the job's final status. It ignores the checker, whose reference has no memory limit.
+Json RunWithMemoryLimit(uint64_t limit_bytes,
+                        const std::function<void(Script&)>& inject_faults = {}) {
+  Json status;
+  RunSimulation({.change_scenario = UseMemoryLimit(limit_bytes), .run_script = [&](Script& script) {
+                   if (inject_faults) inject_faults(script);
+                   status = script.WaitForJob();
+                 }});
+  return status;
+}
+
+// Returns a limit that is 10 to 21% above what the job needs on all workers.
+uint64_t FindTightMemoryLimit() {
+  uint64_t limit_bytes = 1 << 20;
+  while (RunWithMemoryLimit(limit_bytes).at("state") != "committed") {
+    limit_bytes += limit_bytes / 10;
+    DSGD_CHECK(limit_bytes < 1 << 30, "the job fails with every memory limit");
+  }
+  return limit_bytes + limit_bytes / 10;
+}
+
+// Worker N is down for `duration` + N * `interval`, from before the submission.
+void CrashFirstWorkers(Script& script, int count, Duration duration, Duration interval = {}) {
+  script.RunFor(3s);
+  for (int index = 0; index < count; ++index) {
+    script.faults.CrashFor(script.cluster.worker_names[index], duration + index * interval);
+  }
+}
+
+TEST(WorkerShortage, AJobThatFitsWaitsForMissingWorkers) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        CrashFirstWorkers(script, 10, 60s);
+        script.RunFor(40s);
+        EXPECT_THAT(script.GetStatus().value("waiting_reason", ""),
+                    HasSubstr("does not fit into the memory of 2 of the cluster's 12 workers"));
+        EXPECT_EQ(script.WaitForJob().at("state"), "committed");
+      },
+      UseMemoryLimit(FindTightMemoryLimit()), /*seed_count=*/2);
+}
+
+TEST(WorkerShortage, AJobThatFitsCommitsWhenWorkersStartOneByOne) {
+  const uint64_t limit_bytes = FindTightMemoryLimit();
+  for (const Duration interval : {50ms, 20'000ms}) {
+    ExpectScriptToPass(
+        [=](Script& script) {
+          CrashFirstWorkers(script, 12, 30s, interval);
+          EXPECT_EQ(script.WaitForJob().at("state"), "committed");
+        },
+        UseMemoryLimit(limit_bytes), /*seed_count=*/2);
+  }
+}
+
+TEST(WorkerShortage, AJobThatFitsSurvivesTwoCrashesDuringIngest) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        script.WaitForTimer(proto::run::RunState::INGEST);
+        for (const char* name : {"worker-0", "worker-1"}) script.faults.CrashFor(name, 20s);
+        EXPECT_EQ(script.WaitForJob().at("state"), "committed");
+      },
+      UseMemoryLimit(FindTightMemoryLimit()), /*seed_count=*/2);
+}
+
+// The cluster has never had these workers, so it cannot know how many will follow.
+TEST(WorkerShortage, AJobThatFitsCommitsWhileNewWorkersJoin) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        script.RunFor(20s);
+        for (int count = 0; count < 12; ++count) {
+          script.faults.AddWorker();
+          script.RunFor(2s);
+        }
+        EXPECT_EQ(script.WaitForJob().at("state"), "committed");
+      },
+      [limit_bytes = FindTightMemoryLimit()](Scenario& scenario) {
+        UseMemoryLimit(limit_bytes)(scenario);
+        scenario.worker_count = 0;
+      },
+      /*seed_count=*/2);
+}
+
+TEST(WorkerShortage, AJobThatExceedsTheWholeClusterFailsAtOnce) {
+  const Json status = RunWithMemoryLimit(1000);
+  EXPECT_THAT(status.value("error", ""), HasSubstr("not enough memory"));
+  EXPECT_LT(status.at("seconds").at("total"), 3);
+}
+
+TEST(WorkerShortage, TheWaitForMissingWorkersEndsAfterFiveMinutes) {
+  const Json status = RunWithMemoryLimit(1000, [](Script& script) {
+    CrashFirstWorkers(script, 1, 400s);
+    script.RunFor(100s);
+  });
+  EXPECT_THAT(status.value("error", ""), HasSubstr("not enough memory"));
+  EXPECT_NEAR(status.at("seconds").at("total"), 310, 10);
+}
+
+// The first leader is deposed before it has stored any node, and keeps answering the workers.
+TEST(WorkerShortage, ANewLeaderFindsWorkersThatItsPredecessorDidNotStore) {
+  for (uint64_t seed = 0; seed < 5; ++seed) {
+    Simulator simulator(seed);
+    const Scenario scenario{.worker_count = 3, .max_link_delay = 1ms, .max_etcd_latency = 5ms};
+    SimulatedCluster cluster(simulator, scenario);
+    cluster.on_elected = [](const std::string&) {};
+    const auto has_leader = [&] { return !cluster.GetLeaderName().empty(); };
+    ASSERT_TRUE(simulator.RunUntil(has_leader, 10s));
+    cluster.FindProcess(cluster.GetLeaderName())->leader->store.CutOff();
+    simulator.RunFor(1s);
+    for (const std::string& name : cluster.meta_names) {
+      if (name != cluster.GetLeaderName())
+        cluster.links.blocked.emplace(cluster.GetLeaderName(), name);
+    }
+    cluster.EndTerm(/*notice_delay=*/60s);
+    ASSERT_TRUE(simulator.RunUntil(has_leader, 10s));
+    Json status = {{"is_settled", false}};
+    for (int poll = 0; poll < 500 && status.at("is_settled") == false; ++poll) {
+      cluster.FindProcess(cluster.GetLeaderName())
+          ->leader->coordinator.DescribeCluster(
+              [&](const CoordinatorResult& result) { status = std::get<Json>(result); });
+      simulator.RunFor(20ms);
+    }
+    const auto is_live_worker = [](const Json& node) {
+      return node.at("role") == "worker" && node.at("state") == "live";
+    };
+    EXPECT_EQ(std::ranges::count_if(status.at("nodes"), is_live_worker), 3);
+  }
+}
+
+TEST(WorkerShortage, ANewJobAfterAnEarlyChangeOfLeaderKeepsEveryPromise) {
+  EXPECT_THAT(RunSimulation({.seed = 5128}).violations, testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace dsgd
