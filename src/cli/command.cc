@@ -1,5 +1,6 @@
 #include "cli/command.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/ranges.h>
 
 #include <CLI/CLI.hpp>
@@ -44,14 +45,49 @@ std::string DescribeParseError(const CLI::App& app, const CLI::ParseError& error
                      unparsed.empty() ? "" : fmt::format(", got {:?}", unparsed.front()));
 }
 
+// CLI11 reads an integer with a leading zero as octal, "true" as 1, and "" or "{}" as the default.
+std::string NormalizeNumber(std::string text) {
+  const size_t start = text.starts_with('+') || text.starts_with('-') ? 1 : 0;
+  if (text.find_first_of("0123456789.") != start) {
+    throw CLI::ValidationError(fmt::format("expected a number, got {:?}", text));
+  }
+  std::erase_if(text, [](char character) { return character == '_' || character == '\''; });
+  while (text[start] == '0' && absl::ascii_isdigit(text[start + 1])) text.erase(start, 1);
+  return text;
+}
+
+void NormalizeNumericOptions(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    const std::string type = option->get_type_name();
+    if (type.starts_with("INT") || type.starts_with("UINT") || type.starts_with("FLOAT")) {
+      option->transform(NormalizeNumber);
+    }
+  }
+  for (CLI::App* child : command.get_subcommands({})) NormalizeNumericOptions(*child);
+}
+
+int ParseAndRun(CLI::App& app, int argc, char** argv) {
+  try {
+    app.parse(argc, argv);
+    return 0;
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::Success& request) {  // --help or --version
+    return app.exit(request);
+  } catch (const CLI::ParseError& error) {
+    const bool is_json = std::count(argv, argv + argc, std::string_view("--json")) > 0;
+    PrintError({.is_json = is_json}, DescribeParseError(app, error));
+    return kExitUsage;
+  }
+}
+
 }  // namespace
 
+// RunCommandLine reports a failed write.
 void Output::Print(const Json& value, const std::string& text) const {
-  if (is_json) {
-    fmt::print("{}\n", value.dump(-1, ' ', false, Json::error_handler_t::replace));
-  } else if (!text.empty()) {
-    fmt::print("{}{}", text, text.ends_with('\n') ? "" : "\n");
-  }
+  std::string result = is_json ? value.dump(-1, ' ', false, Json::error_handler_t::replace) : text;
+  if (!result.empty() && !result.ends_with('\n')) result += '\n';
+  std::fwrite(result.data(), 1, result.size(), stdout);
   std::fflush(stdout);
 }
 
@@ -80,18 +116,12 @@ CLI::App& AddCommandGroup(CLI::App& parent, const std::string& name,
 }
 
 int RunCommandLine(CLI::App& app, int argc, char** argv) {
-  try {
-    app.parse(argc, argv);
-    return 0;
-  } catch (const CLI::RuntimeError& error) {
-    return error.get_exit_code();
-  } catch (const CLI::Success& request) {  // --help or --version
-    return app.exit(request);
-  } catch (const CLI::ParseError& error) {
-    const bool is_json = std::count(argv, argv + argc, std::string_view("--json")) > 0;
-    PrintError({.is_json = is_json}, DescribeParseError(app, error));
-    return kExitUsage;
-  }
+  NormalizeNumericOptions(app);
+  const int exit_code = ParseAndRun(app, argc, argv);
+  if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return exit_code;
+  fmt::print(stderr,
+             "error: cannot write to stdout; the command has run, but its output is lost\n");
+  return std::max(exit_code, kExitFailure);
 }
 
 }  // namespace dsgd

@@ -36,12 +36,17 @@ ModelReference ModelReference::Parse(const std::string& text,
                                      std::optional<uint64_t> version_option) {
   const size_t separator = text.find('@');
   ModelReference reference{text.substr(0, separator), version_option};
-  if (separator == std::string::npos || text.substr(separator) == "@latest") return reference;
+  if (separator == std::string::npos) return reference;
+  if (version_option && text.substr(separator + 1) != std::to_string(*version_option)) {
+    throw Error(ErrorCode::kInvalidArgument, "{:?} conflicts with --version {}; give only one",
+                text, *version_option);
+  }
+  if (text.substr(separator) == "@latest") return reference;
   const IdView version = IdView::FromText(std::string_view(text).substr(separator + 1));
   if (version.kind != IdKind::kUnsigned || version.bits == 0) {
     throw Error(ErrorCode::kInvalidArgument, "expected NAME or NAME@VERSION, got {:?}", text);
   }
-  reference.version = version_option.value_or(version.bits);
+  reference.version = version.bits;
   return reference;
 }
 
