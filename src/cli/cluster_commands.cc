@@ -140,7 +140,8 @@ void AddRenewCommand(CLI::App& group) {
 }
 
 std::string FormatCopyInstructions(const ClusterDirectory& directory) {
-  std::string text = "Copy each directory to its host, as /etc/dsgd/NODE:\n";
+  std::string text =
+      "Copy each directory to its host, as /etc/dsgd/NODE. A node reads it when it starts:\n";
   for (const NodeConfig& node : directory.GetNodes()) {
     text += fmt::format("  {}  {}\n", node.directory.string(), node.address);
   }
@@ -171,10 +172,9 @@ void AddInitCommand(CLI::App& group) {
   command.add_option("--base-port", options->base_port, "The first port on each host")
       ->check(CLI::Range(1, 65535))
       ->capture_default_str();
-  command
-      .add_option("--data-directory", options->foundation.data_root,
-                  "The parent of the nodes' data directories on each host")
-      ->capture_default_str();
+  command.add_option("--data-directory", options->data_root,
+                     "The parent of the new nodes' data directories (default: as before, or " +
+                         options->foundation.data_root + ")");
   AddSettingsOptions(command, options->settings);
   CLI::Option* endpoints = command.add_option("--etcd-endpoint", options->foundation.etcd_endpoints,
                                               "URLs of your own etcd cluster");

@@ -40,19 +40,6 @@ std::string ChooseListenHost(const std::string& host) {
   return error ? "0.0.0.0" : host;
 }
 
-void ApplySettings(const ClusterSettings& settings, NodeConfig& config) {
-  config.allowed_roots = settings.allowed_roots.value_or(config.allowed_roots);
-  config.encrypt_loopback = settings.encrypt_loopback.value_or(config.encrypt_loopback);
-  if (config.role == NodeRole::kMeta) {
-    config.etcd_binary = settings.etcd_binary.value_or(config.etcd_binary);
-    return;
-  }
-  config.etcd_binary.clear();  // A new worker's configuration is a copy of a meta node's.
-  config.thread_count = settings.worker_thread_count.value_or(config.thread_count);
-  config.memory_limit_bytes =
-      settings.worker_memory_limit_bytes.value_or(config.memory_limit_bytes);
-}
-
 void WriteCredentials(const CertifiedKey& authority, const NodeConfig& config) {
   fs::create_directories(config.directory);
   // etcd's JSON gateway connects to its own member through loopback.
@@ -65,6 +52,19 @@ void WriteCredentials(const CertifiedKey& authority, const NodeConfig& config) {
 }
 
 }  // namespace
+
+void ApplySettings(const ClusterSettings& settings, NodeConfig& config) {
+  config.allowed_roots = settings.allowed_roots.value_or(config.allowed_roots);
+  config.encrypt_loopback = settings.encrypt_loopback.value_or(config.encrypt_loopback);
+  if (config.role == NodeRole::kMeta) {
+    config.etcd_binary = settings.etcd_binary.value_or(config.etcd_binary);
+    return;
+  }
+  config.etcd_binary.clear();  // A new worker's configuration is a copy of a meta node's.
+  config.thread_count = settings.worker_thread_count.value_or(config.thread_count);
+  config.memory_limit_bytes =
+      settings.worker_memory_limit_bytes.value_or(config.memory_limit_bytes);
+}
 
 void ApplyNodePlan(const NodePlan& plan, NodeConfig& config) {
   config.failure_domain = plan.failure_domain.empty() ? config.name : plan.failure_domain;
@@ -98,10 +98,11 @@ size_t ClusterDirectory::CountNodes(NodeRole role) const {
 
 void ClusterDirectory::Create(const ClusterFoundation& foundation,
                               const std::vector<NodePlan>& plans, const ClusterSettings& settings) {
-  if (fs::exists(path_ / "config")) {
+  for (const char* name : {"config", "authority"}) {
+    if (!fs::exists(path_ / name)) continue;
     throw Error(ErrorCode::kConflict,
-                "{} has config/ but no cluster.json: restore that file, or use another directory",
-                path_.string());
+                "{} has {}/ but no cluster.json: restore that file, or use another directory",
+                path_.string(), name);
   }
   NodeConfig common{.cluster_id = GenerateToken().substr(0, 16),
                     .token = GenerateToken(),
@@ -167,7 +168,9 @@ void ClusterDirectory::AddNode(const NodePlan& plan, NodeConfig config) {
   if (plan.host == kSharedHost) config.name = "worker-shared";
   config.directory = path_ / "config" / config.name;
   config.role = plan.role;
-  config.data_directory = fs::path(config.data_directory).replace_filename(config.name);
+  config.data_directory = plan.data_root.empty()
+                              ? fs::path(config.data_directory).replace_filename(config.name)
+                              : fs::path(plan.data_root) / config.name;
   ApplyNodePlan(plan, config);
   config.dial_addresses.clear();
   config.thread_count = follows_same_role ? nodes_.back().thread_count : 0;

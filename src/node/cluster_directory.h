@@ -28,6 +28,7 @@ struct NodePlan {
   std::string host;
   std::string failure_domain;  // Defaults to the node's name.
   uint16_t first_port = 0;     // Of its consecutive ports.
+  std::string data_root;       // Defaults to that of the first node.
 };
 
 // Sets the addresses and the failure domain of `config`.
@@ -41,6 +42,8 @@ struct ClusterSettings {
   std::optional<bool> encrypt_loopback;
   std::optional<std::string> etcd_binary;  // For meta nodes.
 };
+
+void ApplySettings(const ClusterSettings& settings, NodeConfig& config);
 
 // What cannot change after the first node has started.
 struct ClusterFoundation {

@@ -14,30 +14,35 @@ namespace dsgd {
 class ProcessHandle {
  public:
   // Starts a process in its own session, with its output appended to `log_path` and no other
-  // descriptor of the caller.
+  // descriptor of the caller. The program runs only once `pid_path` records it, so a caller that is
+  // killed leaves no unrecorded process.
   static ProcessHandle Spawn(std::vector<std::string> arguments,
-                             const std::filesystem::path& log_path);
+                             const std::filesystem::path& log_path,
+                             const std::filesystem::path& pid_path);
 
-  // Returns the process that Save recorded at this very path, if it is still running. A copy of the
-  // file names no process.
+  // Returns the process that Spawn recorded at this very path, if it is still running. A copy of
+  // the file names no process.
   static std::optional<ProcessHandle> Load(const std::filesystem::path& path);
-  void Save(const std::filesystem::path& path) const;
+
+  // Returns the running processes of the sessions that `leaders` lead, or led until just now.
+  static std::vector<ProcessHandle> ListSessionMembers(const std::vector<ProcessHandle>& leaders);
 
   pid_t GetPid() const { return pid_; }
   // A paused process is running. One that has exited is not, even before it is reaped.
   bool IsRunning() const;
-  std::vector<ProcessHandle> ListChildren() const;
   void SendSignal(int number) const;
 
  private:
   ProcessHandle(pid_t pid, std::string start_time)
       : pid_(pid), start_time_(std::move(start_time)) {}
 
+  void Save(const std::filesystem::path& path) const;
+
   pid_t pid_;
   std::string start_time_;
 };
 
-// Ends `processes` and their children, paused or not, and waits until they have exited.
-void StopProcesses(std::vector<ProcessHandle> processes);
+// Ends `processes` and all that they have started, paused or not, and waits until they have exited.
+void StopProcesses(const std::vector<ProcessHandle>& processes);
 
 }  // namespace dsgd

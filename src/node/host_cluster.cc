@@ -69,9 +69,35 @@ void ValidateNewCluster(const HostClusterOptions& options) {
   if (options.meta_hosts.empty() || !options.settings.allowed_roots) {
     throw Error(ErrorCode::kInvalidArgument, "a new cluster requires --meta and --allowed-root");
   }
-  if (!std::filesystem::path(options.foundation.data_root).is_absolute()) {
-    throw Error(ErrorCode::kInvalidArgument, "--data-directory must be an absolute path, got {:?}",
-                options.foundation.data_root);
+}
+
+// Existing nodes keep their rack and their data, so the options must agree with those that they
+// name.
+void ValidateExistingNodes(const std::vector<NodeConfig>& nodes,
+                           const HostClusterOptions& options) {
+  std::map<std::string, std::string> failure_domains;  // By host.
+  for (const std::string& host : options.worker_hosts) {
+    const NodePlan plan = ParseHost(NodeRole::kWorker, host);
+    failure_domains[plan.host] = plan.failure_domain;
+  }
+  if (options.has_shared_worker) failure_domains.emplace(kSharedHost, kSharedHost);
+  for (const NodeConfig& node : nodes) {
+    const auto check_field = [&](const char* field, const std::string& actual,
+                                 const std::string& expected) {
+      if (actual == expected) return;
+      throw Error(ErrorCode::kInvalidArgument,
+                  "{} already has the {} {:?}, not {:?}; to change that, edit {}", node.name, field,
+                  actual, expected, node.GetPath().string());
+    };
+    const std::string host = HostPort::Parse(node.address).host;
+    const bool is_named = node.role == NodeRole::kWorker && failure_domains.contains(host);
+    if (is_named && failure_domains.at(host) != host) {
+      check_field("failure_domain", node.failure_domain, failure_domains.at(host));
+    }
+    if (options.data_root && (is_named || failure_domains.empty())) {
+      check_field("data_directory", node.data_directory,
+                  std::filesystem::path(*options.data_root) / node.name);
+    }
   }
 }
 
@@ -87,6 +113,11 @@ void InitializeHostCluster(ClusterDirectory& directory, const HostClusterOptions
                 "and --etcd-endpoint to add workers",
                 directory.GetPath().string());
   }
+  if (options.data_root && !std::filesystem::path(*options.data_root).is_absolute()) {
+    throw Error(ErrorCode::kInvalidArgument, "--data-directory must be an absolute path, got {:?}",
+                *options.data_root);
+  }
+  ValidateExistingNodes(directory.GetNodes(), options);
   HostPlanner planner(directory.GetNodes(), options.base_port);
   for (const std::string& host : options.meta_hosts) planner.Add(ParseHost(NodeRole::kMeta, host));
   for (const std::string& host : options.worker_hosts) {
@@ -97,10 +128,12 @@ void InitializeHostCluster(ClusterDirectory& directory, const HostClusterOptions
   if (options.has_shared_worker && planner.CountWorkers(shared_plan.host) == 0) {
     planner.Add(shared_plan);
   }
+  std::vector<NodePlan> plans = planner.GetPlans();
+  for (NodePlan& plan : plans) plan.data_root = options.data_root.value_or("");
   if (is_new) {
-    directory.Create(options.foundation, planner.GetPlans(), options.settings);
+    directory.Create(options.foundation, plans, options.settings);
   } else {
-    directory.Update(planner.GetPlans(), options.settings);
+    directory.Update(plans, options.settings);
   }
 }
 

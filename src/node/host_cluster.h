@@ -13,8 +13,9 @@ struct HostClusterOptions {
   std::vector<std::string> meta_hosts;
   std::vector<std::string> worker_hosts;
   uint32_t workers_per_host = 1;
-  bool has_shared_worker = false;  // Adds config/worker-shared, from which any host can join.
-  uint16_t base_port = 7400;       // Each host's nodes take consecutive ports from here.
+  bool has_shared_worker = false;        // Adds config/worker-shared, from which any host can join.
+  uint16_t base_port = 7400;             // Each host's nodes take consecutive ports from here.
+  std::optional<std::string> data_root;  // For the nodes that are added.
   ClusterFoundation foundation{.data_root = "/var/lib/dsgd"};
   ClusterSettings settings;
 };

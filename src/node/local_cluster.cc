@@ -41,6 +41,38 @@ fs::path GetPidPath(const ClusterDirectory& directory, const std::string& name) 
   return directory.GetPath() / "run" / (name + ".pid");
 }
 
+fs::path GetRunningConfigPath(const ClusterDirectory& directory, const std::string& name) {
+  return directory.GetPath() / "run" / (name + ".config");
+}
+
+// Returns the settings that a node reads only when it starts, by the name of their option.
+Json DescribeStartOptions(const NodeConfig& node) {
+  return {{"--allowed-root", node.allowed_roots},
+          {"--encrypt-loopback", node.encrypt_loopback},
+          {"--threads", node.thread_count},
+          {"--memory-limit", node.memory_limit_bytes}};
+}
+
+// The comparison is with what each node has read, since node.json may have changed after that.
+void CheckRunningNodesHaveSettings(const ClusterDirectory& directory,
+                                   const ClusterSettings& settings) {
+  for (const NodeConfig& node : directory.GetNodes()) {
+    if (!ProcessHandle::Load(GetPidPath(directory, node.name))) continue;
+    const fs::path path = GetRunningConfigPath(directory, node.name);
+    NodeConfig config = fs::exists(path) ? NodeConfig::Read(path) : node;
+    const Json actual = DescribeStartOptions(config);
+    ApplySettings(settings, config);
+    const Json expected = DescribeStartOptions(config);
+    for (const auto& [option, value] : expected.items()) {
+      if (actual.at(option) == value) continue;
+      throw Error(ErrorCode::kConflict,
+                  "{} is running with {} {}, not {}: run `dsgd cluster stop`, and then this "
+                  "command again",
+                  node.name, option, actual.at(option).dump(), value.dump());
+    }
+  }
+}
+
 void CheckIsLocal(const ClusterDirectory& directory) {
   for (const NodeConfig& node : directory.GetNodes()) {
     if (HostPort::Parse(node.listen_address).host == kLoopbackHost) continue;
@@ -66,17 +98,13 @@ void ReserveCpusForMetaNodes(const NodeConfig& node, pid_t pid) {
 
 ProcessHandle StartNode(const ClusterDirectory& directory, const NodeConfig& node) {
   for (const char* name : {"logs", "run"}) fs::create_directories(directory.GetPath() / name);
+  fs::copy_file(node.GetPath(), GetRunningConfigPath(directory, node.name),
+                fs::copy_options::overwrite_existing);
   ProcessHandle process =
       ProcessHandle::Spawn({GetExecutablePath(), node.role == NodeRole::kMeta ? "meta" : "worker",
                             "--config", node.GetPath()},
-                           GetLogPath(directory, node.name));
+                           GetLogPath(directory, node.name), GetPidPath(directory, node.name));
   ReserveCpusForMetaNodes(node, process.GetPid());
-  try {
-    process.Save(GetPidPath(directory, node.name));
-  } catch (const Error&) {
-    StopProcesses({process});
-    throw;
-  }
   return process;
 }
 
@@ -216,6 +244,12 @@ std::unique_ptr<PortReservation> Configure(ClusterDirectory& directory,
                 directory.GetPath().string(), old_metas, old_workers);
   }
   std::optional<size_t> first_port = options.base_port;
+  if (!is_new && workers == old_workers && first_port &&
+      first_port != HostPort::Parse(directory.GetNodes().front().address).port) {
+    throw Error(ErrorCode::kInvalidArgument,
+                "--base-port {} applies only to new nodes, and the existing ones start at {}",
+                *first_port, directory.GetNodes().front().address);
+  }
   if (first_port) *first_port += old_metas * kMetaPortCount + old_workers * kWorkerPortCount;
   auto ports = std::make_unique<PortReservation>(
       (metas - old_metas) * kMetaPortCount + (workers - old_workers) * kWorkerPortCount,
@@ -242,6 +276,7 @@ void StartLocalCluster(ClusterDirectory& directory, const LocalClusterOptions& o
   CheckIsLocal(directory);
   const std::string etcd_binary = options.settings.etcd_binary.value_or("");
   if (!etcd_binary.empty()) ReadSupportedEtcdVersion(etcd_binary);
+  if (!options.should_only_configure) CheckRunningNodesHaveSettings(directory, options.settings);
   RaiseDescriptorLimit();
   const std::unique_ptr<PortReservation> ports = Configure(directory, options);
   if (options.should_only_configure) return;
@@ -269,7 +304,12 @@ size_t StopLocalCluster(const ClusterDirectory& directory) {
   }
   if (processes.empty()) CheckIsLocal(directory);
   StopProcesses(processes);
-  fs::remove_all(directory.GetPath() / "run");
+  for (const NodeConfig& node : directory.GetNodes()) {
+    fs::remove(GetPidPath(directory, node.name));
+    fs::remove(GetRunningConfigPath(directory, node.name));
+  }
+  std::error_code error;  // Set if the directory also has the user's files.
+  fs::remove(directory.GetPath() / "run", error);
   return processes.size();
 }
 

@@ -3,6 +3,7 @@
 //   NODE/            the node's data, which may be lost or rolled back while it is down
 //   logs/NODE.log
 //   run/NODE.pid
+//   run/NODE.config  the node.json with which the node was started
 #pragma once
 
 #include <chrono>

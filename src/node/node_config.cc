@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/json.h"
+#include "io/location.h"
 #include "net/address.h"
 #include "net/private_file.h"
 #include "node/process_setup.h"
@@ -21,16 +22,28 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeConfig, name, role, cluster_id, token, fa
 
 namespace {
 
-constexpr int kFormatVersion = 1;
+constexpr int kFormatVersion = 2;
 constexpr uint32_t kMaxThreadCount = 4096;
 
 Json Encode(const NodeConfig& config) {
   Json value = config;
   value["format_version"] = kFormatVersion;
+  if (config.allowed_roots.empty()) value["allowed_roots"] = nullptr;
   return value;
 }
 
-NodeConfig Decode(const Json& value) {
+// In format 1, `cluster start` wrote an empty allowed_roots to allow any location. Only that
+// command writes a relative data_directory.
+void MigrateFromFormat1(Json& value) {
+  value["format_version"] = kFormatVersion;
+  if (value.value("data_directory", "").starts_with("../../") &&
+      value.at("allowed_roots").empty()) {
+    value["allowed_roots"] = nullptr;
+  }
+}
+
+NodeConfig Decode(Json value) {
+  if (value.is_object() && value.value("format_version", 0) == 1) MigrateFromFormat1(value);
   if (!value.is_object() || value.value("format_version", 0) != kFormatVersion) {
     throw Error(ErrorCode::kInvalidArgument, "expected a JSON object with format_version {}",
                 kFormatVersion);
@@ -42,6 +55,12 @@ NodeConfig Decode(const Json& value) {
                           "memory_limit_bytes", "segment_cache_bytes", "trace_file"}) {
     complete.emplace(key, defaults[key]);
   }
+  if (value.at("allowed_roots") == Json::array()) {
+    throw Error(ErrorCode::kInvalidArgument,
+                "allowed_roots is empty: list the locations that jobs may use, or set it to null "
+                "to allow any");
+  }
+  if (value.at("allowed_roots").is_null()) complete["allowed_roots"] = Json::array();
   NodeConfig config = complete;
   // The round trip finds misspelled fields, and values that the conversion has changed.
   const Json encoded = Encode(config);
@@ -60,6 +79,7 @@ void Validate(const NodeConfig& config) {
   if (config.name.empty() || config.token.empty() || config.data_directory.empty()) {
     throw Error(ErrorCode::kInvalidArgument, "name, token and data_directory must not be empty");
   }
+  for (const std::string& root : config.allowed_roots) ValidateLocation(root);
   if (config.meta_nodes.empty() || config.meta_nodes.size() != config.meta_http_addresses.size()) {
     throw Error(ErrorCode::kInvalidArgument,
                 "meta_nodes and meta_http_addresses must have the same positive length");

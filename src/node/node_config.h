@@ -47,7 +47,7 @@ struct NodeConfig {
   std::vector<std::string> meta_http_addresses;  // In the order of `meta_nodes`.
   std::vector<std::string> etcd_endpoints;       // Of an external etcd.
   std::string etcd_binary;  // Absolute, or relative to `directory`. Empty selects the bundled one.
-  std::vector<std::string> allowed_roots;  // Empty allows any location.
+  std::vector<std::string> allowed_roots;  // Empty, which is null in the file, allows any location.
 
   // 0 selects the host's CPUs or memory, divided by `host_worker_count`.
   uint32_t thread_count = 0;
