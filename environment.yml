@@ -48,6 +48,7 @@ dependencies:
   - scipy
   - psutil
   - tqdm
+  - python-xxhash
   - faiss-cpu
   - pip
   - hatchling
