@@ -22,8 +22,8 @@ A node logs each change of state as `etcd member NAME: ...`. Until it votes, it 
 `cluster status` shows it as `joining`, so wait for `live` between the steps of a rolling restart. Rejoining takes 10 to 20 s
 longer while another member is paused, because etcd waits for that member when it starts.
 
-etcd's errors are in `etcd.log`, beside its data directory `etcd/`. The directory that a node last
-replaced is kept as `etcd.discarded/`, and may be deleted.
+etcd's errors are in `etcd.log`, beside its data directory `etcd/`. [The other directories](../docs/operations.md#the-etcd-directories)
+are those that it replaces.
 
 ## Leadership
 
@@ -34,7 +34,7 @@ The keys are under `/dsgd/CLUSTER_ID/`:
 | `leader` | The leader's name. Its revision is the **term**. |
 | `heartbeat` | Rewritten by the leader every 150 ms, on a thread that does nothing else. |
 | `sequence` | The number of transactions that the term has committed. |
-| `data/...` | The coordinator's records, in chunks of 16 KiB, because etcd's gateway returns at most 4 MiB. |
+| `data/...` | The coordinator's records, in checksummed chunks of 16 KiB, because etcd's gateway returns at most 4 MiB. |
 
 A follower that sees `heartbeat` unchanged for 1 s replaces the leader with a compare-and-swap. A
 leader that gets no heartbeat acknowledged for 2 s steps down, as does one whose coordinator hangs for 30 s.
@@ -57,6 +57,8 @@ are the pure functions in `src/meta/supervisor_policy.h`.
 learner with a new id, which starts from an empty directory and is promoted once it has caught up.
 A voter is removed only while there are five. Four voters also have a quorum of three, so
 every acknowledged write reaches three disks.
+The old directory [stays valid](bug-meta-logs-discarded.md) until the new one has caught up and its checksums match.
+Stopped nodes are admitted in round-robin order, and each removal [is recorded first](bug-overlapping-member-removals.md).
 
 **Restart round**, otherwise. Once all nodes are in contact, they stop their members and exchange the
 last (term, index) of their raft logs. Each stop draws a random nonce, and the nodes act only after
@@ -68,30 +70,22 @@ three copies are gone, so the most up-to-date log has every acknowledged write.
   includes that log. The remaining nodes are replaced.
 - If those disks form no quorum, because the outage interrupted a replacement, one node starts a new
   cluster from that whole log, and the others join it. No coordinator serves until it has four voters.
-
-One limit remains: etcd has no conditional membership change. A removal that a deposed leader sent
-can overlap its successor's, which leaves three voters until the next step adds one. A write in that
-interval may reach only two disks.
+- The same happens if the round [is forced](bug-forced-recovery-stale-seed.md), or [skips a disk](bug-no-leader-with-intact-disks.md) from which etcd cannot start.
+- Disks [of different clusters](bug-foreign-meta-disk.md) form no round.
 
 ## Damaged databases
 
-etcd's database file has no checksums. With three or more endpoints, the leader therefore reads each page
-of records from several members and uses the one on which two agree. If a member that answered before them
-differs, it logs `the database of the etcd member at ... is damaged`; restart that meta node, which replaces
-the database. If only one member answers within 1 s, its answer is used.
+etcd's database file has no checksums, so [each chunk has one](bug-damaged-meta-record.md). With three or more endpoints, the
+leader also reads each page from several members and uses an undamaged one on which two agree. It resigns if that
+takes more than 5 s after the first answer, unless the cluster has a single voter.
 
-A damaged database can reach a member that is being replaced. So a new leader also checks each manifest's
-shard list against the model's digest, and deletes no unreferenced blob while a damaged manifest exists.
+A new leader also checks each manifest's shard list against the model's digest, and deletes no unreferenced blob
+while a damaged manifest exists.
 
-Each disk also records which incarnation of the etcd cluster it belongs to, without a checksum. If one disk alone
-claims the newest but has an older log than another, a restart round waits and names that node. Restart it with
-an empty data directory.
+Each disk also records which incarnation of the etcd cluster it belongs to, without a checksum. If fewer than a quorum
+claim the newest but another disk has a newer log, a restart round waits and names the nodes.
 
 ## Database size
 
 etcd compacts all but the last 1,000 revisions every five minutes and reuses the freed pages. A
-member is defragmented when its file exceeds 1 GiB and is three quarters free. The quota is 8 GiB.
-
-A member that reaches the quota raises etcd's `NOSPACE` alarm, and every write waits until it is cleared.
-Meta nodes clear it once their file is below 7 GiB, and defragment first if less than 6 GiB of it is live.
-With more live data, the cluster stays blocked.
+member is defragmented when its file exceeds 1 GiB and is three quarters free. There is [no quota](bug-etcd-quota-blocks-election.md).

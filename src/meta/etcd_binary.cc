@@ -26,6 +26,17 @@ namespace fs = std::filesystem;
 constexpr EtcdVersion kOldestVersion{3, 4};
 constexpr EtcdVersion kNewestVersion{3, 5};
 
+// Before 3.4.14, --force-new-cluster panics on a log that has added a learner. Before 3.5.6, a kill
+// during a write or a defragmentation can leave the database inconsistent with the log.
+uint32_t GetMinimumPatchNumber(EtcdVersion version) { return version == kOldestVersion ? 14 : 6; }
+
+// Returns 0 if `number` does not start with "MAJOR.MINOR.PATCH".
+uint32_t ParsePatchNumber(std::string_view number) {
+  const std::vector<std::string_view> fields = absl::StrSplit(number, absl::ByAnyChar(".-+"));
+  uint32_t patch_number = 0;
+  return fields.size() > 2 && absl::SimpleAtoi(fields[2], &patch_number) ? patch_number : 0;
+}
+
 // Otherwise etcd would keep this process's sockets open. Async-signal-safe.
 void CloseInheritedDescriptors() {
   constexpr int kCloseRangeSyscall = 436;  // Since Linux 5.9.
@@ -75,6 +86,13 @@ EtcdVersion ReadSupportedEtcdVersion(const fs::path& binary) {
                 "etcd_binary {} must be etcd {} to {}, but its --version prints {:?}",
                 binary.string(), kOldestVersion.ToString(), kNewestVersion.ToString(),
                 line.substr(0, 200));
+  }
+  if (ParsePatchNumber(number) < GetMinimumPatchNumber(*version)) {
+    throw Error(ErrorCode::kInvalidArgument,
+                "etcd_binary {} is etcd {}, which can lose data or fail to recover after a crash; "
+                "use {}.{} or later",
+                binary.string(), number.substr(0, 200), version->ToString(),
+                GetMinimumPatchNumber(*version));
   }
   return *version;
 }

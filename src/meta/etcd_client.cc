@@ -6,8 +6,10 @@
 #include <map>
 #include <nlohmann/json.hpp>
 #include <ranges>
+#include <set>
 #include <utility>
 
+#include "meta/chunk_checksum.h"
 #include "meta/etcd_json.h"
 
 namespace dsgd {
@@ -30,7 +32,7 @@ constexpr int kLatencySampleCount = 8;
 constexpr Duration kWarningInterval = 10s;
 // A verified read needs two responses, and one paused member must not delay it.
 constexpr size_t kVerifiedReadCopyCount = 3;
-constexpr Duration kVerificationTimeout = 1s;
+constexpr Duration kVerificationTimeout = 5s;
 
 // Omits the headers, which name the member.
 Json ExtractEntries(const Json& response) {
@@ -41,21 +43,40 @@ Json ExtractEntries(const Json& response) {
   return {{"succeeded", HasSucceeded(response)}, {"entries", std::move(entries)}};
 }
 
+bool HasDamagedChunk(const Json& response) {
+  return HasSucceeded(response) && std::ranges::any_of(GetEntries(response, 0), IsChunkDamaged);
+}
+
+bool HasSingleVoter(const Json& member_list) {
+  return member_list.contains("members") &&
+         std::ranges::count_if(member_list["members"], [](const Json& member) {
+           return !member.value("isLearner", false);
+         }) == 1;
+}
+
 }  // namespace
+
+void LogDamagedDatabase(const std::string& endpoint) {
+  spdlog::error("the database of the etcd member at {} is damaged; restart its meta node",
+                endpoint);
+}
 
 class EtcdClient::HedgedRequest {
  public:
   HedgedRequest(EtcdClient& client, std::string body, bool is_verified,
-                std::function<void(const Json&)> on_response)
+                std::function<void(const Json&)> on_response,
+                std::function<void()> on_unverified = {})
       : client_(client),
         is_verified_(is_verified),
         body_(std::make_shared<const std::string>(std::move(body))),
         on_response_(std::move(on_response)),
+        on_unverified_(std::move(on_unverified)),
         next_index_(client.preferred_index_),
         start_time_(client.loop_.GetTime()),
         warning_time_(start_time_) {
     Hedge();
-    for (size_t count = 1; is_verified_ && count < kVerifiedReadCopyCount; ++count) {
+    const size_t copy_count = std::min(kVerifiedReadCopyCount, client.endpoints_.size());
+    for (size_t count = 1; is_verified_ && count < copy_count; ++count) {
       SendToNextEndpoint();
     }
   }
@@ -96,19 +117,42 @@ class EtcdClient::HedgedRequest {
   }
 
   void VerifyResponse(size_t endpoint_index, const Json& response) {
+    if (on_unverified_) {
+      client_.loop_.PostAfter(kVerificationTimeout,
+                              scope_.Bind(std::exchange(on_unverified_, nullptr)));
+    }
+    const size_t endpoint_count = client_.endpoints_.size();
+    if (HasDamagedChunk(response)) {
+      if (damaged_indices_.insert(endpoint_index).second) {
+        LogDamagedDatabase(client_.endpoints_[endpoint_index]);
+      }
+      if (damaged_indices_.size() == endpoint_count) Finish(response);
+      return;
+    }
     const Json& entries = read_entries_[endpoint_index] = ExtractEntries(response);
-    if (std::ranges::count(read_entries_ | std::views::values, entries) >= 2) {
+    const bool needs_agreement =
+        endpoint_count >= kVerifiedReadCopyCount && damaged_indices_.size() + 1 < endpoint_count;
+    if (!needs_agreement || std::ranges::count(read_entries_ | std::views::values, entries) >= 2) {
       for (const auto& [index, other] : read_entries_) {
         if (other == entries || other["succeeded"] != entries["succeeded"]) continue;
-        spdlog::error("the database of the etcd member at {} is damaged; restart its meta node",
-                      client_.endpoints_[index]);
+        LogDamagedDatabase(client_.endpoints_[index]);
       }
       return Finish(response);
     }
-    // This node may be cut off from the client ports of all members but one.
-    client_.loop_.PostAfter(kVerificationTimeout, scope_.Bind([=, this] {
-      if (read_entries_.size() == 1) Finish(response);
+    client_.loop_.PostAfter(kInitialHedgeDelay, scope_.Bind([=, this] {
+      FinishIfSingleVoter(endpoint_index, response);
     }));
+  }
+
+  // The seed of a new cluster has the only copy, and needs a leader to add the other members.
+  void FinishIfSingleVoter(size_t endpoint_index, const Json& response) {
+    if (member_list_request_) return;
+    member_list_request_ = client_.CallOnce(
+        client_.endpoints_[endpoint_index] + "/v3/cluster/member/list", Json::object(),
+        kMaxHedgeDelay, [this, response](const Json& member_list, const std::string&) {
+          member_list_request_.reset();
+          if (HasSingleVoter(member_list)) Finish(response);
+        });
   }
 
   void AcceptResponse(size_t endpoint_index, TimePoint send_time, const Json& response) {
@@ -120,6 +164,7 @@ class EtcdClient::HedgedRequest {
 
   void Finish(const Json& response) {
     attempts_.clear();
+    member_list_request_.reset();
     scope_.CancelAll();
     std::exchange(on_response_, nullptr)(response);  // May destroy this object.
   }
@@ -135,12 +180,15 @@ class EtcdClient::HedgedRequest {
   const bool is_verified_;
   const std::shared_ptr<const std::string> body_;
   std::function<void(const Json&)> on_response_;
+  std::function<void()> on_unverified_;
   size_t next_index_;
   size_t immediate_retries_left_ = 0;
   const TimePoint start_time_;
   TimePoint warning_time_;
   std::map<size_t, RequestHandle> attempts_;
   std::map<size_t, Json> read_entries_;  // By endpoint, for a verified read.
+  std::set<size_t> damaged_indices_;
+  RequestHandle member_list_request_;
   CallbackScope scope_;
 };
 
@@ -150,17 +198,28 @@ EtcdClient::EtcdClient(EventLoop& loop, std::vector<std::string> endpoints, TlsC
       http_client_({.tls = std::move(tls)}),
       thread_pool_(kThreadCount) {}
 
+// Before 3.4.21 and 3.5.5, the only member of a cluster answers while it is still writing the entry
+// to its log. It processes no later entry until that write is synced, so a second transaction is a
+// durability barrier.
 RequestHandle EtcdClient::Execute(const Json& transaction,
                                   std::function<void(const Json&)> on_response) {
-  return std::make_shared<HedgedRequest>(*this, transaction.dump(), /*is_verified=*/false,
-                                         std::move(on_response));
+  const auto send = [this](const Json& request, std::function<void(const Json&)> callback) {
+    return std::make_shared<HedgedRequest>(*this, request.dump(), /*is_verified=*/false,
+                                           std::move(callback));
+  };
+  if (endpoints_.size() > 1) return send(transaction, std::move(on_response));
+  auto handle = std::make_shared<RequestHandle>();
+  *handle = send(transaction, [=, &request = *handle](const Json& response) {
+    request = send(MakeTransaction({}, {}), [=](const Json&) { on_response(response); });
+  });
+  return handle;
 }
 
 RequestHandle EtcdClient::ExecuteVerifiedRead(const Json& transaction,
-                                              std::function<void(const Json&)> on_response) {
-  const bool is_verified = endpoints_.size() >= kVerifiedReadCopyCount;
-  return std::make_shared<HedgedRequest>(*this, transaction.dump(), is_verified,
-                                         std::move(on_response));
+                                              std::function<void(const Json&)> on_response,
+                                              const std::function<void()>& on_unverified) {
+  return std::make_shared<HedgedRequest>(*this, transaction.dump(), /*is_verified=*/true,
+                                         std::move(on_response), on_unverified);
 }
 
 RequestHandle EtcdClient::CallOnce(std::string url, const Json& request, Duration timeout,

@@ -18,6 +18,8 @@ namespace dsgd {
 // Destroying the handle drops the callback and stops retries. The request may still take effect.
 using RequestHandle = ReleaseHandle;
 
+void LogDamagedDatabase(const std::string& endpoint);
+
 class TransactionClient {
  public:
   virtual ~TransactionClient() = default;
@@ -27,10 +29,13 @@ class TransactionClient {
   [[nodiscard]] virtual RequestHandle Execute(const Json& transaction,
                                               std::function<void(const Json&)> on_response) = 0;
 
-  // As Execute, for a transaction that only reads keys that nobody is writing. etcd's database has
-  // no checksums, so a client of several members returns the entries on which two of them agree.
+  // As Execute, for a transaction that only reads one range of chunks that nobody is writing. A
+  // checksum cannot show that a key is missing, so a client of several members returns undamaged
+  // entries on which two of them agree. It returns damaged ones only if no member has others.
+  // `on_unverified` runs at most once, if a member answers but the read does not finish.
   [[nodiscard]] virtual RequestHandle ExecuteVerifiedRead(
-      const Json& transaction, std::function<void(const Json&)> on_response) {
+      const Json& transaction, std::function<void(const Json&)> on_response,
+      const std::function<void()>& /*on_unverified*/) {
     return Execute(transaction, std::move(on_response));
   }
 };
@@ -48,9 +53,9 @@ class EtcdClient : public TransactionClient {
 
   RequestHandle Execute(const Json& transaction,
                         std::function<void(const Json&)> on_response) override;
-  // If only one endpoint answers within a second, its response is returned unverified.
   RequestHandle ExecuteVerifiedRead(const Json& transaction,
-                                    std::function<void(const Json&)> on_response) override;
+                                    std::function<void(const Json&)> on_response,
+                                    const std::function<void()>& on_unverified) override;
 
   // Posts `request` to `url` without retrying.
   [[nodiscard]] RequestHandle CallOnce(std::string url, const Json& request, Duration timeout,

@@ -82,7 +82,10 @@ uint64_t GetInteger(const Json& object, const char* field) {
 bool HasSucceeded(const Json& response) { return response.value("succeeded", false); }
 
 std::vector<EtcdEntry> GetEntries(const Json& response, size_t operation_index) {
-  const Json& range = response.at("responses").at(operation_index).at("response_range");
+  return GetRangeEntries(response.at("responses").at(operation_index).at("response_range"));
+}
+
+std::vector<EtcdEntry> GetRangeEntries(const Json& range) {
   std::vector<EtcdEntry> entries;
   if (!range.contains("kvs")) return entries;
   for (const Json& entry : range["kvs"]) {

@@ -12,6 +12,11 @@
 
 namespace dsgd {
 
+// The gateway cannot return more than 4 MiB, and etcd limits a page only by its number of entries.
+// So values are stored in chunks.
+inline constexpr size_t kEtcdChunkBytes = 16 << 10;
+inline constexpr size_t kPageEntryCount = 200;
+
 // The keys in [begin, end).
 struct KeyRange {
   std::string begin;
@@ -49,5 +54,7 @@ bool HasSucceeded(const Json& response);
 // Return the result of the transaction's operation `operation_index`, which is a MakeGet.
 std::vector<EtcdEntry> GetEntries(const Json& response, size_t operation_index);
 EtcdEntry GetEntry(const Json& response, size_t operation_index);
+// Returns the result of a range request outside a transaction.
+std::vector<EtcdEntry> GetRangeEntries(const Json& range);
 
 }  // namespace dsgd

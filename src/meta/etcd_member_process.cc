@@ -1,6 +1,5 @@
 #include "meta/etcd_member_process.h"
 
-#include <absl/strings/numbers.h>
 #include <fmt/ranges.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -8,70 +7,20 @@
 #include <algorithm>
 #include <csignal>
 #include <numeric>
-#include <span>
 #include <thread>
 #include <utility>
 
-#include "meta/etcd_wal.h"
 #include "net/address.h"
-#include "storage/disk.h"
 
 namespace dsgd {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kGenerationFile = "generation";
-// The version that last ran on the directory. Releases before 0.3.0 did not write it.
-constexpr const char* kVersionFile = "version";
-constexpr const char* kWalDirectory = "member/wal";
 constexpr uint64_t kMaxLogBytes = 16 << 20;
-// etcd writes the initial membership in this raft term; the first leader has a later one.
-constexpr uint64_t kBootstrapTerm = 1;
 
 std::string FormatUrl(const std::string& host, uint16_t port) {
   return "https://" + HostPort{host, port}.ToString();
-}
-
-struct ScannedWal {
-  WalScanner scanner;
-  std::string last_file_name;
-  Buffer last_file_records;  // The valid prefix of that file.
-};
-
-// The newest file may have no entry yet, so the one before it is scanned too.
-ScannedWal ScanWal(const fs::path& wal_directory) {
-  ScannedWal wal;
-  if (!fs::exists(wal_directory)) return wal;
-  PosixDisk disk(wal_directory);
-  std::vector<FileEntry> files = disk.ListFiles();
-  std::erase_if(files, [](const FileEntry& file) { return !file.name.ends_with(".wal"); });
-  for (const FileEntry& file : std::span(files).last(std::min<size_t>(files.size(), 2))) {
-    const Buffer content = disk.ReadFile(file.name);
-    wal.last_file_name = file.name;
-    wal.last_file_records = content.Slice(0, wal.scanner.ScanFile(content.AsText()));
-  }
-  return wal;
-}
-
-void ReplaceFile(const fs::path& directory, const std::string& name, std::string_view content) {
-  PosixDisk disk(directory);
-  disk.WriteFile(name + ".tmp", Buffer::CopyFrom(content));
-  disk.SyncFile(name + ".tmp");
-  disk.RenameFile(name + ".tmp", name);
-  disk.SyncDirectory();
-}
-
-// Returns "" if the file does not exist.
-std::string ReadOptionalFile(const fs::path& directory, const std::string& name) {
-  if (!fs::exists(directory / name)) return "";
-  return std::string(PosixDisk(directory).ReadFile(name).AsText());
-}
-
-uint64_t ReadGeneration(const fs::path& directory) {
-  uint64_t generation = 0;
-  const bool is_valid = absl::SimpleAtoi(ReadOptionalFile(directory, kGenerationFile), &generation);
-  return is_valid ? generation : 0;
 }
 
 }  // namespace
@@ -87,7 +36,7 @@ std::string GetEtcdPeerUrl(const MetaNodeAddress& node) {
 EtcdMemberProcess::EtcdMemberProcess(MetaServiceConfig config, size_t node_index)
     : config_(std::move(config)),
       node_(config_.nodes[node_index]),
-      directory_(config_.data_directory / "etcd"),
+      directory_(config_.data_directory),
       log_path_(config_.data_directory / "etcd.log") {
   CheckBinary();
 }
@@ -97,21 +46,13 @@ EtcdMemberProcess::~EtcdMemberProcess() { Stop(); }
 proto::meta::DiskState EtcdMemberProcess::StopAndInspect() {
   Stop();
   CheckBinary();
-  const WalScanner scanner = ScanWal(directory_ / kWalDirectory).scanner;
-  const LogPosition position = scanner.GetLastPosition();
-  proto::meta::DiskState disk;
-  disk.set_has_history(position.term > kBootstrapTerm || scanner.HasFoundDamage());
-  disk.set_generation(position.index > 0 ? ReadGeneration(directory_) : 0);
-  disk.set_is_present(fs::exists(directory_));
-  disk.set_last_term(position.term);
-  disk.set_last_index(position.index);
-  return disk;
+  return directory_.RecoverAndInspect();
 }
 
 void EtcdMemberProcess::Bootstrap(uint64_t generation) {
   CheckBinary();
-  DiscardDirectory();
-  WriteGeneration(generation);
+  directory_.BeginEmptyReplacement();
+  directory_.CommitReplacement(generation);
   // A new member first queries its peers in URL order until one answers, and loses a second on each
   // that is starting too. So the first in that order starts early.
   if (std::ranges::min(config_.nodes, {}, GetEtcdPeerUrl).name != node_.name) {
@@ -125,7 +66,7 @@ void EtcdMemberProcess::Bootstrap(uint64_t generation) {
 
 void EtcdMemberProcess::JoinAsLearner(const std::vector<size_t>& member_node_indices) {
   CheckBinary();
-  DiscardDirectory();
+  directory_.BeginEmptyReplacement();
   Start({"--initial-cluster-state=existing", FormatInitialCluster(member_node_indices)});
 }
 
@@ -135,21 +76,10 @@ void EtcdMemberProcess::Restart() {
   Start({"--initial-cluster-state=existing"});
 }
 
-// etcd would drop the entries after the commit index on its disk, which lags acknowledged writes.
-void EtcdMemberProcess::ForceNewCluster(uint64_t generation) {
+void EtcdMemberProcess::ForceNewCluster() {
   CheckBinary();
-  const ScannedWal wal = ScanWal(directory_ / kWalDirectory);
-  if (wal.last_file_records.empty()) {
-    throw Error(ErrorCode::kCorruption, "the log in {} is damaged", directory_.string());
-  }
-  ReplaceFile(directory_ / kWalDirectory, wal.last_file_name,
-              std::string(wal.last_file_records.AsText()) + wal.scanner.EncodeCommitFrame());
-  WriteGeneration(generation);
+  directory_.BeginSeedReplacement();
   Start({"--initial-cluster-state=existing", "--force-new-cluster"});
-}
-
-void EtcdMemberProcess::WriteGeneration(uint64_t generation) {
-  ReplaceFile(directory_, kGenerationFile, std::to_string(generation));
 }
 
 void EtcdMemberProcess::CheckRunning() {
@@ -172,21 +102,19 @@ void EtcdMemberProcess::CheckBinary() {
     version_ = ReadSupportedEtcdVersion(config_.etcd_binary);
     binary_modification_time_ = modification_time;
   }
-  const auto stored_version = EtcdVersion::Parse(ReadOptionalFile(directory_, kVersionFile));
+  const auto stored_version = directory_.ReadVersion();
   if (stored_version > version_) {
     throw Error(ErrorCode::kInvalidArgument,
                 "etcd {} wrote {}, but etcd_binary {} is version {}, and etcd cannot be downgraded",
-                stored_version->ToString(), directory_.string(), config_.etcd_binary.string(),
-                version_.ToString());
+                stored_version->ToString(), directory_.GetPath().string(),
+                config_.etcd_binary.string(), version_.ToString());
   }
 }
 
 void EtcdMemberProcess::Start(const std::vector<std::string>& extra_arguments) {
   std::vector<std::string> arguments = GetCommonArguments();
   arguments.insert(arguments.end(), extra_arguments.begin(), extra_arguments.end());
-  if (ReadOptionalFile(directory_, kVersionFile) != version_.ToString()) {
-    ReplaceFile(directory_, kVersionFile, version_.ToString());
-  }
+  directory_.WriteVersion(version_);
   pid_ = SpawnEtcd(std::move(arguments), log_path_);
 }
 
@@ -196,20 +124,6 @@ void EtcdMemberProcess::Stop() {
   kill(*pid_, SIGKILL);
   TEMP_FAILURE_RETRY(waitpid(*pid_, nullptr, 0));
   pid_.reset();
-}
-
-// The last directory that belonged to a voter is kept for the operator.
-void EtcdMemberProcess::DiscardDirectory() {
-  PosixDisk parent(config_.data_directory);
-  if (fs::exists(directory_ / kGenerationFile)) {
-    const fs::path discarded = config_.data_directory / "etcd.discarded";
-    fs::remove_all(discarded);
-    fs::rename(directory_, discarded);
-  }
-  fs::remove_all(directory_);
-  fs::create_directory(directory_);
-  fs::permissions(directory_, fs::perms::owner_all);
-  parent.SyncDirectory();
 }
 
 std::string EtcdMemberProcess::FormatInitialCluster(const std::vector<size_t>& node_indices) const {
@@ -225,7 +139,7 @@ std::vector<std::string> EtcdMemberProcess::GetCommonArguments() const {
   std::vector<std::string> arguments = {
       config_.etcd_binary,
       "--name=" + node_.name,
-      "--data-dir=" + directory_.string(),
+      "--data-dir=" + directory_.GetPath().string(),
       "--listen-client-urls=" + FormatUrl(config_.listen_host, node_.etcd_client_port),
       "--listen-peer-urls=" + FormatUrl(config_.listen_host, node_.etcd_peer_port),
       "--advertise-client-urls=" + GetEtcdClientUrl(node_),
@@ -241,7 +155,8 @@ std::vector<std::string> EtcdMemberProcess::GetCommonArguments() const {
       // Above MetaStore's limit, and below the 10 MiB that etcd can read back from its log.
       "--max-request-bytes=9437184",
       "--max-txn-ops=1024",
-      fmt::format("--quota-backend-bytes={}", kEtcdQuotaBytes),
+      // At a quota etcd refuses every put, so no leader could be elected to delete anything.
+      "--quota-backend-bytes=-1",
       "--auto-compaction-mode=revision",
       "--auto-compaction-retention=1000",
       "--snapshot-count=5000",

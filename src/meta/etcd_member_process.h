@@ -10,12 +10,11 @@
 #include <vector>
 
 #include "meta/etcd_binary.h"
+#include "meta/etcd_directory.h"
 #include "meta/meta_service.h"
 #include "meta/supervisor.pb.h"
 
 namespace dsgd {
-
-inline constexpr uint64_t kEtcdQuotaBytes = uint64_t{8} << 30;
 
 std::string GetEtcdClientUrl(const MetaNodeAddress& node);
 std::string GetEtcdPeerUrl(const MetaNodeAddress& node);
@@ -37,10 +36,10 @@ class EtcdMemberProcess {
   void JoinAsLearner(const std::vector<size_t>& member_node_indices);
   // These two start from the existing directory.
   void Restart();
-  void ForceNewCluster(uint64_t generation);
+  void ForceNewCluster();
 
-  // Marks the directory as that of a voter of `generation`.
-  void WriteGeneration(uint64_t generation);
+  // Until this call, StopAndInspect undoes JoinAsLearner and ForceNewCluster. See EtcdDirectory.
+  void CommitReplacement(uint64_t generation) { directory_.CommitReplacement(generation); }
 
   // Throws if etcd has exited. Also bounds the size of its log file.
   void CheckRunning();
@@ -49,13 +48,12 @@ class EtcdMemberProcess {
   void CheckBinary();
   void Start(const std::vector<std::string>& extra_arguments);
   void Stop();
-  void DiscardDirectory();
   std::string FormatInitialCluster(const std::vector<size_t>& node_indices) const;
   std::vector<std::string> GetCommonArguments() const;
 
   const MetaServiceConfig config_;
   const MetaNodeAddress node_;
-  const std::filesystem::path directory_;
+  EtcdDirectory directory_;
   const std::filesystem::path log_path_;
   EtcdVersion version_;
   std::optional<std::filesystem::file_time_type> binary_modification_time_;

@@ -4,15 +4,13 @@
 
 #include <utility>
 
+#include "meta/chunk_checksum.h"
+
 namespace dsgd {
 namespace {
 
 constexpr size_t kMaxCommitBytes = 8 << 20;
 constexpr size_t kMaxKeyBytes = 2048;
-// The gateway cannot return more than 4 MiB, and etcd limits a page only by its number of entries.
-// So values are stored in chunks.
-constexpr size_t kChunkBytes = 16 << 10;
-constexpr size_t kPageEntryCount = 200;
 constexpr size_t kPageKeyCount = 4000;  // Of manifests, without their values.
 constexpr std::string_view kZeroByte("\0", 1);
 constexpr std::string_view kChunkSeparator("\0\0", 2);
@@ -52,19 +50,37 @@ void AppendWrite(const std::string& data_prefix, const MetaWrite& write,
   size_t chunk_count = 0;
   if (write.value) {
     const std::string_view value = *write.value;
-    for (; chunk_count == 0 || chunk_count * kChunkBytes < value.size(); ++chunk_count) {
-      operations.push_back(MakePut(GetChunkKey(key, chunk_count),
-                                   value.substr(chunk_count * kChunkBytes, kChunkBytes)));
+    for (; chunk_count == 0 || chunk_count * kEtcdChunkBytes < value.size(); ++chunk_count) {
+      const std::string chunk_key = GetChunkKey(key, chunk_count);
+      const std::string_view payload = value.substr(chunk_count * kEtcdChunkBytes, kEtcdChunkBytes);
+      operations.push_back(MakePut(chunk_key, EncodeChunk(chunk_key, payload)));
     }
   }
   operations.push_back(
       MakeDelete(KeyRange{GetChunkKey(key, chunk_count), key + std::string(kEscapedZeroByte)}));
 }
 
+// A record that is damaged on every member gets a value that no decoder accepts.
 void AppendChunk(const std::string& data_prefix, const EtcdEntry& chunk, KeyValueMap& entries) {
   const std::string_view key = std::string_view(chunk.key).substr(data_prefix.size());
-  entries[absl::StrReplaceAll(key.substr(0, key.find(kChunkSeparator)),
-                              {{kEscapedZeroByte, kZeroByte}})] += chunk.value;
+  std::string& value = entries[absl::StrReplaceAll(key.substr(0, key.find(kChunkSeparator)),
+                                                   {{kEscapedZeroByte, kZeroByte}})];
+  if (IsChunkDamaged(chunk)) {
+    value = kChunkMagic;
+  } else {
+    value += GetChunkPayload(chunk);
+  }
+}
+
+// Returns the puts that add a checksum to the chunks of `page` that an earlier release wrote.
+std::vector<Json> MakeChecksumUpgrades(const std::vector<EtcdEntry>& page) {
+  std::vector<Json> puts;
+  for (const EtcdEntry& chunk : page) {
+    // A page that was read without its values has empty ones.
+    if (chunk.value.empty() || HasChunkHeader(chunk) || IsChunkDamaged(chunk)) continue;
+    puts.push_back(MakePut(chunk.key, EncodeChunk(chunk.key, chunk.value)));
+  }
+  return puts;
 }
 
 }  // namespace
@@ -159,13 +175,18 @@ void EtcdMetaStore::ReadNextPage() {
     } else {
       operation.unread_ranges.pop_back();
     }
+    if (std::vector<Json> upgrades = MakeChecksumUpgrades(page); !upgrades.empty()) {
+      // The read continues afterwards. Without unread ranges, it finishes as a leadership check.
+      operations_.push_front({.writes = std::move(upgrades), .on_done = [](const KeyValueMap&) {}});
+      return SendCommit();
+    }
     if (operation.unread_ranges.empty()) return FinishOperations(1);
     ReadNextPage();
   };
   request_ =
       client_.ExecuteVerifiedRead(MakeTransaction({MakeRevisionComparison(keys_.leader, term_)},
                                                   {MakeGet(range, limit, omits_values)}),
-                                  append_page);
+                                  append_page, on_resigned_);
 }
 
 void EtcdMetaStore::FinishOperations(size_t operation_count) {

@@ -15,6 +15,19 @@ uint32_t ExtendChecksum(uint32_t checksum, std::string_view data) {
   return static_cast<uint32_t>(absl::ExtendCrc32c(absl::crc32c_t{checksum}, data));
 }
 
+std::string EncodeWalFrame(proto::wal::Record::Type type, const std::string& data,
+                           uint32_t previous_checksum) {
+  proto::wal::Record record;
+  record.set_type(type);
+  record.set_data(data);
+  record.set_checksum(ExtendChecksum(previous_checksum, record.data()));
+  const std::string bytes = record.SerializeAsString();
+  const uint64_t padding_size = (8 - (bytes.size() % 8)) % 8;
+  const uint64_t header = bytes.size() | (padding_size == 0 ? 0 : (0x80 | padding_size) << 56);
+  return std::string(reinterpret_cast<const char*>(&header), sizeof(header)) + bytes +
+         std::string(padding_size, '\0');
+}
+
 }  // namespace
 
 // A frame is a little-endian word, a record and padding. The word has the record's size in its low
@@ -50,6 +63,10 @@ bool WalScanner::ScanRecord(std::string_view bytes) {
     // An entry replaces earlier ones from its index on, so the last one written ends the log.
     const auto entry = ParseProto<proto::wal::Entry>(record.data());
     last_entry_ = {entry.term(), entry.index()};
+  } else if (record.type() == Record::METADATA) {
+    const auto metadata = ParseProto<proto::wal::Metadata>(record.data());
+    member_id_ = metadata.member_id();
+    cluster_id_ = metadata.cluster_id();
   } else if (record.type() == Record::SNAPSHOT) {
     const auto snapshot = ParseProto<proto::wal::Snapshot>(record.data());
     last_snapshot_ = {snapshot.term(), snapshot.index()};
@@ -67,15 +84,24 @@ std::string WalScanner::EncodeCommitFrame() const {
   proto::wal::HardState state;
   state.set_term(std::max(current_term_, GetLastPosition().term));
   state.set_commit_index(GetLastPosition().index);
-  proto::wal::Record record;
-  record.set_type(proto::wal::Record::HARD_STATE);
-  record.set_data(state.SerializeAsString());
-  record.set_checksum(ExtendChecksum(checksum_, record.data()));
-  const std::string bytes = record.SerializeAsString();
-  const uint64_t padding_size = (8 - (bytes.size() % 8)) % 8;
-  const uint64_t header = bytes.size() | (padding_size == 0 ? 0 : (0x80 | padding_size) << 56);
-  return std::string(reinterpret_cast<const char*>(&header), sizeof(header)) + bytes +
-         std::string(padding_size, '\0');
+  return EncodeWalFrame(proto::wal::Record::HARD_STATE, state.SerializeAsString(), checksum_);
+}
+
+std::string WalScanner::EncodeSeedFrames() const {
+  proto::wal::ConfigurationChange promotion;
+  promotion.set_member_id(member_id_);
+  promotion.set_context(fmt::format(R"({{"id":{},"isPromote":true}})", member_id_));
+  proto::wal::Entry entry;
+  entry.set_type(proto::wal::Entry::CONFIGURATION_CHANGE);
+  entry.set_term(std::max(current_term_, GetLastPosition().term));
+  entry.set_index(GetLastPosition().index + 1);
+  entry.set_data(promotion.SerializeAsString());
+  const std::string frame =
+      EncodeWalFrame(proto::wal::Record::ENTRY, entry.SerializeAsString(), checksum_);
+  WalScanner extended = *this;
+  extended.has_found_damage_ = false;  // The frame replaces the damaged records.
+  extended.ScanFile(frame);
+  return frame + extended.EncodeCommitFrame();
 }
 
 LogPosition WalScanner::GetLastPosition() const {

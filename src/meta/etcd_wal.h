@@ -24,15 +24,23 @@ class WalScanner {
 
   LogPosition GetLastPosition() const;
   bool HasFoundDamage() const { return has_found_damage_; }
+  // etcd derives it at a bootstrap, and keeps it through joins and forced new clusters.
+  uint64_t GetClusterId() const { return cluster_id_; }
 
   // Returns the frame that, written after the last valid one, marks the whole log as committed.
   std::string EncodeCommitFrame() const;
+  // Returns the frames that prepare the log for --force-new-cluster: a promotion of this member,
+  // since etcd panics if only a learner remains, and the commit frame, since etcd drops the entries
+  // after its stored commit index, which lags acknowledged writes. A voter ignores the promotion.
+  std::string EncodeSeedFrames() const;
 
  private:
   // Returns false if `bytes` is not a valid record.
   bool ScanRecord(std::string_view bytes);
 
   uint32_t checksum_ = 0;
+  uint64_t member_id_ = 0;
+  uint64_t cluster_id_ = 0;
   LogPosition last_entry_;
   LogPosition last_snapshot_;
   LogPosition committed_snapshot_;

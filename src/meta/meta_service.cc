@@ -57,13 +57,13 @@ struct MetaService::Components {
   }
 
   // No write may be acknowledged while etcd has fewer voters than the promised redundancy.
-  void StartTerm(MetaStore& store, KeyValueMap snapshot) {
-    auto announce_term = [this, &store, snapshot = std::move(snapshot)]() mutable {
+  void StartTerm(MetaStore& store, const KeyValueMap& snapshot) {
+    auto announce_term = [this, &store, snapshot = snapshot]() mutable {
       has_announced_term = true;
       callbacks.on_elected(store, std::move(snapshot));
     };
     if (!supervisor) return announce_term();
-    supervisor->StartReconciling(std::move(announce_term));
+    supervisor->StartReconciling(store, snapshot, std::move(announce_term));
   }
 
   void EndTerm() {

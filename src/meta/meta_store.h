@@ -53,6 +53,8 @@ class MetaStore {
 inline constexpr const char* kArchivePrefix = "archive/";
 // Keys under this one have empty values in the snapshot.
 inline constexpr const char* kManifestPrefix = "catalog/versions/";
+// Exists from when the store may have lost acknowledged writes until a leader has handled that.
+inline constexpr const char* kRollbackPendingKey = "catalog/rollback_pending";
 
 // Both run on the event loop, alternately. `store` is valid until on_deposed returns.
 struct LeadershipCallbacks {

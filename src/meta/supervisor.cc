@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/proto.h"
+#include "meta/chunk_checksum.h"
 #include "meta/etcd_json.h"
 
 namespace dsgd {
@@ -27,10 +28,8 @@ constexpr int kMaxFailureDoublingCount = 7;
 constexpr Duration kStableRunDuration = 10s;
 constexpr uint64_t kDefragmentationThresholdBytes = uint64_t{1} << 30;
 constexpr Duration kDefragmentationTimeout = 60s;
-// A NOSPACE alarm is cleared once the file is smaller than the first size. A larger file is
-// defragmented if its live pages fit in the second, which is lower so that one run is enough.
-constexpr uint64_t kAlarmClearingFileBytes = kEtcdQuotaBytes / 8 * 7;
-constexpr uint64_t kAlarmClearingLiveBytes = kEtcdQuotaBytes / 4 * 3;
+constexpr Duration kRollbackWriteTimeout = 10s;
+constexpr Duration kDatabaseCheckInterval = 10s;
 
 uint64_t GenerateNonce() {
   std::random_device device;
@@ -52,14 +51,18 @@ bool HasSpaceAlarm(const Json& status) {
 }
 
 std::string DescribeWait(const std::vector<MetaNodeAddress>& nodes, const NodeReports& reports,
-                         const std::string& reason) {
-  if (std::ranges::any_of(reports, &NodeReport::has_raft_leader)) {
-    return "waiting to rejoin as a learner";
+                         const proto::meta::DiskState& disk, const std::string& reason) {
+  if (const auto voter = std::ranges::find_if(reports, &NodeReport::has_raft_leader);
+      voter != reports.end()) {
+    if (!IsForeignDisk(disk, voter->etcd_cluster_id())) return "waiting to rejoin as a learner";
+    return fmt::format(
+        "waiting: the disks of this node and of {} belong to different clusters; to join that "
+        "node's cluster, stop this node, move its data directory away and restart it",
+        voter->node_name());
   }
   std::vector<std::string> absent_names;
   for (size_t index = 0; index < nodes.size(); ++index) {
-    if (reports[index].phase() == NodeReport::UNAVAILABLE)
-      absent_names.push_back(nodes[index].name);
+    if (!IsReachable(reports[index])) absent_names.push_back(nodes[index].name);
   }
   return fmt::format("waiting: {} (absent: [{}]; docs/manual.md describes forced recovery)", reason,
                      fmt::join(absent_names, ", "));
@@ -71,6 +74,7 @@ Supervisor::Supervisor(const MetaServiceConfig& config, size_t node_index, Event
                        Network& network, EtcdClient& client)
     : nodes_(config.nodes),
       node_index_(node_index),
+      keys_(config.cluster_id),
       loop_(loop),
       network_(network),
       client_(client),
@@ -83,15 +87,18 @@ Supervisor::Supervisor(const MetaServiceConfig& config, size_t node_index, Event
   network_.SetReceiver(Channel::kSupervisor,
                        [this](const Address&, const Packet& packet) { ReceiveReport(packet); });
   report_.set_node_index(node_index);
+  report_.set_node_name(config.node_name);
   StopMember();
   Tick();
 }
 
 Supervisor::~Supervisor() { network_.SetReceiver(Channel::kSupervisor, {}); }
 
-void Supervisor::StartReconciling(std::function<void()> on_redundant) {
+void Supervisor::StartReconciling(MetaStore& store, const KeyValueMap& snapshot,
+                                  std::function<void()> on_redundant) {
   reconciler_ = std::make_unique<MembershipReconciler>(
-      loop_, client_, nodes_, [this] { return GetReports(); }, std::move(on_redundant));
+      loop_, client_, store, snapshot, nodes_, [this] { return GetReports(); },
+      std::move(on_redundant));
 }
 
 void Supervisor::Tick() {
@@ -142,6 +149,8 @@ void Supervisor::StopMember() {
                    *report_.mutable_disk() = *disk;
                    report_.set_unix_milliseconds(loop_.GetUnixMilliseconds());
                    report_.set_failed_round_count(failed_round_count_);
+                   report_.set_start_failure_count(start_failure_count_);
+                   report_.set_failed_join_count(failed_join_count_);
                    report_.set_is_forced(is_recovery_forced_);
                    report_.clear_round();
                    EnterPhase(NodeReport::STOPPED);
@@ -155,11 +164,10 @@ void Supervisor::StartMemberIfPermitted() {
   if (JoinIfAdmitted(reports)) return;
   const std::vector<uint64_t> round = ProposeRound(reports, node_index_);
   // A forced round leaves out only absent nodes, so it never competes with a visible quorum.
+  const auto omitted_count = std::ranges::count(round, 0);
   const bool awaits_peer =
-      std::ranges::count(round, 0) > 0 &&
-      (loop_.GetTime() - creation_time_ < kForcedRecoveryDelay ||
-       std::ranges::count(round, 0) >
-           std::ranges::count(reports, NodeReport::UNAVAILABLE, &NodeReport::phase));
+      omitted_count > 0 && (loop_.GetTime() - creation_time_ < kForcedRecoveryDelay ||
+                            omitted_count > std::ranges::count(reports, false, IsReachable));
   if (!awaits_peer && !std::ranges::equal(report_.round(), round)) {
     report_.mutable_round()->Assign(round.begin(), round.end());
     reports[node_index_] = report_;
@@ -168,7 +176,7 @@ void Supervisor::StartMemberIfPermitted() {
   const RestartPlan plan = PlanRestart(reports, round);
   if (plan.action == RestartPlan::Action::kWait) {
     if (loop_.GetTime() - phase_start_time_ < kReportTimeout) return;  // Peers may be starting.
-    SetStateDescription(DescribeWait(nodes_, reports, plan.wait_reason));
+    SetStateDescription(DescribeWait(nodes_, reports, report_.disk(), plan.wait_reason));
   } else if (!awaits_peer && IsRoundAgreed(reports, round)) {
     ExecutePlan(plan);
   }
@@ -178,10 +186,17 @@ bool Supervisor::JoinIfAdmitted(const NodeReports& reports) {
   const auto issuer = std::ranges::find(reports, report_.nonce(), [](const NodeReport& report) {
     return report.admission().nonce();
   });
-  const uint64_t generation =
-      std::ranges::max(reports, {}, &NodeReport::running_generation).running_generation();
-  if (issuer == reports.end() || generation == 0) return false;
+  if (issuer == reports.end()) return false;
   const auto& indices = issuer->admission().member_node_indices();
+  uint64_t generation = 0;
+  for (const NodeReport& voter : reports) {
+    if (!voter.has_raft_leader() || std::ranges::count(indices, voter.node_index()) == 0) continue;
+    if (IsForeignDisk(report_.disk(), voter.etcd_cluster_id())) return false;
+    generation = std::max(generation, voter.running_generation());
+  }
+  if (generation == 0) return false;
+  ++failed_join_count_;  // Until the member votes.
+  replacement_ = Replacement{.generation = generation};
   report_.clear_round();
   SetStateDescription("catching up as a learner");
   StartMember(NodeReport::CATCHING_UP, generation,
@@ -202,11 +217,15 @@ void Supervisor::ExecutePlan(const RestartPlan& plan) {
     StartMember(NodeReport::RUNNING, generation, [=, this] { process_.Bootstrap(generation); });
   } else if (plan.action == RestartPlan::Action::kRestart) {
     SetStateDescription("restarting from the data directory");
+    is_starting_from_disk_ = true;
     StartMember(NodeReport::RUNNING, generation, [this] { process_.Restart(); });
   } else {
     SetStateDescription("starting a new cluster from the data directory");
-    StartMember(NodeReport::RUNNING, generation,
-                [=, this] { process_.ForceNewCluster(generation); });
+    is_starting_from_disk_ = true;
+    replacement_ =
+        Replacement{.generation = generation, .must_record_rollback = plan.may_lose_writes};
+    report_.set_is_provisional_seed(true);
+    StartMember(NodeReport::RUNNING, generation, [this] { process_.ForceNewCluster(); });
   }
 }
 
@@ -235,7 +254,7 @@ void Supervisor::MonitorMemberAfter(Duration delay) {
 void Supervisor::HandleStatus(const Json& status) {
   const TimePoint now = loop_.GetTime();
   // etcd answers only after it has applied an entry that it proposed at its start.
-  if (!status.is_null() && report_.phase() == NodeReport::CATCHING_UP) return PermitPromotion();
+  if (!status.is_null() && replacement_) return ValidateReplacement(status);
   // A learner never campaigns, so it keeps naming a leader that is gone.
   const bool has_raft_leader =
       !status.is_null() && GetInteger(status, "leader") != 0 && !status.value("isLearner", false);
@@ -244,30 +263,93 @@ void Supervisor::HandleStatus(const Json& status) {
   if (has_raft_leader) {
     raft_leader_time_ = now;
     failed_round_count_ = 0;
+    start_failure_count_ = 0;
+    failed_join_count_ = 0;
+    is_starting_from_disk_ = false;
+    report_.set_etcd_cluster_id(GetInteger(status.at("header"), "cluster_id"));
+    report_.set_etcd_member_id(GetInteger(status.at("header"), "member_id"));
+    report_.set_is_raft_leader(GetInteger(status, "leader") == report_.etcd_member_id());
+    report_.set_has_received_damage(false);
     is_recovery_forced_ = false;
     if (now - phase_start_time_ > kStableRunDuration) failure_count_ = 0;
     SetStateDescription("voting");
-    if (IsDatabaseSparse(status)) return Defragment();
-    if (HasSpaceAlarm(status)) {
-      if (GetInteger(status, "dbSize") < kAlarmClearingFileBytes) return ClearSpaceAlarm();
-      if (GetInteger(status, "dbSizeInUse") < kAlarmClearingLiveBytes) return Defragment();
-    }
-  } else if (ShouldStopMember(GetReports(), node_index_, now - raft_leader_time_)) {
-    return StopMember();
-  } else if (was_voting) {
-    SetStateDescription("waiting for a raft leader");
+    return MaintainVoter(status);
   }
+  if (ShouldStopMember(GetReports(), node_index_, now - raft_leader_time_)) return StopMember();
+  if (was_voting) SetStateDescription("waiting for a raft leader");
   MonitorMemberAfter(kTickInterval);
 }
 
-// A learner may be promoted only after its directory durably counts as a voter's in restart rounds.
-void Supervisor::PermitPromotion() {
+// A provisional directory replaces the previous one only if it has caught up and is undamaged.
+void Supervisor::ValidateReplacement(const Json& status) {
+  if (replacement_->must_record_rollback) {
+    return HasSpaceAlarm(status) ? ClearSpaceAlarm() : RecordRollback();
+  }
+  database_check_.emplace(
+      client_, GetEtcdClientUrl(nodes_[node_index_]), [this](const std::optional<Error>& error) {
+        if (!error) return CommitReplacement();
+        report_.set_has_received_damage(error->GetCode() == ErrorCode::kCorruption);
+        FailMember(*error);
+      });
+}
+
+// Deleting the leader key ends a term that has read its snapshot already. The second transaction
+// makes the first durable; see EtcdClient::Execute.
+void Supervisor::RecordRollback() {
+  const std::string key = keys_.data_prefix + kRollbackPendingKey;
+  const Json write =
+      MakeTransaction({}, {MakePut(key, EncodeChunk(key, "0")), MakeDelete(keys_.leader)});
+  CallMember("kv/txn", write, kRollbackWriteTimeout, [this](const Json& response) {
+    if (response.is_null()) return MonitorMemberAfter(kTickInterval);
+    CallMember("kv/txn", MakeTransaction({}, {}), kRollbackWriteTimeout,
+               [this](const Json& barrier_response) {
+                 replacement_->must_record_rollback = barrier_response.is_null();
+                 MonitorMember();
+               });
+  });
+}
+
+// A learner is promoted, and a seed is joined, only after its directory counts in restart rounds.
+void Supervisor::CommitReplacement() {
   RunProcessTask(
-      [this, generation = report_.running_generation()] { process_.WriteGeneration(generation); },
+      [this, generation = replacement_->generation] { process_.CommitReplacement(generation); },
       [this] {
+        replacement_.reset();
+        report_.set_is_provisional_seed(false);
+        raft_leader_time_ = loop_.GetTime();
         EnterPhase(NodeReport::RUNNING);
         MonitorMember();
       });
+}
+
+void Supervisor::MaintainVoter(const Json& status) {
+  CheckDatabaseIfSuspected();
+  // Learners copy the database of the raft leader.
+  if (report_.has_damaged_database() && report_.is_raft_leader()) {
+    for (const NodeReport& peer : GetReports()) {
+      if (!peer.has_raft_leader() || peer.has_damaged_database()) continue;
+      return CallMaintenance("transfer-leadership",
+                             {{"targetID", std::to_string(peer.etcd_member_id())}}, kStatusTimeout,
+                             [this](const Json&) { MonitorMemberAfter(kStatusTimeout); });
+    }
+  }
+  if (IsDatabaseSparse(status)) return Defragment();
+  if (HasSpaceAlarm(status)) return ClearSpaceAlarm();
+  MonitorMemberAfter(kTickInterval);
+}
+
+void Supervisor::CheckDatabaseIfSuspected() {
+  if (database_check_ || loop_.GetTime() < next_check_time_ ||
+      std::ranges::none_of(GetReports(), &NodeReport::has_received_damage)) {
+    return;
+  }
+  const std::string endpoint = GetEtcdClientUrl(nodes_[node_index_]);
+  database_check_.emplace(client_, endpoint, [=, this](const std::optional<Error>& error) {
+    report_.set_has_damaged_database(error && error->GetCode() == ErrorCode::kCorruption);
+    if (report_.has_damaged_database()) LogDamagedDatabase(endpoint);
+    next_check_time_ = loop_.GetTime() + kDatabaseCheckInterval;
+    database_check_.reset();
+  });
 }
 
 void Supervisor::Defragment() {
@@ -277,7 +359,7 @@ void Supervisor::Defragment() {
 }
 
 // etcd refuses every put until each alarm is deactivated by its member ID, even that of a removed
-// member. A member that is still over its quota raises its alarm again.
+// member. Releases before 0.5.0 set a quota, so their directories may hold alarms.
 void Supervisor::ClearSpaceAlarm() {
   const Json request = {{"action", "GET"}, {"alarm", "NOSPACE"}};
   CallMaintenance("alarm", request, kStatusTimeout, [this](const Json& response) {
@@ -290,14 +372,18 @@ void Supervisor::ClearSpaceAlarm() {
   });
 }
 
-// The response is null if the call failed.
 void Supervisor::CallMaintenance(const std::string& method, const Json& request, Duration timeout,
                                  std::function<void(const Json&)> on_response) {
-  member_request_ = client_.CallOnce(
-      GetEtcdClientUrl(nodes_[node_index_]) + "/v3/maintenance/" + method, request, timeout,
-      [on_response = std::move(on_response)](const Json& response, const std::string&) {
-        on_response(response);
-      });
+  CallMember("maintenance/" + method, request, timeout, std::move(on_response));
+}
+
+// The response is null if the call failed.
+void Supervisor::CallMember(const std::string& method, const Json& request, Duration timeout,
+                            std::function<void(const Json&)> on_response) {
+  member_request_ =
+      client_.CallOnce(GetEtcdClientUrl(nodes_[node_index_]) + "/v3/" + method, request, timeout,
+                       [on_response = std::move(on_response)](
+                           const Json& response, const std::string&) { on_response(response); });
 }
 
 void Supervisor::RunProcessTask(std::function<void()> work, std::function<void()> on_done) {
@@ -305,21 +391,33 @@ void Supervisor::RunProcessTask(std::function<void()> work, std::function<void()
       process_thread_, loop_, std::move(work),
       phase_scope_.Bind([this, on_done = std::move(on_done)](const std::optional<Error>& error) {
         if (!error) return on_done();
-        EnterPhase(NodeReport::UNAVAILABLE);
-        SetStateDescription(fmt::format("failed: {}", error->what()));
-        failure_count_ = std::min(failure_count_ + 1, kMaxFailureDoublingCount);
-        loop_.PostAfter(kInitialFailureDelay * (1 << failure_count_),
-                        phase_scope_.Bind([this] { StopMember(); }));
+        FailMember(*error);
       }));
+}
+
+void Supervisor::FailMember(const Error& error) {
+  if (is_starting_from_disk_) ++start_failure_count_;
+  EnterPhase(NodeReport::UNAVAILABLE);
+  SetStateDescription(fmt::format("failed: {}", error.what()));
+  failure_count_ = std::min(failure_count_ + 1, kMaxFailureDoublingCount);
+  loop_.PostAfter(kInitialFailureDelay * (1 << failure_count_),
+                  phase_scope_.Bind([this] { StopMember(); }));
 }
 
 void Supervisor::EnterPhase(NodeReport::Phase phase) {
   phase_scope_.CancelAll();
   member_request_.reset();
+  database_check_.reset();
   phase_start_time_ = loop_.GetTime();
   report_.set_phase(phase);
   report_.set_has_raft_leader(false);
-  if (phase == NodeReport::UNAVAILABLE) report_.clear_running_generation();
+  if (phase == NodeReport::UNAVAILABLE) {
+    report_.clear_running_generation();
+    report_.set_is_provisional_seed(false);
+    report_.set_has_damaged_database(false);
+    replacement_.reset();
+    is_starting_from_disk_ = false;
+  }
   BroadcastReport();
 }
 

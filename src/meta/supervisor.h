@@ -5,12 +5,15 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/thread_pool.h"
+#include "meta/database_check.h"
 #include "meta/etcd_client.h"
 #include "meta/etcd_member_process.h"
+#include "meta/etcd_meta_store.h"
 #include "meta/membership_reconciler.h"
 #include "meta/supervisor_policy.h"
 
@@ -23,13 +26,20 @@ class Supervisor {
   ~Supervisor();
 
   // The node manages etcd's membership between these calls. See MembershipReconciler.
-  void StartReconciling(std::function<void()> on_redundant);
+  void StartReconciling(MetaStore& store, const KeyValueMap& snapshot,
+                        std::function<void()> on_redundant);
   void StopReconciling() { reconciler_.reset(); }
 
   const std::string& DescribeState() const { return state_description_; }
   bool IsVoting() const { return report_.has_raft_leader(); }
 
  private:
+  // The provisional directory of a learner or a seed.
+  struct Replacement {
+    uint64_t generation = 0;
+    bool must_record_rollback = false;
+  };
+
   void Tick();
   void ReceiveReport(const Packet& packet);
   void BroadcastReport();
@@ -42,20 +52,28 @@ class Supervisor {
   void StartMember(NodeReport::Phase phase, uint64_t generation, std::function<void()> start);
   void MonitorMember();
   void HandleStatus(const Json& status);
-  void PermitPromotion();
+  void ValidateReplacement(const Json& status);
+  void RecordRollback();
+  void CommitReplacement();
+  void MaintainVoter(const Json& status);
+  void CheckDatabaseIfSuspected();
   void Defragment();
   void ClearSpaceAlarm();
+  void CallMember(const std::string& method, const Json& request, Duration timeout,
+                  std::function<void(const Json&)> on_response);
   void CallMaintenance(const std::string& method, const Json& request, Duration timeout,
                        std::function<void(const Json&)> on_response);
   void MonitorMemberAfter(Duration delay);
 
   // Runs `work` on the process thread, then `on_done`. If it throws, the member is stopped.
   void RunProcessTask(std::function<void()> work, std::function<void()> on_done);
+  void FailMember(const Error& error);
   void EnterPhase(NodeReport::Phase phase);
   void SetStateDescription(std::string description);
 
   const std::vector<MetaNodeAddress> nodes_;
   const size_t node_index_;
+  const ClusterKeys keys_;
   EventLoop& loop_;
   Network& network_;
   EtcdClient& client_;
@@ -68,10 +86,16 @@ class Supervisor {
   TimePoint raft_leader_time_;  // When the member started or last knew a raft leader.
   bool is_recovery_forced_;
   uint32_t failed_round_count_ = 0;
+  uint32_t start_failure_count_ = 0;
+  uint32_t failed_join_count_ = 0;
+  bool is_starting_from_disk_ = false;  // From a round's plan until the member votes.
+  std::optional<Replacement> replacement_;
+  TimePoint next_check_time_;
   int failure_count_ = 0;
   std::string state_description_;
 
   std::unique_ptr<MembershipReconciler> reconciler_;
+  std::optional<DatabaseCheck> database_check_;
   RequestHandle member_request_;
   CallbackScope phase_scope_;
   CallbackScope scope_;

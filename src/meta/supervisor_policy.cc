@@ -1,9 +1,10 @@
 #include "meta/supervisor_policy.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <functional>
+#include <map>
 #include <ranges>
 #include <tuple>
 #include <utility>
@@ -14,13 +15,15 @@ namespace {
 using namespace std::chrono_literals;
 
 // How long a member waits for a raft leader: if too few members run, if enough run, and if the
-// others have a leader. The first two double with each failed round.
+// others have a leader. The first two double with each failed round or join.
 constexpr Duration kMinorityTimeout = 1s;
 constexpr Duration kRaftElectionTimeout = 10s;
 constexpr Duration kCatchUpTimeout = 120s;
 constexpr uint32_t kMaxRoundDoublingCount = 4;
 // A restart keeps the membership unless this many rounds have failed with it.
 constexpr uint32_t kMaxRestartRoundCount = 2;
+// A disk counts as damaged once etcd has failed to start from it this many times.
+constexpr uint32_t kMaxStartFailureCount = 2;
 
 size_t CountPhase(const NodeReports& reports, NodeReport::Phase phase) {
   return std::ranges::count(reports, phase, &NodeReport::phase);
@@ -31,19 +34,58 @@ auto GetFreshness(const NodeReport& report) {
   return std::tuple(disk.generation(), disk.last_term(), disk.last_index(), disk.has_history());
 }
 
-// The generation file has no checksum. A genuine new generation starts from the most up-to-date
-// log, so one that a single disk claims for an older log is probably damaged. `candidates` is
-// sorted by falling freshness.
-bool IsGenerationImplausible(const NodeReports& reports, const std::vector<size_t>& candidates) {
-  const proto::meta::DiskState& first = reports[candidates[0]].disk();
-  const auto others = candidates | std::views::drop(1) |
-                      std::views::transform([&](size_t index) { return reports[index].disk(); });
-  const auto get_position = [](const auto& disk) {
-    return std::pair(disk.last_term(), disk.last_index());
+// Returns why the disks of `candidates` are not of one etcd cluster, or "".
+std::string DescribeClusterConflict(const NodeReports& reports,
+                                    const std::vector<size_t>& candidates) {
+  std::map<uint64_t, std::vector<std::string>> names_by_cluster_id;
+  for (const size_t index : candidates) {
+    const uint64_t cluster_id = reports[index].disk().etcd_cluster_id();
+    if (cluster_id != 0) names_by_cluster_id[cluster_id].push_back(reports[index].node_name());
+  }
+  if (names_by_cluster_id.size() <= 1) return "";
+  return fmt::format(
+      "the disks of {} belong to different clusters; stop the nodes that have another cluster's "
+      "data directory, move it away and restart them",
+      fmt::join(names_by_cluster_id | std::views::values, " and "));
+}
+
+// Returns why the highest generation may lack acknowledged writes, or "". Unless a quorum has it,
+// its generation file may be damaged, or its seed may have been away while the older generation
+// continued. `candidates` is sorted by falling freshness.
+std::string DescribeGenerationConflict(const NodeReports& reports,
+                                       const std::vector<size_t>& candidates) {
+  const auto get_position = [](const auto& log) {
+    return std::pair(log.last_term(), log.last_index());
   };
-  return std::ranges::count(others, first.generation(), &proto::meta::DiskState::generation) == 0 &&
-         std::ranges::any_of(
-             others, [&](const auto& disk) { return get_position(disk) > get_position(first); });
+  const auto has_quorum = [&](uint64_t generation) {
+    const auto get_generation = [&](size_t index) { return reports[index].disk().generation(); };
+    return std::cmp_greater_equal(std::ranges::count(candidates, generation, get_generation),
+                                  GetQuorumSize(reports.size()));
+  };
+  const proto::meta::DiskState& first = reports[candidates[0]].disk();
+  if (has_quorum(first.generation())) return "";
+  std::vector<std::string> names;
+  proto::meta::Ancestry ancestry;
+  for (const size_t index : candidates) {
+    const proto::meta::DiskState& disk = reports[index].disk();
+    if (disk.generation() == first.generation()) {
+      names.push_back(reports[index].node_name());
+      ancestry.MergeFrom(disk.ancestry());
+      continue;
+    }
+    // A minority that was absent from a forced round may have unacknowledged entries after the
+    // fork.
+    const auto fork = std::ranges::find(ancestry.forks(), disk.generation(),
+                                        &proto::meta::Ancestry::Fork::generation);
+    const bool uses_fork = fork != ancestry.forks().end() && has_quorum(disk.generation());
+    if (get_position(disk) <= (uses_fork ? get_position(*fork) : get_position(first))) continue;
+    return fmt::format(
+        "only meta node {0} has etcd generation {1}, but {2} has a newer log; stop {0}, move its "
+        "data directory away and restart it",
+        fmt::format("{}", fmt::join(names, " and ")), first.generation(),
+        reports[index].node_name());
+  }
+  return "";
 }
 
 // The most up-to-date log holds every acknowledged write. Fewer than a quorum of other logs start,
@@ -74,6 +116,66 @@ size_t SelectSeed(const NodeReports& reports, const std::vector<size_t>& candida
   return candidates[failed_round_count % freshest_count];
 }
 
+RestartPlan PlanBootstrap(const NodeReports& reports, const std::vector<size_t>& candidates,
+                          uint64_t generation) {
+  for (const NodeReport& report : reports) {
+    if (!report.disk().has_discarded_history()) continue;
+    return {.wait_reason = fmt::format(
+                "every etcd directory is empty, but {} has an etcd.discarded directory with data; "
+                "rename it to etcd and force a recovery, or delete it to start a new cluster",
+                report.node_name())};
+  }
+  return {RestartPlan::Action::kBootstrap, candidates, generation};
+}
+
+// Plans a round of `candidates`, at least one of which has history.
+RestartPlan PlanFromDisks(const NodeReports& reports, std::vector<size_t> candidates,
+                          bool is_forced, uint32_t failed_round_count, uint64_t new_generation) {
+  using enum RestartPlan::Action;
+  const size_t quorum_size = GetQuorumSize(reports.size());
+  const bool is_complete = candidates.size() == reports.size();
+  std::ranges::stable_sort(candidates, std::greater(),
+                           [&](size_t index) { return GetFreshness(reports[index]); });
+  for (const auto describe : {DescribeClusterConflict, DescribeGenerationConflict}) {
+    const std::string conflict = describe(reports, candidates);
+    if (!conflict.empty()) return {.wait_reason = conflict};
+  }
+
+  // Every quorum of voters' disks includes a copy of each acknowledged write.
+  const auto has_quorum = [&](const std::vector<size_t>& indices) {
+    const auto is_voter = [&](size_t index) { return reports[index].disk().generation() != 0; };
+    return std::cmp_greater_equal(std::ranges::count_if(indices, is_voter), quorum_size);
+  };
+  const bool may_lose_writes = !has_quorum(candidates);
+  if (may_lose_writes && !is_forced) {
+    return {.wait_reason =
+                "too many meta nodes have lost their disks, so an acknowledged write may "
+                "have no copy"};
+  }
+  const auto highest_freshness = GetFreshness(reports[candidates.front()]);
+  std::vector<size_t> undamaged = candidates;
+  std::erase_if(undamaged, [&](size_t index) {
+    return reports[index].start_failure_count() >= kMaxStartFailureCount;
+  });
+  if (has_quorum(undamaged)) candidates = std::move(undamaged);
+
+  // A newer log that the round omits must not win a later round, so the generation changes.
+  const bool may_omit_newer_log =
+      !is_complete || GetFreshness(reports[candidates.front()]) != highest_freshness;
+  const uint64_t generation = reports[candidates.front()].disk().generation();
+  std::erase_if(candidates,
+                [&](size_t index) { return reports[index].disk().generation() != generation; });
+  // The disks may hold no quorum of members, if a replacement was interrupted.
+  const bool has_failed = failed_round_count >= kMaxRestartRoundCount && reports.size() > 1;
+  if (may_omit_newer_log || !has_quorum(candidates) || has_failed) {
+    return {.action = kForceNewCluster,
+            .node_indices = {SelectSeed(reports, candidates, failed_round_count)},
+            .generation = new_generation,
+            .may_lose_writes = may_lose_writes};
+  }
+  return {kRestart, SelectVoters(reports, candidates, failed_round_count), generation};
+}
+
 std::optional<MembershipChange> PlanLearnerChange(const NodeReport& report, size_t node_index,
                                                   const proto::meta::Admission& admission) {
   using enum MembershipChange::Action;
@@ -85,6 +187,12 @@ std::optional<MembershipChange> PlanLearnerChange(const NodeReport& report, size
 }
 
 }  // namespace
+
+bool IsReachable(const NodeReport& report) { return !report.node_name().empty(); }
+
+bool IsForeignDisk(const proto::meta::DiskState& disk, uint64_t etcd_cluster_id) {
+  return disk.etcd_cluster_id() != 0 && disk.etcd_cluster_id() != etcd_cluster_id;
+}
 
 std::vector<uint64_t> ProposeRound(const NodeReports& reports, size_t self) {
   std::vector<uint64_t> round;
@@ -113,8 +221,8 @@ RestartPlan PlanRestart(const NodeReports& reports, const std::vector<uint64_t>&
   uint32_t failed_round_count = 0;
   uint64_t new_generation = 0;
   for (size_t index = 0; index < round.size(); ++index) {
-    if (round[index] == 0) continue;
     const NodeReport& report = reports[index];
+    if (round[index] == 0) continue;
     candidates.push_back(index);
     is_forced |= report.is_forced();
     has_history |= report.disk().has_history();
@@ -123,39 +231,24 @@ RestartPlan PlanRestart(const NodeReports& reports, const std::vector<uint64_t>&
         std::max({new_generation, report.unix_milliseconds(), report.disk().generation() + 1});
   }
   const bool is_complete = candidates.size() == reports.size();
-  if (is_complete && !has_history) return {kBootstrap, candidates, new_generation};
+  if (is_complete && !has_history) return PlanBootstrap(reports, candidates, new_generation);
   if (!is_complete && !(is_forced && has_history)) {
     return {.wait_reason =
                 "a restart without a running quorum needs every meta node, because the "
                 "only copy of an acknowledged write may be on an absent one"};
   }
-
-  const size_t lost_count = std::ranges::count_if(
-      candidates, [&](size_t index) { return !reports[index].disk().is_present(); });
-  std::ranges::stable_sort(candidates, std::greater(),
-                           [&](size_t index) { return GetFreshness(reports[index]); });
-  const uint64_t generation = reports[candidates.front()].disk().generation();
-  const size_t quorum_size = GetQuorumSize(reports.size());
-  if (!is_forced && (lost_count >= quorum_size || generation == 0)) {
-    return {.wait_reason =
-                "too many meta nodes have lost their disks, so an acknowledged write may "
-                "have no copy"};
-  }
-  if (!is_forced && IsGenerationImplausible(reports, candidates)) {
+  for (size_t index = 0; index < round.size(); ++index) {
+    if (round[index] != 0 || !IsReachable(reports[index])) continue;
     return {.wait_reason = fmt::format(
-                "only meta node {} has etcd generation {}, but its log is older than another's, so "
-                "its disk may be damaged; restart it with an empty data directory",
-                candidates.front(), generation)};
+                "a forced recovery needs every running meta node, and {} has not reported its disk",
+                reports[index].node_name())};
   }
-  std::erase_if(candidates,
-                [&](size_t index) { return reports[index].disk().generation() != generation; });
-  // The disks may hold no quorum of members, if a replacement was interrupted.
-  const bool has_failed = failed_round_count >= kMaxRestartRoundCount && reports.size() > 1;
-  if (generation == 0 || candidates.size() < quorum_size || has_failed) {
-    return {
-        kForceNewCluster, {SelectSeed(reports, candidates, failed_round_count)}, new_generation};
+  if (candidates.size() < GetQuorumSize(reports.size())) {
+    return {.wait_reason = fmt::format("a forced recovery needs {} running meta nodes",
+                                       GetQuorumSize(reports.size()))};
   }
-  return {kRestart, SelectVoters(reports, candidates, failed_round_count), generation};
+  return PlanFromDisks(reports, std::move(candidates), is_forced, failed_round_count,
+                       new_generation);
 }
 
 bool ShouldStopMember(const NodeReports& reports, size_t self, Duration leaderless_duration) {
@@ -168,20 +261,24 @@ bool ShouldStopMember(const NodeReports& reports, size_t self, Duration leaderle
   const bool is_forced = std::ranges::any_of(reports, [](const NodeReport& report) {
     return report.phase() == NodeReport::STOPPED && report.is_forced();
   });
-  const bool can_form_round = is_forced || CountPhase(reports, NodeReport::UNAVAILABLE) == 0;
+  const bool can_form_round =
+      CountPhase(reports, NodeReport::UNAVAILABLE) < (is_forced ? quorum_size : 1);
   const size_t running_count = CountPhase(reports, NodeReport::RUNNING);
   if (!can_form_round || running_count == reports.size()) return false;
   // A minority with a raft leader is a new cluster, and this member may be its starting learner.
-  const bool is_leaderless_minority = running_count < quorum_size && voting_count == 0;
+  const bool is_leaderless_minority =
+      running_count < quorum_size && voting_count == 0 && !reports[self].is_provisional_seed();
   const Duration timeout = is_leaderless_minority ? kMinorityTimeout : kRaftElectionTimeout;
-  return leaderless_duration >
-         timeout * (1 << std::min(reports[self].failed_round_count(), kMaxRoundDoublingCount));
+  const uint32_t failure_count =
+      std::max(reports[self].failed_round_count(), reports[self].failed_join_count());
+  return leaderless_duration > timeout * (1 << std::min(failure_count, kMaxRoundDoublingCount));
 }
 
 std::optional<MembershipChange> PlanMembershipChange(const NodeReports& reports,
                                                      const EtcdMembers& members,
                                                      const proto::meta::Admission& admission) {
   using enum MembershipChange::Action;
+  std::optional<size_t> pending_removal;
   std::optional<size_t> stopped_voter;
   std::optional<size_t> stopped_nonmember;
   std::optional<size_t> absent_nonmember;
@@ -191,10 +288,12 @@ std::optional<MembershipChange> PlanMembershipChange(const NodeReports& reports,
     if (!members[index]) {
       (is_stopped ? stopped_nonmember : absent_nonmember) = index;
     } else if (members[index]->is_learner) {
+      if (members[index]->has_pending_removal) return MembershipChange{kRemove, index};
       return PlanLearnerChange(reports[index], index, admission);  // etcd allows one learner.
     } else {
       ++voter_count;
       if (is_stopped) stopped_voter = index;
+      if (members[index]->has_pending_removal) pending_removal = index;
     }
   }
   if (stopped_nonmember) return MembershipChange{kAddLearner, *stopped_nonmember};
@@ -203,7 +302,7 @@ std::optional<MembershipChange> PlanMembershipChange(const NodeReports& reports,
     if (voter_count < GetQuorumSize(members.size())) return std::nullopt;
     return MembershipChange{kAddPlaceholder, *absent_nonmember};
   }
-  if (stopped_voter) return MembershipChange{kRemove, *stopped_voter};
+  if (stopped_voter) return MembershipChange{kRemove, pending_removal.value_or(*stopped_voter)};
   return std::nullopt;
 }
 

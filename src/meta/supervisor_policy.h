@@ -18,6 +18,12 @@ using NodeReports = std::vector<NodeReport>;
 
 inline size_t GetQuorumSize(size_t node_count) { return (node_count / 2) + 1; }
 
+// Returns true if the node sends reports, even if it cannot take part in a round yet.
+bool IsReachable(const NodeReport& report);
+
+// Returns true if `disk` has the history of another etcd cluster than `etcd_cluster_id`.
+bool IsForeignDisk(const proto::meta::DiskState& disk, uint64_t etcd_cluster_id);
+
 // Returns the round that the STOPPED node `self` proposes: the nonces of the nodes that are stopped
 // or were started by a round with `self`, and 0 for the others.
 std::vector<uint64_t> ProposeRound(const NodeReports& reports, size_t self);
@@ -33,6 +39,7 @@ struct RestartPlan {
   std::vector<size_t> node_indices;  // Those that start; the others are replaced afterwards.
   uint64_t generation = 0;
   std::string wait_reason;
+  bool may_lose_writes = false;  // A quorum of disks is absent or lost.
 };
 
 RestartPlan PlanRestart(const NodeReports& reports, const std::vector<uint64_t>& round);
@@ -44,6 +51,8 @@ bool ShouldStopMember(const NodeReports& reports, size_t self, Duration leaderle
 struct EtcdMember {
   uint64_t id = 0;
   bool is_learner = false;
+  // Some leader may have sent a request to remove it, which can take effect at any time.
+  bool has_pending_removal = false;
 };
 // By node index.
 using EtcdMembers = std::vector<std::optional<EtcdMember>>;
@@ -60,7 +69,8 @@ struct MembershipChange {
 };
 
 // Returns the next step towards a running voter for every node. A voter is removed only while all
-// nodes have one, so the quorum size never shrinks. `admission` is the latest one issued.
+// nodes have one and no other removal is pending, so the quorum size never shrinks. `admission` is
+// the latest one issued.
 std::optional<MembershipChange> PlanMembershipChange(const NodeReports& reports,
                                                      const EtcdMembers& members,
                                                      const proto::meta::Admission& admission);

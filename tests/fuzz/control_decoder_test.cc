@@ -95,9 +95,9 @@ TEST(ControlDecoderTest, EtcdLog) {
     const Buffer content = mutator.Mutate(valid);
     WalScanner scanner;
     const size_t valid_size = scanner.ScanFile(content.AsText());
-    // A forced restart keeps this prefix and appends the frame.
+    // A forced restart keeps this prefix and appends these frames.
     const std::string repaired =
-        std::string(content.AsText().substr(0, valid_size)) + scanner.EncodeCommitFrame();
+        std::string(content.AsText().substr(0, valid_size)) + scanner.EncodeSeedFrames();
     EXPECT_EQ(WalScanner().ScanFile(repaired), repaired.size());
     if (scanner.HasFoundDamage()) throw Error(ErrorCode::kCorruption, "the log is damaged");
   });

@@ -45,8 +45,16 @@ class EtcdBinaryTest : public testing::Test {
 TEST_F(EtcdBinaryTest, AcceptsSupportedVersions) {
   WriteBinary("etcd Version: 3.4.37\nGit SHA: 1234567");
   EXPECT_EQ(ReadSupportedEtcdVersion(binary_), (EtcdVersion{3, 4}));
-  WriteBinary("etcd Version: 3.5.0-rc.1");
+  WriteBinary("etcd Version: 3.5.6-rc.1");
   EXPECT_EQ(ReadSupportedEtcdVersion(binary_), (EtcdVersion{3, 5}));
+}
+
+TEST_F(EtcdBinaryTest, RefusesReleasesWithKnownDataLoss) {
+  for (const std::string number : {"3.4.13", "3.5.0-rc.1", "3.5.2", "3.5.5", "3.5"}) {
+    WriteBinary("etcd Version: " + number);
+    EXPECT_THAT([&] { ReadSupportedEtcdVersion(binary_); },
+                ThrowsMessage<Error>(HasSubstr("is etcd " + number + ", which can lose data")));
+  }
 }
 
 TEST_F(EtcdBinaryTest, RefusesOtherPrograms) {
@@ -76,7 +84,7 @@ TEST_F(EtcdBinaryTest, AnUnknownVersionLeavesTheDirectoryUnchanged) {
   EXPECT_THAT([&] { process.Bootstrap(9); }, is_refused);
   EXPECT_THAT([&] { process.JoinAsLearner({0}); }, is_refused);
   EXPECT_THAT([&] { process.Restart(); }, is_refused);
-  EXPECT_THAT([&] { process.ForceNewCluster(9); }, is_refused);
+  EXPECT_THAT([&] { process.ForceNewCluster(); }, is_refused);
   EXPECT_THAT([&] { EtcdMemberProcess(GetConfig(), 0); }, is_refused);
   EXPECT_EQ(ListDataFiles(), files);
 }

@@ -216,8 +216,8 @@ TEST_F(FiveNodeTest, RecoversFromTwoLostDisksDuringAReplacement) {
   cluster_.Kill(1);
   cluster_.WaitForWrite();
   cluster_.KillAll();
-  for (const size_t index : {0, 1, 2}) cluster_.WipeDisk(index);
-  std::filesystem::create_directories(cluster_.GetConfig(2).data_directory / "etcd");
+  for (const size_t index : {3, 4}) cluster_.WipeDisk(index);
+  EtcdDirectory(cluster_.GetConfig(2).data_directory).BeginEmptyReplacement();
   cluster_.StartAll();
   ExpectNoLostWrite(cluster_);
 }

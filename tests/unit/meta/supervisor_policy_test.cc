@@ -11,7 +11,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using ::testing::ElementsAre;
-using ::testing::UnorderedElementsAre;
 using enum RestartPlan::Action;
 using enum MembershipChange::Action;
 
@@ -25,9 +24,9 @@ NodeReports MakeStoppedReports(const std::vector<int>& last_indices) {
     if (last_indices[index] == kAbsent) continue;
     reports[index].set_phase(NodeReport::STOPPED);
     reports[index].set_nonce(index + 1);
+    reports[index].set_node_name(std::to_string(index));
     if (last_indices[index] == kEmpty) continue;
     proto::meta::DiskState& disk = *reports[index].mutable_disk();
-    disk.set_is_present(true);
     disk.set_has_history(true);
     disk.set_generation(1);
     disk.set_last_term(2);
@@ -68,19 +67,63 @@ TEST(PlanRestartTest, DamagedGenerationDoesNotSelectAnOlderLog) {
   EXPECT_THAT(PlanFor(reports).node_indices, ElementsAre(4));
 }
 
-TEST(PlanRestartTest, DiskEmptiedForALearnerDoesNotCountAsLost) {
-  NodeReports reports = MakeStoppedReports({5, 7, kEmpty, kEmpty, kEmpty});
+TEST(PlanRestartTest, ALostQuorumOfDisksNeedsAForcedRecovery) {
+  NodeReports reports = MakeStoppedReports({5, 7, kEmpty, kEmpty, 3});
+  reports[4].mutable_disk()->clear_generation();
   EXPECT_EQ(PlanFor(reports).action, kWait);
-  reports[2].mutable_disk()->set_is_present(true);
+  reports[0].set_is_forced(true);
   EXPECT_EQ(PlanFor(reports).action, kForceNewCluster);
   EXPECT_THAT(PlanFor(reports).node_indices, ElementsAre(1));
+  EXPECT_TRUE(PlanFor(reports).may_lose_writes);
+}
+
+TEST(PlanRestartTest, DiscardedHistoryForbidsABootstrap) {
+  NodeReports reports = MakeStoppedReports({kEmpty, kEmpty, kEmpty});
+  reports[1].mutable_disk()->set_has_discarded_history(true);
+  EXPECT_EQ(PlanFor(reports).action, kWait);
+}
+
+TEST(PlanRestartTest, ASeedLosesToTheGenerationThatContinuedWithoutIt) {
+  NodeReports reports = MakeStoppedReports({9, 9, 9, 9, 12});
+  proto::meta::DiskState& seed = *reports[4].mutable_disk();
+  seed.set_generation(2);
+  seed.set_last_term(7);
+  proto::meta::Ancestry::Fork& fork = *seed.mutable_ancestry()->add_forks();
+  fork.set_generation(1);
+  fork.set_last_term(2);
+  fork.set_last_index(9);
+  EXPECT_THAT(PlanFor(reports).node_indices, ElementsAre(4));
+  reports[0].mutable_disk()->set_last_term(3);
+  reports[0].set_is_forced(true);
+  EXPECT_THAT(PlanFor(reports).wait_reason, testing::HasSubstr("only meta node 4"));
+}
+
+TEST(PlanRestartTest, SkipsADamagedDiskOnlyWhileAQuorumOfOthersRemains) {
+  NodeReports reports = MakeStoppedReports({9, 8, 7, 7, kEmpty});
+  reports[0].set_start_failure_count(2);
+  EXPECT_EQ(PlanFor(reports).action, kForceNewCluster);
+  EXPECT_THAT(PlanFor(reports).node_indices, ElementsAre(1));
+  reports[3].clear_disk();
+  reports[1].set_is_forced(true);
+  EXPECT_THAT(PlanFor(reports).node_indices, testing::Contains(0));
+}
+
+TEST(PlanRestartTest, ForcedRecoveryNeedsAQuorumAndEveryReachableNode) {
+  NodeReports reports = MakeStoppedReports({5, 5, 5, kAbsent, kAbsent});
+  reports[0].set_is_forced(true);
+  reports[3].set_node_name("3");
+  EXPECT_EQ(PlanFor(reports).action, kWait);
+  for (const size_t index : {2, 3}) reports[index].Clear();
+  EXPECT_EQ(PlanFor(reports).action, kWait);
 }
 
 TEST(PlanRestartTest, ForcedRecoveryUsesTheReachableDisks) {
   NodeReports reports = MakeStoppedReports({5, 7, 6, kAbsent, kAbsent});
   EXPECT_EQ(PlanFor(reports).action, kWait);
   reports[0].set_is_forced(true);
-  EXPECT_THAT(PlanFor(reports).node_indices, UnorderedElementsAre(0, 1, 2));
+  EXPECT_THAT(PlanFor(reports).node_indices, ElementsAre(1));
+  EXPECT_GT(PlanFor(reports).generation, 1);
+  EXPECT_FALSE(PlanFor(reports).may_lose_writes);
   reports[2].clear_disk();
   const RestartPlan plan = PlanFor(reports);
   EXPECT_EQ(plan.action, kForceNewCluster);
@@ -143,6 +186,16 @@ TEST(ShouldStopMemberTest, LetsASlowLearnerJoinANewCluster) {
   reports[1].set_has_raft_leader(true);
   EXPECT_FALSE(ShouldStopMember(reports, 0, 5s));
   EXPECT_TRUE(ShouldStopMember(reports, 0, 11s));
+}
+
+TEST(PlanMembershipChangeTest, CompletesAPendingRemovalFirst) {
+  NodeReports reports = MakeStoppedReports({1, 1, 1, 1, kAbsent});
+  for (const size_t index : {0, 1, 2}) reports[index].set_phase(NodeReport::RUNNING);
+  EtcdMembers members(5, EtcdMember{});
+  members[4] = EtcdMember{.has_pending_removal = true};
+  EXPECT_EQ(PlanMembershipChange(reports, members, {}), (MembershipChange{kRemove, 4}));
+  members[2] = EtcdMember{.is_learner = true, .has_pending_removal = true};
+  EXPECT_EQ(PlanMembershipChange(reports, members, {}), (MembershipChange{kRemove, 2}));
 }
 
 // A model of five nodes, whose membership follows PlanMembershipChange.

@@ -1,0 +1,182 @@
+#include "meta/etcd_directory.h"
+
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+#include <span>
+
+#include "base/error.h"
+#include "meta/etcd_wal.h"
+#include "storage/disk.h"
+
+namespace dsgd {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Writing this file commits a replacement.
+constexpr const char* kGenerationFile = "generation";
+constexpr const char* kAncestryFile = "ancestry";
+constexpr const char* kVersionFile = "version";
+constexpr const char* kWalDirectory = "member/wal";
+constexpr const char* kDiscardedName = "etcd.discarded";
+// etcd writes the initial membership in this raft term; the first leader has a later one.
+constexpr uint64_t kBootstrapTerm = 1;
+
+struct ScannedWal {
+  WalScanner scanner;
+  std::string last_file_name;
+  Buffer last_file_records;  // The valid prefix of that file.
+};
+
+// The newest file may have no entry yet, so the one before it is scanned too.
+ScannedWal ScanWal(const fs::path& wal_directory) {
+  ScannedWal wal;
+  if (!fs::exists(wal_directory)) return wal;
+  PosixDisk disk(wal_directory);
+  std::vector<FileEntry> files = disk.ListFiles();
+  std::erase_if(files, [](const FileEntry& file) { return !file.name.ends_with(".wal"); });
+  for (const FileEntry& file : std::span(files).last(std::min<size_t>(files.size(), 2))) {
+    const Buffer content = disk.ReadFile(file.name);
+    wal.last_file_name = file.name;
+    wal.last_file_records = content.Slice(0, wal.scanner.ScanFile(content.AsText()));
+  }
+  return wal;
+}
+
+void ReplaceFile(const fs::path& directory, const std::string& name, std::string_view content) {
+  PosixDisk disk(directory);
+  disk.WriteFile(name + ".tmp", Buffer::CopyFrom(content));
+  disk.SyncFile(name + ".tmp");
+  disk.RenameFile(name + ".tmp", name);
+  disk.SyncDirectory();
+}
+
+// Returns "" if the file does not exist.
+std::string ReadOptionalFile(const fs::path& directory, const std::string& name) {
+  if (!fs::exists(directory / name)) return "";
+  return std::string(PosixDisk(directory).ReadFile(name).AsText());
+}
+
+uint64_t ReadGeneration(const fs::path& directory) {
+  uint64_t generation = 0;
+  const bool is_valid = absl::SimpleAtoi(ReadOptionalFile(directory, kGenerationFile), &generation);
+  return is_valid ? generation : 0;
+}
+
+proto::meta::DiskState InspectDirectory(const fs::path& directory) {
+  const WalScanner scanner = ScanWal(directory / kWalDirectory).scanner;
+  const LogPosition position = scanner.GetLastPosition();
+  proto::meta::DiskState disk;
+  disk.set_has_history(position.term > kBootstrapTerm || scanner.HasFoundDamage());
+  disk.set_generation(position.index > 0 ? ReadGeneration(directory) : 0);
+  disk.set_last_term(position.term);
+  disk.set_last_index(position.index);
+  if (disk.has_history()) disk.set_etcd_cluster_id(scanner.GetClusterId());
+  if (!disk.mutable_ancestry()->ParseFromString(ReadOptionalFile(directory, kAncestryFile))) {
+    disk.clear_ancestry();
+  }
+  return disk;
+}
+
+bool HasDiscardedHistory(const fs::path& parent) {
+  return fs::exists(parent) &&
+         std::ranges::any_of(fs::directory_iterator(parent), [](const fs::path& path) {
+           return path.filename().string().starts_with(kDiscardedName) &&
+                  InspectDirectory(path).has_history();
+         });
+}
+
+// Omits etcd's temporary files, one of which is a preallocated log file.
+void CopyDirectoryDurably(const fs::path& source, const fs::path& target) {
+  CreateSyncedDirectories(target, fs::perms::owner_all);
+  for (const fs::directory_entry& entry : fs::directory_iterator(source)) {
+    const fs::path copy = target / entry.path().filename();
+    if (entry.is_directory()) {
+      CopyDirectoryDurably(entry, copy);
+    } else if (copy.extension() != ".tmp") {
+      fs::copy_file(entry, copy);
+      SyncPath(copy);
+    }
+  }
+  SyncPath(target);
+}
+
+}  // namespace
+
+EtcdDirectory::EtcdDirectory(const fs::path& parent)
+    : parent_(fs::absolute(parent)),
+      path_(parent_ / "etcd"),
+      previous_path_(parent_ / "etcd.previous") {}
+
+proto::meta::DiskState EtcdDirectory::RecoverAndInspect() {
+  if (fs::exists(previous_path_) && fs::exists(path_ / kGenerationFile)) {
+    DiscardPrevious();
+  } else if (fs::exists(previous_path_)) {
+    fs::remove_all(path_);
+    fs::rename(previous_path_, path_);
+    SyncPath(parent_);
+  }
+  proto::meta::DiskState disk = InspectDirectory(path_);
+  disk.set_has_discarded_history(!disk.has_history() && HasDiscardedHistory(parent_));
+  return disk;
+}
+
+void EtcdDirectory::BeginEmptyReplacement() {
+  CreateSyncedDirectories(path_, fs::perms::owner_all);
+  // A voter's directory supersedes the one that it replaced, whose space the next one needs.
+  if (ReadGeneration(path_) != 0) fs::remove_all(parent_ / kDiscardedName);
+  fs::rename(path_, previous_path_);
+  CreateSyncedDirectories(path_, fs::perms::owner_all);
+}
+
+void EtcdDirectory::BeginSeedReplacement() {
+  proto::meta::DiskState disk = InspectDirectory(path_);
+  BeginEmptyReplacement();
+  CopyDirectoryDurably(previous_path_ / "member", path_ / "member");
+
+  const ScannedWal wal = ScanWal(path_ / kWalDirectory);
+  if (wal.last_file_records.empty()) {
+    throw Error(ErrorCode::kCorruption, "the log in {} is damaged", path_.string());
+  }
+  ReplaceFile(path_ / kWalDirectory, wal.last_file_name,
+              std::string(wal.last_file_records.AsText()) + wal.scanner.EncodeSeedFrames());
+
+  proto::meta::Ancestry::Fork& fork = *disk.mutable_ancestry()->add_forks();
+  fork.set_generation(disk.generation());
+  fork.set_last_term(disk.last_term());
+  fork.set_last_index(disk.last_index());
+  ReplaceFile(path_, kAncestryFile, disk.ancestry().SerializeAsString());
+}
+
+void EtcdDirectory::CommitReplacement(uint64_t generation) {
+  ReplaceFile(path_, kGenerationFile, std::to_string(generation));
+  DiscardPrevious();
+}
+
+std::optional<EtcdVersion> EtcdDirectory::ReadVersion() const {
+  return EtcdVersion::Parse(ReadOptionalFile(path_, kVersionFile));
+}
+
+void EtcdDirectory::WriteVersion(EtcdVersion version) {
+  if (ReadVersion() != version) ReplaceFile(path_, kVersionFile, version.ToString());
+}
+
+void EtcdDirectory::DiscardPrevious() {
+  const uint64_t generation = ReadGeneration(previous_path_);
+  fs::path target = parent_ / kDiscardedName;
+  if (fs::is_empty(previous_path_)) {
+    fs::remove(previous_path_);
+  } else if (generation != ReadGeneration(path_) &&
+             InspectDirectory(previous_path_).has_history()) {
+    target += fmt::format(".{}", generation);
+    while (fs::exists(target)) target += ".1";
+    fs::rename(previous_path_, target);
+  } else {
+    fs::remove_all(target);
+    fs::rename(previous_path_, target);
+  }
+  SyncPath(parent_);
+}
+
+}  // namespace dsgd

@@ -1,0 +1,44 @@
+// The data directory of a meta node's etcd member, and its replacement as one transaction.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+
+#include "meta/etcd_binary.h"
+#include "meta/supervisor.pb.h"
+
+namespace dsgd {
+
+// Between a Begin method and CommitReplacement, etcd runs on a provisional `etcd/`, and the log
+// that counts in restart rounds is unchanged in `etcd.previous/`. Methods block and throw.
+class EtcdDirectory {
+ public:
+  explicit EtcdDirectory(const std::filesystem::path& parent);
+
+  const std::filesystem::path& GetPath() const { return path_; }
+
+  // Rolls back a replacement that was not committed, and returns what the directory then holds.
+  proto::meta::DiskState RecoverAndInspect();
+
+  void BeginEmptyReplacement();
+  // The replacement is a copy, prepared for --force-new-cluster.
+  void BeginSeedReplacement();
+  // Marks the replacement as a voter's directory of `generation`. The replaced one is kept as
+  // `etcd.discarded/` until the next replacement, or for good as `etcd.discarded.GENERATION/` if
+  // its generation differs, since it may then hold writes that the new generation lacks.
+  void CommitReplacement(uint64_t generation);
+
+  // The version of etcd that last ran on the directory. Releases before 0.3.0 did not write it.
+  std::optional<EtcdVersion> ReadVersion() const;
+  void WriteVersion(EtcdVersion version);
+
+ private:
+  void DiscardPrevious();
+
+  const std::filesystem::path parent_;
+  const std::filesystem::path path_;
+  const std::filesystem::path previous_path_;
+};
+
+}  // namespace dsgd

@@ -1,0 +1,212 @@
+"""The documented recovery procedures of meta nodes, with committed versions and running workers."""
+
+import concurrent.futures
+import shutil
+
+import pytest
+from support.local_cluster import wait_until
+from support.meta_recovery import META_NODES, RecoveryCluster
+from support.ports import find_free_ports
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with RecoveryCluster(tmp_path / "cluster") as cluster:
+        cluster.train_version()
+        yield cluster
+
+
+def commit_on_last_three_nodes(cluster):
+    cluster.kill("meta-0", "meta-1")
+    cluster.train_version()
+    cluster.kill(*META_NODES)
+
+
+def damage_database(cluster, name):
+    """Keeps the node's etcd from starting, and returns a function that repairs it."""
+    path = cluster.get_etcd_directory(name) / "member/snap/db"
+    link = cluster.directory / "damaged-database"
+    link.hardlink_to(path)
+    content = path.read_bytes()
+    path.write_bytes(bytes(8192) + content[8192:])
+    return lambda: link.write_bytes(content)
+
+
+def test_nodes_keep_their_logs_while_the_seed_is_unreachable(cluster, tmp_path):
+    other = RecoveryCluster(tmp_path / "other")
+    other.configure()
+    ca_path = other.get_config_path("meta-0").with_name("ca.pem")
+    seed, others = cluster.stop_with_one_longer_log()
+    options = cluster.make_etcd_options(f"--peer-trusted-ca-file={ca_path}")
+    cluster.start_nodes(seed, options=options)
+    cluster.start_nodes(*others)
+    for name in others:
+        cluster.wait_for_log(name, "catching up as a learner")
+    cluster.kill(seed, wipe=True)
+    cluster.start_nodes(seed)
+    cluster.wait_until_live(*cluster.list_nodes())
+    cluster.check_versions()
+
+
+def test_forced_recovery_waits_for_three_nodes_and_absent_ones_rejoin(cluster):
+    commit_on_last_three_nodes(cluster)
+    cluster.force_recovery("meta-0", "meta-1")
+    wait_until(
+        lambda: "needs 3 running" in (log := cluster.read_log("meta-0")) or ": voting" in log
+    )
+    cluster.start_nodes("meta-2")
+    cluster.wait_until_live(*cluster.processes)
+    cluster.check_versions()
+    cluster.train_version()
+    cluster.start_nodes("meta-3", "meta-4")
+    cluster.wait_until_live(*META_NODES)
+    cluster.check_versions()
+
+    # A later rejoin keeps the directory from before the recovery.
+    cluster.kill("meta-4")
+    cluster.start_nodes("meta-4")
+    cluster.wait_until_live("meta-4")
+    (kept,) = cluster.get_data_directory("meta-4").glob("meta/etcd.discarded.*")
+    assert kept.suffix == "." + (kept / "generation").read_text()
+
+
+def test_forced_recovery_waits_for_a_node_that_cannot_read_its_disk_yet(cluster):
+    commit_on_last_three_nodes(cluster)
+    shutil.rmtree(cluster.get_data_directory("meta-3"))
+    path = cluster.get_etcd_directory("meta-2") / "generation"
+    moved_path = path.rename(path.with_name("moved"))
+    path.symlink_to(path)
+    cluster.force_recovery("meta-0", "meta-1", "meta-2", "meta-3")
+    # The delays between these failures exceed the time that a forced recovery waits for others.
+    wait_until(lambda: cluster.read_log("meta-2").count("meta-2: failed") >= 7)
+    moved_path.replace(path)
+    cluster.wait_until_live(*cluster.processes)
+    cluster.check_versions()
+    assert "meta-2 has not reported its disk" in cluster.read_log("meta-0")
+
+
+def test_forced_recovery_ignores_a_seed_that_never_ran(cluster):
+    stale, others = cluster.stop_with_one_longer_log()
+    repair_database = damage_database(cluster, stale)
+    cluster.force_recovery(*others[:2], stale)
+    cluster.wait_for_log(stale, "starting a new cluster")
+    wait_until(lambda: "failed" in cluster.read_log(stale).partition("starting a new cluster")[2])
+    cluster.kill(*META_NODES)
+    repair_database()
+    cluster.force_recovery(*others)
+    cluster.wait_until_live(*cluster.processes)
+    cluster.train_version()
+    cluster.kill(*META_NODES)
+    cluster.force_recovery(stale, *others[1:])
+    cluster.wait_until_live(*cluster.processes)
+    cluster.check_versions()
+
+
+def test_forced_recovery_from_one_disk(cluster):
+    commit_on_last_three_nodes(cluster)
+    cluster.kill("meta-0", "meta-1", wipe=True)
+    cluster.force_recovery("meta-0", "meta-1", "meta-2")
+    cluster.wait_until_live(*cluster.processes)
+    cluster.train_version()
+    cluster.check_versions()
+
+
+def test_a_disk_of_another_cluster_replaces_nothing_and_is_not_replaced(cluster, tmp_path):
+    with RecoveryCluster(tmp_path / "other", meta_count=1) as other:
+        with cluster.connect_to_etcd("meta-0") as call_etcd:
+            raft_term = int(call_etcd("maintenance/status")["raftTerm"])
+        cluster.kill(*META_NODES)
+        for _ in range(raft_term):  # Each restart increments the raft term.
+            other.kill("meta-0")
+            other.start_nodes("meta-0")
+            other.wait_until_live("meta-0")
+    directory = cluster.get_etcd_directory("meta-4")
+    shutil.rmtree(directory)
+    shutil.copytree(other.get_etcd_directory("meta-0"), directory)
+    cluster.force_recovery(*META_NODES)
+    wait_until(lambda: "different" in (log := cluster.read_log("meta-4")) or ": voting" in log)
+    assert "belong to different clusters" in cluster.read_log("meta-4")
+
+    cluster.kill("meta-4", wipe=True)
+    cluster.start_nodes("meta-4")
+    cluster.wait_until_live(*cluster.list_nodes())
+    cluster.check_versions()
+
+    cluster.kill("meta-4", "meta-3")
+    shutil.rmtree(directory)
+    other.get_etcd_directory("meta-0").rename(directory)
+    cluster.start_nodes("meta-4", "meta-3")
+    cluster.wait_for_log("meta-4", "belong to different clusters")
+    cluster.wait_until_live("meta-3")
+    assert "catching up" not in cluster.read_log("meta-4")
+
+
+def test_a_restart_skips_the_longest_log_if_its_database_is_damaged(cluster):
+    damaged, _ = cluster.stop_with_one_longer_log()
+    damage_database(cluster, damaged)
+    cluster.start_nodes(*META_NODES)
+    cluster.wait_until_live(*cluster.list_nodes())
+    cluster.check_versions()
+
+
+def test_a_node_that_hears_no_admission_blocks_no_other(cluster):
+    deaf, healthy = [name for name in META_NODES if name != cluster.get_leader()][:2]
+    cluster.kill(deaf)
+    (port,) = find_free_ports(1)
+    # Without etcd's client ports, the node cannot become the leader.
+    meta_nodes = [
+        node | {"etcd_client_port": port} for node in cluster.read_config(deaf)["meta_nodes"]
+    ]
+    cluster.update_config(deaf, listen_address="127.0.0.1:0", meta_nodes=meta_nodes)
+    cluster.start_nodes(deaf)
+    wait_until(lambda: any(f"add {deaf} as a" in cluster.read_log(name) for name in META_NODES))
+    cluster.kill(healthy)
+    cluster.start_nodes(healthy)
+    cluster.wait_until_live(healthy)
+    assert "catching up" not in cluster.read_log(deaf)
+
+
+def test_a_rolling_restart_copies_no_damaged_database(cluster):
+    cluster.train_version()
+    cluster.train_version()
+    cluster.kill(*META_NODES)
+    cluster.start_nodes(*META_NODES, options=cluster.make_etcd_options("--snapshot-count=500"))
+    cluster.wait_until_live(*META_NODES)
+
+    # A learner gets the raft leader's database once the log is compacted, which keeps 5000 entries.
+    def add_entries(_):
+        with cluster.connect_to_etcd("meta-0") as call_etcd:
+            for _ in range(200):
+                wait_until(lambda: "header" in call_etcd("kv/deleterange", key=b"unused"))
+
+    with concurrent.futures.ThreadPoolExecutor(30) as pool:
+        list(pool.map(add_entries, range(30)))
+    damaged = wait_until(cluster.find_raft_leader)
+    assert cluster.flip_retention_bit(damaged) > 0
+    for name in sorted(META_NODES, key=lambda name: name == damaged):
+        cluster.kill(name)
+        cluster.start_nodes(name)
+        cluster.wait_until_live(name)
+    cluster.check_versions()
+
+
+def test_a_damaged_record_of_a_single_meta_node_deletes_nothing(tmp_path):
+    with RecoveryCluster(tmp_path / "cluster", meta_count=1) as cluster:
+        for _ in range(3):
+            cluster.train_version()
+
+        def count_manifests():
+            prefix = f"/dsgd/{cluster.read_config('meta-0')['cluster_id']}/data/catalog/versions"
+            with cluster.connect_to_etcd("meta-0") as call_etcd:
+                call_etcd("maintenance/defragment")  # Writes all records to the database file.
+                keys = {"key": f"{prefix}/".encode(), "range_end": f"{prefix}0".encode()}
+                return int(call_etcd("kv/range", **keys)["count"])
+
+        assert count_manifests() == 3
+        cluster.kill("meta-0")
+        assert cluster.flip_retention_bit("meta-0") > 0
+        cluster.start_nodes("meta-0")
+        result = cluster.run("model", "versions", "m", expected_exit_code=None)
+        assert result.returncode != 0, result.stdout
+        cluster.wait_for_log("meta-0", "is damaged")
+        assert count_manifests() == 3

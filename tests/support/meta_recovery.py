@@ -1,0 +1,188 @@
+"""A cluster whose nodes start one by one, as an operator starts them, and faults of meta disks."""
+
+import base64
+import contextlib
+import http.client
+import json
+import os
+import shutil
+import ssl
+import subprocess
+
+import psutil
+from support.local_cluster import DSGD_BINARY, LocalCluster, wait_until
+
+META_NODES = [f"meta-{index}" for index in range(5)]
+WAL_ENTRY_TYPE = 2
+
+
+class RecoveryCluster(LocalCluster):
+    def __init__(self, directory, meta_count=5):
+        super().__init__(directory, 3, "--threads", 1, "--meta-nodes", meta_count)
+        self.processes = {}
+        self.digests = {}
+
+    def start(self):
+        self.configure()
+        (self.directory / "logs").mkdir(exist_ok=True)
+        self.start_nodes(*self.list_nodes())
+        self.wait_until_live(*self.list_nodes())
+
+    def close(self):
+        self.kill(*self.processes)
+
+    def start_nodes(self, *names, options=()):
+        for name in names:
+            command = [DSGD_BINARY, name.split("-")[0], "--config", self.get_config_path(name)]
+            with open(self.directory / "logs" / f"{name}.log", "w") as log:
+                self.processes[name] = subprocess.Popen(
+                    [*command, *options], stdout=log, stderr=log, start_new_session=True
+                )
+
+    def force_recovery(self, *names):
+        self.start_nodes(*names[1:])
+        self.start_nodes(names[0], options=["--force-recovery"])
+
+    def get_process(self, name):
+        return psutil.Process(self.processes[name].pid) if name in self.processes else None
+
+    def kill(self, *names, wipe=False):
+        super().kill(*names, wipe=wipe)
+        for name in self.processes.keys() & names:
+            self.processes.pop(name).wait()
+
+    def wait_until_live(self, *names):
+        def are_live():
+            result = self.run("cluster", "status", "--json", expected_exit_code=None)
+            nodes = json.loads(result.stdout)["nodes"] if result.returncode == 0 else []
+            live_pids = {node["pid"] for node in nodes if node["state"] == "live"}
+            return {self.processes[name].pid for name in names} <= live_pids
+
+        wait_until(are_live, f"{names} to be live", timeout=180)
+
+    def wait_for_log(self, name, text):
+        wait_until(lambda: text in self.read_log(name), f"{name} to log '{text}'", timeout=180)
+
+    def train_version(self):
+        source = f"synthetic:ratings=20000,seed={len(self.digests)}"
+        job = self.run_json("submit", source, "--model", "m", "--rank", 4, "--epochs", 1, "--wait")
+        assert job["version"] > max(self.digests, default=0)
+        self.digests[job["version"]] = job["digest"]
+
+    def check_versions(self):
+        """Asserts that every trained version is listed, and that its shards can be read."""
+        versions = self.run_json("model", "versions", "m")
+        assert {entry["version"]: entry["digest"] for entry in versions} == self.digests
+        for version in self.digests:
+            output_directory = self.directory / "export"
+            self.run("model", "export", "m", "--version", version, "--output", output_directory)
+            shutil.rmtree(output_directory)
+
+    def get_etcd_directory(self, name):
+        return self.get_data_directory(name) / "meta/etcd"
+
+    def make_etcd_options(self, etcd_option):
+        """Returns the options of a meta node whose etcd gets `etcd_option` after its usual ones."""
+        script = self.directory / "etcd-wrapper"
+        script.write_text(f'#!/bin/sh\nexec {DSGD_BINARY.with_name("etcd")} "$@" {etcd_option}\n')
+        script.chmod(0o700)
+        return ["--etcd-binary", script]
+
+    @contextlib.contextmanager
+    def connect_to_etcd(self, name):
+        """Yields a function that posts a request to the node's etcd member."""
+        directory = self.get_config_path(name).parent
+        context = ssl.create_default_context(cafile=directory / "ca.pem")
+        context.load_cert_chain(directory / "certificate.pem", next(directory.glob("*key.pem")))
+        port = self.read_config(name)["meta_nodes"][META_NODES.index(name)]["etcd_client_port"]
+        connection = http.client.HTTPSConnection("127.0.0.1", port, context=context, timeout=60)
+
+        def call_etcd(method, **request):
+            body = json.dumps(request, default=lambda data: base64.b64encode(data).decode())
+            connection.request("POST", f"/v3/{method}", body)
+            return json.load(connection.getresponse())
+
+        with contextlib.closing(connection):
+            yield call_etcd
+
+    def find_raft_leader(self):
+        for name in META_NODES:
+            with self.connect_to_etcd(name) as call_etcd:
+                status = call_etcd("maintenance/status")
+            if status.get("leader") == status["header"]["member_id"]:
+                return name
+        return None
+
+    def flip_retention_bit(self, name):
+        """Changes first_retained_version from 1 to 3 in a database, and returns the match count."""
+        field = b'"first_retained_version":1,'
+        self.pause(name)
+        with open(self.get_etcd_directory(name) / "member/snap/db", "r+b") as database:
+            content, offset = database.read(), -1
+            while (offset := content.find(field, offset + 1)) >= 0:
+                os.pwrite(database.fileno(), b"3", offset + len(field) - 2)
+        self.resume(name)
+        return content.count(field)
+
+    def stop_with_one_longer_log(self):
+        """Kills the meta nodes, and leaves one with an unacknowledged entry, as a power cut does.
+
+        Returns that node and the others.
+        """
+        self.kill(*META_NODES)
+        paths = {
+            name: max(self.get_etcd_directory(name).glob("member/wal/*.wal")) for name in META_NODES
+        }
+        longest = max(META_NODES, key=lambda name: _scan_wal(paths[name])[0])
+        _append_wal_entry(paths[longest])
+        return longest, [name for name in META_NODES if name != longest]
+
+
+def _encode_varint(number):
+    return (
+        bytes([number])
+        if number < 128
+        else bytes([number & 127 | 128]) + _encode_varint(number >> 7)
+    )
+
+
+def _parse_protobuf(data):
+    """Returns the varint and bytes fields of a message by field number."""
+    stream, fields = iter(data), {}
+
+    def read_varint():
+        byte = next(stream)
+        return byte if byte < 128 else byte & 127 | read_varint() << 7
+
+    for tag in stream:
+        value = read_varint()
+        fields[tag >> 3] = bytes([next(stream) for _ in range(value)]) if tag & 7 else value
+    return fields
+
+
+def _scan_wal(path):
+    """Returns the last (term, index), the last checksum and the end offset of an etcd log file."""
+    with open(path, "rb") as file:
+        while header := int.from_bytes(file.read(8), "little"):
+            record = _parse_protobuf(file.read(header & (1 << 56) - 1))
+            end_offset = file.seek(header >> 56 & 7, os.SEEK_CUR)
+            if record[1] == WAL_ENTRY_TYPE:
+                entry = _parse_protobuf(record[3])
+    return (entry[2], entry[3]), record[2], end_offset
+
+
+def _append_wal_entry(path):
+    (term, index), checksum, end_offset = _scan_wal(path)
+    entry = b"\x10" + _encode_varint(term) + b"\x18" + _encode_varint(index + 1)
+    checksum ^= 0xFFFFFFFF
+    for byte in entry:  # CRC-32C
+        checksum ^= byte
+        for _ in range(8):
+            checksum = checksum >> 1 ^ 0x82F63B78 * (checksum & 1)
+    record = bytes([8, WAL_ENTRY_TYPE, 16]) + _encode_varint(checksum ^ 0xFFFFFFFF)
+    record += bytes([26, len(entry)]) + entry
+    padding_size = -len(record) % 8
+    header = len(record) | ((128 | padding_size) << 56 if padding_size else 0)
+    with open(path, "r+b") as file:
+        file.seek(end_offset)
+        file.write(header.to_bytes(8, "little") + record + bytes(padding_size))
