@@ -108,7 +108,10 @@ class BlobService::State {
     for (const auto& key : orders.cancel_replication()) replications_.erase(DecodeBlobKey(key));
     for (const auto& key : orders.replicate()) Replicate(DecodeBlobKey(key));
     for (const auto& key : orders.verify()) Verify(DecodeBlobKey(key));
-    for (const auto& copy : orders.remove()) store_.Remove(DecodeBlobKey(copy.key()), copy.id());
+    for (const auto& copy : orders.remove()) {
+      const Digest digest = DecodeBlobKey(copy.key());
+      if (link_.MayDeleteBlob(digest)) store_.Remove(digest, copy.id());
+    }
     for (const auto& location : orders.locations()) {
       std::vector<BlobSource> sources;
       for (const auto& source : location.sources()) {

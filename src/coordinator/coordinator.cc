@@ -6,6 +6,7 @@
 
 #include "blob/blob_directory.h"
 #include "coordinator/api/cluster_overview.h"
+#include "coordinator/catalog/catalog_guard.h"
 #include "coordinator/catalog/dataset_retention.h"
 #include "coordinator/catalog/job_queue.h"
 #include "coordinator/catalog/version_catalog.h"
@@ -47,7 +48,11 @@ class Coordinator::State {
         versions(loop, store, blobs, snapshot),
         transfers(loop, store, membership, blobs, versions, snapshot),
         jobs(context, versions, transfers, snapshot, [this] { WakeWaiters(); }),
-        datasets(store, membership, [this] { return ListDatasetIds(); }) {
+        datasets(store, membership, [this] { return ListDatasetIds(); }),
+        guard(loop, store, membership, CatalogIdentity::Read(snapshot), [this] {
+          return std::vector{jobs.GetLastSequence(), transfers.GetLastSequence(),
+                             versions.SumLastNumbers()};
+        }) {
     versions.SetOnManifestsRead([this] { datasets.NotifyAllWorkers(); });
   }
 
@@ -55,10 +60,19 @@ class Coordinator::State {
     Deliver(std::move(reply), CaptureResult(compute));
   }
 
+  // As Respond, for a request about jobs, transfers or models.
+  void RespondFromCatalog(Reply reply, const std::function<Json()>& compute) {
+    Respond(std::move(reply), [&] {
+      guard.RequireExpectedCatalog();
+      return compute();
+    });
+  }
+
   // `apply_request` returns the id of a job. The archive adds the details of a finished one.
   void RespondWithJob(Reply reply, const std::function<std::string()>& apply_request) {
     std::string job_id;
     CoordinatorResult result = CaptureResult([&] {
+      guard.RequireExpectedCatalog();
       job_id = apply_request();
       return jobs.DescribeJob(job_id);
     });
@@ -108,10 +122,12 @@ class Coordinator::State {
   }
 
   Json DescribeCluster() {
+    std::vector<std::string> warnings = guard.ListWarnings();
+    std::ranges::copy(nodes.ListWarnings(), std::back_inserter(warnings));
     return {
         {"nodes", nodes.ListNodes(jobs.GetRun())},
         {"under_replicated", blobs.CountUnderReplicatedBlobs() + CountUnderReplicatedSegments()},
-        {"warnings", nodes.ListWarnings()},
+        {"warnings", warnings},
         {"is_settled", membership.IsSettled()},
         {"term", context.store.GetTerm()}};
   }
@@ -143,6 +159,7 @@ class Coordinator::State {
   TransferQueue transfers;
   JobQueue jobs;
   DatasetRetention datasets;
+  CatalogGuard guard;
 
  private:
   struct Waiter {
@@ -164,6 +181,7 @@ class Coordinator::State {
   }
 
   void Deliver(Reply reply, CoordinatorResult result) {
+    guard.PublishCounters();
     auto shared_result = std::make_shared<CoordinatorResult>(std::move(result));
     context.store.Commit({}, scope_.Bind([reply = std::move(reply), shared_result] {
       reply(std::move(*shared_result));
@@ -213,7 +231,7 @@ void Coordinator::SubmitJob(const JobRequest& request, Reply reply) {
 }
 
 void Coordinator::ListJobs(Reply reply) {
-  state_->Respond(std::move(reply), [&] { return state_->jobs.ListJobs(); });
+  state_->RespondFromCatalog(std::move(reply), [&] { return state_->jobs.ListJobs(); });
 }
 
 void Coordinator::GetJob(const std::string& job_id, Reply reply) {
@@ -237,36 +255,38 @@ void Coordinator::GetLedger(const std::string& job_id, Reply reply) {
 }
 
 void Coordinator::ListModels(Reply reply) {
-  state_->Respond(std::move(reply), [&] { return state_->versions.ListModels(); });
+  state_->RespondFromCatalog(std::move(reply), [&] { return state_->versions.ListModels(); });
 }
 
 void Coordinator::ListVersions(const std::string& model, Reply reply) {
-  state_->Respond(std::move(reply), [&] { return state_->versions.ListVersions(model); });
+  state_->RespondFromCatalog(std::move(reply),
+                             [&] { return state_->versions.ListVersions(model); });
 }
 
 void Coordinator::GetManifest(const std::string& model, std::optional<uint64_t> version,
                               Reply reply) {
-  state_->Respond(std::move(reply), [&] {
+  state_->RespondFromCatalog(std::move(reply), [&] {
     return state_->DescribeManifest(state_->versions.GetVersion(model, version));
   });
 }
 
 void Coordinator::LeaseVersion(const std::string& model, std::optional<uint64_t> version,
                                const std::string& lease_id, Reply reply) {
-  state_->Respond(std::move(reply), [&] {
+  state_->RespondFromCatalog(std::move(reply), [&] {
     return state_->DescribeManifest(state_->versions.LeaseVersion(model, version, lease_id));
   });
 }
 
 void Coordinator::RollBackModel(const std::string& model, uint64_t version,
                                 const std::string& request_id, Reply reply) {
-  state_->Respond(std::move(reply),
-                  [&] { return state_->versions.RollBack(model, version, request_id).Describe(); });
+  state_->RespondFromCatalog(std::move(reply), [&] {
+    return state_->versions.RollBack(model, version, request_id).Describe();
+  });
 }
 
 void Coordinator::DeleteVersions(const std::string& model, uint64_t first_version,
                                  uint64_t last_version, Reply reply) {
-  state_->Respond(std::move(reply), [&] {
+  state_->RespondFromCatalog(std::move(reply), [&] {
     const VersionRange range{model, first_version, last_version};
     state_->jobs.CheckVersionsUnused(range);
     const std::vector<uint64_t> numbers = state_->versions.DeleteVersions(range);
@@ -278,7 +298,7 @@ void Coordinator::DeleteVersions(const std::string& model, uint64_t first_versio
 void Coordinator::SubmitTransfer(const TransferRequest& request, Reply reply) {
   const auto submit_transfer = [this, request,
                                 reply = std::move(reply)](const std::optional<Error>& refusal) {
-    state_->Respond(reply, [&] {
+    state_->RespondFromCatalog(reply, [&] {
       return state_->transfers.DescribeTransfer(state_->transfers.Submit(request, refusal));
     });
   };
@@ -286,8 +306,8 @@ void Coordinator::SubmitTransfer(const TransferRequest& request, Reply reply) {
 }
 
 void Coordinator::GetTransfer(const std::string& transfer_id, Reply reply) {
-  state_->Respond(std::move(reply),
-                  [&] { return state_->transfers.DescribeTransfer(transfer_id); });
+  state_->RespondFromCatalog(std::move(reply),
+                             [&] { return state_->transfers.DescribeTransfer(transfer_id); });
 }
 
 void Coordinator::DescribeCluster(Reply reply) {

@@ -1,5 +1,7 @@
 #include "coordinator/coordinator_service.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -51,13 +53,34 @@ CoordinatorService::CoordinatorService(CoordinatorServiceContext context)
       gateway_(context_.loop),
       leader_client_(context_.http_client_options) {}
 
+void CoordinatorService::CommitIdentity(MetaStore& store, KeyValueMap snapshot) {
+  std::vector<MetaWrite> writes;
+  try {
+    writes = UpdateCatalogIdentity(
+        snapshot, {context_.cluster_id, context_.catalog.GetState().id(), store.GetTerm(),
+                   static_cast<uint64_t>(context_.loop.GetUnixMilliseconds())});
+  } catch (const Error& error) {
+    spdlog::critical("this node cannot lead: {}", error.what());
+    gateway_.RefuseTerm(error.what());
+    return store.Resign();
+  }
+  auto start_term = scope_.Bind([this, &store, snapshot = std::move(snapshot)]() mutable {
+    ReadRequiredManifests(
+        store, std::move(snapshot),
+        scope_.Bind(std::bind_front(&CoordinatorService::StartTerm, this, std::ref(store))));
+  });
+  if (writes.empty()) return start_term();
+  store.Commit(std::move(writes), std::move(start_term));
+}
+
 void CoordinatorService::StartTerm(MetaStore& store, const KeyValueMap& snapshot) {
   std::vector<std::string> meta_names;
   meta_names.reserve(context_.meta_nodes.size());
   for (const NodeIdentity& node : context_.meta_nodes) meta_names.push_back(node.name);
   gateway_.StartTerm([&] {
-    return std::make_unique<Coordinator>(context_.loop, context_.executor, context_.network, store,
-                                         snapshot, meta_names);
+    store_.emplace(store, CatalogIdentity::Read(snapshot).term_offset);
+    return std::make_unique<Coordinator>(context_.loop, context_.executor, context_.network,
+                                         *store_, snapshot, meta_names);
   });
 }
 
@@ -103,11 +126,7 @@ std::string CoordinatorService::FindOtherLeader() const {
 }
 
 LeadershipCallbacks CoordinatorService::GetLeadershipCallbacks() {
-  return {.on_elected = scope_.Bind([this](MetaStore& store, KeyValueMap snapshot) {
-            ReadRequiredManifests(store, std::move(snapshot),
-                                  scope_.Bind(std::bind_front(&CoordinatorService::StartTerm, this,
-                                                              std::ref(store))));
-          }),
+  return {.on_elected = scope_.Bind(std::bind_front(&CoordinatorService::CommitIdentity, this)),
           .on_deposed = scope_.Bind([this] { gateway_.EndTerm(); })};
 }
 

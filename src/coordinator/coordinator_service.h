@@ -3,11 +3,13 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/event_loop.h"
 #include "base/executor.h"
 #include "coordinator/api/coordinator_gateway.h"
+#include "coordinator/catalog/catalog_identity.h"
 #include "io/input_source.h"
 #include "meta/meta_store.h"
 #include "net/http_client.h"
@@ -25,7 +27,9 @@ struct CoordinatorServiceContext {
   EventLoop& loop;
   Executor& executor;
   Network& network;
-  const CoordinatorLink& link;  // This node's own link, which knows its name and the leader.
+  const CoordinatorLink& link;    // This node's own link, which knows its name and the leader.
+  const CatalogBinding& catalog;  // This node's own.
+  std::string cluster_id;
   // Every configured meta node; only `name`, `address` and `http_address` are used.
   std::vector<NodeIdentity> meta_nodes;
   AllowedRoots allowed_roots;             // A job with an input outside them is refused.
@@ -44,6 +48,7 @@ class CoordinatorService {
   void RegisterRoutes(HttpServer& server);
 
  private:
+  void CommitIdentity(MetaStore& store, KeyValueMap snapshot);
   void StartTerm(MetaStore& store, const KeyValueMap& snapshot);
   HttpResponse ServeMetrics();
   HttpResponse ServeStatusPage(const HttpRequest& request);
@@ -51,6 +56,7 @@ class CoordinatorService {
   std::string FindOtherLeader() const;
 
   CoordinatorServiceContext context_;
+  std::optional<TermOffsetStore> store_;  // That of the gateway's coordinator.
   CoordinatorGateway gateway_;
   HttpClient leader_client_;
   CallbackScope scope_;

@@ -17,6 +17,7 @@ constexpr Duration kElectionTimeout = 1s;
 // A leader steps down later than followers campaign, so that an etcd election alone ends no term.
 constexpr int kLeaseInElectionTimeouts = 2;
 constexpr int kResignationInElectionTimeouts = 3;
+constexpr Duration kForeignKeyRetryInterval = 10s;
 // After etcd was unavailable, a live leader gets this long to deliver its pending heartbeat.
 constexpr Duration kGracePeriod = 250ms;
 // Each term beyond kToleratedTermCount within kChurnWindow doubles the election timeout.
@@ -27,13 +28,15 @@ constexpr int64_t kMaxDoublingCount = 3;
 }  // namespace
 
 Election::Election(EventLoop& loop, TransactionClient& client, TermRenewer& renewer,
-                   ClusterKeys keys, std::string node_name, LeadershipCallbacks callbacks)
+                   ClusterKeys keys, std::string node_name, LeadershipCallbacks callbacks,
+                   bool is_etcd_shared)
     : loop_(loop),
       client_(client),
       renewer_(renewer),
       keys_(std::move(keys)),
       node_name_(std::move(node_name)),
-      callbacks_(std::move(callbacks)) {
+      callbacks_(std::move(callbacks)),
+      is_etcd_shared_(is_etcd_shared) {
   PollHeartbeat();
 }
 
@@ -71,16 +74,38 @@ void Election::Campaign() {
   // The token identifies this campaign if the answer comes from a duplicate of the request.
   const std::string candidate = node_name_ + " " + GenerateToken();
   const Json get_leader = MakeGet(keys_.leader);
+  std::vector<Json> comparisons = {MakeRevisionComparison(keys_.heartbeat, heartbeat_revision_)};
+  std::vector<Json> failure_gets = {get_leader};
+  if (!is_etcd_shared_ && heartbeat_revision_ == 0) {
+    const KeyRange all_keys = GetPrefixRange("/dsgd/");
+    const KeyRange own_keys = GetPrefixRange(keys_.leader.substr(0, keys_.leader.rfind('/') + 1));
+    for (const KeyRange& range :
+         {KeyRange{all_keys.begin, own_keys.begin}, KeyRange{own_keys.end, all_keys.end}}) {
+      comparisons.push_back(MakeEmptyRangeComparison(range));
+      failure_gets.push_back(MakeGet(range, 1, /*omits_values=*/true));
+    }
+  }
   request_ = client_.Execute(
-      MakeTransaction({MakeRevisionComparison(keys_.heartbeat, heartbeat_revision_)},
+      MakeTransaction(std::move(comparisons),
                       {MakePut(keys_.leader, candidate), MakePut(keys_.heartbeat, ""),
                        MakePut(keys_.sequence, "0"), get_leader},
-                      {get_leader}),
-      [this, candidate](const Json& response) {
+                      failure_gets),
+      [this, candidate, get_count = failure_gets.size()](const Json& response) {
         const EtcdEntry leader = GetEntry(response, HasSucceeded(response) ? 3 : 0);
         if (leader.value == candidate) return StartTerm(leader.revision);
+        for (size_t index = 1; index < get_count; ++index) {
+          for (const EtcdEntry& entry : GetEntries(response, index)) ReportForeignKey(entry.key);
+        }
         PollHeartbeat();
       });
+}
+
+void Election::ReportForeignKey(const std::string& key) {
+  spdlog::critical(
+      "{} cannot lead: its cluster_id gives the key {:?}, but etcd holds {:?} of another "
+      "cluster_id. Correct cluster_id in node.json, or restore the meta nodes' data directories",
+      node_name_, keys_.leader, key);
+  resignation_ends_at_ = loop_.GetTime() + kForeignKeyRetryInterval;
 }
 
 void Election::StartTerm(uint64_t term) {

@@ -15,13 +15,15 @@ namespace dsgd {
 
 class Election {
  public:
+  // Unless `is_etcd_shared`, it starts no first term in an etcd with keys of another cluster_id.
   Election(EventLoop& loop, TransactionClient& client, TermRenewer& renewer, ClusterKeys keys,
-           std::string node_name, LeadershipCallbacks callbacks);
+           std::string node_name, LeadershipCallbacks callbacks, bool is_etcd_shared = true);
 
  private:
   void PollHeartbeat();
   void HandlePoll(const Json& response, Duration latency);
   void Campaign();
+  void ReportForeignKey(const std::string& key);
   void StartTerm(uint64_t term);
   void Resign();
   void StepDown(const char* reason);
@@ -34,6 +36,7 @@ class Election {
   const ClusterKeys keys_;
   const std::string node_name_;
   const LeadershipCallbacks callbacks_;
+  const bool is_etcd_shared_;
 
   uint64_t term_ = 0;
   std::string leader_name_;

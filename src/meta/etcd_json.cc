@@ -38,6 +38,12 @@ Json MakeRevisionComparison(std::string_view key, uint64_t revision) {
           {"mod_revision", std::to_string(revision)}};
 }
 
+Json MakeEmptyRangeComparison(const KeyRange& range) {
+  Json comparison = MakeRevisionComparison(range.begin, 0);
+  comparison.update(EncodeRange(range));
+  return comparison;
+}
+
 Json MakeValueComparison(std::string_view key, std::string_view value) {
   return {
       {"key", absl::Base64Escape(key)}, {"target", "VALUE"}, {"value", absl::Base64Escape(value)}};

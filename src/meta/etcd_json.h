@@ -33,6 +33,8 @@ struct EtcdEntry {
 KeyRange GetPrefixRange(std::string_view prefix);
 
 Json MakeRevisionComparison(std::string_view key, uint64_t revision);
+// Holds if `range` has no key.
+Json MakeEmptyRangeComparison(const KeyRange& range);
 Json MakeValueComparison(std::string_view key, std::string_view value);
 
 Json MakeGet(std::string_view key);

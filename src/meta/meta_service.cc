@@ -49,7 +49,8 @@ struct MetaService::Components {
         renewer(loop, renewal_loop, renewal_client, ClusterKeys(config.cluster_id)),
         election(loop, client, renewer, ClusterKeys(config.cluster_id), config.node_name,
                  {std::bind_front(&Components::StartTerm, this),
-                  std::bind_front(&Components::EndTerm, this)}) {}
+                  std::bind_front(&Components::EndTerm, this)},
+                 /*is_etcd_shared=*/!config.external_endpoints.empty()) {}
 
   ~Components() {
     renewal_loop.Stop();

@@ -42,6 +42,8 @@ void RunMetaNode(const NodeConfig& config, bool force_recovery) {
        .executor = runtime.compute_pool,
        .network = runtime.network,
        .link = runtime.link,
+       .catalog = runtime.catalog,
+       .cluster_id = config.cluster_id,
        .meta_nodes = ListMetaIdentities(config),
        .allowed_roots = config.allowed_roots,
        .http_client_options = {.tls = {.ca_pem = runtime.credentials.ca_pem},

@@ -82,7 +82,10 @@ NodeRuntime::NodeRuntime(const NodeConfig& config)
                    config.role == NodeRole::kWorker ? kComputeNiceIncrement : 0,
                    config.thread_count == 0 ? GetAvailableCpuCount() : 0),
       disk_pool(std::min<size_t>(identity.thread_count + 1, kMaxDiskThreadCount)),
-      link(identity, ListMetaAddresses(config), loop, network),
+      data_files(config.GetDataDirectory()),
+      catalog(loop, disk_pool, data_files, blob_files, config.GetDataDirectory(),
+              config.cluster_id),
+      link(identity, ListMetaAddresses(config), loop, network, &catalog),
       blobs(loop, network, link, blob_disk, disk_pool),
       http_server({config.http_listen_address, credentials.identity, config.token}) {
   RegisterBlobRoutes(http_server, blobs);

@@ -6,6 +6,7 @@
 #include "net/http_server.h"
 #include "net/striped_network.h"
 #include "net/tcp_network.h"
+#include "node/catalog_file.h"
 #include "node/file_lock.h"
 #include "node/node_config.h"
 #include "protocol/coordinator_link.h"
@@ -32,6 +33,8 @@ struct NodeRuntime {
   StripedNetwork network;
   ThreadPool compute_pool;
   ThreadPool disk_pool;
+  PosixDisk data_files;
+  CatalogFile catalog;
   CoordinatorLink link;
   BlobService blobs;
   HttpServer http_server;

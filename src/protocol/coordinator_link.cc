@@ -40,11 +40,12 @@ proto::link::Identity EncodeIdentity(const NodeIdentity& identity) {
 }  // namespace
 
 CoordinatorLink::CoordinatorLink(NodeIdentity identity, std::vector<Address> meta_addresses,
-                                 EventLoop& loop, Network& network)
+                                 EventLoop& loop, Network& network, CatalogBinding* catalog)
     : identity_(std::move(identity)),
       meta_addresses_(std::move(meta_addresses)),
       loop_(loop),
       network_(network),
+      catalog_(catalog),
       router_(loop, network),
       confirmed_at_(loop.GetTime()) {
   router_.Listen(Channel::kHeartbeatReply, std::bind_front(&CoordinatorLink::ReceiveReply, this));
@@ -94,6 +95,11 @@ void CoordinatorLink::SendHello(const LinkRoute& route) {
   proto::link::Heartbeat heartbeat;
   heartbeat.set_node_time(loop_.GetTime().time_since_epoch().count());
   *heartbeat.mutable_hello() = EncodeIdentity(identity_);
+  heartbeat.set_term(session_.first);
+  if (catalog_ != nullptr) {
+    *heartbeat.mutable_catalog() = catalog_->GetState();
+    heartbeat.set_accepts_any_catalog(catalog_->AcceptsAnyCatalog());
+  }
   router_.Send(route, Channel::kHeartbeat, {heartbeat.SerializeAsString()},
                route.relay.empty() ? Duration() : kMaxHeartbeatRelayDelay);
 }
@@ -113,6 +119,8 @@ void CoordinatorLink::SendHeartbeat(const LinkRoute& route, int64_t leader_time)
 
 void CoordinatorLink::ReceiveReply(const LinkRoute& route, const Packet& packet) {
   const auto reply = ParseProto<proto::link::HeartbeatReply>(packet.header);
+  if (reply.has_catalog() && (!AcceptCatalog(route, reply.catalog()) || reply.session() == 0))
+    return;
   if (reply.session() == 0 && reply.term() >= session_.first) return SendHello(route);
   const SessionId session{reply.term(), reply.session()};
   if (reply.incarnation() != identity_.incarnation || session < session_) return;
@@ -132,6 +140,12 @@ void CoordinatorLink::ReceiveReply(const LinkRoute& route, const Packet& packet)
   for (const auto& [topic, handler] : handlers_) {
     if (handler.on_session_started) handler.on_session_started();
   }
+}
+
+bool CoordinatorLink::AcceptCatalog(const LinkRoute& route,
+                                    const proto::link::CatalogState& state) {
+  return catalog_ == nullptr ||
+         catalog_->AcceptLeader(state, scope_.Bind([this, route] { SendHello(route); }));
 }
 
 void CoordinatorLink::StartSession(const LinkRoute& route) {

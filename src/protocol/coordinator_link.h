@@ -10,6 +10,7 @@
 
 #include "base/event_loop.h"
 #include "net/network.h"
+#include "protocol/catalog_binding.h"
 #include "protocol/node_identity.h"
 #include "protocol/payload_stream.h"
 
@@ -31,8 +32,9 @@ class CoordinatorLink {
     std::function<void(Packet)> on_packet;
   };
 
+  // With a null `catalog`, the node's data is tied to no catalog.
   CoordinatorLink(NodeIdentity identity, std::vector<Address> meta_addresses, EventLoop& loop,
-                  Network& network);
+                  Network& network, CatalogBinding* catalog = nullptr);
 
   const NodeIdentity& GetIdentity() const { return identity_; }
   // The peer address of the leader of the newest session; empty before the first.
@@ -45,6 +47,11 @@ class CoordinatorLink {
   // Whether the coordinator has answered recently. A worker trains only while it has (P5).
   bool HasLease() const;
 
+  // Whether an order to delete the blob may be applied; see CatalogBinding.
+  bool MayDeleteBlob(const Digest& digest) const {
+    return catalog_ == nullptr || catalog_->MayDeleteBlob(digest);
+  }
+
   // A non-empty `reason` takes this node out of service, and `cluster status` shows it.
   void SetFault(std::string reason);
 
@@ -56,6 +63,7 @@ class CoordinatorLink {
   void SendHello(const LinkRoute& route);
   void SendHeartbeat(const LinkRoute& route, int64_t leader_time);
   void ReceiveReply(const LinkRoute& route, const Packet& packet);
+  bool AcceptCatalog(const LinkRoute& route, const proto::link::CatalogState& state);
   void StartSession(const LinkRoute& route);
   void DisconnectOtherMetaNodes();
   void ReceivePayload(Packet packet);
@@ -64,6 +72,7 @@ class CoordinatorLink {
   const std::vector<Address> meta_addresses_;
   EventLoop& loop_;
   Network& network_;
+  CatalogBinding* const catalog_;
   LinkRouter router_;
   std::map<Topic, Handler> handlers_;
   std::string fault_;

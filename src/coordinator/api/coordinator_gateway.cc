@@ -14,6 +14,7 @@ constexpr Duration kReplyTimeout = std::chrono::seconds(10);
 
 void CoordinatorGateway::StartTerm(
     const std::function<std::unique_ptr<Coordinator>()>& create_coordinator) {
+  refusal_reason_.reset();
   try {
     coordinator_ = create_coordinator();
   } catch (const Error& error) {
@@ -32,7 +33,9 @@ Json CoordinatorGateway::Call(Request request, Duration wait) {
   return WaitForReply(
       [this, request = std::move(request)](Coordinator::Reply reply) {
         if (coordinator_) return request(*coordinator_, std::move(reply));
-        reply(start_error_.value_or(Error(ErrorCode::kUnavailable, "this node is not the leader")));
+        reply(
+            start_error_.value_or(Error(ErrorCode::kUnavailable, "{}",
+                                        refusal_reason_.value_or("this node is not the leader"))));
       },
       wait);
 }

@@ -19,6 +19,8 @@ class CoordinatorGateway {
   // On the loop. A term lasts from StartTerm to EndTerm.
   void StartTerm(const std::function<std::unique_ptr<Coordinator>()>& create_coordinator);
   void EndTerm();
+  // Until the next StartTerm, requests are answered with `reason` for not leading.
+  void RefuseTerm(std::string reason) { refusal_reason_ = std::move(reason); }
 
   // Runs `request` on the loop and blocks until its reply, which it may delay by `wait`. Throws the
   // reply's error, or kUnavailable if this node is not the leader or gets no reply in time. The
@@ -34,6 +36,7 @@ class CoordinatorGateway {
   EventLoop& loop_;
   std::unique_ptr<Coordinator> coordinator_;
   std::optional<Error> start_error_;
+  std::optional<std::string> refusal_reason_;
   CallbackScope scope_;
 };
 

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "coordinator/api/job_view.h"
+#include "coordinator/catalog/catalog_identity.h"
 #include "coordinator/catalog/stored_record.h"
 #include "coordinator/catalog/waiting_reason.h"
 #include "coordinator/run/run_state.h"
@@ -40,6 +41,7 @@ JobQueue::JobQueue(const CoordinatorContext& context, VersionCatalog& versions,
       on_job_finished_(std::move(on_job_finished)) {
   LoadRecords(snapshot, kSequenceKey,
               [this](const Json& record) { last_sequence_ = record.at("sequence"); });
+  last_sequence_ = std::max(last_sequence_, CatalogIdentity::Read(snapshot).rollback_time_ms);
   LoadRecords(snapshot, kQueuePrefix,
               [this](const Json& record) { queue_.push_back(DecodeJob(record)); });
   if (!queue_.empty() && queue_.front().is_started) {

@@ -50,6 +50,7 @@ class JobQueue {
   // Returns the summaries of all jobs, oldest first.
   Json ListJobs() const;
 
+  uint64_t GetLastSequence() const { return last_sequence_; }
   const JobHistory& GetHistory() const { return history_; }
   // Returns null if no job is running.
   const JobRun* GetRun() const { return run_.get(); }

@@ -9,6 +9,7 @@
 
 #include "base/timestamp.h"
 #include "coordinator/api/request_fields.h"
+#include "coordinator/catalog/catalog_identity.h"
 #include "coordinator/catalog/stored_record.h"
 #include "io/model_verification.h"
 #include "model/shard.h"
@@ -155,8 +156,12 @@ std::vector<std::string> VersionCatalog::ListRequiredKeys(const KeyValueMap& sna
 
 VersionCatalog::VersionCatalog(EventLoop& loop, MetaStore& store, BlobDirectory& blobs,
                                const KeyValueMap& snapshot)
-    : loop_(loop), store_(store), blobs_(blobs) {
+    : loop_(loop),
+      store_(store),
+      blobs_(blobs),
+      rollback_time_ms_(CatalogIdentity::Read(snapshot).rollback_time_ms) {
   for (const auto& [model, number] : ListStoredVersions(snapshot)) {
+    last_numbers_[model] = number;
     models_[model][number].version = {.model = model, .number = number};
     LoadRecords(snapshot, GetVersionSummaryKey(model, number), [&](const Json& record) {
       models_[model][number] = {.version = DecodeSummary(record), .has_summary = true};
@@ -212,6 +217,16 @@ uint64_t VersionCatalog::GetLastNumber(const std::string& model) const {
   return number == last_numbers_.end() ? 0 : number->second;
 }
 
+uint64_t VersionCatalog::GetNextNumber(const std::string& model) const {
+  return std::max(GetLastNumber(model), rollback_time_ms_) + 1;
+}
+
+uint64_t VersionCatalog::SumLastNumbers() const {
+  uint64_t sum = 0;
+  for (const auto& [model, number] : last_numbers_) sum += number;
+  return sum;
+}
+
 ReleaseHandle VersionCatalog::PinVersion(const std::string& model, uint64_t number) {
   return MakeReleaseHandle(scope_.Bind(
       [this, pin = pinned_versions_.emplace(model, number)] { pinned_versions_.erase(pin); }));
@@ -241,7 +256,7 @@ const ModelVersion& VersionCatalog::AddVersion(ModelVersion version,
                                                std::optional<uint64_t> keep_versions,
                                                std::vector<MetaWrite>& writes) {
   const ModelVersion* newest = FindNewest(version.model);
-  version.number = last_numbers_[version.model] + 1;
+  version.number = GetNextNumber(version.model);
   version.first_retained_number = newest != nullptr ? newest->first_retained_number : 1;
   std::vector<uint64_t> numbers = ListNumbers(version.model);
   numbers.push_back(version.number);

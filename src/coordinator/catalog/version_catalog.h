@@ -81,6 +81,10 @@ class VersionCatalog {
   const ModelVersion* FindVersion(const std::string& model, std::optional<uint64_t> number) const;
   // Returns the highest number that the model has ever had, or 0.
   uint64_t GetLastNumber(const std::string& model) const;
+  // Returns the number of the model's next version, which is also above any that the catalog lost.
+  uint64_t GetNextNumber(const std::string& model) const;
+  // Returns a value that grows with each new version of any model.
+  uint64_t SumLastNumbers() const;
 
   // Returns false if a later call may find the manifest read. The manifest is then read next.
   bool RequestManifest(const std::string& model, uint64_t number) const;
@@ -149,6 +153,7 @@ class VersionCatalog {
   EventLoop& loop_;
   MetaStore& store_;
   BlobDirectory& blobs_;
+  const uint64_t rollback_time_ms_;  // As in CatalogIdentity.
   std::map<std::string, std::map<uint64_t, Entry>> models_;
   std::map<std::string, uint64_t> last_numbers_;  // By model: the highest number ever given.
   std::set<VersionId> retired_versions_;          // They are deleted without a lease or pin.

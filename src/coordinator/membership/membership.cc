@@ -133,6 +133,11 @@ void Membership::Send(const std::string& name, Topic topic, Packet packet) {
       .stream.Send(topic, std::move(packet), Urgency::kAwaited);
 }
 
+void Membership::SetCatalogState(proto::link::CatalogState state) {
+  catalog_state_ = std::move(state);
+  RequestHeartbeats();
+}
+
 void Membership::SendToWorkers(Topic topic, const Packet& packet) {
   for (const auto& [name, node] : nodes_) {
     if (node.identity.role == NodeRole::kWorker) Send(name, topic, packet);
@@ -295,12 +300,18 @@ void Membership::SendReply(const Session& session, const LinkRoute& route) {
   reply.set_received_payload_count(session.stream.GetReceivedCount());
   reply.set_relay(session.stream.GetRelay());
   reply.set_is_unrecorded(is_recorded_ && !is_recorded_(session.identity));
+  *reply.mutable_catalog() = catalog_state_;
   router_.Send(route, Channel::kHeartbeatReply, {reply.SerializeAsString()});
 }
 
 void Membership::ReceiveHeartbeat(const LinkRoute& route, const Packet& packet) {
   const auto heartbeat = ParseProto<proto::link::Heartbeat>(packet.header);
   if (!route.relay.empty()) relay_groups_.RecordRelayedPacket(route.peer, round_);
+  if (heartbeat.has_hello() && is_admitted_ && !is_admitted_(heartbeat)) {
+    proto::link::HeartbeatReply refusal;
+    *refusal.mutable_catalog() = catalog_state_;
+    return router_.Send(route, Channel::kHeartbeatReply, {refusal.SerializeAsString()});
+  }
   if (heartbeat.has_hello()) {
     Session& session = OfferSession(route, ReadIdentity(route.peer, heartbeat.hello()));
     session.node_time = std::max(session.node_time, heartbeat.node_time());

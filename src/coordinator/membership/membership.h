@@ -51,6 +51,13 @@ class Membership final : public MembershipView {
   void SetDraining(const std::string& name, bool is_draining);
   bool IsDraining(const std::string& name) const { return draining_names_.contains(name); }
 
+  // A hello is refused unless `is_admitted` returns true for it.
+  void SetAdmissionCheck(std::function<bool(const proto::link::Heartbeat&)> is_admitted) {
+    is_admitted_ = std::move(is_admitted);
+  }
+  // Sends `state`, which must be committed, to the nodes: at once, and in every later reply.
+  void SetCatalogState(proto::link::CatalogState state);
+
   void SendToWorkers(Topic topic, const Packet& packet);
 
   // The term is announced to every known node without a session, and does not settle before each
@@ -103,6 +110,8 @@ class Membership final : public MembershipView {
   EventLoop& loop_;
   Network& network_;
   LinkRouter router_;
+  std::function<bool(const proto::link::Heartbeat&)> is_admitted_;
+  proto::link::CatalogState catalog_state_;
   RelayGroups relay_groups_;
   bool are_relay_groups_stale_ = false;
   std::map<Topic, Handler> handlers_;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/proto.h"
+#include "coordinator/catalog/catalog_identity.h"
 #include "coordinator/catalog/job_history.h"
 #include "coordinator/catalog/stored_record.h"
 #include "io/model_verification.h"
@@ -24,6 +25,7 @@ TransferQueue::TransferQueue(EventLoop& loop, MetaStore& store, MembershipView& 
                              BlobDirectory& blobs, VersionCatalog& versions,
                              const KeyValueMap& snapshot)
     : loop_(loop), store_(store), membership_(membership), blobs_(blobs), versions_(versions) {
+  last_sequence_ = CatalogIdentity::Read(snapshot).rollback_time_ms;
   LoadRecords(snapshot, kTransferPrefix, [this](const Json& record) {
     Transfer& transfer = transfers_[record.at("transfer_id")];
     transfer = {.id = record.at("transfer_id"),
@@ -39,6 +41,7 @@ TransferQueue::TransferQueue(EventLoop& loop, MetaStore& store, MembershipView& 
     transfer.warnings = record.value("warnings", transfer.warnings);
     transfer.retry_count = record.value("retry_count", uint64_t{0});
     ids_by_sequence_[transfer.sequence] = transfer.id;
+    last_sequence_ = std::max(last_sequence_, transfer.sequence);
     if (!transfer.is_finished) EnqueueTransfer(transfer);
   });
   const auto handle_result = [this](const NodeRecord& node, const Packet& packet) {
@@ -72,7 +75,7 @@ void TransferQueue::CheckLocation(const TransferRequest& request, bool is_for_jo
       [this, name = model.name, last_version = model.last_version,
        on_checked = std::move(on_checked)](const std::optional<Error>& refusal) {
         // The worker may have seen the publication of a version that was committed meanwhile.
-        on_checked(versions_.GetLastNumber(name) == last_version ? refusal : std::nullopt);
+        on_checked(versions_.GetNextNumber(name) == last_version + 1 ? refusal : std::nullopt);
       });
 }
 
@@ -122,7 +125,7 @@ void TransferQueue::RetryTransfer(const std::string& id) {
                               std::ranges::any_of(transfers_, is_later_publication)))) {
     return;
   }
-  ids_by_sequence_.erase(std::exchange(transfer.sequence, ids_by_sequence_.rbegin()->first + 1));
+  ids_by_sequence_.erase(std::exchange(transfer.sequence, ++last_sequence_));
   ids_by_sequence_[transfer.sequence] = id;
   transfer.error.reset();
   transfer.is_finished = false;
@@ -195,7 +198,7 @@ MetaWrite TransferQueue::EncodeTransfer(const Transfer& transfer) {
 }
 
 void TransferQueue::AddTransfer(Transfer transfer, std::vector<MetaWrite>& writes) {
-  transfer.sequence = ids_by_sequence_.empty() ? 1 : ids_by_sequence_.rbegin()->first + 1;
+  transfer.sequence = ++last_sequence_;
   if (transfer.id.empty()) transfer.id = fmt::format("transfer-{:06}", transfer.sequence);
   writes.push_back(EncodeTransfer(transfer));
   ids_by_sequence_[transfer.sequence] = transfer.id;
@@ -219,7 +222,7 @@ void TransferQueue::EnqueueTransfer(Transfer& transfer) {
 // A null `version` stands for the model's next one.
 TransferModel TransferQueue::CreateModel(const TransferRequest& request,
                                          const ModelVersion* version) const {
-  const uint64_t last_version = versions_.GetLastNumber(request.model);
+  const uint64_t last_version = versions_.GetNextNumber(request.model) - 1;
   return {.name = request.model,
           .version = version != nullptr ? version->number : last_version + 1,
           .last_version = last_version,

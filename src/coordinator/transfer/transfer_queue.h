@@ -49,6 +49,8 @@ class TransferQueue {
   // Adds `publication` to each model that has one: the last that was requested for the highest
   // version.
   void AddToModels(Json& models) const;
+  // Returns a number that grows with each new or retried transfer.
+  uint64_t GetLastSequence() const { return last_sequence_; }
 
  private:
   struct Transfer {
@@ -84,6 +86,7 @@ class TransferQueue {
   VersionCatalog& versions_;
   LocationChecker checker_{loop_, membership_};
   std::map<std::string, Transfer> transfers_;  // By id.
+  uint64_t last_sequence_ = 0;
   std::map<uint64_t, std::string> ids_by_sequence_;
   std::map<uint64_t, Transfer*> queue_;       // The unfinished transfers, by sequence.
   std::unique_ptr<TransferAttempt> attempt_;  // That of the first transfer of the queue.

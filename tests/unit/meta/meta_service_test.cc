@@ -283,6 +283,7 @@ INSTANTIATE_TEST_SUITE_P(RestartedNodeCounts, EtcdUpgradeTest, testing::Values(1
 TEST(MetaServiceTest, UsesExternalEndpointsWithOrWithoutATrailingSlash) {
   LocalMetaCluster provider(1);
   provider.StartAll();
+  provider.WaitForWrite();  // Its first term must precede the keys of another cluster_id.
   LocalMetaCluster user(2);
   const MetaServiceConfig provider_config = provider.GetConfig(0);
   for (const size_t index : {0, 1}) {

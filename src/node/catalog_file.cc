@@ -1,0 +1,202 @@
+#include "node/catalog_file.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <nlohmann/json.hpp>
+
+#include "base/json.h"
+#include "coordinator/catalog/catalog_identity.h"
+
+namespace dsgd {
+namespace {
+
+using proto::link::CatalogState;
+
+constexpr const char* kCatalogFileName = "catalog";
+constexpr const char* kRetainedBlobsFileName = "retained_blobs";
+// A volume may be mounted or replaced while the node runs. This is less than the time for which a
+// leader keeps a reported blob.
+constexpr Duration kCatalogFileCheckInterval = std::chrono::seconds(1);
+
+std::string AppendChecksumLine(const std::string& line) {
+  return fmt::format("{}\n{}\n", line, Digest::Compute(line).ToHex());
+}
+
+void WriteChecksummedFile(Disk& disk, const std::string& name, const Json& value) {
+  const std::string temporary_name = name + ".new";
+  disk.WriteFile(temporary_name, Buffer::CopyFrom(AppendChecksumLine(value.dump())));
+  disk.SyncFile(temporary_name);
+  disk.RenameFile(temporary_name, name);
+  disk.SyncDirectory();
+}
+
+// Returns nothing for a missing file, and null for a damaged one.
+std::optional<Json> ReadChecksummedFile(Disk& disk, const std::string& name) {
+  try {
+    const std::string text(disk.ReadFile(name).AsText());
+    const std::string line = text.substr(0, text.find('\n'));
+    return std::make_optional(text == AppendChecksumLine(line) ? ParseJsonText(line) : Json());
+  } catch (const Error& error) {
+    if (error.GetCode() != ErrorCode::kNotFound) throw;
+    return std::nullopt;
+  }
+}
+
+Json EncodeCatalogState(const CatalogState& state) {
+  return {{"catalog_id", state.id()},
+          {"rollback_time_ms", state.rollback_time_ms()},
+          {"counters", std::vector(state.counters().begin(), state.counters().end())}};
+}
+
+CatalogState DecodeCatalogState(const Json& record) {
+  CatalogState state;
+  state.set_id(record.at("catalog_id").get<std::string>());
+  state.set_rollback_time_ms(record.at("rollback_time_ms"));
+  for (const uint64_t counter : record.at("counters")) state.add_counters(counter);
+  return state;
+}
+
+// Replies may arrive out of order, also from a deposed leader.
+void AdvanceCatalogState(CatalogState& state, const CatalogState& other) {
+  if (other.rollback_time_ms() > state.rollback_time_ms()) state = other;
+  if (other.rollback_time_ms() < state.rollback_time_ms()) return;
+  for (int index = 0; index < other.counters_size(); ++index) {
+    if (index == state.counters_size()) state.add_counters(0);
+    state.set_counters(index, std::max(state.counters(index), other.counters(index)));
+  }
+}
+
+std::set<std::string> ListBlobDigests(Disk& blob_disk) {
+  std::set<std::string> digests;
+  for (const FileEntry& file : blob_disk.ListFiles()) {
+    const std::filesystem::path path(file.name);
+    if (path.extension() == ".blob") digests.insert(path.stem());
+  }
+  return digests;
+}
+
+}  // namespace
+
+// Makes the files hold `state`, on a thread of the executor.
+struct CatalogFile::Update {
+  void Run(Disk& disk, Disk& blob_disk) {
+    const Json record = ReadChecksummedFile(disk, kCatalogFileName).value_or(Json());
+    if (!record.is_null()) {
+      const CatalogState found = DecodeCatalogState(record);
+      is_foreign = found.id() != stored_state.id() && found.id() != state.id();
+      if (is_foreign) return;
+    }
+    // The list is written first: once the state is stored, a restart does not list the blobs again.
+    const bool is_origin_unknown = has_file && record.is_null();
+    if (is_origin_unknown || stored_state.rollback_time_ms() != state.rollback_time_ms()) {
+      retained_digests = ListBlobDigests(blob_disk);
+    }
+    if (!retained_digests.empty()) {
+      WriteChecksummedFile(disk, kRetainedBlobsFileName, retained_digests);
+    }
+    const Json new_record = EncodeCatalogState(state);
+    // After a failed update, the file may have the new content without being durable.
+    if (record != new_record || EncodeCatalogState(stored_state) != new_record) {
+      WriteChecksummedFile(disk, kCatalogFileName, new_record);
+    }
+  }
+
+  CatalogState state;
+  CatalogState stored_state;
+  bool has_file = false;
+  bool is_foreign = false;  // The directory has been replaced by one of another catalog.
+  std::set<std::string> retained_digests;
+};
+
+CatalogFile::CatalogFile(EventLoop& loop, Executor& executor, Disk& disk, Disk& blob_disk,
+                         std::string directory, std::string cluster_id)
+    : loop_(loop),
+      executor_(executor),
+      disk_(disk),
+      blob_disk_(blob_disk),
+      directory_(std::move(directory)),
+      cluster_id_(std::move(cluster_id)) {
+  LoadFiles();
+  RunTick();
+}
+
+bool CatalogFile::AcceptLeader(const CatalogState& leader_state, std::function<void()> on_stored) {
+  if (leader_state.id() != state_.id()) {
+    if (!accepts_any_catalog_) {
+      LogErrorOnce(
+          DescribeCatalogMismatch(directory_, state_.id(), "catalog " + leader_state.id()));
+      return false;
+    }
+    state_ = leader_state;
+  }
+  accepts_any_catalog_ = false;
+  has_accepted_leader_ = true;
+  const bool is_id_stored = stored_state_.id() == state_.id();
+  if (!is_id_stored) on_stored_ = std::move(on_stored);
+  const std::string previous_state = state_.SerializeAsString();
+  AdvanceCatalogState(state_, leader_state);
+  if (!is_id_stored || state_.SerializeAsString() != previous_state) StartUpdate();
+  return is_id_stored;
+}
+
+bool CatalogFile::MayDeleteBlob(const Digest& digest) const {
+  return has_accepted_leader_ && stored_state_.id() == state_.id() &&
+         stored_state_.rollback_time_ms() == state_.rollback_time_ms() &&
+         !retained_digests_.contains(digest.ToHex());
+}
+
+// Blobs without a file are of a release before 0.5.0. A directory without blobs has nothing to
+// lose, and one with a damaged file retains all of its blobs, so both accept any catalog.
+void CatalogFile::LoadFiles() {
+  const std::set<std::string> digests = ListBlobDigests(blob_disk_);
+  const std::optional<Json> record = ReadChecksummedFile(disk_, kCatalogFileName);
+  const Json retained = ReadChecksummedFile(disk_, kRetainedBlobsFileName).value_or(Json::array());
+  state_ = record && !record->is_null() ? DecodeCatalogState(*record) : CatalogState();
+  if (!record && !digests.empty()) state_.set_id(GetLegacyCatalogId(cluster_id_));
+  stored_state_ = state_;
+  retained_digests_ = retained.is_null() ? digests : retained.get<std::set<std::string>>();
+  has_file_ = record.has_value();
+  accepts_any_catalog_ = digests.empty() || state_.id().empty();
+  has_accepted_leader_ = false;
+}
+
+void CatalogFile::RunTick() {
+  StartUpdate();
+  loop_.PostAfter(kCatalogFileCheckInterval, scope_.Bind([this] { RunTick(); }));
+}
+
+void CatalogFile::StartUpdate() {
+  if (!has_accepted_leader_ || std::exchange(is_updating_, true)) return;
+  const auto update = std::make_shared<Update>(Update{state_, stored_state_, has_file_});
+  RunInBackground(
+      executor_, loop_,
+      [update, &disk = disk_, &blob_disk = blob_disk_] { update->Run(disk, blob_disk); },
+      scope_.Bind([this, update](const std::optional<Error>& error) {
+        is_updating_ = false;
+        retained_digests_.insert(update->retained_digests.begin(), update->retained_digests.end());
+        if (!error) return FinishUpdate(*update);
+        LogErrorOnce(fmt::format("cannot store the state of the catalog: {}", error->what()));
+      }));
+}
+
+void CatalogFile::FinishUpdate(Update& update) {
+  if (update.is_foreign) return LoadFiles();
+  if (!update.retained_digests.empty()) {
+    spdlog::warn(
+        "{} blobs may belong to versions that the catalog has lost, and are never deleted. To free "
+        "their space, delete {}/{} and restart this node",
+        update.retained_digests.size(), directory_, kRetainedBlobsFileName);
+  }
+  has_file_ = true;
+  stored_state_ = std::move(update.state);
+  if (on_stored_) std::exchange(on_stored_, {})();
+  if (stored_state_.SerializeAsString() != state_.SerializeAsString()) StartUpdate();
+}
+
+void CatalogFile::LogErrorOnce(const std::string& message) {
+  if (std::exchange(last_error_, message) != message) spdlog::error("{}", message);
+}
+
+}  // namespace dsgd

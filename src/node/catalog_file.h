@@ -1,0 +1,55 @@
+// A node's CatalogBinding, in two checksummed files of its data directory. `catalog` holds the
+// newest known state of the catalog. `retained_blobs` lists the blobs that the node held when the
+// catalog lost writes, which no leader can tell from garbage.
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "base/event_loop.h"
+#include "protocol/catalog_binding.h"
+#include "storage/disk.h"
+
+namespace dsgd {
+
+class CatalogFile final : public CatalogBinding {
+ public:
+  // Reads the files of `disk`, whose path is `directory`, and throws on an I/O error. Later disk
+  // work runs on `executor`, whose tasks both disks must outlive.
+  CatalogFile(EventLoop& loop, Executor& executor, Disk& disk, Disk& blob_disk,
+              std::string directory, std::string cluster_id);
+
+  const proto::link::CatalogState& GetState() const override { return state_; }
+  bool AcceptsAnyCatalog() const override { return accepts_any_catalog_; }
+  bool AcceptLeader(const proto::link::CatalogState& leader_state,
+                    std::function<void()> on_stored) override;
+  bool MayDeleteBlob(const Digest& digest) const override;
+
+ private:
+  struct Update;
+
+  void LoadFiles();
+  void RunTick();
+  void StartUpdate();
+  void FinishUpdate(Update& update);
+  void LogErrorOnce(const std::string& message);
+
+  EventLoop& loop_;
+  Executor& executor_;
+  Disk& disk_;
+  Disk& blob_disk_;
+  const std::string directory_;
+  const std::string cluster_id_;
+  proto::link::CatalogState state_;
+  proto::link::CatalogState stored_state_;  // What a restart would load.
+  std::set<std::string> retained_digests_;
+  bool has_file_ = false;
+  bool accepts_any_catalog_ = false;
+  bool has_accepted_leader_ = false;
+  bool is_updating_ = false;
+  std::function<void()> on_stored_;
+  std::string last_error_;
+  CallbackScope scope_;
+};
+
+}  // namespace dsgd

@@ -1,0 +1,44 @@
+// Ties a node's data to the catalog that it was written for (journal/bug-foreign-catalog.md).
+#pragma once
+
+#include <fmt/format.h>
+
+#include <functional>
+#include <string>
+
+#include "base/hash.h"
+#include "protocol/link.pb.h"
+
+namespace dsgd {
+
+// Methods and callbacks run on the event loop.
+class CatalogBinding {
+ public:
+  virtual ~CatalogBinding() = default;
+
+  // Returns the newest state that a leader has confirmed. Its id is empty if there was none.
+  virtual const proto::link::CatalogState& GetState() const = 0;
+  // Whether the node would also join a catalog with another id.
+  virtual bool AcceptsAnyCatalog() const = 0;
+
+  // Returns whether the node may obey a leader whose catalog has `leader_state`. If it has to store
+  // the id first, it returns false and later calls `on_stored`.
+  virtual bool AcceptLeader(const proto::link::CatalogState& leader_state,
+                            std::function<void()> on_stored) = 0;
+
+  // False if the blob may belong to a version that the leader's catalog does not know.
+  virtual bool MayDeleteBlob(const Digest& digest) const = 0;
+};
+
+// `leader_catalog` is "catalog ID", or a description such as "an empty catalog".
+inline std::string DescribeCatalogMismatch(const std::string& directory,
+                                           const std::string& stored_id,
+                                           const std::string& leader_catalog) {
+  return fmt::format(
+      "{} belongs to catalog {}, but the meta nodes have {}; nothing was deleted. Restore the "
+      "data directories of the meta nodes, or correct cluster_id. To discard the old cluster's "
+      "data instead, restart the node with an empty data directory",
+      directory, stored_id, leader_catalog);
+}
+
+}  // namespace dsgd
