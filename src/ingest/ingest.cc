@@ -218,6 +218,7 @@ class Ingest::State : public std::enable_shared_from_this<State> {
   void AdvanceReading() {
     const uint32_t generation = collective_.GetGeneration();
     if (std::exchange(reported_generation_, generation) != generation) {
+      requests_.clear();
       RequestSplits(/*lists_held_splits=*/true);
     }
     if (spec_.worker_index == 0) DispatchSplits();
@@ -246,15 +247,22 @@ class Ingest::State : public std::enable_shared_from_this<State> {
     request.set_thread_count(executor_.GetThreadCount());
     if (lists_held_splits) {
       for (const Assignment::Split& split : splits_) request.add_held_splits(split.index());
+      if (listing_ && std::ranges::count(replacements_, 0U) > 0)
+        *request.mutable_listing() = *listing_;
     }
     collective_.SendSplitRequest(Buffer::CopyFrom(request.SerializeAsString()));
     is_request_pending_ = true;
   }
 
   void AcceptAssignment(const Assignment& assignment) {
-    if (fingerprint_) {
-      shuffle::CheckFingerprint(assignment.fingerprint(), *fingerprint_);
-    } else {
+    if (fingerprint_ && assignment.fingerprint() != *fingerprint_) {
+      throw Error(ErrorCode::kConflict, "the input's listing was lost, and the new one differs");
+    }
+    if (!assignment.all_splits().empty()) {
+      listing_ = assignment;
+      listing_->clear_splits();
+    }
+    if (!fingerprint_) {
       pipeline_->AcceptAssignment(assignment);
       if (collective_.GetGeneration() > 0) pipeline_->StopMerging();
       fingerprint_ = assignment.fingerprint();
@@ -265,16 +273,26 @@ class Ingest::State : public std::enable_shared_from_this<State> {
   }
 
   void DispatchSplits() {
-    if (!std::exchange(has_started_listing_, true)) ListInput();
-    if (!dispatcher_) return;
-    std::vector<shuffle::SplitRequest> requests;
     for (const Buffer& encoded : collective_.TakeSplitRequests()) {
-      requests.push_back(ParseProto<shuffle::SplitRequest>(encoded.AsText()));
+      requests_.push_back(ParseProto<shuffle::SplitRequest>(encoded.AsText()));
     }
+    if (!has_started_listing_) ObtainListing();
+    if (!dispatcher_) return;
     for (const auto& [worker, assignment] :
-         dispatcher_->DispatchSplits(collective_.GetGeneration(), requests)) {
+         dispatcher_->DispatchSplits(collective_.GetGeneration(), std::exchange(requests_, {}))) {
       collective_.SendAssignment(worker, Buffer::CopyFrom(assignment.SerializeAsString()));
     }
+  }
+
+  // Files may have arrived since, so a replacement lists only if no worker has the first listing.
+  void ObtainListing() {
+    const auto holder = std::ranges::find_if(requests_, &shuffle::SplitRequest::has_listing);
+    if (holder == requests_.end() && collective_.GetGeneration() > 0 &&
+        requests_.size() < spec_.worker_count)
+      return;
+    has_started_listing_ = true;
+    if (holder == requests_.end()) return ListInput();
+    dispatcher_.emplace(spec_, executor_.GetThreadCount(), holder->listing());
   }
 
   void ListInput() {
@@ -448,7 +466,9 @@ class Ingest::State : public std::enable_shared_from_this<State> {
   TaskGroup reading_;
   bool has_started_listing_ = false;
   std::optional<shuffle::SplitDispatcher> dispatcher_;  // On worker 0.
-  std::optional<std::string> fingerprint_;              // Set by the first assignment.
+  std::vector<shuffle::SplitRequest> requests_;  // Of this generation, until they are dispatched.
+  std::optional<Assignment> listing_;            // A copy of the dispatcher's.
+  std::optional<std::string> fingerprint_;       // Set by the first assignment.
   std::vector<Assignment::Split> splits_;
   size_t started_split_count_ = 0;
   bool is_request_pending_ = false;

@@ -203,6 +203,8 @@ class JobRun::State {
       attempt_->reported_end = {
           fmt::format("a replica on {} is damaged: {}", name, report.corruption()),
           /*is_stall=*/true};
+    } else if (report.has_conflict()) {
+      attempt_->reported_end = {report.conflict()};
     } else if (report.has_failure() && !failure_) {
       failure_ = {report.failure()};
     } else if (report.has_memory_failure() && state_.placement().nodes(0).speed() > 0 &&

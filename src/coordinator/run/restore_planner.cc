@@ -116,7 +116,8 @@ class RestorePlanner {
     if (IsAnyListMissing()) return {};
     const auto own = candidates_.find(state_.dataset().id());
     if (own != candidates_.end() && own->second.IsComplete()) return StartLoad(own->second);
-    if (nodes_.size() >= state_.dataset().worker_count() || step_time_ > kMissingWorkerTimeout) {
+    if (!HasTrained() || nodes_.size() >= state_.dataset().worker_count() ||
+        step_time_ > kMissingWorkerTimeout) {
       return StartStep(RestoreOrder::INGEST);
     }
     if (state_.restore().step() == RestoreOrder::LIST) {
@@ -152,6 +153,7 @@ class RestorePlanner {
   }
 
  private:
+  bool HasTrained() const { return state_.elapsed_ms().contains(RunState::TRAIN); }
   const Node& GetFirstNode() const { return state_.placement().nodes(0); }
   // Returns null until the first node has listed the input.
   const InputState* FindInput() const {
@@ -210,7 +212,12 @@ class RestorePlanner {
     RunState next = state_;
     next.mutable_restore()->set_step(step);
     next.mutable_placement()->mutable_nodes()->Assign(nodes_.begin(), nodes_.end());
-    if (step == RestoreOrder::INGEST) *next.mutable_placement() = PlaceIngest(PredictGridSize());
+    if (step != RestoreOrder::INGEST) return next;
+    *next.mutable_placement() = PlaceIngest(PredictGridSize());
+    if (!HasTrained()) {  // Nothing depends on the earlier listing yet.
+      next.clear_fingerprint();
+      next.clear_content_digest();
+    }
     return next;
   }
 

@@ -11,15 +11,22 @@
 namespace dsgd::shuffle {
 namespace {
 
+// Workers 1 and 2 keep a copy of the listing, so that it survives two failures.
+constexpr uint32_t kListingCopyCount = 2;
+
 std::set<uint32_t> CreateIndexSet(uint32_t count) {
   const auto indices = std::views::iota(0U, count);
   return {indices.begin(), indices.end()};
 }
 
-}  // namespace
+void CheckFingerprint(const std::string& fingerprint, const std::string& expected_fingerprint) {
+  if (fingerprint == expected_fingerprint) return;
+  throw Error(ErrorCode::kInvalidInput,
+              "the input has changed since the job started: its fingerprint is {}, expected {}",
+              fingerprint, expected_fingerprint);
+}
 
-SplitDispatcher::SplitDispatcher(const IngestSpec& spec, uint32_t thread_count)
-    : speeds_(spec.worker_speeds), thread_count_(thread_count) {
+Assignment CreateListing(const IngestSpec& spec) {
   InputListing listing = spec.source->ListSplits();
   if (!spec.expected_fingerprint.empty())
     CheckFingerprint(listing.fingerprint, spec.expected_fingerprint);
@@ -40,9 +47,25 @@ SplitDispatcher::SplitDispatcher(const IngestSpec& spec, uint32_t thread_count)
                                          split.estimated_row_count);
     }
   }
-  common_ = std::move(common);
-  splits_ = std::move(listing.splits);
-  std::ranges::stable_sort(splits_, std::greater(), &InputSplit::estimated_row_count);
+  std::ranges::stable_sort(listing.splits, std::greater(), &InputSplit::estimated_row_count);
+  for (InputSplit& split : listing.splits) {
+    Assignment::Split& listed = *common.add_all_splits();
+    listed.set_index(common.all_splits_size() - 1);
+    listed.set_is_validation(split.is_validation);
+    listed.set_estimated_row_count(split.estimated_row_count);
+    listed.set_source_descriptor(std::move(split.descriptor));
+  }
+  return common;
+}
+
+}  // namespace
+
+SplitDispatcher::SplitDispatcher(const IngestSpec& spec, uint32_t thread_count)
+    : SplitDispatcher(spec, thread_count, CreateListing(spec)) {}
+
+SplitDispatcher::SplitDispatcher(const IngestSpec& spec, uint32_t thread_count, Assignment listing)
+    : speeds_(spec.worker_speeds), thread_count_(thread_count), common_(std::move(listing)) {
+  splits_.Swap(common_.mutable_all_splits());
   speeds_.resize(spec.worker_count);
 }
 
@@ -93,24 +116,15 @@ void SplitDispatcher::DealFirstSplits(Replies& replies) {
                   worker);
   }
   for (uint32_t worker = 0; worker < speeds_.size(); ++worker) {
+    if (worker > 0 && worker <= kListingCopyCount)
+      *assignments[worker].mutable_all_splits() = splits_;
     replies.emplace_back(worker, std::move(assignments[worker]));
   }
 }
 
 void SplitDispatcher::MoveNextSplit(Assignment& assignment) {
   const uint32_t index = unassigned_splits_.extract(unassigned_splits_.begin()).value();
-  Assignment::Split& assigned = *assignment.add_splits();
-  assigned.set_index(index);
-  assigned.set_is_validation(splits_[index].is_validation);
-  assigned.set_estimated_row_count(splits_[index].estimated_row_count);
-  assigned.set_source_descriptor(splits_[index].descriptor);
-}
-
-void CheckFingerprint(const std::string& fingerprint, const std::string& expected_fingerprint) {
-  if (fingerprint == expected_fingerprint) return;
-  throw Error(ErrorCode::kInvalidInput,
-              "the input has changed since the job started: its fingerprint is {}, expected {}",
-              fingerprint, expected_fingerprint);
+  *assignment.add_splits() = splits_[static_cast<int>(index)];
 }
 
 }  // namespace dsgd::shuffle

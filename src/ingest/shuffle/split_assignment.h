@@ -25,6 +25,8 @@ class SplitDispatcher {
 
   // Lists the input. Throws kInvalidInput if the fingerprint is not spec.expected_fingerprint.
   SplitDispatcher(const IngestSpec& spec, uint32_t thread_count);
+  // Continues with the listing of an earlier dispatcher, which is an assignment with `all_splits`.
+  SplitDispatcher(const IngestSpec& spec, uint32_t thread_count, Assignment listing);
 
   // `requests` are those of `generation` since the last call. Throws kCorruption.
   Replies DispatchSplits(uint32_t generation, std::span<const SplitRequest> requests);
@@ -36,15 +38,12 @@ class SplitDispatcher {
   std::vector<uint32_t> speeds_;  // By worker.
   uint32_t thread_count_;
   Assignment common_;  // Without splits.
-  std::vector<InputSplit> splits_;
+  google::protobuf::RepeatedPtrField<Assignment::Split> splits_;
 
   std::optional<uint32_t> generation_;
   std::set<uint32_t> unreported_workers_;
   std::set<uint32_t> unassigned_splits_;
   bool is_finished_ = false;
 };
-
-// Throws kInvalidInput unless both are equal.
-void CheckFingerprint(const std::string& fingerprint, const std::string& expected_fingerprint);
 
 }  // namespace dsgd::shuffle

@@ -26,6 +26,9 @@ proto::job::Report DescribeFailure(const Error& error) {
     case ErrorCode::kCorruption:
       report.set_corruption(error.what());
       break;
+    case ErrorCode::kConflict:
+      report.set_conflict(error.what());
+      break;
     case ErrorCode::kInvalidArgument:
     case ErrorCode::kInvalidInput:
     case ErrorCode::kDiverged:

@@ -44,6 +44,7 @@ class RestorePlannerTest : public testing::Test {
       *state.mutable_dataset() = dataset;
       state.set_summary_json(dataset.summary_json());
       state.set_fingerprint(dataset.fingerprint());
+      (*state.mutable_elapsed_ms())[RunState::TRAIN] = 1000;
     }
     const auto nodes = workers.ListHealthyWorkers();
     state.mutable_placement()->mutable_nodes()->Assign(nodes.begin(), nodes.end());
