@@ -19,11 +19,18 @@ std::string GetHealthPath(bool requires_readiness) {
 void RegisterHealthRoutes(HttpServer& server, EventLoop& loop, const CoordinatorLink& link) {
   for (const bool requires_readiness : {false, true}) {
     const auto handler = [&loop, &link, requires_readiness](const HttpRequest&) {
-      bool is_ready = false;
-      RunOnLoop(loop, [&] { is_ready = link.HasLease(); });
+      bool has_lease = false;
+      std::string joining_reason;
+      RunOnLoop(loop, [&] {
+        has_lease = link.HasLease();
+        joining_reason = link.GetJoiningReason();
+      });
+      const bool is_ready = has_lease && joining_reason.empty();
       const std::string& name = link.GetIdentity().name;
       if (requires_readiness && !is_ready) {
-        throw Error(ErrorCode::kUnavailable, "{} is running, but no leader answers it", name);
+        throw Error(ErrorCode::kUnavailable, "{} is running, but {}", name,
+                    has_lease ? "its etcd member does not vote: " + joining_reason
+                              : "no leader answers it");
       }
       return HttpResponse::FromJson({{"name", name}, {"is_ready", is_ready}});
     };

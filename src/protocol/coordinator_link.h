@@ -57,6 +57,7 @@ class CoordinatorLink {
 
   // For a meta node: `get_reason` returns why its etcd member does not vote, or an empty string.
   void SetJoiningReasonSource(std::function<std::string()> get_reason);
+  std::string GetJoiningReason() const { return get_joining_reason_ ? get_joining_reason_() : ""; }
 
  private:
   void DiscoverLeader();

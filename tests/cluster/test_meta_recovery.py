@@ -4,7 +4,7 @@ import concurrent.futures
 import shutil
 
 import pytest
-from support.local_cluster import wait_until
+from support.local_cluster import run_dsgd, wait_until
 from support.meta_recovery import META_NODES, RecoveryCluster
 from support.ports import find_free_ports
 
@@ -164,6 +164,19 @@ def test_a_node_that_hears_no_admission_blocks_no_other(cluster):
     cluster.start_nodes(healthy)
     cluster.wait_until_live(healthy)
     assert "catching up" not in cluster.read_log(deaf)
+
+
+@pytest.mark.parametrize("wipe", [False, True])
+def test_rolling_restart_paced_by_the_readiness_probe(cluster, wipe):
+    cluster.kill("meta-0")
+    for name in META_NODES[1:]:
+        cluster.kill(name, wipe=wipe)
+        cluster.start_nodes(name)
+        probe = ["health", "--config", cluster.get_config_path(name), "--ready"]
+        wait_until(lambda probe=probe: run_dsgd(*probe, expected_exit_code=None).returncode == 0)
+        with cluster.connect_to_etcd(name) as call_etcd:
+            assert not call_etcd("maintenance/status").get("isLearner")
+    cluster.check_versions()
 
 
 def test_a_rolling_restart_copies_no_damaged_database(cluster):
