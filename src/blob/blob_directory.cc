@@ -91,7 +91,8 @@ class BlobDirectory::State {
 
   bool IsDurable(const Digest& digest) {
     const BlobEntry* blob = FindBlob(digest);
-    return blob != nullptr && IsDurable(*blob);
+    return blob != nullptr &&
+           (HasEnoughCopies(*blob, placement_) || HasEnoughCopies(*blob, reachable_placement_));
   }
 
   NodeList ListHolders(const Digest& digest) {
@@ -103,8 +104,8 @@ class BlobDirectory::State {
     return holders;
   }
 
-  void SetClusterSize(size_t node_count) {
-    if (std::exchange(cluster_size_, node_count) != node_count) UpdatePlacement();
+  void SetClusterSize(ClusterSize size) {
+    if (std::exchange(cluster_size_, size) != size) UpdatePlacement();
   }
 
   bool IsSettled() const { return is_settled_; }
@@ -123,7 +124,7 @@ class BlobDirectory::State {
 
   bool HasReferencedCopies(const std::string& node_name) {
     const auto inventory = inventories_.find(node_name);
-    return inventory != inventories_.end() &&
+    return inventory == inventories_.end() || !inventory->second.is_complete ||
            std::ranges::any_of(*inventory->second.digests, [this](const Digest& digest) {
              return FindBlob(digest)->reference_count > 0;
            });
@@ -133,6 +134,7 @@ class BlobDirectory::State {
   struct Inventory {
     std::shared_ptr<DigestSet> digests = std::make_shared<DigestSet>();
     uint64_t first_report_number = 0;  // Copies with a lower one are of an earlier session.
+    bool is_complete = false;
   };
 
   // The review of a set of blobs, over several turns of the loop.
@@ -161,11 +163,11 @@ class BlobDirectory::State {
     });
   }
 
-  bool IsDurable(const BlobEntry& blob) const {
+  static bool HasEnoughCopies(const BlobEntry& blob, const BlobPlacement& placement) {
     NodeList holders = blob.ListHolders();
     // Another handler may ask before this one has heard of a node's death.
     std::erase_if(holders, [](const auto* node) { return !node->is_live || !node->fault.empty(); });
-    return placement_.IsSufficient(holders);
+    return placement.IsSufficient(holders);
   }
 
   void ChangeReferenceCounts(const std::vector<Digest>& digests, ReferenceKind kind, int change) {
@@ -190,9 +192,10 @@ class BlobDirectory::State {
       inventory = {.first_report_number = report_count_ + 1};
       orders_.RemoveNode(name);
       collector_.RemoveNode(name);
+      std::erase(stalled_nodes_, &node);
     }
     UpdatePlacement();
-    if (node.IsEligible()) {
+    if (node.is_live && node.fault.empty()) {
       sweeps_.push_back({std::make_shared<DigestSet>(std::exchange(blobs_without_target_, {}))});
     }
     ContinueReviews();
@@ -200,14 +203,17 @@ class BlobDirectory::State {
   }
 
   void UpdatePlacement() {
-    const PlacementRule previous = placement_.GetRule();
+    const std::pair previous(placement_.GetRule(), reachable_placement_.GetRule());
     const auto& nodes = membership_.GetNodes();
-    const size_t seen_count =
-        std::ranges::count_if(nodes, [](const auto& entry) { return !entry.second.is_draining; });
+    const size_t live_count =
+        std::ranges::count_if(nodes, [](const auto& entry) { return entry.second.is_live; });
     // Until the term has settled, a small cluster cannot be told from one whose nodes are late.
-    placement_.SetNodes(nodes,
-                        is_membership_settled_ ? std::max(seen_count, cluster_size_) : SIZE_MAX);
-    if (placement_.GetRule() == previous) return;
+    const ClusterSize size{
+        is_membership_settled_ ? std::max(live_count, cluster_size_.node_count) : SIZE_MAX,
+        cluster_size_.draining_count};
+    placement_.SetNodes(nodes, size);
+    reachable_placement_.SetNodes(nodes, size, stalled_nodes_);
+    if (std::pair(placement_.GetRule(), reachable_placement_.GetRule()) == previous) return;
     // The rule changes several times as the first nodes of a term arrive.
     if (is_membership_settled_) StartFullReview();
     NotifyListeners();
@@ -247,8 +253,13 @@ class BlobDirectory::State {
 
   void ApplyReport(const NodeRecord& node, const proto::blob::Report& report) {
     collector_.HandleReport(node.identity.name, report);
-    DigestSet& inventory = *inventories_[node.identity.name].digests;
-    for (const auto& copy : report.added()) AddCopy(node, inventory, copy);
+    Inventory& inventory = inventories_[node.identity.name];
+    if (report.has_remaining_copy_count())
+      inventory.is_complete = report.remaining_copy_count() == 0;
+    const size_t stalled_count = stalled_nodes_.size();
+    for (const auto& copy : report.added()) AddCopy(node, *inventory.digests, copy);
+    if (stalled_nodes_.size() != stalled_count) UpdatePlacement();
+    RemoveUnneededCopies(node, {report.unusable().begin(), report.unusable().end()});
     for (const auto& key : report.lost()) {
       RemoveCopy(node, DecodeBlobKey(key));
       Review(DecodeBlobKey(key));
@@ -274,6 +285,7 @@ class BlobDirectory::State {
     inventory.insert(digest);
     if (std::erase(blob.targets, &node) > 0) {
       orders_.RemoveReplication(node.identity.name, digest);
+      std::erase(stalled_nodes_, &node);
     } else if (blob.reference_count > blob.version_reference_count &&
                blob.copies.size() < placement_.GetRule().copy_count) {
       last_write_time_ = loop_.GetTime();
@@ -307,7 +319,7 @@ class BlobDirectory::State {
   void Review(const Digest& digest, BlobEntry& blob) {
     const bool is_referenced = blob.reference_count > 0;
     under_replicated_count_ -= blob.is_under_replicated;
-    blob.is_under_replicated = is_referenced && !IsDurable(blob);
+    blob.is_under_replicated = is_referenced && !HasEnoughCopies(blob, placement_);
     under_replicated_count_ += blob.is_under_replicated;
     under_replicated_version_shard_count_ -= blob.is_under_replicated_version_shard;
     blob.is_under_replicated_version_shard =
@@ -337,18 +349,25 @@ class BlobDirectory::State {
   }
 
   void OrderReplications(const Digest& digest, BlobEntry& blob) {
+    if (!AddTargets(digest, blob, placement_, {})) blobs_without_target_.insert(digest);
+    if (!stalled_nodes_.empty()) AddTargets(digest, blob, reachable_placement_, stalled_nodes_);
+  }
+
+  // Returns whether the copies and the targets other than `ignored_targets` will meet `placement`.
+  bool AddTargets(const Digest& digest, BlobEntry& blob, BlobPlacement& placement,
+                  const NodeList& ignored_targets) {
     NodeList planned = blob.ListHolders();
-    planned.insert(planned.end(), blob.targets.begin(), blob.targets.end());
+    for (const NodeRecord* target : blob.targets) {
+      if (std::ranges::count(ignored_targets, target) == 0) planned.push_back(target);
+    }
     // The last copy of a blob goes ahead of routine repair, like the blobs of a waiting commit.
     const bool is_urgent = blob.urgent_reference_count > 0 || blob.copies.size() == 1;
-    while (const NodeRecord* target = placement_.ChooseTarget(planned)) {
+    while (const NodeRecord* target = placement.ChooseTarget(planned)) {
       planned.push_back(target);
       blob.targets.push_back(target);
       orders_.AddReplication(target->identity.name, digest, blob.size, is_urgent);
     }
-    if (!placement_.IsSufficient(placement_.SelectKeepers(planned))) {
-      blobs_without_target_.insert(digest);
-    }
+    return placement.IsSufficient(placement.SelectKeepers(planned));
   }
 
   // The caller continues the reviews.
@@ -365,7 +384,10 @@ class BlobDirectory::State {
   void Tick() {
     loop_.PostAfter(kTickInterval, scope_.Bind([this] { Tick(); }));
     for (const std::string& name : orders_.TakeStalledNodes()) {
-      CancelReplicationsTo(membership_.GetNodes().at(name));
+      const NodeRecord& node = membership_.GetNodes().at(name);
+      CancelReplicationsTo(node);
+      if (std::ranges::count(stalled_nodes_, &node) == 0) stalled_nodes_.push_back(&node);
+      UpdatePlacement();
       ContinueReviews();
     }
     if (!membership_.IsSettled()) return;
@@ -439,6 +461,26 @@ class BlobDirectory::State {
     }
   }
 
+  // Removes those of the node's unreadable copies and failed writes that it need not retry.
+  void RemoveUnneededCopies(const NodeRecord& node, std::vector<proto::blob::Copy> copies) {
+    const auto is_needed = [this, &node](const proto::blob::Copy& copy) {
+      const BlobEntry* blob = FindBlob(DecodeBlobKey(copy.key()));
+      if (blob == nullptr || blob->reference_count == 0)
+        return !is_settled_ || suspension_count_ > 0;
+      return node.identity.role == NodeRole::kWorker || placement_.GetRule().uses_meta_nodes ||
+             blob->is_under_replicated;
+    };
+    std::erase_if(copies, is_needed);
+    if (copies.empty()) return;
+    confirm_leadership_(scope_.Bind([this, &node, is_needed, copies = std::move(copies),
+                                     incarnation = node.identity.incarnation] {
+      if (!node.is_live || node.identity.incarnation != incarnation) return;
+      for (const proto::blob::Copy& copy : copies) {
+        if (!is_needed(copy)) *orders_.GetPendingOrders(node.identity.name).add_remove() = copy;
+      }
+    }));
+  }
+
   // Returns whether any keeper has yet to verify its copy.
   bool RequestMissingVerifications(const Digest& digest, const BlobEntry& blob,
                                    const NodeList& keepers) {
@@ -469,7 +511,12 @@ class BlobDirectory::State {
   BlobOrders orders_;
   InventoryCollector collector_{membership_};
   BlobPlacement placement_;
-  size_t cluster_size_ = 0;
+  // They have completed no replication since their last timeout, as when cut off from the holders.
+  NodeList stalled_nodes_;
+  // Without `stalled_nodes_`. A commit waits only for this, and the repair continues until
+  // `placement_` is met.
+  BlobPlacement reachable_placement_;
+  ClusterSize cluster_size_;
   bool is_membership_settled_ = false;
   size_t deferral_count_ = 0;
   bool is_settled_ = false;
@@ -530,7 +577,7 @@ ReleaseHandle BlobDirectory::AddListener(std::function<void()> listener) {
   return state_->AddListener(std::move(listener));
 }
 
-void BlobDirectory::SetClusterSize(size_t node_count) { state_->SetClusterSize(node_count); }
+void BlobDirectory::SetClusterSize(ClusterSize size) { state_->SetClusterSize(size); }
 
 bool BlobDirectory::IsSettled() const { return state_->IsSettled(); }
 

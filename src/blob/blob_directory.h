@@ -10,6 +10,7 @@
 #include "base/event_loop.h"
 #include "base/hash.h"
 #include "base/release_handle.h"
+#include "blob/blob_placement.h"
 #include "protocol/membership_view.h"
 
 namespace dsgd {
@@ -41,8 +42,9 @@ class BlobDirectory {
   // workers are writing and whose digests are not yet known.
   [[nodiscard]] ReleaseHandle SuspendDeletion();
 
-  // Whether each blob is fsynced on three live nodes, in as many failure domains as the eligible
-  // nodes allow. A cluster with fewer than three nodes in total needs a copy on each.
+  // Whether each blob is fsynced on three live nodes, in as many failure domains and hosts as the
+  // nodes that can receive a copy allow. A cluster with fewer than three nodes in total needs a
+  // copy on each.
   bool AreDurable(const std::vector<Digest>& digests) const;
 
   // Returns the live nodes that hold the blob, those with a disk fault last.
@@ -51,8 +53,8 @@ class BlobDirectory {
   // Calls `listener` after copies were reported, until the returned handle is released.
   [[nodiscard]] ReleaseHandle AddListener(std::function<void()> listener);
 
-  // Sets the number of nodes that are not draining, including those without a session in this term.
-  void SetClusterSize(size_t node_count);
+  // It includes the nodes without a session in this term.
+  void SetClusterSize(ClusterSize size);
 
   // Whether the nodes that were running when the term began have reported their copies.
   bool IsSettled() const;
@@ -67,6 +69,7 @@ class BlobDirectory {
 
   // Returns the number of copies on a live node.
   size_t CountCopies(const std::string& node_name) const;
+  // It is also true until the node has reported its whole inventory.
   bool HasReferencedCopies(const std::string& node_name) const;
 
  private:

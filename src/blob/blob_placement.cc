@@ -31,28 +31,47 @@ NodeList SelectDistinctDomains(const NodeList& nodes, size_t limit) {
   return selected;
 }
 
+size_t CountDistinctHosts(const NodeList& nodes, size_t limit) {
+  NodeList selected;
+  selected.reserve(limit);
+  for (const NodeRecord* node : nodes) {
+    if (selected.size() < limit && !ContainsHostOf(selected, node)) selected.push_back(node);
+  }
+  return selected.size();
+}
+
 }  // namespace
 
-void BlobPlacement::SetNodes(const std::map<std::string, NodeRecord>& nodes, size_t cluster_size) {
+void BlobPlacement::SetNodes(const std::map<std::string, NodeRecord>& nodes,
+                             ClusterSize cluster_size, const NodeList& excluded_nodes) {
   candidates_.clear();
+  size_t eligible_worker_count = 0;
   for (const auto& [name, node] : nodes) {
-    if (node.IsEligible()) candidates_.push_back(&node);
+    if (std::ranges::count(excluded_nodes, &node) > 0) continue;
+    candidates_.push_back(&node);
+    eligible_worker_count += node.IsEligible() && IsWorker(&node);
   }
-  rule_.uses_meta_nodes = std::ranges::count_if(candidates_, IsWorker) < ptrdiff_t{kCopyCount};
+  rule_.copy_count = std::clamp<size_t>(cluster_size.node_count, 1, kCopyCount);
+  rule_.uses_meta_nodes = eligible_worker_count < kCopyCount;
+  rule_.uses_draining_nodes =
+      cluster_size.node_count < rule_.copy_count + cluster_size.draining_count;
   std::erase_if(candidates_, [this](const NodeRecord* node) { return !IsCandidate(*node); });
-  rule_.copy_count = std::clamp<size_t>(cluster_size, 1, kCopyCount);
+  rule_.host_count = CountDistinctHosts(candidates_, rule_.copy_count);
   rule_.domain_count = SelectDistinctDomains(candidates_, rule_.copy_count).size();
 }
 
 bool BlobPlacement::IsSufficient(const NodeList& nodes) const {
   return nodes.size() >= rule_.copy_count &&
-         SelectDistinctDomains(nodes, rule_.domain_count).size() == rule_.domain_count;
+         SelectDistinctDomains(nodes, rule_.domain_count).size() == rule_.domain_count &&
+         !NeedsAnotherHost(nodes);
 }
 
 NodeList BlobPlacement::SelectKeepers(NodeList holders) const {
   std::erase_if(holders, [this](const NodeRecord* node) { return !IsCandidate(*node); });
   if (holders.size() <= rule_.copy_count) return holders;
   if (rule_.uses_meta_nodes) std::ranges::stable_partition(holders, IsWorker);
+  if (rule_.uses_draining_nodes)
+    std::ranges::stable_partition(holders, [](const auto* node) { return !node->is_draining; });
   NodeList keepers = SelectDistinctDomains(holders, rule_.copy_count);
   for (const NodeRecord* node : holders) {
     if (keepers.size() < rule_.copy_count && !ContainsHostOf(keepers, node))
@@ -71,20 +90,29 @@ const NodeRecord* BlobPlacement::ChooseTarget(const NodeList& holders) {
   if (IsSufficient(keepers)) return nullptr;
   const bool needs_new_domain =
       SelectDistinctDomains(keepers, rule_.domain_count).size() < rule_.domain_count;
+  const bool needs_new_host = NeedsAnotherHost(keepers);
   const NodeRecord* fallback = nullptr;  // A worker on the host of a keeper, or else a meta node.
   for (size_t step = 0; step < candidates_.size(); ++step) {
     const NodeRecord* node = candidates_[next_candidate_index_++ % candidates_.size()];
     if (std::ranges::count(holders, node) > 0) continue;
     if (needs_new_domain && ContainsDomainOf(keepers, node)) continue;
-    if (IsWorker(node) && !ContainsHostOf(keepers, node)) return node;
+    if (needs_new_host && ContainsHostOf(keepers, node)) continue;
+    if (IsWorker(node) && !node->is_draining && !ContainsHostOf(keepers, node)) return node;
     if (fallback == nullptr || (IsWorker(node) && !IsWorker(fallback))) fallback = node;
   }
   ++next_candidate_index_;  // After a whole turn, the next search would start at the same node.
   return fallback;
 }
 
+// Hosts in different domains differ, so they need no count unless there are more of them.
+bool BlobPlacement::NeedsAnotherHost(const NodeList& nodes) const {
+  return rule_.host_count > rule_.domain_count &&
+         CountDistinctHosts(nodes, rule_.host_count) < rule_.host_count;
+}
+
 bool BlobPlacement::IsCandidate(const NodeRecord& node) const {
-  return node.IsEligible() && (rule_.uses_meta_nodes || IsWorker(&node));
+  return node.is_live && node.fault.empty() && (rule_.uses_draining_nodes || !node.is_draining) &&
+         (rule_.uses_meta_nodes || IsWorker(&node));
 }
 
 }  // namespace dsgd

@@ -15,28 +15,41 @@ using NodeList = std::vector<const NodeRecord*>;
 struct PlacementRule {
   size_t copy_count = 3;
   size_t domain_count = 1;
-  bool uses_meta_nodes = true;  // Fewer than three workers are eligible.
+  size_t host_count = 1;
+  bool uses_meta_nodes = true;       // Fewer than three workers are eligible.
+  bool uses_draining_nodes = false;  // The cluster has fewer than `copy_count` other nodes.
 
   bool operator==(const PlacementRule&) const = default;
 };
 
+// Both counts include dead nodes.
+struct ClusterSize {
+  size_t node_count = 0;
+  size_t draining_count = 0;
+
+  bool operator==(const ClusterSize&) const = default;
+};
+
 class BlobPlacement {
  public:
-  // `cluster_size` counts the nodes that are not draining, dead ones included.
-  void SetNodes(const std::map<std::string, NodeRecord>& nodes, size_t cluster_size);
+  // The rule and the targets leave out `excluded_nodes`, whose copies still count.
+  void SetNodes(const std::map<std::string, NodeRecord>& nodes, ClusterSize cluster_size,
+                const NodeList& excluded_nodes = {});
 
   const PlacementRule& GetRule() const { return rule_; }
 
-  // Whether copies on `nodes` are enough, in number and in failure domains.
+  // Whether copies on `nodes` are enough, in number, in failure domains and in hosts.
   bool IsSufficient(const NodeList& nodes) const;
 
-  // Returns the holders whose copies should stay, preferring workers and then earlier holders.
+  // Returns the holders whose copies should stay, preferring nodes that are not draining, then
+  // workers, and then earlier holders.
   NodeList SelectKeepers(NodeList holders) const;
 
   // Returns a node for one more copy, or null if none would help. Nodes are chosen in turn.
   const NodeRecord* ChooseTarget(const NodeList& holders);
 
  private:
+  bool NeedsAnotherHost(const NodeList& nodes) const;
   bool IsCandidate(const NodeRecord& node) const;
 
   PlacementRule rule_;

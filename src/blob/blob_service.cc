@@ -41,7 +41,9 @@ class BlobService::State {
                  [this](const std::vector<BlobCopy>& copies) { SendReport(CreateReport(copies)); },
              .on_lost = [this](const Digest& digest) { ReportLost(digest); },
              .on_fault_changed = [&link](const std::string& reason) { link.SetFault(reason); },
-             .on_loaded = [this] { StartInventory(); }}),
+             .on_loaded = [this] { StartInventory(); },
+             .on_unusable =
+                 [this](const std::vector<BlobCopy>& copies) { ReportUnusable(copies); }}),
         exchange_(loop, network, executor, store_,
                   [this](const std::vector<Digest>& digests) { RequestLocations(digests); }) {
     link_.SetHandler(Topic::kBlobs, {.on_session_started = scope_.Bind([this] { StartSession(); }),
@@ -72,6 +74,7 @@ class BlobService::State {
   }
 
   void StartInventory() {
+    if (!store_.IsLoaded()) return;
     next_inventory_digest_ = {};
     remaining_copy_count_ = store_.CountCopies();
     ReportNextPage(kFirstPageSize);
@@ -139,7 +142,7 @@ class BlobService::State {
   void VerifyNextBlob() {
     if (pending_verifications_.empty()) return;
     const Digest digest = *pending_verifications_.begin();
-    store_.Read(digest, [this, digest](const std::optional<Buffer>& content) {
+    store_.Verify(digest, [this, digest](const std::optional<Buffer>& content) {
       if (content) {
         proto::blob::Report report;
         EncodeBlobKey(digest, report.add_verified());
@@ -153,6 +156,12 @@ class BlobService::State {
   void ReportLost(const Digest& digest) {
     proto::blob::Report report;
     EncodeBlobKey(digest, report.add_lost());
+    SendReport(report);
+  }
+
+  void ReportUnusable(const std::vector<BlobCopy>& copies) {
+    proto::blob::Report report = CreateReport(copies);
+    report.mutable_unusable()->Swap(report.mutable_added());
     SendReport(report);
   }
 

@@ -36,7 +36,7 @@ class BlobService {
   [[nodiscard]] ReleaseHandle Fetch(const Digest& digest, std::function<void(Buffer)> on_fetched);
 
   // Returns this node's copy, verified. It blocks, and may be called from any thread. Throws
-  // kNotFound if there is no intact copy; a damaged one is dropped and reported.
+  // kNotFound if there is no intact copy; a damaged one is reported.
   Buffer ReadLocalCopy(const Digest& digest);
 
  private:

@@ -61,7 +61,7 @@ BlobStore::BlobStore(EventLoop& loop, Disk& disk, Executor& executor, Handler ha
 void BlobStore::Write(const Digest& digest, Buffer content, std::function<void()> on_written) {
   if (!copies_.contains(digest))
     return StartWrite(digest, std::move(content), std::move(on_written));
-  Read(digest, [=, this](const std::optional<Buffer>& stored) {
+  Verify(digest, [=, this](const std::optional<Buffer>& stored) {
     if (!stored || !copies_.contains(digest)) return StartWrite(digest, content, on_written);
     handler_.on_added({AddCopy(digest, content.size())});
     if (on_written) on_written();
@@ -70,11 +70,17 @@ void BlobStore::Write(const Digest& digest, Buffer content, std::function<void()
 
 void BlobStore::StartWrite(const Digest& digest, Buffer content, std::function<void()> on_written) {
   if (on_written) write_callbacks_.emplace(digest, std::move(on_written));
-  const bool is_new = pending_writes_.emplace(digest, std::move(content)).second;
+  const bool is_new =
+      pending_writes_.insert_or_assign(digest, PendingWrite{std::move(content), next_copy_id_++})
+          .second;
   if (is_new && is_loaded_) WriteTemporaryFile(digest);
 }
 
 void BlobStore::Remove(const Digest& digest, uint64_t copy_id) {
+  // A task may be running, so ResumeWrites erases the write.
+  const auto write = pending_writes_.find(digest);
+  if (write != pending_writes_.end() && write->second.id == copy_id)
+    write->second.is_cancelled = true;
   const auto copy = copies_.find(digest);
   if (copy == copies_.end() || copy->second.id != copy_id) return;
   copies_.erase(copy);
@@ -83,6 +89,15 @@ void BlobStore::Remove(const Digest& digest, uint64_t copy_id) {
 }
 
 void BlobStore::Read(const Digest& digest, std::function<void(std::optional<Buffer>)> on_read) {
+  ReadCopy(digest, /*bypasses_cache=*/false, std::move(on_read));
+}
+
+void BlobStore::Verify(const Digest& digest, std::function<void(std::optional<Buffer>)> on_read) {
+  ReadCopy(digest, /*bypasses_cache=*/true, std::move(on_read));
+}
+
+void BlobStore::ReadCopy(const Digest& digest, bool bypasses_cache,
+                         std::function<void(std::optional<Buffer>)> on_read) {
   const auto copy = copies_.find(digest);
   if (copy == copies_.end()) {
     loop_.Post(scope_.Bind([on_read = std::move(on_read)] { on_read(std::nullopt); }));
@@ -91,7 +106,10 @@ void BlobStore::Read(const Digest& digest, std::function<void(std::optional<Buff
   auto content = std::make_shared<std::optional<Buffer>>();
   RunDiskTask(
       reads_, copy->second.size,
-      [&disk = disk_, digest, content] { *content = ReadVerifiedFile(disk, digest); },
+      [&disk = disk_, digest, content, bypasses_cache] {
+        if (bypasses_cache) disk.DropCachedContent(GetBlobName(digest));
+        *content = ReadVerifiedFile(disk, digest);
+      },
       [this, digest, copy_id = copy->second.id, content,
        on_read = std::move(on_read)](const std::optional<Error>& error) {
         RecordReadOutcome(digest, copy_id, error);
@@ -148,12 +166,12 @@ void BlobStore::LoadInventory() {
     is_loaded_ = true;
     for (const auto& [digest, size] : *found) AddCopy(digest, size);
     handler_.on_loaded();
-    for (const auto& [digest, content] : pending_writes_) WriteTemporaryFile(digest);
+    for (const auto& [digest, write] : pending_writes_) WriteTemporaryFile(digest);
   });
 }
 
 void BlobStore::WriteTemporaryFile(const Digest& digest) {
-  const Buffer& content = pending_writes_.at(digest);
+  const Buffer& content = pending_writes_.at(digest).content;
   auto write_file = [&disk = disk_, digest, content] {
     DSGD_CHECK(Digest::Compute(content.AsText()) == digest, "blob {}", digest.ToHex());
     WriteSyncedFile(disk, GetTemporaryName(digest), content);
@@ -181,31 +199,30 @@ void BlobStore::UpdateDirectory() {
     }
     if (!renames.empty()) disk.SyncDirectory();
   };
-  RunDiskTask(writes_, 0, update_names,
-              [this, renames, removals](const std::optional<Error>& error) {
-                is_updating_directory_ = false;
-                if (error) {
-                  pending_removals_.insert(removals.begin(), removals.end());
-                  return RecordWriteError(*error);
-                }
-                std::vector<BlobCopy> added;
-                added.reserve(renames.size());
-                for (const Digest& digest : renames) {
-                  added.push_back(AddCopy(digest, pending_writes_.extract(digest).mapped().size()));
-                  while (auto callback = write_callbacks_.extract(digest)) {
-                    loop_.Post(scope_.Bind(std::move(callback.mapped())));
-                  }
-                }
-                UpdateDirectory();
-                handler_.on_added(added);
-              });
+  RunDiskTask(
+      writes_, 0, update_names, [this, renames, removals](const std::optional<Error>& error) {
+        is_updating_directory_ = false;
+        if (error) {
+          pending_removals_.insert(removals.begin(), removals.end());
+          return RecordWriteError(*error);
+        }
+        std::vector<BlobCopy> added;
+        added.reserve(renames.size());
+        for (const Digest& digest : renames) {
+          added.push_back(AddCopy(digest, pending_writes_.extract(digest).mapped().content.size()));
+          while (auto callback = write_callbacks_.extract(digest)) {
+            loop_.Post(scope_.Bind(std::move(callback.mapped())));
+          }
+        }
+        UpdateDirectory();
+        handler_.on_added(added);
+      });
 }
 
 void BlobStore::ProbeDisk() {
   auto write_probe = [&disk = disk_] {
-    const std::string name = std::string("probe").append(kTemporarySuffix);
-    WriteSyncedFile(disk, name, Buffer::CopyFrom(std::string(4096, 'p')));
-    disk.RemoveFile(name);
+    WriteSyncedFile(disk, kProbeFileName, Buffer::CopyFrom(std::string(4096, 'p')));
+    disk.RemoveFile(kProbeFileName);
   };
   RunDiskTask(writes_, 0, write_probe, [this](const std::optional<Error>& error) {
     if (error) return RecordWriteError(*error);
@@ -231,10 +248,9 @@ void BlobStore::RecordReadOutcome(const Digest& digest, uint64_t copy_id,
     spdlog::error("lost the local copy of a blob: {}", error->what());
     handler_.on_lost(digest);
   }
-  // Any other error may be transient, so the file stays and the scrub reads it again.
-  if (error->GetCode() == ErrorCode::kCorruption || error->GetCode() == ErrorCode::kNotFound) {
-    Remove(digest, copy_id);
-  }
+  // A volume may return, and a wrong digest may come from the read instead of the file. So the
+  // scrub reads the copy again until the leader has no use for the blob.
+  unusable_copies_.push_back({digest, copy_id, copy->second.size});
 }
 
 void BlobStore::RecordWriteError(const Error& error) {
@@ -252,6 +268,7 @@ void BlobStore::Tick() {
   }
   UpdateFault();
   if (writes_.task_count == 0) ResumeWrites();
+  if (!unusable_copies_.empty()) handler_.on_unusable(std::exchange(unusable_copies_, {}));
   scrub_budget_bytes_ = std::min(scrub_budget_bytes_ + kScrubBytesPerSecond, kScrubBytesPerSecond);
   if (tick_count_ % kMinScrubCycleSeconds == 0) is_scrub_cycle_running_ = true;
   ScrubNextCopy();
@@ -259,12 +276,18 @@ void BlobStore::Tick() {
 }
 
 // No write task is running, so every pending write has failed. The fault lasts until they all
-// succeed: a disk with room for the probe but not for a blob stays out of service.
+// succeed or are cancelled: a disk with room for the probe but not for a blob stays out of service.
 void BlobStore::ResumeWrites() {
   if (!is_loaded_) return LoadInventory();
   pending_renames_.clear();
   UpdateDirectory();
-  for (const auto& [digest, content] : pending_writes_) WriteTemporaryFile(digest);
+  std::erase_if(pending_writes_, [](const auto& entry) { return entry.second.is_cancelled; });
+  std::erase_if(write_callbacks_,
+                [this](const auto& entry) { return !pending_writes_.contains(entry.first); });
+  for (const auto& [digest, write] : pending_writes_) {
+    unusable_copies_.push_back({digest, write.id, write.content.size()});
+    WriteTemporaryFile(digest);
+  }
   const bool is_probe_due = !write_error_.empty() || tick_count_ % kProbeIntervalSeconds == 0;
   if (is_probe_due && pending_writes_.empty()) ProbeDisk();
 }
@@ -296,12 +319,14 @@ void BlobStore::ScrubNextCopy() {
   }
   scrub_cursor_ = copy->first;
   is_scrub_read_running_ = true;
-  Read(copy->first, [this](const std::optional<Buffer>& content) {
-    is_scrub_read_running_ = false;
-    // A failed read is free, so that a wiped directory is reported at once.
-    if (content) scrub_budget_bytes_ -= std::max<int64_t>(std::ssize(*content), kMinScrubCostBytes);
-    ScrubNextCopy();
-  });
+  Verify(copy->first,
+         [this, was_readable = copy->second.is_readable](const std::optional<Buffer>& content) {
+           is_scrub_read_running_ = false;
+           // Other reads are free, so that the loss or the return of a volume is reported at once.
+           if (content && was_readable)
+             scrub_budget_bytes_ -= std::max<int64_t>(std::ssize(*content), kMinScrubCostBytes);
+           ScrubNextCopy();
+         });
 }
 
 }  // namespace dsgd

@@ -36,6 +36,8 @@ class BlobStore {
     std::function<void(const std::string& reason)> on_fault_changed;
     // ListCopies now has the copies that were on the disk. It precedes every on_added.
     std::function<void()> on_loaded;
+    // The copies could not be read or written. The store tries again until they are removed.
+    std::function<void(const std::vector<BlobCopy>&)> on_unusable = [](const auto&) {};
   };
 
   BlobStore(EventLoop& loop, Disk& disk, Executor& executor, Handler handler);
@@ -44,12 +46,16 @@ class BlobStore {
   // `on_written`, if not empty, is called from the loop once the copy is durable.
   void Write(const Digest& digest, Buffer content, std::function<void()> on_written = {});
 
-  // Does nothing unless `copy_id` names the current copy.
+  // Does nothing unless `copy_id` names the current copy, or the current write, which it cancels.
   void Remove(const Digest& digest, uint64_t copy_id);
 
   // Calls `on_read`, from the loop, with the verified content of the durable copy, if there is one.
   void Read(const Digest& digest, std::function<void(std::optional<Buffer>)> on_read);
 
+  // As Read, but from the device: the page cache would hide its damage.
+  void Verify(const Digest& digest, std::function<void(std::optional<Buffer>)> on_read);
+
+  bool IsLoaded() const { return is_loaded_; }
   // Returns up to `limit` readable copies, in the order of their digests, from `first` on.
   std::vector<BlobCopy> ListCopies(const Digest& first, size_t limit) const;
   size_t CountCopies() const { return copies_.size(); }
@@ -64,6 +70,12 @@ class BlobStore {
     bool is_readable = true;
   };
 
+  struct PendingWrite {
+    Buffer content;
+    uint64_t id = 0;
+    bool is_cancelled = false;
+  };
+
   // Unfinished disk tasks of one kind.
   struct Activity {
     size_t task_count = 0;
@@ -73,6 +85,8 @@ class BlobStore {
 
   void RunDiskTask(Activity& activity, uint64_t byte_count, std::function<void()> work,
                    std::function<void(std::optional<Error>)> done);
+  void ReadCopy(const Digest& digest, bool bypasses_cache,
+                std::function<void(std::optional<Buffer>)> on_read);
   void LoadInventory();
   void StartWrite(const Digest& digest, Buffer content, std::function<void()> on_written);
   void WriteTemporaryFile(const Digest& digest);
@@ -94,8 +108,9 @@ class BlobStore {
   bool is_loaded_ = false;
   std::map<Digest, StoredCopy> copies_;
   uint64_t next_copy_id_ = 1;
+  std::vector<BlobCopy> unusable_copies_;  // Since the last tick.
 
-  std::map<Digest, Buffer> pending_writes_;
+  std::map<Digest, PendingWrite> pending_writes_;
   std::multimap<Digest, std::function<void()>> write_callbacks_;
   std::vector<Digest> pending_renames_;  // Their temporary files are synced.
   std::set<Digest> pending_removals_;

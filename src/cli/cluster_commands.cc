@@ -148,6 +148,20 @@ std::string FormatCopyInstructions(const ClusterDirectory& directory) {
   return text + "Clients need only " + directory.GetClusterFile().string();
 }
 
+void AddReplaceCredentialsCommand(CLI::App& group) {
+  const auto run = [](ClusterDirectory& directory, const Output& output) {
+    if (!ListLocalProcesses(directory).empty()) {
+      throw Error(ErrorCode::kConflict,
+                  "the nodes of {} are running: run `dsgd cluster stop` first",
+                  directory.GetPath().string());
+    }
+    directory.ReplaceCredentials();
+    output.Print(DescribeCluster(directory), FormatCopyInstructions(directory));
+  };
+  AddDirectoryCommand(group, "replace-credentials", "Replace the authority, the token and all keys",
+                      false, run);
+}
+
 void AddInitCommand(CLI::App& group) {
   const auto options = std::make_shared<HostClusterOptions>();
   const auto etcd_files = std::make_shared<TlsFiles>();
@@ -225,6 +239,7 @@ void AddClusterCommands(CLI::App& app) {
   AddRestartCommand(group);
   AddInitCommand(group);
   AddRenewCommand(group);
+  AddReplaceCredentialsCommand(group);
   AddApiCommand(group, "status", "List the nodes, with workers in ring order", ShowCluster);
   const auto arguments = std::make_shared<MemberArguments>();
   CLI::App& drain = AddApiCommand(group, "drain", "Move work and shards off a node",

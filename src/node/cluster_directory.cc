@@ -105,7 +105,6 @@ void ClusterDirectory::Create(const ClusterFoundation& foundation,
                 path_.string(), name);
   }
   NodeConfig common{.cluster_id = GenerateToken().substr(0, 16),
-                    .token = GenerateToken(),
                     .data_directory = fs::path(foundation.data_root) / "",
                     .etcd_endpoints = foundation.etcd_endpoints};
   for (const NodePlan& plan : plans) {
@@ -118,17 +117,24 @@ void ClusterDirectory::Create(const ClusterFoundation& foundation,
   }
   for (const NodePlan& plan : plans) AddNode(plan, common);
 
+  for (NodeConfig& node : nodes_) {
+    ApplySettings(settings, node);
+    if (node.role != NodeRole::kMeta || !foundation.etcd_credentials) continue;
+    fs::create_directories(fs::path(node.GetEtcdTlsFiles().ca_path).parent_path());
+    node.GetEtcdTlsFiles().Write(*foundation.etcd_credentials);
+  }
+  ReplaceCredentials();
+}
+
+void ClusterDirectory::ReplaceCredentials() {
   const CertifiedKey authority = GenerateCertificateAuthority();
   fs::create_directories(path_ / "authority");
   WritePrivateFile(path_ / "authority/ca.pem", authority.certificate_pem);
   WritePrivateFile(path_ / "authority/key.pem", authority.private_key_pem);
-  WriteNodes(authority, 0, settings);
-  for (const NodeConfig& node : nodes_) {
-    if (node.role != NodeRole::kMeta || !foundation.etcd_credentials) break;
-    fs::create_directories(fs::path(node.GetEtcdTlsFiles().ca_path).parent_path());
-    node.GetEtcdTlsFiles().Write(*foundation.etcd_credentials);
-  }
-  ClusterConfig{common.meta_http_addresses, authority.certificate_pem, common.token}.Write(
+  const std::string token = GenerateToken();
+  for (NodeConfig& node : nodes_) node.token = token;
+  WriteNodes(authority, 0, {});
+  ClusterConfig{nodes_.front().meta_http_addresses, authority.certificate_pem, token}.Write(
       GetClusterFile());
   for (const char* name : {"authority", "config", "."}) SyncPath(path_ / name);
 }

@@ -73,6 +73,8 @@ class ClusterDirectory {
   // Replaces each node's certificate.pem, or none if one of them cannot be renewed. Returns the
   // Unix time in milliseconds at which the first of them expires.
   int64_t RenewCertificates() const;
+  // Replaces the authority, the token and every node's key. It can be repeated after a failure.
+  void ReplaceCredentials();
 
  private:
   void AddNode(const NodePlan& plan, NodeConfig config);

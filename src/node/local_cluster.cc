@@ -295,13 +295,18 @@ void StartLocalCluster(ClusterDirectory& directory, const LocalClusterOptions& o
   }
 }
 
-size_t StopLocalCluster(const ClusterDirectory& directory) {
+std::vector<ProcessHandle> ListLocalProcesses(const ClusterDirectory& directory) {
   std::vector<ProcessHandle> processes;
   for (const NodeConfig& node : directory.GetNodes()) {
     if (const auto process = ProcessHandle::Load(GetPidPath(directory, node.name))) {
       processes.push_back(*process);
     }
   }
+  return processes;
+}
+
+size_t StopLocalCluster(const ClusterDirectory& directory) {
+  const std::vector<ProcessHandle> processes = ListLocalProcesses(directory);
   if (processes.empty()) CheckIsLocal(directory);
   StopProcesses(processes);
   for (const NodeConfig& node : directory.GetNodes()) {

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "node/cluster_directory.h"
+#include "node/detached_process.h"
 
 namespace dsgd {
 
@@ -29,6 +30,9 @@ struct LocalClusterOptions {
 // sees every node, every etcd member votes and a job would start at once. If that fails, it stops
 // the nodes that it started, and throws.
 void StartLocalCluster(ClusterDirectory& directory, const LocalClusterOptions& options);
+
+// Returns the nodes that StartLocalCluster or RestartLocalNode has started and that still run.
+std::vector<ProcessHandle> ListLocalProcesses(const ClusterDirectory& directory);
 
 // Returns the number of nodes that were running.
 size_t StopLocalCluster(const ClusterDirectory& directory);

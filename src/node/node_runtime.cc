@@ -9,6 +9,7 @@
 #include "base/timestamp.h"
 #include "blob/blob_routes.h"
 #include "node/compute_capacity.h"
+#include "node/etcd_reserve.h"
 #include "node/health_probe.h"
 #include "node/process_setup.h"
 
@@ -33,14 +34,25 @@ uint64_t ChooseMemoryLimit(const NodeConfig& config) {
          config.host_worker_count;
 }
 
-NodeIdentity MakeIdentity(const NodeConfig& config, const TlsCredentials& credentials) {
-  const int64_t expires_at_ms = GetExpiryMilliseconds(credentials);
+void CheckCertificateIsValid(const std::string& node_name, int64_t expires_at_ms) {
   if (std::chrono::milliseconds(expires_at_ms) <
       std::chrono::system_clock::now().time_since_epoch()) {
     throw Error(ErrorCode::kInvalidArgument,
                 "the certificate of {} expired at {}: run `dsgd cluster renew-certificates`",
-                config.name, FormatTimestamp(expires_at_ms));
+                node_name, FormatTimestamp(expires_at_ms));
   }
+}
+
+// Ends the process when the certificate expires. Its session would outlast that, so its copies
+// would count although no new connection could read them.
+void MonitorCertificate(EventLoop& loop, const NodeIdentity& identity) {
+  CheckCertificateIsValid(identity.name, identity.certificate_expires_at_ms);
+  loop.PostAfter(std::chrono::seconds(1), [&] { MonitorCertificate(loop, identity); });
+}
+
+NodeIdentity MakeIdentity(const NodeConfig& config, const TlsCredentials& credentials) {
+  const int64_t expires_at_ms = GetExpiryMilliseconds(credentials);
+  CheckCertificateIsValid(config.name, expires_at_ms);
   std::random_device device;
   return {.name = config.name,
           .role = config.role,
@@ -66,8 +78,9 @@ std::vector<Address> ListMetaAddresses(const NodeConfig& config) {
 }  // namespace
 
 NodeRuntime::NodeRuntime(const NodeConfig& config)
-    : blob_files(config.GetDataDirectory() / "blobs"),
-      segment_files(config.GetDataDirectory() / "segments", /*keeps_page_cache=*/false),
+    : blob_files(config.GetDataDirectory() / "blobs", MakeEtcdReserve(config)),
+      segment_files(config.GetDataDirectory() / "segments", MakeEtcdReserve(config),
+                    /*keeps_page_cache=*/false),
       data_directory_lock(config.GetDataDirectory() / "lock", /*should_wait=*/false),
       credentials(config.GetTlsFiles().Read()),
       identity(MakeIdentity(config, credentials)),
@@ -90,6 +103,7 @@ NodeRuntime::NodeRuntime(const NodeConfig& config)
       http_server({config.http_listen_address, credentials.identity, config.token}) {
   RegisterBlobRoutes(http_server, blobs);
   RegisterHealthRoutes(http_server, loop, link);
+  MonitorCertificate(loop, identity);
   TrimHeapWhenIdle(loop, disk_pool);
 }
 

@@ -11,6 +11,7 @@
 #include "node/node_config.h"
 #include "protocol/coordinator_link.h"
 #include "storage/cache_evicting_disk.h"
+#include "storage/reserving_disk.h"
 
 namespace dsgd {
 
@@ -22,8 +23,8 @@ struct NodeRuntime {
   // Starts the HTTP server and runs the event loop on the calling thread.
   [[noreturn]] void Serve();
 
-  PosixDisk blob_files;
-  PosixDisk segment_files;
+  ReservingDisk blob_files;
+  ReservingDisk segment_files;
   CacheEvictingDisk blob_disk{blob_files, segment_files};
   FileLock data_directory_lock;
   const TlsCredentials credentials;

@@ -25,6 +25,7 @@ class CacheEvictingDisk final : public Disk {
   void RemoveFile(const std::string& name) override { primary_.RemoveFile(name); }
   void SyncDirectory() override { primary_.SyncDirectory(); }
   Buffer ReadFile(const std::string& name) override { return primary_.ReadFile(name); }
+  void DropCachedContent(const std::string& name) override { primary_.DropCachedContent(name); }
   std::vector<FileEntry> ListFiles() override { return primary_.ListFiles(); }
   uint64_t GetFreeBytes() override { return primary_.GetFreeBytes(); }
 

@@ -97,7 +97,7 @@ void PosixDisk::WriteFile(const std::string& name, const Buffer& content) {
 // the error preceded the open.
 void PosixDisk::SyncFile(const std::string& name) {
   SyncPath(GetPath(name));
-  if (!keeps_page_cache_) OpenFile(GetPath(name), O_RDONLY).DropPageCache();
+  if (!keeps_page_cache_) DropCachedContent(name);
 }
 
 void PosixDisk::RenameFile(const std::string& source, const std::string& target) {
@@ -128,6 +128,10 @@ Buffer PosixDisk::ReadFile(const std::string& name) {
   }
   if (!keeps_page_cache_) file.DropPageCache();
   return content.Slice(0, offset);
+}
+
+void PosixDisk::DropCachedContent(const std::string& name) {
+  OpenFile(GetPath(name), O_RDONLY).DropPageCache();
 }
 
 std::vector<FileEntry> PosixDisk::ListFiles() {

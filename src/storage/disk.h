@@ -11,6 +11,9 @@
 
 namespace dsgd {
 
+// A small file that is written and removed only to test the device.
+inline constexpr const char* kProbeFileName = "probe.tmp";
+
 struct FileEntry {
   std::string name;
   uint64_t size = 0;
@@ -34,6 +37,8 @@ class Disk {
   virtual void SyncDirectory() = 0;
 
   virtual Buffer ReadFile(const std::string& name) = 0;
+  // Makes the next ReadFile read the device instead of the page cache.
+  virtual void DropCachedContent(const std::string& /*name*/) {}
   // Returns the files sorted by name.
   virtual std::vector<FileEntry> ListFiles() = 0;
   // Of the device, for this user.
@@ -57,6 +62,7 @@ class PosixDisk : public Disk {
   void RemoveFile(const std::string& name) override;
   void SyncDirectory() override;
   Buffer ReadFile(const std::string& name) override;
+  void DropCachedContent(const std::string& name) override;
   std::vector<FileEntry> ListFiles() override;
   uint64_t GetFreeBytes() override;
 

@@ -4,7 +4,7 @@ import datetime
 import shutil
 import subprocess
 
-from support.local_cluster import REPOSITORY, LocalCluster, run_dsgd, run_dsgd_json
+from support.local_cluster import REPOSITORY, LocalCluster, run_dsgd, run_dsgd_json, wait_until
 
 SMALL_JOB = ("submit", "synthetic:ratings=20000", "--model", "m", "--epochs", 1, "--wait")
 APPLE_MAX_VALIDITY = datetime.timedelta(days=825)
@@ -75,6 +75,34 @@ def test_an_expired_certificate_is_named_and_can_be_renewed(tmp_path):
     renew_certificates(cluster)
     with cluster:
         assert cluster.run_json(*SMALL_JOB)["version"] == 1
+
+
+def test_a_node_stops_when_its_certificate_expires(tmp_path):
+    with LocalCluster(tmp_path, 4, "--meta-nodes", 1) as cluster:
+        cluster.run(*SMALL_JOB)
+        set_remaining_days(cluster, "worker-0", 20 / 86400)
+        cluster.restart_node("worker-0")
+        wait_until(lambda: not cluster.get_process("worker-0"), "the node's exit", timeout=60)
+        assert "certificate of worker-0 expired" in cluster.read_log("worker-0")
+
+
+def test_replacing_the_credentials_keeps_every_node_with_its_data(tmp_path):
+    with LocalCluster(tmp_path / "cluster", 4, "--meta-nodes", 1) as cluster:
+        digest = cluster.run_json(*SMALL_JOB)["digest"]
+    shutil.rmtree(cluster.get_config_path("worker-0").parent)  # A retired worker.
+    shutil.rmtree(cluster.directory / "authority")
+    cluster.worker_count = 3
+    old_cluster_file = shutil.copy(cluster.cluster_file, tmp_path)
+    old_token = cluster.read_config("worker-1")["token"]
+    run_dsgd("cluster", "replace-credentials", "--directory", cluster.directory)
+    with cluster:
+        export = cluster.run_json("model", "export", "m", "--output", tmp_path / "m")
+        assert export["digest"] == digest
+        old_options = ("--cluster", old_cluster_file, "--cluster-timeout", 1)
+        assert run_dsgd("model", "list", *old_options, expected_exit_code=None).returncode != 0
+        for name in cluster.list_nodes():
+            headers = {"Authorization": f"Bearer {old_token}"}
+            assert cluster.request(name, "/metrics", headers=headers)[0] == 401
 
 
 def test_a_certificate_of_another_authority_is_not_renewed(tmp_path):

@@ -191,8 +191,9 @@ void NodeRegistry::RecordNewProcesses() {
 }
 
 void NodeRegistry::UpdateClusterSize() {
-  context_.blobs.SetClusterSize(std::ranges::count_if(
-      nodes_, [&](const auto& entry) { return !context_.membership.IsDraining(entry.first); }));
+  const size_t draining_count = std::ranges::count_if(
+      nodes_, [&](const auto& entry) { return context_.membership.IsDraining(entry.first); });
+  context_.blobs.SetClusterSize({nodes_.size(), draining_count});
 }
 
 std::string NodeRegistry::GetState(const std::string& name, const JobRun* run) const {
@@ -204,7 +205,9 @@ std::string NodeRegistry::GetState(const std::string& name, const JobRun* run) c
   if (!node.joining_reason.empty()) return "joining";
   if (!node.fault.empty()) return "faulty";
   if (!node.is_draining) return "live";
+  // A missing copy may be on this node's disk although the node cannot read it now.
   const bool is_needed = !context_.blobs.IsSettled() || context_.blobs.HasReferencedCopies(name) ||
+                         context_.blobs.CountUnderReplicatedVersionShards() > 0 ||
                          (run != nullptr && run->IsWorkerInUse(name));
   return is_needed ? "draining" : "drained";
 }

@@ -12,7 +12,7 @@ TEST(BlobPlacement, CopiesInOneDomainGoToDifferentHosts) {
                       .is_live = true};
   }
   BlobPlacement placement;
-  placement.SetNodes(nodes, nodes.size());
+  placement.SetNodes(nodes, {nodes.size()});
   EXPECT_EQ(placement.ChooseTarget({&nodes["a:1"], &nodes["b:1"]}), &nodes["c:1"]);
   EXPECT_THAT(placement.SelectKeepers({&nodes["a:1"], &nodes["a:2"], &nodes["b:1"], &nodes["c:1"]}),
               testing::ElementsAre(&nodes["a:1"], &nodes["b:1"], &nodes["c:1"]));

@@ -9,6 +9,20 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// Serves a file that it has read before from memory, as the page cache does.
+struct CachingDisk : SimulatedDisk {
+  using SimulatedDisk::SimulatedDisk;
+
+  Buffer ReadFile(const std::string& name) override {
+    if (!is_caching || !cache.contains(name)) cache[name] = SimulatedDisk::ReadFile(name);
+    return cache.at(name);
+  }
+  void DropCachedContent(const std::string& name) override { cache.erase(name); }
+
+  bool is_caching = false;
+  std::map<std::string, Buffer> cache;
+};
+
 // A store on a simulated disk, and what it has reported.
 struct StoreFixture {
   explicit StoreFixture(uint64_t seed = 0) : simulator(seed) { Restart(); }
@@ -51,7 +65,7 @@ struct StoreFixture {
   }
 
   Simulator simulator;
-  SimulatedDisk disk{simulator};
+  CachingDisk disk{simulator};
   std::unique_ptr<SimulatedProcess> process;
   std::unique_ptr<BlobStore> store;
   std::map<Digest, uint64_t> copy_ids;
@@ -101,13 +115,17 @@ TEST(BlobStoreTest, ARemovalNeverDestroysALaterWrite) {
   }
 }
 
-TEST(BlobStoreTest, AReadDropsACorruptCopy) {
+TEST(BlobStoreTest, AMisreadCopyCountsOnlyOnceItIsReadCorrectly) {
   StoreFixture fixture;
   const Digest digest = fixture.WriteAndWait("shard");
+  const SimulatedDisk::Image intact_image = fixture.disk.GetDurableImage();
   fixture.disk.CorruptFile(digest.ToHex() + ".blob");
   EXPECT_FALSE(fixture.Read(digest));
   EXPECT_THAT(fixture.copy_ids, testing::IsEmpty());
-  EXPECT_THAT(fixture.disk.ListFiles(), testing::IsEmpty());
+  ASSERT_THAT(fixture.disk.ListFiles(), testing::SizeIs(1));
+  fixture.disk.RestoreImage(intact_image);
+  fixture.simulator.RunFor(11s);
+  EXPECT_TRUE(fixture.copy_ids.contains(digest));
 }
 
 TEST(BlobStoreTest, TheScrubFindsCorruptAndMissingCopiesWithoutAReader) {
@@ -117,6 +135,17 @@ TEST(BlobStoreTest, TheScrubFindsCorruptAndMissingCopiesWithoutAReader) {
   fixture.disk.RemoveFile(fixture.WriteAndWait("missing").ToHex() + ".blob");
   fixture.simulator.RunFor(11s);
   EXPECT_THAT(fixture.copy_ids, testing::ElementsAre(testing::Key(intact)));
+}
+
+TEST(BlobStoreTest, TheScrubFindsDamageBehindThePageCache) {
+  StoreFixture fixture;
+  fixture.disk.is_caching = true;
+  const Digest digest = fixture.WriteAndWait("shard");
+  ASSERT_TRUE(fixture.Read(digest));
+  fixture.disk.CorruptFile(digest.ToHex() + ".blob");
+  ASSERT_TRUE(fixture.Read(digest));
+  fixture.simulator.RunFor(11s);
+  EXPECT_THAT(fixture.copy_ids, testing::IsEmpty());
 }
 
 TEST(BlobStoreTest, ATransientReadErrorKeepsTheFile) {

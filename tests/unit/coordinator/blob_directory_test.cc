@@ -229,6 +229,76 @@ TEST(BlobDirectoryTest, ChoosesAnotherTargetIfOneCannotReachTheSource) {
   EXPECT_THAT(cluster.ListIntactCopies(digest), ElementsAre("worker-0", "worker-1", "worker-3"));
 }
 
+TEST(BlobDirectoryTest, ACommitDoesNotWaitForTheOnlyTargetIfThatIsCutOff) {
+  // With three workers a meta node stands in, and with five a worker of another domain.
+  for (const size_t worker_count : {3, 5}) {
+    StorageCluster cluster(worker_count, 3);
+    for (const auto& [name, process] : cluster.processes) {
+      if (name.starts_with("worker")) cluster.links.blocked.emplace("worker-2", name);
+    }
+    BlobDirectory& blobs = cluster.leader->blobs;
+    const Digest digest = cluster.Store("shard", {"worker-0", "worker-1"});
+    const auto reference = blobs.AddReference({digest}, /*is_urgent=*/true);
+    ASSERT_TRUE(cluster.simulator.RunUntil([&] { return blobs.AreDurable({digest}); }, 15s));
+    EXPECT_THAT(cluster.ListIntactCopies(digest), SizeIs(3));
+    cluster.links.blocked.clear();
+    cluster.simulator.RunFor(60s);
+    EXPECT_THAT(cluster.ListIntactCopies(digest), testing::AllOf(SizeIs(3), Contains("worker-2")));
+  }
+}
+
+TEST(BlobDirectoryTest, ANodeMayHoldCopiesUntilItHasListedItsDisk) {
+  StorageCluster cluster(3, 3);
+  const auto reference =
+      cluster.leader->blobs.AddVersionReference({cluster.Store("shard", kFirstWorkers)});
+  cluster.simulator.RunFor(1s);
+  struct UnlistableDisk : SimulatedDisk {
+    using SimulatedDisk::SimulatedDisk;
+    std::vector<FileEntry> ListFiles() override { throw Error(ErrorCode::kIo, "cannot list"); }
+  } disk(cluster.simulator);
+  NodeIdentity identity = cluster.processes.at("worker-0").link.GetIdentity();
+  ++identity.incarnation;
+  cluster.processes.erase("worker-0");
+  cluster.processes.try_emplace("worker-0", cluster, identity, disk);
+  cluster.simulator.RunFor(5s);
+  EXPECT_TRUE(cluster.leader->membership.GetNodes().at("worker-0").is_live);
+  EXPECT_TRUE(cluster.leader->blobs.HasReferencedCopies("worker-0"));
+  cluster.processes.erase("worker-0");
+}
+
+TEST(BlobDirectoryTest, ACorruptCopyIsDeletedOnlyWithItsBlob) {
+  StorageCluster cluster(3, 3);
+  const Digest digest = cluster.Store("shard", kFirstWorkers);
+  auto reference = cluster.leader->blobs.AddVersionReference({digest});
+  cluster.simulator.RunFor(1s);
+  const std::string file = digest.ToHex() + ".blob";
+  const auto count_files = [&] {
+    return std::ranges::count_if(kFirstWorkers, [&](const std::string& name) {
+      return std::ranges::count(cluster.disks.at(name).ListFiles(), file, &FileEntry::name) > 0;
+    });
+  };
+  for (const auto& name : kFirstWorkers) cluster.disks.at(name).CorruptFile(file);
+  cluster.simulator.RunFor(30s);
+  EXPECT_THAT(cluster.leader->blobs.ListHolders(digest), IsEmpty());
+  EXPECT_EQ(count_files(), 3);
+  reference.reset();
+  cluster.simulator.RunFor(15s);
+  EXPECT_EQ(count_files(), 0);
+}
+
+TEST(BlobDirectoryTest, AFailedWriteIsAFaultOnlyWhileItsBlobIsNeeded) {
+  StorageCluster cluster(3, 3);
+  cluster.disks.at("worker-0").SetCapacity(10'000);
+  auto suspension = cluster.leader->blobs.SuspendDeletion();
+  cluster.Store(std::string(20'000, 's'), kFirstWorkers);
+  cluster.simulator.RunFor(15s);
+  const NodeRecord& node = cluster.leader->membership.GetNodes().at("worker-0");
+  EXPECT_THAT(node.fault, StartsWith("disk full"));
+  suspension.reset();
+  cluster.simulator.RunFor(5s);
+  EXPECT_EQ(node.fault, "");
+}
+
 TEST(BlobDirectoryTest, AFetchSkipsCorruptAndDeadSources) {
   for (uint64_t seed = 0; seed < 6; ++seed) {
     StorageCluster cluster(4, 4, seed);
