@@ -12,6 +12,7 @@ Arrow reports a read's requested length. The SDK decides on a retry by the error
 **Fix.** `s3_http_client.cc` replaces the SDK's HTTP client, below Arrow and every caller. A reply counts only if its headers ended, its XML result is
 well formed and has the operation's required element, and a read has the requested number of bytes. Anything else is a network error, which is retried.
 Checks in each caller were the alternative, but no caller can tell a short listing from a whole one.
+The first version kept Arrow's own check for an error in the result of an upload. The test showed that it reports the error even after a successful retry.
 
 **Cost.** XML results are parsed twice, and dsgd links the SDK directly instead of only through Arrow.
 

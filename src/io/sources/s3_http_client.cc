@@ -60,17 +60,25 @@ const char* FindRequiredElement(const aws_http::HttpRequest& request) {
 }
 
 // S3 sends the status 200 of a copy or an upload before it has done the work, so only the body
-// tells the outcome. The SDK handles an <Error> there.
+// tells the outcome. S3 asks for a retry after an <Error> there.
 bool HasXmlResult(Aws::IOStream& body, std::string_view required_element) {
   const auto document = Aws::Utils::Xml::XmlDocument::CreateFromXmlStream(body);
   body.clear();
   body.seekg(0);
   if (!document.WasParseSuccessful()) return false;
   auto root = document.GetRootElement();
-  if (root.IsNull()) return false;
-  if (root.GetName() == "Error") return true;
+  if (root.IsNull() || root.GetName() == "Error") return false;
   if (required_element.empty()) return root.GetName().starts_with("Delete");
   return !root.FirstChild(Aws::String(required_element)).IsNull();
+}
+
+// Returns the start of `body`, which may be a read's buffer with only `body_size` valid bytes.
+std::string ReadBodyPrefix(Aws::IOStream& body, int64_t body_size) {
+  std::string text(std::min<int64_t>(body_size, 200), '\0');
+  body.read(text.data(), std::ssize(text));
+  body.clear();
+  body.seekg(0);
+  return text;
 }
 
 // Sets a client error in `response` unless it is whole. `body_size` is in bytes.
@@ -88,10 +96,16 @@ void VerifyReply(const aws_http::HttpRequest& request, aws_http::HttpResponse& r
   }
   // The SDK ignores the status if the body has an error code, and retries only codes that it knows.
   if (status == 429) return set_error("the server replied 429 Too Many Requests");
+  if (status == 400 &&
+      ReadBodyPrefix(response.GetResponseBody(), body_size).find("<Code>RequestTimeout</Code>") !=
+          std::string::npos) {
+    return set_error("the server replied RequestTimeout");
+  }
   if (status >= 300) return;
   if (const char* element = FindRequiredElement(request);
       element != nullptr && !HasXmlResult(response.GetResponseBody(), element)) {
-    return set_error("the body of the reply is not a complete S3 result");
+    return set_error(fmt::format("the reply is not a complete S3 result: {:?}",
+                                 ReadBodyPrefix(response.GetResponseBody(), body_size)));
   }
   if (!request.HasHeader("range")) return;
   const Aws::String& range = request.GetHeaderValue("range");
@@ -116,14 +130,13 @@ class VerifyingHttpClient : public aws_http::CurlHttpClient {
                               tag->empty() ? "*" : *tag);
     }
     int64_t body_size = 0;
-    const auto previous_handler = request->GetDataReceivedEventHandler();
-    request->SetDataReceivedEventHandler([&](const auto* sent, auto* received, int64_t size) {
-      body_size += size;
-      if (previous_handler) previous_handler(sent, received, size);
-    });
+    // This replaces Arrow's only handler, which looks for an <Error> in the result of an upload.
+    // That one would still report the error after the SDK's retry has succeeded.
+    request->SetDataReceivedEventHandler(
+        [&](const auto*, auto*, int64_t size) { body_size += size; });
     has_complete_headers = false;
     auto response = CurlHttpClient::MakeRequest(request, read_limiter, write_limiter);
-    request->SetDataReceivedEventHandler(previous_handler);
+    request->SetDataReceivedEventHandler(nullptr);
     if (!response->HasClientError()) VerifyReply(*request, *response, body_size);
     return response;
   }
