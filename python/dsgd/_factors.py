@@ -15,9 +15,13 @@ import pyarrow.fs
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
+from dsgd._checksums import compute_metadata_checksum, compute_part_checksum
 from dsgd._command import DsgdError
 from dsgd._ids import format_id
 from dsgd._types import Id, Location
+
+TABLE_NAMES = ("users.parquet", "items.parquet")
+S3_RETRY_COUNT = 2
 
 
 @dataclass(frozen=True)
@@ -69,30 +73,42 @@ def open_directory(location: Location) -> Any:
     return pyarrow.fs.SubTreeFileSystem(text.removeprefix("s3://"), s3_file_system)
 
 
-def read_json(directory: Any, path: str) -> Any:
-    """Return the content of a JSON file."""
+def read_file(directory: Any, path: str) -> bytes:
+    """Return the content of a file."""
     with directory.open_input_stream(path) as file:
-        return json.loads(file.read())
+        return bytes(file.read())
 
 
-def read_part(directory: Any, path: str, columns: list[str], digest: str) -> Any:
-    """Return an Arrow table, after checking that the part belongs to the model `digest`."""
+def read_part(
+    directory: Any, path: str, columns: list[str], metadata: dict[str, Any]
+) -> tuple[Any, str]:
+    """Return an Arrow table and the footer's checksum, if the part belongs to `metadata`."""
     with pq.ParquetFile(path, filesystem=directory) as file:
-        if (file.metadata.metadata or {}).get(b"dsgd.digest") != digest.encode():
+        footer, digest = file.metadata.metadata or {}, metadata["digest"]
+        if footer.get(b"dsgd.digest") != digest.encode():
             raise DsgdError(f"{path} is not a part of the model with digest {digest}")
-        return file.read(columns, use_threads=False)
+        table = file.read(columns, use_threads=False)
+    # Without a checksum, only a second read reveals a buffer that an S3 reply did not fill.
+    if "checksum" not in metadata:
+        with pq.ParquetFile(path, filesystem=directory) as file:
+            if not table.equals(file.read(columns, use_threads=False)):
+                raise DsgdError(f"two reads of {path} returned different rows")
+    return table, footer.get(b"dsgd.checksum", b"").decode(errors="replace")
 
 
 def load_table(directory: Any, table: str, metadata: dict[str, Any]) -> FactorTable:
     """Read each part straight into its sorted rows, so that the features are held only once."""
     shard = metadata.get("shard", {"index": 0, "count": 1})
-    stripes = range(shard["index"], metadata["dataset"]["grid_size"], shard["count"])
+    stripe_count = max(metadata["dataset"]["grid_size"], shard["index"] + 1)
+    stripes = range(shard["index"], stripe_count, shard["count"])
     # Releases before 0.4.0 wrote no checksum, and no digest in the names.
     suffix = f"-{metadata['digest'][:16]}" if "checksum" in metadata else ""
-    paths = [f"{table}/part-{stripe:05}{suffix}.parquet" for stripe in stripes or [shard["index"]]]
-    digest, rank = metadata["digest"], metadata["options"]["rank"]
+    paths = [f"{table}/part-{stripe:05}{suffix}.parquet" for stripe in stripes]
+    rank = metadata["options"]["rank"]
     with ThreadPoolExecutor(pa.cpu_count()) as pool:
-        id_tables = list(pool.map(lambda path: read_part(directory, path, ["id"], digest), paths))
+        id_tables = list(
+            pool.map(lambda path: read_part(directory, path, ["id"], metadata)[0], paths)
+        )
         ids = pa.concat_tables(id_tables)["id"]
         order = pc.sort_indices(ids).to_numpy()
         rows = np.empty(len(order), np.int64)
@@ -100,26 +116,52 @@ def load_table(directory: Any, table: str, metadata: dict[str, Any]) -> FactorTa
         features = np.empty((len(rows), rank), np.float32)
         biases = np.empty(len(rows), np.float32)
 
-        def load_part(path: str, part_rows: NDArray[np.int64]) -> None:
-            part = read_part(directory, path, ["features", "bias"], digest)
-            features[part_rows] = pc.list_flatten(part["features"]).to_numpy().reshape(-1, rank)
-            biases[part_rows] = part["bias"].to_numpy()
+        def load_part(index: int, part_rows: NDArray[np.int64]) -> None:
+            part, checksum = read_part(directory, paths[index], ["features", "bias"], metadata)
+            part_features = pc.list_flatten(part["features"]).to_numpy().reshape(-1, rank)
+            part_biases = part["bias"].to_numpy()
+            if "checksum" in metadata and checksum != compute_part_checksum(
+                id_tables[index]["id"].to_numpy().tolist(),
+                part_features,
+                part_biases,
+                2 * stripes[index] + TABLE_NAMES.index(table),
+            ):
+                raise DsgdError(f"the rows of {paths[index]} do not match its checksum")
+            features[part_rows], biases[part_rows] = part_features, part_biases
 
         part_ends = np.cumsum([len(table) for table in id_tables])
-        list(pool.map(load_part, paths, np.split(rows, part_ends[:-1])))
+        list(pool.map(load_part, range(len(paths)), np.split(rows, part_ends[:-1])))
     return FactorTable(ids.to_numpy()[order], features, biases)
+
+
+def load_model(file_system: Any) -> Factors:
+    """Load and verify the model in the root of `file_system`, or the one that latest.json names."""
+    latest = None
+    with contextlib.suppress(OSError):  # The read of model.json reports a real failure.
+        latest = json.loads(read_file(file_system, "latest.json"))
+        file_system = pyarrow.fs.SubTreeFileSystem(latest["path"].rpartition("/")[2], file_system)
+    text = read_file(file_system, "model.json")
+    metadata = json.loads(text)
+    if "checksum" in metadata and metadata["checksum"] != compute_metadata_checksum(text):
+        raise DsgdError("model.json does not match its checksum")
+    if latest and latest["digest"] != metadata["digest"]:
+        raise DsgdError(
+            f"latest.json names the digest {latest['digest']}, but {latest['path']} holds another "
+            "model"
+        )
+    users, items = (load_table(file_system, table, metadata) for table in TABLE_NAMES)
+    return Factors(users, items, metadata["global_bias"], metadata)
 
 
 def load_factors(directory: Location) -> Factors:
     """Load a model directory, local or on S3, or one shard of an export.
 
-    The root of a publication to ROOT/{version} gives its newest version.
+    The root of a publication to ROOT/{version} gives its newest version. A file that does not match
+    its checksum raises DsgdError.
     """
     file_system = open_directory(re.sub(r"/[^/]*\{version\}[^/]*/?$", "", os.fspath(directory)))
-    with contextlib.suppress(OSError):  # The read of model.json reports a real failure.
-        name = read_json(file_system, "latest.json")["path"].rpartition("/")[2]
-        file_system = pyarrow.fs.SubTreeFileSystem(name, file_system)
-    metadata = read_json(file_system, "model.json")
-    users = load_table(file_system, "users.parquet", metadata)
-    items = load_table(file_system, "items.parquet", metadata)
-    return Factors(users, items, metadata["global_bias"], metadata)
+    # PyArrow does not retry an incomplete reply of S3, which then looks like a damaged file.
+    for _ in range(S3_RETRY_COUNT if os.fspath(directory).startswith("s3://") else 0):
+        with contextlib.suppress(DsgdError, OSError, ValueError, KeyError, pa.ArrowException):
+            return load_model(file_system)
+    return load_model(file_system)

@@ -13,7 +13,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from dsgd._command import DsgdError, UsageError
-from dsgd._factors import open_directory
+from dsgd._factors import open_directory, read_file
 from dsgd._types import Location
 
 FILE_LIST_SUFFIX = ".files.json"
@@ -173,3 +173,6 @@ def write_file_list(table: Table, output: Location) -> None:
     content = format_file_list(table)
     with open_directory(directory).open_output_stream(name) as stream:
         stream.write(content)
+    # PyArrow takes an incomplete reply of S3 for a finished upload.
+    if read_file(open_directory(directory), name) != content:
+        raise OSError(f"{os.fspath(output)} does not have the content that was written to it")

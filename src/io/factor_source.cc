@@ -4,33 +4,50 @@
 #include <mutex>
 #include <nlohmann/json.hpp>
 
+#include "base/error.h"
 #include "io/model_verification.h"
 
 namespace dsgd {
 namespace {
 
-bool HasSameFactors(const ShardHeader& header, const Buffer& rows, const FactorBatch& batch) {
+bool HasSameFactors(const ShardHeader& header, const Buffer& rows, bool is_half_precision,
+                    const FactorBatch& batch) {
   std::vector<float> features(batch.features.size());
   std::vector<float> biases(batch.size());
-  Shard{.header = header, .users = {.rows = rows}}.ReadFactors(Side::kUsers, 0, features, biases);
+  Shard{.header = header, .users = {.rows = rows}, .has_half_precision_rows = is_half_precision}
+      .ReadFactors(Side::kUsers, 0, features, biases);
   return std::memcmp(features.data(), batch.features.data(), batch.features.size_bytes()) == 0 &&
          std::memcmp(biases.data(), batch.biases.data(), batch.biases.size_bytes()) == 0;
 }
 
 // Updates the summary and is_exact of `shard`.
 ShardTable RebuildTable(const FactorSource& source, const ShardHeader& header, Side side,
-                        RebuiltShard& shard) {
+                        bool is_half_precision, RebuiltShard& shard) {
   IdColumn ids;
   std::vector<std::byte> rows;
   source.ScanPart(side, header.stripe, {}, [&](const FactorBatch& batch) {
     for (size_t row = 0; row < batch.size(); ++row) ids.Append(batch.GetId(row));
-    const Buffer encoded = EncodeFactors(header, batch.features, batch.biases);
+    const Buffer encoded = (is_half_precision ? EncodeHalfPrecisionFactors : EncodeFactors)(
+        header, batch.features, batch.biases);
     if (!HasChecksum(source.GetMetadata())) VerifyQuantization(source.GetMetadata(), batch);
     shard.summary[static_cast<size_t>(side)].AddRows(batch);
-    shard.is_exact = shard.is_exact && HasSameFactors(header, encoded, batch);
+    shard.is_exact = shard.is_exact && HasSameFactors(header, encoded, is_half_precision, batch);
     rows.insert(rows.end(), encoded.data(), encoded.data() + encoded.size());
   });
   return {std::move(ids), Buffer::FromVector(std::move(rows))};
+}
+
+RebuiltShard RebuildShardInFormat(const FactorSource& source, uint32_t stripe,
+                                  bool is_half_precision) {
+  ShardHeader header = CreateShardHeader(source.GetMetadata());
+  header.stripe = stripe;
+  if (is_half_precision) header.row_bytes = GetHalfPrecisionRowBytes(header.rank);
+  RebuiltShard rebuilt;
+  const Shard shard{header, RebuildTable(source, header, Side::kUsers, is_half_precision, rebuilt),
+                    RebuildTable(source, header, Side::kItems, is_half_precision, rebuilt),
+                    is_half_precision};
+  rebuilt.encoded = shard.Encode();
+  return rebuilt;
 }
 
 }  // namespace
@@ -43,6 +60,11 @@ void PartSummary::AddRows(const FactorBatch& batch) {
         HashCounter(hash ^ HashBytes(features.data(), features.size_bytes()),
                     std::bit_cast<uint32_t>(batch.biases[row])));
   }
+}
+
+void PartSummary::AddIds(const IdColumn& ids) {
+  row_count += ids.size();
+  for (size_t row = 0; row < ids.size(); ++row) hash = ids[row].ComputeHash(HashCounter(hash, 0));
 }
 
 ModelInfo ModelInfo::Parse(const Json& metadata) {
@@ -77,13 +99,13 @@ std::map<IdView, FactorRow> FindRows(const FactorSource& source, Side side,
 }
 
 RebuiltShard RebuildShard(const FactorSource& source, uint32_t stripe) {
-  ShardHeader header = CreateShardHeader(source.GetMetadata());
-  header.stripe = stripe;
-  RebuiltShard rebuilt;
-  const Shard shard{header, RebuildTable(source, header, Side::kUsers, rebuilt),
-                    RebuildTable(source, header, Side::kItems, rebuilt)};
-  rebuilt.encoded = shard.Encode();
-  return rebuilt;
+  RebuiltShard shard = RebuildShardInFormat(source, stripe, /*is_half_precision=*/false);
+  if (shard.is_exact || !HasHalfPrecisionRows(source.GetMetadata())) return shard;
+  shard = RebuildShardInFormat(source, stripe, /*is_half_precision=*/true);
+  if (shard.is_exact) return shard;
+  throw Error(ErrorCode::kCorruption,
+              "stripe {} has a factor that is not a half-precision value, so it is damaged",
+              stripe);
 }
 
 std::vector<Buffer> RebuildShards(const FactorSource& source, Executor& executor) {
@@ -91,7 +113,9 @@ std::vector<Buffer> RebuildShards(const FactorSource& source, Executor& executor
   std::vector<PartSummaries> summaries(shards.size());
   RunParallelFor(executor, shards.size(), [&](size_t stripe) {
     RebuiltShard shard = RebuildShard(source, static_cast<uint32_t>(stripe));
-    shards[stripe] = std::move(shard.encoded);
+    shards[stripe] = HasHalfPrecisionRows(source.GetMetadata())
+                         ? Shard::Decode(shard.encoded).ConvertToFixedPoint().Encode()
+                         : std::move(shard.encoded);
     summaries[stripe] = shard.summary;
   });
   VerifyStripes(source.GetMetadata(), summaries);

@@ -39,6 +39,7 @@ struct FactorBatch {
 // The number and a hash of a part's rows, in order. It does not depend on the batches' sizes.
 struct PartSummary {
   void AddRows(const FactorBatch& batch);
+  void AddIds(const IdColumn& ids);  // For a summary that omits the factors.
 
   uint64_t row_count = 0;
   uint64_t hash = 0;
@@ -94,7 +95,7 @@ class FactorSource {
 };
 
 // Returns the directory that latest.json names, if `location` is the root of a versioned
-// publication, and otherwise `location`.
+// publication, and otherwise `location`. Throws kCorruption if that directory has another digest.
 std::string FindModelDirectory(const std::string& location);
 
 // Opens the result of FindModelDirectory, local or on S3. Throws kNotFound if it has no model.json.

@@ -29,6 +29,10 @@ Json AddChecksum(Json metadata) {
 
 bool HasChecksum(const Json& metadata) { return metadata.contains(kChecksumKey); }
 
+bool HasHalfPrecisionRows(const Json& metadata) {
+  return !metadata.at("options").contains("item_precision");
+}
+
 std::string FindPartPath(const Json& metadata, Side side, uint32_t stripe) {
   return GetPartPath(side, stripe,
                      HasChecksum(metadata) ? metadata.at("digest").get<std::string>() : "");
@@ -39,10 +43,14 @@ std::string FormatPartChecksum(const PartSummary& summary, Side side, uint32_t s
                      HashCounter(summary.hash, uint64_t{2} * stripe + static_cast<uint64_t>(side)));
 }
 
-void VerifyMetadata(const Json& metadata) {
+void VerifyMetadataChecksum(const Json& metadata) {
   if (HasChecksum(metadata) && metadata[kChecksumKey] != ComputeMetadataChecksum(metadata)) {
     throw Error(ErrorCode::kCorruption, "model.json does not match its checksum");
   }
+}
+
+void VerifyMetadata(const Json& metadata) {
+  VerifyMetadataChecksum(metadata);
   const Json& grid_size = metadata.at("dataset").at("grid_size");
   if (const Json& option = metadata.at("options").at("grid_size"); option != grid_size) {
     throw Error(ErrorCode::kCorruption,
@@ -75,9 +83,9 @@ void VerifyStripes(const Json& metadata, std::span<const PartSummaries> stripes)
 }
 
 // A row's factors are 16-bit multiples of a power of two, so a change of a float's lower bits or
-// of its exponent is usually evident. Release 0.1.0, which had no item_precision, stored floats.
+// of its exponent is usually evident. RebuildShard checks half-precision rows.
 void VerifyQuantization(const Json& metadata, const FactorBatch& batch) {
-  if (!metadata.at("options").contains("item_precision")) return;
+  if (HasHalfPrecisionRows(metadata)) return;
   const float factor_scale = std::sqrt(metadata.at("value_scale").get<float>());
   for (size_t row = 0; row < batch.size(); ++row) {
     const auto [min_value, max_value] = std::ranges::minmax(batch.GetFeatures(row));

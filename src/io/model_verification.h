@@ -18,6 +18,9 @@ Json AddChecksum(Json metadata);
 // False for a directory of a release before 0.4.0. Its parts have no checksums either.
 bool HasChecksum(const Json& metadata);
 
+// True for a model that release 0.1.0 trained, whichever release wrote its directory.
+bool HasHalfPrecisionRows(const Json& metadata);
+
 // Returns the relative path of a part of the directory whose model.json is `metadata`.
 std::string FindPartPath(const Json& metadata, Side side, uint32_t stripe);
 
@@ -25,6 +28,7 @@ std::string FindPartPath(const Json& metadata, Side side, uint32_t stripe);
 std::string FormatPartChecksum(const PartSummary& summary, Side side, uint32_t stripe);
 
 // These throw kCorruption.
+void VerifyMetadataChecksum(const Json& metadata);
 void VerifyMetadata(const Json& metadata);
 // Requires the row counts of `metadata`, and that no part is a copy of another.
 void VerifyStripes(const Json& metadata, std::span<const PartSummaries> stripes);

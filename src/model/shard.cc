@@ -38,9 +38,8 @@ size_t AlignSize(size_t size) {
 size_t GetHalfPrecisionBytes(uint32_t rank) { return PadToLanes(rank) * sizeof(hwy::float16_t); }
 
 bool IsValid(const ShardHeader& header, bool has_half_precision_rows = false) {
-  const size_t row_bytes = has_half_precision_rows
-                               ? GetHalfPrecisionBytes(header.rank) + sizeof(RowState)
-                               : RowLayout(header.rank).row_bytes;
+  const size_t row_bytes = has_half_precision_rows ? GetHalfPrecisionRowBytes(header.rank)
+                                                   : RowLayout(header.rank).row_bytes;
   return header.rank >= 1 && header.rank <= kMaxRank && header.row_bytes == row_bytes &&
          header.value_scale > 0 && std::isfinite(header.value_scale);
 }
@@ -182,6 +181,26 @@ Buffer EncodeFactors(const ShardHeader& header, std::span<const float> features,
                 count);
   }
   return rows;
+}
+
+uint32_t GetHalfPrecisionRowBytes(uint32_t rank) {
+  return GetHalfPrecisionBytes(rank) + sizeof(RowState);
+}
+
+Buffer EncodeHalfPrecisionFactors(const ShardHeader& header, std::span<const float> features,
+                                  std::span<const float> biases) {
+  std::vector<std::byte> rows(biases.size() * header.row_bytes);
+  const float factor_scale = std::sqrt(header.value_scale);
+  for (size_t index = 0; index < biases.size(); ++index) {
+    std::byte* row = &rows[index * header.row_bytes];
+    for (size_t k = 0; k < header.rank; ++k) {
+      const auto factor = hwy::F16FromF32(features[index * header.rank + k] / factor_scale);
+      std::memcpy(row + k * sizeof(factor), &factor, sizeof(factor));
+    }
+    const float bias = biases[index] / header.value_scale;
+    std::memcpy(row + GetHalfPrecisionBytes(header.rank), &bias, sizeof(bias));
+  }
+  return Buffer::FromVector(std::move(rows));
 }
 
 Digest ComputeModelDigest(std::span<const Digest> shard_digests) {

@@ -59,6 +59,11 @@ ShardHeader CreateShardHeader(const Json& model_metadata);
 Buffer EncodeFactors(const ShardHeader& header, std::span<const float> features,
                      std::span<const float> biases);
 
+// The same for a shard with has_half_precision_rows, whose header has GetHalfPrecisionRowBytes.
+Buffer EncodeHalfPrecisionFactors(const ShardHeader& header, std::span<const float> features,
+                                  std::span<const float> biases);
+uint32_t GetHalfPrecisionRowBytes(uint32_t rank);
+
 // Returns the digest of a model from the digests of its encoded shards, in stripe order.
 Digest ComputeModelDigest(std::span<const Digest> shard_digests);
 

@@ -391,6 +391,10 @@ def reduce_grid_size(metadata):
     metadata["dataset"]["grid_size"] = metadata["options"]["grid_size"] = 1
 
 
+def remove_required_key(metadata):
+    del metadata["fold_in"], metadata["checksum"]
+
+
 def flip_factor_bit(directory, bit):
     part = list_parts(directory)[0]
     content = bytearray(part.read_bytes())
@@ -413,7 +417,7 @@ def test_a_damaged_directory_is_not_imported(shared_cluster, tmp_path):
         run_dsgd_json("train", *JOB, "--seed", seed, "--output", tmp_path / str(seed))
     damages = [
         ("no model", lambda path: (path / "model.json").unlink()),
-        ("fold_in", lambda path: edit_metadata(path, lambda metadata: metadata.pop("fold_in"))),
+        ("fold_in", lambda path: edit_metadata(path, remove_required_key)),
         ("incomplete", lambda path: list_parts(path)[2].unlink()),
         (
             "not a part",

@@ -1,13 +1,17 @@
 """Every S3 request of an ingest, an export, a publication and an import first gets a bad reply."""
 
+import dataclasses
 import gzip
 import io
+import itertools
 import json
 import os
 import re
 import threading
 from unittest import mock
 
+import dsgd
+import numpy as np
 import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
@@ -142,3 +146,27 @@ def test_a_bad_reply_to_each_request_changes_no_result(server, injector, cluster
     files = server.read_objects(f"{name}/root")
     assert json.loads(files.pop("latest.json"))["version"] == 2
     assert files == {f"2/{path}": content for path, content in expected_files.items()}
+
+
+def test_python_loads_the_same_factors_whichever_reply_is_cut(server, injector):
+    """The parts exceed the 64 KiB that PyArrow reads with the footer."""
+    injector.fault = None
+    location = f"s3://{server.bucket}/python"
+    job = ["synthetic:ratings=100000", "--rank", 64, "--epochs", 1, "--grid-size", 1]
+    run_dsgd_json("train", *job, "--output", location)
+    expected = dsgd.load_factors(location)
+    for fault_index in itertools.count():
+        indices = itertools.count()
+
+        def relay(request, forward, indices=indices, fault_index=fault_index):
+            return b"HTTP/1.1 200 OK\r\n" if next(indices) == fault_index else forward()
+
+        with (
+            run_proxy(server, lambda method, path: None, relay=relay) as environment,
+            mock.patch.dict(os.environ, environment),
+        ):
+            factors = dsgd.load_factors(location)
+        np.testing.assert_equal(dataclasses.asdict(factors), dataclasses.asdict(expected))
+        if next(indices) <= fault_index:
+            break
+    assert fault_index > 10

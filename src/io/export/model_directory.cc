@@ -92,15 +92,41 @@ void ScanRowGroup(parquet::RowGroupReader& group, size_t rank, const std::set<Id
   }
 }
 
+// Returns whether the id column of a part is known to be intact, and has none of `needed_ids`.
+bool LacksAllIds(parquet::ParquetFileReader& reader, Side side, uint32_t part,
+                 const std::set<IdView>& needed_ids) {
+  const auto checksum = reader.metadata()->key_value_metadata()->Get(kPartIdChecksumKey);
+  if (!checksum.ok()) return false;
+  PartSummary summary;
+  for (int group = 0; group < reader.metadata()->num_row_groups(); ++group) {
+    const IdColumn ids = ReadIds(*reader.RowGroup(group)->Column(kIdColumn));
+    for (size_t row = 0; row < ids.size(); ++row) {
+      if (needed_ids.contains(ids[row])) return false;
+    }
+    summary.AddIds(ids);
+  }
+  return *checksum == FormatPartChecksum(summary, side, part);
+}
+
+std::string ReadMetadataText(const std::string& directory) {
+  constexpr int64_t kMaxMetadataFileBytes = 64 << 20;
+  const std::string path = ResolveLocation(directory, {}) + "/" + kMetadataFileName;
+  const auto file = GetValueOrThrow(OpenFileSystem(path).OpenFile(), "no model in " + directory,
+                                    ErrorCode::kNotFound);
+  const int64_t size = GetValueOrThrow(file->GetSize(), path);
+  if (size > kMaxMetadataFileBytes) {
+    throw Error(kInvalid, "{} has {} bytes; the limit is {}", path, size, kMaxMetadataFileBytes);
+  }
+  return GetValueOrThrow(file->Read(size), path)->ToString();
+}
+
 class ModelDirectory : public FactorSource {
  public:
   explicit ModelDirectory(const std::string& location) : directory_(OpenFileSystem(location)) {
     const std::string path = directory_.location + "/" + kMetadataFileName;
-    const auto file = GetValueOrThrow(OpenFileSystem(path).OpenFile(), "no model in " + location,
-                                      ErrorCode::kNotFound);
-    const auto text = GetValueOrThrow(file->Read(GetValueOrThrow(file->GetSize(), path)), path);
+    const std::string text = ReadMetadataText(location);
     try {
-      SetMetadata(ParseJsonText(std::string_view(*text)));
+      SetMetadata(ParseJsonText(text));
     } catch (const std::exception& error) {
       throw Error(kInvalid, "invalid {}: {}", path, error.what());
     }
@@ -108,6 +134,7 @@ class ModelDirectory : public FactorSource {
       throw Error(kInvalid, "invalid {}: grid_size is {}", path, GetPartCount());
     }
     CreateShardHeader(GetMetadata());  // Validates the rank.
+    VerifyMetadataChecksum(GetMetadata());
   }
 
   void ScanPart(Side side, uint32_t part, const std::set<IdView>& needed_ids,
@@ -115,11 +142,14 @@ class ModelDirectory : public FactorSource {
     const std::string path = directory_.path + "/" + FindPartPath(GetMetadata(), side, part);
     try {
       const auto reader = OpenPart(path);
-      const bool verifies_checksum = needed_ids.empty() && HasChecksum(GetMetadata());
+      const bool verifies_checksum = HasChecksum(GetMetadata());
+      if (!needed_ids.empty() && LacksAllIds(*reader, side, part, needed_ids)) return;
+      // The checksum covers the whole part, so no row is skipped.
+      const std::set<IdView> no_filter;
       PartSummary summary;
       for (int group = 0; group < reader->metadata()->num_row_groups(); ++group) {
-        ScanRowGroup(*reader->RowGroup(group), GetInfo().rank, needed_ids,
-                     [&](const FactorBatch& batch) {
+        ScanRowGroup(*reader->RowGroup(group), GetInfo().rank,
+                     verifies_checksum ? no_filter : needed_ids, [&](const FactorBatch& batch) {
                        if (verifies_checksum) summary.AddRows(batch);
                        visit(batch);
                      });
@@ -167,8 +197,15 @@ std::string plugin::FindModelDirectory(const std::string& location) {
   // s3:ListBucket. The read of model.json reports a real one.
   if (!OpenFileSystem(latest_path).OpenFile().ok()) return location;
   // Only the name is used, so that a root can be copied or mounted elsewhere.
-  const std::string path = LatestVersion::Parse(ReadWholeFile(latest_path), latest_path).path;
-  return root + "/" + path.substr(path.rfind('/') + 1);
+  const LatestVersion latest = LatestVersion::Parse(ReadWholeFile(latest_path), latest_path);
+  std::string directory = root + "/" + latest.path.substr(latest.path.rfind('/') + 1);
+  const Json metadata = ParseJsonText(ReadMetadataText(directory), /*allow_exceptions=*/false);
+  // Opening the directory reports a malformed model.json.
+  if (metadata.contains("digest") && metadata["digest"] != latest.digest) {
+    throw Error(ErrorCode::kCorruption, "{} names the digest {}, but {} holds another model",
+                latest_path, latest.digest, directory);
+  }
+  return directory;
 }
 
 std::unique_ptr<FactorSource> plugin::OpenModelDirectory(const std::string& location) {

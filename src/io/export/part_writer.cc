@@ -87,9 +87,12 @@ class PartWriter {
     for (size_t first = 0; first < row_count; first += group_rows) {
       WriteRowGroup(first, std::min(group_rows, row_count - first), *file->AppendRowGroup());
     }
+    PartSummary id_summary;
+    id_summary.AddIds(shard_.GetTable(side_).ids);
     const auto footer =
-        arrow::key_value_metadata({kPartDigestKey, kPartChecksumKey},
-                                  {model_digest, FormatPartChecksum(summary_, side_, stripe)});
+        arrow::key_value_metadata({kPartDigestKey, kPartChecksumKey, kPartIdChecksumKey},
+                                  {model_digest, FormatPartChecksum(summary_, side_, stripe),
+                                   FormatPartChecksum(id_summary, side_, stripe)});
     parquet::WriteFileMetaData(*file->Finish(footer), sink_.get());
   }
 

@@ -15,6 +15,8 @@ namespace dsgd {
 inline constexpr const char* kPartDigestKey = "dsgd.digest";
 // The key of FormatPartChecksum.
 inline constexpr const char* kPartChecksumKey = "dsgd.checksum";
+// The key of FormatPartChecksum for the ids alone, since release 0.5.0.
+inline constexpr const char* kPartIdChecksumKey = "dsgd.id_checksum";
 
 // These implement the methods of ModelOutput. `sink` stays open. The memory of the first does not
 // depend on the number of rows.
