@@ -36,7 +36,8 @@ struct ExportIdentity {
   std::string digest;  // Empty if the model is not trained yet.
   ExportShard shard;
   OutputKind kind = OutputKind::kModel;
-  size_t top_k = 0;  // Of a ranking table.
+  size_t top_k = 0;   // Of a ranking table.
+  std::string query;  // The model and all other options that determine the rows of a ranking table.
 };
 
 struct RankingTableSchema {
@@ -68,6 +69,10 @@ class ModelOutput {
 
   // Discards what was written but not committed.
   virtual ~ModelOutput() = default;
+
+  // Announces the content of model.json, before the first WriteModelPart. Throws kConflict if an S3
+  // prefix holds, or is reserved for, other content.
+  virtual void PrepareModel(const Json& /*metadata*/) {}
 
   // Each of these writes one durable Parquet file, whose bytes are a function of the arguments.
   // Thread-safe. A ranking part holds each batch that `produce_batches` passes to its argument.

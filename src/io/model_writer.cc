@@ -25,6 +25,9 @@ std::string FormatMetadataFile(const Json& metadata) {
 void WriteModel(const Json& metadata, uint32_t stripe_count, const ShardLoader& load_shard,
                 ExportShard selection, Executor& executor, ModelOutput& output) {
   const ModelInfo model = ModelInfo::Parse(metadata);
+  Json content = metadata;
+  if (selection.count > 1) content["shard"] = selection.ToJson();
+  output.PrepareModel(content);
   const auto write_parts = [&](const Shard& shard, uint32_t stripe) {
     RunParallelFor(executor, 2, [&](size_t index) {
       output.WriteModelPart(stripe, shard, static_cast<Side>(index), model);
@@ -39,8 +42,6 @@ void WriteModel(const Json& metadata, uint32_t stripe_count, const ShardLoader& 
       write_parts(Shard::Decode(load_shard(stripe)), stripe);
     });
   }
-  Json content = metadata;
-  if (selection.count > 1) content["shard"] = selection.ToJson();
   output.Commit(FormatMetadataFile(content));
 }
 

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/json.h"
 #include "io/factor_source.h"
@@ -26,6 +27,7 @@ struct Publication {
   uint64_t version = 0;
   uint64_t last_version = 0;   // The highest number that the cluster has given to `model`.
   uint64_t keep_versions = 0;  // Under a versioned location; 0 keeps all.
+  std::string cluster_id;
 };
 
 // One attempt to write a model. Any process may make any call, in the order Prepare, WriteStripe
@@ -50,8 +52,9 @@ class SharedOutput {
   virtual void WriteRankingPart(uint32_t stripe, const RankingTableSchema& schema,
                                 const RankingProducer& produce_batches) = 0;
   // Checks that every part exists, and makes the model visible. Under a versioned location, it
-  // then updates latest.json and deletes the versions that are not retained.
-  virtual void Commit() = 0;
+  // then updates latest.json and deletes the versions that are not retained. Once the model is
+  // visible, a failure to delete something is no error: it is returned as a warning.
+  virtual std::vector<std::string> Commit() = 0;
   // Fences this attempt and removes its files from a local directory. Parts on S3 stay.
   virtual void Discard() = 0;
 };

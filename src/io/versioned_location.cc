@@ -14,7 +14,7 @@ namespace dsgd {
 constexpr std::string_view kPlaceholder = "{version}";
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LatestVersion, model, version, digest, path,
-                                   first_retained_version)
+                                   first_retained_version, cluster_id, directories)
 
 std::optional<VersionedLocation> VersionedLocation::Parse(std::string_view location) {
   const size_t index = location.find(kPlaceholder);
@@ -33,7 +33,11 @@ std::optional<VersionedLocation> VersionedLocation::Parse(std::string_view locat
 }
 
 std::string VersionedLocation::GetLocation(uint64_t version) const {
-  return fmt::format("{}/{}{}{}", root, name_prefix, version, name_suffix);
+  return root + "/" + GetName(version);
+}
+
+std::string VersionedLocation::GetName(uint64_t version) const {
+  return fmt::format("{}{}{}", name_prefix, version, name_suffix);
 }
 
 std::optional<uint64_t> VersionedLocation::ParseName(std::string_view name) const {
@@ -50,7 +54,9 @@ std::string ExpandVersion(std::string_view location, uint64_t version) {
 
 LatestVersion LatestVersion::Parse(const std::string& text, const std::string& location) {
   try {
-    return ParseJsonText(text);
+    Json content = {{"cluster_id", ""}, {"directories", Json::object()}};
+    content.update(ParseJsonText(text));
+    return content;
   } catch (const Json::exception&) {
     throw Error(ErrorCode::kConflict, "{} is damaged or was not written by dsgd", location);
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -14,6 +15,7 @@ struct VersionedLocation {
   static std::optional<VersionedLocation> Parse(std::string_view location);
 
   std::string GetLocation(uint64_t version) const;
+  std::string GetName(uint64_t version) const;
   // Returns the version whose directory in `root` is `name`, if there is one.
   std::optional<uint64_t> ParseName(std::string_view name) const;
 
@@ -37,6 +39,10 @@ struct LatestVersion {
   std::string path;
   // Lower versions are deleted from the root and never published to it again. It only increases.
   uint64_t first_retained_version = 1;
+  // Release 0.4.0 wrote neither of these.
+  std::string cluster_id;
+  // The digest of each directory that `model` of that cluster has published in the root, by name.
+  std::map<std::string, std::string> directories;
 };
 
 }  // namespace dsgd

@@ -1,5 +1,7 @@
 #include "ranking/ranking_table.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <atomic>
 #include <mutex>
@@ -150,8 +152,14 @@ class TableWriter {
 
 RankingTableSummary WriteRankingTable(const FactorSource& model, const RankingTableOptions& options,
                                       Executor& executor) {
+  const std::string query = fmt::format(
+      "{} {} {} {} {}", model.GetInfo().digest, GetSideName(options.side),
+      options.selected_ids.value_or(std::vector<std::string>()), options.query.excluded_ids,
+      Json{model.GetInfo().global_bias, options.rated_input}.dump(-1, ' ', false,
+                                                                  Json::error_handler_t::replace));
   const auto output = ModelOutput::Open(
-      options.output, {.kind = OutputKind::kRankingTable, .top_k = options.query.top_k});
+      options.output,
+      {.kind = OutputKind::kRankingTable, .top_k = options.query.top_k, .query = query});
   const auto rated_source =
       options.rated_input.inputs.empty()
           ? nullptr

@@ -67,32 +67,33 @@ def deny_commit(method, path):
     return make_error_reply(403, "AccessDenied") if is_commit else deny_deletion(method, path)
 
 
-def test_an_interrupted_export_is_replaced_by_another_version(server, cluster, expected_files):
+def test_an_interrupted_export_reserves_its_prefix(server, cluster, expected_files):
     prefix = f"{server.bucket}/replaced"
     with run_proxy(server, deny_commit) as environment:
-        run_export(cluster, environment, 2, f"s3://{prefix}", expected_exit_code=1)
-    assert len(read_files(prefix, server.file_system)) == len(expected_files) - 1
+        run_export(cluster, environment, 1, f"s3://{prefix}", expected_exit_code=1)
+    files = read_files(prefix, server.file_system)
+    result = run_export(
+        cluster, server.make_environment(), 2, f"s3://{prefix}", expected_exit_code=1
+    )
+    assert "unfinished publication or export" in result.stderr
+    assert read_files(prefix, server.file_system) == files
     run_export(cluster, server.make_environment(), 1, f"s3://{prefix}")
     assert read_files(prefix, server.file_system) == expected_files
+
+
+def read_model_files(prefix, server):
+    """Omits the claim, which stays without s3:DeleteObject."""
+    files = read_files(prefix, server.file_system)
+    return {path: content for path, content in files.items() if "/.dsgd-claim-" not in path}
 
 
 def test_an_interrupted_export_is_completed_without_deleting(server, cluster, expected_files):
     prefix = f"{server.bucket}/interrupted"
     with run_proxy(server, deny_commit) as environment:
         run_export(cluster, environment, 1, f"s3://{prefix}", expected_exit_code=1)
-    assert read_files(prefix, server.file_system).keys() == expected_files.keys() - {"/model.json"}
+    assert read_model_files(prefix, server).keys() == expected_files.keys() - {"/model.json"}
     with run_proxy(server, deny_deletion) as environment:
         run_export(cluster, environment, 1, f"s3://{prefix}")
         run_export(cluster, environment, 1, f"s3://{prefix}-shard", "--shard", "1/2")
         run_dsgd("train", *JOB, "--output", f"s3://{prefix}-trained", env=environment)
-    assert read_files(prefix, server.file_system) == expected_files
-
-
-def test_names_the_permission_that_a_stale_part_needs(server, cluster):
-    server.put_object("stale/users.parquet/part-09999.parquet", b"of an interrupted export")
-    with run_proxy(server, deny_deletion) as environment:
-        output = f"s3://{server.bucket}/stale"
-        result = run_export(cluster, environment, 1, output, expected_exit_code=1)
-    assert "part-09999.parquet of an interrupted export" in result.stderr
-    assert "s3:DeleteObject" in result.stderr
-    assert not server.file_system.get_file_info(f"{server.bucket}/stale/model.json").is_file
+    assert read_model_files(prefix, server) == expected_files

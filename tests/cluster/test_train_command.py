@@ -159,7 +159,6 @@ def test_warm_start_in_place_beats_a_cold_start(objective, tmp_path):
 def test_output_on_s3(ratings_path, tmp_path, s3_server):  # noqa: F811
     environment = s3_server.make_environment()
     prefix = f"{s3_server.bucket}/model"
-    s3_server.put_object("model/users.parquet/part-00099.parquet", b"of an interrupted export")
     train = ["train", ratings_path, "--output"]
     run_dsgd(*train, f"s3://{prefix}", env=environment)
     run_dsgd(*train, tmp_path / "local")

@@ -130,9 +130,21 @@ class SimulatedObjectStore : public ObjectStore {
   void RequireWritable(const std::string& path) override {
     RunIntercepted(intercept_, "probe", path, [] {});
   }
-  void CopyObject(const std::string& source, const std::string& target) override {
-    RunIntercepted(intercept_, "copy", target,
-                   [&] { objects.insert_or_assign(target, objects.at(source)); });
+  // An object's content serves as its ETag.
+  std::string ReadEntityTag(const std::string& path) override {
+    return RunIntercepted(intercept_, "stat", path, [&] { return GetContent(path); });
+  }
+  bool CopyObject(const std::string& source, const std::string& target,
+                  const std::optional<std::string>& target_tag) override {
+    const std::string content =
+        RunIntercepted(intercept_, "copy", target, [&] { return objects.at(source); });
+    const auto write_target = [&] {
+      if (target_tag && *target_tag != GetContent(target)) return false;
+      objects.insert_or_assign(target, content);
+      return true;
+    };
+    return target_tag ? RunIntercepted(intercept_, "finish-copy", target, write_target)
+                      : write_target();
   }
   bool RemoveObject(const std::string& path) override {
     RunIntercepted(intercept_, "delete", path, [&] { objects.erase(path); });
@@ -142,6 +154,10 @@ class SimulatedObjectStore : public ObjectStore {
   std::map<std::string, std::string> objects;  // By location.
 
  private:
+  std::string GetContent(const std::string& path) const {
+    return objects.contains(path) ? objects.at(path) : "";
+  }
+
   const OperationInterceptor intercept_;
 };
 

@@ -3,6 +3,7 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <mutex>
 #include <random>
@@ -15,6 +16,7 @@
 #include "io/export/staging_directory.h"
 #include "io/location.h"
 #include "io/model_layout.h"
+#include "io/versioned_location.h"
 
 namespace dsgd {
 namespace {
@@ -99,10 +101,19 @@ class LocalOutput : public FileOutput {
   void Commit(const std::string& metadata_text) override {
     WriteFile(layout_.commit_file, MakeTextWriter(metadata_text));
     layout_.RequireReplaceableTarget(store_, target_);
-    staging_.ReplaceTarget(target_);
+    if (!IsAlreadyAtTarget()) staging_.ReplaceTarget(target_);
   }
 
  private:
+  // Exchanging equal directories would only give a concurrent reader a partial listing.
+  bool IsAlreadyAtTarget() const {
+    const FileSizes files = layout_.ListFiles(store_, staging_.GetOutputPath());
+    return files == layout_.ListFiles(store_, target_) &&
+           std::ranges::all_of(files, [&](const auto& file) {
+             return HaveSameContent(staging_.GetOutputPath() / file.first, target_ / file.first);
+           });
+  }
+
   // Removes what killed processes left. A writer locks its directory while it is still empty.
   void RemoveAbandonedStaging() const {
     std::error_code ignored;
@@ -128,8 +139,9 @@ class LocalOutput : public FileOutput {
   std::optional<DirectoryLock> lock_;
 };
 
-// Writes in place. model.json comes last and marks the model as complete. It works without
-// s3:DeleteObject unless an interrupted export left parts that this one does not overwrite.
+// Writes in place. model.json comes last and marks the model as complete. S3 may execute a request
+// long after its sender has gone, so no part is ever deleted, and a claim reserves the prefix for
+// one content, as for a publication. A delayed write then repeats bytes that are there already.
 class S3Output : public FileOutput {
  public:
   S3Output(std::string location, const ExportIdentity& identity)
@@ -139,21 +151,32 @@ class S3Output : public FileOutput {
       is_repeated_export_ = true;
       return;
     }
-    OutputLayout::RequireUnclaimed(location_, files_, std::nullopt);
+    OutputLayout::RequireDigestInNames(location_, files_, "");
+    if (identity.kind == OutputKind::kRankingTable) SetClaimPrefix(identity.query, identity.top_k);
     store_.RequireWritable(location_);  // A missing bucket or permission fails before training.
-    // Parts without model.json are what an interrupted export left.
-    std::erase_if(files_,
-                  [&](const auto& file) { return store_.RemoveObject(GetPath(file.first)); });
-    if (!files_.empty()) files_ = ListFiles();  // A denial may have followed the deletion itself.
-    for (const auto& [path, size] : files_) stale_paths_.insert(path);
+    for (const auto& [path, size] : files_) {
+      if (!path.starts_with(kClaimPrefix)) stale_paths_.insert(path);
+    }
+  }
+
+  void PrepareModel(const Json& metadata) override {
+    if (is_repeated_export_) {
+      RequireSameMetadata(store_, location_, metadata);
+    } else {
+      SetClaimPrefix(metadata.dump(), 0);
+    }
+    OutputLayout::RequireDigestInNames(location_, files_, metadata.at("digest"));
   }
 
   void WriteFile(const std::string& relative_path, const WriteContent& write_content) override {
     {
       const std::lock_guard lock(mutex_);
       if (is_repeated_export_ && files_.contains(relative_path)) return;
-      // Another writer may have committed a model while this one was trained.
-      if (!has_started_) RequireUnchangedFiles();
+      if (!has_started_) {
+        // Another writer may have committed a model while this one was trained.
+        RequireUnchangedFiles();
+        if (!is_repeated_export_) ClaimPrefix();
+      }
       has_started_ = true;
     }
     const int64_t size = store_.WriteFile(GetPath(relative_path), write_content);
@@ -164,13 +187,17 @@ class S3Output : public FileOutput {
 
   void Commit(const std::string& metadata_text) override {
     RequireUnchangedFiles();
-    if (!stale_paths_.empty()) {
-      throw Error(ErrorCode::kConflict,
-                  "the output {} holds {} of an interrupted export, and removing it needs "
-                  "s3:DeleteObject; grant that or choose a new prefix",
-                  location_, *stale_paths_.begin());
-    }
+    if (!stale_paths_.empty()) throw MakeUnrecordedFileError(location_, *stale_paths_.begin());
     WriteFile(layout_.commit_file, MakeTextWriter(metadata_text));
+    RequireUnchangedFiles();  // Reads the commit back.
+    // A claim has no effect beside the commit file, so a failure to remove it is no error.
+    for (const auto& [path, size] : files_) {
+      try {
+        if (path.starts_with(kClaimPrefix)) store_.RemoveObject(GetPath(path));
+      } catch (const Error& error) {
+        fmt::print(stderr, "warning: {}\n", error.what());
+      }
+    }
   }
 
  private:
@@ -180,7 +207,25 @@ class S3Output : public FileOutput {
 
   FileSizes ListFiles() const { return layout_.ListFiles(store_, location_); }
 
-  // S3 has no lock, but a second writer starts by writing or deleting parts.
+  void SetClaimPrefix(std::string_view content_id, size_t top_k) {
+    claim_prefix_ = FormatClaimPrefix(content_id, top_k);
+    OutputLayout::RequireUnclaimed(location_, files_, claim_prefix_);
+  }
+
+  // Of two writers that each write a claim and then list, at least one sees the other's.
+  void ClaimPrefix() {
+    const std::string path = claim_prefix_ + "export";
+    const bool is_new = !files_.contains(path);
+    files_[path] = store_.WriteFile(GetPath(path), MakeTextWriter(""));
+    try {
+      RequireUnchangedFiles();
+    } catch (const Error&) {
+      if (is_new) store_.RemoveObject(GetPath(path));
+      throw;
+    }
+  }
+
+  // S3 has no lock, but a second writer starts by writing a claim.
   void RequireUnchangedFiles() const {
     if (ListFiles() != files_) {
       throw Error(ErrorCode::kConflict,
@@ -193,9 +238,10 @@ class S3Output : public FileOutput {
   ObjectStore& store_ = ObjectStore::GetDefault();
   const std::string location_;
   bool is_repeated_export_ = false;
-  std::mutex mutex_;  // Guards the fields below.
-  FileSizes files_;   // What the prefix should hold.
-  std::set<std::string> stale_paths_;
+  std::string claim_prefix_;
+  std::mutex mutex_;                   // Guards the fields below.
+  FileSizes files_;                    // What the prefix should hold.
+  std::set<std::string> stale_paths_;  // Of an interrupted export, and not yet overwritten.
   bool has_started_ = false;
 };
 
@@ -203,6 +249,12 @@ class S3Output : public FileOutput {
 
 std::unique_ptr<ModelOutput> plugin::OpenModelOutput(const std::string& location,
                                                      const ExportIdentity& identity) {
+  if (VersionedLocation::Parse(location)) {
+    throw Error(ErrorCode::kInvalidArgument,
+                "--output is {}, but only a publication expands {{version}}; name a directory, or "
+                "use `dsgd model publish`",
+                location);
+  }
   const std::string resolved = ResolveLocation(location, {});
   if (IsS3Location(resolved)) return std::make_unique<S3Output>(resolved, identity);
   return std::make_unique<LocalOutput>(resolved, identity);

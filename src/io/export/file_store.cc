@@ -2,13 +2,16 @@
 
 #include <arrow/io/file.h>
 #include <arrow/util/io_util.h>
+#include <arrow/util/key_value_metadata.h>
 #include <fcntl.h>
 #include <unistd.h>
 
 #include <cstdio>
 #include <filesystem>
+#include <fstream>
 
 #include "io/sources/file_system.h"
+#include "io/sources/s3_http_client.h"
 #include "storage/disk.h"
 
 namespace dsgd {
@@ -60,9 +63,27 @@ class S3Store : public ObjectStore {
     AbortStream(*stream);
   }
 
-  void CopyObject(const std::string& source, const std::string& target) override {
+  std::string ReadEntityTag(const std::string& location) override {
+    const auto file = OpenFileSystem(location).OpenFile();
+    if (arrow::internal::ErrnoFromStatus(file.status()) == ENOENT) return "";
+    ThrowIfRefused(file.status(), location);
+    return GetValueOrThrow(GetValueOrThrow((*file)->ReadMetadata(), location)->Get("ETag"),
+                           location);
+  }
+
+  bool CopyObject(const std::string& source, const std::string& target,
+                  const std::optional<std::string>& target_tag) override {
     const FileSystemPath file = OpenFileSystem(source);
-    ThrowIfRefused(file.file_system->CopyFile(file.path, OpenFileSystem(target).path), target);
+    const arrow::Status status = [&] {
+      const ReleaseHandle precondition = target_tag ? SetS3CopyPrecondition(*target_tag) : nullptr;
+      return file.file_system->CopyFile(file.path, OpenFileSystem(target).path);
+    }();
+    if (status.message().find("HTTP status 412") != std::string::npos) return false;
+    if (target_tag && status.message().find("HTTP status 501") != std::string::npos) {
+      return CopyObject(source, target, std::nullopt);  // The server has no conditional copy.
+    }
+    ThrowIfRefused(status, target);
+    return true;
   }
 
   bool RemoveObject(const std::string& location) override {
@@ -89,6 +110,20 @@ WriteContent MakeTextWriter(std::string text) {
   return [text = std::move(text)](const auto& sink) {
     ThrowIfFailed(sink->Write(text), "cannot write the metadata");
   };
+}
+
+bool HaveSameContent(const std::string& first_path, const std::string& second_path) {
+  constexpr std::streamsize kBlockBytes = 1 << 20;
+  std::ifstream first(first_path, std::ios::binary);
+  std::ifstream second(second_path, std::ios::binary);
+  std::string first_block(kBlockBytes, '\0');
+  std::string second_block = first_block;
+  while (first && second) {
+    first.read(first_block.data(), kBlockBytes);
+    second.read(second_block.data(), kBlockBytes);
+    if (first.gcount() != second.gcount() || first_block != second_block) return false;
+  }
+  return first.eof() && second.eof();
 }
 
 std::string FileStore::ReadFile(const std::string& location) { return ReadWholeFile(location); }

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,9 @@ namespace dsgd {
 using WriteContent = std::function<void(const std::shared_ptr<arrow::io::OutputStream>&)>;
 
 WriteContent MakeTextWriter(std::string text);
+
+// Returns whether two local files can be read and have equal bytes.
+bool HaveSameContent(const std::string& first_path, const std::string& second_path);
 
 struct StoredEntry {
   std::string relative_path;
@@ -68,8 +72,12 @@ class ObjectStore : public FileStore {
  public:
   static ObjectStore& GetDefault();
 
-  // Fails if `source` is missing when the server receives the request.
-  virtual void CopyObject(const std::string& source, const std::string& target) = 0;
+  // Returns the ETag of an object, or "" if it is missing.
+  virtual std::string ReadEntityTag(const std::string& location) = 0;
+  // Fails if `source` is missing when the server receives the request. Returns false, without
+  // copying, if `target_tag` is set and is not ReadEntityTag(target) when the server writes.
+  virtual bool CopyObject(const std::string& source, const std::string& target,
+                          const std::optional<std::string>& target_tag) = 0;
   // Returns false without s3:DeleteObject. A missing object is no error.
   virtual bool RemoveObject(const std::string& location) = 0;
 };

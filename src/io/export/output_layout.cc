@@ -11,6 +11,7 @@
 #include "base/json.h"
 #include "io/model_layout.h"
 #include "io/model_verification.h"
+#include "io/model_writer.h"
 
 namespace dsgd {
 namespace {
@@ -25,6 +26,30 @@ bool IsMountPoint(const fs::path& directory) {
 }
 
 }  // namespace
+
+std::string FormatClaimPrefix(std::string_view content_id, size_t top_k) {
+  return fmt::format("{}{}-top{}-", kClaimPrefix, Digest::Compute(content_id).ToHex(), top_k);
+}
+
+Error MakeUnrecordedFileError(const std::string& location, const std::string& path) {
+  return {ErrorCode::kConflict,
+          "the output {} contains {:?}, which is a file of another program or model; choose "
+          "another output",
+          location, path};
+}
+
+bool HasSameMetadata(FileStore& store, const std::string& location, const Json& metadata) {
+  return ParseJsonText(store.ReadFile(location + "/" + kMetadataFileName),
+                       /*allow_exceptions=*/false) == ParseJsonText(FormatMetadataFile(metadata));
+}
+
+void RequireSameMetadata(FileStore& store, const std::string& location, const Json& metadata) {
+  if (HasSameMetadata(store, location, metadata)) return;
+  throw Error(ErrorCode::kConflict,
+              "the output {} already holds a model with the same digest but another {}; choose a "
+              "new location",
+              location, kMetadataFileName);
+}
 
 void OutputLayout::RequireReplaceableTarget(FileStore& store, const fs::path& target) const {
   if (!fs::exists(target)) return;
@@ -42,9 +67,12 @@ void OutputLayout::RequireReplaceableTarget(FileStore& store, const fs::path& ta
   if (files.contains(metadata_file)) {
     const Json metadata =
         ParseJsonText(store.ReadFile(target / metadata_file), /*allow_exceptions=*/false);
-    if (metadata.contains("digest") && metadata.contains(metadata_key)) return;
+    if (metadata.contains("digest") && metadata["digest"].is_string() &&
+        metadata.contains(metadata_key)) {
+      return RequireRecordedFiles(location, files, metadata);
+    }
   } else if (files.empty() || files.contains(commit_file)) {
-    return;
+    return RequireDigestInNames(location, files, "");
   }
   throw Error(ErrorCode::kConflict,
               "the output {} is not empty and has no {} written by dsgd; choose another output",
@@ -68,14 +96,43 @@ void OutputLayout::RequireSameExport(FileStore& store, const std::string& locati
               location, name, difference);
 }
 
+void OutputLayout::RequireRecordedFiles(const std::string& location, const FileSizes& files,
+                                        const Json& metadata) {
+  if (HasChecksum(metadata)) return RequireDigestInNames(location, files, metadata.at("digest"));
+  // Releases before 0.4.0 named a part only after its stripe.
+  const std::regex part_pattern(R"((.*/)?(part|ranking)-(\d{5})\.parquet)");
+  const auto stripe_count =
+      std::max(metadata.value(Json::json_pointer("/dataset/grid_size"), kMaxGridSize),
+               metadata.value(Json::json_pointer("/shard/index"), 0U) + 1);
+  for (const auto& [path, size] : files) {
+    std::smatch match;
+    if (path.ends_with(".parquet") &&
+        !(std::regex_match(path, match, part_pattern) && std::stoul(match[3]) < stripe_count)) {
+      throw MakeUnrecordedFileError(location, path);
+    }
+  }
+}
+
+void OutputLayout::RequireDigestInNames(const std::string& location, const FileSizes& files,
+                                        const std::string& digest) {
+  const std::regex digest_pattern(R"(-\d{5,}-([0-9a-f]{16})[-.])");
+  for (const auto& [path, size] : files) {
+    std::smatch match;
+    if (path.ends_with(".parquet") && !(std::regex_search(path, match, digest_pattern) &&
+                                        (digest.empty() || digest.starts_with(match.str(1))))) {
+      throw MakeUnrecordedFileError(location, path);
+    }
+  }
+}
+
 void OutputLayout::RequireUnclaimed(const std::string& location, const FileSizes& files,
                                     const std::optional<std::string>& own_claim_prefix) {
   for (const auto& [path, size] : files) {
     if (!path.starts_with(kClaimPrefix)) continue;
     if (own_claim_prefix && path.starts_with(*own_claim_prefix)) continue;
     throw Error(ErrorCode::kConflict,
-                "the output {} holds an unfinished publication of another model or top-k, whose "
-                "workers may still write there; repeat that publication or choose a new location",
+                "the output {} holds an unfinished publication or export of other content, whose "
+                "writes may still arrive; repeat that command or choose a new location",
                 location);
   }
 }
@@ -104,7 +161,7 @@ OutputLayout CreateLayout(OutputKind kind) {
             .commit_file = kRankingMarkerName,
             .metadata_file = "_table.json",
             .metadata_key = "top_k",
-            .file_pattern = ranking_part};
+            .file_pattern = R"(\.dsgd-claim-[^/]+|)" + ranking_part};
   }
   return {.name = "model",
           .commit_file = kMetadataFileName,

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/error.h"
 #include "io/export/file_store.h"
 #include "io/model_output.h"
 
@@ -14,8 +15,14 @@ namespace dsgd {
 
 using FileSizes = std::map<std::string, int64_t>;  // By relative path.
 
-// Starts the name of an object that reserves an S3 prefix for an unfinished publication.
+// Starts the name of an object that reserves an S3 prefix for an unfinished output.
 inline constexpr const char* kClaimPrefix = ".dsgd-claim-";
+
+// Returns the start of the claims of all writers whose bytes `content_id` and `top_k` determine.
+std::string FormatClaimPrefix(std::string_view content_id, size_t top_k);
+
+// Returns the error for a file that has the name of a part, but that no record attributes to dsgd.
+Error MakeUnrecordedFileError(const std::string& location, const std::string& path);
 
 // The Require methods throw kConflict.
 struct OutputLayout {
@@ -24,6 +31,12 @@ struct OutputLayout {
   // Throws unless the metadata file at `location` has `identity`.
   void RequireSameExport(FileStore& store, const std::string& location,
                          const ExportIdentity& identity) const;
+  // Throws unless each part among `files` belongs to the output that `metadata` describes.
+  static void RequireRecordedFiles(const std::string& location, const FileSizes& files,
+                                   const Json& metadata);
+  // Throws unless each part among `files` is named after `digest`, or after any if that is empty.
+  static void RequireDigestInNames(const std::string& location, const FileSizes& files,
+                                   const std::string& digest);
   // Throws if `files` have a claim whose name does not start with `own_claim_prefix`, if given.
   static void RequireUnclaimed(const std::string& location, const FileSizes& files,
                                const std::optional<std::string>& own_claim_prefix);
@@ -41,5 +54,11 @@ struct OutputLayout {
 };
 
 OutputLayout CreateLayout(OutputKind kind);
+
+// Returns whether the model.json in `location`, which must exist, is that of `metadata`. The digest
+// alone does not show this, since it covers only the shards.
+bool HasSameMetadata(FileStore& store, const std::string& location, const Json& metadata);
+// Throws kConflict unless HasSameMetadata.
+void RequireSameMetadata(FileStore& store, const std::string& location, const Json& metadata);
 
 }  // namespace dsgd

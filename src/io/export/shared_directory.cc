@@ -29,7 +29,7 @@ class SharedDirectory : public SharedFileOutput {
     if (!root_) return;
     root_->RequireAcceptance();
     if (store_.HasFile(fs::path(target_) / kMetadataFileName)) {
-      layout_.RequireSameExport(store_, target_, identity_);
+      RequireSameModel(store_, layout_.ListFiles(store_, target_));
     }
   }
 
@@ -44,23 +44,34 @@ class SharedDirectory : public SharedFileOutput {
     }
   }
 
-  void Commit() override {
+  std::vector<std::string> Commit() override {
     CompleteTables(layout_.ListFiles(store_, staging_.GetOutputPath()));
     WriteFile(kMetadataFileName, MakeTextWriter(FormatMetadataFile(publication_.metadata)));
     Check();
-    staging_.ReplaceTarget(target_);
+    if (HasPublishedModel() && ListForeignPaths(layout_.ListFiles(store_, target_)).empty()) {
+      staging_.CompleteTarget(target_);
+    } else {
+      staging_.ReplaceTarget(target_);
+    }
     if (root_) {
       WriteAndRename(root_->GetLatestPath(), MakeTextWriter(root_->FormatNextLatest()));
       store_.SyncDirectory(parent_);
+    }
+    std::vector<std::string> warnings;
+    RunCleanup(warnings, [&] {
+      if (!root_) return;
       for (const std::string& directory : root_->ListExpiredDirectories()) {
         staging_.RetireDirectory(directory);
       }
-    }
-    // A later attempt would have fenced this one, so greater ids are those of a lost cluster.
-    for (const std::string& name : ListStagingNames()) {
-      if (IsOfLaterAttempt(name)) staging_.RetireDirectory(parent_ / name);
-    }
-    Discard();
+    });
+    RunCleanup(warnings, [&] {
+      // A later attempt would have fenced this one, so greater ids are those of a lost cluster.
+      for (const std::string& name : ListStagingNames()) {
+        if (IsOfLaterAttempt(name)) staging_.RetireDirectory(parent_ / name);
+      }
+      Discard();
+    });
+    return warnings;
   }
 
   // It lists again, since a delayed attempt may have renamed a directory in order to remove it.
@@ -96,8 +107,20 @@ class SharedDirectory : public SharedFileOutput {
     return name.substr(id_index) > publication_.attempt_id;
   }
 
+  bool HasPublishedModel() const {
+    return store_.HasFile(fs::path(target_) / kMetadataFileName) &&
+           HasSameMetadata(store_, target_, publication_.metadata);
+  }
+
+  // Each writer compares its own parts with published ones, since Commit could not read them all.
   void WriteFile(const std::string& relative_path, const WriteContent& write_content) override {
-    WriteAndRename(staging_.GetOutputPath() / relative_path, write_content);
+    const fs::path path = staging_.GetOutputPath() / relative_path;
+    WriteAndRename(path, write_content);
+    const fs::path published_path = fs::path(target_) / relative_path;
+    if (relative_path != kMetadataFileName && store_.HasFile(published_path) &&
+        !HaveSameContent(path, published_path)) {
+      store_.WriteFile(staging_.GetDifferenceMarkerPath(relative_path), MakeTextWriter(""));
+    }
   }
 
   void WriteAndRename(const fs::path& path, const WriteContent& write_content) {

@@ -60,6 +60,41 @@ std::string SharedFileOutput::GetRankingMarkerPath() {
   return fmt::format("{}/{}", kRecommendationsName, kRankingMarkerName);
 }
 
+std::vector<std::string> SharedFileOutput::ListForeignPaths(const FileSizes& files) const {
+  std::set<std::string> own_paths = ListPartPaths();
+  own_paths.insert(kMetadataFileName);
+  if (publication_.top_k > 0) own_paths.insert(GetRankingMarkerPath());
+  std::vector<std::string> paths;
+  for (const auto& [path, size] : files) {
+    if (!own_paths.contains(path) && !path.starts_with(kClaimPrefix)) paths.push_back(path);
+  }
+  return paths;
+}
+
+void SharedFileOutput::RequireSameModel(FileStore& store, const FileSizes& files) const {
+  layout_.RequireSameExport(store, target_, identity_);
+  RequireSameMetadata(store, target_, publication_.metadata);
+  OutputLayout::RequireDigestInNames(target_, files, identity_.digest);
+  if (!ListForeignPaths(files).empty()) throw MakeOtherTopKError();
+}
+
+Error SharedFileOutput::MakeOtherTopKError() const {
+  return {ErrorCode::kConflict,
+          "the output {} already holds this model with another top-k; pass the same --top-k or "
+          "choose a new location",
+          target_};
+}
+
+void SharedFileOutput::RunCleanup(std::vector<std::string>& warnings,
+                                  const std::function<void()>& step) {
+  try {
+    step();
+  } catch (const std::exception& error) {
+    warnings.push_back(
+        fmt::format("the model is published, but obsolete files remain: {}", error.what()));
+  }
+}
+
 void SharedFileOutput::CompleteTables(const FileSizes& files) {
   for (const std::string& path : ListPartPaths()) {
     if (!files.contains(path)) throw Error(ErrorCode::kIo, "{} was written but is missing", path);

@@ -32,6 +32,14 @@ class SharedFileOutput : public SharedOutput {
 
   std::set<std::string> ListPartPaths() const;
   static std::string GetRankingMarkerPath();
+  // Returns those of `files` that are in a table but not of this publication.
+  std::vector<std::string> ListForeignPaths(const FileSizes& files) const;
+  // Throws kConflict unless the target, which has `files` and is never replaced, holds this model
+  // and no file that this publication lacks.
+  void RequireSameModel(FileStore& store, const FileSizes& files) const;
+  Error MakeOtherTopKError() const;
+  // Runs a step that follows the commit point. Its error is added to `warnings`.
+  static void RunCleanup(std::vector<std::string>& warnings, const std::function<void()>& step);
   // Throws unless `files` have every part. Then only model.json remains to be written.
   void CompleteTables(const FileSizes& files);
 

@@ -3,7 +3,7 @@
 // The write of a part cannot be fenced, so a prefix only ever takes one content: a claim reserves
 // it until model.json exists. A delayed write then repeats bytes that are there already.
 // latest.json is the only object that changes. It is copied from a staged object, which Prepare
-// writes and the next attempt deletes.
+// writes and the next attempt deletes, and only if it still has the ETag that Commit has read.
 #include "base/error.h"
 #include "io/export/shared_file_output.h"
 #include "io/model_layout.h"
@@ -34,24 +34,31 @@ class SharedPrefix : public SharedFileOutput {
     if (root_) store_.WriteFile(GetStagedLatestPath(), MakeTextWriter(root_->FormatNextLatest()));
   }
 
-  void Commit() override {
+  std::vector<std::string> Commit() override {
     const FileSizes files = layout_.ListFiles(store_, target_);
     if (!ListForeignPaths(files).empty()) {
       throw Error(ErrorCode::kConflict, "another process has written parts to {}", target_);
     }
     CompleteTables(files);
     if (!files.contains(kMetadataFileName)) WriteMetadata();
-    // A claim that cannot be removed has no effect beside model.json.
-    for (const auto& [path, size] : files) {
-      if (path.starts_with(kClaimPrefix)) store_.RemoveObject(GetPath(path));
+    if (!layout_.ListFiles(store_, target_).contains(kMetadataFileName)) {
+      throw Error(ErrorCode::kIo, "{} was written but is missing", GetPath(kMetadataFileName));
     }
-    if (!root_) return;
-    store_.CopyObject(GetStagedLatestPath(), root_->GetLatestPath());
-    Discard();
-    for (const std::string& directory : root_->ListExpiredDirectories()) {
-      RemoveObject(directory + "/" + kMetadataFileName);
-      store_.RemoveTree(directory);
-    }
+    if (root_) UpdateLatest();
+    std::vector<std::string> warnings;
+    RunCleanup(warnings, [&] {
+      // A claim that cannot be removed has no effect beside model.json.
+      for (const auto& [path, size] : files) {
+        if (path.starts_with(kClaimPrefix)) store_.RemoveObject(GetPath(path));
+      }
+      if (!root_) return;
+      Discard();
+      for (const std::string& directory : root_->ListExpiredDirectories()) {
+        RemoveObject(directory + "/" + kMetadataFileName);
+        store_.RemoveTree(directory);
+      }
+    });
+    return warnings;
   }
 
   void Discard() override {
@@ -77,8 +84,7 @@ class SharedPrefix : public SharedFileOutput {
 
   // All attempts that write the same bytes share it.
   std::string GetClaimPrefix() const {
-    return fmt::format("{}{}-top{}-", kClaimPrefix,
-                       Digest::Compute(publication_.metadata.dump()).ToHex(), publication_.top_k);
+    return FormatClaimPrefix(publication_.metadata.dump(), publication_.top_k);
   }
 
   std::string GetClaimPath() const { return GetPath(GetClaimPrefix() + publication_.attempt_id); }
@@ -88,38 +94,26 @@ class SharedPrefix : public SharedFileOutput {
     FileSizes files = layout_.ListFiles(store_, target_);
     if (!files.contains(kMetadataFileName)) {
       OutputLayout::RequireUnclaimed(target_, files, GetClaimPrefix());
+      if (files.empty()) return files;
+      if (identity_.digest.empty()) throw MakeUnrecordedFileError(target_, files.begin()->first);
+      if (const auto paths = ListForeignPaths(files); !paths.empty()) {
+        throw MakeUnrecordedFileError(target_, paths.front());
+      }
       return files;
     }
-    layout_.RequireSameExport(store_, target_, identity_);
-    if (files.contains(GetRankingMarkerPath()) != (publication_.top_k > 0) ||
-        !ListForeignPaths(files).empty()) {
-      throw Error(ErrorCode::kConflict,
-                  "the output {} already holds this model with another top-k; choose a new prefix",
-                  target_);
+    RequireSameModel(store_, files);
+    // A table cannot be added atomically.
+    if (publication_.top_k > 0 && !files.contains(GetRankingMarkerPath())) {
+      throw MakeOtherTopKError();
     }
     return files;
   }
 
-  // Returns those of `files` that are in a table but not of this publication.
-  std::vector<std::string> ListForeignPaths(const FileSizes& files) const {
-    std::set<std::string> own_paths = ListPartPaths();
-    own_paths.insert(kMetadataFileName);
-    if (publication_.top_k > 0) own_paths.insert(GetRankingMarkerPath());
-    std::vector<std::string> paths;
-    for (const auto& [path, size] : files) {
-      if (!own_paths.contains(path) && !path.starts_with(kClaimPrefix)) paths.push_back(path);
-    }
-    return paths;
-  }
-
-  // Of two writers that each write a claim and then list, at least one sees the other's. Foreign
-  // parts without a claim are those of an interrupted export.
+  // Of two writers that each write a claim and then list, at least one sees the other's.
   void ClaimPrefix() {
     store_.WriteFile(GetClaimPath(), MakeTextWriter(FormatMetadataFile(publication_.metadata)));
     try {
-      const FileSizes files = ListOwnFiles();
-      for (const std::string& path : ListForeignPaths(files)) RemoveObject(GetPath(path));
-      if (files.contains(kMetadataFileName)) store_.RemoveObject(GetClaimPath());
+      if (ListOwnFiles().contains(kMetadataFileName)) store_.RemoveObject(GetClaimPath());
     } catch (const Error&) {
       store_.RemoveObject(GetClaimPath());
       throw;
@@ -129,8 +123,26 @@ class SharedPrefix : public SharedFileOutput {
   // Retention may delete a version's prefix, and a delayed copy then fails. Elsewhere a write is as
   // safe, and needs no s3:GetObject.
   void WriteMetadata() {
-    if (root_) return store_.CopyObject(GetClaimPath(), GetPath(kMetadataFileName));
-    WriteFile(kMetadataFileName, MakeTextWriter(FormatMetadataFile(publication_.metadata)));
+    if (root_) {
+      store_.CopyObject(GetClaimPath(), GetPath(kMetadataFileName), std::nullopt);
+    } else {
+      WriteFile(kMetadataFileName, MakeTextWriter(FormatMetadataFile(publication_.metadata)));
+    }
+  }
+
+  // A refused copy is read back, since the repetition of a successful one fails its precondition.
+  void UpdateLatest() {
+    const std::string path = root_->GetLatestPath();
+    const std::string entity_tag = store_.ReadEntityTag(path);
+    root_->RequireAcceptance();
+    const std::string content = root_->FormatNextLatest();
+    // They differ if the delayed copy of an earlier attempt has arrived since Prepare.
+    if (store_.ReadFile(GetStagedLatestPath()) == content &&
+        (store_.CopyObject(GetStagedLatestPath(), path, entity_tag) ||
+         store_.ReadFile(path) == content)) {
+      return;
+    }
+    throw Error(ErrorCode::kIo, "{} changed during the publication", root_->GetDirectory());
   }
 
   void RemoveObject(const std::string& location) {

@@ -1,5 +1,7 @@
 #include "io/export/staging_directory.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 
 namespace dsgd {
@@ -24,6 +26,33 @@ void StagingDirectory::ReplaceTarget(const std::filesystem::path& target) const 
     }
   }
   store_.SyncDirectory(target.parent_path());
+}
+
+void StagingDirectory::CompleteTarget(const std::filesystem::path& target) const {
+  const std::filesystem::path output = GetOutputPath();
+  for (const StoredEntry& table : store_.ListEntries(output, /*is_recursive=*/false)) {
+    if (!table.is_directory) continue;
+    const std::filesystem::path name = table.relative_path;
+    if (!store_.HasFile(target / name)) {
+      store_.SyncDirectory(output / name);
+      store_.RenameEntry(output / name, target / name);
+    }
+    for (const StoredEntry& part : store_.ListEntries(output / name, /*is_recursive=*/false)) {
+      const std::filesystem::path path = name / part.relative_path;
+      if (!store_.HasFile(target / path) || store_.HasFile(GetDifferenceMarkerPath(path))) {
+        store_.RenameEntry(output / path, target / path);
+      }
+    }
+    store_.SyncDirectory(target / name);
+  }
+  store_.SyncDirectory(target);
+  store_.SyncDirectory(target.parent_path());  // The attempt that created it may have crashed.
+  store_.SyncDirectory(output);  // Throws if this writer was fenced, and so listed nothing.
+}
+
+std::filesystem::path StagingDirectory::GetDifferenceMarkerPath(std::string relative_path) const {
+  std::ranges::replace(relative_path, '/', '-');
+  return path_ / ("differs-" + relative_path);
 }
 
 void StagingDirectory::RetireDirectory(const std::filesystem::path& directory) const {

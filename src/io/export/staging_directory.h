@@ -25,6 +25,10 @@ class StagingDirectory {
 
   // Syncs the output and renames it to `target`. Call it once.
   void ReplaceTarget(const std::filesystem::path& target) const;
+  // Like ReplaceTarget, for a `target` with the same model, which readers may be listing. It
+  // renames only the entries that `target` lacks and the files that have a difference marker.
+  void CompleteTarget(const std::filesystem::path& target) const;
+  std::filesystem::path GetDifferenceMarkerPath(std::string relative_path) const;
   // Makes `directory` disappear at once. Remove then deletes its files.
   void RetireDirectory(const std::filesystem::path& directory) const;
   // Fences its writer and any earlier remover, restores a target that an interrupted ReplaceTarget

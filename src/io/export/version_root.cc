@@ -25,7 +25,8 @@ void VersionRoot::RequireAcceptance() const {
   }
   const LatestVersion latest = ReadLatest();
   if (latest.version == 0) return;
-  if (latest.model != publication_.model || latest.version > publication_.last_version) {
+  if (latest.model != publication_.model || latest.version > publication_.last_version ||
+      (!latest.cluster_id.empty() && latest.cluster_id != publication_.cluster_id)) {
     throw Error(ErrorCode::kConflict,
                 "{} names {}@{}, which is not a version of this cluster's model {}; choose a new "
                 "location",
@@ -41,9 +42,18 @@ void VersionRoot::RequireAcceptance() const {
 std::string VersionRoot::FormatNextLatest() const {
   LatestVersion latest = ReadLatest();
   if (publication_.version >= latest.version) {
-    latest = {publication_.model, publication_.version, publication_.metadata.at("digest"),
-              GetTarget(), latest.first_retained_version};
+    latest = {publication_.model, publication_.version,          publication_.metadata.at("digest"),
+              GetTarget(),        latest.first_retained_version, latest.cluster_id,
+              latest.directories};
   }
+  latest.cluster_id = publication_.cluster_id;
+  std::set<std::string> names;
+  for (const StoredEntry& entry : store_.ListEntries(location_.root, /*is_recursive=*/false)) {
+    names.insert(entry.relative_path);
+  }
+  std::erase_if(latest.directories,
+                [&](const auto& entry) { return !names.contains(entry.first); });
+  latest.directories[location_.GetName(publication_.version)] = publication_.metadata.at("digest");
   if (publication_.keep_versions == 0) return latest.Format();
   std::set<uint64_t> versions = ListVersions();
   versions.insert(publication_.version);
@@ -52,7 +62,8 @@ std::string VersionRoot::FormatNextLatest() const {
   for (const uint64_t version : versions | std::views::reverse) {
     const bool is_complete =
         version == publication_.version ||
-        store_.HasFile(location_.GetLocation(version) + "/" + kMetadataFileName);
+        (latest.directories.contains(location_.GetName(version)) &&
+         store_.HasFile(location_.GetLocation(version) + "/" + kMetadataFileName));
     if (!is_complete || ++complete_count < publication_.keep_versions) continue;
     latest.first_retained_version =
         std::max(latest.first_retained_version, std::min(version, publication_.version));
@@ -62,19 +73,42 @@ std::string VersionRoot::FormatNextLatest() const {
 }
 
 std::vector<std::string> VersionRoot::ListExpiredDirectories() const {
-  const uint64_t first_retained_version = ReadLatest().first_retained_version;
-  const OutputLayout layout = CreateLayout(OutputKind::kModel);
+  const LatestVersion latest = ReadLatest();
   std::vector<std::string> directories;
   for (const uint64_t version : ListVersions()) {
-    if (version >= first_retained_version) break;
-    try {
-      layout.ListFiles(store_, location_.GetLocation(version));
+    if (version >= latest.first_retained_version) break;
+    if (HasOnlyPublishedFiles(version, latest))
       directories.push_back(location_.GetLocation(version));
-    } catch (const Error& error) {
-      if (error.GetCode() != ErrorCode::kConflict) throw;
-    }
   }
   return directories;
+}
+
+bool VersionRoot::HasOnlyPublishedFiles(uint64_t version, const LatestVersion& latest) const {
+  const std::string directory = location_.GetLocation(version);
+  const auto read_digest = [&](const std::string& path) {
+    const Json metadata =
+        ParseJsonText(store_.ReadFile(directory + "/" + path), /*allow_exceptions=*/false);
+    const bool has_digest = metadata.contains("digest") && metadata["digest"].is_string();
+    return has_digest ? metadata["digest"].get<std::string>() : "";
+  };
+  try {
+    const FileSizes files = CreateLayout(OutputKind::kModel).ListFiles(store_, directory);
+    const auto record = latest.directories.find(location_.GetName(version));
+    std::string digest = record != latest.directories.end() ? record->second : "";
+    if (files.contains(kMetadataFileName)) {
+      if (digest.empty() || read_digest(kMetadataFileName) != digest) return false;
+    } else {
+      // The record of a publication that failed is its claim. That of an export is empty.
+      for (const auto& [path, size] : files) {
+        if (digest.empty() && path.starts_with(kClaimPrefix)) digest = read_digest(path);
+      }
+    }
+    OutputLayout::RequireDigestInNames(directory, files, digest);
+    return !digest.empty();
+  } catch (const Error& error) {
+    if (error.GetCode() != ErrorCode::kConflict) throw;
+    return false;
+  }
 }
 
 LatestVersion VersionRoot::ReadLatest() const {

@@ -26,7 +26,7 @@ class VersionRoot {
   void RequireAcceptance() const;
   // Returns the content that latest.json takes once the publication's version is complete.
   std::string FormatNextLatest() const;
-  // Returns the directories that latest.json does not retain, except those with other content.
+  // Returns the directories that latest.json does not retain, if they hold only what was published.
   std::vector<std::string> ListExpiredDirectories() const;
 
  private:
@@ -36,6 +36,9 @@ class VersionRoot {
   // Its version is 0 if there is no latest.json.
   LatestVersion ReadLatest() const;
   std::set<uint64_t> ListVersions() const;
+  // Returns whether a record shows that a publication wrote every file in the directory of
+  // `version`.
+  bool HasOnlyPublishedFiles(uint64_t version, const LatestVersion& latest) const;
 
   FileStore& store_;
   const Publication& publication_;

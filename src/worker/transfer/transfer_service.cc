@@ -217,7 +217,7 @@ void TransferService::RunOperation(Operation& operation,
   }
   const auto output = runtime_.open_output(
       {task.location(), task.attempt_id(), metadata, task.top_k(), task.model(), task.version(),
-       task.last_version(), task.keep_versions()},
+       task.last_version(), task.keep_versions(), runtime_.cluster_id},
       roots_);
   if (task.kind() == Task::CHECK) output->Check();
   if (task.kind() == Task::PREPARE) output->Prepare();
@@ -227,7 +227,9 @@ void TransferService::RunOperation(Operation& operation,
   if (task.kind() == Task::RANK_SEGMENT) {
     RunRankingTask(ranking, std::exchange(operation.item_catalog, {}), *output);
   }
-  if (task.kind() == Task::COMMIT) output->Commit();
+  if (task.kind() == Task::COMMIT) {
+    for (const std::string& warning : output->Commit()) operation.result.add_warnings(warning);
+  }
   if (task.kind() == Task::DISCARD) output->Discard();
 }
 

@@ -1,0 +1,250 @@
+"""Outputs delete and overwrite only what dsgd wrote for them, also when S3 requests are delayed."""
+
+import json
+import os
+import types
+import uuid
+from unittest import mock
+
+import pytest
+from support.local_cluster import LocalCluster, run_dsgd
+from support.s3_server import make_error_reply, read_tree, run_proxy, s3_server  # noqa: F401
+
+JOB = ["synthetic:ratings=20000", "--rank", 4, "--epochs", 1, "--grid-size", 2]
+
+
+@pytest.fixture(scope="module")
+def server(s3_server):  # noqa: F811
+    return s3_server
+
+
+@pytest.fixture(scope="module")
+def proxy(server):
+    """Tests replace its `intercept` and `relay`, which are as for run_proxy."""
+    hooks = types.SimpleNamespace(intercept=lambda *_: None, relay=lambda _, forward: forward())
+    with (
+        run_proxy(
+            server, lambda *call: hooks.intercept(*call), relay=lambda *call: hooks.relay(*call)
+        ) as environment,
+        mock.patch.dict(os.environ, environment),
+    ):
+        yield hooks
+
+
+@pytest.fixture(scope="module")
+def cluster(proxy, tmp_path_factory):
+    """Has two versions of the model m."""
+    with LocalCluster(tmp_path_factory.mktemp("cluster"), 1, "--meta-nodes", 1) as cluster:
+        for seed in (1, 2):
+            submit_job(cluster, "m", "--seed", seed)
+        yield cluster
+
+
+@pytest.fixture(params=["local", "s3"])
+def storage(request, server, tmp_path):
+    prefix = uuid.uuid4().hex
+
+    def write_file(path, content):
+        if request.param == "s3":
+            server.put_object(f"{prefix}/{path}", content)
+        else:
+            (tmp_path / "output" / path).parent.mkdir(parents=True, exist_ok=True)
+            (tmp_path / "output" / path).write_bytes(content)
+
+    is_s3 = request.param == "s3"
+    root = f"s3://{server.bucket}/{prefix}" if is_s3 else str(tmp_path / "output")
+    return types.SimpleNamespace(
+        root=root,
+        write_file=write_file,
+        read_files=lambda: server.read_objects(prefix) if is_s3 else read_tree(root),
+    )
+
+
+def submit_job(cluster, model, *options, **run_options):
+    return cluster.run("submit", *JOB, "--model", model, "--wait", *options, **run_options)
+
+
+def publish_version(cluster, version, root, **run_options):
+    arguments = [f"m@{version}", root + "/{version}", "--keep-versions", 1]
+    return cluster.run("model", "publish", *arguments, **run_options)
+
+
+@pytest.mark.parametrize("has_model", [False, True])
+@pytest.mark.parametrize("name", ["part-0.parquet", "part-00000.parquet"])
+def test_an_output_with_a_users_table_is_refused(cluster, storage, name, has_model):
+    if has_model:
+        cluster.run("model", "export", "m", "--output", storage.root)
+    storage.write_file(f"users.parquet/{name}", b"the user's rows")
+    files = storage.read_files()
+    run_dsgd("train", *JOB, "--output", storage.root, expected_exit_code=1)
+    submit_job(cluster, "refused", "--publish", storage.root, expected_exit_code=1)
+    for command in (["export", "m", "--output"], ["publish", "m"]):
+        result = cluster.run("model", *command, storage.root, expected_exit_code=1)
+        assert "choose another output" in result.stderr
+    assert storage.read_files() == files
+
+
+def test_a_ranking_table_does_not_replace_a_users_table(cluster, tmp_path):
+    (tmp_path / "ranking-0.parquet").write_text("the user's rows")
+    (tmp_path / "_SUCCESS").touch()
+    cluster.run("recommend", "m", "--all-users", "--output", tmp_path, expected_exit_code=1)
+    assert (tmp_path / "ranking-0.parquet").exists()
+
+
+@pytest.mark.parametrize("content", ["table", "metadata", "export", "publication-and-table"])
+def test_retention_spares_what_was_not_published(cluster, storage, content):
+    if content == "export":
+        cluster.run("model", "export", "m@1", "--output", f"{storage.root}/1")
+    if content == "publication-and-table":
+        publish_version(cluster, 1, storage.root)
+    if content.endswith("table"):
+        storage.write_file("1/users.parquet/part-0.parquet", b"the user's rows")
+    if content == "metadata":
+        storage.write_file("1/model.json", b'{"layers": 3}')
+    files = storage.read_files()
+    files.pop("latest.json", None)
+    publish_version(cluster, 2, storage.root)
+    assert files.items() <= storage.read_files().items()
+
+
+def test_the_root_of_another_cluster_is_refused(cluster, start_cluster, storage):
+    other_cluster = start_cluster(1, "--meta-nodes", 1)
+    submit_job(other_cluster, "m", "--seed", 7, "--publish", storage.root + "/{version}")
+    files = storage.read_files()
+    result = publish_version(cluster, 2, storage.root, expected_exit_code=1)
+    assert "not a version of this cluster's model" in result.stderr
+    assert storage.read_files() == files
+
+
+def test_retention_removes_a_failed_publication(cluster, server, proxy, monkeypatch):
+    root = f"s3://{server.bucket}/failed"
+    denial = make_error_reply(403, "AccessDenied")
+    monkeypatch.setattr(
+        proxy,
+        "intercept",
+        lambda method, path: method == "PUT" and path.endswith("/1/model.json") and denial,
+    )
+    publish_version(cluster, 1, root, expected_exit_code=1)
+    assert server.read_objects("failed/1")
+    publish_version(cluster, 2, root)
+    assert not server.read_objects("failed/1")
+
+
+def test_a_failed_cleanup_does_not_fail_a_served_publication(cluster, server, proxy, monkeypatch):
+    root = f"s3://{server.bucket}/cleanup"
+    publish_version(cluster, 1, root)
+    denial = make_error_reply(403, "AccessDenied")
+    monkeypatch.setattr(proxy, "intercept", lambda method, path: method == "DELETE" and denial)
+    publish_version(cluster, 2, root)
+    assert json.loads(server.read_objects("cleanup")["latest.json"])["version"] == 2
+    monkeypatch.undo()
+    publish_version(cluster, 2, root)
+    assert not server.read_objects("cleanup/1")
+
+
+@pytest.mark.parametrize("version", [1, 2])
+def test_delayed_requests_do_not_change_a_complete_export(
+    cluster, server, proxy, monkeypatch, tmp_path, version
+):
+    """The first export fails with its uploads in flight, and every deletion arrives twice."""
+    delayed_requests = []
+    prefix = f"delayed-{version}"
+
+    def delay_upload(request, forward):
+        if request.command == "POST" and "/part-" in request.path and "uploadId" in request.path:
+            delayed_requests.append(forward)
+        elif request.command != "DELETE":
+            return forward()
+        return b"HTTP/1.0 403 Forbidden\r\n\r\n"
+
+    def repeat_deletion(request, forward):
+        if request.command == "DELETE":
+            delayed_requests.append(forward)
+        return forward()
+
+    output = ["--output", f"s3://{server.bucket}/{prefix}"]
+    monkeypatch.setattr(proxy, "relay", delay_upload)
+    cluster.run("model", "export", "m@1", *output, expected_exit_code=1)
+    monkeypatch.setattr(proxy, "relay", repeat_deletion)
+    if version == 1:
+        delayed_requests.pop()()
+    else:
+        result = cluster.run("model", "export", "m@2", *output, expected_exit_code=1)
+        assert "unfinished publication or export" in result.stderr
+    cluster.run("model", "export", "m@1", *output)
+    for forward in delayed_requests:
+        forward()
+    cluster.run("model", "export", "m@1", "--output", tmp_path / "expected")
+    assert server.read_objects(prefix) == read_tree(tmp_path / "expected")
+
+
+def test_a_slow_copy_does_not_move_latest_back(cluster, server, proxy, monkeypatch):
+    """The proxy acts as a server that reads the source at once, and writes the target late."""
+    delayed_writes = []
+
+    def delay_copy(request, forward):
+        if delayed_writes or request.command != "PUT" or not request.path.endswith("latest.json"):
+            return forward()
+        files = server.read_objects("slow")
+        (content,) = (files[path] for path in files if path.startswith(".dsgd-latest-"))
+        delayed_writes.append((request.headers, content))
+        return b""
+
+    monkeypatch.setattr(proxy, "relay", delay_copy)
+    root = f"s3://{server.bucket}/slow"
+    for version in (1, 2):
+        publish_version(cluster, version, root)
+    ((headers, content),) = delayed_writes
+    if headers["If-None-Match"] != "*":
+        server.put_object("slow/latest.json", content)
+    assert json.loads(server.read_objects("slow")["latest.json"])["version"] == 2
+
+    delayed_writes.clear()
+    with server.file_system.open_input_file(f"{server.bucket}/slow/latest.json") as file:
+        entity_tag = file.metadata()["ETag"].decode()
+    publish_version(cluster, 2, root)
+    assert delayed_writes[0][0]["If-Match"] == entity_tag
+
+
+@pytest.mark.parametrize(("status", "code"), [(412, "PreconditionFailed"), (501, "NotImplemented")])
+def test_a_refused_conditional_copy_is_resolved(cluster, server, proxy, monkeypatch, status, code):
+    """412 answers the repetition of a successful copy, and 501 comes from an older server."""
+
+    def refuse_copy(request, forward):
+        if request.command != "PUT" or not (
+            request.headers["If-Match"] or request.headers["If-None-Match"]
+        ):
+            return forward()
+        if status == 412:
+            forward()
+        return f"HTTP/1.0 {status} Refused\r\n\r\n".encode() + make_error_reply(status, code)[1]
+
+    monkeypatch.setattr(proxy, "relay", refuse_copy)
+    publish_version(cluster, 1, f"s3://{server.bucket}/{code}")
+    assert json.loads(server.read_objects(code)["latest.json"])["version"] == 1
+
+
+def test_the_same_digest_with_other_metadata_is_refused(cluster, server, tmp_path):
+    location = f"s3://{server.bucket}/offset"
+    digests = set()
+    for offset in (1, 2):
+        rows = [f"{row % 50},{row // 50},{offset + row * 7 % 5}\n" for row in range(1000)]
+        (tmp_path / f"{offset}.csv").write_text("".join(["user_id,item_id,rating\n", *rows]))
+        job = [tmp_path / f"{offset}.csv", *JOB[1:], "--validation-fraction", 0]
+        digests.add(cluster.run_json("submit", *job, "--model", "offset", "--wait")["digest"])
+    assert len(digests) == 1
+    cluster.run("model", "publish", "offset@1", location)
+    for command in (["export", "offset@2", "--output"], ["publish", "offset@2"]):
+        result = cluster.run("model", *command, location, expected_exit_code=1)
+        assert "same digest but another model.json" in result.stderr
+
+
+def test_only_a_publication_takes_the_version_placeholder(cluster, tmp_path):
+    output = ["--output", tmp_path / "{version}"]
+    for result in (
+        run_dsgd("train", *JOB, *output, expected_exit_code=2),
+        cluster.run("model", "export", "m", *output, expected_exit_code=2),
+        cluster.run("recommend", "m", "--all-users", *output, expected_exit_code=2),
+    ):
+        assert "only a publication expands {version}" in result.stderr
+    assert os.listdir(tmp_path) == []
