@@ -9,7 +9,7 @@ COMPILER ?= g++
 UNITY_BUILD ?= ON
 CMAKE_OPTIONS ?=
 
-.PHONY: build bundle demo environment configure test test-etcd test-sanitizers test-address test-thread fuzz lint format
+.PHONY: build bundle demo environment configure test test-etcd test-iceberg test-sanitizers test-address test-thread fuzz lint format
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target dsgd
@@ -42,6 +42,12 @@ test-etcd: configure $(ETCD_BINARY)
 
 build/etcd-3.5/etcd:
 	scripts/download-etcd $@
+
+# PyIceberg needs another Python than environment.yml has. The import fails where pytest would skip.
+test-iceberg: build
+	scripts/create-environment tests/iceberg-environment.yml build/iceberg-env
+	build/iceberg-env/bin/python -c 'import pyiceberg.catalog.sql, pyiceberg.manifest'
+	build/iceberg-env/bin/python -m pytest tests/cluster/test_iceberg_input.py
 
 # $(call build_instrumented,DIRECTORY,SANITIZERS,TARGET)
 define build_instrumented

@@ -18,10 +18,5 @@ Iceberg identifies columns by field id, and the reader by name. Refusing every t
 would also refuse one whose files have been rewritten since. Instead, if the schema has ever changed, the client
 compares each live file's footer with the snapshot's schema.
 
-PyIceberg is not in `environment.yml`, because no build for its Python version was available, so its tests are skipped
-there. To run them, with the project's environment on `PATH` for etcd:
-
-```sh
-micromamba create -p ../iceberg-env -c conda-forge python=3.13 pyiceberg pyarrow sqlalchemy pandas psutil tqdm pytest pytest-timeout
-../iceberg-env/bin/python -m pytest tests/cluster/test_iceberg_input.py
-```
+PyIceberg is not in `environment.yml`, because no build for its Python version was available. `make test-iceberg` runs
+its tests in a second environment.
