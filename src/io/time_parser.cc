@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <chrono>
 #include <cmath>
 #include <vector>
 
@@ -44,6 +45,23 @@ size_t ChooseUnixUnit(int64_t number) {
   return magnitude < 100'000'000'000'000'000 ? 2 : 3;
 }
 
+// Returns whether `number` is a Unix time from 1980 to 2049.
+bool IsPlausibleUnixTime(int64_t number) {
+  for (size_t unit = ChooseUnixUnit(number); unit > 0; --unit) number /= 1000;
+  return number >= 315'532'800 && number < 2'524'608'000;
+}
+
+// Returns whether the first 8 digits of `number` are a date from 1990 to 2059.
+bool StartsWithDate(int64_t number) {
+  while (number >= 100'000'000) number /= 10;
+  if (number < 1990'00'00 || number >= 2060'00'00) return false;
+  const auto digits = static_cast<int>(number);
+  return (std::chrono::year(digits / 10'000) / (digits / 100 % 100) / (digits % 100)).ok();
+}
+
+// Among Unix times, this many consecutive numbers of an uncertain format are a change of format.
+constexpr size_t kMaxAmbiguousRunLength = 40;
+
 struct InferredFormat {
   std::string_view name;
   int64_t min_number;
@@ -52,7 +70,7 @@ struct InferredFormat {
 };
 
 // In order of preference. As Unix times, all of these numbers are before 1977 or after 2032.
-constexpr std::array<InferredFormat, 9> kInferredFormats = {{
+constexpr std::array<InferredFormat, 10> kInferredFormats = {{
     {"%Y", 1970, 2100, true},
     {"days", 7305, 32'874, true},     // 1990 to 2059.
     {"excel", 32'874, 73'051, true},  // 1990 to 2099.
@@ -61,7 +79,8 @@ constexpr std::array<InferredFormat, 9> kInferredFormats = {{
     {"%Y%m%d%H", 1990'00'00'00, 2100'00'00'00},
     {"%Y%m%d%H%M", 1970'00'00'00'00, 2100'00'00'00'00},
     {"%Y%m%d%H%M%S", 1970'00'00'00'00'00, 2100'00'00'00'00'00},
-    {kSmallUnixTimes, 0, 100'000'000, true},
+    {"%Y%m%d%H%M%S%f", 1970'00'00'00'00'00'000, 2100'00'00'00'00'00'000},
+    {kSmallUnixTimes, 0, kSmallUnixTimeLimit, true},
 }};
 
 // Abseil's %Y takes any number of digits, and it has no %f.
@@ -79,13 +98,22 @@ std::optional<RowTime> MatchPattern(const std::string& pattern, std::string_view
   return absl::ToUnixMicros(time);
 }
 
-// Abseil ignores a zone's name and the day of the year.
+// A pattern must give a time from its year down to some field. Abseil parses but ignores a zone's
+// name, the day of the year and the ISO week.
 bool IsSupportedPattern(const std::string& pattern) {
   const auto has_field = [&](const char* field) { return pattern.find(field) != pattern.npos; };
-  if (has_field("%j") || (has_field("%Z") && !has_field("%Ez"))) return false;
-  const absl::Time time = absl::FromCivil(absl::CivilYear(2027), absl::UTCTimeZone());
-  return MatchPattern(pattern, absl::FormatTime(pattern, time, absl::UTCTimeZone())) ==
-         absl::ToUnixMicros(time);
+  if (has_field("%Z") && !has_field("%Ez")) return false;
+  const absl::TimeZone utc = absl::UTCTimeZone();
+  const absl::CivilSecond probe(2027, 11, 23, 17, 48, 39);
+  const std::string text = absl::FormatTime(pattern, absl::FromCivil(probe, utc), utc);
+  const std::optional<RowTime> match = MatchPattern(pattern, text);
+  if (!match) return false;
+  const absl::Time time = absl::FromUnixMicros(*match);
+  const std::array<absl::CivilSecond, 6> truncations = {
+      absl::CivilYear(probe), absl::CivilMonth(probe),  absl::CivilDay(probe),
+      absl::CivilHour(probe), absl::CivilMinute(probe), probe};
+  return absl::FormatTime(pattern, time, utc) == text &&
+         std::ranges::count(truncations, absl::ToCivilSecond(time, utc)) > 0;
 }
 
 // The year comes first or the month has a name, so no two patterns give one text different times.
@@ -123,7 +151,11 @@ std::string InferTimeFormat(std::span<const std::string> sample) {
       return std::string(format.name);
     }
   }
-  return "";
+  const auto is_unix_time = [](double number) {
+    return TimeParser().ConvertFloat(number).has_value();
+  };
+  return std::string(
+      2 * std::ranges::count_if(numbers, is_unix_time) > std::ssize(numbers) ? kUnixTimes : "");
 }
 
 bool IsUncertainTimeFormat(std::string_view format) {
@@ -133,8 +165,10 @@ bool IsUncertainTimeFormat(std::string_view format) {
 
 TimeParser::TimeParser(const std::optional<std::string>& option, std::string_view inferred_format) {
   if (!option) {
+    allows_wrong_clocks_ = inferred_format == kUnixTimes;
+    has_small_times_ = inferred_format == kSmallUnixTimes;
     const auto format = std::ranges::find(kInferredFormats, inferred_format, &InferredFormat::name);
-    if (format == kInferredFormats.end() || inferred_format == kSmallUnixTimes) return;
+    if (format == kInferredFormats.end() || has_small_times_) return;
     is_inferred_ = true;
     min_number_ = format->min_number;
     end_number_ = format->end_number;
@@ -149,7 +183,8 @@ TimeParser::TimeParser(const std::optional<std::string>& option, std::string_vie
   if (!IsSupportedPattern(pattern_)) {
     throw Error(ErrorCode::kInvalidArgument,
                 "--time-format is {:?}; expected s, ms, us, ns, days, excel, or a strptime pattern "
-                "such as %d/%m/%Y that has a year, no %j, and %Z only beside %z",
+                "such as %d/%m/%Y that has every field from the year down to its smallest, no %j "
+                "or %V, %I only beside %p, and %Z only beside %z",
                 format_);
   }
 }
@@ -184,14 +219,17 @@ std::optional<RowTime> TimeParser::ConvertFloat(double number) {
 }
 
 bool TimeParser::IsMonotonic(int64_t first, int64_t last) const {
-  if (format_.empty()) return first >= 0 && ChooseUnixUnit(first) == ChooseUnixUnit(last);
+  if (format_.empty()) {
+    return (has_small_times_ ? first >= 0 : IsPlausibleUnixTime(first)) &&
+           ChooseUnixUnit(first) == ChooseUnixUnit(last);
+  }
   return is_inferred_ || pattern_.empty();
 }
 
 std::string TimeParser::DescribeMismatch() const {
   if (format_.empty()) {
-    return "is not a Unix time or an unambiguous date; set --time-format to a strptime pattern, "
-           "such as %d/%m/%Y";
+    return "is not a Unix time or an unambiguous date, or could be either; set --time-format to s, "
+           "ms, us, ns, days, excel, or a strptime pattern such as %d/%m/%Y";
   }
   if (!is_inferred_) return fmt::format("does not match --time-format {:?}", format_);
   return fmt::format("does not have the format {:?} of the input's first times; set --time-format",
@@ -200,6 +238,7 @@ std::string TimeParser::DescribeMismatch() const {
 
 std::optional<RowTime> TimeParser::ConvertParts(int64_t whole, double fraction) {
   if (whole < min_number_ || whole >= end_number_) return std::nullopt;
+  if (format_.empty() && !AcceptUnixTime(whole)) return std::nullopt;
   if (!pattern_.empty()) return fraction == 0 ? ApplyPattern(std::to_string(whole)) : std::nullopt;
   const TimeUnit& unit = kTimeUnits[unit_index_ ? *unit_index_ : ChooseUnixUnit(whole)];
   if (unit.divisor > 1) return whole / unit.divisor - (whole % unit.divisor < 0 ? 1 : 0);
@@ -216,6 +255,20 @@ std::optional<RowTime> TimeParser::ConvertParts(int64_t whole, double fraction) 
     return std::nullopt;
   }
   return time + offset;
+}
+
+bool TimeParser::AcceptUnixTime(int64_t number) {
+  if (number <= 0 || has_small_times_) return true;
+  if (StartsWithDate(number)) return false;
+  if (IsPlausibleUnixTime(number)) {
+    ambiguous_run_length_ = 0;
+    return true;
+  }
+  ambiguous_run_length_ += std::ranges::any_of(kInferredFormats, [&](const InferredFormat& format) {
+    return format.is_uncertain && format.name != kSmallUnixTimes && number >= format.min_number &&
+           number < format.end_number;
+  });
+  return allows_wrong_clocks_ && ambiguous_run_length_ < kMaxAmbiguousRunLength;
 }
 
 std::optional<RowTime> TimeParser::ApplyPattern(std::string_view text) {

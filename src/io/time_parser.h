@@ -13,13 +13,17 @@ namespace dsgd {
 
 // The inferred format of numbers that are before 1973 as Unix times, and have no other format.
 inline constexpr std::string_view kSmallUnixTimes = "s";
+inline constexpr int64_t kSmallUnixTimeLimit = 100'000'000;
+
+// The inferred format of Unix times from 1980 to 2049, in any unit.
+inline constexpr std::string_view kUnixTimes = "Unix time";
 
 // Parses the text that TimeParser accepts by default, except for numbers.
 std::optional<RowTime> ParseCalendarTime(std::string_view text);
 
 // Returns the format, named as for --time-format, that most of the positive numbers in `sample`
-// have: calendar digits such as 20270131, a count of days, or else kSmallUnixTimes. Returns "" for
-// Unix times and for text.
+// have: calendar digits such as 20270131, a count of days, kSmallUnixTimes or kUnixTimes. Returns
+// "" if there is no such format or no positive number.
 std::string InferTimeFormat(std::span<const std::string> sample);
 
 // Returns whether numbers that were inferred to have `format` could as well mean something else.
@@ -48,10 +52,15 @@ class TimeParser {
 
  private:
   std::optional<RowTime> ConvertParts(int64_t whole, double fraction);
+  bool AcceptUnixTime(int64_t number);
   std::optional<RowTime> ApplyPattern(std::string_view text);
 
   std::string format_;
   bool is_inferred_ = false;
+  // The first times are Unix times, so a later one outside 1980 to 2049 is from a wrong clock.
+  bool allows_wrong_clocks_ = false;
+  bool has_small_times_ = false;     // Every number is a Unix time; see kSmallUnixTimes.
+  size_t ambiguous_run_length_ = 0;  // Consecutive numbers that also have an uncertain format.
   // The numbers in [min_number_, end_number_) are valid.
   int64_t min_number_ = INT64_MIN + 1;  // pandas writes a missing time as INT64_MIN.
   int64_t end_number_ = INT64_MAX;

@@ -1,9 +1,12 @@
 """Segments on the workers' disks replace the input after a restart, and ingest in a later job."""
 
 import contextlib
+import mmap
 import os
 import shutil
+import tempfile
 import time
+from pathlib import Path
 
 import pytest
 from support.local_cluster import run_dsgd_json, wait_until
@@ -203,3 +206,25 @@ def test_a_later_job_skips_the_ingest_on_hosts_with_several_workers(start_cluste
     assert not first["skipped_ingest"] and second["skipped_ingest"]
     assert first["digest"] == second["digest"]
     assert not submit(cluster, path, *LONG_JOB, "--force-ingest")["skipped_ingest"]
+
+
+@pytest.mark.parametrize("is_in_memory", [False, True])
+def test_an_edit_through_a_shared_mapping_is_ingested(start_cluster, tmp_path, is_in_memory):
+    if is_in_memory and not os.access("/dev/shm", os.W_OK):
+        pytest.skip("/dev/shm is not writable")
+    cluster = start_cluster(3, "--meta-nodes", 1)
+    options = ["--rank=8", "--epochs=2"]
+    with tempfile.TemporaryDirectory(dir="/dev/shm" if is_in_memory else tmp_path) as directory:
+        path = write_input(Path(directory))
+        with path.open("a") as file:
+            file.write("1,1,3\n")
+        with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[-2] = ord("1")  # The page is now dirty, so a further store changes no time.
+            wait_for_distinct_change_time(path)
+            old_digest = submit(cluster, path, *options)["digest"]
+            wait_until(lambda: submit(cluster, path, *options)["skipped_ingest"], "segment reuse")
+            mapping[-2] = ord("5")
+        wait_for_distinct_change_time(path)
+        assert (
+            submit(cluster, path, *options)["digest"] == train_locally(path, *options) != old_digest
+        )

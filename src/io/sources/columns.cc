@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/number_parser.h"
 #include "model/objectives/objective.h"
 
 namespace dsgd {
@@ -41,18 +42,6 @@ constexpr std::string_view kIgnoredNames =
 constexpr std::array<std::string_view, 8> kItemNameParts = {
     "track", "song", "title", "album", "release", "video", "recording", "item"};
 constexpr std::string_view kNoValueColumn = "none";
-
-// Ignores letter case, spaces, punctuation and the type in RecBole's "user_id:token".
-std::string NormalizeName(std::string_view name) {
-  if (name.ends_with(":token") || name.ends_with(":float")) name = name.substr(0, name.rfind(':'));
-  std::string result;
-  for (const unsigned char character : name) {
-    if (character >= 0x80 || std::isalnum(character)) {
-      result += static_cast<char>(std::tolower(character));
-    }
-  }
-  return result;
-}
 
 bool ContainsName(std::string_view names, std::string_view name) {
   return names.find(' ' + NormalizeName(name) + ' ') != std::string_view::npos;
@@ -103,10 +92,10 @@ class ColumnSelector {
       if (!option) {
         missing_roles.push_back(role);
       } else if (!IsOptional(role) || option != kNoValueColumn) {
-        SelectByOption(role, *option);
+        SelectByOption(role, GetColumnOption(role));
       }
     }
-    if (options.time_column) SelectByOption(kTimeRole, *options.time_column);
+    if (options.time_column) SelectByOption(kTimeRole, GetColumnOption(kTimeRole));
     InputLayout layout;
     layout.set_location(request_.location);
     layout.set_has_names(std::ranges::any_of(columns_, [&](const ColumnDescription& column) {
@@ -114,8 +103,8 @@ class ColumnSelector {
     }));
     // An index is no known name, so this selects nothing in a file without a header.
     for (const ColumnRole role : missing_roles) SelectByName(role);
-    std::erase_if(missing_roles, [&](ColumnRole role) { return selected_[role] != kNoColumn; });
     for (const ColumnRole role : missing_roles) RejectPartitionKey(role);
+    std::erase_if(missing_roles, [&](ColumnRole role) { return selected_[role] != kNoColumn; });
     if (layout.has_names()) {
       CheckMissingNames(missing_roles);
     } else if (!missing_roles.empty()) {
@@ -148,6 +137,14 @@ class ColumnSelector {
                                   GetTraits(request_.objective).default_value.has_value());
   }
 
+  const std::string& GetColumnOption(ColumnRole role) const {
+    const FileListEntry* entry = request_.list_entry;
+    return entry != nullptr && role < entry->indexed_column_names_size() &&
+                   !entry->indexed_column_names(role).empty()
+               ? entry->indexed_column_names(role)
+               : *(request_.options.*kRoles[role].option);
+  }
+
   bool IsSelected(int index) const { return std::ranges::count(selected_, index) > 0; }
 
   template <typename Predicate>
@@ -174,7 +171,20 @@ class ColumnSelector {
                                : NormalizeName(column.name) == NormalizeName(option);
       });
     }
-    if (matches.empty() && role == kTimeRole && FindPartitionValue(request_, option)) return;
+    if (matches.empty() && FindPartitionValue(request_, option)) {
+      if (role == kTimeRole && option == request_.options.time_column) return;
+      Fail(role, fmt::format("the {} column {:?} is a partition key, which is read only as a time "
+                             "that is given by name",
+                             kRoles[role].name, option));
+    }
+    // In pandas' header "user_id,item_id,0", the option 0 is both a name and an index.
+    if (matches.size() == 1 && IsIndex(option) && !option.empty()) {
+      const int index = std::stoi(option);
+      if (index != matches[0] && index < std::ssize(columns_) &&
+          ContainsName(kRoles[role].known_names, columns_[index].name)) {
+        matches.push_back(index);
+      }
+    }
     if (matches.size() != 1) {
       Fail(role,
            fmt::format("{} column matches {:?}", matches.empty() ? "no" : "more than one", option));
@@ -235,10 +245,26 @@ class ColumnSelector {
                      columns_[candidates[0]].name, IsOptional(role) ? "play counts" : "ratings"));
   }
 
+  // Returns whether SelectByName would choose differently if the partition key `key` were a column.
+  // A KEY=VALUE directory above the input need not be a partition, so beside a column with a known
+  // name, only the default name counts there.
+  bool CompetesForRole(std::string_view key, ColumnRole role) const {
+    const bool is_known = ContainsName(kRoles[role].known_names, key);
+    if (selected_[role] == kNoColumn) return is_known;
+    const std::string selected_name = NormalizeName(columns_[selected_[role]].name);
+    const std::string key_name = NormalizeName(key);
+    if (selected_name == kRoles[role].default_name || selected_name == key_name) return false;
+    if (key_name == kRoles[role].default_name) return true;
+    const bool is_in_input = request_.list_entry != nullptr ||
+                             request_.relative_path.find(fmt::format("/{}=", key)) != key.npos;
+    return is_in_input &&
+           (is_known || (selected_name.starts_with("artist") && IsItemColumnName(key)));
+  }
+
   // Spark moves a partition column out of the files and into directories named KEY=VALUE.
   void RejectPartitionKey(ColumnRole role) const {
     for (const auto& [key, value] : ListPartitionKeys(request_)) {
-      if (!ContainsName(kRoles[role].known_names, key)) continue;
+      if (!CompetesForRole(key, role)) continue;
       Fail(role, fmt::format("the {} column {:?} is a partition key, which is not read; "
                              "partition by another column",
                              kRoles[role].name, key));
@@ -278,6 +304,17 @@ std::string DescribeColumn(const InputLayout& layout, int role) {
 }
 
 }  // namespace
+
+std::string NormalizeName(std::string_view name) {
+  if (name.ends_with(":token") || name.ends_with(":float")) name = name.substr(0, name.rfind(':'));
+  std::string result;
+  for (const unsigned char character : name) {
+    if (character >= 0x80 || std::isalnum(character)) {
+      result += static_cast<char>(std::tolower(character));
+    }
+  }
+  return result;
+}
 
 InputLayout SelectColumns(std::span<const ColumnDescription> columns,
                           const LayoutRequest& request) {
@@ -327,6 +364,27 @@ bool HasKnownColumnNames(std::span<const std::string> fields, const InputOptions
         fields, [&](auto& field) { return ContainsName(role.known_names, field); });
   }
   return known_count >= 2;
+}
+
+bool IsRoleName(std::string_view field, ColumnRole role, const InputOptions& options) {
+  const auto& option = options.*kRoles[role].option;
+  return ContainsName(kRoles[role].known_names, field) ||
+         (option && !IsIndex(*option) && NormalizeName(field) == NormalizeName(*option));
+}
+
+std::vector<std::string> ResolveColumnIndexes(std::span<const std::string> table_columns,
+                                              const InputOptions& options) {
+  std::vector<std::string> names;
+  for (size_t role = 0; role < kRoleCount; ++role) {
+    const std::string option = (options.*kRoles[role].option).value_or("");
+    size_t index = 0;
+    if (ParseWholeText(option, index) && index < table_columns.size() &&
+        std::ranges::count(table_columns, option) == 0) {
+      names.resize(kRoleCount);
+      names[role] = table_columns[index];
+    }
+  }
+  return names;
 }
 
 }  // namespace dsgd

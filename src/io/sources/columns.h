@@ -6,6 +6,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "io/input_layout.pb.h"
 #include "io/input_options.h"
@@ -32,6 +33,8 @@ struct LayoutRequest {
   const InputOptions& options;
   Objective objective;
   const FileListEntry* list_entry = nullptr;  // Null unless the input is a file list.
+  // The part of `location` below the input's directory. Only the listing knows it.
+  std::string_view relative_path = {};
 };
 
 // Returns a layout with the location and the columns. A column with a name is never chosen by its
@@ -48,5 +51,16 @@ std::optional<std::string> FindPartitionValue(const LayoutRequest& request, std:
 
 // Returns whether `fields` holds a name given in `options`, or two of the well-known names.
 bool HasKnownColumnNames(std::span<const std::string> fields, const InputOptions& options);
+
+// Returns whether `field` is the name that `options` gives to `role`, or a well-known name for it.
+bool IsRoleName(std::string_view field, ColumnRole role, const InputOptions& options);
+
+// Returns `name` without letter case, spaces, punctuation and the type in RecBole's
+// "user_id:token".
+std::string NormalizeName(std::string_view name);
+
+// Returns FileListEntry::indexed_column_names for a table with `table_columns`.
+std::vector<std::string> ResolveColumnIndexes(std::span<const std::string> table_columns,
+                                              const InputOptions& options);
 
 }  // namespace dsgd

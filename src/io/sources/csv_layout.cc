@@ -73,6 +73,18 @@ CsvSample ParseSample(std::string_view head, std::string_view separator,
   return sample;
 }
 
+// Returns whether `other` is a second reading of the rows that `best` divides. Ids such as
+// auth0|5f7c hold '|' or '::', so more columns are no evidence for those two.
+bool IsAlternativeReading(const CsvSample& other, const CsvSample& best) {
+  if (other.separator == best.separator || other.matching_row_count < best.matching_row_count) {
+    return false;
+  }
+  const bool is_space = other.separator == " ";
+  const bool is_as_wide = other.column_count >= best.column_count;
+  return best.separator == "|" || best.separator == "::" ? is_as_wide || !is_space
+                                                         : is_as_wide && !is_space;
+}
+
 // The candidate under which the most rows have one width wins, and then the one with more columns.
 CsvSample ChooseSeparator(std::string_view head, const LayoutRequest& request) {
   const InputOptions& options = request.options;
@@ -83,18 +95,31 @@ CsvSample ChooseSeparator(std::string_view head, const LayoutRequest& request) {
     if (head.find(separator) == std::string_view::npos) continue;
     candidates.push_back(ParseSample(head, separator, options));
   }
-  return std::ranges::max(candidates, {}, [](const CsvSample& sample) {
+  CsvSample best = std::ranges::max(candidates, {}, [](const CsvSample& sample) {
     // Spaces also occur in text and timestamps, so they must fit over twice as many rows.
     return sample.separator == " " ? std::pair(sample.matching_row_count, size_t{0})
                                    : std::pair(2 * sample.matching_row_count, sample.column_count);
   });
+  for (const CsvSample& other : candidates) {
+    if (IsAlternativeReading(other, best)) best.alternative_separator = other.separator;
+  }
+  return best;
 }
 
 bool IsNumber(const std::string& field) { return ParseValue(field).has_value(); }
 
 bool IsMissingValue(const std::string& field) { return field.empty() || IsNullMarker(field); }
 
-bool HasDigit(const std::string& field) { return field.find_first_of("0123456789") != field.npos; }
+// Returns whether `fields` are 0,1,2 or V1,V2 or _c0,_c1, as tools name columns by default.
+bool AreNumberedNames(std::span<const std::string> fields) {
+  if (fields.front().empty()) fields = fields.subspan(1);  // pandas leaves its index unnamed.
+  if (fields.size() < 2 || fields[0].empty()) return false;
+  const std::string prefix = fields[0].substr(0, fields[0].size() - 1);
+  int number = !prefix.empty() && fields[0].ends_with('1') ? 1 : 0;
+  return !HasDigit(prefix) && std::ranges::all_of(fields, [&](const std::string& field) {
+    return field == prefix + std::to_string(number++);
+  });
+}
 
 // The table's first row, and which of its two interpretations fit the rows below it.
 struct TableStart {
@@ -120,9 +145,49 @@ TableStart ClassifyRow(const CsvSample& sample, size_t row) {
   return {row, !fits_columns || std::ranges::none_of(fields, HasDigit), fits_columns};
 }
 
-// The table starts at a row of known names above all data, or else at the first row that fills the
-// columns.
-std::optional<TableStart> FindTableStart(const CsvSample& sample, const InputOptions& options) {
+// Spreadsheets pad a title to the table's width with empty fields.
+bool FillsColumns(const CsvSample& sample, const std::vector<std::string>& fields) {
+  return fields.size() == sample.column_count &&
+         fields.size() - std::ranges::count(fields, "") >= 2;
+}
+
+// Returns whether the row has names for the user and the item that no other kind of row repeats.
+bool NamesBothIds(const CsvSample& sample, size_t row, const InputOptions& options) {
+  const std::vector<std::string>& fields = sample.rows[row].fields;
+  return std::ranges::all_of(std::array{kUserRole, kItemRole}, [&](ColumnRole role) {
+    const auto name =
+        std::ranges::find_if(fields, [&](auto& field) { return IsRoleName(field, role, options); });
+    return name != fields.end() &&
+           std::ranges::count(sample.ListFields(name - fields.begin(), 0), *name) ==
+               std::ranges::count(sample.rows, fields, &CsvSample::Row::fields);
+  });
+}
+
+// Throws if a row above `header_row` could be data: it fills the columns, and has no text in a
+// column of numbers.
+void CheckTitleRows(const CsvSample& sample, size_t header_row, const std::string& location) {
+  for (const CsvSample::Row& row : sample.rows | std::views::take(header_row)) {
+    const auto fits_column = [&](size_t column) {
+      const std::string& field = row.fields[column];
+      return IsNumber(field) || IsMissingValue(field) ||
+             !sample.IsNumericColumn(column, header_row + 1);
+    };
+    if (FillsColumns(sample, row.fields) &&
+        std::ranges::all_of(std::views::iota(size_t{0}, sample.column_count), fits_column)) {
+      throw Error(
+          kInvalid,
+          "{0}, row {1}: it is ambiguous whether the row is data or a title above the header "
+          "in row {2}; set --header to ignore the rows above row {2}, or --no-header if that row "
+          "is data",
+          location, row.number, sample.rows[header_row].number);
+    }
+  }
+}
+
+// The table starts at a row of known names above all data, or else at a row that names both ids, or
+// else at the first row that fills the columns.
+std::optional<TableStart> FindTableStart(const CsvSample& sample, const LayoutRequest& request) {
+  const InputOptions& options = request.options;
   std::optional<size_t> start;
   for (size_t row = 0; row < sample.rows.size() && sample.column_count > 0; ++row) {
     const std::vector<std::string>& fields = sample.rows[row].fields;
@@ -131,11 +196,15 @@ std::optional<TableStart> FindTableStart(const CsvSample& sample, const InputOpt
     if (!has_number && HasKnownColumnNames(fields, options)) {
       return TableStart{.row = row, .may_be_header = true};
     }
-    // Spreadsheets pad a title to the table's width with empty fields.
-    const size_t filled_count = fields.size() - std::ranges::count(fields, "");
-    if (fields.size() > sample.column_count || filled_count < 2) continue;
+    if (!FillsColumns(sample, fields)) continue;
     start = start.value_or(row);
     if (has_number || sample.column_count == 2) break;  // Two ids are data without a value.
+  }
+  for (size_t row = 0; row < sample.rows.size() && options.has_header != false; ++row) {
+    if (!FillsColumns(sample, sample.rows[row].fields) || !NamesBothIds(sample, row, options))
+      continue;
+    if (!options.has_header.has_value()) CheckTitleRows(sample, row, request.location);
+    return TableStart{.row = row, .may_be_header = true};
   }
   return start ? std::optional(ClassifyRow(sample, *start)) : std::nullopt;
 }
@@ -168,12 +237,10 @@ bool CsvSample::IsNumericColumn(size_t column, size_t first_row) const {
 CsvLayoutDetector::CsvLayoutDetector(std::string_view head, const LayoutRequest& request)
     : head_(head), request_(request), sample_(ChooseSeparator(head, request)) {
   const InputOptions& options = request.options;
-  const std::optional<TableStart> start = FindTableStart(sample_, options);
+  const std::optional<TableStart> start = FindTableStart(sample_, request);
   if (!start) return;
   if (options.has_header.value_or(!start->may_be_data)) first_data_row_ = start->row + 1;
-  // --user-column either is a known name or, as an index, implies that there is no header.
-  is_ambiguous_ = start->may_be_header && start->may_be_data && !options.has_header.has_value() &&
-                  !options.user_column;
+  is_ambiguous_ = start->may_be_header && start->may_be_data && !options.has_header.has_value();
   // Above a row of data, the supposed title may be a header of another width.
   if (first_data_row_ > 1 && !start->may_be_header) {
     throw Error(kInvalid,
@@ -202,6 +269,64 @@ InputLayout CsvLayoutDetector::SelectCsvColumns() const {
   return layout;
 }
 
+void CsvLayoutDetector::ThrowAmbiguousHeader(const CsvSample::Row& row) const {
+  throw Error(kInvalid,
+              "{}, row {}: it is ambiguous whether the row that starts with {} is a header; set "
+              "--header or --no-header, or remove the row if it is a title",
+              request_.location, row.number, QuoteText(row.fields[0]));
+}
+
+// A header or a title may hold a number too, so the row's ids must resemble those below them.
+void CsvLayoutDetector::CheckFirstRowIsData(const InputLayout& layout) const {
+  if (request_.options.has_header.has_value() || sample_.rows.size() < 2) return;
+  const CsvSample::Row& row = sample_.rows[0];
+  if (row.fields.size() != layout.column_count()) return;
+  const auto may_be_name = [&](ColumnRole role) {
+    const std::string& id = row.fields[layout.column_indexes(role)];
+    std::vector<std::string> others = sample_.ListFields(layout.column_indexes(role), 1);
+    if (IsMissingValue(id) || std::ranges::count(others, id) > 0) return false;
+    if (others.size() > 2) others.erase(others.begin());  // Below a title, it may be the header.
+    std::erase_if(others, IsMissingValue);
+    return IsRoleName(id, role, request_.options) ||
+           (others.size() > 1 && ((!IsNumber(id) && std::ranges::all_of(others, IsNumber)) ||
+                                  (!HasDigit(id) && std::ranges::all_of(others, HasDigit))));
+  };
+  // Beside a part with a header, a part starts at an arbitrary row, so one unusual id is no sign.
+  const int min_name_count = layout.has_names() ? 2 : 1;
+  if (AreNumberedNames(row.fields) ||
+      std::ranges::count_if(std::array{kUserRole, kItemRole}, may_be_name) >= min_name_count) {
+    ThrowAmbiguousHeader(row);
+  }
+}
+
+void CsvLayoutDetector::CheckValuesAreNotTimes(const InputLayout& layout) const {
+  const int column = layout.column_indexes(kValueRole);
+  if (request_.options.value_column || column == kNoColumn) return;
+  const std::vector<std::string> fields = sample_.ListFields(column, first_data_row_);
+  const std::string format = InferTimeFormat(fields);
+  TimeParser parser(std::nullopt, format);
+  const auto is_large = [](auto& field) { return ParseValue(field).value_or(0) >= kMinUnixTime; };
+  const auto is_time = [&](auto& field) { return parser.ParseText(field).has_value(); };
+  // A few counts may be in the range of years or day counts by chance, but not a whole sample.
+  const bool has_times =
+      IsUncertainTimeFormat(format)
+          ? format != kSmallUnixTimes && sample_.rows.size() == kSampleRowCount &&
+                std::ranges::all_of(fields, is_time)
+          : !format.empty() || 2 * std::ranges::count_if(fields, is_large) > std::ssize(fields);
+  if (!has_times) return;
+  throw Error(kInvalid,
+              "{0}: column {1} looks like {2}; set --value-column to {1} if it holds "
+              "values, or with --objective plays to \"none\" to count each row as 1",
+              request_.location, column,
+              format.empty() || format == kUnixTimes ? "Unix timestamps" : "dates");
+}
+
+void CsvLayoutDetector::SetTimeFormat(InputLayout& layout) const {
+  if (const int column = layout.column_indexes(kTimeRole); column != kNoColumn) {
+    layout.set_inferred_time_format(InferTimeFormat(sample_.ListFields(column, first_data_row_)));
+  }
+}
+
 InputLayout CsvLayoutDetector::DetectLayout() const {
   const InputOptions& options = request_.options;
   if (sample_.column_count == 0) {
@@ -210,43 +335,46 @@ InputLayout CsvLayoutDetector::DetectLayout() const {
                 options.separator ? QuoteText(*options.separator)
                                   : "comma, tab, semicolon, '|', '::' or space");
   }
-  if (is_ambiguous_) {
+  if (!HasHeader() && !sample_.alternative_separator.empty()) {
     throw Error(kInvalid,
-                "{}: it is ambiguous whether the row that starts with {} is a header; set "
-                "--header or --no-header",
-                request_.location, QuoteText(sample_.rows[0].fields[0]));
+                "{}: it is ambiguous whether the separator is {:?} or {:?}; set --separator",
+                request_.location, sample_.separator, sample_.alternative_separator);
   }
+  if (is_ambiguous_) ThrowAmbiguousHeader(sample_.rows[0]);
   InputLayout layout = SelectCsvColumns();
   const auto rows = std::span(sample_.rows).subspan(first_data_row_);
-  const auto is_time = [](auto& field) { return ParseValue(field).value_or(0) >= kMinUnixTime; };
-  if (const int column = layout.column_indexes(kValueRole);
-      !layout.has_names() && !options.value_column && column != kNoColumn &&
-      2 * std::ranges::count_if(sample_.ListFields(column, first_data_row_), is_time) >
-          std::ssize(rows)) {
-    throw Error(kInvalid,
-                "{0}: column {1} looks like Unix timestamps; set --value-column to {1} if it holds "
-                "values, or with --objective plays to \"none\" to count each row as 1",
-                request_.location, column);
-  }
   layout.set_has_numeric_users(HasOnlyWholeNumbers(rows, layout, kUserRole));
   layout.set_has_numeric_items(HasOnlyWholeNumbers(rows, layout, kItemRole));
-  if (const int column = layout.column_indexes(kTimeRole); column != kNoColumn) {
-    layout.set_inferred_time_format(InferTimeFormat(sample_.ListFields(column, first_data_row_)));
-  }
+  SetTimeFormat(layout);
   return layout;
 }
 
 CsvLayout CsvLayoutDetector::ApplyLayout(const InputLayout& input_layout) const {
   if (!HasHeader()) {
-    if (!input_layout.separator().empty()) return {input_layout};
-    throw Error(kInvalid,
-                "{}: the file has no header, and its input has no CSV layout; give it as a "
-                "separate input",
-                request_.location);
+    if (input_layout.separator().empty()) {
+      throw Error(kInvalid,
+                  "{}: the file has no header, and its input has no CSV layout; give it as a "
+                  "separate input",
+                  request_.location);
+    }
+    if (sample_.separator != input_layout.separator() && !request_.options.separator) {
+      InputOptions options = request_.options;
+      options.separator = input_layout.separator();
+      return CsvLayoutDetector(
+                 head_, {request_.location, options, request_.objective, request_.list_entry})
+          .ApplyLayout(input_layout);
+    }
+    CheckFirstRowIsData(input_layout);
+    CheckValuesAreNotTimes(input_layout);
+    CsvLayout layout{input_layout};
+    SetTimeFormat(layout.input);
+    return layout;
   }
   const CsvSample::Row& header = sample_.rows[first_data_row_ - 1];
   CsvLayout layout{SelectCsvColumns(), header.end_offset, header.number};
   CheckSameColumns(input_layout, layout.input);
+  if (!layout.input.has_names()) CheckValuesAreNotTimes(layout.input);
+  SetTimeFormat(layout.input);
   layout.input.set_has_numeric_users(input_layout.has_numeric_users());
   layout.input.set_has_numeric_items(input_layout.has_numeric_items());
   return layout;

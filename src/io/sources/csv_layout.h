@@ -1,6 +1,7 @@
 // Infers a CSV file's separator, header and columns from its first rows (journal/input-layout.md).
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -35,6 +36,7 @@ struct CsvSample {
   std::vector<Row> rows;
   size_t column_count = 0;  // The most frequent field count above 1.
   size_t matching_row_count = 0;
+  std::string alternative_separator;  // Another separator that fits the rows as well, if any.
 };
 
 // Errors are kInvalidInput with the cause.
@@ -44,6 +46,7 @@ class CsvLayoutDetector {
   CsvLayoutDetector(std::string_view head, const LayoutRequest& request);
 
   bool HasHeader() const { return first_data_row_ > 0; }
+  bool HasDataRows() const { return first_data_row_ < sample_.rows.size(); }
 
   // Returns the layout that this file gives to its input. Throws if it is unsupported or ambiguous.
   InputLayout DetectLayout() const;
@@ -53,6 +56,11 @@ class CsvLayoutDetector {
 
  private:
   InputLayout SelectCsvColumns() const;
+  // Both are for a file without a header, and throw if `layout` is not its only reading.
+  void CheckFirstRowIsData(const InputLayout& layout) const;
+  void CheckValuesAreNotTimes(const InputLayout& layout) const;
+  [[noreturn]] void ThrowAmbiguousHeader(const CsvSample::Row& row) const;
+  void SetTimeFormat(InputLayout& layout) const;
 
   const std::string head_;
   const LayoutRequest request_;
@@ -61,6 +69,11 @@ class CsvLayoutDetector {
   size_t first_data_row_ = 0;
   bool is_ambiguous_ = false;  // The first row could as well be a header.
 };
+
+inline bool HasDigit(std::string_view field) {
+  return std::ranges::any_of(field,
+                             [](char character) { return character >= '0' && character <= '9'; });
+}
 
 // Returns whether `head` has only blank rows.
 bool IsBlankText(std::string_view head);

@@ -41,6 +41,10 @@ class CsvRangeReader {
         users_(layout_.input.has_numeric_users()),
         items_(layout_.input.has_numeric_items()) {
     std::ranges::copy(layout_.input.column_indexes(), columns_.begin());
+    if (layout_.input.has_names()) {
+      std::ranges::transform(layout_.input.column_names(), normalized_names_.begin(),
+                             NormalizeName);
+    }
   }
 
   SplitSummary Read() {
@@ -176,21 +180,52 @@ class CsvRangeReader {
     return QuoteText(row.text.substr(0, row.text.find_last_not_of("\r\n") + 1));
   }
 
-  // Concatenated files repeat their header, in which no field is a number.
-  bool IsRepeatedHeader(const CsvRow& row) const {
+  // Returns whether `row` has the layout's names of both ids in any columns, or well-known names of
+  // ids in the id columns.
+  bool IsHeader(const CsvRow& row) const {
     const InputLayout& input = layout_.input;
-    if (!input.has_names()) return false;
-    const auto is_id_name = [&](int role) {
+    const auto may_be_name = [&](ColumnRole role) {
+      if (columns_[role] == kNoColumn) return true;
       const std::string_view text = row.fields[columns_[role]].text;
-      return text == input.column_names(kUserRole) || text == input.column_names(kItemRole);
+      // pandas names an unnamed column 0.
+      return !HasDigit(text) || text == "0" || HasDigit(normalized_names_[role]) ||
+             (role == kValueRole && text[0] > '9') ||
+             std::ranges::count(input.column_names(), text) > 0;
     };
-    if (!is_id_name(kUserRole) || !is_id_name(kItemRole) ||
-        std::ranges::any_of(row.fields,
-                            [](auto& field) { return ParseValue(field.text).has_value(); })) {
+    if (!std::ranges::all_of(std::array{kValueRole, kUserRole, kItemRole}, may_be_name))
       return false;
+    const auto has_name = [&](ColumnRole role) {
+      return !normalized_names_[role].empty() && std::ranges::any_of(row.fields, [&](auto& field) {
+        return NormalizeName(field.text) == normalized_names_[role];
+      });
+    };
+    const auto names_role = [&](ColumnRole column_role, ColumnRole role) {
+      return IsRoleName(row.fields[columns_[column_role]].text, role, request_.options);
+    };
+    return (has_name(kUserRole) && has_name(kItemRole)) ||
+           (names_role(kUserRole, kUserRole) && names_role(kItemRole, kItemRole)) ||
+           (names_role(kUserRole, kItemRole) && names_role(kItemRole, kUserRole));
+  }
+
+  // Concatenated files repeat their header. Throws if it gives any selected column another name.
+  bool IsRepeatedHeader(const CsvRow& row) const {
+    if (request_.options.has_header == false || !IsHeader(row)) return false;
+    if (!layout_.input.has_names()) {
+      Fail(
+          fmt::format("the header {} follows rows without one; move it to the start of the file, "
+                      "or set --no-header if it is data",
+                      QuoteRow(row)));
     }
-    if (row.fields[columns_[kUserRole]].text == input.column_names(kUserRole)) return true;
-    Fail(fmt::format("the header {} has another column order than the first", QuoteRow(row)));
+    for (int role = 0; role < kRoleCount; ++role) {
+      if (columns_[role] != kNoColumn &&
+          NormalizeName(row.fields[columns_[role]].text) != normalized_names_[role]) {
+        Fail(
+            fmt::format("the header {} has another column order or other names than the first; "
+                        "give the concatenated files as separate inputs",
+                        QuoteRow(row)));
+      }
+    }
+    return true;
   }
 
   // Returns whether it rejected the row.
@@ -217,7 +252,7 @@ class CsvRangeReader {
     }
     const IdView user = users_.ParseId(row.fields[columns_[kUserRole]]);
     const IdView item = items_.ParseId(row.fields[columns_[kItemRole]]);
-    if (user.kind == IdKind::kText && item.kind == IdKind::kText &&
+    if ((user.kind == IdKind::kText || item.kind == IdKind::kText) &&
         (row.IsBlank() || IsRepeatedHeader(row))) {
       return;
     }
@@ -249,7 +284,8 @@ class CsvRangeReader {
   CsvLayout layout_;
   size_t column_count_;
   std::array<int, kRoleCount> columns_{};
-  CsvTokenizer tokenizer_;  // Each scan has its own copy.
+  std::array<std::string, kRoleCount> normalized_names_;  // Empty without a header.
+  CsvTokenizer tokenizer_;                                // Each scan has its own copy.
   CsvIdParser users_;
   CsvIdParser items_;
   // Spreadsheets separate by semicolons in the locales that write 1200 as 1.200.

@@ -49,10 +49,12 @@ FileList ParseFileList(const Json& json, const std::filesystem::path& directory,
 
 }  // namespace
 
-FileList ReadFileList(const std::string& location, const AllowedRoots& roots) {
+TableSnapshot ReadFileList(const std::string& location, const AllowedRoots& roots) {
   const std::string text = ReadWholeFile(location, roots);
   try {
-    return ParseFileList(ParseJsonText(text), std::filesystem::path(location).parent_path(), roots);
+    const Json json = ParseJsonText(text);
+    FileList files = ParseFileList(json, std::filesystem::path(location).parent_path(), roots);
+    return {std::move(files), json.value("columns", std::vector<std::string>())};
   } catch (const Json::exception& error) {
     throw Error(kInvalid, R"({}: expected {{"files": [{{"path": ...}}, ...]}}: {:?})", location,
                 std::string_view(error.what()));

@@ -1,8 +1,9 @@
 #include "io/sources/file_listing.h"
 
-#include <absl/strings/str_split.h>
+#include <sys/stat.h>
 
 #include <algorithm>
+#include <array>
 #include <filesystem>
 #include <map>
 #include <ranges>
@@ -16,18 +17,6 @@ namespace {
 
 using arrow::fs::FileInfo;
 using arrow::fs::FileType;
-
-// As in Spark and Hive, a component that starts with '.', or with '_' and is no partition, is
-// hidden. S3 gateways mark directories with "_$folder$" objects.
-bool IsHidden(std::string_view relative_path) {
-  for (const std::string_view name : absl::StrSplit(relative_path, '/')) {
-    if (name.starts_with('.') || name.ends_with("_$folder$") ||
-        (name.starts_with('_') && name.find('=') == std::string_view::npos)) {
-      return true;
-    }
-  }
-  return false;
-}
 
 void CheckDataFile(const FileInfo& file) {
   if (file.type() == FileType::NotFound) {
@@ -73,16 +62,40 @@ DirectoryEntries ListLocalEntries(const std::string& directory, const AllowedRoo
   return result;
 }
 
-std::vector<FileInfo> ListDataFiles(const std::string& directory, const AllowedRoots& roots,
-                                    TableInspector& inspector) {
+// Spark writes 0 bytes for an empty partition of plain CSV, and _SUCCESS at the root of that job's
+// output. Any other empty file is more likely a failed copy.
+bool IsEmptyPart(const FileInfo& file, const std::set<std::string>& success_directories) {
+  constexpr std::array<std::string_view, 4> kNeverEmptyExtensions = {"parquet", "parq", "pq", "gz"};
+  if (file.size() != 0 || std::ranges::count(kNeverEmptyExtensions, file.extension()) > 0) {
+    return false;
+  }
+  const std::string& path = file.path();
+  for (size_t end = path.find('/'); end != std::string::npos; end = path.find('/', end + 1)) {
+    if (success_directories.contains(path.substr(0, end))) return true;
+  }
+  return false;
+}
+
+// Returns a text that is equal for all paths and links that reach one file.
+std::string GetFileIdentity(const FileInfo& file) {
+  struct stat status{};
+  if (IsS3Location(file.path()) || stat(file.path().c_str(), &status) != 0) return file.path();
+  return fmt::format("{} {} {} {}", status.st_dev, status.st_ino, file.size(),
+                     file.mtime().time_since_epoch().count());
+}
+
+InputFiles ListDataFiles(const std::string& directory, const AllowedRoots& roots,
+                         TableInspector& inspector) {
   DirectoryEntries listing = IsS3Location(directory) ? ListS3Entries(directory, roots)
                                                      : ListLocalEntries(directory, roots);
   std::vector<FileInfo> files = std::move(listing.entries);
-  for (const FileInfo& file : files) inspector.AddListedEntry(file.path());
-  // Spark writes an empty CSV file for an empty partition. Without its marker of a finished job, an
-  // empty file is more likely a failed copy.
-  const bool is_finished_job =
-      std::ranges::any_of(files, [](auto& file) { return file.path().ends_with("/_SUCCESS"); });
+  std::set<std::string> success_directories;
+  std::set<std::string> locations;
+  for (const FileInfo& file : files) {
+    const std::string& path = *locations.insert(file.path()).first;
+    inspector.AddListedEntry(path);
+    if (path.ends_with("/_SUCCESS")) success_directories.insert(path.substr(0, path.rfind('/')));
+  }
   std::string exclusion;
   std::erase_if(files, [&](const FileInfo& file) {
     if (file.IsDirectory() || IsHidden(std::string_view(file.path()).substr(directory.size()))) {
@@ -93,14 +106,17 @@ std::vector<FileInfo> ListDataFiles(const std::string& directory, const AllowedR
       reason = inspector.FindExclusionReason(ResolveLocation(file.path(), roots));
     }
     if (reason) exclusion = fmt::format("; {} is not committed data: {}", file.path(), *reason);
-    return reason || (file.size() == 0 && is_finished_job && !file.path().ends_with(".parquet"));
+    return reason || IsEmptyPart(file, success_directories);
   });
   if (files.empty()) {
     throw Error(kInvalid, "{}: the directory is empty: it has no data files{}", directory,
                 exclusion);
   }
   std::ranges::sort(files, FileInfo::ByPath());
-  return files;
+  return {.is_dataset = true,
+          .directory = directory,
+          .files = std::move(files),
+          .missing_files = inspector.ListMissingFiles(directory, locations)};
 }
 
 // A shell glob names every file of a directory, live or not.
@@ -115,7 +131,10 @@ void RequireLiveFile(const std::string& location, TableInspector& inspector) {
 
 // On S3, one listing of a directory replaces a request for each of its files.
 InputFiles ExpandFileList(const std::string& location, const AllowedRoots& roots) {
-  InputFiles input{.is_dataset = true, .file_list = ReadFileList(location, roots)};
+  TableSnapshot snapshot = ReadFileList(location, roots);
+  InputFiles input{.is_dataset = true,
+                   .file_list = std::move(snapshot.files),
+                   .table_columns = std::move(snapshot.columns)};
   std::set<std::string> listed_directories;
   std::map<std::string, FileInfo> objects;
   for (const std::string& file : input.file_list | std::views::keys) {
@@ -141,14 +160,14 @@ InputFiles ListInput(const std::string& input, const AllowedRoots& roots,
   // Credentials that are limited to PREFIX/* may not ask whether PREFIX itself is an object.
   if (IsS3Location(location) && IsAccessDenied(result.status())) {
     try {
-      return {true, ListDataFiles(location, roots, inspector)};
+      return ListDataFiles(location, roots, inspector);
     } catch (const Error& error) {
       if (error.GetCode() == kInvalid) throw;
       throw Error(ErrorCode::kIo, "{}; {}", error.what(), result.status().message());
     }
   }
   const FileInfo info = GetValueOrThrow(result, location);
-  if (info.IsDirectory()) return {true, ListDataFiles(location, roots, inspector)};
+  if (info.IsDirectory()) return ListDataFiles(location, roots, inspector);
   if (info.IsFile()) {
     RequireLiveFile(location, inspector);
     if (const std::filesystem::path link = input; !IsS3Location(input) && is_symlink(link)) {
@@ -156,7 +175,7 @@ InputFiles ListInput(const std::string& input, const AllowedRoots& roots,
       RequireLiveFile(directory / link.filename(), inspector);
     }
   }
-  return {false, {info}};
+  return {.files = {info}};
 }
 
 }  // namespace
@@ -164,15 +183,22 @@ InputFiles ListInput(const std::string& input, const AllowedRoots& roots,
 std::vector<InputFiles> ListInputFiles(const std::vector<std::string>& inputs,
                                        const AllowedRoots& roots) {
   TableInspector inspector(roots);
-  std::set<std::string> locations;
+  std::map<std::string, std::string> locations_by_identity;
   std::vector<InputFiles> results;
   for (const std::string& input : inputs) {
     results.push_back(ListInput(input, roots, inspector));
     for (const FileInfo& file : results.back().files) {
       CheckDataFile(file);
-      if (!locations.insert(file.path()).second) {
+      const auto [known, is_new] =
+          locations_by_identity.emplace(GetFileIdentity(file), file.path());
+      if (is_new) continue;
+      if (known->second == file.path()) {
         throw Error(kInvalid, "{}: more than one input includes this file", file.path());
       }
+      throw Error(kInvalid,
+                  "{} and {} are links to one file, whose rows would be read twice; start the "
+                  "link's name with '_' or '.', or give inputs that exclude it",
+                  known->second, file.path());
     }
   }
   return results;

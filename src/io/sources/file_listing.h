@@ -13,9 +13,13 @@ namespace dsgd {
 
 struct InputFiles {
   bool is_dataset = false;  // A directory or a file list, whose files may have no rows.
+  std::string directory;    // Empty unless the input is a directory.
   // At least one, in order of path. The paths are resolved locations, and no file has 0 bytes.
   std::vector<arrow::fs::FileInfo> files;
-  FileList file_list;  // Empty unless the input is a file list.
+  FileList file_list;                      // Empty unless the input is a file list.
+  std::vector<std::string> table_columns;  // Empty unless the file list has them.
+  // The locations of files that a commit marker lists and that do not exist.
+  std::vector<std::string> missing_files;
 
   const proto::input::FileListEntry* FindListEntry(const std::string& location) const {
     return file_list.empty() ? nullptr : &file_list.at(location);
@@ -23,7 +27,7 @@ struct InputFiles {
 };
 
 // Returns the files of each of `inputs`. Throws kNotFound if an input is missing, and kInvalidInput
-// if it is empty, may hold rows that are not live, or shares a file with another.
+// if it is empty, may hold rows that are not live, or reaches a file by a second path.
 std::vector<InputFiles> ListInputFiles(const std::vector<std::string>& inputs,
                                        const AllowedRoots& roots);
 

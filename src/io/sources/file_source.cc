@@ -1,6 +1,5 @@
 // Lists input files as byte ranges and reads them, checking that they have not changed.
 #include <arrow/util/key_value_metadata.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <chrono>
@@ -11,6 +10,7 @@
 #include "io/sources/file_listing.h"
 #include "io/sources/file_readers.h"
 #include "io/sources/file_system.h"
+#include "io/sources/file_version.h"
 #include "io/sources/input_plan.h"
 
 namespace dsgd {
@@ -20,7 +20,7 @@ using arrow::fs::FileInfo;
 using proto::input::SplitDescriptor;
 
 constexpr double kRowsPerSplit = 1 << 20;
-constexpr uint32_t kSemanticsRevision = 1;
+constexpr uint32_t kSemanticsRevision = 2;
 // S3 reports times in whole seconds, so a recently written object could be replaced within the same
 // second. Its entity tag is recorded too. The interval includes a margin for clock skew.
 constexpr std::chrono::seconds kRecentWriteInterval(10);
@@ -54,23 +54,6 @@ std::map<std::string, FileSample> SampleFiles(const std::vector<FileInfo>& files
   return samples;
 }
 
-// A user can restore a file's modification time, but not its status change time. A further write
-// within the resolution of that time would leave it equal, so such a recent file gets a version
-// that matches no other.
-std::string GetLocalFileVersion(const std::string& path) {
-  using std::chrono::milliseconds;
-  const auto now = std::chrono::system_clock::now().time_since_epoch();
-  struct stat status{};
-  if (stat(path.c_str(), &status) == 0) {
-    const auto changed_at = std::chrono::seconds(status.st_ctim.tv_sec) +
-                            std::chrono::nanoseconds(status.st_ctim.tv_nsec);
-    if (now - changed_at > (status.st_ctim.tv_nsec == 0 ? milliseconds(3000) : milliseconds(20))) {
-      return fmt::format("inode {}, changed at {}", status.st_ino, changed_at.count());
-    }
-  }
-  return fmt::format("listed at {}", now.count());
-}
-
 SplitDescriptor DescribeFile(const FileInfo& file, const AllowedRoots& roots) {
   SplitDescriptor descriptor;
   descriptor.set_location(file.path());
@@ -78,7 +61,7 @@ SplitDescriptor DescribeFile(const FileInfo& file, const AllowedRoots& roots) {
   descriptor.set_file_size(file.size());
   descriptor.set_modified_at_ns(GetModificationTime(file));
   if (!IsS3Location(file.path())) {
-    descriptor.set_file_version(GetLocalFileVersion(file.path()));
+    descriptor.set_file_version(GetLocalFileVersion(file.path(), roots));
   } else if (file.mtime() > std::chrono::system_clock::now() - kRecentWriteInterval) {
     descriptor.set_entity_tag(FetchEntityTag(OpenFileSystem(file.path(), roots)));
   }
@@ -137,6 +120,10 @@ void plugin::ListFileSplits(const std::vector<std::string>& inputs, bool is_vali
     // The states are recorded first, so that a change after the layout was chosen is noticed.
     std::map<std::string, SplitDescriptor> descriptors;
     for (const FileInfo& file : files) descriptors[file.path()] = DescribeFile(file, spec.roots);
+    const std::vector<std::string> names = ResolveColumnIndexes(input.table_columns, spec.options);
+    for (auto& [location, entry] : input.file_list) {
+      entry.mutable_indexed_column_names()->Assign(names.begin(), names.end());
+    }
     const InputLayout layout = PlanInput(input, spec);
     AddInputLayout(layout, is_validation, listing);
     const auto samples = SampleFiles(files, spec.roots);

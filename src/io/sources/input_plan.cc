@@ -48,28 +48,68 @@ void AddLayoutWarnings(const InputLayout& layout, std::vector<std::string>& warn
 }
 
 LayoutRequest CreateRequest(const InputFiles& input, const FileInfo& file, const SourceSpec& spec) {
-  return {file.path(), spec.options, spec.objective, input.FindListEntry(file.path())};
+  return {file.path(), spec.options, spec.objective, input.FindListEntry(file.path()),
+          input.directory.empty() ? std::string_view()
+                                  : std::string_view(file.path()).substr(input.directory.size())};
 }
 
 InputLayout ChooseInputLayout(const InputFiles& input, std::span<const FileInfo> files,
                               const SourceSpec& spec) {
-  // Parquet files always have names, so only CSV files depend on the layout.
-  auto other_files =
-      files | std::views::filter([](auto& file) { return !HasParquetName(file.path()); });
-  for (const FileInfo& info : other_files | std::views::take(kMaxHeaderSearchFiles)) {
-    const InputFile file = InputFile::Open(info.path(), spec.roots);
-    if (file.format == FileFormat::kParquet) break;
-    const CsvLayoutDetector detector(file.ReadTextWindow(0), CreateRequest(input, info, spec));
-    if (detector.HasHeader()) return detector.DetectLayout();
-  }
   const FileInfo& largest = *std::ranges::max_element(files, {}, [](const FileInfo& file) {
     return std::pair(!HasParquetName(file.path()), file.size());
   });
+  // Parquet files always have names, so only CSV files depend on the layout.
+  auto other_files =
+      files | std::views::filter([](auto& file) { return !HasParquetName(file.path()); });
+  const FileInfo* header_file = nullptr;  // It has a header and no rows to infer anything from.
+  std::string header;
+  for (const FileInfo& info : other_files | std::views::take(kMaxHeaderSearchFiles)) {
+    const InputFile file = InputFile::Open(info.path(), spec.roots);
+    if (file.format == FileFormat::kParquet) break;
+    header = file.ReadTextWindow(0);
+    const CsvLayoutDetector detector(header, CreateRequest(input, info, spec));
+    if (!detector.HasHeader()) continue;
+    if (detector.HasDataRows()) return detector.DetectLayout();
+    header_file = &info;
+    break;
+  }
   const LayoutRequest request = CreateRequest(input, largest, spec);
   const InputFile file = InputFile::Open(largest.path(), spec.roots);
   if (file.format == FileFormat::kParquet) return DetectParquetLayout(file, request);
   const std::string head = file.ReadTextWindow(0);
-  return IsBlankText(head) ? InputLayout() : CsvLayoutDetector(head, request).DetectLayout();
+  const CsvLayoutDetector detector(head, request);
+  if (header_file != nullptr && !detector.HasHeader()) {
+    return CsvLayoutDetector(header + head, CreateRequest(input, *header_file, spec))
+        .DetectLayout();
+  }
+  return IsBlankText(head) ? InputLayout() : detector.DetectLayout();
+}
+
+// Small numbers may be Unix seconds, day numbers or dates such as 261201. Only a bound of the
+// window that is as small shows that they are seconds.
+void ResolveSmallTimes(const InputOptions& options, InputLayout& layout) {
+  const std::array bounds = {options.since, options.until, options.validation_after};
+  const bool has_small_bound = std::ranges::any_of(bounds, [](const auto& bound) {
+    const RowTime time = ParseCalendarTime(bound.value_or("")).value_or(0);
+    return time > 0 && time / 1'000'000 < kSmallUnixTimeLimit;
+  });
+  if (has_small_bound) {
+    if (layout.inferred_time_format().empty()) layout.set_inferred_time_format(kSmallUnixTimes);
+  } else if (layout.inferred_time_format() == kSmallUnixTimes &&
+             (options.since || options.until || options.validation_after || options.half_life)) {
+    throw Error(kInvalid,
+                "{}: the format of the times in {} is ambiguous: as Unix seconds, the first are "
+                "before 1974; set --time-format to s, days or a strptime pattern such as %y%m%d",
+                layout.location(), QuoteText(layout.column_names(kTimeRole)));
+  }
+}
+
+void RefuseMissingFiles(const InputFiles& input) {
+  if (input.missing_files.empty()) return;
+  throw Error(ErrorCode::kNotFound,
+              "{}: not found, although _spark_metadata or a _committed_ marker lists it; restore "
+              "the file, or give the complete partitions or a file list as the input",
+              input.missing_files.front());
 }
 
 }  // namespace
@@ -77,7 +117,10 @@ InputLayout ChooseInputLayout(const InputFiles& input, std::span<const FileInfo>
 InputLayout PlanInput(InputFiles& input, const SourceSpec& spec) {
   const InputOptions& options = spec.options;
   std::vector<FileInfo>& files = input.files;
-  if (!options.time_column) return ChooseInputLayout(input, files, spec);
+  if (!options.time_column) {
+    RefuseMissingFiles(input);
+    return ChooseInputLayout(input, files, spec);
+  }
   const TimeWindow window = TimeWindow::FromOptions(options);
   std::vector<std::string> keys;
   keys.reserve(files.size());
@@ -104,8 +147,19 @@ InputLayout PlanInput(InputFiles& input, const SourceSpec& spec) {
     }
     layout.set_inferred_time_format(key_format);
     files = std::move(selected_files);
+    std::erase_if(input.missing_files, [&](const std::string& location) {
+      const auto key =
+          FindPartitionValue({location, options, spec.objective}, *options.time_column);
+      const auto time = key_parser.ParseText(key.value_or(""));
+      return time && !window.Contains(*time);
+    });
   }
-  if (options.time_format) layout.clear_inferred_time_format();
+  RefuseMissingFiles(input);
+  if (options.time_format) {
+    layout.clear_inferred_time_format();
+  } else if (!layout.location().empty()) {
+    ResolveSmallTimes(options, layout);
+  }
   return layout;
 }
 

@@ -12,6 +12,7 @@
 #include "io/sources/file_readers.h"
 #include "io/sources/file_system.h"
 #include "io/sources/parquet_column.h"
+#include "io/sources/table_inspector.h"
 
 namespace dsgd {
 namespace {
@@ -87,23 +88,6 @@ auto RunWithReader(const InputFile& file, const Reader& read) {
   }
 }
 
-InputLayout SelectFields(const parquet::arrow::FileReader& reader, const LayoutRequest& request) {
-  // TableInspector cannot find a table whose metadata is stored apart from its data.
-  if (const auto footer = reader.parquet_reader()->metadata()->key_value_metadata();
-      request.list_entry == nullptr && footer != nullptr && footer->Contains("iceberg.schema")) {
-    throw Error(kInvalid,
-                "{} is a data file of an Iceberg table (its footer has iceberg.schema), and may "
-                "hold deleted and replaced rows; give a file list from dsgd.write_file_list, or "
-                "export the table as plain Parquet",
-                request.location);
-  }
-  std::vector<ColumnDescription> columns;
-  for (const auto& field : reader.manifest().schema_fields) {
-    columns.push_back({field.field->name(), IsNumericField(field)});
-  }
-  return SelectColumns(columns, request);
-}
-
 // Returns the first fields of a time column, or none if its type is a timestamp or a date.
 std::vector<std::string> SampleTimes(parquet::arrow::FileReader& reader, int column_index,
                                      const std::string& location) {
@@ -121,6 +105,42 @@ std::vector<std::string> SampleTimes(parquet::arrow::FileReader& reader, int col
     remaining_count -= row_count;
   }
   return fields;
+}
+
+// TableInspector cannot find a table whose metadata is stored apart from its data.
+void RefuseIcebergFile(const parquet::FileMetaData& metadata, bool has_field_ids,
+                       const std::string& location) {
+  const auto& footer = metadata.key_value_metadata();
+  const bool has_schema_key = footer != nullptr && footer->Contains("iceberg.schema");
+  if (!has_schema_key && !(has_field_ids && HasUuidInName(location))) return;
+  throw Error(kInvalid,
+              "{} is a data file of an Iceberg table ({}), and may hold deleted and replaced rows; "
+              "give a file list from dsgd.write_file_list, or export the table as plain Parquet",
+              location,
+              has_schema_key ? "its footer has iceberg.schema"
+                             : "judging by its field ids and the UUID in its name");
+}
+
+InputLayout SelectFields(parquet::arrow::FileReader& reader, const LayoutRequest& request) {
+  const parquet::schema::GroupNode& schema = *reader.manifest().descr->group_node();
+  const bool has_field_ids =
+      request.list_entry == nullptr &&
+      std::ranges::all_of(std::views::iota(0, schema.field_count()),
+                          [&](int index) { return schema.field(index)->field_id() > 0; });
+  if (request.list_entry == nullptr) {
+    RefuseIcebergFile(*reader.parquet_reader()->metadata(), has_field_ids, request.location);
+  }
+  std::vector<ColumnDescription> columns;
+  for (const auto& field : reader.manifest().schema_fields) {
+    columns.push_back({field.field->name(), IsNumericField(field)});
+  }
+  InputLayout layout = SelectColumns(columns, request);
+  layout.set_has_field_ids(has_field_ids);
+  if (const int index = layout.column_indexes(kTimeRole);
+      index != kNoColumn && !request.options.time_format) {
+    layout.set_inferred_time_format(InferTimeFormat(SampleTimes(reader, index, request.location)));
+  }
+  return layout;
 }
 
 // Passes the rows of the selected columns to a collector.
@@ -246,17 +266,7 @@ FileSample SampleParquetFile(const InputFile& file) {
 InputLayout DetectParquetLayout(const InputFile& file, const LayoutRequest& request) {
   return RunWithReader(file, [&](parquet::arrow::FileReader& reader) -> InputLayout {
     if (reader.parquet_reader()->metadata()->num_rows() == 0) return {};
-    InputLayout layout = SelectFields(reader, request);
-    if (const int index = layout.column_indexes(kTimeRole); index != kNoColumn) {
-      layout.set_inferred_time_format(
-          InferTimeFormat(SampleTimes(reader, index, request.location)));
-    }
-    const parquet::schema::GroupNode& schema = *reader.manifest().descr->group_node();
-    layout.set_has_field_ids(
-        request.list_entry == nullptr &&
-        std::ranges::all_of(std::views::iota(0, schema.field_count()),
-                            [&](int index) { return schema.field(index)->field_id() > 0; }));
-    return layout;
+    return SelectFields(reader, request);
   });
 }
 

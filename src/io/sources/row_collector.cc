@@ -19,6 +19,24 @@ std::string_view TrimSpaces(std::string_view text) {
   return text;
 }
 
+// Returns the inferred format of the numbers in the time column of the file with `layout`. If the
+// input's format is no Unix time, TimeParser itself rejects each number of another format.
+std::string_view ChooseTimeFormat(const ReadRequest& request, const InputLayout& layout) {
+  const std::string& input_format = request.split.layout().inferred_time_format();
+  const std::string& file_format = layout.inferred_time_format();
+  if (request.options.time_format || file_format.empty() || file_format == input_format) {
+    return input_format;
+  }
+  if (input_format.empty() && !IsUncertainTimeFormat(file_format)) return file_format;
+  if (input_format.empty() || input_format == kUnixTimes) {
+    throw Error(ErrorCode::kInvalidInput,
+                "{}: the first times seem to have the format {:?}, unlike those of {}; set "
+                "--time-format, or give the files as separate inputs",
+                request.location, file_format, request.split.layout().location());
+  }
+  return input_format;
+}
+
 }  // namespace
 
 std::optional<double> ParseValue(std::string_view text) {
@@ -48,7 +66,7 @@ RowCollector::RowCollector(const ReadRequest& request, const InputLayout& layout
     : request_(request),
       format_row_(std::move(format_row)),
       window_(TimeWindow::FromOptions(request.options)),
-      time_parser_(request.options.time_format, request.split.layout().inferred_time_format()) {
+      time_parser_(request.options.time_format, ChooseTimeFormat(request, layout)) {
   arrow::util::InitializeUTF8();
   if (request.options.time_column && layout.column_indexes(kTimeRole) == kNoColumn) {
     partition_value_ = FindPartitionValue(request, *request.options.time_column).value_or("");

@@ -1,9 +1,12 @@
 #include "io/sources/table_inspector.h"
 
+#include <absl/strings/str_split.h>
 #include <arrow/util/uri.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <nlohmann/json.hpp>
+#include <ranges>
 #include <regex>
 #include <sstream>
 
@@ -68,6 +71,21 @@ std::map<uint64_t, std::string> SelectSinkLogFiles(const std::set<std::string>& 
 
 }  // namespace
 
+bool IsHidden(std::string_view relative_path) {
+  for (const std::string_view name : absl::StrSplit(relative_path, '/')) {
+    if (name.starts_with('.') || name.ends_with("_$folder$") ||
+        (name.starts_with('_') && name.find('=') == std::string_view::npos)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool HasUuidInName(std::string_view location) {
+  static const std::regex pattern("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
+  return std::regex_search(GetName(location), pattern);
+}
+
 void TableInspector::AddListedEntry(std::string_view location) {
   Names& markers = listed_markers_[GetParent(location)];
   std::string name = GetName(location);
@@ -91,7 +109,9 @@ TableInspector::Listing TableInspector::ListDirectory(const std::string& directo
       ThrowUnlessMissingOrDenied(info.status(), directory);
       if (info.ok() && info->IsFile()) listing.names.insert(name);
     }
-    listing.exists = !listing.names.empty();
+    std::error_code error;
+    listing.exists = !listing.names.empty() ||
+                     (!IsS3Location(directory) && std::filesystem::is_directory(directory, error));
   }
   return listing;
 }
@@ -107,7 +127,7 @@ TableInspector::Listing TableInspector::ListMarkerDirectory(const std::string& p
   return listing;
 }
 
-void TableInspector::RefuseTableRoot(const std::string& directory) const {
+void TableInspector::RefuseTableRoot(const std::string& directory) {
   const auto refuse_table = [&](std::string_view format, std::string_view marker) {
     throw Error(
         kInvalid,
@@ -116,11 +136,10 @@ void TableInspector::RefuseTableRoot(const std::string& directory) const {
         directory, format, marker,
         format == "a Hudi" ? "" : ", or give a file list from dsgd.write_file_list in Python");
   };
-  if (ListMarkerDirectory(directory, "_delta_log",
-                          {"00000000000000000000.json", "_last_checkpoint"})
-          .exists) {
-    refuse_table("a Delta", "_delta_log");
-  }
+  const Listing delta_log = ListMarkerDirectory(directory, "_delta_log",
+                                                {"00000000000000000000.json", "_last_checkpoint"});
+  if (delta_log.exists) refuse_table("a Delta", "_delta_log");
+  if (!delta_log.is_complete) denied_directories_.insert(directory);
   if (ListMarkerDirectory(directory, ".hoodie", {"hoodie.properties"}).exists) {
     refuse_table("a Hudi", ".hoodie");
   }
@@ -132,6 +151,22 @@ void TableInspector::RefuseTableRoot(const std::string& directory) const {
   for (const std::string& name :
        ListMarkerDirectory(directory, "metadata", {"version-hint.text"}).names) {
     if (IsIcebergMetadataName(name)) refuse_table("an Iceberg", "metadata/" + name);
+  }
+}
+
+// A table's markers are beside its outermost KEY=VALUE directories.
+void TableInspector::RequireReadableTableRoot(const std::string& location) const {
+  std::string directory = GetParent(location);
+  while (HasParent(directory) && GetName(directory).find('=') != std::string::npos) {
+    directory = GetParent(directory);
+    if (denied_directories_.contains(directory) && HasUuidInName(location)) {
+      throw Error(
+          kInvalid,
+          "{} may belong to a table whose files also hold deleted or uncommitted rows, and access "
+          "to the markers in {}/ is denied; "
+          "allow listing that directory, or give a file list (*.files.json) of the live files",
+          location, directory);
+    }
   }
 }
 
@@ -258,17 +293,57 @@ std::optional<std::string> TableInspector::FindExclusionReason(const std::string
                 location);
   }
   const auto sink = InspectAncestors(GetParent(location));
+  RequireReadableTableRoot(location);
   if (sink == nullptr) return FindTransactionExclusionReason(location);
   // The sink may have been moved or mounted elsewhere, so only the path below it is compared.
   const std::string relative_path = location.substr(sink->directory.size());
   const auto paths = sink->paths_by_name.find(GetName(location));
-  if (paths != sink->paths_by_name.end() && std::ranges::any_of(paths->second, [&](auto& path) {
-        return path.ends_with(relative_path);
-      })) {
-    return std::nullopt;
+  if (paths != sink->paths_by_name.end()) {
+    for (const std::string& path : paths->second) {
+      if (!path.ends_with(relative_path)) continue;
+      sink->writer_directories.insert(path.substr(0, path.size() - relative_path.size()));
+      return std::nullopt;
+    }
   }
   return fmt::format("the Spark streaming log {}/_spark_metadata does not list it",
                      sink->directory);
+}
+
+std::vector<std::string> TableInspector::ListMissingFiles(const std::string& directory,
+                                                          const std::set<std::string>& locations) {
+  Names missing_files;
+  std::set<std::shared_ptr<SinkLog>> sinks;
+  for (const auto& [parent, sink] : enclosing_sinks_) {
+    if (sink != nullptr && (parent + "/").starts_with(directory + "/")) sinks.insert(sink);
+  }
+  const std::string prefix = directory + "/";
+  const auto add_if_missing = [&](std::string location) {
+    if (location.starts_with(prefix) && !locations.contains(location)) {
+      missing_files.insert(std::move(location));
+    }
+  };
+  for (const auto& sink : sinks) {
+    for (const std::string& path : sink->paths_by_name | std::views::values | std::views::join) {
+      for (const std::string& root : sink->writer_directories) {
+        if (path.starts_with(root + "/"))
+          add_if_missing(sink->directory + path.substr(root.size()));
+      }
+    }
+  }
+  for (const std::string& location : locations) {
+    const std::string name = GetName(location);
+    if (!name.starts_with(kCommitMarkerPrefix)) continue;
+    const std::string parent = GetParent(location);
+    if (IsHidden(std::string_view(parent).substr(directory.size()))) continue;
+    const Transactions& transactions = ReadTransactions(parent);
+    const auto added = transactions.added_names.find(name.substr(kCommitMarkerPrefix.size()));
+    if (added == transactions.added_names.end()) continue;
+    for (const std::string& file : added->second) {
+      if (!transactions.removed_names.contains(file))
+        add_if_missing(fmt::format("{}/{}", parent, file));
+    }
+  }
+  return {missing_files.begin(), missing_files.end()};
 }
 
 }  // namespace dsgd

@@ -7,14 +7,22 @@
 #include <set>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "io/input_source.h"
 
 namespace dsgd {
 
+// As in Spark and Hive, a component that starts with '.', or with '_' and is no partition, is
+// hidden. S3 gateways mark directories with "_$folder$" objects.
+bool IsHidden(std::string_view relative_path);
+
+// Returns whether the file's name has a UUID, as those of tables and streaming sinks do.
+bool HasUuidInName(std::string_view location);
+
 // It inspects each directory once. Outside `roots` it checks which markers exist and reads no file.
-// Directories that the process may not read count as having no markers. All locations are absolute
-// and have no trailing slash.
+// Directories that the process may not read count as having no markers, except for the possible
+// root of a file's table. All locations are absolute and have no trailing slash.
 class TableInspector {
  public:
   explicit TableInspector(AllowedRoots roots) : roots_(std::move(roots)) {}
@@ -26,6 +34,11 @@ class TableInspector {
   // it is. Throws kInvalidInput if that cannot be decided, as in a Delta, Iceberg or Hudi table.
   std::optional<std::string> FindExclusionReason(const std::string& location);
 
+  // Returns the committed files below `directory` that are not among its entries, `locations`.
+  // FindExclusionReason must have been called for each of its data files.
+  std::vector<std::string> ListMissingFiles(const std::string& directory,
+                                            const std::set<std::string>& locations);
+
  private:
   using Names = std::set<std::string>;
 
@@ -33,6 +46,7 @@ class TableInspector {
   struct SinkLog {
     std::string directory;
     std::map<std::string, std::set<std::string>> paths_by_name;  // The paths at the writer.
+    Names writer_directories;  // What `directory` was at the writer, for the files found so far.
   };
 
   // The _started_ID and _committed_ID markers that Databricks writes beside the data files.
@@ -51,7 +65,8 @@ class TableInspector {
   Listing ListDirectory(const std::string& directory, const Names& probed_names = {}) const;
   Listing ListMarkerDirectory(const std::string& parent, const std::string& name,
                               const Names& probed_names) const;
-  void RefuseTableRoot(const std::string& directory) const;
+  void RefuseTableRoot(const std::string& directory);
+  void RequireReadableTableRoot(const std::string& location) const;
   std::shared_ptr<SinkLog> ReadSinkLog(const std::string& directory) const;
   // Inspects `directory` and its ancestors. Returns the sink that contains it, or null.
   std::shared_ptr<SinkLog> InspectAncestors(const std::string& directory);
@@ -62,6 +77,7 @@ class TableInspector {
   std::map<std::string, Names, std::less<>> listed_markers_;  // The maps' keys are directories.
   std::map<std::string, std::shared_ptr<SinkLog>> enclosing_sinks_;
   std::map<std::string, Transactions> transactions_;
+  Names denied_directories_;  // It is unknown which markers they have.
 };
 
 }  // namespace dsgd
