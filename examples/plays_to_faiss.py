@@ -29,12 +29,23 @@ def train_factors(plays: str, cluster_file: Path | None) -> dsgd.Factors:
         return dsgd.load_factors(Path(directory, "model"))
 
 
-def find_played_rows(plays: str, user: str, tracks: dsgd.FactorTable) -> list[int]:
+def format_ids(values: pd.Series, table: dsgd.FactorTable) -> pd.Series:
+    """Return the text that each of `values` has as an id of `table`: "42" for 42.0 or " 42"."""
+    texts = values.astype(str)
+    if np.issubdtype(table.ids.dtype, np.integer):
+        return texts.str.strip().str.replace(r"\.0+$", "", regex=True)
+    return texts.where(texts.isin(table.ids), texts.str.strip())
+
+
+def find_played_rows(plays: str, user: str, factors: dsgd.Factors) -> list[int]:
     """Return the index rows of the tracks that `user` has played."""
     is_parquet = plays.endswith(".parquet")
     rows = pd.read_parquet(plays) if is_parquet else pd.read_csv(plays, dtype=str, na_filter=False)
-    played_ids = rows.item_id[rows.user_id.astype(str) == user].astype(str)
-    return list(np.flatnonzero(pd.Index(tracks.ids).astype(str).isin(played_ids)))
+    # A float32 of 7 digits would be formatted with an exponent.
+    rows = rows.astype(dict.fromkeys(rows.select_dtypes("float32"), "float64"))
+    is_played = format_ids(rows.user_id, factors.users) == user
+    played_ids = format_ids(rows.item_id[is_played], factors.items)
+    return list(np.flatnonzero(pd.Index(factors.items.ids).astype(str).isin(played_ids)))
 
 
 def main() -> None:
@@ -57,8 +68,8 @@ def main() -> None:
     # Faiss returns row numbers, which this array maps to track ids.
     np.save(arguments.index.with_suffix(".ids.npy"), np.array(tracks.ids.tolist(), str))
 
-    user = arguments.user or str(factors.users.ids[0])
-    played = faiss.IDSelectorBatch(find_played_rows(arguments.plays, user, tracks))
+    user = format_ids(pd.Series([arguments.user or factors.users.ids[0]]), factors.users)[0]
+    played = faiss.IDSelectorBatch(find_played_rows(arguments.plays, user, factors))
     parameters = faiss.SearchParameters(sel=faiss.IDSelectorNot(played))
     query = factors.users.features[[factors.users.get_index(user)]]
     scores, rows = index.search(query, 10, params=parameters)

@@ -1,6 +1,7 @@
 """Jobs and model versions on a cluster."""
 
 import tempfile
+import uuid
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any, Unpack, cast
@@ -76,6 +77,9 @@ class Cluster:
         **options: Unpack[JobOptions],
     ) -> Job:
         """Return the job once it is durable. A repeated `request_id` returns the first job."""
+        # The staged files are named after the id, which ClusterUnavailableError offers for a retry.
+        if request_id is None:
+            request_id = uuid.uuid4().hex
         staged = StagedInputs(self._staging_directory, request_id)
         try:
             status = self._run(

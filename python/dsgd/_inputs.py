@@ -1,6 +1,8 @@
 """Turns paths, tables, data frames and sparse matrices into the INPUT arguments of a command."""
 
 import hashlib
+import json
+import math
 import numbers
 import os
 import tempfile
@@ -13,6 +15,7 @@ from typing import Any, Protocol, Self, TypeAlias
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from dsgd._command import UsageError
 from dsgd._tables import FILE_LIST_SUFFIX, Table, format_file_list, is_table
 from dsgd._types import Location
 
@@ -32,18 +35,52 @@ class SparseMatrix(Protocol):
 Ratings: TypeAlias = Location | Sequence[Location] | DataFrame | SparseMatrix | Table
 
 
-def format_cell(value: Any) -> str:
-    """Return the text of one value in a column of mixed types."""
-    return str(int(value)) if isinstance(value, float) and value.is_integer() else str(value)
+def format_cell(value: Any) -> str | None:
+    """Return the text of one value in a column of mixed types, or None if it has none."""
+    if value is None or (isinstance(value, float) and math.isnan(value)):
+        return None
+    text = str(int(value)) if isinstance(value, float) and value.is_integer() else str(value)
+    # The default text of an object is its memory address.
+    return None if text.startswith("<") and text == object.__repr__(value) else text
 
 
-def convert_pandas_column(column: Any) -> Any:
-    """Return an Arrow array. Values without a common Arrow type become text, as in a CSV file."""
+def convert_column(column: Any) -> Any:
+    """Return an Arrow array of a pandas Series or a list.
+
+    Values without a common Arrow type become text, as in a CSV file.
+    """
     try:
         return pa.array(column, from_pandas=True)
     except (pa.ArrowException, OverflowError):
-        texts = column.astype(object).map(format_cell, na_action="ignore")
-        return pa.array(texts, pa.string(), from_pandas=True)
+        if not isinstance(column, list):
+            column = column.astype(object).where(column.notna(), None)
+        return pa.array(map(format_cell, column), pa.string())
+
+
+def convert_polars_frame(frame: Any) -> Any:
+    """Return an Arrow table. Polars exports objects as pointers, and Arrow has no int128."""
+    arrays = [
+        convert_column(column.to_list())
+        if str(column.dtype) in ("Object", "Int128", "UInt128")
+        else column.to_arrow()
+        for column in frame.get_columns()
+    ]
+    return pa.Table.from_arrays(arrays, frame.columns)
+
+
+def decode_dictionaries(table: Any) -> Any:
+    """Return `table` with plain values, since Arrow cannot write every dictionary to Parquet."""
+    for index, field in enumerate(table.schema):
+        if pa.types.is_dictionary(field.type):
+            value_type = field.type.value_type
+            if value_type in (pa.string(), pa.string_view()):
+                value_type = pa.large_string()
+            chunks = [
+                chunk.dictionary.cast(value_type).take(chunk.indices)
+                for chunk in table.column(index).chunks
+            ]
+            table = table.set_column(index, field.name, pa.chunked_array(chunks, value_type))
+    return table
 
 
 def convert_pandas_frame(frame: Any) -> Any:
@@ -61,7 +98,7 @@ def convert_pandas_frame(frame: Any) -> Any:
     # Integer labels are the column numbers of a file that was read without a header.
     if level_columns and all(isinstance(name, numbers.Integral) for name, _ in columns):
         columns.sort(key=lambda column: column[0])
-    arrays = [convert_pandas_column(column) for _, column in columns]
+    arrays = [convert_column(column) for _, column in columns]
     return pa.Table.from_arrays(arrays, [str(name) for name, _ in columns])
 
 
@@ -69,6 +106,8 @@ def convert_to_table(ratings: Any) -> Any:
     """Return an Arrow table. A matrix's stored entries are the ratings and its indices the ids."""
     if hasattr(ratings, "iloc"):
         return convert_pandas_frame(ratings)
+    if hasattr(ratings, "get_columns"):
+        return convert_polars_frame(ratings)
     if hasattr(ratings, "__arrow_c_stream__"):
         return pa.table(ratings)
     if hasattr(ratings, "tocoo"):
@@ -117,22 +156,20 @@ class StagedInputs:
         if is_table(ratings):
             content = format_file_list(ratings)
             return [self._write_file(FILE_LIST_SUFFIX, lambda path: path.write_bytes(content))]
-        write_parquet = partial(pq.write_table, convert_to_table(ratings), use_dictionary=False)
-        return [self._write_file(".parquet", write_parquet)]
+        try:
+            table = decode_dictionaries(convert_to_table(ratings))
+            write_parquet = partial(pq.write_table, table, use_dictionary=False)
+            return [self._write_file(".parquet", write_parquet)]
+        except (pa.ArrowInvalid, pa.ArrowNotImplementedError, pa.ArrowTypeError) as error:
+            raise UsageError(
+                f"cannot write the input as Parquet: {error}; cast or drop that column"
+            ) from error
 
     def add_list(self, option: str, entries: Sequence[str]) -> dict[str, object]:
         """Return options that pass `entries` in a file, since a command line has a size limit."""
-        path = self._directory / f"dsgd-{uuid.uuid4().hex}.txt"
-        path.touch(self._mode, exist_ok=False)
-        self._paths.append(path)
-        arguments = []
-        with path.open("w", encoding="utf-8") as file:
-            for entry in entries:
-                if "\n" in entry or "\r" in entry:
-                    arguments.append(entry)
-                else:
-                    file.write(entry + "\n")
-        return {option: arguments, f"{option}_file": path}
+        content = json.dumps(list(entries)).encode()
+        location = self._write_file(".ids.json", lambda path: path.write_bytes(content))
+        return {f"{option}_file": location}
 
     def remove_files(self) -> None:
         """Delete the copies."""

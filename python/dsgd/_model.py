@@ -164,7 +164,10 @@ class Model:
         ids = None if selected_ids is None else format_ids(selected_ids)
         with tempfile.TemporaryDirectory(prefix="dsgd-") as directory:
             output = Path(directory, "table")
-            self._write_table(side, ids, output, top_k, exclude, exclude_rated, options)
+            summary = self._write_table(side, ids, output, top_k, exclude, exclude_rated, options)
+            if ids is not None:
+                resolved_ids = dict(summary.get("resolved_ids", ()))
+                ids = [resolved_ids.get(text, text) for text in ids]
             return read_table(output, ids)
 
     def _write_table(

@@ -35,6 +35,8 @@ class DeltaTable(Protocol):
 
     def get_add_actions(self) -> Any: ...
 
+    def schema(self) -> Any: ...
+
 
 @runtime_checkable
 class IcebergTable(Protocol):
@@ -50,6 +52,8 @@ class IcebergScan(Protocol):
     """The result of a PyIceberg table's scan(snapshot_id=...)."""
 
     def plan_files(self) -> Any: ...
+
+    def projection(self) -> Any: ...
 
 
 Table: TypeAlias = DeltaTable | IcebergTable | IcebergScan
@@ -150,13 +154,17 @@ def format_file_list(table: Table) -> bytes:
     """Return the content of the file list, which is equal for equal snapshots."""
     if isinstance(table, DeltaTable):
         files = list_delta_files(table)
+        schema = table.schema()
     else:
-        files = list_iceberg_files(table.scan() if isinstance(table, IcebergTable) else table)
+        scan = table.scan() if isinstance(table, IcebergTable) else table
+        files = list_iceberg_files(scan)
+        schema = scan.projection()
     entries = [
         {"path": normalize_location(location), "partition_values": values}
         for location, values in sorted(files, key=lambda file: file[0])
     ]
-    return json.dumps({"files": entries}, default=str, indent=1, sort_keys=True).encode()
+    content = {"columns": [field.name for field in schema.fields], "files": entries}
+    return json.dumps(content, default=str, indent=1, sort_keys=True).encode()
 
 
 def write_file_list(table: Table, output: Location) -> None:

@@ -28,6 +28,16 @@ void PrintError(const Output& output, const std::string& message) {
   output.Print({{"error", message}}, "");
 }
 
+// CLI11 reads the value [a,b] as a list, and as text only if each of its characters is doubled.
+std::string EscapeBrackets(std::string_view argument) {
+  const size_t value_offset = argument.starts_with("--") ? argument.find('=') + 1 : 0;
+  const std::string_view value = argument.substr(value_offset);
+  if (!value.starts_with('[') || !value.ends_with(']')) return std::string(argument);
+  std::string result(argument.substr(0, value_offset));
+  for (const char character : value) result.append(2, character);
+  return result;
+}
+
 bool IsCommandGroup(const CLI::App& command) { return command.get_require_subcommand_min() > 0; }
 
 std::string DescribeParseError(const CLI::App& app, const CLI::ParseError& error) {
@@ -68,7 +78,11 @@ void NormalizeNumericOptions(CLI::App& command) {
 
 int ParseAndRun(CLI::App& app, int argc, char** argv) {
   try {
-    app.parse(argc, argv);
+    std::vector<std::string> reversed_arguments;
+    for (int index = argc - 1; index > 0; --index) {
+      reversed_arguments.push_back(EscapeBrackets(argv[index]));
+    }
+    app.parse(std::move(reversed_arguments));
     return 0;
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();

@@ -5,6 +5,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "base/json.h"
 #include "base/thread_pool.h"
 #include "cli/api_command.h"
 #include "cli/commands.h"
@@ -121,6 +122,11 @@ class Query {
         .side = side, .query = query_, .rated_input = arguments_.rated_input, .output = location};
     if (!arguments_.selects_all) {
       options.selected_ids = ResolveQueryIds(*model_, side, arguments_.selected_ids, pool_);
+      for (size_t index = 0; index < arguments_.selected_ids.size(); ++index) {
+        const std::string& text = arguments_.selected_ids[index];
+        const std::string& id = (*options.selected_ids)[index];
+        if (id != text) result_["resolved_ids"].push_back(Json::array({text, id}));
+      }
     }
     const auto [row_count, rated_count, warnings] = WriteRankingTable(*model_, options, pool_);
     result_.update({{"output", location}, {"row_count", row_count}});
@@ -217,18 +223,31 @@ void RunEvaluate(const QueryArguments& arguments, const Output& output) {
 
 const CLI::Range kPositiveCount(uint64_t{1}, uint64_t{INT64_MAX}, "POSITIVE");
 
-// Adds an option that names a file, and appends the file's non-empty lines to `entries`.
+// Returns the non-empty lines of a file, or the JSON array of strings in one named *.ids.json.
+std::vector<std::string> ReadListFile(const std::string& flag, const std::string& path) {
+  std::ifstream file(path);
+  std::string text;
+  for (std::string line; std::getline(file, line);) text += line + '\n';
+  if (!file.eof()) throw CLI::ValidationError(flag, "cannot read " + path);
+  if (path.ends_with(".ids.json")) {
+    try {
+      return ParseJsonText(text).get<std::vector<std::string>>();
+    } catch (const Json::exception&) {
+      throw CLI::ValidationError(flag, path + " is not a JSON array of strings");
+    }
+  }
+  // On later lines, ResolveQueryIds removes a byte order mark unless it is part of an id.
+  if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
+  return absl::StrSplit(text, absl::ByAnyChar("\r\n"), [](std::string_view line) {
+    return !line.empty() && line != kByteOrderMark;
+  });
+}
+
+// Adds an option that names a file, and appends the file's entries to `entries`.
 CLI::Option* AddListFileOption(CLI::App& command, const std::string& flag,
                                const std::string& description, std::vector<std::string>& entries) {
   const auto read_entries = [flag, &entries](const std::string& path) {
-    std::ifstream file(path);
-    for (std::string line; std::getline(file, line);) {
-      if (line.starts_with(kByteOrderMark)) line.erase(0, kByteOrderMark.size());
-      for (const std::string_view entry : absl::StrSplit(line, '\r', absl::SkipEmpty())) {
-        entries.emplace_back(entry);
-      }
-    }
-    if (!file.eof()) throw CLI::ValidationError(flag, "cannot read " + path);
+    std::ranges::move(ReadListFile(flag, path), std::back_inserter(entries));
   };
   // Options are processed in the order of their definition, so this follows the option that
   // assigns `entries`.

@@ -1,4 +1,4 @@
-"""Iceberg tables that PyIceberg wrote. journal/table-snapshots.md describes the environment."""
+"""Iceberg tables that PyIceberg wrote. `make test-iceberg` runs them."""
 # ruff: noqa: F811
 
 import dsgd
@@ -88,3 +88,19 @@ def test_refuses_delete_files(table, train_digest, tmp_path):
     assert len(table.scan().to_arrow()) == len(ROWS) - 1
     with pytest.raises(dsgd.DsgdError, match="with delete files"):
         train_digest(table)
+
+
+def test_refuses_a_data_directory_apart_from_the_metadata(table, train_digest, tmp_path):
+    with table.transaction() as transaction:
+        transaction.set_properties({"write.data.path": f"file://{tmp_path}/data"})
+    table.append(ROWS)
+    table.delete("item_id = 3")
+    with pytest.raises(dsgd.DsgdError, match="data file of an Iceberg table"):
+        train_digest(tmp_path / "data")
+    assert train_digest(table) == train_digest(ROWS.filter(pc.field("item_id") != 3))
+
+
+def test_column_indexes_follow_the_order_of_the_schema(table, train_digest):
+    table.append(ROWS)
+    table.update_schema().move_first("item_id").commit()
+    assert train_digest(table, user_column=1, item_column=0) == train_digest(ROWS)
