@@ -18,6 +18,8 @@ all pairs of each user with a held-out row.
 
 ## Solving plays
 
+These two epochs were later [replaced by a second training](bug-refit-quality.md).
+
 The first guess, a full solution of each side, missed the goal, and once gained nothing. A lower learning rate keeps the validated
 rows, but also takes only that share of the new plays. Dividing the held-out part of each weight by the rate removes that loss.
 Shrinking a user by the square root of its old over its new count, and an item by the fourth root, allows for their larger penalties.

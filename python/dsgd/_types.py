@@ -103,6 +103,7 @@ class JobStatus(TypedDict):
     digest: str | None
     rating_count: int
     grid_size: int
+    epochs_before_refit: NotRequired[int]
     initialization_passes_planned: NotRequired[int]
     initialization_passes_committed: NotRequired[int]
     epochs_committed: int

@@ -73,7 +73,7 @@ struct DatasetSummary {
   DayCounts rows_per_day;           // Of InputOptions::inputs. Empty without a time column.
   DayCounts ratings_per_day;        // Of InputOptions::ratings.
   std::optional<RefitSummary> refit;
-  // In microseconds since 1970, if all such rows have a time. The second is set only for a refit.
+  // In microseconds since 1970, if all such rows have a time. The second is of the trained rows.
   std::optional<int64_t> first_validation_time;
   std::optional<int64_t> last_row_time;
   bool has_validation_time = false;  // InputOptions::validation_after is set.

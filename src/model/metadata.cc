@@ -34,6 +34,7 @@ void to_json(Json& json, const TrainingProgress& progress) {
     json["initialization_passes_committed"] = progress.initialization_passes_committed;
   }
   WriteOptional(json, "best_epoch", progress.best_epoch);
+  WriteOptional(json, "epochs_before_refit", progress.epochs_before_refit);
   WriteOptional(json, "popularity", progress.popularity);
 }
 
@@ -47,6 +48,7 @@ void from_json(const Json& json, TrainingProgress& progress) {
   progress.history = json.value("history", std::vector<EpochMetrics>());
   progress.warnings = json.value("warnings", std::vector<std::string>());
   ReadOptional(json, "best_epoch", progress.best_epoch);
+  ReadOptional(json, "epochs_before_refit", progress.epochs_before_refit);
   ReadOptional(json, "popularity", progress.popularity);
 }
 

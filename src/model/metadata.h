@@ -32,6 +32,7 @@ struct TrainingProgress {
   std::optional<Metrics> popularity;   // Of the ranking by popularity, as a baseline.
   std::vector<EpochMetrics> history;
   std::vector<std::string> warnings;
+  std::optional<uint32_t> epochs_before_refit;  // Set once a refit has started.
 };
 
 struct ModelMetadata {

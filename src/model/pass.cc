@@ -67,19 +67,22 @@ void RestoreBestRows(StripeRows& rows) {
 class ScheduledPass final : public Pass {
  public:
   ScheduledPass(const TrainingOptions& options, const DatasetSummary& summary, const PassSpec& spec)
-      : options_(options),
+      : schedule_(ParseProto<schema::Schedule>(spec.parameters)),
+        options_(GetScheduleOptions(options, schedule_)),
         summary_(summary),
         layout_(options.rank),
         is_first_(spec.index == 0),
-        schedule_(ParseProto<schema::Schedule>(spec.parameters)),
-        epoch_(options, summary, schedule_),
+        epoch_(options_, summary, schedule_),
         ranker_(layout_, schedule_.sampled_users(), summary.item_id_type) {
     if (schedule_.has_head()) head_fitter_.emplace(options, summary, schedule_.head());
   }
 
   void BeginStripe(const StripeData& stripe, StripeRows& rows) const override {
     if (schedule_.kind() == schema::PASS_KIND_RESTORE_BEST) return RestoreBestRows(rows);
-    if (IsPreparingRefit()) return PrepareRefitRows(layout_.rank, stripe, GetSolver(), rows);
+    if (IsPreparingRefit()) {
+      return BlendWithRandomRows(options_, CreateRefitStripe(stripe), summary_,
+                                 /*retained_share=*/0, rows);
+    }
     if (schedule_.kind() == schema::PASS_KIND_TRAIN && schedule_.best_epoch() > 0 &&
         CountEpochsSinceBest(schedule_) == 0) {
       CopyToBestRows(rows);
@@ -117,14 +120,8 @@ class ScheduledPass final : public Pass {
         return GetSolver() ? SolveBlock(*GetSolver(), block, user_rows, item_rows, executor)
                            : TrainBlock(parameters, block, user_rows, item_rows, executor);
       };
-      if (IsRefit()) {
-        const RefitBlock block =
-            MergeRefitBlock(stripe, column, GetSolver() ? GetSolver()->learning_rate : 1);
-        loss = train_block(block.entries);
-        loss.squared_error *= block.loss_scale;
-      } else {
-        loss = train_block(stripe.training.DecodeBlock(column));
-      }
+      loss = IsRefit() ? train_block(MergeRefitBlock(stripe, column))
+                       : train_block(stripe.training.DecodeBlock(column));
       errors.training += loss.squared_error;
     }
     if (!IsRanked() && !IsRefit() && stripe.validation.GetRatingCount(column) > 0) {
@@ -171,7 +168,9 @@ class ScheduledPass final : public Pass {
         .stripe = stripe.index,
         .rank = layout_.rank,
         .row_bytes = static_cast<uint32_t>(layout_.row_bytes),
-        .epoch_count = static_cast<uint32_t>(schedule_.history_size()) - discarded_epoch_count,
+        .epoch_count = static_cast<uint32_t>(schedule_.history_before_refit_size() +
+                                             schedule_.history_size()) -
+                       discarded_epoch_count,
         .value_scale = GetDefinition(options_.objective).GetValueScale(summary_).value_scale};
     return Shard{header,
                  {IdColumn::Decode(stripe.user_ids), rows.users},
@@ -195,14 +194,16 @@ class ScheduledPass final : public Pass {
  private:
   bool IsTraining() const { return schedule_.kind() == schema::PASS_KIND_TRAIN; }
   const std::optional<SolverParameters>& GetSolver() const { return epoch_.GetPlan().solver; }
-  bool IsRefit() const { return schedule_.epochs_before_refit() > 0; }
+  bool IsRefit() const { return dsgd::IsRefit(schedule_); }
   bool IsPreparingRefit() const { return schedule_.kind() == schema::PASS_KIND_PREPARE_REFIT; }
   bool IsRanked() const { return IsValidatedByRanking(options_.objective); }
 
   // Whether an epoch may follow whose basis depends on the rows at the end of this pass.
   bool NeedsGramians() const {
     return schedule_.kind() == schema::PASS_KIND_INITIALIZE ||
-           (schedule_.kind() == schema::PASS_KIND_FIT_USERS && GetSolver()) || IsPreparingRefit() ||
+           (schedule_.kind() == schema::PASS_KIND_FIT_USERS && GetSolver()) ||
+           (IsPreparingRefit() &&
+            GetDefinition(options_.objective).GetBasisRule(summary_).precedes_first_epoch) ||
            (schedule_.kind() == schema::PASS_KIND_TRAIN &&
             static_cast<uint32_t>(schedule_.history_size()) + 1 < schedule_.epochs_planned());
   }
@@ -236,7 +237,7 @@ class ScheduledPass final : public Pass {
         GetDefinition(options_.objective).GetBasisRule(ExcludeRefitRows(summary_));
     // A solving epoch needs only the Gramian of the side that it reads.
     const auto is_needed = [&](Side side) {
-      return !GetSolver() || IsPreparingRefit() || (GetSolver()->side == side) == IsTraining();
+      return !GetSolver() || (GetSolver()->side == side) == IsTraining();
     };
     if (is_needed(Side::kUsers)) {
       const auto users = SumGramian(layout_, rows.users, rule.user_mean_sqrt_count,
@@ -270,11 +271,11 @@ class ScheduledPass final : public Pass {
     }
   }
 
+  const schema::Schedule schedule_;
   const TrainingOptions options_;
   const DatasetSummary summary_;
   const RowLayout layout_;
   const bool is_first_;
-  const schema::Schedule schedule_;
   const EpochParameters epoch_;
   mutable ScoreRanker ranker_;
   std::optional<HeadFitter> head_fitter_;
@@ -319,7 +320,7 @@ size_t GetRowBytes(const TrainingOptions& options) { return RowLayout(options.ra
 std::unique_ptr<Pass> Pass::Create(const TrainingOptions& options, const DatasetSummary& summary,
                                    const PassSpec& spec) {
   if (IsComparisonPass(spec)) return CreateComparisonPass(options, summary, spec);
-  return std::make_unique<ScheduledPass>(options, GetPassSummary(options, summary, spec), spec);
+  return std::make_unique<ScheduledPass>(options, GetPassSummary(summary, spec), spec);
 }
 
 }  // namespace dsgd

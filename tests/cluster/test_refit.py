@@ -86,7 +86,9 @@ def test_a_refit_trains_the_pairs_of_a_job_without_validation(
     assert status["digest"] == local["digest"]
     epochs = shared_cluster.run_json("job", "ledger", status["job_id"])["epochs"]
     counts = [epoch["rating_count"] for epoch in epochs]
-    assert counts[-3] < counts[-2] == counts[-1] == expected["training_count"]
+    boundary = status["epochs_before_refit"]
+    assert max(counts[:boundary]) < expected["training_count"]
+    assert set(counts[boundary:]) == {expected["training_count"]}
 
 
 def test_new_rows_are_trained_but_not_validated(tmp_path, monkeypatch):
@@ -98,7 +100,7 @@ def test_new_rows_are_trained_but_not_validated(tmp_path, monkeypatch):
     dataset, validated_scores = read_metadata(tmp_path)["dataset"], compute_scores(tmp_path)
     options = {"time_column": "time", "validation_after": "2026-03-04", "refit": True}
     status = dsgd.train(path, tmp_path / "model", objective="plays", rank=8, **options)
-    assert status["epochs_committed"] == validated["epochs_committed"] + 2
+    assert status["epochs_committed"] == 2 * validated["epochs_committed"]
     assert status["validation"] == pytest.approx(validated["validation"], rel=0.1)
     for key in ("validation_count", "unknown_validation_count", "sampled_user_count"):
         assert read_metadata(tmp_path)["dataset"][key] == dataset[key] > 0
@@ -132,7 +134,7 @@ def test_a_refused_model_is_not_refitted(shared_cluster, tmp_path):
     job += [*TIMED, HOLD_OUT, "--refit", "--epochs=4", "--quality-threshold=1"]
     status = shared_cluster.run_json(*job, "--model=refused", "--wait", expected_exit_code=1)
     assert "quality gate failed" in status["error"]
-    assert (status["epochs_committed"], status["epochs_planned"]) == (4, 6)
+    assert (status["epochs_committed"], status["epochs_planned"]) == (4, 8)
 
 
 def test_the_gate_scores_a_refitted_version_only_on_later_rows(shared_cluster, tmp_path):

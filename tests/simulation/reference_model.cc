@@ -55,8 +55,7 @@ ReferenceModel ReferenceModel::Train(const TrainingOptions& options,
     const EngineUpdate update = engine.TakeUpdate();
     if (update.error) throw Error(*update.error);
     if (pass.trained_epoch > 0) {
-      model.training_counts.push_back(
-          GetPassSummary(options, segment->summary, pass).training_count);
+      model.training_counts.push_back(GetPassSummary(segment->summary, pass).training_count);
     }
     pass = CreateNextPass(options, segment->summary, pass, update.report.value().statistics);
   }

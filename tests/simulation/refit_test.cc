@@ -1,7 +1,6 @@
 // Failures between the quality gate and the commit of a job that refits.
 #include <gtest/gtest.h>
 
-#include "model/refit.h"
 #include "simulation/script.h"
 
 namespace dsgd {
@@ -27,7 +26,7 @@ TEST(Refit, ContinuesAfterACrashOfTheLeaderAndAWorker) {
           script.faults.CrashFor(script.ListMembers(2).front(), 5s);
           script.faults.CrashFor(script.cluster.GetLeaderName(), 5s);
           const Json status = script.WaitForJob();
-          EXPECT_EQ(status.at("epochs_committed"), kValidatedEpochCount + kRefitEpochCount);
+          EXPECT_EQ(status.at("epochs_committed"), 2 * kValidatedEpochCount);
           EXPECT_EQ(status.at("attempt"), 1);
         },
         EnableRefit);
@@ -38,14 +37,14 @@ TEST(Refit, ResumesACheckpointOfItsEpochs) {
   ExpectScriptToPass(
       [](Script& script) {
         const proto::run::RunState& state = script.history.state;
-        script.WaitUntil([&] { return state.checkpoint().epoch_count() > 0; }, "a checkpoint");
+        script.WaitUntil([&] { return state.checkpoint().epoch_count() >= 2; }, "a checkpoint");
         for (const std::string& name : script.ListNodes()) script.faults.CrashFor(name, 1s);
         script.WaitUntil([&] { return state.has_resumed_checkpoint(); }, "the next attempt");
-        EXPECT_EQ(script.WaitForJob().at("epochs_committed"), 1 + kRefitEpochCount);
+        EXPECT_EQ(script.WaitForJob().at("epochs_committed"), 4);
       },
       [](Scenario& scenario) {
         EnableRefit(scenario);
-        scenario.jobs.front().request.options.epochs = 1;
+        scenario.jobs.front().request.options.epochs = 2;
       });
 }
 

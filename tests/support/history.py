@@ -14,7 +14,6 @@ from support.ratings import read_files
 
 MODEL = "nightly"
 EXIT_UNAVAILABLE = 3
-REFIT_EPOCH_COUNT = 2
 
 
 @dataclass(frozen=True)
@@ -162,8 +161,8 @@ def check_ledger(ledger, job):
     assert [epoch["epoch"] for epoch in epochs] == list(range(1, job["epochs_committed"] + 1))
     for epoch in epochs:
         dataset = job["dataset"]
-        if epoch["epoch"] > len(epochs) - REFIT_EPOCH_COUNT:
-            dataset = dataset.get("refit") or dataset
+        if epoch["epoch"] > job.get("epochs_before_refit", len(epochs)):
+            dataset = dataset["refit"]
         stripes = epoch["stripes"]
         assert [stripe["stripe"] for stripe in stripes] == list(range(size))
         assert sum(stripe["rating_count"] for stripe in stripes) == dataset["training_count"]

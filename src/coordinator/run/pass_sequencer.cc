@@ -105,8 +105,7 @@ BarrierStep PassSequencer::CheckBarrier(const RunState& state) const {
                       record.SerializeAsString()});
   }
   if (outcome->mismatch.empty() && spec.trained_epoch > state.epochs_committed()) {
-    outcome->mismatch =
-        AuditEpoch(record, GetPassSummary(spec_.options, ParseSummary(state), spec));
+    outcome->mismatch = AuditEpoch(record, GetPassSummary(ParseSummary(state), spec));
     writes.push_back({GetLedgerKey(spec_.job_id, spec.trained_epoch), record.SerializeAsString()});
   }
   if (!outcome->mismatch.empty()) return AttemptEnd{outcome->mismatch, /*is_stall=*/true};

@@ -22,6 +22,12 @@ struct RoleSums {
   double weight = 0;
 };
 
+struct PairRoles {
+  RoleSums input;
+  RoleSums validation;
+  RoleSums moved_refit;
+};
+
 class GroupBuilder {
  public:
   GroupBuilder(const SharedIdTable& items, Objective objective, const GroupRules& rules,
@@ -52,6 +58,7 @@ class GroupBuilder {
       if (rules_.era_scales) {
         user_scale_ = rules_.has_rating_weights ? rules_.era_scales->ComputeRelativeScale(sums)
                                                 : rules_.era_scales->ComputeUserScale(sums);
+        training_scale_ = ComputeTrainingScale(sums);
       }
       while (!sums.empty()) {
         size_t count = 1;
@@ -82,6 +89,14 @@ class GroupBuilder {
  private:
   static bool IsHeldOut(uint32_t logged_item) { return logged_item % 2 != 0; }
 
+  // Held-out rows must not lift a user above the floor of the decay before they are trained.
+  EraScales::UserScale ComputeTrainingScale(std::span<const PairSum> sums) {
+    if (!has_refit_rows_ || rules_.has_rating_weights) return user_scale_;
+    return rules_.era_scales->ComputeUserScale(sums, [](const PairSum& sum) {
+      return IsHeldOut(sum.item) || (sum.series & kValidationSeries) != 0;
+    });
+  }
+
   void AddInputPair(uint32_t logged_item, float value) {
     if (IsHeldOut(logged_item)) [[unlikely]] {
       return AddValidationPair(logged_item, value);
@@ -94,6 +109,22 @@ class GroupBuilder {
     group_.evaluated_pair_count += objective_.IsEvaluatedValue(value) ? 1 : 0;
   }
 
+  PairRoles SumRoles(std::span<const PairSum> sums, const EraScales::UserScale& pair_scale) const {
+    PairRoles roles;
+    for (const PairSum& sum : sums) {
+      if (sum.series == kNeutralSeries) continue;
+      RoleSums& role = sum.series == kRefitSeries              ? roles.moved_refit
+                       : (sum.series & kValidationSeries) != 0 ? roles.validation
+                                                               : roles.input;
+      const double scale = ComputeScale(sum.series, pair_scale);
+      role.has_rows = true;
+      ((sum.series & kRatingSeries) != 0 ? role.rating : role.value) +=
+          sum.value.GetValue() * scale;
+      role.weight += sum.weight.GetValue() * scale;
+    }
+    return roles;
+  }
+
   // `sums` are all series of one pair, in ascending order.
   void AddPair(std::span<const PairSum> sums) {
     const uint32_t item = sums[0].item;
@@ -101,26 +132,15 @@ class GroupBuilder {
     // At the user's scale, both terms of a very old pair's mean would underflow.
     const EraScales::UserScale pair_scale =
         rules_.has_rating_weights ? rules_.era_scales->ComputeRelativeScale(sums) : user_scale_;
-    RoleSums input;
-    RoleSums validation;
-    RoleSums moved_refit;
-    for (const PairSum& sum : sums) {
-      if (sum.series == kNeutralSeries) continue;
-      RoleSums& role = sum.series == kRefitSeries              ? moved_refit
-                       : (sum.series & kValidationSeries) != 0 ? validation
-                                                               : input;
-      const double scale = ComputeScale(sum.series, pair_scale);
-      role.has_rows = true;
-      ((sum.series & kRatingSeries) != 0 ? role.rating : role.value) +=
-          sum.value.GetValue() * scale;
-      role.weight += sum.weight.GetValue() * scale;
-    }
+    auto [input, validation, moved_refit] = SumRoles(sums, pair_scale);
     if (moved_refit.has_rows) {
       AddRefitPair(item, moved_refit, input.has_rows);
       if (!input.has_rows && !validation.has_rows) return;
     }
+    const bool is_rescaled = training_scale_ != user_scale_;
     // The weights of a user's ratings are relative to each other, so they all change.
-    if (has_refit_rows_ && (validation.has_rows || IsHeldOut(item) || rules_.has_rating_weights)) {
+    if (has_refit_rows_ &&
+        (validation.has_rows || IsHeldOut(item) || rules_.has_rating_weights || is_rescaled)) {
       AddRefitPair(item,
                    {true, input.value + validation.value, input.rating + validation.rating,
                     input.weight + validation.weight},
@@ -132,6 +152,7 @@ class GroupBuilder {
     if (validation.has_rows && (!input.has_rows || IsHeldOut(item))) {
       return AddValidationPair(item, MergeSums(item, validation));
     }
+    if (is_rescaled && !IsHeldOut(item)) input = SumRoles(sums, training_scale_).input;
     AddInputPair(item, MergeSums(item, input));
     group_.overlapping_validation_pair_count += validation.has_rows ? 1 : 0;
     if (rules_.has_rating_weights && !IsHeldOut(item))
@@ -175,6 +196,7 @@ class GroupBuilder {
   // The current user and its ratings.
   uint32_t user_ = 0;
   EraScales::UserScale user_scale_;
+  EraScales::UserScale training_scale_;  // For the pairs that are trained before a refit.
   std::vector<ItemValue> training_;
   ItemValue* training_end_ = nullptr;
   std::vector<double> decays_;  // Like training_, if the ratings have weights.

@@ -222,7 +222,10 @@ proto::ingest::Totals RatingSender::ReadSplit(const proto::ingest::Assignment::S
           first_validation_time =
               std::min(first_validation_time, FindExtremeTime(batch, std::less(), INT64_MIN));
         }
-        if (spec_.options.refit && !batch.values.empty()) {
+        // Ratings without times are training rows of every job, so none can validate on them.
+        const bool is_timeless_rating = batch.is_rating && batch.times.empty();
+        if ((spec_.options.refit || !is_validation) && !is_timeless_rating &&
+            !batch.values.empty()) {
           last_row_time =
               std::max(last_row_time, FindExtremeTime(batch, std::greater(), INT64_MAX));
         }

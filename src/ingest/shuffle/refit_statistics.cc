@@ -9,7 +9,7 @@ namespace dsgd::shuffle {
 
 using proto::ingest::RefitStatistics;
 
-RefitStatistics MeasureRefitPairs(const StripeData& stripe, uint32_t grid_size) {
+RefitStatistics MeasureRefitPairs(const StripeData& stripe, uint32_t grid_size, bool has_dislikes) {
   RefitStatistics result;
   result.set_new_user_count(std::ranges::count(stripe.user_rating_counts.AsSpan<uint64_t>(), 0U));
   result.set_new_item_count(std::ranges::count(stripe.item_rating_counts.AsSpan<uint64_t>(), 0U));
@@ -21,8 +21,8 @@ RefitStatistics MeasureRefitPairs(const StripeData& stripe, uint32_t grid_size) 
   for (uint32_t column = 0; column < grid_size; ++column) {
     result.set_changed_pair_count(result.changed_pair_count() +
                                   stripe.refit.GetRatingCount(column));
-    VisitRatings(MergeRefitBlock(stripe, column).entries, [&](uint32_t, uint32_t, double value) {
-      magnitude_sum += std::abs(value);
+    VisitRatings(MergeRefitBlock(stripe, column), [&](uint32_t, uint32_t, double value) {
+      magnitude_sum += has_dislikes ? std::abs(value) : value;
       square_sum += value * value;
     });
   }

@@ -22,7 +22,8 @@ void SumCountPowers(const Buffer& user_counts, const Buffer& item_counts, auto& 
 }
 
 // `stripe` has its blocks and its home column.
-proto::ingest::RefitStatistics MeasureRefitPairs(const StripeData& stripe, uint32_t grid_size);
+proto::ingest::RefitStatistics MeasureRefitPairs(const StripeData& stripe, uint32_t grid_size,
+                                                 bool has_dislikes);
 
 // `stripes` are in index order. `user_count` includes the new users.
 RefitSummary SummarizeRefit(std::span<const proto::ingest::StripeStatistics> stripes,

@@ -57,17 +57,21 @@ EraScales::EraScales(RowTime half_life, RowTime end_time, std::span<const RowTim
   }
 }
 
-EraScales::UserScale EraScales::ComputeUserScale(std::span<const PairSum> sums) const {
+EraScales::UserScale EraScales::ComputeUserScale(std::span<const PairSum> sums,
+                                                 bool (*is_ignored)(const PairSum&)) const {
+  const auto get_value = [&](const PairSum& sum) {
+    return is_ignored != nullptr && is_ignored(sum) ? 0 : sum.value.GetValue();
+  };
   UserScale user = {.age = kEraMask};
   for (const PairSum& sum : sums) {
     const uint32_t age = GetAge(sum.series).value_or(kEraMask);
-    if (age < user.age && sum.value.GetValue() != 0) user.age = age;
+    if (age < user.age && get_value(sum) != 0) user.age = age;
   }
   double largest_value = 0;
   double pair_value = 0;
   for (size_t index = 0; index < sums.size(); ++index) {
     const PairSum& sum = sums[index];
-    if (GetAge(sum.series)) pair_value += sum.value.GetValue() * ComputeScale(sum.series, user);
+    if (GetAge(sum.series)) pair_value += get_value(sum) * ComputeScale(sum.series, user);
     if (index + 1 < sums.size() && sums[index + 1].item == sum.item) continue;
     largest_value = std::max(largest_value, std::abs(pair_value));
     pair_value = 0;

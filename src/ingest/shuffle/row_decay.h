@@ -39,6 +39,8 @@ class RowDecay {
 class EraScales {
  public:
   struct UserScale {
+    bool operator==(const UserScale&) const = default;
+
     uint32_t age = 0;  // Of the user's newest era, in eras.
     double scale = 1;  // Of that era.
   };
@@ -49,7 +51,8 @@ class EraScales {
 
   // `sums` are all of one user's, by item. A user's rows stop aging, all at once, when their
   // largest pair has decayed to 1 / 32, so old plays still give a personal ranking.
-  UserScale ComputeUserScale(std::span<const PairSum> sums) const;
+  UserScale ComputeUserScale(std::span<const PairSum> sums,
+                             bool (*is_ignored)(const PairSum&) = nullptr) const;
   // Returns a scale that keeps the ratios of `sums` and at which the newest does not underflow.
   UserScale ComputeRelativeScale(std::span<const PairSum> sums) const;
   // Returns the factor that takes weights at `scale` to those relative to the end of the log.

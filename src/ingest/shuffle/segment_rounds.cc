@@ -102,7 +102,8 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
     SumCountPowers(built.data.user_rating_counts, built.data.item_rating_counts, built.statistics);
     if (stripe_context.is_refit) {
       built.data.refit_item_rating_counts = Buffer::FromVector(std::move(home.refit_rating_counts));
-      *built.statistics.mutable_refit() = MeasureRefitPairs(built.data, facts.layout.grid.size);
+      *built.statistics.mutable_refit() = MeasureRefitPairs(
+          built.data, facts.layout.grid.size, GetTraits(stripe_context.objective).has_dislikes);
     }
     Totals totals;
     totals.set_head_item_count(routes.head_item_count);

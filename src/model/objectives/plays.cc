@@ -15,9 +15,6 @@ constexpr double kRampEpochs = 4;
 // Each user has this many further plays of the mean item. A user who has played only rare items
 // then gets a ranking by popularity rather than by their noise.
 constexpr double kPriorPlays = 0.5;
-// A refit mostly keeps the validated rows, since a full new solution ranks worse
-// (journal/refit.md).
-constexpr float kRefitLearningRate = 0.3F;
 
 // Returns log(1 + value) for value >= 0. It uses only exactly rounded operations, because the last
 // bit of std::log1p depends on the C library and the CPU.
@@ -127,7 +124,7 @@ void PlanPrior(const proto::model::Schedule& schedule, SolverParameters& solver)
 // The last epoch solves the users, so they fit the final items as a folded-in user does. After a
 // core start the users have been solved, so the items come first, whatever the number of epochs.
 Side GetSolvedSide(const proto::model::Schedule& schedule) {
-  if (schedule.has_core_start() && schedule.epochs_before_refit() == 0) {
+  if (schedule.has_core_start()) {
     return schedule.history_size() % 2 == 0 ? Side::kItems : Side::kUsers;
   }
   const auto remaining = schedule.epochs_planned() - static_cast<uint32_t>(schedule.history_size());
@@ -225,10 +222,7 @@ EpochPlan PlaysObjective::PlanEpoch(const TrainingOptions& options, const Datase
   const double epoch_count = std::min<double>(schedule.history_size(), *options.epochs - 1.0);
   const double progress =
       epoch_count + kRampEpochs * (schedule.has_core_start() ? 1 : schedule.warm_start().share());
-  const bool is_refit = schedule.epochs_before_refit() > 0;
-  if (is_refit) {
-    solver.learning_rate = kRefitLearningRate;
-  } else if (schedule.warm_start().share() > 0 || epoch_count >= 2) {
+  if (schedule.warm_start().share() > 0 || epoch_count >= 2) {
     // Otherwise the first solution of each side replaces its random rows.
     solver.learning_rate = static_cast<float>(std::min(*options.learning_rate, 1.0) *
                                               GetLearningRateShare(epoch_count));
@@ -251,7 +245,7 @@ EpochPlan PlaysObjective::PlanEpoch(const TrainingOptions& options, const Datase
   solver.penalties = ScalePenalties(
       schedule.spectrum(),
       solver.side == Side::kUsers ? alpha / summary.mean_sqrt_user_ratings : alpha, options.rank);
-  if (progress == 0 && !is_refit && !schedule.spectrum().empty()) {
+  if (progress == 0 && !schedule.spectrum().empty()) {
     solver.fixed_scale =
         static_cast<float>(GetInitialScale(summary, solver, GetDefaultRegularization(summary)));
     for (float& penalty : solver.penalties) penalty *= solver.fixed_scale * solver.fixed_scale;

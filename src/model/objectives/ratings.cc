@@ -83,9 +83,7 @@ struct Position {
 double GetProgress(const TrainingOptions& options, const Schedule& schedule,
                    int further_epoch_count) {
   const double finished_epochs = schedule.history_size() + further_epoch_count;
-  if (schedule.epochs_before_refit() == 0) return finished_epochs / *options.epochs;
-  // A refit repeats the last epochs, within the second half.
-  return std::max(1 - (schedule.epochs_planned() - finished_epochs) / *options.epochs, 0.5);
+  return finished_epochs / *options.epochs;
 }
 
 // Returns 1 while the dimensions are growing, and tends to 0 in a long run or a chain of warm

@@ -45,14 +45,17 @@ void UpdateItemCounts(const SolverParameters& parameters, Buffer& items) {
 void SubtractSelfTerms(const SolverParameters& parameters, Buffer& items) {
   const RowLayout layout(parameters.rank);
   std::vector<float> factors(layout.padded_rank);
+  // Very unequal weights overstate the term, which then amplifies the row in every epoch.
+  constexpr float kMaxSelfShare = 2;
   const float retained_share = 1 - parameters.learning_rate;
   VisitRows(layout, items, [&](std::byte* row, const RowState& state) {
     const float sqrt_count = 1 / state.GetInverseSqrtCount();
     const float regularization = parameters.GetItemRegularization(state);
     UnpackFactors(layout, row, factors.data());
     for (size_t k = 0; k < layout.rank; ++k) {
-      factors[k] *= retained_share - sqrt_count * sqrt_count * parameters.self_weights[k] /
-                                         (parameters.penalties[k] + regularization);
+      const float self_share = sqrt_count * sqrt_count * parameters.self_weights[k] /
+                               (parameters.penalties[k] + regularization);
+      factors[k] *= retained_share - std::min(self_share, kMaxSelfShare);
     }
     PackFactors(layout, kSolverRangeSide, factors.data(), 1, row);
   });

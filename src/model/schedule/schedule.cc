@@ -35,7 +35,9 @@ bool HasValidation(const TrainingOptions& options, const DatasetSummary& summary
                                                  : summary.validation_count > 0;
 }
 
-bool IsRefit(const schema::Schedule& schedule) { return schedule.epochs_before_refit() > 0; }
+int CountFinishedEpochs(const schema::Schedule& schedule) {
+  return schedule.history_before_refit_size() + schedule.history_size();
+}
 
 constexpr std::array kCorePassKinds = {schema::PASS_KIND_TRAIN_CORE, schema::PASS_KIND_FIT_USERS};
 
@@ -51,15 +53,31 @@ PassSpec CreatePass(const TrainingOptions& options, uint32_t index, schema::Pass
                     schema::Schedule& schedule) {
   schedule.set_kind(kind);
   const bool is_training = kind == schema::PASS_KIND_TRAIN;
-  return {.index = index,
-          .trained_epoch = is_training ? static_cast<uint32_t>(schedule.history_size()) + 1 : 0,
-          .rotates = is_training || (kind == schema::PASS_KIND_EVALUATE &&
-                                     !IsValidatedByRanking(options.objective)),
-          .is_final = kind == schema::PASS_KIND_FINAL,
-          .parameters = schedule.SerializeAsString(),
-          .is_resumable = is_training && CountEpochsSinceBest(schedule) == 0,
-          .initialization_pass = GetInitializationPass(kind),
-          .is_refit = IsRefit(schedule)};
+  return {
+      .index = index,
+      .trained_epoch = is_training ? static_cast<uint32_t>(CountFinishedEpochs(schedule)) + 1 : 0,
+      .rotates = is_training ||
+                 (kind == schema::PASS_KIND_EVALUATE && !IsValidatedByRanking(options.objective)),
+      .is_final = kind == schema::PASS_KIND_FINAL,
+      .parameters = schedule.SerializeAsString(),
+      .is_resumable = is_training && CountEpochsSinceBest(schedule) == 0,
+      .initialization_pass = GetInitializationPass(kind),
+      .is_refit = IsRefit(schedule)};
+}
+
+// Returns the epochs of a job without validation. options.epochs may be too few for random rows if
+// the validated model had another start, and with early stopping it is only a limit.
+uint32_t PlanRefitEpochs(const TrainingOptions& options, const DatasetSummary& summary,
+                         const schema::Schedule& schedule) {
+  const uint32_t default_count = GetDefinition(options.objective)
+                                     .GetDefaultOptions(GetPassSummary(summary, {.is_refit = true}))
+                                     .epochs;
+  uint32_t count = options.epochs.value_or(default_count);
+  if (options.early_stopping_epochs > 0) {
+    count = std::max<uint32_t>(std::min(count, default_count), schedule.best_epoch());
+  }
+  const bool had_random_start = !schedule.has_core_start() && schedule.warm_start().share() == 0;
+  return had_random_start ? count : std::max(count, default_count);
 }
 
 // Plans the epochs from the start, and returns the kind of their first pass.
@@ -73,10 +91,12 @@ schema::PassKind StartSchedule(const TrainingOptions& options, const DatasetSumm
   schedule.clear_user_biases();
   schedule.clear_item_biases();
   schedule.set_has_core_start(resolved.initialization == Initialization::kCore);
+  if (options.refit) schedule.set_refit_epoch_count(PlanRefitEpochs(options, summary, schedule));
   if (schedule.has_core_start()) return schema::PASS_KIND_TRAIN_CORE;
+  const bool has_discarded_rows = schedule.has_retained_share() && schedule.retained_share() == 0;
   const bool needs_basis =
       GetDefinition(options.objective).GetBasisRule(summary).precedes_first_epoch ||
-      schedule.has_warm_start();
+      (schedule.has_warm_start() && !has_discarded_rows);
   return needs_basis ? schema::PASS_KIND_INITIALIZE : schema::PASS_KIND_TRAIN;
 }
 
@@ -131,7 +151,7 @@ void CheckLoss(const TrainingOptions& options, const DatasetSummary& summary,
                const schema::Schedule& schedule, double max_loss) {
   const double loss = schedule.history().rbegin()->training_loss();
   if (loss <= max_loss) return;
-  ThrowDiverged(options, summary, schedule.history_size(),
+  ThrowDiverged(options, summary, CountFinishedEpochs(schedule),
                 fmt::format("the training loss is {:.3g} times that of an untrained model", loss));
 }
 
@@ -144,7 +164,7 @@ double ComputeMean(uint64_t fixed_point_sum, uint64_t count) {
 void RecordMetrics(const TrainingOptions& options, const DatasetSummary& summary,
                    const schema::Statistics& statistics, schema::Schedule& schedule) {
   if (statistics.diverged_row_count() > 0 || statistics.training_error() == kMaxFixedPoint) {
-    ThrowDiverged(options, summary, schedule.history_size() + 1,
+    ThrowDiverged(options, summary, CountFinishedEpochs(schedule) + 1,
                   "factors or errors overflowed or are not finite");
   }
   if (schedule.kind() == schema::PASS_KIND_TRAIN) {
@@ -182,23 +202,29 @@ bool HasNextEpoch(const TrainingOptions& options, const schema::Schedule& schedu
          CountEpochsSinceBest(schedule) < options.early_stopping_epochs;
 }
 
-void StartRefit(schema::Schedule& schedule) {
-  schedule.set_epochs_before_refit(schedule.history_size());
-  schedule.set_epochs_planned(schedule.history_size() + kRefitEpochCount);
-  schedule.set_best_epoch_before_refit(schedule.best_epoch());
-  schedule.clear_best_epoch();
-  schedule.clear_best_schedule();
-}
-
-// A refit solves the items first, so it needs the basis that follows an epoch of each side.
-void PlanSolverRefitBasis(const RowLayout& layout, const schema::Statistics& statistics,
-                          schema::Schedule& schedule) {
-  schema::Statistics items;
-  *items.mutable_item_gramian() = statistics.item_gramian();
-  PlanBasisChange(layout, items, schedule);
-  schema::Statistics users;
-  *users.mutable_user_gramian() = statistics.user_gramian();
-  PlanBasisChange(layout, users, schedule);
+// Returns the schedule of a cold start that keeps the results of `validated`.
+schema::Schedule StartRefit(const TrainingOptions& options, const DatasetSummary& summary,
+                            const schema::Schedule& validated) {
+  schema::Schedule refit;
+  refit.set_epochs_planned(PlanRefitEpochs(options, summary, validated));
+  refit.set_value_scale(GetDefinition(options.objective)
+                            .GetValueScale(GetPassSummary(summary, {.is_refit = true}))
+                            .value_scale);
+  *refit.mutable_history_before_refit() = validated.history();
+  const double unit_ratio = validated.value_scale() / refit.value_scale();
+  for (schema::EpochRecord& record : *refit.mutable_history_before_refit()) {
+    record.set_training_loss(record.training_loss() * unit_ratio * unit_ratio);
+  }
+  refit.set_best_epoch_before_refit(validated.best_epoch());
+  refit.set_had_core_start_before_refit(validated.has_core_start());
+  *refit.mutable_warnings() = validated.warnings();
+  *refit.mutable_user_ndcgs() = validated.user_ndcgs();  // For model/comparison.h.
+  if (validated.has_popularity()) *refit.mutable_popularity() = validated.popularity();
+  if (validated.has_warm_start()) {
+    *refit.mutable_warm_start() = validated.warm_start();
+    refit.mutable_warm_start()->set_share(0);
+  }
+  return refit;
 }
 
 // Returns the kind of the pass after schedule.kind(), and adds its input to `schedule`.
@@ -207,12 +233,7 @@ schema::PassKind PlanNextPass(const TrainingOptions& options, const DatasetSumma
   const RowLayout layout(options.rank);
   const schema::PassKind finished = schedule.kind();
   const bool stops_early = options.early_stopping_epochs > 0;
-  if (finished == schema::PASS_KIND_PREPARE_REFIT &&
-      GetTraits(options.objective).kernel.has_all_pairs_penalty) {
-    PlanSolverRefitBasis(layout, statistics, schedule);
-  } else {
-    PlanBasisChange(layout, statistics, schedule);
-  }
+  PlanBasisChange(layout, statistics, schedule);
   RecordMeanItem(statistics, schedule);
   if (statistics.has_user_biases()) {
     *schedule.mutable_user_biases() = statistics.user_biases();
@@ -274,7 +295,7 @@ Metrics DescribeValidation(const schema::EpochRecord& record) {
 // Returns the weights of the least-squares problem that gives a new user's row (docs/model.md).
 FoldInWeights DescribeFoldIn(const TrainingOptions& options, const DatasetSummary& summary,
                              const schema::Schedule& schedule) {
-  const EpochParameters epoch(options, summary, schedule);
+  const EpochParameters epoch(GetScheduleOptions(options, schedule), summary, schedule);
   return GetDefinition(options.objective).DescribeFoldIn(summary, epoch.GetPlan());
 }
 
@@ -304,7 +325,7 @@ PassSpec CreateFirstPass(const TrainingOptions& options, const DatasetSummary& s
 
 PassSpec CreateNextPass(const TrainingOptions& options, const DatasetSummary& summary,
                         const PassSpec& finished, std::string_view statistics) {
-  const DatasetSummary trained = GetPassSummary(options, summary, finished);
+  const DatasetSummary trained = GetPassSummary(summary, finished);
   DSGD_CHECK(!finished.is_final);
   auto schedule = ParseProto<schema::Schedule>(finished.parameters);
   const auto merged = ParseProto<schema::Statistics>(statistics);
@@ -314,7 +335,7 @@ PassSpec CreateNextPass(const TrainingOptions& options, const DatasetSummary& su
     CheckLoss(options, trained, GetBestSchedule(schedule), kMaxFinalTrainingLoss);
     if (!IsRefit(schedule)) CheckBaseline(options, schedule);
   }
-  if (kind == schema::PASS_KIND_PREPARE_REFIT) StartRefit(schedule);
+  if (kind == schema::PASS_KIND_PREPARE_REFIT) schedule = StartRefit(options, summary, schedule);
   return CreatePass(options, finished.index + 1, kind, schedule);
 }
 
@@ -322,14 +343,19 @@ TrainingProgress DescribeProgress(const TrainingOptions& options, const PassSpec
   const auto schedule = ParseProto<schema::Schedule>(spec.parameters);
   TrainingProgress progress{.epochs_planned = schedule.epochs_planned(),
                             .warnings = {schedule.warnings().begin(), schedule.warnings().end()}};
-  if (options.refit && !IsRefit(schedule)) progress.epochs_planned += kRefitEpochCount;
-  if (schedule.has_core_start()) {
+  if (options.refit) {
+    progress.epochs_planned += schedule.history_before_refit_size() + schedule.refit_epoch_count();
+  }
+  if (IsRefit(schedule)) progress.epochs_before_refit = schedule.history_before_refit_size();
+  if (schedule.has_core_start() || schedule.had_core_start_before_refit()) {
     progress.initialization_passes_planned = kCorePassKinds.size();
     progress.initialization_passes_committed =
         spec.initialization_pass > 0 ? spec.initialization_pass - 1 : kCorePassKinds.size();
   }
   const double loss_scale = schedule.value_scale() * schedule.value_scale();
-  for (const schema::EpochRecord& record : schedule.history()) {
+  auto history = schedule.history_before_refit();
+  history.MergeFrom(schedule.history());
+  for (const schema::EpochRecord& record : history) {
     const Metrics validation = DescribeValidation(record);
     if (!validation.empty()) progress.validation = validation;
     progress.history.push_back({.epoch = ++progress.epochs_committed,
@@ -350,8 +376,8 @@ TrainingProgress DescribeProgress(const TrainingOptions& options, const PassSpec
 ModelMetadata DescribeModel(const TrainingOptions& options, const DatasetSummary& summary,
                             const PassSpec& spec) {
   const auto schedule = ParseProto<schema::Schedule>(spec.parameters);
-  const DatasetSummary trained = GetPassSummary(options, summary, spec);
-  const ValueScale scale = GetDefinition(options.objective).GetValueScale(summary);
+  const DatasetSummary trained = GetPassSummary(summary, spec);
+  const ValueScale scale = GetDefinition(options.objective).GetValueScale(trained);
   return {.global_bias = scale.global_bias,
           .value_scale = scale.value_scale,
           .is_warm_start = schedule.has_warm_start(),

@@ -10,6 +10,7 @@
 #include "model/rows/row_scorer.h"
 #include "model/schedule/hyperparameters.h"
 #include "model/schedule/statistics.h"
+#include "model/validation_leak.h"
 
 namespace dsgd {
 namespace {
@@ -47,7 +48,8 @@ bool HasComparableOptions(const ModelMetadata& metadata, const TrainingOptions& 
   constexpr double kMinRatio = 0.7;
   const double regularization = metadata.options.regularization.value_or(0);
   const auto [low, high] = std::minmax(regularization, *options.regularization);
-  const double steps = static_cast<double>(metadata.metrics.history.size()) *
+  const double steps = static_cast<double>(metadata.metrics.history.size() -
+                                           metadata.metrics.epochs_before_refit.value_or(0)) *
                        metadata.options.learning_rate.value_or(0);
   const bool had_earlier_steps =
       metadata.is_warm_start || metadata.options.initialization == Initialization::kCore;
@@ -84,7 +86,9 @@ void ReadWarmStart(const TrainingOptions& options, const DatasetSummary& summary
                 initial.at(key).dump(), expected.at(key).dump());
   }
   const std::vector<EpochMetrics>& history = metadata.metrics.history;
-  const size_t epoch = metadata.metrics.best_epoch.value_or(history.size());
+  const size_t epoch = metadata.options.refit
+                           ? history.size()
+                           : metadata.metrics.best_epoch.value_or(history.size());
   if (epoch == 0 || epoch > history.size()) {
     throw Error(ErrorCode::kInvalidInput, "the history of the warm-start model lacks epoch {}",
                 epoch);
@@ -95,6 +99,12 @@ void ReadWarmStart(const TrainingOptions& options, const DatasetSummary& summary
       SolvesSides(options) && cold.initialization == Initialization::kCore &&
       cold.epochs >= GetDefinition(options.objective).GetDefaultOptions(summary).epochs_after_core;
   if (!MayContinueTraining(options) || is_core_start_complete) return;
+  if (const auto leak = FindValidationLeak(metadata, options, summary); !leak.empty()) {
+    schedule.add_warnings(fmt::format(
+        "training started from random rows, and only the rotation used the warm-start model: it {}",
+        leak));
+    return;
+  }
   schedule.mutable_warm_start()->set_share(1);
   // For the few solving epochs of such a job, rows of any options are better than random ones.
   if (SolvesSides(options) || HasComparableOptions(metadata, cold)) return;
