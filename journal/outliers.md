@@ -35,4 +35,4 @@ The first version had no rule for the last row. It kept those values, which a us
   first epoch, and one value of 2^100 would set it.
 - **Comparing with the validation values.** Validation inputs must not change what is trained.
 
-A code in place of all values of an item cannot be told from a price, and is kept.
+Codes that are frequent, or that their items explain, were [handled later](bug-frequent-codes.md).

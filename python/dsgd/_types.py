@@ -53,6 +53,7 @@ class TrainingOptions(SplitOptions, total=False):
     grid_size: int
     learning_rate: float
     regularization: float
+    outliers: Literal["clip", "keep"]
     item_precision: Literal["full", "compact"]
     initialization: Literal["core", "random"]
     validation_fraction: float

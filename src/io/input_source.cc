@@ -94,7 +94,8 @@ class CombinedSource : public InputSource {
   InputListing ListSplits() const override {
     const InputOptions& options = spec_.options;
     InputListing listing = ListInputs(spec_);
-    listing.pair_rules = {ParseHalfLife(options), options.min_user_pairs};
+    listing.pair_rules = {ParseHalfLife(options), options.min_user_pairs,
+                          options.until.has_value()};
     listing.has_validation_time = options.validation_after.has_value();
     listing.has_distinct_pairs = options.min_user_pairs == 0 && options.min_item_pairs == 0 &&
                                  options.inputs.size() == 1 && options.ratings.inputs.empty() &&

@@ -49,6 +49,7 @@ struct InputSplit {
 struct PairRules {
   std::optional<RowTime> half_life;
   uint64_t min_user_pairs = 0;
+  bool has_until = false;
 };
 
 struct InputListing {

@@ -11,6 +11,7 @@ namespace dsgd {
 static EnumNames GetNames(Objective) { return {"ratings", "plays"}; }
 static EnumNames GetNames(ItemPrecision) { return {"full", "compact"}; }
 static EnumNames GetNames(Initialization) { return {"core", "random"}; }
+static EnumNames GetNames(OutlierPolicy) { return {"clip", "keep"}; }
 static EnumNames GetNames(Partitioning) { return {"balanced", "equal_width"}; }
 static EnumNames GetNames(Rotation) { return {"sparse", "whole_column"}; }
 static EnumNames GetNames(Scheduling) { return {"dataflow", "barrier"}; }
@@ -31,6 +32,7 @@ void VisitFields(Options& options, const Visitor& visit) {
   visit("validation_fraction", options.validation_fraction);
   visit("early_stopping_epochs", options.early_stopping_epochs);
   visit("refit", options.refit);
+  visit("outliers", options.outliers);
   visit("partitioning", options.partitioning);
   visit("rotation", options.rotation);
   visit("scheduling", options.scheduling);
@@ -67,6 +69,7 @@ void to_json(Json& json, const TrainingOptions& options) {
   // A request that predates an option keeps its digest, so it can be repeated after an upgrade.
   if (!options.item_precision) json.erase("item_precision");
   if (!options.initialization) json.erase("initialization");
+  if (!options.outliers) json.erase("outliers");
   if (!options.refit) json.erase("refit");
   if (!options.is_objective_explicit) json.erase("objective");
 }

@@ -31,6 +31,9 @@ enum class Initialization : uint8_t {
   kRandom,
 };
 
+// What happens to ratings that are far from all others (ingest/shuffle/outliers.h).
+enum class OutlierPolicy : uint8_t { kClip, kKeep };
+
 // Which item rows visit a segment. It does not affect the model.
 enum class Rotation : uint8_t {
   kSparse,
@@ -73,6 +76,7 @@ struct TrainingOptions {
   bool is_objective_explicit = true;
   // After validation and the quality gate, the held-out rows are trained too (model/refit.h).
   bool refit = false;
+  std::optional<OutlierPolicy> outliers;
 };
 
 // Throws kInvalidArgument, naming the option and its value, if one is out of range.

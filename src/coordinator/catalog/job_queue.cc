@@ -259,6 +259,8 @@ void JobQueue::CreateRun(const std::string& stored_state) {
       const ModelVersion& previous = versions_.GetVersion(job.request.model, job.compared_version);
       spec.gate.previous = {previous.number, previous.ParseMetadata(), previous.shards};
       spec.gate.window = TimeWindow::FromOptions(job.request.input);
+      const InputOptions ratings = GetRatingsOptions(job.request.input);
+      spec.gate.has_timed_ratings = !ratings.inputs.empty() && ratings.time_column;
     }
     run_ = std::make_unique<JobRun>(
         context_, std::move(spec), stored_state,

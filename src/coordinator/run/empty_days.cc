@@ -45,9 +45,10 @@ std::vector<std::string> FindEmptyDays(const DayCounts& current, const DayCounts
                                        TimeWindow window) {
   const CountsByDayStart counts = ParseDayCounts(current);
   const CountsByDayStart previous_counts = ParseDayCounts(previous);
-  if (counts.empty() || previous_counts.empty()) return {};
-  const double typical_count = GetTypicalDayCount(counts);
+  if (previous_counts.empty()) return {};
   if (window.since == INT64_MIN) {
+    if (counts.empty()) return {};
+    const double typical_count = GetTypicalDayCount(counts);
     window.since = std::ranges::find_if(counts, [&](const auto& day) {
                      return day.second >= kMinNormalDayShare * typical_count;
                    })->first;
@@ -60,8 +61,7 @@ std::vector<std::string> FindEmptyDays(const DayCounts& current, const DayCounts
   for (const auto [start, previous_count] : previous_counts) {
     const double count = counts.contains(start) ? counts.at(start) : 0;
     if (window.Contains(start) && window.Contains(start + kMicrosecondsPerDay - 1) &&
-        previous_count >= min_normal_count &&
-        count <= kMaxStrayRowShare * std::min(previous_count, typical_count)) {
+        previous_count >= min_normal_count && count <= kMaxStrayRowShare * previous_count) {
       dates.push_back(absl::FormatCivilTime(absl::CivilDay() + start / kMicrosecondsPerDay));
     }
   }

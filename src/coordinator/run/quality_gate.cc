@@ -183,6 +183,7 @@ std::string CheckDays(const QualityGate& gate, const DatasetSummary& dataset) {
   for (const auto& [name, days] :
        {std::pair("input", &DatasetSummary::rows_per_day),
         std::pair("--with-ratings input", &DatasetSummary::ratings_per_day)}) {
+    if (days == &DatasetSummary::ratings_per_day && !gate.has_timed_ratings) continue;
     const std::vector<std::string> dates =
         FindEmptyDays(dataset.*days, gate.previous->metadata.dataset.*days, gate.window);
     if (dates.empty()) continue;

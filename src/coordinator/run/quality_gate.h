@@ -56,7 +56,8 @@ struct QualityGate {
   QualityLimits limits;
   TrainingOptions options;  // The job's.
   std::optional<PreviousVersion> previous;
-  TimeWindow window;  // The job's.
+  TimeWindow window;               // The job's.
+  bool has_timed_ratings = false;  // The job reads InputOptions::ratings with a time column.
 };
 
 }  // namespace dsgd

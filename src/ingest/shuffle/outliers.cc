@@ -122,22 +122,35 @@ void MergeConcentrations(const Concentrations& concentrations, Concentrations& s
 }
 
 ValueRange FindInlierRange(const ValueClusters& clusters, const Concentrations& by_user,
-                           const Concentrations& by_item) {
+                           const Concentrations& by_item, std::optional<OutlierPolicy> policy) {
   RequireValid(
       std::cmp_equal(by_user.size(), clusters.distant.size()) && by_item.size() == by_user.size(),
       kIngestSubject, "cluster count");
   const double low = clusters.main.min;
   const double high = clusters.main.max;
   ValueRange inliers = clusters.main;
+  if (policy == OutlierPolicy::kClip) return inliers;
   for (int index = 0; index < by_user.size(); ++index) {
-    const ValueRange cluster = clusters.distant[index];
+    const DistantCluster cluster = clusters.distant[index];
     const double gap = std::max(cluster.min - high, low - cluster.max) / (high - low);
     // One constant in place of all values of its users says nothing about any item.
     const bool is_placeholder =
         cluster.min == cluster.max &&
         by_user[index].scaled_predicted_count() == by_user[index].member_count() * kFixedPointScale;
-    if (by_user[index].member_row_count() >= kMinUserCount && !is_placeholder &&
-        (IsPredictable(by_user[index], gap) || IsPredictable(by_item[index], gap))) {
+    // A mainly positive scale does not continue far below 0.
+    const bool is_negative_code = cluster.is_discrete && cluster.max < 0 && low + high > 0;
+    if (by_user[index].member_row_count() < kMinUserCount || is_placeholder || is_negative_code)
+      continue;
+    const bool is_predictable =
+        IsPredictable(by_user[index], gap) || IsPredictable(by_item[index], gap);
+    if (cluster.is_discrete && gap > kMinCodeGap && (is_predictable || cluster.is_frequent)) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "{} users have values such as {}, far from the others' range of {} to {}; pass "
+                  "--outliers clip if those are codes, or --outliers keep if they are real",
+                  by_user[index].member_row_count(), cluster.max, clusters.main.min,
+                  clusters.main.max);
+    }
+    if (is_predictable) {
       inliers = {std::min(inliers.min, cluster.min), std::max(inliers.max, cluster.max)};
     }
   }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "engine/grid.h"
 #include "ingest/shuffle/bundle.h"
@@ -26,8 +27,9 @@ Concentrations MeasureItemConcentrations(const MergedItems& items, const ValueCl
 
 void MergeConcentrations(const Concentrations& concentrations, Concentrations& sum);
 
-// Returns the range of the main cluster and of the distant ones that are predictable.
+// Returns the range of the main cluster and of the distant ones that are predictable. Throws
+// kInvalidInput if one may as well be a code as a value, and no `policy` settles that.
 ValueRange FindInlierRange(const ValueClusters& clusters, const Concentrations& by_user,
-                           const Concentrations& by_item);
+                           const Concentrations& by_item, std::optional<OutlierPolicy> policy);
 
 }  // namespace dsgd::shuffle

@@ -65,6 +65,7 @@ void Pipeline::AcceptAssignment(const Assignment& assignment) {
   ParseJsonText(assignment.columns_json()).get_to(facts.summary.columns);
   facts.summary.input_warnings.assign(assignment.warnings().begin(), assignment.warnings().end());
   facts.pair_rules.min_user_pairs = assignment.min_user_pairs();
+  facts.pair_rules.has_until = assignment.has_until();
   if (assignment.has_half_life()) {
     RequireValid(assignment.half_life() > 0, kIngestSubject, "half-life");
     facts.pair_rules.half_life = assignment.half_life();

@@ -108,6 +108,11 @@ void RoundContext::ReleaseFreeMemory(const InputFacts& facts) {
 
 bool RoundContext::IsRanked() const { return IsValidatedByRanking(spec.options.objective); }
 
+bool RoundContext::ClipsOutliers() const {
+  return GetTraits(spec.options.objective).clips_outliers &&
+         spec.options.outliers != OutlierPolicy::kKeep;
+}
+
 SampleSpec RoundContext::GetSampleSpec(const InputFacts& facts) const {
   return {facts.layout.grid.size, spec.options.seed,
           GetMaxSampleSize(IsRanked(), facts.summary.user_count, facts.summary.training_count),

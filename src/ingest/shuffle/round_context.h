@@ -85,6 +85,7 @@ class RoundContext {
   uint64_t GetKey(Side side) const { return GetHashKey(spec.options.seed, side); }
   bool FiltersItems() const { return spec.min_item_pairs > 1; }
   bool IsRanked() const;
+  bool ClipsOutliers() const;
   bool HasUserSample() const { return IsRanked() || spec.previous_shards.count > 0; }
   SampleSpec GetSampleSpec(const InputFacts& facts) const;
   // A ranking is evaluated without a rotation.

@@ -60,7 +60,7 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
       .user_hash_key = context.GetKey(Side::kUsers),
       .items = LocateItems(*previous.items, routes, context.executor),
       .is_refit = context.spec.options.refit,
-      .clips_outliers = GetTraits(context.spec.options.objective).clips_outliers,
+      .clips_outliers = context.ClipsOutliers(),
       .is_new_item = FlagNewItems(*previous.items, routes),
       .objective = context.spec.options.objective,
       .keeps_known_items = context.spec.keeps_known_items,

@@ -36,6 +36,7 @@ Assignment CreateListing(const IngestSpec& spec) {
   common.set_has_distinct_pairs(listing.has_distinct_pairs);
   if (const auto half_life = listing.pair_rules.half_life) common.set_half_life(*half_life);
   common.set_min_user_pairs(listing.pair_rules.min_user_pairs);
+  common.set_has_until(listing.pair_rules.has_until);
   common.set_has_validation_time(listing.has_validation_time);
   common.mutable_warnings()->Assign(listing.warnings.begin(), listing.warnings.end());
   for (const InputSplit& split : listing.splits) {

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/error.h"
+
 namespace dsgd::shuffle {
 namespace {
 
@@ -13,6 +15,10 @@ constexpr RowTime kMinTimeBinWidth = kMicrosecondsPerDay;  // It bounds the size
 constexpr uint64_t kMaxTimeOutlierPercent = 5;
 // A bin is nearly empty if the mean bin of the log's newer half has this many times its rows.
 constexpr uint64_t kSparseTimeBinRatio = 16;
+// Over a gap of this many bins, the earlier rows lose nearly all their weight...
+constexpr int64_t kMinLongGapBins = 8;
+// ...and after this many, the later ones are in another era, so they can be weighed separately.
+constexpr int64_t kMinVeryLongGapBins = 32;
 
 struct IndexedTimeBin {
   int64_t index;
@@ -29,6 +35,41 @@ std::vector<IndexedTimeBin> SortTimeBins(const TimeBins& bins) {
   uint64_t row_count = 0;
   for (IndexedTimeBin& bin : sorted) bin.cumulative_count = row_count += bin.row_count;
   return sorted;
+}
+
+struct TimeGap {
+  size_t before;  // Indices of the bins around it.
+  size_t after;
+};
+
+// Returns the last bin that only nearly empty bins separate from `first`.
+size_t FindGapEnd(std::span<const IndexedTimeBin> bins, size_t first) {
+  const uint64_t max_stray_count = bins.back().cumulative_count / 100;
+  size_t end = first + 1;
+  uint64_t min_count = 0;
+  for (size_t index = end; index < bins.size() && bins[first].row_count >= min_count; ++index) {
+    if (bins[index].row_count >= min_count) end = index;
+    if (bins[index].cumulative_count - bins[first].cumulative_count > max_stray_count) break;
+    min_count = std::max(min_count, bins[index].row_count * kSparseTimeBinRatio);
+  }
+  return end;
+}
+
+// Returns the first long gap with more than outliers on both sides. A log of many bins needs a
+// longer one, since it has short gaps by chance.
+std::optional<TimeGap> FindLongGap(std::span<const IndexedTimeBin> bins, size_t median_index) {
+  const uint64_t row_count = bins.back().cumulative_count;
+  const uint64_t outlier_count = row_count * kMaxTimeOutlierPercent / 100;
+  const int64_t min_length = std::max(kMinLongGapBins, static_cast<int64_t>(median_index / 2));
+  for (TimeGap gap{}; gap.before + 1 < bins.size(); gap.before = gap.after) {
+    gap.after = FindGapEnd(bins, gap.before);
+    if (bins[gap.after].index - bins[gap.before].index > min_length &&
+        bins[gap.before].cumulative_count > outlier_count &&
+        row_count - bins[gap.before].cumulative_count > outlier_count) {
+      return gap;
+    }
+  }
+  return std::nullopt;
 }
 
 std::string FormatRowTime(RowTime time) {
@@ -73,20 +114,31 @@ void MergeTimeBins(const TimeBins& bins, TimeBins& sum) {
   }
 }
 
-LogEnd FindLogEnd(const TimeBins& bins) {
+LogEnd FindLogEnd(const TimeBins& bins, bool has_until) {
   if (bins.empty()) return {};  // Every row is held out.
   const std::vector<IndexedTimeBin> sorted = SortTimeBins(bins);
-  const uint64_t row_count = sorted.back().cumulative_count;
+  uint64_t row_count = sorted.back().cumulative_count;
   const auto find_row = [&](uint64_t rank) {
     return std::ranges::lower_bound(sorted, rank, {}, &IndexedTimeBin::cumulative_count);
   };
+  LogEnd end;
+  const size_t median_index = find_row(row_count / 2) - sorted.begin();
+  if (const auto gap = has_until ? std::nullopt : FindLongGap(sorted, median_index)) {
+    const IndexedTimeBin& before = sorted[gap->before];
+    const IndexedTimeBin& after = sorted[gap->after];
+    if (after.index - before.index > kMinVeryLongGapBins && gap->before >= median_index &&
+        sorted.size() - gap->after <= gap->before) {
+      row_count = before.cumulative_count;
+    } else {
+      end.ambiguous_gap = {before.newest_time, after.newest_time};
+    }
+  }
   const auto median = find_row(row_count / 2);
   const auto last_trusted = find_row(row_count - row_count * kMaxTimeOutlierPercent / 100);
   const uint64_t mean_count =
       (last_trusted->cumulative_count - median->cumulative_count + median->row_count) /
       (last_trusted - median + 1);
 
-  LogEnd end;
   int64_t last_dense_index = median->index;
   int64_t max_gap = 0;  // In bins.
   for (auto bin = median; bin != sorted.end(); ++bin) {
@@ -103,9 +155,18 @@ LogEnd FindLogEnd(const TimeBins& bins) {
   return end;
 }
 
-DayCounts SummarizeDays(const TimeBins& day_bins) {
+void RequireUnambiguousEnd(const LogEnd& end) {
+  if (!end.ambiguous_gap) return;
+  throw Error(ErrorCode::kInvalidInput,
+              "the input has almost no rows between {} and {}, so --half-life would leave the "
+              "earlier rows no weight; set --until to the true end of the log, which drops the "
+              "later rows if their times are wrong",
+              FormatRowTime(end.ambiguous_gap->first), FormatRowTime(end.ambiguous_gap->second));
+}
+
+DayCounts SummarizeDays(const TimeBins& day_bins, bool has_until) {
   constexpr int64_t kMaxDistanceDays = 366;  // It bounds the size of a job's status.
-  const int64_t end_day = FindLogEnd(day_bins).time / kMicrosecondsPerDay;
+  const int64_t end_day = FindLogEnd(day_bins, has_until).time / kMicrosecondsPerDay;
   DayCounts counts;
   for (const auto& [day, bin] : day_bins) {
     const std::string key = day < end_day - kMaxDistanceDays ? kEarlierDaysKey

@@ -77,8 +77,9 @@ GroupedRatings GroupRatings(ReceivedRatings previous, RoundContext& context, Rou
   facts.read_totals = input.totals;
   CheckRowCounts(input.totals, facts.summary.columns, facts.summary.has_validation_time);
   facts.content_digest = input.totals.content_digest();
-  facts.summary.rows_per_day = SummarizeDays(input.totals.day_bins());
-  facts.summary.ratings_per_day = SummarizeDays(input.totals.rating_day_bins());
+  facts.summary.rows_per_day = SummarizeDays(input.totals.day_bins(), facts.pair_rules.has_until);
+  facts.summary.ratings_per_day =
+      SummarizeDays(input.totals.rating_day_bins(), facts.pair_rules.has_until);
   facts.summary.first_validation_time = ToKnownTime(input.totals.first_validation_time());
   facts.summary.last_row_time = ToKnownTime(input.totals.last_row_time());
   RatingReceiver& receiver = *previous.receiver;
@@ -94,7 +95,8 @@ GroupedRatings GroupRatings(ReceivedRatings previous, RoundContext& context, Rou
   if (rules.half_life) {
     facts.summary.has_rating_weights = rules.has_rating_weights =
         GetTraits(context.spec.options.objective).repeated_pairs == RepeatedPairs::kAverage;
-    const LogEnd end = FindLogEnd(input.totals.time_bins());
+    const LogEnd end = FindLogEnd(input.totals.time_bins(), rules.has_until);
+    RequireUnambiguousEnd(end);
     rules.era_scales.emplace(*rules.half_life, end.time, end.outlier_times);
     if (end.outlier_count > 0) facts.summary.input_warnings.push_back(DescribeTimeOutliers(end));
   }
@@ -139,7 +141,7 @@ GroupedRatings WeighUsers(GroupedRatings previous, RoundContext& context, RoundI
   facts.moves_all_users = facts.layout.grid.size != predicted_grid_size;
   facts.value_bins = input.totals.value_bins();
   facts.summary.small_value_count = input.totals.small_value_count();
-  if (GetTraits(context.spec.options.objective).clips_outliers) {
+  if (context.ClipsOutliers()) {
     facts.value_clusters = FindValueClusters(facts.value_bins);
   }
   context.RunParallel(result.groups.size(), [&](size_t index) {

@@ -129,6 +129,32 @@ uint64_t CountBinnedValues(std::span<const Bin> bins) {
   return value_count;
 }
 
+bool IsConstantBin(const Bin& bin, double scale) { return bin.GetMax() - bin.GetMin() <= scale; }
+
+// Returns the bins of the smallest magnitudes that leave out little but distant constants. Codes
+// are chosen to be large, so this finds them however many values they replace.
+std::span<const Bin> RemoveCodeBins(std::span<const Bin> bins) {
+  const auto tail_count = kMaxOutlierShare * static_cast<double>(CountBinnedValues(bins));
+  const auto get_magnitude = [](const Bin& bin) { return std::max(-bin.GetMin(), bin.GetMax()); };
+  std::span<const Bin> result = bins;
+  for (std::span<const Bin> kept = bins; kept.size() > 1;) {
+    kept = kept.subspan(get_magnitude(kept.front()) > get_magnitude(kept.back()) ? 1 : 0,
+                        kept.size() - 1);
+    const double low = kept.front().GetMin();
+    const double high = kept.back().GetMax();
+    if (high == low || static_cast<double>(CountBinnedValues(kept)) <= tail_count) break;
+    const double min_gap = kMinOutlierGap * std::max({high - low, high, -low});
+    uint64_t scattered_count = 0;
+    const bool is_separated = std::ranges::all_of(bins, [&](const Bin& bin) {
+      const double gap = std::max(bin.GetMin() - high, low - bin.GetMax());
+      if (gap > 0 && !IsConstantBin(bin, high - low)) scattered_count += bin.count;
+      return gap <= 0 || gap > std::max(min_gap, kMinCodeGap * (high - low));
+    });
+    if (is_separated && static_cast<double>(scattered_count) <= tail_count) result = kept;
+  }
+  return result;
+}
+
 // Returns the bins that are not empty, in ascending order.
 std::vector<Bin> DecodeBins(const ValueBins& messages) {
   std::vector<Bin> bins(kBinCount);
@@ -199,26 +225,35 @@ void MergeValueBins(const ValueBins& bins, ValueBins& sum) {
 ValueClusters FindValueClusters(const ValueBins& messages) {
   const std::vector<Bin> bins = DecodeBins(messages);
   const size_t max_index = bins.size() - 1;
+  const std::span<const Bin> values = RemoveCodeBins(bins);
   const auto tail_count =
-      static_cast<uint64_t>(kMaxOutlierShare * static_cast<double>(CountBinnedValues(bins)));
-  size_t first = 0;
-  size_t last = max_index;
+      static_cast<uint64_t>(kMaxOutlierShare * static_cast<double>(CountBinnedValues(values)));
+  size_t first = values.data() - bins.data();
+  size_t last = first + values.size() - 1;
   for (uint64_t count = 0; (count += bins[first].count) <= tail_count;) ++first;
   for (uint64_t count = 0; (count += bins[last].count) <= tail_count;) --last;
   const BinRange main =
       ExtendToGaps(bins, {first, last, bins[first].GetMin(), bins[last].GetMax()}, 0, max_index);
   ValueClusters clusters{.main = {bins[main.first].GetMin(), bins[main.last].GetMax()}};
+  const auto add_cluster = [&](size_t first_bin, size_t last_bin) {
+    const auto members = std::span(bins).subspan(first_bin, last_bin + 1 - first_bin);
+    clusters.distant.push_back({{members.front().GetMin(), members.back().GetMax()},
+                                CountBinnedValues(members) > tail_count,
+                                std::ranges::all_of(members, [&](const Bin& bin) {
+                                  return IsConstantBin(bin, clusters.main.max - clusters.main.min);
+                                })});
+  };
   for (BinRange range = main; range.first > 0;) {
     const size_t nearest = --range.first;
     if (bins[nearest].count >= kMinTailBinCount) range.low = bins[nearest].GetMin();
     range = ExtendToGaps(bins, range, 0, main.last);
-    clusters.distant.push_back({bins[range.first].GetMin(), bins[nearest].GetMax()});
+    add_cluster(range.first, nearest);
   }
   for (BinRange range = main; range.last < max_index;) {
     const size_t nearest = ++range.last;
     if (bins[nearest].count >= kMinTailBinCount) range.high = bins[nearest].GetMax();
     range = ExtendToGaps(bins, range, main.first, max_index);
-    clusters.distant.push_back({bins[nearest].GetMin(), bins[range.last].GetMax()});
+    add_cluster(nearest, range.last);
   }
   return clusters;
 }

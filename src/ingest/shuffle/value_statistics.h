@@ -21,6 +21,8 @@ namespace dsgd::shuffle {
 using ValueBins = google::protobuf::RepeatedPtrField<proto::ingest::ValueBin>;
 
 inline constexpr double kMinOutlierGap = 10;
+// A nearer constant is more likely a weight, as of a purchase beside views, than a code.
+inline constexpr double kMinCodeGap = 20;
 
 // ToStoredValue, with a table for the small integers that most play counts are.
 class ValueConverter {
@@ -56,11 +58,16 @@ struct ValueRange {
   float max = FLT_MAX;
 };
 
+struct DistantCluster : ValueRange {
+  bool is_frequent = false;  // It has over 5% of the values.
+  bool is_discrete = false;  // It consists of constants, at the scale of the main cluster.
+};
+
 // The values, divided at each gap of kMinOutlierGap times the range of those before it, scattered
 // ones left out. A heavy tail has no such gap, except by chance before its last few values.
 struct ValueClusters {
-  ValueRange main;  // It leaves at most 5% of the values on either side.
-  std::vector<ValueRange> distant;
+  ValueRange main;  // Apart from constants, it leaves at most 5% of the values on either side.
+  std::vector<DistantCluster> distant;
 };
 
 // In both, `bins` hold at least one value.

@@ -113,7 +113,7 @@ void CheckValues(const TrainingOptions& options, const DatasetSummary& summary,
   if (summary.clipped_value_count > 0) {
     schedule.add_warnings(fmt::format(
         "{} of {} training values, such as {}, are far outside the range of the others, and were "
-        "clipped to it: {} to {}",
+        "clipped to it: {} to {}; if they are real, pass --outliers keep",
         summary.clipped_value_count, summary.training_count, summary.farthest_clipped_value,
         summary.min_value, summary.max_value));
   }
