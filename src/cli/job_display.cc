@@ -1,5 +1,8 @@
 #include "cli/job_display.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
@@ -62,6 +65,23 @@ std::string DescribeJobProgress(const Json& status) {
     }
   }
   return line;
+}
+
+std::string QuoteShellWord(const std::string& word) {
+  const bool is_literal = std::ranges::all_of(word, [](char character) {
+    return absl::ascii_isalnum(character) || absl::StrContains("/._-:=@{}", character);
+  });
+  return is_literal ? word : fmt::format("'{}'", absl::StrReplaceAll(word, {{"'", R"('\'')"}}));
+}
+
+// Returns the location and options of `dsgd model publish` that repeat `publication`.
+std::string FormatPublishArguments(const Json& publication) {
+  std::string text = QuoteShellWord(FormatValue(publication.at("location")));
+  if (const uint32_t top_k = publication.at("top_k")) text += fmt::format(" --top-k {}", top_k);
+  if (const uint64_t count = publication.at("keep_versions")) {
+    text += fmt::format(" --keep-versions {}", count);
+  }
+  return text;
 }
 
 }  // namespace
@@ -157,14 +177,13 @@ bool PrintJobStatus(const Json& status, const Output& output) {
   }
   output.Print(status, text);
   PrintWarnings(status);
+  PrintWarnings(publication);
   if (publication.value("state", "") == "failed") {
-    const uint32_t top_k = publication.at("top_k");
     fmt::print(stderr,
                "error: {0}@{1} is committed, but publishing it failed: {2}; repeat that with `dsgd "
-               "model publish {0}@{1} {3}{4}`\n",
+               "model publish {0}@{1} {3}`\n",
                FormatValue(status.at("model")), FormatValue(status.at("version")),
-               FormatValue(publication.at("error")), FormatValue(publication.at("location")),
-               top_k > 0 ? fmt::format(" --top-k {}", top_k) : "");
+               FormatValue(publication.at("error")), FormatPublishArguments(publication));
     return false;
   }
   if (status.at("state") != "failed") return true;

@@ -279,9 +279,8 @@ void Coordinator::LeaseVersion(const std::string& model, std::optional<uint64_t>
 
 void Coordinator::RollBackModel(const std::string& model, uint64_t version,
                                 const std::string& request_id, Reply reply) {
-  state_->RespondFromCatalog(std::move(reply), [&] {
-    return state_->versions.RollBack(model, version, request_id).Describe();
-  });
+  state_->RespondFromCatalog(std::move(reply),
+                             [&] { return state_->versions.RollBack(model, version, request_id); });
 }
 
 void Coordinator::DeleteVersions(const std::string& model, uint64_t first_version,

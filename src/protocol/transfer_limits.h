@@ -7,4 +7,7 @@ namespace dsgd {
 // Each task holds one shard in memory and occupies one thread.
 inline constexpr size_t kMaxTransferTasksPerWorker = 4;
 
+// An import commits its model.json in one transaction of the meta store, which holds 8 MiB.
+inline constexpr size_t kMaxImportedManifestBytes = 7 << 20;
+
 }  // namespace dsgd

@@ -222,6 +222,40 @@ TEST_F(TransferTest, AFailedPublicationReservesItsS3Prefix) {
   EXPECT_EQ(cluster_.s3.objects.size(), exports_[0].size());
 }
 
+TEST_F(TransferTest, ARetryKeepsALaterPublicationThatIsForgotten) {
+  const TransferRequest request{
+      .model = "m", .version = 1, .location = directory_ / "out", .request_id = "first"};
+  // Without a worker, the location is not checked at the submission.
+  for (const std::string& name : cluster_.cluster.worker_names) {
+    cluster_.cluster.FindProcess(name)->loop.Pause();
+  }
+  std::ofstream(request.location) << "text";
+  const Json status = cluster_.SubmitTransfer(request);
+  for (const std::string& name : cluster_.cluster.worker_names) {
+    cluster_.cluster.FindProcess(name)->loop.Resume();
+  }
+  ASSERT_EQ(cluster_.WaitForTransfer(status).at("state"), "failed");
+  fs::remove(request.location);
+  RunTransfer({.model = "m", .version = 2, .location = request.location});
+  // Copies of the first import fill the history, so that each new transfer displaces the oldest.
+  KeyValueMap& records = cluster_.cluster.etcd.values;
+  Json record = ParseJsonText(records.at("catalog/transfers/transfer-000001"));
+  for (uint64_t sequence = 6; sequence <= 4000; ++sequence) {
+    const std::string id = fmt::format("transfer-{:06}", sequence);
+    record.update({{"transfer_id", id}, {"sequence", sequence}, {"request_id", id}});
+    records["catalog/transfers/" + id] = record.dump();
+  }
+  for (const char* expected_error : {"was requested later", "forgotten publication"}) {
+    cluster_.cluster.EndTerm({});
+    cluster_.simulator.RunFor(5s);
+    EXPECT_THAT(RunTransfer(request).at("error").dump(), testing::HasSubstr(expected_error));
+    EXPECT_EQ(ReadVersion(request.location), 2);
+    for (size_t index = 0; index <= kVersionCount; ++index) {
+      RunTransfer({.is_import = true, .model = "other", .location = directory_ / "missing"});
+    }
+  }
+}
+
 TEST_F(TransferTest, AcknowledgedPublicationsOutliveADeletionAndTheLeader) {
   for (const std::string& name : cluster_.cluster.worker_names) {
     cluster_.cluster.FindProcess(name)->loop.Pause();

@@ -14,8 +14,6 @@ namespace dsgd {
 namespace {
 
 constexpr const char* kIdentityKey = "catalog/identity";
-// Its value is a decimal lower bound for rollback_time_ms. A forced recovery writes it too.
-constexpr const char* kPendingRollbackKey = "catalog/rollback_pending";
 // More than etcd can commit, so a later rollback starts above all terms of an earlier one. Terms
 // stay below 2^53, and within the 16 digits of a transfer's attempt id.
 constexpr uint64_t kTermsPerMillisecond = 1000;
@@ -26,7 +24,7 @@ bool HasJobOrTransferRecords(const KeyValueMap& snapshot) {
   return std::ranges::any_of(snapshot, [](const auto& entry) {
     const std::string& key = entry.first;
     return key.starts_with("catalog/") && !key.starts_with("catalog/nodes/") &&
-           key != kPendingRollbackKey;
+           key != kRollbackPendingKey;
   });
 }
 
@@ -51,13 +49,13 @@ CatalogIdentity CatalogIdentity::Read(const KeyValueMap& snapshot) {
 std::string GetLegacyCatalogId(const std::string& cluster_id) { return "legacy-" + cluster_id; }
 
 MetaWrite EncodePendingRollback(uint64_t rollback_time_ms, uint64_t term) {
-  return {kPendingRollbackKey,
+  return {kRollbackPendingKey,
           std::to_string(std::max(rollback_time_ms, term / kTermsPerMillisecond) + 1)};
 }
 
 std::vector<MetaWrite> UpdateCatalogIdentity(KeyValueMap& snapshot, const CatalogStart& start) {
   CatalogIdentity identity = CatalogIdentity::Read(snapshot);
-  const auto pending_rollback = snapshot.find(kPendingRollbackKey);
+  const auto pending_rollback = snapshot.find(kRollbackPendingKey);
   if (!identity.id.empty() && pending_rollback == snapshot.end()) return {};
   if (identity.id.empty()) identity.id = CreateCatalogId(snapshot, start);
   if (pending_rollback != snapshot.end()) {
@@ -73,7 +71,7 @@ std::vector<MetaWrite> UpdateCatalogIdentity(KeyValueMap& snapshot, const Catalo
   snapshot[kIdentityKey] = EncodeRecord({{"catalog_id", identity.id},
                                          {"rollback_time_ms", identity.rollback_time_ms},
                                          {"term_offset", identity.term_offset}});
-  return {{kIdentityKey, snapshot[kIdentityKey]}, {kPendingRollbackKey}};
+  return {{kIdentityKey, snapshot[kIdentityKey]}, {kRollbackPendingKey}};
 }
 
 }  // namespace dsgd

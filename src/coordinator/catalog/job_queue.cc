@@ -39,6 +39,8 @@ JobQueue::JobQueue(const CoordinatorContext& context, VersionCatalog& versions,
       transfers_(transfers),
       history_(context.store, snapshot),
       on_job_finished_(std::move(on_job_finished)) {
+  transfers_.SetJobFilter(
+      [this](const std::string& id) { return history_.GetJobs().contains(id); });
   LoadRecords(snapshot, kSequenceKey,
               [this](const Json& record) { last_sequence_ = record.at("sequence"); });
   last_sequence_ = std::max(last_sequence_, CatalogIdentity::Read(snapshot).rollback_time_ms);

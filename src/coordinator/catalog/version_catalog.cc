@@ -159,7 +159,8 @@ VersionCatalog::VersionCatalog(EventLoop& loop, MetaStore& store, BlobDirectory&
     : loop_(loop),
       store_(store),
       blobs_(blobs),
-      rollback_time_ms_(CatalogIdentity::Read(snapshot).rollback_time_ms) {
+      rollback_time_ms_(CatalogIdentity::Read(snapshot).rollback_time_ms),
+      deleted_rollbacks_(snapshot) {
   for (const auto& [model, number] : ListStoredVersions(snapshot)) {
     last_numbers_[model] = number;
     models_[model][number].version = {.model = model, .number = number};
@@ -270,19 +271,21 @@ const ModelVersion& VersionCatalog::AddVersion(ModelVersion version,
   return InsertVersion(std::move(version));
 }
 
-const ModelVersion& VersionCatalog::RollBack(const std::string& model, uint64_t number,
-                                             const std::string& request_id) {
+size_t VersionCatalog::GetStoredBytes(const ModelVersion& version) {
+  return EncodeManifest(version).value.value().size() + EncodeSummary(version).value.value().size();
+}
+
+Json VersionCatalog::RollBack(const std::string& model, uint64_t number,
+                              const std::string& request_id) {
   ValidateRequestId(request_id);
   RequireDescriptions(model);
-  if (!request_id.empty() && models_.contains(model)) {
-    for (const auto& [existing_number, entry] : models_.at(model)) {
-      if (entry.version.request_id != request_id) continue;
-      if (entry.version.rolled_back_to == number) return entry.version;
-      throw Error(ErrorCode::kConflict, "request_id {:?} was used to roll back to version {}",
-                  request_id, *entry.version.rolled_back_to);
-    }
+  if (Json reply = FindRollback(model, request_id); !reply.is_null()) {
+    if (reply.at("rolled_back_to") == number) return reply;
+    throw Error(ErrorCode::kConflict, "request_id {:?} was used to roll back to version {}",
+                request_id, reply.at("rolled_back_to").dump());
   }
   ModelVersion copy = GetVersion(model, number);
+  RequireDurableShards(copy);
   copy.rolled_back_to = number;
   copy.request_id = request_id;
   std::vector<MetaWrite> writes;
@@ -290,7 +293,34 @@ const ModelVersion& VersionCatalog::RollBack(const std::string& model, uint64_t 
   store_.Commit(std::move(writes), [model, number, new_number = added.number] {
     spdlog::info("model {} version {} is a rollback to version {}", model, new_number, number);
   });
-  return added;
+  return added.Describe();
+}
+
+// Returns null if the request is new.
+Json VersionCatalog::FindRollback(const std::string& model, const std::string& request_id) const {
+  if (request_id.empty()) return nullptr;
+  if (const auto versions = models_.find(model); versions != models_.end()) {
+    for (const auto& [number, entry] : versions->second) {
+      if (entry.version.request_id == request_id) return entry.version.Describe();
+    }
+  }
+  return deleted_rollbacks_.FindReply(model, request_id);
+}
+
+void VersionCatalog::RequireDurableShards(const ModelVersion& version) {
+  LocateBlobs(version);
+  if (blobs_.AreDurable(version.shards)) return;
+  const auto has_no_copy = [this](const Digest& shard) {
+    return blobs_.ListHolders(shard).empty();
+  };
+  if (blobs_.IsSettled() && std::ranges::any_of(version.shards, has_no_copy)) {
+    throw Error(ErrorCode::kConflict,
+                "cannot roll back to {}@{}: one of its shards has no copy on a running node",
+                version.model, version.number);
+  }
+  throw Error(ErrorCode::kUnavailable,
+              "cannot roll back to {}@{} while its shards are short of copies", version.model,
+              version.number);
 }
 
 // The record lists the versions that retention has retired too, since the manifest that retired
@@ -431,6 +461,10 @@ void VersionCatalog::ReadNextManifest() {
     unread_versions_.erase(version);
     requested_versions_.erase(version);
     try {
+      if (values.empty()) {
+        throw Error(ErrorCode::kCorruption, "cannot read the record {}: it is listed but missing",
+                    GetVersionKey(version.first, version.second));
+      }
       LoadRecords(values, "", [this](const Json& record) { LoadVersion(record); });
     } catch (const Error& error) {
       spdlog::error("{}; no unreferenced blob is deleted while it exists", error.what());
@@ -497,9 +531,13 @@ void VersionCatalog::DeleteExpiredRecords() {
       return false;
     const auto lease = lease_expiries_.lower_bound({version, ""});
     if (lease != lease_expiries_.end() && lease->first.first == version) return false;
+    const ModelVersion& deleted = models_.at(version.first).at(version.second).version;
+    if (!deleted.request_id.empty()) {
+      deleted_rollbacks_.AddRequest(deleted.model, deleted.request_id, deleted.Describe(), writes);
+    }
     writes.push_back({GetVersionSummaryKey(version.first, version.second)});
     writes.push_back({GetVersionKey(version.first, version.second)});
-    deleted_blob_count += ListBlobs(models_.at(version.first).at(version.second).version).size();
+    deleted_blob_count += ListBlobs(deleted).size();
     manifest_errors_.erase(version);
     models_.at(version.first).erase(version.second);
     return true;

@@ -17,6 +17,7 @@
 #include "base/release_handle.h"
 #include "blob/blob_directory.h"
 #include "coordinator/catalog/known_items.h"
+#include "coordinator/catalog/rollback_history.h"
 #include "meta/meta_store.h"
 #include "model/metadata.h"
 
@@ -106,9 +107,13 @@ class VersionCatalog {
   const ModelVersion& AddVersion(ModelVersion version, std::optional<uint64_t> keep_versions,
                                  std::vector<MetaWrite>& writes);
 
-  // Throws kConflict if `request_id` was used to roll back to another version.
-  const ModelVersion& RollBack(const std::string& model, uint64_t number,
-                               const std::string& request_id);
+  // Returns the size of the writes of AddVersion, except for the digits of the numbers that it
+  // sets.
+  static size_t GetStoredBytes(const ModelVersion& version);
+
+  // Returns the description of the new version. Throws kConflict if `request_id` was used to roll
+  // back to another version or a shard has no copy, and kUnavailable while one is short of copies.
+  Json RollBack(const std::string& model, uint64_t number, const std::string& request_id);
 
   // Retires the versions in one transaction, and returns those that were not retired already. Only
   // a number that the model has never had is an error, so a repeated request changes nothing.
@@ -144,6 +149,8 @@ class VersionCatalog {
   std::vector<uint64_t> ListNumbers(const std::string& model) const;
   void RequireManifest(const VersionId& version) const;
   void RequireDescriptions(const std::string& model) const;
+  Json FindRollback(const std::string& model, const std::string& request_id) const;
+  void RequireDurableShards(const ModelVersion& version);
   void ReadNextManifest();
   void LoadDeletions(const Json& record);
   void LoadVersion(const Json& record);
@@ -157,6 +164,7 @@ class VersionCatalog {
   std::map<std::string, std::map<uint64_t, Entry>> models_;
   std::map<std::string, uint64_t> last_numbers_;  // By model: the highest number ever given.
   std::set<VersionId> retired_versions_;          // They are deleted without a lease or pin.
+  RollbackHistory deleted_rollbacks_;
   std::multiset<VersionId> pinned_versions_;
   std::map<LeaseId, TimePoint> lease_expiries_;
   std::set<VersionId> unread_versions_;

@@ -11,11 +11,17 @@
 namespace dsgd {
 namespace {
 
-constexpr Duration kTransferProgressTimeout = std::chrono::minutes(10);
+constexpr Duration kMissingCopyTimeout = std::chrono::seconds(10);
 constexpr size_t kMaxTaskErrorBytes = 1024;
+constexpr size_t kMaxTaskWarningCount = 10;
 
 bool IsEligibleWorker(const NodeRecord& node) {
   return node.identity.role == NodeRole::kWorker && node.IsEligible();
+}
+
+std::string SanitizeTaskMessage(const std::string& message) {
+  const Json text = message.substr(0, kMaxTaskErrorBytes);
+  return ParseJsonText(text.dump(-1, ' ', false, Json::error_handler_t::replace));
 }
 
 }  // namespace
@@ -44,8 +50,7 @@ std::vector<const NodeRecord*> ListEligibleWorkers(const MembershipView& members
 }
 
 std::string GetTaskError(const proto::transfer::Result& result) {
-  const Json error = result.error().substr(0, kMaxTaskErrorBytes);
-  return ParseJsonText(error.dump(-1, ' ', false, Json::error_handler_t::replace));
+  return SanitizeTaskMessage(result.error());
 }
 
 TransferAttempt::TransferAttempt(EventLoop& loop, MembershipView& membership, BlobDirectory& blobs,
@@ -76,7 +81,7 @@ std::optional<TransferOutcome> TransferAttempt::Advance() {
       std::ranges::any_of(ranking_.ListChunks(), is_lost)) {
     outcome_ = {"a worker failed with the only copy of an item chunk", /*is_retryable=*/true};
   }
-  if (!outcome_ && blobs_.AreReferencesLocated()) {
+  if (!outcome_ && blobs_.AreReferencesLocated() && (step_ != Task::PREPARE || !LacksCopies())) {
     AssignTasks(/*needs_holder=*/true);
     if (IsRankingStep()) AssignTasks(/*needs_holder=*/false);
   }
@@ -109,6 +114,9 @@ void TransferAttempt::HandleResult(const NodeRecord& node, const proto::transfer
   }
   progress_time_ = loop_.GetTime();
   if (result.is_unfinished()) return;
+  if (step_ == Task::PREPARE) resolved_location_ = result.model_directory();
+  std::ranges::transform(result.warnings(), std::back_inserter(warnings_), SanitizeTaskMessage);
+  warnings_.resize(std::min(warnings_.size(), kMaxTaskWarningCount));
   if (!result.error().empty()) {
     outcome_ = {fmt::format("{}: {}", node.identity.name, GetTaskError(result)),
                 result.is_retryable()};
@@ -128,6 +136,23 @@ void TransferAttempt::HandleResult(const NodeRecord& node, const proto::transfer
         PartSummary{result.items().row_count(), result.items().hash()}};
   }
   workers_by_stripe_.erase(assignment);
+}
+
+Duration TransferAttempt::GetTimeWithoutCopies() const {
+  const Duration idle_time = loop_.GetTime() - progress_time_;
+  const bool is_stalled = idle_time >= kMissingCopyTimeout && step_ != Task::COMMIT &&
+                          !ListEligibleWorkers(membership_).empty() && LacksCopies();
+  return is_stalled ? idle_time : Duration();
+}
+
+bool TransferAttempt::LacksCopies() const {
+  if (is_import_ || !blobs_.IsSettled()) return false;
+  const auto lacks_copies = [this](const std::vector<Digest>& digests) {
+    return std::ranges::any_of(
+        digests, [this](const Digest& blob) { return blobs_.ListHolders(blob).empty(); });
+  };
+  return lacks_copies(model_.shards) ||
+         (model_.top_k > 0 && std::ranges::any_of(model_.known_items.segment_blobs, lacks_copies));
 }
 
 void TransferAttempt::DiscardOutput() {

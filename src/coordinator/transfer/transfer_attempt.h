@@ -19,6 +19,8 @@
 
 namespace dsgd {
 
+inline constexpr Duration kTransferProgressTimeout = std::chrono::minutes(10);
+
 struct TransferModel {
   proto::transfer::Task CreateTask(proto::transfer::Task::Kind kind, const std::string& attempt_id,
                                    const std::string& location) const;
@@ -61,12 +63,21 @@ class TransferAttempt {
   // Tells a worker to remove the uncommitted files of a publication. It expects no result.
   void DiscardOutput();
 
+  void SetError(std::string error) { outcome_ = {std::move(error)}; }
+
   const TransferModel& GetModel() const { return model_; }
+  const std::vector<std::string>& GetWarnings() const { return warnings_; }
+  // Empty until a publication has the result of PREPARE.
+  const std::string& GetResolvedLocation() const { return resolved_location_; }
+  // Returns the time without progress if it is long, and a blob that the publication needs has no
+  // copy on a live node. Otherwise it returns zero.
+  Duration GetTimeWithoutCopies() const;
 
  private:
   using Task = proto::transfer::Task;
 
   bool IsRankingStep() const { return step_ == Task::SPLIT_ITEMS || step_ == Task::RANK_SEGMENT; }
+  bool LacksCopies() const;
   void StartStep(Task::Kind kind, size_t task_count);
   void StartNextStep();
   void StartRanking();
@@ -79,6 +90,7 @@ class TransferAttempt {
   BlobDirectory& blobs_;
   const std::string id_;
   std::string location_;
+  std::string resolved_location_;
   const bool is_import_;
   TransferModel model_;
   RankingPlan ranking_{model_.shards, model_.known_items};
@@ -90,6 +102,7 @@ class TransferAttempt {
   std::vector<PartSummaries> imported_stripes_;
   ReleaseHandle deletion_suspension_;
   ReleaseHandle shard_reference_;
+  std::vector<std::string> warnings_;
   TimePoint progress_time_;
   std::optional<TransferOutcome> outcome_;
 };

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <filesystem>
+
 #include "base/proto.h"
 #include "coordinator/catalog/catalog_identity.h"
 #include "coordinator/catalog/job_history.h"
@@ -9,15 +11,21 @@
 #include "io/model_verification.h"
 #include "io/versioned_location.h"
 #include "model/shard.h"
+#include "protocol/transfer_limits.h"
 
 namespace dsgd {
 namespace {
 
 constexpr const char* kTransferPrefix = "catalog/transfers/";
+constexpr const char* kForgottenPublicationKey = "catalog/forgotten_publication";
 constexpr Duration kTransferTickInterval = std::chrono::milliseconds(100);
 constexpr size_t kMaxUnfinishedTransfers = 256;
 constexpr size_t kRetainedTransferCount = 2 * kFinishedJobCount;
 constexpr uint32_t kMaxTransferAttempts = 5;
+
+std::filesystem::path NormalizeLocation(const std::string& location) {
+  return std::filesystem::path(location + "/").lexically_normal();
+}
 
 }  // namespace
 
@@ -40,16 +48,24 @@ TransferQueue::TransferQueue(EventLoop& loop, MetaStore& store, MembershipView& 
                 .is_finished = record.at("state") != "running"};
     transfer.warnings = record.value("warnings", transfer.warnings);
     transfer.retry_count = record.value("retry_count", uint64_t{0});
+    transfer.request_sequence = record.value("request_sequence", transfer.sequence);
+    transfer.resolved_location = record.value("resolved_location", "");
     ids_by_sequence_[transfer.sequence] = transfer.id;
     last_sequence_ = std::max(last_sequence_, transfer.sequence);
     if (!transfer.is_finished) EnqueueTransfer(transfer);
+  });
+  LoadRecords(snapshot, kForgottenPublicationKey, [this](const Json& record) {
+    forgotten_request_sequence_ = record.at("request_sequence");
   });
   const auto handle_result = [this](const NodeRecord& node, const Packet& packet) {
     const auto result = ParseProto<proto::transfer::Result>(packet.header);
     if (result.task().kind() == proto::transfer::Task::CHECK) return checker_.HandleResult(result);
     if (!attempt_) return;
     attempt_->HandleResult(node, result, packet);
-    if (result.task().kind() == proto::transfer::Task::PREPARE) ConfirmAttempt();
+    if (result.task().kind() == proto::transfer::Task::PREPARE) {
+      CheckResolvedLocation();
+      ConfirmAttempt();
+    }
     AdvanceAttempt();
   };
   const auto handle_node_change = [this](const NodeRecord& node) {
@@ -115,23 +131,14 @@ void TransferQueue::RetryTransfer(const std::string& id) {
   if (entry == transfers_.end() || !entry->second.error) return;
   Transfer& transfer = entry->second;
   const TransferRequest& request = transfer.request;
-  const auto is_later_publication = [&](const auto& other_entry) {
-    const Transfer& other = other_entry.second;
-    return other.sequence > transfer.sequence && !other.request.is_import && !other.error &&
-           other.request.location == request.location;
-  };
-  if (!request.is_import && (versions_.FindVersion(request.model, transfer.version) == nullptr ||
-                             (!VersionedLocation::Parse(request.location) &&
-                              std::ranges::any_of(transfers_, is_later_publication)))) {
+  if (!request.is_import && versions_.FindVersion(request.model, transfer.version) == nullptr)
     return;
-  }
-  ids_by_sequence_.erase(std::exchange(transfer.sequence, ++last_sequence_));
-  ids_by_sequence_[transfer.sequence] = id;
   transfer.error.reset();
   transfer.is_finished = false;
   ++transfer.retry_count;
+  transfer.stalled_time = {};
   EnqueueTransfer(transfer);
-  store_.Commit({EncodeTransfer(transfer)}, [] {});
+  MoveToEndOfQueue(transfer);
 }
 
 void TransferQueue::AddJobPublication(const ModelVersion& version, TransferRequest request,
@@ -183,6 +190,7 @@ Json TransferQueue::DescribeTransfer(const Transfer& transfer) {
           {"digest", transfer.digest},
           {"location", transfer.request.location},
           {"top_k", transfer.request.top_k},
+          {"keep_versions", transfer.request.keep_versions},
           {"warnings", transfer.warnings},
           {"error", transfer.error}};
 }
@@ -191,24 +199,37 @@ MetaWrite TransferQueue::EncodeTransfer(const Transfer& transfer) {
   Json record = DescribeTransfer(transfer);
   record.update({{"sequence", transfer.sequence},
                  {"retry_count", transfer.retry_count},
-                 {"keep_versions", transfer.request.keep_versions},
+                 {"request_sequence", transfer.request_sequence},
+                 {"resolved_location", transfer.resolved_location},
                  {"requested_version", transfer.request.version},
                  {"request_id", transfer.request.request_id}});
   return {kTransferPrefix + transfer.id, EncodeRecord(std::move(record))};
 }
 
 void TransferQueue::AddTransfer(Transfer transfer, std::vector<MetaWrite>& writes) {
-  transfer.sequence = ++last_sequence_;
+  transfer.sequence = transfer.request_sequence = ++last_sequence_;
   if (transfer.id.empty()) transfer.id = fmt::format("transfer-{:06}", transfer.sequence);
   writes.push_back(EncodeTransfer(transfer));
   ids_by_sequence_[transfer.sequence] = transfer.id;
   EnqueueTransfer(transfers_[transfer.id] = transfer);
-  const auto oldest = ids_by_sequence_.begin();
-  if (transfers_.size() > kRetainedTransferCount && !queue_.contains(oldest->first)) {
-    writes.push_back({kTransferPrefix + oldest->second});
-    transfers_.erase(oldest->second);
-    ids_by_sequence_.erase(oldest);
-  }
+  if (transfers_.size() > kRetainedTransferCount) ForgetOldestTransfer(writes);
+}
+
+// Without its publication, the status of a job would look like a success.
+void TransferQueue::ForgetOldestTransfer(std::vector<MetaWrite>& writes) {
+  const auto oldest = std::ranges::find_if(ids_by_sequence_, [this](const auto& entry) {
+    return !queue_.contains(entry.first) && !is_job_known_(entry.second);
+  });
+  if (oldest == ids_by_sequence_.end()) return;
+  const Transfer transfer = std::move(transfers_.extract(oldest->second).mapped());
+  ids_by_sequence_.erase(oldest);
+  writes.push_back({kTransferPrefix + transfer.id});
+  if (transfer.request.is_import || transfer.error ||
+      VersionedLocation::Parse(transfer.request.location))
+    return;
+  forgotten_request_sequence_ = std::max(forgotten_request_sequence_, transfer.request_sequence);
+  writes.push_back({kForgottenPublicationKey,
+                    EncodeRecord({{"request_sequence", forgotten_request_sequence_}})});
 }
 
 void TransferQueue::EnqueueTransfer(Transfer& transfer) {
@@ -217,6 +238,40 @@ void TransferQueue::EnqueueTransfer(Transfer& transfer) {
   }
   if (queue_.empty()) loop_.Post(queue_scope_.Bind([this] { RunTick(); }));
   queue_[transfer.sequence] = &transfer;
+}
+
+void TransferQueue::MoveToEndOfQueue(Transfer& transfer) {
+  queue_.erase(transfer.sequence);
+  ids_by_sequence_.erase(std::exchange(transfer.sequence, ++last_sequence_));
+  ids_by_sequence_[transfer.sequence] = transfer.id;
+  queue_[transfer.sequence] = &transfer;
+  store_.Commit({EncodeTransfer(transfer)}, [] {});
+}
+
+// Only a worker can resolve symbolic links, and only an attempt asks one to.
+bool TransferQueue::HaveSameLocation(const Transfer& first, const Transfer& second) {
+  const auto get_path = [](const Transfer& transfer) {
+    return NormalizeLocation(transfer.resolved_location.empty() ? transfer.request.location
+                                                                : transfer.resolved_location);
+  };
+  return get_path(first) == get_path(second) ||
+         NormalizeLocation(first.request.location) == NormalizeLocation(second.request.location);
+}
+
+// Returns why `publication` must not replace the content of its location, or an empty string.
+std::string TransferQueue::DescribeLaterPublication(const Transfer& publication) const {
+  if (VersionedLocation::Parse(publication.request.location)) return "";
+  for (const auto& [id, other] : transfers_) {
+    if (other.request_sequence <= publication.request_sequence || other.request.is_import ||
+        !other.is_finished || other.error || !HaveSameLocation(publication, other)) {
+      continue;
+    }
+    return fmt::format("{} was requested later and has published {}@{} to {}", id,
+                       other.request.model, other.version.value(), other.request.location);
+  }
+  if (forgotten_request_sequence_ <= publication.request_sequence) return "";
+  return fmt::format("the request is older than a forgotten publication, which may have been to {}",
+                     publication.request.location);
 }
 
 // A null `version` stands for the model's next one.
@@ -264,6 +319,15 @@ void TransferQueue::StartAttempt() {
   ConfirmAttempt();
 }
 
+void TransferQueue::CheckResolvedLocation() {
+  if (attempt_->GetResolvedLocation().empty()) return;
+  Transfer& transfer = *queue_.begin()->second;
+  transfer.resolved_location = attempt_->GetResolvedLocation();
+  if (std::string error = DescribeLaterPublication(transfer); !error.empty()) {
+    attempt_->SetError(std::move(error));
+  }
+}
+
 // Suspends the attempt until this node is known to lead. So nothing is written for a version whose
 // transaction may still fail, and an attempt goes beyond PREPARE only if no later one has started.
 void TransferQueue::ConfirmAttempt() {
@@ -277,7 +341,7 @@ void TransferQueue::ConfirmAttempt() {
 void TransferQueue::AdvanceAttempt() {
   if (!attempt_ || pending_confirmation_count_ > 0) return;
   const std::optional<TransferOutcome> outcome = attempt_->Advance();
-  if (!outcome) return;
+  if (!outcome) return PostponeStalledAttempt();
   Transfer& transfer = *queue_.begin()->second;
   if (outcome->is_retryable && attempt_count_ < kMaxTransferAttempts) {
     spdlog::warn("attempt {} of the transfer {} failed: {:?}", attempt_count_, transfer.id,
@@ -285,7 +349,26 @@ void TransferQueue::AdvanceAttempt() {
     return attempt_.reset();
   }
   if (!outcome->error.empty()) attempt_->DiscardOutput();
+  transfer.warnings = attempt_->GetWarnings();
   FinishTransfer(transfer, outcome->error);
+}
+
+// The node with the shard may return, so the publication fails only after the whole timeout.
+void TransferQueue::PostponeStalledAttempt() {
+  const Duration stalled_time = attempt_->GetTimeWithoutCopies();
+  if (stalled_time == Duration::zero()) return;
+  Transfer& transfer = *queue_.begin()->second;
+  transfer.stalled_time += stalled_time;
+  attempt_->DiscardOutput();
+  if (transfer.stalled_time > kTransferProgressTimeout) {
+    return FinishTransfer(
+        transfer,
+        fmt::format("a shard of the version has had no copy on a running node for {:.0f} s",
+                    ToSeconds(kTransferProgressTimeout)));
+  }
+  attempt_.reset();
+  attempt_count_ = 0;
+  if (queue_.size() > 1) MoveToEndOfQueue(transfer);
 }
 
 // An export omits the optimizer's state, so imported shards differ from the original ones. The
@@ -298,34 +381,44 @@ void TransferQueue::CommitImport(Transfer& transfer, std::vector<MetaWrite>& wri
     transfer.warnings.push_back(fmt::format(
         "the directory is of a release before 0.4.0 and has no checksums, so not all damage can be "
         "detected; the version gets a new digest instead of {}",
-        metadata.at("digest").dump()));
+        metadata.at("digest").dump(-1, ' ', /*ensure_ascii=*/true).substr(0, 128)));
+  } else if (!model.is_exact) {
+    transfer.warnings.emplace_back(
+        "the factors cannot be stored bit for bit, so the version gets a new digest");
   }
   if (!model.is_exact || !HasChecksum(metadata)) metadata["digest"] = shard_list_digest;
-  const ModelVersion& version =
-      versions_.AddVersion({.model = transfer.request.model,
-                            .digest = metadata.at("digest"),
-                            .job_id = transfer.id,
-                            .validation = metadata.get<ModelMetadata>().metrics.validation,
-                            .metadata_text = metadata.dump(),
-                            .shards = model.shards,
-                            .imported_shard_digest = shard_list_digest},
-                           std::nullopt, writes);
+  ModelVersion imported{.model = transfer.request.model,
+                        .digest = metadata.at("digest"),
+                        .job_id = transfer.id,
+                        .validation = metadata.get<ModelMetadata>().metrics.validation,
+                        .metadata_text = metadata.dump(),
+                        .shards = model.shards,
+                        .imported_shard_digest = shard_list_digest};
+  if (const size_t size = VersionCatalog::GetStoredBytes(imported);
+      size > kMaxImportedManifestBytes) {
+    throw Error(ErrorCode::kInvalidInput,
+                "model.json is too large: it takes {} bytes in the catalog, and the limit is {}",
+                size, kMaxImportedManifestBytes);
+  }
+  const ModelVersion& version = versions_.AddVersion(std::move(imported), std::nullopt, writes);
   transfer.version = version.number;
   transfer.digest = version.digest;
 }
 
-// A job's failed publication has succeeded once a later transfer has done its work.
-void TransferQueue::ResolveJobPublication(const Transfer& publication,
-                                          std::vector<MetaWrite>& writes) {
+// A job's failed publication has succeeded once a later transfer has done its work. That
+// transfer counts as requested with the job, so the publications of later jobs can still be
+// retried.
+void TransferQueue::ResolveJobPublication(Transfer& publication, std::vector<MetaWrite>& writes) {
   const auto entry = transfers_.find(
       versions_.FindPinnedVersion(publication.request.model, *publication.version)->job_id);
   if (entry == transfers_.end()) return;
   Transfer& failed = entry->second;
   if (!failed.error || failed.version != publication.version ||
-      failed.request.location != publication.request.location ||
-      failed.request.top_k != publication.request.top_k) {
+      !HaveSameLocation(failed, publication) || failed.request.top_k != publication.request.top_k) {
     return;
   }
+  if (DescribeLaterPublication(failed).empty())
+    publication.request_sequence = failed.request_sequence;
   failed.error.reset();
   ++failed.retry_count;
   writes.push_back(EncodeTransfer(failed));
@@ -337,7 +430,11 @@ void TransferQueue::FinishTransfer(Transfer& transfer, const std::string& error)
   if (!error.empty()) {
     transfer.error = error;
   } else if (transfer.request.is_import) {
-    CommitImport(transfer, writes);
+    try {
+      CommitImport(transfer, writes);
+    } catch (const std::exception& import_error) {
+      transfer.error = import_error.what();
+    }
   } else {
     ResolveJobPublication(transfer, writes);
   }

@@ -1,8 +1,10 @@
 // Transfers, from their request to their final state. A transfer publishes a version to a model
-// directory, or imports one as a version. They run one at a time, in order, beside the jobs.
+// directory, or imports one as a version. They run one at a time, in order, beside the jobs. A
+// publication that waits for a missing shard lets the others pass.
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -33,14 +35,18 @@ class TransferQueue {
   // used for a different request.
   std::string Submit(const TransferRequest& request, const std::optional<Error>& refusal);
 
-  // Queues the transfer again if it has failed, unless its version is deleted or it would replace a
-  // later publication. An unknown `id` is no error.
+  // Queues the transfer again if it has failed, unless its version is deleted. It fails again if
+  // it would replace a publication that was requested later. An unknown `id` is no error.
   void RetryTransfer(const std::string& id);
 
   // Queues the publication of a job's version, with the job's id. It appends its write to `writes`,
   // which the caller commits before it returns to the loop.
   void AddJobPublication(const ModelVersion& version, TransferRequest request,
                          std::vector<MetaWrite>& writes);
+  // The publication of a job is remembered while `is_job_known` returns true for its id.
+  void SetJobFilter(std::function<bool(const std::string&)> is_job_known) {
+    is_job_known_ = std::move(is_job_known);
+  }
 
   // Returns the status in docs/http-api.md. Throws kNotFound for an unknown id.
   Json DescribeTransfer(const std::string& id) const;
@@ -55,7 +61,8 @@ class TransferQueue {
  private:
   struct Transfer {
     std::string id;
-    uint64_t sequence = 0;
+    uint64_t sequence = 0;          // Its position in the queue, which is new for each retry.
+    uint64_t request_sequence = 0;  // The first one.
     TransferRequest request;
     std::optional<uint64_t> version;  // For an import, it is set on success.
     std::optional<std::string> digest;
@@ -63,20 +70,28 @@ class TransferQueue {
     bool is_finished = false;
     std::vector<std::string> warnings;
     uint64_t retry_count = 0;
-    ReleaseHandle version_pin;  // Held by an unfinished publication.
+    std::string resolved_location;  // Of a publication, as a worker has resolved it.
+    Duration stalled_time{};        // For which its attempts in this term have waited for a shard.
+    ReleaseHandle version_pin;      // Held by an unfinished publication.
   };
 
   static Json DescribeTransfer(const Transfer& transfer);
   static MetaWrite EncodeTransfer(const Transfer& transfer);
+  static bool HaveSameLocation(const Transfer& first, const Transfer& second);
   void AddTransfer(Transfer transfer, std::vector<MetaWrite>& writes);
+  void ForgetOldestTransfer(std::vector<MetaWrite>& writes);
   void EnqueueTransfer(Transfer& transfer);
+  void MoveToEndOfQueue(Transfer& transfer);
+  std::string DescribeLaterPublication(const Transfer& publication) const;
   TransferModel CreateModel(const TransferRequest& request, const ModelVersion* version) const;
   void RunTick();
   void StartAttempt();
+  void CheckResolvedLocation();
   void ConfirmAttempt();
   void AdvanceAttempt();
+  void PostponeStalledAttempt();
   void CommitImport(Transfer& transfer, std::vector<MetaWrite>& writes);
-  void ResolveJobPublication(const Transfer& publication, std::vector<MetaWrite>& writes);
+  void ResolveJobPublication(Transfer& publication, std::vector<MetaWrite>& writes);
   void FinishTransfer(Transfer& transfer, const std::string& error);
 
   EventLoop& loop_;
@@ -85,8 +100,11 @@ class TransferQueue {
   BlobDirectory& blobs_;
   VersionCatalog& versions_;
   LocationChecker checker_{loop_, membership_};
+  std::function<bool(const std::string&)> is_job_known_;
   std::map<std::string, Transfer> transfers_;  // By id.
   uint64_t last_sequence_ = 0;
+  // The highest request_sequence of a forgotten publication that has replaced a directory.
+  uint64_t forgotten_request_sequence_ = 0;
   std::map<uint64_t, std::string> ids_by_sequence_;
   std::map<uint64_t, Transfer*> queue_;       // The unfinished transfers, by sequence.
   std::unique_ptr<TransferAttempt> attempt_;  // That of the first transfer of the queue.

@@ -38,7 +38,11 @@ std::unique_ptr<FactorSource> OpenImportSource(const std::string& location, uint
   if (source->GetMetadata().contains("shard")) {
     throw Error(ErrorCode::kInvalidInput, "{} holds only one --shard of the model", location);
   }
-  source->GetMetadata().get<ModelMetadata>();  // Throws if a key is missing.
+  const auto metadata = source->GetMetadata().get<ModelMetadata>();  // Throws if a key is missing.
+  if (metadata.dataset.grid_size > kMaxGridSize) {
+    throw Error(ErrorCode::kInvalidInput, "model.json has grid_size {}, and the limit is {}",
+                metadata.dataset.grid_size, kMaxGridSize);
+  }
   VerifyMetadata(source->GetMetadata());
   return source;
 }
@@ -183,8 +187,14 @@ void TransferService::RunOperation(Operation& operation,
     const std::string location =
         ResolveLocation(FindModelDirectory(ResolveLocation(task.location(), roots_)), roots_);
     operation.result.set_model_directory(location);
-    operation.metadata_text =
+    const Buffer text =
         Buffer::CopyFrom(OpenImportSource(location, 0, roots_, runtime_)->GetMetadata().dump());
+    if (text.size() > kMaxImportedManifestBytes) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "model.json is too large: it has {} bytes, and the limit is {}", text.size(),
+                  kMaxImportedManifestBytes);
+    }
+    operation.metadata_text = text;
     return;
   }
   const Json metadata = ParseJsonText(std::exchange(operation.metadata_text, {}).AsText());
@@ -214,6 +224,9 @@ void TransferService::RunOperation(Operation& operation,
     }
     operation.shard = std::move(shard.encoded);
     return;
+  }
+  if (task.kind() == Task::PREPARE) {
+    operation.result.set_model_directory(ResolveLocation(task.location(), roots_));
   }
   const auto output = runtime_.open_output(
       {task.location(), task.attempt_id(), metadata, task.top_k(), task.model(), task.version(),

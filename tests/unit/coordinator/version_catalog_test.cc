@@ -77,10 +77,10 @@ TEST_F(VersionCatalogTest, ALeaseOutlastsRetentionAndChangesOfLeader) {
 TEST_F(VersionCatalogTest, ARollbackIsANewVersionAndIsIdempotent) {
   const Digest first = CommitVersion("first");
   CommitVersion("second");
-  EXPECT_EQ(GetVersions().RollBack("m", 1, "undo").number, 3);
+  EXPECT_EQ(GetVersions().RollBack("m", 1, "undo").at("version"), 3);
   cluster.simulator.RunFor(100ms);
   cluster.ElectLeader("meta-1");
-  EXPECT_EQ(GetVersions().RollBack("m", 1, "undo").number, 3);
+  EXPECT_EQ(GetVersions().RollBack("m", 1, "undo").at("version"), 3);
   EXPECT_THROW(GetVersions().RollBack("m", 2, "undo"), Error);
   CommitVersion("fourth", 2);
   cluster.simulator.RunFor(10s);
@@ -219,6 +219,51 @@ TEST_F(VersionCatalogTest, AnUnreadableOlderManifestIsNamedAndDeletesNoShard) {
               testing::ThrowsMessage<Error>(testing::HasSubstr(kManifestPrefix)));
   EXPECT_EQ(GetVersions().GetVersion("m", 2).number, 2);
   EXPECT_THAT(cluster.ListIntactCopies(first), SizeIs(3));
+}
+
+TEST_F(VersionCatalogTest, AListedManifestThatIsReadAsMissingDeletesNoShard) {
+  const Digest first = CommitVersion("first");
+  CommitVersion("second");
+  cluster.ElectLeader("meta-1");
+  cluster.etcd.values.erase(cluster.etcd.values.lower_bound(kManifestPrefix));
+  cluster.simulator.RunFor(20s);
+  EXPECT_THAT([&] { GetVersions().GetVersion("m", 1); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr(kManifestPrefix)));
+  EXPECT_THAT(cluster.ListIntactCopies(first), SizeIs(3));
+}
+
+TEST_F(VersionCatalogTest, ARollbackIsNotRepeatedAfterItsVersionIsDeleted) {
+  CommitVersion("first");
+  CommitVersion("second");
+  GetVersions().RollBack("m", 1, "undo");
+  CommitVersion("fourth");
+  GetVersions().DeleteVersions({"m", 3, 3});
+  for (const char* leader : {"meta-1", "meta-2"}) {
+    cluster.simulator.RunFor(10s);
+    EXPECT_EQ(GetVersions().RollBack("m", 1, "undo").at("version"), 3);
+    EXPECT_THROW(GetVersions().RollBack("m", 2, "undo"), Error);
+    EXPECT_THAT(ListNumbers(), ElementsAre(1, 2, 4));
+    cluster.ElectLeader(leader);
+  }
+}
+
+TEST_F(VersionCatalogTest, ARollbackNeedsDurableShards) {
+  CommitVersion("first");
+  CommitVersion("second");
+  const auto roll_back = [&] { GetVersions().RollBack("m", 1, "undo"); };
+  const auto throws_code = [](ErrorCode code) {
+    return testing::Throws<Error>(testing::Property(&Error::GetCode, code));
+  };
+  for (const char* name : {"worker-0", "worker-1", "worker-2"}) cluster.processes.erase(name);
+  cluster.simulator.RunFor(30s);
+  EXPECT_THAT(roll_back, throws_code(ErrorCode::kConflict));
+  cluster.ElectLeader("meta-1");
+  EXPECT_THAT(roll_back, throws_code(ErrorCode::kUnavailable));
+  EXPECT_THAT(ListNumbers(), ElementsAre(1, 2));
+  for (const char* name : {"worker-0", "worker-1", "worker-2"}) cluster.StartNode(name);
+  cluster.simulator.RunFor(10s);
+  roll_back();
+  EXPECT_THAT(ListNumbers(), ElementsAre(1, 2, 3));
 }
 
 TEST_F(VersionCatalogTest, RefusesARecordOfAnotherFormatVersion) {
