@@ -1,5 +1,6 @@
 """Turns paths, tables, data frames and sparse matrices into the INPUT arguments of a command."""
 
+import contextlib
 import hashlib
 import json
 import math
@@ -8,14 +9,17 @@ import os
 import tempfile
 import uuid
 from collections.abc import Callable, Sequence
+from decimal import Decimal
 from functools import partial
 from pathlib import Path
 from typing import Any, Protocol, Self, TypeAlias
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
 from dsgd._command import UsageError
+from dsgd._ids import format_id
 from dsgd._tables import FILE_LIST_SUFFIX, Table, format_file_list, is_table
 from dsgd._types import Location
 
@@ -37,9 +41,12 @@ Ratings: TypeAlias = Location | Sequence[Location] | DataFrame | SparseMatrix | 
 
 def format_cell(value: Any) -> str | None:
     """Return the text of one value in a column of mixed types, or None if it has none."""
-    if value is None or (isinstance(value, float) and math.isnan(value)):
+    is_fractional_type = isinstance(value, float | np.floating | Decimal)
+    if value is None or (is_fractional_type and math.isnan(value)):
         return None
-    text = str(int(value)) if isinstance(value, float) and value.is_integer() else str(value)
+    if is_fractional_type and math.isfinite(value) and value == int(value):
+        return format_id(value)
+    text = value.decode(errors="backslashreplace") if isinstance(value, bytes) else str(value)
     # The default text of an object is its memory address.
     return None if text.startswith("<") and text == object.__repr__(value) else text
 
@@ -47,14 +54,18 @@ def format_cell(value: Any) -> str | None:
 def convert_column(column: Any) -> Any:
     """Return an Arrow array of a pandas Series or a list.
 
-    Values without a common Arrow type become text, as in a CSV file.
+    Values without a common type become text, as in a CSV file. Arrow would coerce them to the type
+    of the first, and so read Unix seconds after a timestamp as microseconds.
     """
-    try:
-        return pa.array(column, from_pandas=True)
-    except (pa.ArrowException, OverflowError):
-        if not isinstance(column, list):
-            column = column.astype(object).where(column.notna(), None)
-        return pa.array(map(format_cell, column), pa.string())
+    is_list = isinstance(column, list)
+    types = set()
+    if is_list or column.dtype == object:
+        types = set(map(type, column if is_list else column.dropna())) - {type(None)}
+    if len(types) < 2 or all(issubclass(value_type, numbers.Real) for value_type in types):
+        with contextlib.suppress(pa.ArrowException, OverflowError):
+            return pa.array(column, from_pandas=True)
+    values = column if is_list else column.astype(object).where(column.notna(), None)
+    return pa.array(map(format_cell, values), pa.string())
 
 
 def convert_polars_frame(frame: Any) -> Any:

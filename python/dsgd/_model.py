@@ -65,7 +65,8 @@ class Model:
         self, values: Mapping[Id, float], top_k: int = 10, exclude: Iterable[Id] = ()
     ) -> RankedItems:
         """Fold in a user from the ratings or plays in `values`, by item, and rank other items."""
-        pairs = [f"{format_id(item)}={value}" for item, value in values.items()]
+        # The exponent keeps a pair from spelling another id, such as "track?id=7".
+        pairs = [f"{format_id(item)}={float(value):.17e}" for item, value in values.items()]
         with StagedInputs() as staged:
             options = staged.add_list("fold_in", pairs)
             return self._rank_items("recommend", top_k, exclude, **options)

@@ -82,7 +82,10 @@ class Query {
   void PrintRecommendations(const std::string& user_text) {
     const std::string user_id = ResolveQueryIds(*model_, Side::kUsers, {user_text}, pool_)[0];
     if (!arguments_.rated_input.inputs.empty()) {
-      const auto rated_ids = ReadRatedItems(*model_, arguments_.rated_input, user_id, pool_);
+      std::vector<std::string> warnings;
+      const auto rated_ids =
+          ReadRatedItems(*model_, arguments_.rated_input, user_id, pool_, warnings);
+      for (const std::string& warning : warnings) AddWarning(warning);
       ExcludeItems(rated_ids);
       result_["excluded_rated_count"] = rated_ids.size();
       if (rated_ids.empty()) {
@@ -94,15 +97,8 @@ class Query {
   }
 
   void PrintNewUserRecommendations() {
-    std::vector<ItemValue> values;
-    std::vector<std::string> item_ids;
-    for (const std::string& text : arguments_.item_values) {
-      values.push_back(ItemValue::Parse(text, model_->GetInfo().objective));
-      item_ids.push_back(values.back().item_id);
-    }
-    item_ids = ResolveQueryIds(*model_, Side::kItems, item_ids, pool_);
-    for (size_t index = 0; index < values.size(); ++index) values[index].item_id = item_ids[index];
-    ExcludeItems(item_ids);
+    const std::vector<ItemValue> values = ResolveItemValues(*model_, arguments_.item_values, pool_);
+    for (const ItemValue& value : values) ExcludeItems({value.item_id});
     const auto [user, unknown_ids] = FoldInUser(*model_, values, pool_);
     for (const std::string& id : unknown_ids) {
       fmt::print(stderr, "warning: item {:?} is not in the model\n", id);

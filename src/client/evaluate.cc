@@ -7,7 +7,7 @@
 
 #include "base/error.h"
 #include "client/test_set.h"
-#include "io/input_source.h"
+#include "io/query_input.h"
 #include "model/objectives/objective.h"
 #include "ranking/factor_table.h"
 #include "scoring/item_index.h"
@@ -44,7 +44,7 @@ void SortDistinct(std::vector<uint32_t>& values) {
 }
 
 // A source needs `inputs`, so without training rows the test rows stand in.
-std::shared_ptr<const InputSource> OpenRows(InputOptions input, Objective objective) {
+std::shared_ptr<const QueryInput> OpenRows(InputOptions input, Objective objective) {
   if (input.validation_after) {
     // The time alone decides which rows are test rows.
     for (std::string& location : std::exchange(input.validation_inputs, {})) {
@@ -58,7 +58,7 @@ std::shared_ptr<const InputSource> OpenRows(InputOptions input, Objective object
     }
     std::swap(input.inputs, input.validation_inputs);
   }
-  return OpenInputSource(input, objective, {});
+  return std::make_shared<QueryInput>(input, objective);
 }
 
 class Evaluation {
@@ -84,6 +84,9 @@ class Evaluation {
       AddRankingMetrics(item_row_counts, result);
     }
     AddRmse(test_set, result);
+    if (options_.input.max_skipped_rows > 0) {
+      result["malformed_row_count"] = source_->GetSkippedRowCount();
+    }
     return result;
   }
 
@@ -280,7 +283,7 @@ class Evaluation {
   const EvaluationOptions& options_;
   Executor& executor_;
   const ModelInfo info_;
-  const std::shared_ptr<const InputSource> source_;
+  const std::shared_ptr<const QueryInput> source_;
   const std::vector<InputSplit> splits_;
   const FactorTable users_;
   const FactorTable items_;

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/number_parser.h"
+#include "client/query_ids.h"
 #include "model/objectives/objective.h"
 #include "model/rows/row_math.h"
 #include "scoring/least_squares.h"
@@ -112,6 +113,39 @@ ItemValue ItemValue::Parse(const std::string& text, Objective objective) {
                 text);
   }
   return {text.substr(0, separator), value};
+}
+
+std::vector<ItemValue> ResolveItemValues(const FactorSource& model,
+                                         const std::vector<std::string>& texts,
+                                         Executor& executor) {
+  const Objective objective = model.GetInfo().objective;
+  const auto default_value = GetTraits(objective).default_value;
+  std::set<IdView> candidate_ids;
+  for (const std::string_view text : texts) {
+    if (const size_t separator = text.rfind('='); default_value && separator != text.npos) {
+      candidate_ids.insert({IdView::FromText(text), IdView::FromText(text.substr(0, separator))});
+    }
+  }
+  const auto rows = FindRows(model, Side::kItems, candidate_ids, executor);
+  const auto is_known = [&](std::string_view id) { return rows.contains(IdView::FromText(id)); };
+  std::vector<ItemValue> values;
+  std::vector<std::string> ids;
+  for (const std::string& text : texts) {
+    const size_t separator = text.rfind('=');
+    const bool is_id = default_value && separator != text.npos && is_known(text);
+    if (float value = 0; is_id && is_known(text.substr(0, separator)) &&
+                         ParseWholeText(text.substr(separator + 1), value)) {
+      throw Error(ErrorCode::kInvalidArgument,
+                  "--fold-in {:?} is ambiguous: it is both an item and ITEM=VALUE; append =1 for "
+                  "the item, or write the value as {}e0",
+                  text, value);
+    }
+    values.push_back(is_id ? ItemValue{text, *default_value} : ItemValue::Parse(text, objective));
+    ids.push_back(values.back().item_id);
+  }
+  ids = ResolveQueryIds(model, Side::kItems, ids, executor);
+  for (size_t index = 0; index < values.size(); ++index) values[index].item_id = ids[index];
+  return values;
 }
 
 FoldInResult FoldInUser(const FactorSource& model, const std::vector<ItemValue>& values,

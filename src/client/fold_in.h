@@ -19,6 +19,11 @@ struct ItemValue {
   double value = 0;  // In the input's units.
 };
 
+// Parses each of `texts` and resolves its id. For plays, a text that is itself an id of `model` is
+// one play of it, even if it has '='. Throws kInvalidArgument if the model has both readings.
+std::vector<ItemValue> ResolveItemValues(const FactorSource& model,
+                                         const std::vector<std::string>& texts, Executor& executor);
+
 struct FoldInResult {
   std::optional<FactorRow> user;  // Empty if the model knows none of the items.
   std::vector<std::string> unknown_item_ids;

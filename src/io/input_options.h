@@ -65,7 +65,7 @@ struct InputOptions {
   // The number of malformed rows that may be skipped before the job fails.
   uint64_t max_skipped_rows = 0;
   // The caller uses only the pairs, so a file needs no value column. It is not part of the JSON.
-  bool is_value_optional = false;
+  bool is_value_optional = false;  // The values are not read either.
   RatingsInput ratings;
 
   bool HasValidationRows() const { return !validation_inputs.empty() || validation_after; }

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "io/query_input.h"
 #include "ranking/factor_table.h"
 #include "ranking/mean_user.h"
 #include "ranking/rated_items.h"
@@ -33,11 +34,12 @@ class TableWriter {
                     {spec_.model.dataset.item_id_type, &items_.GetIds()}, &executor) {}
 
   // `rated_source` may be null.
-  RankingTableSummary Write(const InputSource* rated_source, ModelOutput& output) {
+  RankingTableSummary Write(const QueryInput* rated_source, ModelOutput& output) {
     RankingTableSummary summary;
     if (rated_source != nullptr) {
       ReadRatedItems(*rated_source);
       CheckRatedItems(summary);
+      rated_source->AddSkippedRowWarning("--exclude-rated", summary.warnings);
     }
     const RankingTableSchema schema = spec_.GetSchema();
     RunParallelFor(executor_, model_.GetPartCount(), [&](size_t index) {
@@ -77,7 +79,8 @@ class TableWriter {
         part_users[part].Append(batch.GetId(row));
       });
     });
-    rated_items_.emplace(source, std::move(part_users), items_, executor_);
+    rated_items_.emplace(source, std::move(part_users), items_,
+                         ViewIds(options_.query.excluded_ids), executor_);
   }
 
   void CheckRatedItems(RankingTableSummary& summary) const {
@@ -86,7 +89,9 @@ class TableWriter {
     // With a selection, most rows belong to other users, and with excluded ids to other items.
     const uint64_t matched_count =
         options_.selected_ids ? counts.with_known_item : counts.with_known_pair;
-    if (matched_count == 0 && options_.query.excluded_ids.empty()) {
+    const uint64_t excluded_count =
+        options_.selected_ids ? counts.with_excluded_item : counts.with_excluded_pair;
+    if (matched_count + excluded_count == 0) {
       throw Error(ErrorCode::kInvalidInput,
                   "none of the {} rows of the --exclude-rated input has a user and an item of the "
                   "model; check --user-column and --item-column",
@@ -163,7 +168,7 @@ RankingTableSummary WriteRankingTable(const FactorSource& model, const RankingTa
   const auto rated_source =
       options.rated_input.inputs.empty()
           ? nullptr
-          : OpenInputSource(options.rated_input, model.GetInfo().objective, {});
+          : std::make_unique<QueryInput>(options.rated_input, model.GetInfo().objective);
   RankingTableSummary summary =
       TableWriter(model, options, executor).Write(rated_source.get(), *output);
   output->Commit("");

@@ -13,7 +13,8 @@ constexpr size_t kMaxBufferedPairCount = size_t{1} << 20;  // Per thread.
 }  // namespace
 
 RatedItems::RatedItems(const InputSource& source, std::vector<IdColumn> part_users,
-                       const FactorTable& items, Executor& executor)
+                       const FactorTable& items, const std::set<IdView>& excluded_items,
+                       Executor& executor)
     : first_users_{0}, extents_(part_users.size()) {
   IdColumn user_ids;
   for (IdColumn& part : part_users) {
@@ -30,8 +31,15 @@ RatedItems::RatedItems(const InputSource& source, std::vector<IdColumn> part_use
       const std::vector<uint32_t> item_rows = items.FindRows(batch.items);
       const size_t previous_count = pairs.size();
       size_t known_item_count = 0;
+      size_t excluded_item_count = 0;
+      size_t excluded_pair_count = 0;
       for (size_t row = 0; row < user_rows.size(); ++row) {
-        if (item_rows[row] == IdIndex::kNoRow) continue;
+        if (item_rows[row] == IdIndex::kNoRow) {
+          const bool is_excluded = excluded_items.contains(batch.items[row]);
+          excluded_item_count += is_excluded;
+          excluded_pair_count += is_excluded && user_rows[row] != IdIndex::kNoRow;
+          continue;
+        }
         ++known_item_count;
         if (user_rows[row] != IdIndex::kNoRow) pairs.push_back({user_rows[row], item_rows[row]});
       }
@@ -39,6 +47,8 @@ RatedItems::RatedItems(const InputSource& source, std::vector<IdColumn> part_use
       row_counts_.total += user_rows.size();
       row_counts_.with_known_item += known_item_count;
       row_counts_.with_known_pair += pairs.size() - previous_count;
+      row_counts_.with_excluded_item += excluded_item_count;
+      row_counts_.with_excluded_pair += excluded_pair_count;
       lock.unlock();
       if (pairs.size() < kMaxBufferedPairCount) return;
       WritePairs(pairs);

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <mutex>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -21,12 +22,14 @@ class RatedItems {
     uint64_t total = 0;
     uint64_t with_known_item = 0;
     uint64_t with_known_pair = 0;
+    uint64_t with_excluded_item = 0;
+    uint64_t with_excluded_pair = 0;  // A known user and an excluded item.
   };
 
   // Reads all of `source`. `part_users` holds the user ids of each part. Rows with another user, or
   // with an item that `items` lacks, are dropped.
   RatedItems(const InputSource& source, std::vector<IdColumn> part_users, const FactorTable& items,
-             Executor& executor);
+             const std::set<IdView>& excluded_items, Executor& executor);
 
   const RowCounts& GetRowCounts() const { return row_counts_; }
 

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "io/input_source.h"
+#include "io/query_input.h"
 #include "ranking/mean_user.h"
 #include "scoring/score.h"
 
@@ -73,16 +74,17 @@ RankedItems FindSimilarItems(const FactorSource& model, const std::string& item_
 }
 
 std::vector<std::string> ReadRatedItems(const FactorSource& model, const InputOptions& input,
-                                        const std::string& user_id, Executor& executor) {
+                                        const std::string& user_id, Executor& executor,
+                                        std::vector<std::string>& warnings) {
   const IdView user = IdView::FromText(user_id);
-  const auto source = OpenInputSource(input, model.GetInfo().objective, {});
-  const std::vector<InputSplit> splits = source->ListSplits().splits;
+  const QueryInput source(input, model.GetInfo().objective);
+  const std::vector<InputSplit> splits = source.ListSplits().splits;
   std::mutex mutex;
   std::set<std::string> rated_ids;
   std::set<std::string> sampled_ids;
   RunParallelFor(executor, splits.size(), [&](size_t split) {
     size_t sampled_count = 0;
-    source->ReadSplit(splits[split], [&](const RatingBatch& batch) {
+    source.ReadSplit(splits[split], [&](const RatingBatch& batch) {
       for (size_t row = 0; row < batch.values.size(); ++row) {
         const bool is_rated = batch.users[row] == user;
         if (!is_rated && sampled_count++ >= kSampledRowsPerSplit) continue;
@@ -91,6 +93,7 @@ std::vector<std::string> ReadRatedItems(const FactorSource& model, const InputOp
       }
     });
   });
+  source.AddSkippedRowWarning("--exclude-rated", warnings);
   std::vector<std::string> known_ids = SelectKnownItems(model, rated_ids, executor);
   if (known_ids.empty() && SelectKnownItems(model, sampled_ids, executor).empty()) {
     throw Error(ErrorCode::kInvalidInput,

@@ -39,6 +39,7 @@ RankedItems FindSimilarItems(const FactorSource& model, const std::string& item_
 // Returns the ids of the model's items that `user_id` has in `input`. If there are none and a
 // sample of the input has no item of the model either, it throws kInvalidInput.
 std::vector<std::string> ReadRatedItems(const FactorSource& model, const InputOptions& input,
-                                        const std::string& user_id, Executor& executor);
+                                        const std::string& user_id, Executor& executor,
+                                        std::vector<std::string>& warnings);
 
 }  // namespace dsgd

@@ -221,6 +221,21 @@ REFUSED_INPUTS = {
         [],
         "b, row 1: ",
     ),
+    "unnamed count column": (
+        ",,plays\n,,sum\nuser,item,\n" + format_rows(TRIPLE),
+        [],
+        "holds play counts",
+    ),
+    "counts as strings": (
+        pa.table({"user": [1, 2], "item": [3, 4], "listens": ["5", "1"]}),
+        [],
+        'whether "listens" holds play counts',
+    ),
+    "part without a header after another column order": (
+        {"a": CLEAN_PAIRS, "b": "item_id,user_id\n1000,100\n", "c": format_rows("{item},{user}")},
+        [],
+        "c: the file has no header",
+    ),
     "title without a header": ("Exported Jan 9, 2027\n" + format_rows(PAIR), [], "is a title"),
     "default names of Spark": ("_c0,_c1\n" + TEXT_PAIRS, [], "is a header"),
     "unknown names with column indexes": ("who,what\n" + NAME_PAIRS, BY_INDEX, "is a header"),
@@ -339,6 +354,14 @@ def test_a_sink_may_lack_a_partition_outside_the_window(tmp_path):
     content = {"day=2026-12-02/b.csv": CLEAN_PLAYS, "_spark_metadata/0": SINK_LOG}
     expected = train_digest(write_input(tmp_path / "clean", CLEAN_PLAYS))
     assert train_digest(write_input(tmp_path / "input", content), *WINDOW) == expected
+
+
+@pytest.mark.parametrize("name", ["a.csv", "a.csv._COPYING_"])
+def test_an_unfinished_file_matters_only_inside_the_window(tmp_path, name):
+    content = {"day=2026-12-02/a.csv": CLEAN_PLAYS, f"day=2026-12-03/{name}": ""}
+    path = write_input(tmp_path / "input", content)
+    assert train_digest(path, *WINDOW) == train_digest(write_input(tmp_path / "clean", CLEAN_PLAYS))
+    assert f"day=2026-12-03/{name}: " in get_error(path, *WINDOW[:2])
 
 
 @pytest.mark.parametrize("link_type", ["directory", "file", "hard"])

@@ -5,6 +5,7 @@ import os
 import subprocess
 import sys
 import uuid
+from decimal import Decimal
 
 import dsgd
 import pandas as pd
@@ -47,6 +48,20 @@ def test_a_column_that_parquet_cannot_store_is_a_usage_error(train_digest):
     column = pa.UnionArray.from_sparse(type_codes, [type_codes])
     with pytest.raises(dsgd.UsageError, match="cast or drop"):
         train_digest(RATINGS.append_column("other", column))
+
+
+def test_a_mixed_column_is_not_coerced_to_its_first_type(train_digest):
+    frame = ROWS.to_pandas().astype({"user_id": str})
+    first, second = frame[:57], frame[57:]
+    window = {"time_column": "hour", "since": "2026-01-02"}
+    for columns in [
+        {"hour": second.hour.map(lambda time: int(time.timestamp()))},
+        {"user_id": (second.user_id + ".00").map(Decimal)},
+    ]:
+        mixed_frame = pd.concat([first, second.assign(**columns)])
+        assert train_digest(mixed_frame, **window) == train_digest(frame, **window)
+    with pytest.raises(dsgd.UsageError, match="too large for a float"):
+        train_digest(pd.concat([first, second.assign(user_id=2.0**60)]))
 
 
 def test_an_object_without_text_is_no_id(train_digest):

@@ -37,7 +37,7 @@ constexpr std::array<Role, kRoleCount> kRoles = {{
 }};
 // Numeric columns that do not hold play counts: times and row indexes.
 constexpr std::string_view kIgnoredNames =
-    "  timestamp ts time date datetime eventtime createdat updatedat index indexlevel0 unnamed0 ";
+    " timestamp ts time date datetime eventtime createdat updatedat index indexlevel0 unnamed0 ";
 // Beside a column whose name contains one of these, the artist may be an attribute of the item.
 constexpr std::array<std::string_view, 8> kItemNameParts = {
     "track", "song", "title", "album", "release", "video", "recording", "item"};
@@ -110,6 +110,7 @@ class ColumnSelector {
     } else if (!missing_roles.empty()) {
       SelectByPosition(missing_roles);
     }
+    if (options.is_value_optional) selected_[kValueRole] = kNoColumn;
     for (const int index : selected_) {
       layout.add_column_indexes(index);
       layout.add_column_names(index == kNoColumn ? "" : columns_[index].name);
@@ -229,8 +230,12 @@ class ColumnSelector {
       const auto is_known = [&](auto& other) {
         return ContainsName(other.known_names, column.name);
       };
-      return (column.is_numeric || role != kValueRole) &&
-             !ContainsName(kIgnoredNames, column.name) && std::ranges::none_of(kRoles, is_known);
+      if (ContainsName(kIgnoredNames, column.name) || std::ranges::any_of(kRoles, is_known))
+        return false;
+      // pandas leaves its index, the first column, unnamed.
+      if (&column == columns_.data() && NormalizeName(column.name).empty()) return false;
+      return role != kValueRole || column.is_numeric ||
+             (column.has_numeric_text && column.has_numeric_text());
     });
     if (candidates.empty()) {
       if (IsOptional(role)) return;

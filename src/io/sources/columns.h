@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -25,6 +26,8 @@ inline constexpr int kNoColumn = -1;
 struct ColumnDescription {
   std::string name;  // In a file without a header, the index.
   bool is_numeric = false;
+  // Optional. It reads a sample, so it is called only if the column could be the missing value.
+  std::function<bool()> has_numeric_text = nullptr;
 };
 
 // What the choice of a file's layout depends on, besides its content.

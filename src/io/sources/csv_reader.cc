@@ -295,6 +295,25 @@ class CsvRangeReader {
   uint64_t row_index_ = 0;
 };
 
+// A part without a header takes the input's layout, so the part before it must not have another.
+void CheckPreviousHeader(const ReadRequest& request, const AllowedRoots& roots) {
+  const std::string& location = request.split.previous_location();
+  if (location.empty() || request.split.begin() > 0) return;
+  const InputFile file = InputFile::Open(location, roots);
+  if (file.format == FileFormat::kParquet) return;
+  const CsvLayoutDetector detector(
+      file.ReadTextWindow(0), {location, request.options, request.objective, request.list_entry});
+  const InputLayout& layout = request.split.layout();
+  if (detector.HasHeader() &&
+      !std::ranges::equal(detector.ApplyLayout(layout).input.column_indexes(),
+                          layout.column_indexes())) {
+    throw Error(kInvalid,
+                "{}: the file has no header, and the headers of {} and {} order their columns "
+                "differently; add the missing header, or give them as separate inputs",
+                request.location, layout.location(), location);
+  }
+}
+
 }  // namespace
 
 FileSample SampleCsvFile(const InputFile& file) {
@@ -316,7 +335,8 @@ FileSample SampleCsvFile(const InputFile& file) {
           is_gzip ? size : 2 * kMaxRowBytes};
 }
 
-SplitSummary ReadCsvRange(const InputFile& file, const ReadRequest& request) {
+SplitSummary ReadCsvRange(const InputFile& file, const ReadRequest& request,
+                          const AllowedRoots& roots) {
   if (file.format == FileFormat::kGzipCsv && request.split.begin() > 0) return {};
   const std::string head = file.ReadTextWindow(0);
   if (IsBlankText(head) && head.size() < kTextWindowBytes) {
@@ -324,6 +344,7 @@ SplitSummary ReadCsvRange(const InputFile& file, const ReadRequest& request) {
     throw Error(kInvalid, "{}: the file is empty or has only blank rows", request.location);
   }
   const CsvLayoutDetector detector(head, request);
+  if (!detector.HasHeader()) CheckPreviousHeader(request, roots);
   return CsvRangeReader(file, detector.ApplyLayout(request.split.layout()), request).Read();
 }
 

@@ -18,12 +18,16 @@ namespace {
 using arrow::fs::FileInfo;
 using arrow::fs::FileType;
 
+Error MakeEmptyFileError(const FileInfo& file) {
+  return {kInvalid, "{}: the file is empty", file.path()};
+}
+
 void CheckDataFile(const FileInfo& file) {
   if (file.type() == FileType::NotFound) {
     throw Error(ErrorCode::kNotFound, "{}: not found: no such file or directory", file.path());
   }
   if (!file.IsFile()) throw Error(kInvalid, "{}: not a regular file or a directory", file.path());
-  if (file.size() == 0) throw Error(kInvalid, "{}: the file is empty", file.path());
+  if (file.size() == 0) throw MakeEmptyFileError(file);
 }
 
 struct DirectoryEntries {
@@ -97,8 +101,13 @@ InputFiles ListDataFiles(const std::string& directory, const AllowedRoots& roots
     if (path.ends_with("/_SUCCESS")) success_directories.insert(path.substr(0, path.rfind('/')));
   }
   std::string exclusion;
+  std::map<std::string, Error> incomplete_files;
   std::erase_if(files, [&](const FileInfo& file) {
     if (file.IsDirectory() || IsHidden(std::string_view(file.path()).substr(directory.size()))) {
+      return true;
+    }
+    if (const auto error = FindUnfinishedCopyError(file.path())) {
+      incomplete_files.emplace(file.path(), *error);
       return true;
     }
     auto reason = inspector.FindExclusionReason(file.path());
@@ -106,8 +115,20 @@ InputFiles ListDataFiles(const std::string& directory, const AllowedRoots& roots
       reason = inspector.FindExclusionReason(ResolveLocation(file.path(), roots));
     }
     if (reason) exclusion = fmt::format("; {} is not committed data: {}", file.path(), *reason);
-    return reason || IsEmptyPart(file, success_directories);
+    if (reason || IsEmptyPart(file, success_directories)) return true;
+    if (!file.IsFile() || file.size() != 0) return false;
+    incomplete_files.emplace(file.path(), MakeEmptyFileError(file));
+    return true;
   });
+  for (const std::string& location : inspector.ListMissingFiles(directory, locations)) {
+    incomplete_files.emplace(
+        location,
+        Error(ErrorCode::kNotFound,
+              "{}: not found, although _spark_metadata or a _committed_ marker lists it; restore "
+              "the file, or give the complete partitions or a file list as the input",
+              location));
+  }
+  if (files.empty() && !incomplete_files.empty()) throw Error(incomplete_files.begin()->second);
   if (files.empty()) {
     throw Error(kInvalid, "{}: the directory is empty: it has no data files{}", directory,
                 exclusion);
@@ -116,7 +137,7 @@ InputFiles ListDataFiles(const std::string& directory, const AllowedRoots& roots
   return {.is_dataset = true,
           .directory = directory,
           .files = std::move(files),
-          .missing_files = inspector.ListMissingFiles(directory, locations)};
+          .incomplete_files = std::move(incomplete_files)};
 }
 
 // A shell glob names every file of a directory, live or not.

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/error.h"
 #include "io/input_source.h"
 #include "io/sources/file_list.h"
 
@@ -18,8 +19,9 @@ struct InputFiles {
   std::vector<arrow::fs::FileInfo> files;
   FileList file_list;                      // Empty unless the input is a file list.
   std::vector<std::string> table_columns;  // Empty unless the file list has them.
-  // The locations of files that a commit marker lists and that do not exist.
-  std::vector<std::string> missing_files;
+  // By location: files of a directory that are missing or still being written, and are not in
+  // `files`. Each is an error unless its partition is outside the time window.
+  std::map<std::string, Error> incomplete_files;
 
   const proto::input::FileListEntry* FindListEntry(const std::string& location) const {
     return file_list.empty() ? nullptr : &file_list.at(location);

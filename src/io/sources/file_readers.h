@@ -21,7 +21,8 @@ InputLayout DetectParquetLayout(const InputFile& file, const LayoutRequest& requ
 // A plain file is divided at a row boundary near each end of the byte range; a gzip file belongs to
 // the range that starts at 0. Rows are numbered from 1, as in a spreadsheet: the header and empty
 // rows count.
-SplitSummary ReadCsvRange(const InputFile& file, const ReadRequest& request);
+SplitSummary ReadCsvRange(const InputFile& file, const ReadRequest& request,
+                          const AllowedRoots& roots);
 
 // The byte range owns the row groups whose midpoints it holds.
 SplitSummary ReadParquetRange(const InputFile& file, const ReadRequest& request);

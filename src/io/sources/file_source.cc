@@ -134,6 +134,9 @@ void plugin::ListFileSplits(const std::vector<std::string>& inputs, bool is_vali
         *descriptor.mutable_list_entry() = *entry;
       }
       *descriptor.mutable_layout() = layout;
+      if (!layout.separator().empty() && layout.has_names() && &file != files.data()) {
+        descriptor.set_previous_location(std::prev(&file)->path());
+      }
       AppendSplits(std::move(descriptor), samples.at(file.extension()), is_validation, listing);
     }
   }
@@ -155,7 +158,7 @@ SplitSummary plugin::ReadFileSplit(const SplitDescriptor& split, const SourceSpe
   try {
     const InputFile file = InputFile::Open(split.location(), spec.roots);
     summary = file.format == FileFormat::kParquet ? ReadParquetRange(file, request)
-                                                  : ReadCsvRange(file, request);
+                                                  : ReadCsvRange(file, request, spec.roots);
   } catch (const Error&) {
     // A concurrent write is the real cause of any malformed row or refused range that it produced.
     CheckUnchanged(path, split, time_ns);

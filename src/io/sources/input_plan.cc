@@ -104,12 +104,8 @@ void ResolveSmallTimes(const InputOptions& options, InputLayout& layout) {
   }
 }
 
-void RefuseMissingFiles(const InputFiles& input) {
-  if (input.missing_files.empty()) return;
-  throw Error(ErrorCode::kNotFound,
-              "{}: not found, although _spark_metadata or a _committed_ marker lists it; restore "
-              "the file, or give the complete partitions or a file list as the input",
-              input.missing_files.front());
+void RefuseIncompleteFiles(const InputFiles& input) {
+  if (!input.incomplete_files.empty()) throw Error(input.incomplete_files.begin()->second);
 }
 
 }  // namespace
@@ -118,7 +114,7 @@ InputLayout PlanInput(InputFiles& input, const SourceSpec& spec) {
   const InputOptions& options = spec.options;
   std::vector<FileInfo>& files = input.files;
   if (!options.time_column) {
-    RefuseMissingFiles(input);
+    RefuseIncompleteFiles(input);
     return ChooseInputLayout(input, files, spec);
   }
   const TimeWindow window = TimeWindow::FromOptions(options);
@@ -147,14 +143,14 @@ InputLayout PlanInput(InputFiles& input, const SourceSpec& spec) {
     }
     layout.set_inferred_time_format(key_format);
     files = std::move(selected_files);
-    std::erase_if(input.missing_files, [&](const std::string& location) {
+    std::erase_if(input.incomplete_files, [&](const auto& entry) {
       const auto key =
-          FindPartitionValue({location, options, spec.objective}, *options.time_column);
+          FindPartitionValue({entry.first, options, spec.objective}, *options.time_column);
       const auto time = key_parser.ParseText(key.value_or(""));
       return time && !window.Contains(*time);
     });
   }
-  RefuseMissingFiles(input);
+  RefuseIncompleteFiles(input);
   if (options.time_format) {
     layout.clear_inferred_time_format();
   } else if (!layout.location().empty()) {

@@ -88,9 +88,9 @@ auto RunWithReader(const InputFile& file, const Reader& read) {
   }
 }
 
-// Returns the first fields of a time column, or none if its type is a timestamp or a date.
-std::vector<std::string> SampleTimes(parquet::arrow::FileReader& reader, int column_index,
-                                     const std::string& location) {
+// Returns the first fields of a column, or none if its type is a timestamp or a date.
+std::vector<std::string> SampleFields(parquet::arrow::FileReader& reader, int column_index,
+                                      const std::string& location) {
   ParquetColumn column(reader, reader.manifest().schema_fields[column_index], /*is_time=*/true,
                        location);
   std::vector<std::string> fields;
@@ -105,6 +105,22 @@ std::vector<std::string> SampleTimes(parquet::arrow::FileReader& reader, int col
     remaining_count -= row_count;
   }
   return fields;
+}
+
+// Returns whether a string column starts with numbers that are neither ids nor times.
+bool HasCountsAsText(parquet::arrow::FileReader& reader, int column_index,
+                     const std::string& location) {
+  const parquet::arrow::SchemaField& field = reader.manifest().schema_fields[column_index];
+  if (!field.is_leaf() ||
+      !reader.manifest().descr->Column(field.column_index)->logical_type()->is_string() ||
+      NormalizeName(field.field->name()).ends_with("id")) {
+    return false;
+  }
+  const std::vector<std::string> fields = SampleFields(reader, column_index, location);
+  const std::string time_format = InferTimeFormat(fields);
+  const auto is_number = [](auto& text) { return ParseValue(text).has_value(); };
+  return 2 * std::ranges::count_if(fields, is_number) > std::ssize(fields) &&
+         (time_format.empty() || IsUncertainTimeFormat(time_format));
 }
 
 // TableInspector cannot find a table whose metadata is stored apart from its data.
@@ -132,13 +148,16 @@ InputLayout SelectFields(parquet::arrow::FileReader& reader, const LayoutRequest
   }
   std::vector<ColumnDescription> columns;
   for (const auto& field : reader.manifest().schema_fields) {
-    columns.push_back({field.field->name(), IsNumericField(field)});
+    const auto has_numeric_text = [&, index = static_cast<int>(columns.size())] {
+      return HasCountsAsText(reader, index, request.location);
+    };
+    columns.push_back({field.field->name(), IsNumericField(field), has_numeric_text});
   }
   InputLayout layout = SelectColumns(columns, request);
   layout.set_has_field_ids(has_field_ids);
   if (const int index = layout.column_indexes(kTimeRole);
       index != kNoColumn && !request.options.time_format) {
-    layout.set_inferred_time_format(InferTimeFormat(SampleTimes(reader, index, request.location)));
+    layout.set_inferred_time_format(InferTimeFormat(SampleFields(reader, index, request.location)));
   }
   return layout;
 }

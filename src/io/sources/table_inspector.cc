@@ -81,6 +81,14 @@ bool IsHidden(std::string_view relative_path) {
   return false;
 }
 
+std::optional<Error> FindUnfinishedCopyError(const std::string& location) {
+  if (!location.ends_with("._COPYING_")) return std::nullopt;
+  return Error(kInvalid,
+               "{}: a Hadoop copy into this file is unfinished; wait for it, or delete the file "
+               "and copy it again",
+               location);
+}
+
 bool HasUuidInName(std::string_view location) {
   static const std::regex pattern("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
   return std::regex_search(GetName(location), pattern);
@@ -286,12 +294,7 @@ std::optional<std::string> TableInspector::FindTransactionExclusionReason(
 }
 
 std::optional<std::string> TableInspector::FindExclusionReason(const std::string& location) {
-  if (location.ends_with("._COPYING_")) {
-    throw Error(kInvalid,
-                "{}: a Hadoop copy into this file is unfinished; wait for it, or delete the file "
-                "and copy it again",
-                location);
-  }
+  if (const auto error = FindUnfinishedCopyError(location)) throw Error(*error);
   const auto sink = InspectAncestors(GetParent(location));
   RequireReadableTableRoot(location);
   if (sink == nullptr) return FindTransactionExclusionReason(location);

@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/error.h"
 #include "io/input_source.h"
 
 namespace dsgd {
@@ -16,6 +17,8 @@ namespace dsgd {
 // As in Spark and Hive, a component that starts with '.', or with '_' and is no partition, is
 // hidden. S3 gateways mark directories with "_$folder$" objects.
 bool IsHidden(std::string_view relative_path);
+
+std::optional<Error> FindUnfinishedCopyError(const std::string& location);
 
 // Returns whether the file's name has a UUID, as those of tables and streaming sinks do.
 bool HasUuidInName(std::string_view location);

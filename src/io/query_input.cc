@@ -1,0 +1,36 @@
+#include "io/query_input.h"
+
+#include "base/error.h"
+
+namespace dsgd {
+
+QueryInput::QueryInput(const InputOptions& options, Objective objective)
+    : source_(OpenInputSource(options, objective, {})),
+      max_skipped_rows_(options.max_skipped_rows) {}
+
+SplitSummary QueryInput::ReadSplit(const InputSplit& split,
+                                   const std::function<void(const RatingBatch&)>& consume) const {
+  SplitSummary summary = source_->ReadSplit(split, consume);
+  const std::lock_guard lock(mutex_);
+  if (summary.skipped_row_count == 0 || !counted_descriptors_.insert(split.descriptor).second) {
+    return summary;
+  }
+  skipped_row_count_ += summary.skipped_row_count;
+  if (skipped_row_count_ <= max_skipped_rows_) return summary;
+  throw Error(ErrorCode::kInvalidInput, "{} (more than max_skipped_rows={} rows are malformed)",
+              summary.first_skip_reason, max_skipped_rows_);
+}
+
+uint64_t QueryInput::GetSkippedRowCount() const {
+  const std::lock_guard lock(mutex_);
+  return skipped_row_count_;
+}
+
+void QueryInput::AddSkippedRowWarning(std::string_view option,
+                                      std::vector<std::string>& warnings) const {
+  if (const uint64_t count = GetSkippedRowCount(); count > 0) {
+    warnings.push_back(fmt::format("skipped {} malformed rows of the {} input", count, option));
+  }
+}
+
+}  // namespace dsgd

@@ -1,0 +1,33 @@
+// The input of a query, which has no ingest to add up the skipped rows of its splits.
+#pragma once
+
+#include <mutex>
+#include <set>
+
+#include "io/input_source.h"
+
+namespace dsgd {
+
+// ReadSplit throws kInvalidInput once all splits together exceed max_skipped_rows.
+class QueryInput : public InputSource {
+ public:
+  QueryInput(const InputOptions& options, Objective objective);
+
+  InputListing ListSplits() const override { return source_->ListSplits(); }
+  SplitSummary ReadSplit(const InputSplit& split,
+                         const std::function<void(const RatingBatch&)>& consume) const override;
+
+  // A split that was read several times counts once.
+  uint64_t GetSkippedRowCount() const;
+  // Appends a warning that names `option` if any row was skipped.
+  void AddSkippedRowWarning(std::string_view option, std::vector<std::string>& warnings) const;
+
+ private:
+  const std::shared_ptr<const InputSource> source_;
+  const uint64_t max_skipped_rows_;
+  mutable std::mutex mutex_;
+  mutable std::set<std::string> counted_descriptors_;
+  mutable uint64_t skipped_row_count_ = 0;
+};
+
+}  // namespace dsgd
