@@ -178,29 +178,46 @@ def test_delayed_requests_do_not_change_a_complete_export(
     assert server.read_objects(prefix) == read_tree(tmp_path / "expected")
 
 
-def test_a_slow_copy_does_not_move_latest_back(cluster, server, proxy, monkeypatch):
+@pytest.mark.parametrize(
+    "honors_preconditions",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="only the server can fence a copy that it has begun",
+            ),
+        ),
+    ],
+)
+def test_a_slow_copy_does_not_move_latest_back(
+    cluster, server, proxy, monkeypatch, honors_preconditions
+):
     """The proxy acts as a server that reads the source at once, and writes the target late."""
     delayed_writes = []
+    prefix = f"slow-{honors_preconditions}"
 
     def delay_copy(request, forward):
         if delayed_writes or request.command != "PUT" or not request.path.endswith("latest.json"):
             return forward()
-        files = server.read_objects("slow")
+        files = server.read_objects(prefix)
         (content,) = (files[path] for path in files if path.startswith(".dsgd-latest-"))
         delayed_writes.append((request.headers, content))
         return b""
 
     monkeypatch.setattr(proxy, "relay", delay_copy)
-    root = f"s3://{server.bucket}/slow"
+    root = f"s3://{server.bucket}/{prefix}"
     for version in (1, 2):
         publish_version(cluster, version, root)
     ((headers, content),) = delayed_writes
-    if headers["If-None-Match"] != "*":
-        server.put_object("slow/latest.json", content)
-    assert json.loads(server.read_objects("slow")["latest.json"])["version"] == 2
+    if not honors_preconditions or headers["If-None-Match"] != "*":
+        server.put_object(f"{prefix}/latest.json", content)
+    assert json.loads(server.read_objects(prefix)["latest.json"])["version"] == 2
 
     delayed_writes.clear()
-    with server.file_system.open_input_file(f"{server.bucket}/slow/latest.json") as file:
+    with server.file_system.open_input_file(f"{server.bucket}/{prefix}/latest.json") as file:
         entity_tag = file.metadata()["ETag"].decode()
     publish_version(cluster, 2, root)
     assert delayed_writes[0][0]["If-Match"] == entity_tag

@@ -8,6 +8,7 @@ import json
 import os
 import re
 import threading
+import time
 from unittest import mock
 
 import dsgd
@@ -16,7 +17,7 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 from support.local_cluster import LocalCluster, run_dsgd_json
-from support.s3_server import read_tree, run_proxy, s3_server  # noqa: F401
+from support.s3_server import make_error_reply, read_tree, run_proxy, s3_server  # noqa: F401
 
 OPTIONS = ["--rank", 4, "--epochs", 1, "--grid-size", 2]
 
@@ -170,3 +171,30 @@ def test_python_loads_the_same_factors_whichever_reply_is_cut(server, injector):
         if next(indices) <= fault_index:
             break
     assert fault_index > 10
+
+
+def test_an_ingest_outlasts_throttling_beyond_the_read_timeout(server, start_cluster):
+    """A worker abandons a read after 30 s without progress, and the job fails at the third time."""
+    rows = "".join(f"{row % 53},{row % 31},{1 + row % 5}\n" for row in range(400))
+    for index in range(6):
+        server.put_object(f"throttled/{index}.csv", f"user_id,item_id,rating\n{rows}".encode())
+    read_paths, rejection_times = set(), []
+
+    def throttle_ingest(method, path):
+        if method == "GET" and path.endswith(".csv"):
+            read_paths.add(path)
+        # Planning reads at most two files.
+        if len(read_paths) <= 2 or (rejection_times and time.monotonic() > rejection_times[0] + 45):
+            return None
+        rejection_times.append(time.monotonic())
+        return make_error_reply(503, "SlowDown")
+
+    with (
+        run_proxy(server, throttle_ingest) as environment,
+        mock.patch.dict(os.environ, environment),
+    ):
+        job = [f"s3://{server.bucket}/throttled", "--rank", 4, "--epochs", 1]
+        status = start_cluster(4, "--meta-nodes", 1).run_json(
+            "submit", *job, "--model", "m", "--wait"
+        )
+    assert status["state"] == "committed" and rejection_times

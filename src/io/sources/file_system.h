@@ -62,7 +62,7 @@ Error MakeArrowError(const arrow::Status& status, std::string_view context, Erro
 bool IsAccessDenied(const arrow::Status& status);
 
 // The first increments `call_count` while the calling thread holds the result of the second.
-// ThrowIfFailed calls it, as does each I/O task of a file system, such as a page of an S3 listing.
+// ThrowIfFailed calls it, as do each I/O task of a file system and each reply of S3.
 void CountArrowCall();
 ReleaseHandle SetArrowCallCounter(std::atomic<uint64_t>& call_count);
 

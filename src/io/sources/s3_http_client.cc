@@ -11,6 +11,7 @@
 #include <string_view>
 
 #include "base/number_parser.h"
+#include "io/sources/file_system.h"
 
 namespace dsgd {
 namespace {
@@ -137,6 +138,7 @@ class VerifyingHttpClient : public aws_http::CurlHttpClient {
     has_complete_headers = false;
     auto response = CurlHttpClient::MakeRequest(request, read_limiter, write_limiter);
     request->SetDataReceivedEventHandler(nullptr);
+    if (has_complete_headers) CountArrowCall();  // A throttled read is not a hung one.
     if (!response->HasClientError()) VerifyReply(*request, *response, body_size);
     return response;
   }
