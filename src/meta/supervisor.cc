@@ -152,6 +152,7 @@ void Supervisor::StopMember() {
                    report_.set_start_failure_count(start_failure_count_);
                    report_.set_failed_join_count(failed_join_count_);
                    report_.set_is_forced(is_recovery_forced_);
+                   report_.set_is_provisional_seed(false);
                    report_.clear_round();
                    EnterPhase(NodeReport::STOPPED);
                    StartMemberIfPermitted();
@@ -413,7 +414,6 @@ void Supervisor::EnterPhase(NodeReport::Phase phase) {
   report_.set_has_raft_leader(false);
   if (phase == NodeReport::UNAVAILABLE) {
     report_.clear_running_generation();
-    report_.set_is_provisional_seed(false);
     report_.set_has_damaged_database(false);
     replacement_.reset();
     is_starting_from_disk_ = false;

@@ -1,12 +1,14 @@
 """The documented recovery procedures of meta nodes, with committed versions and running workers."""
 
 import concurrent.futures
+import contextlib
+import re
 import shutil
+import subprocess
 
 import pytest
 from support.local_cluster import run_dsgd, wait_until
 from support.meta_recovery import META_NODES, RecoveryCluster
-from support.ports import find_free_ports
 
 
 @pytest.fixture
@@ -88,9 +90,13 @@ def test_forced_recovery_waits_for_a_node_that_cannot_read_its_disk_yet(cluster)
 def test_forced_recovery_ignores_a_seed_that_never_ran(cluster):
     stale, others = cluster.stop_with_one_longer_log()
     repair_database = damage_database(cluster, stale)
-    cluster.force_recovery(*others[:2], stale)
-    cluster.wait_for_log(stale, "starting a new cluster")
-    wait_until(lambda: "failed" in cluster.read_log(stale).partition("starting a new cluster")[2])
+    cluster.start_nodes(*META_NODES)
+
+    def has_seed_run_or_failed(name):
+        later_log = cluster.read_log(name).partition("starting a new cluster")[2]
+        return f"{name}: failed" in later_log or f"{name}: voting" in later_log
+
+    wait_until(lambda: any(map(has_seed_run_or_failed, META_NODES)))
     cluster.kill(*META_NODES)
     repair_database()
     cluster.force_recovery(*others)
@@ -149,21 +155,23 @@ def test_a_restart_skips_the_longest_log_if_its_database_is_damaged(cluster):
     cluster.check_versions()
 
 
-def test_a_node_that_hears_no_admission_blocks_no_other(cluster):
-    deaf, healthy = [name for name in META_NODES if name != cluster.get_leader()][:2]
-    cluster.kill(deaf)
-    (port,) = find_free_ports(1)
+def test_a_node_that_receives_no_admission_blocks_no_other(cluster):
+    unreachable, healthy = [name for name in META_NODES if name != cluster.get_leader()][:2]
+    cluster.kill(unreachable)
     # Without etcd's client ports, the node cannot become the leader.
     meta_nodes = [
-        node | {"etcd_client_port": port} for node in cluster.read_config(deaf)["meta_nodes"]
+        node | {"etcd_client_port": node["etcd_peer_port"]}
+        for node in cluster.read_config(unreachable)["meta_nodes"]
     ]
-    cluster.update_config(deaf, listen_address="127.0.0.1:0", meta_nodes=meta_nodes)
-    cluster.start_nodes(deaf)
-    wait_until(lambda: any(f"add {deaf} as a" in cluster.read_log(name) for name in META_NODES))
+    cluster.update_config(unreachable, listen_address="127.0.0.1:0", meta_nodes=meta_nodes)
+    cluster.start_nodes(unreachable)
+    wait_until(
+        lambda: any(f"add {unreachable} as a" in cluster.read_log(name) for name in META_NODES)
+    )
     cluster.kill(healthy)
     cluster.start_nodes(healthy)
     cluster.wait_until_live(healthy)
-    assert "catching up" not in cluster.read_log(deaf)
+    assert "catching up" not in cluster.read_log(unreachable)
 
 
 @pytest.mark.parametrize("wipe", [False, True])
@@ -200,6 +208,35 @@ def test_a_rolling_restart_copies_no_damaged_database(cluster):
         cluster.kill(name)
         cluster.start_nodes(name)
         cluster.wait_until_live(name)
+    cluster.kill(cluster.get_leader())  # Its successor reads the records again.
+    cluster.wait_until_live(*cluster.processes)
+    cluster.check_versions()
+
+
+def test_a_leader_that_reaches_only_its_own_damaged_member_resigns(cluster):
+    cluster.train_version()
+    cluster.train_version()
+    damaged, *others = META_NODES
+    cluster.kill(damaged)
+    own_node, *other_nodes = cluster.read_config(damaged)["meta_nodes"]
+    # The peer ports do not serve clients.
+    other_nodes = [node | {"etcd_client_port": node["etcd_peer_port"]} for node in other_nodes]
+    cluster.update_config(damaged, meta_nodes=[own_node, *other_nodes])
+    cluster.start_nodes(damaged)
+    cluster.wait_until_live(damaged)
+    with cluster.connect_to_etcd(damaged) as call_etcd:
+        call_etcd("maintenance/defragment")  # Writes all records to the database file.
+    assert cluster.flip_retention_bit(damaged) > 0
+
+    log_offset = len(cluster.read_log(damaged))
+    for name in others:
+        cluster.get_process(name).suspend()  # Its etcd member keeps running.
+    wait_until(
+        lambda: re.search("has resigned|has settled", cluster.read_log(damaged)[log_offset:])
+    )
+    for name in others:
+        cluster.get_process(name).resume()
+    cluster.wait_until_live(*cluster.processes)
     cluster.check_versions()
 
 
@@ -223,3 +260,31 @@ def test_a_damaged_record_of_a_single_meta_node_deletes_nothing(tmp_path):
         assert result.returncode != 0, result.stdout
         cluster.wait_for_log("meta-0", "is damaged")
         assert count_manifests() == 3
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="strace is not installed")
+@pytest.mark.xfail(strict=True, reason="etcd's election timeout of 0.5 s is shorter than one sync")
+def test_three_meta_nodes_with_slow_syncs_accept_a_write(cluster):
+    raft_leader = wait_until(cluster.find_raft_leader)
+    with contextlib.ExitStack() as tracers:
+        for name in [name for name in META_NODES if name != raft_leader][:3]:
+            (etcd,) = cluster.get_process(name).children()
+            command = [
+                "strace",
+                "-f",
+                "-o",
+                "/dev/null",
+                "-p",
+                str(etcd.pid),
+                "-e",
+                "trace=fdatasync",
+            ]
+            command += ["-e", "inject=fdatasync:delay_enter=1500000"]
+            tracer = tracers.enter_context(subprocess.Popen(command, stderr=subprocess.PIPE))
+            tracers.callback(tracer.kill)
+            if b"attached" not in tracer.stderr.readline():
+                pytest.skip("this user may not trace processes")
+        # The write must not precede the end of the raft term, if the slow syncs end it.
+        with contextlib.suppress(AssertionError), cluster.connect_to_etcd(raft_leader) as call_etcd:
+            wait_until(lambda: "leader" not in call_etcd("maintenance/status"), timeout=20)
+        cluster.run("cluster", "drain", "worker-0", timeout=30)
