@@ -192,7 +192,10 @@ TimeParser::TimeParser(const std::optional<std::string>& option, std::string_vie
 std::optional<RowTime> TimeParser::ParseText(std::string_view text) {
   if (text.empty()) return std::nullopt;
   if (!pattern_.empty() && !is_inferred_) return ApplyPattern(text);
-  if (int64_t number = 0; ParseWholeText(text, number)) return ConvertInteger(number);
+  if (int64_t number = 0; ParseWholeText(text, number)) {
+    // A Unix time has no leading zero, but 01122026180000 would pass for one in 2005.
+    return format_.empty() && text[0] == '0' && number > 0 ? std::nullopt : ConvertInteger(number);
+  }
   RowTime time = 0;
   if (arrow::internal::ParseTimestampISO8601(text.data(), text.size(), arrow::TimeUnit::MICRO,
                                              &time)) {

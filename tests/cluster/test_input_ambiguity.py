@@ -107,6 +107,11 @@ EQUIVALENT_INPUTS = {
         CLEAN_PAIRS,
         [],
     ),
+    "ids with a separator between tabs": (
+        format_rows("auth0|{user}\t{item}"),
+        "user,item\n" + format_rows("auth0|" + PAIR),
+        [],
+    ),
     "first part with only a header": (
         {"part-0.csv": TIME_HEADER, "part-1.csv": format_log("{time:%Y%m%d}")},
         CLEAN_LOG,
@@ -295,7 +300,7 @@ REFUSED_INPUTS = {
             ["--time-column=day", "--half-life=7d"],
             "set --time-format",
         )
-        for pattern in ("%y%m%d", "%y%m%d%H%M", "%y%m%d%H%M%S", "%Y%m%d%H%M%S00")
+        for pattern in ("%y%m%d", "%y%m%d%H%M", "%y%m%d%H%M%S", "%Y%m%d%H%M%S00", "%d%m%Y%H%M%S")
     },
     "empty part beside another partition's _SUCCESS": (
         {"day=1/a.csv": CLEAN_PLAYS, "day=1/_SUCCESS": "", "day=10/a.csv": ""},

@@ -79,6 +79,9 @@ bool IsAlternativeReading(const CsvSample& other, const CsvSample& best) {
   if (other.separator == best.separator || other.matching_row_count < best.matching_row_count) {
     return false;
   }
+  // No id holds a tab.
+  const auto has_tab = [](auto& field) { return field.find('\t') != field.npos; };
+  if (!other.rows.empty() && std::ranges::any_of(other.rows.back().fields, has_tab)) return false;
   const bool is_space = other.separator == " ";
   const bool is_as_wide = other.column_count >= best.column_count;
   return best.separator == "|" || best.separator == "::" ? is_as_wide || !is_space
