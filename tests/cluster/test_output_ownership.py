@@ -135,7 +135,7 @@ def test_a_failed_cleanup_does_not_fail_a_served_publication(cluster, server, pr
     publish_version(cluster, 1, root)
     denial = make_error_reply(403, "AccessDenied")
     monkeypatch.setattr(proxy, "intercept", lambda method, path: method == "DELETE" and denial)
-    publish_version(cluster, 2, root)
+    assert "obsolete files remain" in publish_version(cluster, 2, root).stderr
     assert json.loads(server.read_objects("cleanup")["latest.json"])["version"] == 2
     monkeypatch.undo()
     publish_version(cluster, 2, root)

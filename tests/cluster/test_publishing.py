@@ -17,6 +17,7 @@ import pyarrow.parquet as pq
 import pytest
 from support.local_cluster import DSGD_BINARY, REPOSITORY, run_dsgd_json, wait_until
 from support.s3_server import make_error_reply, run_proxy, s3_server  # noqa: F401
+from support.s3_server import read_tree as read_files
 
 INPUT = "synthetic:ratings=50000"
 JOB = [INPUT, "--rank", 8, "--epochs", 2, "--grid-size", 16]
@@ -25,16 +26,6 @@ JOB = [INPUT, "--rank", 8, "--epochs", 2, "--grid-size", 16]
 @pytest.fixture
 def server(s3_server):  # noqa: F811
     return s3_server
-
-
-def read_files(location, file_system=None):
-    file_system = file_system or pyarrow.fs.LocalFileSystem()
-    selector = pyarrow.fs.FileSelector(str(location), recursive=True, allow_not_found=True)
-    return {
-        entry.path.removeprefix(f"{location}/"): file_system.open_input_file(entry.path).read()
-        for entry in file_system.get_file_info(selector)
-        if entry.is_file
-    }
 
 
 def export_files(cluster, reference, output_directory):

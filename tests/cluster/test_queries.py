@@ -8,6 +8,7 @@ import dsgd
 import numpy as np
 import pandas as pd
 import pytest
+from dsgd._checksums import compute_metadata_checksum
 from support.local_cluster import run_dsgd, run_dsgd_json
 from support.ratings import create_ratings
 
@@ -90,6 +91,7 @@ def test_fold_in_uses_the_confidence_exponent_of_the_model(trained, tmp_path):
     path = shutil.copytree(trained.path, tmp_path / "model") / "model.json"
     metadata = json.loads(path.read_text())
     del metadata["fold_in"]["confidence_exponent"]
+    metadata["checksum"] = compute_metadata_checksum(json.dumps(metadata).encode())
     path.write_text(json.dumps(metadata))
     expected = compute_features(trained.path, np.expm1(4))
     assert compute_features(path.parent, np.expm1(2)) == pytest.approx(expected, abs=1e-5)
