@@ -31,7 +31,8 @@ void VisitBuffers(Data& data, const Visitor& visit) {
           &stripe.item_rating_counts, &stripe.training.offsets, &stripe.training.entries,
           &stripe.training.value_coding, &stripe.validation.offsets, &stripe.validation.entries,
           &stripe.validation.value_coding, &stripe.sampled_users, &stripe.sampled_pairs,
-          &stripe.initial_shard, &stripe.previous_shard}) {
+          &stripe.initial_shard, &stripe.previous_shard, &stripe.expired_pairs,
+          &stripe.known_user_counts}) {
       visit(*buffer);
     }
   }

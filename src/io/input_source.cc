@@ -81,6 +81,17 @@ void SubtractNeutralRating(const RatingBatch& batch, float neutral_rating,
   }
 }
 
+// Appends the splits of `other`, each with a flag set in its descriptor.
+void AppendSplits(const InputListing& other, void (SplitDescriptor::*set_flag)(bool),
+                  InputListing& listing) {
+  for (const InputSplit& split : other.splits) {
+    auto descriptor = ParseProto<SplitDescriptor>(split.descriptor);
+    (descriptor.*set_flag)(true);
+    listing.splits.emplace_back(split).descriptor = descriptor.SerializeAsString();
+  }
+  listing.fingerprint = Digest::Compute(listing.fingerprint + other.fingerprint).ToHex();
+}
+
 class CombinedSource : public InputSource {
  public:
   // Only the rules of plays allow ratings without a value.
@@ -132,19 +143,53 @@ class CombinedSource : public InputSource {
   void AddRatingSplits(InputListing& listing) const {
     InputListing ratings;
     RunWithRatingsOptionNames([&] { ratings = ListInputs(ratings_spec_); });
-    for (InputSplit& split : ratings.splits) {
-      auto descriptor = ParseProto<SplitDescriptor>(split.descriptor);
-      descriptor.set_is_rating(true);
-      split.descriptor = descriptor.SerializeAsString();
-      listing.splits.push_back(std::move(split));
-    }
-    listing.fingerprint = Digest::Compute(listing.fingerprint + ratings.fingerprint).ToHex();
+    AppendSplits(ratings, &SplitDescriptor::set_is_rating, listing);
     std::ranges::transform(ratings.warnings, std::back_inserter(listing.warnings),
                            RenameToRatingsOptions);
   }
 
   const SourceSpec spec_;
   const SourceSpec ratings_spec_;  // Of InputOptions::ratings, as an input of its own.
+};
+
+// Adds the rows of InputOptions::expired_since. Malformed ones are skipped without being counted.
+class SourceWithExpiredRows final : public CombinedSource {
+ public:
+  explicit SourceWithExpiredRows(const SourceSpec& spec)
+      : CombinedSource(spec), expired_source_(SelectExpiredRows(spec)) {}
+
+  InputListing ListSplits() const override {
+    InputListing listing = CombinedSource::ListSplits();
+    AppendSplits(expired_source_.ListSplits(), &SplitDescriptor::set_is_expired, listing);
+    return listing;
+  }
+
+  SplitSummary ReadSplit(const InputSplit& split,
+                         const std::function<void(const RatingBatch&)>& consume) const override {
+    if (!ParseProto<SplitDescriptor>(split.descriptor).is_expired()) {
+      return CombinedSource::ReadSplit(split, consume);
+    }
+    expired_source_.ReadSplit(split, [&](const RatingBatch& batch) {
+      consume({.users = batch.users,
+               .items = batch.items,
+               .values = std::vector<float>(batch.values.size()),
+               .is_expired = true});
+    });
+    return {};
+  }
+
+ private:
+  static SourceSpec SelectExpiredRows(SourceSpec spec) {
+    InputOptions& options = spec.options;
+    options.until = options.since;
+    options.since = options.expired_since == "" ? std::nullopt : options.expired_since;
+    options.validation_after.reset();
+    options.validation_inputs.clear();
+    options.max_skipped_rows = UINT64_MAX;
+    return spec;
+  }
+
+  const CombinedSource expired_source_;
 };
 
 }  // namespace
@@ -160,7 +205,9 @@ std::shared_ptr<const InputSource> OpenInputSource(const InputOptions& options, 
                                                    const AllowedRoots& roots) {
   ValidateInputOptions(options);
   CheckInputObjective(options, objective);
-  return std::make_shared<CombinedSource>(SourceSpec{options, objective, roots});
+  const SourceSpec spec{options, objective, roots};
+  if (options.expired_since) return std::make_shared<SourceWithExpiredRows>(spec);
+  return std::make_shared<CombinedSource>(spec);
 }
 
 }  // namespace dsgd

@@ -31,6 +31,8 @@ struct RatingBatch {
   // The rows have exactly the neutral rating. Their pairs are known, but neither trained nor
   // validated, so the batch has no times and its values are 0.
   bool is_neutral = false;
+  // The rows precede the time window (InputOptions::expired_since). Only their pairs are used.
+  bool is_expired = false;
 };
 
 // Returns the value of a pair from the sums of its two kinds of rows. They add up if they agree in

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <iterator>
 #include <utility>
 #include <vector>
 
@@ -49,6 +50,12 @@ double ComputeStandardError(const schema::RatioSums& sums) {
          sums.weight();
 }
 
+IdCounts ToIdCounts(std::span<const int64_t> sums) {
+  IdCounts counts;
+  std::copy_n(sums.begin(), std::min(sums.size(), counts.sums.size()), counts.sums.begin());
+  return counts;
+}
+
 ModelComparison Summarize(const TrainingOptions& options, const schema::Comparison& state) {
   if (state.trained().user_count() == 0) return {};
   ModelComparison result{.user_count = state.trained().user_count(),
@@ -56,7 +63,10 @@ ModelComparison Summarize(const TrainingOptions& options, const schema::Comparis
                          .previous_value = GetRatio(state.previous()),
                          .regression_standard_error = ComputeStandardError(state.difference()),
                          .value_standard_error = ComputeStandardError(state.trained()),
-                         .known_pair_count = state.known_pair_count()};
+                         .known_pair_count = state.known_pair_count(),
+                         .users = ToIdCounts(state.known_user_counts()),
+                         .items = ToIdCounts(state.known_item_counts()),
+                         .expired_pair_count = state.expired_pair_count()};
   if (IsComparedByRanking(options)) {
     result.regression = result.previous_value - result.value;
     return result;
@@ -77,7 +87,11 @@ void SetScoredUsers(const TrainingOptions& options, const DatasetSummary& summar
   const schema::Statistics& previous = statistics.previous_model();
   const RowLayout previous_layout(state.previous_rank());
   *state.mutable_slots() = previous.sampled_rows().slots();
+  *state.mutable_known_user_counts() = statistics.known_user_counts();
+  *state.mutable_known_item_counts() = statistics.known_item_counts();
+  state.set_expired_pair_count(statistics.expired_pair_count());
   if (IsComparedByRanking(options)) {
+    *state.mutable_users() = PlanRanking(RowLayout(options.rank), summary, statistics);
     *state.mutable_previous_users() = PlanRanking(previous_layout, summary, previous);
   } else {
     *state.mutable_previous_users() = EncodeSampledUsers(previous_layout, summary, previous);
@@ -85,7 +99,7 @@ void SetScoredUsers(const TrainingOptions& options, const DatasetSummary& summar
   }
 }
 
-void AddScores(const TrainingOptions& options, const DatasetSummary& summary, const PassSpec& spec,
+void AddScores(const TrainingOptions& options, const DatasetSummary& summary,
                const schema::Statistics& statistics, schema::Comparison& state) {
   const auto add_user = [&](double value, double previous_value, double weight) {
     if (weight == 0) return;
@@ -98,11 +112,11 @@ void AddScores(const TrainingOptions& options, const DatasetSummary& summary, co
   }
   const schema::Statistics& previous = statistics.previous_model();
   if (IsComparedByRanking(options)) {
-    const auto schedule = ParseProto<schema::Schedule>(spec.parameters);
+    const std::vector<float> values = ComputeUserNdcgs(statistics.ranking());
     const std::vector<float> previous_values = ComputeUserNdcgs(previous.ranking());
     for (int user = 0; user < state.slots_size(); ++user) {
-      add_user(schedule.user_ndcgs().at(static_cast<int>(state.slots(user))),
-               previous_values.at(user), 1);
+      add_user(values.at(user), previous_values.at(user),
+               statistics.ranking().relevant_counts(user) > 0 ? 1 : 0);
     }
     return;
   }
@@ -123,6 +137,21 @@ std::vector<uint32_t> MatchItems(const StripeData& stripe, const Shard& previous
     if (ids[index] == previous.items.ids[row]) rows[index] = row++;
   }
   return rows;
+}
+
+// Returns the sampled pairs, with the expired ones as further training pairs. The previous model
+// has trained on those, so they would fill its first ranks, and would be free hits if played again.
+std::vector<SampledPair> ListComparedPairs(const StripeData& stripe) {
+  std::vector<SampledPair> pairs;
+  std::ranges::set_union(stripe.expired_pairs.AsSpan<SampledPair>(),
+                         stripe.sampled_pairs.AsSpan<SampledPair>(), std::back_inserter(pairs), {},
+                         &SampledPair::GetKey, &SampledPair::GetKey);
+  return pairs;
+}
+
+StripeData ReplaceSampledPairs(StripeData stripe, std::vector<SampledPair> pairs) {
+  stripe.sampled_pairs = Buffer::FromVector(std::move(pairs));
+  return stripe;
 }
 
 // Returns the stripe's home column and `pairs`, reduced to the items of `previous`.
@@ -148,7 +177,7 @@ schema::Comparison ParseState(const PassSpec& spec) {
   auto state = ParseProto<schema::Comparison>(spec.comparison);
   if (state.previous_rank() == 0 || state.previous_rank() > kMaxRank ||
       std::cmp_not_equal(state.previous_users().user_count(), state.slots_size()) ||
-      (state.has_users() && state.users().user_count() != state.previous_users().user_count())) {
+      state.users().user_count() != state.previous_users().user_count()) {
     throw Error(ErrorCode::kCorruption, "the comparison pass has invalid rows for {} users",
                 state.slots_size());
   }
@@ -166,6 +195,7 @@ class ComparisonPass final : public Pass {
         previous_layout_(state_.previous_rank()),
         user_rows_(DecodeSampledUsers(layout_, state_.users())),
         previous_user_rows_(DecodeSampledUsers(previous_layout_, state_.previous_users())),
+        ranker_(layout_, state_.users(), summary.item_id_type),
         previous_ranker_(previous_layout_, state_.previous_users(), summary.item_id_type) {}
 
   void BeginStripe(const StripeData& /*stripe*/, StripeRows& /*rows*/) const override {}
@@ -194,10 +224,11 @@ class ComparisonPass final : public Pass {
     schema::Statistics result;
     if (state_.slots().empty()) {
       CollectUsers(stripe, rows, previous, result);
-    } else if (state_.has_users()) {
-      SumErrors(stripe, rows, previous, result);
+      CountKnownIds(stripe, previous, result);
+    } else if (IsComparedByRanking(options_)) {
+      RankItems(stripe, rows, previous, result);
     } else {
-      RankItems(stripe, previous, result);
+      SumErrors(stripe, rows, previous, result);
     }
     statistics = result.SerializeAsString();
   }
@@ -217,19 +248,35 @@ class ComparisonPass final : public Pass {
       if (known_count == previous_ids.size() || previous_ids[known_count] != ids[user]) continue;
       AddSampledRow(slot, get_row(previous_layout_, previous.users.rows, known_count++),
                     previous_result);
-      if (!IsComparedByRanking(options_))
-        AddSampledRow(slot, get_row(layout_, rows.users, user), result);
+      AddSampledRow(slot, get_row(layout_, rows.users, user), result);
     }
     if (summary_.sampled_user_count == 0) return;
+    const std::vector<SampledPair> pairs = ListComparedPairs(stripe);
     AddPopularItems(previous_layout_, summary_.grid_size, summary_.sampled_user_count,
-                    SelectKnownItems(stripe, stripe.sampled_pairs.AsSpan<SampledPair>(), previous),
-                    previous.items.rows, previous_result);
+                    SelectKnownItems(stripe, pairs, previous), previous.items.rows,
+                    previous_result);
+    AddPopularItems(layout_, summary_.grid_size, summary_.sampled_user_count,
+                    ReplaceSampledPairs(stripe, pairs), rows.items, result);
+    result.set_expired_pair_count(stripe.expired_pairs.AsSpan<SampledPair>().size());
+  }
+
+  static void CountKnownIds(const StripeData& stripe, const Shard& previous,
+                            schema::Statistics& result) {
+    for (const IdCounts& users : stripe.known_user_counts.AsSpan<IdCounts>()) {
+      result.mutable_known_user_counts()->Assign(users.sums.begin(), users.sums.end());
+    }
+    IdCounts items;
+    const std::vector<uint32_t> rows = MatchItems(stripe, previous);
+    for (size_t item = 0; item < rows.size(); ++item) {
+      items.AddId(stripe.item_rating_counts.AsSpan<uint64_t>()[item], rows[item] != kNoRow);
+    }
+    result.mutable_known_item_counts()->Assign(items.sums.begin(), items.sums.end());
   }
 
   // Returns the pairs of the scored users, with the user's index among those as their slot.
   std::vector<SampledPair> ListScoredPairs(const StripeData& stripe) const {
     std::vector<SampledPair> pairs;
-    for (SampledPair pair : stripe.sampled_pairs.AsSpan<SampledPair>()) {
+    for (SampledPair pair : ListComparedPairs(stripe)) {
       const auto slot = std::ranges::lower_bound(state_.slots(), pair.slot);
       if (slot == state_.slots().end() || *slot != pair.slot) continue;
       pair.slot = static_cast<uint32_t>(slot - state_.slots().begin());
@@ -238,9 +285,10 @@ class ComparisonPass final : public Pass {
     return pairs;
   }
 
-  void RankItems(const StripeData& stripe, const Shard& previous,
+  void RankItems(const StripeData& stripe, const StripeRows& rows, const Shard& previous,
                  schema::Statistics& result) const {
     const std::vector<SampledPair> pairs = ListScoredPairs(stripe);
+    *result.mutable_ranking() = ranker_.RankColumn(ReplaceSampledPairs(stripe, pairs), rows.items);
     schema::Ranking& ranking = *result.mutable_previous_model()->mutable_ranking();
     ranking =
         previous_ranker_.RankColumn(SelectKnownItems(stripe, pairs, previous), previous.items.rows);
@@ -284,6 +332,7 @@ class ComparisonPass final : public Pass {
   const RowLayout previous_layout_;
   const Buffer user_rows_;
   const Buffer previous_user_rows_;
+  mutable ScoreRanker ranker_;
   mutable ScoreRanker previous_ranker_;
 };
 
@@ -310,7 +359,7 @@ PassSpec ContinueComparison(const TrainingOptions& options, const DatasetSummary
   if (state.slots().empty()) {
     SetScoredUsers(options, summary, merged, state);
   } else {
-    AddScores(options, summary, finished, merged, state);
+    AddScores(options, summary, merged, state);
     state.clear_slots();
     state.clear_users();
     state.clear_previous_users();

@@ -3,7 +3,8 @@
 //
 // The first pass collects the rows of the sampled users, and the second scores them against the
 // home columns. So the previous model may have any rank and grid size. Users that it lacks are left
-// out, and for ratings so are items that it lacks.
+// out, and for ratings so are items that it lacks. Both rankings leave out the training pairs of
+// both models.
 #pragma once
 
 #include <cstdint>
@@ -12,6 +13,7 @@
 #include <string_view>
 
 #include "model/dataset.h"
+#include "model/id_overlap.h"
 #include "model/options.h"
 #include "model/pass.h"
 
@@ -26,6 +28,9 @@ struct ModelComparison {
   double regression_standard_error = 0;
   double value_standard_error = 0;
   uint64_t known_pair_count = 0;  // Scored pairs whose user and item the previous model has.
+  IdCounts users;
+  IdCounts items;
+  uint64_t expired_pair_count = 0;
 };
 
 // Returns the pass that replaces `gated_pass`: the final pass, or the first of a refit.

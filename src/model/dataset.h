@@ -77,6 +77,7 @@ struct DatasetSummary {
   std::optional<int64_t> first_validation_time;
   std::optional<int64_t> last_row_time;
   bool has_validation_time = false;  // InputOptions::validation_after is set.
+  uint64_t clipped_validation_count = 0;
 };
 
 void to_json(Json& json, const DatasetSummary& summary);
@@ -90,6 +91,8 @@ struct SampledUser {
 
 // A training or validation pair of a sampled user.
 struct SampledPair {
+  uint64_t GetKey() const { return uint64_t{slot} << 32 | item; }
+
   uint32_t slot;
   uint32_t item;  // Index in the whole column.
   uint32_t is_validation;
@@ -130,6 +133,10 @@ struct StripeData {
   Buffer refit_item_rating_counts;
   // With SegmentData::keeps_known_items: the known pairs that `training` lacks, with the value 0.
   BlockTable untrained;
+  // Only with previous_shard. The first is like sampled_pairs, for the pairs that have left the
+  // time window. The second is one IdCounts (model/id_overlap.h), of a uniform sample of the users.
+  Buffer expired_pairs;
+  Buffer known_user_counts;
 
   size_t GetUserCount() const { return user_rating_counts.size() / sizeof(uint64_t); }
   size_t GetItemCount() const { return item_rating_counts.size() / sizeof(uint64_t); }

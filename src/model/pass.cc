@@ -264,7 +264,7 @@ class ScheduledPass final : public Pass {
     } else if (schedule_.kind() == schema::PASS_KIND_EVALUATE) {
       *result.mutable_ranking() = ranker_.RankColumn(stripe, rows.items);
       // The baseline changes only with the sample.
-      if (std::cmp_not_equal(schedule_.user_ndcgs_size(), user_count)) {
+      if (schedule_.ranked_user_count() != user_count) {
         *result.mutable_popularity() =
             RankByPopularity(stripe, schedule_.sampled_users(), summary_.item_id_type);
       }

@@ -64,6 +64,9 @@ JobRequest JobRequest::Parse(const Json& json) {
   } catch (const Json::exception& error) {
     throw Error(ErrorCode::kInvalidArgument, "malformed input or options: {}", error.what());
   }
+  if (request.input.expired_since) {
+    throw Error(ErrorCode::kInvalidArgument, "unknown input option \"expired_since\"");
+  }
   ValidateInputOptions(request.input);  // It also keeps credentials out of the stored record.
   ValidateOptions(request.options);
   CheckInputObjective(request.input, request.options.objective);

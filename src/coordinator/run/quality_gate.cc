@@ -8,6 +8,7 @@
 
 #include "coordinator/run/empty_days.h"
 #include "model/objectives/objective.h"
+#include "model/validation_leak.h"
 
 namespace dsgd {
 namespace {
@@ -20,6 +21,11 @@ constexpr double kMinPairShare = 0.8;
 // Rows have lost their structure if a model keeps less than this share of the previous version's
 // gain over the baseline.
 constexpr double kMinGainShare = 0.25;
+// The input has changed if the version loses more than this share of its quality on it, which a
+// week of age did not cause in journal/refit.md...
+constexpr double kMaxVersionLoss = 0.25;
+// ...or if new ids have replaced more than this share of its users or items.
+constexpr double kMaxReplacedIdShare = 0.2;
 
 bool IsLowerBetter(const TrainingOptions& options) {
   return !IsValidatedByRanking(options.objective);
@@ -46,20 +52,6 @@ bool FailsLimit(const ModelComparison& comparison, double max_regression) {
          IsSignificant(comparison.regression, comparison);
 }
 
-// A fraction holds out the pairs whose seeded hash is below it.
-bool MayHaveTrainedOnValidationRows(const TrainingOptions& previous, const TrainingOptions& job) {
-  return job.validation_fraction > 0 &&
-         (previous.seed != job.seed || previous.validation_fraction < job.validation_fraction);
-}
-
-// A refitted version has trained on all of its rows, so only later rows are known to be new to it.
-bool MayHaveRefittedValidationRows(const QualityGate& gate, const DatasetSummary& dataset) {
-  const ModelMetadata& previous = gate.previous->metadata;
-  return previous.options.refit && (gate.options.validation_fraction > 0 ||
-                                    dataset.first_validation_time.value_or(INT64_MIN) <=
-                                        previous.dataset.last_row_time.value_or(INT64_MAX));
-}
-
 bool LacksTrainedPairs(const DatasetSummary& previous, const DatasetSummary& job) {
   const auto get_share = [](uint64_t count, uint64_t previous_count) {
     return static_cast<double>(count) / static_cast<double>(previous_count);
@@ -68,16 +60,64 @@ bool LacksTrainedPairs(const DatasetSummary& previous, const DatasetSummary& job
          kMinPairShare * std::min(1.0, get_share(job.user_count, previous.user_count));
 }
 
-// Replaces the previous model's score by the one from its own job, on an independent sample.
+// Returns the share of its NDCG that a model may lack until its refit, if the version has had one.
+// It takes NDCG to grow with the square root of the pairs (journal/bug-gate-sliding-window.md).
+double BoundRefitAdvantage(const QualityGate& gate, const DatasetSummary& dataset) {
+  const ModelMetadata& previous = gate.previous->metadata;
+  if (IsLowerBetter(gate.options) || !previous.options.refit || !dataset.refit) return 0;
+  const uint64_t count = std::min(dataset.refit->training_count, previous.dataset.training_count);
+  return 1 - std::sqrt(static_cast<double>(dataset.training_count) / static_cast<double>(count));
+}
+
+// Returns whether over 1% of the rows of `previous` are from days before the first one of `job`.
+bool HasExpiredDays(const DayCounts& previous, const DayCounts& job) {
+  if (job.empty() || job.contains(kEarlierDaysKey)) return false;
+  uint64_t row_count = 0;
+  uint64_t expired_count = 0;
+  for (const auto& [date, count] : previous) {
+    row_count += count;
+    expired_count += date < job.begin()->first ? count : 0;
+  }
+  return 100 * expired_count > row_count;
+}
+
+// NDCG grows with the share of a user's pairs that is held out.
+bool HasOtherHeldOutShare(const QualityGate& gate, const DatasetSummary& dataset) {
+  if (IsLowerBetter(gate.options)) return false;
+  const ModelMetadata& previous = gate.previous->metadata;
+  if (gate.options.validation_fraction > 0 || previous.options.validation_fraction > 0) {
+    return gate.options.validation_fraction != previous.options.validation_fraction;
+  }
+  const auto get_share = [](const DatasetSummary& summary) {
+    return static_cast<double>(summary.validation_count) /
+           static_cast<double>(summary.rating_count);
+  };
+  const double ratio = get_share(dataset) / get_share(previous.dataset);
+  return ratio < 0.5 || ratio > 2;
+}
+
+// Replaces the previous model's score by the one from its own job, on an independent sample. For
+// another held-out share, that is scaled as the score of the ranking by popularity has changed.
 std::optional<ModelComparison> UseRecordedMetric(ModelComparison comparison,
-                                                 const ModelMetadata& previous) {
-  const auto recorded = previous.metrics.validation.find(GetMetricName(previous.options));
-  if (recorded == previous.metrics.validation.end()) return std::nullopt;
+                                                 const QualityGate& gate,
+                                                 const DatasetSummary& dataset,
+                                                 const TrainingProgress& progress) {
+  const ModelMetadata& previous = gate.previous->metadata;
+  const char* name = GetMetricName(previous.options);
+  if (!previous.metrics.validation.contains(name)) return std::nullopt;
+  double recorded = previous.metrics.validation.at(name);
+  if (HasOtherHeldOutShare(gate, dataset)) {
+    const std::optional<Metrics>& popularity = previous.metrics.popularity;
+    if (!popularity || !progress.popularity ||
+        popularity->at(name) * progress.popularity->at(name) == 0)
+      return std::nullopt;
+    recorded *= progress.popularity->at(name) / popularity->at(name);
+  }
   const uint32_t sample_size = previous.dataset.sampled_user_count;
   const double variance_ratio =
       sample_size > 0 ? static_cast<double>(comparison.user_count) / sample_size : 1;
-  comparison.previous_value = recorded->second;
-  comparison.regression = GetRegression(previous.options, comparison.value, recorded->second);
+  comparison.previous_value = recorded;
+  comparison.regression = GetRegression(previous.options, comparison.value, recorded);
   comparison.regression_standard_error =
       comparison.value_standard_error * std::sqrt(1 + variance_ratio);
   return comparison;
@@ -98,12 +138,13 @@ std::string FindBias(const QualityGate& gate, const DatasetSummary& dataset,
                      const TrainingProgress& progress, const ModelComparison& paired,
                      const std::optional<ModelComparison>& recorded) {
   const ModelMetadata& previous = gate.previous->metadata;
-  if (MayHaveRefittedValidationRows(gate, dataset)) {
-    return "was refitted, and the validation rows are not known to be later than all of its rows";
-  }
+  const std::string_view leak = FindValidationLeak(previous, gate.options, dataset);
+  if (!leak.empty() && previous.options.refit && recorded) return std::string(leak);
   if (FailsLimit(paired, *gate.limits.max_regression)) {
-    if (!MayHaveTrainedOnValidationRows(previous.options, gate.options)) return "";
-    return "may have trained on the validation rows, since its seed or validation_fraction differs";
+    if (leak.empty() && !ExceedsLimit(paired, BoundRefitAdvantage(gate, dataset))) {
+      return "was refitted, and so had more pairs than this model has before its refit";
+    }
+    return std::string(leak);
   }
   const bool is_same_model = paired.regression == 0 && paired.value > 0;
   if (!recorded || is_same_model) return "";
@@ -112,6 +153,11 @@ std::string FindBias(const QualityGate& gate, const DatasetSummary& dataset,
   if (!IsLowerBetter(gate.options) && LacksTrainedPairs(previous.dataset, dataset)) {
     return fmt::format("had {} pairs to this job's {}", previous.dataset.rating_count,
                        dataset.rating_count);
+  }
+  if (!IsLowerBetter(gate.options) && paired.expired_pair_count == 0 &&
+      HasExpiredDays(previous.dataset.rows_per_day, dataset.rows_per_day)) {
+    return "trained on days that the input no longer has; keep them for one more job, and select "
+           "the window with --since";
   }
   // Rows without structure, as after a wrong join, defeat both models.
   const double gain = ComputeBaselineGain(gate.options, dataset, progress);
@@ -127,22 +173,58 @@ std::string FindBias(const QualityGate& gate, const DatasetSummary& dataset,
   return "";
 }
 
+// Returns the evidence that the input's ids or values mean something else than they did for the
+// previous version, or an empty string. That lowers only the version's score.
+std::string FindInputChange(const QualityGate& gate, const DatasetSummary& dataset,
+                            const TrainingProgress& progress, const ModelComparison& paired,
+                            const std::optional<ModelComparison>& recorded) {
+  const DatasetSummary& old = gate.previous->metadata.dataset;
+  for (const auto& [side, share] :
+       {std::pair("user", paired.users.ComputeReplacedShare(dataset.user_count, old.user_count)),
+        std::pair("item", paired.items.ComputeReplacedShare(dataset.item_count, old.item_count))}) {
+    if (share <= kMaxReplacedIdShare || gate.limits.max_shrinkage >= 1) continue;
+    return fmt::format(
+        "new {0} ids have replaced {1:.0f}% of those of version {2}; check the input's "
+        "{0} ids, or pass --max-shrinkage 1 if that is intended",
+        side, 100 * share, gate.previous->number);
+  }
+  // A version without a record is expected to reach its baseline.
+  const char* name = GetMetricName(gate.options);
+  const double baseline = progress.popularity ? progress.popularity->at(name) : old.value_stddev;
+  const double expected = recorded ? recorded->previous_value : baseline;
+  constexpr double kMinQualityOfRatings = 0.2;  // In standard deviations of the values.
+  const double quality = IsLowerBetter(gate.options)
+                             ? std::max(baseline - expected, kMinQualityOfRatings * baseline)
+                             : expected;
+  // Harder validation rows lower the new model's score too.
+  const double loss =
+      std::min(GetRegression(gate.options, paired.previous_value, expected), -paired.regression);
+  if (loss <= std::max(kMaxVersionLoss * quality, *gate.limits.max_regression * expected) ||
+      !IsSignificant(-paired.regression, paired)) {
+    return "";
+  }
+  return fmt::format(
+      "version {} has {} {:.6g} on this job's validation rows instead of about {:.6g}, so the "
+      "input's ids or values seem to have changed their meaning; if that is intended, submit once "
+      "without --max-regression",
+      gate.previous->number, name, paired.previous_value, expected);
+}
+
 GateVerdict CheckRegression(const QualityGate& gate, const DatasetSummary& dataset,
                             const TrainingProgress& progress,
                             const std::optional<ModelComparison>& paired) {
   const double limit = *gate.limits.max_regression;
   const uint64_t version = gate.previous->number;
-  const auto skip = [&](std::string_view cause) {
-    return GateVerdict{
-        .warnings = {fmt::format("max_regression was not checked: version {} {}", version, cause)}};
-  };
   const auto describe = [&](const ModelComparison& result, std::string_view rows) {
     return fmt::format(
         "{} {:.6g} is more than {:.6g}% worse than the current version's {:.6g} (version {}, {})",
         GetMetricName(gate.options), result.value, 100 * limit, result.previous_value, version,
         rows);
   };
-  if (!paired) return skip("has another objective");
+  if (!paired) {
+    return {.warnings = {fmt::format(
+                "max_regression was not checked: version {} has another objective", version)}};
+  }
   if (paired->known_pair_count == 0) {
     return {.error = fmt::format(
                 "version {} knows none of the validation rows; check the input's user and item "
@@ -150,9 +232,11 @@ GateVerdict CheckRegression(const QualityGate& gate, const DatasetSummary& datas
                 version)};
   }
   const std::optional<ModelComparison> recorded =
-      UseRecordedMetric(*paired, gate.previous->metadata);
+      UseRecordedMetric(*paired, gate, dataset, progress);
+  const std::string change = FindInputChange(gate, dataset, progress, *paired, recorded);
   const std::string bias = FindBias(gate, dataset, progress, *paired, recorded);
   if (bias.empty()) {
+    if (!change.empty()) return {.error = change};
     const std::string text = describe(
         *paired, fmt::format("on the same validation rows of {} users", paired->user_count));
     if (FailsLimit(*paired, limit)) return {.error = text};
@@ -161,11 +245,18 @@ GateVerdict CheckRegression(const QualityGate& gate, const DatasetSummary& datas
                 "{}, but that is within noise: the standard error is {:.2g}; hold out more rows",
                 text, paired->regression_standard_error)}};
   }
-  if (!recorded) return skip(bias);
+  // A scaled record is too rough to excuse a regression as noise.
+  if (!recorded || (HasOtherHeldOutShare(gate, dataset) && ExceedsLimit(*recorded, limit))) {
+    return {.error = fmt::format("version {} cannot be compared fairly: it {}, and recorded no "
+                                 "metric on such validation rows; "
+                                 "validate as its job did, or submit once without --max-regression",
+                                 version, bias)};
+  }
   if (FailsLimit(*recorded, limit)) {
     return {.error = fmt::format("{}: that version {}",
                                  describe(*recorded, "as its own job measured"), bias)};
   }
+  if (!change.empty()) return {.error = change};
   return {.warnings = {fmt::format("max_regression used the metric that version {} recorded: it {}",
                                    version, bias)}};
 }
@@ -202,6 +293,15 @@ bool QualityGate::NeedsComparison() const {
          previous->metadata.options.objective == options.objective;
 }
 
+std::optional<std::string> QualityGate::FindExpiredSince() const {
+  if (!NeedsComparison() || IsLowerBetter(options)) return std::nullopt;
+  InputOptions input;
+  if (previous->metadata.input.contains("since"))
+    input.since = previous->metadata.input.at("since");
+  if (TimeWindow::FromOptions(input).since >= window.since) return std::nullopt;
+  return input.since.value_or("");
+}
+
 std::string QualityGate::CheckDataset(const DatasetSummary& dataset) const {
   if (std::string error = CheckDays(*this, dataset); !error.empty()) return error;
   if (previous) {
@@ -232,8 +332,9 @@ GateVerdict QualityGate::CheckModel(const DatasetSummary& dataset, const Trainin
   if (verdict.error.empty()) verdict.error = CheckThreshold(*this, progress.validation);
   if (!verdict.error.empty()) verdict.error.insert(0, "quality gate failed: ");
   verdict.comparison = comparison;
-  if (comparison && previous && MayHaveRefittedValidationRows(*this, dataset)) {
-    verdict.comparison = UseRecordedMetric(*comparison, previous->metadata);
+  if (comparison && previous && previous->metadata.options.refit &&
+      !FindValidationLeak(previous->metadata, options, dataset).empty()) {
+    verdict.comparison = UseRecordedMetric(*comparison, *this, dataset, progress);
   }
   return verdict;
 }

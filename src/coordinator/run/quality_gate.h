@@ -42,6 +42,10 @@ struct QualityGate {
   // Whether the job must score the previous version on its validation rows.
   bool NeedsComparison() const;
 
+  // Returns InputOptions::expired_since: where the previous version's time window started, if a
+  // comparison of rankings needs the rows that the job's window has dropped.
+  std::optional<std::string> FindExpiredSince() const;
+
   // Returns why the job fails after ingest, or an empty string.
   std::string CheckDataset(const DatasetSummary& dataset) const;
 
@@ -49,7 +53,8 @@ struct QualityGate {
   //
   // A model fails max_regression if it is worse than the previous version by more than that, and
   // significantly so. The version's score is that on the same rows. If a known bias of that score
-  // could explain the outcome, the metric that the version recorded decides instead.
+  // could explain the outcome, the metric that the version recorded decides instead. The job also
+  // fails if neither is comparable, or if the input no longer means what it did for the version.
   GateVerdict CheckModel(const DatasetSummary& dataset, const TrainingProgress& progress,
                          const std::optional<ModelComparison>& comparison) const;
 

@@ -28,6 +28,8 @@ class RowMatcher {
     if (const auto index = table_.Find(id, id.ComputeHash(hash_key_))) rows_[*index] = row.data();
   }
 
+  bool HasRow(size_t index) const { return rows_[index] != nullptr; }
+
   ShardTable BuildTable(size_t row_bytes) const {
     const size_t row_count = rows_.size() - std::ranges::count(rows_, nullptr);
     ShardTable table = {.rows = Buffer::Allocate(row_count * row_bytes)};
@@ -46,6 +48,16 @@ class RowMatcher {
   IdTable table_;
   std::vector<const char*> rows_;
 };
+
+void VisitShardRows(const Pieces& pieces, ShardRole role, const auto& visit) {
+  for (const Buffer& piece : pieces) {
+    for (ByteReader reader(piece.AsText()); !reader.IsAtEnd();) {
+      const auto [id, tag] = reader.ReadCountedId();
+      if (tag / 2 % 2 != static_cast<size_t>(role)) break;  // All rows of a piece have one role.
+      visit(kSides[tag % 2], id, reader.ReadBytes(tag / 4));
+    }
+  }
+}
 
 IdColumn ListNeededUsers(const StripeData& stripe, ShardRole role) {
   IdColumn ids = IdColumn::Decode(stripe.user_ids);
@@ -85,18 +97,30 @@ Shard CollectShardRows(const Pieces& pieces, ShardRole role, ShardHeader header,
   std::array<RowMatcher, 2> sides = {
       RowMatcher(ListNeededUsers(stripe, role), GetHashKey(seed, Side::kUsers)),
       RowMatcher(IdColumn::Decode(stripe.item_ids), GetHashKey(seed, Side::kItems))};
-  for (const Buffer& piece : pieces) {
-    for (ByteReader reader(piece.AsText()); !reader.IsAtEnd();) {
-      const auto [id, tag] = reader.ReadCountedId();
-      if (tag / 2 % 2 != static_cast<size_t>(role)) break;  // All rows of a piece have one role.
-      RequireValid(tag / 4 == header.row_bytes, kIngestSubject, "row size of an initial shard");
-      sides[tag % 2].AddRow(id, reader.ReadBytes(header.row_bytes));
-    }
-  }
+  VisitShardRows(pieces, role, [&](Side side, const IdView& id, std::string_view row) {
+    RequireValid(row.size() == header.row_bytes, kIngestSubject, "row size of an initial shard");
+    sides[static_cast<size_t>(side)].AddRow(id, row);
+  });
   header.stripe = stripe.index;
   return {.header = header,
           .users = sides[0].BuildTable(header.row_bytes),
           .items = sides[1].BuildTable(header.row_bytes)};
+}
+
+IdCounts CountKnownUsers(const Pieces& pieces, const StripeData& stripe,
+                         const std::function<bool(const IdView&)>& is_counted, uint64_t seed) {
+  const IdColumn ids = IdColumn::Decode(stripe.user_ids);
+  RowMatcher users(ids, GetHashKey(seed, Side::kUsers));
+  VisitShardRows(pieces, ShardRole::kPrevious,
+                 [&](Side side, const IdView& id, std::string_view row) {
+                   if (side == Side::kUsers) users.AddRow(id, row);
+                 });
+  IdCounts counts;
+  for (size_t user = 0; user < ids.size(); ++user) {
+    if (is_counted(ids[user]))
+      counts.AddId(stripe.user_rating_counts.AsSpan<uint64_t>()[user], users.HasRow(user));
+  }
+  return counts;
 }
 
 }  // namespace dsgd::shuffle

@@ -8,6 +8,7 @@
 #include "ingest/shuffle/bundle.h"
 #include "ingest/shuffle/partitioner.h"
 #include "model/dataset.h"
+#include "model/id_overlap.h"
 #include "model/shard.h"
 
 namespace dsgd::shuffle {
@@ -31,5 +32,9 @@ void SendShardRows(const Shard& shard, ShardRole role, const RowDestinations& de
 // from shards whose rows do not match `header`.
 Shard CollectShardRows(const Pieces& pieces, ShardRole role, ShardHeader header,
                        const StripeData& stripe, uint64_t seed);
+
+// Counts the stripe's users that pass `is_counted`, and those of them that have a previous row.
+IdCounts CountKnownUsers(const Pieces& pieces, const StripeData& stripe,
+                         const std::function<bool(const IdView&)>& is_counted, uint64_t seed);
 
 }  // namespace dsgd::shuffle

@@ -214,6 +214,7 @@ proto::ingest::Totals RatingSender::ReadSplit(const proto::ingest::Assignment::S
       {split.is_validation(), split.estimated_row_count(), split.source_descriptor()},
       [&](const RatingBatch& batch) {
         before_batch();
+        if (batch.is_expired) return reader.AddBatch(batch, kExpiredSeries);
         if (batch.is_neutral) return reader.AddBatch(batch, kNeutralSeries);
         const bool is_validation = split.is_validation() || batch.is_validation;
         row_counts[is_validation ? 1 : 0] += batch.values.size();

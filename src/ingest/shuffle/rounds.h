@@ -120,6 +120,7 @@ struct BuiltSegment {
   std::unique_ptr<SharedIdTable> item_table;
   Array<uint32_t> stop_items;
   SegmentData segment;
+  std::vector<std::vector<ExpiredPair>> expired_pairs;  // By own stripe.
 };
 
 struct SampledSegment {

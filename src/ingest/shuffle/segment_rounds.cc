@@ -43,6 +43,13 @@ std::vector<bool> FlagNewItems(const SegmentItems& items, const SegmentRoutes& r
   return is_new;
 }
 
+// The users that it accepts are a uniform sample, which includes all sampled users.
+std::function<bool(const IdView&)> CreateSampleFilter(const SampledSegment& segment,
+                                                      const RoundContext& context) {
+  return [sample = context.GetSampleSpec(segment.facts), max_hash = segment.max_sampled_hash](
+             const IdView& id) { return sample.ComputeUserHash(id) <= max_hash; };
+}
+
 }  // namespace
 
 BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInput& input,
@@ -92,6 +99,7 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
                     .item_hashes = Buffer::FromVector(std::move(item_hashes))};
   result.segment.SummarizeRoutes();
   result.segment.stripes.resize(facts.layout.stripe_count);
+  result.expired_pairs.resize(facts.layout.stripe_count);
   context.RunParallel(facts.layout.stripe_count, [&](size_t index) {
     BuiltStripe built = BuildStripe(static_cast<uint32_t>(facts.layout.first_stripe + index),
                                     std::move(previous.users.groups[index]), stripe_context);
@@ -114,6 +122,7 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
     }
     context.AddTotals(totals);
     result.segment.stripes[index] = std::move(built.data);
+    result.expired_pairs[index] = std::move(built.expired_pairs);
   });
   return result;
 }
@@ -130,10 +139,9 @@ SampledSegment SampleUsers(BuiltSegment previous, RoundContext& context, RoundIn
   if (facts.summary.head_item_count > 0) SendCoreParts(result.segment, context, outbox);
   if (!sample.empty()) result.max_sampled_hash = sample.rbegin()->hash();
   if (!sample.empty() && facts.layout.stripe_count > 0) {
-    SendSampledPairs(
-        sample, context.GetSampleSpec(facts),
-        [&](uint32_t stop) { return previous.item_table->GetId(previous.stop_items[stop]); },
-        result.segment, context.executor, outbox);
+    SendSampledPairs(sample, context.GetSampleSpec(facts),
+                     {*previous.item_table, previous.stop_items, *result.partitions.items},
+                     previous.expired_pairs, result.segment, context.executor, outbox);
   }
   return result;
 }
@@ -147,7 +155,7 @@ SampledSegment CollectSample(SampledSegment previous, RoundContext& context, Rou
   context.RunParallel(facts.layout.stripe_count, [&](size_t index) {
     StripeData& stripe = result.segment.stripes[index];
     if (stripe.index + 1 == facts.layout.grid.size) stripe.core = JoinCoreParts(pieces.back());
-    stripe.sampled_pairs = CollectSampledPairs(pieces[index], stripe, context.spec.options.seed);
+    CollectSampledPairs(pieces[index], stripe, context.spec.options.seed);
   });
   return result;
 }
@@ -176,10 +184,7 @@ void SendShard(const SampledSegment& current, RoundContext& context, uint32_t in
   if (index - context.spec.previous_shards.first_index < context.spec.previous_shards.count) {
     if (index == context.spec.previous_shards.first_index)
       totals.set_empty_previous_shard(empty_shard);
-    destinations.is_user_needed = [&current,
-                                   sample = context.GetSampleSpec(facts)](const IdView& id) {
-      return sample.ComputeUserHash(id) <= current.max_sampled_hash;
-    };
+    destinations.is_user_needed = CreateSampleFilter(current, context);
     SendShardRows(shard, ShardRole::kPrevious, destinations, outbox);
   }
   context.AddTotals(totals);
@@ -201,6 +206,9 @@ IngestResult FinishSegment(SampledSegment previous, RoundContext& context, Round
     if (context.spec.previous_shards.count > 0) {
       stripe.previous_shard =
           collect(ShardRole::kPrevious, input.totals.empty_previous_shard()).Encode();
+      stripe.known_user_counts = Buffer::FromVector(
+          std::vector{CountKnownUsers(pieces[index], stripe, CreateSampleFilter(previous, context),
+                                      context.spec.options.seed)});
     }
     if (context.spec.initial_shard_count == 0) return;
     const Shard initial = collect(ShardRole::kInitial, input.totals.empty_initial_shard());

@@ -134,6 +134,34 @@ void DropUnevaluatedPairs(StripeGroups& groups, const StripeContext& context) {
   }
 }
 
+// Clips the held-out values that are far outside the range of the training values, since one code
+// would outweigh all other errors. Returns the number of such validation pairs.
+uint64_t ClipHeldOutValues(StripeGroups& groups, const DatasetSummary& summary) {
+  constexpr double kMaxRelativeDistance = 3;
+  const double max_distance =
+      kMaxRelativeDistance * (double{summary.max_value} - summary.min_value);
+  if (max_distance == 0) return 0;
+  const auto clip_values = [&](std::span<ItemValue> pairs, bool has_weights) {
+    uint64_t count = 0;
+    for (ItemValue& pair : pairs) {
+      const float value = has_weights ? RemoveRatingWeight(pair.value) : pair.value;
+      const float clipped = std::clamp(value, summary.min_value, summary.max_value);
+      if (std::abs(double{value} - clipped) <= max_distance) continue;
+      pair.value = has_weights ? AttachRatingWeight(clipped, GetRatingWeight(pair.value)) : clipped;
+      ++count;
+    }
+    return count;
+  };
+  uint64_t clipped_count = 0;
+  for (RatingGroup& group : groups) {
+    for (const uint32_t user : group.active_users) {
+      clipped_count += clip_values(group.validation.GetRatings(user), /*has_weights=*/false);
+      clip_values(group.refit.GetRatings(user), summary.has_rating_weights);
+    }
+  }
+  return clipped_count;
+}
+
 // Sets the refit fields of `stripe`, and drops the validation ratings of the rows that only a refit
 // trains.
 void BuildRefitBlocks(StripeGroups& groups, const std::vector<GroupUser>& users,
@@ -148,11 +176,8 @@ void BuildRefitBlocks(StripeGroups& groups, const std::vector<GroupUser>& users,
     counts[index] += groups[group].added.GetRatings(user).size();
   }
   stripe.refit_user_rating_counts = Buffer::FromVector(std::move(counts));
-  const DatasetSummary& summary = context.summary;
-  const float min_value = context.clips_outliers ? summary.min_value : -FLT_MAX;
-  const float max_value = context.clips_outliers ? summary.max_value : FLT_MAX;
   stripe.refit = PackTrainedBlocks(
-      BuildBlocks(groups, users, &RatingGroup::refit, min_value, max_value, context), summary);
+      BuildBlocks(groups, users, &RatingGroup::refit, -FLT_MAX, FLT_MAX, context), context.summary);
 }
 
 }  // namespace
@@ -177,6 +202,13 @@ BuiltStripe BuildStripe(uint32_t stripe, StripeGroups groups, const StripeContex
   if (context.keeps_known_items)
     result.data.untrained = BuildUntrainedBlocks(groups, users, context);
   DropUnevaluatedPairs(groups, context);
+  if (context.clips_outliers)
+    result.statistics.set_clipped_validation_count(ClipHeldOutValues(groups, summary));
+  for (uint32_t index = 0; const auto [group, user] : users) {
+    for (const ItemValue pair : groups[group].expired.GetRatings(user))
+      result.expired_pairs.push_back({index, pair.item});
+    ++index;
+  }
   if (context.is_refit) BuildRefitBlocks(groups, users, context, result.data);
   blocks = BuildBlocks(groups, users, &RatingGroup::validation, -FLT_MAX, FLT_MAX, context);
   result.data.validation = PackBlocks(blocks.table);

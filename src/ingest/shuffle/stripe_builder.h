@@ -7,6 +7,7 @@
 #include "ingest/shuffle/block_sorter.h"
 #include "ingest/shuffle/rating_group.h"
 #include "ingest/shuffle/shuffle.pb.h"
+#include "ingest/shuffle/user_sample.h"
 #include "ingest/shuffle/value_statistics.h"
 #include "model/dataset.h"
 
@@ -30,13 +31,14 @@ struct StripeContext {
 struct BuiltStripe {
   StripeData data;  // Without the home column, the samples and the initial shard.
   proto::ingest::StripeStatistics statistics;
+  std::vector<ExpiredPair> expired_pairs;
 };
 
 // Throws kInvalidArgument if `user_count` does not fit into BlockEntry.
 void CheckStripeUserCount(uint64_t user_count);
 
 // Users are indexed in (hash, id) order. Validation ratings of users and items without a training
-// rating are dropped. Values are converted, and outliers among the training values are clipped.
+// rating are dropped. Values are converted, and outliers are clipped.
 BuiltStripe BuildStripe(uint32_t stripe, StripeGroups groups, const StripeContext& context);
 
 }  // namespace dsgd::shuffle

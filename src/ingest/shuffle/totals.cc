@@ -106,6 +106,7 @@ void SummarizeStripes(const Totals& totals, DatasetSummary& summary) {
     count += stripe.training_count();
     root_sum += stripe.sqrt_user_ratings_sum();
     summary.validation_count += stripe.validation_count();
+    summary.clipped_validation_count += stripe.clipped_validation_count();
     summary.largest_block_ratings =
         std::max(summary.largest_block_ratings, stripe.largest_block_ratings());
   }

@@ -18,7 +18,7 @@ struct LocalArrivals {
     const uint32_t index = group.active_users.emplace_back(group.users.size());
     group.users.Append(source.users[user]);
     for (const auto role : {&RatingGroup::training, &RatingGroup::validation, &RatingGroup::refit,
-                            &RatingGroup::added}) {
+                            &RatingGroup::added, &RatingGroup::expired}) {
       const std::span<const ItemValue> ratings = (source.*role).GetRatings(user);
       std::ranges::copy(ratings, (group.*role).AddUser(index, ratings.size()).begin());
     }
@@ -44,6 +44,7 @@ void MoveGroupUsers(const Layout& layout, const UserStripes& users, uint64_t has
     }
     writer.AppendUser(stripe, id, kTrainingSeries, group.training.GetRatings(user), get_item_id);
     writer.AppendUser(stripe, id, kRefitSeries, group.refit.GetRatings(user), get_item_id);
+    writer.AppendUser(stripe, id, kExpiredSeries, group.expired.GetRatings(user), get_item_id);
     writer.AppendUser(stripe, id, kValidationSeries, group.validation.GetRatings(user),
                       get_item_id);
     return true;

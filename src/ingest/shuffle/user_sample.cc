@@ -11,31 +11,40 @@
 namespace dsgd::shuffle {
 namespace {
 
-struct StopPair {
-  uint32_t stop;
-  uint32_t slot_and_role;  // slot * 2 + is_validation
-  float value;
-};
+// A pair travels as its item's id, counted as slot * kPairRoleCount + role.
+enum PairRole : uint8_t { kTrainingPair, kValidationPair, kExpiredPair, kPairRoleCount };
 
-std::vector<StopPair> FindSampledPairs(const StripeData& stripe, const SampleSpec& spec,
-                                       std::span<const uint64_t> column_offsets) {
-  std::vector<StopPair> pairs;
-  if (stripe.sampled_users.empty()) return pairs;
+// Returns the pairs of the stripe's sampled users, by column.
+std::vector<ByteWriter> WriteSampledPairs(const StripeData& stripe, const SampleSpec& spec,
+                                          const SampledItems& items,
+                                          std::span<const ExpiredPair> expired_pairs,
+                                          std::span<const uint64_t> column_offsets) {
+  std::vector<ByteWriter> columns(spec.grid_size);
+  if (stripe.sampled_users.empty()) return columns;
   constexpr uint32_t kNoSlot = UINT32_MAX;
   std::vector<uint32_t> slots(stripe.GetUserCount(), kNoSlot);
   for (const auto [slot, user] : stripe.sampled_users.AsSpan<SampledUser>()) slots[user] = slot;
-  for (const uint32_t is_validation : {0, 1}) {
-    if (!is_validation && !spec.includes_training_pairs) continue;
-    const BlockTable& table = is_validation ? stripe.validation : stripe.training;
-    for (uint32_t column = 0; column + 1 < column_offsets.size(); ++column) {
-      const auto first_stop = static_cast<uint32_t>(column_offsets[column]);
+  for (const PairRole role : {kTrainingPair, kValidationPair}) {
+    if (role == kTrainingPair && !spec.includes_training_pairs) continue;
+    const BlockTable& table = role == kValidationPair ? stripe.validation : stripe.training;
+    for (uint32_t column = 0; column < spec.grid_size; ++column) {
       VisitRatings(table.DecodeBlock(column), [&](uint32_t item, uint32_t user, float value) {
         if (slots[user] == kNoSlot) return;
-        pairs.push_back({first_stop + item, slots[user] * 2 + is_validation, value});
+        columns[column].AppendCountedId(
+            items.dictionary.GetId(items.stop_items[column_offsets[column] + item]),
+            slots[user] * kPairRoleCount + role);
+        if (role == kValidationPair) columns[column].AppendUint32(std::bit_cast<uint32_t>(value));
       });
     }
   }
-  return pairs;
+  const uint64_t hash_key = GetHashKey(spec.seed, Side::kItems);
+  for (const auto [user, item] : expired_pairs) {
+    if (slots[user] == kNoSlot) continue;
+    const IdView id = items.dictionary.GetId(item);
+    columns[items.columns.GetPart(id, id.ComputeHash(hash_key))].AppendCountedId(
+        id, slots[user] * kPairRoleCount + kExpiredPair);
+  }
+  return columns;
 }
 
 void AssignSlots(const SampleCandidates& sample, SegmentData& segment) {
@@ -93,43 +102,43 @@ void SelectSample(SampleCandidates& candidates, const SampleSpec& spec) {
 }
 
 void SendSampledPairs(const SampleCandidates& sample, const SampleSpec& spec,
-                      const std::function<IdView(uint32_t stop)>& get_item_id, SegmentData& segment,
+                      const SampledItems& items,
+                      std::span<const std::vector<ExpiredPair>> expired_pairs, SegmentData& segment,
                       Executor& executor, const Outbox& outbox) {
   AssignSlots(sample, segment);
   const auto column_offsets = segment.routes.offsets.AsSpan<uint64_t>();
   RunParallelFor(executor, segment.stripes.size(), [&](size_t stripe) {
-    std::vector<ByteWriter> columns(segment.grid.size);
-    for (const StopPair pair : FindSampledPairs(segment.stripes[stripe], spec, column_offsets)) {
-      const auto column_end = std::ranges::upper_bound(column_offsets, pair.stop);
-      ByteWriter& column = columns[column_end - column_offsets.begin() - 1];
-      column.AppendCountedId(get_item_id(pair.stop), pair.slot_and_role);
-      if (pair.slot_and_role % 2 == 1) column.AppendUint32(std::bit_cast<uint32_t>(pair.value));
-    }
+    std::vector<ByteWriter> columns = WriteSampledPairs(segment.stripes[stripe], spec, items,
+                                                        expired_pairs[stripe], column_offsets);
     SendStripeStreams(segment.grid, columns, outbox);
   });
 }
 
-Buffer CollectSampledPairs(const Pieces& pieces, const StripeData& stripe, uint64_t seed) {
-  if (pieces.empty()) return {};
+void CollectSampledPairs(const Pieces& pieces, StripeData& stripe, uint64_t seed) {
+  if (pieces.empty()) return;
   const uint64_t hash_key = GetHashKey(seed, Side::kItems);
   const IdTable items = IndexIds(IdColumn::Decode(stripe.item_ids), hash_key);
   std::vector<SampledPair> pairs;
+  std::vector<SampledPair> expired_pairs;
   for (const Buffer& piece : pieces) {
     for (ByteReader reader(piece.AsText()); !reader.IsAtEnd();) {
       const auto [id, slot_and_role] = reader.ReadCountedId();
       const auto item = items.Find(id, id.ComputeHash(hash_key));
+      const auto slot = static_cast<uint32_t>(slot_and_role / kPairRoleCount);
+      const auto role = static_cast<uint32_t>(slot_and_role % kPairRoleCount);
+      if (role == kExpiredPair) {
+        if (item) expired_pairs.push_back({slot, *item, 0});
+        continue;
+      }
       RequireValid(item.has_value(), kIngestSubject, "sampled item");
-      const auto is_validation = static_cast<uint32_t>(slot_and_role % 2);
       const auto value =
-          static_cast<uint32_t>(is_validation ? reader.ReadInteger(sizeof(float)) : 0);
-      pairs.push_back({static_cast<uint32_t>(slot_and_role / 2), *item, is_validation,
-                       std::bit_cast<float>(value)});
+          static_cast<uint32_t>(role == kValidationPair ? reader.ReadInteger(sizeof(float)) : 0);
+      pairs.push_back({slot, *item, role, std::bit_cast<float>(value)});
     }
   }
-  std::ranges::sort(pairs, {}, [](const SampledPair& pair) {
-    return std::tuple(pair.slot, pair.item, pair.is_validation);
-  });
-  return Buffer::FromVector(std::move(pairs));
+  for (auto* list : {&pairs, &expired_pairs}) std::ranges::sort(*list, {}, &SampledPair::GetKey);
+  stripe.sampled_pairs = Buffer::FromVector(std::move(pairs));
+  stripe.expired_pairs = Buffer::FromVector(std::move(expired_pairs));
 }
 
 }  // namespace dsgd::shuffle

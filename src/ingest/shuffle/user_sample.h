@@ -24,6 +24,18 @@ struct SampleSpec {
   bool includes_training_pairs = true;
 };
 
+struct ExpiredPair {
+  uint32_t user;  // Index in the stripe.
+  uint32_t item;  // Dictionary index.
+};
+
+// What a segment needs to name and route the items of its pairs.
+struct SampledItems {
+  const SharedIdTable& dictionary;
+  const Array<uint32_t>& stop_items;  // The dictionary index of each rated stop.
+  const Partition& columns;
+};
+
 // Returns the stripe's users that have validation pairs and may be in the sample.
 SampleCandidates ListSampleCandidates(const StripeData& stripe, const SampleSpec& spec);
 
@@ -32,10 +44,11 @@ void SelectSample(SampleCandidates& candidates, const SampleSpec& spec);
 
 // Sets the sampled users of each stripe, and sends their pairs to the items' home columns.
 void SendSampledPairs(const SampleCandidates& sample, const SampleSpec& spec,
-                      const std::function<IdView(uint32_t stop)>& get_item_id, SegmentData& segment,
+                      const SampledItems& items,
+                      std::span<const std::vector<ExpiredPair>> expired_pairs, SegmentData& segment,
                       Executor& executor, const Outbox& outbox);
 
-// Returns StripeData::sampled_pairs from the pieces sent to one home column.
-Buffer CollectSampledPairs(const Pieces& pieces, const StripeData& stripe, uint64_t seed);
+// Sets stripe.sampled_pairs and stripe.expired_pairs from the pieces sent to one home column.
+void CollectSampledPairs(const Pieces& pieces, StripeData& stripe, uint64_t seed);
 
 }  // namespace dsgd::shuffle

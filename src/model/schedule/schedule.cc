@@ -116,6 +116,11 @@ void CheckValues(const TrainingOptions& options, const DatasetSummary& summary,
         "clipped to it: {} to {}; if they are real, pass --outliers keep",
         summary.clipped_value_count, summary.training_count, summary.farthest_clipped_value,
         summary.min_value, summary.max_value));
+  } else if (summary.clipped_validation_count > 0) {
+    schedule.add_warnings(fmt::format(
+        "{} held-out values are far outside the range of the training values, and were clipped to "
+        "it: {} to {}; if they are real, pass --outliers keep",
+        summary.clipped_validation_count, summary.min_value, summary.max_value));
   }
 }
 
@@ -188,8 +193,7 @@ void RecordMetrics(const TrainingOptions& options, const DatasetSummary& summary
   }
   if (statistics.has_ranking()) {
     *record.mutable_ranking() = ComputeRankingMetrics(statistics.ranking());
-    const std::vector<float> ndcgs = ComputeUserNdcgs(statistics.ranking());
-    schedule.mutable_user_ndcgs()->Assign(ndcgs.begin(), ndcgs.end());
+    schedule.set_ranked_user_count(statistics.ranking().relevant_counts_size());
   }
   if (statistics.has_popularity()) {
     *schedule.mutable_popularity() = ComputeRankingMetrics(statistics.popularity());
@@ -218,7 +222,6 @@ schema::Schedule StartRefit(const TrainingOptions& options, const DatasetSummary
   refit.set_best_epoch_before_refit(validated.best_epoch());
   refit.set_had_core_start_before_refit(validated.has_core_start());
   *refit.mutable_warnings() = validated.warnings();
-  *refit.mutable_user_ndcgs() = validated.user_ndcgs();  // For model/comparison.h.
   if (validated.has_popularity()) *refit.mutable_popularity() = validated.popularity();
   if (validated.has_warm_start()) {
     *refit.mutable_warm_start() = validated.warm_start();

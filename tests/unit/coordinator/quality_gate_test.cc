@@ -105,7 +105,8 @@ TEST(QualityGateTest, AVersionThatTrainedOnTheRowsCountsWithItsRecordedMetric) {
   gate.options.seed = 0;
   gate.previous->metadata.options.validation_fraction = 0;
   gate.previous->metadata.metrics.validation.clear();
-  ExpectWarning(CheckRegression(gate, kDataset, CompareNdcg(0.1, 0.4)), "not checked");
+  EXPECT_THAT(CheckRegression(gate, kDataset, CompareNdcg(0.1, 0.4)).error,
+              HasSubstr("cannot be compared fairly"));
 }
 
 TEST(QualityGateTest, RowsWithoutStructureCannotHideARegression) {
@@ -116,6 +117,21 @@ TEST(QualityGateTest, RowsWithoutStructureCannotHideARegression) {
   ExpectSilentPass(CheckRegression(gate, kDataset, CompareNdcg(0.05, 0.04), 0.025));
   gate.previous->metadata.metrics.popularity = {{"ndcg_at_10", 0.099}};
   ExpectSilentPass(CheckRegression(gate, kDataset, CompareNdcg(0.05, 0.04), 0.05));
+}
+
+TEST(QualityGateTest, TheFurtherDayOfARefittedVersionExplainsOnlyASmallRegression) {
+  QualityGate gate = CreatePlaysGate();
+  ModelMetadata& previous = gate.previous->metadata;
+  previous.options = gate.options = {.objective = Objective::kPlays, .refit = true};
+  previous.dataset.training_count = 700'000;
+  previous.dataset.last_row_time = 1;
+  DatasetSummary dataset = kDataset;
+  dataset.training_count = 600'000;
+  dataset.refit = {.training_count = 700'000};
+  dataset.first_validation_time = 2;
+  ExpectWarning(CheckRegression(gate, dataset, CompareNdcg(0.1, 0.106)), "had more pairs");
+  EXPECT_THAT(CheckRegression(gate, dataset, CompareNdcg(0.1, 0.11)).error,
+              HasSubstr("same validation rows"));
 }
 
 TEST(QualityGateTest, MissingPairsCannotHideARegression) {

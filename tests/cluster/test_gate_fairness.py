@@ -1,0 +1,107 @@
+"""`--max-regression` treats both models alike, and a changed input does not count as a gain."""
+
+import itertools
+
+import numpy as np
+import pandas as pd
+import pytest
+from support.local_cluster import run_dsgd_json
+from support.ratings import create_ratings
+
+GATE = ["--validation-fraction=0.2", "--max-regression=0.02"]
+MODEL_NUMBERS = itertools.count()
+
+
+@pytest.fixture
+def submit(shared_cluster, tmp_path):
+    """Returns a function that trains a data frame as the next version of this test's model."""
+    job = ["submit", tmp_path / "rows", "--rank=16", f"--model=m{next(MODEL_NUMBERS)}", "--wait"]
+
+    def run_job(rows, *options, expected_exit_code=0):
+        rows.to_parquet(tmp_path / "rows", index=False)
+        return shared_cluster.run_json(*job, *options, expected_exit_code=expected_exit_code)
+
+    return run_job
+
+
+def create_log(objective):
+    rows = create_ratings(objective, user_count=2000, item_count=500)[0]
+    days = np.random.default_rng(0).integers(6, size=len(rows))
+    return rows.assign(time=pd.Timestamp("2026-03-01") + pd.to_timedelta(days, "D"))
+
+
+def list_window_options(first_day):
+    bounds = {"since": first_day, "validation-after": first_day + 4, "until": first_day + 5}
+    return ["--time-column=time", *(f"--{name}=2026-03-0{day}" for name, day in bounds.items())]
+
+
+def rename_a_third(ids):
+    return ids + 10**6 * (ids % 3 == 0)
+
+
+@pytest.mark.parametrize(
+    ("objective", "column", "transform", "expected_error"),
+    [
+        ("plays", "item_id", lambda ids: (ids + 1) % 500, "changed their meaning"),
+        ("plays", "item_id", rename_a_third, "new item ids have replaced"),
+        ("plays", "user_id", rename_a_third, "new user ids have replaced"),
+        ("ratings", "user_id", lambda ids: (ids + 1) % 2000, "changed their meaning"),
+        ("ratings", "item_id", rename_a_third, "new item ids have replaced"),
+        ("ratings", "value", lambda values: 6 - values, "changed their meaning"),
+        ("ratings", "value", lambda values: 20 * values, "changed their meaning"),
+    ],
+)
+def test_a_changed_input_is_refused(submit, objective, column, transform, expected_error):
+    rows, options = create_log(objective), [*GATE, f"--objective={objective}"]
+    submit(rows, *options)
+    rows[column] = transform(rows[column])
+    assert expected_error in submit(rows, *options, expected_exit_code=1)["error"]
+
+
+@pytest.mark.parametrize("objective", ["plays", "ratings"])
+def test_many_new_users_are_no_changed_input(submit, objective):
+    rows, options = create_log(objective), [*GATE, f"--objective={objective}"]
+    submit(rows[rows.user_id < 800], *options)
+    assert submit(rows, *options)["version"] == 2
+
+
+def test_a_held_out_code_does_not_hide_a_regression(submit):
+    rows = create_log("ratings")
+    rows.loc[rows.time.idxmax(), "value"] = -999
+    submit(rows, *list_window_options(1))
+    options = [*list_window_options(2), "--max-regression=0.05"]
+    status = submit(rows, *options, "--regularization=100", expected_exit_code=1)
+    assert "worse than the current" in status["error"]
+    assert "1 held-out values" in submit(rows, *options)["warnings"][0]
+
+
+def test_rankings_leave_out_the_pairs_of_both_windows(shared_cluster, submit, tmp_path):
+    rows = create_log("plays")
+    rows = pd.concat([rows, rows[::7].assign(time=rows.time.max())])
+    submit(rows, "--objective=plays", *list_window_options(1), "--refit")
+    options = ["--objective=plays", *list_window_options(2)]
+    status = submit(rows, *options, "--max-regression=0.5")
+    split = ["--test", tmp_path / "rows", "--time-column=time", "--validation-after=2026-03-06"]
+    for version, field in ((1, "version_value"), (2, "value")):
+        model = tmp_path / "model"
+        shared_cluster.run("model", "export", f"{status['model']}@{version}", "--output", model)
+        expected = run_dsgd_json("evaluate", model, *split)["ndcg_at_10"]
+        assert status["comparison"][field] == pytest.approx(expected, rel=1e-4)
+    run_dsgd_json("train", tmp_path / "rows", "--rank=16", *options, "--output", tmp_path / "local")
+    assert (tmp_path / "local/model.json").read_text() == (model / "model.json").read_text()
+
+
+def test_deleted_days_make_the_recorded_metric_decide(submit):
+    rows = create_log("plays")
+    submit(rows, "--objective=plays", *list_window_options(1))
+    options = ["--objective=plays", *list_window_options(2), "--max-regression=0.1"]
+    (warning,) = submit(rows[rows.time >= "2026-03-02"], *options)["warnings"]
+    assert "days that the input no longer has" in warning
+
+
+def test_a_larger_fraction_does_not_hide_a_regression(submit):
+    rows = create_log("plays")
+    submit(rows, "--objective=plays", "--validation-fraction=0.03")
+    options = ["--objective=plays", "--validation-fraction=0.5", "--max-regression=0.02"]
+    status = submit(rows, *options, "--epochs=2", expected_exit_code=1)
+    assert "cannot be compared fairly" in status["error"]
