@@ -42,7 +42,8 @@ std::string DescribeJobProgress(const Json& status) {
   const double planned = GetNumber(status, "/epochs_planned");
   const double committed = GetNumber(status, "/epochs_committed");
   const double train_seconds =
-      status.value("retained_train_seconds", GetNumber(status, "/seconds/train"));
+      status.value("retained_train_seconds", GetNumber(status, "/seconds/train")) -
+      GetNumber(status, "/initialization_seconds");
   std::string line = state;
   const double planned_passes = GetNumber(status, "/initialization_passes_planned");
   const double committed_passes = GetNumber(status, "/initialization_passes_committed");

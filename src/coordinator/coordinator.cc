@@ -47,7 +47,11 @@ class Coordinator::State {
         resignations(context, network.GetLocalAddress(), snapshot),
         versions(loop, store, blobs, snapshot),
         transfers(loop, store, membership, blobs, versions, snapshot),
-        jobs(context, versions, transfers, snapshot, [this] { WakeWaiters(); }),
+        jobs(context, versions, transfers, snapshot,
+             [this] {
+               WakeWaiters();
+               datasets.NotifyAllWorkers();
+             }),
         datasets(store, membership, [this] { return ListDatasetIds(); }),
         guard(loop, store, membership, CatalogIdentity::Read(snapshot), [this] {
           return std::vector{jobs.GetLastSequence(), transfers.GetLastSequence(),
@@ -140,7 +144,8 @@ class Coordinator::State {
         .versions = Json::object(),
         .jobs = jobs.ListJobs(),
         .under_replicated_version_shard_count = blobs.CountUnderReplicatedVersionShards(),
-        .under_replicated_segment_count = CountUnderReplicatedSegments()};
+        .under_replicated_segment_count = CountUnderReplicatedSegments(),
+        .are_copies_counted = blobs.IsSettled()};
     for (const Json& model : overview.models) {
       const std::string name = model.at("name");
       overview.versions[name] = versions.ListKnownVersions(name, kMaxOverviewVersionCount);

@@ -96,6 +96,10 @@ LocalModel RunLocalTraining(const LocalTrainingSpec& spec, Executor& executor, J
   while (true) {
     status.progress = DescribeProgress(options, pass);
     status.seconds.train = ToSeconds(std::chrono::steady_clock::now() - ingest_end_time);
+    if (status.progress.initialization_passes_planned > 0 &&
+        status.progress.epochs_committed == 0) {
+      status.initialization_seconds = status.seconds.train;
+    }
     on_progress();
     if (pass.is_final) break;
     pass = CreateNextPass(options, summary, pass, engine.RunPass(pass));

@@ -60,6 +60,9 @@ void to_json(Json& json, const JobStatus& status) {
                {"seconds", status.seconds},
                {"training_bytes_sent", status.training_bytes_sent}});
   if (!status.waiting_reason.empty()) json["waiting_reason"] = status.waiting_reason;
+  if (status.state == JobState::kTraining && status.initialization_seconds > 0) {
+    json["initialization_seconds"] = status.initialization_seconds;
+  }
   if (status.dataset) json["dataset"] = *status.dataset;
   if (status.comparison) json["comparison"] = *status.comparison;
   if (status.output) json["output"] = *status.output;

@@ -82,6 +82,7 @@ struct JobStatus {
   std::optional<DatasetSummary> dataset;  // Set by ingest.
   TrainingProgress progress;
   PhaseSeconds seconds;
+  double initialization_seconds = 0;  // The part of the training time before the first epoch.
   uint64_t max_sub_epochs_repeated = 0;
   uint64_t training_bytes_sent = 0;
 

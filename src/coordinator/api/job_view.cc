@@ -57,6 +57,7 @@ void from_json(const Json& json, JobView& job) {
                      seconds.at("total")},
          .retained_train_seconds =
              json.value("retained_train_seconds", seconds.at("train").get<double>()),
+         .initialization_seconds = json.value("initialization_seconds", 0.0),
          .max_sub_epochs_repeated = json.at("max_sub_epochs_repeated"),
          .training_bytes_sent = json.at("training_bytes_sent"),
          .attempt_number = json.value("attempt", 0U),

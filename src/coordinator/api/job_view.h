@@ -30,6 +30,9 @@ std::optional<PublicationView> ReadPublication(const Json& owner);
 
 struct JobView {
   bool HasEnded() const { return state == JobState::kCommitted || state == JobState::kFailed; }
+  int64_t GetEndTimeMs() const {
+    return submitted_at_ms + static_cast<int64_t>(seconds.total * 1000);
+  }
   // A final status keeps is_slow as a record, but the worker no longer delays anything.
   bool IsStraggler(const WorkerProgress& worker) const { return worker.is_slow && !HasEnded(); }
   // Returns the time for which the job has run, without its time in the queue.
@@ -47,6 +50,7 @@ struct JobView {
   TrainingProgress progress;
   PhaseSeconds seconds;
   double retained_train_seconds = 0;
+  double initialization_seconds = 0;
   uint64_t max_sub_epochs_repeated = 0;
   uint64_t training_bytes_sent = 0;
   uint32_t attempt_number = 0;

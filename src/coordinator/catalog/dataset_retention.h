@@ -22,7 +22,7 @@ class DatasetRetention {
   DatasetRetention(MetaStore& store, MembershipView& membership, DatasetLister list_dataset_ids);
   ~DatasetRetention();
 
-  // Call it after versions were deleted.
+  // Call it after versions were deleted, or a job has ended.
   void NotifyAllWorkers();
 
  private:

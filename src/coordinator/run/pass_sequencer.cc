@@ -143,6 +143,8 @@ RunState CommitPass(RunState state, const TrainingOptions& options, const PassSp
   state.set_next_pass(next.index);
   state.set_epochs_committed(std::max(state.epochs_committed(), finished.trained_epoch));
   SetProgress(state, options, next);
+  if (finished.initialization_pass > 0)
+    state.set_initialization_ms(GetRetainedTrainingMs(state, unix_ms));
   if (next.is_final) SwitchTimer(state, RunState::COMMIT, unix_ms);
   return state;
 }

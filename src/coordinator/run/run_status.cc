@@ -89,6 +89,7 @@ JobStatus DescribeRun(const RunState& state, const WorkerView& workers,
   status.max_sub_epochs_repeated = counters.GetMaxRepeatedSubEpochs(state);
   status.training_bytes_sent = counters.GetBytesSent(state);
   status.seconds = GetPhaseSeconds(state, unix_ms);
+  status.initialization_seconds = static_cast<double>(state.initialization_ms()) / 1e3;
   const auto& segments = state.placement().segments();
   status.attempt = {
       .number = state.attempt(),

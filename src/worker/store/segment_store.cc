@@ -131,7 +131,7 @@ void SegmentStore::LoadSegment(const std::string& dataset_id, uint32_t segment,
 void SegmentStore::RetainDatasets(std::set<std::string> dataset_ids) {
   DropEntries(
       [&](const Entry& entry) { return !dataset_ids.contains(entry.manifest.dataset().id()); });
-  if (!is_scanned_) early_retained_ids_ = std::move(dataset_ids);
+  if (has_unknown_files_) early_retained_ids_ = std::move(dataset_ids);
   Advance();
 }
 
@@ -164,8 +164,10 @@ void SegmentStore::ScanFiles() {
   const auto manifests = std::make_shared<std::vector<SegmentManifest>>();
   RunDiskTask([&cache = disk_.GetCache(), release = options_.release,
                manifests] { *manifests = ScanSegmentFiles(cache, release); },
-              [this, manifests](bool /*has_succeeded*/) {
+              [this, manifests](bool has_succeeded) {
                 is_scanned_ = true;
+                has_unknown_files_ = !has_succeeded;
+                if (!has_succeeded) return;
                 for (const SegmentManifest& manifest : *manifests) {
                   entries_[GetSegmentName(manifest.dataset().id(), manifest.segment().segment())] =
                       std::make_shared<Entry>(Entry{.manifest = manifest,
@@ -181,6 +183,8 @@ void SegmentStore::ScanFiles() {
 // Other users of the device, such as etcd, cannot evict the cache themselves.
 void SegmentStore::RunTick() {
   loop_.PostAfter(kTickInterval, scope_.Bind([this] { RunTick(); }));
+  if (!is_busy_ && has_unknown_files_) return ScanFiles();
+  if (std::exchange(has_removal_failed_, false)) Advance();
   if (is_busy_ || entries_.empty()) return;
   MeasureFreeSpace([this](uint64_t free_bytes) {
     if (free_bytes < CountAdmittedBytes() / 4) DropOldestDataset("");
@@ -188,14 +192,19 @@ void SegmentStore::RunTick() {
 }
 
 void SegmentStore::Advance() {
-  if (is_busy_) return;
+  // A later scan or removal could delete new files, so none is written until that has succeeded.
+  if (is_busy_ || has_unknown_files_ || has_removal_failed_) return;
   if (!pending_removals_.empty()) {
+    const std::set<std::string> names = std::exchange(pending_removals_, {});
     return RunDiskTask(
-        [&cache = disk_.GetCache(), names = std::exchange(pending_removals_, {})] {
+        [&cache = disk_.GetCache(), names] {
           for (const std::string& name : names) RemoveSegmentFiles(cache, name);
           cache.SyncDirectory();
         },
-        [](bool /*has_succeeded*/) {});
+        [this, names](bool has_succeeded) {
+          has_removal_failed_ = !has_succeeded;
+          if (!has_succeeded) pending_removals_.insert(names.begin(), names.end());
+        });
   }
   // An unfinished segment goes first, and then one that this worker owns.
   const auto next = std::ranges::max_element(entries_, {}, [](const auto& item) {

@@ -98,6 +98,9 @@ class SegmentStore {
   uint64_t eviction_count_;
   uint64_t loading_bytes_ = 0;
   bool is_scanned_ = false;
+  // RunTick repeats a failed scan or removal.
+  bool has_unknown_files_ = true;
+  bool has_removal_failed_ = false;
   std::weak_ptr<void> write_pause_;
   bool is_busy_ = false;  // One task at a time changes files.
   CallbackScope scope_;

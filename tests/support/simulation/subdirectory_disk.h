@@ -9,7 +9,7 @@
 
 namespace dsgd {
 
-class SubdirectoryDisk final : public Disk {
+class SubdirectoryDisk : public Disk {
  public:
   // `prefix` is empty for the top directory, and otherwise ends with a slash.
   SubdirectoryDisk(SimulatedDisk& disk, std::string prefix)

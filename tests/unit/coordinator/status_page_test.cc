@@ -119,6 +119,48 @@ TEST(StatusPageTest, AFailedJobOrPublicationIsAnAlertOfItsModel) {
   EXPECT_THAT(FormatMetrics(overview), HasSubstr(R"(dsgd_model_last_job_failed{model="m"} 1)"));
 }
 
+TEST(StatusPageTest, TheLastJobIsTheOneThatEndedLast) {
+  JobStatus committed = MakeJob(JobState::kCommitted);
+  JobStatus cancelled = MakeJob(JobState::kFailed);
+  cancelled.job_id = "job-000003";
+  cancelled.submission->submitted_at_ms += 1000;
+  cancelled.seconds = {.total = 1};
+  ClusterOverview overview = MakeOverview(committed);
+  overview.jobs.push_back(cancelled);
+  EXPECT_THAT(FormatMetrics(overview), HasSubstr(R"(dsgd_model_last_job_failed{model="m"} 0)"));
+}
+
+TEST(StatusPageTest, AFailedFirstJobIsAnAlert) {
+  EXPECT_THAT(RenderPage(MakeOverview(MakeJob(JobState::kFailed))), HasSubstr("The last job of"));
+}
+
+TEST(StatusPageTest, CaptionsByVersionDescribeOnlyTheNewestVersion) {
+  JobStatus deleted = MakeJob(JobState::kCommitted);
+  deleted.version = 2;
+  deleted.progress.validation = {{"rmse", 0.75}};
+  ClusterOverview overview = MakeOverview(deleted);
+  overview.models = Json::parse(
+      R"([{"name": "m", "version": 1, "committed_at_ms": 0, "validation": {"rmse": 0.25}}])");
+  overview.versions["m"] = overview.models;
+  EXPECT_THAT(RenderPage(overview), HasSubstr("<figcaption>rmse: 0.25<"));
+  EXPECT_THAT(RenderPage(overview), HasSubstr("<figcaption>run time in seconds<"));
+}
+
+TEST(StatusPageTest, ANewLeaderSaysWhatItDoesNotKnowYet) {
+  ClusterOverview overview = MakeOverview();
+  overview.cluster["nodes"][0]["state"] = "live";
+  overview.are_copies_counted = false;
+  EXPECT_THAT(RenderPage(overview), HasSubstr(R"(id="health" class="warning")"));
+  overview.cluster["is_settled"] = false;
+  EXPECT_THAT(RenderPage(overview), HasSubstr("<dt>Expected finish</dt><dd>not known yet"));
+}
+
+TEST(StatusPageTest, TheFinishTimeDoesNotCountTheInitializationAsAnEpoch) {
+  JobStatus job = MakeJob(JobState::kTraining);
+  job.initialization_seconds = 8;
+  EXPECT_THAT(RenderPage(MakeOverview(job)), HasSubstr("</time>, in 2.00s"));
+}
+
 TEST(StatusPageTest, ExpectsThePreviousDurationDuringIngest) {
   JobStatus job = MakeJob(JobState::kIngesting);
   job.seconds = {.ingest = 4, .total = 4};

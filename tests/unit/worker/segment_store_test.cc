@@ -26,6 +26,17 @@ SegmentData CreateSegment(uint32_t segment) {
   return data;
 }
 
+struct FailingDisk : SubdirectoryDisk {
+  using SubdirectoryDisk::SubdirectoryDisk;
+
+  std::vector<FileEntry> ListFiles() override {
+    if (is_failing) throw Error(ErrorCode::kIo, "cannot list");
+    return SubdirectoryDisk::ListFiles();
+  }
+
+  bool is_failing = false;
+};
+
 class SegmentStoreTest : public testing::Test {
  protected:
   struct Process {
@@ -75,11 +86,25 @@ class SegmentStoreTest : public testing::Test {
   Simulator simulator{1};
   SimulatedDisk disk{simulator};
   SubdirectoryDisk blob_files{disk, ""};
-  SubdirectoryDisk segment_files{disk, "segments/"};
+  FailingDisk segment_files{disk, "segments/"};
   CacheEvictingDisk blob_disk{blob_files, segment_files};
   SegmentStoreOptions options{UINT64_MAX, "release"};
   std::unique_ptr<Process> process;
 };
+
+TEST_F(SegmentStoreTest, ADeletionIsCompletedOnceTheDiskWorksAgain) {
+  for (const bool should_restart : {false, true}) {
+    StoreSegment("a");
+    segment_files.is_failing = true;
+    if (should_restart) RestartAfterPowerCut();
+    process->store.RetainDatasets({});
+    simulator.RunFor(5s);
+    segment_files.is_failing = false;
+    EXPECT_FALSE(segment_files.ListFiles().empty());
+    simulator.RunFor(5s);
+    EXPECT_TRUE(segment_files.ListFiles().empty()) << "should_restart: " << should_restart;
+  }
+}
 
 TEST_F(SegmentStoreTest, APowerCutKeepsADurableSegmentAndLeavesNothingOfAnother) {
   int durable_count = 0;

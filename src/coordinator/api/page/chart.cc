@@ -18,8 +18,10 @@ constexpr double kHeight = 100;
 
 std::string RenderChart(const std::string& name, const std::vector<ChartPoint>& points,
                         std::string_view axis_name, std::optional<uint64_t> caption_position) {
-  const auto caption =
-      std::ranges::find(points.begin(), points.end() - 1, caption_position, &ChartPoint::position);
+  const auto caption = std::ranges::find(points, caption_position.value_or(points.back().position),
+                                         &ChartPoint::position);
+  const std::string caption_value =
+      caption != points.end() ? fmt::format(": {:.5g}", caption->value) : "";
   const auto [low, high] = std::ranges::minmax(points | std::views::transform(&ChartPoint::value));
   const uint64_t first = points.front().position;
   const uint64_t last = points.back().position;
@@ -42,12 +44,12 @@ std::string RenderChart(const std::string& name, const std::vector<ChartPoint>& 
                                        ? render_value_label(high, 14) + render_value_label(low, 114)
                                        : render_value_label(high, 64);
   return fmt::format(
-      R"(<figure><figcaption>{name}: {value:.5g}</figcaption>)"
+      R"(<figure><figcaption>{name}{value}</figcaption>)"
       R"(<svg width="340" height="135" viewBox="0 0 340 135" role="img" aria-label="{name} by {axis}">)"
       R"(<path d="M64 5V116H335"/><polyline points="{coordinates}"/>{markers}{value_labels})"
       R"(<text x="66" y="131">{axis} {first}</text>)"
       R"(<text x="335" y="131" text-anchor="end">{last}</text></svg></figure>)",
-      fmt::arg("name", EscapeHtml(name)), fmt::arg("value", caption->value),
+      fmt::arg("name", EscapeHtml(name)), fmt::arg("value", caption_value),
       fmt::arg("axis", axis_name), fmt::arg("coordinates", coordinates),
       fmt::arg("markers", markers), fmt::arg("value_labels", value_labels),
       fmt::arg("first", first), fmt::arg("last", last > first ? std::to_string(last) : ""));

@@ -20,7 +20,7 @@ struct ChartPoint {
 using ChartSeries = std::map<std::string, std::vector<ChartPoint>>;
 
 // Returns one chart per series. `axis_name` says what a position is. A caption shows the value at
-// `caption_position`, or else the last one.
+// `caption_position` if the series has one there. The default is its last position.
 std::string RenderCharts(const ChartSeries& series, std::string_view axis_name,
                          std::optional<uint64_t> caption_position = {});
 

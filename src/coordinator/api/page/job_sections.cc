@@ -51,7 +51,8 @@ std::optional<double> EstimateRemainingSeconds(const JobView& job,
   }
   if (job.state == JobState::kTraining && job.progress.epochs_committed > 0) {
     const double remaining_ratio = job.progress.epochs_planned / CountTrainedEpochs(job) - 1;
-    return job.retained_train_seconds * remaining_ratio + commit_seconds;
+    return (job.retained_train_seconds - job.initialization_seconds) * remaining_ratio +
+           commit_seconds;
   }
   if (!has_previous || previous->GetRunSeconds() < job.GetRunSeconds()) return std::nullopt;
   return previous->GetRunSeconds() - job.GetRunSeconds();
@@ -133,7 +134,7 @@ std::string RenderEpochCharts(const JobView& job) {
     add_point("training loss", entry.training_loss);
     for (const auto& [name, value] : entry.validation) add_point("validation " + name, value);
   }
-  return RenderCharts(series, "epoch", best_epoch);
+  return RenderCharts(series, "epoch", job.progress.best_epoch);
 }
 
 std::string RenderJobResult(const JobView& job) {

@@ -34,8 +34,7 @@ VersionHistory CollectVersions(const ClusterOverview& overview, const std::vecto
   VersionHistory history;
   for (const JobView& job : jobs) {
     if (job.model != model || job.state != JobState::kCommitted) continue;
-    const auto total_ms = static_cast<int64_t>(job.seconds.total * 1000);
-    history[job.version.value()] = {.committed_at_ms = job.submitted_at_ms + total_ms,
+    history[job.version.value()] = {.committed_at_ms = job.GetEndTimeMs(),
                                     .job_id = job.job_id,
                                     .validation = job.progress.validation,
                                     .run_seconds = job.GetRunSeconds()};
@@ -65,14 +64,16 @@ VersionHistory CollectVersions(const ClusterOverview& overview, const std::vecto
 std::string RenderVersionCharts(const VersionHistory& history) {
   ChartSeries series;
   bool has_rollback = false;
+  uint64_t newest_number = 0;
   for (const auto& [number, record] : history) {
+    if (!record.is_deleted) newest_number = number;
     for (const auto& [name, value] : record.validation.items()) {
       series[name].push_back({number, value, record.rollback_text});
       has_rollback |= !record.rollback_text.empty();
     }
     if (record.run_seconds) series["run time in seconds"].push_back({number, *record.run_seconds});
   }
-  return RenderCharts(series, "version") +
+  return RenderCharts(series, "version", newest_number) +
          (has_rollback ? RenderParagraph("note", "A ring marks a rollback.") : "");
 }
 
@@ -91,12 +92,17 @@ std::vector<std::string> RenderVersionCells(uint64_t number, const VersionRecord
           RenderMetrics(record.validation)};
 }
 
+bool IsDeletedModel(const ClusterOverview& overview, const std::vector<JobView>& jobs,
+                    const std::string& model) {
+  return !overview.versions.contains(model) && !CollectVersions(overview, jobs, model).empty();
+}
+
 }  // namespace
 
 std::string RenderModelAlerts(const ClusterOverview& overview, const std::vector<JobView>& jobs) {
   std::string html;
   for (const auto& [model, job] : FindLastEndedJobs(jobs)) {
-    if (job->state != JobState::kFailed || !overview.versions.contains(model)) continue;
+    if (job->state != JobState::kFailed || IsDeletedModel(overview, jobs, model)) continue;
     html += RenderParagraph(
         "alert",
         fmt::format("The last job of model {}, {}, failed: {}", RenderQueryLink("model", model),

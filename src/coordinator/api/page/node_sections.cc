@@ -64,7 +64,8 @@ ClusterHealth RenderHealth(const ClusterOverview& overview, const std::vector<Jo
   const std::string missing_copies = DescribeMissingCopies(overview, jobs);
   const bool is_alarm = links_by_state.contains("dead") || links_by_state.contains("faulty") ||
                         !missing_copies.empty();
-  const char* css_class = is_alarm ? "alert" : links_by_state.empty() ? "healthy" : "warning";
+  if (!overview.are_copies_counted) text += "A new leader has not counted the copies yet. ";
+  const char* css_class = is_alarm ? "alert" : text.empty() ? "healthy" : "warning";
   std::string html = fmt::format(R"(<p id="health" class="{}">{}{}.{}</p>)", css_class, text,
                                  summary, missing_copies);
   for (const Json& warning : overview.cluster.at("warnings")) {

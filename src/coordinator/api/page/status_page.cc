@@ -44,6 +44,9 @@ std::string RenderStatusPage(const ClusterOverview& overview, const PageRequest&
   if (request.model.empty()) {
     std::optional<JobView> job;
     if (!overview.job.is_null()) job = overview.job.get<JobView>();
+    if (job && !job->HasEnded() && !overview.cluster.value("is_settled", true)) {
+      job->waiting_reason = job->waiting_reason.value_or("a new leader is waiting for the workers");
+    }
     if (job) body += RenderJob(*job, jobs);
     body += RenderModels(overview, jobs) + job_table;
     if (job) body += RenderWorkers(*job);
