@@ -66,21 +66,34 @@ std::string NormalizeNumber(std::string text) {
   return text;
 }
 
-void NormalizeNumericOptions(CLI::App& command) {
+// An empty value usually comes from an unset shell variable, and CLI11 would take the default.
+std::string CheckIsNotEmpty(const std::string& text) {
+  return text.empty() ? "the value is empty" : "";
+}
+
+void AddValueChecks(CLI::App& command) {
   for (CLI::Option* option : command.get_options()) {
     const std::string type = option->get_type_name();
     if (type.starts_with("INT") || type.starts_with("UINT") || type.starts_with("FLOAT")) {
       option->transform(NormalizeNumber);
+    } else if (option->get_expected_min() > 0 && !option->check_lname("etcd-binary")) {
+      option->check(CheckIsNotEmpty);
     }
   }
-  for (CLI::App* child : command.get_subcommands({})) NormalizeNumericOptions(*child);
+  for (CLI::App* child : command.get_subcommands({})) AddValueChecks(*child);
 }
 
 int ParseAndRun(CLI::App& app, int argc, char** argv) {
   try {
     std::vector<std::string> reversed_arguments;
     for (int index = argc - 1; index > 0; --index) {
-      reversed_arguments.push_back(EscapeBrackets(argv[index]));
+      std::string_view argument = argv[index];
+      // CLI11 would read the value of "--name=" from the next argument.
+      if (argument.starts_with("--") && argument.find('=') == argument.size() - 1) {
+        reversed_arguments.emplace_back();
+        argument.remove_suffix(1);
+      }
+      reversed_arguments.push_back(EscapeBrackets(argument));
     }
     app.parse(std::move(reversed_arguments));
     return 0;
@@ -130,7 +143,7 @@ CLI::App& AddCommandGroup(CLI::App& parent, const std::string& name,
 }
 
 int RunCommandLine(CLI::App& app, int argc, char** argv) {
-  NormalizeNumericOptions(app);
+  AddValueChecks(app);
   const int exit_code = ParseAndRun(app, argc, argv);
   if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return exit_code;
   fmt::print(stderr,

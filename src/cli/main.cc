@@ -1,10 +1,19 @@
 #include <CLI/CLI.hpp>
+#include <cstdio>
+#include <cstdlib>
 
 #include "cli/commands.h"
 #include "io/arrow_library.h"
 #include "net/tls_environment.h"
 
 int main(int argc, char** argv) {
+#ifdef __x86_64__
+  // Arrow is compiled for it.
+  if (!__builtin_cpu_supports("sse4.2")) {
+    std::fputs("error: dsgd needs a processor with SSE4.2, which this one lacks\n", stderr);
+    return EXIT_FAILURE;
+  }
+#endif
   dsgd::SetTlsEnvironmentDefaults();
   const dsgd::S3ShutdownGuard s3_shutdown_guard;
   CLI::App app("Distributed matrix factorization by stratified SGD", "dsgd");

@@ -41,12 +41,16 @@ void RegisterHealthRoutes(HttpServer& server, EventLoop& loop, const Coordinator
 Json ProbeHealth(const NodeConfig& config, bool requires_readiness) {
   const ClusterConfig cluster{config.meta_http_addresses, config.GetTlsFiles().Read().ca_pem,
                               config.token};
-  const HttpResponse response =
-      HttpClient(cluster.MakeClientOptions())
-          .Send({.url = "https://" + config.http_address + GetHealthPath(requires_readiness),
-                 .timeout = kProbeTimeout});
-  response.ThrowIfFailed();
-  return response.ParseJson();
+  try {
+    const HttpResponse response =
+        HttpClient(cluster.MakeClientOptions())
+            .Send({.url = "https://" + config.http_address + GetHealthPath(requires_readiness),
+                   .timeout = kProbeTimeout});
+    response.ThrowIfFailed();
+    return response.ParseJson();
+  } catch (const Error& error) {
+    throw Error(ErrorCode::kUnavailable, "{}", error.what());
+  }
 }
 
 }  // namespace dsgd

@@ -86,6 +86,15 @@ def test_a_node_stops_when_its_certificate_expires(tmp_path):
         assert "certificate of worker-0 expired" in cluster.read_log("worker-0")
 
 
+def test_a_probe_that_cannot_verify_the_node_exits_with_code_3(start_cluster, tmp_path):
+    cluster = start_cluster(1, "--meta-nodes", 1)
+    other = LocalCluster(tmp_path / "other", 1)
+    other.configure()
+    config_path = cluster.get_config_path("worker-0")
+    shutil.copy(other.directory / "authority/ca.pem", config_path.parent)
+    run_dsgd("health", "--config", config_path, expected_exit_code=3)
+
+
 def test_replacing_the_credentials_keeps_every_node_with_its_data(tmp_path):
     with LocalCluster(tmp_path / "cluster", 4, "--meta-nodes", 1) as cluster:
         digest = cluster.run_json(*SMALL_JOB)["digest"]

@@ -1,6 +1,7 @@
 """How every command reads numbers, and what its exit code says about its output."""
 
 import json
+import shutil
 import subprocess
 
 import pytest
@@ -69,3 +70,19 @@ def test_a_command_fails_if_its_output_is_lost(cluster, arguments):
             text=True,
         )
     assert (result.returncode, "cannot write to stdout" in result.stderr) == (1, True)
+
+
+@pytest.mark.parametrize("name", ["--since", "--half-life", "--item-column", "--warm-start"])
+def test_an_empty_value_is_not_taken_for_the_default(tmp_path, name):
+    for option in ([name, ""], [f"{name}="]):
+        arguments = ("train", SMALL_INPUT, *option, "--refit", "--output", tmp_path / "model")
+        error = run_dsgd(*arguments, expected_exit_code=2).stderr
+        assert f"{name}: the value is empty" in error
+
+
+@pytest.mark.skipif(not shutil.which("qemu-x86_64"), reason="needs qemu-x86_64")
+def test_an_unsupported_processor_is_named(tmp_path):
+    command = [DSGD_BINARY, "train", SMALL_INPUT, "--threads", 1, "--output", tmp_path / "model"]
+    result = run_dsgd("-cpu", "qemu64", *command, binary="qemu-x86_64", expected_exit_code=1)
+    assert "SSE4.2" in result.stderr
+    run_dsgd("-cpu", "Nehalem", *command, binary="qemu-x86_64")
