@@ -48,12 +48,13 @@ S3ShutdownGuard::~S3ShutdownGuard() {
   if (const ArrowLibrary* library = loaded_library) library->finalize_s3();
 }
 
-std::string FindModelDirectory(const std::string& location) {
-  return GetArrowLibrary().find_model_directory(location);
+std::string FindModelDirectory(const std::string& location, const std::vector<std::string>& roots) {
+  return GetArrowLibrary().find_model_directory(location, roots);
 }
 
-std::unique_ptr<FactorSource> OpenModelDirectory(const std::string& location) {
-  return GetArrowLibrary().open_model_directory(location);
+std::unique_ptr<FactorSource> OpenModelDirectory(const std::string& location,
+                                                 const std::vector<std::string>& roots) {
+  return GetArrowLibrary().open_model_directory(location, roots);
 }
 
 std::unique_ptr<ModelOutput> ModelOutput::Open(const std::string& location,

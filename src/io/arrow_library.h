@@ -56,8 +56,9 @@ uint64_t WriteSyntheticShard(const SyntheticSpec& spec, const SyntheticOutput& o
                              Executor& executor);
 
 // See io/factor_source.h, ModelOutput::Open and, for a resolved location, SharedOutput::Open.
-std::string FindModelDirectory(const std::string& location);
-std::unique_ptr<FactorSource> OpenModelDirectory(const std::string& location);
+std::string FindModelDirectory(const std::string& location, const std::vector<std::string>& roots);
+std::unique_ptr<FactorSource> OpenModelDirectory(const std::string& location,
+                                                 const std::vector<std::string>& roots);
 std::unique_ptr<ModelOutput> OpenModelOutput(const std::string& location,
                                              const ExportIdentity& identity);
 std::unique_ptr<SharedOutput> OpenSharedOutput(Publication publication);

@@ -96,10 +96,13 @@ class FactorSource {
 
 // Returns the directory that latest.json names, if `location` is the root of a versioned
 // publication, and otherwise `location`. Throws kCorruption if that directory has another digest.
-std::string FindModelDirectory(const std::string& location);
+std::string FindModelDirectory(const std::string& location,
+                               const std::vector<std::string>& roots = {});
 
 // Opens the result of FindModelDirectory, local or on S3. Throws kNotFound if it has no model.json.
-std::unique_ptr<FactorSource> OpenModelDirectory(const std::string& location);
+// Both functions open only files under `roots`; see ResolveLocation.
+std::unique_ptr<FactorSource> OpenModelDirectory(const std::string& location,
+                                                 const std::vector<std::string>& roots = {});
 
 // The result borrows the strings of `texts`.
 template <typename Texts>

@@ -164,9 +164,12 @@ std::vector<std::string> EtcdMemberProcess::GetCommonArguments() const {
       "--logger=zap",
       "--log-level=error",  // At "warn", etcd logs a line for every gateway request.
   };
+  std::filesystem::path ca_path = config_.tls.ca_path;
+  if (exists(ca_path.parent_path() / kMetaAuthorityFileName))
+    ca_path.replace_filename(kMetaAuthorityFileName);
   for (const std::string prefix : {"--", "--peer-"}) {
     arguments.push_back(prefix + "client-cert-auth");
-    arguments.push_back(prefix + "trusted-ca-file=" + config_.tls.ca_path);
+    arguments.push_back(prefix + "trusted-ca-file=" + ca_path.string());
     arguments.push_back(prefix + "cert-file=" + config_.tls.certificate_path);
     arguments.push_back(prefix + "key-file=" + config_.tls.private_key_path);
   }

@@ -42,7 +42,8 @@ std::string FormatAlternativeNames(const std::vector<std::string>& hosts) {
     in6_addr address;
     const bool is_ip = inet_pton(AF_INET, host.c_str(), &address) == 1 ||
                        inet_pton(AF_INET6, host.c_str(), &address) == 1;
-    names.push_back((is_ip ? "IP:" : "DNS:") + host);
+    // etcd cannot compare a name that has a final dot with a name constraint.
+    names.push_back((is_ip ? "IP:" : "DNS:") + host.substr(0, host.find_last_not_of('.') + 1));
   }
   return fmt::to_string(fmt::join(names, ","));
 }
@@ -71,6 +72,16 @@ int64_t ReadExpirySeconds(const std::string& certificate_pem) {
   return timegm(&fields);
 }
 
+void AddCertificateExtension(X509* certificate, X509* issuer, int identifier,
+                             const std::string& value) {
+  X509V3_CTX context{};
+  X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);
+  const OpenSslPointer<X509_EXTENSION> extension(
+      X509V3_EXT_conf_nid(nullptr, &context, identifier, value.c_str()));
+  CheckOpenSsl(extension && X509_add_ext(certificate, extension.get(), -1) == 1,
+               "add the certificate extension " + value);
+}
+
 // Builds one certificate with a new P-256 key. A null `issuer` makes it self-signed.
 class CertificateBuilder {
  public:
@@ -92,12 +103,7 @@ class CertificateBuilder {
   }
 
   void AddExtension(int identifier, const std::string& value) {
-    X509V3_CTX context{};
-    X509V3_set_ctx(&context, issuer_, certificate_.get(), nullptr, nullptr, 0);
-    const OpenSslPointer<X509_EXTENSION> extension(
-        X509V3_EXT_conf_nid(nullptr, &context, identifier, value.c_str()));
-    CheckOpenSsl(extension && X509_add_ext(certificate_.get(), extension.get(), -1) == 1,
-                 "add the certificate extension " + value);
+    AddCertificateExtension(certificate_.get(), issuer_, identifier, value);
   }
 
   // A null `issuer_key` selects the certificate's own key.
@@ -139,6 +145,13 @@ CertifiedKey GenerateCertificateAuthority() {
   builder.AddExtension(NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
   builder.AddExtension(NID_key_usage, "critical,keyCertSign,cRLSign");
   return builder.Sign(nullptr);
+}
+
+std::string ExcludeWorkers(const CertifiedKey& authority) {
+  const OpenSslPointer<X509> certificate = ParseCertificate(authority.certificate_pem);
+  AddCertificateExtension(certificate.get(), certificate.get(), NID_name_constraints,
+                          fmt::format("critical,excluded;DNS:{}", kWorkerRoleHost));
+  return SignCertificate(certificate.get(), ParsePrivateKey(authority.private_key_pem).get());
 }
 
 CertifiedKey IssueCertificate(const CertifiedKey& authority, const std::string& common_name,

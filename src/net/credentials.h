@@ -7,6 +7,12 @@
 
 namespace dsgd {
 
+// A name in workers' certificates that denies them the meta role. Those from before release 0.5.0
+// lack it.
+inline constexpr const char* kWorkerRoleHost = "worker.dsgd.invalid";
+// In a meta node's directory: the result of ExcludeWorkers.
+inline constexpr const char* kMetaAuthorityFileName = "meta-ca.pem";
+
 // An X.509 certificate and its private key, both in PEM format.
 struct CertifiedKey {
   std::string certificate_pem;
@@ -35,6 +41,10 @@ struct TlsFiles {
 
 // Returns a new self-signed authority.
 CertifiedKey GenerateCertificateAuthority();
+
+// Returns another certificate of the authority's key, whose name constraint excludes
+// kWorkerRoleHost.
+std::string ExcludeWorkers(const CertifiedKey& authority);
 
 // Returns a certificate for both server and client authentication, valid for each DNS name or IP
 // address in `hosts`. It also serves etcd's client and peer TLS.

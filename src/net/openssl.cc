@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 #include <openssl/pem.h>
+#include <openssl/x509v3.h>
 
 #include "base/error.h"
 
@@ -35,6 +36,10 @@ OpenSslPointer<EVP_PKEY> ParsePrivateKey(const std::string& pem) {
       PEM_read_bio_PrivateKey(OpenText(pem).get(), nullptr, nullptr, nullptr));
   CheckOpenSsl(result != nullptr, "parse a PEM private key");
   return result;
+}
+
+bool HasHostName(X509* certificate, const char* host) {
+  return X509_check_host(certificate, host, 0, X509_CHECK_FLAG_NEVER_CHECK_SUBJECT, nullptr) == 1;
 }
 
 }  // namespace dsgd

@@ -30,4 +30,6 @@ void CheckOpenSsl(bool is_successful, std::string_view operation);
 OpenSslPointer<X509> ParseCertificate(const std::string& pem);
 OpenSslPointer<EVP_PKEY> ParsePrivateKey(const std::string& pem);
 
+bool HasHostName(X509* certificate, const char* host);
+
 }  // namespace dsgd

@@ -22,6 +22,8 @@ struct TcpNetworkOptions {
   // read loopback traffic, and it costs CPU (journal/transport.md). Turn it on if a loopback
   // address is a tunnel to another host, or to measure the cost of TLS on one machine.
   bool encrypt_loopback = false;
+  // A worker's certificate cannot send from these addresses, or on Channel::kSupervisor.
+  std::vector<Address> meta_addresses;
   // A stream without outstanding packets closes its connection after this time.
   Duration idle_timeout = std::chrono::seconds(30);
 };

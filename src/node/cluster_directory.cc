@@ -47,6 +47,11 @@ void WriteCredentials(const CertifiedKey& authority, const NodeConfig& config) {
   const std::string host = GetHost(config);
   if (host != kSharedHost && std::ranges::count(hosts, host) == 0)
     hosts.insert(hosts.begin(), host);
+  if (config.role == NodeRole::kWorker) {
+    hosts.emplace_back(kWorkerRoleHost);
+  } else {
+    WritePrivateFile(config.directory / kMetaAuthorityFileName, ExcludeWorkers(authority));
+  }
   config.GetTlsFiles().Write(
       {authority.certificate_pem, IssueCertificate(authority, config.name, hosts)});
 }

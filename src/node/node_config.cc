@@ -105,7 +105,10 @@ NodeConfig NodeConfig::Read(const std::filesystem::path& path) {
   }
 }
 
-void NodeConfig::Write() const { WritePrivateFile(GetPath(), Encode(*this).dump(2) + "\n"); }
+void NodeConfig::Write() const {
+  if (std::filesystem::exists(GetPath()) && Encode(Read(GetPath())) == Encode(*this)) return;
+  WritePrivateFile(GetPath(), Encode(*this).dump(2) + "\n");
+}
 
 std::filesystem::path NodeConfig::GetDataDirectory() const {
   return (directory / data_directory).lexically_normal();

@@ -16,7 +16,8 @@ namespace dsgd {
 struct NodeConfig {
   // Throws kInvalidArgument if the file is missing or malformed, or has an unknown field.
   static NodeConfig Read(const std::filesystem::path& path);
-  // Writes node.json in `directory`, with mode 0600.
+  // Writes node.json in `directory`, with mode 0600. A file with the same settings keeps its
+  // format, so that an upgrade can be undone.
   void Write() const;
 
   std::filesystem::path GetPath() const { return directory / "node.json"; }

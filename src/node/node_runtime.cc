@@ -88,7 +88,8 @@ NodeRuntime::NodeRuntime(const NodeConfig& config)
                          .advertised_address = config.address,
                          .credentials = credentials,
                          .dial_addresses = config.dial_addresses,
-                         .encrypt_loopback = config.encrypt_loopback}),
+                         .encrypt_loopback = config.encrypt_loopback,
+                         .meta_addresses = ListMetaAddresses(config)}),
       network(connections, identity.incarnation),
       // A meta node's background work is part of the control plane, so it keeps its priority.
       compute_pool(identity.thread_count,

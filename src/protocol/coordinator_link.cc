@@ -118,6 +118,7 @@ void CoordinatorLink::SendHeartbeat(const LinkRoute& route, int64_t leader_time)
 }
 
 void CoordinatorLink::ReceiveReply(const LinkRoute& route, const Packet& packet) {
+  if (std::ranges::count(meta_addresses_, route.peer) == 0) return;
   const auto reply = ParseProto<proto::link::HeartbeatReply>(packet.header);
   if (reply.has_catalog() && (!AcceptCatalog(route, reply.catalog()) || reply.session() == 0))
     return;

@@ -130,6 +130,7 @@ def test_only_a_local_cluster_of_an_earlier_release_may_have_an_empty_list_of_ro
     cluster.update_config("worker-0", format_version=1)
     with cluster:
         cluster.run("submit", write_ratings(tmp_path / "ratings.csv"), "--model", "m", "--wait")
+    assert cluster.read_config("worker-0")["format_version"] == 1  # The upgrade can be undone.
 
 
 def test_added_workers_use_the_given_data_directory(host_cluster, tmp_path):

@@ -90,6 +90,10 @@ def test_a_cluster_runs_on_an_external_etcd(start_cluster, tmp_path):
         assert cluster.get_process("meta-0").children() == []
         result = cluster.run("submit", tmp_path / "other", "--model", "m", expected_exit_code=1)
         assert "allowed" in result.stderr
+        job = cluster.run_json("submit", "synthetic:ratings=5000", "--model", "m", "--wait")
+        cluster.restart_node("meta-0")
+        export = cluster.run_json("model", "export", "m", "--output", tmp_path / "model")
+        assert export["digest"] == job["digest"]
 
 
 @pytest.fixture(scope="module")

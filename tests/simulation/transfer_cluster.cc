@@ -79,9 +79,9 @@ class TransferCluster::TransferWorker : public Executor {
                : OpenSharedDirectory(owner_.directories, publication);
   }
 
-  std::unique_ptr<FactorSource> OpenModel(const std::string& location) {
+  std::unique_ptr<FactorSource> OpenModel(const std::string& location, const AllowedRoots& roots) {
     owner_.RunOperation("read", [] {});
-    return OpenModelDirectory(location);
+    return OpenModelDirectory(location, roots);
   }
 
   TransferCluster& owner_;

@@ -4,12 +4,14 @@
 #include <arrow/util/io_util.h>
 #include <arrow/util/key_value_metadata.h>
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cstdio>
 #include <filesystem>
 #include <fstream>
 
+#include "io/pinned_path.h"
 #include "io/sources/file_system.h"
 #include "io/sources/s3_http_client.h"
 #include "storage/disk.h"
@@ -23,6 +25,16 @@ Error MakeRenameError(const std::string& source, const std::string& target, int 
   return {error_number == ENOENT ? ErrorCode::kNotFound : ErrorCode::kIo,
           "cannot rename {} to {}: {}", source, target,
           std::generic_category().message(error_number)};
+}
+
+// Returns 0 or an errno.
+int RenamePinnedPath(const PinnedPath& source, const PinnedPath& target, unsigned flags) {
+  if (source.GetErrorNumber() != 0) return source.GetErrorNumber();
+  if (target.GetErrorNumber() != 0) return target.GetErrorNumber();
+  return renameat2(AT_FDCWD, source.GetPath().c_str(), AT_FDCWD, target.GetPath().c_str(), flags) ==
+                 0
+             ? 0
+             : errno;
 }
 
 class S3Store : public ObjectStore {
@@ -157,7 +169,11 @@ std::vector<StoredEntry> DirectoryStore::ListEntries(const std::string& director
 bool DirectoryStore::HasFile(const std::string& location) { return fs::exists(location); }
 
 int64_t DirectoryStore::WriteFile(const std::string& location, const WriteContent& write_content) {
-  const auto file = GetValueOrThrow(arrow::io::FileOutputStream::Open(location), location);
+  const PinnedPath path(location);
+  const int descriptor = path.OpenEntry(O_WRONLY | O_CREAT | O_TRUNC);
+  if (descriptor < 0)
+    ThrowIfFailed(arrow::internal::IOErrorFromErrno(errno, "cannot create the file"), location);
+  const auto file = GetValueOrThrow(arrow::io::FileOutputStream::Open(descriptor), location);
   write_content(file);
   const int64_t size = GetValueOrThrow(file->Tell(), location);
   if (fdatasync(file->file_descriptor()) != 0) throw MakeSystemError("cannot sync " + location);
@@ -167,7 +183,7 @@ int64_t DirectoryStore::WriteFile(const std::string& location, const WriteConten
 
 void DirectoryStore::RemoveTree(const std::string& directory) {
   std::error_code ignored;
-  fs::remove_all(directory, ignored);
+  fs::remove_all(PinnedPath(directory).GetPath(), ignored);
 }
 
 void DirectoryStore::RequireWritable(const std::string& directory) {
@@ -182,23 +198,31 @@ void DirectoryStore::RequireWritable(const std::string& directory) {
 }
 
 void DirectoryStore::CreateDirectory(const std::string& directory) {
-  CreateSyncedDirectories(directory, fs::perms::all);
+  if (access(directory.c_str(), F_OK) == 0) return;
+  const std::string parent = fs::path(directory).parent_path();
+  DirectoryStore::CreateDirectory(parent);
+  const PinnedPath path(directory);
+  errno = path.GetErrorNumber();
+  if (errno != 0 || (mkdir(path.GetPath().c_str(), 0777) != 0 && errno != EEXIST)) {
+    throw MakeSystemError("cannot create " + directory);
+  }
+  SyncPath(parent);
 }
 
 void DirectoryStore::SyncDirectory(const std::string& directory) { SyncPath(directory); }
 
 bool DirectoryStore::RenameEntry(const std::string& source, const std::string& target) {
-  if (std::rename(source.c_str(), target.c_str()) == 0) return true;
-  if (errno == ENOTEMPTY || errno == EEXIST) return false;
-  throw MakeRenameError(source, target, errno);
+  const int error_number = RenamePinnedPath(PinnedPath(source), PinnedPath(target), 0);
+  if (error_number == 0) return true;
+  if (error_number == ENOTEMPTY || error_number == EEXIST) return false;
+  throw MakeRenameError(source, target, error_number);
 }
 
 bool DirectoryStore::ExchangeEntries(const std::string& first, const std::string& second) {
-  if (renameat2(AT_FDCWD, first.c_str(), AT_FDCWD, second.c_str(), RENAME_EXCHANGE) == 0) {
-    return true;
-  }
-  if (errno == EINVAL) return false;
-  throw MakeRenameError(first, second, errno);
+  const int error_number = RenamePinnedPath(PinnedPath(first), PinnedPath(second), RENAME_EXCHANGE);
+  if (error_number == 0) return true;
+  if (error_number == EINVAL) return false;
+  throw MakeRenameError(first, second, error_number);
 }
 
 }  // namespace dsgd

@@ -108,11 +108,11 @@ bool LacksAllIds(parquet::ParquetFileReader& reader, Side side, uint32_t part,
   return *checksum == FormatPartChecksum(summary, side, part);
 }
 
-std::string ReadMetadataText(const std::string& directory) {
+std::string ReadMetadataText(const std::string& directory, const std::vector<std::string>& roots) {
   constexpr int64_t kMaxMetadataFileBytes = 64 << 20;
   const std::string path = ResolveLocation(directory, {}) + "/" + kMetadataFileName;
-  const auto file = GetValueOrThrow(OpenFileSystem(path).OpenFile(), "no model in " + directory,
-                                    ErrorCode::kNotFound);
+  const auto file = GetValueOrThrow(OpenFileSystem(path, roots).OpenFile(),
+                                    "no model in " + directory, ErrorCode::kNotFound);
   const int64_t size = GetValueOrThrow(file->GetSize(), path);
   if (size > kMaxMetadataFileBytes) {
     throw Error(kInvalid, "{} has {} bytes; the limit is {}", path, size, kMaxMetadataFileBytes);
@@ -122,9 +122,10 @@ std::string ReadMetadataText(const std::string& directory) {
 
 class ModelDirectory : public FactorSource {
  public:
-  explicit ModelDirectory(const std::string& location) : directory_(OpenFileSystem(location)) {
+  ModelDirectory(const std::string& location, const std::vector<std::string>& roots)
+      : directory_(OpenFileSystem(location)), roots_(roots) {
     const std::string path = directory_.location + "/" + kMetadataFileName;
-    const std::string text = ReadMetadataText(location);
+    const std::string text = ReadMetadataText(location, roots);
     try {
       SetMetadata(ParseJsonText(text));
     } catch (const std::exception& error) {
@@ -139,7 +140,7 @@ class ModelDirectory : public FactorSource {
 
   void ScanPart(Side side, uint32_t part, const std::set<IdView>& needed_ids,
                 const BatchVisitor& visit) const override {
-    const std::string path = directory_.path + "/" + FindPartPath(GetMetadata(), side, part);
+    const std::string path = directory_.location + "/" + FindPartPath(GetMetadata(), side, part);
     try {
       const auto reader = OpenPart(path);
       const bool verifies_checksum = HasChecksum(GetMetadata());
@@ -174,7 +175,7 @@ class ModelDirectory : public FactorSource {
                               ? "the directory holds only one --shard of the model"
                               : "the model is incomplete or was replaced";
     auto reader = parquet::ParquetFileReader::Open(
-        GetValueOrThrow(directory_.file_system->OpenInputFile(path), context), properties);
+        GetValueOrThrow(OpenFileSystem(path, roots_).OpenFile(), context), properties);
     // This also detects a model that was replaced after model.json was read.
     const auto& footer = reader->metadata()->key_value_metadata();
     if (footer == nullptr || footer->Get(kPartDigestKey).ValueOr("") != GetInfo().digest) {
@@ -185,21 +186,24 @@ class ModelDirectory : public FactorSource {
   }
 
   const FileSystemPath directory_;
+  const std::vector<std::string> roots_;
 };
 
 }  // namespace
 
-std::string plugin::FindModelDirectory(const std::string& location) {
+std::string plugin::FindModelDirectory(const std::string& location,
+                                       const std::vector<std::string>& roots) {
   const auto versioned = VersionedLocation::Parse(location);
   const std::string root = ResolveLocation(versioned ? versioned->root : location, {});
   const std::string latest_path = root + "/" + kLatestFileName;
   // Any failure counts as absence, since S3 denies the read of a missing object to a client without
   // s3:ListBucket. The read of model.json reports a real one.
-  if (!OpenFileSystem(latest_path).OpenFile().ok()) return location;
+  if (!OpenFileSystem(latest_path, roots).OpenFile().ok()) return location;
   // Only the name is used, so that a root can be copied or mounted elsewhere.
-  const LatestVersion latest = LatestVersion::Parse(ReadWholeFile(latest_path), latest_path);
+  const LatestVersion latest = LatestVersion::Parse(ReadWholeFile(latest_path, roots), latest_path);
   std::string directory = root + "/" + latest.path.substr(latest.path.rfind('/') + 1);
-  const Json metadata = ParseJsonText(ReadMetadataText(directory), /*allow_exceptions=*/false);
+  const Json metadata =
+      ParseJsonText(ReadMetadataText(directory, roots), /*allow_exceptions=*/false);
   // Opening the directory reports a malformed model.json.
   if (metadata.contains("digest") && metadata["digest"] != latest.digest) {
     throw Error(ErrorCode::kCorruption, "{} names the digest {}, but {} holds another model",
@@ -208,8 +212,9 @@ std::string plugin::FindModelDirectory(const std::string& location) {
   return directory;
 }
 
-std::unique_ptr<FactorSource> plugin::OpenModelDirectory(const std::string& location) {
-  return std::make_unique<ModelDirectory>(plugin::FindModelDirectory(location));
+std::unique_ptr<FactorSource> plugin::OpenModelDirectory(const std::string& location,
+                                                         const std::vector<std::string>& roots) {
+  return std::make_unique<ModelDirectory>(plugin::FindModelDirectory(location, roots), roots);
 }
 
 }  // namespace dsgd

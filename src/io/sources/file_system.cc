@@ -3,15 +3,18 @@
 #include <arrow/buffer.h>
 #include <arrow/filesystem/localfs.h>
 #include <arrow/filesystem/s3fs.h>
+#include <arrow/io/file.h>
 #include <arrow/memory_pool.h>
 #include <arrow/util/io_util.h>
 #include <arrow/util/thread_pool.h>
+#include <fcntl.h>
 
 #include <cerrno>
 #include <cstdlib>
 #include <deque>
 #include <mutex>
 
+#include "io/pinned_path.h"
 #include "io/sources/s3_http_client.h"
 #include "io/sources/s3_retry_strategy.h"
 
@@ -100,6 +103,15 @@ arrow::Result<arrow::fs::FileInfoVector> FileSystemPath::ListEntries(bool is_rec
   ARROW_ASSIGN_OR_RAISE(auto entries, file_system->GetFileInfo(selector));
   for (auto& entry : entries) entry.set_path(location + entry.path().substr(path.size()));
   return entries;
+}
+
+arrow::Result<std::shared_ptr<arrow::io::RandomAccessFile>> FileSystemPath::OpenFile() const {
+  if (IsS3Location(location)) return file_system->OpenInputFile(path);
+  const PinnedPath pinned_path(path);
+  const int descriptor = pinned_path.OpenEntry(O_RDONLY);
+  if (descriptor < 0)
+    return arrow::internal::IOErrorFromErrno(errno, "Failed to open local file '", path, "'");
+  return arrow::io::ReadableFile::Open(descriptor, arrow::system_memory_pool());
 }
 
 FileSystemPath OpenFileSystem(const std::string& location, const std::vector<std::string>& roots) {

@@ -26,7 +26,8 @@ struct FileSystemPath {
   arrow::Result<arrow::fs::FileInfo> GetInfo() const;
   arrow::Result<arrow::fs::FileInfoVector> ListEntries(bool is_recursive,
                                                        bool may_be_missing = false) const;
-  auto OpenFile() const { return file_system->OpenInputFile(path); }
+  // It follows no symbolic link, since `path` had none when it was checked.
+  arrow::Result<std::shared_ptr<arrow::io::RandomAccessFile>> OpenFile() const;
 
   // It does all I/O on the calling thread and allocates from arrow::system_memory_pool().
   std::shared_ptr<arrow::fs::FileSystem> file_system;

@@ -55,6 +55,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   bool IsClosed() const { return !socket_.is_open(); }
   bool IsLoopback() const;
+  // Call it between the handshake and DropTls.
+  bool IsPeerWorker() const {
+    return HasHostName(SSL_get0_peer_certificate(tls_.get()), kWorkerRoleHost);
+  }
   // Whether the peer's kernel has stopped acknowledging, as in a partition but not in a pause.
   bool IsRetransmitting();
 

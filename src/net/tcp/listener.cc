@@ -133,6 +133,12 @@ Listener::Session* Listener::ReadHello(Connection& connection) {
     throw Error(ErrorCode::kInvalidArgument, "{:?} dialed {:?}, but this node's address is {:?}",
                 hello.sender, hello.receiver, context_.options.advertised_address);
   }
+  const std::vector<Address>& meta_addresses = context_.options.meta_addresses;
+  const bool claims_meta_role =
+      hello.channel == Channel::kSupervisor || std::ranges::count(meta_addresses, hello.sender) > 0;
+  if (claims_meta_role && connection.IsPeerWorker()) {
+    throw Error(ErrorCode::kPermissionDenied, "{:?} has no meta node's certificate", hello.sender);
+  }
   Session& session = ResumeSession(hello);
   const bool starts_plaintext =
       hello.allows_plaintext && !context_.options.encrypt_loopback && connection.IsLoopback();

@@ -26,15 +26,10 @@ bool IsRetryable(const Error& error) {
          code == ErrorCode::kResourceExhausted;
 }
 
-// Each file is checked, since it may be a symbolic link that leaves `roots`.
-std::unique_ptr<FactorSource> OpenImportSource(const std::string& location, uint32_t stripe,
+std::unique_ptr<FactorSource> OpenImportSource(const std::string& location,
                                                const AllowedRoots& roots,
                                                const TransferRuntime& runtime) {
-  ResolveLocation(location + "/" + kMetadataFileName, roots);
-  auto source = runtime.open_model(location);
-  for (const Side side : {Side::kUsers, Side::kItems}) {
-    ResolveLocation(location + "/" + FindPartPath(source->GetMetadata(), side, stripe), roots);
-  }
+  auto source = runtime.open_model(location, roots);
   if (source->GetMetadata().contains("shard")) {
     throw Error(ErrorCode::kInvalidInput, "{} holds only one --shard of the model", location);
   }
@@ -184,11 +179,11 @@ void TransferService::RunOperation(Operation& operation,
                                    const std::function<void()>& report_progress) const {
   const Task& task = operation.task;
   if (task.kind() == Task::INSPECT) {
-    const std::string location =
-        ResolveLocation(FindModelDirectory(ResolveLocation(task.location(), roots_)), roots_);
+    const std::string location = ResolveLocation(
+        FindModelDirectory(ResolveLocation(task.location(), roots_), roots_), roots_);
     operation.result.set_model_directory(location);
     const Buffer text =
-        Buffer::CopyFrom(OpenImportSource(location, 0, roots_, runtime_)->GetMetadata().dump());
+        Buffer::CopyFrom(OpenImportSource(location, roots_, runtime_)->GetMetadata().dump());
     if (text.size() > kMaxImportedManifestBytes) {
       throw Error(ErrorCode::kInvalidInput,
                   "model.json is too large: it has {} bytes, and the limit is {}", text.size(),
@@ -209,7 +204,7 @@ void TransferService::RunOperation(Operation& operation,
     return;
   }
   if (task.kind() == Task::READ_STRIPE) {
-    const auto source = OpenImportSource(task.location(), task.stripe(), roots_, runtime_);
+    const auto source = OpenImportSource(task.location(), roots_, runtime_);
     if (source->GetMetadata() != metadata) {
       throw Error(ErrorCode::kUnavailable, "{} was replaced during the import", task.location());
     }
