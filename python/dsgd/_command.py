@@ -149,6 +149,7 @@ def run_command(
     if exit_code != 0:
         raise_error(exit_code, output, messages)
     result = json.loads(output)
-    for message in result.get("warnings", ()) if isinstance(result, dict) else ():
-        warnings.warn(message, DsgdWarning, stacklevel=3)
+    for status in (result, result.get("publication", {})) if isinstance(result, dict) else ():
+        for message in status.get("warnings", ()):
+            warnings.warn(message, DsgdWarning, stacklevel=3)
     return result

@@ -89,6 +89,7 @@ class TransferStatus(TypedDict):
     digest: str | None
     location: str
     top_k: int
+    keep_versions: int
     warnings: list[str]
     error: str | None
 

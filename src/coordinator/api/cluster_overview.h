@@ -19,7 +19,7 @@ inline constexpr size_t kMaxOverviewVersionCount = 100;  // Per model.
 struct ClusterOverview {
   int64_t time_ms = 0;  // On the leader's clock.
   Json cluster;
-  Json models;    // Each has `publication`, the status of its newest one, if it has any.
+  Json models;    // Each has `publications`; see TransferQueue::AddToModels.
   Json versions;  // The newest versions of each model, by name.
   Json jobs;
   Json job;  // The whole status of one job, usually the running or the newest one, or null.

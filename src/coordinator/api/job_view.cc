@@ -33,13 +33,24 @@ TrainingProgress ReadTrainingProgress(Json status) {
   return progress;
 }
 
+PublicationView DecodePublication(const Json& json) {
+  return {json.at("state"), json.at("version"), json.at("location"),
+          ReadNullable<std::string>(json, "error")};
+}
+
 }  // namespace
 
 std::optional<PublicationView> ReadPublication(const Json& owner) {
   const std::optional<Json> json = ReadNullable<Json>(owner, "publication");
   if (!json) return std::nullopt;
-  return PublicationView{json->at("state"), json->at("version"), json->at("location"),
-                         ReadNullable<std::string>(*json, "error")};
+  return DecodePublication(*json);
+}
+
+std::vector<PublicationView> ListPublications(const Json& model) {
+  std::vector<PublicationView> publications;
+  for (const Json& json : model.value("publications", Json::array()))
+    publications.push_back(DecodePublication(json));
+  return publications;
 }
 
 void from_json(const Json& json, JobView& job) {

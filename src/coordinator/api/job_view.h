@@ -25,8 +25,10 @@ struct PublicationView {
   std::optional<std::string> error;  // Set if it has failed.
 };
 
-// `owner` is a job's status, or a model of a ClusterOverview.
+// `owner` is a job's status.
 std::optional<PublicationView> ReadPublication(const Json& owner);
+// `model` is one of a ClusterOverview.
+std::vector<PublicationView> ListPublications(const Json& model);
 
 struct JobView {
   bool HasEnded() const { return state == JobState::kCommitted || state == JobState::kFailed; }

@@ -62,10 +62,12 @@ void AddModelMetrics(Registry& registry, const Json& models) {
              labels, model.at("committed_at_ms").get<double>() / 1000);
     AddValidationMetrics(registry, "model_validation", "The newest version's validation metrics.",
                          labels, model.at("validation"));
-    const auto publication = ReadPublication(model);
+    const bool has_failure =
+        std::ranges::any_of(ListPublications(model),
+                            [](const PublicationView& view) { return view.error.has_value(); });
     AddGauge(registry, "model_publication_failed",
-             "1 if the model's newest publication has failed.", labels,
-             publication && publication->error ? 1 : 0);
+             "1 if a publication of the model has failed and is not repaired.", labels,
+             has_failure ? 1 : 0);
   }
 }
 

@@ -213,6 +213,11 @@ const ModelVersion* VersionCatalog::FindVersion(const std::string& model,
   return retired_versions_.contains({model, *number}) ? nullptr : FindPinnedVersion(model, *number);
 }
 
+bool VersionCatalog::HasVersion(const std::string& model, uint64_t number) const {
+  return models_.contains(model) && models_.at(model).contains(number) &&
+         !retired_versions_.contains({model, number});
+}
+
 uint64_t VersionCatalog::GetLastNumber(const std::string& model) const {
   const auto number = last_numbers_.find(model);
   return number == last_numbers_.end() ? 0 : number->second;

@@ -80,6 +80,8 @@ class VersionCatalog {
   const ModelVersion& GetVersion(const std::string& model, std::optional<uint64_t> number) const;
   // Returns null where GetVersion throws kNotFound.
   const ModelVersion* FindVersion(const std::string& model, std::optional<uint64_t> number) const;
+  // Unlike FindVersion, it needs no manifest.
+  bool HasVersion(const std::string& model, uint64_t number) const;
   // Returns the highest number that the model has ever had, or 0.
   uint64_t GetLastNumber(const std::string& model) const;
   // Returns the number of the model's next version, which is also above any that the catalog lost.

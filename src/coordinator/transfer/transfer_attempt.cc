@@ -1,5 +1,7 @@
 #include "coordinator/transfer/transfer_attempt.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
@@ -12,6 +14,7 @@ namespace dsgd {
 namespace {
 
 constexpr Duration kMissingCopyTimeout = std::chrono::seconds(10);
+constexpr Duration kStallCheckInterval = std::chrono::seconds(1);
 constexpr size_t kMaxTaskErrorBytes = 1024;
 constexpr size_t kMaxTaskWarningCount = 10;
 
@@ -55,7 +58,8 @@ std::string GetTaskError(const proto::transfer::Result& result) {
 
 TransferAttempt::TransferAttempt(EventLoop& loop, MembershipView& membership, BlobDirectory& blobs,
                                  std::string id, std::string location,
-                                 std::optional<TransferModel> model)
+                                 std::optional<TransferModel> model,
+                                 std::set<std::string> excluded_workers, Duration stall_timeout)
     : loop_(loop),
       membership_(membership),
       blobs_(blobs),
@@ -63,6 +67,8 @@ TransferAttempt::TransferAttempt(EventLoop& loop, MembershipView& membership, Bl
       location_(std::move(location)),
       is_import_(!model),
       model_(std::move(model).value_or(TransferModel())),
+      excluded_workers_(std::move(excluded_workers)),
+      stall_timeout_(stall_timeout),
       deletion_suspension_(is_import_ ? blobs.SuspendDeletion() : nullptr),
       progress_time_(loop.GetTime()) {
   StartStep(is_import_ ? Task::INSPECT : Task::PREPARE, 1);
@@ -75,6 +81,10 @@ std::optional<TransferOutcome> TransferAttempt::Advance() {
     outcome_ = {fmt::format("no progress for {:.0f} s, with {} workers in service",
                             ToSeconds(kTransferProgressTimeout),
                             ListEligibleWorkers(membership_).size())};
+  }
+  if (std::set<std::string> workers = FindStalledWorkers(); !outcome_ && !workers.empty()) {
+    outcome_ = {fmt::format("no progress on {}", fmt::join(workers, ", ")), /*is_retryable=*/true,
+                std::move(workers)};
   }
   const auto is_lost = [&](const Digest& chunk) { return blobs_.ListHolders(chunk).empty(); };
   if (!outcome_ && std::exchange(may_lack_chunks_, false) &&
@@ -155,6 +165,45 @@ bool TransferAttempt::LacksCopies() const {
          (model_.top_k > 0 && std::ranges::any_of(model_.known_items.segment_blobs, lacks_copies));
 }
 
+std::vector<const NodeRecord*> TransferAttempt::ListUsableWorkers() const {
+  std::vector<const NodeRecord*> workers = ListEligibleWorkers(membership_);
+  std::erase_if(workers, [this](const NodeRecord* node) {
+    return excluded_workers_.contains(node->identity.name);
+  });
+  return workers.empty() ? ListEligibleWorkers(membership_) : workers;
+}
+
+// A worker that reaches the leader but not its peers stalls the steps that exchange blobs: either
+// its new blobs are never copied, or its task never gets those of others. If half of the workers
+// seem stalled, the cause is not theirs.
+std::set<std::string> TransferAttempt::FindStalledWorkers() {
+  const TimePoint now = loop_.GetTime();
+  if ((!IsRankingStep() && !(is_import_ && shard_reference_)) ||
+      now < stall_check_time_ + kStallCheckInterval)
+    return {};
+  stall_check_time_ = now;
+  std::set<std::string> workers;
+  size_t single_copy_count = 0;
+  if (shard_reference_) {
+    for (const Digest& blob : is_import_ ? model_.shards : ranking_.ListChunks()) {
+      const std::vector<const NodeRecord*> holders = blobs_.ListHolders(blob);
+      if (holders.size() != 1) continue;
+      ++single_copy_count;
+      workers.insert(holders.front()->identity.name);
+    }
+  }
+  if (single_copy_count < std::exchange(single_copy_count_, single_copy_count))
+    progress_time_ = now;
+  if (now - progress_time_ < stall_timeout_) return {};
+  if (workers.empty() && !is_import_) {
+    for (const auto& [stripe, worker] : workers_by_stripe_) workers.insert(worker);
+  }
+  for (const std::string& worker : excluded_workers_) workers.erase(worker);
+  if (2 * (workers.size() + excluded_workers_.size()) >= ListEligibleWorkers(membership_).size())
+    return {};
+  return workers;
+}
+
 void TransferAttempt::DiscardOutput() {
   const std::vector<const NodeRecord*> workers = ListEligibleWorkers(membership_);
   if (!is_import_ && !workers.empty()) SendTask(workers.front()->identity.name, Task::DISCARD, 0);
@@ -207,14 +256,16 @@ void TransferAttempt::AssignTasks(bool needs_holder) {
   std::map<std::string, size_t> task_counts;
   for (const auto& [stripe, worker] : workers_by_stripe_) ++task_counts[worker];
   const auto count_tasks = [&](const NodeRecord* node) { return task_counts[node->identity.name]; };
-  const std::vector<const NodeRecord*> workers = ListEligibleWorkers(membership_);
+  const std::vector<const NodeRecord*> workers = ListUsableWorkers();
   std::erase_if(pending_stripes_, [&](uint32_t stripe) {
     if (workers_by_stripe_.size() >= workers.size() * max_task_count) return false;
     std::vector<const NodeRecord*> holders;
     if (step_ == Task::WRITE_STRIPE) holders = blobs_.ListHolders(model_.shards[stripe]);
     if (IsRankingStep() && needs_holder)
       holders = blobs_.ListHolders(ranking_.GetFirstShard(stripe));
-    std::erase_if(holders, [](const NodeRecord* node) { return !IsEligibleWorker(*node); });
+    std::erase_if(holders, [this](const NodeRecord* node) {
+      return !IsEligibleWorker(*node) || excluded_workers_.contains(node->identity.name);
+    });
     const NodeRecord* worker =
         std::ranges::min(holders.empty() ? workers : holders, {}, count_tasks);
     if (count_tasks(worker) >= max_task_count) return false;

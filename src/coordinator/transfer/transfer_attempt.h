@@ -39,6 +39,7 @@ struct TransferModel {
 struct TransferOutcome {
   std::string error;  // Empty on success.
   bool is_retryable = false;
+  std::set<std::string> stalled_workers;  // If there are any, the next attempt should omit them.
 };
 
 std::vector<const NodeRecord*> ListEligibleWorkers(const MembershipView& membership);
@@ -48,9 +49,11 @@ std::string GetTaskError(const proto::transfer::Result& result);
 
 class TransferAttempt {
  public:
-  // Publishes `model` to `location`, or imports `location` if `model` is empty.
+  // Publishes `model` to `location`, or imports `location` if `model` is empty. It looks for
+  // stalled workers after `stall_timeout` without progress.
   TransferAttempt(EventLoop& loop, MembershipView& membership, BlobDirectory& blobs, std::string id,
-                  std::string location, std::optional<TransferModel> model);
+                  std::string location, std::optional<TransferModel> model,
+                  std::set<std::string> excluded_workers, Duration stall_timeout);
 
   // Assigns tasks, and returns the outcome once there is one. Call it after each event, and
   // periodically. A successful import's shards are durable.
@@ -78,6 +81,8 @@ class TransferAttempt {
 
   bool IsRankingStep() const { return step_ == Task::SPLIT_ITEMS || step_ == Task::RANK_SEGMENT; }
   bool LacksCopies() const;
+  std::vector<const NodeRecord*> ListUsableWorkers() const;
+  std::set<std::string> FindStalledWorkers();
   void StartStep(Task::Kind kind, size_t task_count);
   void StartNextStep();
   void StartRanking();
@@ -93,6 +98,8 @@ class TransferAttempt {
   std::string resolved_location_;
   const bool is_import_;
   TransferModel model_;
+  const std::set<std::string> excluded_workers_;
+  const Duration stall_timeout_;
   RankingPlan ranking_{model_.shards, model_.known_items};
   Buffer item_catalog_;
   bool may_lack_chunks_ = false;  // A worker has failed since the last check of the item chunks.
@@ -104,6 +111,8 @@ class TransferAttempt {
   ReleaseHandle shard_reference_;
   std::vector<std::string> warnings_;
   TimePoint progress_time_;
+  TimePoint stall_check_time_;
+  size_t single_copy_count_ = 0;  // Of the blobs that the attempt has written, at that time.
   std::optional<TransferOutcome> outcome_;
 };
 

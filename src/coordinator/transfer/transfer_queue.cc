@@ -22,10 +22,8 @@ constexpr Duration kTransferTickInterval = std::chrono::milliseconds(100);
 constexpr size_t kMaxUnfinishedTransfers = 256;
 constexpr size_t kRetainedTransferCount = 2 * kFinishedJobCount;
 constexpr uint32_t kMaxTransferAttempts = 5;
-
-std::filesystem::path NormalizeLocation(const std::string& location) {
-  return std::filesystem::path(location + "/").lexically_normal();
-}
+// A ranking task reports its progress every 10 s. The timeout doubles with each attempt.
+constexpr Duration kFirstStallTimeout = std::chrono::seconds(25);
 
 }  // namespace
 
@@ -164,22 +162,6 @@ std::optional<uint64_t> TransferQueue::FindRevision(const std::string& id) const
   return 2 * transfer->second.retry_count + (transfer->second.is_finished ? 1 : 0);
 }
 
-void TransferQueue::AddToModels(Json& models) const {
-  std::map<std::string, const Transfer*> publications;
-  for (const auto& [id, transfer] : transfers_) {
-    if (transfer.request.is_import) continue;
-    const Transfer*& newest = publications[transfer.request.model];
-    if (newest == nullptr || std::tie(transfer.version, transfer.sequence) >
-                                 std::tie(newest->version, newest->sequence)) {
-      newest = &transfer;
-    }
-  }
-  for (Json& model : models) {
-    if (const Transfer* transfer = publications[model.at("name")])
-      model["publication"] = DescribeTransfer(*transfer);
-  }
-}
-
 Json TransferQueue::DescribeTransfer(const Transfer& transfer) {
   const char* final_state = transfer.error ? "failed" : "succeeded";
   return {{"transfer_id", transfer.id},
@@ -248,6 +230,10 @@ void TransferQueue::MoveToEndOfQueue(Transfer& transfer) {
   store_.Commit({EncodeTransfer(transfer)}, [] {});
 }
 
+std::string TransferQueue::NormalizeLocation(const std::string& location) {
+  return std::filesystem::path(location + "/").lexically_normal();
+}
+
 // Only a worker can resolve symbolic links, and only an attempt asks one to.
 bool TransferQueue::HaveSameLocation(const Transfer& first, const Transfer& second) {
   const auto get_path = [](const Transfer& transfer) {
@@ -312,10 +298,13 @@ void TransferQueue::StartAttempt() {
     model->known_items = version->known_items;
   }
   ++attempt_count_;
+  const Duration stall_timeout = attempt_count_ < kMaxTransferAttempts
+                                     ? kFirstStallTimeout * (1 << (attempt_count_ - 1))
+                                     : Duration::max();
   attempt_ = std::make_unique<TransferAttempt>(
       loop_, membership_, blobs_,
       fmt::format("{:016}-{:010}", store_.GetTerm(), ++started_attempt_count_),
-      transfer.request.location, std::move(model));
+      transfer.request.location, std::move(model), excluded_workers_, stall_timeout);
   ConfirmAttempt();
 }
 
@@ -343,6 +332,7 @@ void TransferQueue::AdvanceAttempt() {
   const std::optional<TransferOutcome> outcome = attempt_->Advance();
   if (!outcome) return PostponeStalledAttempt();
   Transfer& transfer = *queue_.begin()->second;
+  excluded_workers_.insert(outcome->stalled_workers.begin(), outcome->stalled_workers.end());
   if (outcome->is_retryable && attempt_count_ < kMaxTransferAttempts) {
     spdlog::warn("attempt {} of the transfer {} failed: {:?}", attempt_count_, transfer.id,
                  outcome->error);
@@ -368,6 +358,7 @@ void TransferQueue::PostponeStalledAttempt() {
   }
   attempt_.reset();
   attempt_count_ = 0;
+  excluded_workers_.clear();
   if (queue_.size() > 1) MoveToEndOfQueue(transfer);
 }
 
@@ -445,6 +436,7 @@ void TransferQueue::FinishTransfer(Transfer& transfer, const std::string& error)
     spdlog::info("finished a transfer: {}", status.dump());
   });
   attempt_count_ = pending_confirmation_count_ = 0;
+  excluded_workers_.clear();
   attempt_.reset();
   queue_.erase(transfer.sequence);
   queue_scope_.CancelAll();

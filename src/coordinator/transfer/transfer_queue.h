@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -52,8 +53,8 @@ class TransferQueue {
   Json DescribeTransfer(const std::string& id) const;
   // Returns a number that grows with each change of that status, or nothing for an unknown id.
   std::optional<uint64_t> FindRevision(const std::string& id) const;
-  // Adds `publication` to each model that has one: the last that was requested for the highest
-  // version.
+  // Adds `publications` to each model, newest first: for each location the one that it serves, the
+  // last failure that is not repaired, and the last unfinished one.
   void AddToModels(Json& models) const;
   // Returns a number that grows with each new or retried transfer.
   uint64_t GetLastSequence() const { return last_sequence_; }
@@ -75,6 +76,9 @@ class TransferQueue {
     ReleaseHandle version_pin;      // Held by an unfinished publication.
   };
 
+  struct LocationSummary;
+
+  static std::string NormalizeLocation(const std::string& location);
   static Json DescribeTransfer(const Transfer& transfer);
   static MetaWrite EncodeTransfer(const Transfer& transfer);
   static bool HaveSameLocation(const Transfer& first, const Transfer& second);
@@ -109,6 +113,7 @@ class TransferQueue {
   std::map<uint64_t, Transfer*> queue_;       // The unfinished transfers, by sequence.
   std::unique_ptr<TransferAttempt> attempt_;  // That of the first transfer of the queue.
   uint32_t attempt_count_ = 0;                // Of that transfer, in this term.
+  std::set<std::string> excluded_workers_;    // They have stalled one of those attempts.
   uint64_t started_attempt_count_ = 0;        // Of all transfers, in this term.
   uint32_t pending_confirmation_count_ = 0;
   CallbackScope queue_scope_;  // Cancelled when a transfer finishes.

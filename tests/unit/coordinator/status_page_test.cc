@@ -103,13 +103,13 @@ TEST(StatusPageTest, AFailedJobOrPublicationIsAnAlertOfItsModel) {
   ClusterOverview overview = MakeOverview(job);
   overview.models =
       Json::parse(R"([{"name": "m", "version": 1, "committed_at_ms": 0, "validation": {},
-      "publication": {"state": "succeeded", "version": 1, "location": "/m", "error": null}}])");
+      "publications": [{"state": "succeeded", "version": 1, "location": "/m", "error": null}]}])");
   overview.versions["m"] = overview.models;
   EXPECT_THAT(RenderPage(overview), HasSubstr(R"(<div id="model-alerts"></div>)"));
   EXPECT_THAT(FormatMetrics(overview), HasSubstr(R"(dsgd_model_publication_failed{model="m"} 0)"));
   EXPECT_THAT(FormatMetrics(overview), HasSubstr(R"(dsgd_model_last_job_failed{model="m"} 0)"));
 
-  overview.models[0]["publication"].update({{"state", "failed"}, {"error", "<denied"}});
+  overview.models[0]["publications"][0].update({{"state", "failed"}, {"error", "<denied"}});
   job.SetFailed("no input");
   overview.jobs.push_back(job);
   overview.jobs.push_back(MakeJob(JobState::kQueued));

@@ -109,11 +109,12 @@ std::string RenderModelAlerts(const ClusterOverview& overview, const std::vector
                     RenderQueryLink("job", job->job_id), EscapeHtml(job->error)));
   }
   for (const Json& model : overview.models) {
-    const auto publication = ReadPublication(model);
-    if (!publication || !publication->error) continue;
-    html += RenderParagraph("alert", fmt::format("The publication of model {} {}",
-                                                 RenderQueryLink("model", model.at("name")),
-                                                 RenderPublication(publication)));
+    for (const PublicationView& publication : ListPublications(model)) {
+      if (!publication.error) continue;
+      html += RenderParagraph("alert", fmt::format("The publication of model {} {}",
+                                                   RenderQueryLink("model", model.at("name")),
+                                                   RenderPublication(publication)));
+    }
   }
   return fmt::format(R"(<div id="model-alerts">{}</div>)", html);
 }
@@ -134,7 +135,10 @@ std::string RenderModels(const ClusterOverview& overview, const std::vector<JobV
     row.cells.insert(row.cells.begin(), link);
     const JobView* last_job = last_jobs[model.at("name")];
     row.cells.push_back(last_job != nullptr ? RenderState(GetJobStateName(last_job->state)) : "");
-    row.cells.push_back(RenderPublication(ReadPublication(model)));
+    row.cells.emplace_back();
+    for (const PublicationView& publication : ListPublications(model)) {
+      row.cells.back() += fmt::format("<div>{}</div>", RenderPublication(publication));
+    }
     if (rows.size() < kChartedModelCount && history.size() > 1) {
       charts += fmt::format(R"(<div id="charts-{}"><h3>{} by version</h3>{}</div>)", row.id, link,
                             RenderVersionCharts(history));
