@@ -25,7 +25,7 @@ constexpr Duration kVerificationLifetime = std::chrono::seconds(60);
 constexpr size_t kMaxBlobsPerTick = 8192;
 constexpr size_t kMaxReviewsPerTurn = 4096;
 
-enum class ReferenceKind : uint8_t { kRoutine, kUrgent, kVersion };
+enum class ReferenceKind : uint8_t { kRoutine, kUrgent, kVersion, kCheckpoint };
 
 // Destroys one element per turn of the loop.
 template <typename Value>
@@ -79,8 +79,14 @@ class BlobDirectory::State {
   }
 
   ReleaseHandle SuspendDeletion() {
-    ++suspension_count_;
+    if (suspension_count_++ == 0) suspension_report_number_ = report_count_;
     return MakeReleaseHandle(scope_.Bind([this] { --suspension_count_; }));
+  }
+
+  ReleaseHandle ProtectNewBlobs() {
+    ++writer_suspension_count_;
+    return MakeReleaseHandle(
+        scope_.Bind([this, suspension = SuspendDeletion()] { --writer_suspension_count_; }));
   }
 
   ReleaseHandle AddListener(std::function<void()> listener) {
@@ -93,6 +99,11 @@ class BlobDirectory::State {
     const BlobEntry* blob = FindBlob(digest);
     return blob != nullptr &&
            (HasEnoughCopies(*blob, placement_) || HasEnoughCopies(*blob, reachable_placement_));
+  }
+
+  bool HasExtraCopy(const Digest& digest) {
+    const BlobEntry* blob = FindBlob(digest);
+    return blob != nullptr && HasEnoughCopies(*blob, checkpoint_placement_);
   }
 
   NodeList ListHolders(const Digest& digest) {
@@ -163,6 +174,13 @@ class BlobDirectory::State {
     });
   }
 
+  BlobPlacement& GetPlacement(const BlobEntry& blob) {
+    const bool has_extra_copy =
+        blob.checkpoint_reference_count > 0 &&
+        checkpoint_placement_.GetRule().copy_count > placement_.GetRule().copy_count;
+    return has_extra_copy ? checkpoint_placement_ : placement_;
+  }
+
   static bool HasEnoughCopies(const BlobEntry& blob, const BlobPlacement& placement) {
     NodeList holders = blob.ListHolders();
     // Another handler may ask before this one has heard of a node's death.
@@ -176,9 +194,16 @@ class BlobDirectory::State {
       blob.reference_count += change;
       if (kind == ReferenceKind::kUrgent) blob.urgent_reference_count += change;
       if (kind == ReferenceKind::kVersion) blob.version_reference_count += change;
+      if (kind == ReferenceKind::kCheckpoint) {
+        blob.checkpoint_reference_count += change;
+        checkpoint_blobs_.insert(digest);
+        if (blob.checkpoint_reference_count == 0) checkpoint_blobs_.erase(digest);
+      }
+      blob.was_version_shard |= kind == ReferenceKind::kVersion;
       blob.deletion_due.reset();
       // A version's shard leaves replications_, which a job's checkpoints can delay indefinitely.
-      if (kind == ReferenceKind::kRoutine && change < 0) blob.replication_due.reset();
+      if ((kind == ReferenceKind::kRoutine || kind == ReferenceKind::kCheckpoint) && change < 0)
+        blob.replication_due.reset();
       Review(digest, blob);
     }
   }
@@ -213,6 +238,11 @@ class BlobDirectory::State {
         cluster_size_.draining_count};
     placement_.SetNodes(nodes, size);
     reachable_placement_.SetNodes(nodes, size, stalled_nodes_);
+    const PlacementRule previous_checkpoint_rule = checkpoint_placement_.GetRule();
+    checkpoint_placement_.SetNodes(nodes, size, stalled_nodes_);
+    if (checkpoint_placement_.GetRule() != previous_checkpoint_rule) {
+      for (const Digest& digest : checkpoint_blobs_) Review(digest);
+    }
     if (std::pair(placement_.GetRule(), reachable_placement_.GetRule()) == previous) return;
     // The rule changes several times as the first nodes of a term arrive.
     if (is_membership_settled_) StartFullReview();
@@ -331,9 +361,11 @@ class BlobDirectory::State {
     if (!is_settled_ && !is_queried) return blob.replication_due.reset();
 
     const NodeList keepers =
-        is_referenced ? placement_.SelectKeepers(blob.ListHolders()) : NodeList();
-    if (is_referenced && !blob.copies.empty() && !placement_.IsSufficient(keepers)) {
-      if (blob.urgent_reference_count > 0) return OrderReplications(digest, blob);
+        is_referenced ? GetPlacement(blob).SelectKeepers(blob.ListHolders()) : NodeList();
+    if (is_referenced && !blob.copies.empty() && !GetPlacement(blob).IsSufficient(keepers)) {
+      // No replica is about to write a checkpoint's extra copy.
+      if (blob.urgent_reference_count > 0 || placement_.IsSufficient(keepers))
+        return OrderReplications(digest, blob);
       return (is_queried ? replications_ : version_replications_)
           .Add(digest, blob, loop_.GetTime());
     }
@@ -351,6 +383,8 @@ class BlobDirectory::State {
   void OrderReplications(const Digest& digest, BlobEntry& blob) {
     if (!AddTargets(digest, blob, placement_, {})) blobs_without_target_.insert(digest);
     if (!stalled_nodes_.empty()) AddTargets(digest, blob, reachable_placement_, stalled_nodes_);
+    if (blob.checkpoint_reference_count > 0)
+      AddTargets(digest, blob, checkpoint_placement_, stalled_nodes_);
   }
 
   // Returns whether the copies and the targets other than `ignored_targets` will meet `placement`.
@@ -421,7 +455,8 @@ class BlobDirectory::State {
     if (is_confirming_leadership_) return;
     std::vector<Digest> digests = deletions_.TakeDue(blobs_, loop_.GetTime(), kMaxBlobsPerTick);
     std::erase_if(digests, [this](const Digest& digest) {
-      if (FindBlob(digest)->reference_count > 0 || suspension_count_ == 0) return false;
+      if (FindBlob(digest)->reference_count > 0 || !IsDeletionSuspended(*FindBlob(digest)))
+        return false;
       Review(digest);
       return true;
     });
@@ -436,6 +471,15 @@ class BlobDirectory::State {
     }));
   }
 
+  bool IsDeletionSuspended(const BlobEntry& blob) const {
+    const auto is_new = [this](const ReportedCopy& copy) {
+      return copy.report_number > suspension_report_number_;
+    };
+    if (suspension_count_ > writer_suspension_count_) return true;
+    return suspension_count_ > 0 &&
+           (!blob.was_version_shard || std::ranges::any_of(blob.copies, is_new));
+  }
+
   void DeleteSurplusCopies(const Digest& digest, uint64_t last_report_number) {
     BlobEntry* found = FindBlob(digest);
     // A blob that is scheduled again has changed since leadership was confirmed.
@@ -443,10 +487,10 @@ class BlobDirectory::State {
     BlobEntry& blob = *found;
     NodeList keepers;
     if (blob.reference_count > 0) {
-      keepers = placement_.SelectKeepers(blob.ListHolders());
-      if (keepers.size() == blob.copies.size() || !placement_.IsSufficient(keepers)) return;
+      keepers = GetPlacement(blob).SelectKeepers(blob.ListHolders());
+      if (keepers.size() == blob.copies.size() || !GetPlacement(blob).IsSufficient(keepers)) return;
       if (RequestMissingVerifications(digest, blob, keepers)) return;
-    } else if (suspension_count_ > 0) {
+    } else if (IsDeletionSuspended(blob)) {
       return;
     }
     for (const ReportedCopy& copy : std::vector(blob.copies)) {
@@ -516,6 +560,8 @@ class BlobDirectory::State {
   // Without `stalled_nodes_`. A commit waits only for this, and the repair continues until
   // `placement_` is met.
   BlobPlacement reachable_placement_;
+  BlobPlacement checkpoint_placement_{/*has_extra_copy=*/true};  // Without them too.
+  DigestSet checkpoint_blobs_;
   ClusterSize cluster_size_;
   bool is_membership_settled_ = false;
   size_t deferral_count_ = 0;
@@ -538,6 +584,8 @@ class BlobDirectory::State {
   DigestSet blobs_without_target_;  // They wait for a node to become eligible.
   BlobSchedule deletions_{&BlobEntry::deletion_due, kDeletionDelay};
   size_t suspension_count_ = 0;
+  size_t writer_suspension_count_ = 0;     // Those of them that ProtectNewBlobs made.
+  uint64_t suspension_report_number_ = 0;  // Of the last copy before the current suspensions.
   bool is_confirming_leadership_ = false;
 
   std::map<uint64_t, std::function<void()>> listeners_;
@@ -560,6 +608,17 @@ ReleaseHandle BlobDirectory::AddReference(std::vector<Digest> digests, bool is_u
 ReleaseHandle BlobDirectory::AddVersionReference(std::vector<Digest> digests) {
   return state_->AddReference(std::move(digests), ReferenceKind::kVersion);
 }
+
+ReleaseHandle BlobDirectory::AddCheckpointReference(std::vector<Digest> digests) {
+  return state_->AddReference(std::move(digests), ReferenceKind::kCheckpoint);
+}
+
+bool BlobDirectory::HaveExtraCopies(const std::vector<Digest>& digests) const {
+  return std::ranges::all_of(digests,
+                             [&](const Digest& blob) { return state_->HasExtraCopy(blob); });
+}
+
+ReleaseHandle BlobDirectory::ProtectNewBlobs() { return state_->ProtectNewBlobs(); }
 
 ReleaseHandle BlobDirectory::DeferSettling() { return state_->DeferSettling(); }
 

@@ -31,6 +31,12 @@ class BlobDirectory {
   // nodes report these blobs ahead of their inventories.
   [[nodiscard]] ReleaseHandle AddReference(std::vector<Digest> digests, bool is_urgent);
 
+  // A checkpoint is needed when the three workers that wrote a shard are lost, so its blobs get a
+  // fourth copy if there is a fourth worker. AreDurable does not wait for it.
+  [[nodiscard]] ReleaseHandle AddCheckpointReference(std::vector<Digest> digests);
+  // Whether the blobs have all the copies that AddCheckpointReference asks for.
+  bool HaveExtraCopies(const std::vector<Digest>& digests) const;
+
   // For the shards of a committed version, which are located and repaired as the inventories
   // arrive.
   [[nodiscard]] ReleaseHandle AddVersionReference(std::vector<Digest> digests);
@@ -41,6 +47,9 @@ class BlobDirectory {
   // No unreferenced blob is deleted until the returned handle is released. It covers blobs that
   // workers are writing and whose digests are not yet known.
   [[nodiscard]] ReleaseHandle SuspendDeletion();
+  // The same, except for shards of deleted versions that have not been written again, since the
+  // caller's writes may be waiting for their space.
+  [[nodiscard]] ReleaseHandle ProtectNewBlobs();
 
   // Whether each blob is fsynced on three live nodes, in as many failure domains and hosts as the
   // nodes that can receive a copy allow. A cluster with fewer than three nodes in total needs a

@@ -39,10 +39,12 @@ BlobExchange::BlobExchange(EventLoop& loop, Network& network, Executor& executor
 
 BlobExchange::~BlobExchange() { network_.SetReceiver(Channel::kBlobs, {}); }
 
-ReleaseHandle BlobExchange::Fetch(const Digest& digest, std::function<void(Buffer)> on_fetched) {
+ReleaseHandle BlobExchange::Fetch(const Digest& digest, std::function<void(Buffer)> on_fetched,
+                                  Executor* executor) {
   const auto [download, is_new] = downloads_.try_emplace(digest);
   const uint64_t id = next_id_++;
   download->second.callbacks.emplace(id, std::move(on_fetched));
+  if (executor != nullptr) download->second.executor = executor;
   if (is_new) {
     store_.Read(digest, scope_.Bind([this, digest](const std::optional<Buffer>& content) {
       if (content) return FinishDownload(digest, *content);
@@ -90,8 +92,9 @@ void BlobExchange::ReceivePacket(const Address& sender, const Packet& packet) {
 void BlobExchange::ReceiveContent(const Address& sender, const Digest& digest,
                                   const Buffer& content) {
   auto is_intact = std::make_shared<bool>(false);
+  Executor* executor = downloads_.at(digest).executor;
   RunInBackground(
-      executor_, loop_,
+      executor != nullptr ? *executor : executor_, loop_,
       [digest, content, is_intact] { *is_intact = Digest::Compute(content.AsText()) == digest; },
       scope_.Bind([this, sender, digest, content, is_intact](const std::optional<Error>&) {
         if (!*is_intact) return AbandonSource(sender, digest);

@@ -34,13 +34,15 @@ class BlobExchange {
   ~BlobExchange();
 
   // As BlobService::Fetch.
-  [[nodiscard]] ReleaseHandle Fetch(const Digest& digest, std::function<void(Buffer)> on_fetched);
+  [[nodiscard]] ReleaseHandle Fetch(const Digest& digest, std::function<void(Buffer)> on_fetched,
+                                    Executor* executor = nullptr);
 
   void SetSources(const Digest& digest, const std::vector<BlobSource>& sources);
 
  private:
   struct Download {
     std::map<uint64_t, std::function<void(Buffer)>> callbacks;
+    Executor* executor = nullptr;  // Verifies a peer's reply, if set.
     bool is_reading_locally = true;
     std::optional<BlobSource> source;  // Set while a request is outstanding.
     uint64_t attempt_count = 0;

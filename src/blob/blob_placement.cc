@@ -58,6 +58,7 @@ void BlobPlacement::SetNodes(const std::map<std::string, NodeRecord>& nodes,
   std::erase_if(candidates_, [this](const NodeRecord* node) { return !IsCandidate(*node); });
   rule_.host_count = CountDistinctHosts(candidates_, rule_.copy_count);
   rule_.domain_count = SelectDistinctDomains(candidates_, rule_.copy_count).size();
+  if (has_extra_copy_ && eligible_worker_count > kCopyCount) ++rule_.copy_count;
 }
 
 bool BlobPlacement::IsSufficient(const NodeList& nodes) const {

@@ -32,6 +32,9 @@ struct ClusterSize {
 
 class BlobPlacement {
  public:
+  // With `has_extra_copy`, a blob needs a fourth copy while four workers are eligible.
+  explicit BlobPlacement(bool has_extra_copy = false) : has_extra_copy_(has_extra_copy) {}
+
   // The rule and the targets leave out `excluded_nodes`, whose copies still count.
   void SetNodes(const std::map<std::string, NodeRecord>& nodes, ClusterSize cluster_size,
                 const NodeList& excluded_nodes = {});
@@ -52,6 +55,7 @@ class BlobPlacement {
   bool NeedsAnotherHost(const NodeList& nodes) const;
   bool IsCandidate(const NodeRecord& node) const;
 
+  const bool has_extra_copy_;
   PlacementRule rule_;
   NodeList candidates_;
   size_t next_candidate_index_ = 0;

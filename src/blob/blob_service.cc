@@ -197,8 +197,9 @@ void BlobService::Store(const Digest& digest, Buffer content, std::function<void
   state_->GetStore().Write(digest, std::move(content), std::move(on_written));
 }
 
-ReleaseHandle BlobService::Fetch(const Digest& digest, std::function<void(Buffer)> on_fetched) {
-  return state_->GetExchange().Fetch(digest, std::move(on_fetched));
+ReleaseHandle BlobService::Fetch(const Digest& digest, std::function<void(Buffer)> on_fetched,
+                                 Executor* executor) {
+  return state_->GetExchange().Fetch(digest, std::move(on_fetched), executor);
 }
 
 Buffer BlobService::ReadLocalCopy(const Digest& digest) { return state_->ReadLocalCopy(digest); }

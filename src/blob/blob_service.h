@@ -32,8 +32,10 @@ class BlobService {
   void Store(const Digest& digest, Buffer content, std::function<void()> on_written = {});
 
   // Reads a verified copy from this node or any other, retrying until it succeeds or the returned
-  // handle is released. It asks the coordinator where the copies are.
-  [[nodiscard]] ReleaseHandle Fetch(const Digest& digest, std::function<void(Buffer)> on_fetched);
+  // handle is released. It asks the coordinator where the copies are. With `executor`, which then
+  // verifies a peer's copy, it also succeeds while the disk executor's threads hang.
+  [[nodiscard]] ReleaseHandle Fetch(const Digest& digest, std::function<void(Buffer)> on_fetched,
+                                    Executor* executor = nullptr);
 
   // Returns this node's copy, verified. It blocks, and may be called from any thread. Throws
   // kNotFound if there is no intact copy; a damaged one is reported.

@@ -37,6 +37,8 @@ struct BlobEntry {
   uint32_t reference_count = 0;
   uint32_t urgent_reference_count = 0;
   uint32_t version_reference_count = 0;
+  uint32_t checkpoint_reference_count = 0;
+  bool was_version_shard = false;
   bool is_under_replicated = false;
   bool is_under_replicated_version_shard = false;
   std::vector<ReportedCopy> copies;  // On live nodes.

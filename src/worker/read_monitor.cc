@@ -10,6 +10,7 @@ namespace dsgd {
 namespace {
 
 struct Call {
+  uint64_t generation = 0;               // Of its source.
   std::atomic<uint64_t> step_count = 1;  // Since the last check. The start counts.
   std::atomic<bool> is_consuming = false;
   uint32_t stalled_check_count = 0;
@@ -18,13 +19,15 @@ struct Call {
 }  // namespace
 
 struct ReadMonitor::Registry {
-  std::shared_ptr<Call> StartCall() {
+  std::shared_ptr<Call> StartCall(uint64_t source_generation) {
     auto call = std::make_shared<Call>();
+    call->generation = source_generation;
     const std::lock_guard lock(mutex);
     calls.emplace_back(call);
     return call;
   }
 
+  std::atomic<uint64_t> generation = 0;  // Sources of earlier ones are abandoned.
   std::mutex mutex;
   std::vector<std::weak_ptr<Call>> calls;
 };
@@ -35,14 +38,14 @@ class ReadMonitor::MonitoredSource final : public InputSource {
       : source_(std::move(source)), registry_(std::move(registry)) {}
 
   InputListing ListSplits() const override {
-    const std::shared_ptr<Call> call = registry_->StartCall();
+    const std::shared_ptr<Call> call = registry_->StartCall(generation_);
     const ReleaseHandle counter = source_->CountSteps(call->step_count);
     return source_->ListSplits();
   }
 
   SplitSummary ReadSplit(const InputSplit& split,
                          const std::function<void(const RatingBatch&)>& consume) const override {
-    const std::shared_ptr<Call> call = registry_->StartCall();
+    const std::shared_ptr<Call> call = registry_->StartCall(generation_);
     const ReleaseHandle counter = source_->CountSteps(call->step_count);
     return source_->ReadSplit(split, [&](const RatingBatch& batch) {
       call->is_consuming = true;
@@ -55,6 +58,7 @@ class ReadMonitor::MonitoredSource final : public InputSource {
  private:
   const std::shared_ptr<const InputSource> source_;
   const std::shared_ptr<Registry> registry_;
+  const uint64_t generation_ = registry_->generation;
 };
 
 ReadMonitor::ReadMonitor() : registry_(std::make_shared<Registry>()) {}
@@ -64,12 +68,15 @@ std::shared_ptr<const InputSource> ReadMonitor::MonitorSource(
   return std::make_shared<MonitoredSource>(std::move(source), registry_);
 }
 
-uint32_t ReadMonitor::CheckProgress() {
+void ReadMonitor::AbandonSources() { ++registry_->generation; }
+
+uint32_t ReadMonitor::CheckProgress(bool is_abandoned) {
   const std::lock_guard lock(registry_->mutex);
   uint32_t max_check_count = 0;
   std::erase_if(registry_->calls, [&](const std::weak_ptr<Call>& weak_call) {
     const std::shared_ptr<Call> call = weak_call.lock();
     if (!call) return true;
+    if ((call->generation < registry_->generation) != is_abandoned) return false;
     const bool has_progressed = call->is_consuming || call->step_count.exchange(0) > 0;
     call->stalled_check_count = has_progressed ? 0 : call->stalled_check_count + 1;
     max_check_count = std::max(max_check_count, call->stalled_check_count);
@@ -78,9 +85,12 @@ uint32_t ReadMonitor::CheckProgress() {
   return max_check_count;
 }
 
-void ReadMonitor::ForgetCalls() {
+void ReadMonitor::ForgetCalls(bool is_abandoned) {
   const std::lock_guard lock(registry_->mutex);
-  registry_->calls.clear();
+  std::erase_if(registry_->calls, [&](const std::weak_ptr<Call>& weak_call) {
+    const std::shared_ptr<Call> call = weak_call.lock();
+    return !call || (call->generation < registry_->generation) == is_abandoned;
+  });
 }
 
 }  // namespace dsgd

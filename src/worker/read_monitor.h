@@ -18,10 +18,14 @@ class ReadMonitor {
   std::shared_ptr<const InputSource> MonitorSource(std::shared_ptr<const InputSource> source) const;
 
   // Returns the most consecutive checks, up to this one, at which a call had made no progress.
-  uint32_t CheckProgress();
+  // It checks the calls of the abandoned sources if `is_abandoned`, and otherwise the rest.
+  uint32_t CheckProgress(bool is_abandoned = false);
 
-  // Stops monitoring the calls that are running.
-  void ForgetCalls();
+  // Marks every existing source as one whose results nobody needs.
+  void AbandonSources();
+
+  // Stops monitoring the calls that are running. `is_abandoned` selects them as above.
+  void ForgetCalls(bool is_abandoned);
 
  private:
   struct Registry;

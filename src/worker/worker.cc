@@ -76,14 +76,18 @@ class Worker::State {
   void CheckForHang() {
     const uint32_t check_count = read_monitor_.CheckProgress();
     if (run_) run_->SetReadStalled(check_count >= kStallCheckCount);
-    if (check_count == kHangCheckCount) {
-      read_monitor_.ForgetCalls();
+    // An abandoned read fails nothing, but it occupies a thread.
+    const bool has_abandoned_hang =
+        read_monitor_.CheckProgress(/*is_abandoned=*/true) >= kStallCheckCount;
+    if (check_count == kHangCheckCount || has_abandoned_hang) {
+      read_monitor_.ForgetCalls(/*is_abandoned=*/check_count != kHangCheckCount);
       if (context_.replace_busy_threads) context_.replace_busy_threads();
       executor_.ResetMeter();
-      if (run_) {
-        run_->Fail(Error(ErrorCode::kIo, "a read of the input has made no progress for {:.0f} s",
-                         ToSeconds(kHangCheckCount * kHangCheckInterval)));
-      }
+    }
+    if (check_count == kHangCheckCount && run_) {
+      run_->FailIngest(Error(ErrorCode::kIo,
+                             "a read of the input has made no progress for {:.0f} s",
+                             ToSeconds(kHangCheckCount * kHangCheckInterval)));
     }
     context_.loop.PostAfter(kHangCheckInterval, scope_.Bind([this] { CheckForHang(); }));
   }
@@ -114,6 +118,7 @@ class Worker::State {
       run_.reset();
       AdvanceRunOrder(order);
     } else if (run_ && order == run_order_) {
+      if (command.kind() == proto::job::Command::END_INGEST) read_monitor_.AbandonSources();
       run_->ReceiveCommand(command, body);
     }
   }
@@ -126,6 +131,7 @@ class Worker::State {
     }
     spdlog::info("starting job {}", definition.job_id());
     run_.reset();
+    read_monitor_.AbandonSources();
     run_ = std::make_unique<WorkerRun>(context_, executor_, network_, id, std::move(definition));
     AdvanceRunOrder(GetRunOrder(id));
   }

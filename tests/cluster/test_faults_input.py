@@ -4,7 +4,7 @@ import json
 import os
 
 import pytest
-from support.local_cluster import build_preload_library, run_dsgd, run_dsgd_json
+from support.local_cluster import build_preload_library, run_dsgd, run_dsgd_json, wait_until
 from support.ratings import create_ratings
 
 
@@ -57,6 +57,38 @@ def test_a_read_hangs_on_one_worker(start_cluster, tmp_path):
     assert "a read of the input on worker worker-1 is making no progress" in progress
     status = cluster.run_json("submit", "synthetic:ratings=10000", "--model=next", "--wait")
     assert [worker["name"] for worker in status["workers"]] == cluster.list_workers()
+
+
+def test_hung_reads_of_a_cancelled_job_do_not_fail_the_next_job(start_cluster, tmp_path):
+    cluster = start_cluster(1, "--meta-nodes", 1, "--threads", 1)
+    break_reads(cluster, "worker-0")
+    job_id = cluster.run_json("submit", write_input(tmp_path / "input", "hang"), "--model=m")[
+        "job_id"
+    ]
+    wait_until(
+        lambda: "a read" in cluster.run_json("job", "status", job_id).get("waiting_reason", "")
+    )
+    cluster.run("job", "cancel", job_id)
+    cluster.run("submit", "synthetic:ratings=10000", "--model=next", "--wait")
+
+
+def test_a_worker_whose_read_hung_during_a_partition_is_used_again(start_cluster, tmp_path):
+    cluster = start_cluster(3, "--meta-nodes", 1, "--threads", 1, use_proxies=True)
+    break_reads(cluster, "worker-1")
+    path = write_input(tmp_path / "input", "hang")
+    job_id = cluster.run_json("submit", path, "--model=m", "--epochs=10000", "--grid-size=256")[
+        "job_id"
+    ]
+
+    def get_job():
+        return cluster.run_json("job", "status", job_id)
+
+    wait_until(lambda: "worker-1" in get_job().get("waiting_reason", ""), "the stalled read")
+    cluster.partition(["worker-1"])
+    wait_until(lambda: "no progress for 30 s" in cluster.read_log("worker-1"), "the read's timeout")
+    cluster.heal()
+    wait_until(lambda: get_job()["replicas"] == 3, "three replicas")
+    assert "is excluded: a read" not in cluster.read_log(cluster.get_leader())
 
 
 def test_one_worker_has_little_memory(start_cluster, tmp_path):

@@ -23,6 +23,7 @@ def count_slot_moves(cluster, job_id):
 def wait_for_repair(scenario, job_id):
     scenario.wait_for_progress(job_id)
     wait_until(lambda: scenario.cluster.get_status()["under_replicated"] == 0, "the repair")
+    assert scenario.count_replicas(job_id) >= 3
 
 
 def wait_for_segments(scenario, job_id, name):

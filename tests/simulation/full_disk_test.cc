@@ -122,5 +122,37 @@ TEST_F(FullDiskTest, TheBaselineOfARunningQualityGateCannotBeDeleted) {
   EXPECT_THAT([&] { DeleteFirstVersion(); }, ThrowsMessage<Error>(HasSubstr("baseline of job-")));
 }
 
+TEST_F(FullDiskTest, ACommitTimesOutAlthoughAnIsolatedWorkerChangesThePlacement) {
+  const Json status = RunJobFor(CreateRequest(2), 20s);
+  ASSERT_EQ(status["state"], "committing");
+  const std::string isolated_worker = cluster.AddNode(NodeRole::kWorker);
+  for (const char* name : {"worker-0", "worker-1", "worker-2"})
+    cluster.links.blocked.emplace(isolated_worker, name);
+  cluster.StartProcess(isolated_worker);
+  EXPECT_EQ(GetStatusAfter(status, 700s)["attempt"], 2);
+}
+
+TEST_F(FullDiskTest, DeletingAVersionUnblocksTheKnownItems) {
+  for (auto& [name, node] : cluster.nodes) {
+    uint64_t blob_bytes = 0;
+    for (const FileEntry& file : node.process->blob_files.ListFiles()) blob_bytes += file.size;
+    node.disk.SetCapacity(blob_bytes + 5000);  // The disk's probe fits.
+  }
+  JobRequest request = CreateRequest(2);
+  request.options.rank = 1;
+  request.publish_top_k = 5;
+  const Json status = RunJobFor(request, 60s);
+  ASSERT_EQ(status["state"], "committing");
+  const std::vector<FileEntry> files = cluster.FindProcess("worker-0")->blob_files.ListFiles();
+  DeleteFirstVersion();
+  simulator.RunFor(20s);
+  const std::vector<FileEntry> remaining = cluster.FindProcess("worker-0")->blob_files.ListFiles();
+  const auto is_deleted_blob = [&](const FileEntry& file) {
+    return file.name.ends_with(".blob") &&
+           std::ranges::count(remaining, file.name, &FileEntry::name) == 0;
+  };
+  EXPECT_EQ(std::ranges::count_if(files, is_deleted_blob), 6);
+}
+
 }  // namespace
 }  // namespace dsgd

@@ -62,6 +62,43 @@ TEST(IsolatedLeader, ResignationsEndIfNoMetaNodeReachesTheWorkers) {
       DelaySubmission, /*seed_count=*/2);
 }
 
+TEST(IsolatedWorker, DoesNotBlockTheCommit) {
+  // With five workers, the isolated one is alone in the third failure domain.
+  for (const uint32_t worker_count : {3, 5}) {
+    ExpectScriptToPass(
+        [](Script& script) {
+          script.WaitForEpoch(1);
+          script.faults.CutOffFor({"worker-2"}, script.cluster.worker_names, 200s);
+          ExpectVersionWithin(script, 90s);
+        },
+        [=](Scenario& scenario) {
+          scenario.worker_count = worker_count;
+          scenario.domain_count = 3;
+        },
+        /*seed_count=*/3);
+  }
+}
+
+TEST(StalledDisk, DoesNotBlockAWarmStartOrALoadOfStoredSegments) {
+  for (const bool is_warm_start : {true, false}) {
+    SCOPED_TRACE(is_warm_start);
+    ExpectScriptToPass(
+        [](Script& script) {
+          script.WaitUntil([&] { return script.history.jobs.size() == 2; }, "the second job");
+          script.faults.StallDiskFor("worker-2", 200s);
+          ExpectVersionWithin(script, 120s, /*version_count=*/2);
+        },
+        [=](Scenario& scenario) {
+          JobPlan job = scenario.jobs.front();
+          job.request.request_id = "second";
+          job.submit_delay = 30s;
+          if (is_warm_start) job.request.warm_start = {.model = job.request.model};
+          scenario.jobs.push_back(job);
+        },
+        /*seed_count=*/3);
+  }
+}
+
 TEST(SlowCommit, IsNotRestartedWhileCopiesAreWritten) {
   ExpectScriptToPass(
       [](Script& script) {

@@ -122,6 +122,32 @@ TEST(ReplicaRetention, RandomNetworkFaultsAndCrashesBreakNoPromise) {
   }
 }
 
+TEST(Checkpoint, SurvivesTheLossOfASegmentsReplicasWithTheirDisks) {
+  // At first the new checkpoint is only on the disks of the replicas.
+  for (const Duration delay : {0ms, 1000ms}) {
+    ExpectScriptToPass(
+        [=](Script& script) {
+          const proto::run::RunState& state = script.history.state;
+          script.WaitUntil([&] { return state.has_checkpoint(); }, "a checkpoint");
+          const uint32_t first_epoch = state.checkpoint().epoch_count();
+          script.WaitUntil([&] { return state.checkpoint().epoch_count() > first_epoch; },
+                           "the second checkpoint");
+          const uint32_t expected_epoch =
+              delay == 0ms ? first_epoch : state.checkpoint().epoch_count();
+          script.RunFor(delay);
+          for (const std::string& name : script.ListMembers(2)) script.faults.CrashFor(name, 100s);
+          script.WaitUntil([&] { return state.attempt() == 2; }, "the restart");
+          EXPECT_EQ(state.epochs_committed(), expected_epoch);
+        },
+        [](Scenario& scenario) {
+          UseLongJob(7)(scenario);
+          scenario.jobs.front().request.options.epochs = 30;
+          scenario.jobs.front().request.checkpoint_interval_seconds = 2;
+        },
+        /*seed_count=*/2);
+  }
+}
+
 TEST(ReplicaCount, AnExcludedWorkerLeavesSegmentsUnderReplicated) {
   ExpectScriptToPass(
       [](Script& script) {

@@ -196,8 +196,9 @@ class Simulation {
     const std::string error = job.final_status.at("error");
     if (error == "cancelled" && clients_.WasCancelled(job_id))
       return record_.CountPath("cancelled job");
-    if (error.find("warm start") != std::string::npos &&
-        (job.request.at("warm_start").at("version").is_null() || failures_.MayHaveLostVersions())) {
+    // A scenario's warm starts name their own model, so they start cold if it has no version.
+    if (error.find("warm start's version has no readable copy") != std::string::npos &&
+        failures_.MayHaveLostVersions()) {
       return record_.CountPath("warm start without a version");
     }
     if (error.find("max_regression compares") != std::string::npos &&
@@ -205,6 +206,8 @@ class Simulation {
       return record_.CountPath("comparison without a version");
     }
     if (error.find("validation data gave no") != std::string::npos) {
+      const ModelMetadata metadata = TrainReference(job_id).metadata;
+      record_.Require(metadata.dataset.validation_count == 0, "P1: {} failed: {}", job_id, error);
       return record_.CountPath("gated job without validation rows");
     }
     // The jobs of a scenario draw their ids independently.

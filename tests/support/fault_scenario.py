@@ -14,6 +14,7 @@ from support.progress_trace import (
     count_repeated_sub_epochs,
     count_unreplicated_sub_epochs,
     list_first_passes,
+    list_replica_holders,
 )
 
 SUBMITTER_COUNT = 2
@@ -102,6 +103,13 @@ class FaultScenario:
     def wait_for_progress(self, job_id):
         """Returns once the coordinator has committed a pass that starts after this call."""
         self.wait_for_pass(job_id, self.trace.get_newest_pass(job_id) + 2)
+
+    def count_replicas(self, job_id):
+        """Returns the fewest workers that compute a segment in the next pass, by their traces."""
+        pass_index = self.trace.get_newest_pass(job_id) + 1
+        self.wait_for_pass(job_id, pass_index + 1)
+        holders = list_replica_holders(self.trace.list_events(job_id), pass_index)
+        return min(map(len, holders.values()))
 
     def wait_for_status(self, job_id, is_expected):
         """Returns within milliseconds of the first job status for which `is_expected` holds."""

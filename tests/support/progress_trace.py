@@ -44,6 +44,15 @@ def list_first_passes(events):
     return [min(passes[run]) for run in sorted(passes)]
 
 
+def list_replica_holders(events, pass_index):
+    """Returns, by segment, the workers that have computed blocks of the pass."""
+    holders = defaultdict(set)
+    for event in events:
+        if event["pass"] == pass_index:
+            holders[event["segment"]].add(event["worker"])
+    return holders
+
+
 def check_single_owners(events):
     """Asserts that no segment had two owners in one generation."""
     owners = {}

@@ -162,7 +162,8 @@ MetaWrite JobQueue::EncodeJob(const Job& job) {
                                                    {"request_digest", job.request_digest},
                                                    {"submitted_at_ms", job.submitted_at_ms},
                                                    {"is_started", job.is_started},
-                                                   {"compared_version", job.compared_version}})};
+                                                   {"compared_version", job.compared_version},
+                                                   {"baseline", job.baseline}})};
 }
 
 JobQueue::Job JobQueue::DecodeJob(const Json& record) {
@@ -172,7 +173,8 @@ JobQueue::Job JobQueue::DecodeJob(const Json& record) {
           record.at("request_digest"),
           record.at("submitted_at_ms"),
           record.at("is_started"),
-          ReadNullable<uint64_t>(record, "compared_version")};
+          ReadNullable<uint64_t>(record, "compared_version"),
+          record.value("baseline", Json())};
 }
 
 const JobQueue::Job* JobQueue::FindUnfinished(const std::string& job_id) const {
@@ -214,6 +216,15 @@ JobStatus JobQueue::GetStatus(const Job& job) const {
   return status;
 }
 
+Json JobQueue::DescribeBaseline(const Job& job) const {
+  if (versions_.FindNewest(job.request.model) == nullptr ||
+      (job.request.quality_gate.max_regression && !job.compared_version)) {
+    return Json::object();
+  }
+  const ModelVersion& version = versions_.GetVersion(job.request.model, job.compared_version);
+  return {{"version", version.number}, {"metadata", version.metadata_text}};
+}
+
 void JobQueue::StartNextJob() {
   if (queue_.empty() || queue_.front().is_started) return;
   Job& job = queue_.front();
@@ -234,6 +245,7 @@ void JobQueue::StartNextJob() {
   const ModelVersion* newest = versions_.FindNewest(job.request.model);
   if (newest != nullptr && job.request.quality_gate.max_regression)
     job.compared_version = newest->number;
+  job.baseline = DescribeBaseline(job);
   job.is_started = true;
   context_.store.Commit({EncodeJob(job)}, run_scope_.Bind([this] { CreateRun(""); }));
 }
@@ -257,9 +269,14 @@ void JobQueue::CreateRun(const std::string& stored_state) {
       spec.warm_start_shards = source.shards;
       spec.warm_start_metadata = source.ParseMetadata();
     }
-    if (versions_.FindNewest(job.request.model) != nullptr) {
-      const ModelVersion& previous = versions_.GetVersion(job.request.model, job.compared_version);
-      spec.gate.previous = {previous.number, previous.ParseMetadata(), previous.shards};
+    const Json baseline = job.baseline.is_null() ? DescribeBaseline(job) : job.baseline;
+    if (!baseline.empty()) {
+      spec.gate.previous = {baseline.at("version"),
+                            ParseJsonText(baseline.at("metadata").get<std::string>())};
+      if (job.compared_version) {
+        spec.gate.previous->shards =
+            versions_.GetVersion(job.request.model, job.compared_version).shards;
+      }
       spec.gate.window = TimeWindow::FromOptions(job.request.input);
       const InputOptions ratings = GetRatingsOptions(job.request.input);
       spec.gate.has_timed_ratings = !ratings.inputs.empty() && ratings.time_column;

@@ -66,6 +66,9 @@ class JobQueue {
     bool is_started = false;
     // With max_regression: the newest version when the job started, whose shards it reads.
     std::optional<uint64_t> compared_version;
+    // That version with any gate, as {"version", "metadata"}, since it may be deleted meanwhile. An
+    // empty object if there was none, and null if the job has not started or did so before 0.5.0.
+    Json baseline;
   };
 
   static MetaWrite EncodeJob(const Job& job);
@@ -74,6 +77,7 @@ class JobQueue {
   std::optional<std::string> FindRepeatedRequest(const Job& job) const;
   JobStatus GetStatus(const Job& job) const;
 
+  Json DescribeBaseline(const Job& job) const;
   void StartNextJob();
   void CreateRun(const std::string& stored_state);
   void HandleRunResult(const JobRunResult& result);

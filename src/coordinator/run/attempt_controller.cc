@@ -62,8 +62,11 @@ void AttemptController::RecordPlacement(TimePoint now) {
 AttemptStep AttemptController::StartAttempt(const RunState& state, Instant now) {
   const std::vector<Node> workers = workers_.ListHealthyWorkers();
   if (auto step = outages_.AwaitWorkers(state, workers.size(), now.time)) return *step;
-  RunState next =
-      BeginAttempt(spec_, state, workers_, HasReadableCheckpoint(state, blobs_), now.unix_ms);
+  RunState next = state;
+  if (state.has_fallback_checkpoint() && !HasReadableCheckpoint(state, blobs_))
+    *next.mutable_checkpoint() = state.fallback_checkpoint();
+  next.clear_fallback_checkpoint();
+  next = BeginAttempt(spec_, next, workers_, HasReadableCheckpoint(next, blobs_), now.unix_ms);
   // Without a summary, the ledger can hold only epochs that an upgrade has discarded.
   return NewAttempt{std::move(next), state.attempt() > 0 && state.summary_json().empty()};
 }

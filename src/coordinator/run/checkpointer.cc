@@ -26,7 +26,11 @@ Checkpointer::Checkpointer(BlobView& blobs, double interval_seconds, const RunSt
 void Checkpointer::ResetToState(const RunState& state) {
   checkpoint_reference_ =
       state.has_checkpoint()
-          ? blobs_.AddReference(ListCheckpointBlobs(state.checkpoint(), true), false)
+          ? blobs_.AddCheckpointReference(ListCheckpointBlobs(state.checkpoint(), true))
+          : ReleaseHandle();
+  fallback_reference_ =
+      state.has_fallback_checkpoint()
+          ? blobs_.AddCheckpointReference(ListCheckpointBlobs(state.fallback_checkpoint(), true))
           : ReleaseHandle();
   collector_.reset();
   if (state.phase() == RunState::TRAINING) return;
@@ -76,6 +80,8 @@ std::optional<AttemptEnd> Checkpointer::ApplyReports(uint32_t pass) {
 
 SaveStep Checkpointer::PlanStep(const RunState& state, const PassSpec& pass, TimePoint now) {
   if (std::optional<AttemptEnd> end = ApplyReports(pass.index)) return std::move(*end);
+  if (fallback_reference_ && blobs_.HaveExtraCopies(ListCheckpointBlobs(state.checkpoint(), true)))
+    fallback_reference_ = {};
   if (!collector_) return {};
   // A replica reports its shards before it runs the pass, so no report follows the pass's commit.
   const bool is_pass_committed = state.next_pass() > collector_->GetPass();
@@ -87,6 +93,8 @@ SaveStep Checkpointer::PlanStep(const RunState& state, const PassSpec& pass, Tim
   if (const auto* shards = collector_->GetDurableShards(state.placement(), is_pass_committed)) {
     if (pass.is_final) return DurableModel{*shards, collector_->ListKnownItemBlobs()};
     NewCheckpoint step{state};
+    if (state.has_checkpoint() && !fallback_reference_)
+      *step.state.mutable_fallback_checkpoint() = state.checkpoint();
     proto::run::Checkpoint& checkpoint = *step.state.mutable_checkpoint() = pending_;
     for (const Digest& shard : *shards) checkpoint.add_shards(shard.ToHex());
     return step;

@@ -45,6 +45,7 @@ class Checkpointer {
 
   // Returns the pass whose rows are being saved.
   std::optional<uint32_t> GetSavedPass() const;
+  bool IsCommitting() const { return collector_ && !collector_->GetPassDigest(); }
   // Whether each final shard has a copy, so that the replicas are no longer needed.
   bool IsModelStored() const;
   // Returns whether the final shards have gained a copy since it last returned true.
@@ -52,7 +53,6 @@ class Checkpointer {
   bool IsCommitStalled(TimePoint now) const;
 
  private:
-  bool IsCommitting() const { return collector_ && !collector_->GetPassDigest(); }
   std::optional<AttemptEnd> ApplyReports(uint32_t pass);
 
   BlobView& blobs_;
@@ -65,6 +65,7 @@ class Checkpointer {
   proto::run::Checkpoint pending_;  // The one that `collector_` follows, without its shards.
   std::vector<std::pair<std::string, proto::job::SavedShards>> reports_;
   ReleaseHandle checkpoint_reference_;
+  ReleaseHandle fallback_reference_;
   ReleaseHandle deletion_suspension_;  // Until a new leader knows what workers are saving.
 };
 

@@ -19,6 +19,7 @@
 #include "coordinator/run/run_status.h"
 #include "model/schedule/schedule.h"
 #include "model/shard.h"
+#include "protocol/ingest_slots.h"
 
 namespace dsgd {
 namespace {
@@ -58,7 +59,13 @@ class DirectoryView final : public BlobView {
   ReleaseHandle AddReference(std::vector<Digest> digests, bool is_urgent) override {
     return blobs_.AddReference(std::move(digests), is_urgent);
   }
-  ReleaseHandle SuspendDeletion() override { return blobs_.SuspendDeletion(); }
+  ReleaseHandle SuspendDeletion() override { return blobs_.ProtectNewBlobs(); }
+  bool HaveExtraCopies(const std::vector<Digest>& digests) const override {
+    return blobs_.HaveExtraCopies(digests);
+  }
+  ReleaseHandle AddCheckpointReference(std::vector<Digest> digests) override {
+    return blobs_.AddCheckpointReference(std::move(digests));
+  }
 
  private:
   BlobDirectory& blobs_;
@@ -190,6 +197,7 @@ class JobRun::State {
       return;
     }
     if (report.has_status()) return RecordStatus(node, std::move(*report.mutable_status()));
+    if (report.has_slot_generation() && !HasSlotSince(node, report.slot_generation())) return;
     const std::string& name = node.identity.name;
     const Buffer attachment = packet.attachments.empty() ? Buffer() : packet.attachments.front();
     if (report.has_pass_report()) {
@@ -219,6 +227,15 @@ class JobRun::State {
       ExcludeWorker(node, report.memory_failure() + report.local_failure());
     }
     ScheduleAdvance();
+  }
+
+  bool HasSlotSince(const NodeRecord& node, uint64_t generation) const {
+    return state_.timer() == RunState::INGEST &&
+           std::ranges::any_of(ListSlotHosts(state_.placement()), [&](const SlotHost& host) {
+             return host.since_generation <= generation &&
+                    GetNode(state_.placement(), host.node).incarnation() ==
+                        node.identity.incarnation;
+           });
   }
 
   void RecordStatus(const NodeRecord& node, proto::job::WorkerStatus status) {
@@ -344,7 +361,7 @@ class JobRun::State {
       spdlog::info("job {}: generation {}, with {} under-replicated segments", spec_->job_id,
                    state_.placement().generation(), CountUnderReplicatedSegments());
       attempt_->controller.RecordPlacement(GetTime());
-      if (!checkpointer_.IsModelStored()) attempt_->passes.RecordProgress(GetTime());
+      if (!checkpointer_.IsCommitting()) attempt_->passes.RecordProgress(GetTime());
       is_placement_stale_ = true;
       Broadcast(MakePlacementCommand(state_));
     });

@@ -17,6 +17,7 @@ void DiscardTraining(RunState& state) {
   state.clear_ring();
   state.mutable_placement()->clear_segments();
   state.clear_checkpoint();
+  state.clear_fallback_checkpoint();
   state.clear_resumed_checkpoint();
   state.clear_summary_json();
   state.clear_dataset();

@@ -80,7 +80,9 @@ class BlobView {
   virtual std::map<std::string, size_t> CountCopiesByNode(
       const std::vector<Digest>& digests) const = 0;
   virtual ReleaseHandle AddReference(std::vector<Digest> digests, bool is_urgent) = 0;
-  virtual ReleaseHandle SuspendDeletion() = 0;
+  virtual ReleaseHandle SuspendDeletion() = 0;  // As ProtectNewBlobs.
+  virtual ReleaseHandle AddCheckpointReference(std::vector<Digest> digests) = 0;
+  virtual bool HaveExtraCopies(const std::vector<Digest>& digests) const = 0;
 };
 
 // A run of an earlier release starts again from its input. Throws kConflict for a newer release.

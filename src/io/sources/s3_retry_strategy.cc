@@ -4,6 +4,8 @@
 #include <array>
 #include <random>
 
+#include "io/sources/file_system.h"
+
 namespace dsgd {
 namespace {
 
@@ -28,6 +30,7 @@ bool JitteredRetryStrategy::ShouldRetry(const AWSErrorDetail& error, int64_t ret
   const bool is_retryable = error.should_retry || error.exception_name.starts_with("SlowDown") ||
                             error.message.starts_with("Failed to flush response stream");
   if (!is_retryable) return false;
+  if (!IsConnectFailure(error.message)) CountArrowCall();  // S3 answers, so the read does not hang.
   return retry_count < (IsConnectFailure(error.message) ? kMaxConnectRetries : kMaxRetries);
 }
 

@@ -214,7 +214,10 @@ void ReplicaHost::SendRatings(const PeerBatch& request, Slot& slot) {
   const bool is_fetched =
       slot.fetcher && !message.omits_ratings() && slot.fetcher->HasPart(message.ratings_part());
   if (!slot.data && !is_fetched) return slot.early_requests.push_back(request);
-  if (FindMember(*placement_, message.ratings_request(), message.sender()) == nullptr) return;
+  // A member asks two sources for its last parts, so one request may arrive after its copy has
+  // ended.
+  const Member* requester = FindMember(*placement_, message.ratings_request(), message.sender());
+  if (requester == nullptr || requester->stage() != Member::COPYING) return;
   PeerBatch reply;
   if (message.omits_ratings()) {
     reply.message.set_omits_ratings(true);

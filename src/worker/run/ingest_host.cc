@@ -106,8 +106,8 @@ void IngestHost::StartSlot(uint32_t index, const std::vector<uint32_t>& replacem
   callbacks.send = std::bind_front(&IngestHost::Send, this, index);
   callbacks.fetch_initial_shard = [this, &slot, shards = ListFetchedShards(context_.definition)](
                                       uint32_t shard, std::function<void(Buffer)> on_fetched) {
-    slot.shard_fetches[shard] =
-        context_.worker.blobs.Fetch(Digest::ParseHex(shards[shard]), std::move(on_fetched));
+    slot.shard_fetches[shard] = context_.worker.blobs.Fetch(
+        Digest::ParseHex(shards[shard]), std::move(on_fetched), &context_.executor);
   };
   callbacks.on_finished = [this, &slot](IngestResult result) {
     slot.heap_reservation.reset();

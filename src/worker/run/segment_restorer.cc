@@ -169,11 +169,13 @@ void SegmentRestorer::AcceptSegment(std::shared_ptr<SegmentData> data) {
       ++load_task_count_;
       stripe.initial_shard = {};
       const std::string& digest = definition_.initial_shards(static_cast<int>(stripe.index));
-      shard_fetches_.push_back(
-          context_.blobs.Fetch(Digest::ParseHex(digest), [this, &stripe](Buffer shard) {
+      shard_fetches_.push_back(context_.blobs.Fetch(
+          Digest::ParseHex(digest),
+          [this, &stripe](Buffer shard) {
             stripe.initial_shard = std::move(shard);
             FinishLoadTask();
-          }));
+          },
+          &executor_));
     }
   }
   segments_.push_back(std::move(data));

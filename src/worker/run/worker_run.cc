@@ -86,15 +86,16 @@ void WorkerRun::CreateIngestHost() {
     if (host_) host_->AddIngestedSegments(ingest_->ListSegments());
     SendStatus();
   };
-  ingest_.emplace(IngestHostContext{.worker = context_,
-                                    .executor = executor_,
-                                    .network = network_,
-                                    .run = id_,
-                                    .definition = definition_,
-                                    .options = options_,
-                                    .open_input = [this] { return restorer_->OpenInput(); },
-                                    .on_state_changed = on_state_changed,
-                                    .on_failed = [this](const Error& error) { Fail(error); }});
+  ingest_.emplace(
+      IngestHostContext{.worker = context_,
+                        .executor = executor_,
+                        .network = network_,
+                        .run = id_,
+                        .definition = definition_,
+                        .options = options_,
+                        .open_input = [this] { return restorer_->OpenInput(); },
+                        .on_state_changed = on_state_changed,
+                        .on_failed = [this](const Error& error) { FailIngest(error); }});
 }
 
 void WorkerRun::ReceiveCommand(const proto::job::Command& command, const Buffer& body) {
@@ -195,7 +196,7 @@ void WorkerRun::SendPass(const std::string& digest) {
     SendReport(std::move(report), {std::move(encoded_spec)});
   };
   if (!digest.empty()) {
-    pass_fetch_ = context_.blobs.Fetch(Digest::ParseHex(digest), send);
+    pass_fetch_ = context_.blobs.Fetch(Digest::ParseHex(digest), send, &executor_);
   } else if (GetPass()) {
     send(GetPass()->encoded_spec);
   }
@@ -203,6 +204,7 @@ void WorkerRun::SendPass(const std::string& digest) {
 
 void WorkerRun::ResendReports() {
   if (failure_) SendReport(DescribeFailure(*failure_));
+  if (slot_failure_) SendReport(*slot_failure_);
   SendStatus();
   if (host_) host_->ResendReports();
 }
@@ -281,6 +283,16 @@ void WorkerRun::SendReport(proto::job::Report report, std::vector<Buffer> attach
                            Urgency urgency) {
   *report.mutable_run() = id_;
   context_.link.Send(Topic::kJob, {report.SerializeAsString(), std::move(attachments)}, urgency);
+}
+
+void WorkerRun::FailIngest(const Error& error) {
+  proto::job::Report report = DescribeFailure(error);
+  if (!report.has_local_failure()) return Fail(error);
+  spdlog::error("the ingest of job {} failed on this worker: {}", definition_.job_id(),
+                error.what());
+  report.set_slot_generation(placement_->generation());
+  slot_failure_ = std::move(report);
+  ResendReports();
 }
 
 void WorkerRun::Fail(const Error& error) {

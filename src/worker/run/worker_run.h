@@ -37,6 +37,8 @@ class WorkerRun {
 
   // Tells the coordinator that this worker cannot continue. Only the first error counts.
   void Fail(const Error& error);
+  // The same for an error of ingest. If its cause may be local, it is void once the slot has moved.
+  void FailIngest(const Error& error);
 
  private:
   std::optional<uint32_t> FindLocalNode() const;
@@ -84,6 +86,7 @@ class WorkerRun {
   };
   std::optional<TrainingStart> training_start_;
   std::optional<Error> failure_;
+  std::optional<proto::job::Report> slot_failure_;
   CallbackScope scope_;
 };
 

@@ -180,6 +180,15 @@ TEST_F(AttemptControllerTest, ReplicasWhoseProcessesHaveEndedAreNotAwaitedForLon
   EXPECT_TRUE(std::holds_alternative<AttemptEnd>(PlanStep()));
 }
 
+TEST_F(AttemptControllerTest, NoReplicaIsDroppedWhileASegmentIsUnreachable) {
+  StartTraining();
+  SetHealth({0, 1}, NodeHealth::kGone);
+  SetHealth({2}, NodeHealth::kUnreachable);
+  EXPECT_TRUE(IsWaiting(PlanStepAfter(1s)));
+  SetHealth({2}, NodeHealth::kHealthy);
+  EXPECT_TRUE(std::holds_alternative<NewPlacement>(PlanStep()));
+}
+
 TEST_F(AttemptControllerTest, ARestartedWorkerTakesItsOwnPositionInTheRing) {
   StartTraining();
   SetHealth({1}, NodeHealth::kUnreachable);

@@ -69,6 +69,16 @@ TEST_F(CheckpointerTest, ACheckpointNeedsEveryReplicaAndDurableShards) {
   EXPECT_EQ(blobs.suspension_count, 0);
 }
 
+TEST_F(CheckpointerTest, DoesNotWaitForAReplicaThatJoinedDuringThePass) {
+  now += 60s;
+  StartEpoch(3);
+  blobs.are_durable = true;
+  ReportShard("worker-0");
+  EXPECT_TRUE(IsWaiting(PlanStep()));
+  StartEpoch(4);
+  EXPECT_EQ(std::get<NewCheckpoint>(PlanStep()).state.checkpoint().epoch_count(), 2);
+}
+
 TEST_F(CheckpointerTest, GivesUpACheckpointThatNoReplicaReported) {
   now += 60s;
   StartEpoch(3);

@@ -92,6 +92,12 @@ class FakeBlobs final : public BlobView {
     reference_count += digests.size();
     return MakeReleaseHandle([this, count = digests.size()] { reference_count -= count; });
   }
+  bool HaveExtraCopies(const std::vector<Digest>& /*digests*/) const override {
+    return are_durable;
+  }
+  ReleaseHandle AddCheckpointReference(std::vector<Digest> digests) override {
+    return AddReference(std::move(digests), /*is_urgent=*/false);
+  }
   ReleaseHandle SuspendDeletion() override {
     ++suspension_count;
     return MakeReleaseHandle([this] { --suspension_count; });

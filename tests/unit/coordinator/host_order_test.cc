@@ -179,6 +179,43 @@ TEST(HostOrder, TheLossOfAnyTwoHostsIsRepairedWithinTheReservedMemory) {
   }
 }
 
+TEST(HostOrder, ALackOfRoomDropsNoHealthyReplica) {
+  Simulator random(0);
+  int short_segment_count = 0;
+  for (int trial = 0; trial < 2000; ++trial) {
+    std::vector<uint32_t> worker_counts(2 + random.DrawInteger(2));
+    for (uint32_t& count : worker_counts) count = 1 + random.DrawInteger(4);
+    const HostRing workers = MakeHosts(worker_counts);
+    const HostRing ring = OrderByHost(workers, workers.size(), 3);
+    Placement placement = PlaceHostRing(ring);
+    std::vector<uint32_t> positions(ring.size());
+    std::iota(positions.begin(), positions.end(), 0);
+    std::vector<NodeHealth> health(ring.size());
+    const auto count_replicas = [&](const Placement& counted, int segment) {
+      return std::ranges::count_if(counted.segments(segment).members(), [&](const Member& member) {
+        return member.stage() == Member::IN_SYNC && health[member.node()] == NodeHealth::kHealthy;
+      });
+    };
+    for (int step = 0; step < 12; ++step) {
+      if (random.DrawBool(0.4)) health[random.DrawInteger(ring.size())] = NodeHealth::kGone;
+      const Placement next =
+          PlanPlacement({placement, positions, health, 3,
+                         [](uint32_t, const Member&) { return ReplicaContent::kRows; }})
+              .next;
+      for (int segment = 0; segment < next.segments_size(); ++segment) {
+        ASSERT_GE(count_replicas(next, segment),
+                  std::min<ptrdiff_t>(3, count_replicas(placement, segment)));
+        short_segment_count += next.segments(segment).members_size() < 3 &&
+                                       std::ranges::count(health, NodeHealth::kHealthy) >= 3
+                                   ? 1
+                                   : 0;
+      }
+      placement = next;
+    }
+  }
+  EXPECT_GT(short_segment_count, 0);
+}
+
 TEST(HostOrder, ASegmentIsUnderReplicatedWhileAReplicaMovesToAThirdHost) {
   FakeWorkers workers(4);
   for (uint32_t index = 0; index < 4; ++index)
