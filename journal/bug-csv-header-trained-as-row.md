@@ -12,7 +12,8 @@ only.
 The first row of every file without a header must resemble the rows below it. A later header must give each selected column its
 first name. A column index no longer implies that there is no header.
 
-**Cost.** Data whose first row is `0,1,2`, or has the sample's only text id, needs `--no-header`. Rows whose ids have no digit and
-that have no value are each compared with the header's names.
+**Cost.** Data whose first row is `0,1,2`, or has the sample's only text id, needs `--no-header`.
+The first version normalized every field without a digit, which made a small job on such ids four times slower. A filter on
+the first two bytes now precedes that.
 
 **Test.** `tests/cluster/test_input_ambiguity.py`.

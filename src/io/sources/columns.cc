@@ -1,5 +1,6 @@
 #include "io/sources/columns.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 #include <arrow/util/uri.h>
 #include <fmt/ranges.h>
@@ -42,6 +43,17 @@ constexpr std::string_view kIgnoredNames =
 constexpr std::array<std::string_view, 8> kItemNameParts = {
     "track", "song", "title", "album", "release", "video", "recording", "item"};
 constexpr std::string_view kNoValueColumn = "none";
+
+bool IsNameCharacter(unsigned char character) {
+  return character >= 0x80 || absl::ascii_isalnum(character);
+}
+
+size_t GetLowerCasePrefix(std::string_view name) {
+  const auto get_byte = [&](size_t index) -> size_t {
+    return static_cast<uint8_t>(absl::ascii_tolower(name[index]));
+  };
+  return get_byte(0) << 8 | get_byte(1);
+}
 
 bool ContainsName(std::string_view names, std::string_view name) {
   return names.find(' ' + NormalizeName(name) + ' ') != std::string_view::npos;
@@ -314,7 +326,7 @@ std::string NormalizeName(std::string_view name) {
   if (name.ends_with(":token") || name.ends_with(":float")) name = name.substr(0, name.rfind(':'));
   std::string result;
   for (const unsigned char character : name) {
-    if (character >= 0x80 || std::isalnum(character)) {
+    if (IsNameCharacter(character)) {
       result += static_cast<char>(std::tolower(character));
     }
   }
@@ -375,6 +387,18 @@ bool IsRoleName(std::string_view field, ColumnRole role, const InputOptions& opt
   const auto& option = options.*kRoles[role].option;
   return ContainsName(kRoles[role].known_names, field) ||
          (option && !IsIndex(*option) && NormalizeName(field) == NormalizeName(*option));
+}
+
+UserNameFilter::UserNameFilter(std::string_view header_name) {
+  const std::string names = NormalizeName(header_name).append(kRoles[kUserRole].known_names);
+  for (const std::string_view name : absl::StrSplit(names, ' ')) {
+    if (name.size() >= 2) prefixes_.set(GetLowerCasePrefix(name));
+  }
+}
+
+bool UserNameFilter::MayMatch(std::string_view field) const {
+  return field.size() < 2 || !IsNameCharacter(field[0]) || !IsNameCharacter(field[1]) ||
+         prefixes_[GetLowerCasePrefix(field)];
 }
 
 std::vector<std::string> ResolveColumnIndexes(std::span<const std::string> table_columns,

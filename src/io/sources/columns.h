@@ -1,6 +1,7 @@
 // Chooses the columns of a file from its column names and the options.
 #pragma once
 
+#include <bitset>
 #include <cstdint>
 #include <functional>
 #include <optional>
@@ -61,6 +62,18 @@ bool IsRoleName(std::string_view field, ColumnRole role, const InputOptions& opt
 // Returns `name` without letter case, spaces, punctuation and the type in RecBole's
 // "user_id:token".
 std::string NormalizeName(std::string_view name);
+
+// Rules out most fields by their first two bytes, many times faster than NormalizeName.
+class UserNameFilter {
+ public:
+  explicit UserNameFilter(std::string_view header_name);
+
+  // Returns true at least if `field` is `header_name` or a well-known name of the user column.
+  bool MayMatch(std::string_view field) const;
+
+ private:
+  std::bitset<size_t{1} << 16> prefixes_;
+};
 
 // Returns FileListEntry::indexed_column_names for a table with `table_columns`.
 std::vector<std::string> ResolveColumnIndexes(std::span<const std::string> table_columns,

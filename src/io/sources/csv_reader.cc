@@ -183,6 +183,8 @@ class CsvRangeReader {
   // Returns whether `row` has the layout's names of both ids in any columns, or well-known names of
   // ids in the id columns.
   bool IsHeader(const CsvRow& row) const {
+    const auto may_name_user = [&](auto& field) { return user_name_filter_.MayMatch(field.text); };
+    if (std::ranges::none_of(row.fields, may_name_user)) return false;
     const InputLayout& input = layout_.input;
     const auto may_be_name = [&](ColumnRole role) {
       if (columns_[role] == kNoColumn) return true;
@@ -285,7 +287,8 @@ class CsvRangeReader {
   size_t column_count_;
   std::array<int, kRoleCount> columns_{};
   std::array<std::string, kRoleCount> normalized_names_;  // Empty without a header.
-  CsvTokenizer tokenizer_;                                // Each scan has its own copy.
+  UserNameFilter user_name_filter_{layout_.input.column_names(kUserRole)};
+  CsvTokenizer tokenizer_;  // Each scan has its own copy.
   CsvIdParser users_;
   CsvIdParser items_;
   // Spreadsheets separate by semicolons in the locales that write 1200 as 1.200.
