@@ -89,7 +89,7 @@ class TransferStatus(TypedDict):
     digest: str | None
     location: str
     top_k: int
-    keep_versions: int
+    keep_versions: NotRequired[int]
     warnings: list[str]
     error: str | None
 

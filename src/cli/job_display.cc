@@ -79,7 +79,7 @@ std::string QuoteShellWord(const std::string& word) {
 std::string FormatPublishArguments(const Json& publication) {
   std::string text = QuoteShellWord(FormatValue(publication.at("location")));
   if (const uint32_t top_k = publication.at("top_k")) text += fmt::format(" --top-k {}", top_k);
-  if (const uint64_t count = publication.at("keep_versions")) {
+  if (const uint64_t count = publication.value("keep_versions", uint64_t{0})) {
     text += fmt::format(" --keep-versions {}", count);
   }
   return text;

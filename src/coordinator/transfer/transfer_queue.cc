@@ -164,17 +164,18 @@ std::optional<uint64_t> TransferQueue::FindRevision(const std::string& id) const
 
 Json TransferQueue::DescribeTransfer(const Transfer& transfer) {
   const char* final_state = transfer.error ? "failed" : "succeeded";
-  return {{"transfer_id", transfer.id},
-          {"kind", transfer.request.is_import ? "import" : "publish"},
-          {"state", transfer.is_finished ? final_state : "running"},
-          {"model", transfer.request.model},
-          {"version", transfer.version},
-          {"digest", transfer.digest},
-          {"location", transfer.request.location},
-          {"top_k", transfer.request.top_k},
-          {"keep_versions", transfer.request.keep_versions},
-          {"warnings", transfer.warnings},
-          {"error", transfer.error}};
+  Json status = {{"transfer_id", transfer.id},
+                 {"kind", transfer.request.is_import ? "import" : "publish"},
+                 {"state", transfer.is_finished ? final_state : "running"},
+                 {"model", transfer.request.model},
+                 {"version", transfer.version},
+                 {"digest", transfer.digest},
+                 {"location", transfer.request.location},
+                 {"top_k", transfer.request.top_k},
+                 {"warnings", transfer.warnings},
+                 {"error", transfer.error}};
+  if (transfer.request.keep_versions > 0) status["keep_versions"] = transfer.request.keep_versions;
+  return status;
 }
 
 MetaWrite TransferQueue::EncodeTransfer(const Transfer& transfer) {
