@@ -317,6 +317,7 @@ void JobQueue::CommitVersion(const JobRunResult& result, JobStatus status) {
     transfers_.AddJobPublication(version, job.request.CreatePublicationRequest(), writes);
   }
   status.SetCommitted(metadata);
+  std::ranges::copy(result.gate_warnings, std::back_inserter(status.progress.warnings));
   status.version = version.number;
   FinishJob(job, status, std::move(writes));
 }

@@ -431,11 +431,11 @@ class JobRun::State {
     ModelMetadata metadata =
         DescribeModel(spec_->options, ParseSummary(state_), attempt_->passes.GetPass()->spec);
     metadata.digest = ComputeModelDigest(step.shards).ToHex();
-    std::ranges::copy(attempt_->verdict.warnings, std::back_inserter(metadata.metrics.warnings));
     Finish({.shards = std::move(step.shards),
             .metadata = std::move(metadata),
             .known_item_blobs = std::move(step.known_item_blobs),
-            .dataset_id = state_.dataset().id()});
+            .dataset_id = state_.dataset().id(),
+            .gate_warnings = attempt_->verdict.warnings});
   }
 
   // Stores `next` with `writes`, makes it the current state, and then calls `on_committed`.

@@ -37,6 +37,7 @@ struct JobRunResult {
   ModelMetadata metadata;
   std::vector<std::vector<Digest>> known_item_blobs;  // By segment; as durable as the shards.
   std::string dataset_id;
+  std::vector<std::string> gate_warnings;  // They describe the job, so `metadata` omits them.
 };
 
 // At most one exists at a time. It owns the key GetRunKey(job_id), which the caller deletes in the

@@ -186,6 +186,13 @@ void RecordMetrics(const TrainingOptions& options, const DatasetSummary& summary
     const auto to_rmse = [&](uint64_t error) {
       return std::sqrt(ComputeMean(error, summary.validation_count)) * schedule.value_scale();
     };
+    if (statistics.validation_error() == kMaxFixedPoint) {
+      throw Error(
+          ErrorCode::kInvalidInput,
+          "the validation rmse overflows, since held-out values are far outside the range of "
+          "the training values: {} to {}",
+          summary.min_value, summary.max_value);
+    }
     record.set_rmse(to_rmse(statistics.validation_error()));
     if (statistics.has_mean_validation_error()) {
       schedule.set_mean_rmse(to_rmse(statistics.mean_validation_error()));
@@ -302,6 +309,18 @@ FoldInWeights DescribeFoldIn(const TrainingOptions& options, const DatasetSummar
   return GetDefinition(options.objective).DescribeFoldIn(summary, epoch.GetPlan());
 }
 
+// Returns the resolved options, with the learning rate that took effect.
+TrainingOptions DescribeOptions(const TrainingOptions& options, const DatasetSummary& summary,
+                                const schema::Schedule& schedule) {
+  TrainingOptions resolved = ResolveOptions(options, summary, schedule.warm_start().share());
+  if (!GetTraits(options.objective).kernel.has_all_pairs_penalty) return resolved;
+  // The first solution of each side replaces its rows, and no step exceeds a full solution.
+  const bool has_only_first_solutions = *resolved.epochs <= 2 && !schedule.has_warm_start() &&
+                                        resolved.initialization == Initialization::kRandom;
+  if (has_only_first_solutions || *resolved.learning_rate > 1) resolved.learning_rate = 1;
+  return resolved;
+}
+
 }  // namespace
 
 PassSpec CreateFirstPass(const TrainingOptions& options, const DatasetSummary& summary,
@@ -319,6 +338,13 @@ PassSpec CreateFirstPass(const TrainingOptions& options, const DatasetSummary& s
   schema::Schedule schedule;
   for (const std::string& warning : summary.input_warnings) schedule.add_warnings(warning);
   CheckValues(options, summary, schedule);
+  if (!HasValidation(options, summary) &&
+      summary.overlapping_validation_pair_count + summary.unknown_validation_count > 0) {
+    schedule.add_warnings(fmt::format(
+        "there is no validation metric: {} validation pairs are also training pairs, and {} have a "
+        "user or item without training rows",
+        summary.overlapping_validation_pair_count, summary.unknown_validation_count));
+  }
   if (warm_start_metadata != nullptr) {
     ReadWarmStart(options, summary, *warm_start_metadata, schedule);
   }
@@ -385,7 +411,7 @@ ModelMetadata DescribeModel(const TrainingOptions& options, const DatasetSummary
           .value_scale = scale.value_scale,
           .is_warm_start = schedule.has_warm_start(),
           .warm_start_share = schedule.warm_start().share(),
-          .options = ResolveOptions(options, summary, schedule.warm_start().share()),
+          .options = DescribeOptions(options, summary, schedule),
           .dataset = trained,
           .metrics = DescribeProgress(options, spec),
           .fold_in = DescribeFoldIn(options, trained, GetBestSchedule(schedule)),
