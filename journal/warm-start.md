@@ -70,7 +70,7 @@ items (0.3.0: .350). A large job has a core start and two epochs either way; a s
 cosine of an item between two nights falls from 0.99 to 0.96 on that log; the prototype had 0.82 on the smaller one.
 
 The rotation needs the product of the old and the new item matrices. Keeping the old rows would put them into snapshots and checkpoints.
-A count sketch of 512 rows travels in the schedule instead, and also replaces the accumulated basis for ratings.
+A count sketch of 512 rows ([since replaced](bug-warm-start-rotation.md)) travels in the schedule instead, and also replaces the accumulated basis for ratings.
 
 ## One measurement of the initial model
 

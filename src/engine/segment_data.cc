@@ -32,7 +32,7 @@ void VisitBuffers(Data& data, const Visitor& visit) {
           &stripe.training.value_coding, &stripe.validation.offsets, &stripe.validation.entries,
           &stripe.validation.value_coding, &stripe.sampled_users, &stripe.sampled_pairs,
           &stripe.initial_shard, &stripe.previous_shard, &stripe.expired_pairs,
-          &stripe.known_user_counts}) {
+          &stripe.known_user_counts, &stripe.alignment_shard}) {
       visit(*buffer);
     }
   }

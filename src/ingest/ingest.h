@@ -26,7 +26,8 @@ struct PreviousShards {
 
 struct IngestSpec {
   uint32_t GetFetchedShardCount() const {
-    return std::max(initial_shard_count, previous_shards.first_index + previous_shards.count);
+    return std::max(initial_shard_count, previous_shards.first_index + previous_shards.count) +
+           alignment_shard_count;
   }
 
   TrainingOptions options;
@@ -53,6 +54,9 @@ struct IngestSpec {
   // What the worker sends is kept for the replacements of other workers, up to this amount.
   uint64_t max_retained_bytes = 0;
   bool keeps_known_items = false;  // As in SegmentData.
+  bool resumes_checkpoint = false;
+  // With a checkpoint: the shards of the job's warm start, which are the last fetched ones.
+  uint32_t alignment_shard_count = 0;
 };
 
 struct IngestResult {

@@ -164,6 +164,8 @@ uint64_t EstimateReplicaBytes(const JobSize& size) {
                     kPackedBytesPerRating - std::min(size.rows.small_value_share, 1.0)) +
          stripe_count * size.grid_size * sizeof(uint64_t) +
          row_bytes * (size.is_warm_start || size.stops_early ? 2 : 1) + checkpoint_bytes +
+         (size.is_warm_start ? GetShare(size, size.item_count) * GetRowBytes({.rank = size.rank})
+                             : 0) +
          stop_count * kRouteBytesPerStop * (size.has_evaluation_routes ? 2 : 1) +
          (size.keeps_known_items ? stop_count * sizeof(uint64_t) : 0) +
          EstimateTransitBytes(size, stop_count) + EstimateSampleBytes(size) +

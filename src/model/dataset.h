@@ -137,6 +137,8 @@ struct StripeData {
   // time window. The second is one IdCounts (model/id_overlap.h), of a uniform sample of the users.
   Buffer expired_pairs;
   Buffer known_user_counts;
+  // The items of a warm start's initial_shard. They stay until the end, also after a checkpoint.
+  Buffer alignment_shard;
 
   size_t GetUserCount() const { return user_rating_counts.size() / sizeof(uint64_t); }
   size_t GetItemCount() const { return item_rating_counts.size() / sizeof(uint64_t); }

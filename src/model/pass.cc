@@ -151,7 +151,7 @@ class ScheduledPass final : public Pass {
       *result.mutable_item_biases() =
           SumBiases(layout_, rows.items, stripe.item_rating_counts, parameters.item_bias_penalty);
     }
-    if (NeedsItemSketch()) SketchItems(layout_, stripe, rows.items, result);
+    if (NeedsItemProduct()) MultiplyItemTables(layout_, stripe, rows.items, result);
     if (is_first_ && schedule_.has_warm_start()) {
       MeasureInitialRows(options_, summary_, stripe, rows, result);
     }
@@ -215,10 +215,10 @@ class ScheduledPass final : public Pass {
     return options_.early_stopping_epochs > 0 || epoch_count >= schedule_.epochs_planned();
   }
 
-  // Whether the rows are those of a warm start's initial model, or may be aligned with it next.
-  bool NeedsItemSketch() const {
+  // Whether the rows may be aligned with a warm start's initial model next.
+  bool NeedsItemProduct() const {
     return schedule_.has_warm_start() && schedule_.kind() != schema::PASS_KIND_ALIGN &&
-           (is_first_ || MayEndTraining());
+           MayEndTraining();
   }
 
   // Returns the validation error of predicting the mean, in normalized units.

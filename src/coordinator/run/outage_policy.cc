@@ -138,17 +138,20 @@ bool OutagePolicy::AreWorkersReconnecting(const Placement& placement, TimePoint 
 
 AttemptStep OutagePolicy::AwaitShards(const RunState& state, TimePoint now) {
   const bool lacks_initial_shard = !blobs_.AreReadable(ListInitialShards(spec_, state));
+  const bool lacks_warm_start_shard = !blobs_.AreReadable(spec_.warm_start_shards);
   const bool lacks_previous_shard =
       spec_.gate.NeedsComparison() && !blobs_.AreReadable(spec_.gate.previous->shards);
   const Duration blocked_time =
-      MeasureBlockedTime(lacks_initial_shard || lacks_previous_shard, now, shard_missing_since_);
+      MeasureBlockedTime(lacks_initial_shard || lacks_warm_start_shard || lacks_previous_shard, now,
+                         shard_missing_since_);
   if (lacks_initial_shard && state.has_resumed_checkpoint() && blocked_time > kRecoveryTimeout) {
     return AttemptEnd{"a shard of the checkpoint has no readable copy"};
   }
   if (blocked_time <= kVersionShardTimeout) return {};
-  return JobFailure{fmt::format(
-      "a shard of the {} has no readable copy",
-      lacks_initial_shard ? "warm start's version" : "version that max_regression compares with")};
+  return JobFailure{fmt::format("a shard of the {} has no readable copy",
+                                lacks_warm_start_shard
+                                    ? "warm start's version"
+                                    : "version that max_regression compares with")};
 }
 
 // An outage is expected to last about as long again as it has lasted. So a restart is expected to

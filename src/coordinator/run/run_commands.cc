@@ -33,6 +33,10 @@ proto::job::RunDefinition DefineRun(const JobRunSpec& spec, const RunState& stat
   definition.set_expected_fingerprint(state.fingerprint());
   for (const Digest& shard : ListInitialShards(spec, state))
     definition.add_initial_shards(shard.ToHex());
+  if (state.has_resumed_checkpoint()) {
+    for (const Digest& shard : spec.warm_start_shards)
+      definition.add_alignment_shards(shard.ToHex());
+  }
   if (spec.gate.NeedsComparison()) {
     for (const Digest& shard : spec.gate.previous->shards)
       definition.add_previous_shards(shard.ToHex());

@@ -12,7 +12,7 @@ namespace dsgd::shuffle {
 namespace {
 
 // A piece is a sequence of rows, each preceded by a counted id whose count is
-// row_bytes * 4 + role * 2 + side.
+// row_bytes * 8 + role * 2 + side.
 constexpr std::array<Side, 2> kSides = {Side::kUsers, Side::kItems};
 
 // The received rows of one side, by index in the stripe.
@@ -53,8 +53,8 @@ void VisitShardRows(const Pieces& pieces, ShardRole role, const auto& visit) {
   for (const Buffer& piece : pieces) {
     for (ByteReader reader(piece.AsText()); !reader.IsAtEnd();) {
       const auto [id, tag] = reader.ReadCountedId();
-      if (tag / 2 % 2 != static_cast<size_t>(role)) break;  // All rows of a piece have one role.
-      visit(kSides[tag % 2], id, reader.ReadBytes(tag / 4));
+      if (tag / 2 % 4 != static_cast<size_t>(role)) break;  // All rows of a piece have one role.
+      visit(kSides[tag % 2], id, reader.ReadBytes(tag / 8));
     }
   }
 }
@@ -85,7 +85,7 @@ void SendShardRows(const Shard& shard, ShardRole role, const RowDestinations& de
       if (side == Side::kUsers && is_user_needed && !is_user_needed(id)) continue;
       ByteWriter& stream = streams[partition.GetPart(id, id.ComputeHash(hash_key))];
       stream.AppendCountedId(
-          id, row_bytes * 4 + static_cast<size_t>(role) * 2 + static_cast<size_t>(side));
+          id, row_bytes * 8 + static_cast<size_t>(role) * 2 + static_cast<size_t>(side));
       stream.AppendBytes(table.rows.AsText().substr(index * row_bytes, row_bytes));
     }
   }

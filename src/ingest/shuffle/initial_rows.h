@@ -13,8 +13,8 @@
 
 namespace dsgd::shuffle {
 
-// The field of StripeData that the rows are for: initial_shard or previous_shard.
-enum class ShardRole : uint8_t { kInitial, kPrevious };
+// The field of StripeData that the rows are for: initial_shard, previous_shard or alignment_shard.
+enum class ShardRole : uint8_t { kInitial, kPrevious, kAlignment };
 
 struct RowDestinations {
   Grid grid;

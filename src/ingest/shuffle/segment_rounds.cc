@@ -187,6 +187,13 @@ void SendShard(const SampledSegment& current, RoundContext& context, uint32_t in
     destinations.is_user_needed = CreateSampleFilter(current, context);
     SendShardRows(shard, ShardRole::kPrevious, destinations, outbox);
   }
+  const uint32_t first_alignment_index =
+      context.spec.GetFetchedShardCount() - context.spec.alignment_shard_count;
+  if (index >= first_alignment_index) {
+    if (index == first_alignment_index) totals.set_empty_alignment_shard(empty_shard);
+    destinations.is_user_needed = [](const IdView& /*id*/) { return false; };
+    SendShardRows(shard, ShardRole::kAlignment, destinations, outbox);
+  }
   context.AddTotals(totals);
 }
 
@@ -212,7 +219,14 @@ IngestResult FinishSegment(SampledSegment previous, RoundContext& context, Round
     }
     if (context.spec.initial_shard_count == 0) return;
     const Shard initial = collect(ShardRole::kInitial, input.totals.empty_initial_shard());
+    if (context.spec.alignment_shard_count > 0) {
+      stripe.alignment_shard =
+          collect(ShardRole::kAlignment, input.totals.empty_alignment_shard()).Encode();
+    }
     pieces[index].clear();
+    if (!context.spec.resumes_checkpoint) {
+      stripe.alignment_shard = Shard{.header = initial.header, .items = initial.items}.Encode();
+    }
     stripe.initial_shard = initial.Encode();
   });
   previous.partitions = {};

@@ -57,6 +57,9 @@ void MergeTotals(const Totals& totals, Totals& sum) {
   if (!totals.empty_previous_shard().empty()) {
     sum.set_empty_previous_shard(totals.empty_previous_shard());
   }
+  if (!totals.empty_alignment_shard().empty()) {
+    sum.set_empty_alignment_shard(totals.empty_alignment_shard());
+  }
   if (!totals.empty_initial_shard().empty()) {
     sum.set_empty_initial_shard(totals.empty_initial_shard());
   }

@@ -1,20 +1,19 @@
 #include "model/linalg/alignment.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 #include <vector>
 
-#include "base/hash.h"
+#include "base/error.h"
 #include "base/matrix.h"
 #include "model/linalg/basis.h"
 #include "model/rows/row_math.h"
 #include "model/schedule/statistics.h"
+#include "model/shard.h"
 
 namespace dsgd {
 namespace {
-
-// The sketch adds about rank / (2 buckets) to the squared distance of the aligned models.
-size_t CountBuckets(size_t rank) { return std::max(rank, std::min<size_t>(16 * rank, 512)); }
 
 // Returns U V^T for product = U S V^T. Both factors are eigenvectors, so the result is orthogonal
 // even if `product` is singular.
@@ -32,34 +31,38 @@ Matrix FindClosestRotation(const Matrix& product) {
 
 }  // namespace
 
-void SketchItems(const RowLayout& layout, const StripeData& stripe, const Buffer& item_rows,
-                 proto::model::Statistics& statistics) {
-  constexpr uint64_t kHashKey = 0x736b65746368;
-  const IdColumn ids = IdColumn::Decode(stripe.item_ids);
-  const size_t bucket_count = CountBuckets(layout.rank);
-  std::vector<float> factors(layout.padded_rank);
-  std::vector<float> sums(bucket_count * layout.rank);
-  for (size_t item = 0; item < ids.size(); ++item) {
-    const uint64_t hash = ids[item].ComputeHash(kHashKey);
-    UnpackFactors(layout, item_rows.data() + item * layout.row_bytes, factors.data(),
-                  hash % 2 == 0 ? 1 : -1);
-    float* const bucket = &sums[ReduceToRange(hash, bucket_count) * layout.rank];
-    for (size_t k = 0; k < layout.rank; ++k) bucket[k] += factors[k];
+void MultiplyItemTables(const RowLayout& layout, const StripeData& stripe, const Buffer& item_rows,
+                        proto::model::Statistics& statistics) {
+  const Shard initial = Shard::Decode(stripe.alignment_shard);
+  const size_t rank = layout.rank;
+  if (initial.header.rank != rank) {
+    throw Error(ErrorCode::kCorruption, "alignment_shard has rank {}, expected {}",
+                initial.header.rank, rank);
   }
-  for (const float sum : sums) statistics.add_item_sketch(ToFixedPoint(sum));
+  const IdColumn ids = IdColumn::Decode(stripe.item_ids);
+  std::vector<float> factors(layout.padded_rank);
+  std::vector<float> initial_factors(rank);
+  std::vector<float> sums(rank * rank);
+  for (size_t item = 0, row = 0; item < ids.size() && row < initial.items.ids.size(); ++item) {
+    if (ids[item] != initial.items.ids[row]) continue;
+    float bias = 0;
+    initial.ReadFactors(Side::kItems, row++, initial_factors, {&bias, 1});
+    UnpackFactors(layout, item_rows.data() + item * layout.row_bytes, factors.data(),
+                  1 / std::sqrt(initial.header.value_scale));
+    for (size_t left = 0; left < rank; ++left) {
+      const float factor = factors[left];
+      for (size_t k = 0; k < rank; ++k) sums[left * rank + k] += factor * initial_factors[k];
+    }
+  }
+  for (const float sum : sums) statistics.add_item_product(ToFixedPoint(sum));
 }
 
 void PlanAlignment(const RowLayout& layout, const proto::model::Statistics& statistics,
                    proto::model::Schedule& schedule) {
-  const auto& initial = schedule.warm_start().item_sketch();
   const auto rank = static_cast<int>(layout.rank);
-  const int bucket_count = std::min(initial.size(), statistics.item_sketch_size()) / rank;
   Matrix product(layout.rank);
-  for (int first = 0; first < bucket_count * rank; first += rank) {
-    for (int row = 0; row < rank; ++row) {
-      const double factor = FromFixedPoint(statistics.item_sketch(first + row));
-      for (int k = 0; k < rank; ++k) product[row][k] += factor * initial[first + k];
-    }
+  for (int index = 0; index < std::min(rank * rank, statistics.item_product_size()); ++index) {
+    product[index / rank][index % rank] = FromFixedPoint(statistics.item_product(index));
   }
   SetRotation(layout, FindClosestRotation(product), schedule);
 }

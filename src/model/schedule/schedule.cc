@@ -284,7 +284,6 @@ schema::PassKind PlanNextPass(const TrainingOptions& options, const DatasetSumma
     if (options.refit && !IsRefit(schedule)) return schema::PASS_KIND_PREPARE_REFIT;
     if (schedule.has_warm_start()) {
       PlanAlignment(layout, statistics, schedule);
-      schedule.mutable_warm_start()->clear_item_sketch();
       return schema::PASS_KIND_ALIGN;
     }
   }

@@ -37,7 +37,7 @@ void AddStatistics(const proto::model::Statistics& addend, proto::model::Statist
     errors.set_without_factors(errors.without_factors() + added.without_factors());
     errors.set_with_factors(errors.with_factors() + added.with_factors());
   }
-  AddSums(addend.item_sketch(), *sum.mutable_item_sketch());
+  AddSums(addend.item_product(), *sum.mutable_item_product());
   if (addend.has_mean_validation_error()) {
     sum.set_mean_validation_error(
         AddSaturating(sum.mean_validation_error(), addend.mean_validation_error()));

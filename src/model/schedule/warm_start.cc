@@ -142,9 +142,6 @@ void MeasureInitialRows(const TrainingOptions& options, const DatasetSummary& su
 
 bool DecideWarmShare(const schema::Statistics& statistics, schema::Schedule& schedule) {
   schema::WarmStart& warm_start = *schedule.mutable_warm_start();
-  for (const int64_t sum : statistics.item_sketch()) {
-    warm_start.add_item_sketch(static_cast<float>(FromFixedPoint(sum)));
-  }
   if (warm_start.share() > 0) {
     const double ratio =
         ComputeExplainedRatio(statistics.initial_errors(), warm_start.training_loss());

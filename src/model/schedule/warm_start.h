@@ -30,7 +30,7 @@ void MeasureInitialRows(const TrainingOptions& options, const DatasetSummary& su
                         const StripeData& stripe, const StripeRows& rows,
                         proto::model::Statistics& statistics);
 
-// Sets the share and the item sketch from the merged `statistics` of the first pass. Returns true
+// Sets the share from the merged `statistics` of the first pass. Returns true
 // if the share is below 1: the schedule then starts again, with a pass that blends the rows.
 bool DecideWarmShare(const proto::model::Statistics& statistics, proto::model::Schedule& schedule);
 

@@ -16,12 +16,15 @@ namespace {
 // released before the rows of training are allocated (journal/recovery.md).
 constexpr uint64_t kRetainedMemoryDivisor = 8;
 
-// Returns the initial shards, followed by the previous model's unless they are the same.
+// Returns the initial shards, followed by the previous model's unless they are the same, and
+// by the alignment shards.
 std::vector<std::string> ListFetchedShards(const proto::job::RunDefinition& definition) {
   std::vector shards(definition.initial_shards().begin(), definition.initial_shards().end());
   const auto& previous = definition.previous_shards();
   if (!std::ranges::equal(shards, previous))
     shards.insert(shards.end(), previous.begin(), previous.end());
+  shards.insert(shards.end(), definition.alignment_shards().begin(),
+                definition.alignment_shards().end());
   return shards;
 }
 
@@ -75,6 +78,7 @@ IngestSpec IngestHost::CreateSpec(uint32_t index) const {
   const uint64_t memory_limit_bytes =
       context_.worker.link.GetIdentity().memory_limit_bytes / assigned_count_;
   const auto previous_count = static_cast<uint32_t>(definition.previous_shards_size());
+  const auto alignment_count = static_cast<uint32_t>(definition.alignment_shards_size());
   const auto input = ParseJsonText(definition.input_json()).get<InputOptions>();
   return {.options = context_.options,
           .source = context_.open_input(),
@@ -91,10 +95,12 @@ IngestSpec IngestHost::CreateSpec(uint32_t index) const {
           .needs_initial_users =
               definition.restore().resumes_checkpoint() || MayContinueTraining(context_.options),
           .previous_shards = {static_cast<uint32_t>(ListFetchedShards(definition).size()) -
-                                  previous_count,
+                                  alignment_count - previous_count,
                               previous_count, definition.previous_rank()},
           .max_retained_bytes = hosts_.size() > 1 ? memory_limit_bytes / kRetainedMemoryDivisor : 0,
-          .keeps_known_items = definition.keeps_known_items()};
+          .keeps_known_items = definition.keeps_known_items(),
+          .resumes_checkpoint = definition.restore().resumes_checkpoint(),
+          .alignment_shard_count = alignment_count};
 }
 
 void IngestHost::StartSlot(uint32_t index, const std::vector<uint32_t>& replacements) {

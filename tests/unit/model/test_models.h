@@ -107,7 +107,10 @@ inline std::string ComputeDigest(const std::vector<Buffer>& shards) {
 }
 
 inline TestGrid AddInitialShards(TestGrid grid, const std::vector<Buffer>& shards) {
-  for (StripeData& stripe : grid.stripes) stripe.initial_shard = shards[stripe.index];
+  for (StripeData& stripe : grid.stripes) {
+    stripe.initial_shard = shards[stripe.index];
+    if (stripe.alignment_shard.empty()) stripe.alignment_shard = stripe.initial_shard;
+  }
   return grid;
 }
 
