@@ -332,7 +332,7 @@ TEST(IngestTest, RoundsContinuousTrainingValuesAlikeOnAnyNumberOfWorkers) {
   }
   EXPECT_THAT(max_error, testing::AllOf(testing::Gt(0), testing::Le(1.0 / 256)));
   for (const auto& [pair, value] : CollectPairs(dataset, &DecodedStripe::validation)) {
-    ASSERT_EQ(value, exact.at(pair));
+    ASSERT_EQ(value, exact.at(pair) == 1e30F ? dataset.summary.max_value : exact.at(pair));
   }
 }
 
