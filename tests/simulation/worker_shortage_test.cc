@@ -88,11 +88,14 @@ TEST(WorkerShortage, AJobThatFitsCommitsWhenWorkersStartOneByOne) {
   }
 }
 
-TEST(WorkerShortage, AJobThatFitsSurvivesTwoCrashesDuringIngest) {
+TEST(WorkerShortage, AJobThatFitsCommitsAfterCrashesRestartItsIngest) {
   ExpectScriptToPass(
       [](Script& script) {
         script.WaitForTimer(proto::run::RunState::INGEST);
-        for (const char* name : {"worker-0", "worker-1"}) script.faults.CrashFor(name, 20s);
+        for (const char* name : {"worker-0", "worker-1", "worker-2"})
+          script.faults.CrashFor(name, 20s);
+        script.WaitUntil([&] { return script.history.state.insufficient_worker_count() == 9; },
+                         "a lack of memory");
         EXPECT_EQ(script.WaitForJob().at("state"), "committed");
       },
       UseMemoryLimit(FindTightMemoryLimit()), /*seed_count=*/2);

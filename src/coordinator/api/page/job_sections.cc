@@ -115,7 +115,7 @@ std::string RenderJobMessages(const JobView& job) {
   }
   if (!stragglers.empty()) {
     html += RenderParagraph(
-        "alert", fmt::format("Slower than the other workers: {}.", fmt::join(stragglers, ", ")));
+        "alert", fmt::format("Out of this job after a slowdown: {}.", fmt::join(stragglers, ", ")));
   }
   for (const std::string& warning : job.progress.warnings) {
     html += RenderParagraph("warning", EscapeHtml(warning));
