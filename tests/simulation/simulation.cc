@@ -206,7 +206,13 @@ class Simulation {
       return record_.CountPath("comparison without a version");
     }
     if (error.find("validation data gave no") != std::string::npos) {
-      const ModelMetadata metadata = TrainReference(job_id).metadata;
+      JobRequest request = JobRequest::Parse(job.request);
+      request.options.early_stopping_epochs = 0;  // Both options need validation rows.
+      request.options.refit = false;
+      const ModelMetadata metadata =
+          ReferenceModel::Train(request.options, scenario_.inputs.at(request.input.inputs[0]),
+                                request.input.min_item_pairs, nullptr)
+              .metadata;
       record_.Require(metadata.dataset.validation_count == 0, "P1: {} failed: {}", job_id, error);
       return record_.CountPath("gated job without validation rows");
     }
