@@ -158,7 +158,10 @@ void CatalogFile::LoadFiles() {
   stored_state_ = state_;
   retained_digests_ = retained.is_null() ? digests : retained.get<std::set<std::string>>();
   has_file_ = record.has_value();
-  accepts_any_catalog_ = digests.empty() || state_.id().empty();
+  // Without a rollback, blobs are retained only because they were found without a valid file.
+  const bool is_origin_unknown =
+      state_.rollback_time_ms() == 0 && std::ranges::includes(retained_digests_, digests);
+  accepts_any_catalog_ = digests.empty() || is_origin_unknown || state_.id().empty();
   has_accepted_leader_ = false;
 }
 

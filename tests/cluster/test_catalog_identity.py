@@ -2,59 +2,26 @@
 
 import json
 import shutil
-import subprocess
 import tarfile
 
 import pytest
-from support.local_cluster import DSGD_BINARY, REPOSITORY, LocalCluster, wait_until
+from support.local_cluster import REPOSITORY, wait_until
+from support.meta_recovery import RecoveryCluster
 
 JOB = ["synthetic:ratings=20000", "--rank", 4, "--epochs", 1, "--grid-size", 2]
 MISMATCH = "belongs to catalog"
 
 
-class ManualCluster(LocalCluster):
-    """Starts nodes without waiting for them, since `cluster start` needs all of them to join."""
-
+class CatalogCluster(RecoveryCluster):
     def __init__(self, directory, meta_count):
-        super().__init__(directory, 2, "--meta-nodes", meta_count, "--threads", 1)
-        self.processes = []
+        super().__init__(directory, meta_count, worker_count=2)
         self.configure()
-
-    def spawn_nodes(self, *names):
-        for subdirectory in ("logs", "run"):
-            (self.directory / subdirectory).mkdir(exist_ok=True)
-        for name in names or self.list_nodes():
-            config_path = self.get_config_path(name).resolve()
-            command = [DSGD_BINARY, name.split("-")[0], "--config", config_path]
-            with open(self.directory / "logs" / f"{name}.log", "w") as log:
-                process = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
-            (self.directory / "run" / f"{name}.pid").write_text(str(process.pid))
-            self.processes.append(process)
-
-    def start(self):
-        self.spawn_nodes()
-        self.wait_for_live_nodes(*self.list_nodes())
-
-    def stop(self):
-        self.kill(*self.list_nodes())
-        for process in self.processes:
-            process.wait()
-
-    def wait_for_live_nodes(self, *names):
-        def are_live():
-            result = self.run("cluster", "status", "--json", expected_exit_code=None)
-            nodes = json.loads(result.stdout)["nodes"] if result.returncode == 0 else []
-            return set(names) <= {node["name"] for node in nodes if node["state"] == "live"}
-
-        wait_until(are_live, f"{names} to be live", timeout=60)
-
-    def wait_for_log(self, name, text):
-        wait_until(lambda: text in self.read_log(name), f"{name} to log {text!r}", timeout=60)
+        (self.directory / "logs").mkdir(exist_ok=True)
 
     def list_worker_blobs(self):
         return set(self.directory.glob("worker-*/blobs/*.blob"))
 
-    def train_version(self, seed, *options, model="m"):
+    def run_job(self, seed, *options, model="m"):
         return self.run_json("submit", *JOB, "--model", model, "--seed", seed, "--wait", *options)
 
     def export_digest(self, reference):
@@ -64,7 +31,7 @@ class ManualCluster(LocalCluster):
     def wait_for_garbage_collection(self):
         """Deletes a new version, and waits until the workers have deleted its shards."""
         old_blobs = self.list_worker_blobs()
-        version = self.train_version(99, model="garbage")["version"]
+        version = self.run_job(99, model="garbage")["version"]
         assert self.list_worker_blobs() - old_blobs
         self.run("model", "delete", "garbage", "--version", version)
         wait_until(lambda: self.list_worker_blobs() <= old_blobs, "garbage collection")
@@ -75,12 +42,12 @@ def create_cluster(tmp_path):
     clusters = []
 
     def create(meta_count=1):
-        clusters.append(ManualCluster(tmp_path / f"cluster-{len(clusters)}", meta_count))
+        clusters.append(CatalogCluster(tmp_path / f"cluster-{len(clusters)}", meta_count))
         return clusters[-1]
 
     yield create
     for cluster in clusters:
-        cluster.stop()
+        cluster.close()
 
 
 def replace_directory(target, source):
@@ -92,7 +59,7 @@ def replace_directory(target, source):
 def test_workers_refuse_the_leader_of_another_catalog(create_cluster, tmp_path, is_foreign):
     cluster = create_cluster()
     with cluster:
-        digest = cluster.train_version(1)["digest"]
+        digest = cluster.run_job(1)["digest"]
     blobs = cluster.list_worker_blobs()
     meta_directory = cluster.get_data_directory("meta-0")
     meta_directory.rename(tmp_path / "volume")
@@ -100,10 +67,10 @@ def test_workers_refuse_the_leader_of_another_catalog(create_cluster, tmp_path, 
         other = create_cluster()
         other.update_config("meta-0", cluster_id=cluster.read_config("meta-0")["cluster_id"])
         with other:
-            other.train_version(2)
+            other.run_job(2)
         other.get_data_directory("meta-0").rename(meta_directory)
 
-    cluster.spawn_nodes()
+    cluster.start_nodes(*cluster.list_nodes())
     for name in cluster.list_nodes("worker"):
         cluster.wait_for_log(name, MISMATCH)
     assert MISMATCH in cluster.get_status()["warnings"][0]
@@ -112,8 +79,8 @@ def test_workers_refuse_the_leader_of_another_catalog(create_cluster, tmp_path, 
 
     cluster.kill("meta-0")
     replace_directory(meta_directory, tmp_path / "volume")
-    cluster.spawn_nodes("meta-0")
-    cluster.wait_for_live_nodes(*cluster.list_nodes())
+    cluster.start_nodes("meta-0")
+    cluster.wait_until_live(*cluster.list_nodes())
     assert cluster.list_worker_blobs() == blobs
     assert cluster.export_digest("m") == digest
 
@@ -121,14 +88,14 @@ def test_workers_refuse_the_leader_of_another_catalog(create_cluster, tmp_path, 
 def test_a_meta_node_that_lost_only_etcd_creates_no_catalog(create_cluster, tmp_path):
     cluster = create_cluster()
     with cluster:
-        digest = cluster.train_version(1)["digest"]
+        digest = cluster.run_job(1)["digest"]
     etcd_directory = cluster.get_data_directory("meta-0") / "meta"
     etcd_directory.rename(tmp_path / "volume")
-    cluster.spawn_nodes()
+    cluster.start_nodes(*cluster.list_nodes())
     cluster.wait_for_log("meta-0", MISMATCH)
     result = cluster.run("model", "list", "--cluster-timeout", 3, expected_exit_code=3)
     assert MISMATCH in result.stderr
-    cluster.stop()
+    cluster.close()
     replace_directory(etcd_directory, tmp_path / "volume")
     with cluster:
         assert cluster.export_digest("m") == digest
@@ -136,10 +103,10 @@ def test_a_meta_node_that_lost_only_etcd_creates_no_catalog(create_cluster, tmp_
 
 def test_a_meta_node_with_another_cluster_id_does_not_lead(create_cluster):
     with create_cluster(meta_count=3) as cluster:
-        digest = cluster.train_version(1)["digest"]
+        digest = cluster.run_job(1)["digest"]
         cluster.kill("meta-2", wipe=True)
         cluster.update_config("meta-2", cluster_id="other")
-        cluster.spawn_nodes("meta-2")
+        cluster.start_nodes("meta-2")
         cluster.wait_for_log("meta-2", "Correct cluster_id")
         assert cluster.request("meta-2", "/v1/models")[0] == 503
         assert cluster.export_digest("m") == digest
@@ -153,10 +120,10 @@ def test_a_restored_backup_deletes_no_shard_and_reuses_no_number(
     meta_directory = cluster.get_data_directory("meta-0")
     publication = ("--publish", tmp_path / "root/{version}")
     with cluster:
-        cluster.train_version(1)
+        cluster.run_job(1)
     shutil.copytree(meta_directory, tmp_path / "backup")
     cluster.start()
-    lost_job = cluster.train_version(2, *publication)
+    lost_job = cluster.run_job(2, *publication)
     lost_term = cluster.get_status()["term"]
     blobs = cluster.list_worker_blobs()
 
@@ -164,14 +131,14 @@ def test_a_restored_backup_deletes_no_shard_and_reuses_no_number(
     cluster.kill(*names)
     meta_directory.rename(tmp_path / "newest")
     (tmp_path / "backup").rename(meta_directory)
-    cluster.spawn_nodes(*names)
-    cluster.wait_for_live_nodes(*cluster.list_nodes())
-    job = cluster.train_version(3, *publication)
+    cluster.start_nodes(*names)
+    cluster.wait_until_live(*cluster.list_nodes())
+    job = cluster.run_job(3, *publication)
     assert job["version"] > lost_job["version"] and job["job_id"] > lost_job["job_id"]
     assert cluster.get_status()["term"] > lost_term
     assert json.loads((tmp_path / "root/latest.json").read_text())["digest"] == job["digest"]
     assert cluster.export_digest(f"m@{job['version']}") == job["digest"]
-    cluster.stop()
+    cluster.close()
     with cluster:
         cluster.wait_for_garbage_collection()
         assert cluster.list_worker_blobs() >= blobs
@@ -179,13 +146,13 @@ def test_a_restored_backup_deletes_no_shard_and_reuses_no_number(
     replace_directory(meta_directory, tmp_path / "newest")
     with cluster:
         assert cluster.export_digest("m@2") == lost_job["digest"]
-        assert cluster.train_version(4)["version"] > job["version"]
+        assert cluster.run_job(4)["version"] > job["version"]
 
 
 def test_a_node_with_a_damaged_catalog_file_joins_and_keeps_its_shards(create_cluster):
     cluster = create_cluster()
     with cluster:
-        cluster.train_version(1)
+        cluster.run_job(1)
     path = cluster.get_data_directory("worker-0") / "catalog"
     path.write_text(path.read_text().replace('"catalog_id":"', '"catalog_id":"0'))
     blobs = set(path.parent.glob("blobs/*.blob"))
@@ -210,22 +177,22 @@ def test_directories_of_earlier_releases_are_adopted(create_cluster, tmp_path, a
     blobs = cluster.list_worker_blobs()
 
     # The meta node's volume is not mounted at the first start.
-    cluster.spawn_nodes()
+    cluster.start_nodes(*cluster.list_nodes())
     for name in cluster.list_nodes("worker"):
         cluster.wait_for_log(name, MISMATCH)
-    cluster.stop()
+    cluster.close()
     assert cluster.list_worker_blobs() == blobs
 
     # The second start ends after the leader's adoption, and during that of a worker.
     replace_directory(cluster.get_data_directory("meta-0"), stored / "meta-0")
-    cluster.spawn_nodes("meta-0")
-    cluster.wait_for_live_nodes("meta-0")
-    cluster.stop()
+    cluster.start_nodes("meta-0")
+    cluster.wait_until_live("meta-0")
+    cluster.close()
     (cluster.get_data_directory("worker-0") / "catalog.new").write_text('{"catalog_id":')
 
     with cluster:
         assert cluster.export_digest("ratings@1") == digest
-        assert cluster.train_version(1)["version"] == 1
+        assert cluster.run_job(1)["version"] == 1
         for name in cluster.list_nodes():
             path = cluster.get_data_directory(name) / "catalog"
             wait_until(path.exists, f"the adoption of {name}")

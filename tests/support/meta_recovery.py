@@ -17,8 +17,8 @@ WAL_ENTRY_TYPE = 2
 
 
 class RecoveryCluster(LocalCluster):
-    def __init__(self, directory, meta_count=5):
-        super().__init__(directory, 3, "--threads", 1, "--meta-nodes", meta_count)
+    def __init__(self, directory, meta_count=5, worker_count=3):
+        super().__init__(directory, worker_count, "--threads", 1, "--meta-nodes", meta_count)
         self.processes = {}
         self.digests = {}
 

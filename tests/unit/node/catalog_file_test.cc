@@ -1,0 +1,118 @@
+#include "node/catalog_file.h"
+
+#include <gtest/gtest.h>
+
+#include "support/simulation/simulated_disk.h"
+
+namespace dsgd {
+namespace {
+
+using namespace std::chrono_literals;
+
+class CatalogFileTest : public testing::Test {
+ protected:
+  CatalogFileTest() { RestartNode(); }
+
+  void RestartNode() {
+    catalog_.reset();
+    loop_ = std::make_unique<SimulatedProcess>(simulator_);
+    disk_.LosePower();
+    catalog_ = std::make_unique<CatalogFile>(*loop_, *loop_, disk_, blob_disk_, "/data", "cluster");
+  }
+
+  bool AcceptLeader(const std::string& catalog_id, uint64_t rollback_time_ms = 0) {
+    proto::link::CatalogState state;
+    state.set_id(catalog_id);
+    state.set_rollback_time_ms(rollback_time_ms);
+    return catalog_->AcceptLeader(state, [] {});
+  }
+
+  bool JoinCatalog(const std::string& catalog_id, uint64_t rollback_time_ms = 0) {
+    AcceptLeader(catalog_id, rollback_time_ms);
+    simulator_.RunFor(2s);
+    return AcceptLeader(catalog_id, rollback_time_ms);
+  }
+
+  Digest WriteBlob(const std::string& text) {
+    blob_disk_.WriteFile(Digest::Compute(text).ToHex() + ".blob", Buffer::CopyFrom(text));
+    return Digest::Compute(text);
+  }
+
+  Simulator simulator_{1};
+  SimulatedDisk disk_{simulator_};
+  SimulatedDisk blob_disk_{simulator_};
+  std::unique_ptr<SimulatedProcess> loop_;
+  std::unique_ptr<CatalogFile> catalog_;
+};
+
+TEST_F(CatalogFileTest, TheIdIsDurableBeforeTheFirstSessionAndBindsOnlyBlobs) {
+  EXPECT_FALSE(AcceptLeader("first"));
+  EXPECT_TRUE(JoinCatalog("first"));
+  RestartNode();
+  EXPECT_TRUE(JoinCatalog("second"));
+  const Digest blob = WriteBlob("shard");
+  RestartNode();
+  EXPECT_FALSE(JoinCatalog("first"));
+  EXPECT_FALSE(catalog_->MayDeleteBlob(blob));
+  EXPECT_TRUE(AcceptLeader("second"));
+  EXPECT_TRUE(catalog_->MayDeleteBlob(blob));
+}
+
+TEST_F(CatalogFileTest, AFullDiskOfAnEarlierReleaseJoinsOnlyItsOwnCatalog) {
+  const Digest blob = WriteBlob("shard");
+  disk_.SetFull(true);
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    RestartNode();
+    EXPECT_FALSE(JoinCatalog("legacy-other"));
+    EXPECT_TRUE(JoinCatalog("legacy-cluster"));
+    EXPECT_TRUE(catalog_->MayDeleteBlob(blob));
+  }
+}
+
+TEST_F(CatalogFileTest, ARollbackRetainsBlobsDespiteAFullDiskAndRestarts) {
+  JoinCatalog("first");
+  const Digest old_blob = WriteBlob("old");
+  for (const bool is_full : {true, false}) {
+    disk_.SetFull(is_full);
+    EXPECT_TRUE(AcceptLeader("first", 5));
+    EXPECT_FALSE(catalog_->MayDeleteBlob(old_blob));
+    simulator_.RunFor(2s);
+    EXPECT_FALSE(catalog_->MayDeleteBlob(old_blob));
+    RestartNode();
+  }
+  const Digest new_blob = WriteBlob("new");
+  JoinCatalog("first", 5);
+  EXPECT_FALSE(catalog_->MayDeleteBlob(old_blob));
+  EXPECT_TRUE(catalog_->MayDeleteBlob(new_blob));
+
+  disk_.CorruptFile("retained_blobs");
+  RestartNode();
+  JoinCatalog("first", 5);
+  EXPECT_FALSE(catalog_->MayDeleteBlob(old_blob));
+
+  disk_.RemoveFile("retained_blobs");
+  disk_.SyncDirectory();
+  RestartNode();
+  JoinCatalog("first", 5);
+  EXPECT_TRUE(catalog_->MayDeleteBlob(old_blob));
+}
+
+TEST_F(CatalogFileTest, AVolumeThatIsMountedAfterTheStartKeepsItsBlobs) {
+  JoinCatalog("first");
+  // The second image is that of an earlier release.
+  for (const SimulatedDisk::Image& image : {disk_.GetDurableImage(), SimulatedDisk::Image()}) {
+    disk_.Erase();
+    blob_disk_.Erase();
+    RestartNode();
+    EXPECT_TRUE(JoinCatalog("second"));
+    disk_.RestoreImage(image);
+    const Digest blob = WriteBlob("shard");
+    EXPECT_EQ(JoinCatalog("second"), image.empty());
+    EXPECT_FALSE(catalog_->MayDeleteBlob(blob));
+    RestartNode();
+    EXPECT_TRUE(JoinCatalog(image.empty() ? "legacy-cluster" : "first"));
+  }
+}
+
+}  // namespace
+}  // namespace dsgd
