@@ -12,9 +12,6 @@ for the blobs of others.
 else without those whose tasks are unfinished. They must be a minority, so an outage of the output storage excludes nobody. The timeout doubles with each
 attempt, and the last attempt has the full 600 s.
 
-Excluding a worker after an I/O error was considered too, and rejected: if one worker lacks the shared mount, the others report the error, and the
-transfer would end by publishing to that worker's own disk.
-
 **Cost.** A worker that is silent for 25 s for another reason makes the transfer repeat its work.
 
-**Test.** `tests/cluster/test_transfer_partitions.py`.
+**Test.** The first of `tests/cluster/test_transfer_partitions.py`.

@@ -256,6 +256,23 @@ TEST_F(TransferTest, ARetryKeepsALaterPublicationThatIsForgotten) {
   }
 }
 
+TEST_F(TransferTest, APublicationContinuesWithoutALiveWorkerWhoseWriteHangs) {
+  cluster_.on_operation = [this, has_part = false](const std::string& name) mutable {
+    if (name.starts_with("put part-") && !std::exchange(has_part, true)) {
+      cluster_.ScheduleFault(TransferFault::kPause, 0);
+    }
+  };
+  const Json status = cluster_.SubmitTransfer({.model = "m", .location = "s3://bucket/model"});
+  const std::vector<std::string>& names = cluster_.cluster.worker_names;
+  const auto is_paused = [&](const std::string& name) { return !cluster_.cluster.IsRunning(name); };
+  ASSERT_TRUE(
+      cluster_.simulator.RunUntil([&] { return std::ranges::any_of(names, is_paused); }, 5s));
+  cluster_.cluster.FindProcess(*std::ranges::find_if(names, is_paused))->loop.Resume();
+  EXPECT_EQ(cluster_.WaitForTransfer(status).at("error"), nullptr);
+  cluster_.EndFault();
+  EXPECT_EQ(ReadVersion("s3://bucket/model"), kVersionCount);
+}
+
 TEST_F(TransferTest, AcknowledgedPublicationsOutliveADeletionAndTheLeader) {
   for (const std::string& name : cluster_.cluster.worker_names) {
     cluster_.cluster.FindProcess(name)->loop.Pause();

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/json.h"
+#include "io/location.h"
 #include "io/model_verification.h"
 #include "model/metadata.h"
 #include "protocol/transfer_limits.h"
@@ -14,6 +15,7 @@ namespace dsgd {
 namespace {
 
 constexpr Duration kMissingCopyTimeout = std::chrono::seconds(10);
+constexpr int kSilentTaskTimeoutFactor = 10;  // For tasks that report only their result.
 constexpr Duration kStallCheckInterval = std::chrono::seconds(1);
 constexpr size_t kMaxTaskErrorBytes = 1024;
 constexpr size_t kMaxTaskWarningCount = 10;
@@ -130,6 +132,10 @@ void TransferAttempt::HandleResult(const NodeRecord& node, const proto::transfer
   if (!result.error().empty()) {
     outcome_ = {fmt::format("{}: {}", node.identity.name, GetTaskError(result)),
                 result.is_retryable()};
+    // If the worker of PREPARE lacks a shared mount, the errors are those of the other workers.
+    if (is_import_ || step_ == Task::PREPARE || IsS3Location(location_)) {
+      outcome_->faulty_workers = SelectExclusions({node.identity.name});
+    }
   } else if (step_ == Task::SPLIT_ITEMS) {
     ranking_.RecordSplit(node.identity.name, result, packet.attachments.at(1));
   } else if (step_ == Task::INSPECT) {
@@ -173,14 +179,19 @@ std::vector<const NodeRecord*> TransferAttempt::ListUsableWorkers() const {
   return workers.empty() ? ListEligibleWorkers(membership_) : workers;
 }
 
-// A worker that reaches the leader but not its peers stalls the steps that exchange blobs: either
-// its new blobs are never copied, or its task never gets those of others. If half of the workers
-// seem stalled, the cause is not theirs.
+// If half of the workers seem faulty, the cause is not theirs.
+std::set<std::string> TransferAttempt::SelectExclusions(std::set<std::string> workers) const {
+  for (const std::string& worker : excluded_workers_) workers.erase(worker);
+  if (2 * (workers.size() + excluded_workers_.size()) >= ListEligibleWorkers(membership_).size())
+    return {};
+  return workers;
+}
+
+// A live worker may hang on its storage, or may not reach its peers. Then its tasks do not end, or
+// its new blobs are never copied.
 std::set<std::string> TransferAttempt::FindStalledWorkers() {
   const TimePoint now = loop_.GetTime();
-  if ((!IsRankingStep() && !(is_import_ && shard_reference_)) ||
-      now < stall_check_time_ + kStallCheckInterval)
-    return {};
+  if (now < stall_check_time_ + kStallCheckInterval) return {};
   stall_check_time_ = now;
   std::set<std::string> workers;
   size_t single_copy_count = 0;
@@ -194,14 +205,14 @@ std::set<std::string> TransferAttempt::FindStalledWorkers() {
   }
   if (single_copy_count < std::exchange(single_copy_count_, single_copy_count))
     progress_time_ = now;
-  if (now - progress_time_ < stall_timeout_) return {};
-  if (workers.empty() && !is_import_) {
+  const bool reports_progress = IsRankingStep() || workers_by_stripe_.empty();
+  if ((now - progress_time_) / (reports_progress ? 1 : kSilentTaskTimeoutFactor) < stall_timeout_ ||
+      LacksCopies())
+    return {};
+  if (workers.empty()) {
     for (const auto& [stripe, worker] : workers_by_stripe_) workers.insert(worker);
   }
-  for (const std::string& worker : excluded_workers_) workers.erase(worker);
-  if (2 * (workers.size() + excluded_workers_.size()) >= ListEligibleWorkers(membership_).size())
-    return {};
-  return workers;
+  return SelectExclusions(std::move(workers));
 }
 
 void TransferAttempt::DiscardOutput() {

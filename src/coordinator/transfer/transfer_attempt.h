@@ -39,7 +39,7 @@ struct TransferModel {
 struct TransferOutcome {
   std::string error;  // Empty on success.
   bool is_retryable = false;
-  std::set<std::string> stalled_workers;  // If there are any, the next attempt should omit them.
+  std::set<std::string> faulty_workers;  // The next attempt should omit them.
 };
 
 std::vector<const NodeRecord*> ListEligibleWorkers(const MembershipView& membership);
@@ -82,6 +82,7 @@ class TransferAttempt {
   bool IsRankingStep() const { return step_ == Task::SPLIT_ITEMS || step_ == Task::RANK_SEGMENT; }
   bool LacksCopies() const;
   std::vector<const NodeRecord*> ListUsableWorkers() const;
+  std::set<std::string> SelectExclusions(std::set<std::string> workers) const;
   std::set<std::string> FindStalledWorkers();
   void StartStep(Task::Kind kind, size_t task_count);
   void StartNextStep();

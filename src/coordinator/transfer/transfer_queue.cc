@@ -333,7 +333,7 @@ void TransferQueue::AdvanceAttempt() {
   const std::optional<TransferOutcome> outcome = attempt_->Advance();
   if (!outcome) return PostponeStalledAttempt();
   Transfer& transfer = *queue_.begin()->second;
-  excluded_workers_.insert(outcome->stalled_workers.begin(), outcome->stalled_workers.end());
+  excluded_workers_.insert(outcome->faulty_workers.begin(), outcome->faulty_workers.end());
   if (outcome->is_retryable && attempt_count_ < kMaxTransferAttempts) {
     spdlog::warn("attempt {} of the transfer {} failed: {:?}", attempt_count_, transfer.id,
                  outcome->error);

@@ -113,7 +113,7 @@ class TransferQueue {
   std::map<uint64_t, Transfer*> queue_;       // The unfinished transfers, by sequence.
   std::unique_ptr<TransferAttempt> attempt_;  // That of the first transfer of the queue.
   uint32_t attempt_count_ = 0;                // Of that transfer, in this term.
-  std::set<std::string> excluded_workers_;    // They have stalled one of those attempts.
+  std::set<std::string> excluded_workers_;    // They have stalled or failed in those attempts.
   uint64_t started_attempt_count_ = 0;        // Of all transfers, in this term.
   uint32_t pending_confirmation_count_ = 0;
   CallbackScope queue_scope_;  // Cancelled when a transfer finishes.
