@@ -17,8 +17,8 @@ The first design removed every use of a single answer. That would deadlock a see
 so one undamaged answer is accepted from a cluster's only voter.
 
 **Cost.** 16 bytes per chunk, and one read of the database at each rejoin. Release 0.4.0 cannot read the new chunks.
-Damage that two members shared before the upgrade gets a valid checksum. A checksum does not show that a whole record is
-missing from a copied database.
+Damage that two members shared before the upgrade gets a valid checksum.
+[Missing records](bug-missing-meta-record.md) need another check.
 
 **Tests.** `test_a_rolling_restart_copies_no_damaged_database`,
 `test_a_damaged_record_of_a_single_meta_node_deletes_nothing`, `StoredChunkTest` and `ChunkChecksumTest`.

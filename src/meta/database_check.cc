@@ -9,16 +9,13 @@ namespace dsgd {
 
 DatabaseCheck::DatabaseCheck(EtcdClient& client, std::string endpoint, ResultCallback on_result)
     : client_(client), endpoint_(std::move(endpoint)), on_result_(std::move(on_result)) {
-  ReadPage(std::string(1, '\0'));
+  ReadPage("");
 }
 
-// It reads all keys, because damage can move a key out of the cluster's prefix. A learner serves
-// serializable ranges, but no transactions.
+// It reads all keys, because damage can move a key out of the cluster's prefix.
 void DatabaseCheck::ReadPage(const std::string& first_key) {
   constexpr Duration kPageTimeout = std::chrono::seconds(30);
-  const KeyRange unbounded_range{first_key, std::string(1, '\0')};
-  Json request = MakeGet(unbounded_range, kPageEntryCount).at("request_range");
-  request["serializable"] = true;
+  const Json request = MakeScanRequest(first_key, kPageEntryCount, /*omits_values=*/false);
   const auto check_page = [this, on_result = on_result_](const Json& response,
                                                          const std::string& error) {
     if (response.is_null()) {

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "meta/etcd_wal.h"
+#include "meta/supervisor_policy.h"
 #include "storage/disk.h"
 
 namespace dsgd {
@@ -17,6 +18,8 @@ namespace fs = std::filesystem;
 // Writing this file commits a replacement.
 constexpr const char* kGenerationFile = "generation";
 constexpr const char* kAncestryFile = "ancestry";
+constexpr const char* kRestartHistoryFile = "restart_history";
+constexpr const char* kDamageMarkerFile = "damaged";
 constexpr const char* kVersionFile = "version";
 constexpr const char* kWalDirectory = "member/wal";
 constexpr const char* kDiscardedName = "etcd.discarded";
@@ -64,6 +67,13 @@ uint64_t ReadGeneration(const fs::path& directory) {
   return is_valid ? generation : 0;
 }
 
+// Returns an empty message if the file is missing or malformed.
+template <typename Message>
+Message ReadMessageFile(const fs::path& directory, const std::string& name) {
+  Message message;
+  return message.ParseFromString(ReadOptionalFile(directory, name)) ? message : Message();
+}
+
 proto::meta::DiskState InspectDirectory(const fs::path& directory) {
   const WalScanner scanner = ScanWal(directory / kWalDirectory).scanner;
   const LogPosition position = scanner.GetLastPosition();
@@ -72,10 +82,11 @@ proto::meta::DiskState InspectDirectory(const fs::path& directory) {
   disk.set_generation(position.index > 0 ? ReadGeneration(directory) : 0);
   disk.set_last_term(position.term);
   disk.set_last_index(position.index);
+  disk.set_is_damaged(fs::exists(directory / kDamageMarkerFile));
   if (disk.has_history()) disk.set_etcd_cluster_id(scanner.GetClusterId());
-  if (!disk.mutable_ancestry()->ParseFromString(ReadOptionalFile(directory, kAncestryFile))) {
-    disk.clear_ancestry();
-  }
+  *disk.mutable_ancestry() = ReadMessageFile<proto::meta::Ancestry>(directory, kAncestryFile);
+  *disk.mutable_restart_history() =
+      ReadMessageFile<proto::meta::RestartHistory>(directory, kRestartHistoryFile);
   return disk;
 }
 
@@ -154,6 +165,12 @@ void EtcdDirectory::CommitReplacement(uint64_t generation) {
   DiscardPrevious();
 }
 
+void EtcdDirectory::MarkDamaged() { ReplaceFile(path_, kDamageMarkerFile, ""); }
+
+void EtcdDirectory::WriteRestartHistory(const proto::meta::RestartHistory& history) {
+  ReplaceFile(path_, kRestartHistoryFile, history.SerializeAsString());
+}
+
 std::optional<EtcdVersion> EtcdDirectory::ReadVersion() const {
   return EtcdVersion::Parse(ReadOptionalFile(path_, kVersionFile));
 }
@@ -164,11 +181,14 @@ void EtcdDirectory::WriteVersion(EtcdVersion version) {
 
 void EtcdDirectory::DiscardPrevious() {
   const uint64_t generation = ReadGeneration(previous_path_);
+  const proto::meta::DiskState previous = InspectDirectory(previous_path_);
+  const bool is_superseded = generation == ReadGeneration(path_) &&
+                             !HasDiverged(previous, ReadMessageFile<proto::meta::RestartHistory>(
+                                                        path_, kRestartHistoryFile));
   fs::path target = parent_ / kDiscardedName;
   if (fs::is_empty(previous_path_)) {
     fs::remove(previous_path_);
-  } else if (generation != ReadGeneration(path_) &&
-             InspectDirectory(previous_path_).has_history()) {
+  } else if (!is_superseded && previous.has_history()) {
     target += fmt::format(".{}", generation);
     while (fs::exists(target)) target += ".1";
     fs::rename(previous_path_, target);

@@ -26,8 +26,13 @@ class EtcdDirectory {
   void BeginSeedReplacement();
   // Marks the replacement as a voter's directory of `generation`. The replaced one is kept as
   // `etcd.discarded/` until the next replacement, or for good as `etcd.discarded.GENERATION/` if
-  // its generation differs, since it may then hold writes that the new generation lacks.
+  // its generation or history differs, since it may then hold writes that the replacement lacks.
   void CommitReplacement(uint64_t generation);
+
+  // The mark lasts until the directory is replaced: after a restart, the damage may be
+  // undetectable.
+  void MarkDamaged();
+  void WriteRestartHistory(const proto::meta::RestartHistory& history);
 
   // The version of etcd that last ran on the directory. Releases before 0.3.0 did not write it.
   std::optional<EtcdVersion> ReadVersion() const;

@@ -81,6 +81,14 @@ Json MakeStaleRead(std::vector<Json> gets) {
   return {{"success", std::move(gets)}};
 }
 
+Json MakeScanRequest(const std::string& first_key, size_t limit, bool omits_values) {
+  const std::string unbounded(1, '\0');
+  const KeyRange range{std::max(first_key, unbounded), unbounded};
+  Json request = MakeGet(range, limit, omits_values).at("request_range");
+  request["serializable"] = true;
+  return request;
+}
+
 uint64_t GetInteger(const Json& object, const char* field) {
   return std::stoull(object.value(field, "0"));
 }

@@ -16,6 +16,7 @@ namespace dsgd {
 // So values are stored in chunks.
 inline constexpr size_t kEtcdChunkBytes = 16 << 10;
 inline constexpr size_t kPageEntryCount = 200;
+inline constexpr size_t kPageKeyCount = 4000;  // Of a page without values.
 
 // The keys in [begin, end).
 struct KeyRange {
@@ -27,6 +28,8 @@ struct EtcdEntry {
   std::string key;
   std::string value;
   uint64_t revision = 0;  // Of the last modification; 0 for a missing key.
+
+  bool operator==(const EtcdEntry&) const = default;
 };
 
 // `prefix` must have a byte other than 0xff.
@@ -50,6 +53,9 @@ Json MakeTransaction(std::vector<Json> comparisons, std::vector<Json> on_success
                      std::vector<Json> on_failure = {});
 // Executes `gets` on one member's state, which may be stale.
 Json MakeStaleRead(std::vector<Json> gets);
+// Returns a request to /v3/kv/range for one member's keys from `first_key` on. A learner serves it,
+// unlike a transaction.
+Json MakeScanRequest(const std::string& first_key, size_t limit, bool omits_values);
 
 uint64_t GetInteger(const Json& object, const char* field);
 bool HasSucceeded(const Json& response);

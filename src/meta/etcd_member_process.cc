@@ -64,15 +64,18 @@ void EtcdMemberProcess::Bootstrap(uint64_t generation) {
          fmt::format("--initial-cluster-token={}-{}", config_.cluster_id, generation)});
 }
 
-void EtcdMemberProcess::JoinAsLearner(const std::vector<size_t>& member_node_indices) {
+void EtcdMemberProcess::JoinAsLearner(const std::vector<size_t>& member_node_indices,
+                                      const proto::meta::RestartHistory& history) {
   CheckBinary();
   directory_.BeginEmptyReplacement();
+  directory_.WriteRestartHistory(history);
   Start({"--initial-cluster-state=existing", FormatInitialCluster(member_node_indices)});
 }
 
 // "existing" keeps etcd from bootstrapping if the directory has vanished since it was inspected.
-void EtcdMemberProcess::Restart() {
+void EtcdMemberProcess::Restart(const proto::meta::RestartHistory& history) {
   CheckBinary();
+  directory_.WriteRestartHistory(history);
   Start({"--initial-cluster-state=existing"});
 }
 

@@ -33,13 +33,15 @@ class EtcdMemberProcess {
 
   // These two start from an empty directory.
   void Bootstrap(uint64_t generation);
-  void JoinAsLearner(const std::vector<size_t>& member_node_indices);
+  void JoinAsLearner(const std::vector<size_t>& member_node_indices,
+                     const proto::meta::RestartHistory& history = {});
   // These two start from the existing directory.
-  void Restart();
+  void Restart(const proto::meta::RestartHistory& history = {});
   void ForceNewCluster();
 
   // Until this call, StopAndInspect undoes JoinAsLearner and ForceNewCluster. See EtcdDirectory.
   void CommitReplacement(uint64_t generation) { directory_.CommitReplacement(generation); }
+  void MarkDamaged() { directory_.MarkDamaged(); }
 
   // Throws if etcd has exited. Also bounds the size of its log file.
   void CheckRunning();

@@ -11,7 +11,6 @@ namespace {
 
 constexpr size_t kMaxCommitBytes = 8 << 20;
 constexpr size_t kMaxKeyBytes = 2048;
-constexpr size_t kPageKeyCount = 4000;  // Of manifests, without their values.
 constexpr std::string_view kZeroByte("\0", 1);
 constexpr std::string_view kChunkSeparator("\0\0", 2);
 constexpr std::string_view kEscapedZeroByte("\0\1", 2);

@@ -30,6 +30,7 @@ constexpr uint64_t kDefragmentationThresholdBytes = uint64_t{1} << 30;
 constexpr Duration kDefragmentationTimeout = 60s;
 constexpr Duration kRollbackWriteTimeout = 10s;
 constexpr Duration kDatabaseCheckInterval = 10s;
+constexpr Duration kMaxComparisonInterval = 10min;
 
 uint64_t GenerateNonce() {
   std::random_device device;
@@ -190,19 +191,23 @@ bool Supervisor::JoinIfAdmitted(const NodeReports& reports) {
   if (issuer == reports.end()) return false;
   const auto& indices = issuer->admission().member_node_indices();
   uint64_t generation = 0;
+  proto::meta::RestartHistory history;
   for (const NodeReport& voter : reports) {
     if (!voter.has_raft_leader() || std::ranges::count(indices, voter.node_index()) == 0) continue;
     if (IsForeignDisk(report_.disk(), voter.etcd_cluster_id())) return false;
-    generation = std::max(generation, voter.running_generation());
+    if (voter.running_generation() <= generation) continue;
+    generation = voter.running_generation();
+    history = voter.running_restart_history();
   }
   if (generation == 0) return false;
+  *report_.mutable_running_restart_history() = history;
   ++failed_join_count_;  // Until the member votes.
   replacement_ = Replacement{.generation = generation};
   report_.clear_round();
   SetStateDescription("catching up as a learner");
   StartMember(NodeReport::CATCHING_UP, generation,
-              [this, members = std::vector<size_t>(indices.begin(), indices.end())] {
-                process_.JoinAsLearner(members);
+              [this, history, members = std::vector<size_t>(indices.begin(), indices.end())] {
+                process_.JoinAsLearner(members, history);
               });
   return true;
 }
@@ -213,13 +218,15 @@ void Supervisor::ExecutePlan(const RestartPlan& plan) {
   }
   ++failed_round_count_;  // Until a raft leader is seen.
   const uint64_t generation = plan.generation;
+  *report_.mutable_running_restart_history() = plan.restart_history;
   if (plan.action == RestartPlan::Action::kBootstrap) {
     SetStateDescription("bootstrapping a new cluster");
     StartMember(NodeReport::RUNNING, generation, [=, this] { process_.Bootstrap(generation); });
   } else if (plan.action == RestartPlan::Action::kRestart) {
     SetStateDescription("restarting from the data directory");
     is_starting_from_disk_ = true;
-    StartMember(NodeReport::RUNNING, generation, [this] { process_.Restart(); });
+    StartMember(NodeReport::RUNNING, generation,
+                [this, history = plan.restart_history] { process_.Restart(history); });
   } else {
     SetStateDescription("starting a new cluster from the data directory");
     is_starting_from_disk_ = true;
@@ -288,10 +295,23 @@ void Supervisor::ValidateReplacement(const Json& status) {
   }
   database_check_.emplace(
       client_, GetEtcdClientUrl(nodes_[node_index_]), [this](const std::optional<Error>& error) {
-        if (!error) return CommitReplacement();
+        if (!error) return CompareReplacement();
         report_.set_has_received_damage(error->GetCode() == ErrorCode::kCorruption);
         FailMember(*error);
       });
+}
+
+// The voter that was the source of a damaged copy agrees with it, so a tie rejects the copy.
+void Supervisor::CompareReplacement() {
+  CompareDatabase([this](DatabaseComparison::Result result) {
+    if (result.has_failed)
+      return FailMember(Error(ErrorCode::kUnavailable, "cannot read the copied database"));
+    if (result.different_count < std::max<size_t>(result.equal_count, 1))
+      return CommitReplacement();
+    report_.set_has_received_damage(true);
+    FailMember(Error(ErrorCode::kCorruption, "the copied database differs from that of {} voters",
+                     result.different_count));
+  });
 }
 
 // Deleting the leader key ends a term that has read its snapshot already. The second transaction
@@ -325,6 +345,7 @@ void Supervisor::CommitReplacement() {
 
 void Supervisor::MaintainVoter(const Json& status) {
   CheckDatabaseIfSuspected();
+  CompareDatabaseIfDue();
   // Learners copy the database of the raft leader.
   if (report_.has_damaged_database() && report_.is_raft_leader()) {
     for (const NodeReport& peer : GetReports()) {
@@ -347,10 +368,48 @@ void Supervisor::CheckDatabaseIfSuspected() {
   const std::string endpoint = GetEtcdClientUrl(nodes_[node_index_]);
   database_check_.emplace(client_, endpoint, [=, this](const std::optional<Error>& error) {
     report_.set_has_damaged_database(error && error->GetCode() == ErrorCode::kCorruption);
-    if (report_.has_damaged_database()) LogDamagedDatabase(endpoint);
+    if (report_.has_damaged_database()) {
+      LogDamagedDatabase(endpoint);
+      RunProcessTask([this] { process_.MarkDamaged(); }, [] {});
+    }
     next_check_time_ = loop_.GetTime() + kDatabaseCheckInterval;
     database_check_.reset();
   });
+}
+
+// A member with other keys or revisions than the majority evaluates transactions differently, so it
+// must stop. etcd indexes its database when it starts, so the interval grows with the member's age.
+void Supervisor::CompareDatabaseIfDue() {
+  const bool is_suspected = std::ranges::any_of(GetReports(), &NodeReport::has_received_damage);
+  const Duration interval =
+      std::min<Duration>(comparison_time_ - phase_start_time_,
+                         is_suspected ? kDatabaseCheckInterval : kMaxComparisonInterval);
+  if (database_comparison_ || loop_.GetTime() - comparison_time_ < interval) return;
+  CompareDatabase([this](DatabaseComparison::Result result) {
+    if (result.different_count <= result.equal_count + 1) return;
+    const Error error(
+        ErrorCode::kCorruption,
+        "the database is damaged: it differs from that of {} voters, and will be replaced",
+        result.different_count);
+    RunProcessTask([this] { process_.MarkDamaged(); }, [this, error] { FailMember(error); });
+  });
+}
+
+void Supervisor::CompareDatabase(const std::function<void(DatabaseComparison::Result)>& on_result) {
+  std::vector<std::string> peer_endpoints;
+  for (const NodeReport& peer : GetReports()) {
+    if (peer.has_raft_leader() && peer.node_index() != node_index_ &&
+        peer.running_generation() == report_.running_generation()) {
+      peer_endpoints.push_back(GetEtcdClientUrl(nodes_[peer.node_index()]));
+    }
+  }
+  if (peer_endpoints.empty()) return on_result({});
+  database_comparison_.emplace(client_, GetEtcdClientUrl(nodes_[node_index_]), peer_endpoints,
+                               [this, on_result](DatabaseComparison::Result result) {
+                                 database_comparison_.reset();
+                                 comparison_time_ = loop_.GetTime();
+                                 on_result(result);
+                               });
 }
 
 void Supervisor::Defragment() {
@@ -408,6 +467,7 @@ void Supervisor::FailMember(const Error& error) {
 void Supervisor::EnterPhase(NodeReport::Phase phase) {
   phase_scope_.CancelAll();
   member_request_.reset();
+  database_comparison_.reset();
   database_check_.reset();
   phase_start_time_ = loop_.GetTime();
   report_.set_phase(phase);

@@ -11,6 +11,7 @@
 
 #include "base/thread_pool.h"
 #include "meta/database_check.h"
+#include "meta/database_comparison.h"
 #include "meta/etcd_client.h"
 #include "meta/etcd_member_process.h"
 #include "meta/etcd_meta_store.h"
@@ -53,10 +54,13 @@ class Supervisor {
   void MonitorMember();
   void HandleStatus(const Json& status);
   void ValidateReplacement(const Json& status);
+  void CompareReplacement();
   void RecordRollback();
   void CommitReplacement();
   void MaintainVoter(const Json& status);
   void CheckDatabaseIfSuspected();
+  void CompareDatabaseIfDue();
+  void CompareDatabase(const std::function<void(DatabaseComparison::Result)>& on_result);
   void Defragment();
   void ClearSpaceAlarm();
   void CallMember(const std::string& method, const Json& request, Duration timeout,
@@ -91,11 +95,13 @@ class Supervisor {
   bool is_starting_from_disk_ = false;  // From a round's plan until the member votes.
   std::optional<Replacement> replacement_;
   TimePoint next_check_time_;
+  TimePoint comparison_time_;  // When the last comparison of the database ended.
   int failure_count_ = 0;
   std::string state_description_;
 
   std::unique_ptr<MembershipReconciler> reconciler_;
   std::optional<DatabaseCheck> database_check_;
+  std::optional<DatabaseComparison> database_comparison_;
   RequestHandle member_request_;
   CallbackScope phase_scope_;
   CallbackScope scope_;

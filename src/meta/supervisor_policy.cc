@@ -24,6 +24,7 @@ constexpr uint32_t kMaxRoundDoublingCount = 4;
 constexpr uint32_t kMaxRestartRoundCount = 2;
 // A disk counts as damaged once etcd has failed to start from it this many times.
 constexpr uint32_t kMaxStartFailureCount = 2;
+constexpr int kMaxRestartHistorySize = 64;
 
 size_t CountPhase(const NodeReports& reports, NodeReport::Phase phase) {
   return std::ranges::count(reports, phase, &NodeReport::phase);
@@ -32,6 +33,49 @@ size_t CountPhase(const NodeReports& reports, NodeReport::Phase phase) {
 auto GetFreshness(const NodeReport& report) {
   const proto::meta::DiskState& disk = report.disk();
   return std::tuple(disk.generation(), disk.last_term(), disk.last_index(), disk.has_history());
+}
+
+auto GetLastPosition(const auto& log) { return std::pair(log.last_term(), log.last_index()); }
+
+// Returns why the logs of one generation among `candidates` are not of one history, or "".
+std::string DescribeHistoryConflict(const NodeReports& reports,
+                                    const std::vector<size_t>& candidates) {
+  for (const size_t index : candidates) {
+    const proto::meta::DiskState& disk = reports[index].disk();
+    std::vector<std::string> names;
+    for (const size_t other_index : candidates) {
+      const proto::meta::DiskState& other = reports[other_index].disk();
+      if (other.generation() == disk.generation() && HasDiverged(other, disk.restart_history())) {
+        names.push_back(reports[other_index].node_name());
+      }
+    }
+    if (names.empty()) continue;
+    return fmt::format(
+        "the disks of {} and of {} have different histories, as after a restored backup; stop the "
+        "nodes that have the outdated data directory, move it away and restart them",
+        reports[index].node_name(), names);
+  }
+  return "";
+}
+
+// Returns the restarts of all `candidates`, and one from the log of the first.
+proto::meta::RestartHistory ExtendRestartHistory(const NodeReports& reports,
+                                                 const std::vector<size_t>& candidates,
+                                                 uint64_t restart_id) {
+  std::map<uint64_t, proto::meta::RestartHistory::Restart> restarts;
+  for (const size_t index : candidates) {
+    for (const auto& restart : reports[index].disk().restart_history().restarts()) {
+      restarts[restart.id()] = restart;
+      restart_id = std::max(restart_id, restart.id() + 1);
+    }
+  }
+  restarts[restart_id].set_id(restart_id);
+  restarts[restart_id].set_last_term(reports[candidates[0]].disk().last_term());
+  restarts[restart_id].set_last_index(reports[candidates[0]].disk().last_index());
+  while (std::ssize(restarts) > kMaxRestartHistorySize) restarts.erase(restarts.begin());
+  proto::meta::RestartHistory history;
+  for (const auto& [id, restart] : restarts) *history.add_restarts() = restart;
+  return history;
 }
 
 // Returns why the disks of `candidates` are not of one etcd cluster, or "".
@@ -54,9 +98,6 @@ std::string DescribeClusterConflict(const NodeReports& reports,
 // continued. `candidates` is sorted by falling freshness.
 std::string DescribeGenerationConflict(const NodeReports& reports,
                                        const std::vector<size_t>& candidates) {
-  const auto get_position = [](const auto& log) {
-    return std::pair(log.last_term(), log.last_index());
-  };
   const auto has_quorum = [&](uint64_t generation) {
     const auto get_generation = [&](size_t index) { return reports[index].disk().generation(); };
     return std::cmp_greater_equal(std::ranges::count(candidates, generation, get_generation),
@@ -78,7 +119,8 @@ std::string DescribeGenerationConflict(const NodeReports& reports,
     const auto fork = std::ranges::find(ancestry.forks(), disk.generation(),
                                         &proto::meta::Ancestry::Fork::generation);
     const bool uses_fork = fork != ancestry.forks().end() && has_quorum(disk.generation());
-    if (get_position(disk) <= (uses_fork ? get_position(*fork) : get_position(first))) continue;
+    if (GetLastPosition(disk) <= (uses_fork ? GetLastPosition(*fork) : GetLastPosition(first)))
+      continue;
     return fmt::format(
         "only meta node {0} has etcd generation {1}, but {2} has a newer log; stop {0}, move its "
         "data directory away and restart it",
@@ -136,7 +178,8 @@ RestartPlan PlanFromDisks(const NodeReports& reports, std::vector<size_t> candid
   const bool is_complete = candidates.size() == reports.size();
   std::ranges::stable_sort(candidates, std::greater(),
                            [&](size_t index) { return GetFreshness(reports[index]); });
-  for (const auto describe : {DescribeClusterConflict, DescribeGenerationConflict}) {
+  for (const auto describe :
+       {DescribeClusterConflict, DescribeHistoryConflict, DescribeGenerationConflict}) {
     const std::string conflict = describe(reports, candidates);
     if (!conflict.empty()) return {.wait_reason = conflict};
   }
@@ -146,13 +189,18 @@ RestartPlan PlanFromDisks(const NodeReports& reports, std::vector<size_t> candid
     const auto is_voter = [&](size_t index) { return reports[index].disk().generation() != 0; };
     return std::cmp_greater_equal(std::ranges::count_if(indices, is_voter), quorum_size);
   };
+  const auto highest_freshness = GetFreshness(reports[candidates.front()]);
+  const auto is_damaged = [&](size_t index) { return reports[index].disk().is_damaged(); };
+  const bool has_usable_disk = std::ranges::any_of(candidates, [&](size_t index) {
+    return !is_damaged(index) && reports[index].disk().has_history();
+  });
+  if (has_usable_disk || !is_forced) std::erase_if(candidates, is_damaged);
   const bool may_lose_writes = !has_quorum(candidates);
   if (may_lose_writes && !is_forced) {
     return {.wait_reason =
                 "too many meta nodes have lost their disks, so an acknowledged write may "
                 "have no copy"};
   }
-  const auto highest_freshness = GetFreshness(reports[candidates.front()]);
   std::vector<size_t> undamaged = candidates;
   std::erase_if(undamaged, [&](size_t index) {
     return reports[index].start_failure_count() >= kMaxStartFailureCount;
@@ -173,7 +221,10 @@ RestartPlan PlanFromDisks(const NodeReports& reports, std::vector<size_t> candid
             .generation = new_generation,
             .may_lose_writes = may_lose_writes};
   }
-  return {kRestart, SelectVoters(reports, candidates, failed_round_count), generation};
+  return {.action = kRestart,
+          .node_indices = SelectVoters(reports, candidates, failed_round_count),
+          .generation = generation,
+          .restart_history = ExtendRestartHistory(reports, candidates, new_generation)};
 }
 
 std::optional<MembershipChange> PlanLearnerChange(const NodeReport& report, size_t node_index,
@@ -192,6 +243,17 @@ bool IsReachable(const NodeReport& report) { return !report.node_name().empty();
 
 bool IsForeignDisk(const proto::meta::DiskState& disk, uint64_t etcd_cluster_id) {
   return disk.etcd_cluster_id() != 0 && disk.etcd_cluster_id() != etcd_cluster_id;
+}
+
+bool HasDiverged(const proto::meta::DiskState& disk, const proto::meta::RestartHistory& history) {
+  using Restart = proto::meta::RestartHistory::Restart;
+  const auto& known = disk.restart_history().restarts();
+  const uint64_t first_retained_id = known.size() < kMaxRestartHistorySize ? 0 : known[0].id();
+  return std::ranges::any_of(history.restarts(), [&](const Restart& restart) {
+    return restart.id() >= first_retained_id &&
+           std::ranges::count(known, restart.id(), &Restart::id) == 0 &&
+           GetLastPosition(disk) > GetLastPosition(restart);
+  });
 }
 
 std::vector<uint64_t> ProposeRound(const NodeReports& reports, size_t self) {

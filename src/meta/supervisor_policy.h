@@ -24,6 +24,10 @@ bool IsReachable(const NodeReport& report);
 // Returns true if `disk` has the history of another etcd cluster than `etcd_cluster_id`.
 bool IsForeignDisk(const proto::meta::DiskState& disk, uint64_t etcd_cluster_id);
 
+// Returns true if the log of `disk` continues beyond a restart in `history` without descending from
+// it. A restored backup reuses raft terms, so raft would take the different entries for equal.
+bool HasDiverged(const proto::meta::DiskState& disk, const proto::meta::RestartHistory& history);
+
 // Returns the round that the STOPPED node `self` proposes: the nonces of the nodes that are stopped
 // or were started by a round with `self`, and 0 for the others.
 std::vector<uint64_t> ProposeRound(const NodeReports& reports, size_t self);
@@ -39,7 +43,8 @@ struct RestartPlan {
   std::vector<size_t> node_indices;  // Those that start; the others are replaced afterwards.
   uint64_t generation = 0;
   std::string wait_reason;
-  bool may_lose_writes = false;  // A quorum of disks is absent or lost.
+  bool may_lose_writes = false;                 // A quorum of disks is absent or lost.
+  proto::meta::RestartHistory restart_history;  // For kRestart; includes this round.
 };
 
 RestartPlan PlanRestart(const NodeReports& reports, const std::vector<uint64_t>& round);

@@ -147,6 +147,49 @@ def test_a_disk_of_another_cluster_replaces_nothing_and_is_not_replaced(cluster,
     assert "catching up" not in cluster.read_log("meta-4")
 
 
+def test_disks_of_two_histories_of_one_backup_form_no_cluster(cluster, tmp_path):
+    def restart_meta_nodes():
+        cluster.start_nodes(*META_NODES)
+        cluster.wait_until_live(*cluster.list_nodes())
+
+    cluster.kill(*META_NODES)
+    for name in META_NODES:
+        shutil.copytree(cluster.get_etcd_directory(name), tmp_path / f"backup-{name}")
+    restart_meta_nodes()
+    cluster.train_version()
+    cluster.kill(*META_NODES)
+    for name in META_NODES:
+        cluster.get_etcd_directory(name).rename(tmp_path / f"newer-{name}")
+        (tmp_path / f"backup-{name}").rename(cluster.get_etcd_directory(name))
+    restart_meta_nodes()
+    cluster.kill(*META_NODES)
+    for name in META_NODES[:4]:
+        shutil.rmtree(cluster.get_etcd_directory(name))
+        (tmp_path / f"newer-{name}").rename(cluster.get_etcd_directory(name))
+    cluster.start_nodes(*META_NODES)
+    state = wait_until(
+        lambda: re.search("different histories|: voting", cluster.read_log("meta-0"))
+    )
+    assert state[0] == "different histories"
+
+    cluster.kill("meta-4", wipe=True)
+    cluster.start_nodes("meta-4")
+    cluster.wait_until_live(*cluster.list_nodes())
+    cluster.check_versions()
+
+
+def test_a_member_that_restarts_without_a_record_is_replaced(cluster):
+    for name in META_NODES:
+        with cluster.connect_to_etcd(name) as call_etcd:
+            call_etcd("maintenance/defragment")  # Writes all records to the database file.
+    damaged, _ = cluster.stop_with_one_longer_log()
+    assert cluster.hide_first_manifest(damaged) > 0
+    cluster.start_nodes(*META_NODES)
+    cluster.wait_for_log(damaged, "the database is damaged")
+    cluster.wait_until_live(*cluster.list_nodes())
+    cluster.check_versions()
+
+
 def test_a_restart_skips_the_longest_log_if_its_database_is_damaged(cluster):
     damaged, _ = cluster.stop_with_one_longer_log()
     damage_database(cluster, damaged)
@@ -187,7 +230,10 @@ def test_rolling_restart_paced_by_the_readiness_probe(cluster, wipe):
     cluster.check_versions()
 
 
-def test_a_rolling_restart_copies_no_damaged_database(cluster):
+@pytest.mark.parametrize(
+    "damage_record", [RecoveryCluster.flip_retention_bit, RecoveryCluster.hide_first_manifest]
+)
+def test_a_rolling_restart_copies_no_damaged_database(cluster, damage_record):
     cluster.train_version()
     cluster.train_version()
     cluster.kill(*META_NODES)
@@ -203,7 +249,7 @@ def test_a_rolling_restart_copies_no_damaged_database(cluster):
     with concurrent.futures.ThreadPoolExecutor(30) as pool:
         list(pool.map(add_entries, range(30)))
     damaged = wait_until(cluster.find_raft_leader)
-    assert cluster.flip_retention_bit(damaged) > 0
+    assert damage_record(cluster, damaged) > 0
     for name in sorted(META_NODES, key=lambda name: name == damaged):
         cluster.kill(name)
         cluster.start_nodes(name)

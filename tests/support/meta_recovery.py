@@ -5,6 +5,7 @@ import contextlib
 import http.client
 import json
 import os
+import re
 import shutil
 import ssl
 import subprocess
@@ -114,15 +115,26 @@ class RecoveryCluster(LocalCluster):
         return None
 
     def flip_retention_bit(self, name):
-        """Changes first_retained_version from 1 to 3 in a database, and returns the match count."""
-        field = b'"first_retained_version":1,'
+        """Changes first_retained_version from 1 to 3."""
+        pattern = rb'(?<="first_retained_version":)1,'
+        return self._edit_database(name, pattern, lambda _: b"3,")
+
+    def hide_first_manifest(self, name):
+        """Overwrites the key and the checksum header of version 1, so that no checksum fails."""
+        pattern = rb"(?s)(versions/m/0+1)([^0-9].{0,30}?)(\x07dsgdcrc.{8})"
+        return self._edit_database(
+            name, pattern, lambda match: b"x" * len(match[1]) + match[2] + b"x" * len(match[3])
+        )
+
+    def _edit_database(self, name, pattern, get_replacement):
+        """Returns the number of matches."""
         self.pause(name)
         with open(self.get_etcd_directory(name) / "member/snap/db", "r+b") as database:
-            content, offset = database.read(), -1
-            while (offset := content.find(field, offset + 1)) >= 0:
-                os.pwrite(database.fileno(), b"3", offset + len(field) - 2)
+            matches = list(re.finditer(pattern, database.read()))
+            for match in matches:
+                os.pwrite(database.fileno(), get_replacement(match), match.start())
         self.resume(name)
-        return content.count(field)
+        return len(matches)
 
     def stop_with_one_longer_log(self):
         """Kills the meta nodes, and leaves one with an unacknowledged entry, as a power cut does.

@@ -98,6 +98,30 @@ TEST(PlanRestartTest, ASeedLosesToTheGenerationThatContinuedWithoutIt) {
   EXPECT_THAT(PlanFor(reports).wait_reason, testing::HasSubstr("only meta node 4"));
 }
 
+TEST(PlanRestartTest, WaitsOnlyForALogThatContinuesBeyondARestartThatItLacks) {
+  NodeReports reports = MakeStoppedReports({9, 9, 9, 9, 9});
+  // Node 4 misses all restarts, and node 3 all but the first, which the history no longer holds.
+  for (int count = 0; count < 100; ++count) {
+    const RestartPlan plan = PlanFor(reports);
+    ASSERT_EQ(plan.action, kRestart);
+    for (size_t index = 0; index < (count == 0 ? 4U : 3U); ++index) {
+      *reports[index].mutable_disk()->mutable_restart_history() = plan.restart_history;
+      reports[index].mutable_disk()->set_last_index(10 + count);
+    }
+  }
+  reports[4].mutable_disk()->set_last_index(100);
+  EXPECT_THAT(PlanFor(reports).wait_reason, testing::HasSubstr("different histories"));
+}
+
+TEST(PlanRestartTest, ADiskWithKnownDamageCountsAsLost) {
+  NodeReports reports = MakeStoppedReports({9, 8, 7, 7, 7});
+  reports[0].mutable_disk()->set_is_damaged(true);
+  for (const size_t index : {3, 4}) reports[index].set_start_failure_count(2);
+  EXPECT_THAT(PlanFor(reports).node_indices, ElementsAre(1));
+  for (const size_t index : {3, 4}) reports[index].clear_disk();
+  EXPECT_EQ(PlanFor(reports).action, kWait);
+}
+
 TEST(PlanRestartTest, SkipsADamagedDiskOnlyWhileAQuorumOfOthersRemains) {
   NodeReports reports = MakeStoppedReports({9, 8, 7, 7, kEmpty});
   reports[0].set_start_failure_count(2);

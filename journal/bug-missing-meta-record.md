@@ -1,0 +1,19 @@
+# A rolling restart copied a database that lacked a record
+
+Found by an independent tester (a language model), after records had got checksums. One flipped bit in the structure of the
+raft leader's database hid a manifest. A rolling restart copied that database to all nodes, and the version's shards were deleted.
+
+**Cause.** Every remaining record had a valid checksum, and nothing compared the sets of keys.
+
+**Fix.** `DatabaseComparison` compares all keys and their revisions with each other voter, at a common revision. A learner
+rejects its copy unless more voters agree than differ. A voter compares after its start, and then at growing intervals of up to
+10 minutes. If the majority differs, it marks its directory as damaged and is replaced. A marked disk counts as lost in rounds.
+
+The first version kept the mark in memory, as failed starts. One of two runs still lost the version, probably because the
+damaged disk later seeded a new cluster.
+
+**Cost.** Each comparison reads the keys once per voter. A seed has no running voter to compare with, so a record that
+disappears from its disk just before a recovery from that one disk is not noticed. The same holds for a single meta node.
+
+**Tests.** `test_a_rolling_restart_copies_no_damaged_database`, `test_a_member_that_restarts_without_a_record_is_replaced` and
+`PlanRestartTest.ADiskWithKnownDamageCountsAsLost`.
