@@ -1,5 +1,6 @@
 import contextlib
 import itertools
+import shutil
 
 import pytest
 
@@ -52,3 +53,5 @@ def shared_cluster(tmp_path_factory):
     """A cluster of three workers, for the tests of one module that inject no fault."""
     with LocalCluster(tmp_path_factory.mktemp("cluster"), 3) as cluster:
         yield cluster
+    for name in cluster.list_nodes("meta"):  # pytest would keep their 600 MB until its end.
+        shutil.rmtree(cluster.get_data_directory(name))

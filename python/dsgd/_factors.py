@@ -104,6 +104,10 @@ def load_table(directory: Any, table: str, metadata: dict[str, Any]) -> FactorTa
     # Releases before 0.4.0 wrote no checksum, and no digest in the names.
     suffix = f"-{metadata['digest'][:16]}" if "checksum" in metadata else ""
     paths = [f"{table}/part-{stripe:05}{suffix}.parquet" for stripe in stripes]
+    if "shard" in metadata:  # No checksum covers that key.
+        files = directory.get_file_info(pyarrow.fs.FileSelector(table))
+        if {file.path for file in files if file.base_name.startswith("part-")} - set(paths):
+            raise DsgdError(f"{table} has other parts than those of the shard {shard}")
     rank = metadata["options"]["rank"]
     with ThreadPoolExecutor(pa.cpu_count()) as pool:
         id_tables = list(

@@ -43,8 +43,12 @@ std::string FormatPartChecksum(const PartSummary& summary, Side side, uint32_t s
                      HashCounter(summary.hash, uint64_t{2} * stripe + static_cast<uint64_t>(side)));
 }
 
+bool HasWrongChecksum(const Json& metadata) {
+  return HasChecksum(metadata) && metadata[kChecksumKey] != ComputeMetadataChecksum(metadata);
+}
+
 void VerifyMetadataChecksum(const Json& metadata) {
-  if (HasChecksum(metadata) && metadata[kChecksumKey] != ComputeMetadataChecksum(metadata)) {
+  if (HasWrongChecksum(metadata)) {
     throw Error(ErrorCode::kCorruption, "model.json does not match its checksum");
   }
 }

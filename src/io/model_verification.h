@@ -17,6 +17,7 @@ Json AddChecksum(Json metadata);
 
 // False for a directory of a release before 0.4.0. Its parts have no checksums either.
 bool HasChecksum(const Json& metadata);
+bool HasWrongChecksum(const Json& metadata);
 
 // True for a model that release 0.1.0 trained, whichever release wrote its directory.
 bool HasHalfPrecisionRows(const Json& metadata);

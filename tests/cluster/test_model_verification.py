@@ -109,3 +109,12 @@ def test_a_flipped_sign_in_a_directory_without_checksums_is_refused(shared_clust
     model = extract_models("format-3", tmp_path) / "ratings"
     flip_bit(model, "features", 31)
     shared_cluster.run("model", "import", "flipped", model, expected_exit_code=1)
+
+
+def test_python_refuses_a_shard_whose_count_is_damaged(shared_cluster, tmp_path):
+    shared_cluster.run("submit", JOB[0], "--grid-size", 4, "--model", "sharded", "--wait")
+    shared_cluster.run("model", "export", "sharded", "--shard", "0/2", "--output", tmp_path)
+    assert len(dsgd.load_factors(tmp_path).users.ids) > 0
+    update_json(tmp_path / "model.json", shard={"index": 0, "count": 6})
+    with pytest.raises(dsgd.DsgdError, match="other parts"):
+        dsgd.load_factors(tmp_path)

@@ -265,3 +265,13 @@ def test_only_a_publication_takes_the_version_placeholder(cluster, tmp_path):
     ):
         assert "only a publication expands {version}" in result.stderr
     assert os.listdir(tmp_path) == []
+
+
+def test_publishing_again_repairs_a_damaged_model_json(cluster, storage):
+    publish_version(cluster, 2, storage.root)
+    files = storage.read_files()
+    (path,) = (path for path in files if str(path).endswith("2/model.json"))
+    storage.write_file("2/model.json", files[path].replace(b'"seed": 2', b'"seed": 3'))
+    assert storage.read_files() != files
+    publish_version(cluster, 2, storage.root)
+    assert storage.read_files() == files

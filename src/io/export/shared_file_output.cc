@@ -5,6 +5,7 @@
 #include "io/export/part_writer.h"
 #include "io/location.h"
 #include "io/model_layout.h"
+#include "io/model_verification.h"
 
 namespace dsgd {
 namespace {
@@ -73,7 +74,10 @@ std::vector<std::string> SharedFileOutput::ListForeignPaths(const FileSizes& fil
 
 void SharedFileOutput::RequireSameModel(FileStore& store, const FileSizes& files) const {
   layout_.RequireSameExport(store, target_, identity_);
-  RequireSameMetadata(store, target_, publication_.metadata);
+  // Commit replaces a damaged model.json.
+  if (!HasWrongChecksum(ParseJsonText(store.ReadFile(target_ + "/" + kMetadataFileName)))) {
+    RequireSameMetadata(store, target_, publication_.metadata);
+  }
   OutputLayout::RequireDigestInNames(target_, files, identity_.digest);
   if (!ListForeignPaths(files).empty()) throw MakeOtherTopKError();
 }

@@ -40,7 +40,12 @@ class SharedPrefix : public SharedFileOutput {
       throw Error(ErrorCode::kConflict, "another process has written parts to {}", target_);
     }
     CompleteTables(files);
-    if (!files.contains(kMetadataFileName)) WriteMetadata();
+    if (!files.contains(kMetadataFileName)) {
+      WriteMetadata();
+    } else if (!HasSameMetadata(store_, target_, publication_.metadata)) {
+      RequireSameModel(store_, files);
+      WriteFile(kMetadataFileName, MakeTextWriter(FormatMetadataFile(publication_.metadata)));
+    }
     if (!layout_.ListFiles(store_, target_).contains(kMetadataFileName)) {
       throw Error(ErrorCode::kIo, "{} was written but is missing", GetPath(kMetadataFileName));
     }
