@@ -53,3 +53,9 @@ the users / share of its plays on global hits. Cells have the held-out NDCG@10 o
 **Untuned shape** (`spectrum` base; markets of 0.5%, 2% and 0.3% with other play counts, genres and skew). Core: .011 (0%), .006 (0%), .033 (0%), overall .0530. Random: .013 (2%), .048 (76%), .252 (83%), overall .0527, which is **0.6% lower** (0.8% with another seed). Upper bounds: .430, .062, .477.
 
 **The random start is not always right.** It reaches 99%, 92% and 48% of the upper bound in the 2% columns, and ranks the 30% columns below the market's own popularity (.21-.22). It misses the untuned 0.5% market also with 20 epochs (.016, 4%). `--rank 256` gives that market .289 (89%) from the random start, but .011 (0%) from the core start.
+
+That miss looks like the limit of the rank, but this is not proven. Beside 40M other plays, rank 128 finds the same market (.407, 94%). In the model of rank 256, its
+strongest direction is the 139th of the score matrix; so is that of the 0.3% market, which rank 128 does find. `implicit` was not available for a comparison.
+
+**A warm start from a core start.** Plays train as a cold start does, so they recover at once. Ratings recover gradually: the worst market's RMSE of .776 became .682
+and .639 in two nights, against .615 from random rows.
