@@ -99,6 +99,19 @@ TEST(StalledDisk, DoesNotBlockAWarmStartOrALoadOfStoredSegments) {
   }
 }
 
+TEST(SlowCommit, HasAWaitingReasonWhileNoCopyIsWritten) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        script.WaitForTimer(RunState::COMMIT);
+        script.cluster.links.max_bulk_delay = 1h;
+        script.RunFor(50s);
+        EXPECT_THAT(script.GetStatus().value("waiting_reason", ""),
+                    testing::HasSubstr("not reaching three disks"));
+        script.cluster.links.max_bulk_delay = {};
+      },
+      [](Scenario& scenario) { scenario.worker_count = 1; }, /*seed_count=*/2);
+}
+
 TEST(SlowCommit, IsNotRestartedWhileCopiesAreWritten) {
   ExpectScriptToPass(
       [](Script& script) {
