@@ -45,10 +45,10 @@ ClusterOverview MakeOverview(const JobStatus& job = MakeJob(JobState::kTraining)
 std::string RenderPage(const ClusterOverview& overview) { return RenderStatusPage(overview, {}); }
 
 TEST(StatusPageTest, NamesASlowWorkerOnlyWhileItsJobRuns) {
-  EXPECT_THAT(RenderPage(MakeOverview()), HasSubstr("other workers: b."));
+  EXPECT_THAT(RenderPage(MakeOverview()), HasSubstr("after a slowdown: b."));
   EXPECT_THAT(FormatMetrics(MakeOverview()), HasSubstr(R"(dsgd_worker_is_slow{node="b"} 1)"));
   const ClusterOverview finished = MakeOverview(MakeJob(JobState::kCommitted));
-  EXPECT_THAT(RenderPage(finished), Not(HasSubstr("other workers")));
+  EXPECT_THAT(RenderPage(finished), Not(HasSubstr("after a slowdown")));
   EXPECT_THAT(RenderPage(finished), Not(HasSubstr(R"(class="straggler")")));
   EXPECT_THAT(FormatMetrics(finished), HasSubstr(R"(dsgd_worker_is_slow{node="b"} 0)"));
 }
