@@ -12,8 +12,11 @@ rejects its copy unless more voters agree than differ. A voter compares after it
 The first version kept the mark in memory, as failed starts. One of two runs still lost the version, probably because the
 damaged disk later seeded a new cluster.
 
-**Cost.** Each comparison reads the keys once per voter. A seed has no running voter to compare with, so a record that
-disappears from its disk just before a recovery from that one disk is not noticed. The same holds for a single meta node.
+A seed or a single meta node has no voter to compare with. There, a version's summary shows that its manifest is missing, so
+reading that version is an error and its shards are kept.
 
-**Tests.** `test_a_rolling_restart_copies_no_damaged_database`, `test_a_member_that_restarts_without_a_record_is_replaced` and
-`PlanRestartTest.ADiskWithKnownDamageCountsAsLost`.
+**Cost.** Each comparison reads the keys once per voter. A seed or a single meta node does not notice other missing records.
+
+**Tests.** `test_a_rolling_restart_copies_no_damaged_database`, `test_a_member_that_restarts_without_a_record_is_replaced`,
+`VersionCatalogTest.ASummaryWithoutItsManifestDeletesNoShard` and `PlanRestartTest.ADiskWithKnownDamageCountsAsLost`.
+`test_forced_recovery_copies_no_database_that_lacks_a_record` is expected to fail.

@@ -178,12 +178,26 @@ def test_disks_of_two_histories_of_one_backup_form_no_cluster(cluster, tmp_path)
     cluster.check_versions()
 
 
-def test_a_member_that_restarts_without_a_record_is_replaced(cluster):
+def stop_with_a_record_missing_beside_the_longest_log(cluster):
     for name in META_NODES:
         with cluster.connect_to_etcd(name) as call_etcd:
             call_etcd("maintenance/defragment")  # Writes all records to the database file.
-    damaged, _ = cluster.stop_with_one_longer_log()
+    damaged, others = cluster.stop_with_one_longer_log()
     assert cluster.hide_first_manifest(damaged) > 0
+    return damaged, others
+
+
+@pytest.mark.xfail(strict=True, reason="a seed has no running voter to compare its keys with")
+def test_forced_recovery_copies_no_database_that_lacks_a_record(cluster):
+    cluster.train_version()
+    damaged, others = stop_with_a_record_missing_beside_the_longest_log(cluster)
+    cluster.force_recovery(damaged, *others[1:])
+    cluster.wait_until_live(*cluster.processes)
+    cluster.check_versions()
+
+
+def test_a_member_that_restarts_without_a_record_is_replaced(cluster):
+    damaged, _ = stop_with_a_record_missing_beside_the_longest_log(cluster)
     cluster.start_nodes(*META_NODES)
     cluster.wait_for_log(damaged, "the database is damaged")
     cluster.wait_until_live(*cluster.list_nodes())

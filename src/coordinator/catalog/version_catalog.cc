@@ -41,16 +41,24 @@ std::string GetVersionSummaryKey(const std::string& model, uint64_t number) {
 }
 
 // Returns the versions in ascending order of each model's numbers.
-std::vector<VersionId> ListStoredVersions(const KeyValueMap& snapshot) {
-  std::vector<VersionId> versions;
-  for (auto entry = snapshot.lower_bound(kManifestPrefix);
-       entry != snapshot.end() && entry->first.starts_with(kManifestPrefix); ++entry) {
-    const std::string name = entry->first.substr(std::strlen(kManifestPrefix));
-    const size_t slash_index = name.find('/');
-    versions.emplace_back(name.substr(0, slash_index),
-                          ParseInteger(entry->first, name.substr(slash_index + 1)));
+// A summary is written with or after its manifest and deleted before it, so one without a manifest
+// shows that the manifest was lost.
+std::set<VersionId> ListStoredVersions(const KeyValueMap& snapshot) {
+  std::set<VersionId> versions;
+  for (const char* prefix : {kManifestPrefix, kVersionSummaryPrefix}) {
+    for (auto entry = snapshot.lower_bound(prefix);
+         entry != snapshot.end() && entry->first.starts_with(prefix); ++entry) {
+      const std::string name = entry->first.substr(std::strlen(prefix));
+      const size_t slash_index = name.find('/');
+      versions.emplace(name.substr(0, slash_index),
+                       ParseInteger(entry->first, name.substr(slash_index + 1)));
+    }
   }
   return versions;
+}
+
+Error MakeMissingRecordError(const std::string& key) {
+  return {ErrorCode::kCorruption, "cannot read the record {}: it is listed but missing", key};
 }
 
 std::string GetLeaseKey(const std::string& model, uint64_t number, const std::string& lease_id) {
@@ -161,13 +169,17 @@ VersionCatalog::VersionCatalog(EventLoop& loop, MetaStore& store, BlobDirectory&
       blobs_(blobs),
       rollback_time_ms_(CatalogIdentity::Read(snapshot).rollback_time_ms),
       deleted_rollbacks_(snapshot) {
+  for (const std::string& key : ListRequiredKeys(snapshot, {})) {
+    if (!snapshot.contains(key)) throw MakeMissingRecordError(key);
+  }
   for (const auto& [model, number] : ListStoredVersions(snapshot)) {
     last_numbers_[model] = number;
     models_[model][number].version = {.model = model, .number = number};
     LoadRecords(snapshot, GetVersionSummaryKey(model, number), [&](const Json& record) {
       models_[model][number] = {.version = DecodeSummary(record), .has_summary = true};
     });
-    if (const std::string key = GetVersionKey(model, number); snapshot.at(key).empty()) {
+    if (const std::string key = GetVersionKey(model, number);
+        !snapshot.contains(key) || snapshot.at(key).empty()) {
       unread_versions_.emplace(model, number);
     } else {
       LoadRecords(snapshot, key, [this](const Json& record) { LoadVersion(record); });
@@ -466,10 +478,8 @@ void VersionCatalog::ReadNextManifest() {
     unread_versions_.erase(version);
     requested_versions_.erase(version);
     try {
-      if (values.empty()) {
-        throw Error(ErrorCode::kCorruption, "cannot read the record {}: it is listed but missing",
-                    GetVersionKey(version.first, version.second));
-      }
+      if (values.empty())
+        throw MakeMissingRecordError(GetVersionKey(version.first, version.second));
       LoadRecords(values, "", [this](const Json& record) { LoadVersion(record); });
     } catch (const Error& error) {
       spdlog::error("{}; no unreferenced blob is deleted while it exists", error.what());

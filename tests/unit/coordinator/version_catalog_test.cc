@@ -232,6 +232,17 @@ TEST_F(VersionCatalogTest, AListedManifestThatIsReadAsMissingDeletesNoShard) {
   EXPECT_THAT(cluster.ListIntactCopies(first), SizeIs(3));
 }
 
+TEST_F(VersionCatalogTest, ASummaryWithoutItsManifestDeletesNoShard) {
+  const Digest first = CommitVersion("first");
+  CommitVersion("second");
+  cluster.etcd.values.erase(cluster.etcd.values.lower_bound(kManifestPrefix));
+  cluster.ElectLeader("meta-1");
+  cluster.simulator.RunFor(20s);
+  EXPECT_THAT([&] { GetVersions().GetVersion("m", 1); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr(kManifestPrefix)));
+  EXPECT_THAT(cluster.ListIntactCopies(first), SizeIs(3));
+}
+
 TEST_F(VersionCatalogTest, ARollbackIsNotRepeatedAfterItsVersionIsDeleted) {
   CommitVersion("first");
   CommitVersion("second");
