@@ -11,6 +11,7 @@
 #include "io/model_writer.h"
 #include "local/local_training.h"
 #include "node/process_setup.h"
+#include "ingest/memory_guard.h"
 
 namespace dsgd {
 namespace {
@@ -27,6 +28,7 @@ struct TrainArguments {
 
 void TrainModel(const TrainArguments& arguments, JobStatus& status) {
   const ReleaseHandle heap_reservation = ReserveHeapInLargeSteps();
+  SetProcessMemoryLimit(arguments.spec.memory_limit_bytes);
   const auto model_output = ModelOutput::Open(arguments.output_location);
   ThreadPool pool(arguments.thread_count);
   ProgressDisplay display(arguments.progress_format);

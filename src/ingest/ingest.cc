@@ -19,6 +19,7 @@
 #include "ingest/memory_limit.h"
 #include "ingest/shuffle/collective.h"
 #include "ingest/shuffle/pipeline.h"
+#include "ingest/memory_guard.h"
 
 namespace dsgd {
 namespace {
@@ -110,8 +111,11 @@ class Ingest::State : public std::enable_shared_from_this<State> {
                     spec_.replacements),
         replacements_(spec_.replacements) {}
 
+  void Start();
+
   void Stop() {
     is_stopped_ = true;
+    pressure_handler_.reset();
     pipeline_->Cancel();
     StopRetaining();
   }
@@ -455,6 +459,7 @@ class Ingest::State : public std::enable_shared_from_this<State> {
   }
 
   const ReleaseHandle page_cache_ = EnableHugePageCache();
+  ReleaseHandle pressure_handler_;
   EventLoop& loop_;
   Executor& executor_;
   const IngestCallbacks callbacks_;
@@ -491,9 +496,18 @@ class Ingest::State : public std::enable_shared_from_this<State> {
   bool is_stopped_ = false;
 };
 
+  void Ingest::State::Start() {
+    // The bundles are released on the loop, since every other thread may be waiting for memory.
+    pressure_handler_ = AddMemoryPressureHandler(
+        [&loop = loop_, release = Bind([this] { collective_.StopRetaining(); })] {
+          loop.Post(release);
+        });
+    ScheduleAdvance();
+  }
+
 Ingest::Ingest(IngestSpec spec, EventLoop& loop, Executor& executor, IngestCallbacks callbacks)
     : state_(std::make_shared<State>(std::move(spec), loop, executor, std::move(callbacks))) {
-  state_->ScheduleAdvance();
+  state_->Start();
 }
 
 Ingest::~Ingest() { state_->Stop(); }

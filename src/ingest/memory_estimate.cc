@@ -111,8 +111,8 @@ uint64_t EstimateIngestBytes(const JobSize& size) {
   // A weighted rating is logged as a value and a weight.
   const double term_count = size.has_rating_weights ? 2 : 1;
   const uint64_t stripe_count = GetStripeCount(size);
-  // Each thread sorts a copy of one stripe.
-  const double sort_bytes = kSortedRowBytes * term_count *
+  // Each thread sorts a copy of one stripe's terms, and later of its ratings and of one block.
+  const double sort_bytes = kSortedRowBytes * std::max(term_count, 1 + 1.0 / size.grid_size) *
                             static_cast<double>(std::min(size.thread_count, stripe_count)) /
                             static_cast<double>(stripe_count);
   // A log ends in a partly used huge page. A small job fills neither those nor the buffers.
@@ -178,6 +178,10 @@ MemoryEstimate EstimateWorkerMemory(const JobSize& size) {
   return {.ingest_bytes = EstimateIngestBytes(size),
           .training_bytes =
               EstimateReplicaBytes(size) * size.replicas_per_worker + EstimateCoreBytes(size)};
+}
+
+uint64_t CountFittingReplicas(const JobSize& size, uint64_t limit_bytes) {
+  return (limit_bytes - std::min(limit_bytes, EstimateCoreBytes(size))) / EstimateReplicaBytes(size);
 }
 
 SpareMemory EstimateSpareMemory(const JobSize& size, uint64_t limit_bytes) {

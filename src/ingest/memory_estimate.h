@@ -24,6 +24,9 @@ struct MemoryEstimate {
 // Estimates the memory of a worker that has the largest segment.
 MemoryEstimate EstimateWorkerMemory(const JobSize& size);
 
+// Returns the highest replicas_per_worker whose training_bytes are at most `limit_bytes`.
+uint64_t CountFittingReplicas(const JobSize& size, uint64_t limit_bytes);
+
 // What a memory limit leaves to each replica beyond its estimate.
 struct SpareMemory {
   bool can_copy_rows = false;

@@ -6,12 +6,14 @@
 #include "node/worker_metrics.h"
 #include "worker/transfer/transfer_service.h"
 #include "worker/worker.h"
+#include "ingest/memory_guard.h"
 
 namespace dsgd {
 
 void RunWorkerNode(const NodeConfig& config) {
   SetUpNodeProcess(config.name);
   NodeRuntime runtime(config);
+  SetProcessMemoryLimit(runtime.identity.memory_limit_bytes);
   // With its own threads, so that it never delays a blob: one for a write, and one for a read.
   ThreadPool segment_pool(2);
   SegmentStore segments(

@@ -73,6 +73,11 @@ const WorkerMonitor::Status* WorkerMonitor::FindStatus(const Node& node) const {
   return entry == statuses_.end() ? nullptr : &entry->second;
 }
 
+uint64_t WorkerMonitor::GetMemoryLimit(const Node& node) const {
+  const auto entry = membership_.GetNodes().find(node.name());
+  return entry == membership_.GetNodes().end() ? 0 : entry->second.identity.memory_limit_bytes;
+}
+
 uint64_t WorkerMonitor::GetMinMemoryBytes() const {
   uint64_t bytes = UINT64_MAX;
   for (const NodeRecord* worker : ListHealthyRecords())

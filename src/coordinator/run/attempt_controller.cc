@@ -66,7 +66,9 @@ AttemptStep AttemptController::StartAttempt(const RunState& state, Instant now) 
   if (state.has_fallback_checkpoint() && !HasReadableCheckpoint(state, blobs_))
     *next.mutable_checkpoint() = state.fallback_checkpoint();
   next.clear_fallback_checkpoint();
-  next = BeginAttempt(spec_, next, workers_, HasReadableCheckpoint(next, blobs_), now.unix_ms);
+  const bool can_resume =
+      HasReadableCheckpoint(next, blobs_) && !LacksMemoryForCheckpoint(spec_, next, workers_);
+  next = BeginAttempt(spec_, next, workers_, can_resume, now.unix_ms);
   // Without a summary, the ledger can hold only epochs that an upgrade has discarded.
   return NewAttempt{std::move(next), state.attempt() > 0 && state.summary_json().empty()};
 }
@@ -132,6 +134,7 @@ PlacementPlan AttemptController::PlanNextPlacement(const RunState& state,
   for (const Node& node : placement.nodes()) health.push_back(workers_.GetHealth(node));
   const SlotPlanner slots(placement, workers_);
   const bool may_build = state.timer() == RunState::INGEST;
+  const std::vector<uint64_t> capacities = ListReplicaCapacities(spec_, state, workers_);
   return PlanPlacement(
       {.current = placement,
        .ring = state.ring(),
@@ -147,7 +150,8 @@ PlacementPlan AttemptController::PlanNextPlacement(const RunState& state,
              return retains_replicas && !workers_.IsRefusing(GetNode(placement, node));
            },
        .has_memory_for =
-           [&](size_t load) { return HasMemoryForReplicas(spec_, state, workers_, load); }});
+           [&](size_t load) { return HasMemoryForReplicas(spec_, state, workers_, load); },
+.capacities = capacities});
 }
 
 // A replica that is lost afterwards is a failure like one during training, so the first pass need

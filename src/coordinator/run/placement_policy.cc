@@ -61,14 +61,16 @@ void ApplyTargets(const PlacementInput& input, const std::vector<uint32_t>& targ
     member.set_node(node);
     member.set_since_generation(input.current.generation() + 1);
   }
+  const auto is_healthy = [&](uint32_t node) { return input.health[node] == NodeHealth::kHealthy; };
   const bool are_targets_in_sync =
       !targets.empty() && std::ranges::all_of(members, [&](const Member& member) {
         return get_rank(member) == targets.size() || IsMemberInSync(member);
       });
   std::erase_if(members, [&](const Member& member) {
-    // Shared hosts may lack room for every target, which is no reason to drop an existing replica.
+    // The nodes may lack room for every target, which is no reason to drop an existing replica.
     if (targets.size() < input.replica_count && IsMemberInSync(member) &&
-        input.health[member.node()] == NodeHealth::kHealthy) {
+        (is_healthy(member.node()) ||
+         std::cmp_less(targets.size(), std::ranges::count_if(input.ring, is_healthy)))) {
       return false;
     }
     return get_rank(member) == targets.size() && (are_targets_in_sync || !IsMemberInSync(member));
@@ -94,6 +96,19 @@ void PreferRunStarts(const PlacementInput& input, const std::vector<uint32_t>& h
   }
 }
 
+uint64_t GetCapacity(const PlacementInput& input, uint32_t node) {
+  const uint64_t segment_count = input.current.segments_size();
+  return input.capacities.empty() ? segment_count : std::min(segment_count, input.capacities[node]);
+}
+
+// Returns how many replicas of every segment the healthy nodes should hold.
+size_t CountTargets(const PlacementInput& input) {
+  uint64_t capacity = 0;
+  for (const uint32_t node : input.ring)
+    capacity += input.health[node] == NodeHealth::kHealthy ? GetCapacity(input, node) : 0;
+  return std::clamp<size_t>(capacity / input.current.segments_size(), 1, input.replica_count);
+}
+
 // Returns the nodes that should hold each segment, preferred owner first. Beyond a segment's
 // predecessors it prefers current members, and counts the replicas that a node has yet to drop. So
 // the load stays within GetReservedReplicaCount during a repair too. A host gets a second replica
@@ -104,8 +119,8 @@ std::vector<std::vector<uint32_t>> ComputeTargets(const PlacementInput& input) {
   std::vector<std::vector<uint32_t>> targets(input.current.segments_size());
   const auto is_healthy = [&](uint32_t node) { return input.health[node] == NodeHealth::kHealthy; };
   const size_t healthy_count = std::ranges::count_if(input.ring, is_healthy);
-  if (healthy_count == 0) return targets;
-  const size_t target_count = std::min<size_t>(input.replica_count, healthy_count);
+  if (healthy_count == 0 || targets.empty()) return targets;
+  const size_t target_count = CountTargets(input);
   const std::vector<uint32_t> hosts = ListHostIndices(input.current.nodes());
   std::set<uint32_t> healthy_hosts;
   for (const uint32_t node : std::views::filter(input.ring, is_healthy)) {
@@ -128,7 +143,7 @@ std::vector<std::vector<uint32_t>> ComputeTargets(const PlacementInput& input) {
         if (!is_healthy(node) || std::ranges::count(nodes, get_unit(node), get_unit) > 0) continue;
         const bool is_member = FindMember(input.current, segment, node) != nullptr;
         if (target_loads[node] >= max_target_load ||
-            (!is_member && held_loads[node] >= max_held_load)) {
+            (!is_member && held_loads[node] >= std::min(max_held_load, GetCapacity(input, node)))) {
           continue;
         }
         nodes.push_back(node);

@@ -34,6 +34,8 @@ struct PlacementInput {
   std::function<bool(uint32_t node)> may_retain = [](uint32_t) { return false; };
   // Whether a worker has the memory for `load` replicas, which exceeds the reserved number.
   std::function<bool(size_t load)> has_memory_for = [](size_t) { return false; };
+  // By node: the most replicas that its memory holds. If it is empty, they are unlimited.
+  std::span<const uint64_t> capacities;
 };
 
 struct PlacementPlan {
@@ -51,7 +53,7 @@ struct PlacementPlan {
 uint32_t FindOrAddNode(Placement& placement, const proto::job::Node& node);
 
 // Takes one step toward each segment's targets: the healthy nodes at and before its position in the
-// ring. After failures the load is spread evenly over the survivors. A working replica is dropped
+// ring. After failures the load is spread evenly over the survivors, up to their capacities. A working replica is dropped
 // only after all targets are in sync, and the last in-sync replicas are never dropped. One
 // network fault can make two replicas unreachable, so those stay until a replacement is in sync.
 PlacementPlan PlanPlacement(const PlacementInput& input);

@@ -105,7 +105,8 @@ class RestorePlanner {
     if (candidates_.empty() || IsLost(GetFirstNode())) return StartStep(RestoreOrder::INGEST);
     if (input == nullptr) return AttemptStep();
     for (const auto& [id, candidate] : candidates_) {
-      if (candidate.dataset.input_version() == input->version()) return StartLoad(candidate);
+      if (candidate.dataset.input_version() != input->version()) continue;
+      if (auto step = StartLoad(candidate)) return step;
     }
     return StartStep(RestoreOrder::INGEST);
   }
@@ -115,7 +116,8 @@ class RestorePlanner {
     if (nodes_.empty() || IsLost(GetFirstNode())) return EndAfterLoss(GetFirstNode());
     if (IsAnyListMissing()) return {};
     const auto own = candidates_.find(state_.dataset().id());
-    if (own != candidates_.end() && own->second.IsComplete()) return StartLoad(own->second);
+    const bool is_complete = own != candidates_.end() && own->second.IsComplete();
+    if (auto step = is_complete ? StartLoad(own->second) : std::nullopt) return *std::move(step);
     if (!HasTrained() || nodes_.size() >= state_.dataset().worker_count() ||
         step_time_ > kMissingWorkerTimeout) {
       return StartStep(RestoreOrder::INGEST);
@@ -126,6 +128,12 @@ class RestorePlanner {
     const InputState* input = FindInput();
     if (input == nullptr) return {};
     if (input->fingerprint() == state_.fingerprint()) return StartStep(RestoreOrder::INGEST);
+    if (is_complete) {
+      return AttemptWait{fmt::format(
+          "the input has changed or cannot be listed, and the stored segments do not fit into the "
+          "memory of their {} workers; the job waits up to {:.0f} s for the missing workers",
+          nodes_.size(), ToSeconds(kMissingWorkerTimeout))};
+    }
     const size_t segment_count = state_.dataset().segment_count();
     return AttemptWait{fmt::format(
         "the input has changed or cannot be listed, and {} of {} segments are stored on no worker "
@@ -234,20 +242,27 @@ class RestorePlanner {
   }
 
   // Former owners load their segments, and the other segments go to their least loaded holders.
-  AttemptStep StartLoad(const Candidate& candidate) const {
+  // Returns nullopt if they lack the memory.
+  std::optional<AttemptStep> StartLoad(const Candidate& candidate) const {
     RunState next = CreateStepState(RestoreOrder::LOAD);
     *next.mutable_dataset() = candidate.dataset;
     RestoreOrder& order = *next.mutable_restore();
     order.set_dataset_id(candidate.dataset.id());
+    RunState loaded = next;
+    loaded.set_summary_json(candidate.dataset.summary_json());
+    const std::vector<uint64_t> capacities = ListReplicaCapacities(spec_, loaded, workers_);
     std::vector<uint32_t> loads(nodes_.size());
+    const auto is_full = [&](uint32_t node) { return loads[node] >= capacities[node]; };
     std::map<uint32_t, uint32_t> loaders;
     for (const bool requires_idle_owner : {true, false}) {
       for (const auto& [segment, holders] : candidate.holders) {
         const Holder best = std::ranges::min(holders, {}, [&](const Holder& holder) {
-          return std::tuple(loads[holder.node], !holder.was_owner);
+          return std::tuple(is_full(holder.node), loads[holder.node], !holder.was_owner);
         });
         if (requires_idle_owner && (!best.was_owner || loads[best.node] > 0)) continue;
-        if (loaders.emplace(segment, best.node).second) ++loads[best.node];
+        if (!loaders.emplace(segment, best.node).second) continue;
+        if (is_full(best.node)) return std::nullopt;
+        ++loads[best.node];
       }
     }
     for (const auto& [segment, node] : loaders) order.add_loaders(node);

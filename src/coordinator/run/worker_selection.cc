@@ -34,11 +34,21 @@ void OmitSlowWorkers(std::vector<Node>& workers) {
   std::erase_if(workers, [&](const Node& worker) { return worker.speed() < min_speed; });
 }
 
-auto EstimateJobMemory(const JobRunSpec& spec, JobSize size) {
+JobSize AddJobProperties(const JobRunSpec& spec, JobSize size) {
   size.is_warm_start = !spec.warm_start_shards.empty();
   if (spec.gate.NeedsComparison()) size.previous_rank = spec.gate.previous->metadata.options.rank;
   size.keeps_known_items = spec.keeps_known_items;
-  return EstimateWorkerMemory(size);
+  return size;
+}
+
+// A replica holds the rows of a resumed checkpoint until its first pass has ended.
+JobSize GetTrainingSize(const JobRunSpec& spec, const RunState& state) {
+  JobSize size = AddJobProperties(spec, GetJobSize(ParseSummary(state), spec.options));
+  size.worker_count = std::max<uint32_t>(state.placement().segments_size(), state.dataset().segment_count());
+  size.max_stripe_count = state.dataset().max_stripe_count();
+  size.is_warm_start |=
+      state.has_resumed_checkpoint() && state.next_pass() <= state.resumed_checkpoint().pass();
+  return size;
 }
 
 bool FitsIntoMemory(const JobRunSpec& spec, const DatasetSummary& summary,
@@ -53,7 +63,7 @@ bool FitsIntoMemory(const JobRunSpec& spec, const DatasetSummary& summary,
       PlanGrid(placement, size.grid_size, spec.replica_count).GetMaxStripeCount();
   size.replicas_per_worker =
       GetReservedReplicaCount(spec.replica_count, size.worker_count, GetMaxWorkersPerHost(workers));
-  const uint64_t bytes = EstimateJobMemory(spec, size).GetPeakBytes();
+  const uint64_t bytes = EstimateWorkerMemory(AddJobProperties(spec, size)).GetPeakBytes();
   return bytes + bytes / kGrowthDivisor <= limit_bytes;
 }
 
@@ -111,11 +121,24 @@ Grid PlanGrid(const Placement& placement, uint32_t grid_size, uint32_t replica_c
 
 bool HasMemoryForReplicas(const JobRunSpec& spec, const RunState& state, const WorkerView& workers,
                           size_t replica_count) {
-  JobSize size = GetJobSize(ParseSummary(state), spec.options);
-  size.worker_count = state.placement().segments_size();
-  size.max_stripe_count = state.dataset().max_stripe_count();
-  size.replicas_per_worker = replica_count;
-  return EstimateJobMemory(spec, size).training_bytes <= workers.GetMinMemoryBytes();
+  return replica_count <= CountFittingReplicas(GetTrainingSize(spec, state), workers.GetMinMemoryBytes());
+}
+
+std::vector<uint64_t> ListReplicaCapacities(const JobRunSpec& spec, const RunState& state,
+                                            const WorkerView& workers) {
+  const JobSize size = GetTrainingSize(spec, state);
+  std::vector<uint64_t> capacities;
+  for (const Node& node : state.placement().nodes())
+    capacities.push_back(CountFittingReplicas(size, workers.GetMemoryLimit(node)));
+  return capacities;
+}
+
+bool LacksMemoryForCheckpoint(const JobRunSpec& spec, const RunState& state,
+                              const WorkerView& workers) {
+  if (workers.CountExpectedWorkers() > 1 || state.summary_json().empty()) return false;
+  JobSize size = AddJobProperties(spec, GetJobSize(ParseSummary(state), spec.options));
+  size.is_warm_start = true;
+  return CountFittingReplicas(size, workers.GetMinMemoryBytes()) == 0;
 }
 
 bool IsFastEnoughSpare(const Node& spare, const Node& failed, uint32_t replica_count) {

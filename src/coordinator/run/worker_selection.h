@@ -35,6 +35,15 @@ Grid PlanGrid(const Placement& placement, uint32_t grid_size, uint32_t replica_c
 bool HasMemoryForReplicas(const JobRunSpec& spec, const RunState& state, const WorkerView& workers,
                           size_t replica_count);
 
+// Returns how many segments of state.dataset() each node of state.placement() has the memory to train now.
+std::vector<uint64_t> ListReplicaCapacities(const JobRunSpec& spec, const RunState& state,
+                                            const WorkerView& workers);
+
+// Whether the cluster's only worker lacks the memory for a checkpoint's rows beside its own. With
+// more workers, the room of a further replica holds them.
+bool LacksMemoryForCheckpoint(const JobRunSpec& spec, const RunState& state,
+                              const WorkerView& workers);
+
 // Whether `spare` in the position of `failed` is faster than an additional replica on its
 // neighbours.
 bool IsFastEnoughSpare(const proto::job::Node& spare, const proto::job::Node& failed,

@@ -6,6 +6,7 @@
 
 #include "base/buffer.h"
 #include "base/huge_pages.h"
+#include "ingest/memory_guard.h"
 
 namespace dsgd::shuffle {
 
@@ -15,7 +16,14 @@ template <typename T>
 class Array {
  public:
   Array() = default;
-  explicit Array(size_t size) : buffer_(AllocateScratchBuffer(size * sizeof(T))) {}
+  // Both throw as AllocateWithinLimit does. The values after `resident_count` are filled gradually.
+  explicit Array(size_t size) : Array(size, size) {}
+  Array(size_t size, size_t resident_count) {
+    AllocateWithinLimit(resident_count * sizeof(T), [&] {
+      buffer_ = AllocateScratchBuffer(size * sizeof(T));
+      return buffer_.mutable_data();
+    });
+  }
 
   static Array CreateZeroed(size_t size) {
     Array array(size);

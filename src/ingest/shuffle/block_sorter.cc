@@ -44,7 +44,10 @@ class ItemSorter {
   // The result is in `block` or valid until the next call.
   std::span<const BlockRating> SortBlock(std::span<BlockRating> block) {
     if (block.size() < 2 || index_bits_ == 0) return block;
-    if (spare_.size() < block.size()) spare_ = Array<BlockRating>(block.size() + block.size() / 8);
+    if (spare_.size() < block.size()) {
+      spare_ = {};
+      spare_ = Array<BlockRating>(block.size() + block.size() / 8, block.size());
+    }
     std::span<BlockRating> output(spare_.data(), block.size());
     const uint32_t max_digit_bits = static_cast<uint32_t>(std::bit_width(block.size())) + 2;
     const uint32_t pass_count = (index_bits_ + max_digit_bits - 1) / max_digit_bits;

@@ -14,7 +14,7 @@ size_t GetHomeSlot(uint32_t item, ValueKind series, int bit_count) {
 }
 
 // Appends at least one part, so that a pair whose sum is 0 remains.
-void AppendParts(uint32_t item, ExactSum& sum, std::vector<ItemValue>& parts) {
+void AppendParts(uint32_t item, ExactSum& sum, GuardedVector<ItemValue>& parts) {
   do {
     parts.push_back({item, sum.ExtractLeadingPart()});
   } while (sum.GetValue() != 0);

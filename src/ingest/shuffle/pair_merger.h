@@ -10,6 +10,7 @@
 #include "ingest/shuffle/exact_sum.h"
 #include "ingest/shuffle/rating_log.h"
 #include "model/options.h"
+#include "ingest/memory_guard.h"
 
 namespace dsgd::shuffle {
 
@@ -42,12 +43,12 @@ class PairMerger {
   void AppendTerms(PairSum& sum);
 
   const bool needs_weights_;
-  std::vector<uint32_t> slots_;  // A position plus base_. Smaller values mean a free slot.
+  GuardedVector<uint32_t> slots_;  // A position plus base_. Smaller values mean a free slot.
   uint32_t base_ = 0;
   uint32_t next_base_ = 1;
-  std::vector<PairSum> sums_;
+  GuardedVector<PairSum> sums_;
   bool has_several_series_ = false;
-  std::array<std::vector<ItemValue>, kWeightSum + 1> terms_;  // By Term.
+  std::array<GuardedVector<ItemValue>, kWeightSum + 1> terms_;  // By Term.
 };
 
 }  // namespace dsgd::shuffle

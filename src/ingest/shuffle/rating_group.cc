@@ -203,7 +203,7 @@ class GroupBuilder {
   uint32_t user_ = 0;
   EraScales::UserScale user_scale_;
   EraScales::UserScale training_scale_;  // For the pairs that are trained before a refit.
-  std::vector<ItemValue> training_;
+  GuardedVector<ItemValue> training_;
   ItemValue* training_end_ = nullptr;
   std::vector<double> decays_;  // Like training_, if the ratings have weights.
   std::vector<ItemValue> validation_;

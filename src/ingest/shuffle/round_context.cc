@@ -11,6 +11,7 @@
 #include "ingest/memory_limit.h"
 #include "model/objectives/objective.h"
 #include "model/sampled_users.h"
+#include "ingest/memory_guard.h"
 
 namespace dsgd::shuffle {
 namespace {
@@ -42,6 +43,7 @@ Totals RoundContext::TakeTotals() {
 void RoundContext::RunParallel(size_t count, const std::function<void(size_t)>& body) {
   RunParallelFor(executor, count, [&](size_t index) {
     ThrowIfCancelled();
+    CheckProcessMemory();
     body(index);
   });
 }
@@ -65,7 +67,6 @@ void RoundContext::CheckMemory(const InputFacts& facts, uint64_t min_rating_coun
   size.worker_count = spec.worker_count;
   size.max_stripe_count = facts.layout.grid.GetMaxStripeCount();
   size.replicas_per_worker = spec.replicas_per_worker;
-  // A job that was admitted is not refused when it resumes a checkpoint.
   size.is_warm_start = spec.initial_shard_count > 0 && spec.expected_fingerprint.empty();
   size.thread_count = executor.GetThreadCount();
   size.previous_rank = spec.previous_shards.rank;
@@ -75,6 +76,10 @@ void RoundContext::CheckMemory(const InputFacts& facts, uint64_t min_rating_coun
   const MemoryEstimate estimate = EstimateWorkerMemory(size);
   CheckMemoryLimit(estimate.GetPeakBytes(), spec.memory_limit_bytes);
   estimated_bytes_ = estimate.ingest_bytes;
+  // One replica must have room for a checkpoint's rows. Placement delays any others that do not.
+  size.is_warm_start = spec.initial_shard_count > 0;
+  size.replicas_per_worker = 1;
+  CheckMemoryLimit(EstimateWorkerMemory(size).training_bytes, spec.memory_limit_bytes);
 }
 
 void RoundContext::CheckReceivedMemory(RatingReceiver& receiver) {
@@ -96,8 +101,7 @@ void RoundContext::CheckReceivedMemory(RatingReceiver& receiver) {
 void RoundContext::ReleaseFreeMemoryNearLimit() const {
   const uint64_t threshold_bytes = spec.memory_limit_bytes / 2;
   if (estimated_bytes_ < threshold_bytes || GetResidentBytes() < threshold_bytes) return;
-  ShrinkHugePageCache(SIZE_MAX);
-  malloc_trim(0);
+  ReleaseFreePages();
 }
 
 // In a task of its own, so that the next round does not wait for it.

@@ -45,6 +45,7 @@ class FakeWorkers final : public WorkerView {
   NodeHealth GetHealth(const Node& node) const override {
     return processes[node.incarnation()].health;
   }
+  uint64_t GetMemoryLimit(const Node& /*node*/) const override { return UINT64_MAX; }
   uint64_t GetMinMemoryBytes() const override { return UINT64_MAX; }
   size_t CountExpectedWorkers() const override {
     return processes.size() - std::ranges::count(processes, NodeHealth::kGone, &Worker::health);

@@ -29,10 +29,10 @@ struct Ring {
   }
 
   PlacementPlan Plan() const {
-    return PlanPlacement({placement, nodes, health, 3, [](uint32_t, const Member& member) {
+    return PlanPlacement({.current = placement, .ring = nodes, .health = health, .replica_count = 3, .get_content = [](uint32_t, const Member& member) {
                             return member.stage() == Member::COPYING ? ReplicaContent::kRatings
                                                                      : ReplicaContent::kRows;
-                          }});
+                          }, .capacities = capacities});
   }
 
   void Converge() {
@@ -58,6 +58,7 @@ struct Ring {
 
   std::vector<uint32_t> nodes;
   std::vector<NodeHealth> health;
+  std::vector<uint64_t> capacities;
   Placement placement;
 };
 
@@ -101,6 +102,36 @@ TEST(PlacementPolicy, ARetiringNodeStaysUntilItsReplacementIsInSync) {
     EXPECT_EQ(ring.ListInSyncNodes(2).size(), 3);
   }
   EXPECT_EQ(FindMember(ring.placement, 2, 2), nullptr);
+}
+
+TEST(PlacementPolicy, ARepairStaysWithinTheCapacitiesAndEndsWhenTheNodesReturn) {
+  for (const NodeHealth failure : {NodeHealth::kGone, NodeHealth::kRetiring}) {
+    Ring ring(12, 12);
+    ring.capacities.assign(12, 4);
+    for (const NodeHealth health : {failure, NodeHealth::kHealthy}) {
+      for (const uint32_t node : {0, 1, 4, 5, 8}) ring.health[node] = health;
+      for (int step = 0; step < 12; ++step) {
+        ring.placement = ring.Plan().next;
+        EXPECT_LE(ring.GetMaxLoad(), 4);
+      }
+      EXPECT_FALSE(ring.Plan().is_changed);
+      for (uint32_t segment = 0; segment < 12; ++segment)
+        EXPECT_GE(ring.ListInSyncNodes(segment).size(), health == NodeHealth::kGone ? 2 : 3);
+    }
+  }
+}
+
+TEST(PlacementPolicy, ANodeWithLittleMemoryGetsNoFurtherReplica) {
+  Ring ring(6, 6);
+  ring.capacities = {5, 3, 5, 5, 3, 5};
+  ring.health[3] = NodeHealth::kGone;
+  ring.Converge();
+  std::vector<uint32_t> loads(6);
+  for (uint32_t segment = 0; segment < 6; ++segment) {
+    EXPECT_EQ(ring.ListInSyncNodes(segment).size(), 3);
+    for (const uint32_t node : ring.ListInSyncNodes(segment))
+      EXPECT_LE(++loads[node], ring.capacities[node]);
+  }
 }
 
 TEST(PlacementPolicy, TwoFailuresAreRepairedWithAtMostFiveReplicasPerNode) {

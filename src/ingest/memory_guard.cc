@@ -1,0 +1,106 @@
+#include "ingest/memory_guard.h"
+
+#include <malloc.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <chrono>
+#include <list>
+#include <mutex>
+#include <thread>
+#include <utility>
+
+#include "base/huge_pages.h"
+#include "base/resident_size.h"
+#include "ingest/memory_limit.h"
+
+namespace dsgd {
+namespace {
+
+// The estimate leaves out the process itself, and the libraries' buffers, which dominate a small job.
+constexpr uint64_t kProcessBaseBytes = 32 << 20;
+constexpr uint64_t kMinEnforcedBytes = 256 << 20;
+// A smaller allocation counts in the next measurement.
+constexpr size_t kMinGuardedBytes = 256 << 10;
+constexpr auto kReleasePollInterval = std::chrono::milliseconds(10);
+constexpr int kMaxReleasePollCount = 100;
+
+struct MemoryGuard {
+  bool IsEnabled() const { return limit_bytes != UINT64_MAX; }
+
+  bool IsWithinLimit(uint64_t bytes) const {
+    return bytes <= kMinEnforcedBytes || bytes - kProcessBaseBytes <= limit_bytes;
+  }
+
+  // Adds `byte_count` to pending_bytes.
+  void ReserveBytes(size_t byte_count) {
+    std::unique_lock lock(mutex);
+    for (int poll_count = 0;; ++poll_count) {
+      // In this order, an allocation that ends meanwhile counts at least once.
+      uint64_t required_bytes = byte_count + pending_bytes;
+      required_bytes += GetPrivateResidentBytes();
+      if (IsWithinLimit(required_bytes)) break;
+      if (poll_count == kMaxReleasePollCount) {
+        throw MakeMemoryError(required_bytes, limit_bytes, /*is_lower_bound=*/true);
+      }
+      if (poll_count > 0) {
+        for (const auto& request_release : pressure_handlers) request_release();
+      }
+      lock.unlock();
+      if (poll_count > 0) std::this_thread::sleep_for(kReleasePollInterval);
+      ReleaseFreePages();
+      lock.lock();
+    }
+    pending_bytes += byte_count;
+  }
+
+  std::atomic<uint64_t> limit_bytes = UINT64_MAX;
+  std::atomic<uint64_t> pending_bytes = 0;  // Reserved, but not yet resident.
+  std::mutex mutex;
+  std::list<std::function<void()>> pressure_handlers;
+};
+
+// It is never destroyed, so that it outlives every task.
+MemoryGuard& GetMemoryGuard() {
+  static auto* const guard = new MemoryGuard();
+  return *guard;
+}
+
+}  // namespace
+
+void SetProcessMemoryLimit(uint64_t limit_bytes) { GetMemoryGuard().limit_bytes = limit_bytes; }
+
+void ReleaseFreePages() {
+  ShrinkHugePageCache(SIZE_MAX);
+  malloc_trim(0);
+}
+
+void AllocateWithinLimit(size_t byte_count, const std::function<void*()>& allocate) {
+  MemoryGuard& guard = GetMemoryGuard();
+  if (byte_count < kMinGuardedBytes || !guard.IsEnabled()) {
+    allocate();
+    return;
+  }
+  guard.ReserveBytes(byte_count);
+  const ReleaseHandle reservation = MakeReleaseHandle([&] { guard.pending_bytes -= byte_count; });
+  auto* const data = static_cast<volatile char*>(allocate());
+  const size_t page_size = getpagesize();
+  for (size_t offset = 0; offset < byte_count; offset += page_size) data[offset] = 0;
+}
+
+void CheckProcessMemory() {
+  if (GetMemoryGuard().IsEnabled()) GetMemoryGuard().ReserveBytes(0);
+}
+
+ReleaseHandle AddMemoryPressureHandler(std::function<void()> request_release) {
+  MemoryGuard& guard = GetMemoryGuard();
+  const std::lock_guard lock(guard.mutex);
+  guard.pressure_handlers.push_front(std::move(request_release));
+  return MakeReleaseHandle([&guard, handler = guard.pressure_handlers.begin()] {
+    const std::lock_guard erase_lock(guard.mutex);
+    guard.pressure_handlers.erase(handler);
+  });
+}
+
+}  // namespace dsgd

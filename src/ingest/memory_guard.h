@@ -1,0 +1,56 @@
+// Keeps ingest within the memory limit of the process where the estimate is too low, as it is for
+// skewed input: each large allocation is first compared with the measured memory of the process.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/release_handle.h"
+
+namespace dsgd {
+
+// All are thread-safe.
+
+// Without this call, nothing is measured or refused.
+void SetProcessMemoryLimit(uint64_t limit_bytes);
+
+// Returns the free pages of the heap and of the huge page cache to the operating system.
+void ReleaseFreePages();
+
+// Calls `allocate` if the process has room for `byte_count` more bytes, and makes that many bytes of
+// its result resident, with undefined content. Otherwise it waits briefly for other threads to
+// release memory, and throws kResourceExhausted.
+void AllocateWithinLimit(size_t byte_count, const std::function<void*()>& allocate);
+
+// As above, for the memory that the process already has.
+void CheckProcessMemory();
+
+// While the result exists, a thread that waits for memory calls `request_release`, which must not
+// block or call a function of this file.
+[[nodiscard]] ReleaseHandle AddMemoryPressureHandler(std::function<void()> request_release);
+
+template <typename T>
+struct GuardedAllocator {
+  using value_type = T;
+
+  GuardedAllocator() = default;
+  template <typename Other>
+  explicit GuardedAllocator(const GuardedAllocator<Other>& /*other*/) {}
+
+  T* allocate(size_t count) {
+    T* data = nullptr;
+    AllocateWithinLimit(count * sizeof(T),
+                        [&] { return data = std::allocator<T>().allocate(count); });
+    return data;
+  }
+  void deallocate(T* data, size_t count) { std::allocator<T>().deallocate(data, count); }
+  bool operator==(const GuardedAllocator&) const = default;
+};
+
+template <typename T>
+using GuardedVector = std::vector<T, GuardedAllocator<T>>;
+
+}  // namespace dsgd

@@ -1,0 +1,85 @@
+"""A worker stays within its memory limit, or the job is refused before it exceeds it."""
+
+import re
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+import pytest
+from support.local_cluster import wait_until
+
+MEBIBYTE = 2**20
+PROCESS_MIB = 64  # The process itself and the buffers that the limit leaves out.
+
+
+def get_peak_mebibytes(cluster, names):
+    """Returns the highest peak resident size of the workers, without their file pages."""
+    peaks = []
+    for name in names:
+        text = Path(f"/proc/{cluster.get_process(name).pid}/status").read_text()
+        sizes = {key: int(size) for key, size in re.findall(r"(\w+):\s+(\d+) kB", text)}
+        peaks.append((sizes["VmHWM"] - sizes["RssFile"]) // 1024)
+    return max(peaks)
+
+
+def run_job(cluster, job):
+    return cluster.run_json("submit", *job, "--wait", expected_exit_code=None)
+
+
+def get_required_mebibytes(status):
+    return int(re.search(r"not enough memory.* (\d+) MiB per worker", status["error"])[1])
+
+
+def set_memory_limit(cluster, limit_mib):
+    cluster.stop()
+    cluster.start(f"--memory-limit={limit_mib}MiB")
+    assert cluster.read_config("worker-0")["memory_limit_bytes"] == limit_mib * MEBIBYTE
+
+
+def test_ingest_of_one_block_stays_within_the_named_amount(start_cluster):
+    job = ["synthetic:ratings=20000000", "--model=m", "--rank=8", "--epochs=1", "--grid-size=1"]
+    cluster = start_cluster(3, "--meta-nodes=1", "--threads=1")
+    limit_mib = 200
+    for _ in range(6):
+        set_memory_limit(cluster, limit_mib)
+        status = run_job(cluster, job)
+        assert get_peak_mebibytes(cluster, cluster.list_workers()) < limit_mib + PROCESS_MIB
+        if status["state"] == "committed":
+            break
+        limit_mib = get_required_mebibytes(status)
+    assert status["state"] == "committed"
+
+
+def test_a_skewed_job_is_refused_before_it_exceeds_the_limit(start_cluster, tmp_path):
+    row_count, limit_mib = 12_000_000, 400
+    generator = np.random.default_rng(0)
+    users = generator.integers(1, 100_000, row_count) * (generator.random(row_count) < 0.25)
+    items = generator.integers(0, 2_500_000, row_count)
+    rows = pd.DataFrame({"user_id": users, "item_id": items, "value": np.float32(1)})
+    rows.to_parquet(tmp_path / "plays.parquet")
+    cluster = start_cluster(3, "--meta-nodes=1", "--threads=2", f"--memory-limit={limit_mib}MiB")
+    job = [tmp_path / "plays.parquet", "--objective=plays", "--model=m", "--rank=8", "--epochs=1"]
+    assert get_required_mebibytes(run_job(cluster, job)) > limit_mib
+    assert get_peak_mebibytes(cluster, cluster.list_workers()) < limit_mib + PROCESS_MIB
+
+
+@pytest.mark.parametrize(("worker_count", "stride"), [(9, 2), (1, 1)])
+def test_a_restart_from_a_checkpoint_stays_within_the_limit(start_cluster, worker_count, stride):
+    job = ["synthetic:ratings=5000000,ratings_per_user=4,ratings_per_item=40", "--model=m"]
+    job += ["--epochs=12", "--initialization=random", "--checkpoint-interval=0.001"]
+    job += ["--grid-size=45"]
+    cluster = start_cluster(worker_count, "--meta-nodes=1", "--threads=1")
+    for name in cluster.list_workers():
+        cluster.update_config(name, host_worker_count=1)
+    set_memory_limit(cluster, 1)
+    limit_mib = get_required_mebibytes(run_job(cluster, job))
+    set_memory_limit(cluster, limit_mib)
+    names = cluster.list_workers()
+    job_id = cluster.run_json("submit", *job)["job_id"]
+    wait_until(lambda: "checkpoint after" in cluster.read_log("meta-0"), "a checkpoint", 300)
+    cluster.kill(*names)
+    for name in names[::stride]:
+        cluster.restart_node(name)
+    status = cluster.run_json("job", "wait", job_id)
+    assert status["state"] == "committed" and status["attempt"] > 1
+    assert get_peak_mebibytes(cluster, names[::stride]) < limit_mib + PROCESS_MIB
