@@ -23,6 +23,7 @@ Memory is checked where it is taken.
   free pages, drops the bundles that it keeps for replacements, waits about 1 s, and refuses the job. The estimate includes the block's copy.
 - Loading and placement give a worker no more replicas than its own limit holds, counting a checkpoint's rows until the first pass has ended. If the stored
   segments do not fit even once, the job ingests again or waits for workers. A cluster's only worker starts from epoch 0 if the checkpoint does not fit.
+- `dsgd train --warm-start` had the same fault: its estimate now includes the model that it holds, and ingest returns its free pages before training.
 
 ## Costs and limits
 
@@ -32,4 +33,4 @@ Memory is checked where it is taken.
   the work since the checkpoint. A drain for which the others lack memory waits for the job's end.
 - One thread now touches the pages of a growing dictionary. The cost in speed was not measured.
 
-**Tests:** `tests/cluster/test_memory_limit.py`, and the tests of capacities in `tests/unit/coordinator/placement_policy_test.cc`.
+**Tests:** `tests/cluster/test_memory_limit.py`, the warm start in `test_train_command.py`, and the tests of capacities in `tests/unit/coordinator/placement_policy_test.cc`.

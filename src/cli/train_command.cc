@@ -7,11 +7,13 @@
 #include "cli/commands.h"
 #include "cli/job_display.h"
 #include "cli/shared_options.h"
+#include "ingest/memory_guard.h"
+#include "ingest/memory_limit.h"
 #include "io/factor_source.h"
 #include "io/model_writer.h"
 #include "local/local_training.h"
+#include "model/pass.h"
 #include "node/process_setup.h"
-#include "ingest/memory_guard.h"
 
 namespace dsgd {
 namespace {
@@ -37,8 +39,12 @@ void TrainModel(const TrainArguments& arguments, JobStatus& status) {
   LocalTrainingSpec spec = arguments.spec;
   if (!arguments.warm_start_location.empty()) {
     const auto warm_start = OpenModelDirectory(arguments.warm_start_location);
-    spec.initial_shards = RebuildShards(*warm_start, pool);
     spec.warm_start_metadata = warm_start->GetMetadata().get<ModelMetadata>();
+    const ModelMetadata& metadata = *spec.warm_start_metadata;
+    CheckMemoryLimit(
+        (metadata.dataset.user_count + metadata.dataset.item_count) * GetRowBytes(metadata.options),
+        spec.memory_limit_bytes);
+    spec.initial_shards = RebuildShards(*warm_start, pool);
   }
   LocalModel model = RunLocalTraining(spec, pool, status, [&] { display.Update(status); });
 

@@ -16,10 +16,10 @@
 #include "base/proto.h"
 #include "ingest/input_sample.h"
 #include "ingest/memory_estimate.h"
+#include "ingest/memory_guard.h"
 #include "ingest/memory_limit.h"
 #include "ingest/shuffle/collective.h"
 #include "ingest/shuffle/pipeline.h"
-#include "ingest/memory_guard.h"
 
 namespace dsgd {
 namespace {
@@ -41,7 +41,7 @@ void CheckSampledMemory(const IngestSpec& spec, size_t thread_count) {
   size.is_warm_start = spec.initial_shard_count > 0;
   size.previous_rank = spec.previous_shards.rank;
   size.keeps_known_items = spec.keeps_known_items;
-  const uint64_t bytes = EstimateWorkerMemory(size).GetPeakBytes();
+  const uint64_t bytes = EstimateWorkerMemory(size).GetPeakBytes() + spec.held_bytes;
   const uint64_t margin_bytes = bytes / 20;  // For the error of the sample and uneven segments.
   if (bytes + margin_bytes > spec.memory_limit_bytes) {
     throw MakeMemoryError(bytes + margin_bytes, spec.memory_limit_bytes, /*is_lower_bound=*/false);
@@ -496,14 +496,13 @@ class Ingest::State : public std::enable_shared_from_this<State> {
   bool is_stopped_ = false;
 };
 
-  void Ingest::State::Start() {
-    // The bundles are released on the loop, since every other thread may be waiting for memory.
-    pressure_handler_ = AddMemoryPressureHandler(
-        [&loop = loop_, release = Bind([this] { collective_.StopRetaining(); })] {
-          loop.Post(release);
-        });
-    ScheduleAdvance();
-  }
+void Ingest::State::Start() {
+  // The bundles are released on the loop, since every other thread may be waiting for memory.
+  pressure_handler_ = AddMemoryPressureHandler([&loop = loop_, release = Bind([this] {
+                                                                 collective_.StopRetaining();
+                                                               })] { loop.Post(release); });
+  ScheduleAdvance();
+}
 
 Ingest::Ingest(IngestSpec spec, EventLoop& loop, Executor& executor, IngestCallbacks callbacks)
     : state_(std::make_shared<State>(std::move(spec), loop, executor, std::move(callbacks))) {

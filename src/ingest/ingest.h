@@ -43,6 +43,7 @@ struct IngestSpec {
   // would exceed memory_limit_bytes on this worker.
   uint32_t replicas_per_worker = 1;
   uint64_t memory_limit_bytes = UINT64_MAX;
+  uint64_t held_bytes = 0;  // What the caller keeps of that limit during the whole job.
   // If not empty, the job fails unless the input still has this fingerprint.
   std::string expected_fingerprint;
   // The shards of a warm start or checkpoint, from any grid. Their rows are matched by id.

@@ -181,7 +181,8 @@ MemoryEstimate EstimateWorkerMemory(const JobSize& size) {
 }
 
 uint64_t CountFittingReplicas(const JobSize& size, uint64_t limit_bytes) {
-  return (limit_bytes - std::min(limit_bytes, EstimateCoreBytes(size))) / EstimateReplicaBytes(size);
+  return (limit_bytes - std::min(limit_bytes, EstimateCoreBytes(size))) /
+         EstimateReplicaBytes(size);
 }
 
 SpareMemory EstimateSpareMemory(const JobSize& size, uint64_t limit_bytes) {

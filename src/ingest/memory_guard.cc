@@ -18,7 +18,8 @@
 namespace dsgd {
 namespace {
 
-// The estimate leaves out the process itself, and the libraries' buffers, which dominate a small job.
+// The estimate leaves out the process itself, and the libraries' buffers, which dominate a small
+// job.
 constexpr uint64_t kProcessBaseBytes = 32 << 20;
 constexpr uint64_t kMinEnforcedBytes = 256 << 20;
 // A smaller allocation counts in the next measurement.

@@ -20,8 +20,8 @@ void SetProcessMemoryLimit(uint64_t limit_bytes);
 // Returns the free pages of the heap and of the huge page cache to the operating system.
 void ReleaseFreePages();
 
-// Calls `allocate` if the process has room for `byte_count` more bytes, and makes that many bytes of
-// its result resident, with undefined content. Otherwise it waits briefly for other threads to
+// Calls `allocate` if the process has room for `byte_count` more bytes, and makes that many bytes
+// of its result resident, with undefined content. Otherwise it waits briefly for other threads to
 // release memory, and throws kResourceExhausted.
 void AllocateWithinLimit(size_t byte_count, const std::function<void*()>& allocate);
 

@@ -64,11 +64,14 @@ std::shared_ptr<const SegmentData> IngestSegment(const LocalTrainingSpec& spec,
     failure = error;
     loop.Stop();
   };
+  uint64_t initial_shard_bytes = 0;
+  for (const Buffer& shard : spec.initial_shards) initial_shard_bytes += shard.size();
   const Ingest ingest({.options = spec.options,
                        .source = OpenInputSource(spec.input, spec.options.objective, {}),
                        .max_skipped_rows = spec.input.max_skipped_rows,
                        .min_item_pairs = spec.input.min_item_pairs,
                        .memory_limit_bytes = spec.memory_limit_bytes,
+                       .held_bytes = initial_shard_bytes,
                        .initial_shard_count = static_cast<uint32_t>(spec.initial_shards.size()),
                        .needs_initial_users = MayContinueTraining(spec.options)},
                       loop, *runtime, std::move(callbacks));

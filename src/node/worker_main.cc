@@ -1,4 +1,5 @@
 #include "base/cpu_time.h"
+#include "ingest/memory_guard.h"
 #include "node/node_main.h"
 #include "node/node_runtime.h"
 #include "node/process_setup.h"
@@ -6,7 +7,6 @@
 #include "node/worker_metrics.h"
 #include "worker/transfer/transfer_service.h"
 #include "worker/worker.h"
-#include "ingest/memory_guard.h"
 
 namespace dsgd {
 

@@ -66,7 +66,7 @@ def test_a_skewed_job_is_refused_before_it_exceeds_the_limit(start_cluster, tmp_
 @pytest.mark.parametrize(("worker_count", "stride"), [(9, 2), (1, 1)])
 def test_a_restart_from_a_checkpoint_stays_within_the_limit(start_cluster, worker_count, stride):
     job = ["synthetic:ratings=5000000,ratings_per_user=4,ratings_per_item=40", "--model=m"]
-    job += ["--epochs=12", "--initialization=random", "--checkpoint-interval=0.001"]
+    job += ["--epochs=6", "--initialization=random", "--checkpoint-interval=0.001"]
     job += ["--grid-size=45"]
     cluster = start_cluster(worker_count, "--meta-nodes=1", "--threads=1")
     for name in cluster.list_workers():

@@ -108,6 +108,17 @@ def test_memory_error_names_a_valid_memory_limit(tmp_path):
     assert run_dsgd_json(*command, "--memory-limit", required_size)["state"] == "committed"
 
 
+def measure_peak_mebibytes(command, limit_mib):
+    # A child's peak starts at its parent's size, so a small process starts the job.
+    measure_peak = (
+        "import resource, subprocess, sys; subprocess.run(sys.argv[1:], check=True); "
+        "print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)"
+    )
+    job = [DSGD_BINARY, *command, f"--memory-limit={limit_mib}MiB"]
+    peak_kib = int(subprocess.check_output([sys.executable, "-c", measure_peak, *job]).split()[-1])
+    return peak_kib / 1024
+
+
 @pytest.mark.parametrize("column", ["user_id", "item_id"])
 def test_long_ids_stay_within_the_memory_limit(column, tmp_path):
     numbers = pd.Series(range(100_000))
@@ -117,14 +128,17 @@ def test_long_ids_stay_within_the_memory_limit(column, tmp_path):
     command += ["--rank=4", "--epochs=1", "--threads=2"]
     error = run_dsgd_json(*command, "--memory-limit=1MiB", expected_exit_code=1)["error"]
     limit_mib = int(re.search(r"needs about (\d+) MiB", error)[1])
-    # A child's peak starts at its parent's size, so a small process starts the job.
-    measure_peak = (
-        "import resource, subprocess, sys; subprocess.run(sys.argv[1:], check=True); "
-        "print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)"
-    )
-    job = [DSGD_BINARY, *command, f"--memory-limit={limit_mib}MiB"]
-    peak_kib = int(subprocess.check_output([sys.executable, "-c", measure_peak, *job]).split()[-1])
-    assert peak_kib / 1024 < limit_mib + PROCESS_MIB
+    assert measure_peak_mebibytes(command, limit_mib) < limit_mib + PROCESS_MIB
+
+
+def test_warm_start_stays_within_the_memory_limit(tmp_path):
+    command = ["train", "synthetic:ratings=4000000,ratings_per_user=5", "--epochs=1", "--threads=2"]
+    command += ["--output", tmp_path / "model"]
+    run_dsgd(*command)
+    command += ["--warm-start", tmp_path / "model"]
+    error = run_dsgd_json(*command, "--memory-limit=300MiB", expected_exit_code=1)["error"]
+    limit_mib = int(re.search(r"needs about (\d+) MiB", error)[1])
+    assert measure_peak_mebibytes(command, limit_mib) < limit_mib + PROCESS_MIB
 
 
 @pytest.mark.parametrize(

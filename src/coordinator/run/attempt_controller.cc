@@ -151,7 +151,7 @@ PlacementPlan AttemptController::PlanNextPlacement(const RunState& state,
            },
        .has_memory_for =
            [&](size_t load) { return HasMemoryForReplicas(spec_, state, workers_, load); },
-.capacities = capacities});
+       .capacities = capacities});
 }
 
 // A replica that is lost afterwards is a failure like one during training, so the first pass need

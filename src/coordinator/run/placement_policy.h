@@ -53,9 +53,10 @@ struct PlacementPlan {
 uint32_t FindOrAddNode(Placement& placement, const proto::job::Node& node);
 
 // Takes one step toward each segment's targets: the healthy nodes at and before its position in the
-// ring. After failures the load is spread evenly over the survivors, up to their capacities. A working replica is dropped
-// only after all targets are in sync, and the last in-sync replicas are never dropped. One
-// network fault can make two replicas unreachable, so those stay until a replacement is in sync.
+// ring. After failures the load is spread evenly over the survivors, up to their capacities. A
+// working replica is dropped only after all targets are in sync, and the last in-sync replicas are
+// never dropped. One network fault can make two replicas unreachable, so those stay until a
+// replacement is in sync.
 PlacementPlan PlanPlacement(const PlacementInput& input);
 
 }  // namespace dsgd

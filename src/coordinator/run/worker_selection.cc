@@ -44,7 +44,8 @@ JobSize AddJobProperties(const JobRunSpec& spec, JobSize size) {
 // A replica holds the rows of a resumed checkpoint until its first pass has ended.
 JobSize GetTrainingSize(const JobRunSpec& spec, const RunState& state) {
   JobSize size = AddJobProperties(spec, GetJobSize(ParseSummary(state), spec.options));
-  size.worker_count = std::max<uint32_t>(state.placement().segments_size(), state.dataset().segment_count());
+  size.worker_count =
+      std::max<uint32_t>(state.placement().segments_size(), state.dataset().segment_count());
   size.max_stripe_count = state.dataset().max_stripe_count();
   size.is_warm_start |=
       state.has_resumed_checkpoint() && state.next_pass() <= state.resumed_checkpoint().pass();
@@ -121,7 +122,8 @@ Grid PlanGrid(const Placement& placement, uint32_t grid_size, uint32_t replica_c
 
 bool HasMemoryForReplicas(const JobRunSpec& spec, const RunState& state, const WorkerView& workers,
                           size_t replica_count) {
-  return replica_count <= CountFittingReplicas(GetTrainingSize(spec, state), workers.GetMinMemoryBytes());
+  return replica_count <=
+         CountFittingReplicas(GetTrainingSize(spec, state), workers.GetMinMemoryBytes());
 }
 
 std::vector<uint64_t> ListReplicaCapacities(const JobRunSpec& spec, const RunState& state,

@@ -35,7 +35,8 @@ Grid PlanGrid(const Placement& placement, uint32_t grid_size, uint32_t replica_c
 bool HasMemoryForReplicas(const JobRunSpec& spec, const RunState& state, const WorkerView& workers,
                           size_t replica_count);
 
-// Returns how many segments of state.dataset() each node of state.placement() has the memory to train now.
+// Returns how many segments of state.dataset() each node of state.placement() has the memory to
+// train now.
 std::vector<uint64_t> ListReplicaCapacities(const JobRunSpec& spec, const RunState& state,
                                             const WorkerView& workers);
 

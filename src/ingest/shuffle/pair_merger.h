@@ -7,10 +7,10 @@
 #include <span>
 #include <vector>
 
+#include "ingest/memory_guard.h"
 #include "ingest/shuffle/exact_sum.h"
 #include "ingest/shuffle/rating_log.h"
 #include "model/options.h"
-#include "ingest/memory_guard.h"
 
 namespace dsgd::shuffle {
 

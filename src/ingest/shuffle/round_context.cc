@@ -8,10 +8,10 @@
 #include "base/resident_size.h"
 #include "engine/segment_plan.h"
 #include "ingest/grid_size.h"
+#include "ingest/memory_guard.h"
 #include "ingest/memory_limit.h"
 #include "model/objectives/objective.h"
 #include "model/sampled_users.h"
-#include "ingest/memory_guard.h"
 
 namespace dsgd::shuffle {
 namespace {
@@ -74,7 +74,7 @@ void RoundContext::CheckMemory(const InputFacts& facts, uint64_t min_rating_coun
   size.keeps_known_items = spec.keeps_known_items;
   if (size.item_count == 0) size.rows.item_text_bytes = facts.local_item_text_bytes;
   const MemoryEstimate estimate = EstimateWorkerMemory(size);
-  CheckMemoryLimit(estimate.GetPeakBytes(), spec.memory_limit_bytes);
+  CheckMemoryLimit(estimate.GetPeakBytes() + spec.held_bytes, spec.memory_limit_bytes);
   estimated_bytes_ = estimate.ingest_bytes;
   // One replica must have room for a checkpoint's rows. Placement delays any others that do not.
   size.is_warm_start = spec.initial_shard_count > 0;
@@ -99,9 +99,7 @@ void RoundContext::CheckReceivedMemory(RatingReceiver& receiver) {
 }
 
 void RoundContext::ReleaseFreeMemoryNearLimit() const {
-  const uint64_t threshold_bytes = spec.memory_limit_bytes / 2;
-  if (estimated_bytes_ < threshold_bytes || GetResidentBytes() < threshold_bytes) return;
-  ReleaseFreePages();
+  if (GetResidentBytes() >= spec.memory_limit_bytes / 2) ReleaseFreePages();
 }
 
 // In a task of its own, so that the next round does not wait for it.

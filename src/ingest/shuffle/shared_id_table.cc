@@ -61,7 +61,8 @@ void SharedIdTable::Grow() {
   }
   Array<Slot> slots(std::max(kMinSlotCount, 2 * slots_.size()));
   // Doubling a large table costs more than longer probes for its last, rare ids.
-  Array<Entry> entries(slots.size() / 8 * (slots.size() < kMinDenseSlotCount ? 5 : 7), entries_.size());
+  Array<Entry> entries(slots.size() / 8 * (slots.size() < kMinDenseSlotCount ? 5 : 7),
+                       entries_.size());
   // The first touch of the new arrays takes seconds for a large table, so waiting threads share it.
   for (const Buffer& array :
        {slots.GetBuffer(), entries.GetBuffer().Slice(0, entries_.GetBuffer().size())}) {

@@ -29,10 +29,16 @@ struct Ring {
   }
 
   PlacementPlan Plan() const {
-    return PlanPlacement({.current = placement, .ring = nodes, .health = health, .replica_count = 3, .get_content = [](uint32_t, const Member& member) {
-                            return member.stage() == Member::COPYING ? ReplicaContent::kRatings
-                                                                     : ReplicaContent::kRows;
-                          }, .capacities = capacities});
+    return PlanPlacement({.current = placement,
+                          .ring = nodes,
+                          .health = health,
+                          .replica_count = 3,
+                          .get_content =
+                              [](uint32_t, const Member& member) {
+                                return member.stage() == Member::COPYING ? ReplicaContent::kRatings
+                                                                         : ReplicaContent::kRows;
+                              },
+                          .capacities = capacities});
   }
 
   void Converge() {
