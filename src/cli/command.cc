@@ -56,9 +56,12 @@ std::string DescribeParseError(const CLI::App& app, const CLI::ParseError& error
 }
 
 // CLI11 reads an integer with a leading zero as octal, "true" as 1, and "" or "{}" as the default.
+// It also drops commas, so that "1,2" is 12.
 std::string NormalizeNumber(std::string text) {
   const size_t start = text.starts_with('+') || text.starts_with('-') ? 1 : 0;
-  if (text.find_first_of("0123456789.") != start) {
+  const bool is_non_finite = text.substr(start) == "nan" || text.substr(start) == "inf";
+  if ((text.find_first_of("0123456789.") != start && !is_non_finite) ||
+      text.find(',') != std::string::npos) {
     throw CLI::ValidationError(fmt::format("expected a number, got {:?}", text));
   }
   std::erase_if(text, [](char character) { return character == '_' || character == '\''; });

@@ -27,7 +27,9 @@ struct Publication {
   uint64_t version = 0;
   uint64_t last_version = 0;   // The highest number that the cluster has given to `model`.
   uint64_t keep_versions = 0;  // Under a versioned location; 0 keeps all.
-  std::string cluster_id;
+  std::string catalog_id;
+  std::function<void()> report_progress = [] {
+  };  // Commit calls it for each version that it deletes.
 };
 
 // One attempt to write a model. Any process may make any call, in the order Prepare, WriteStripe

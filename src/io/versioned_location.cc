@@ -14,7 +14,7 @@ namespace dsgd {
 constexpr std::string_view kPlaceholder = "{version}";
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LatestVersion, model, version, digest, path,
-                                   first_retained_version, cluster_id, directories)
+                                   first_retained_version, catalog_id, directories)
 
 std::optional<VersionedLocation> VersionedLocation::Parse(std::string_view location) {
   const size_t index = location.find(kPlaceholder);
@@ -54,7 +54,7 @@ std::string ExpandVersion(std::string_view location, uint64_t version) {
 
 LatestVersion LatestVersion::Parse(const std::string& text, const std::string& location) {
   try {
-    Json content = {{"cluster_id", ""}, {"directories", Json::object()}};
+    Json content = {{"catalog_id", ""}, {"directories", Json::object()}};
     content.update(ParseJsonText(text));
     return content;
   } catch (const Json::exception&) {

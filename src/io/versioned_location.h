@@ -40,7 +40,7 @@ struct LatestVersion {
   // Lower versions are deleted from the root and never published to it again. It only increases.
   uint64_t first_retained_version = 1;
   // Release 0.4.0 wrote neither of these.
-  std::string cluster_id;
+  std::string catalog_id;
   // The digest of each directory that `model` of that cluster has published in the root, by name.
   std::map<std::string, std::string> directories;
 };

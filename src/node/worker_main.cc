@@ -34,8 +34,7 @@ void RunWorkerNode(const NodeConfig& config) {
        .get_loop_time = GetThreadCpuTime,
        .replace_busy_threads = [&runtime] { runtime.compute_pool.ReplaceBusyThreads(); },
        .reserve_ingest_heap = ReserveHeapInLargeSteps});
-  TransferService transfers(runtime.loop, runtime.link, runtime.blobs, config.allowed_roots,
-                            {.cluster_id = config.cluster_id});
+  TransferService transfers(runtime.loop, runtime.link, runtime.blobs, config.allowed_roots);
   RegisterWorkerMetricsRoute(runtime);
   runtime.Serve();
 }

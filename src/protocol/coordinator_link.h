@@ -51,6 +51,7 @@ class CoordinatorLink {
   bool MayDeleteBlob(const Digest& digest) const {
     return catalog_ == nullptr || catalog_->MayDeleteBlob(digest);
   }
+  std::string GetCatalogId() const { return catalog_ == nullptr ? "" : catalog_->GetState().id(); }
 
   // A non-empty `reason` takes this node out of service, and `cluster status` shows it.
   void SetFault(std::string reason);

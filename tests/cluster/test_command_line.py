@@ -86,3 +86,9 @@ def test_an_unsupported_processor_is_named(tmp_path):
     result = run_dsgd("-cpu", "qemu64", *command, binary="qemu-x86_64", expected_exit_code=1)
     assert "SSE4.2" in result.stderr
     run_dsgd("-cpu", "Nehalem", *command, binary="qemu-x86_64")
+
+
+def test_a_comma_in_a_number_is_not_dropped(cluster, tmp_path):
+    cluster.run("model", "delete", "m", "--version", "1,2", expected_exit_code=2)
+    for option in (("--regularization", "0,05"), ("--memory-limit", "1,5GB")):
+        run_dsgd("train", SMALL_INPUT, *option, "--output", tmp_path / "m", expected_exit_code=2)

@@ -61,7 +61,8 @@ class SharedDirectory : public SharedFileOutput {
     RunCleanup(warnings, [&] {
       if (!root_) return;
       for (const std::string& directory : root_->ListExpiredDirectories()) {
-        staging_.RetireDirectory(directory);
+        RunCleanup(warnings, [&] { staging_.RetireDirectory(directory); });
+        publication_.report_progress();
       }
     });
     RunCleanup(warnings, [&] {

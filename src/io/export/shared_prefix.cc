@@ -59,8 +59,11 @@ class SharedPrefix : public SharedFileOutput {
       if (!root_) return;
       Discard();
       for (const std::string& directory : root_->ListExpiredDirectories()) {
-        RemoveObject(directory + "/" + kMetadataFileName);
-        store_.RemoveTree(directory);
+        RunCleanup(warnings, [&] {
+          RemoveObject(directory + "/" + kMetadataFileName);
+          store_.RemoveTree(directory);
+        });
+        publication_.report_progress();
       }
     });
     return warnings;

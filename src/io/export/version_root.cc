@@ -26,7 +26,7 @@ void VersionRoot::RequireAcceptance() const {
   const LatestVersion latest = ReadLatest();
   if (latest.version == 0) return;
   if (latest.model != publication_.model || latest.version > publication_.last_version ||
-      (!latest.cluster_id.empty() && latest.cluster_id != publication_.cluster_id)) {
+      (!latest.catalog_id.empty() && latest.catalog_id != publication_.catalog_id)) {
     throw Error(ErrorCode::kConflict,
                 "{} names {}@{}, which is not a version of this cluster's model {}; choose a new "
                 "location",
@@ -43,10 +43,10 @@ std::string VersionRoot::FormatNextLatest() const {
   LatestVersion latest = ReadLatest();
   if (publication_.version >= latest.version) {
     latest = {publication_.model, publication_.version,          publication_.metadata.at("digest"),
-              GetTarget(),        latest.first_retained_version, latest.cluster_id,
+              GetTarget(),        latest.first_retained_version, latest.catalog_id,
               latest.directories};
   }
-  latest.cluster_id = publication_.cluster_id;
+  latest.catalog_id = publication_.catalog_id;
   std::set<std::string> names;
   for (const StoredEntry& entry : store_.ListEntries(location_.root, /*is_recursive=*/false)) {
     names.insert(entry.relative_path);

@@ -51,6 +51,7 @@ struct TransferService::Operation {
   }
 
   Task task;
+  std::string catalog_id;  // Identifies the owner of a versioned root.
   Buffer metadata_text;
   Buffer shard;                     // The input of WRITE_STRIPE, or the output of READ_STRIPE.
   Buffer item_catalog;              // The output of SPLIT_ITEMS, or the input of RANK_SEGMENT.
@@ -80,6 +81,7 @@ TransferService::~TransferService() { link_.SetHandler(Topic::kTransfers, {}); }
 void TransferService::ReceiveTask(const Packet& packet) {
   const auto operation = std::make_shared<Operation>();
   const Task& task = operation->task = ParseProto<Task>(packet.header);
+  operation->catalog_id = link_.GetCatalogId();
   if (!packet.attachments.empty()) operation->metadata_text = packet.attachments.front();
   if (packet.attachments.size() > 1) operation->item_catalog = packet.attachments[1];
   if (task.kind() == Task::CHECK) return StartCheck(operation);
@@ -225,7 +227,7 @@ void TransferService::RunOperation(Operation& operation,
   }
   const auto output = runtime_.open_output(
       {task.location(), task.attempt_id(), metadata, task.top_k(), task.model(), task.version(),
-       task.last_version(), task.keep_versions(), runtime_.cluster_id},
+       task.last_version(), task.keep_versions(), operation.catalog_id, report_progress},
       roots_);
   if (task.kind() == Task::CHECK) output->Check();
   if (task.kind() == Task::PREPARE) output->Prepare();

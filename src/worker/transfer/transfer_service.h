@@ -22,7 +22,6 @@ struct TransferRuntime {
   Executor* executor = nullptr;  // If null, the service starts threads.
   std::function<decltype(SharedOutput::Open)> open_output = SharedOutput::Open;
   std::function<decltype(OpenModelDirectory)> open_model = OpenModelDirectory;
-  std::string cluster_id;  // Identifies the owner of a versioned root.
 };
 
 // Runs on the event loop. Tasks run on its own threads, so that a blocked output delays no job.

@@ -1,0 +1,33 @@
+"""A publication is not mistaken for one of another catalog or with other recommendations."""
+
+import os
+
+import pytest
+
+JOB = ("submit", "--model", "m", "--rank", 4, "--epochs", 1, "--wait")
+
+
+def test_a_new_catalog_does_not_take_over_the_root_of_a_lost_one(start_cluster, tmp_path):
+    cluster = start_cluster(1, "--meta-nodes", 1)
+    job = (*JOB, "synthetic:ratings=5000")
+    publication = ("--publish", tmp_path / "root/{version}", "--keep-versions", 1)
+    cluster.run(*job, *publication)
+    cluster.kill(*cluster.list_nodes(), wipe=True)
+    cluster.start()
+    cluster.run(*job)
+    assert "new location" in cluster.run(*job, *publication, expected_exit_code=1).stderr
+    assert (tmp_path / "root/1/model.json").exists()
+
+
+@pytest.mark.xfail(strict=True, reason="ranking parts are named only after the digest and top-k")
+def test_different_recommendations_have_different_part_names(start_cluster, tmp_path):
+    """With equal names, a reader mixes two versions while a fixed directory is exchanged."""
+    cluster = start_cluster(1, "--meta-nodes", 1)
+    names = []
+    for offset in (1, 2):
+        rows = (f"{index % 31},{index % 17},{index % 4 + offset}\n" for index in range(256))
+        path = tmp_path / f"{offset}.csv"
+        path.write_text("user_id,item_id,value\n" + "".join(rows))
+        cluster.run(*JOB, path, "--publish", tmp_path / "model", "--publish-top-k", 3)
+        names.append(set(os.listdir(tmp_path / "model/recommendations.parquet")))
+    assert names[0] & names[1] == {"_SUCCESS"}
