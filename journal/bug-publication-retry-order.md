@@ -9,7 +9,7 @@ When two nights had failed and both were repeated in order, night 2 was never re
 
 **Fix.** A transfer keeps the position of its first request. The worker returns the resolved location from the attempt's first step, and the leader fails
 the attempt there if a later request has published to it. That also covers symbolic links, and a later request that was still queued at the retry. A `model publish`
-that repairs a job's publication takes the job's position. A request that is older than a forgotten publication to a fixed location is refused.
+that repairs a job's publication does not block later jobs ([details](bug-repair-order.md)). A request that is older than a forgotten publication to a fixed location is refused.
 
 **Cost.** A refused retry now takes one attempt, and its error replaces the original one.
 

@@ -90,6 +90,7 @@ class TransferStatus(TypedDict):
     location: str
     top_k: int
     keep_versions: NotRequired[int]
+    is_superseded: NotRequired[bool]
     warnings: list[str]
     error: str | None
 

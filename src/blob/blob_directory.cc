@@ -141,11 +141,21 @@ class BlobDirectory::State {
            });
   }
 
+  bool HasRetainedCopies(const std::string& node_name) {
+    const auto inventory = inventories_.find(node_name);
+    return inventory != inventories_.end() &&
+           std::ranges::any_of(inventory->second.retained_digests, [this](const Digest& digest) {
+             const BlobEntry* blob = FindBlob(digest);
+             return blob == nullptr || blob->reference_count == 0;
+           });
+  }
+
  private:
   struct Inventory {
     std::shared_ptr<DigestSet> digests = std::make_shared<DigestSet>();
     uint64_t first_report_number = 0;  // Copies with a lower one are of an earlier session.
     bool is_complete = false;
+    DigestSet retained_digests;
   };
 
   // The review of a set of blobs, over several turns of the loop.
@@ -313,6 +323,7 @@ class BlobDirectory::State {
     blob.size = std::max(blob.size, added.size());
     blob.copies.push_back({&node, added.id(), ++report_count_});
     inventory.insert(digest);
+    if (added.is_retained()) inventories_.at(node.identity.name).retained_digests.insert(digest);
     if (std::erase(blob.targets, &node) > 0) {
       orders_.RemoveReplication(node.identity.name, digest);
       std::erase(stalled_nodes_, &node);
@@ -652,6 +663,10 @@ size_t BlobDirectory::CountUnderReplicatedVersionShards() const {
 
 size_t BlobDirectory::CountCopies(const std::string& node_name) const {
   return state_->CountCopies(node_name);
+}
+
+bool BlobDirectory::HasRetainedCopies(const std::string& node_name) const {
+  return state_->HasRetainedCopies(node_name);
 }
 
 bool BlobDirectory::HasReferencedCopies(const std::string& node_name) const {

@@ -80,6 +80,8 @@ class BlobDirectory {
   size_t CountCopies(const std::string& node_name) const;
   // It is also true until the node has reported its whole inventory.
   bool HasReferencedCopies(const std::string& node_name) const;
+  // Whether the node keeps unreferenced blobs, for versions that the catalog may have lost.
+  bool HasRetainedCopies(const std::string& node_name) const;
 
  private:
   class State;

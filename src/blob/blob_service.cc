@@ -92,6 +92,9 @@ class BlobService::State {
       remaining_copy_count_ = 0;
     }
     proto::blob::Report report = CreateReport(copies);
+    for (proto::blob::Copy& copy : *report.mutable_added()) {
+      copy.set_is_retained(!link_.MayDeleteBlob(DecodeBlobKey(copy.key())));
+    }
     report.set_remaining_copy_count(remaining_copy_count_);
     SendReport(report);
   }

@@ -180,11 +180,14 @@ bool PrintJobStatus(const Json& status, const Output& output) {
   PrintWarnings(status);
   PrintWarnings(publication);
   if (publication.value("state", "") == "failed") {
-    fmt::print(stderr,
-               "error: {0}@{1} is committed, but publishing it failed: {2}; repeat that with `dsgd "
-               "model publish {0}@{1} {3}`\n",
-               FormatValue(status.at("model")), FormatValue(status.at("version")),
-               FormatValue(publication.at("error")), FormatPublishArguments(publication));
+    const std::string reference =
+        FormatValue(status.at("model")) + "@" + FormatValue(status.at("version"));
+    const std::string advice = publication.value("is_superseded", false)
+                                   ? "publishing it now could replace a newer model"
+                                   : fmt::format("repeat that with `dsgd model publish {} {}`",
+                                                 reference, FormatPublishArguments(publication));
+    fmt::print(stderr, "error: {} is committed, but publishing it failed: {}; {}\n", reference,
+               FormatValue(publication.at("error")), advice);
     return false;
   }
   if (status.at("state") != "failed") return true;

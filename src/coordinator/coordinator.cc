@@ -127,6 +127,13 @@ class Coordinator::State {
 
   Json DescribeCluster() {
     std::vector<std::string> warnings = guard.ListWarnings();
+    for (const auto& [name, node] : membership.GetNodes()) {
+      if (!node.is_draining || !blobs.IsSettled() || !blobs.HasRetainedCopies(name)) continue;
+      warnings.push_back(fmt::format(
+          "{} keeps draining, since it holds shards of versions that the catalog may have lost. To "
+          "give them up, delete retained_blobs in its data directory and restart it",
+          name));
+    }
     std::ranges::copy(nodes.ListWarnings(), std::back_inserter(warnings));
     return {
         {"nodes", nodes.ListNodes(jobs.GetRun())},

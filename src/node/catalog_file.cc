@@ -24,10 +24,14 @@ std::string AppendChecksumLine(const std::string& line) {
   return fmt::format("{}\n{}\n", line, Digest::Compute(line).ToHex());
 }
 
+void OverwriteFile(Disk& disk, const std::string& name, const std::string& text) {
+  disk.WriteFile(name, Buffer::CopyFrom(text));
+  disk.SyncFile(name);
+}
+
 void WriteChecksummedFile(Disk& disk, const std::string& name, const Json& value) {
   const std::string temporary_name = name + ".new";
-  disk.WriteFile(temporary_name, Buffer::CopyFrom(AppendChecksumLine(value.dump())));
-  disk.SyncFile(temporary_name);
+  OverwriteFile(disk, temporary_name, AppendChecksumLine(value.dump()));
   disk.RenameFile(temporary_name, name);
   disk.SyncDirectory();
 }
@@ -93,13 +97,21 @@ struct CatalogFile::Update {
     if (is_origin_unknown || stored_state.rollback_time_ms() != state.rollback_time_ms()) {
       retained_digests = ListBlobDigests(blob_disk);
     }
-    if (!retained_digests.empty()) {
-      WriteChecksummedFile(disk, kRetainedBlobsFileName, retained_digests);
-    }
     const Json new_record = EncodeCatalogState(state);
-    // After a failed update, the file may have the new content without being durable.
-    if (record != new_record || EncodeCatalogState(stored_state) != new_record) {
-      WriteChecksummedFile(disk, kCatalogFileName, new_record);
+    try {
+      if (!retained_digests.empty()) {
+        WriteChecksummedFile(disk, kRetainedBlobsFileName, retained_digests);
+      }
+      // After a failed update, the file may have the new content without being durable.
+      if (record != new_record || EncodeCatalogState(stored_state) != new_record) {
+        WriteChecksummedFile(disk, kCatalogFileName, new_record);
+      }
+    } catch (const Error& error) {
+      if (error.GetCode() != ErrorCode::kResourceExhausted || retained_digests.empty()) throw;
+      // These writes need no free space. An empty list or a torn state retains every blob.
+      OverwriteFile(disk, kRetainedBlobsFileName, "");
+      disk.SyncDirectory();
+      OverwriteFile(disk, kCatalogFileName, AppendChecksumLine(new_record.dump()));
     }
   }
 

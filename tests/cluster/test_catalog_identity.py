@@ -1,5 +1,6 @@
 """No version is deleted, and no number reused, under an empty, foreign or outdated catalog."""
 
+import contextlib
 import json
 import shutil
 import tarfile
@@ -13,8 +14,8 @@ MISMATCH = "belongs to catalog"
 
 
 class CatalogCluster(RecoveryCluster):
-    def __init__(self, directory, meta_count):
-        super().__init__(directory, meta_count, worker_count=2)
+    def __init__(self, directory, meta_count, worker_count):
+        super().__init__(directory, meta_count, worker_count)
         self.configure()
         (self.directory / "logs").mkdir(exist_ok=True)
 
@@ -41,8 +42,10 @@ class CatalogCluster(RecoveryCluster):
 def create_cluster(tmp_path):
     clusters = []
 
-    def create(meta_count=1):
-        clusters.append(CatalogCluster(tmp_path / f"cluster-{len(clusters)}", meta_count))
+    def create(meta_count=1, worker_count=2):
+        clusters.append(
+            CatalogCluster(tmp_path / f"cluster-{len(clusters)}", meta_count, worker_count)
+        )
         return clusters[-1]
 
     yield create
@@ -147,6 +150,46 @@ def test_a_restored_backup_deletes_no_shard_and_reuses_no_number(
     with cluster:
         assert cluster.export_digest("m@2") == lost_job["digest"]
         assert cluster.run_job(4)["version"] > job["version"]
+
+
+def test_a_restored_backup_repeats_no_job_and_abandons_no_shard(create_cluster, tmp_path):
+    cluster = create_cluster(meta_count=1, worker_count=4)
+    meta_directory = cluster.get_data_directory("meta-0")
+    publication = ("--publish", tmp_path / "root/{version}", "--keep-versions", 1)
+    with cluster:
+        cluster.run_job(1, model="other")
+        cluster.kill(*cluster.list_nodes("worker"))
+        old_job_id = cluster.run_json("submit", *JOB, "--model", "m", *publication)["job_id"]
+    shutil.copytree(meta_directory, tmp_path / "backup")
+    with cluster:
+        digest = cluster.run_job(2, *publication)["digest"]
+    replace_directory(meta_directory, tmp_path / "backup")
+    with cluster:
+        assert "lost writes" in cluster.run("job", "wait", old_job_id, expected_exit_code=1).stderr
+        assert json.loads((tmp_path / "root/latest.json").read_text())["digest"] == digest
+        newest_blob = max(cluster.list_worker_blobs(), key=lambda path: path.stat().st_mtime)
+        name = newest_blob.parents[1].name
+        cluster.run("cluster", "drain", name)
+        wait_until(lambda: "retained_blobs" in str(cluster.get_status()["warnings"]), timeout=60)
+        assert {node["name"]: node["state"] for node in cluster.get_status()["nodes"]}[
+            name
+        ] == "draining"
+
+
+def test_no_request_is_answered_before_the_workers_are_heard(create_cluster):
+    cluster = create_cluster()
+    cluster.start()
+    cluster.run_job(2)
+    cluster.kill("meta-0", wipe=True)
+    cluster.start_nodes("meta-0")
+
+    def request_rollback():
+        with contextlib.suppress(OSError):
+            status, body = cluster.request("meta-0", "/v1/models/m/rollback", {"version": 1})
+            return status != 503 and json.loads(body)
+
+    reply = wait_until(request_rollback, interval=0)
+    assert MISMATCH in str(reply)
 
 
 def test_a_node_with_a_damaged_catalog_file_joins_and_keeps_its_shards(create_cluster):

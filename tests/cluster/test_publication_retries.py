@@ -32,7 +32,8 @@ def test_a_retry_keeps_a_later_publication_under_another_path(
     command, _ = fail_nightly_job(shared_cluster, model, tmp_path / "model", 1)
     digest = run_job(shared_cluster, model, "--seed", 2)["digest"]
     shared_cluster.run("model", "publish", model, f"{tmp_path}/{spelling}")
-    assert f"{model}@2" in shared_cluster.run(*command, expected_exit_code=1).stderr
+    message = shared_cluster.run(*command, expected_exit_code=1).stderr
+    assert f"{model}@2" in message and "dsgd model publish" not in message
     assert read_digest(tmp_path / "model") == digest
     wait_until(lambda: not list(tmp_path.glob(".*")), "the removal of the staging directory")
 
@@ -47,6 +48,15 @@ def test_retries_in_order_end_with_the_newest_model(shared_cluster, tmp_path, mo
     for command in (second_command, first_command):
         shared_cluster.run(*command)
         assert read_digest(target) == digest
+
+
+def test_no_repair_command_is_printed_once_a_later_job_has_published(shared_cluster, tmp_path):
+    target = tmp_path / "model"
+    fail_nightly_job(shared_cluster, "obsolete", target, 1)
+    job_id = shared_cluster.run_json("job", "list")[-1]["job_id"]
+    run_job(shared_cluster, "obsolete", "--publish", target)
+    message = shared_cluster.run("job", "wait", job_id, expected_exit_code=1).stderr
+    assert "notes.txt" in message and "dsgd model publish" not in message
 
 
 def test_the_printed_repair_command_repeats_the_whole_request(shared_cluster, tmp_path):

@@ -273,6 +273,30 @@ TEST_F(TransferTest, APublicationContinuesWithoutALiveWorkerWhoseWriteHangs) {
   EXPECT_EQ(ReadVersion("s3://bucket/model"), kVersionCount);
 }
 
+TEST_F(TransferTest, ARetryKeepsALaterRepairOfANewerVersion) {
+  const TransferRequest request{
+      .model = "m", .version = 1, .location = directory_ / "out", .request_id = "fallback"};
+  cluster_.ScheduleFault(TransferFault::kPersistentError, 0);
+  const Json failure = RunTransfer(request);
+  ASSERT_EQ(failure.at("state"), "failed");
+  cluster_.StopFault();
+  cluster_.EndFault();
+  // The transfer that created version 2 becomes the failed publication of its job.
+  KeyValueMap& records = cluster_.cluster.etcd.values;
+  Json record = ParseJsonText(records.at("catalog/transfers/transfer-000004"));
+  record.update({{"transfer_id", "transfer-000002"},
+                 {"sequence", 2},
+                 {"request_sequence", 2},
+                 {"version", 2},
+                 {"request_id", ""}});
+  records["catalog/transfers/transfer-000002"] = record.dump();
+  cluster_.cluster.EndTerm({});
+  cluster_.simulator.RunFor(5s);
+  RunTransfer({.model = "m", .version = 2, .location = request.location});
+  EXPECT_EQ(RunTransfer(request).at("state"), "failed");
+  EXPECT_EQ(ReadVersion(request.location), 2);
+}
+
 TEST_F(TransferTest, AcknowledgedPublicationsOutliveADeletionAndTheLeader) {
   for (const std::string& name : cluster_.cluster.worker_names) {
     cluster_.cluster.FindProcess(name)->loop.Pause();

@@ -12,7 +12,7 @@ namespace {
 
 constexpr Duration kCounterPollInterval = std::chrono::milliseconds(100);
 // Longer than the interval at which a node without a session repeats its hello.
-constexpr Duration kForeignNodeTimeout = std::chrono::seconds(15);
+constexpr Duration kForeignNodeTimeout = std::chrono::seconds(12);
 
 }  // namespace
 
@@ -52,8 +52,24 @@ std::vector<std::string> CatalogGuard::ListWarnings() const {
 
 void CatalogGuard::RequireExpectedCatalog() const {
   const std::vector<std::string> warnings = ListWarnings();
-  if (warnings.empty() || std::ranges::max(list_counters_()) > 0) return;
-  throw Error(ErrorCode::kConflict, "{}", warnings.front());
+  if (!warnings.empty() && list_counters_().back() == 0) {
+    throw Error(ErrorCode::kConflict, "{}", warnings.front());
+  }
+  if (!identity_.id.empty() && (has_lost_writes_ || !HaveNodesReported())) {
+    throw Error(ErrorCode::kUnavailable,
+                "the new leader is still comparing its catalog with the workers");
+  }
+}
+
+// An unused catalog knows no worker to which it could announce its leader.
+bool CatalogGuard::HaveNodesReported() const {
+  const bool is_used = std::ranges::max(list_counters_()) > 0;
+  if (is_used) return is_history_confirmed_ || membership_.IsSettled();
+  const bool has_worker = std::ranges::any_of(membership_.GetNodes(), [](const auto& entry) {
+    return entry.second.identity.role == NodeRole::kWorker;
+  });
+  return membership_.IsSettled() &&
+         (has_worker || loop_.GetTime() - start_time_ > kForeignNodeTimeout);
 }
 
 // A deposed leader also meets nodes that are ahead of it, but it cannot commit.
@@ -77,6 +93,7 @@ bool CatalogGuard::AdmitNode(const proto::link::Heartbeat& heartbeat) {
                     store_.Resign();
                   }));
   }
+  is_history_confirmed_ |= heartbeat.term() > 0 && heartbeat.term() < store_.GetTerm();
   return !is_ahead;
 }
 

@@ -15,7 +15,8 @@ namespace dsgd {
 // One instance per leadership term, on the event loop.
 class CatalogGuard {
  public:
-  // Returns CatalogState::counters, including the transactions that are only queued.
+  // Returns CatalogState::counters, including the transactions that are only queued. The last one
+  // is that of the versions.
   using CounterLister = std::function<std::vector<uint64_t>()>;
 
   CatalogGuard(EventLoop& loop, MetaStore& store, Membership& membership, CatalogIdentity identity,
@@ -26,7 +27,8 @@ class CatalogGuard {
 
   // Names the nodes of another catalog that are asking for a session.
   std::vector<std::string> ListWarnings() const;
-  // Throws kConflict if there is such a node and this catalog has never been used. Then the meta
+  // Throws kUnavailable until the running nodes have had time to report a newer state. Throws
+  // kConflict if there is a foreign node and this catalog has never had a version: then the meta
   // nodes have probably started without their data, and any answer would be wrong.
   void RequireExpectedCatalog() const;
 
@@ -37,6 +39,7 @@ class CatalogGuard {
   };
 
   bool AdmitNode(const proto::link::Heartbeat& heartbeat);
+  bool HaveNodesReported() const;
   bool IsNewerState(const proto::link::CatalogState& state) const;
   proto::link::CatalogState CreateState(const std::vector<uint64_t>& counters) const;
   void RunTick();
@@ -48,7 +51,9 @@ class CatalogGuard {
   const CounterLister list_counters_;
   std::vector<uint64_t> published_counters_;
   std::map<std::string, ForeignNode> foreign_nodes_;  // By name.
+  const TimePoint start_time_ = loop_.GetTime();
   bool has_lost_writes_ = false;
+  bool is_history_confirmed_ = false;  // By a node that has run since an earlier term.
   CallbackScope scope_;
 };
 

@@ -21,6 +21,12 @@ struct CatalogIdentity {
   uint64_t term_offset = 0;  // Likewise for terms.
 };
 
+// The error of a job or transfer that was unfinished at a rollback. Running it again could put its
+// model on top of newer ones.
+inline constexpr const char* kLostOutcomeError =
+    "the catalog has lost writes, so this request may have ended and been followed by newer ones; "
+    "submit it again with a new request id if it is still needed";
+
 // Returns the id of a catalog that a release before 0.5.0 has written. It is derived, so that every
 // node and every backup arrives at the same one.
 std::string GetLegacyCatalogId(const std::string& cluster_id);

@@ -43,9 +43,14 @@ JobQueue::JobQueue(const CoordinatorContext& context, VersionCatalog& versions,
       [this](const std::string& id) { return history_.GetJobs().contains(id); });
   LoadRecords(snapshot, kSequenceKey,
               [this](const Json& record) { last_sequence_ = record.at("sequence"); });
-  last_sequence_ = std::max(last_sequence_, CatalogIdentity::Read(snapshot).rollback_time_ms);
+  const uint64_t rollback_time_ms = CatalogIdentity::Read(snapshot).rollback_time_ms;
+  last_sequence_ = std::max(last_sequence_, rollback_time_ms);
   LoadRecords(snapshot, kQueuePrefix,
               [this](const Json& record) { queue_.push_back(DecodeJob(record)); });
+  for (const Job& job : std::deque(queue_)) {
+    const std::string error = job.sequence <= rollback_time_ms ? kLostOutcomeError : job.load_error;
+    if (!error.empty()) FailJob(job, error.substr(0, kMaxErrorBytes));
+  }
   if (!queue_.empty() && queue_.front().is_started) {
     const auto stored_state = snapshot.find(GetRunKey(queue_.front().id));
     CreateRun(stored_state == snapshot.end() ? "" : stored_state->second);
@@ -167,14 +172,21 @@ MetaWrite JobQueue::EncodeJob(const Job& job) {
 }
 
 JobQueue::Job JobQueue::DecodeJob(const Json& record) {
-  return {record.at("job_id"),
+  const Json& request = record.at("request");
+  Job job{record.at("job_id"),
           record.at("sequence"),
-          JobRequest::Parse(record.at("request")),
+          {.model = request.at("model"), .request_id = request.value("request_id", "")},
           record.at("request_digest"),
           record.at("submitted_at_ms"),
           record.at("is_started"),
           ReadNullable<uint64_t>(record, "compared_version"),
           record.value("baseline", Json())};
+  try {
+    job.request = JobRequest::Parse(request);
+  } catch (const Error& error) {
+    job.load_error = fmt::format("this release refuses the job's request: {}", error.what());
+  }
+  return job;
 }
 
 const JobQueue::Job* JobQueue::FindUnfinished(const std::string& job_id) const {

@@ -69,6 +69,7 @@ class JobQueue {
     // That version with any gate, as {"version", "metadata"}, since it may be deleted meanwhile. An
     // empty object if there was none, and null if the job has not started or did so before 0.5.0.
     Json baseline;
+    std::string load_error;  // Why a stored job cannot continue.
   };
 
   static MetaWrite EncodeJob(const Job& job);

@@ -207,6 +207,7 @@ std::string NodeRegistry::GetState(const std::string& name, const JobRun* run) c
   if (!node.is_draining) return "live";
   // A missing copy may be on this node's disk although the node cannot read it now.
   const bool is_needed = !context_.blobs.IsSettled() || context_.blobs.HasReferencedCopies(name) ||
+                         context_.blobs.HasRetainedCopies(name) ||
                          context_.blobs.CountUnderReplicatedVersionShards() > 0 ||
                          (run != nullptr && run->IsWorkerInUse(name));
   return is_needed ? "draining" : "drained";

@@ -2,7 +2,6 @@
 #include <algorithm>
 
 #include "coordinator/transfer/transfer_queue.h"
-#include "io/versioned_location.h"
 
 namespace dsgd {
 namespace {
@@ -15,12 +14,11 @@ constexpr size_t kMaxListedSuccessCount = 3;
 struct TransferQueue::LocationSummary {
   // Call it in the order in which the publications ran.
   void AddPublication(const Transfer& publication) {
-    const bool is_versioned = VersionedLocation::Parse(publication.request.location).has_value();
+    const bool is_versioned = publication.request.IsVersioned();
     if (!publication.is_finished) {
       running = &publication;
     } else if (publication.error) {
-      if (is_versioned || served == nullptr ||
-          served->request_sequence < publication.request_sequence) {
+      if (is_versioned || served == nullptr || !served->Supersedes(publication)) {
         failures.push_back(&publication);
       }
     } else {
@@ -30,7 +28,7 @@ struct TransferQueue::LocationSummary {
       std::erase_if(failures, [&](const Transfer* failure) {
         return (failure->request.model == publication.request.model &&
                 failure->version <= publication.version) ||
-               (!is_versioned && failure->request_sequence < publication.request_sequence);
+               (!is_versioned && publication.Supersedes(*failure));
       });
     }
   }

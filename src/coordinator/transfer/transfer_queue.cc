@@ -9,7 +9,6 @@
 #include "coordinator/catalog/job_history.h"
 #include "coordinator/catalog/stored_record.h"
 #include "io/model_verification.h"
-#include "io/versioned_location.h"
 #include "model/shard.h"
 #include "protocol/transfer_limits.h"
 
@@ -31,7 +30,7 @@ TransferQueue::TransferQueue(EventLoop& loop, MetaStore& store, MembershipView& 
                              BlobDirectory& blobs, VersionCatalog& versions,
                              const KeyValueMap& snapshot)
     : loop_(loop), store_(store), membership_(membership), blobs_(blobs), versions_(versions) {
-  last_sequence_ = CatalogIdentity::Read(snapshot).rollback_time_ms;
+  last_sequence_ = rollback_time_ms_ = CatalogIdentity::Read(snapshot).rollback_time_ms;
   LoadRecords(snapshot, kTransferPrefix, [this](const Json& record) {
     Transfer& transfer = transfers_[record.at("transfer_id")];
     transfer = {.id = record.at("transfer_id"),
@@ -48,6 +47,8 @@ TransferQueue::TransferQueue(EventLoop& loop, MetaStore& store, MembershipView& 
     transfer.retry_count = record.value("retry_count", uint64_t{0});
     transfer.request_sequence = record.value("request_sequence", transfer.sequence);
     transfer.resolved_location = record.value("resolved_location", "");
+    transfer.is_repair = record.value("is_repair", false);
+    transfer.is_superseded = record.value("is_superseded", false);
     ids_by_sequence_[transfer.sequence] = transfer.id;
     last_sequence_ = std::max(last_sequence_, transfer.sequence);
     if (!transfer.is_finished) EnqueueTransfer(transfer);
@@ -132,7 +133,7 @@ void TransferQueue::RetryTransfer(const std::string& id) {
   if (!request.is_import && versions_.FindVersion(request.model, transfer.version) == nullptr)
     return;
   transfer.error.reset();
-  transfer.is_finished = false;
+  transfer.is_finished = transfer.is_superseded = false;
   ++transfer.retry_count;
   transfer.stalled_time = {};
   EnqueueTransfer(transfer);
@@ -175,6 +176,7 @@ Json TransferQueue::DescribeTransfer(const Transfer& transfer) {
                  {"warnings", transfer.warnings},
                  {"error", transfer.error}};
   if (transfer.request.keep_versions > 0) status["keep_versions"] = transfer.request.keep_versions;
+  if (transfer.error && transfer.is_superseded) status["is_superseded"] = true;
   return status;
 }
 
@@ -183,6 +185,7 @@ MetaWrite TransferQueue::EncodeTransfer(const Transfer& transfer) {
   record.update({{"sequence", transfer.sequence},
                  {"retry_count", transfer.retry_count},
                  {"request_sequence", transfer.request_sequence},
+                 {"is_repair", transfer.is_repair},
                  {"resolved_location", transfer.resolved_location},
                  {"requested_version", transfer.request.version},
                  {"request_id", transfer.request.request_id}});
@@ -207,9 +210,7 @@ void TransferQueue::ForgetOldestTransfer(std::vector<MetaWrite>& writes) {
   const Transfer transfer = std::move(transfers_.extract(oldest->second).mapped());
   ids_by_sequence_.erase(oldest);
   writes.push_back({kTransferPrefix + transfer.id});
-  if (transfer.request.is_import || transfer.error ||
-      VersionedLocation::Parse(transfer.request.location))
-    return;
+  if (transfer.request.is_import || transfer.error || transfer.request.IsVersioned()) return;
   forgotten_request_sequence_ = std::max(forgotten_request_sequence_, transfer.request_sequence);
   writes.push_back({kForgottenPublicationKey,
                     EncodeRecord({{"request_sequence", forgotten_request_sequence_}})});
@@ -247,16 +248,17 @@ bool TransferQueue::HaveSameLocation(const Transfer& first, const Transfer& seco
 
 // Returns why `publication` must not replace the content of its location, or an empty string.
 std::string TransferQueue::DescribeLaterPublication(const Transfer& publication) const {
-  if (VersionedLocation::Parse(publication.request.location)) return "";
+  if (publication.request.IsVersioned()) return "";
   for (const auto& [id, other] : transfers_) {
-    if (other.request_sequence <= publication.request_sequence || other.request.is_import ||
-        !other.is_finished || other.error || !HaveSameLocation(publication, other)) {
+    if (!other.Supersedes(publication) || other.request.is_import || !other.is_finished ||
+        other.error || !HaveSameLocation(publication, other)) {
       continue;
     }
     return fmt::format("{} was requested later and has published {}@{} to {}", id,
                        other.request.model, other.version.value(), other.request.location);
   }
-  if (forgotten_request_sequence_ <= publication.request_sequence) return "";
+  if (std::max(forgotten_request_sequence_, rollback_time_ms_) <= publication.request_sequence)
+    return "";
   return fmt::format("the request is older than a forgotten publication, which may have been to {}",
                      publication.request.location);
 }
@@ -282,6 +284,10 @@ void TransferQueue::RunTick() {
 
 void TransferQueue::StartAttempt() {
   Transfer& transfer = *queue_.begin()->second;
+  if (transfer.sequence <= rollback_time_ms_) {
+    transfer.is_superseded = true;
+    return FinishTransfer(transfer, kLostOutcomeError);
+  }
   std::optional<TransferModel> model;
   if (!transfer.request.is_import) {
     if (!versions_.RequestManifest(transfer.request.model, *transfer.version)) return;
@@ -314,6 +320,7 @@ void TransferQueue::CheckResolvedLocation() {
   Transfer& transfer = *queue_.begin()->second;
   transfer.resolved_location = attempt_->GetResolvedLocation();
   if (std::string error = DescribeLaterPublication(transfer); !error.empty()) {
+    transfer.is_superseded = true;
     attempt_->SetError(std::move(error));
   }
 }
@@ -397,9 +404,7 @@ void TransferQueue::CommitImport(Transfer& transfer, std::vector<MetaWrite>& wri
   transfer.digest = version.digest;
 }
 
-// A job's failed publication has succeeded once a later transfer has done its work. That
-// transfer counts as requested with the job, so the publications of later jobs can still be
-// retried.
+// A job's failed publication has succeeded once a later transfer has done its work.
 void TransferQueue::ResolveJobPublication(Transfer& publication, std::vector<MetaWrite>& writes) {
   const auto entry = transfers_.find(
       versions_.FindPinnedVersion(publication.request.model, *publication.version)->job_id);
@@ -409,11 +414,23 @@ void TransferQueue::ResolveJobPublication(Transfer& publication, std::vector<Met
       !HaveSameLocation(failed, publication) || failed.request.top_k != publication.request.top_k) {
     return;
   }
-  if (DescribeLaterPublication(failed).empty())
-    publication.request_sequence = failed.request_sequence;
+  publication.is_repair = DescribeLaterPublication(failed).empty();
   failed.error.reset();
   ++failed.retry_count;
   writes.push_back(EncodeTransfer(failed));
+}
+
+void TransferQueue::MarkSupersededFailures(const Transfer& publication) {
+  if (publication.request.IsVersioned()) return;
+  std::vector<MetaWrite> writes;
+  for (auto& [id, other] : transfers_) {
+    if (!other.error || other.is_superseded || other.request.is_import ||
+        !publication.Supersedes(other) || !HaveSameLocation(publication, other))
+      continue;
+    other.is_superseded = true;
+    writes.push_back(EncodeTransfer(other));
+  }
+  CommitInBatches(store_, writes);
 }
 
 // An import finishes in the transaction that adds its version, so it adds exactly one.
@@ -436,6 +453,7 @@ void TransferQueue::FinishTransfer(Transfer& transfer, const std::string& error)
   store_.Commit(std::move(writes), [status = DescribeTransfer(transfer)] {
     spdlog::info("finished a transfer: {}", status.dump());
   });
+  if (!transfer.error && !transfer.request.is_import) MarkSupersededFailures(transfer);
   attempt_count_ = pending_confirmation_count_ = 0;
   excluded_workers_.clear();
   attempt_.reset();

@@ -61,6 +61,12 @@ class TransferQueue {
 
  private:
   struct Transfer {
+    // Whether a retry of `other` must not replace this publication at a fixed location.
+    bool Supersedes(const Transfer& other) const {
+      return request_sequence > other.request_sequence &&
+             (!is_repair || request.model != other.request.model || version >= other.version);
+    }
+
     std::string id;
     uint64_t sequence = 0;          // Its position in the queue, which is new for each retry.
     uint64_t request_sequence = 0;  // The first one.
@@ -72,6 +78,8 @@ class TransferQueue {
     std::vector<std::string> warnings;
     uint64_t retry_count = 0;
     std::string resolved_location;  // Of a publication, as a worker has resolved it.
+    bool is_repair = false;         // It has done the work of a job's failed publication.
+    bool is_superseded = false;     // It has failed, and repeating it could replace a later one.
     Duration stalled_time{};        // For which its attempts in this term have waited for a shard.
     ReleaseHandle version_pin;      // Held by an unfinished publication.
   };
@@ -96,6 +104,7 @@ class TransferQueue {
   void PostponeStalledAttempt();
   void CommitImport(Transfer& transfer, std::vector<MetaWrite>& writes);
   void ResolveJobPublication(Transfer& publication, std::vector<MetaWrite>& writes);
+  void MarkSupersededFailures(const Transfer& publication);
   void FinishTransfer(Transfer& transfer, const std::string& error);
 
   EventLoop& loop_;
@@ -106,6 +115,7 @@ class TransferQueue {
   LocationChecker checker_{loop_, membership_};
   std::function<bool(const std::string&)> is_job_known_;
   std::map<std::string, Transfer> transfers_;  // By id.
+  uint64_t rollback_time_ms_ = 0;              // As in CatalogIdentity.
   uint64_t last_sequence_ = 0;
   // The highest request_sequence of a forgotten publication that has replaced a directory.
   uint64_t forgotten_request_sequence_ = 0;

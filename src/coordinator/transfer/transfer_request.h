@@ -5,12 +5,16 @@
 #include <optional>
 #include <string>
 
+#include "io/versioned_location.h"
+
 namespace dsgd {
 
 inline constexpr uint32_t kMaxPublishedTopK = 100'000;
 
 struct TransferRequest {
   bool operator==(const TransferRequest&) const = default;
+  // Unlike VersionedLocation::Parse, it accepts whatever an earlier release has stored.
+  bool IsVersioned() const { return ExpandVersion(location, 0) != location; }
 
   bool is_import = false;
   std::string model;

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "coordinator/catalog/catalog_identity.h"
 #include "coordinator/catalog/job_history.h"
 #include "coordinator/catalog/job_queue.h"
 #include "unit/coordinator/storage_cluster.h"
@@ -65,6 +66,26 @@ class CoordinatorTest : public testing::Test {
   std::unique_ptr<SimulatedMetaStore> store;
   std::unique_ptr<Coordinator> coordinator;
 };
+
+TEST_F(CoordinatorTest, AStoredRequestThatThisReleaseRefusesFailsOnlyItsJob) {
+  const std::string job_id = Submit(MakeRequest("refused"));
+  const std::string next_job_id = Submit(MakeRequest("valid"));
+  std::string& text = cluster.etcd.values.lower_bound("catalog/queue/")->second;
+  Json record = ParseJsonText(text);
+  record["request"]["options"]["epochs"] = 0;
+  text = record.dump();
+  ElectLeader("meta-1");
+  EXPECT_THAT(Call(&Coordinator::GetJob, job_id).at("error").dump(), HasSubstr("epochs"));
+  EXPECT_EQ(Call(&Coordinator::GetJob, next_job_id).at("error"), nullptr);
+}
+
+TEST_F(CoordinatorTest, ANewLeaderAcceptsNoJobBeforeItHasHeardTheNodes) {
+  Submit(MakeRequest("first"));
+  UpdateCatalogIdentity(cluster.etcd.values, {.cluster_id = "cluster"});
+  ElectLeader("meta-1");
+  EXPECT_THAT([&] { Submit(MakeRequest("second")); },
+              testing::Throws<Error>(testing::Property(&Error::GetCode, ErrorCode::kUnavailable)));
+}
 
 TEST_F(CoordinatorTest, ARequestIdNamesOneJobAcrossLeadersAndAfterItEnds) {
   const std::string job_id = Submit(MakeRequest("a"));

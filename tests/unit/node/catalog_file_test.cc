@@ -97,6 +97,21 @@ TEST_F(CatalogFileTest, ARollbackRetainsBlobsDespiteAFullDiskAndRestarts) {
   EXPECT_TRUE(catalog_->MayDeleteBlob(old_blob));
 }
 
+TEST_F(CatalogFileTest, TheOperatorCanFreeADiskThatWasFullAtARollback) {
+  JoinCatalog("first");
+  const Digest blob = WriteBlob("shard");
+  disk_.SetCapacity(disk_.ReadFile("catalog").size());
+  JoinCatalog("first", 5);
+  RestartNode();
+  JoinCatalog("first", 5);
+  EXPECT_FALSE(catalog_->MayDeleteBlob(blob));
+  disk_.RemoveFile("retained_blobs");
+  disk_.SyncDirectory();
+  RestartNode();
+  JoinCatalog("first", 5);
+  EXPECT_TRUE(catalog_->MayDeleteBlob(blob));
+}
+
 TEST_F(CatalogFileTest, AVolumeThatIsMountedAfterTheStartKeepsItsBlobs) {
   JoinCatalog("first");
   // The second image is that of an earlier release.
