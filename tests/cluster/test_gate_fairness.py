@@ -105,3 +105,11 @@ def test_a_larger_fraction_does_not_hide_a_regression(submit):
     options = ["--objective=plays", "--validation-fraction=0.5", "--max-regression=0.02"]
     status = submit(rows, *options, "--epochs=2", expected_exit_code=1)
     assert "cannot be compared fairly" in status["error"]
+
+
+@pytest.mark.xfail(strict=True, reason="up to 20% of replaced ids count as normal turnover")
+def test_a_tenth_of_replaced_ids_is_refused(submit):
+    rows, options = create_log("plays"), [*GATE, "--objective=plays"]
+    submit(rows, *options)
+    rows["user_id"] += 10**6 * (rows.user_id % 10 == 0)
+    submit(rows, *options, expected_exit_code=1)

@@ -82,3 +82,10 @@ def test_a_job_that_lost_most_days_fails(shared_cluster, tmp_path, damaged_input
     assert "--allow-empty-days" in status["error"]
     if damaged_input == "stars":
         shared_cluster.run(*job)
+
+
+@pytest.mark.xfail(strict=True, reason="rare real values cannot be told from codes")
+def test_rare_real_values_are_not_clipped(tmp_path):
+    rows = create_ratings(user_count=2000)[0]
+    values = np.random.default_rng(0).choice([1, 2, 20], len(rows), p=[0.5, 0.49, 0.01])
+    assert train(rows.assign(value=values), tmp_path)["dataset"]["max_value"] == 20
