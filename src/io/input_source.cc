@@ -153,6 +153,8 @@ class CombinedSource : public InputSource {
 };
 
 // Adds the rows of InputOptions::expired_since. Malformed ones are skipped without being counted.
+// They are outside the job's window, so no error in their files fails it: the gate does without
+// them, as it does if they were deleted.
 class SourceWithExpiredRows final : public CombinedSource {
  public:
   explicit SourceWithExpiredRows(const SourceSpec& spec)
@@ -160,7 +162,7 @@ class SourceWithExpiredRows final : public CombinedSource {
 
   InputListing ListSplits() const override {
     InputListing listing = CombinedSource::ListSplits();
-    AppendSplits(expired_source_.ListSplits(), &SplitDescriptor::set_is_expired, listing);
+    AppendSplits(ListExpiredSplits(), &SplitDescriptor::set_is_expired, listing);
     return listing;
   }
 
@@ -169,16 +171,32 @@ class SourceWithExpiredRows final : public CombinedSource {
     if (!ParseProto<SplitDescriptor>(split.descriptor).is_expired()) {
       return CombinedSource::ReadSplit(split, consume);
     }
-    expired_source_.ReadSplit(split, [&](const RatingBatch& batch) {
-      consume({.users = batch.users,
-               .items = batch.items,
-               .values = std::vector<float>(batch.values.size()),
-               .is_expired = true});
-    });
+    bool is_consuming = false;
+    try {
+      expired_source_.ReadSplit(split, [&](const RatingBatch& batch) {
+        is_consuming = true;
+        consume({.users = batch.users,
+                 .items = batch.items,
+                 .values = std::vector<float>(batch.values.size()),
+                 .is_expired = true});
+        is_consuming = false;
+      });
+    } catch (const Error&) {
+      if (is_consuming) throw;
+      return {.has_unread_expired_rows = true};
+    }
     return {};
   }
 
  private:
+  InputListing ListExpiredSplits() const {
+    try {
+      return expired_source_.ListSplits();
+    } catch (const Error&) {
+      return {};
+    }
+  }
+
   static SourceSpec SelectExpiredRows(SourceSpec spec) {
     InputOptions& options = spec.options;
     options.until = options.since;

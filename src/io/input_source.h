@@ -77,6 +77,8 @@ struct SplitSummary {
   // 13.0 was read as 13 or NA as missing, which is right only if none of that side's ids is text.
   bool has_float_users = false;
   bool has_float_items = false;
+  // A split of RatingBatch::is_expired rows could not be read to its end.
+  bool has_unread_expired_rows = false;
 };
 
 // Thread-safe; the methods block, so call them from executor tasks. They throw kInvalidInput with

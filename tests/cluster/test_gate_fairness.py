@@ -1,6 +1,7 @@
 """`--max-regression` treats both models alike, and a changed input does not count as a gain."""
 
 import itertools
+import os
 
 import numpy as np
 import pandas as pd
@@ -96,6 +97,23 @@ def test_deleted_days_make_the_recorded_metric_decide(submit):
     submit(rows, "--objective=plays", *list_window_options(1))
     options = ["--objective=plays", *list_window_options(2), "--max-regression=0.1"]
     (warning,) = submit(rows[rows.time >= "2026-03-02"], *options)["warnings"]
+    assert "days that the input no longer has" in warning
+
+
+@pytest.mark.parametrize("byte_count", [0, 1000], ids=["listing error", "read error"])
+def test_a_damaged_expired_file_makes_the_recorded_metric_decide(
+    shared_cluster, tmp_path, byte_count
+):
+    rows = create_log("plays")
+    for (time, part), group in rows.groupby(["time", rows.user_id % 2]):
+        partition = tmp_path / f"time={time:%F}"
+        partition.mkdir(exist_ok=True)
+        group.drop(columns="time").to_parquet(partition / f"{part}.parquet", index=False)
+    job = ["submit", tmp_path, "--objective=plays", "--rank=16", "--wait"]
+    job += [f"--model=m{next(MODEL_NUMBERS)}", "--max-regression=0.1"]
+    shared_cluster.run_json(*job, *list_window_options(1))
+    os.truncate(tmp_path / "time=2026-03-01/0.parquet", byte_count)
+    (warning,) = shared_cluster.run_json(*job, *list_window_options(2))["warnings"]
     assert "days that the input no longer has" in warning
 
 

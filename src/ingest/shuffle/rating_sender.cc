@@ -242,6 +242,7 @@ proto::ingest::Totals RatingSender::ReadSplit(const proto::ingest::Assignment::S
   totals.set_skip_reason(summary.first_skip_reason);
   totals.set_has_float_users(summary.has_float_users);
   totals.set_has_float_items(summary.has_float_items);
+  totals.set_has_unread_expired_rows(summary.has_unread_expired_rows);
   totals.set_input_row_count(row_counts[0]);
   totals.set_validation_row_count(row_counts[1]);
   if (!split.is_validation()) {

@@ -122,7 +122,9 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
     }
     context.AddTotals(totals);
     result.segment.stripes[index] = std::move(built.data);
-    result.expired_pairs[index] = std::move(built.expired_pairs);
+    // The gate would take a subset of the expired pairs for all of them.
+    if (!facts.has_unread_expired_rows)
+      result.expired_pairs[index] = std::move(built.expired_pairs);
   });
   return result;
 }

@@ -37,6 +37,7 @@ void MergeTotals(const Totals& totals, Totals& sum) {
   sum.set_has_string_items(sum.has_string_items() || totals.has_string_items());
   sum.set_has_float_users(sum.has_float_users() || totals.has_float_users());
   sum.set_has_float_items(sum.has_float_items() || totals.has_float_items());
+  if (totals.has_unread_expired_rows()) sum.set_has_unread_expired_rows(true);
   sum.set_rating_count(sum.rating_count() + totals.rating_count());
   sum.set_training_count(sum.training_count() + totals.training_count());
   sum.set_small_value_count(sum.small_value_count() + totals.small_value_count());

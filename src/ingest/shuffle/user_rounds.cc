@@ -75,6 +75,7 @@ GroupedRatings GroupRatings(ReceivedRatings previous, RoundContext& context, Rou
   context.CheckSkippedRows(input.totals);
   facts.summary.input_row_count = input.totals.input_row_count();
   facts.summary.skipped_row_count = input.totals.skipped_row_count();
+  facts.has_unread_expired_rows = input.totals.has_unread_expired_rows();
   facts.read_totals = input.totals;
   CheckRowCounts(input.totals, facts.summary.columns, facts.summary.has_validation_time);
   facts.content_digest = input.totals.content_digest();
