@@ -17,7 +17,9 @@ def format_id(value: Any) -> str:
         value = value.as_py()
     if isinstance(value, np.ndarray) and value.ndim == 0:
         value = value[()]
-    if isinstance(value, str | uuid.UUID):
+    if isinstance(value, str):
+        return str.__str__(value)  # str() of a (str, Enum) member is its name.
+    if isinstance(value, uuid.UUID):
         return str(value)
     if isinstance(value, bool) or not isinstance(value, numbers.Real | Decimal):
         raise TypeError(f"expected one id (an integer or a string), got {type(value).__name__}")

@@ -8,6 +8,7 @@ import numbers
 import os
 import tempfile
 import uuid
+import warnings
 from collections.abc import Callable, Sequence
 from decimal import Decimal
 from functools import partial
@@ -38,6 +39,10 @@ class SparseMatrix(Protocol):
 
 Ratings: TypeAlias = Location | Sequence[Location] | DataFrame | SparseMatrix | Table
 
+BYTES_TYPES = (bytes, bytearray, memoryview)
+# Arrow converts the values of one such group of types without changing their meaning.
+COMPATIBLE_TYPES = ((numbers.Real,), (bool, np.bool_), (str,), BYTES_TYPES)
+
 
 def format_cell(value: Any) -> str | None:
     """Return the text of one value in a column of mixed types, or None if it has none."""
@@ -45,8 +50,18 @@ def format_cell(value: Any) -> str | None:
     if value is None or (is_fractional_type and math.isnan(value)):
         return None
     if is_fractional_type and math.isfinite(value) and value == int(value):
+        try:
+            return format_id(value)
+        except UsageError:
+            # Only the executable knows whether the column is read, and it refuses a null there.
+            message = "in a mixed column, a number too large for a float to be exact counts as null"
+            warnings.warn(message, stacklevel=1)
+            return None
+    if isinstance(value, str):
         return format_id(value)
-    text = value.decode(errors="backslashreplace") if isinstance(value, bytes) else str(value)
+    if isinstance(value, BYTES_TYPES):
+        return bytes(value).decode(errors="backslashreplace")
+    text = str(value)
     # The default text of an object is its memory address.
     return None if text.startswith("<") and text == object.__repr__(value) else text
 
@@ -58,13 +73,24 @@ def convert_column(column: Any) -> Any:
     of the first, and so read Unix seconds after a timestamp as microseconds.
     """
     is_list = isinstance(column, list)
+    if not is_list and hasattr(column, "cat") and len(set(map(type, column.cat.categories))) > 1:
+        column = column.astype(object)
     types = set()
     if is_list or column.dtype == object:
         types = set(map(type, column if is_list else column.dropna())) - {type(None)}
-    if len(types) < 2 or all(issubclass(value_type, numbers.Real) for value_type in types):
+    if len(types) < 2 or any(
+        all(issubclass(value_type, group) for value_type in types) for group in COMPATIBLE_TYPES
+    ):
         with contextlib.suppress(pa.ArrowException, OverflowError):
             return pa.array(column, from_pandas=True)
     values = column if is_list else column.astype(object).where(column.notna(), None)
+    if uuid.UUID in types:
+        values = [
+            uuid.UUID(bytes=bytes(value))
+            if isinstance(value, BYTES_TYPES) and len(value) == 16
+            else value
+            for value in values
+        ]
     return pa.array(map(format_cell, values), pa.string())
 
 

@@ -1,6 +1,7 @@
 """Frames, tables and ids reach the executable with the values that they have in Python."""
 # ruff: noqa: F811
 
+import enum
 import os
 import subprocess
 import sys
@@ -8,6 +9,7 @@ import uuid
 from decimal import Decimal
 
 import dsgd
+import numpy as np
 import pandas as pd
 import polars as pl
 import pyarrow as pa
@@ -60,8 +62,37 @@ def test_a_mixed_column_is_not_coerced_to_its_first_type(train_digest):
     ]:
         mixed_frame = pd.concat([first, second.assign(**columns)])
         assert train_digest(mixed_frame, **window) == train_digest(frame, **window)
-    with pytest.raises(dsgd.UsageError, match="too large for a float"):
-        train_digest(pd.concat([first, second.assign(user_id=2.0**60)]))
+    mixed_frame = pd.concat([first, second.assign(user_id=2.0**60)])
+    with pytest.warns(match="too large for a float"):
+        with pytest.raises(dsgd.DsgdError, match="user id is null"):
+            train_digest(mixed_frame)
+        assert train_digest(frame.assign(note=mixed_frame.user_id)) == train_digest(frame)
+
+
+def test_mixed_categories_are_not_coerced_to_their_first_type(train_digest):
+    frame = ROWS.to_pandas()
+    times = [*frame.hour[:57], *(int(time.timestamp()) for time in frame.hour[57:])]
+    window = {"time_column": "hour", "since": "2026-01-02"}
+    mixed_frame = frame.assign(hour=pd.Series(times, dtype=object).astype("category"))
+    assert train_digest(mixed_frame, **window) == train_digest(frame, **window)
+
+
+UserEnum = enum.Enum("UserEnum", {f"U{text}": text for text in TEXT_IDS}, type=str)
+
+
+@pytest.mark.parametrize(
+    ("name", "values", "convert_value"),
+    [
+        ("user_id", TEXT_IDS, UserEnum),
+        ("user_id", [text.encode() for text in TEXT_IDS], bytearray),
+        ("user_id", UUIDS, lambda value: value.bytes),
+        ("value", [number % 2 == 0 for number in LARGE_IDS], np.bool_),
+    ],
+)
+def test_equal_values_of_two_types_stay_equal(train_digest, name, values, convert_value):
+    frame = RATINGS.to_pandas().assign(**{name: values})
+    column = pd.Series([*values[:57], *map(convert_value, values[57:])], dtype=object)
+    assert train_digest(frame.assign(**{name: column})) == train_digest(frame)
 
 
 def test_an_object_without_text_is_no_id(train_digest):
