@@ -9,6 +9,6 @@
 **Fix.** Without a header, a second separator that fits the rows as well is an error. A decimal comma always gives fewer columns
 than the semicolon, so it is no tie. For `|` and `::`, which occur in ids, more columns do not decide.
 
-**Cost.** `1|10|3,5` without a header needs `--separator` if every sampled value has a comma.
+**Cost.** `u1|10|3,5` without a header needs `--separator` if every sampled value has a comma.
 
 **Test.** `tests/cluster/test_input_ambiguity.py`.

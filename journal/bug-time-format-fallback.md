@@ -13,7 +13,7 @@ times, a number that starts with a date, or a run of 40 day counts, is a malform
 fields all differ. Refusing every small number was rejected, since logs hold single times from reset clocks; fewer than 40
 consecutive day counts inside a file of Unix times cannot be told from those.
 
-**Cost.** Some Unix times in 2033 to 2035, long runs from reset clocks, and small numbers with a half-life need `--time-format s`.
+**Cost.** Some Unix times in 2033 to 2035, and small numbers with a half-life need `--time-format s`.
 Each Parquet split with numeric or text times also reads its file's first page of times.
 
 **Test.** `tests/cluster/test_input_ambiguity.py`.

@@ -9,6 +9,7 @@
 #include <array>
 #include <chrono>
 #include <cmath>
+#include <set>
 #include <vector>
 
 #include "base/error.h"
@@ -134,6 +135,19 @@ std::vector<std::string> ListCalendarPatterns() {
   return patterns;
 }
 
+// Returns whether `numbers` are all valid as %y%m%d%H%M, and not by chance. A few seconds of Unix
+// time often are, so before 2030 the numbers must differ in more than their minutes.
+bool MayHaveTwoDigitYears(std::span<const double> numbers) {
+  constexpr size_t kMinHourCount = 10;
+  std::set<int64_t> hours;
+  for (const double number : numbers) {
+    const std::string text = fmt::format("{}", number);
+    if (text.size() != 10 || !MatchPattern("%E4Y%m%d%H%M", "20" + text)) return false;
+    hours.insert(static_cast<int64_t>(number) / 100);
+  }
+  return !hours.empty() && (*hours.begin() >= 19'00'00'00 || hours.size() >= kMinHourCount);
+}
+
 }  // namespace
 
 std::string InferTimeFormat(std::span<const std::string> sample) {
@@ -154,8 +168,8 @@ std::string InferTimeFormat(std::span<const std::string> sample) {
   const auto is_unix_time = [](double number) {
     return TimeParser().ConvertFloat(number).has_value();
   };
-  return std::string(
-      2 * std::ranges::count_if(numbers, is_unix_time) > std::ssize(numbers) ? kUnixTimes : "");
+  if (2 * std::ranges::count_if(numbers, is_unix_time) <= std::ssize(numbers)) return "";
+  return std::string(MayHaveTwoDigitYears(numbers) ? kAmbiguousTimes : kUnixTimes);
 }
 
 bool IsUncertainTimeFormat(std::string_view format) {
@@ -163,8 +177,11 @@ bool IsUncertainTimeFormat(std::string_view format) {
   return inferred != kInferredFormats.end() && inferred->is_uncertain;
 }
 
-TimeParser::TimeParser(const std::optional<std::string>& option, std::string_view inferred_format) {
+TimeParser::TimeParser(const std::optional<std::string>& option, std::string_view inferred_format,
+                       const TimeWindow& window)
+    : window_(window) {
   if (!option) {
+    if (inferred_format == kAmbiguousTimes) end_number_ = min_number_;
     allows_wrong_clocks_ = inferred_format == kUnixTimes;
     has_small_times_ = inferred_format == kSmallUnixTimes;
     const auto format = std::ranges::find(kInferredFormats, inferred_format, &InferredFormat::name);
@@ -193,8 +210,9 @@ std::optional<RowTime> TimeParser::ParseText(std::string_view text) {
   if (text.empty()) return std::nullopt;
   if (!pattern_.empty() && !is_inferred_) return ApplyPattern(text);
   if (int64_t number = 0; ParseWholeText(text, number)) {
-    // A Unix time has no leading zero, but 01122026180000 would pass for one in 2005.
-    return format_.empty() && text[0] == '0' && number > 0 ? std::nullopt : ConvertInteger(number);
+    // 01122026180000 would pass for a Unix time in 2005. No day or month is 00, so that is padding.
+    const bool may_start_with_day = number > 0 && text[0] == '0' && text[1] != '0';
+    return format_.empty() && may_start_with_day ? std::nullopt : ConvertInteger(number);
   }
   RowTime time = 0;
   if (arrow::internal::ParseTimestampISO8601(text.data(), text.size(), arrow::TimeUnit::MICRO,
@@ -264,14 +282,49 @@ bool TimeParser::AcceptUnixTime(int64_t number) {
   if (number <= 0 || has_small_times_) return true;
   if (StartsWithDate(number)) return false;
   if (IsPlausibleUnixTime(number)) {
-    ambiguous_run_length_ = 0;
+    last_unix_time_ = number;
+    run_ = {};
     return true;
   }
-  ambiguous_run_length_ += std::ranges::any_of(kInferredFormats, [&](const InferredFormat& format) {
-    return format.is_uncertain && format.name != kSmallUnixTimes && number >= format.min_number &&
-           number < format.end_number;
+  if (!allows_wrong_clocks_) return false;
+  ExtendRun(number);
+  return run_.length < kMaxAmbiguousRunLength || !run_.IsAmbiguous();
+}
+
+void TimeParser::ExtendRun(int64_t number) {
+  const auto inferred = std::ranges::find_if(kInferredFormats, [&](const InferredFormat& format) {
+    return format.is_uncertain && number >= format.min_number && number < format.end_number;
   });
-  return allows_wrong_clocks_ && ambiguous_run_length_ < kMaxAmbiguousRunLength;
+  std::string_view format = inferred == kInferredFormats.end() ? "" : inferred->name;
+  // Of a date such as 31012027, only the year is certain.
+  const bool has_final_year = format == kSmallUnixTimes && number >= 1'01'0000;
+  if (has_final_year) {
+    format = "%Y";
+    number %= 10'000;
+  } else if (format == kSmallUnixTimes) {
+    format = number >= 10'00'00 ? "%Y%m%d" : "";
+    number += 2000'00'00;
+  }
+  if (run_.length == 0) run_ = {.format = format};
+  ++run_.length;
+  if (format != run_.format) run_.format = {};
+  if (run_.format.empty()) return;
+  const auto time = TimeParser(std::nullopt, format).ConvertInteger(number);
+  if (!time) {
+    run_.format = {};
+    return;
+  }
+  // An open side of the window ends a year from the log's own times.
+  constexpr RowTime kYear = 366 * kMicrosecondsPerDay;
+  TimeWindow window = window_;
+  if (last_unix_time_) {
+    const RowTime log_time = std::clamp(TimeParser().ConvertInteger(*last_unix_time_).value_or(0),
+                                        window.since, window.until);
+    if (window.since == INT64_MIN) window.since = log_time - kYear;
+    if (window.until == INT64_MAX) window.until = log_time + kYear;
+  }
+  run_.overlaps_window =
+      run_.overlaps_window || window.Overlaps(*time, *time + (has_final_year ? kYear : 0));
 }
 
 std::optional<RowTime> TimeParser::ApplyPattern(std::string_view text) {

@@ -18,6 +18,9 @@ inline constexpr int64_t kSmallUnixTimeLimit = 100'000'000;
 // The inferred format of Unix times from 1980 to 2049, in any unit.
 inline constexpr std::string_view kUnixTimes = "Unix time";
 
+// The inferred format of numbers that are both Unix times and %y%m%d%H%M. No number has it.
+inline constexpr std::string_view kAmbiguousTimes = "Unix time or %y%m%d%H%M";
+
 // Parses the text that TimeParser accepts by default, except for numbers.
 std::optional<RowTime> ParseCalendarTime(std::string_view text);
 
@@ -37,7 +40,9 @@ class TimeParser {
   TimeParser() = default;
   // `option` is --time-format. Without it, numbers must have `inferred_format`, which is a result
   // of InferTimeFormat. Throws kInvalidArgument if `option` is malformed.
-  TimeParser(const std::optional<std::string>& option, std::string_view inferred_format);
+  // Among Unix times, a number of another format is ambiguous only if that puts it in `window`.
+  TimeParser(const std::optional<std::string>& option, std::string_view inferred_format,
+             const TimeWindow& window = {});
 
   // `text` may be a number.
   std::optional<RowTime> ParseText(std::string_view text);
@@ -47,10 +52,23 @@ class TimeParser {
   // Returns whether each number between two valid ones has a time between theirs.
   bool IsMonotonic(int64_t first, int64_t last) const;
 
+  // Returns whether all numbers so far are one ambiguous run, without any Unix time.
+  bool HasOnlyAmbiguousTimes() const { return !last_unix_time_ && run_.IsAmbiguous(); }
+
   // Completes "the time ... " for a value that was not converted.
   std::string DescribeMismatch() const;
 
  private:
+  // Consecutive numbers that are no plausible Unix times: wrong clocks, or a change of format.
+  struct NumberRun {
+    size_t length = 0;
+    std::string_view format;  // Empty unless all have it.
+    bool overlaps_window = false;
+
+    bool IsAmbiguous() const { return !format.empty() && overlaps_window; }
+  };
+
+  void ExtendRun(int64_t number);
   std::optional<RowTime> ConvertParts(int64_t whole, double fraction);
   bool AcceptUnixTime(int64_t number);
   std::optional<RowTime> ApplyPattern(std::string_view text);
@@ -59,8 +77,10 @@ class TimeParser {
   bool is_inferred_ = false;
   // The first times are Unix times, so a later one outside 1980 to 2049 is from a wrong clock.
   bool allows_wrong_clocks_ = false;
-  bool has_small_times_ = false;     // Every number is a Unix time; see kSmallUnixTimes.
-  size_t ambiguous_run_length_ = 0;  // Consecutive numbers that also have an uncertain format.
+  bool has_small_times_ = false;  // Every number is a Unix time; see kSmallUnixTimes.
+  TimeWindow window_;
+  NumberRun run_;
+  std::optional<int64_t> last_unix_time_;  // The last plausible one, in its own unit.
   // The numbers in [min_number_, end_number_) are valid.
   int64_t min_number_ = INT64_MIN + 1;  // pandas writes a missing time as INT64_MIN.
   int64_t end_number_ = INT64_MAX;

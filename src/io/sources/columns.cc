@@ -70,25 +70,6 @@ bool IsIndex(const std::string& option) {
   return option.size() < 10 && option.find_first_not_of("0123456789") == std::string::npos;
 }
 
-// Returns the file's partition keys and their values; see FindPartitionValue.
-std::vector<std::pair<std::string_view, std::string>> ListPartitionKeys(
-    const LayoutRequest& request) {
-  std::vector<std::pair<std::string_view, std::string>> keys;
-  if (request.list_entry != nullptr) {
-    for (const auto& partition : request.list_entry->partition_values()) {
-      keys.emplace_back(partition.key(), partition.value());
-    }
-    return keys;
-  }
-  const std::string_view location = request.location;
-  for (const std::string_view name : absl::StrSplit(location.substr(0, location.rfind('/')), '/')) {
-    if (const size_t sign = name.find('='); sign != std::string_view::npos) {
-      keys.emplace_back(name.substr(0, sign), arrow::util::UriUnescape(name.substr(sign + 1)));
-    }
-  }
-  return keys;
-}
-
 class ColumnSelector {
  public:
   ColumnSelector(std::span<const ColumnDescription> columns, const LayoutRequest& request)
@@ -272,6 +253,7 @@ class ColumnSelector {
     const std::string key_name = NormalizeName(key);
     if (selected_name == kRoles[role].default_name || selected_name == key_name) return false;
     if (key_name == kRoles[role].default_name) return true;
+    if (selected_name == kRoles[role].name) return false;
     const bool is_in_input = request_.list_entry != nullptr ||
                              request_.relative_path.find(fmt::format("/{}=", key)) != key.npos;
     return is_in_input &&
@@ -356,6 +338,24 @@ void CheckSameColumns(const InputLayout& first, const InputLayout& second) {
                 compares_names ? "if that is intended, give them as separate inputs"
                                : "add the missing header, or set the column options to indexes");
   }
+}
+
+std::vector<std::pair<std::string_view, std::string>> ListPartitionKeys(
+    const LayoutRequest& request) {
+  std::vector<std::pair<std::string_view, std::string>> keys;
+  if (request.list_entry != nullptr) {
+    for (const auto& partition : request.list_entry->partition_values()) {
+      keys.emplace_back(partition.key(), partition.value());
+    }
+    return keys;
+  }
+  const std::string_view location = request.location;
+  for (const std::string_view name : absl::StrSplit(location.substr(0, location.rfind('/')), '/')) {
+    if (const size_t sign = name.find('='); sign != std::string_view::npos) {
+      keys.emplace_back(name.substr(0, sign), arrow::util::UriUnescape(name.substr(sign + 1)));
+    }
+  }
+  return keys;
 }
 
 std::optional<std::string> FindPartitionValue(const LayoutRequest& request, std::string_view key) {

@@ -49,6 +49,10 @@ InputLayout SelectColumns(std::span<const ColumnDescription> columns, const Layo
 // names, and by index if both are CSV and one has no header.
 void CheckSameColumns(const InputLayout& first, const InputLayout& second);
 
+// Returns the file's partition keys and their values, outermost first.
+std::vector<std::pair<std::string_view, std::string>> ListPartitionKeys(
+    const LayoutRequest& request);
+
 // Returns the file's value of the partition key `key`: that of its list entry if it has one, and
 // otherwise the decoded VALUE of the innermost directory named `key`=VALUE.
 std::optional<std::string> FindPartitionValue(const LayoutRequest& request, std::string_view key);

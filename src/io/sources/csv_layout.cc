@@ -73,15 +73,25 @@ CsvSample ParseSample(std::string_view head, std::string_view separator,
   return sample;
 }
 
+bool IsNumber(const std::string& field) { return ParseValue(field).has_value(); }
+
 // Returns whether `other` is a second reading of the rows that `best` divides. Ids such as
 // auth0|5f7c hold '|' or '::', so more columns are no evidence for those two.
 bool IsAlternativeReading(const CsvSample& other, const CsvSample& best) {
   if (other.separator == best.separator || other.matching_row_count < best.matching_row_count) {
     return false;
   }
-  // No id holds a tab.
-  const auto has_tab = [](auto& field) { return field.find('\t') != field.npos; };
-  if (!other.rows.empty() && std::ranges::any_of(other.rows.back().fields, has_tab)) return false;
+  if (other.rows.empty() || best.rows.empty()) return false;
+  // No id holds a tab, or is the '|' of "1 | 2".
+  const auto is_no_id = [&](auto& field) {
+    return field.find('\t') != field.npos || field == best.separator;
+  };
+  if (std::ranges::any_of(other.rows.back().fields, is_no_id)) return false;
+  // The comma of 1|2|3,5 is a decimal comma.
+  if (other.separator == "," && other.column_count < best.column_count &&
+      std::ranges::all_of(best.rows.back().fields, IsNumber)) {
+    return false;
+  }
   const bool is_space = other.separator == " ";
   const bool is_as_wide = other.column_count >= best.column_count;
   return best.separator == "|" || best.separator == "::" ? is_as_wide || !is_space
@@ -108,8 +118,6 @@ CsvSample ChooseSeparator(std::string_view head, const LayoutRequest& request) {
   }
   return best;
 }
-
-bool IsNumber(const std::string& field) { return ParseValue(field).has_value(); }
 
 bool IsMissingValue(const std::string& field) { return field.empty() || IsNullMarker(field); }
 
@@ -291,11 +299,13 @@ void CsvLayoutDetector::CheckFirstRowIsData(const InputLayout& layout) const {
     if (others.size() > 2) others.erase(others.begin());  // Below a title, it may be the header.
     std::erase_if(others, IsMissingValue);
     return IsRoleName(id, role, request_.options) ||
-           (others.size() > 1 && ((!IsNumber(id) && std::ranges::all_of(others, IsNumber)) ||
+           (others.size() > 1 && ((!IsNumber(id) && !HasDigit(id.substr(0, 1)) &&
+                                   std::ranges::all_of(others, IsNumber)) ||
                                   (!HasDigit(id) && std::ranges::all_of(others, HasDigit))));
   };
-  // Beside a part with a header, a part starts at an arbitrary row, so one unusual id is no sign.
-  const int min_name_count = layout.has_names() ? 2 : 1;
+  // A part starts at an arbitrary row, and there may be many, so one unusual id is a sign only in
+  // the file that gave the layout.
+  const int min_name_count = layout.location() == request_.location ? 1 : 2;
   if (AreNumberedNames(row.fields) ||
       std::ranges::count_if(std::array{kUserRole, kItemRole}, may_be_name) >= min_name_count) {
     ThrowAmbiguousHeader(row);
@@ -328,6 +338,17 @@ void CsvLayoutDetector::SetTimeFormat(InputLayout& layout) const {
   if (const int column = layout.column_indexes(kTimeRole); column != kNoColumn) {
     layout.set_inferred_time_format(InferTimeFormat(sample_.ListFields(column, first_data_row_)));
   }
+}
+
+bool CsvLayoutDetector::HasWordIds(const InputLayout& layout) const {
+  return std::ranges::any_of(sample_.rows | std::views::drop(first_data_row_), [&](auto& row) {
+    const auto is_word = [&](ColumnRole role) {
+      const std::string& id = row.fields[layout.column_indexes(role)];
+      return !HasDigit(id) && !IsMissingValue(id) && !IsRoleName(id, kUserRole, request_.options) &&
+             !IsRoleName(id, kItemRole, request_.options);
+    };
+    return row.fields.size() == layout.column_count() && is_word(kUserRole) && is_word(kItemRole);
+  });
 }
 
 InputLayout CsvLayoutDetector::DetectLayout() const {
@@ -369,13 +390,15 @@ CsvLayout CsvLayoutDetector::ApplyLayout(const InputLayout& input_layout) const 
     }
     CheckFirstRowIsData(input_layout);
     CheckValuesAreNotTimes(input_layout);
-    CsvLayout layout{input_layout};
+    CsvLayout layout{.input = input_layout, .has_word_ids = HasWordIds(input_layout)};
     SetTimeFormat(layout.input);
     return layout;
   }
   const CsvSample::Row& header = sample_.rows[first_data_row_ - 1];
   CsvLayout layout{SelectCsvColumns(), header.end_offset, header.number};
   CheckSameColumns(input_layout, layout.input);
+  std::ranges::transform(header.fields, std::back_inserter(layout.header_names), NormalizeName);
+  layout.has_word_ids = HasWordIds(layout.input);
   if (!layout.input.has_names()) CheckValuesAreNotTimes(layout.input);
   SetTimeFormat(layout.input);
   layout.input.set_has_numeric_users(input_layout.has_numeric_users());

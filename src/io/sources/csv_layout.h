@@ -16,7 +16,10 @@ struct CsvLayout {
   InputLayout input;
   // Where the rows after the title and the header begin.
   uint64_t data_offset = 0;
-  uint64_t header_row_count = 0;  // The rows before data_offset.
+  uint64_t header_row_count = 0;          // The rows before data_offset.
+  std::vector<std::string> header_names;  // Of all columns, normalized.
+  // The user and the item of a sampled row have no digit, so an id may equal a column's name.
+  bool has_word_ids = false;
 };
 
 // The first rows that are not blank, as one separator divides them.
@@ -61,6 +64,7 @@ class CsvLayoutDetector {
   void CheckValuesAreNotTimes(const InputLayout& layout) const;
   [[noreturn]] void ThrowAmbiguousHeader(const CsvSample::Row& row) const;
   void SetTimeFormat(InputLayout& layout) const;
+  bool HasWordIds(const InputLayout& layout) const;
 
   const std::string head_;
   const LayoutRequest request_;

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <ranges>
 
 #include "io/csv_id.h"
 #include "io/csv_tokenizer.h"
@@ -181,7 +182,8 @@ class CsvRangeReader {
   }
 
   // Returns whether `row` has the layout's names of both ids in any columns, or well-known names of
-  // ids in the id columns.
+  // ids in the id columns. Where ids are words, the row must also share a name with the first
+  // header or be no valid data.
   bool IsHeader(const CsvRow& row) const {
     const auto may_name_user = [&](auto& field) { return user_name_filter_.MayMatch(field.text); };
     if (std::ranges::none_of(row.fields, may_name_user)) return false;
@@ -204,9 +206,27 @@ class CsvRangeReader {
     const auto names_role = [&](ColumnRole column_role, ColumnRole role) {
       return IsRoleName(row.fields[columns_[column_role]].text, role, request_.options);
     };
-    return (has_name(kUserRole) && has_name(kItemRole)) ||
-           (names_role(kUserRole, kUserRole) && names_role(kItemRole, kItemRole)) ||
-           (names_role(kUserRole, kItemRole) && names_role(kItemRole, kUserRole));
+    const auto has_same_name = [&](ColumnRole role) {
+      return NormalizeName(row.fields[columns_[role]].text) == normalized_names_[role];
+    };
+    const auto is_in_header = [&](const CsvField& field) {
+      return std::ranges::count(layout_.header_names, NormalizeName(field.text)) > 0;
+    };
+    const bool has_data_field = std::ranges::any_of(row.fields, [&](const CsvField& field) {
+      return HasDigit(field.text.substr(0, 1)) && field.text != "0" && !is_in_header(field);
+    });
+    const bool has_names = has_name(kUserRole) && has_name(kItemRole);
+    const bool is_ordered = names_role(kUserRole, kUserRole) && names_role(kItemRole, kItemRole);
+    const bool is_swapped = names_role(kUserRole, kItemRole) && names_role(kItemRole, kUserRole);
+    const bool has_name_as_id = is_in_header(row.fields[columns_[kUserRole]]) ||
+                                is_in_header(row.fields[columns_[kItemRole]]);
+    if (!layout_.has_word_ids) {
+      return is_ordered || is_swapped || (has_names && (has_name_as_id || !has_data_field));
+    }
+    if (has_data_field) return false;
+    return (has_names && has_name_as_id) || is_swapped ||
+           (is_ordered &&
+            (!input.has_names() || has_same_name(kUserRole) || columns_[kValueRole] != kNoColumn));
   }
 
   // Concatenated files repeat their header. Throws if it gives any selected column another name.
@@ -300,12 +320,19 @@ class CsvRangeReader {
 
 // A part without a header takes the input's layout, so the part before it must not have another.
 void CheckPreviousHeader(const ReadRequest& request, const AllowedRoots& roots) {
-  const std::string& location = request.split.previous_location();
-  if (location.empty() || request.split.begin() > 0) return;
-  const InputFile file = InputFile::Open(location, roots);
-  if (file.format == FileFormat::kParquet) return;
+  if (request.split.begin() > 0) return;
+  std::string location;
+  std::string head;
+  for (const std::string& previous : request.split.previous_locations() | std::views::reverse) {
+    const InputFile file = InputFile::Open(previous, roots);
+    if (file.format == FileFormat::kParquet) return;
+    location = previous;
+    head = file.ReadTextWindow(0);
+    if (!IsBlankText(head)) break;
+  }
+  if (IsBlankText(head)) return;
   const CsvLayoutDetector detector(
-      file.ReadTextWindow(0), {location, request.options, request.objective, request.list_entry});
+      head, {location, request.options, request.objective, request.list_entry});
   const InputLayout& layout = request.split.layout();
   if (detector.HasHeader() &&
       !std::ranges::equal(detector.ApplyLayout(layout).input.column_indexes(),

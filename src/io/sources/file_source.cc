@@ -21,6 +21,9 @@ using proto::input::SplitDescriptor;
 
 constexpr double kRowsPerSplit = 1 << 20;
 constexpr uint32_t kSemanticsRevision = 2;
+// A gzip file without rows may be this large, since it stores its name.
+constexpr int64_t kMaxBlankFileBytes = 512;
+constexpr size_t kMaxPreviousLocations = 16;
 // S3 reports times in whole seconds, so a recently written object could be replaced within the same
 // second. Its entity tag is recorded too. The interval includes a margin for clock skew.
 constexpr std::chrono::seconds kRecentWriteInterval(10);
@@ -127,6 +130,7 @@ void plugin::ListFileSplits(const std::vector<std::string>& inputs, bool is_vali
     const InputLayout layout = PlanInput(input, spec);
     AddInputLayout(layout, is_validation, listing);
     const auto samples = SampleFiles(files, spec.roots);
+    std::vector<std::string> previous_locations;
     for (const FileInfo& file : files) {
       SplitDescriptor descriptor = std::move(descriptors.at(file.path()));
       descriptor.set_may_be_empty(input.is_dataset);
@@ -134,9 +138,15 @@ void plugin::ListFileSplits(const std::vector<std::string>& inputs, bool is_vali
         *descriptor.mutable_list_entry() = *entry;
       }
       *descriptor.mutable_layout() = layout;
-      if (!layout.separator().empty() && layout.has_names() && &file != files.data()) {
-        descriptor.set_previous_location(std::prev(&file)->path());
+      if (!layout.separator().empty() && layout.has_names()) {
+        descriptor.mutable_previous_locations()->Assign(previous_locations.begin(),
+                                                        previous_locations.end());
       }
+      if (file.size() > kMaxBlankFileBytes) previous_locations.clear();
+      if (previous_locations.size() == kMaxPreviousLocations) {
+        previous_locations.erase(previous_locations.begin() + 1);
+      }
+      previous_locations.push_back(file.path());
       AppendSplits(std::move(descriptor), samples.at(file.extension()), is_validation, listing);
     }
   }

@@ -94,7 +94,7 @@ void ResolveSmallTimes(const InputOptions& options, InputLayout& layout) {
     return time > 0 && time / 1'000'000 < kSmallUnixTimeLimit;
   });
   if (has_small_bound) {
-    if (layout.inferred_time_format().empty()) layout.set_inferred_time_format(kSmallUnixTimes);
+    if (layout.inferred_time_format().empty()) layout.set_inferred_time_format(kUnixTimes);
   } else if (layout.inferred_time_format() == kSmallUnixTimes &&
              (options.since || options.until || options.validation_after || options.half_life)) {
     throw Error(kInvalid,
@@ -104,8 +104,56 @@ void ResolveSmallTimes(const InputOptions& options, InputLayout& layout) {
   }
 }
 
-void RefuseIncompleteFiles(const InputFiles& input) {
-  if (!input.incomplete_files.empty()) throw Error(input.incomplete_files.begin()->second);
+void RefuseIncompleteFiles(const InputFiles& input, const AllowedRoots& roots) {
+  for (const auto& [location, file] : input.incomplete_files) {
+    // Commit logs are read after the listing, so they also name the files added since.
+    if (!file.IsMissing() ||
+        !GetValueOrThrow(OpenFileSystem(location, roots).GetInfo(), location).IsFile()) {
+      throw Error(file.error);
+    }
+  }
+}
+
+// Returns whether the path of an incomplete file shows that it is outside the window, in an input
+// whose times are in a column. A partition key is at most the start of its rows' times.
+bool IsOutsideWindow(const IncompleteFile& file, const LayoutRequest& request,
+                     const TimeWindow& window, TimeParser& key_parser) {
+  const auto key = FindPartitionValue(request, *request.options.time_column);
+  if (key_parser.ParseText(key.value_or("")) >= window.until) return true;
+  if (!file.IsMissing()) return false;
+  std::optional<RowTime> date;
+  for (const std::string& value : ListPartitionKeys(request) | std::views::values) {
+    const std::string format = InferTimeFormat({&value, 1});
+    if (IsUncertainTimeFormat(format)) continue;
+    if (const auto time = TimeParser(std::nullopt, format).ParseText(value)) date = time;
+  }
+  return date ? !window.Overlaps(*date, *date + kMicrosecondsPerDay - 1)
+              : file.may_have_expired && request.options.since;
+}
+
+// Files without a header are read in the default order. Throws if a header in the partitions
+// outside the window has another.
+void CheckExcludedHeaders(const InputFiles& input, std::span<const FileInfo> selected_files,
+                          const InputLayout& layout, const SourceSpec& spec) {
+  if (layout.has_names() || layout.separator().empty() || selected_files.empty()) return;
+  const auto end = std::ranges::find(input.files, selected_files[0].path(), &FileInfo::path);
+  const size_t file_count = end - input.files.begin();
+  for (size_t index = 0; index < file_count; ++index) {
+    if (std::min(index, file_count - 1 - index) >= kMaxHeaderSearchFiles) continue;
+    const FileInfo& info = input.files[index];
+    InputLayout other;
+    try {
+      const InputFile file = InputFile::Open(info.path(), spec.roots);
+      if (file.format == FileFormat::kParquet) continue;
+      other = CsvLayoutDetector(file.ReadTextWindow(0), CreateRequest(input, info, spec))
+                  .DetectLayout();
+    } catch (const Error&) {
+      continue;  // A file outside the window need not be readable.
+    }
+    if (other.has_names() && other.column_count() == layout.column_count()) {
+      CheckSameColumns(other, layout);
+    }
+  }
 }
 
 }  // namespace
@@ -114,7 +162,7 @@ InputLayout PlanInput(InputFiles& input, const SourceSpec& spec) {
   const InputOptions& options = spec.options;
   std::vector<FileInfo>& files = input.files;
   if (!options.time_column) {
-    RefuseIncompleteFiles(input);
+    RefuseIncompleteFiles(input, spec.roots);
     return ChooseInputLayout(input, files, spec);
   }
   const TimeWindow window = TimeWindow::FromOptions(options);
@@ -142,6 +190,7 @@ InputLayout PlanInput(InputFiles& input, const SourceSpec& spec) {
                   layout.location(), *options.time_column);
     }
     layout.set_inferred_time_format(key_format);
+    CheckExcludedHeaders(input, selected_files, layout, spec);
     files = std::move(selected_files);
     std::erase_if(input.incomplete_files, [&](const auto& entry) {
       const auto key =
@@ -149,8 +198,14 @@ InputLayout PlanInput(InputFiles& input, const SourceSpec& spec) {
       const auto time = key_parser.ParseText(key.value_or(""));
       return time && !window.Contains(*time);
     });
+  } else {
+    std::erase_if(input.incomplete_files, [&](const auto& entry) {
+      const std::string relative_path = entry.first.substr(input.directory.size());
+      return IsOutsideWindow(entry.second, {relative_path, options, spec.objective}, window,
+                             key_parser);
+    });
   }
-  RefuseIncompleteFiles(input);
+  RefuseIncompleteFiles(input, spec.roots);
   if (options.time_format) {
     layout.clear_inferred_time_format();
   } else if (!layout.location().empty()) {

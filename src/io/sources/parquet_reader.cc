@@ -107,13 +107,22 @@ std::vector<std::string> SampleFields(parquet::arrow::FileReader& reader, int co
   return fields;
 }
 
+// Returns whether the normalized `name` is that of an id, a code or a field of a date.
+bool IsLabelName(std::string_view name) {
+  constexpr std::array<std::string_view, 3> kSuffixes = {"id", "code", "version"};
+  constexpr std::array<std::string_view, 9> kNames = {"year",   "month", "week", "day", "hour",
+                                                      "minute", "zip",   "upc",  "ean"};
+  return std::ranges::count(kNames, name) > 0 ||
+         std::ranges::any_of(kSuffixes, [&](auto suffix) { return name.ends_with(suffix); });
+}
+
 // Returns whether a string column starts with numbers that are neither ids nor times.
 bool HasCountsAsText(parquet::arrow::FileReader& reader, int column_index,
                      const std::string& location) {
   const parquet::arrow::SchemaField& field = reader.manifest().schema_fields[column_index];
   if (!field.is_leaf() ||
       !reader.manifest().descr->Column(field.column_index)->logical_type()->is_string() ||
-      NormalizeName(field.field->name()).ends_with("id")) {
+      IsLabelName(NormalizeName(field.field->name()))) {
     return false;
   }
   const std::vector<std::string> fields = SampleFields(reader, column_index, location);

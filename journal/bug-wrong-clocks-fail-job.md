@@ -1,0 +1,14 @@
+# Unset clocks outside the window failed a job
+
+**Found by** an independent tester (a language model).
+
+**Symptom.** 40 consecutive times of 1970, or a later part that started with such times, were taken for a change of format.
+
+**Cause.** The check did not ask whether the other reading would change the result.
+
+**Fix.** A run is ambiguous only if all of its numbers have one other format, and that puts one in the window. An open side of the
+window ends a year from the preceding Unix time.
+
+**Cost.** Day counts among Unix times are read as times of 1970 if their run starts with a number of another format.
+
+**Test.** `tests/cluster/test_ordinary_inputs.py`.

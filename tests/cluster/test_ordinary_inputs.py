@@ -1,0 +1,209 @@
+"""The checks for ambiguous or incomplete input accept input that has one reading."""
+
+import datetime
+import gzip
+import json
+
+import pyarrow as pa
+import pytest
+from support.local_cluster import run_dsgd_json
+from test_input_ambiguity import (
+    CLEAN_LOG,
+    CLEAN_PAIRS,
+    CLEAN_PLAYS,
+    FIRST,
+    PAIR,
+    ROWS,
+    SECOND,
+    TIME_HEADER,
+    TRIPLE,
+    WINDOW,
+    create_command,
+    create_log_table,
+    format_log,
+    format_rows,
+    get_error,
+    train_digest,
+    write_input,
+)
+
+
+def format_sink_log(*names):
+    return "\n".join(["v1", *(json.dumps({"path": f"s3a://lake/sink/{name}"}) for name in names)])
+
+
+def create_sink(*names, missing_name):
+    files = dict.fromkeys(set(names) - {missing_name}, CLEAN_LOG)
+    return {**files, "_spark_metadata/0": format_sink_log(*names)}
+
+
+def format_clock_rows(times):
+    return "".join(f"1,2,3,{time}\n" for time in times)
+
+
+UNIX_LOG = format_log("{seconds}")
+UNSET_CLOCK_ROWS = format_clock_rows(range(10_800, 19_800, 200))
+WORD_ROWS = [("ann", "abba"), ("bob", "queen"), ("cid", "abba"), ("ann", "muse")] * 12
+SWAPPED_ROWS = format_rows("{item},{user},{plays}")
+PAIR_TABLE = pa.Table.from_pylist(ROWS).select(["user", "item"])
+
+
+def create_word_case(last_row, names="", fields=""):
+    rows = [*WORD_ROWS, last_row]
+    text = f"user,track{names}\n" + "".join(f"{user},{item}{fields}\n" for user, item in rows)
+    return text, pa.table(list(map(list, zip(*rows, strict=True))), ["user", "track"]), []
+
+
+# The content, the clean content and the options.
+EQUIVALENT_INPUTS = {
+    **{
+        f"sink without {old}": (create_sink(old, new, missing_name=old), CLEAN_LOG, WINDOW)
+        for old, new in [
+            ("date=2026-12-01/a.csv", "date=2026-12-02/b.csv"),
+            ("dt=20261201/a.csv", "dt=20261202/b.csv"),
+            ("year=2026/month=11/a.csv", "year=2026/month=12/b.csv"),
+            ("z.csv", "b.csv"),
+        ]
+    },
+    "open partition whose key is also a column": (
+        {"day=2026-12-02/a.csv": CLEAN_LOG, "day=2026-12-03/a.csv": ""},
+        CLEAN_LOG,
+        WINDOW,
+    ),
+    "damaged file and equal header before the window": (
+        {
+            "day=2026-12-01/a.csv": "\0",
+            "day=2026-12-01/b.csv": CLEAN_PLAYS,
+            "day=2026-12-02/a.csv": format_rows(TRIPLE),
+        },
+        {"day=2026-12-02/a.csv": CLEAN_PLAYS},
+        WINDOW,
+    ),
+    "run of an unset clock": (UNIX_LOG + UNSET_CLOCK_ROWS, CLEAN_LOG, WINDOW[:2]),
+    "run of an unset clock without a window": (
+        UNIX_LOG + UNSET_CLOCK_ROWS,
+        CLEAN_LOG + format_clock_rows(["1970-01-01"] * 45),
+        WINDOW[:1],
+    ),
+    "part that starts with unset clocks": (
+        {
+            "a.csv": format_log("{seconds}", FIRST),
+            "b.csv": TIME_HEADER
+            + format_clock_rows([0] * 38 + [12])
+            + format_rows(TRIPLE + ",{seconds}", SECOND),
+        },
+        CLEAN_LOG,
+        WINDOW,
+    ),
+    "part of unset clocks": (
+        {"a.csv": UNIX_LOG, "b.csv": TIME_HEADER + format_clock_rows(range(30_000))},
+        CLEAN_LOG,
+        WINDOW,
+    ),
+    "ids that are well-known names": create_word_case(("Listener", "Song")),
+    "ids that resemble the header": create_word_case(("_User_", "Track"), ",time", ",2026-12-01"),
+    "column names beside words": create_word_case(("dan", "abba"), ",actor,kind", ",user,track"),
+    "first ISBN ends in X": (
+        "100,12345678X\n" + format_rows(PAIR),
+        CLEAN_PAIRS + "100,12345678X\n",
+        [],
+    ),
+    "later part starts with a text id": (
+        {"a": format_rows(PAIR, FIRST), "b": "guest,1000\n" + format_rows(PAIR, SECOND)},
+        CLEAN_PAIRS + "guest,1000\n",
+        [],
+    ),
+    **{
+        f"spaces around {separator}": (
+            format_rows(TRIPLE.replace(",", f" {separator} ")),
+            CLEAN_PLAYS,
+            [],
+        )
+        for separator in ("|", "::")
+    },
+    "decimal commas between bars": (
+        format_rows("{user}|{item}|{plays},5"),
+        format_rows(TRIPLE + ".5"),
+        [],
+    ),
+    **{
+        f"{name} as a string": (PAIR_TABLE.append_column(name, [[text] * 160]), CLEAN_PAIRS, [])
+        for name, text in {"app_version": "8.9", "zip": "10115", "hour": "07"}.items()
+    },
+    "product as a partition key beside the item": (
+        {"product=music/a.parquet": PAIR_TABLE},
+        CLEAN_PAIRS,
+        [],
+    ),
+    "padded Unix times": (format_log("{seconds:013}"), CLEAN_LOG, WINDOW),
+}
+
+
+@pytest.mark.parametrize(
+    ("content", "clean_content", "options"), EQUIVALENT_INPUTS.values(), ids=EQUIVALENT_INPUTS
+)
+def test_gives_the_clean_model(tmp_path, content, clean_content, options):
+    expected = train_digest(write_input(tmp_path / "clean", clean_content), *options)
+    assert train_digest(write_input(tmp_path / "input", content), *options) == expected
+
+
+def format_two_digit_years(year, step_minutes):
+    start, step = datetime.datetime(year, 12, 1), datetime.timedelta(minutes=step_minutes)
+    rows = [{**row, "time": start + index * step} for index, row in enumerate(ROWS)]
+    return format_log("{time:%y%m%d%H%M}", rows)
+
+
+# The content and the cause.
+REFUSED_INPUTS = {
+    "sink without a partition in the window": (
+        create_sink("date=2026-12-02/a", "date=2026-12-03/b", missing_name="date=2026-12-02/a"),
+        "date=2026-12-02/a: not found",
+    ),
+    "sink without a newer file": (create_sink("b", "a", missing_name="a"), "a: not found"),
+    "other column order before the window": (
+        {
+            "day=2026-12-01/a.csv": "item,user,plays\n" + SWAPPED_ROWS,
+            "day=2026-12-02/a.csv": SWAPPED_ROWS,
+        },
+        "have different column layouts",
+    ),
+    "two-digit years of 2025": (format_two_digit_years(2025, 1), "set --time-format"),
+    "two-digit years of 2015": (format_two_digit_years(2015, 47), "set --time-format"),
+    **{
+        f"{pattern} beside Unix times": (
+            {"a.csv": UNIX_LOG, "b.csv": format_log(f"{{time:{pattern}}}", ROWS[:3])},
+            "set --time-format",
+        )
+        for pattern in ("%y%m%d", "%m%d%Y")
+    },
+}
+
+
+@pytest.mark.parametrize(("content", "cause"), REFUSED_INPUTS.values(), ids=REFUSED_INPUTS)
+def test_names_the_cause(tmp_path, content, cause):
+    assert cause in get_error(write_input(tmp_path / "input", content), *WINDOW)
+
+
+@pytest.mark.parametrize("empty_part_count", [1, 30])
+def test_empty_parts_do_not_hide_another_column_order(tmp_path, empty_part_count):
+    content = {"a.csv": CLEAN_PLAYS, "b.csv": "item_id,user_id,plays\n" + SWAPPED_ROWS}
+    path = write_input(tmp_path / "input", {**content, "d.csv": SWAPPED_ROWS})
+    for index in range(empty_part_count):
+        (path / f"c{index}.csv.gz").write_bytes(gzip.compress(b""))
+    assert "d.csv: the file has no header" in get_error(path)
+
+
+def test_a_committed_file_that_the_listing_lacks_is_checked_again(tmp_path):
+    """The listing skips a hidden directory, as it misses a batch that commits after it."""
+    names = ["a.csv", "_unlisted/b.csv"]
+    content = {**dict.fromkeys(names, CLEAN_PLAYS), "_spark_metadata/0": format_sink_log(*names)}
+    path = write_input(tmp_path / "input", content)
+    assert train_digest(path) == train_digest(write_input(tmp_path / "clean", CLEAN_PLAYS))
+    (path / names[1]).unlink()
+    assert "b.csv: not found" in get_error(path)
+
+
+def test_an_early_bound_gives_no_warning_about_timestamps(tmp_path):
+    path = write_input(tmp_path / "input", create_log_table(ROWS, lambda time: time))
+    status = run_dsgd_json(*create_command(path, "--time-column=day", "--since=1971-01-01"))
+    assert "before 1974" not in str(status["warnings"])
