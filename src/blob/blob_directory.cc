@@ -103,7 +103,7 @@ class BlobDirectory::State {
 
   bool HasExtraCopy(const Digest& digest) {
     const BlobEntry* blob = FindBlob(digest);
-    return blob != nullptr && HasEnoughCopies(*blob, checkpoint_placement_);
+    return blob != nullptr && HasEnoughCopies(*blob, reachable_checkpoint_placement_);
   }
 
   NodeList ListHolders(const Digest& digest) {
@@ -249,7 +249,8 @@ class BlobDirectory::State {
     placement_.SetNodes(nodes, size);
     reachable_placement_.SetNodes(nodes, size, stalled_nodes_);
     const PlacementRule previous_checkpoint_rule = checkpoint_placement_.GetRule();
-    checkpoint_placement_.SetNodes(nodes, size, stalled_nodes_);
+    checkpoint_placement_.SetNodes(nodes, size);
+    reachable_checkpoint_placement_.SetNodes(nodes, size, stalled_nodes_);
     if (checkpoint_placement_.GetRule() != previous_checkpoint_rule) {
       for (const Digest& digest : checkpoint_blobs_) Review(digest);
     }
@@ -394,8 +395,10 @@ class BlobDirectory::State {
   void OrderReplications(const Digest& digest, BlobEntry& blob) {
     if (!AddTargets(digest, blob, placement_, {})) blobs_without_target_.insert(digest);
     if (!stalled_nodes_.empty()) AddTargets(digest, blob, reachable_placement_, stalled_nodes_);
-    if (blob.checkpoint_reference_count > 0)
-      AddTargets(digest, blob, checkpoint_placement_, stalled_nodes_);
+    if (blob.checkpoint_reference_count == 0) return;
+    AddTargets(digest, blob, checkpoint_placement_, {});
+    if (!stalled_nodes_.empty())
+      AddTargets(digest, blob, reachable_checkpoint_placement_, stalled_nodes_);
   }
 
   // Returns whether the copies and the targets other than `ignored_targets` will meet `placement`.
@@ -571,7 +574,9 @@ class BlobDirectory::State {
   // Without `stalled_nodes_`. A commit waits only for this, and the repair continues until
   // `placement_` is met.
   BlobPlacement reachable_placement_;
-  BlobPlacement checkpoint_placement_{/*has_extra_copy=*/true};  // Without them too.
+  // The same two, for checkpoints.
+  BlobPlacement checkpoint_placement_{/*has_extra_copy=*/true};
+  BlobPlacement reachable_checkpoint_placement_{/*has_extra_copy=*/true};
   DigestSet checkpoint_blobs_;
   ClusterSize cluster_size_;
   bool is_membership_settled_ = false;

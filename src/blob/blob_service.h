@@ -28,7 +28,7 @@ class BlobService {
   ~BlobService();
 
   // Writes `content` in the background and reports it to the coordinator once it is fsynced.
-  // Then it calls `on_written`, if that is not empty.
+  // It calls `on_written`, if not empty, then or once the coordinator has cancelled the write.
   void Store(const Digest& digest, Buffer content, std::function<void()> on_written = {});
 
   // Reads a verified copy from this node or any other, retrying until it succeeds or the returned

@@ -210,13 +210,17 @@ void BlobStore::UpdateDirectory() {
         added.reserve(renames.size());
         for (const Digest& digest : renames) {
           added.push_back(AddCopy(digest, pending_writes_.extract(digest).mapped().content.size()));
-          while (auto callback = write_callbacks_.extract(digest)) {
-            loop_.Post(scope_.Bind(std::move(callback.mapped())));
-          }
+          PostWriteCallbacks(digest);
         }
         UpdateDirectory();
         handler_.on_added(added);
       });
+}
+
+void BlobStore::PostWriteCallbacks(const Digest& digest) {
+  while (auto callback = write_callbacks_.extract(digest)) {
+    loop_.Post(scope_.Bind(std::move(callback.mapped())));
+  }
 }
 
 void BlobStore::ProbeDisk() {
@@ -281,9 +285,10 @@ void BlobStore::ResumeWrites() {
   if (!is_loaded_) return LoadInventory();
   pending_renames_.clear();
   UpdateDirectory();
+  for (const auto& [digest, write] : pending_writes_) {
+    if (write.is_cancelled) PostWriteCallbacks(digest);
+  }
   std::erase_if(pending_writes_, [](const auto& entry) { return entry.second.is_cancelled; });
-  std::erase_if(write_callbacks_,
-                [this](const auto& entry) { return !pending_writes_.contains(entry.first); });
   for (const auto& [digest, write] : pending_writes_) {
     unusable_copies_.push_back({digest, write.id, write.content.size()});
     WriteTemporaryFile(digest);

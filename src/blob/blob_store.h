@@ -43,7 +43,8 @@ class BlobStore {
   BlobStore(EventLoop& loop, Disk& disk, Executor& executor, Handler handler);
 
   // Retries until the write succeeds. It verifies an existing copy, and replaces a corrupt one.
-  // `on_written`, if not empty, is called from the loop once the copy is durable.
+  // `on_written`, if not empty, is called from the loop once the copy is durable or Remove has
+  // cancelled the write.
   void Write(const Digest& digest, Buffer content, std::function<void()> on_written = {});
 
   // Does nothing unless `copy_id` names the current copy, or the current write, which it cancels.
@@ -91,6 +92,7 @@ class BlobStore {
   void StartWrite(const Digest& digest, Buffer content, std::function<void()> on_written);
   void WriteTemporaryFile(const Digest& digest);
   void UpdateDirectory();
+  void PostWriteCallbacks(const Digest& digest);
   void ProbeDisk();
   BlobCopy AddCopy(const Digest& digest, uint64_t size);
   void RecordReadOutcome(const Digest& digest, uint64_t copy_id, const std::optional<Error>& error);

@@ -203,6 +203,26 @@ TEST_F(TransferTest, AnImportAddsExactlyOneWholeVersionOrFails) {
   }
 }
 
+TEST_F(TransferTest, DeletedVersionsFreeTheirSpaceDuringAnImport) {
+  const auto delete_versions = [this](uint64_t last_version) {
+    cluster_.Call([=](Coordinator& coordinator, Coordinator::Reply reply) {
+      coordinator.DeleteVersions("m", 1, last_version, std::move(reply));
+    });
+    cluster_.simulator.RunFor(10s);
+  };
+  delete_versions(1);
+  for (auto& [name, node] : cluster_.cluster.nodes) node.disk.SetFull(true);
+  const Json status =
+      cluster_.SubmitTransfer({.is_import = true, .model = "other", .location = GetExportPath(1)});
+  cluster_.simulator.RunFor(1s);
+  delete_versions(kVersionCount);
+  for (auto& [name, node] : cluster_.cluster.nodes) {
+    EXPECT_EQ(node.process->blob_files.ListFiles().size(), 0) << name;
+    node.disk.SetFull(false);
+  }
+  EXPECT_EQ(cluster_.WaitForTransfer(status).at("version"), 1);
+}
+
 TEST_F(TransferTest, AFailedPublicationReservesItsS3Prefix) {
   const TransferRequest request{
       .model = "m", .version = 1, .location = "s3://bucket/model", .request_id = "first"};

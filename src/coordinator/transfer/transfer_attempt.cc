@@ -71,7 +71,7 @@ TransferAttempt::TransferAttempt(EventLoop& loop, MembershipView& membership, Bl
       model_(std::move(model).value_or(TransferModel())),
       excluded_workers_(std::move(excluded_workers)),
       stall_timeout_(stall_timeout),
-      deletion_suspension_(is_import_ ? blobs.SuspendDeletion() : nullptr),
+      deletion_suspension_(is_import_ ? blobs.ProtectNewBlobs() : nullptr),
       progress_time_(loop.GetTime()) {
   StartStep(is_import_ ? Task::INSPECT : Task::PREPARE, 1);
   if (model_.top_k > 0 && ranking_.GetSegmentCount() == 0) outcome_ = {kNoKnownItemsError};
@@ -228,7 +228,7 @@ void TransferAttempt::StartStep(Task::Kind kind, size_t task_count) {
 void TransferAttempt::StartNextStep() {
   if (step_ == Task::PREPARE) return StartStep(Task::WRITE_STRIPE, model_.shards.size());
   if (step_ == Task::WRITE_STRIPE && model_.top_k > 0) {
-    deletion_suspension_ = blobs_.SuspendDeletion();
+    deletion_suspension_ = blobs_.ProtectNewBlobs();
     return StartStep(Task::SPLIT_ITEMS, ranking_.GetSegmentCount());
   }
   if (step_ == Task::SPLIT_ITEMS) return StartRanking();

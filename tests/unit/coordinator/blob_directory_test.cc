@@ -299,6 +299,33 @@ TEST(BlobDirectoryTest, AFailedWriteIsAFaultOnlyWhileItsBlobIsNeeded) {
   EXPECT_EQ(node.fault, "");
 }
 
+TEST(BlobDirectoryTest, ACancelledWriteCallsItsCallback) {
+  StorageCluster cluster(3, 3);
+  cluster.disks.at("worker-0").SetCapacity(10'000);
+  const std::string content(20'000, 's');
+  int call_count = 0;
+  cluster.processes.at("worker-0")
+      .blobs.Store(Digest::Compute(content), Buffer::CopyFrom(content), [&] { ++call_count; });
+  cluster.simulator.RunFor(15s);
+  EXPECT_EQ(call_count, 1);
+  EXPECT_THAT(cluster.leader->blobs.ListHolders(Digest::Compute(content)), IsEmpty());
+}
+
+TEST(BlobDirectoryTest, AWorkerReceivesCheckpointsAfterItsPartitionEnds) {
+  StorageCluster cluster(4, 4);
+  BlobDirectory& blobs = cluster.leader->blobs;
+  for (const std::string& name : kFirstWorkers) cluster.links.blocked.emplace("worker-3", name);
+  auto reference = blobs.AddCheckpointReference({cluster.Store("first", kFirstWorkers)});
+  cluster.simulator.RunFor(60s);
+  reference.reset();
+  cluster.simulator.RunFor(10s);
+  cluster.links.blocked.clear();
+  const Digest digest = cluster.Store("second", kFirstWorkers);
+  reference = blobs.AddCheckpointReference({digest});
+  cluster.simulator.RunFor(10s);
+  EXPECT_THAT(cluster.ListIntactCopies(digest), SizeIs(4));
+}
+
 TEST(BlobDirectoryTest, AFetchSkipsCorruptAndDeadSources) {
   for (uint64_t seed = 0; seed < 6; ++seed) {
     StorageCluster cluster(4, 4, seed);
