@@ -1,10 +1,11 @@
 """Faults after which the coordinator must expect the whole cluster, not the nodes that answer."""
 
+import contextlib
 import json
 
 import pytest
 from support.fault_scenario import describe_job
-from support.local_cluster import run_dsgd, wait_until
+from support.local_cluster import LocalCluster, run_dsgd, wait_until
 
 ENDLESS_JOB = describe_job(10_000)
 
@@ -48,6 +49,13 @@ def test_an_idle_leader_without_workers_resigns(start_cluster, tmp_path):
     cluster.run("model", "export", "m", "--output", tmp_path / "model")
 
 
+def test_a_dead_worker_does_not_hide_an_input_error(start_cluster, tmp_path):
+    cluster = start_cluster(3)
+    cluster.kill("worker-2")
+    job = [tmp_path / "missing.csv", "--model=m", "--deadline=100", "--wait"]
+    assert "missing.csv" in cluster.run_json("submit", *job, expected_exit_code=1)["error"]
+
+
 def test_a_failover_keeps_the_baseline_of_max_shrinkage(start_cluster):
     cluster = start_cluster(1)
     small_job = describe_job(1, rating_count=20_000)
@@ -79,3 +87,20 @@ def test_a_failover_adds_no_baseline_to_a_first_job(start_cluster, tmp_path):
     cluster.kill(cluster.get_leader(), "worker-0")
     cluster.restart_node("worker-0")  # The next attempt applies max_shrinkage again.
     wait_until(lambda: has_trained(2), "the second attempt")
+
+
+@pytest.mark.xfail(strict=True, reason="the leader expects only workers that have registered")
+def test_a_job_waits_for_workers_that_have_never_started(tmp_path):
+    cluster = LocalCluster(tmp_path / "cluster", 3)
+    with contextlib.closing(cluster):
+        cluster.configure("--meta-nodes=1", "--memory-limit=1MiB")
+        for name in ("meta-0", "worker-0"):
+            cluster.restart_node(name)
+        wait_until(cluster.list_workers, "the first worker")
+        job_id = cluster.run_json("submit", *describe_job(1), "--model=m")["job_id"]
+
+        def get_memory_status():
+            status = cluster.run_json("job", "status", job_id, expected_exit_code=None)
+            return "memory" in (status["error"] or status.get("waiting_reason", "")) and status
+
+        assert wait_until(get_memory_status, "a lack of memory")["error"] is None

@@ -265,7 +265,7 @@ class JobRun::State {
     monitor_.RecordFailure(node);
     is_placement_stale_ = true;
     const bool is_widespread = monitor_.CountFailedWorkers() > kMaxFailedWorkerCount ||
-                               monitor_.CountExpectedWorkers() == 0;
+                               monitor_.ListHealthyWorkers().empty();
     if (is_widespread && !failure_) failure_ = {reason};
   }
 
