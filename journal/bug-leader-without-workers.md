@@ -12,6 +12,6 @@ have tried. After three different ones (two, for two workers), or eight resignat
 Two things went wrong on the way. Each election restarted the job's wait for an unreachable segment, so the record also holds the start of the outage. And a dead worker looked silent for a moment whenever
 the router closed its stream, so a refusal is now remembered for 5 s.
 
-**Cost.** One or two elections, rarely more, when several workers really fall silent.
+**Cost.** At first, one or two elections whenever several workers really fell silent. [Probes](bug-pausing-host-restarts-publication.md) ended that.
 
 **Tests.** `IsolatedLeader.*` in the simulator and `test_an_idle_leader_without_workers_resigns`.

@@ -113,13 +113,24 @@ void CoordinatorLink::SendHeartbeat(const LinkRoute& route, int64_t leader_time)
   heartbeat.set_fault(fault_);
   if (get_joining_reason_) heartbeat.set_joining_reason(get_joining_reason_());
   heartbeat.set_received_payload_count(stream_->GetReceivedCount());
+  for (const Address& worker : std::exchange(responding_workers_, {}))
+    heartbeat.add_responding_workers(worker);
   router_.Send(route, Channel::kHeartbeat, {heartbeat.SerializeAsString()},
                is_relayed_ ? kMaxHeartbeatRelayDelay : Duration());
 }
 
+void CoordinatorLink::SendProbe(const Address& peer, bool is_response) {
+  proto::link::HeartbeatReply probe;
+  probe.set_is_probe(!is_response);
+  probe.set_is_probe_response(is_response);
+  router_.Send({peer}, Channel::kHeartbeatReply, {probe.SerializeAsString()});
+}
+
 void CoordinatorLink::ReceiveReply(const LinkRoute& route, const Packet& packet) {
-  if (std::ranges::count(meta_addresses_, route.peer) == 0) return;
   const auto reply = ParseProto<proto::link::HeartbeatReply>(packet.header);
+  if (reply.is_probe_response()) responding_workers_.insert(route.peer);
+  if (std::ranges::count(meta_addresses_, route.peer) == 0) return;
+  if (reply.is_probe()) return SendProbe(route.peer, /*is_response=*/true);
   if (reply.has_catalog() && (!AcceptCatalog(route, reply.catalog()) || reply.session() == 0))
     return;
   if (reply.session() == 0 && reply.term() >= session_.first) return SendHello(route);
@@ -137,6 +148,7 @@ void CoordinatorLink::ReceiveReply(const LinkRoute& route, const Packet& packet)
   if (std::exchange(is_unrecorded_, reply.is_unrecorded()) && !is_unrecorded_)
     DisconnectOtherMetaNodes();
   SendHeartbeat(route, reply.leader_time());
+  for (const Address& worker : reply.probe_targets()) SendProbe(worker, /*is_response=*/false);
   if (!is_new_session) return;
   for (const auto& [topic, handler] : handlers_) {
     if (handler.on_session_started) handler.on_session_started();

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -64,6 +65,7 @@ class CoordinatorLink {
   void DiscoverLeader();
   void SendHello(const LinkRoute& route);
   void SendHeartbeat(const LinkRoute& route, int64_t leader_time);
+  void SendProbe(const Address& peer, bool is_response);
   void ReceiveReply(const LinkRoute& route, const Packet& packet);
   bool AcceptCatalog(const LinkRoute& route, const proto::link::CatalogState& state);
   void StartSession(const LinkRoute& route);
@@ -79,6 +81,7 @@ class CoordinatorLink {
   std::map<Topic, Handler> handlers_;
   std::string fault_;
   std::function<std::string()> get_joining_reason_;
+  std::set<Address> responding_workers_;  // For the next Heartbeat.
   Address leader_;
   SessionId session_;
   std::optional<PayloadStream> stream_;  // Set from the first session on.

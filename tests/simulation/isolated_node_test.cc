@@ -62,6 +62,44 @@ TEST(IsolatedLeader, ResignationsEndIfNoMetaNodeReachesTheWorkers) {
       DelaySubmission, /*seed_count=*/2);
 }
 
+TEST(IsolatedLeader, ResignsIfAFirewallRejectsItsConnections) {
+  ExpectScriptToPass([](Script& script) {
+    script.WaitForJob();
+    script.cluster.links.rejects_blocked_connections = true;
+    const std::string leader = script.cluster.GetLeaderName();
+    script.faults.CutOffMetaNodeFor(leader, {"worker-0", "worker-1", "worker-2"}, 100s);
+    script.RunFor(60s);
+    EXPECT_NE(script.cluster.GetLeaderName(), leader);
+  });
+}
+
+TEST(IsolatedLeader, ResignsIfAnOutageEndsOnlyForTheOtherMetaNodes) {
+  ExpectScriptToPass([](Script& script) {
+    script.WaitForJob();
+    script.faults.CutOffFor(script.cluster.worker_names, script.cluster.meta_names, 61s);
+    script.RunFor(60s);
+    const std::string leader = script.cluster.GetLeaderName();
+    script.faults.CutOffMetaNodeFor(leader, script.cluster.worker_names, 100s);
+    script.RunFor(60s);
+    EXPECT_NE(script.cluster.GetLeaderName(), leader);
+  });
+}
+
+TEST(PausingWorkers, CauseNoResignation) {
+  for (const size_t paused_count : {2, 4}) {
+    ExpectScriptToPass([=](Script& script) {
+      script.WaitForJob();
+      const uint64_t term = script.cluster.etcd.term;
+      for (int pause_index = 0; pause_index < 5; ++pause_index) {
+        for (size_t index = 0; index < paused_count; ++index)
+          script.faults.PauseFor(script.cluster.worker_names[index], 9s);
+        script.RunFor(12s);
+      }
+      EXPECT_EQ(script.cluster.etcd.term, term);
+    });
+  }
+}
+
 TEST(IsolatedWorker, DoesNotBlockTheCommit) {
   // With five workers, the isolated one is alone in the third failure domain.
   for (const uint32_t worker_count : {3, 5}) {

@@ -60,6 +60,18 @@ TEST(ReplicaRetention, ALeaderThatLosesTwoWorkersKeepsTheirReplicas) {
   }
 }
 
+TEST(ReplicaRetention, ALeaderBehindARejectingFirewallKeepsTheReplicas) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        script.WaitForEpoch(3);
+        script.cluster.links.rejects_blocked_connections = true;
+        script.faults.CutOffMetaNodeFor(script.cluster.GetLeaderName(), {"worker-1", "worker-2"},
+                                        200s);
+        ExpectOneCrashToCostNoEpoch(script, 15s);
+      },
+      UseLongJob(3));
+}
+
 TEST(ReplicaRetention, ALeaderResignsIfOnlyItCannotReachTheLastReplicas) {
   ExpectScriptToPass([](Script& script) {
     script.WaitForEpoch(3);

@@ -29,6 +29,11 @@ constexpr Duration kQuietTime = 300ms;
 // workers seem late, would add to its own load.
 constexpr size_t kMaxDirectRequestsPerRound = 24;
 constexpr size_t kMaxDirectAnnouncementsPerRound = 4;
+// The other meta nodes probe this many workers at a time, for this many rounds.
+constexpr size_t kMaxProbeTargetCount = 32;
+constexpr uint64_t kRoundsPerProbeSelection = 50;
+// A worker that returns may answer a probe this long before it has a session.
+constexpr Duration kSessionStartTimeout = 1s;
 
 // Returns up to `max_count` of `values`. The next round continues after them.
 template <typename Value>
@@ -110,10 +115,20 @@ std::set<std::string> Membership::ListSilentWorkers(Duration min_age) const {
     const auto node = nodes_.find(name);
     if (!IsExpectedWorker(identity) || (node != nodes_.end() && node->second.is_live)) continue;
     const TimePoint since = node != nodes_.end() ? node->second.session_ended_at : last_arrival_;
-    if (loop_.GetTime() - since >= min_age && !IsAnnouncementRefused(identity.address))
+    if (loop_.GetTime() - since >= min_age &&
+        (lacks_most_meta_nodes_ ||
+         probe_results_.IsResponding(identity.address, loop_.GetTime(), kSessionStartTimeout))) {
       names.insert(name);
+    }
   }
   return names;
+}
+
+bool Membership::LacksMostMetaNodes() const {
+  const size_t live_count = std::ranges::count_if(nodes_, [](const auto& entry) {
+    return entry.second.is_live && entry.second.identity.role == NodeRole::kMeta;
+  });
+  return 2 * live_count < CountKnownNodes(NodeRole::kMeta);
 }
 
 Duration Membership::GetEarlierSilence(const std::string& name) const {
@@ -122,6 +137,7 @@ Duration Membership::GetEarlierSilence(const std::string& name) const {
 }
 
 bool Membership::IsAnnouncementRefused(const Address& address) const {
+  if (lacks_most_meta_nodes_ || probe_results_.IsResponding(address, loop_.GetTime())) return false;
   const auto refusal = refusal_times_.find(address);
   return refusal != refusal_times_.end() && loop_.GetTime() - refusal->second < kRefusalLifetime;
 }
@@ -236,8 +252,23 @@ void Membership::StartRound() {
     }
     relay_groups_.SetWorkers(workers);
   }
+  lacks_most_meta_nodes_ = LacksMostMetaNodes();
+  SelectProbeTargets();
   RequestHeartbeats();
   AnnounceTerm();
+}
+
+// Probes start after half of the failure timeout, so that their results precede a session's end.
+void Membership::SelectProbeTargets() {
+  std::vector<Address> addresses;
+  for (const auto& [name, identity] : known_nodes_) {
+    const auto node = nodes_.find(name);
+    const TimePoint last_heard = node != nodes_.end() ? node->second.last_heard : started_at_;
+    if (identity.role == NodeRole::kWorker && last_tick_ - last_heard > failure_timeout_ / 2)
+      addresses.push_back(identity.address);
+  }
+  probe_targets_ =
+      SelectRoundRobin(addresses, kMaxProbeTargetCount, round_ / kRoundsPerProbeSelection);
 }
 
 std::optional<LinkRoute> Membership::FindRelayedRoute(const NodeIdentity& node) const {
@@ -301,6 +332,8 @@ void Membership::SendReply(const Session& session, const LinkRoute& route) {
   reply.set_relay(session.stream.GetRelay());
   reply.set_is_unrecorded(is_recorded_ && !is_recorded_(session.identity));
   *reply.mutable_catalog() = catalog_state_;
+  if (session.identity.role == NodeRole::kMeta && route.peer != network_.GetLocalAddress())
+    reply.mutable_probe_targets()->Assign(probe_targets_.begin(), probe_targets_.end());
   router_.Send(route, Channel::kHeartbeatReply, {reply.SerializeAsString()});
 }
 
@@ -324,6 +357,8 @@ void Membership::ReceiveHeartbeat(const LinkRoute& route, const Packet& packet) 
   node->peak_heartbeat_age = std::max(node->peak_heartbeat_age, now - node->last_heard);
   node->last_heard =
       std::clamp(TimePoint(Duration(heartbeat.leader_time())), node->last_heard, now);
+  for (const Address& worker : heartbeat.responding_workers())
+    probe_results_.RecordResponse(worker, now);
   Session& session = sessions_.at(route.peer);
   if (!route.relay.empty()) session.relayed_round = round_;
   if (heartbeat.node_time() < session.node_time) return;  // A newer one took a faster route.
@@ -369,6 +404,7 @@ NodeRecord* Membership::ConfirmSession(const Address& sender, uint64_t term, uin
   if (node.is_live) EndSession(node.identity.address);  // The node has moved to a new address.
   session.is_live = true;
   refusal_times_.erase(sender);
+  probe_results_.ForgetWorker(sender);
   const TimePoint now = loop_.GetTime();
   if (is_first) {
     node.last_heard = started_at_;

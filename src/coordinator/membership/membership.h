@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/event_loop.h"
+#include "coordinator/membership/probe_results.h"
 #include "coordinator/membership/relay_groups.h"
 #include "net/network.h"
 #include "protocol/membership_view.h"
@@ -36,8 +37,8 @@ class Membership final : public MembershipView {
   // Returns the known workers that are not draining, with or without a session.
   size_t CountExpectedWorkers() const;
   size_t CountKnownNodes(NodeRole role) const;
-  // Returns the expected workers that have had no session for `min_age`, and whose processes are
-  // not known to have ended.
+  // Returns the expected workers that have had no session for `min_age`, and that another meta
+  // node reaches. Without sessions with most meta nodes, it assumes that they reach all.
   std::set<std::string> ListSilentWorkers(Duration min_age) const;
   // For how long earlier leaders had not heard a worker. It is 0 once the worker has had a session.
   void SetEarlierSilence(const std::string& name, Duration silence) {
@@ -69,7 +70,7 @@ class Membership final : public MembershipView {
     is_recorded_ = std::move(is_recorded);
   }
   // Whether the host at `address` refuses the term's announcement, since the node's process has
-  // ended.
+  // ended. A firewall refuses too, so it is false if another meta node may reach the node.
   bool IsAnnouncementRefused(const Address& address) const;
   // Returns a number that is higher than any that an earlier call returned in this term.
   uint64_t TakeSequenceNumber() { return ++sequence_number_; }
@@ -93,7 +94,9 @@ class Membership final : public MembershipView {
   void UpdateSettlement(TimePoint now);
   std::vector<const NodeIdentity*> ListAwaitedNodes() const;
   bool IsExpectedWorker(const NodeIdentity& node) const;
+  bool LacksMostMetaNodes() const;
   void StartRound();
+  void SelectProbeTargets();
   // Returns no route if the node has no relays.
   std::optional<LinkRoute> FindRelayedRoute(const NodeIdentity& node) const;
   void RequestHeartbeats();
@@ -121,6 +124,9 @@ class Membership final : public MembershipView {
   std::set<std::string> draining_names_;
   std::map<std::string, Duration> earlier_silences_;
   std::map<Address, TimePoint> refusal_times_;  // Of the last refused announcement.
+  std::vector<Address> probe_targets_;
+  ProbeResults probe_results_;
+  bool lacks_most_meta_nodes_ = false;  // As of the start of the round.
   uint64_t sequence_number_ = 0;
   uint64_t tick_count_ = 0;
   uint64_t round_ = 0;

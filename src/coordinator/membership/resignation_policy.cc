@@ -40,9 +40,10 @@ ResignationPolicy::ResignationPolicy(const CoordinatorContext& context, Address 
 void ResignationPolicy::RunTick() {
   const Membership& membership = context_.membership;
   const Outage previous = outage_;
-  const bool should_resign = membership.IsSettled() &&
-                             membership.CountKnownNodes(NodeRole::kMeta) > 1 &&
-                             (UpdateOutage() || membership.HasLostMostWorkers());
+  const bool should_resign =
+      membership.IsSettled() && membership.CountKnownNodes(NodeRole::kMeta) > 1 &&
+      (UpdateOutage() || (membership.HasLostMostWorkers() &&
+                          !membership.ListSilentWorkers(kMinSilenceTimeout).empty()));
   if (outage_ != previous) {
     const Json record = {{"workers", outage_.workers},
                          {"leaders", outage_.leaders},

@@ -1,6 +1,6 @@
-// Makes a leader resign if it does not reach workers that another meta node may reach. A stored
-// record of the leaders that have tried ends the resignations if the workers themselves have
-// failed.
+// Makes a leader resign if it does not reach workers that another meta node reaches. A stored
+// record of the leaders that have tried ends the resignations if the workers answer probes but
+// join no leader.
 #pragma once
 
 #include <set>

@@ -34,7 +34,8 @@ struct SimulatedLinks {
   Duration max_delay = std::chrono::milliseconds(1);
   Duration max_bulk_delay{};  // For ratings and blobs, if it exceeds max_delay.
   std::multiset<std::pair<Address, Address>> blocked;
-  std::map<Address, Duration> send_delays;  // Added to every packet of a sender.
+  bool rejects_blocked_connections = false;  // As a firewall that answers with a reset.
+  std::map<Address, Duration> send_delays;   // Added to every packet of a sender.
   // The time that a node needs to send or receive a small packet. It handles one at a time, so more
   // packets than that allows wait ever longer.
   std::map<Address, Duration> packet_costs;
@@ -101,8 +102,9 @@ class SimulatedNetwork : public Network {
   }
 
   bool IsRefused(const Address& peer, Channel channel) const override {
-    return streams_.contains({channel, peer}) && !links_.endpoints.contains(peer) &&
-           links_.IsOpen(address_, peer) && links_.IsOpen(peer, address_);
+    const bool is_open = links_.IsOpen(address_, peer) && links_.IsOpen(peer, address_);
+    return streams_.contains({channel, peer}) &&
+           (is_open ? !links_.endpoints.contains(peer) : links_.rejects_blocked_connections);
   }
 
   uint64_t GetSentByteCount(Channel channel) const override {
