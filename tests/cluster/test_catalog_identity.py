@@ -192,6 +192,20 @@ def test_no_request_is_answered_before_the_workers_are_heard(create_cluster):
     assert MISMATCH in str(reply)
 
 
+@pytest.mark.xfail(strict=True, reason="only a running worker can show that a backup is old")
+def test_a_backup_that_is_restored_without_workers_reuses_no_job_id(create_cluster, tmp_path):
+    cluster = create_cluster()
+    with cluster:
+        cluster.run_job(1)
+    shutil.copytree(cluster.get_data_directory("meta-0"), tmp_path / "backup")
+    with cluster:
+        lost_job_id = cluster.run_job(2)["job_id"]
+    replace_directory(cluster.get_data_directory("meta-0"), tmp_path / "backup")
+    cluster.start_nodes("meta-0")
+    cluster.wait_until_live("meta-0")
+    assert cluster.run_json("submit", *JOB, "--model", "m")["job_id"] != lost_job_id
+
+
 def test_a_node_with_a_damaged_catalog_file_joins_and_keeps_its_shards(create_cluster):
     cluster = create_cluster()
     with cluster:
