@@ -22,7 +22,7 @@ constexpr size_t kMaxUnfinishedTransfers = 256;
 constexpr size_t kRetainedTransferCount = 2 * kFinishedJobCount;
 constexpr uint32_t kMaxTransferAttempts = 5;
 // A ranking task reports its progress every 10 s. The timeout doubles with each attempt.
-constexpr Duration kFirstStallTimeout = std::chrono::seconds(25);
+constexpr Duration kFirstTransferStallTimeout = std::chrono::seconds(25);
 
 }  // namespace
 
@@ -306,7 +306,7 @@ void TransferQueue::StartAttempt() {
   }
   ++attempt_count_;
   const Duration stall_timeout = attempt_count_ < kMaxTransferAttempts
-                                     ? kFirstStallTimeout * (1 << (attempt_count_ - 1))
+                                     ? kFirstTransferStallTimeout * (1 << (attempt_count_ - 1))
                                      : Duration::max();
   attempt_ = std::make_unique<TransferAttempt>(
       loop_, membership_, blobs_,
