@@ -206,6 +206,18 @@ def test_a_backup_that_is_restored_without_workers_reuses_no_job_id(create_clust
     assert cluster.run_json("submit", *JOB, "--model", "m")["job_id"] != lost_job_id
 
 
+@pytest.mark.xfail(strict=True, reason="only a worker with shards can show that a catalog is wrong")
+def test_an_accidental_catalog_accepts_no_job_beside_an_empty_worker(create_cluster):
+    cluster = create_cluster()
+    cluster.start()
+    cluster.run_job(1)
+    cluster.kill("worker-1")
+    cluster.kill("meta-0", "worker-0", wipe=True)
+    cluster.start_nodes("meta-0", "worker-0")
+    cluster.wait_until_live("meta-0", "worker-0")
+    cluster.run("submit", *JOB, "--model", "m", expected_exit_code=1)
+
+
 def test_a_node_with_a_damaged_catalog_file_joins_and_keeps_its_shards(create_cluster):
     cluster = create_cluster()
     with cluster:
