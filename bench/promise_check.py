@@ -3,8 +3,9 @@
 
 Clients submit, export, publish, import, delete and read published directories. Each round waits for
 a phase of a job or transfer, and then fails up to two nodes or hosts, cuts off a minority or kills
-every node. It ends when the cluster has recovered. At the end, every reply, ledger and trace is
-checked. The seed determines the faults, but not their timing relative to the jobs.
+every node. It ends when the cluster reports its recovery, which the copies on the disks and the
+replicas in the traces must confirm. At the end, every reply, ledger and trace is checked. The seed
+determines the faults, but not their timing relative to the jobs.
 
 Prints a summary as JSON. After a violation it exits with code 1 and keeps the cluster's directory.
 DSGD_BINARY selects the executable (default: build/release/dsgd).
@@ -35,6 +36,7 @@ from support.local_cluster import LocalCluster, wait_until
 from support.progress_trace import count_repeated_sub_epochs
 from support.transfer_clients import TransferClients
 
+COPY_COUNT = 3  # Of a shard, and of a segment.
 MIN_STRIPED_BYTES = 128 << 10
 MAX_TRAINING_SECONDS_AFTER_PARTITION = 4  # The lease of 3 s, and blocks that had started.
 PROCESS_FAULTS = ["kill", "kill and wipe", "pause"]
@@ -121,6 +123,9 @@ class RandomFaults:
         self.random = random.Random(seed)
         self.counts: Counter[str] = Counter()
         self.recovery_seconds: list[float] = []
+        # The start and end of each status request whose reply reported a recovery.
+        self.recovery_reports: list[tuple[float, float]] = []
+        self.checked_shard_count = 0
         self.refused_request_count = 0
         self.silent_intervals: list[tuple[str, float, float]] = []  # Worker, start and end.
         self.phase_counts: Counter[str] = Counter()  # Of the phases at each round's first fault.
@@ -272,9 +277,69 @@ class RandomFaults:
         log_message(f"recovered in {self.recovery_seconds[-1]:.1f} s")
 
     def _is_recovered(self) -> bool:
+        start_time = time.time()
         status = self.cluster.run_json("cluster", "status", "--cluster-timeout", 120)
         live_names = {node["name"] for node in status["nodes"] if node["state"] == "live"}
-        return status["under_replicated"] == 0 and live_names == set(self.cluster.list_nodes())
+        if status["under_replicated"] > 0 or live_names != set(self.cluster.list_nodes()):
+            return False
+        self.recovery_reports.append((start_time, time.time()))
+        self._check_copies(next(node["name"] for node in status["nodes"] if node["is_leader"]))
+        return True
+
+    def _check_copies(self, leader: str) -> None:
+        """Count the files of each version that exists both before and after the listing."""
+        shards = self._list_shards(leader)
+        copy_counts = Counter(path.stem for path in self.cluster.directory.glob("*/blobs/*.blob"))
+        for version, digest in shards & self._list_shards(leader):
+            count = copy_counts[digest]
+            assert count >= COPY_COUNT, f"P4: shard {digest} of {version} has {count} copies"
+            self.checked_shard_count += 1
+
+    def _list_shards(self, leader: str) -> set[tuple[str, str]]:
+        """Return each shard's version and digest. It omits the versions that get an error reply."""
+
+        def fetch_json(path: str) -> Any:
+            code, body = self.cluster.request(leader, f"/v1/models{path}")
+            return json.loads(body) if code == 200 else {}
+
+        paths = [
+            f"/{model['name']}/versions/{version['version']}"
+            for model in fetch_json("")
+            for version in fetch_json(f"/{model['name']}/versions")
+        ]
+        return {
+            (path, shard["digest"])
+            for path in paths
+            for shard in fetch_json(path).get("shards", [])
+        }
+
+
+def check_replicas(events: list[dict[str, Any]], reports: list[tuple[float, float]]) -> int:
+    """Count the replicas in each placement that was reported as recovered and ran a whole pass.
+
+    Returns the number of those placements.
+    """
+    generations = defaultdict(list)
+    pass_start_times: dict[tuple[str, int], float] = {}
+    for event in sorted(events, key=lambda event: event["time"]):
+        generations[str(event["run"]), event["generation"]].append(event)
+        pass_start_times.setdefault((str(event["run"]), event["pass"]), event["time"])
+    checked_count = 0
+    for (run, generation), group in generations.items():
+        passes = {event["pass"] for event in group}
+        is_reported = any(
+            group[0]["time"] < start_time and end_time < pass_start_times[run, max(passes)]
+            for start_time, end_time in reports
+        )
+        if not is_reported or len(passes) < 3:
+            continue
+        replicas = {(event["segment"], event["worker"]) for event in group}
+        counts = Counter(segment for segment, _ in replicas)
+        assert min(counts.values()) >= COPY_COUNT, (
+            f"P4: generation {generation} of {group[0]['job_id']} has the replica counts {counts}"
+        )
+        checked_count += 1
+    return checked_count
 
 
 def count_sent_bytes(cluster: LocalCluster) -> Counter[str]:
@@ -339,6 +404,7 @@ def summarize_run(scenario: FaultScenario, faults: RandomFaults) -> dict[str, An
                 assert not is_in_interval, f"P5: a worker trains while it is cut off: {event}"
         stripe_counts = [len(event["finished_steps"]) for event in events]
         counts["committed"] += 1
+        counts["checked_recovered_placements"] += check_replicas(events, faults.recovery_reports)
         counts["had_unequal_segments"] += max(stripe_counts) > min(stripe_counts) + 1
         counts["changed_an_owner"] += any(len(pids) > 1 for pids in owners.values())
         if job["job_id"] not in faults.restarted_job_ids:
@@ -357,6 +423,7 @@ def summarize_run(scenario: FaultScenario, faults: RandomFaults) -> dict[str, An
         "unavailable_operation_count": sum(operation.exit_code != 0 for operation in operations),
         "jobs": counts,
         "refused_minority_request_count": faults.refused_request_count,
+        "checked_shard_count": faults.checked_shard_count,
         "checked_worker_partition_count": len(faults.silent_intervals),
     }
 
