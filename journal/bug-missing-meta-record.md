@@ -16,6 +16,7 @@ A seed or a single meta node has no voter to compare with. There, a version's su
 reading that version is an error and its shards are kept.
 
 **Cost.** Each comparison reads the keys once per voter. A seed or a single meta node does not notice other missing records.
+Learners that replay such a seed's whole log disagree with it, and there is no leader until the operator empties its directory.
 
 **Tests.** `test_a_rolling_restart_copies_no_damaged_database`, `test_a_member_that_restarts_without_a_record_is_replaced`,
 `VersionCatalogTest.ASummaryWithoutItsManifestDeletesNoShard` and `PlanRestartTest.ADiskWithKnownDamageCountsAsLost`.

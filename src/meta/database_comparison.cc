@@ -9,16 +9,17 @@ namespace dsgd {
 
 DatabaseComparison::DatabaseComparison(EtcdClient& client, std::string endpoint,
                                        const std::vector<std::string>& peer_endpoints,
+                                       const std::string& first_key,
                                        std::function<void(Result)> on_result)
     : client_(client), endpoint_(std::move(endpoint)), on_result_(std::move(on_result)) {
   for (const std::string& peer_endpoint : peer_endpoints) {
     Peer& peer = peers_.emplace_back(Peer{.endpoint = peer_endpoint});
-    ReadFromBoth(peer, MakeScanRequest("", /*limit=*/1, /*omits_values=*/true),
-                 [this, &peer](const Json& response, const Json& peer_response) {
+    ReadFromBoth(peer, MakeScanRequest(first_key, /*limit=*/1, /*omits_values=*/true),
+                 [this, &peer, first_key](const Json& response, const Json& peer_response) {
                    const uint64_t revision =
                        std::min(GetInteger(response.at("header"), "revision"),
                                 GetInteger(peer_response.at("header"), "revision"));
-                   ComparePage(peer, revision, "");
+                   ComparePage(peer, revision, first_key);
                  });
   }
 }

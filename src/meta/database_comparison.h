@@ -20,9 +20,10 @@ class DatabaseComparison {
     bool has_failed = false;  // The member itself did not answer.
   };
 
-  // `peer_endpoints` must not be empty. `on_result` may destroy the comparison.
+  // Compares the keys from `first_key` on. `peer_endpoints` must not be empty. `on_result` may
+  // destroy the comparison.
   DatabaseComparison(EtcdClient& client, std::string endpoint,
-                     const std::vector<std::string>& peer_endpoints,
+                     const std::vector<std::string>& peer_endpoints, const std::string& first_key,
                      std::function<void(Result)> on_result);
 
  private:

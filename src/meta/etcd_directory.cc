@@ -20,6 +20,7 @@ constexpr const char* kGenerationFile = "generation";
 constexpr const char* kAncestryFile = "ancestry";
 constexpr const char* kRestartHistoryFile = "restart_history";
 constexpr const char* kDamageMarkerFile = "damaged";
+constexpr const char* kNodeNameFile = "node_name";
 constexpr const char* kVersionFile = "version";
 constexpr const char* kWalDirectory = "member/wal";
 constexpr const char* kDiscardedName = "etcd.discarded";
@@ -177,6 +178,12 @@ std::optional<EtcdVersion> EtcdDirectory::ReadVersion() const {
 
 void EtcdDirectory::WriteVersion(EtcdVersion version) {
   if (ReadVersion() != version) ReplaceFile(path_, kVersionFile, version.ToString());
+}
+
+std::string EtcdDirectory::ReadNodeName() const { return ReadOptionalFile(path_, kNodeNameFile); }
+
+void EtcdDirectory::WriteNodeName(const std::string& name) {
+  if (ReadNodeName() != name) ReplaceFile(path_, kNodeNameFile, name);
 }
 
 void EtcdDirectory::DiscardPrevious() {

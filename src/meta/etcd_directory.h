@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <string>
 
 #include "meta/etcd_binary.h"
 #include "meta/supervisor.pb.h"
@@ -37,6 +38,10 @@ class EtcdDirectory {
   // The version of etcd that last ran on the directory. Releases before 0.3.0 did not write it.
   std::optional<EtcdVersion> ReadVersion() const;
   void WriteVersion(EtcdVersion version);
+
+  // The node that last ran etcd on the directory, or "" if a release before 0.5.0 did.
+  std::string ReadNodeName() const;
+  void WriteNodeName(const std::string& name);
 
  private:
   void DiscardPrevious();

@@ -46,7 +46,10 @@ EtcdMemberProcess::~EtcdMemberProcess() { Stop(); }
 proto::meta::DiskState EtcdMemberProcess::StopAndInspect() {
   Stop();
   CheckBinary();
-  return directory_.RecoverAndInspect();
+  proto::meta::DiskState disk = directory_.RecoverAndInspect();
+  const std::string node_name = directory_.ReadNodeName();
+  disk.set_is_of_other_node(!node_name.empty() && node_name != node_.name);
+  return disk;
 }
 
 void EtcdMemberProcess::Bootstrap(uint64_t generation) {
@@ -118,6 +121,7 @@ void EtcdMemberProcess::Start(const std::vector<std::string>& extra_arguments) {
   std::vector<std::string> arguments = GetCommonArguments();
   arguments.insert(arguments.end(), extra_arguments.begin(), extra_arguments.end());
   directory_.WriteVersion(version_);
+  directory_.WriteNodeName(node_.name);
   pid_ = SpawnEtcd(std::move(arguments), log_path_);
 }
 

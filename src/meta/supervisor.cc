@@ -28,8 +28,9 @@ constexpr int kMaxFailureDoublingCount = 7;
 constexpr Duration kStableRunDuration = 10s;
 constexpr uint64_t kDefragmentationThresholdBytes = uint64_t{1} << 30;
 constexpr Duration kDefragmentationTimeout = 60s;
-constexpr Duration kRollbackWriteTimeout = 10s;
+constexpr Duration kSeedWriteTimeout = 10s;
 constexpr Duration kDatabaseCheckInterval = 10s;
+constexpr Duration kElectionKeyComparisonInterval = 2s;
 constexpr Duration kMaxComparisonInterval = 10min;
 
 uint64_t GenerateNonce() {
@@ -230,8 +231,9 @@ void Supervisor::ExecutePlan(const RestartPlan& plan) {
   } else {
     SetStateDescription("starting a new cluster from the data directory");
     is_starting_from_disk_ = true;
-    replacement_ =
-        Replacement{.generation = generation, .must_record_rollback = plan.may_lose_writes};
+    replacement_ = Replacement{.generation = generation,
+                               .must_record_rollback = plan.may_lose_writes,
+                               .must_update_peer_url = true};
     report_.set_is_provisional_seed(true);
     StartMember(NodeReport::RUNNING, generation, [this] { process_.ForceNewCluster(); });
   }
@@ -290,6 +292,7 @@ void Supervisor::HandleStatus(const Json& status) {
 
 // A provisional directory replaces the previous one only if it has caught up and is undamaged.
 void Supervisor::ValidateReplacement(const Json& status) {
+  if (replacement_->must_update_peer_url) return UpdatePeerUrl(status);
   if (replacement_->must_record_rollback) {
     return HasSpaceAlarm(status) ? ClearSpaceAlarm() : RecordRollback();
   }
@@ -303,7 +306,7 @@ void Supervisor::ValidateReplacement(const Json& status) {
 
 // The voter that was the source of a damaged copy agrees with it, so a tie rejects the copy.
 void Supervisor::CompareReplacement() {
-  CompareDatabase([this](DatabaseComparison::Result result) {
+  CompareDatabase("", [this](DatabaseComparison::Result result) {
     if (result.has_failed)
       return FailMember(Error(ErrorCode::kUnavailable, "cannot read the copied database"));
     if (result.different_count < std::max<size_t>(result.equal_count, 1))
@@ -314,15 +317,25 @@ void Supervisor::CompareReplacement() {
   });
 }
 
+// The seed's directory may be that of another node, whose URL the learners would then dial.
+void Supervisor::UpdatePeerUrl(const Json& status) {
+  const Json request = {{"ID", status.at("header").at("member_id")},
+                        {"peerURLs", Json::array({GetEtcdPeerUrl(nodes_[node_index_])})}};
+  CallMember("cluster/member/update", request, kSeedWriteTimeout, [this](const Json& response) {
+    replacement_->must_update_peer_url = response.is_null();
+    MonitorMemberAfter(kTickInterval);
+  });
+}
+
 // Deleting the leader key ends a term that has read its snapshot already. The second transaction
 // makes the first durable; see EtcdClient::Execute.
 void Supervisor::RecordRollback() {
   const std::string key = keys_.data_prefix + kRollbackPendingKey;
   const Json write =
       MakeTransaction({}, {MakePut(key, EncodeChunk(key, "0")), MakeDelete(keys_.leader)});
-  CallMember("kv/txn", write, kRollbackWriteTimeout, [this](const Json& response) {
+  CallMember("kv/txn", write, kSeedWriteTimeout, [this](const Json& response) {
     if (response.is_null()) return MonitorMemberAfter(kTickInterval);
-    CallMember("kv/txn", MakeTransaction({}, {}), kRollbackWriteTimeout,
+    CallMember("kv/txn", MakeTransaction({}, {}), kSeedWriteTimeout,
                [this](const Json& barrier_response) {
                  replacement_->must_record_rollback = barrier_response.is_null();
                  MonitorMember();
@@ -378,14 +391,19 @@ void Supervisor::CheckDatabaseIfSuspected() {
 }
 
 // A member with other keys or revisions than the majority evaluates transactions differently, so it
-// must stop. etcd indexes its database when it starts, so the interval grows with the member's age.
+// must stop. etcd indexes its database when it starts, so the interval of full comparisons grows
+// with the member's age. A member that has skipped a write numbers the next heartbeat differently,
+// so the election keys, which follow the data, are compared more often.
 void Supervisor::CompareDatabaseIfDue() {
   const bool is_suspected = std::ranges::any_of(GetReports(), &NodeReport::has_received_damage);
   const Duration interval =
-      std::min<Duration>(comparison_time_ - phase_start_time_,
+      std::min<Duration>(full_comparison_time_ - phase_start_time_,
                          is_suspected ? kDatabaseCheckInterval : kMaxComparisonInterval);
-  if (database_comparison_ || loop_.GetTime() - comparison_time_ < interval) return;
-  CompareDatabase([this](DatabaseComparison::Result result) {
+  const bool is_full = loop_.GetTime() - full_comparison_time_ >= interval;
+  const bool is_due =
+      is_full || loop_.GetTime() - comparison_time_ >= kElectionKeyComparisonInterval;
+  if (database_comparison_ || !is_due) return;
+  CompareDatabase(is_full ? "" : keys_.heartbeat, [this](DatabaseComparison::Result result) {
     if (result.different_count <= result.equal_count + 1) return;
     const Error error(
         ErrorCode::kCorruption,
@@ -395,7 +413,8 @@ void Supervisor::CompareDatabaseIfDue() {
   });
 }
 
-void Supervisor::CompareDatabase(const std::function<void(DatabaseComparison::Result)>& on_result) {
+void Supervisor::CompareDatabase(const std::string& first_key,
+                                 const std::function<void(DatabaseComparison::Result)>& on_result) {
   std::vector<std::string> peer_endpoints;
   for (const NodeReport& peer : GetReports()) {
     if (peer.has_raft_leader() && peer.node_index() != node_index_ &&
@@ -405,9 +424,10 @@ void Supervisor::CompareDatabase(const std::function<void(DatabaseComparison::Re
   }
   if (peer_endpoints.empty()) return on_result({});
   database_comparison_.emplace(client_, GetEtcdClientUrl(nodes_[node_index_]), peer_endpoints,
-                               [this, on_result](DatabaseComparison::Result result) {
+                               first_key, [=, this](DatabaseComparison::Result result) {
                                  database_comparison_.reset();
                                  comparison_time_ = loop_.GetTime();
+                                 if (first_key.empty()) full_comparison_time_ = comparison_time_;
                                  on_result(result);
                                });
 }

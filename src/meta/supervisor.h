@@ -39,6 +39,7 @@ class Supervisor {
   struct Replacement {
     uint64_t generation = 0;
     bool must_record_rollback = false;
+    bool must_update_peer_url = false;
   };
 
   void Tick();
@@ -55,12 +56,14 @@ class Supervisor {
   void HandleStatus(const Json& status);
   void ValidateReplacement(const Json& status);
   void CompareReplacement();
+  void UpdatePeerUrl(const Json& status);
   void RecordRollback();
   void CommitReplacement();
   void MaintainVoter(const Json& status);
   void CheckDatabaseIfSuspected();
   void CompareDatabaseIfDue();
-  void CompareDatabase(const std::function<void(DatabaseComparison::Result)>& on_result);
+  void CompareDatabase(const std::string& first_key,
+                       const std::function<void(DatabaseComparison::Result)>& on_result);
   void Defragment();
   void ClearSpaceAlarm();
   void CallMember(const std::string& method, const Json& request, Duration timeout,
@@ -95,7 +98,9 @@ class Supervisor {
   bool is_starting_from_disk_ = false;  // From a round's plan until the member votes.
   std::optional<Replacement> replacement_;
   TimePoint next_check_time_;
-  TimePoint comparison_time_;  // When the last comparison of the database ended.
+  // When the last comparison of the database ended, and the last one of all its keys.
+  TimePoint comparison_time_;
+  TimePoint full_comparison_time_;
   int failure_count_ = 0;
   std::string state_description_;
 

@@ -184,9 +184,12 @@ RestartPlan PlanFromDisks(const NodeReports& reports, std::vector<size_t> candid
     if (!conflict.empty()) return {.wait_reason = conflict};
   }
 
-  // Every quorum of voters' disks includes a copy of each acknowledged write.
+  // Every quorum of voters' disks includes a copy of each acknowledged write. Another node's disk
+  // may be a duplicate.
   const auto has_quorum = [&](const std::vector<size_t>& indices) {
-    const auto is_voter = [&](size_t index) { return reports[index].disk().generation() != 0; };
+    const auto is_voter = [&](size_t index) {
+      return reports[index].disk().generation() != 0 && !reports[index].disk().is_of_other_node();
+    };
     return std::cmp_greater_equal(std::ranges::count_if(indices, is_voter), quorum_size);
   };
   const auto highest_freshness = GetFreshness(reports[candidates.front()]);
@@ -215,7 +218,10 @@ RestartPlan PlanFromDisks(const NodeReports& reports, std::vector<size_t> candid
                 [&](size_t index) { return reports[index].disk().generation() != generation; });
   // The disks may hold no quorum of members, if a replacement was interrupted.
   const bool has_failed = failed_round_count >= kMaxRestartRoundCount && reports.size() > 1;
-  if (may_omit_newer_log || !has_quorum(candidates) || has_failed) {
+  // Such a disk would start with the member id of that node.
+  const bool has_disk_of_other_node = std::ranges::any_of(
+      candidates, [&](size_t index) { return reports[index].disk().is_of_other_node(); });
+  if (may_omit_newer_log || has_disk_of_other_node || !has_quorum(candidates) || has_failed) {
     return {.action = kForceNewCluster,
             .node_indices = {SelectSeed(reports, candidates, failed_round_count)},
             .generation = new_generation,

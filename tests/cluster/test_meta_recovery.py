@@ -192,7 +192,7 @@ def test_forced_recovery_copies_no_database_that_lacks_a_record(cluster):
     cluster.train_version()
     damaged, others = stop_with_a_record_missing_beside_the_longest_log(cluster)
     cluster.force_recovery(damaged, *others[1:])
-    cluster.wait_until_live(*cluster.processes)
+    cluster.wait_until_live(*cluster.processes, timeout=30)
     cluster.check_versions()
 
 
@@ -201,6 +201,34 @@ def test_a_member_that_restarts_without_a_record_is_replaced(cluster):
     cluster.start_nodes(*META_NODES)
     cluster.wait_for_log(damaged, "the database is damaged")
     cluster.wait_until_live(*cluster.list_nodes())
+    cluster.check_versions()
+
+
+def test_a_running_member_that_diverges_is_replaced(cluster):
+    # A write that was in flight can replace the damaged value, so the fault is repeated.
+    def inject_fault_and_check_log():
+        with contextlib.suppress(OSError):  # The member may be stopping already.
+            with cluster.connect_to_etcd("meta-1") as call_etcd:
+                call_etcd("maintenance/defragment")  # Writes all records to the database file.
+            cluster.damage_sequence_number("meta-1")
+        cluster.run("cluster", "drain", "worker-0", expected_exit_code=None)
+        with contextlib.suppress(AssertionError):
+            return wait_until(
+                lambda: "the database is damaged" in cluster.read_log("meta-1"), timeout=20
+            )
+
+    wait_until(inject_fault_and_check_log)
+    cluster.wait_until_live(*META_NODES)
+    cluster.check_versions()
+
+
+def test_forced_recovery_from_a_directory_that_was_moved_to_another_node(cluster):
+    commit_on_last_three_nodes(cluster)
+    shutil.rmtree(cluster.get_etcd_directory("meta-0"))
+    cluster.get_etcd_directory("meta-4").rename(cluster.get_etcd_directory("meta-0"))
+    cluster.kill("meta-2", wipe=True)
+    cluster.force_recovery("meta-0", "meta-1", "meta-2")
+    cluster.wait_until_live(*cluster.processes)
     cluster.check_versions()
 
 

@@ -52,14 +52,14 @@ class RecoveryCluster(LocalCluster):
         for name in self.processes.keys() & names:
             self.processes.pop(name).wait()
 
-    def wait_until_live(self, *names):
+    def wait_until_live(self, *names, timeout=180):
         def are_live():
             result = self.run("cluster", "status", "--json", expected_exit_code=None)
             nodes = json.loads(result.stdout)["nodes"] if result.returncode == 0 else []
             live_pids = {node["pid"] for node in nodes if node["state"] == "live"}
             return {self.processes[name].pid for name in names} <= live_pids
 
-        wait_until(are_live, f"{names} to be live", timeout=180)
+        wait_until(are_live, f"{names} to be live", timeout=timeout)
 
     def wait_for_log(self, name, text):
         wait_until(lambda: text in self.read_log(name), f"{name} to log '{text}'", timeout=180)
@@ -125,6 +125,11 @@ class RecoveryCluster(LocalCluster):
         return self._edit_database(
             name, pattern, lambda match: b"x" * len(match[1]) + match[2] + b"x" * len(match[3])
         )
+
+    def damage_sequence_number(self, name):
+        """Makes the member skip the leader's later commits, which compare this value."""
+        pattern = rb"(?s)(/sequence.{0,16}?\x2a[\x01-\x03])[0-9]"
+        return self._edit_database(name, pattern, lambda match: match[1] + b"x")
 
     def _edit_database(self, name, pattern, get_replacement):
         """Returns the number of matches."""
