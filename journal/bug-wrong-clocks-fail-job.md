@@ -7,7 +7,7 @@
 **Cause.** The check did not ask whether the other reading would change the result.
 
 **Fix.** A run is ambiguous only if all of its numbers have one other format, and that puts one in the window. An open side of the
-window ends a year from the preceding Unix time.
+window ends a year from the preceding Unix time. A file that starts with small times is sampled again after up to 4,000 rows.
 
 **Cost.** Day counts among Unix times are read as times of 1970 if their run starts with a number of another format.
 

@@ -172,6 +172,21 @@ std::string InferTimeFormat(std::span<const std::string> sample) {
   return std::string(MayHaveTwoDigitYears(numbers) ? kAmbiguousTimes : kUnixTimes);
 }
 
+std::string InferFileTimeFormat(
+    std::span<const std::string> sample,
+    const std::function<std::vector<std::string>()>& read_later_sample) {
+  std::string format = InferTimeFormat(sample);
+  const auto is_small = [](const std::string& text) {
+    double number = 0;
+    return ParseWholeText(text, number) && number < kSmallUnixTimeLimit;
+  };
+  if ((format.empty() || format == kSmallUnixTimes) && std::ranges::any_of(sample, is_small) &&
+      InferTimeFormat(read_later_sample()) == kUnixTimes) {
+    format = kUnixTimes;
+  }
+  return format;
+}
+
 bool IsUncertainTimeFormat(std::string_view format) {
   const auto inferred = std::ranges::find(kInferredFormats, format, &InferredFormat::name);
   return inferred != kInferredFormats.end() && inferred->is_uncertain;

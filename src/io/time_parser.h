@@ -2,10 +2,12 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "io/row_time.h"
 
@@ -28,6 +30,11 @@ std::optional<RowTime> ParseCalendarTime(std::string_view text);
 // have: calendar digits such as 20270131, a count of days, kSmallUnixTimes or kUnixTimes. Returns
 // "" if there is no such format or no positive number.
 std::string InferTimeFormat(std::span<const std::string> sample);
+
+// The same for a file. One that is sorted by time starts with its wrong clocks, so if `sample` has
+// small numbers of no other format, Unix times in a later sample decide.
+std::string InferFileTimeFormat(std::span<const std::string> sample,
+                                const std::function<std::vector<std::string>()>& read_later_sample);
 
 // Returns whether numbers that were inferred to have `format` could as well mean something else.
 bool IsUncertainTimeFormat(std::string_view format);

@@ -95,6 +95,21 @@ EQUIVALENT_INPUTS = {
         CLEAN_LOG,
         WINDOW,
     ),
+    **{
+        f"sorted log that starts with {times[0]}": (
+            TIME_HEADER + format_clock_rows(times) + format_rows(TRIPLE + ",{seconds}"),
+            CLEAN_LOG,
+            WINDOW,
+        )
+        for times in ([0] * 50 + [12], range(5, 1000))
+    },
+    "sorted Parquet log that starts with unset clocks": (
+        create_log_table(
+            [{**ROWS[0], "time": 12}] * 50 + [{**row, "time": row["seconds"]} for row in ROWS], int
+        ),
+        CLEAN_LOG,
+        WINDOW,
+    ),
     "part of unset clocks": (
         {"a.csv": UNIX_LOG, "b.csv": TIME_HEADER + format_clock_rows(range(30_000))},
         CLEAN_LOG,
@@ -166,6 +181,10 @@ REFUSED_INPUTS = {
             "day=2026-12-02/a.csv": SWAPPED_ROWS,
         },
         "have different column layouts",
+    ),
+    "day counts before Unix times": (
+        format_log("{days}", ROWS[:25]) + UNIX_LOG,
+        "set --time-format",
     ),
     "two-digit years of 2025": (format_two_digit_years(2025, 1), "set --time-format"),
     "two-digit years of 2015": (format_two_digit_years(2015, 47), "set --time-format"),

@@ -48,13 +48,13 @@ void RejectOtherFormats(std::string_view head, const std::string& location) {
 }
 
 CsvSample ParseSample(std::string_view head, std::string_view separator,
-                      const InputOptions& options) {
+                      const InputOptions& options, size_t max_row_count = kSampleRowCount) {
   const std::string_view text = RemovePartialLine(head);
   CsvSample sample{.separator = std::string(separator)};
   CsvTokenizer tokenizer(sample.separator, options.quoting.value_or(Quoting::kStandard));
   CsvTokenizer line_tokenizer(sample.separator, Quoting::kNone);
   std::map<size_t, size_t> frequencies;
-  for (size_t offset = 0, number = 1; offset < text.size() && sample.rows.size() < kSampleRowCount;
+  for (size_t offset = 0, number = 1; offset < text.size() && sample.rows.size() < max_row_count;
        ++number) {
     CsvRow row = tokenizer.ParseRow(text.substr(offset));
     // The reader reports a stray quote, with its row.
@@ -336,7 +336,14 @@ void CsvLayoutDetector::CheckValuesAreNotTimes(const InputLayout& layout) const 
 
 void CsvLayoutDetector::SetTimeFormat(InputLayout& layout) const {
   if (const int column = layout.column_indexes(kTimeRole); column != kNoColumn) {
-    layout.set_inferred_time_format(InferTimeFormat(sample_.ListFields(column, first_data_row_)));
+    const auto read_later_sample = [&] {
+      const CsvSample sample =
+          ParseSample(head_, sample_.separator, request_.options, kMaxTimeSampleRowCount);
+      return sample.ListFields(column,
+                               std::max(sample.rows.size(), kSampleRowCount) - kSampleRowCount);
+    };
+    layout.set_inferred_time_format(
+        InferFileTimeFormat(sample_.ListFields(column, first_data_row_), read_later_sample));
   }
 }
 

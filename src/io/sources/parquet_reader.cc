@@ -90,12 +90,13 @@ auto RunWithReader(const InputFile& file, const Reader& read) {
 
 // Returns the first fields of a column, or none if its type is a timestamp or a date.
 std::vector<std::string> SampleFields(parquet::arrow::FileReader& reader, int column_index,
-                                      const std::string& location) {
+                                      const std::string& location,
+                                      size_t max_row_count = kSampleRowCount) {
   ParquetColumn column(reader, reader.manifest().schema_fields[column_index], /*is_time=*/true,
                        location);
   std::vector<std::string> fields;
   if (column.HoldsTimes()) return fields;
-  auto remaining_count = static_cast<int64_t>(kSampleRowCount);
+  auto remaining_count = static_cast<int64_t>(max_row_count);
   for (int group = 0; group < reader.num_row_groups() && remaining_count > 0; ++group) {
     column.OpenRowGroup(group, remaining_count);
     const int64_t row_count = column.ReadBatch();
@@ -166,7 +167,14 @@ InputLayout SelectFields(parquet::arrow::FileReader& reader, const LayoutRequest
   layout.set_has_field_ids(has_field_ids);
   if (const int index = layout.column_indexes(kTimeRole);
       index != kNoColumn && !request.options.time_format) {
-    layout.set_inferred_time_format(InferTimeFormat(SampleFields(reader, index, request.location)));
+    const auto read_later_sample = [&] {
+      auto fields = SampleFields(reader, index, request.location, kMaxTimeSampleRowCount);
+      if (fields.size() > kSampleRowCount)
+        fields.erase(fields.begin(), fields.end() - kSampleRowCount);
+      return fields;
+    };
+    layout.set_inferred_time_format(
+        InferFileTimeFormat(SampleFields(reader, index, request.location), read_later_sample));
   }
   return layout;
 }

@@ -26,6 +26,8 @@ struct ReadRequest : LayoutRequest {
 
 // A layout is inferred from this many rows at the start of a file.
 inline constexpr size_t kSampleRowCount = 40;
+// The later sample of InferFileTimeFormat is the last kSampleRowCount of up to this many rows.
+inline constexpr size_t kMaxTimeSampleRowCount = 4000;
 
 // Parses a decimal number with optional surrounding spaces. A decimal comma is accepted unless it
 // could be a thousands separator.
