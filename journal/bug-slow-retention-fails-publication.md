@@ -9,3 +9,5 @@ Found by an independent tester (a language model).
 **Fix.** Each deleted version counts as progress.
 
 **Test.** `EachDeletedVersionCountsAsProgress` in `tests/unit/io/sources/retention_test.cc`, which failed before the fix.
+
+The original script no longer fails at 600 s, but reached its own timeout of 780 s, so the success of that publication was not observed.

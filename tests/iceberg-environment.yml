@@ -13,3 +13,4 @@ dependencies:
   - tqdm
   - pytest
   - pytest-timeout
+  - python-xxhash
