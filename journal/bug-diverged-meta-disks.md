@@ -6,8 +6,11 @@ on four of five nodes. All five voted with different databases, and leaders depo
 **Cause.** Both histories had the same cluster id, generation and raft terms, so raft took different entries for equal.
 
 **Fix.** Each directory stores its last 64 restart rounds, each with an id and the position of that round's most up-to-date log.
-Learners inherit the list. A log that goes beyond a restart without having its id is of another history, and the round waits and
+Learners inherit the list. A log that is committed beyond a restart without having its id is of another history, and the round waits and
 names both sides. If such a disk joins a running cluster, it is kept as `etcd.discarded.GENERATION`.
+
+An independent tester showed that the first version also waited for one old disk with uncommitted entries, and for one flipped
+bit in the list. Only committed entries count now, and a list with a wrong checksum is ignored (`IgnoresADamagedRestartHistory`).
 
 **Cost.** No leader until the operator has chosen a history.
 

@@ -12,6 +12,9 @@ rejects its copy unless more voters agree than differ. A voter compares after it
 The first version kept the mark in memory, as failed starts. One of two runs still lost the version, probably because the
 damaged disk later seeded a new cluster.
 
+An independent tester then found that a learner rejected its copy if a stalled voter's revision was compacted in it. Two voters
+that agree now suffice (`test_a_node_rejoins_while_a_stalled_member_is_behind_the_compaction`).
+
 A seed or a single meta node has no voter to compare with. There, a version's summary shows that its manifest is missing, so
 reading that version is an error and its shards are kept.
 

@@ -11,6 +11,10 @@ finds no member.
 
 Dropping the record when that member votes again was rejected, because the request may still be in flight.
 
+An independent tester broke the first version. It left the record of a restarted member until another voter stopped, and then
+removed the running member even if that ended the quorum. Such a member is now replaced at once, and only while a quorum votes
+without it or all nodes can form a round (`RemovesARunningMemberAtOnceButKeepsTheQuorum`).
+
 **Cost.** One transaction per removal. After a crash between the record and the request, a running member may be
 replaced needlessly.
 

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "base/error.h"
+#include "meta/chunk_checksum.h"
 #include "meta/etcd_wal.h"
 #include "meta/supervisor_policy.h"
 #include "storage/disk.h"
@@ -68,11 +69,16 @@ uint64_t ReadGeneration(const fs::path& directory) {
   return is_valid ? generation : 0;
 }
 
-// Returns an empty message if the file is missing or malformed.
-template <typename Message>
-Message ReadMessageFile(const fs::path& directory, const std::string& name) {
-  Message message;
-  return message.ParseFromString(ReadOptionalFile(directory, name)) ? message : Message();
+void WriteMessageFile(const fs::path& directory, const std::string& name, const auto& message) {
+  ReplaceFile(directory, name, EncodeChunk(name, message.SerializeAsString()));
+}
+
+// Leaves `message` empty if the file is missing or damaged. Returns false if it is damaged.
+bool ReadMessageFile(const fs::path& directory, const std::string& name, auto& message) {
+  const EtcdEntry chunk{name, ReadOptionalFile(directory, name)};
+  if (!IsChunkDamaged(chunk) && message.ParseFromString(GetChunkPayload(chunk))) return true;
+  message.Clear();
+  return false;
 }
 
 proto::meta::DiskState InspectDirectory(const fs::path& directory) {
@@ -85,9 +91,10 @@ proto::meta::DiskState InspectDirectory(const fs::path& directory) {
   disk.set_last_index(position.index);
   disk.set_is_damaged(fs::exists(directory / kDamageMarkerFile));
   if (disk.has_history()) disk.set_etcd_cluster_id(scanner.GetClusterId());
-  *disk.mutable_ancestry() = ReadMessageFile<proto::meta::Ancestry>(directory, kAncestryFile);
-  *disk.mutable_restart_history() =
-      ReadMessageFile<proto::meta::RestartHistory>(directory, kRestartHistoryFile);
+  disk.set_commit_index(scanner.GetCommitIndex());
+  ReadMessageFile(directory, kAncestryFile, *disk.mutable_ancestry());
+  disk.set_has_damaged_restart_history(
+      !ReadMessageFile(directory, kRestartHistoryFile, *disk.mutable_restart_history()));
   return disk;
 }
 
@@ -158,7 +165,7 @@ void EtcdDirectory::BeginSeedReplacement() {
   fork.set_generation(disk.generation());
   fork.set_last_term(disk.last_term());
   fork.set_last_index(disk.last_index());
-  ReplaceFile(path_, kAncestryFile, disk.ancestry().SerializeAsString());
+  WriteMessageFile(path_, kAncestryFile, disk.ancestry());
 }
 
 void EtcdDirectory::CommitReplacement(uint64_t generation) {
@@ -169,7 +176,7 @@ void EtcdDirectory::CommitReplacement(uint64_t generation) {
 void EtcdDirectory::MarkDamaged() { ReplaceFile(path_, kDamageMarkerFile, ""); }
 
 void EtcdDirectory::WriteRestartHistory(const proto::meta::RestartHistory& history) {
-  ReplaceFile(path_, kRestartHistoryFile, history.SerializeAsString());
+  WriteMessageFile(path_, kRestartHistoryFile, history);
 }
 
 std::optional<EtcdVersion> EtcdDirectory::ReadVersion() const {
@@ -189,9 +196,9 @@ void EtcdDirectory::WriteNodeName(const std::string& name) {
 void EtcdDirectory::DiscardPrevious() {
   const uint64_t generation = ReadGeneration(previous_path_);
   const proto::meta::DiskState previous = InspectDirectory(previous_path_);
-  const bool is_superseded = generation == ReadGeneration(path_) &&
-                             !HasDiverged(previous, ReadMessageFile<proto::meta::RestartHistory>(
-                                                        path_, kRestartHistoryFile));
+  proto::meta::RestartHistory history;
+  ReadMessageFile(path_, kRestartHistoryFile, history);
+  const bool is_superseded = generation == ReadGeneration(path_) && !HasDiverged(previous, history);
   fs::path target = parent_ / kDiscardedName;
   if (fs::is_empty(previous_path_)) {
     fs::remove(previous_path_);

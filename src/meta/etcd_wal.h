@@ -23,6 +23,7 @@ class WalScanner {
   size_t ScanFile(std::string_view content);
 
   LogPosition GetLastPosition() const;
+  uint64_t GetCommitIndex() const { return commit_index_; }
   bool HasFoundDamage() const { return has_found_damage_; }
   // etcd derives it at a bootstrap, and keeps it through joins and forced new clusters.
   uint64_t GetClusterId() const { return cluster_id_; }

@@ -307,7 +307,8 @@ void Supervisor::ValidateReplacement(const Json& status) {
 // The voter that was the source of a damaged copy agrees with it, so a tie rejects the copy.
 void Supervisor::CompareReplacement() {
   CompareDatabase("", [this](DatabaseComparison::Result result) {
-    if (result.has_failed)
+    // The revision of a stalled voter may be compacted in the copy, so two other voters suffice.
+    if (result.has_failed && result.equal_count < 2)
       return FailMember(Error(ErrorCode::kUnavailable, "cannot read the copied database"));
     if (result.different_count < std::max<size_t>(result.equal_count, 1))
       return CommitReplacement();

@@ -253,12 +253,14 @@ bool IsForeignDisk(const proto::meta::DiskState& disk, uint64_t etcd_cluster_id)
 
 bool HasDiverged(const proto::meta::DiskState& disk, const proto::meta::RestartHistory& history) {
   using Restart = proto::meta::RestartHistory::Restart;
+  if (disk.has_damaged_restart_history()) return false;
   const auto& known = disk.restart_history().restarts();
   const uint64_t first_retained_id = known.size() < kMaxRestartHistorySize ? 0 : known[0].id();
   return std::ranges::any_of(history.restarts(), [&](const Restart& restart) {
     return restart.id() >= first_retained_id &&
            std::ranges::count(known, restart.id(), &Restart::id) == 0 &&
-           GetLastPosition(disk) > GetLastPosition(restart);
+           GetLastPosition(disk) > GetLastPosition(restart) &&
+           disk.commit_index() > restart.last_index();
   });
 }
 
@@ -369,6 +371,15 @@ std::optional<MembershipChange> PlanMembershipChange(const NodeReports& reports,
     // A new cluster may have so few voters that a placeholder would end the quorum.
     if (voter_count < GetQuorumSize(members.size())) return std::nullopt;
     return MembershipChange{kAddPlaceholder, *absent_nonmember};
+  }
+  if (pending_removal && reports[*pending_removal].phase() == NodeReport::RUNNING) {
+    // A round has restarted that member. It is replaced at once, since it blocks other
+    // replacements, but only if a quorum votes without it or another round can form.
+    const size_t other_voting_count = std::ranges::count_if(reports, &NodeReport::has_raft_leader) -
+                                      (reports[*pending_removal].has_raft_leader() ? 1 : 0);
+    const bool can_form_round = stopped_voter && CountPhase(reports, NodeReport::UNAVAILABLE) == 0;
+    if (other_voting_count < GetQuorumSize(members.size()) && !can_form_round) return std::nullopt;
+    return MembershipChange{kRemove, *pending_removal};
   }
   if (stopped_voter) return MembershipChange{kRemove, pending_removal.value_or(*stopped_voter)};
   return std::nullopt;

@@ -24,8 +24,8 @@ bool IsReachable(const NodeReport& report);
 // Returns true if `disk` has the history of another etcd cluster than `etcd_cluster_id`.
 bool IsForeignDisk(const proto::meta::DiskState& disk, uint64_t etcd_cluster_id);
 
-// Returns true if the log of `disk` continues beyond a restart in `history` without descending from
-// it. A restored backup reuses raft terms, so raft would take the different entries for equal.
+// Returns true if the log of `disk` is committed beyond a restart in `history` without descending
+// from it. A restored backup reuses raft terms, so raft would take the different entries for equal.
 bool HasDiverged(const proto::meta::DiskState& disk, const proto::meta::RestartHistory& history);
 
 // Returns the round that the STOPPED node `self` proposes: the nonces of the nodes that are stopped

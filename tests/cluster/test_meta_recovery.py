@@ -350,28 +350,52 @@ def test_a_damaged_record_of_a_single_meta_node_deletes_nothing(tmp_path):
         assert count_manifests() == 3
 
 
-@pytest.mark.skipif(not shutil.which("strace"), reason="strace is not installed")
+@contextlib.contextmanager
+def delay_log_syncs(cluster, name, delay_seconds):
+    if not shutil.which("strace"):
+        pytest.skip("strace is not installed")
+    (etcd,) = cluster.get_process(name).children()
+    path = max(cluster.get_etcd_directory(name).glob("member/wal/*.wal"))
+    command = ["strace", "-f", "-o", "/dev/null", "-p", str(etcd.pid), "-P", path.resolve()]
+    command += [
+        "-e",
+        "trace=fdatasync",
+        "-e",
+        f"inject=fdatasync:delay_enter={delay_seconds * 1e6:.0f}",
+    ]
+    with subprocess.Popen(command, stderr=subprocess.PIPE) as tracer:
+        try:
+            if b"attached" not in tracer.stderr.readline():
+                pytest.skip("this user may not trace processes")
+            yield
+        finally:
+            tracer.kill()
+
+
+def test_a_node_rejoins_while_a_stalled_member_is_behind_the_compaction(cluster):
+    raft_leader = wait_until(cluster.find_raft_leader)
+    leaders = {raft_leader, cluster.get_leader()}
+    stalled, restarted = [name for name in META_NODES if name not in leaders][:2]
+    with delay_log_syncs(cluster, stalled, 600):
+        with cluster.connect_to_etcd(raft_leader) as call_etcd:
+
+            def read_revision():
+                return int(call_etcd("maintenance/status")["header"]["revision"])
+
+            revision = read_revision() + 10
+            wait_until(lambda: read_revision() > revision)
+            call_etcd("kv/compaction", revision=revision)
+        cluster.kill(restarted)
+        cluster.start_nodes(restarted)
+        cluster.wait_until_live(restarted)
+
+
 @pytest.mark.xfail(strict=True, reason="etcd's election timeout of 0.5 s is shorter than one sync")
 def test_three_meta_nodes_with_slow_syncs_accept_a_write(cluster):
     raft_leader = wait_until(cluster.find_raft_leader)
     with contextlib.ExitStack() as tracers:
         for name in [name for name in META_NODES if name != raft_leader][:3]:
-            (etcd,) = cluster.get_process(name).children()
-            command = [
-                "strace",
-                "-f",
-                "-o",
-                "/dev/null",
-                "-p",
-                str(etcd.pid),
-                "-e",
-                "trace=fdatasync",
-            ]
-            command += ["-e", "inject=fdatasync:delay_enter=1500000"]
-            tracer = tracers.enter_context(subprocess.Popen(command, stderr=subprocess.PIPE))
-            tracers.callback(tracer.kill)
-            if b"attached" not in tracer.stderr.readline():
-                pytest.skip("this user may not trace processes")
+            tracers.enter_context(delay_log_syncs(cluster, name, 1.5))
         # The write must not precede the end of the raft term, if the slow syncs end it.
         with contextlib.suppress(AssertionError), cluster.connect_to_etcd(raft_leader) as call_etcd:
             wait_until(lambda: "leader" not in call_etcd("maintenance/status"), timeout=20)

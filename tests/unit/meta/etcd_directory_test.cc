@@ -43,6 +43,17 @@ TEST_F(EtcdDirectoryTest, CompletesAReplacementThatHasItsGeneration) {
   EXPECT_FALSE(std::filesystem::exists(parent_ / "etcd.previous"));
 }
 
+TEST_F(EtcdDirectoryTest, IgnoresADamagedRestartHistory) {
+  proto::meta::RestartHistory history;
+  history.add_restarts()->set_id(2);
+  directory_.WriteRestartHistory(history);
+  EXPECT_EQ(directory_.RecoverAndInspect().restart_history().restarts_size(), 1);
+  std::fstream(parent_ / "etcd/restart_history").seekp(-1, std::ios::end).put(3);
+  const proto::meta::DiskState disk = directory_.RecoverAndInspect();
+  EXPECT_TRUE(disk.has_damaged_restart_history());
+  EXPECT_EQ(disk.restart_history().restarts_size(), 0);
+}
+
 TEST_F(EtcdDirectoryTest, KeepsTheLastDirectoryOfAnEarlierGeneration) {
   for (int count = 0; count < 3; ++count) {
     directory_.BeginEmptyReplacement();

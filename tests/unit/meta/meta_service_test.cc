@@ -222,6 +222,21 @@ TEST_F(FiveNodeTest, RecoversFromTwoLostDisksDuringAReplacement) {
   ExpectNoLostWrite(cluster_);
 }
 
+TEST_F(FiveNodeTest, TwoLostDisksAndAnEmptiedDirectoryLoseNoWrite) {
+  cluster_.Kill(0);
+  cluster_.Kill(1);
+  cluster_.WaitForWrite();
+  cluster_.KillAll();
+  for (const size_t index : {0, 1, 2}) cluster_.WipeDisk(index);
+  std::filesystem::create_directories(cluster_.GetConfig(2).data_directory / "etcd");
+  for (size_t index = 0; index < 5; ++index) cluster_.Start(index);
+  cluster_.WaitForState(0, "waiting: too many meta nodes have lost their disks");
+  cluster_.Kill(0);
+  StartForced(0);
+  cluster_.StartAll();
+  ExpectNoLostWrite(cluster_);
+}
+
 TEST_F(FiveNodeTest, ForcedRecoveryRestartsThreeNodes) {
   cluster_.KillAll();
   cluster_.Start(0);

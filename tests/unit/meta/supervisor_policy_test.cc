@@ -107,10 +107,15 @@ TEST(PlanRestartTest, WaitsOnlyForALogThatContinuesBeyondARestartThatItLacks) {
     for (size_t index = 0; index < (count == 0 ? 4U : 3U); ++index) {
       *reports[index].mutable_disk()->mutable_restart_history() = plan.restart_history;
       reports[index].mutable_disk()->set_last_index(10 + count);
+      reports[index].mutable_disk()->set_commit_index(10 + count);
     }
   }
   reports[4].mutable_disk()->set_last_index(100);
+  EXPECT_EQ(PlanFor(reports).action, kRestart);  // The entries are not committed.
+  reports[4].mutable_disk()->set_commit_index(100);
   EXPECT_THAT(PlanFor(reports).wait_reason, testing::HasSubstr("different histories"));
+  reports[4].mutable_disk()->set_has_damaged_restart_history(true);
+  EXPECT_EQ(PlanFor(reports).action, kRestart);
 }
 
 TEST(PlanRestartTest, ADiskWithKnownDamageCountsAsLost) {
@@ -220,6 +225,20 @@ TEST(PlanMembershipChangeTest, CompletesAPendingRemovalFirst) {
   EXPECT_EQ(PlanMembershipChange(reports, members, {}), (MembershipChange{kRemove, 4}));
   members[2] = EtcdMember{.is_learner = true, .has_pending_removal = true};
   EXPECT_EQ(PlanMembershipChange(reports, members, {}), (MembershipChange{kRemove, 2}));
+}
+
+TEST(PlanMembershipChangeTest, RemovesARunningMemberAtOnceButKeepsTheQuorum) {
+  NodeReports reports = MakeStoppedReports({1, 1, 1, 1, kAbsent});
+  const auto start_node = [&](size_t index) {
+    reports[index].set_phase(NodeReport::RUNNING);
+    reports[index].set_has_raft_leader(true);
+  };
+  for (const size_t index : {0, 1, 2}) start_node(index);
+  EtcdMembers members(5, EtcdMember{});
+  members[0] = EtcdMember{.has_pending_removal = true};
+  EXPECT_EQ(PlanMembershipChange(reports, members, {}), std::nullopt);
+  start_node(3);
+  EXPECT_EQ(PlanMembershipChange(reports, members, {}), (MembershipChange{kRemove, 0}));
 }
 
 // A model of five nodes, whose membership follows PlanMembershipChange.
