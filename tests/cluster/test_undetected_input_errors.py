@@ -18,8 +18,21 @@ TIMES = [20788 if 100 <= index < 120 else 1796148000 + index for index in range(
             ["user_id,item_id,day", *map("{},{}".format, PAIRS, TIMES)],
             ["--time-column=day", "--since=2026-12-01"],
         ),
+        (
+            "part.csv",
+            [
+                "user_id,item_id,time",
+                *(f"{pair},15123018{index // 4:02}" for index, pair in enumerate(PAIRS)),
+            ],
+            ["--time-column=time", "--since=2016-01-01"],
+        ),
     ],
-    ids=["pandas_index_without_header", "count_as_partition_key", "day_counts_among_unix_times"],
+    ids=[
+        "pandas_index_without_header",
+        "count_as_partition_key",
+        "day_counts_among_unix_times",
+        "two_digit_year",
+    ],
 )
 def test_an_input_with_a_second_reading_is_refused(tmp_path, name, lines, options):
     path = tmp_path / "input" / name
