@@ -489,9 +489,10 @@ void TraceChecker::CheckRestart(const RunState& previous) {
         std::ranges::any_of(previous.placement().nodes(),
                             [&](const auto& node) { return !failures_.IsAvailable(node.name()); });
     const size_t worker_count = cluster_.worker_names.size();
-    const bool may_lack_memory = cluster_.scenario.memory_limit_bytes != UINT64_MAX &&
-                                 (std::cmp_less(previous.placement().nodes_size(), worker_count) ||
-                                  worker_count > cluster_.scenario.worker_count);
+    const bool may_lack_memory =
+        cluster_.scenario.memory_limit_bytes != UINT64_MAX &&
+        previous.healthy_worker_count() < worker_count &&
+        history_.state.insufficient_worker_count() > previous.insufficient_worker_count();
     return record_.Require(
         has_faulty_worker || may_lack_memory || failure_count + failures_.CountDiskFailures() > 0,
         "P4: ingest restarts without a failure");
