@@ -1,8 +1,8 @@
-# A job wrote no checkpoint after a full disk
+# A cancelled write could end a job's checkpoints
 
-**Found by** an independent tester (a language model).
+**Found by** an independent tester (a language model), by reading the code.
 
-**Symptom.** The workers' disks were full for 45 s. The job then skipped every checkpoint. No release had this bug.
+**Symptom.** After a failed write, a replica could skip every later checkpoint. Disk faults of 45 to 55 s on real processes did not show it. No release had this bug.
 
 **Cause.** A new change let the leader cancel failed writes, and `BlobStore` dropped their callbacks. So `ShardSaver` counted those shards as queued for ever.
 

@@ -32,18 +32,19 @@ uint64_t SumFileSizes(const fs::path& directory) {
 
 }  // namespace
 
-SpaceReserve MakeEtcdReserve(const NodeConfig& config) {
+SpaceReserve MakeEtcdReserve(const NodeConfig& config, const std::string& subdirectory) {
   const fs::path own_directory = config.GetDataDirectory();
   std::set<fs::path> directories;
   for (const MetaNodeAddress& node : config.meta_nodes) {
     directories.insert(node.name == config.name ? own_directory : own_directory / ".." / node.name);
   }
   if (!config.etcd_endpoints.empty()) directories.clear();
-  return {"etcd", [own_directory, directories] {
+  return {"etcd", [target_directory = own_directory / subdirectory, directories] {
             std::optional<uint64_t> byte_count;
             for (const fs::path& directory : directories) {
-              const std::optional<dev_t> device = FindDevice(directory);
-              if (!device || device != FindDevice(own_directory)) continue;
+              std::optional<dev_t> device = FindDevice(directory / "meta");
+              if (!device) device = FindDevice(directory);  // etcd has not started yet.
+              if (!device || device != FindDevice(target_directory)) continue;
               byte_count = byte_count.value_or(kEtcdGrowthBytes) +
                            kEtcdCopyCount * SumFileSizes(directory / "meta");
             }

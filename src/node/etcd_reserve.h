@@ -7,8 +7,8 @@
 
 namespace dsgd {
 
-// Covers the node's own etcd member, and those whose data directories are beside the node's and on
-// the same device.
-SpaceReserve MakeEtcdReserve(const NodeConfig& config);
+// Covers the node's own etcd member, and those whose data directories are beside the node's, if on
+// the device of `subdirectory` of the node's data directory.
+SpaceReserve MakeEtcdReserve(const NodeConfig& config, const std::string& subdirectory);
 
 }  // namespace dsgd

@@ -78,8 +78,8 @@ std::vector<Address> ListMetaAddresses(const NodeConfig& config) {
 }  // namespace
 
 NodeRuntime::NodeRuntime(const NodeConfig& config)
-    : blob_files(config.GetDataDirectory() / "blobs", MakeEtcdReserve(config)),
-      segment_files(config.GetDataDirectory() / "segments", MakeEtcdReserve(config),
+    : blob_files(config.GetDataDirectory() / "blobs", MakeEtcdReserve(config, "blobs")),
+      segment_files(config.GetDataDirectory() / "segments", MakeEtcdReserve(config, "segments"),
                     /*keeps_page_cache=*/false),
       data_directory_lock(config.GetDataDirectory() / "lock", /*should_wait=*/false),
       credentials(config.GetTlsFiles().Read()),

@@ -1,8 +1,11 @@
 """A version has three readable copies on different hosts, counted on the nodes' disks."""
 
 import collections
+import os
 import shutil
+import tempfile
 
+import pytest
 from support.local_cluster import LocalCluster, build_preload_library, wait_until
 
 SMALL_JOB = ("submit", "synthetic:ratings=20000", "--model", "m", "--rank", 16, "--wait")
@@ -105,6 +108,39 @@ def test_a_worker_leaves_space_for_etcd_on_a_shared_disk(start_cluster, tmp_path
     cluster = start_cluster(3, "--meta-nodes", 1)
     cluster.run(*SMALL_JOB)
     assert not any("worker-0" in names for names in list_holders(cluster))
+
+
+def test_a_separate_blob_volume_reserves_no_space_for_etcd(start_cluster, tmp_path, monkeypatch):
+    if not os.access("/dev/shm", os.W_OK) or os.stat("/dev/shm").st_dev == tmp_path.stat().st_dev:
+        pytest.skip("/dev/shm is not a second writable device")
+    monkeypatch.setenv("LD_PRELOAD", build_preload_library("small_disk", tmp_path))
+    monkeypatch.setenv("SMALL_DISK_PATH", "/worker-0")
+    cluster = start_cluster(3, "--meta-nodes", 1)
+    cluster.kill("worker-0")
+    with tempfile.TemporaryDirectory(prefix="worker-0", dir="/dev/shm") as volume:
+        blob_directory = cluster.get_data_directory("worker-0") / "blobs"
+        shutil.rmtree(blob_directory)
+        blob_directory.symlink_to(volume)
+        cluster.start()
+        cluster.run(*SMALL_JOB)
+        wait_until(lambda: any(blob_directory.glob("*.blob")), "a copy on worker-0", timeout=30)
+        cluster.stop()
+
+
+def test_a_faulty_worker_is_drained_once_its_copies_are_replaced(start_cluster, tmp_path):
+    cluster = start_cluster(3, "--meta-nodes", 1)
+    cluster.run(*SMALL_JOB)
+    cluster.kill("worker-1")
+    cluster.pause("worker-0")
+    blob_directory = cluster.get_data_directory("worker-0") / "blobs"
+    blob_directory.rename(tmp_path / "unmounted")
+    blob_directory.touch()
+    cluster.resume("worker-0")
+    wait_until(lambda: get_states(cluster)["worker-1"] == "dead", "the failure of worker-1")
+    wait_until(lambda: get_states(cluster)["worker-0"] == "faulty", "the disk fault")
+    assert cluster.run_json("cluster", "drain", "worker-0")["state"] == "faulty"
+    cluster.restart_node("worker-1")
+    wait_until(lambda: get_states(cluster)["worker-0"] == "drained", "the drain", timeout=40)
 
 
 def test_copies_count_again_when_their_volume_returns(start_cluster, tmp_path):

@@ -203,14 +203,18 @@ std::string NodeRegistry::GetState(const std::string& name, const JobRun* run) c
   const NodeRecord& node = entry->second;
   if (!node.is_live) return "dead";
   if (!node.joining_reason.empty()) return "joining";
-  if (!node.fault.empty()) return "faulty";
-  if (!node.is_draining) return "live";
+  const bool is_faulty = !node.fault.empty();
+  if (!node.is_draining) return is_faulty ? "faulty" : "live";
+  // A faulty node may never list or delete its copies, and they do not count as durable.
+  const bool has_needed_copies = is_faulty ? context_.blobs.CountUnderReplicatedBlobs() > 0
+                                           : context_.blobs.HasReferencedCopies(name);
   // A missing copy may be on this node's disk although the node cannot read it now.
-  const bool is_needed = !context_.blobs.IsSettled() || context_.blobs.HasReferencedCopies(name) ||
+  const bool is_needed = !context_.blobs.IsSettled() || has_needed_copies ||
                          context_.blobs.HasRetainedCopies(name) ||
                          context_.blobs.CountUnderReplicatedVersionShards() > 0 ||
                          (run != nullptr && run->IsWorkerInUse(name));
-  return is_needed ? "draining" : "drained";
+  if (!is_needed) return "drained";
+  return is_faulty ? "faulty" : "draining";
 }
 
 // Without a run, this is the ring that a job would get now.
