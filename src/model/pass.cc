@@ -80,6 +80,8 @@ class ScheduledPass final : public Pass {
   void BeginStripe(const StripeData& stripe, StripeRows& rows) const override {
     if (schedule_.kind() == schema::PASS_KIND_RESTORE_BEST) return RestoreBestRows(rows);
     if (IsPreparingRefit()) {
+      if (StartsFromTrainedRows(schedule_))
+        return RestartTrainedRows(options_, stripe, summary_, rows);
       return BlendWithRandomRows(options_, CreateRefitStripe(stripe), summary_,
                                  /*retained_share=*/0, rows);
     }
@@ -203,7 +205,8 @@ class ScheduledPass final : public Pass {
     return schedule_.kind() == schema::PASS_KIND_INITIALIZE ||
            (schedule_.kind() == schema::PASS_KIND_FIT_USERS && GetSolver()) ||
            (IsPreparingRefit() &&
-            GetDefinition(options_.objective).GetBasisRule(summary_).precedes_first_epoch) ||
+            (StartsFromTrainedRows(schedule_) ||
+             GetDefinition(options_.objective).GetBasisRule(summary_).precedes_first_epoch)) ||
            (schedule_.kind() == schema::PASS_KIND_TRAIN &&
             static_cast<uint32_t>(schedule_.history_size()) + 1 < schedule_.epochs_planned());
   }

@@ -1,5 +1,6 @@
 #include "model/refit.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/error.h"
@@ -11,10 +12,15 @@ bool IsRefit(const proto::model::Schedule& schedule) {
   return !schedule.history_before_refit().empty();
 }
 
+uint32_t CountScheduleEpochs(const proto::model::Schedule& schedule) {
+  return std::max(schedule.epochs_planned(), schedule.refit_schedule_epoch_count());
+}
+
 TrainingOptions GetScheduleOptions(TrainingOptions options,
                                    const proto::model::Schedule& schedule) {
   if (!IsRefit(schedule)) return options;
-  options.epochs = schedule.epochs_planned();
+  options.epochs = CountScheduleEpochs(schedule);
+  if (schedule.has_refit_learning_rate()) options.learning_rate = schedule.refit_learning_rate();
   options.initialization = Initialization::kRandom;
   options.early_stopping_epochs = 0;
   return options;

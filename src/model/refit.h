@@ -1,4 +1,4 @@
-// A refit trains a second model, from random rows, on the training and held-out pairs together
+// A refit trains a second model on the training and held-out pairs together
 // (journal/refit.md, journal/bug-refit-quality.md).
 //
 // Ingest gives a row to every user and item of either part. A row without a training pair has the
@@ -18,6 +18,9 @@ class Schedule;
 }
 
 bool IsRefit(const proto::model::Schedule& schedule);
+
+// Returns the epochs that the hyperparameters are planned over. Training may stop earlier.
+uint32_t CountScheduleEpochs(const proto::model::Schedule& schedule);
 
 // Returns the options that the epochs of `schedule` follow.
 TrainingOptions GetScheduleOptions(TrainingOptions options, const proto::model::Schedule& schedule);

@@ -76,3 +76,54 @@ def test_very_unequal_play_counts_do_not_diverge(tmp_path):
         "train", tmp_path / "log", "--objective=plays", "--output", tmp_path / "m"
     )
     assert status["history"][-1]["training_loss"] < 1
+
+
+def create_noisy_ratings():
+    random = np.random.default_rng(0)
+    users, items = np.divmod(random.choice(1500 * 500, 100_000, replace=False), 500)
+    factors = random.normal(0, 0.6, (2000, 8))
+    values = (factors[users] * factors[1500 + items]).sum(axis=1) + random.normal(
+        3, 0.6, len(users)
+    )
+    return pd.DataFrame({"user_id": users, "item_id": items, "value": values})
+
+
+@pytest.mark.parametrize(
+    ("objective", "initial_options", "options"),
+    [
+        ("ratings", [], ["--learning-rate=0.02"]),
+        ("ratings", [], ["--learning-rate=0.1", "--early-stopping=1"]),
+        ("ratings", None, ["--regularization=0.1", "--early-stopping=2"]),
+        ("ratings", None, ["--initialization=core", "--learning-rate=0.02"]),
+        ("ratings", None, ["--initialization=core", "--regularization=0.1", "--early-stopping=2"]),
+        ("ratings", ["--regularization=0.1", "--epochs=3"], ["--regularization=0.1", "--epochs=1"]),
+        ("plays", [], ["--learning-rate=0.02", "--epochs=2"]),
+        ("ratings", [], []),
+        ("ratings", None, ["--initialization=core"]),
+        ("plays", [], ["--regularization=0.01", "--epochs=2"]),
+        ("plays", None, ["--initialization=core", "--regularization=0.01", "--early-stopping=2"]),
+        ("plays", None, ["--regularization=0.1", "--early-stopping=2"]),
+    ],
+    ids=str,
+)
+def test_a_refit_is_as_good_as_the_validated_model(tmp_path, objective, initial_options, options):
+    is_ratings = objective == "ratings"
+    rows = create_noisy_ratings() if is_ratings else create_ratings("plays", user_count=3000)[0]
+    rows[rows.index % 7 == 0].to_parquet(tmp_path / "test", index=False)
+    rows = rows[rows.index % 7 != 0]
+    job = ["train", *write_log(rows, rows.index % 10, tmp_path / "log"), "--rank=32"]
+    job += [f"--objective={objective}"]
+    if initial_options is not None:
+        run_dsgd_json(
+            *job, *initial_options, "--until=2026-03-09", "--output", tmp_path / "initial"
+        )
+        job += ["--warm-start", tmp_path / "initial"]
+    job += [*options, "--validation-after=2026-03-10", "--output", tmp_path / "model"]
+
+    def compute_loss(*refit_options):
+        run_dsgd_json(*job, *refit_options)
+        inputs = ["--train", tmp_path / "log", "--test", tmp_path / "test"]
+        metrics = run_dsgd_json("evaluate", tmp_path / "model", *inputs)
+        return metrics["rmse"] if is_ratings else 1 / metrics["ndcg_at_10"]
+
+    assert compute_loss("--refit") < 1.02 * compute_loss()

@@ -6,6 +6,7 @@
 #include <numbers>
 #include <numeric>
 
+#include "model/refit.h"
 #include "model/schedule/hyperparameters.h"
 
 namespace dsgd {
@@ -127,7 +128,8 @@ Side GetSolvedSide(const proto::model::Schedule& schedule) {
   if (schedule.has_core_start()) {
     return schedule.history_size() % 2 == 0 ? Side::kItems : Side::kUsers;
   }
-  const auto remaining = schedule.epochs_planned() - static_cast<uint32_t>(schedule.history_size());
+  const auto remaining =
+      CountScheduleEpochs(schedule) - static_cast<uint32_t>(schedule.history_size());
   return remaining % 2 == 1 ? Side::kUsers : Side::kItems;
 }
 

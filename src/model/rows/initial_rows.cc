@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "base/id.h"
+#include "model/refit.h"
 #include "model/rows/row_math.h"
 #include "model/shard.h"
 
@@ -90,6 +91,26 @@ class InitialTable {
     }
   }
 
+  // Gives each row the state of a warm start, or of a cold one if its `trained_counts` entry is 0.
+  void RestartRows(std::span<const uint64_t> trained_counts, Buffer& rows) const {
+    std::vector<float> factors(layout_.padded_rank);
+    for (size_t index = 0; index < ids_.size(); ++index) {
+      std::byte* const row = rows.mutable_data() + index * layout_.row_bytes;
+      const InitialValues values = GetValues(index);
+      RowState state = CreateState(index, values);
+      if (trained_counts[index] > 0) {
+        UnpackFactors(layout_, row, factors.data());
+        state.bias = layout_.GetState(row).bias;
+        state.factor_accumulator += values.warm_factor_accumulator;
+        state.bias_accumulator += values.warm_bias_accumulator;
+      } else {
+        DrawFactors(ids_[index].ComputeHash(key_), layout_.rank, values.factor_norm,
+                    factors.data());
+      }
+      WriteRow(state, factors, row);
+    }
+  }
+
  private:
   float GetRatingCount(size_t index) const {
     return static_cast<float>(std::max<uint64_t>(rating_counts_[index], 1));
@@ -143,6 +164,15 @@ void BlendWithRandomRows(const TrainingOptions& options, const StripeData& strip
                          const DatasetSummary& summary, float retained_share, StripeRows& rows) {
   InitialTable(options, stripe, summary, Side::kUsers).BlendRows(retained_share, rows.users);
   InitialTable(options, stripe, summary, Side::kItems).BlendRows(retained_share, rows.items);
+}
+
+void RestartTrainedRows(const TrainingOptions& options, const StripeData& stripe,
+                        const DatasetSummary& summary, StripeRows& rows) {
+  const StripeData refit_stripe = CreateRefitStripe(stripe);
+  InitialTable(options, refit_stripe, summary, Side::kUsers)
+      .RestartRows(stripe.user_rating_counts.AsSpan<uint64_t>(), rows.users);
+  InitialTable(options, refit_stripe, summary, Side::kItems)
+      .RestartRows(stripe.item_rating_counts.AsSpan<uint64_t>(), rows.items);
 }
 
 StripeRows RestoreRows(const TrainingOptions& options, const StripeData& stripe) {

@@ -22,4 +22,8 @@ void BlendWithRandomRows(const TrainingOptions& options, const StripeData& strip
 // this rank for every id of the stripe.
 StripeRows RestoreRows(const TrainingOptions& options, const StripeData& stripe);
 
+// Makes the validated `rows` the warm start of a refit, whose statistics `summary` has.
+void RestartTrainedRows(const TrainingOptions& options, const StripeData& stripe,
+                        const DatasetSummary& summary, StripeRows& rows);
+
 }  // namespace dsgd

@@ -65,19 +65,36 @@ PassSpec CreatePass(const TrainingOptions& options, uint32_t index, schema::Pass
       .is_refit = IsRefit(schedule)};
 }
 
-// Returns the epochs of a job without validation. options.epochs may be too few for random rows if
-// the validated model had another start, and with early stopping it is only a limit.
-uint32_t PlanRefitEpochs(const TrainingOptions& options, const DatasetSummary& summary,
-                         const schema::Schedule& schedule) {
-  const uint32_t default_count = GetDefinition(options.objective)
-                                     .GetDefaultOptions(GetPassSummary(summary, {.is_refit = true}))
-                                     .epochs;
-  uint32_t count = options.epochs.value_or(default_count);
-  if (options.early_stopping_epochs > 0) {
-    count = std::max<uint32_t>(std::min(count, default_count), schedule.best_epoch());
+// Returns the start, epochs and learning rate of a refit. It repeats the `validated` schedule up to
+// its best epoch. If it cannot start alike, it has at least the defaults of a cold start.
+schema::Schedule PlanRefit(const TrainingOptions& options, const DatasetSummary& summary,
+                           const schema::Schedule& validated) {
+  schema::Schedule refit;
+  const bool keeps_rows =
+      StartsFromTrainedRows(validated) && MayRefitContinueTraining(options, summary);
+  if (keeps_rows) {
+    refit.set_has_core_start(validated.has_core_start());
+    refit.set_core_training_loss(validated.core_training_loss());
   }
-  const bool had_random_start = !schedule.has_core_start() && schedule.warm_start().share() == 0;
-  return had_random_start ? count : std::max(count, default_count);
+  if (validated.has_warm_start()) {
+    *refit.mutable_warm_start() = validated.warm_start();
+    if (!keeps_rows) refit.mutable_warm_start()->set_share(0);
+  }
+  const uint32_t epoch_count = validated.best_epoch() > 0
+                                   ? static_cast<uint32_t>(validated.best_epoch())
+                                   : validated.epochs_planned();
+  if (keeps_rows || !StartsFromTrainedRows(validated)) {
+    refit.set_epochs_planned(epoch_count);
+    refit.set_refit_schedule_epoch_count(validated.epochs_planned());
+    return refit;
+  }
+  const DefaultOptions defaults =
+      GetDefinition(options.objective)
+          .GetDefaultOptions(GetPassSummary(summary, {.is_refit = true}));
+  refit.set_epochs_planned(std::max<uint32_t>(epoch_count, defaults.epochs));
+  if (options.learning_rate && *options.learning_rate < defaults.learning_rate)
+    refit.set_refit_learning_rate(defaults.learning_rate);
+  return refit;
 }
 
 // Plans the epochs from the start, and returns the kind of their first pass.
@@ -91,7 +108,8 @@ schema::PassKind StartSchedule(const TrainingOptions& options, const DatasetSumm
   schedule.clear_user_biases();
   schedule.clear_item_biases();
   schedule.set_has_core_start(resolved.initialization == Initialization::kCore);
-  if (options.refit) schedule.set_refit_epoch_count(PlanRefitEpochs(options, summary, schedule));
+  if (options.refit)
+    schedule.set_refit_epoch_count(PlanRefit(options, summary, schedule).epochs_planned());
   if (schedule.has_core_start()) return schema::PASS_KIND_TRAIN_CORE;
   const bool has_discarded_rows = schedule.has_retained_share() && schedule.retained_share() == 0;
   const bool needs_basis =
@@ -213,11 +231,10 @@ bool HasNextEpoch(const TrainingOptions& options, const schema::Schedule& schedu
          CountEpochsSinceBest(schedule) < options.early_stopping_epochs;
 }
 
-// Returns the schedule of a cold start that keeps the results of `validated`.
+// Returns the schedule of a refit, which keeps the results of `validated`.
 schema::Schedule StartRefit(const TrainingOptions& options, const DatasetSummary& summary,
                             const schema::Schedule& validated) {
-  schema::Schedule refit;
-  refit.set_epochs_planned(PlanRefitEpochs(options, summary, validated));
+  schema::Schedule refit = PlanRefit(options, summary, validated);
   refit.set_value_scale(GetDefinition(options.objective)
                             .GetValueScale(GetPassSummary(summary, {.is_refit = true}))
                             .value_scale);
@@ -230,10 +247,6 @@ schema::Schedule StartRefit(const TrainingOptions& options, const DatasetSummary
   refit.set_had_core_start_before_refit(validated.has_core_start());
   *refit.mutable_warnings() = validated.warnings();
   if (validated.has_popularity()) *refit.mutable_popularity() = validated.popularity();
-  if (validated.has_warm_start()) {
-    *refit.mutable_warm_start() = validated.warm_start();
-    refit.mutable_warm_start()->set_share(0);
-  }
   return refit;
 }
 
@@ -312,6 +325,7 @@ FoldInWeights DescribeFoldIn(const TrainingOptions& options, const DatasetSummar
 TrainingOptions DescribeOptions(const TrainingOptions& options, const DatasetSummary& summary,
                                 const schema::Schedule& schedule) {
   TrainingOptions resolved = ResolveOptions(options, summary, schedule.warm_start().share());
+  if (schedule.has_refit_learning_rate()) resolved.learning_rate = schedule.refit_learning_rate();
   if (!GetTraits(options.objective).kernel.has_all_pairs_penalty) return resolved;
   // The first solution of each side replaces its rows, and no step exceeds a full solution.
   const bool has_only_first_solutions = *resolved.epochs <= 2 && !schedule.has_warm_start() &&

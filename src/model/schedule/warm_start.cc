@@ -74,6 +74,23 @@ bool MayContinueTraining(const TrainingOptions& options) {
   return !SolvesSides(options) || options.epochs.value_or(kMinColdEpochs) < kMinColdEpochs;
 }
 
+bool StartsFromTrainedRows(const schema::Schedule& schedule) {
+  return schedule.has_core_start() || schedule.warm_start().share() > 0;
+}
+
+bool MayRefitContinueTraining(const TrainingOptions& options, const DatasetSummary& summary) {
+  // Solving epochs have shrunk the rows without training pairs, which then would not recover.
+  if (SolvesSides(options)) return false;
+  // Validation has not shown that explicit values suit random rows.
+  if (options.epochs || options.learning_rate || options.regularization ||
+      options.early_stopping_epochs > 0)
+    return true;
+  // Many pairs of new users and items need the early epochs of a cold start.
+  const auto known_pair_count =
+      static_cast<double>(summary.training_count + summary.validation_count);
+  return ToShare(known_pair_count / static_cast<double>(summary.refit.value().training_count)) == 1;
+}
+
 void ReadWarmStart(const TrainingOptions& options, const DatasetSummary& summary,
                    const ModelMetadata& metadata, schema::Schedule& schedule) {
   const Json initial = ResolveOptions(metadata.options, metadata.dataset, 0);
@@ -110,7 +127,8 @@ void ReadWarmStart(const TrainingOptions& options, const DatasetSummary& summary
   if (SolvesSides(options) || HasComparableOptions(metadata, cold)) return;
   DiscardWarmStart(fmt::format("it had regularization {:.3g} and {} epochs at learning_rate "
                                "{:.3g}, and this job has {:.3g}, {} and {:.3g}",
-                               metadata.options.regularization.value_or(0), history.size(),
+                               metadata.options.regularization.value_or(0),
+                               history.size() - metadata.metrics.epochs_before_refit.value_or(0),
                                metadata.options.learning_rate.value_or(0), *cold.regularization,
                                *cold.epochs, *cold.learning_rate),
                    schedule);

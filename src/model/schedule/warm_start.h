@@ -19,6 +19,12 @@ class Statistics;
 // Returns false if a warm start with `options` only aligns its model, and so needs no user rows.
 bool MayContinueTraining(const TrainingOptions& options);
 
+// Returns whether the epochs of `schedule` follow a warm or core start.
+bool StartsFromTrainedRows(const proto::model::Schedule& schedule);
+
+// Returns whether the refit after such epochs starts from the validated rows.
+bool MayRefitContinueTraining(const TrainingOptions& options, const DatasetSummary& summary);
+
 // Sets schedule.warm_start() from the `metadata` of the initial model. Throws
 // kInvalidArgument if its rank or objective is not the job's.
 void ReadWarmStart(const TrainingOptions& options, const DatasetSummary& summary,
