@@ -131,6 +131,19 @@ uint64_t CountBinnedValues(std::span<const Bin> bins) {
 
 bool IsConstantBin(const Bin& bin, double scale) { return bin.GetMax() - bin.GetMin() <= scale; }
 
+// Returns whether `bins` hold more than one constant and a few stray values, whose range is no
+// scale.
+bool HasValueScale(std::span<const Bin> bins) {
+  constexpr double kMaxStrayShare = 0.005;
+  const Bin& mode = *std::ranges::max_element(bins, {}, &Bin::count);
+  const uint64_t value_count = CountBinnedValues(bins);
+  auto varied_count = static_cast<double>(value_count - mode.count);
+  // A value adds at most the squared width of its bin to the squared deviations.
+  if (const double width = mode.GetMax() - mode.GetMin(); width > 0)
+    varied_count += mode.ComputeMoments().squared_deviation_sum / (width * width);
+  return varied_count > std::max(kMaxStrayShare * static_cast<double>(value_count), 1.0);
+}
+
 // Returns the bins of the smallest magnitudes that leave out little but distant constants. Codes
 // are chosen to be large, so this finds them however many values they replace.
 std::span<const Bin> RemoveCodeBins(std::span<const Bin> bins) {
@@ -142,8 +155,9 @@ std::span<const Bin> RemoveCodeBins(std::span<const Bin> bins) {
                         kept.size() - 1);
     const double low = kept.front().GetMin();
     const double high = kept.back().GetMax();
-    if (high == low || static_cast<double>(CountBinnedValues(kept)) <= tail_count) break;
-    const double min_gap = kMinOutlierGap * std::max({high - low, high, -low});
+    if (!HasValueScale(kept) || static_cast<double>(CountBinnedValues(kept)) <= tail_count) break;
+    // Values up to 1 are the ends of a normalized scale, however small the others are.
+    const double min_gap = std::max(kMinOutlierGap * std::max({high - low, high, -low}), 1.0);
     uint64_t scattered_count = 0;
     const bool is_separated = std::ranges::all_of(bins, [&](const Bin& bin) {
       const double gap = std::max(bin.GetMin() - high, low - bin.GetMax());
