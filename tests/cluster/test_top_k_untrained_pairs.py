@@ -44,3 +44,23 @@ def test_dislikes_zeros_and_neutral_ratings_are_not_recommended(shared_cluster, 
     stars[stars.value != 3].to_parquet(tmp_path / "stars")
     local = run_dsgd_json("train", *job, "--output", tmp_path / "local")
     assert local["digest"] == status["digest"]
+
+
+@pytest.mark.parametrize("options", [[], ["--half-life=2d", "--min-item-pairs=3"]], ids=" ".join)
+def test_a_neutral_rating_of_a_validation_pair_is_not_recommended(
+    shared_cluster, tmp_path, options
+):
+    rows, test = (part.assign(time=pd.Timestamp("2026-03-01")) for part in create_ratings("plays"))
+    for name, part in {"plays": rows, "test": test, "stars": test[::2].assign(value=3)}.items():
+        part.to_parquet(tmp_path / name, index=False)
+    job = [tmp_path / "plays", "--objective=plays", "--rank=8", "--time-column=time"]
+    job += ["--validation", tmp_path / "test", "--grid-size=7", *options]
+    ratings = ["--with-ratings", tmp_path / "stars", "--neutral-rating=3"]
+    publication = ["--model=n", "--publish", tmp_path / "model", "--publish-top-k=30"]
+    status = shared_cluster.run_json("submit", *job, *ratings, *publication, "--wait")
+    table = pd.read_parquet(tmp_path / "model/recommendations.parquet").explode("items")
+    keys = {"left_on": ["id", "items"], "right_on": ["user_id", "item_id"]}
+    assert table.merge(test[::2], **keys).empty
+    assert not table.merge(test[1::2], **keys).empty
+    local = run_dsgd_json("train", *job, "--output", tmp_path / "local")
+    assert local["validation"] == status["validation"]

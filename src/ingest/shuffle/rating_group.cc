@@ -156,7 +156,10 @@ class GroupBuilder {
     }
     group_.input_pair_count += input.has_rows ? 1 : 0;
     if (validation.has_rows && (!input.has_rows || IsHeldOut(item))) {
-      return AddValidationPair(item, MergeSums(item, validation));
+      const float value = MergeSums(item, validation);
+      // An entry with the value 0 is not evaluated, but keeps the item out of the user's top-k.
+      if (neutral.has_rows && value != 0) AddValidationPair(item, 0);
+      return AddValidationPair(item, value);
     }
     if (is_rescaled && !IsHeldOut(item)) input = SumRoles(sums, training_scale_).input;
     AddInputPair(item, MergeSums(item, input));

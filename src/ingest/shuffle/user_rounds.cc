@@ -33,6 +33,8 @@ void MoveGroupUsers(const Layout& layout, const UserStripes& users, uint64_t has
                     RatingGroup& group, std::optional<size_t> own_stripe,
                     std::span<LocalArrivals> arrivals, const Outbox& outbox) {
   RecordWriter writer(layout.grid, outbox);
+  std::vector<ItemValue> zero_pairs;
+  std::vector<ItemValue> nonzero_pairs;
   const auto get_item_id = [&](uint32_t item) { return users.item_table->GetId(item); };
   std::erase_if(group.active_users, [&](uint32_t user) {
     const IdView id = group.users[user];
@@ -45,8 +47,13 @@ void MoveGroupUsers(const Layout& layout, const UserStripes& users, uint64_t has
     writer.AppendUser(stripe, id, kTrainingSeries, group.training.GetRatings(user), get_item_id);
     writer.AppendUser(stripe, id, kRefitSeries, group.refit.GetRatings(user), get_item_id);
     writer.AppendUser(stripe, id, kExpiredSeries, group.expired.GetRatings(user), get_item_id);
-    writer.AppendUser(stripe, id, kValidationSeries, group.validation.GetRatings(user),
-                      get_item_id);
+    // A pair may have an entry with the value 0 too, which must not be summed with the other.
+    zero_pairs.clear();
+    nonzero_pairs.clear();
+    for (const ItemValue pair : group.validation.GetRatings(user))
+      (pair.value == 0 ? zero_pairs : nonzero_pairs).push_back(pair);
+    writer.AppendUser(stripe, id, kNeutralSeries, std::span(zero_pairs), get_item_id);
+    writer.AppendUser(stripe, id, kValidationSeries, std::span(nonzero_pairs), get_item_id);
     return true;
   });
   writer.Flush();
