@@ -37,15 +37,14 @@ TEST(Refit, ResumesACheckpointOfItsEpochs) {
   ExpectScriptToPass(
       [](Script& script) {
         const proto::run::RunState& state = script.history.state;
-        script.WaitUntil([&] { return state.checkpoint().epoch_count() >= 2; }, "a checkpoint");
+        // The checkpoint before the first epoch of the refit holds only random rows.
+        script.WaitUntil([&] { return state.checkpoint().epoch_count() > kValidatedEpochCount; },
+                         "a checkpoint");
         for (const std::string& name : script.ListNodes()) script.faults.CrashFor(name, 1s);
         script.WaitUntil([&] { return state.has_resumed_checkpoint(); }, "the next attempt");
-        EXPECT_EQ(script.WaitForJob().at("epochs_committed"), 4);
+        EXPECT_EQ(script.WaitForJob().at("epochs_committed"), 2 * kValidatedEpochCount);
       },
-      [](Scenario& scenario) {
-        EnableRefit(scenario);
-        scenario.jobs.front().request.options.epochs = 2;
-      });
+      EnableRefit);
 }
 
 }  // namespace
