@@ -9,7 +9,7 @@ change of leader, it showed no missing copies, and gave a stalled job an expecte
 **Cause.** Jobs were ordered by submission, alerts needed a version, each caption took the last point of its own series, the initialization counted as
 epochs, and unknown counts were shown as zero.
 
-**Fix.** Jobs are ordered by their end. Only a deleted model has no alert. Captions describe the newest version, or have no value. The status has
+**Fix.** Jobs are ordered by their end. An alert needs no version. Captions describe the newest version, or have no value. The status has
 `initialization_seconds`, which the page and `--wait` subtract. A new leader says what it does not know yet.
 
 **Test.** The five tests from `TheLastJobIsTheOneThatEndedLast` on in `tests/unit/coordinator/status_page_test.cc`. All failed before the fix.

@@ -134,6 +134,14 @@ TEST(StatusPageTest, AFailedFirstJobIsAnAlert) {
   EXPECT_THAT(RenderPage(MakeOverview(MakeJob(JobState::kFailed))), HasSubstr("The last job of"));
 }
 
+TEST(StatusPageTest, AFailedJobOfADeletedModelIsAnAlert) {
+  JobStatus committed = MakeJob(JobState::kCommitted);
+  committed.version = 1;
+  ClusterOverview overview = MakeOverview(committed);
+  overview.jobs.push_back(MakeJob(JobState::kFailed));
+  EXPECT_THAT(RenderPage(overview), HasSubstr("The last job of"));
+}
+
 TEST(StatusPageTest, CaptionsByVersionDescribeOnlyTheNewestVersion) {
   JobStatus deleted = MakeJob(JobState::kCommitted);
   deleted.version = 2;

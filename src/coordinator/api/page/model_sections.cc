@@ -92,17 +92,12 @@ std::vector<std::string> RenderVersionCells(uint64_t number, const VersionRecord
           RenderMetrics(record.validation)};
 }
 
-bool IsDeletedModel(const ClusterOverview& overview, const std::vector<JobView>& jobs,
-                    const std::string& model) {
-  return !overview.versions.contains(model) && !CollectVersions(overview, jobs, model).empty();
-}
-
 }  // namespace
 
 std::string RenderModelAlerts(const ClusterOverview& overview, const std::vector<JobView>& jobs) {
   std::string html;
   for (const auto& [model, job] : FindLastEndedJobs(jobs)) {
-    if (job->state != JobState::kFailed || IsDeletedModel(overview, jobs, model)) continue;
+    if (job->state != JobState::kFailed) continue;
     html += RenderParagraph(
         "alert",
         fmt::format("The last job of model {}, {}, failed: {}", RenderQueryLink("model", model),
