@@ -6,9 +6,8 @@
 
 **Cause.** Names were matched without regard to the rest of the row, or to what the file's ids look like.
 
-**Fix.** If the sampled ids include words, a row is data if it has a number or date that the header lacks, or if it is valid data that
-neither repeats the user column's name nor moves a name.
+**Fix.** If the sampled ids include words, a row is data if it has a number or date that the header lacks, and moves no name.
 
-**Cost.** Among such ids, without a value column, a second header with other names in the same order is one more row.
+**Cost.** Without such a field, `Listener,Song` is refused; see `bug-second-header-among-words.md`.
 
 **Test.** `tests/cluster/test_ordinary_inputs.py`.

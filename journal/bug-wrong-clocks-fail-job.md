@@ -6,9 +6,9 @@
 
 **Cause.** The check did not ask whether the other reading would change the result.
 
-**Fix.** A run is ambiguous only if all of its numbers have one other format, and that puts one in the window. An open side of the
+**Fix.** A run is ambiguous only if most of its numbers have one other format, and that puts one in the window. An open side of the
 window ends a year from the preceding Unix time. A file that starts with small times is sampled again after up to 4,000 rows.
 
-**Cost.** Day counts among Unix times are read as times of 1970 if their run starts with a number of another format.
+**Cost.** A part that has only such times needs `--time-format s`; see `bug-part-in-other-time-format.md`.
 
 **Test.** `tests/cluster/test_ordinary_inputs.py`.

@@ -298,7 +298,7 @@ bool TimeParser::AcceptUnixTime(int64_t number) {
   if (StartsWithDate(number)) return false;
   if (IsPlausibleUnixTime(number)) {
     last_unix_time_ = number;
-    run_ = {};
+    if (run_.length > 0) run_ = {};
     return true;
   }
   if (!allows_wrong_clocks_) return false;
@@ -306,29 +306,15 @@ bool TimeParser::AcceptUnixTime(int64_t number) {
   return run_.length < kMaxAmbiguousRunLength || !run_.IsAmbiguous();
 }
 
-void TimeParser::ExtendRun(int64_t number) {
-  const auto inferred = std::ranges::find_if(kInferredFormats, [&](const InferredFormat& format) {
-    return format.is_uncertain && number >= format.min_number && number < format.end_number;
+bool TimeParser::NumberRun::IsAmbiguous() const {
+  return std::ranges::any_of(matches_by_format, [&](const auto& entry) {
+    return entry.second.overlaps_window && 2 * entry.second.count > length;
   });
-  std::string_view format = inferred == kInferredFormats.end() ? "" : inferred->name;
-  // Of a date such as 31012027, only the year is certain.
-  const bool has_final_year = format == kSmallUnixTimes && number >= 1'01'0000;
-  if (has_final_year) {
-    format = "%Y";
-    number %= 10'000;
-  } else if (format == kSmallUnixTimes) {
-    format = number >= 10'00'00 ? "%Y%m%d" : "";
-    number += 2000'00'00;
-  }
-  if (run_.length == 0) run_ = {.format = format};
+}
+
+void TimeParser::ExtendRun(int64_t number) {
   ++run_.length;
-  if (format != run_.format) run_.format = {};
-  if (run_.format.empty()) return;
-  const auto time = TimeParser(std::nullopt, format).ConvertInteger(number);
-  if (!time) {
-    run_.format = {};
-    return;
-  }
+  if (number >= kSmallUnixTimeLimit) return;
   // An open side of the window ends a year from the log's own times.
   constexpr RowTime kYear = 366 * kMicrosecondsPerDay;
   TimeWindow window = window_;
@@ -338,8 +324,30 @@ void TimeParser::ExtendRun(int64_t number) {
     if (window.since == INT64_MIN) window.since = log_time - kYear;
     if (window.until == INT64_MAX) window.until = log_time + kYear;
   }
-  run_.overlaps_window =
-      run_.overlaps_window || window.Overlaps(*time, *time + (has_final_year ? kYear : 0));
+  const auto add_match = [&](std::string_view format, std::optional<RowTime> time,
+                             RowTime duration = 0) {
+    if (!time) return;
+    NumberRun::FormatMatches& matches = run_.matches_by_format[format];
+    ++matches.count;
+    matches.overlaps_window = matches.overlaps_window || window.Overlaps(*time, *time + duration);
+  };
+  const auto convert_number = [](std::string_view format, int64_t value) {
+    return TimeParser(std::nullopt, format).ConvertInteger(value);
+  };
+  for (const InferredFormat& format : kInferredFormats) {
+    if (format.name != kSmallUnixTimes && number >= format.min_number &&
+        number < format.end_number) {
+      add_match(format.name, convert_number(format.name, number));
+    }
+  }
+  add_match("hours", number * (kMicrosecondsPerDay / 24));
+  add_match("minutes", number * (kMicrosecondsPerDay / 24 / 60));
+  if (number >= 1'01'0000) {
+    // Of a date such as 31012027, only the year is certain.
+    add_match("%d%m%Y", convert_number("%Y", number % 10'000), kYear);
+  } else if (number >= 10'00'00) {
+    add_match("%y%m%d", convert_number("%Y%m%d", number + 2000'00'00));
+  }
 }
 
 std::optional<RowTime> TimeParser::ApplyPattern(std::string_view text) {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -59,20 +60,22 @@ class TimeParser {
   // Returns whether each number between two valid ones has a time between theirs.
   bool IsMonotonic(int64_t first, int64_t last) const;
 
-  // Returns whether all numbers so far are one ambiguous run, without any Unix time.
-  bool HasOnlyAmbiguousTimes() const { return !last_unix_time_ && run_.IsAmbiguous(); }
-
   // Completes "the time ... " for a value that was not converted.
   std::string DescribeMismatch() const;
 
  private:
   // Consecutive numbers that are no plausible Unix times: wrong clocks, or a change of format.
   struct NumberRun {
-    size_t length = 0;
-    std::string_view format;  // Empty unless all have it.
-    bool overlaps_window = false;
+    struct FormatMatches {
+      size_t count = 0;
+      bool overlaps_window = false;
+    };
 
-    bool IsAmbiguous() const { return !format.empty() && overlaps_window; }
+    size_t length = 0;
+    std::map<std::string_view, FormatMatches> matches_by_format;
+
+    // Returns whether most numbers have one other format, and that puts any in the window.
+    bool IsAmbiguous() const;
   };
 
   void ExtendRun(int64_t number);

@@ -62,7 +62,9 @@ EQUIVALENT_INPUTS = {
             ("date=2026-12-01/a.csv", "date=2026-12-02/b.csv"),
             ("dt=20261201/a.csv", "dt=20261202/b.csv"),
             ("year=2026/month=11/a.csv", "year=2026/month=12/b.csv"),
-            ("z.csv", "b.csv"),
+            ("year=2026/month=12/day=1/a.csv", "year=2026/month=12/day=2/b.csv"),
+            ("date=2026-12-01/hour=00/a.csv", "date=2026-12-02/hour=00/b.csv"),
+            ("week=2026-11-23/a.csv", "week=2026-11-30/b.csv"),
         ]
     },
     "open partition whose key is also a column": (
@@ -110,12 +112,7 @@ EQUIVALENT_INPUTS = {
         CLEAN_LOG,
         WINDOW,
     ),
-    "part of unset clocks": (
-        {"a.csv": UNIX_LOG, "b.csv": TIME_HEADER + format_clock_rows(range(30_000))},
-        CLEAN_LOG,
-        WINDOW,
-    ),
-    "ids that are well-known names": create_word_case(("Listener", "Song")),
+    "ids that are well-known names": create_word_case(("Listener", "Song"), ",time", ",2026-12-01"),
     "ids that resemble the header": create_word_case(("_User_", "Track"), ",time", ",2026-12-01"),
     "column names beside words": create_word_case(("dan", "abba"), ",actor,kind", ",user,track"),
     "first ISBN ends in X": (
@@ -168,6 +165,13 @@ def format_two_digit_years(year, step_minutes):
     return format_log("{time:%y%m%d%H%M}", rows)
 
 
+# Times on 2026-12-02.
+OTHER_FORMAT_TIMES = {
+    "hours": [20_789 * 24] * 50,
+    "minutes": [20_789 * 1440] * 50,
+    "spreadsheet dates with a placeholder": [46_358] * 10 + [1] + [46_358] * 39,
+}
+
 # The content and the cause.
 REFUSED_INPUTS = {
     "sink without a partition in the window": (
@@ -175,6 +179,39 @@ REFUSED_INPUTS = {
         "date=2026-12-02/a: not found",
     ),
     "sink without a newer file": (create_sink("b", "a", missing_name="a"), "a: not found"),
+    **{
+        f"sink without {old}": (create_sink(old, new, missing_name=old), f"{old}: not found")
+        for old, new in [
+            ("date=2026-12-02/hour=00/a", "date=2026-12-02/hour=06/b"),
+            ("date=2026-12-02/account=1234567890/a", "date=2026-12-02/account=1234567891/b"),
+            ("date=2026-12-02/signup=2020-01-01/a", "date=2026-12-02/signup=2020-01-02/b"),
+            ("week=2026-11-30/a", "week=2026-11-30/b"),
+            ("year=2026/month=12/day=2/a", "year=2026/month=12/day=3/b"),
+            ("undated", "b"),
+        ]
+    },
+    **{
+        f"part of {name}": (
+            {"a.csv": UNIX_LOG, "b.csv": TIME_HEADER + format_clock_rows(times)},
+            "set --time-format",
+        )
+        for name, times in {**OTHER_FORMAT_TIMES, "unset clocks": range(30_000)}.items()
+    },
+    **{
+        f"run of {name}": (UNIX_LOG + format_clock_rows(times), "set --time-format")
+        for name, times in OTHER_FORMAT_TIMES.items()
+    },
+    **{
+        f"header {second} among word ids": (
+            f"{first}\n" + f"ann,abba{fields}\n" * 50 + f"{second}\nbob,muse{fields}\n",
+            "set --no-header",
+        )
+        for first, second, fields in [
+            ("user,item,day", "user_id,item_id,day", ",2026-12-02"),
+            ("user,item,day,2026_tag", "item,user,day,2027_tag", ",2026-12-02,z"),
+            ("user,item,day,2026_tag", "user_id,item_id,day,2027_tag", ",2026-12-02,z"),
+        ]
+    },
     "other column order before the window": (
         {
             "day=2026-12-01/a.csv": "item,user,plays\n" + SWAPPED_ROWS,
@@ -193,7 +230,7 @@ REFUSED_INPUTS = {
             {"a.csv": UNIX_LOG, "b.csv": format_log(f"{{time:{pattern}}}", ROWS[:3])},
             "set --time-format",
         )
-        for pattern in ("%y%m%d", "%m%d%Y")
+        for pattern in ("%y%m%d", "%m%d%Y", "%y%m%d%H", "%m%d%y", "%Y%j")
     },
 }
 

@@ -182,8 +182,8 @@ class CsvRangeReader {
   }
 
   // Returns whether `row` has the layout's names of both ids in any columns, or well-known names of
-  // ids in the id columns. Where ids are words, the row must also share a name with the first
-  // header or be no valid data.
+  // ids in the id columns. Where ids are words, a row with a number or date is data unless it
+  // moves a name.
   bool IsHeader(const CsvRow& row) const {
     const auto may_name_user = [&](auto& field) { return user_name_filter_.MayMatch(field.text); };
     if (std::ranges::none_of(row.fields, may_name_user)) return false;
@@ -206,27 +206,25 @@ class CsvRangeReader {
     const auto names_role = [&](ColumnRole column_role, ColumnRole role) {
       return IsRoleName(row.fields[columns_[column_role]].text, role, request_.options);
     };
-    const auto has_same_name = [&](ColumnRole role) {
-      return NormalizeName(row.fields[columns_[role]].text) == normalized_names_[role];
-    };
     const auto is_in_header = [&](const CsvField& field) {
       return std::ranges::count(layout_.header_names, NormalizeName(field.text)) > 0;
     };
-    const bool has_data_field = std::ranges::any_of(row.fields, [&](const CsvField& field) {
-      return HasDigit(field.text.substr(0, 1)) && field.text != "0" && !is_in_header(field);
-    });
+    const auto is_data_field = [&](size_t index) {
+      const CsvField& field = row.fields[index];
+      const auto& names = layout_.header_names;
+      return HasDigit(field.text.substr(0, 1)) && field.text != "0" && !is_in_header(field) &&
+             (index >= names.size() || !HasDigit(names[index].substr(0, 1)));
+    };
+    const bool has_data_field =
+        std::ranges::any_of(std::views::iota(size_t{0}, row.fields.size()), is_data_field);
     const bool has_names = has_name(kUserRole) && has_name(kItemRole);
     const bool is_ordered = names_role(kUserRole, kUserRole) && names_role(kItemRole, kItemRole);
     const bool is_swapped = names_role(kUserRole, kItemRole) && names_role(kItemRole, kUserRole);
     const bool has_name_as_id = is_in_header(row.fields[columns_[kUserRole]]) ||
                                 is_in_header(row.fields[columns_[kItemRole]]);
-    if (!layout_.has_word_ids) {
-      return is_ordered || is_swapped || (has_names && (has_name_as_id || !has_data_field));
-    }
-    if (has_data_field) return false;
-    return (has_names && has_name_as_id) || is_swapped ||
-           (is_ordered &&
-            (!input.has_names() || has_same_name(kUserRole) || columns_[kValueRole] != kNoColumn));
+    if (is_swapped) return true;
+    if (is_ordered) return !layout_.has_word_ids || !has_data_field;
+    return has_names && (has_name_as_id || (!layout_.has_word_ids && !has_data_field));
   }
 
   // Concatenated files repeat their header. Throws if it gives any selected column another name.
@@ -243,7 +241,8 @@ class CsvRangeReader {
           NormalizeName(row.fields[columns_[role]].text) != normalized_names_[role]) {
         Fail(
             fmt::format("the header {} has another column order or other names than the first; "
-                        "give the concatenated files as separate inputs",
+                        "give the concatenated files as separate inputs, or if this row is data, "
+                        "remove the first header and set --no-header",
                         QuoteRow(row)));
       }
     }

@@ -101,13 +101,13 @@ InputFiles ListDataFiles(const std::string& directory, const AllowedRoots& roots
     if (path.ends_with("/_SUCCESS")) success_directories.insert(path.substr(0, path.rfind('/')));
   }
   std::string exclusion;
-  std::map<std::string, IncompleteFile> incomplete_files;
+  std::map<std::string, Error> incomplete_files;
   std::erase_if(files, [&](const FileInfo& file) {
     if (file.IsDirectory() || IsHidden(std::string_view(file.path()).substr(directory.size()))) {
       return true;
     }
     if (const auto error = FindUnfinishedCopyError(file.path())) {
-      incomplete_files.emplace(file.path(), IncompleteFile{*error});
+      incomplete_files.emplace(file.path(), *error);
       return true;
     }
     auto reason = inspector.FindExclusionReason(file.path());
@@ -117,20 +117,18 @@ InputFiles ListDataFiles(const std::string& directory, const AllowedRoots& roots
     if (reason) exclusion = fmt::format("; {} is not committed data: {}", file.path(), *reason);
     if (reason || IsEmptyPart(file, success_directories)) return true;
     if (!file.IsFile() || file.size() != 0) return false;
-    incomplete_files.emplace(file.path(), IncompleteFile{MakeEmptyFileError(file)});
+    incomplete_files.emplace(file.path(), MakeEmptyFileError(file));
     return true;
   });
-  for (const auto& [location, may_have_expired] :
-       inspector.ListMissingFiles(directory, locations)) {
-    const Error error(
-        ErrorCode::kNotFound,
-        "{}: not found, although _spark_metadata or a _committed_ marker lists it; restore "
-        "the file, or give the complete partitions or a file list as the input{}",
-        location, may_have_expired ? "; if it has expired, set a later --since" : "");
-    incomplete_files.emplace(location, IncompleteFile{error, may_have_expired});
+  for (const std::string& location : inspector.ListMissingFiles(directory, locations)) {
+    incomplete_files.emplace(
+        location,
+        Error(ErrorCode::kNotFound,
+              "{}: not found, although _spark_metadata or a _committed_ marker lists it; restore "
+              "the file, or give the complete partitions or a file list as the input",
+              location));
   }
-  if (files.empty() && !incomplete_files.empty())
-    throw Error(incomplete_files.begin()->second.error);
+  if (files.empty() && !incomplete_files.empty()) throw Error(incomplete_files.begin()->second);
   if (files.empty()) {
     throw Error(kInvalid, "{}: the directory is empty: it has no data files{}", directory,
                 exclusion);

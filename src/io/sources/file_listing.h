@@ -12,13 +12,6 @@
 
 namespace dsgd {
 
-struct IncompleteFile {
-  Error error;
-  bool may_have_expired = false;  // See TableInspector::MissingFile.
-
-  bool IsMissing() const { return error.GetCode() == ErrorCode::kNotFound; }
-};
-
 struct InputFiles {
   bool is_dataset = false;  // A directory or a file list, whose files may have no rows.
   std::string directory;    // Empty unless the input is a directory.
@@ -27,8 +20,8 @@ struct InputFiles {
   FileList file_list;                      // Empty unless the input is a file list.
   std::vector<std::string> table_columns;  // Empty unless the file list has them.
   // By location: files of a directory that are missing or still being written, and are not in
-  // `files`. Each is an error unless it is outside the time window.
-  std::map<std::string, IncompleteFile> incomplete_files;
+  // `files`. Each is an error unless its partition is outside the time window.
+  std::map<std::string, Error> incomplete_files;
 
   const proto::input::FileListEntry* FindListEntry(const std::string& location) const {
     return file_list.empty() ? nullptr : &file_list.at(location);

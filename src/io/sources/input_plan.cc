@@ -3,7 +3,9 @@
 #include <arrow/util/utf8.h>
 
 #include <algorithm>
+#include <map>
 #include <ranges>
+#include <set>
 #include <span>
 
 #include "base/proto.h"
@@ -105,30 +107,71 @@ void ResolveSmallTimes(const InputOptions& options, InputLayout& layout) {
 }
 
 void RefuseIncompleteFiles(const InputFiles& input, const AllowedRoots& roots) {
-  for (const auto& [location, file] : input.incomplete_files) {
+  for (const auto& [location, error] : input.incomplete_files) {
     // Commit logs are read after the listing, so they also name the files added since.
-    if (!file.IsMissing() ||
+    if (error.GetCode() != ErrorCode::kNotFound ||
         !GetValueOrThrow(OpenFileSystem(location, roots).GetInfo(), location).IsFile()) {
-      throw Error(file.error);
+      throw Error(error);
     }
   }
 }
 
-// Returns whether the path of an incomplete file shows that it is outside the window, in an input
-// whose times are in a column. A partition key is at most the start of its rows' times.
-bool IsOutsideWindow(const IncompleteFile& file, const LayoutRequest& request,
-                     const TimeWindow& window, TimeParser& key_parser) {
-  const auto key = FindPartitionValue(request, *request.options.time_column);
-  if (key_parser.ParseText(key.value_or("")) >= window.until) return true;
-  if (!file.IsMissing()) return false;
-  std::optional<RowTime> date;
-  for (const std::string& value : ListPartitionKeys(request) | std::views::values) {
+// Returns the partition values in `relative_path` that are dates, by key. The keys year, month and
+// day form one date.
+std::map<std::string, RowTime> ListPartitionDates(const std::string& relative_path,
+                                                  const SourceSpec& spec) {
+  const LayoutRequest request{relative_path, spec.options, spec.objective};
+  std::map<std::string, RowTime> dates;
+  for (const auto& [key, value] : ListPartitionKeys(request)) {
+    // Any number but calendar digits may be an hour, a flag or an id.
     const std::string format = InferTimeFormat({&value, 1});
-    if (IsUncertainTimeFormat(format)) continue;
-    if (const auto time = TimeParser(std::nullopt, format).ParseText(value)) date = time;
+    const auto date = format.starts_with("%Y%m%d")
+                          ? TimeParser(std::nullopt, format).ParseText(value)
+                          : ParseCalendarTime(value);
+    if (date) dates[std::string(key)] = *date;
   }
-  return date ? !window.Overlaps(*date, *date + kMicrosecondsPerDay - 1)
-              : file.may_have_expired && request.options.since;
+  if (const auto year = FindPartitionValue(request, "year")) {
+    const auto date = ParseCalendarTime(
+        fmt::format("{}-{:0>2}-{:0>2}", *year, FindPartitionValue(request, "month").value_or("1"),
+                    FindPartitionValue(request, "day").value_or("1")));
+    if (date) dates["year"] = *date;
+  }
+  return dates;
+}
+
+// Erases the incomplete files whose paths show that they are outside `window`, in an input whose
+// times are in a column. A dated partition lasts until the next date of its key.
+void EraseIncompleteFilesOutsideWindow(InputFiles& input, const SourceSpec& spec,
+                                       const TimeWindow& window, TimeParser& key_parser) {
+  if (input.incomplete_files.empty()) return;
+  const auto get_partition = [&](const std::string& location) {
+    return location.substr(0, location.rfind('/') + 1).substr(input.directory.size());
+  };
+  std::map<std::string, std::map<std::string, RowTime>> dates_by_partition;
+  for (const FileInfo& file : input.files)
+    dates_by_partition.try_emplace(get_partition(file.path()));
+  for (const std::string& location : input.incomplete_files | std::views::keys) {
+    dates_by_partition.try_emplace(get_partition(location));
+  }
+  std::map<std::string, std::set<RowTime>> dates_by_key;
+  for (auto& [partition, dates] : dates_by_partition) {
+    dates = ListPartitionDates(partition, spec);
+    for (const auto& [key, date] : dates) dates_by_key[key].insert(date);
+  }
+  const auto overlaps_window = [&](const auto& entry) {
+    const std::set<RowTime>& dates = dates_by_key.at(entry.first);
+    const auto next = dates.upper_bound(entry.second);
+    return entry.second < window.until && (next == dates.end() || *next > window.since);
+  };
+  std::erase_if(input.incomplete_files, [&](const auto& entry) {
+    const std::string partition = get_partition(entry.first);
+    const auto key =
+        FindPartitionValue({partition, spec.options, spec.objective}, *spec.options.time_column);
+    if (key_parser.ParseText(key.value_or("")) >= window.until) return true;
+    const auto& dates = dates_by_partition.at(partition);
+    return entry.second.GetCode() == ErrorCode::kNotFound && !dates.empty() &&
+           std::ranges::none_of(dates, overlaps_window);
+  });
 }
 
 // Files without a header are read in the default order. Throws if a header in the partitions
@@ -199,11 +242,7 @@ InputLayout PlanInput(InputFiles& input, const SourceSpec& spec) {
       return time && !window.Contains(*time);
     });
   } else {
-    std::erase_if(input.incomplete_files, [&](const auto& entry) {
-      const std::string relative_path = entry.first.substr(input.directory.size());
-      return IsOutsideWindow(entry.second, {relative_path, options, spec.objective}, window,
-                             key_parser);
-    });
+    EraseIncompleteFilesOutsideWindow(input, spec, window, key_parser);
   }
   RefuseIncompleteFiles(input, spec.roots);
   if (options.time_format) {

@@ -19,13 +19,6 @@ std::string_view TrimSpaces(std::string_view text) {
   return text;
 }
 
-Error MakeTimeFormatError(const ReadRequest& request, std::string_view file_format) {
-  return {ErrorCode::kInvalidInput,
-          "{}: the first times seem to have the format {:?}, unlike those of {}; set "
-          "--time-format, or give the files as separate inputs",
-          request.location, file_format, request.split.layout().location()};
-}
-
 // Returns the inferred format of the numbers in the time column of the file with `layout`. If the
 // input's format is no Unix time, TimeParser itself rejects each number of another format.
 std::string_view ChooseTimeFormat(const ReadRequest& request, const InputLayout& layout) {
@@ -34,12 +27,12 @@ std::string_view ChooseTimeFormat(const ReadRequest& request, const InputLayout&
   if (request.options.time_format || file_format.empty() || file_format == input_format) {
     return input_format;
   }
-  const bool is_uncertain = IsUncertainTimeFormat(file_format);
-  if (input_format.empty() && !is_uncertain) return file_format;
-  // A file of Unix times may start with wrong clocks, so Finish decides for an uncertain format.
-  if (input_format.empty() ||
-      (input_format == kUnixTimes && !is_uncertain && file_format != kAmbiguousTimes)) {
-    throw MakeTimeFormatError(request, file_format);
+  if (input_format.empty() && !IsUncertainTimeFormat(file_format)) return file_format;
+  if (input_format.empty() || input_format == kUnixTimes) {
+    throw Error(ErrorCode::kInvalidInput,
+                "{}: the first times seem to have the format {:?}, unlike those of {}; set "
+                "--time-format, or give the files as separate inputs",
+                request.location, file_format, request.split.layout().location());
   }
   return input_format;
 }
@@ -73,8 +66,7 @@ RowCollector::RowCollector(const ReadRequest& request, const InputLayout& layout
     : request_(request),
       format_row_(std::move(format_row)),
       window_(TimeWindow::FromOptions(request.options)),
-      time_parser_(request.options.time_format, ChooseTimeFormat(request, layout), window_),
-      file_time_format_(layout.inferred_time_format()) {
+      time_parser_(request.options.time_format, ChooseTimeFormat(request, layout), window_) {
   arrow::util::InitializeUTF8();
   if (request.options.time_column && layout.column_indexes(kTimeRole) == kNoColumn) {
     partition_value_ = FindPartitionValue(request, *request.options.time_column).value_or("");
@@ -156,9 +148,6 @@ void RowCollector::RejectRow(uint64_t row, std::string_view cause) {
 }
 
 SplitSummary RowCollector::Finish() {
-  if (IsUncertainTimeFormat(file_time_format_) && time_parser_.HasOnlyAmbiguousTimes()) {
-    throw MakeTimeFormatError(request_, file_time_format_);
-  }
   Flush();
   return summary_;
 }

@@ -104,7 +104,6 @@ class RowCollector {
   RowFormatter format_row_;
   TimeWindow window_;
   TimeParser time_parser_;
-  std::string file_time_format_;                // Inferred from this file's first rows.
   std::optional<std::string> partition_value_;  // Set if the time is a partition key.
   std::optional<RowTime> partition_time_;
   // Of the selected row.

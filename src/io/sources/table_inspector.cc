@@ -194,7 +194,6 @@ std::shared_ptr<TableInspector::SinkLog> TableInspector::ReadSinkLog(
   if (!listing.is_complete) refuse_log("cannot be listed");
   auto log = std::make_shared<SinkLog>(SinkLog{.directory = directory});
   uint64_t next_batch = 0;
-  size_t entry_count = 0;
   for (const auto& [batch, name] : SelectSinkLogFiles(listing.names)) {
     if (batch != next_batch && !name.ends_with(".compact")) {
       refuse_log(fmt::format("lacks batch {}", next_batch));
@@ -212,7 +211,7 @@ std::shared_ptr<TableInspector::SinkLog> TableInspector::ReadSinkLog(
         const Json entry = ParseJsonText(line);
         const std::string path = arrow::util::UriUnescape(entry.at("path").get<std::string>());
         if (entry.value("action", "add") == "add") {
-          log->paths_by_name[GetName(path)].emplace("/" + path, entry_count++);
+          log->paths_by_name[GetName(path)].insert("/" + path);
         } else {
           log->paths_by_name[GetName(path)].erase("/" + path);
         }
@@ -303,7 +302,7 @@ std::optional<std::string> TableInspector::FindExclusionReason(const std::string
   const std::string relative_path = location.substr(sink->directory.size());
   const auto paths = sink->paths_by_name.find(GetName(location));
   if (paths != sink->paths_by_name.end()) {
-    for (const std::string& path : paths->second | std::views::keys) {
+    for (const std::string& path : paths->second) {
       if (!path.ends_with(relative_path)) continue;
       sink->writer_directories.insert(path.substr(0, path.size() - relative_path.size()));
       return std::nullopt;
@@ -313,30 +312,24 @@ std::optional<std::string> TableInspector::FindExclusionReason(const std::string
                      sink->directory);
 }
 
-std::vector<TableInspector::MissingFile> TableInspector::ListMissingFiles(
-    const std::string& directory, const std::set<std::string>& locations) {
-  std::vector<MissingFile> missing_files;
+std::vector<std::string> TableInspector::ListMissingFiles(const std::string& directory,
+                                                          const std::set<std::string>& locations) {
+  Names missing_files;
   std::set<std::shared_ptr<SinkLog>> sinks;
   for (const auto& [parent, sink] : enclosing_sinks_) {
     if (sink != nullptr && (parent + "/").starts_with(directory + "/")) sinks.insert(sink);
   }
   const std::string prefix = directory + "/";
-  for (const auto& sink : sinks) {
-    std::map<size_t, std::string> locations_by_index;
-    for (const auto& [path, index] : sink->paths_by_name | std::views::values | std::views::join) {
-      for (const std::string& root : sink->writer_directories) {
-        if (!path.starts_with(root + "/")) continue;
-        std::string location = sink->directory + path.substr(root.size());
-        if (location.starts_with(prefix)) locations_by_index[index] = std::move(location);
-      }
+  const auto add_if_missing = [&](std::string location) {
+    if (location.starts_with(prefix) && !locations.contains(location)) {
+      missing_files.insert(std::move(location));
     }
-    Names directories_with_older_file;
-    for (const std::string& location : locations_by_index | std::views::values) {
-      const std::string parent = GetParent(location);
-      if (locations.contains(location)) {
-        directories_with_older_file.insert(parent);
-      } else {
-        missing_files.push_back({location, !directories_with_older_file.contains(parent)});
+  };
+  for (const auto& sink : sinks) {
+    for (const std::string& path : sink->paths_by_name | std::views::values | std::views::join) {
+      for (const std::string& root : sink->writer_directories) {
+        if (path.starts_with(root + "/"))
+          add_if_missing(sink->directory + path.substr(root.size()));
       }
     }
   }
@@ -349,13 +342,11 @@ std::vector<TableInspector::MissingFile> TableInspector::ListMissingFiles(
     const auto added = transactions.added_names.find(name.substr(kCommitMarkerPrefix.size()));
     if (added == transactions.added_names.end()) continue;
     for (const std::string& file : added->second) {
-      std::string path = fmt::format("{}/{}", parent, file);
-      if (!transactions.removed_names.contains(file) && !locations.contains(path)) {
-        missing_files.push_back({std::move(path)});
-      }
+      if (!transactions.removed_names.contains(file))
+        add_if_missing(fmt::format("{}/{}", parent, file));
     }
   }
-  return missing_files;
+  return {missing_files.begin(), missing_files.end()};
 }
 
 }  // namespace dsgd

@@ -37,15 +37,9 @@ class TableInspector {
   // it is. Throws kInvalidInput if that cannot be decided, as in a Delta, Iceberg or Hudi table.
   std::optional<std::string> FindExclusionReason(const std::string& location);
 
-  struct MissingFile {
-    std::string location;
-    // It is a streaming sink's, and its directory has no older file left, as after retention.
-    bool may_have_expired = false;
-  };
-
   // Returns the committed files below `directory` that are not among its entries, `locations`.
   // FindExclusionReason must have been called for each of its data files.
-  std::vector<MissingFile> ListMissingFiles(const std::string& directory,
+  std::vector<std::string> ListMissingFiles(const std::string& directory,
                                             const std::set<std::string>& locations);
 
  private:
@@ -54,8 +48,7 @@ class TableInspector {
   // The committed batches of a Spark Structured Streaming file sink.
   struct SinkLog {
     std::string directory;
-    // The paths at the writer, each with the index of its entry in the log.
-    std::map<std::string, std::map<std::string, size_t>> paths_by_name;
+    std::map<std::string, std::set<std::string>> paths_by_name;  // The paths at the writer.
     Names writer_directories;  // What `directory` was at the writer, for the files found so far.
   };
 
