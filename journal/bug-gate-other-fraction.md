@@ -4,7 +4,7 @@
 
 **Cause.** The recorded metric decides exactly when the fractions differ, and NDCG grows with the held-out share.
 
-**Fix.** The record is scaled by the ratio of the two jobs' popularity baselines. That is rough, so the model gets no allowance for noise, and a failure says that
+**Fix.** The record is scaled by the ratio of the two jobs' popularity baselines. That is rough, so a model with [other hyperparameters](bug-gate-raised-fraction.md) gets no allowance for noise, and a failure says that
 the version cannot be compared. A version that has no record and wins on rows that it may have trained on now fails the job too, instead of skipping the check.
 
 **Cost.** A change of the validation options can need one job without `--max-regression`.

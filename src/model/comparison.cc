@@ -66,7 +66,8 @@ ModelComparison Summarize(const TrainingOptions& options, const schema::Comparis
                          .known_pair_count = state.known_pair_count(),
                          .users = ToIdCounts(state.known_user_counts()),
                          .items = ToIdCounts(state.known_item_counts()),
-                         .expired_pair_count = state.expired_pair_count()};
+                         .expired_pair_count = state.expired_pair_count(),
+                         .training_fit_ratio = state.training_fit_ratio()};
   if (IsComparedByRanking(options)) {
     result.regression = result.previous_value - result.value;
     return result;
@@ -99,6 +100,19 @@ void SetScoredUsers(const TrainingOptions& options, const DatasetSummary& summar
   }
 }
 
+// A score in [0, 1] lowers the absolute error of a played pair by its value.
+double SumTrainingScores(const schema::Statistics& statistics) {
+  const schema::InitialErrors& errors = statistics.initial_errors();
+  return FromFixedPoint(errors.without_factors() - errors.with_factors());
+}
+
+void AddTrainingScore(double score, schema::Statistics& statistics) {
+  schema::InitialErrors& errors = *statistics.mutable_initial_errors();
+  const double error = score > 0 ? 1 - std::min(score, 1.0) : 1;
+  errors.set_without_factors(errors.without_factors() + ToFixedPoint(1));
+  errors.set_with_factors(errors.with_factors() + ToFixedPoint(error));
+}
+
 void AddScores(const TrainingOptions& options, const DatasetSummary& summary,
                const schema::Statistics& statistics, schema::Comparison& state) {
   const auto add_user = [&](double value, double previous_value, double weight) {
@@ -118,6 +132,8 @@ void AddScores(const TrainingOptions& options, const DatasetSummary& summary,
       add_user(values.at(user), previous_values.at(user),
                statistics.ranking().relevant_counts(user) > 0 ? 1 : 0);
     }
+    if (const double score_sum = SumTrainingScores(statistics); score_sum > 0)
+      state.set_training_fit_ratio(SumTrainingScores(previous) / score_sum);
     return;
   }
   const double scale = GetDefinition(options.objective).GetValueScale(summary).value_scale;
@@ -227,6 +243,7 @@ class ComparisonPass final : public Pass {
       CountKnownIds(stripe, previous, result);
     } else if (IsComparedByRanking(options_)) {
       RankItems(stripe, rows, previous, result);
+      ScoreTrainingPairs(stripe, rows, previous, result);
     } else {
       SumErrors(stripe, rows, previous, result);
     }
@@ -274,9 +291,9 @@ class ComparisonPass final : public Pass {
   }
 
   // Returns the pairs of the scored users, with the user's index among those as their slot.
-  std::vector<SampledPair> ListScoredPairs(const StripeData& stripe) const {
+  std::vector<SampledPair> ListScoredPairs(std::span<const SampledPair> sampled_pairs) const {
     std::vector<SampledPair> pairs;
-    for (SampledPair pair : ListComparedPairs(stripe)) {
+    for (SampledPair pair : sampled_pairs) {
       const auto slot = std::ranges::lower_bound(state_.slots(), pair.slot);
       if (slot == state_.slots().end() || *slot != pair.slot) continue;
       pair.slot = static_cast<uint32_t>(slot - state_.slots().begin());
@@ -287,7 +304,7 @@ class ComparisonPass final : public Pass {
 
   void RankItems(const StripeData& stripe, const StripeRows& rows, const Shard& previous,
                  schema::Statistics& result) const {
-    const std::vector<SampledPair> pairs = ListScoredPairs(stripe);
+    const std::vector<SampledPair> pairs = ListScoredPairs(ListComparedPairs(stripe));
     *result.mutable_ranking() = ranker_.RankColumn(ReplaceSampledPairs(stripe, pairs), rows.items);
     schema::Ranking& ranking = *result.mutable_previous_model()->mutable_ranking();
     ranking =
@@ -297,6 +314,19 @@ class ComparisonPass final : public Pass {
     // A validation item that the previous model lacks is one that it fails to recommend.
     std::ranges::fill(counts, 0);
     for (const SampledPair& pair : pairs) counts[static_cast<int>(pair.slot)] += pair.is_validation;
+  }
+
+  void ScoreTrainingPairs(const StripeData& stripe, const StripeRows& rows, const Shard& previous,
+                          schema::Statistics& result) const {
+    const std::vector<uint32_t> previous_items = MatchItems(stripe, previous);
+    RowScorer scorer(layout_, user_rows_, rows.items);
+    RowScorer previous_scorer(previous_layout_, previous_user_rows_, previous.items.rows);
+    for (const SampledPair& pair : ListScoredPairs(stripe.sampled_pairs.AsSpan<SampledPair>())) {
+      if (pair.is_validation || previous_items[pair.item] == kNoRow) continue;
+      AddTrainingScore(scorer.ComputeScore(pair.slot, pair.item), result);
+      AddTrainingScore(previous_scorer.ComputeScore(pair.slot, previous_items[pair.item]),
+                       *result.mutable_previous_model());
+    }
   }
 
   void SumErrors(const StripeData& stripe, const StripeRows& rows, const Shard& previous,
@@ -309,7 +339,7 @@ class ComparisonPass final : public Pass {
     auto& errors = *result.mutable_user_errors();
     auto& previous_errors = *result.mutable_previous_model()->mutable_user_errors();
     for (auto* sums : {&counts, &errors, &previous_errors}) sums->resize(state_.slots_size(), 0);
-    for (const SampledPair& pair : ListScoredPairs(stripe)) {
+    for (const SampledPair& pair : ListScoredPairs(ListComparedPairs(stripe))) {
       if (!pair.is_validation || previous_items[pair.item] == kNoRow) continue;
       const auto compute_error = [&](double global_bias, double value_scale, double score) {
         const double error = (global_bias + value_scale * score - pair.value) / scale.value_scale;

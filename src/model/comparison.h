@@ -31,6 +31,9 @@ struct ModelComparison {
   IdCounts users;
   IdCounts items;
   uint64_t expired_pair_count = 0;
+  // For plays: the previous model's mean score of the job's training pairs whose ids it has, over
+  // the trained model's. Unlike `previous_value`, it hardly falls with the previous model's age.
+  double training_fit_ratio = 0;
 };
 
 // Returns the pass that replaces `gated_pass`: the final pass, or the first of a refit.

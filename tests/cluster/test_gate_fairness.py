@@ -16,17 +16,18 @@ MODEL_NUMBERS = itertools.count()
 @pytest.fixture
 def submit(shared_cluster, tmp_path):
     """Returns a function that trains a data frame as the next version of this test's model."""
-    job = ["submit", tmp_path / "rows", "--rank=16", f"--model=m{next(MODEL_NUMBERS)}", "--wait"]
+    job = ["submit", tmp_path / "rows", f"--model=m{next(MODEL_NUMBERS)}", "--wait"]
 
-    def run_job(rows, *options, expected_exit_code=0):
+    def run_job(rows, *options, rank=16, expected_exit_code=0):
+        options = (*options, f"--rank={rank}")
         rows.to_parquet(tmp_path / "rows", index=False)
         return shared_cluster.run_json(*job, *options, expected_exit_code=expected_exit_code)
 
     return run_job
 
 
-def create_log(objective):
-    rows = create_ratings(objective, user_count=2000, item_count=500)[0]
+def create_log(objective, user_count=2000, item_count=500):
+    rows = create_ratings(objective, user_count, item_count)[0]
     days = np.random.default_rng(0).integers(6, size=len(rows))
     return rows.assign(time=pd.Timestamp("2026-03-01") + pd.to_timedelta(days, "D"))
 
@@ -125,9 +126,44 @@ def test_a_larger_fraction_does_not_hide_a_regression(submit):
     assert "cannot be compared fairly" in status["error"]
 
 
+def test_short_lived_items_are_no_changed_input(submit):
+    rows = create_log("plays", user_count=6000, item_count=50)
+    rows["item_id"] += 1000 * ((rows.time.dt.day + rows.item_id) // 4)
+    submit(rows, "--objective=plays", *list_window_options(1))
+    status = submit(rows, "--objective=plays", *list_window_options(2), "--max-regression=0.05")
+    assert status["comparison"]["version_value"] < 0.75 * status["comparison"]["value"]
+
+
+def test_permuted_ids_are_refused_under_a_sliding_window(submit):
+    rows = create_log("plays")
+    submit(rows, "--objective=plays", *list_window_options(1))
+    rows["user_id"] = (rows.user_id + 1) % 2000
+    options = ["--objective=plays", *list_window_options(2), "--max-regression=0.05"]
+    assert "changed their meaning" in submit(rows, *options, expected_exit_code=1)["error"]
+
+
+def test_new_users_of_later_days_replace_no_ids(submit):
+    rows = create_log("ratings")
+    rows["time"] = pd.Timestamp("2026-03-01") + pd.to_timedelta(rows.user_id % 4, "D")
+    options = ["--validation-fraction=0.2", "--time-column=time", "--max-regression=0.1"]
+    submit(rows, *options, "--until=2026-03-04")
+    options.append("--since=2026-03-02")
+    renamed = rows.assign(user_id=rename_a_third(rows.user_id))
+    assert "have replaced" in submit(renamed, *options, expected_exit_code=1)["error"]
+    assert submit(rows, *options)["version"] == 2
+
+
 @pytest.mark.xfail(strict=True, reason="up to 20% of replaced ids count as normal turnover")
 def test_a_tenth_of_replaced_ids_is_refused(submit):
     rows, options = create_log("plays"), [*GATE, "--objective=plays"]
     submit(rows, *options)
     rows["user_id"] += 10**6 * (rows.user_id % 10 == 0)
     submit(rows, *options, expected_exit_code=1)
+
+
+@pytest.mark.xfail(strict=True, reason="a scaled record is too noisy to judge another rank")
+def test_another_fraction_and_rank_commit_an_equal_model(submit):
+    """The NDCG of the two models on the test split differs by under 1%."""
+    rows, options = create_log("plays"), ["--objective=plays", "--refit", "--max-regression=0.05"]
+    submit(rows, *options, "--validation-fraction=0.04")
+    submit(rows, *options, "--validation-fraction=0.02", rank=17)

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <cmath>
 #include <tuple>
 
@@ -26,6 +27,8 @@ constexpr double kMinGainShare = 0.25;
 constexpr double kMaxVersionLoss = 0.25;
 // ...or if new ids have replaced more than this share of its users or items.
 constexpr double kMaxReplacedIdShare = 0.2;
+// Ids have kept their meaning if ModelComparison::training_fit_ratio is at least this.
+constexpr double kMinTrainingFitRatio = 0.9;
 
 bool IsLowerBetter(const TrainingOptions& options) {
   return !IsValidatedByRanking(options.objective);
@@ -69,16 +72,58 @@ double BoundRefitAdvantage(const QualityGate& gate, const DatasetSummary& datase
   return 1 - std::sqrt(static_cast<double>(dataset.training_count) / static_cast<double>(count));
 }
 
-// Returns whether over 1% of the rows of `previous` are from days before the first one of `job`.
-bool HasExpiredDays(const DayCounts& previous, const DayCounts& job) {
-  if (job.empty() || job.contains(kEarlierDaysKey)) return false;
+// `previous` has its defaults resolved, so only the options that `job` sets are compared.
+bool HasSameHyperparameters(const TrainingOptions& job, const TrainingOptions& previous) {
+  const auto is_same = [&](auto field) { return !(job.*field) || job.*field == previous.*field; };
+  return job.rank == previous.rank && is_same(&TrainingOptions::epochs) &&
+         is_same(&TrainingOptions::learning_rate) && is_same(&TrainingOptions::regularization);
+}
+
+// Returns whether the version's refit can explain that `paired` fails the limit. The bound is also
+// subtracted from the regression, unless changed hyperparameters are the likelier cause.
+bool IsExplainedByRefit(const QualityGate& gate, const DatasetSummary& dataset,
+                        ModelComparison paired) {
+  const double advantage = BoundRefitAdvantage(gate, dataset);
+  if (!HasSameHyperparameters(gate.options, gate.previous->metadata.options))
+    return !ExceedsLimit(paired, advantage);
+  paired.regression -= advantage * paired.previous_value;
+  return !FailsLimit(paired, *gate.limits.max_regression);
+}
+
+// Returns the share of the rows of `job` that are later than all rows of `previous`.
+double ComputeLaterRowShare(const DayCounts& previous, const DayCounts& job) {
+  const auto dates_end = previous.lower_bound(kEarlierDaysKey);  // Dates sort before both keys.
+  if (dates_end == previous.begin()) return 0;
+  const auto& [last_date, last_count] = *std::prev(dates_end);
+  uint64_t row_count = 0;
+  uint64_t later_count = 0;
+  for (const auto& [date, count] : job) {
+    row_count += count;
+    if (date == last_date) later_count += count - std::min(count, last_count);
+    if (date > last_date && date < kEarlierDaysKey) later_count += count;
+  }
+  return static_cast<double>(later_count) / static_cast<double>(std::max<uint64_t>(row_count, 1));
+}
+
+// Returns the share of the rows of `previous` that are from days before the first one of `job`.
+double ComputeExpiredRowShare(const DayCounts& previous, const DayCounts& job) {
+  if (job.empty() || job.contains(kEarlierDaysKey)) return 0;
   uint64_t row_count = 0;
   uint64_t expired_count = 0;
   for (const auto& [date, count] : previous) {
     row_count += count;
     expired_count += date < job.begin()->first ? count : 0;
   }
-  return 100 * expired_count > row_count;
+  return static_cast<double>(expired_count) / static_cast<double>(std::max<uint64_t>(row_count, 1));
+}
+
+// Returns the held-out share of the pairs of `job` over that of `previous`.
+double ComputeHeldOutRatio(const DatasetSummary& previous, const DatasetSummary& job) {
+  const auto get_share = [](const DatasetSummary& summary) {
+    return static_cast<double>(summary.validation_count) /
+           static_cast<double>(summary.rating_count);
+  };
+  return get_share(job) / get_share(previous);
 }
 
 // NDCG grows with the share of a user's pairs that is held out.
@@ -88,11 +133,7 @@ bool HasOtherHeldOutShare(const QualityGate& gate, const DatasetSummary& dataset
   if (gate.options.validation_fraction > 0 || previous.options.validation_fraction > 0) {
     return gate.options.validation_fraction != previous.options.validation_fraction;
   }
-  const auto get_share = [](const DatasetSummary& summary) {
-    return static_cast<double>(summary.validation_count) /
-           static_cast<double>(summary.rating_count);
-  };
-  const double ratio = get_share(dataset) / get_share(previous.dataset);
+  const double ratio = ComputeHeldOutRatio(previous.dataset, dataset);
   return ratio < 0.5 || ratio > 2;
 }
 
@@ -106,12 +147,23 @@ std::optional<ModelComparison> UseRecordedMetric(ModelComparison comparison,
   const char* name = GetMetricName(previous.options);
   if (!previous.metrics.validation.contains(name)) return std::nullopt;
   double recorded = previous.metrics.validation.at(name);
+  const std::optional<Metrics>& popularity = previous.metrics.popularity;
+  const double popularity_ratio =
+      !IsLowerBetter(gate.options) && popularity && progress.popularity && popularity->at(name) > 0
+          ? progress.popularity->at(name) / popularity->at(name)
+          : 0;
+  double variance_factor = 1;
   if (HasOtherHeldOutShare(gate, dataset)) {
-    const std::optional<Metrics>& popularity = previous.metrics.popularity;
-    if (!popularity || !progress.popularity ||
-        popularity->at(name) * progress.popularity->at(name) == 0)
-      return std::nullopt;
-    recorded *= progress.popularity->at(name) / popularity->at(name);
+    if (popularity_ratio == 0) return std::nullopt;
+    // Popularity has fewer hits, and its relative variance is larger in proportion. The upper
+    // bound keeps a baseline near 0 from excusing every regression.
+    constexpr double kMaxVarianceFactor = 4;
+    variance_factor = std::clamp(recorded / popularity->at(name), 1.0, kMaxVarianceFactor);
+    recorded *= popularity_ratio;
+  } else if (popularity_ratio > 0 && dataset.has_validation_time) {
+    // A day with fewer rows lowers NDCG, at most in proportion.
+    recorded *=
+        std::min(1.0, std::max(popularity_ratio, ComputeHeldOutRatio(previous.dataset, dataset)));
   }
   const uint32_t sample_size = previous.dataset.sampled_user_count;
   const double variance_ratio =
@@ -119,7 +171,7 @@ std::optional<ModelComparison> UseRecordedMetric(ModelComparison comparison,
   comparison.previous_value = recorded;
   comparison.regression = GetRegression(previous.options, comparison.value, recorded);
   comparison.regression_standard_error =
-      comparison.value_standard_error * std::sqrt(1 + variance_ratio);
+      comparison.value_standard_error * std::sqrt(variance_factor * (1 + variance_ratio));
   return comparison;
 }
 
@@ -141,7 +193,7 @@ std::string FindBias(const QualityGate& gate, const DatasetSummary& dataset,
   const std::string_view leak = FindValidationLeak(previous, gate.options, dataset);
   if (!leak.empty() && previous.options.refit && recorded) return std::string(leak);
   if (FailsLimit(paired, *gate.limits.max_regression)) {
-    if (leak.empty() && !ExceedsLimit(paired, BoundRefitAdvantage(gate, dataset))) {
+    if (leak.empty() && IsExplainedByRefit(gate, dataset, paired)) {
       return "was refitted, and so had more pairs than this model has before its refit";
     }
     return std::string(leak);
@@ -154,8 +206,11 @@ std::string FindBias(const QualityGate& gate, const DatasetSummary& dataset,
     return fmt::format("had {} pairs to this job's {}", previous.dataset.rating_count,
                        dataset.rating_count);
   }
-  if (!IsLowerBetter(gate.options) && paired.expired_pair_count == 0 &&
-      HasExpiredDays(previous.dataset.rows_per_day, dataset.rows_per_day)) {
+  // Expired rows that the job cannot read lower the version's NDCG by up to their share.
+  const double expired_share =
+      ComputeExpiredRowShare(previous.dataset.rows_per_day, dataset.rows_per_day);
+  if (!IsLowerBetter(gate.options) && paired.expired_pair_count == 0 && expired_share > 0.01 &&
+      ExceedsLimit(paired, *gate.limits.max_regression - expired_share)) {
     return "trained on days that the input no longer has; keep them for one more job, and select "
            "the window with --since";
   }
@@ -179,15 +234,20 @@ std::string FindInputChange(const QualityGate& gate, const DatasetSummary& datas
                             const TrainingProgress& progress, const ModelComparison& paired,
                             const std::optional<ModelComparison>& recorded) {
   const DatasetSummary& old = gate.previous->metadata.dataset;
+  // New ids are normal in the rows that are later than the version's.
+  const double max_share = std::lerp(kMaxReplacedIdShare, 1.0,
+                                     ComputeLaterRowShare(old.rows_per_day, dataset.rows_per_day));
   for (const auto& [side, share] :
        {std::pair("user", paired.users.ComputeReplacedShare(dataset.user_count, old.user_count)),
         std::pair("item", paired.items.ComputeReplacedShare(dataset.item_count, old.item_count))}) {
-    if (share <= kMaxReplacedIdShare || gate.limits.max_shrinkage >= 1) continue;
+    if (share <= max_share || gate.limits.max_shrinkage >= 1) continue;
     return fmt::format(
         "new {0} ids have replaced {1:.0f}% of those of version {2}; check the input's "
         "{0} ids, or pass --max-shrinkage 1 if that is intended",
         side, 100 * share, gate.previous->number);
   }
+  // A version that still fits the training pairs has only aged, as with short-lived items.
+  if (paired.training_fit_ratio >= kMinTrainingFitRatio) return "";
   // A version without a record is expected to reach its baseline.
   const char* name = GetMetricName(gate.options);
   const double baseline = progress.popularity ? progress.popularity->at(name) : old.value_stddev;
@@ -245,12 +305,20 @@ GateVerdict CheckRegression(const QualityGate& gate, const DatasetSummary& datas
                 "{}, but that is within noise: the standard error is {:.2g}; hold out more rows",
                 text, paired->regression_standard_error)}};
   }
-  // A scaled record is too rough to excuse a regression as noise.
-  if (!recorded || (HasOtherHeldOutShare(gate, dataset) && ExceedsLimit(*recorded, limit))) {
+  if (!recorded) {
     return {.error = fmt::format("version {} cannot be compared fairly: it {}, and recorded no "
                                  "metric on such validation rows; "
                                  "validate as its job did, or submit once without --max-regression",
                                  version, bias)};
+  }
+  // A scaled record is too rough to excuse the regression of changed hyperparameters as noise.
+  const bool allows_noise = HasSameHyperparameters(gate.options, gate.previous->metadata.options);
+  if (HasOtherHeldOutShare(gate, dataset) &&
+      (allows_noise ? FailsLimit(*recorded, limit) : ExceedsLimit(*recorded, limit))) {
+    return {.error = fmt::format(
+                "{}; the models cannot be compared fairly on the same rows: that version {}; "
+                "validate as its job did, or submit once without --max-regression",
+                describe(*recorded, "its recorded metric scaled to this held-out share"), bias)};
   }
   if (FailsLimit(*recorded, limit)) {
     return {.error = fmt::format("{}: that version {}",

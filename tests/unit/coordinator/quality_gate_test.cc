@@ -130,8 +130,48 @@ TEST(QualityGateTest, TheFurtherDayOfARefittedVersionExplainsOnlyASmallRegressio
   dataset.refit = {.training_count = 700'000};
   dataset.first_validation_time = 2;
   ExpectWarning(CheckRegression(gate, dataset, CompareNdcg(0.1, 0.106)), "had more pairs");
+  ExpectWarning(CheckRegression(gate, dataset, CompareNdcg(0.1, 0.11)), "had more pairs");
+  ExpectWarning(CheckRegression(gate, dataset, CompareNdcg(0.1, 0.116, 0.005)), "had more pairs");
+  EXPECT_THAT(CheckRegression(gate, dataset, CompareNdcg(0.1, 0.116)).error,
+              HasSubstr("same validation rows"));
+  EXPECT_THAT(CheckRegression(gate, dataset, CompareNdcg(0.1, 0.111)).error,
+              HasSubstr("same validation rows"));
+  gate.options.regularization = 0.1;
   EXPECT_THAT(CheckRegression(gate, dataset, CompareNdcg(0.1, 0.11)).error,
               HasSubstr("same validation rows"));
+}
+
+TEST(QualityGateTest, DeletedDaysDoNotFailADayWithFewRows) {
+  QualityGate gate = CreatePlaysGate();
+  ModelMetadata& previous = gate.previous->metadata;
+  previous.options = gate.options = {.objective = Objective::kPlays};
+  previous.metrics.popularity = {{"ndcg_at_10", 0.05}};
+  previous.dataset.rows_per_day = {{"2026-03-01", 4}, {"2026-03-02", 96}};
+  previous.dataset.last_row_time = 1;
+  DatasetSummary dataset = kDataset;
+  dataset.rows_per_day = {{"2026-03-02", 96}, {"2026-03-03", 2}};
+  dataset.has_validation_time = true;
+  dataset.first_validation_time = 2;
+  const ModelComparison paired = CompareNdcg(0.08, 0.0801);
+  gate.limits.max_regression = 0.05;
+  ExpectSilentPass(CheckRegression(gate, dataset, paired, 0.04));
+  gate.limits.max_regression = 0.02;
+  EXPECT_THAT(CheckRegression(gate, dataset, paired, 0.04).error, HasSubstr("no longer has"));
+  dataset.validation_count = 6000;
+  ExpectWarning(CheckRegression(gate, dataset, paired, 0.04), "no longer has");
+  EXPECT_THAT(CheckRegression(gate, dataset, paired, 0.05).error, HasSubstr("no longer has"));
+}
+
+TEST(QualityGateTest, AScaledRecordHasAnAllowanceForNoise) {
+  QualityGate gate = CreatePlaysGate();
+  gate.previous->metadata.metrics.popularity = {{"ndcg_at_10", 0.02}};
+  gate.options.validation_fraction = 0.1;
+  ExpectWarning(CheckRegression(gate, kDataset, CompareNdcg(0.19, 0.4), 0.04), "recorded");
+  EXPECT_THAT(CheckRegression(gate, kDataset, CompareNdcg(0.17, 0.4), 0.04).error,
+              HasSubstr("0.17 is more than 2% worse than the current version's 0.2 "));
+  gate.options.rank = 8;
+  EXPECT_THAT(CheckRegression(gate, kDataset, CompareNdcg(0.19, 0.4), 0.04).error,
+              HasSubstr("cannot be compared fairly"));
 }
 
 TEST(QualityGateTest, MissingPairsCannotHideARegression) {
