@@ -167,3 +167,10 @@ def test_another_fraction_and_rank_commit_an_equal_model(submit):
     rows, options = create_log("plays"), ["--objective=plays", "--refit", "--max-regression=0.05"]
     submit(rows, *options, "--validation-fraction=0.04")
     submit(rows, *options, "--validation-fraction=0.02", rank=17)
+
+
+@pytest.mark.xfail(strict=True, reason="without times, new users look like replaced ids")
+def test_a_real_turnover_of_users_commits_without_a_time_column(submit):
+    rows, options = create_log("plays"), [*GATE, "--objective=plays"]
+    submit(rows[rows.user_id < 1500], *options)
+    assert submit(rows[rows.user_id >= 500], *options)["version"] == 2
