@@ -39,6 +39,7 @@ class Pool {
     peak_used_bytes_ = std::max(peak_used_bytes_, used_bytes_);
     std::vector<Buffer>& list = free_lists_[GetSizeClass(capacity)];
     if (list.empty()) {
+      ShrinkToPeak();
       lock.unlock();
       return Buffer::Allocate(capacity);
     }
@@ -77,6 +78,14 @@ class Pool {
 
  private:
   using FreeLists = std::array<std::vector<Buffer>, 64 * kClassesPerOctave>;
+
+  // Frees buffers of other sizes, so that the pool does not raise the peak size of all buffers.
+  void ShrinkToPeak() {
+    for (std::vector<Buffer>& list : free_lists_) {
+      for (; !list.empty() && used_bytes_ + free_bytes_ > peak_used_bytes_; list.pop_back())
+        free_bytes_ -= list.back().size();
+    }
+  }
 
   std::mutex mutex_;
   FreeLists free_lists_;

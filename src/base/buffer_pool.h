@@ -9,8 +9,8 @@
 namespace dsgd {
 
 // The process has one thread-safe pool, which its replicas and its connections share. It keeps
-// unused buffers only while a result of this function exists, and at most as many bytes as were in
-// use at one time.
+// unused buffers only while a result of this function exists. With those in use, they never exceed
+// the most bytes that were in use at one time.
 ReleaseHandle RetainPooledBuffers();
 
 // As Buffer::Allocate. The storage returns to the pool when its last reference is dropped.

@@ -111,7 +111,7 @@ PassReport SegmentState::TakeReport() {
 std::vector<Buffer> SegmentState::EncodeShards(const PassSpec& next, size_t first_index,
                                                size_t max_count) {
   const std::unique_ptr<Pass> pass = create_pass_(options_, data_->summary, next);
-  if (!next.is_final) ReleaseUnusedBuffers();  // This makes room for the shards.
+  ReleaseUnusedBuffers();  // This makes room for the shards.
   std::vector<Buffer> shards(std::min(max_count, stripes_.size() - first_index));
   RunParallelFor(executor_, shards.size(), [&](size_t index) {
     const StripeData& data = data_->stripes[first_index + index];
