@@ -21,6 +21,7 @@ TrainingOptions GetScheduleOptions(TrainingOptions options,
   if (!IsRefit(schedule)) return options;
   options.epochs = CountScheduleEpochs(schedule);
   if (schedule.has_refit_learning_rate()) options.learning_rate = schedule.refit_learning_rate();
+  if (schedule.has_refit_regularization()) options.regularization = schedule.refit_regularization();
   options.initialization = Initialization::kRandom;
   options.early_stopping_epochs = 0;
   return options;

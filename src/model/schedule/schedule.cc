@@ -92,8 +92,12 @@ schema::Schedule PlanRefit(const TrainingOptions& options, const DatasetSummary&
       GetDefinition(options.objective)
           .GetDefaultOptions(GetPassSummary(summary, {.is_refit = true}));
   refit.set_epochs_planned(std::max<uint32_t>(epoch_count, defaults.epochs));
-  if (options.learning_rate && *options.learning_rate < defaults.learning_rate)
+  if (options.learning_rate && *options.learning_rate < defaults.learning_rate) {
     refit.set_refit_learning_rate(defaults.learning_rate);
+    // The job's regularization has been validated only with its smaller steps.
+    if (options.regularization > defaults.regularization)
+      refit.set_refit_regularization(defaults.regularization);
+  }
   return refit;
 }
 
@@ -326,6 +330,8 @@ TrainingOptions DescribeOptions(const TrainingOptions& options, const DatasetSum
                                 const schema::Schedule& schedule) {
   TrainingOptions resolved = ResolveOptions(options, summary, schedule.warm_start().share());
   if (schedule.has_refit_learning_rate()) resolved.learning_rate = schedule.refit_learning_rate();
+  if (schedule.has_refit_regularization())
+    resolved.regularization = schedule.refit_regularization();
   if (!GetTraits(options.objective).kernel.has_all_pairs_penalty) return resolved;
   // The first solution of each side replaces its rows, and no step exceeds a full solution.
   const bool has_only_first_solutions = *resolved.epochs <= 2 && !schedule.has_warm_start() &&
