@@ -247,7 +247,10 @@ std::string FindInputChange(const QualityGate& gate, const DatasetSummary& datas
         side, 100 * share, gate.previous->number);
   }
   // A version that still fits the training pairs has only aged, as with short-lived items.
-  if (paired.training_fit_ratio >= kMinTrainingFitRatio) return "";
+  // Other hyperparameters change the scale of the scores, and so the ratio.
+  if (paired.training_fit_ratio >= kMinTrainingFitRatio &&
+      HasSameHyperparameters(gate.options, gate.previous->metadata.options))
+    return "";
   // A version without a record is expected to reach its baseline.
   const char* name = GetMetricName(gate.options);
   const double baseline = progress.popularity ? progress.popularity->at(name) : old.value_stddev;

@@ -174,6 +174,15 @@ TEST(QualityGateTest, AScaledRecordHasAnAllowanceForNoise) {
               HasSubstr("cannot be compared fairly"));
 }
 
+TEST(QualityGateTest, TheFitRatioExcusesALossOnlyWithTheSameHyperparameters) {
+  QualityGate gate = CreatePlaysGate();
+  ModelComparison paired = CompareNdcg(0.07, 0.02);
+  paired.training_fit_ratio = 1;
+  EXPECT_THAT(CheckRegression(gate, kDataset, paired).error, IsEmpty());
+  gate.options.regularization = 10;
+  EXPECT_THAT(CheckRegression(gate, kDataset, paired).error, HasSubstr("changed their meaning"));
+}
+
 TEST(QualityGateTest, MissingPairsCannotHideARegression) {
   const QualityGate gate = CreatePlaysGate();
   DatasetSummary dataset = kDataset;
