@@ -76,6 +76,7 @@ void WriteMessageFile(const fs::path& directory, const std::string& name, const 
 // Leaves `message` empty if the file is missing or damaged. Returns false if it is damaged.
 bool ReadMessageFile(const fs::path& directory, const std::string& name, auto& message) {
   const EtcdEntry chunk{name, ReadOptionalFile(directory, name)};
+  if (!HasChunkHeader(chunk)) return !fs::exists(directory / name);
   if (!IsChunkDamaged(chunk) && message.ParseFromString(GetChunkPayload(chunk))) return true;
   message.Clear();
   return false;

@@ -54,6 +54,14 @@ TEST_F(EtcdDirectoryTest, IgnoresADamagedRestartHistory) {
   EXPECT_EQ(disk.restart_history().restarts_size(), 0);
 }
 
+TEST_F(EtcdDirectoryTest, AnEmptyRestartHistoryFileIsDamaged) {
+  EXPECT_FALSE(directory_.RecoverAndInspect().has_damaged_restart_history());
+  directory_.WriteRestartHistory({});
+  EXPECT_FALSE(directory_.RecoverAndInspect().has_damaged_restart_history());
+  std::filesystem::resize_file(parent_ / "etcd/restart_history", 0);
+  EXPECT_TRUE(directory_.RecoverAndInspect().has_damaged_restart_history());
+}
+
 TEST_F(EtcdDirectoryTest, KeepsTheLastDirectoryOfAnEarlierGeneration) {
   for (int count = 0; count < 3; ++count) {
     directory_.BeginEmptyReplacement();
