@@ -372,10 +372,17 @@ def delay_log_syncs(cluster, name, delay_seconds):
             tracer.kill()
 
 
+def sort_by_peer_url(cluster):
+    """Returns the meta nodes in the order in which a joining etcd asks them for the member list."""
+    nodes = cluster.read_config("meta-0")["meta_nodes"]
+    return [node["name"] for node in sorted(nodes, key=lambda node: str(node["etcd_peer_port"]))]
+
+
 def test_a_node_rejoins_while_a_stalled_member_is_behind_the_compaction(cluster):
     raft_leader = wait_until(cluster.find_raft_leader)
     leaders = {raft_leader, cluster.get_leader()}
-    stalled, restarted = [name for name in META_NODES if name not in leaders][:2]
+    # The next test has the other order of the peers.
+    restarted, *_, stalled = [name for name in sort_by_peer_url(cluster) if name not in leaders]
     with delay_log_syncs(cluster, stalled, 600):
         with cluster.connect_to_etcd(raft_leader) as call_etcd:
 
@@ -388,6 +395,18 @@ def test_a_node_rejoins_while_a_stalled_member_is_behind_the_compaction(cluster)
         cluster.kill(restarted)
         cluster.start_nodes(restarted)
         cluster.wait_until_live(restarted)
+
+
+@pytest.mark.xfail(strict=True, reason="etcd takes its member id from the first peer that answers")
+def test_a_node_rejoins_while_its_first_peer_is_stalled(cluster):
+    raft_leader = wait_until(cluster.find_raft_leader)
+    stalled, restarted = sorted(sort_by_peer_url(cluster)[:2], key=lambda name: name == raft_leader)
+    with delay_log_syncs(cluster, stalled, 600):
+        with cluster.connect_to_etcd(raft_leader) as call_etcd:
+            call_etcd("lease/grant", TTL=60)  # The member stalls at its next write.
+        cluster.kill(restarted)
+        cluster.start_nodes(restarted)
+        cluster.wait_until_live(restarted, timeout=30)
 
 
 @pytest.mark.xfail(strict=True, reason="etcd's election timeout of 0.5 s is shorter than one sync")
