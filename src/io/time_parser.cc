@@ -340,8 +340,11 @@ void TimeParser::ExtendRun(int64_t number) {
       add_match(format.name, convert_number(format.name, number));
     }
   }
-  add_match("hours", number * (kMicrosecondsPerDay / 24));
-  add_match("minutes", number * (kMicrosecondsPerDay / 24 / 60));
+  // Every number is a valid count of these units, so it matches only near the window.
+  for (const auto& [unit, count_per_day] : {std::pair("hours", 24), std::pair("minutes", 1440)}) {
+    const RowTime time = number * (kMicrosecondsPerDay / count_per_day);
+    if (window.Overlaps(time - kYear, time + kYear)) add_match(unit, time);
+  }
   if (number >= 1'01'0000) {
     // Of a date such as 31012027, only the year is certain.
     add_match("%d%m%Y", convert_number("%Y", number % 10'000), kYear);

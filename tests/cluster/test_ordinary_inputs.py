@@ -112,6 +112,11 @@ EQUIVALENT_INPUTS = {
         CLEAN_LOG,
         WINDOW,
     ),
+    "a week of one device's uptime": (
+        UNIX_LOG + format_clock_rows(range(20_789 * 24 % 600, 7 * 86_400, 600)),
+        CLEAN_LOG,
+        WINDOW,
+    ),
     "ids that are well-known names": create_word_case(("Listener", "Song"), ",time", ",2026-12-01"),
     "ids that resemble the header": create_word_case(("_User_", "Track"), ",time", ",2026-12-01"),
     "column names beside words": create_word_case(("dan", "abba"), ",actor,kind", ",user,track"),
@@ -187,6 +192,7 @@ REFUSED_INPUTS = {
             ("date=2026-12-02/signup=2020-01-01/a", "date=2026-12-02/signup=2020-01-02/b"),
             ("week=2026-11-30/a", "week=2026-11-30/b"),
             ("year=2026/month=12/day=2/a", "year=2026/month=12/day=3/b"),
+            ("year=2026/mon=12/day=2/a", "year=2026/mon=12/day=3/b"),
             ("undated", "b"),
         ]
     },

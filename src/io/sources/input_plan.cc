@@ -131,9 +131,10 @@ std::map<std::string, RowTime> ListPartitionDates(const std::string& relative_pa
     if (date) dates[std::string(key)] = *date;
   }
   if (const auto year = FindPartitionValue(request, "year")) {
+    const auto month = FindPartitionValue(request, "month");
+    const auto day = month ? FindPartitionValue(request, "day") : std::nullopt;
     const auto date = ParseCalendarTime(
-        fmt::format("{}-{:0>2}-{:0>2}", *year, FindPartitionValue(request, "month").value_or("1"),
-                    FindPartitionValue(request, "day").value_or("1")));
+        fmt::format("{}-{:0>2}-{:0>2}", *year, month.value_or("1"), day.value_or("1")));
     if (date) dates["year"] = *date;
   }
   return dates;
