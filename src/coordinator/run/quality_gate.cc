@@ -215,7 +215,10 @@ std::string FindBias(const QualityGate& gate, const DatasetSummary& dataset,
            "the window with --since";
   }
   // Rows without structure, as after a wrong join, defeat both models.
-  const double gain = ComputeBaselineGain(gate.options, dataset, progress);
+  double gain = ComputeBaselineGain(gate.options, dataset, progress);
+  // Wrong item ids defeat the ranking by popularity too, so the gain is a share of the record.
+  if (!IsLowerBetter(gate.options) && recorded->value < recorded->previous_value)
+    gain *= recorded->value / recorded->previous_value;
   const double previous_gain =
       ComputeBaselineGain(gate.options, previous.dataset, previous.metrics);
   if (IsSignificant(previous_gain * recorded->previous_value, *recorded) &&

@@ -183,6 +183,14 @@ TEST(QualityGateTest, TheFitRatioExcusesALossOnlyWithTheSameHyperparameters) {
   EXPECT_THAT(CheckRegression(gate, kDataset, paired).error, HasSubstr("changed their meaning"));
 }
 
+TEST(QualityGateTest, AGainOverACollapsedBaselineIsNoStructure) {
+  QualityGate gate = CreatePlaysGate();
+  gate.previous->metadata.metrics.popularity = {{"ndcg_at_10", 0.008}};
+  EXPECT_THAT(CheckRegression(gate, kDataset, CompareNdcg(0.002, 0.0019), 0.001).error,
+              HasSubstr("hardly better than ranking by popularity"));
+  ExpectSilentPass(CheckRegression(gate, kDataset, CompareNdcg(0.05, 0.049), 0.004));
+}
+
 TEST(QualityGateTest, MissingPairsCannotHideARegression) {
   const QualityGate gate = CreatePlaysGate();
   DatasetSummary dataset = kDataset;
