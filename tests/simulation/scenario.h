@@ -103,6 +103,7 @@ struct Scenario {
   uint32_t workers_per_host = 1;  // With more, the workers are named "host-H:INDEX".
   uint32_t thread_count = 1;
   uint64_t memory_limit_bytes = UINT64_MAX;
+  bool needs_memory_of_all_workers = false;  // An ingest on fewer may restart without a failure.
   uint64_t segment_cache_bytes = UINT64_MAX;
   // By worker, repeated as needed. If empty, the speeds are unknown.
   std::vector<double> cpu_counts;

@@ -488,14 +488,15 @@ void TraceChecker::CheckRestart(const RunState& previous) {
     const bool has_faulty_worker =
         std::ranges::any_of(previous.placement().nodes(),
                             [&](const auto& node) { return !failures_.IsAvailable(node.name()); });
-    const size_t worker_count = cluster_.worker_names.size();
-    const bool may_lack_memory =
-        cluster_.scenario.memory_limit_bytes != UINT64_MAX &&
-        previous.healthy_worker_count() < worker_count &&
-        history_.state.insufficient_worker_count() > previous.insufficient_worker_count();
-    return record_.Require(
-        has_faulty_worker || may_lack_memory || failure_count + failures_.CountDiskFailures() > 0,
-        "P4: ingest restarts without a failure");
+    // Each number of workers below all may be found insufficient once.
+    const size_t worker_count = previous.placement().nodes_size();
+    if (cluster_.scenario.needs_memory_of_all_workers &&
+        worker_count < cluster_.worker_names.size() &&
+        insufficient_worker_counts_.insert(worker_count).second) {
+      return;
+    }
+    return record_.Require(has_faulty_worker || failure_count + failures_.CountDiskFailures() > 0,
+                           "P4: ingest restarts without a failure");
   }
   record_.CountPath("restart beyond the tolerated failures");
   record_.Require(failure_count >= failures_.GetExpectedReplicaCount(),

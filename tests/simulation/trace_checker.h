@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -124,6 +125,7 @@ class TraceChecker {
   std::map<RunOrder, Run> runs_;
   std::map<std::string, RepeatBounds> repeat_bounds_;
   proto::run::RunState last_training_state_;
+  std::set<size_t> insufficient_worker_counts_;
   std::map<std::string, TimePoint> heartbeat_reply_times_;
   TimePoint last_report_time_;
   // Every attachment that a worker has received from another shares this pointer.

@@ -22,6 +22,7 @@ auto UseMemoryLimit(uint64_t limit_bytes) {
     scenario.worker_count = scenario.domain_count = 12;
     scenario.thread_count = 1;
     scenario.memory_limit_bytes = limit_bytes;
+    scenario.needs_memory_of_all_workers = true;
     scenario.cpu_counts.clear();
     scenario.faults.clear();
     scenario.jobs = {{.submit_delay = 5s}};

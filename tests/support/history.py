@@ -152,6 +152,18 @@ def _check_real_time_order(replies):
         assert _get_reported_version(read) >= newest, f"P2: version {newest} is hidden: {read}"
 
 
+def count_epochs_before_refit(job):
+    """A refit repeats the validated epochs. None of these jobs has a reason for another number."""
+    has_refit = bool((job.get("dataset") or {}).get("refit"))
+    assert has_refit or "epochs_before_refit" not in job, job
+    if not has_refit or job["state"] != "committed":
+        return job.get("epochs_before_refit", job["epochs_committed"])
+    validated_count = job["epochs_before_refit"]
+    refit_count = job.get("best_epoch") or validated_count
+    assert refit_count > 0 and job["epochs_committed"] == validated_count + refit_count, job
+    return validated_count
+
+
 def check_ledger(ledger, job):
     """Asserts P3 for the output of `job ledger`."""
     size = job["grid_size"]
@@ -159,9 +171,10 @@ def check_ledger(ledger, job):
     assert passes == list(range(1, job.get("initialization_passes_committed", 0) + 1))
     epochs = ledger["epochs"]
     assert [epoch["epoch"] for epoch in epochs] == list(range(1, job["epochs_committed"] + 1))
+    validated_count = count_epochs_before_refit(job)
     for epoch in epochs:
         dataset = job["dataset"]
-        if epoch["epoch"] > job.get("epochs_before_refit", len(epochs)):
+        if epoch["epoch"] > validated_count:
             dataset = dataset["refit"]
         stripes = epoch["stripes"]
         assert [stripe["stripe"] for stripe in stripes] == list(range(size))
