@@ -8,4 +8,4 @@ Found by an independent tester (a language model).
 
 **Fix.** Open. A session whose commands are not acknowledged should end.
 
-**Test.** `test_a_leader_whose_large_packets_are_lost_gives_way` in `tests/cluster/test_unrecovered_faults.py`, which is expected to fail.
+**Test.** `test_a_leader_whose_large_packets_are_lost_gives_way` in `tests/cluster/test_faults_mtu.py`, which is expected to fail.

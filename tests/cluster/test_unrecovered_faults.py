@@ -1,19 +1,11 @@
 """Faults from which a cluster recovers only when a node is restarted."""
 
 import shutil
-import time
 
 import pytest
 from support.local_cluster import wait_until
-from support.partition_proxy import MIN_FLIPPED_CHUNK_BYTES, LinkShape
 
 SMALL_JOB = ("submit", "synthetic:ratings=20000", "--model", "m", "--wait")
-
-
-class SmallPacketLink(LinkShape):
-    def schedule_chunk(self, byte_count):
-        now = time.monotonic()
-        return now, now + (3600 if byte_count >= MIN_FLIPPED_CHUNK_BYTES else 0)
 
 
 @pytest.mark.xfail(strict=True, reason="a node lists its shards only when it starts")
@@ -42,13 +34,3 @@ def test_a_deletion_reaches_a_volume_that_was_unmounted(start_cluster, tmp_path)
     wait_until(lambda: not list(directory.glob("*.blob")), "the deletion")
     shutil.copytree(tmp_path / "volume", directory, dirs_exist_ok=True)
     wait_until(lambda: not list(directory.glob("*.blob")), "the second deletion", timeout=25)
-
-
-@pytest.mark.xfail(strict=True, reason="a leader resigns only if heartbeats are lost")
-def test_a_leader_whose_large_packets_are_lost_gives_way(start_cluster):
-    cluster = start_cluster(3, use_proxies=True)
-    workers = cluster.list_nodes("worker")
-    leader = cluster.get_leader()
-    cluster.proxy.shape_node(leader, workers, SmallPacketLink(), SmallPacketLink())
-    cluster.run(*SMALL_JOB, "--deadline", 30)
-    assert "resigns" in cluster.read_log(leader)
