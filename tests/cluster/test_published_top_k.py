@@ -46,11 +46,12 @@ def test_known_items_are_those_that_the_job_read(shared_cluster, tmp_path):
     assert "no record of its users' known items" in result.stderr
 
     cluster.run(*job, "--wait", "--publish", target, "--publish-top-k=5")
-    files = read_expected_files(cluster, "top", ratings, tmp_path / "expected")
+    pd.concat([train, test]).to_csv(tmp_path / "known.csv", index=False)
+    files = read_expected_files(cluster, "top", tmp_path / "known.csv", tmp_path / "expected")
     assert read_files(target) == files
     pairs = read_recommended_pairs(target)
     assert len(pairs) == 5 * 600 and pairs.isdisjoint(list_pairs(train))
-    assert pairs & list_pairs(test)
+    assert pairs.isdisjoint(list_pairs(test))
     status = cluster.run_json(*job, "--wait", "--publish", tmp_path / "reused", "--publish-top-k=5")
     assert status["skipped_ingest"] and read_files(tmp_path / "reused") == files
 

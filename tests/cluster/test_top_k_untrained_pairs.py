@@ -60,7 +60,6 @@ def test_a_neutral_rating_of_a_validation_pair_is_not_recommended(
     status = shared_cluster.run_json("submit", *job, *ratings, *publication, "--wait")
     table = pd.read_parquet(tmp_path / "model/recommendations.parquet").explode("items")
     keys = {"left_on": ["id", "items"], "right_on": ["user_id", "item_id"]}
-    assert table.merge(test[::2], **keys).empty
-    assert not table.merge(test[1::2], **keys).empty
+    assert table.merge(test, **keys).empty
     local = run_dsgd_json("train", *job, "--output", tmp_path / "local")
     assert local["validation"] == status["validation"]

@@ -70,10 +70,7 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
       .clips_outliers = context.ClipsOutliers(),
       .is_new_item = FlagNewItems(*previous.items, routes),
       .objective = context.spec.options.objective,
-      .keeps_known_items = context.spec.keeps_known_items,
-      .are_validation_pairs_known = context.spec.options.refit ||
-                                    context.spec.options.validation_fraction > 0 ||
-                                    facts.summary.has_validation_time};
+      .keeps_known_items = context.spec.keeps_known_items};
   const uint64_t stop_count = routes.routes.offsets.AsSpan<uint64_t>().back();
   std::vector<uint64_t> item_hashes(context.spec.keeps_known_items ? stop_count : 0);
   if (!item_hashes.empty()) {

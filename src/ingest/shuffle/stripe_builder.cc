@@ -104,16 +104,13 @@ BlockTable PackTrainedBlocks(const SortedBlocks& blocks, const DatasetSummary& s
 // Returns StripeData::untrained.
 BlockTable BuildUntrainedBlocks(const StripeGroups& groups, const std::vector<GroupUser>& users,
                                 const StripeContext& context) {
-  const ObjectiveDefinition& objective = GetDefinition(context.objective);
   StripeGroups untrained(groups.size());
   std::vector<uint32_t> items;
   for (size_t group = 0; group < groups.size(); ++group) {
     for (const uint32_t user : groups[group].active_users) {
       items.clear();
-      for (const ItemValue pair : groups[group].added.GetRatings(user)) items.push_back(pair.item);
-      for (const ItemValue pair : groups[group].validation.GetRatings(user)) {
-        if (context.are_validation_pairs_known || !objective.IsEvaluatedValue(pair.value))
-          items.push_back(pair.item);
+      for (const UserRatings* pairs : {&groups[group].added, &groups[group].validation}) {
+        for (const ItemValue pair : pairs->GetRatings(user)) items.push_back(pair.item);
       }
       std::ranges::sort(items);
       items.erase(std::ranges::unique(items).begin(), items.end());

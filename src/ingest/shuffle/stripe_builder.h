@@ -24,8 +24,6 @@ struct StripeContext {
   std::vector<bool> is_new_item;  // For a refit, by dictionary index: it has no training rating.
   Objective objective = Objective::kRatings;
   bool keeps_known_items = false;
-  // False if all validation pairs are from validation inputs that are never trained.
-  bool are_validation_pairs_known = false;
 };
 
 struct BuiltStripe {
