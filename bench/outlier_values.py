@@ -47,7 +47,7 @@ def main() -> None:
 
         def run_dsgd(executable: Path, arguments: str) -> Any:
             command = [str(executable), *arguments.split(), "--json"]
-            result = subprocess.run(command, cwd=directory, capture_output=True, check=True)
+            result = subprocess.run(command, cwd=directory, capture_output=True, check=False)
             return json.loads(result.stdout)
 
         run_dsgd(executables[0], "generate --ratings 200000 --seed 5 --output data")
@@ -62,6 +62,9 @@ def main() -> None:
             for index, executable in enumerate(executables):
                 options = f"--validation test.parquet --rank 16 --output model-{index}"
                 status = run_dsgd(executable, f"train train.parquet {options}")
+                if status["error"]:
+                    print(f"  {executable}: {status['error']}")
+                    continue
                 clipped_count = status["dataset"]["clipped_value_count"]
                 print(
                     f"  {executable}: {status['validation']['rmse']:.3f}, {clipped_count} clipped"

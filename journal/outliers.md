@@ -35,4 +35,4 @@ The first version had no rule for the last row. It kept those values, which a us
   first epoch, and one value of 2^100 would set it.
 - **Comparing with the validation values.** Validation inputs must not change what is trained.
 
-Codes that are frequent, or that their items explain, were [handled later](bug-frequent-codes.md).
+Codes that are frequent, or that their items explain, were [handled later](bug-frequent-codes.md). Unpredictable values such as the random 20s [now fail the job](bug-real-values-clipped.md).

@@ -84,8 +84,21 @@ def test_a_job_that_lost_most_days_fails(shared_cluster, tmp_path, damaged_input
         shared_cluster.run(*job)
 
 
-@pytest.mark.xfail(strict=True, reason="rare real values cannot be told from codes")
-def test_rare_real_values_are_not_clipped(tmp_path):
+@pytest.mark.parametrize(
+    ("levels", "shares"),
+    [
+        ([1, 2, 20], [0.5, 0.49, 0.01]),
+        ([1, 2, 500], [0.5, 0.4995, 0.0005]),
+        ([1, 2, -50], [0.5, 0.49, 0.01]),
+        ([0, 1, -100], [0.5, 0.01, 0.49]),
+        ([1, 2, *range(100, 200)], [0.5, 0.49, *[0.0001] * 100]),
+    ],
+    ids=["rare", "very-rare", "rare-negative", "frequent-negative", "rare-range"],
+)
+def test_rare_real_values_are_not_clipped(tmp_path, levels, shares):
     rows = create_ratings(user_count=2000)[0]
-    values = np.random.default_rng(0).choice([1, 2, 20], len(rows), p=[0.5, 0.49, 0.01])
-    assert train(rows.assign(value=values), tmp_path)["dataset"]["max_value"] == 20
+    rows = rows.assign(value=np.random.default_rng(0).choice(levels, len(rows), p=shares))
+    assert "--outliers keep" in train(rows, tmp_path, expected_exit_code=1)["error"]
+    for policy, expected in (("keep", levels), ("clip", levels[:2])):
+        dataset = train(rows, tmp_path, f"--outliers={policy}")["dataset"]
+        assert (dataset["min_value"], dataset["max_value"]) == (min(expected), max(expected))

@@ -58,6 +58,15 @@ bool IsPredictable(const Concentration& cluster, double relative_gap) {
          relative_gap * std::sqrt(error_rate) <= kMinOutlierGap;
 }
 
+// Returns whether the magnitude is a conventional code for a missing value: 98, 99, 998, 999 etc.
+bool IsSentinelValue(float value) {
+  for (int power = 100; power <= 10'000'000; power *= 10) {
+    const float difference = static_cast<float>(power) - std::abs(value);
+    if (difference == 1 || difference == 2) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 Concentrations MeasureUserConcentrations(const RatingGroup& group, bool has_rating_weights,
@@ -131,28 +140,31 @@ ValueRange FindInlierRange(const ValueClusters& clusters, const Concentrations& 
   ValueRange inliers = clusters.main;
   if (policy == OutlierPolicy::kClip) return inliers;
   for (int index = 0; index < by_user.size(); ++index) {
+    if (by_user[index].member_row_count() < kMinUserCount) continue;
     const DistantCluster cluster = clusters.distant[index];
     const double gap = std::max(cluster.min - high, low - cluster.max) / (high - low);
     // One constant in place of all values of its users says nothing about any item.
     const bool is_placeholder =
         cluster.min == cluster.max &&
         by_user[index].scaled_predicted_count() == by_user[index].member_count() * kFixedPointScale;
+    const bool is_predictable = !is_placeholder && (IsPredictable(by_user[index], gap) ||
+                                                    IsPredictable(by_item[index], gap));
     // A mainly positive scale does not continue far below 0.
-    const bool is_negative_code = cluster.is_discrete && cluster.max < 0 && low + high > 0;
-    if (by_user[index].member_row_count() < kMinUserCount || is_placeholder || is_negative_code)
+    const bool has_other_sign = cluster.max < 0 && low + high > 0;
+    // Real values can have any distribution, so only the value itself identifies a code.
+    if (cluster.is_discrete && IsSentinelValue(cluster.min) && IsSentinelValue(cluster.max) &&
+        (has_other_sign || (!is_predictable && !cluster.is_frequent))) {
       continue;
-    const bool is_predictable =
-        IsPredictable(by_user[index], gap) || IsPredictable(by_item[index], gap);
-    if (cluster.is_discrete && gap > kMinCodeGap && (is_predictable || cluster.is_frequent)) {
+    }
+    if (!is_predictable || (cluster.is_discrete && gap > kMinCodeGap)) {
       throw Error(ErrorCode::kInvalidInput,
                   "{} users have values such as {}, far from the others' range of {} to {}; pass "
-                  "--outliers clip if those are codes, or --outliers keep if they are real",
+                  "--outliers clip if those are codes or errors, or --outliers keep if they are "
+                  "real",
                   by_user[index].member_row_count(), cluster.max, clusters.main.min,
                   clusters.main.max);
     }
-    if (is_predictable) {
-      inliers = {std::min(inliers.min, cluster.min), std::max(inliers.max, cluster.max)};
-    }
+    inliers = {std::min(inliers.min, cluster.min), std::max(inliers.max, cluster.max)};
   }
   return inliers;
 }

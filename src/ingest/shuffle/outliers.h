@@ -27,8 +27,9 @@ Concentrations MeasureItemConcentrations(const MergedItems& items, const ValueCl
 
 void MergeConcentrations(const Concentrations& concentrations, Concentrations& sum);
 
-// Returns the range of the main cluster and of the distant ones that are predictable. Throws
-// kInvalidInput if one may as well be a code as a value, and no `policy` settles that.
+// Returns the range of the main cluster and of the distant ones that are predictable. Without a
+// `policy` it leaves out only sentinels such as -999 and the values of a few users, and throws
+// kInvalidInput for any other cluster that may as well be wrong as real.
 ValueRange FindInlierRange(const ValueClusters& clusters, const Concentrations& by_user,
                            const Concentrations& by_item, std::optional<OutlierPolicy> policy);
 
