@@ -66,7 +66,7 @@ side with 262,144 rows or more, the Gramian samples the rows with fewer than 1,0
 
 For ratings, each row has its own step: the learning rate divided by the root of its summed squared gradient norms
 (AdaGrad). The rate decays over the planned number of epochs, so a run of 5 epochs is not the start of
-a run of 10.
+a run of 10. It rises as the training error falls, [up to a bound](bug-low-noise-instability.md).
 
 For plays, the learning rate is the share of a row that an epoch replaces. The first two epochs of a cold start replace
 all of it, and from the seventh on the rate is divided by 2, 3, 4 and so on. lambda rises from 30% to its full value in

@@ -163,10 +163,14 @@ double GetLearningRateShare(double training_error, Position position) {
   constexpr double kReferenceEpochs = 8;
   constexpr double kReferenceError = 0.6;
   constexpr double kMinError = 0.05;
+  // The accumulators stay small if the biases or a few steps remove the error, and a higher rate is
+  // then unstable (journal/bug-low-noise-instability.md).
+  constexpr double kMaxRateFactor = 1.35;
   const double share = ComputeFourthRoot(kReferenceEpochs / position.epoch_count);
   if (position.progress == 0) return share * kFirstEpochShare;
   const double gain = kReferenceError / (training_error + kMinError);
-  return share * (1 - kDecay * position.progress) * gain / ComputeFourthRoot(gain);
+  return std::min(share * (1 - kDecay * position.progress) * gain / ComputeFourthRoot(gain),
+                  share * kMaxRateFactor);
 }
 
 // Returns the Position::progress that gives the learning rate at `progress` of the epochs after a
