@@ -124,7 +124,7 @@ class Ingest::State : public std::enable_shared_from_this<State> {
     if (is_stopped_ || replacements.size() == replacements_.size()) return true;
     if (!collective_.CanResend()) return false;
     pipeline_->StopMerging();
-    if (replacements_.empty() && fingerprint_ && !collective_.HasAllBundles(kReadRound)) {
+    if (replacements_.empty() && listing_version_ && !collective_.HasAllBundles(kReadRound)) {
       pipeline_->DiscardRatings();
     }
     replacements_ = std::move(replacements);
@@ -229,7 +229,7 @@ class Ingest::State : public std::enable_shared_from_this<State> {
     for (const Buffer& encoded : collective_.TakeAssignments()) {
       AcceptAssignment(ParseProto<Assignment>(encoded.AsText()));
     }
-    if (!fingerprint_ || ended_generation_ == generation || is_finishing_) return;
+    if (!listing_version_ || ended_generation_ == generation || is_finishing_) return;
     while (started_split_count_ < splits_.size() && CanStartTask(reading_)) {
       StartTask(reading_, [split = splits_[started_split_count_++], wait = CreateNetworkWaiter()](
                               Pipeline& pipeline, const Outbox& outbox) {
@@ -259,17 +259,17 @@ class Ingest::State : public std::enable_shared_from_this<State> {
   }
 
   void AcceptAssignment(const Assignment& assignment) {
-    if (fingerprint_ && assignment.fingerprint() != *fingerprint_) {
+    if (listing_version_ && assignment.listing_version() != *listing_version_) {
       throw Error(ErrorCode::kConflict, "the input's listing was lost, and the new one differs");
     }
     if (!assignment.all_splits().empty()) {
       listing_ = assignment;
       listing_->clear_splits();
     }
-    if (!fingerprint_) {
+    if (!listing_version_) {
       pipeline_->AcceptAssignment(assignment);
       if (collective_.GetGeneration() > 0) pipeline_->StopMerging();
-      fingerprint_ = assignment.fingerprint();
+      listing_version_ = assignment.listing_version();
     }
     splits_.insert(splits_.end(), assignment.splits().begin(), assignment.splits().end());
     is_request_pending_ = false;
@@ -334,7 +334,7 @@ class Ingest::State : public std::enable_shared_from_this<State> {
   // Ratings are merged as they arrive until a worker is replaced. From then on they wait for the
   // end of the round, so that those of a further lost worker can be discarded alone.
   void ReceiveRatings() {
-    if (!fingerprint_) return;
+    if (!listing_version_) return;
     const bool is_complete = collective_.HasAllBundles(kReadRound);
     if (!is_complete && !replacements_.empty()) return;
     pipeline_->PushRatings(collective_.TakeBundles(kReadRound));
@@ -473,7 +473,7 @@ class Ingest::State : public std::enable_shared_from_this<State> {
   std::optional<shuffle::SplitDispatcher> dispatcher_;  // On worker 0.
   std::vector<shuffle::SplitRequest> requests_;  // Of this generation, until they are dispatched.
   std::optional<Assignment> listing_;            // A copy of the dispatcher's.
-  std::optional<std::string> fingerprint_;       // Set by the first assignment.
+  std::optional<std::string> listing_version_;   // Set by the first assignment.
   std::vector<Assignment::Split> splits_;
   size_t started_split_count_ = 0;
   bool is_request_pending_ = false;

@@ -89,7 +89,6 @@ void AppendSplits(const InputListing& other, void (SplitDescriptor::*set_flag)(b
     (descriptor.*set_flag)(true);
     listing.splits.emplace_back(split).descriptor = descriptor.SerializeAsString();
   }
-  listing.fingerprint = Digest::Compute(listing.fingerprint + other.fingerprint).ToHex();
 }
 
 class CombinedSource : public InputSource {
@@ -144,6 +143,7 @@ class CombinedSource : public InputSource {
     InputListing ratings;
     RunWithRatingsOptionNames([&] { ratings = ListInputs(ratings_spec_); });
     AppendSplits(ratings, &SplitDescriptor::set_is_rating, listing);
+    listing.fingerprint = Digest::Compute(listing.fingerprint + ratings.fingerprint).ToHex();
     std::ranges::transform(ratings.warnings, std::back_inserter(listing.warnings),
                            RenameToRatingsOptions);
   }
@@ -153,8 +153,8 @@ class CombinedSource : public InputSource {
 };
 
 // Adds the rows of InputOptions::expired_since. Malformed ones are skipped without being counted.
-// They are outside the job's window, so no error in their files fails it: the gate does without
-// them, as it does if they were deleted.
+// They are outside the job's window, so no error or change in their files fails it: the gate does
+// without them, as it does if they were deleted.
 class SourceWithExpiredRows final : public CombinedSource {
  public:
   explicit SourceWithExpiredRows(const SourceSpec& spec)
@@ -211,6 +211,12 @@ class SourceWithExpiredRows final : public CombinedSource {
 };
 
 }  // namespace
+
+std::string InputListing::ComputeVersion() const {
+  std::string descriptors = fingerprint;
+  for (const InputSplit& split : splits) descriptors += split.descriptor;
+  return Digest::Compute(descriptors).ToHex();
+}
 
 void CheckInputObjective(const InputOptions& options, Objective objective) {
   if (!options.ratings.inputs.empty() && !GetTraits(objective).has_dislikes) {

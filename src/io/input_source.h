@@ -55,8 +55,11 @@ struct PairRules {
 };
 
 struct InputListing {
+  // Returns a digest of the fingerprint and of all splits, those of expired rows included.
+  std::string ComputeVersion() const;
+
   std::vector<InputSplit> splits;
-  // Changes if a file is added, removed or modified.
+  // Changes if a file is added, removed or modified, unless it is listed only for expired rows.
   std::string fingerprint;
   InputColumns columns;  // Of the first training input that is not synthetic.
   // No pair repeats and no row is filtered out, so the estimated row counts are those of pairs.

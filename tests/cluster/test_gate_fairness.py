@@ -2,11 +2,12 @@
 
 import itertools
 import os
+import shutil
 
 import numpy as np
 import pandas as pd
 import pytest
-from support.local_cluster import run_dsgd_json
+from support.local_cluster import run_dsgd_json, wait_until
 from support.ratings import create_ratings
 
 GATE = ["--validation-fraction=0.2", "--max-regression=0.02"]
@@ -116,6 +117,25 @@ def test_a_damaged_expired_file_makes_the_recorded_metric_decide(
     os.truncate(tmp_path / "time=2026-03-01/0.parquet", byte_count)
     (warning,) = shared_cluster.run_json(*job, *list_window_options(2))["warnings"]
     assert "days that the input no longer has" in warning
+
+
+def test_a_job_ingests_again_after_its_expired_day_is_deleted(start_cluster, tmp_path):
+    cluster, log = start_cluster(1), tmp_path / "log"
+    for time, group in create_log("plays", user_count=300).groupby("time"):
+        partition = log / f"time={time:%F}"
+        partition.mkdir(parents=True)
+        group.drop(columns="time").to_parquet(partition / "0.parquet", index=False)
+    job = [log, "--objective=plays", "--rank=8", "--grid-size=2"]
+    gate = ["--model=m", "--max-regression=0.5"]
+    cluster.run("submit", *job, *gate, *list_window_options(1), "--wait")
+    job += [*list_window_options(2), "--epochs=300"]
+    job_id = cluster.run_json("submit", *job, *gate)["job_id"]
+    wait_until(lambda: cluster.run_json("job", "status", job_id)["epochs_committed"] > 0)
+    cluster.kill("worker-0", wipe=True)
+    shutil.rmtree(log / "time=2026-03-01")
+    cluster.restart_node("worker-0")
+    expected = run_dsgd_json("train", *job, "--output", tmp_path / "model")
+    assert cluster.run_json("job", "wait", job_id)["digest"] == expected["digest"]
 
 
 def test_a_larger_fraction_does_not_hide_a_regression(submit):

@@ -137,6 +137,7 @@ void Pipeline::SumReadTotals(RoundInput& input, const Outbox& /*outbox*/) {
   for (const Buffer& encoded : input.bundles)
     MergeTotals(ParseProto<Totals>(encoded.AsText()), sum);
   read_digest_ = sum.content_digest();
+  expired_digest_ = sum.expired_digest();
   if (context_.spec.worker_index == 0) context_.AddTotals(sum);
 }
 
@@ -145,6 +146,10 @@ void Pipeline::GroupReceivedRatings(RoundInput& input, const Outbox& outbox) {
   if (read_digest_ && read_digest_ != input.totals.content_digest()) {
     throw Error(ErrorCode::kInvalidInput,
                 "the input has changed since the job started: its rows differ");
+  }
+  // The gate needs the expired pairs of all workers or of none, so ingest starts again.
+  if (read_digest_ && expired_digest_ != input.totals.expired_digest()) {
+    throw Error(ErrorCode::kConflict, "the rows before --since have changed during ingest");
   }
   auto& received = std::get<ReceivedRatings>(result_);
   received.item_table = std::move(inbox_->item_table);

@@ -72,6 +72,7 @@ class RatingSender::SplitReader {
     writer_.Flush();
     proto::ingest::Totals totals;
     totals.set_content_digest(content_digest_);
+    totals.set_expired_digest(expired_digest_);
     if (training_times_) training_times_->WriteBins(*totals.mutable_time_bins());
     return totals;
   }
@@ -93,7 +94,7 @@ class RatingSender::SplitReader {
         HashRows(input.users, input.items, input.values, first, end, value_kind);
       }
       if (decayed_term) WeighRows(std::span(input.times).subspan(first), *decayed_term);
-      DigestRows();
+      DigestRows(value_kind == kExpiredSeries ? expired_digest_ : content_digest_);
       DistributeRuns();
     }
   }
@@ -152,7 +153,7 @@ class RatingSender::SplitReader {
     }
   }
 
-  void DigestRows() {
+  void DigestRows(uint64_t& digest_sum) {
     const bool has_peers = sender_.local_store_ == nullptr;
     const uint64_t max_hash = has_peers ? sender_.read_pairs_.GetMaxHash() : 0;
     std::vector<uint64_t> sampled_hashes;
@@ -174,7 +175,7 @@ class RatingSender::SplitReader {
         }
       }
     }
-    content_digest_ += digest;
+    digest_sum += digest;
     if (has_peers) sender_.read_pairs_.AddRows(batch_.CountValueRows(), sampled_hashes);
   }
 
@@ -199,6 +200,7 @@ class RatingSender::SplitReader {
   std::vector<RowRun> unweighed_runs_;
   std::optional<TimeHistogram> training_times_;
   uint64_t content_digest_ = 0;
+  uint64_t expired_digest_ = 0;
 };
 
 proto::ingest::Totals RatingSender::ReadSplit(const proto::ingest::Assignment::Split& split,

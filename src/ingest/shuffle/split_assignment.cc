@@ -32,6 +32,7 @@ Assignment CreateListing(const IngestSpec& spec) {
     CheckFingerprint(listing.fingerprint, spec.expected_fingerprint);
   Assignment common;
   common.set_fingerprint(listing.fingerprint);
+  common.set_listing_version(listing.ComputeVersion());
   common.set_columns_json(Json(listing.columns).dump());
   common.set_has_distinct_pairs(listing.has_distinct_pairs);
   if (const auto half_life = listing.pair_rules.half_life) common.set_half_life(*half_life);

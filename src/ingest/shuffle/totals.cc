@@ -48,6 +48,7 @@ void MergeTotals(const Totals& totals, Totals& sum) {
   MergeTimeBins(totals.day_bins(), *sum.mutable_day_bins());
   MergeTimeBins(totals.rating_day_bins(), *sum.mutable_rating_day_bins());
   sum.set_content_digest(sum.content_digest() + totals.content_digest());
+  sum.set_expired_digest(sum.expired_digest() + totals.expired_digest());
   if (totals.has_weights()) MergeRowWeights(totals.weights(), *sum.mutable_weights());
   MergeValueBins(totals.value_bins(), *sum.mutable_value_bins());
   MergeConcentrations(totals.concentrations(), *sum.mutable_concentrations());

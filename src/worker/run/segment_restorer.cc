@@ -24,16 +24,14 @@ class ObservedSource final : public InputSource {
 
   InputListing ListSplits() const override {
     InputListing listing = source_->ListSplits();
-    std::string descriptors = listing.fingerprint;
     uint64_t row_count = 0;
     for (const InputSplit& split : listing.splits) {
-      descriptors += split.descriptor;
       if (!split.is_validation) row_count += split.estimated_row_count;
     }
     proto::job::InputState state;
     state.set_estimated_row_count(row_count);
     state.set_fingerprint(listing.fingerprint);
-    state.set_version(Digest::Compute(descriptors).ToHex());
+    state.set_version(listing.ComputeVersion());
     on_listed_(std::move(state));
     return listing;
   }
