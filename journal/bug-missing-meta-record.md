@@ -15,12 +15,16 @@ damaged disk later seeded a new cluster.
 An independent tester then found that a learner rejected its copy if a stalled voter's revision was compacted in it. Two voters
 that agree now suffice (`test_a_node_rejoins_while_a_stalled_member_is_behind_the_compaction`).
 
-A seed or a single meta node has no voter to compare with. There, a version's summary shows that its manifest is missing, so
-reading that version is an error and its shards are kept.
+A seed or a single meta node has no voter to compare with, so the database also proves its own completeness. Every write stores a digest of all keys
+and their etcd versions in its transaction (`KeyDigest`). The versions show an older revision that a hidden record has uncovered.
 
-**Cost.** Each comparison reads the keys once per voter. A seed or a single meta node does not notice other missing records.
-Learners that replay such a seed's whole log disagree with it, and there is no leader until the operator empties its directory.
+- A seed with a wrong digest fails to start, like one with a wrong checksum. The round skips it if a quorum of other disks remains, and otherwise waits for the operator.
+- A leader that finds a wrong digest, as on a single meta node or the only remaining disk, treats it as [lost writes](bug-catalog-rollback.md), so the shards are kept.
+  Its writes keep the digest wrong until that is recorded.
+
+**Cost.** Each comparison reads the keys once per voter. A new leader reads all keys once more and keeps them in memory, and each write has one more put.
+A record that is edited with `etcdctl` counts as damage. The digest cannot show that the latest transactions are hidden entirely; only the nodes' counters can.
 
 **Tests.** `test_a_rolling_restart_copies_no_damaged_database`, `test_a_member_that_restarts_without_a_record_is_replaced`,
+`test_forced_recovery_copies_no_database_that_lacks_a_record`, `test_a_single_meta_node_that_lacks_records_deletes_no_shard`, `StoredChunkTest.*KeyDigest*`,
 `VersionCatalogTest.ASummaryWithoutItsManifestDeletesNoShard` and `PlanRestartTest.ADiskWithKnownDamageCountsAsLost`.
-`test_forced_recovery_copies_no_database_that_lacks_a_record` is expected to fail.

@@ -1,13 +1,15 @@
-# A stalled meta node can keep another from rejoining (open)
+# A stalled meta node kept another from rejoining
 
-Found by the test suite.
+Found by the test suite. While one member's syncs were stalled, a restarted meta node was admitted as a learner again and again, and its etcd exited
+with status 0.
 
-**Symptom.** While one member's syncs were stalled, a restarted meta node was admitted as a learner again and again, and its etcd exited with status
-0.
+**Cause.** An etcd without a log asks its peers for the member list in URL order, and takes its own id from the first answer
+(`GetClusterFromRemotePeers` and `ValidateClusterAndAssignIDs` in 3.4.16). A stalled member still answers, with the node's former, removed id. The peer
+cannot be left out of `--initial-cluster`, which must have as many members as the answer.
 
-**Cause.** A joining etcd asks its peers for the member list in URL order. The bug shows only if the stalled member is first. Its list is stale, so
-the learner most likely takes its former, removed id; etcd logs nothing at the configured level.
+**Fix.** The admission carries the ids of the cluster and the new member, and the supervisor writes an empty raft log with them. etcd then asks no peer. It is in the
+state of a member that has crashed just after joining, and learns the raft leader's URL from that leader's first request.
 
-**Fix.** None yet. The test of a compacted revision had chosen the order by chance, and now has the stalled member last.
+**Cost.** The raft leader must be able to connect to the learner's peer port, also if it sends no snapshot.
 
-**Test.** `test_a_node_rejoins_while_its_first_peer_is_stalled` is expected to fail.
+**Test.** `test_a_node_rejoins_while_its_first_peer_is_stalled`. The module's tests pass on etcd 3.4 and 3.5.

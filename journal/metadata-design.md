@@ -19,8 +19,7 @@ With five meta nodes:
 | Three or more restart and one stays away, or three disks are lost | The nodes wait and log why. See [forced recovery](../docs/manual.md#forced-recovery). |
 
 A node logs each change of state as `etcd member NAME: ...`. Until it votes, it counts as failed and
-`cluster status` shows it as `joining`, so wait for `live` between the steps of a rolling restart. Rejoining takes 10 to 20 s
-longer while another member is paused, because etcd waits for that member when it starts.
+`cluster status` shows it as `joining`, so wait for `live` between the steps of a rolling restart.
 
 etcd's errors are in `etcd.log`, beside its data directory `etcd/`. [The other directories](../docs/operations.md#the-etcd-directories)
 are those that it replaces.
@@ -34,6 +33,7 @@ The keys are under `/dsgd/CLUSTER_ID/`:
 | `leader` | The leader's name. Its revision is the **term**. |
 | `heartbeat` | Rewritten by the leader every 150 ms, on a thread that does nothing else. |
 | `sequence` | The number of transactions that the term has committed. |
+| `key_digest` | A digest of the keys under `data/`, which [shows a missing record](bug-missing-meta-record.md). |
 | `data/...` | The coordinator's records, in checksummed chunks of 16 KiB, because etcd's gateway returns at most 4 MiB. |
 
 A follower that sees `heartbeat` unchanged for 1 s replaces the leader with a compare-and-swap. A

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "meta/etcd_client.h"
+#include "meta/key_digest.h"
 
 namespace dsgd {
 
@@ -16,7 +17,9 @@ class DatabaseCheck {
   // The callback may destroy the check.
   using ResultCallback = std::function<void(const std::optional<Error>&)>;
 
-  DatabaseCheck(EtcdClient& client, std::string endpoint, ResultCallback on_result);
+  // Given a new `key_digest`, it also verifies the stored digest of the keys.
+  DatabaseCheck(EtcdClient& client, std::string endpoint, ResultCallback on_result,
+                std::optional<KeyDigest> key_digest = std::nullopt);
 
  private:
   void ReadPage(const std::string& first_key);
@@ -24,6 +27,8 @@ class DatabaseCheck {
   EtcdClient& client_;
   const std::string endpoint_;
   const ResultCallback on_result_;
+  std::optional<KeyDigest> key_digest_;
+  uint64_t revision_ = 0;  // Of all pages, if there is a `key_digest_`. 0 selects the latest.
   RequestHandle request_;
 };
 

@@ -7,7 +7,6 @@
 
 #include "base/error.h"
 #include "meta/chunk_checksum.h"
-#include "meta/etcd_wal.h"
 #include "meta/supervisor_policy.h"
 #include "storage/disk.h"
 
@@ -150,7 +149,17 @@ void EtcdDirectory::BeginEmptyReplacement() {
   CreateSyncedDirectories(path_, fs::perms::owner_all);
 }
 
-void EtcdDirectory::BeginSeedReplacement() {
+void EtcdDirectory::CreateEmptyLog(uint64_t cluster_id, uint64_t member_id) {
+  constexpr const char* kFirstWalFile = "0000000000000000-0000000000000000.wal";
+  constexpr uint64_t kWalSegmentBytes = 64'000'000;
+  const fs::path directory = path_ / kWalDirectory;
+  CreateSyncedDirectories(directory, fs::perms::owner_all);
+  ReplaceFile(directory, kFirstWalFile, EncodeEmptyWal(cluster_id, member_id));
+  // etcd preallocates the size that the file has when it opens it.
+  fs::resize_file(directory / kFirstWalFile, kWalSegmentBytes);
+}
+
+void EtcdDirectory::BeginSeedReplacement(LogPosition skipped_position) {
   proto::meta::DiskState disk = InspectDirectory(path_);
   BeginEmptyReplacement();
   CopyDirectoryDurably(previous_path_ / "member", path_ / "member");
@@ -164,8 +173,9 @@ void EtcdDirectory::BeginSeedReplacement() {
 
   proto::meta::Ancestry::Fork& fork = *disk.mutable_ancestry()->add_forks();
   fork.set_generation(disk.generation());
-  fork.set_last_term(disk.last_term());
-  fork.set_last_index(disk.last_index());
+  const LogPosition position = std::max(skipped_position, {disk.last_term(), disk.last_index()});
+  fork.set_last_term(position.term);
+  fork.set_last_index(position.index);
   WriteMessageFile(path_, kAncestryFile, disk.ancestry());
 }
 

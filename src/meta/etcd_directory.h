@@ -7,6 +7,7 @@
 #include <string>
 
 #include "meta/etcd_binary.h"
+#include "meta/etcd_wal.h"
 #include "meta/supervisor.pb.h"
 
 namespace dsgd {
@@ -23,8 +24,11 @@ class EtcdDirectory {
   proto::meta::DiskState RecoverAndInspect();
 
   void BeginEmptyReplacement();
-  // The replacement is a copy, prepared for --force-new-cluster.
-  void BeginSeedReplacement();
+  // Gives the empty replacement a raft log that has the ids and no entry.
+  void CreateEmptyLog(uint64_t cluster_id, uint64_t member_id);
+  // The replacement is a copy, prepared for --force-new-cluster. It supersedes the logs of its
+  // generation up to its own end, or up to `skipped_position` if that is later.
+  void BeginSeedReplacement(LogPosition skipped_position = {});
   // Marks the replacement as a voter's directory of `generation`. The replaced one is kept as
   // `etcd.discarded/` until the next replacement, or for good as `etcd.discarded.GENERATION/` if
   // its generation or history differs, since it may then hold writes that the replacement lacks.

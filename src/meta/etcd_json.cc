@@ -68,6 +68,14 @@ Json MakeDelete(std::string_view key) { return {{"request_delete_range", EncodeK
 
 Json MakeDelete(const KeyRange& range) { return {{"request_delete_range", EncodeRange(range)}}; }
 
+bool IsPut(const Json& write) { return write.contains("request_put"); }
+
+KeyRange GetWrittenRange(const Json& write) {
+  const Json& request = write.front();
+  const std::string key = DecodeBytes(request, "key");
+  return {key, request.contains("range_end") ? DecodeBytes(request, "range_end") : key + '\0'};
+}
+
 Json MakeTransaction(std::vector<Json> comparisons, std::vector<Json> on_success,
                      std::vector<Json> on_failure) {
   on_failure.push_back(MakeDelete(kUnusedKey));
@@ -104,7 +112,7 @@ std::vector<EtcdEntry> GetRangeEntries(const Json& range) {
   if (!range.contains("kvs")) return entries;
   for (const Json& entry : range["kvs"]) {
     entries.push_back({DecodeBytes(entry, "key"), DecodeBytes(entry, "value"),
-                       GetInteger(entry, "mod_revision")});
+                       GetInteger(entry, "mod_revision"), GetInteger(entry, "version")});
   }
   return entries;
 }

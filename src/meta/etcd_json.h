@@ -28,6 +28,7 @@ struct EtcdEntry {
   std::string key;
   std::string value;
   uint64_t revision = 0;  // Of the last modification; 0 for a missing key.
+  uint64_t version = 0;   // The number of puts since the key was created.
 
   bool operator==(const EtcdEntry&) const = default;
 };
@@ -45,6 +46,9 @@ Json MakeGet(const KeyRange& range, size_t limit, bool omits_values = false);
 Json MakePut(std::string_view key, std::string_view value);
 Json MakeDelete(std::string_view key);
 Json MakeDelete(const KeyRange& range);
+// `write` is a result of MakePut or MakeDelete.
+bool IsPut(const Json& write);
+KeyRange GetWrittenRange(const Json& write);
 
 // Executes `on_success` if all `comparisons` hold, and `on_failure` otherwise. It goes through the
 // raft log even if it only reads: etcd 3.4 drops a linearizable read that reaches a new raft leader

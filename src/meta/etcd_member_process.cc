@@ -67,12 +67,15 @@ void EtcdMemberProcess::Bootstrap(uint64_t generation) {
          fmt::format("--initial-cluster-token={}-{}", config_.cluster_id, generation)});
 }
 
-void EtcdMemberProcess::JoinAsLearner(const std::vector<size_t>& member_node_indices,
+void EtcdMemberProcess::JoinAsLearner(const proto::meta::Admission& admission,
                                       const proto::meta::RestartHistory& history) {
   CheckBinary();
   directory_.BeginEmptyReplacement();
   directory_.WriteRestartHistory(history);
-  Start({"--initial-cluster-state=existing", FormatInitialCluster(member_node_indices)});
+  // Without a log, etcd takes its id from the first peer that answers, whose list may be stale.
+  // With one, it waits for the raft leader, whose requests carry the URL to reply to.
+  directory_.CreateEmptyLog(admission.etcd_cluster_id(), admission.etcd_member_id());
+  Start({"--initial-cluster-state=existing"});
 }
 
 // "existing" keeps etcd from bootstrapping if the directory has vanished since it was inspected.
@@ -82,9 +85,9 @@ void EtcdMemberProcess::Restart(const proto::meta::RestartHistory& history) {
   Start({"--initial-cluster-state=existing"});
 }
 
-void EtcdMemberProcess::ForceNewCluster() {
+void EtcdMemberProcess::ForceNewCluster(LogPosition skipped_position) {
   CheckBinary();
-  directory_.BeginSeedReplacement();
+  directory_.BeginSeedReplacement(skipped_position);
   Start({"--initial-cluster-state=existing", "--force-new-cluster"});
 }
 

@@ -33,11 +33,11 @@ class EtcdMemberProcess {
 
   // These two start from an empty directory.
   void Bootstrap(uint64_t generation);
-  void JoinAsLearner(const std::vector<size_t>& member_node_indices,
+  void JoinAsLearner(const proto::meta::Admission& admission,
                      const proto::meta::RestartHistory& history = {});
   // These two start from the existing directory.
   void Restart(const proto::meta::RestartHistory& history = {});
-  void ForceNewCluster();
+  void ForceNewCluster(LogPosition skipped_position = {});
 
   // Until this call, StopAndInspect undoes JoinAsLearner and ForceNewCluster. See EtcdDirectory.
   void CommitReplacement(uint64_t generation) { directory_.CommitReplacement(generation); }

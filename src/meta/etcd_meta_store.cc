@@ -1,6 +1,7 @@
 #include "meta/etcd_meta_store.h"
 
 #include <absl/strings/str_replace.h>
+#include <spdlog/spdlog.h>
 
 #include <utility>
 
@@ -110,12 +111,20 @@ void EtcdMetaStore::ReadSnapshot(std::function<void(KeyValueMap)> on_read) {
   const KeyRange data = GetPrefixRange(keys_.data_prefix);
   const KeyRange archive = GetPrefixRange(keys_.data_prefix + kArchivePrefix);
   const KeyRange manifests = GetPrefixRange(keys_.data_prefix + kManifestPrefix);
+  auto check_digest = [this, on_read = std::move(on_read)](KeyValueMap snapshot) {
+    if (key_digest_.HasMismatch()) {
+      spdlog::error("etcd's database is damaged: a record of the catalog is missing or outdated");
+      snapshot.try_emplace(kRollbackPendingKey, "0");
+    }
+    on_read(std::move(snapshot));
+  };
+  Enqueue({.unread_ranges = {data}, .is_key_scan = true, .on_done = [](const KeyValueMap&) {}});
   Enqueue({.unread_ranges = {{data.begin, archive.begin},
                              {archive.end, manifests.begin},
                              manifests,
                              {manifests.end, data.end}},
            .is_snapshot = true,
-           .on_done = std::move(on_read)});
+           .on_done = std::move(check_digest)});
 }
 
 void EtcdMetaStore::Enqueue(Operation operation) {
@@ -143,6 +152,7 @@ void EtcdMetaStore::SendCommit() {
   std::vector<Json> writes = std::move(operations_.front().writes);
   if (!writes.empty()) {
     comparisons.push_back(MakeValueComparison(keys_.sequence, std::to_string(sequence_number_)));
+    writes.push_back(key_digest_.ApplyWrites(writes));
     writes.push_back(MakePut(keys_.sequence, std::to_string(++sequence_number_)));
   }
   request_ = client_.Execute(
@@ -161,14 +171,20 @@ void EtcdMetaStore::SendCommit() {
 // writes while the term lasts, and this node's writes wait in the queue.
 void EtcdMetaStore::ReadNextPage() {
   const KeyRange& range = operations_.front().unread_ranges.back();
-  const bool omits_values = operations_.front().is_snapshot &&
-                            range.begin.starts_with(keys_.data_prefix + kManifestPrefix);
+  const bool omits_values = operations_.front().is_key_scan ||
+                            (operations_.front().is_snapshot &&
+                             range.begin.starts_with(keys_.data_prefix + kManifestPrefix));
   const size_t limit = omits_values ? kPageKeyCount : kPageEntryCount;
   const auto append_page = [this, limit](const Json& response) {
     if (!HasSucceeded(response)) return std::function{on_superseded_}();
     Operation& operation = operations_.front();
     const std::vector<EtcdEntry> page = GetEntries(response, 0);
-    for (const EtcdEntry& chunk : page) AppendChunk(keys_.data_prefix, chunk, operation.entries);
+    if (operation.is_key_scan || operation.is_snapshot) key_digest_.AddEntries(page);
+    if (operation.is_key_scan) {
+      key_digest_.AddEntries(GetEntries(response, 1));
+    } else {
+      for (const EtcdEntry& chunk : page) AppendChunk(keys_.data_prefix, chunk, operation.entries);
+    }
     if (page.size() == limit) {
       operation.unread_ranges.back().begin = page.back().key + '\0';
     } else {
@@ -182,10 +198,11 @@ void EtcdMetaStore::ReadNextPage() {
     if (operation.unread_ranges.empty()) return FinishOperations(1);
     ReadNextPage();
   };
-  request_ =
-      client_.ExecuteVerifiedRead(MakeTransaction({MakeRevisionComparison(keys_.leader, term_)},
-                                                  {MakeGet(range, limit, omits_values)}),
-                                  append_page, on_resigned_);
+  std::vector<Json> gets = {MakeGet(range, limit, omits_values)};
+  if (operations_.front().is_key_scan) gets.push_back(MakeGet(keys_.key_digest));
+  request_ = client_.ExecuteVerifiedRead(
+      MakeTransaction({MakeRevisionComparison(keys_.leader, term_)}, std::move(gets)), append_page,
+      on_resigned_);
 }
 
 void EtcdMetaStore::FinishOperations(size_t operation_count) {

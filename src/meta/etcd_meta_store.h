@@ -7,6 +7,7 @@
 
 #include "meta/etcd_client.h"
 #include "meta/etcd_json.h"
+#include "meta/key_digest.h"
 #include "meta/meta_store.h"
 
 namespace dsgd {
@@ -17,11 +18,13 @@ struct ClusterKeys {
       : leader("/dsgd/" + cluster_id + "/leader"),
         heartbeat("/dsgd/" + cluster_id + "/heartbeat"),
         sequence("/dsgd/" + cluster_id + "/sequence"),
+        key_digest("/dsgd/" + cluster_id + "/key_digest"),
         data_prefix("/dsgd/" + cluster_id + "/data/") {}
 
   std::string leader;       // Written once per term; its revision is the term.
   std::string heartbeat;    // Rewritten continually by the leader.
   std::string sequence;     // The number of transactions that this term has committed.
+  std::string key_digest;   // See KeyDigest.
   std::string data_prefix;  // Precedes the keys of MetaStore.
 };
 
@@ -39,7 +42,8 @@ class EtcdMetaStore : public MetaStore {
   void ReadPrefix(std::string prefix, std::function<void(KeyValueMap)> on_read) override;
   void Resign() override { on_resigned_(); }
 
-  // Reads every key outside kArchivePrefix, and every value outside kManifestPrefix too.
+  // Reads every key outside kArchivePrefix, and every value outside kManifestPrefix too. Call it
+  // before any write. If the database has lost a record, the snapshot has kRollbackPendingKey.
   void ReadSnapshot(std::function<void(KeyValueMap)> on_read);
 
  private:
@@ -48,6 +52,7 @@ class EtcdMetaStore : public MetaStore {
     std::vector<Json> writes;
     std::vector<KeyRange> unread_ranges;
     bool is_snapshot = false;
+    bool is_key_scan = false;  // Reads keys only for `key_digest_`.
     KeyValueMap entries;
     std::function<void(KeyValueMap)> on_done;
   };
@@ -64,6 +69,7 @@ class EtcdMetaStore : public MetaStore {
   const std::function<void()> on_superseded_;
   const std::function<void()> on_resigned_;
   uint64_t sequence_number_ = 0;
+  KeyDigest key_digest_{keys_};
   std::deque<Operation> operations_;
   RequestHandle request_;  // Set while an operation runs.
 };

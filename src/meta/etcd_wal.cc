@@ -30,6 +30,16 @@ std::string EncodeWalFrame(proto::wal::Record::Type type, const std::string& dat
 
 }  // namespace
 
+std::string EncodeEmptyWal(uint64_t cluster_id, uint64_t member_id) {
+  using proto::wal::Record;
+  proto::wal::Metadata metadata;
+  metadata.set_member_id(member_id);
+  metadata.set_cluster_id(cluster_id);
+  const std::string data = metadata.SerializeAsString();
+  return EncodeWalFrame(Record::CHECKSUM_SEED, "", 0) + EncodeWalFrame(Record::METADATA, data, 0) +
+         EncodeWalFrame(Record::SNAPSHOT, "", ExtendChecksum(0, data));
+}
+
 // A frame is a little-endian word, a record and padding. The word has the record's size in its low
 // 56 bits and the padding's size in the next 3; its top bit marks padding. Zeros follow the last
 // frame.

@@ -16,6 +16,9 @@ struct LogPosition {
   auto operator<=>(const LogPosition&) const = default;
 };
 
+// Returns the frames with which etcd starts the log of a new member.
+std::string EncodeEmptyWal(uint64_t cluster_id, uint64_t member_id);
+
 class WalScanner {
  public:
   // Scans the next file of the log. Records from the first damaged one on are ignored, as etcd

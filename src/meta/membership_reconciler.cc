@@ -145,6 +145,8 @@ void MembershipReconciler::ApplyChange(MembershipChange change, const EtcdMember
       admission_.set_node_index(change.node_index);
       admission_.set_nonce(nonce);
       const EtcdMembers new_members = ParseMembers(response);
+      admission_.set_etcd_cluster_id(GetInteger(response.at("header"), "cluster_id"));
+      admission_.set_etcd_member_id(GetInteger(response.at("member"), "ID"));
       for (size_t index = 0; index < new_members.size(); ++index) {
         if (new_members[index]) admission_.add_member_node_indices(index);
       }

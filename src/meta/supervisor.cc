@@ -207,8 +207,8 @@ bool Supervisor::JoinIfAdmitted(const NodeReports& reports) {
   report_.clear_round();
   SetStateDescription("catching up as a learner");
   StartMember(NodeReport::CATCHING_UP, generation,
-              [this, history, members = std::vector<size_t>(indices.begin(), indices.end())] {
-                process_.JoinAsLearner(members, history);
+              [this, history, admission = issuer->admission()] {
+                process_.JoinAsLearner(admission, history);
               });
   return true;
 }
@@ -233,9 +233,11 @@ void Supervisor::ExecutePlan(const RestartPlan& plan) {
     is_starting_from_disk_ = true;
     replacement_ = Replacement{.generation = generation,
                                .must_record_rollback = plan.may_lose_writes,
-                               .must_update_peer_url = true};
+                               .must_update_peer_url = true,
+                               .must_verify_key_digest = !plan.is_only_copy};
     report_.set_is_provisional_seed(true);
-    StartMember(NodeReport::RUNNING, generation, [this] { process_.ForceNewCluster(); });
+    StartMember(NodeReport::RUNNING, generation,
+                [this, position = plan.skipped_position] { process_.ForceNewCluster(position); });
   }
 }
 
@@ -297,11 +299,13 @@ void Supervisor::ValidateReplacement(const Json& status) {
     return HasSpaceAlarm(status) ? ClearSpaceAlarm() : RecordRollback();
   }
   database_check_.emplace(
-      client_, GetEtcdClientUrl(nodes_[node_index_]), [this](const std::optional<Error>& error) {
+      client_, GetEtcdClientUrl(nodes_[node_index_]),
+      [this](const std::optional<Error>& error) {
         if (!error) return CompareReplacement();
         report_.set_has_received_damage(error->GetCode() == ErrorCode::kCorruption);
         FailMember(*error);
-      });
+      },
+      replacement_->must_verify_key_digest ? std::make_optional<KeyDigest>(keys_) : std::nullopt);
 }
 
 // The voter that was the source of a damaged copy agrees with it, so a tie rejects the copy.

@@ -40,6 +40,7 @@ class Supervisor {
     uint64_t generation = 0;
     bool must_record_rollback = false;
     bool must_update_peer_url = false;
+    bool must_verify_key_digest = false;
   };
 
   void Tick();

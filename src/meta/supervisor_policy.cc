@@ -192,6 +192,10 @@ RestartPlan PlanFromDisks(const NodeReports& reports, std::vector<size_t> candid
     };
     return std::cmp_greater_equal(std::ranges::count_if(indices, is_voter), quorum_size);
   };
+  const std::vector<size_t> participants = candidates;
+  const bool is_only_copy = std::ranges::count_if(candidates, [&](size_t index) {
+                              return reports[index].disk().has_history();
+                            }) == 1;
   const auto highest_freshness = GetFreshness(reports[candidates.front()]);
   const auto is_damaged = [&](size_t index) { return reports[index].disk().is_damaged(); };
   const bool has_usable_disk = std::ranges::any_of(candidates, [&](size_t index) {
@@ -222,10 +226,18 @@ RestartPlan PlanFromDisks(const NodeReports& reports, std::vector<size_t> candid
   const bool has_disk_of_other_node = std::ranges::any_of(
       candidates, [&](size_t index) { return reports[index].disk().is_of_other_node(); });
   if (may_omit_newer_log || has_disk_of_other_node || !has_quorum(candidates) || has_failed) {
+    LogPosition skipped_position;
+    for (const size_t index : participants) {
+      const proto::meta::DiskState& disk = reports[index].disk();
+      if (disk.generation() != generation) continue;
+      skipped_position = std::max(skipped_position, {disk.last_term(), disk.last_index()});
+    }
     return {.action = kForceNewCluster,
             .node_indices = {SelectSeed(reports, candidates, failed_round_count)},
             .generation = new_generation,
-            .may_lose_writes = may_lose_writes};
+            .may_lose_writes = may_lose_writes,
+            .is_only_copy = is_only_copy,
+            .skipped_position = skipped_position};
   }
   return {.action = kRestart,
           .node_indices = SelectVoters(reports, candidates, failed_round_count),

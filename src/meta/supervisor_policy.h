@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/event_loop.h"
+#include "meta/etcd_wal.h"
 #include "meta/supervisor.pb.h"
 
 namespace dsgd {
@@ -43,7 +44,9 @@ struct RestartPlan {
   std::vector<size_t> node_indices;  // Those that start; the others are replaced afterwards.
   uint64_t generation = 0;
   std::string wait_reason;
-  bool may_lose_writes = false;                 // A quorum of disks is absent or lost.
+  bool may_lose_writes = false;  // A quorum of disks is absent or lost.
+  bool is_only_copy = false;     // No disk of the round but the seed's has any history.
+  LogPosition skipped_position;  // The last one of the seed's generation, even on a damaged disk.
   proto::meta::RestartHistory restart_history;  // For kRestart; includes this round.
 };
 

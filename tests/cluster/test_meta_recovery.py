@@ -187,7 +187,6 @@ def stop_with_a_record_missing_beside_the_longest_log(cluster):
     return damaged, others
 
 
-@pytest.mark.xfail(strict=True, reason="a seed has no running voter to compare its keys with")
 def test_forced_recovery_copies_no_database_that_lacks_a_record(cluster):
     cluster.train_version()
     damaged, others = stop_with_a_record_missing_beside_the_longest_log(cluster)
@@ -236,6 +235,24 @@ def test_a_restart_skips_the_longest_log_if_its_database_is_damaged(cluster):
     damaged, _ = cluster.stop_with_one_longer_log()
     damage_database(cluster, damaged)
     cluster.start_nodes(*META_NODES)
+    cluster.wait_until_live(*cluster.list_nodes())
+    cluster.check_versions()
+
+
+def test_a_second_outage_after_a_skipped_disk_needs_no_operator(cluster, tmp_path):
+    other = RecoveryCluster(tmp_path / "other")
+    other.configure()
+    ca_path = other.get_config_path("meta-0").with_name("ca.pem")
+    damaged, others = cluster.stop_with_one_longer_log()
+    damage_database(cluster, damaged)
+    # No learner can join, so only the seed gets the new generation.
+    options = cluster.make_etcd_options(f"--peer-trusted-ca-file={ca_path}")
+    cluster.start_nodes(*META_NODES, options=options)
+    wait_until(lambda: any(": voting" in cluster.read_log(name) for name in others), timeout=180)
+    cluster.kill(*META_NODES)
+    cluster.start_nodes(*META_NODES)
+    state = wait_until(lambda: re.search("has a newer log|: voting", cluster.read_log(others[0])))
+    assert state[0] == ": voting"
     cluster.wait_until_live(*cluster.list_nodes())
     cluster.check_versions()
 
@@ -350,6 +367,25 @@ def test_a_damaged_record_of_a_single_meta_node_deletes_nothing(tmp_path):
         assert count_manifests() == 3
 
 
+def test_a_single_meta_node_that_lacks_records_deletes_no_shard(tmp_path):
+    with RecoveryCluster(tmp_path / "cluster", meta_count=1) as cluster:
+        cluster.train_version()
+        with cluster.connect_to_etcd("meta-0") as call_etcd:
+            call_etcd("maintenance/defragment")  # Writes all records to the database file.
+        cluster.close()
+        blobs = list(cluster.directory.glob("worker-0/blobs/*.blob"))
+        assert cluster.hide_record("meta-0", rb"catalog/[a-z_]+/m(?:/0+1)?") > 0
+        cluster.start()
+        wait_until(
+            lambda: (
+                "never deleted" in cluster.read_log("worker-0")
+                or not any(path.exists() for path in blobs)
+            )
+        )
+        assert blobs and all(path.exists() for path in blobs)
+        assert "a record of the catalog is missing" in cluster.read_log("meta-0")
+
+
 @contextlib.contextmanager
 def delay_log_syncs(cluster, name, delay_seconds):
     if not shutil.which("strace"):
@@ -373,7 +409,7 @@ def delay_log_syncs(cluster, name, delay_seconds):
 
 
 def sort_by_peer_url(cluster):
-    """Returns the meta nodes in the order in which a joining etcd asks them for the member list."""
+    """Returns the meta nodes in the order in which etcd searches --initial-cluster."""
     nodes = cluster.read_config("meta-0")["meta_nodes"]
     return [node["name"] for node in sorted(nodes, key=lambda node: str(node["etcd_peer_port"]))]
 
@@ -397,7 +433,6 @@ def test_a_node_rejoins_while_a_stalled_member_is_behind_the_compaction(cluster)
         cluster.wait_until_live(restarted)
 
 
-@pytest.mark.xfail(strict=True, reason="etcd takes its member id from the first peer that answers")
 def test_a_node_rejoins_while_its_first_peer_is_stalled(cluster):
     raft_leader = wait_until(cluster.find_raft_leader)
     stalled, restarted = sorted(sort_by_peer_url(cluster)[:2], key=lambda name: name == raft_leader)

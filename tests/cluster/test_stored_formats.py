@@ -53,9 +53,13 @@ def renew_deadlines(etcd_directory):
             reply = wait_until(lambda: subprocess.run(query, capture_output=True).stdout, "etcd")
             for entry in json.loads(reply)["kvs"]:
                 if b"catalog/queue/" in (key := base64.b64decode(entry["key"])):
-                    record = json.loads(base64.b64decode(entry["value"]))
+                    value = base64.b64decode(entry["value"])
+                    record = json.loads(value[value.index(b"{") :])  # Omits the checksum.
                     record["submitted_at_ms"] = int(time.time() * 1000)
-                    subprocess.check_output([*etcdctl, "put", key, json.dumps(record)])
+                    # The stored digest of the keys covers each key's number of puts.
+                    subprocess.check_output([*etcdctl, "del", key])
+                    for _ in range(entry["version"]):
+                        subprocess.check_output([*etcdctl, "put", key, json.dumps(record)])
         finally:
             etcd.terminate()
 
@@ -116,7 +120,7 @@ def test_a_repeated_request_returns_the_stored_job(cluster, model, expected):
 def test_finished_jobs_keep_their_status_and_ledger(cluster, expected):
     for job in expected["jobs"]:
         assert job.items() <= cluster.run_json("job", "status", job["job_id"]).items()
-    assert cluster.run_json("job", "ledger", "job-000001") == expected["ledger"]
+    assert cluster.run_json("job", "ledger", expected["jobs"][0]["job_id"]) == expected["ledger"]
 
 
 def test_the_status_page_and_metrics_show_finished_jobs(cluster, expected):

@@ -120,8 +120,11 @@ class RecoveryCluster(LocalCluster):
         return self._edit_database(name, pattern, lambda _: b"3,")
 
     def hide_first_manifest(self, name):
-        """Overwrites the key and the checksum header of version 1, so that no checksum fails."""
-        pattern = rb"(?s)(versions/m/0+1)([^0-9].{0,30}?)(\x07dsgdcrc.{8})"
+        return self.hide_record(name, rb"versions/m/0+1")
+
+    def hide_record(self, name, key_pattern):
+        """Overwrites the end of the key and the checksum header, so that no checksum fails."""
+        pattern = rb"(?s)(%b)([^0-9].{0,30}?)(\x07dsgdcrc.{8})" % key_pattern
         return self._edit_database(
             name, pattern, lambda match: b"x" * len(match[1]) + match[2] + b"x" * len(match[3])
         )

@@ -82,7 +82,7 @@ TEST_F(EtcdBinaryTest, AnUnknownVersionLeavesTheDirectoryUnchanged) {
   const auto is_refused = ThrowsMessage<Error>(HasSubstr("3.6.0"));
   EXPECT_THAT([&] { process.StopAndInspect(); }, is_refused);
   EXPECT_THAT([&] { process.Bootstrap(9); }, is_refused);
-  EXPECT_THAT([&] { process.JoinAsLearner({0}); }, is_refused);
+  EXPECT_THAT([&] { process.JoinAsLearner({}); }, is_refused);
   EXPECT_THAT([&] { process.Restart(); }, is_refused);
   EXPECT_THAT([&] { process.ForceNewCluster(); }, is_refused);
   EXPECT_THAT([&] { EtcdMemberProcess(GetConfig(), 0); }, is_refused);

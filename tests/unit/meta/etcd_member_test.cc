@@ -52,9 +52,12 @@ TEST(EtcdMemberTest, ALearnerSeedsANewCluster) {
   learner.StopAndInspect();
   CallEtcdMember(cluster, 0, "cluster/member/remove", {{"ID", member_id}});
   const Json urls = Json::array({GetEtcdPeerUrl(cluster.GetConfig(2).nodes[2])});
-  CallEtcdMember(cluster, 0, "cluster/member/add", {{"peerURLs", urls}, {"isLearner", true}});
-  ReadEtcdEntry(cluster, 1, "key");  // The learner may ask this member for the membership.
-  learner.JoinAsLearner({0, 1, 2});
+  const Json reply =
+      CallEtcdMember(cluster, 0, "cluster/member/add", {{"peerURLs", urls}, {"isLearner", true}});
+  proto::meta::Admission admission;
+  admission.set_etcd_cluster_id(GetInteger(reply.at("header"), "cluster_id"));
+  admission.set_etcd_member_id(GetInteger(reply.at("member"), "ID"));
+  learner.JoinAsLearner(admission);
   ASSERT_TRUE(CallEtcdMember(cluster, 2, "maintenance/status").value("isLearner", false));
   // A member applies an entry only after it has synced those of earlier batches.
   WriteEtcdEntry(cluster, "barrier", "");
@@ -137,28 +140,38 @@ class StoredChunkTest : public testing::Test {
   void SetUp() override {
     cluster_.StartAll();
     loop_.PostAfter(std::chrono::hours(1), [] {});  // A loop without work cannot run again.
+    StartTerm();
+  }
+
+  void StartTerm() {
     WriteEtcdEntry(cluster_, keys_.leader, "node");
     WriteEtcdEntry(cluster_, keys_.sequence, "0");
     term_ = ReadEtcdEntry(cluster_, 0, keys_.leader).revision;
   }
 
-  KeyValueMap ReadSnapshot() {
+  // Reads the snapshot as a new leader does, and then commits `writes`.
+  KeyValueMap ReadSnapshot(const std::vector<MetaWrite>& writes = {}) {
+    StartTerm();
     KeyValueMap result;
     EtcdMetaStore store(client_, keys_, term_, [] {});
     store.ReadSnapshot([&](KeyValueMap snapshot) {
       result = std::move(snapshot);
-      loop_.Stop();
+      store.Commit(writes, [&] { loop_.Stop(); });
     });
     loop_.Run();
     return result;
   }
 
-  std::optional<ErrorCode> CheckDatabase() {
+  std::optional<ErrorCode> CheckDatabase(
+      const std::optional<KeyDigest>& key_digest = std::nullopt) {
     std::optional<ErrorCode> code;
-    DatabaseCheck check(client_, endpoint_, [&](const std::optional<Error>& error) {
-      if (error) code = error->GetCode();
-      loop_.Stop();
-    });
+    DatabaseCheck check(
+        client_, endpoint_,
+        [&](const std::optional<Error>& error) {
+          if (error) code = error->GetCode();
+          loop_.Stop();
+        },
+        key_digest);
     loop_.Run();
     return code;
   }
@@ -188,7 +201,39 @@ TEST_F(StoredChunkTest, AChunkWithoutAnUndamagedCopyIsUnreadable) {
   CallEtcdMember(cluster_, 0, "kv/txn", MakeTransaction({}, puts));
   WriteEtcdEntry(cluster_, key_, EncodeChunk(key_, "1") + "0");
   EXPECT_EQ(CheckDatabase(), ErrorCode::kCorruption);
-  EXPECT_EQ(ReadSnapshot(), (KeyValueMap{{"key", std::string(kChunkMagic)}}));
+  EXPECT_EQ(ReadSnapshot(),
+            (KeyValueMap{{"key", std::string(kChunkMagic)}, {kRollbackPendingKey, "0"}}));
+}
+
+TEST_F(StoredChunkTest, TheKeyDigestMatchesAfterEveryKindOfWrite) {
+  WriteEtcdEntry(cluster_, key_, "old");
+  EXPECT_EQ(CheckDatabase(KeyDigest(keys_)), std::nullopt);
+  const std::vector<std::vector<MetaWrite>> transactions = {
+      {{"key", std::string((kPageEntryCount + 1) * kEtcdChunkBytes, 'x')}, {"archive/1", ""}},
+      {{"key", "short"}, {"archive/2", "x"}, {std::string("\0", 1), "x"}},
+      {{.key = "archive/", .is_prefix = true}, {.key = "key"}, {.key = "missing"}},
+      {{"key", "recreated"}},
+      {}};
+  for (const std::vector<MetaWrite>& writes : transactions) {
+    EXPECT_FALSE(ReadSnapshot(writes).contains(kRollbackPendingKey));
+    EXPECT_EQ(CheckDatabase(KeyDigest(keys_)), std::nullopt);
+  }
+}
+
+TEST_F(StoredChunkTest, AKeyDigestMismatchLastsUntilTheRollbackIsRecorded) {
+  const std::string deleted_key = keys_.data_prefix + "deleted";
+  for (const Json& damage :
+       {MakeDelete(key_), MakeDelete(keys_.data_prefix + "archive/1"), MakeDelete(keys_.key_digest),
+        MakePut(key_, EncodeChunk(key_, "outdated")),
+        MakePut(deleted_key, EncodeChunk(deleted_key, "x"))}) {
+    SCOPED_TRACE(damage.dump());
+    ReadSnapshot({{"key", "x"}, {"archive/1", "x"}, {.key = kRollbackPendingKey}});
+    EXPECT_FALSE(ReadSnapshot().contains(kRollbackPendingKey));
+    CallEtcdMember(cluster_, 0, "kv/txn", MakeTransaction({}, std::vector<Json>(1, damage)));
+    EXPECT_TRUE(ReadSnapshot({{"other", "x"}}).contains(kRollbackPendingKey));
+    EXPECT_TRUE(ReadSnapshot().contains(kRollbackPendingKey));
+    EXPECT_EQ(CheckDatabase(KeyDigest(keys_)), ErrorCode::kCorruption);
+  }
 }
 
 TEST_F(StoredChunkTest, ALeaderThatReachesOneOfSeveralVotersResigns) {
