@@ -192,7 +192,6 @@ def test_no_request_is_answered_before_the_workers_are_heard(create_cluster):
     assert MISMATCH in str(reply)
 
 
-@pytest.mark.xfail(strict=True, reason="only a running worker can show that a backup is old")
 def test_a_backup_that_is_restored_without_workers_reuses_no_job_id(create_cluster, tmp_path):
     cluster = create_cluster()
     with cluster:
@@ -216,6 +215,23 @@ def test_an_accidental_catalog_accepts_no_job_beside_an_empty_worker(create_clus
     cluster.start_nodes("meta-0", "worker-0")
     cluster.wait_until_live("meta-0", "worker-0")
     cluster.run("submit", *JOB, "--model", "m", expected_exit_code=1)
+
+
+def test_an_accidental_catalog_gives_no_id_of_the_real_one(create_cluster, tmp_path):
+    def request_ids():
+        job_id = cluster.run_job(1)["job_id"]
+        transfer = cluster.run_json("model", "publish", "m", tmp_path / "publication")
+        return {job_id, transfer["transfer_id"]}
+
+    cluster = create_cluster(worker_count=3)
+    with cluster:
+        real_ids = request_ids()
+    names = ("meta-0", "worker-0", "worker-1")
+    cluster.kill(*names, wipe=True)
+    shutil.rmtree(tmp_path / "publication")
+    cluster.start_nodes(*names)
+    cluster.wait_until_live(*names)
+    assert real_ids.isdisjoint(request_ids())
 
 
 def test_a_node_with_a_damaged_catalog_file_joins_and_keeps_its_shards(create_cluster):

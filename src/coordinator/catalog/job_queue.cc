@@ -9,6 +9,7 @@
 #include "coordinator/api/job_view.h"
 #include "coordinator/catalog/catalog_identity.h"
 #include "coordinator/catalog/stored_record.h"
+#include "coordinator/catalog/unique_id.h"
 #include "coordinator/catalog/waiting_reason.h"
 #include "coordinator/run/run_state.h"
 
@@ -79,7 +80,7 @@ std::string JobQueue::Submit(const JobRequest& request, const std::optional<Erro
   if (request.checkpoint_interval_seconds == JobRequest().checkpoint_interval_seconds) {
     canonical_request.checkpoint_interval_seconds = 60;
   }
-  const Job job{.id = fmt::format("job-{:06}", sequence),
+  const Job job{.id = CreateUniqueId("job", sequence, context_.membership, context_.loop),
                 .sequence = sequence,
                 .request = request,
                 .request_digest = Digest::Compute(EncodeRecord(canonical_request.ToJson())).ToHex(),

@@ -8,6 +8,7 @@
 #include "coordinator/catalog/catalog_identity.h"
 #include "coordinator/catalog/job_history.h"
 #include "coordinator/catalog/stored_record.h"
+#include "coordinator/catalog/unique_id.h"
 #include "io/model_verification.h"
 #include "model/shard.h"
 #include "protocol/transfer_limits.h"
@@ -26,7 +27,7 @@ constexpr Duration kFirstTransferStallTimeout = std::chrono::seconds(25);
 
 }  // namespace
 
-TransferQueue::TransferQueue(EventLoop& loop, MetaStore& store, MembershipView& membership,
+TransferQueue::TransferQueue(EventLoop& loop, MetaStore& store, Membership& membership,
                              BlobDirectory& blobs, VersionCatalog& versions,
                              const KeyValueMap& snapshot)
     : loop_(loop), store_(store), membership_(membership), blobs_(blobs), versions_(versions) {
@@ -194,7 +195,9 @@ MetaWrite TransferQueue::EncodeTransfer(const Transfer& transfer) {
 
 void TransferQueue::AddTransfer(Transfer transfer, std::vector<MetaWrite>& writes) {
   transfer.sequence = transfer.request_sequence = ++last_sequence_;
-  if (transfer.id.empty()) transfer.id = fmt::format("transfer-{:06}", transfer.sequence);
+  if (transfer.id.empty()) {
+    transfer.id = CreateUniqueId("transfer", transfer.sequence, membership_, loop_);
+  }
   writes.push_back(EncodeTransfer(transfer));
   ids_by_sequence_[transfer.sequence] = transfer.id;
   EnqueueTransfer(transfers_[transfer.id] = transfer);

@@ -14,6 +14,7 @@
 
 #include "base/json.h"
 #include "coordinator/catalog/version_catalog.h"
+#include "coordinator/membership/membership.h"
 #include "coordinator/transfer/location_checker.h"
 #include "coordinator/transfer/transfer_attempt.h"
 #include "coordinator/transfer/transfer_request.h"
@@ -24,7 +25,7 @@ namespace dsgd {
 // outcomes are stored, so a new leader starts the first unfinished transfer again.
 class TransferQueue {
  public:
-  TransferQueue(EventLoop& loop, MetaStore& store, MembershipView& membership, BlobDirectory& blobs,
+  TransferQueue(EventLoop& loop, MetaStore& store, Membership& membership, BlobDirectory& blobs,
                 VersionCatalog& versions, const KeyValueMap& snapshot);
   ~TransferQueue();
 
@@ -109,7 +110,7 @@ class TransferQueue {
 
   EventLoop& loop_;
   MetaStore& store_;
-  MembershipView& membership_;
+  Membership& membership_;
   BlobDirectory& blobs_;
   VersionCatalog& versions_;
   LocationChecker checker_{loop_, membership_};
