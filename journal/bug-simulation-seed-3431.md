@@ -1,12 +1,12 @@
-# Seed 3431 reports a restart after one failure (not a bug of the product)
+# Seed 3431 reported a restart after one failure (not a bug of the product)
 
 Found by the simulator.
 
 **Symptom.** Of the seeds 0 to 9999, only 3431 failed, with `training restarts after 1 failures, with 2 replicas expected`.
 
-**Cause.** Its log shows two failures among two workers. The link from worker-0 to worker-1 broke, and the coordinator excluded worker-1. Then
-worker-0 crashed, 50 ms after the repair had started. The checker attributes both faults to worker-0, and counts one.
+**Cause.** Its log shows two failures among two workers. Worker-0 was isolated from the other workers, which here is one link, and the coordinator excluded its other end. Then
+worker-0 crashed, 50 ms after the repair had started. The checker attributed both faults to worker-0, and counted one. Nothing can show which end of a single link is faulty.
 
-**Fix.** None. The checker still miscounts this history.
+**Fix.** An isolation that breaks a single link between two workers is counted as that link's failure, as a broken link always was. Alone, it is still one failure.
 
-**Test.** None.
+**Test.** `Simulation.TheOnlyLinkOfAWorkerAndItsCrashAreTwoFailures`.

@@ -212,11 +212,11 @@ bool FaultInjector::Isolate(const std::string& worker) {
   if (!CanFail({worker})) return false;
   const TimePoint ends_at = DrawEndTime();
   const Names workers = ListOthers(cluster_.worker_names, {worker});
-  AddWorkerFailures({worker}, ends_at);
-  Partition({worker},
-            DrawElement(simulator_, std::array{workers, cluster_.meta_names,
-                                               Concatenate(workers, cluster_.meta_names)}),
-            ends_at);
+  const Names peers = DrawElement(
+      simulator_,
+      std::array{workers, cluster_.meta_names, Concatenate(workers, cluster_.meta_names)});
+  AddIsolationFailure(worker, peers, ends_at);
+  Partition({worker}, peers, ends_at);
   return true;
 }
 
@@ -245,7 +245,7 @@ bool FaultInjector::BreakLinksInSequence(const std::string& worker) {
   const Names peers = ListOthers(DrawNeighbours(worker, 4), {worker});
   const Duration interval = simulator_.DrawDuration(4s);
   const TimePoint ends_at = DrawEndTime() + interval * std::ssize(peers);
-  AddWorkerFailures({worker}, ends_at);
+  AddIsolationFailure(worker, peers, ends_at);
   recovery_time_ = std::max(recovery_time_, ends_at);
   for (TimePoint time = simulator_.GetTime(); const std::string& peer : peers) {
     simulator_.Schedule(time, [=, this] { Partition({worker}, {peer}, ends_at); });
@@ -396,6 +396,16 @@ void FaultInjector::Partition(const Names& left, const Names& right, TimePoint e
 
 void FaultInjector::AddWorkerFailures(const Names& workers, TimePoint ends_at) {
   for (const std::string& name : workers) failures_.AddWorkerFailure(name, ends_at);
+}
+
+// Nothing shows which end of a single link between two workers is the faulty one.
+void FaultInjector::AddIsolationFailure(const std::string& worker, const Names& peers,
+                                        TimePoint ends_at) {
+  if (peers.size() == 1 && cluster_.nodes.at(peers[0]).identity.role == NodeRole::kWorker) {
+    failures_.AddLinkFailure(worker + " to " + peers[0], ends_at);
+  } else {
+    failures_.AddWorkerFailure(worker, ends_at);
+  }
 }
 
 // The limits are around the timeouts of failure detection, the lease and recovery.

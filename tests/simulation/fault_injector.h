@@ -78,6 +78,7 @@ class FaultInjector {
   // Blocks the links between the groups in both directions or, at random, in one.
   void Partition(const Names& left, const Names& right, TimePoint ends_at,
                  bool may_be_one_way = true);
+  void AddIsolationFailure(const std::string& worker, const Names& peers, TimePoint ends_at);
   void AddWorkerFailures(const Names& workers, TimePoint ends_at);
   TimePoint DrawEndTime();
   void ScheduleRecovery(TimePoint time, std::function<void()> recover);

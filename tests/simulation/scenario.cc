@@ -100,7 +100,7 @@ Trigger DrawTrigger(Simulator& simulator) {
   return static_cast<Trigger>(simulator.DrawInteger(kTriggerNames.size()));
 }
 
-void AddFaults(Simulator& simulator, Scenario& scenario) {
+void AddFaults(Simulator& simulator, uint64_t seed, Scenario& scenario) {
   const uint64_t mode = simulator.DrawInteger(100);
   if (mode < 3) return;
   FaultKind last_kind = FaultKind::kDiskBitFlip;
@@ -119,6 +119,9 @@ void AddFaults(Simulator& simulator, Scenario& scenario) {
     kind = static_cast<FaultKind>(simulator.DrawInteger(static_cast<uint64_t>(last_kind) + 1));
   }
   if (mode >= 10 && simulator.DrawBool(0.5)) kinds.push_back(FaultKind::kCrash);
+  for (const FaultKind kind : {FaultKind::kLeaderIsolation, FaultKind::kFailingLinks}) {
+    if (seed >= kFirstLinkFaultSeed && mode >= 10 && simulator.DrawBool(0.6)) kinds.push_back(kind);
+  }
   for (uint64_t count = 1 + simulator.DrawInteger(20); count > 0; --count) {
     scenario.faults.push_back({DrawElement(simulator, kinds), DrawTrigger(simulator)});
   }
@@ -134,7 +137,7 @@ std::vector<double> DrawCpuCounts(uint64_t seed) {
 
 }  // namespace
 
-Scenario Scenario::Draw(Simulator& simulator) {
+Scenario Scenario::Draw(Simulator& simulator, uint64_t seed) {
   Scenario scenario;
   scenario.meta_count = simulator.DrawBool(0.5) ? 5 : 3;
   scenario.worker_count =
@@ -150,7 +153,7 @@ Scenario Scenario::Draw(Simulator& simulator) {
   for (uint64_t count = 1 + simulator.DrawInteger(max_job_count); count > 0; --count) {
     AddJob(simulator, scenario);
   }
-  AddFaults(simulator, scenario);
+  AddFaults(simulator, seed, scenario);
   const uint64_t job_seed = scenario.jobs.front().request.options.seed;
   scenario.cpu_counts = DrawCpuCounts(job_seed);
   if (job_seed % 4 < 2) scenario.relay_group_count = 1 + job_seed % 4;

@@ -55,7 +55,7 @@ enum class FaultKind : uint8_t {
   kPowerCut,
   kControlPlanePartition,  // No worker reaches the leader, or any meta node.
   kRowBitFlip,
-  // Scenario::Draw does not select these two. Each is one failure.
+  // Only seeds from kFirstLinkFaultSeed on select these two. Each is one failure.
   kLeaderIsolation,  // The leader loses its links to some or all workers.
   kFailingLinks,     // One worker loses its links to the other workers, one after another.
 };
@@ -81,6 +81,8 @@ inline constexpr std::array kFaultNames = {"leader crash",
                                            "leader isolation",
                                            "failing links"};
 
+inline constexpr uint64_t kFirstLinkFaultSeed = 100'000;
+
 struct FaultPlan {
   FaultKind kind;
   Trigger trigger;
@@ -94,7 +96,7 @@ struct JobPlan {
 };
 
 struct Scenario {
-  static Scenario Draw(Simulator& simulator);
+  static Scenario Draw(Simulator& simulator, uint64_t seed);
   std::string Describe() const;
 
   uint32_t meta_count = 3;

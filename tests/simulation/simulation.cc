@@ -293,7 +293,7 @@ void SetLogger(const Simulator& simulator, bool prints_log) {
 SimulationRecord RunSimulation(const SimulationOptions& options) {
   Simulator simulator(options.seed);
   SetLogger(simulator, options.prints_log);
-  Scenario scenario = Scenario::Draw(simulator);
+  Scenario scenario = Scenario::Draw(simulator, options.seed);
   if (options.change_scenario) options.change_scenario(scenario);
   spdlog::info("{}", scenario.Describe());
   SimulationRecord record;

@@ -40,6 +40,20 @@ TEST_P(SeedRange, KeepsEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Parts, SeedRange, testing::Range(uint64_t{0}, kPartCount));
 
+TEST(Simulation, LinkFaultsAmongOtherFaultsKeepEveryPromise) {
+  std::set<std::string> paths;
+  for (uint64_t seed = kFirstLinkFaultSeed; seed < kFirstLinkFaultSeed + 30; ++seed) {
+    const SimulationRecord record = RunSimulation({.seed = seed});
+    EXPECT_THAT(record.violations, testing::IsEmpty()) << "seed " << seed;
+    for (const auto& [path, count] : record.path_counts) paths.insert(path);
+  }
+  EXPECT_THAT(paths, testing::IsSupersetOf({"fault: leader isolation", "fault: failing links"}));
+}
+
+TEST(Simulation, TheOnlyLinkOfAWorkerAndItsCrashAreTwoFailures) {
+  EXPECT_THAT(RunSimulation({.seed = 3431}).violations, testing::IsEmpty());
+}
+
 TEST(Simulation, TheSameSeedGivesTheSameTrace) {
   std::set<uint64_t> trace_hashes;
   for (uint64_t seed = 0; seed < 10; ++seed) {
