@@ -1,13 +1,14 @@
-# The status page called a recovered worker slow
+# A recovered worker still counted as slow
 
 **Found by** an independent tester (a language model).
 
-**Symptom.** "Slower than the other workers" named a worker 80 s after it had recovered.
+**Symptom.** "Slower than the other workers" named a worker 80 s after it had recovered. In the simulator, such a worker stayed unused even after all others had crashed.
 
-**Cause.** `is_slow` means that the job has retired the worker. A retired worker has no work, so its speed is no longer measured, but the page stated it as current.
+**Cause.** `is_slow` means that the job has retired the worker. A retired worker has no work, so its speed is no longer measured, but the page stated it as current. Only a lack of memory ended the retirement.
 
-**Fix.** The page says what is known: the worker is out of this job after a slowdown.
+**Fix.** The job takes slow workers back once fewer workers are in service than a segment has replicas. The page and the metric say what is known: the worker gets no new
+work after a slowdown. An earlier wording, "out of this job", was false while the worker still held replicas.
 
-**Cost.** None.
+**Cost.** After such failures the job may run at a slow worker's pace, with three replicas instead of two.
 
-**Test.** The alarms in `tests/cluster/test_status_page.py`.
+**Tests.** `SlowWorker.IsUsedAgainWhenTooFewOthersRemain`, and the alarms in `tests/cluster/test_status_page.py`.

@@ -37,13 +37,13 @@ class Coordinator::State {
  public:
   State(EventLoop& loop, Executor& executor, Network& network, MetaStore& store,
         const KeyValueMap& snapshot, const std::vector<std::string>& meta_names,
-        size_t relay_group_count)
+        size_t relay_group_count, size_t initial_worker_count)
       : membership(store.GetTerm(), loop, network, relay_group_count),
         blobs(loop, membership,
               [&store](auto on_confirmed) { store.Commit({}, std::move(on_confirmed)); }),
         speeds(snapshot),
         context{loop, executor, store, membership, blobs, speeds},
-        nodes(context, network.GetLocalAddress(), snapshot, meta_names),
+        nodes(context, network.GetLocalAddress(), snapshot, meta_names, initial_worker_count),
         resignations(context, network.GetLocalAddress(), snapshot),
         versions(loop, store, blobs, snapshot),
         transfers(loop, store, membership, blobs, versions, snapshot),
@@ -226,9 +226,9 @@ class Coordinator::State {
 
 Coordinator::Coordinator(EventLoop& loop, Executor& executor, Network& network, MetaStore& store,
                          const KeyValueMap& snapshot, const std::vector<std::string>& meta_names,
-                         size_t relay_group_count)
+                         size_t relay_group_count, size_t initial_worker_count)
     : state_(std::make_unique<State>(loop, executor, network, store, snapshot, meta_names,
-                                     relay_group_count)) {}
+                                     relay_group_count, initial_worker_count)) {}
 
 Coordinator::~Coordinator() = default;
 

@@ -37,7 +37,7 @@ class Coordinator {
   // kCorruption if `snapshot` has a record that this release cannot read.
   Coordinator(EventLoop& loop, Executor& executor, Network& network, MetaStore& store,
               const KeyValueMap& snapshot, const std::vector<std::string>& meta_names = {},
-              size_t relay_group_count = kDefaultRelayGroupCount);
+              size_t relay_group_count = kDefaultRelayGroupCount, size_t initial_worker_count = 0);
   ~Coordinator();
 
   void SubmitJob(const JobRequest& request, Reply reply);

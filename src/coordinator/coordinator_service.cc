@@ -80,7 +80,8 @@ void CoordinatorService::StartTerm(MetaStore& store, const KeyValueMap& snapshot
   gateway_.StartTerm([&] {
     store_.emplace(store, CatalogIdentity::Read(snapshot).term_offset);
     return std::make_unique<Coordinator>(context_.loop, context_.executor, context_.network,
-                                         *store_, snapshot, meta_names);
+                                         *store_, snapshot, meta_names, kDefaultRelayGroupCount,
+                                         context_.initial_worker_count);
   });
 }
 

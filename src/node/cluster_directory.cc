@@ -120,6 +120,9 @@ void ClusterDirectory::Create(const ClusterFoundation& foundation,
                                  get_port(3)});
     common.meta_http_addresses.push_back(HostPort{plan.host, get_port(1)}.ToString());
   }
+  common.initial_worker_count = std::ranges::count_if(plans, [](const NodePlan& plan) {
+    return plan.role == NodeRole::kWorker && plan.host != kSharedHost;
+  });
   for (const NodePlan& plan : plans) AddNode(plan, common);
 
   for (NodeConfig& node : nodes_) {

@@ -45,6 +45,7 @@ void RunMetaNode(const NodeConfig& config, bool force_recovery) {
        .catalog = runtime.catalog,
        .cluster_id = config.cluster_id,
        .meta_nodes = ListMetaIdentities(config),
+       .initial_worker_count = config.initial_worker_count,
        .allowed_roots = config.allowed_roots,
        .http_client_options = {.tls = {.ca_pem = runtime.credentials.ca_pem},
                                .token = config.token}});

@@ -18,7 +18,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeConfig, name, role, cluster_id, token, fa
                                    http_listen_address, dial_addresses, encrypt_loopback,
                                    meta_nodes, meta_http_addresses, etcd_endpoints, etcd_binary,
                                    allowed_roots, thread_count, memory_limit_bytes,
-                                   host_worker_count, segment_cache_bytes, trace_file)
+                                   host_worker_count, segment_cache_bytes, trace_file,
+                                   initial_worker_count)
 
 namespace {
 
@@ -51,8 +52,9 @@ NodeConfig Decode(Json value) {
   // Tuning fields may be left out. The identity, the token and allowed_roots have no safe default.
   Json complete = value;
   const Json defaults = NodeConfig();
-  for (const char* key : {"dial_addresses", "encrypt_loopback", "etcd_binary", "thread_count",
-                          "memory_limit_bytes", "segment_cache_bytes", "trace_file"}) {
+  for (const char* key :
+       {"dial_addresses", "encrypt_loopback", "etcd_binary", "thread_count", "memory_limit_bytes",
+        "segment_cache_bytes", "trace_file", "initial_worker_count"}) {
     complete.emplace(key, defaults[key]);
   }
   if (value.at("allowed_roots") == Json::array()) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/proto.h"
+#include "protocol/link_padding.h"
 
 namespace dsgd {
 namespace {
@@ -100,8 +101,10 @@ void CoordinatorLink::SendHello(const LinkRoute& route) {
     *heartbeat.mutable_catalog() = catalog_->GetState();
     heartbeat.set_accepts_any_catalog(catalog_->AcceptsAnyCatalog());
   }
-  router_.Send(route, Channel::kHeartbeat, {heartbeat.SerializeAsString()},
-               route.relay.empty() ? Duration() : kMaxHeartbeatRelayDelay);
+  router_.Send(
+      route, Channel::kHeartbeat,
+      CreateLinkPacket(heartbeat.SerializeAsString(), stream_ && stream_->HasOverduePacket()),
+      route.relay.empty() ? Duration() : kMaxHeartbeatRelayDelay);
 }
 
 void CoordinatorLink::SendHeartbeat(const LinkRoute& route, int64_t leader_time) {
@@ -115,7 +118,8 @@ void CoordinatorLink::SendHeartbeat(const LinkRoute& route, int64_t leader_time)
   heartbeat.set_received_payload_count(stream_->GetReceivedCount());
   for (const Address& worker : std::exchange(responding_workers_, {}))
     heartbeat.add_responding_workers(worker);
-  router_.Send(route, Channel::kHeartbeat, {heartbeat.SerializeAsString()},
+  router_.Send(route, Channel::kHeartbeat,
+               CreateLinkPacket(heartbeat.SerializeAsString(), stream_->HasOverduePacket()),
                is_relayed_ ? kMaxHeartbeatRelayDelay : Duration());
 }
 
@@ -123,7 +127,8 @@ void CoordinatorLink::SendProbe(const Address& peer, bool is_response) {
   proto::link::HeartbeatReply probe;
   probe.set_is_probe(!is_response);
   probe.set_is_probe_response(is_response);
-  router_.Send({peer}, Channel::kHeartbeatReply, {probe.SerializeAsString()});
+  router_.Send({peer}, Channel::kHeartbeatReply,
+               CreateLinkPacket(probe.SerializeAsString(), /*is_padded=*/true));
 }
 
 void CoordinatorLink::ReceiveReply(const LinkRoute& route, const Packet& packet) {

@@ -73,6 +73,7 @@ void PayloadStream::ConfirmRoute(const Address& relay, uint64_t received_count) 
       continue;
     }
     sent.timeout *= 2;
+    sent.is_overdue = true;
     Transmit(sent, Urgency::kAwaited);
   }
 }

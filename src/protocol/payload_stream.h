@@ -38,6 +38,10 @@ class PayloadStream {
   // `received_count` is the other end's GetReceivedCount. Sends overdue packets again.
   void ConfirmRoute(const Address& relay, uint64_t received_count);
 
+  // Whether the oldest unacknowledged packet has been sent again.
+  bool HasOverduePacket() const {
+    return !unacknowledged_packets_.empty() && unacknowledged_packets_.begin()->second.is_overdue;
+  }
   uint64_t GetReceivedCount() const { return received_count_; }
   const Address& GetRelay() const { return route_.relay; }
 
@@ -47,6 +51,7 @@ class PayloadStream {
     Address relay;
     TimePoint sent_at;
     Duration timeout{};
+    bool is_overdue = false;
   };
 
   void Transmit(SentPacket& sent, Urgency urgency);

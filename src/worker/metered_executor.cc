@@ -19,6 +19,9 @@ class MeteredExecutor::Meter {
     return task_time_;
   }
 
+  std::atomic<uint64_t> submitted_count = 0;
+  std::atomic<uint64_t> finished_count = 0;
+
  private:
   EventLoop& clock_;
   std::mutex mutex_;
@@ -31,14 +34,24 @@ MeteredExecutor::MeteredExecutor(Executor& executor, EventLoop& clock)
     : executor_(executor), clock_(clock), meter_(std::make_shared<Meter>(clock)) {}
 
 void MeteredExecutor::Submit(std::function<void()> task) {
-  executor_.Submit([meter = meter_.load(), task = std::move(task)] {
+  std::shared_ptr<Meter> meter = meter_.load();
+  ++meter->submitted_count;
+  executor_.Submit([meter = std::move(meter), task = std::move(task)] {
     meter->AddRunningTasks(1);
     task();
     meter->AddRunningTasks(-1);
+    ++meter->finished_count;
   });
 }
 
 Duration MeteredExecutor::GetTaskTime() const { return meter_.load()->AddRunningTasks(0); }
+
+uint64_t MeteredExecutor::CountFinishedTasks() const { return meter_.load()->finished_count; }
+
+bool MeteredExecutor::HasUnfinishedTasks() const {
+  const std::shared_ptr<Meter> meter = meter_.load();
+  return meter->finished_count < meter->submitted_count;
+}
 
 void MeteredExecutor::ResetMeter() { meter_ = std::make_shared<Meter>(clock_); }
 

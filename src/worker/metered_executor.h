@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <cstdint>
 #include <functional>
 #include <memory>
 
@@ -20,6 +21,8 @@ class MeteredExecutor : public Executor {
 
   // Returns the wall time in tasks so far, running ones included, summed over threads.
   Duration GetTaskTime() const;
+  uint64_t CountFinishedTasks() const;
+  bool HasUnfinishedTasks() const;
   // Restarts the measurement at 0, without the tasks that were submitted before.
   void ResetMeter();
 

@@ -68,6 +68,14 @@ std::shared_ptr<const InputSource> ReadMonitor::MonitorSource(
   return std::make_shared<MonitoredSource>(std::move(source), registry_);
 }
 
+bool ReadMonitor::IsReading() const {
+  const std::lock_guard lock(registry_->mutex);
+  return std::ranges::any_of(registry_->calls, [&](const std::weak_ptr<Call>& weak_call) {
+    const std::shared_ptr<Call> call = weak_call.lock();
+    return call && call->generation == registry_->generation && !call->is_consuming;
+  });
+}
+
 void ReadMonitor::AbandonSources() { ++registry_->generation; }
 
 uint32_t ReadMonitor::CheckProgress(bool is_abandoned) {

@@ -21,6 +21,9 @@ class ReadMonitor {
   // It checks the calls of the abandoned sources if `is_abandoned`, and otherwise the rest.
   uint32_t CheckProgress(bool is_abandoned = false);
 
+  // Whether a call of a source that is not abandoned is waiting for the input.
+  bool IsReading() const;
+
   // Marks every existing source as one whose results nobody needs.
   void AbandonSources();
 

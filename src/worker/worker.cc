@@ -75,7 +75,7 @@ class Worker::State {
 
   void CheckForHang() {
     const uint32_t check_count = read_monitor_.CheckProgress();
-    if (run_) run_->SetReadStalled(check_count >= kStallCheckCount);
+    if (run_) run_->SetReadState(read_monitor_.IsReading(), check_count >= kStallCheckCount);
     // An abandoned read fails nothing, but it occupies a thread.
     const bool has_abandoned_hang =
         read_monitor_.CheckProgress(/*is_abandoned=*/true) >= kStallCheckCount;

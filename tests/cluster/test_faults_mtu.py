@@ -2,7 +2,6 @@
 
 import time
 
-import pytest
 from support.partition_proxy import MIN_FLIPPED_CHUNK_BYTES, LinkShape
 
 SMALL_JOB = ("submit", "synthetic:ratings=20000", "--model", "m", "--wait")
@@ -14,7 +13,6 @@ class SmallPacketLink(LinkShape):
         return now, now + (3600 if byte_count >= MIN_FLIPPED_CHUNK_BYTES else 0)
 
 
-@pytest.mark.xfail(strict=True, reason="a leader resigns only if heartbeats are lost")
 def test_a_leader_whose_large_packets_are_lost_gives_way(start_cluster):
     cluster = start_cluster(3, use_proxies=True)
     workers = cluster.list_nodes("worker")

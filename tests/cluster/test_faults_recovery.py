@@ -89,7 +89,6 @@ def test_a_failover_adds_no_baseline_to_a_first_job(start_cluster, tmp_path):
     wait_until(lambda: has_trained(2), "the second attempt")
 
 
-@pytest.mark.xfail(strict=True, reason="the leader expects only workers that have registered")
 def test_a_job_waits_for_workers_that_have_never_started(tmp_path):
     cluster = LocalCluster(tmp_path / "cluster", 3)
     with contextlib.closing(cluster):
@@ -104,3 +103,14 @@ def test_a_job_waits_for_workers_that_have_never_started(tmp_path):
             return "memory" in (status["error"] or status.get("waiting_reason", "")) and status
 
         assert wait_until(get_memory_status, "a lack of memory")["error"] is None
+
+
+def test_a_job_does_not_wait_for_a_removed_worker(start_cluster):
+    cluster = start_cluster(2, "--meta-nodes=1", "--memory-limit=1MiB")
+    cluster.kill("worker-1")
+    removal = ("cluster", "remove", "worker-1")
+    wait_until(lambda: cluster.run(*removal, expected_exit_code=None).returncode == 0, "a removal")
+    cluster.kill("meta-0")
+    cluster.restart_node("meta-0")
+    job = [*describe_job(1), "--model=m", "--deadline=60", "--wait"]
+    assert "not enough memory" in cluster.run_json("submit", *job, expected_exit_code=None)["error"]

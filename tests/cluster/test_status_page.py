@@ -180,7 +180,7 @@ def test_a_healthy_ingest_and_a_finished_straggler_raise_no_alarm(browser, overv
     overview["job"]["workers"][1]["is_slow"] = True
     alarms = show_job("training", 2)
     assert "Segments short of replicas: 2" in alarms
-    assert "Out of this job after a slowdown: worker-1" in alarms
+    assert "Given no new work after a slowdown: worker-1" in alarms
     assert show_job("committed", 0) == ""
 
 

@@ -25,33 +25,56 @@ void ExpectCommitInAttempt(const Script& script, int attempt) {
   EXPECT_EQ(status.at("attempt"), attempt);
 }
 
+void UseManyItemRows(Scenario& scenario) {
+  // Enough item rows for the minimum sample of a link.
+  std::vector<TestRating> ratings(4000);
+  for (size_t index = 0; index < ratings.size(); ++index) {
+    ratings[index] = {std::to_string(index % 97), std::to_string(index),
+                      static_cast<float>(1 + index % 5)};
+  }
+  JobRequest& request = scenario.jobs[0].request;
+  request.input.validation_inputs.clear();
+  scenario.inputs[request.input.inputs.front()] =
+      std::make_shared<MemoryInputSource>(std::move(ratings), std::vector<TestRating>(), 997);
+  request.options = {.rank = 32, .epochs = 20, .grid_size = 12};
+  request.options.rotation = Rotation::kWholeColumn;
+  request.options.item_precision = ItemPrecision::kFull;
+  scenario.max_link_delay = 1ms;
+}
+
+void WaitForReplacementOfSlowWorker(Script& script) {
+  script.WaitForEpoch(1);
+  script.faults.DelayLinks("worker-2", 100ms);
+  script.WaitUntil([&] { return std::ranges::count(ListAllMembers(script), "worker-2") == 0; },
+                   "the replacement");
+}
+
 TEST(SlowWorker, ASlowLinkIsReplacedWithoutARestart) {
   ExpectScriptToPass(
       [](Script& script) {
-        script.WaitForEpoch(1);
-        script.faults.DelayLinks("worker-2", 100ms);
-        script.WaitUntil(
-            [&] { return std::ranges::count(ListAllMembers(script), "worker-2") == 0; },
-            "the replacement");
+        WaitForReplacementOfSlowWorker(script);
         EXPECT_LT(script.history.state.epochs_committed(), 20);
         ExpectCommitInAttempt(script, 1);
       },
-      [](Scenario& scenario) {
-        // Enough item rows for the minimum sample of a link.
-        std::vector<TestRating> ratings(4000);
-        for (size_t index = 0; index < ratings.size(); ++index) {
-          ratings[index] = {std::to_string(index % 97), std::to_string(index),
-                            static_cast<float>(1 + index % 5)};
+      UseManyItemRows);
+}
+
+TEST(SlowWorker, IsUsedAgainWhenTooFewOthersRemain) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        WaitForReplacementOfSlowWorker(script);
+        script.faults.DelayLinks("worker-2", {});
+        for (const std::string& name : script.cluster.worker_names) {
+          if (name != "worker-2") script.faults.CrashFor(name, 200s);
         }
-        JobRequest& request = scenario.jobs[0].request;
-        request.input.validation_inputs.clear();
-        scenario.inputs[request.input.inputs.front()] =
-            std::make_shared<MemoryInputSource>(std::move(ratings), std::vector<TestRating>(), 997);
-        request.options = {.rank = 32, .epochs = 20, .grid_size = 12};
-        request.options.rotation = Rotation::kWholeColumn;
-        request.options.item_precision = ItemPrecision::kFull;
-        scenario.max_link_delay = 1ms;
-      });
+        script.RunFor(1s);
+        ASSERT_TRUE(script.cluster.simulator.RunUntil(
+            [&] { return std::ranges::count(ListAllMembers(script), "worker-2") > 0; }, 100s));
+        const Json status = script.GetStatus();
+        ASSERT_EQ(status.at("workers").size(), 1);
+        EXPECT_EQ(status.at("workers")[0].at("is_slow"), false);
+      },
+      UseManyItemRows, /*seed_count=*/1);
 }
 
 TEST(SlowWorker, AWorkerThatPausesRepeatedlyIsTakenBackOnlyAfterItStops) {

@@ -114,7 +114,8 @@ void AddJobMetrics(Registry& registry, const JobView& job) {
              worker_labels, worker.progress);
     AddGauge(registry, "worker_waiting_seconds", "Idle time of the worker's average thread.",
              worker_labels, worker.waiting_seconds);
-    AddGauge(registry, "worker_is_slow", "1 if the worker is a straggler.", worker_labels,
+    AddGauge(registry, "worker_is_slow",
+             "1 if the job gives the worker no new work after a slowdown.", worker_labels,
              job.IsStraggler(worker) ? 1 : 0);
   }
 }

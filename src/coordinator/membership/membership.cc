@@ -9,6 +9,7 @@
 #include "base/proto.h"
 #include "coordinator/membership/failure_timeout.h"
 #include "protocol/coordinator_link.h"
+#include "protocol/link_padding.h"
 
 namespace dsgd {
 namespace {
@@ -334,7 +335,10 @@ void Membership::SendReply(const Session& session, const LinkRoute& route) {
   *reply.mutable_catalog() = catalog_state_;
   if (session.identity.role == NodeRole::kMeta && route.peer != network_.GetLocalAddress())
     reply.mutable_probe_targets()->Assign(probe_targets_.begin(), probe_targets_.end());
-  router_.Send(route, Channel::kHeartbeatReply, {reply.SerializeAsString()});
+  const bool is_padded =
+      session.stream.HasOverduePacket() || overdue_addresses_.contains(route.peer);
+  router_.Send(route, Channel::kHeartbeatReply,
+               CreateLinkPacket(reply.SerializeAsString(), is_padded));
 }
 
 void Membership::ReceiveHeartbeat(const LinkRoute& route, const Packet& packet) {
@@ -404,6 +408,7 @@ NodeRecord* Membership::ConfirmSession(const Address& sender, uint64_t term, uin
   if (node.is_live) EndSession(node.identity.address);  // The node has moved to a new address.
   session.is_live = true;
   refusal_times_.erase(sender);
+  overdue_addresses_.erase(sender);
   probe_results_.ForgetWorker(sender);
   const TimePoint now = loop_.GetTime();
   if (is_first) {
@@ -433,6 +438,7 @@ void Membership::EndSession(const Address& address) {
   network_.Disconnect(address, Channel::kHeartbeatReply);
   network_.Disconnect(address, Channel::kFromCoordinator);
   if (!session.is_live) return;
+  if (session.stream.HasOverduePacket()) overdue_addresses_.insert(address);
   NodeRecord& node = nodes_.at(session.identity.name);
   node.is_live = false;
   are_relay_groups_stale_ = true;

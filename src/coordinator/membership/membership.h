@@ -37,6 +37,9 @@ class Membership final : public MembershipView {
   // Returns the known workers that are not draining, with or without a session.
   size_t CountExpectedWorkers() const;
   size_t CountKnownNodes(NodeRole role) const;
+  // The workers that the cluster was created with and that have never had a session.
+  void SetUnregisteredWorkerCount(size_t count) { unregistered_worker_count_ = count; }
+  size_t GetUnregisteredWorkerCount() const { return unregistered_worker_count_; }
   // Returns the expected workers that have had no session for `min_age`, and that another meta
   // node reaches. Without sessions with most meta nodes, it assumes that they reach all.
   std::set<std::string> ListSilentWorkers(Duration min_age) const;
@@ -124,9 +127,11 @@ class Membership final : public MembershipView {
   std::set<std::string> draining_names_;
   std::map<std::string, Duration> earlier_silences_;
   std::map<Address, TimePoint> refusal_times_;  // Of the last refused announcement.
+  std::set<Address> overdue_addresses_;  // Their last sessions ended with an overdue payload.
   std::vector<Address> probe_targets_;
   ProbeResults probe_results_;
   bool lacks_most_meta_nodes_ = false;  // As of the start of the round.
+  size_t unregistered_worker_count_ = 0;
   uint64_t sequence_number_ = 0;
   uint64_t tick_count_ = 0;
   uint64_t round_ = 0;

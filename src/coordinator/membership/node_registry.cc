@@ -15,6 +15,7 @@ namespace {
 constexpr Duration kTickInterval = std::chrono::milliseconds(250);
 constexpr std::chrono::days kCertificateWarningPeriod(90);
 constexpr const char* kNodePrefix = "catalog/nodes/";
+constexpr const char* kWorkerRemovalKey = "catalog/worker_removal";  // Exists after the first one.
 
 Json DescribeIdentity(const NodeIdentity& identity) {
   const bool has_memory_limit = identity.memory_limit_bytes != UINT64_MAX;
@@ -56,8 +57,11 @@ NodeIdentity DecodeIdentity(const Json& record) {
 }  // namespace
 
 NodeRegistry::NodeRegistry(const CoordinatorContext& context, Address leader_address,
-                           const KeyValueMap& snapshot, const std::vector<std::string>& meta_names)
-    : context_(context), leader_address_(std::move(leader_address)) {
+                           const KeyValueMap& snapshot, const std::vector<std::string>& meta_names,
+                           size_t initial_worker_count)
+    : context_(context),
+      leader_address_(std::move(leader_address)),
+      initial_worker_count_(snapshot.contains(kWorkerRemovalKey) ? 0 : initial_worker_count) {
   for (const std::string& name : meta_names) {
     nodes_[name] = {.name = name, .role = NodeRole::kMeta};
   }
@@ -101,7 +105,10 @@ void NodeRegistry::RemoveNode(const std::string& name) {
   nodes_.erase(name);
   committed_addresses_.erase(name);
   context_.membership.RemoveKnownNode(name);
-  context_.store.Commit({{kNodePrefix + name, std::nullopt}}, [] {});
+  initial_worker_count_ = 0;
+  context_.store.Commit(
+      {{kNodePrefix + name, std::nullopt}, {kWorkerRemovalKey, EncodeRecord(Json::object())}},
+      [] {});
   context_.membership.SetDraining(name, false);
   UpdateClusterSize();
 }
@@ -194,6 +201,9 @@ void NodeRegistry::UpdateClusterSize() {
   const size_t draining_count = std::ranges::count_if(
       nodes_, [&](const auto& entry) { return context_.membership.IsDraining(entry.first); });
   context_.blobs.SetClusterSize({nodes_.size(), draining_count});
+  const size_t worker_count = context_.membership.CountKnownNodes(NodeRole::kWorker);
+  context_.membership.SetUnregisteredWorkerCount(initial_worker_count_ -
+                                                 std::min(initial_worker_count_, worker_count));
 }
 
 std::string NodeRegistry::GetState(const std::string& name, const JobRun* run) const {

@@ -13,8 +13,10 @@ namespace dsgd {
 
 class NodeRegistry {
  public:
+  // It expects `initial_worker_count` workers to register, until an operator removes one.
   NodeRegistry(const CoordinatorContext& context, Address leader_address,
-               const KeyValueMap& snapshot, const std::vector<std::string>& meta_names);
+               const KeyValueMap& snapshot, const std::vector<std::string>& meta_names,
+               size_t initial_worker_count);
   ~NodeRegistry() { context_.membership.SetRecordCheck({}); }
 
   // Throws kNotFound for an unknown node.
@@ -42,6 +44,7 @@ class NodeRegistry {
 
   CoordinatorContext context_;
   Address leader_address_;
+  size_t initial_worker_count_;
   std::map<std::string, NodeIdentity> nodes_;
   std::map<std::string, Address> committed_addresses_;  // By name.
   CallbackScope scope_;

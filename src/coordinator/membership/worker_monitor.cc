@@ -35,6 +35,7 @@ bool WorkerMonitor::RecordStatus(const NodeRecord& node, Status status) {
                           status.restore().has_input() != previous.restore().has_input() ||
                           !std::ranges::equal(status.replicas(), previous.replicas(), IsEqual);
   link_detector_.RecordStatus(incarnation, status, loop_.GetTime());
+  blocked_detector_.RecordActivity(node.identity.name, status.activity(), loop_.GetTime());
   straggler_detector_.RecordStatus(incarnation, node.identity.thread_count, status);
   previous = std::move(status);
   return is_changed;
@@ -43,17 +44,21 @@ bool WorkerMonitor::RecordStatus(const NodeRecord& node, Status status) {
 void WorkerMonitor::RecordSessionEnd(const NodeRecord& node) {
   statuses_.erase(node.identity.incarnation);
   link_detector_.ForgetStatus(node.identity.incarnation);
+  blocked_detector_.ForgetWorker(node.identity.name);
   backoff_.RecordSessionEnd(node, loop_.GetTime());
 }
 
 void WorkerMonitor::ForgetStatuses() {
   statuses_.clear();
   link_detector_.ForgetStatuses();
+  blocked_detector_.StartAttempt(loop_.GetTime());
   straggler_detector_.ForgetUsage();
 }
 
 void WorkerMonitor::UpdateBackoffs() {
   suspended_incarnations_.clear();
+  if (!slow_incarnations_.empty() && ListHealthyRecords().size() < replica_count_)
+    slow_incarnations_.clear();
   std::set<uint64_t> incarnations;
   size_t returned_count = 0;
   for (const NodeRecord* node : backoff_.UpdatePeriods(loop_.GetTime())) {
@@ -86,7 +91,7 @@ uint64_t WorkerMonitor::GetMinMemoryBytes() const {
 }
 
 size_t WorkerMonitor::CountExpectedWorkers() const {
-  return membership_.CountExpectedWorkers() -
+  return membership_.CountExpectedWorkers() + membership_.GetUnregisteredWorkerCount() -
          std::ranges::count_if(membership_.GetNodes(), [this](const auto& entry) {
            const NodeRecord& node = entry.second;
            return node.is_live && !node.is_draining &&
@@ -124,7 +129,8 @@ NodeHealth WorkerMonitor::GetHealth(const Node& node) const {
       failed_incarnations_.contains(node.incarnation())) {
     return NodeHealth::kGone;
   }
-  if (!record.is_live || link_detector_.IsExcluded(node.name(), loop_.GetTime())) {
+  if (!record.is_live || link_detector_.IsExcluded(node.name(), loop_.GetTime()) ||
+      blocked_detector_.IsExcluded(node.name(), loop_.GetTime())) {
     return NodeHealth::kUnreachable;
   }
   return record.IsEligible() && !IsSlow(node) &&
@@ -168,6 +174,11 @@ void WorkerMonitor::DetectBrokenLinks(const Placement& placement) {
   };
   link_detector_.DetectBrokenLink(placement, is_reachable, membership_.GetFailureTimeout(),
                                   loop_.GetTime());
+}
+
+void WorkerMonitor::DetectBlockedWorkers() {
+  blocked_detector_.DetectBlockedWorkers([this] { return ListHealthyRecords().size(); },
+                                         loop_.GetTime());
 }
 
 void WorkerMonitor::DetectStragglers(const Placement& placement, const ProgressEstimate& estimate) {

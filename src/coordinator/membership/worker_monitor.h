@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/membership/blocked_worker_detector.h"
 #include "coordinator/membership/broken_link_detector.h"
 #include "coordinator/membership/membership.h"
 #include "coordinator/membership/rejoin_backoff.h"
@@ -66,14 +67,19 @@ class WorkerMonitor final : public WorkerView {
   // Call it every 100 ms.
   void DetectBrokenLinks(const Placement& placement);
 
-  // Retires, for the rest of the job, the workers whose replacement saves time. Call it every 100
+  // As the methods of BlockedWorkerDetector.
+  void DetectBlockedWorkers();
+  TimePoint GetProgressTime() const { return blocked_detector_.GetProgressTime(); }
+
+  // Retires, until the job needs them, the workers whose replacement saves time. Call it every 100
   // ms.
   void DetectStragglers(const Placement& placement, const ProgressEstimate& estimate);
   const TrainingTotalsByWorker& GetTrainingTotals() const {
     return straggler_detector_.GetTrainingTotals();
   }
 
-  // Suspends the workers in a backoff period, unless they are needed. Call it every 100 ms.
+  // Suspends the workers in a backoff period, unless they are needed, and reinstates slow ones that
+  // are. Call it every 100 ms.
   void UpdateBackoffs();
 
  private:
@@ -86,6 +92,7 @@ class WorkerMonitor final : public WorkerView {
   const size_t initial_worker_count_ = membership_.CountExpectedWorkers();
   std::map<uint64_t, Status> statuses_;  // By incarnation.
   BrokenLinkDetector link_detector_;
+  BlockedWorkerDetector blocked_detector_;
   RejoinBackoff backoff_;
   std::set<uint64_t> suspended_incarnations_;  // In a backoff period, and not needed.
   StragglerDetector straggler_detector_;

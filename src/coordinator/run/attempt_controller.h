@@ -32,7 +32,8 @@ class AttemptController {
   bool IsReplicated() const { return is_replicated_; }
   // Returns what the last PlanStep found the job to be waiting for, or an empty string.
   const std::string& GetWaitingReason() const { return waiting_reason_; }
-  // Whether it found a segment being built or unreachable. The progress timeout does not apply
+  bool IsIngesting() const { return is_ingesting_; }
+  // Whether it found a segment being built or unreachable. The timeout of a pass does not apply
   // then.
   bool IsAwaitingSegments() const { return is_ingesting_ || !waiting_reason_.empty(); }
 

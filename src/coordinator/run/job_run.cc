@@ -166,6 +166,7 @@ class JobRun::State {
     monitor_.UpdateBackoffs();
     if (state_.phase() != RunState::WAITING) {
       monitor_.DetectBrokenLinks(state_.placement());
+      monitor_.DetectBlockedWorkers();
       monitor_.DetectStragglers(state_.placement(), EstimateProgress());
     }
     is_placement_stale_ |= GetTime() >= replanning_due_at_;
@@ -293,6 +294,12 @@ class JobRun::State {
         ApplyStep(
             attempt_->controller.PlanStep(state_, !checkpointer_.IsModelStored(), GetInstant()))) {
       return;
+    }
+    if ((state_.phase() == RunState::INGESTING || attempt_->controller.IsIngesting()) &&
+        GetTime() - monitor_.GetProgressTime() > kProgressTimeout) {
+      return Apply(AttemptEnd{
+          fmt::format("ingest made no progress for {:.0f} s", ToSeconds(kProgressTimeout)),
+          /*is_stall=*/true});
     }
     if (state_.phase() != RunState::TRAINING) return;
     PassSequencer& passes = attempt_->passes;

@@ -15,8 +15,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kPassRequestInterval = 500ms;
-// An attempt in which no sub-epoch ends and no placement changes for this long is restarted (P1).
-constexpr Duration kProgressTimeout = 10min;
 // The pass of a checkpoint counts as lost if it has no copy and nothing has progressed for this
 // long.
 constexpr Duration kLostPassTimeout = 30s;

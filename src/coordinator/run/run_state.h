@@ -21,6 +21,10 @@ namespace dsgd {
 
 using RunState = proto::run::RunState;
 
+// An attempt is restarted if for this long no worker progresses in ingest, or no sub-epoch ends and
+// no placement changes in training (P1).
+inline constexpr Duration kProgressTimeout = std::chrono::minutes(10);
+
 // Identical for every leader that runs the job.
 struct JobRunSpec {
   std::string job_id;

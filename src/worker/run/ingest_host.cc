@@ -113,7 +113,12 @@ void IngestHost::StartSlot(uint32_t index, const std::vector<uint32_t>& replacem
   callbacks.fetch_initial_shard = [this, &slot, shards = ListFetchedShards(context_.definition)](
                                       uint32_t shard, std::function<void(Buffer)> on_fetched) {
     slot.shard_fetches[shard] = context_.worker.blobs.Fetch(
-        Digest::ParseHex(shards[shard]), std::move(on_fetched), &context_.executor);
+        Digest::ParseHex(shards[shard]),
+        [&slot, on_fetched = std::move(on_fetched)](Buffer content) {
+          ++slot.fetched_shard_count;
+          on_fetched(std::move(content));
+        },
+        &context_.executor);
   };
   callbacks.on_finished = [this, &slot](IngestResult result) {
     slot.heap_reservation.reset();
@@ -167,6 +172,12 @@ std::vector<std::shared_ptr<SegmentData>> IngestHost::ListSegments() const {
     if (slot.result && slot.result->segment) segments.push_back(slot.result->segment);
   }
   return segments;
+}
+
+bool IngestHost::IsFetching() const {
+  return std::ranges::any_of(slots_, [](const auto& entry) {
+    return entry.second.fetched_shard_count < entry.second.shard_fetches.size();
+  });
 }
 
 void IngestHost::DescribeState(proto::job::WorkerStatus& status) const {

@@ -45,6 +45,7 @@ class IngestHost {
   // Returns the segments that the slots have built.
   std::vector<std::shared_ptr<SegmentData>> ListSegments() const;
   void DescribeState(proto::job::WorkerStatus& status) const;
+  bool IsFetching() const;
 
  private:
   struct Slot {
@@ -54,6 +55,7 @@ class IngestHost {
     ReleaseHandle heap_reservation;
     ReleaseHandle page_reservation;
     std::map<uint32_t, ReleaseHandle> shard_fetches;
+    size_t fetched_shard_count = 0;
   };
 
   IngestSpec CreateSpec(uint32_t index) const;

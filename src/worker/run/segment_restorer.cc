@@ -165,12 +165,14 @@ void SegmentRestorer::AcceptSegment(std::shared_ptr<SegmentData> data) {
   if (order_.resumes_checkpoint()) {
     for (StripeData& stripe : data->stripes) {
       ++load_task_count_;
+      ++pending_fetch_count_;
       stripe.initial_shard = {};
       const std::string& digest = definition_.initial_shards(static_cast<int>(stripe.index));
       shard_fetches_.push_back(context_.blobs.Fetch(
           Digest::ParseHex(digest),
           [this, &stripe](Buffer shard) {
             stripe.initial_shard = std::move(shard);
+            --pending_fetch_count_;
             FinishLoadTask();
           },
           &executor_));
@@ -189,6 +191,7 @@ void SegmentRestorer::FinishLoadTask() {
 std::vector<std::shared_ptr<SegmentData>> SegmentRestorer::TakeSegments() {
   scope_.CancelAll();
   shard_fetches_.clear();
+  load_task_count_ = pending_fetch_count_ = 0;
   status_.Clear();
   return std::exchange(segments_, {});
 }

@@ -28,6 +28,8 @@ class SegmentRestorer final : public SegmentCache {
   // Returns the job's input. The status reports the state in which node 0 first lists it.
   std::shared_ptr<const InputSource> OpenInput();
   const proto::job::RestoreStatus& GetStatus() const { return status_; }
+  bool IsLoading() const { return load_task_count_ > pending_fetch_count_; }
+  bool IsFetching() const { return pending_fetch_count_ > 0; }
 
   // Returns the loaded segments, with their initial shards, and stops reporting.
   std::vector<std::shared_ptr<SegmentData>> TakeSegments();
@@ -59,6 +61,7 @@ class SegmentRestorer final : public SegmentCache {
   std::vector<std::shared_ptr<SegmentData>> segments_;
   std::vector<ReleaseHandle> shard_fetches_;
   size_t load_task_count_ = 0;
+  size_t pending_fetch_count_ = 0;  // They are among the load tasks.
   CallbackScope scope_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 #include <utility>
 
@@ -234,6 +235,7 @@ void WorkerRun::SendStatus(Urgency urgency) {
   status.set_task_seconds(ToSeconds(task_time));
   status.set_cpu_seconds(ToSeconds(context_.get_cpu_time()));
   status.set_loop_seconds(ToSeconds(context_.get_loop_time()));
+  status.set_activity(MeasureActivity(status));
   if (training_start_) {
     status.set_training_bytes_sent(GetTrainingByteCount() - training_start_->byte_count);
     status.set_waiting_seconds(ToSeconds(now - training_start_->time) -
@@ -241,6 +243,24 @@ void WorkerRun::SendStatus(Urgency urgency) {
                                    static_cast<double>(executor_.GetThreadCount()));
   }
   SendReport(std::move(report), {}, urgency);
+}
+
+// Reads of the input and of stored segments count as progress, since they have their own timeouts.
+proto::job::WorkerStatus::Activity WorkerRun::MeasureActivity(
+    const proto::job::WorkerStatus& status) {
+  using Status = proto::job::WorkerStatus;
+  const bool has_tasks = executor_.HasUnfinishedTasks();
+  const uint64_t task_count = executor_.CountFinishedTasks();
+  const bool has_finished_task = std::exchange(finished_task_count_, task_count) < task_count;
+  const bool has_used_cpu =
+      std::exchange(cpu_seconds_, status.cpu_seconds()) < status.cpu_seconds();
+  if (has_finished_task || (has_tasks && has_used_cpu) || is_reading_ || restorer_->IsLoading() ||
+      std::ranges::any_of(status.links(), [](const auto& link) { return link.sent_bytes() > 0; })) {
+    return Status::PROGRESSING;
+  }
+  const bool is_fetching =
+      restorer_->IsFetching() || (ingest_ && ingest_->IsFetching()) || (pass_fetch_ && !GetPass());
+  return has_tasks || is_fetching ? Status::BLOCKED : Status::IDLE;
 }
 
 std::optional<uint32_t> WorkerRun::FindNode(const Address& address) const {

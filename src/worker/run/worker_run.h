@@ -33,7 +33,10 @@ class WorkerRun {
   // Sends everything again that a new session's coordinator may lack.
   void ResendReports();
 
-  void SetReadStalled(bool is_stalled) { has_stalled_read_ = is_stalled; }
+  void SetReadState(bool is_reading, bool is_stalled) {
+    is_reading_ = is_reading;
+    has_stalled_read_ = is_stalled;
+  }
 
   // Tells the coordinator that this worker cannot continue. Only the first error counts.
   void Fail(const Error& error);
@@ -53,6 +56,7 @@ class WorkerRun {
   // Returns the newest process at `address`.
   std::optional<uint32_t> FindNode(const Address& address) const;
   void AddLinkUsage(proto::job::WorkerStatus& status);
+  proto::job::WorkerStatus::Activity MeasureActivity(const proto::job::WorkerStatus& status);
   void AddStalledNodes(proto::job::WorkerStatus& status) const;
   uint64_t GetTrainingByteCount() const;
   void SendReport(proto::job::Report report, std::vector<Buffer> attachments = {},
@@ -70,7 +74,11 @@ class WorkerRun {
   ReleaseHandle page_cache_ = EnableHugePageCache();
   std::optional<SegmentRestorer> restorer_;  // Always set.
   std::optional<IngestHost> ingest_;
+  bool is_reading_ = false;
   bool has_stalled_read_ = false;
+  // As of the previous status.
+  uint64_t finished_task_count_ = 0;
+  double cpu_seconds_ = 0;
   ReleaseHandle pass_fetch_;
 
   // The host exists once a placement lists this process; until then its input waits here.

@@ -36,6 +36,8 @@ struct SimulatedLinks {
   std::multiset<std::pair<Address, Address>> blocked;
   bool rejects_blocked_connections = false;  // As a firewall that answers with a reset.
   std::map<Address, Duration> send_delays;   // Added to every packet of a sender.
+  // By (sender, receiver). A larger packet stalls its stream, as with a wrong MTU.
+  std::map<std::pair<Address, Address>, uint64_t> max_packet_bytes;
   // The time that a node needs to send or receive a small packet. It handles one at a time, so more
   // packets than that allows wait ever longer.
   std::map<Address, Duration> packet_costs;
@@ -80,7 +82,8 @@ class SimulatedNetwork : public Network {
     }
     Stream& stream = streams_[key];
     stream.queue.push_back({std::move(packet), std::move(on_delivered),
-                            handled_at + links_.DrawDelay(channel) + links_.send_delays[address_]});
+                            handled_at + links_.DrawDelay(channel) + links_.send_delays[address_],
+                            byte_count});
     if (stream.queue.size() > 1) return;
     stream.progressed_at = process_.GetTime();
     ScheduleDelivery(key, stream.queue.front().arrives_at);
@@ -128,6 +131,7 @@ class SimulatedNetwork : public Network {
     Packet packet;
     std::function<void()> on_delivered;
     TimePoint arrives_at;
+    uint64_t byte_count = 0;
   };
   struct Stream {
     std::deque<QueuedPacket> queue;
@@ -157,6 +161,9 @@ class SimulatedNetwork : public Network {
     const auto next = IsUnordered(channel)
                           ? std::ranges::min_element(stream.queue, {}, &QueuedPacket::arrives_at)
                           : stream.queue.begin();
+    const auto limit = links_.max_packet_bytes.find({address_, peer});
+    if (limit != links_.max_packet_bytes.end() && next->byte_count > limit->second)
+      return ScheduleDelivery(key, process_.GetTime() + kRetryInterval);
     QueuedPacket delivered = std::move(*next);
     stream.queue.erase(next);
     stream.progressed_at = process_.GetTime();

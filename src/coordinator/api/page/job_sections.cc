@@ -114,8 +114,8 @@ std::string RenderJobMessages(const JobView& job) {
     if (job.IsStraggler(worker)) stragglers.push_back(EscapeHtml(worker.name));
   }
   if (!stragglers.empty()) {
-    html += RenderParagraph(
-        "alert", fmt::format("Out of this job after a slowdown: {}.", fmt::join(stragglers, ", ")));
+    html += RenderParagraph("alert", fmt::format("Given no new work after a slowdown: {}.",
+                                                 fmt::join(stragglers, ", ")));
   }
   for (const std::string& warning : job.progress.warnings) {
     html += RenderParagraph("warning", EscapeHtml(warning));

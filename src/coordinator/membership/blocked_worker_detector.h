@@ -1,0 +1,38 @@
+// Finds the workers that a job without any progress is waiting for, whatever blocks them, and
+// excludes them from the job for a time.
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <map>
+#include <string>
+
+#include "base/event_loop.h"
+#include "protocol/job.pb.h"
+
+namespace dsgd {
+
+class BlockedWorkerDetector {
+ public:
+  using Activity = proto::job::WorkerStatus::Activity;
+
+  void RecordActivity(const std::string& name, Activity activity, TimePoint now);
+  void ForgetWorker(const std::string& name) { blocked_since_.erase(name); }
+  void StartAttempt(TimePoint now);
+
+  // Call it every 100 ms.
+  void DetectBlockedWorkers(const std::function<size_t()>& count_healthy_workers, TimePoint now);
+
+  bool IsExcluded(const std::string& name, TimePoint now) const;
+  // Returns when any worker last made progress, or else the start of the attempt.
+  TimePoint GetProgressTime() const { return progressed_at_; }
+
+ private:
+  std::map<std::string, TimePoint> blocked_since_;
+  std::map<std::string, TimePoint> exclusion_ends_;
+  TimePoint progressed_at_;
+  // It doubles with each exclusion, since the work may only have been slow.
+  Duration timeout_ = std::chrono::seconds(60);
+};
+
+}  // namespace dsgd
