@@ -83,3 +83,26 @@ def test_a_restart_from_a_checkpoint_stays_within_the_limit(start_cluster, worke
     status = cluster.run_json("job", "wait", job_id)
     assert status["state"] == "committed" and status["attempt"] > 1
     assert get_peak_mebibytes(cluster, names[::stride]) < limit_mib + PROCESS_MIB
+
+
+@pytest.mark.parametrize("is_publication_first", [True, False])
+def test_a_top_k_publication_and_an_ingest_stay_within_the_limit(
+    start_cluster, tmp_path, is_publication_first
+):
+    job = ["synthetic:ratings=30000000", "--model=m", "--rank=8", "--epochs=1", "--grid-size=1"]
+    cluster = start_cluster(1, "--meta-nodes=1", "--threads=1")
+    set_memory_limit(cluster, 100)
+    limit_mib = get_required_mebibytes(run_job(cluster, job)) * 21 // 20
+    set_memory_limit(cluster, limit_mib)
+    ranked_job = ["synthetic:ratings=1000000,ratings_per_user=8,ratings_per_item=1000"]
+    ranked_job += ["--model=ranked", "--rank=8", "--epochs=1", f"--publish={tmp_path}/first"]
+    top_k = 300
+    if is_publication_first:
+        cluster.run("submit", *ranked_job, f"--publish-top-k={top_k}")
+        job_id = cluster.run_json("submit", *job)["job_id"]
+    else:
+        cluster.run("submit", *ranked_job, "--publish-top-k=1", "--wait")
+        job_id = cluster.run_json("submit", *job)["job_id"]
+        cluster.run("model", "publish", "ranked", tmp_path / "second", f"--top-k={top_k}")
+    assert cluster.run_json("job", "wait", job_id)["state"] == "committed"
+    assert get_peak_mebibytes(cluster, ["worker-0"]) < limit_mib + PROCESS_MIB

@@ -42,6 +42,9 @@ JobQueue::JobQueue(const CoordinatorContext& context, VersionCatalog& versions,
       on_job_finished_(std::move(on_job_finished)) {
   transfers_.SetJobFilter(
       [this](const std::string& id) { return history_.GetJobs().contains(id); });
+  transfers_.SetAllocationCheck([this] {
+    return !queue_.empty() && queue_.front().is_started && (!run_ || run_->IsAllocating());
+  });
   LoadRecords(snapshot, kSequenceKey,
               [this](const Json& record) { last_sequence_ = record.at("sequence"); });
   const uint64_t rollback_time_ms = CatalogIdentity::Read(snapshot).rollback_time_ms;
@@ -223,6 +226,8 @@ JobStatus JobQueue::GetStatus(const Job& job) const {
     status.waiting_reason =
         FindWaitingReason(context_.membership, status.state == JobState::kCommitting);
   }
+  if (status.waiting_reason.empty() && !queue_.front().is_started && transfers_.IsPublishingTopK())
+    status.waiting_reason = "a top-k publication is using the workers' memory";
   const std::chrono::milliseconds elapsed(context_.loop.GetUnixMilliseconds() -
                                           job.submitted_at_ms);
   status.seconds.total = std::max(ToSeconds(elapsed), 0.0);
@@ -239,7 +244,7 @@ Json JobQueue::DescribeBaseline(const Job& job) const {
 }
 
 void JobQueue::StartNextJob() {
-  if (queue_.empty() || queue_.front().is_started) return;
+  if (queue_.empty() || queue_.front().is_started || transfers_.IsPublishingTopK()) return;
   Job& job = queue_.front();
   auto& warm_start = job.request.warm_start;
   // A model's first job starts cold, so that the same request serves every night.

@@ -519,6 +519,12 @@ JobRun::~JobRun() = default;
 
 JobStatus JobRun::GetStatus() const { return state_->GetStatus(); }
 
+bool JobRun::IsAllocating() const {
+  const RunState& state = state_->GetState();
+  return state.phase() != RunState::TRAINING ||
+         state.next_pass() <= state.resumed_checkpoint().pass();
+}
+
 const std::string& JobRun::GetDatasetId() const { return state_->GetState().dataset().id(); }
 
 size_t JobRun::CountUnderReplicatedSegments() const {

@@ -54,6 +54,9 @@ class JobRun {
   // Returns what the run knows of the job's status. The state is not a final one.
   JobStatus GetStatus() const;
 
+  // Whether the workers' memory is still growing: until the attempt's first pass has ended.
+  bool IsAllocating() const;
+
   // Returns the id under which workers store the segments; empty during ingest.
   const std::string& GetDatasetId() const;
 

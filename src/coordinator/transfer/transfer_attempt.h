@@ -68,6 +68,7 @@ class TransferAttempt {
 
   void SetError(std::string error) { outcome_ = {std::move(error)}; }
 
+  TimePoint GetProgressTime() const { return progress_time_; }
   const TransferModel& GetModel() const { return model_; }
   const std::vector<std::string>& GetWarnings() const { return warnings_; }
   // Empty until a publication has the result of PREPARE.

@@ -278,6 +278,15 @@ TransferModel TransferQueue::CreateModel(const TransferRequest& request,
           .top_k = request.top_k};
 }
 
+// A publication that waits for a shard or for its storage does not delay jobs.
+bool TransferQueue::IsPublishingTopK() const {
+  if (queue_.empty()) return false;
+  const Transfer& transfer = *queue_.begin()->second;
+  return transfer.request.top_k > 0 && transfer.stalled_time == Duration::zero() &&
+         (!attempt_ ||
+          loop_.GetTime() - attempt_->GetProgressTime() < 2 * kFirstTransferStallTimeout);
+}
+
 void TransferQueue::RunTick() {
   if (queue_.empty()) return;
   loop_.PostAfter(kTransferTickInterval, queue_scope_.Bind([this] { RunTick(); }));
@@ -291,6 +300,7 @@ void TransferQueue::StartAttempt() {
     transfer.is_superseded = true;
     return FinishTransfer(transfer, kLostOutcomeError);
   }
+  if (transfer.request.top_k > 0 && is_job_allocating_ && is_job_allocating_()) return;
   std::optional<TransferModel> model;
   if (!transfer.request.is_import) {
     if (!versions_.RequestManifest(transfer.request.model, *transfer.version)) return;

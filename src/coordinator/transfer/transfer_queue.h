@@ -50,6 +50,13 @@ class TransferQueue {
     is_job_known_ = std::move(is_job_known);
   }
 
+  // A top-k publication and a job share the workers' memory. So no job starts while this is true,
+  // and no such publication while `is_job_allocating` returns true.
+  bool IsPublishingTopK() const;
+  void SetAllocationCheck(std::function<bool()> is_job_allocating) {
+    is_job_allocating_ = std::move(is_job_allocating);
+  }
+
   // Returns the status in docs/http-api.md. Throws kNotFound for an unknown id.
   Json DescribeTransfer(const std::string& id) const;
   // Returns a number that grows with each change of that status, or nothing for an unknown id.
@@ -115,6 +122,7 @@ class TransferQueue {
   VersionCatalog& versions_;
   LocationChecker checker_{loop_, membership_};
   std::function<bool(const std::string&)> is_job_known_;
+  std::function<bool()> is_job_allocating_;
   std::map<std::string, Transfer> transfers_;  // By id.
   uint64_t rollback_time_ms_ = 0;              // As in CatalogIdentity.
   uint64_t last_sequence_ = 0;

@@ -7,6 +7,7 @@
 
 #include "base/digest_list.h"
 #include "base/proto.h"
+#include "base/resident_size.h"
 #include "base/thread_pool.h"
 #include "ranking/segment_ranking.h"
 
@@ -14,8 +15,9 @@ namespace dsgd {
 namespace {
 
 constexpr int kRankingNiceIncrement = 5;
-// The rest of the memory limit is for the output's buffers, and for a job that starts meanwhile.
+// Of the unused memory. The rest is for the output's buffers, and for a running job's repairs.
 constexpr uint64_t kRankingMemoryDivisor = 2;
+constexpr uint64_t kMinRankingMemoryDivisor = 32;  // Of the memory limit.
 constexpr Duration kCancellationCheckInterval = std::chrono::milliseconds(100);
 
 PendingBlob StartFetch(const RankingTaskContext& context, const Digest& digest) {
@@ -34,6 +36,12 @@ PendingBlob StartFetch(const RankingTaskContext& context, const Digest& digest) 
     context.report_progress();
     return content.get();
   };
+}
+
+uint64_t MeasureMemoryBudget(uint64_t limit_bytes) {
+  const uint64_t unused_bytes =
+      limit_bytes - std::min<uint64_t>(limit_bytes, GetPrivateResidentBytes());
+  return std::max(unused_bytes / kRankingMemoryDivisor, limit_bytes / kMinRankingMemoryDivisor);
 }
 
 SegmentBlobs OpenSegment(const RankingTaskContext& context) {
@@ -60,7 +68,7 @@ void RunRankingTask(const RankingTaskContext& context, const Buffer& catalog,
   const SegmentRankingSummary summary =
       RankSegment(OpenSegment(context), ParseProto<proto::ranking::ItemCatalog>(catalog.AsText()),
                   {.top_k = context.task.top_k(),
-                   .memory_budget_bytes = context.node.memory_limit_bytes / kRankingMemoryDivisor,
+                   .memory_budget_bytes = MeasureMemoryBudget(context.node.memory_limit_bytes),
                    .write_part = std::bind_front(&SharedOutput::WriteRankingPart, &output),
                    .report_progress = context.report_progress},
                   pool);

@@ -1,0 +1,14 @@
+# A top-k publication and a job together exceeded the memory limit
+
+**Found by** a developer (a language model), by reading. A test reproduced it.
+
+**Symptom.** A worker with a limit of 1069 MiB peaked at 1360 MiB, whichever of the two was requested first.
+
+**Cause.** The ranking took half of the limit, and the job was admitted against all of it.
+
+**Fix.** No job starts during a top-k publication, and no such publication starts until the running job has finished its first pass. The ranking then takes half of the memory
+that the worker measures as unused, and at least 1/32 of the limit. A publication that lacks a shard, or has not progressed for 50 s, does not delay jobs.
+
+**Cost.** The second of the two waits, even if both would fit. A job that restarts or takes further replicas while a ranking runs does not count the ranking's memory.
+
+**Test.** `test_a_top_k_publication_and_an_ingest_stay_within_the_limit`.
