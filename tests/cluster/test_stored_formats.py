@@ -25,7 +25,14 @@ from support.local_cluster import (
 )
 from support.ports import find_free_ports
 
-ARCHIVES = ["format-1", "format-1-running", "format-2", "format-3", "format-4"]
+ARCHIVES = [
+    "format-1",
+    "format-1-running",
+    "format-2",
+    "format-3",
+    "format-4",
+    "format-4-core-start",
+]
 
 
 @pytest.fixture(scope="module", params=ARCHIVES)
@@ -135,8 +142,9 @@ def test_unfinished_jobs_give_the_model_of_a_clean_run(cluster, stored_directory
     jobs = {expected["unfinished_job_id"]: (SOURCE, "--rank", 4, "--grid-size", 2, "--epochs", 3)}
     if "running_job_id" in expected:
         model = stored_directory / "models/ratings"
+        options = expected.get("running_job_options") or ("--warm-start", model)
         jobs = {
-            expected["running_job_id"]: (*RUNNING_JOB, "--warm-start", model),
+            expected["running_job_id"]: (*RUNNING_JOB, *options),
             expected["unfinished_job_id"]: (*get_job_arguments(model), "--warm-start", model),
         }
     for job_id, arguments in jobs.items():
