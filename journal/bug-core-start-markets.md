@@ -7,11 +7,12 @@ tracks in its top 10 at the default options, and 92.5% with `--initialization ra
 outside them, and two epochs grow none.
 
 **Fix.** The random start is the default for both objectives. No repair of the core start worked (below). A job of an earlier release starts
-again from its input, so it does not continue a core start.
+again from its input, so it does not continue a core start. Default jobs of 205M plays and ratings that 0.4.0 had begun, stopped during the
+initialization and after the first epoch, committed the digests of clean runs after the upgrade.
 
 **Cost.** Training on one machine takes 1.9 times as long for 205M plays, 1.6 times for ratings (medians of 3), and 2.5 times for 820M plays (one run).
 
-**Test.** `tests/cluster/test_regional_market.py`.
+**Test.** `tests/cluster/test_regional_market.py`; for the upgrade, the archive `format-4-core-start` in `tests/cluster/test_stored_formats.py`.
 
 ## Experiments
 
@@ -54,8 +55,29 @@ the users / share of its plays on global hits. Cells have the held-out NDCG@10 o
 
 **The random start is not always right.** It reaches 99%, 92% and 48% of the upper bound in the 2% columns, and ranks the 30% columns below the market's own popularity (.21-.22). It misses the untuned 0.5% market also with 20 epochs (.016, 4%). `--rank 256` gives that market .289 (89%) from the random start, but .011 (0%) from the core start.
 
-That miss looks like the limit of the rank, but this is not proven. Beside 40M other plays, rank 128 finds the same market (.407, 94%). In the model of rank 256, its
-strongest direction is the 139th of the score matrix; so is that of the 0.3% market, which rank 128 does find. `implicit` was not available for a comparison.
+Beside 40M other plays, rank 128 finds the same market (.407, 94%). In the model of rank 256, its
+strongest direction is the 139th of the score matrix; so is that of the 0.3% market, which rank 128 does find.
+
+**That miss is the limit of the rank: ALS needs a higher one still.** With a tenth of the pairs and of each market, it occurs at rank 64. `implicit` was not available, so the reference is its
+algorithm in NumPy: the confidence 1 + a log2(1 + plays), and 3 conjugate gradient steps per solution. Each row of ALS has the best of 3, 8 and 15 iterations for the 0.5% market; rank 256 has 3. One run each.
+
+| Rank | Model | Market of 0.5% | Of 2% | Of 0.3% | Overall |
+|---|---|---|---|---|---|
+| 64 | **dsgd** | .055 (12%) | .384 (100%) | .213 (50%) | .0594 |
+| 64 | dsgd, 30 epochs | .127 (47%) | .384 (100%) | .285 (78%) | .0598 |
+| 64 | ALS, a = 1, regularization 12 | .014 (0%) | .065 (33%) | .032 (0%) | .0541 |
+| 64 | ALS, 2 and 50 | .015 (0%) | .073 (22%) | .033 (0%) | .0534 |
+| 64 | ALS, 10 and 50 | .018 (0%) | .108 (34%) | .037 (2%) | .0533 |
+| 64 | ALS, 10 and 400 | .016 (0%) | .133 (40%) | .031 (0%) | .0511 |
+| 64 | ALS, 40 and 400 | .067 (9%) | .138 (45%) | .056 (4%) | .0427 |
+| 64 | ALS, 160 and 400 | .132 (22%) | .188 (58%) | .054 (6%) | .0327 |
+| 128 | **dsgd** | .661 (99%) | .383 (100%) | .567 (100%) | .0677 |
+| 128 | ALS, 10 and 50 | .080 (41%) | .269 (79%) | .122 (38%) | .0616 |
+| 256 | **dsgd** | .833 (100%) | .384 (100%) | .784 (100%) | .0682 |
+| 256 | ALS, 10 and 50 | .615 (75%) | .378 (99%) | .546 (80%) | .0591 |
+| | True probabilities | .837 (100%) | .390 (100%) | .794 (100%) | |
+
+At rank 64, ALS exceeds dsgd's default in that market only before it converges, and with weights that cost the other users 28 to 45%. ALS was not run at the full size.
 
 **A warm start from a core start.** Plays train as a cold start does, so they recover at once. Ratings recover gradually: the worst market's RMSE of .776 became .682
 and .639 in two nights, against .615 from random rows.
