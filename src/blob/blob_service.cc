@@ -42,8 +42,11 @@ class BlobService::State {
              .on_lost = [this](const Digest& digest) { ReportLost(digest); },
              .on_fault_changed = [&link](const std::string& reason) { link.SetFault(reason); },
              .on_loaded = [this] { StartInventory(); },
-             .on_unusable =
-                 [this](const std::vector<BlobCopy>& copies) { ReportUnusable(copies); }}),
+             .on_unusable = [this](const std::vector<BlobCopy>& copies) { ReportUnusable(copies); },
+             .accept_found =
+                 [&link](const auto& digests) { return link.AcceptFoundBlobs(digests); },
+             .on_found =
+                 [this](const auto& copies) { SendReport(CreateInventoryReport(copies)); }}),
         exchange_(loop, network, executor, store_,
                   [this](const std::vector<Digest>& digests) { RequestLocations(digests); }) {
     link_.SetHandler(Topic::kBlobs, {.on_session_started = scope_.Bind([this] { StartSession(); }),
@@ -91,12 +94,17 @@ class BlobService::State {
     } else {
       remaining_copy_count_ = 0;
     }
+    proto::blob::Report report = CreateInventoryReport(copies);
+    report.set_remaining_copy_count(remaining_copy_count_);
+    SendReport(report);
+  }
+
+  proto::blob::Report CreateInventoryReport(const std::vector<BlobCopy>& copies) const {
     proto::blob::Report report = CreateReport(copies);
     for (proto::blob::Copy& copy : *report.mutable_added()) {
       copy.set_is_retained(!link_.MayDeleteBlob(DecodeBlobKey(copy.key())));
     }
-    report.set_remaining_copy_count(remaining_copy_count_);
-    SendReport(report);
+    return report;
   }
 
   void AnswerQuery(const Buffer& query) {

@@ -12,6 +12,7 @@ namespace {
 // Time is counted in ticks, so that a pause of the process is not mistaken for a stalled disk.
 constexpr Duration kStoreTickInterval = std::chrono::seconds(1);
 constexpr uint64_t kProbeIntervalSeconds = 10;
+constexpr uint64_t kListingIntervalSeconds = 10;
 // The disk is stalled if no task ends for this long, plus the time that the unfinished tasks take
 // at the slowest acceptable rate.
 constexpr uint64_t kStallTimeoutSeconds = 15;
@@ -34,9 +35,17 @@ std::optional<Digest> ParseBlobName(const std::string& name) {
     const Digest digest = Digest::ParseHex(name.substr(0, name.find('.')));
     if (GetBlobName(digest) == name) return digest;
   } catch (const Error&) {
-    spdlog::warn("ignoring the file {:?} in the blob directory", name);
+    spdlog::debug("ignoring the file {:?} in the blob directory", name);
   }
   return std::nullopt;
+}
+
+std::map<Digest, uint64_t> GetBlobSizes(const std::vector<FileEntry>& files) {
+  std::map<Digest, uint64_t> sizes;
+  for (const FileEntry& file : files) {
+    if (const auto digest = ParseBlobName(file.name)) sizes.emplace(*digest, file.size);
+  }
+  return sizes;
 }
 
 void WriteSyncedFile(Disk& disk, const std::string& name, const Buffer& content) {
@@ -152,13 +161,11 @@ void BlobStore::RunDiskTask(Activity& activity, uint64_t byte_count, std::functi
 void BlobStore::LoadInventory() {
   auto found = std::make_shared<std::map<Digest, uint64_t>>();
   auto list_blobs = [&disk = disk_, found] {
-    for (const FileEntry& file : disk.ListFiles()) {
-      if (file.name.ends_with(kTemporarySuffix)) {
-        disk.RemoveFile(file.name);
-      } else if (const auto digest = ParseBlobName(file.name)) {
-        found->emplace(*digest, file.size);
-      }
+    const std::vector<FileEntry> files = disk.ListFiles();
+    for (const FileEntry& file : files) {
+      if (file.name.ends_with(kTemporarySuffix)) disk.RemoveFile(file.name);
     }
+    *found = GetBlobSizes(files);
     disk.SyncDirectory();  // The previous process may have ended between a rename and its sync.
   };
   RunDiskTask(writes_, 0, list_blobs, [this, found](const std::optional<Error>& error) {
@@ -168,6 +175,39 @@ void BlobStore::LoadInventory() {
     handler_.on_loaded();
     for (const auto& [digest, write] : pending_writes_) WriteTemporaryFile(digest);
   });
+}
+
+// It excludes UpdateDirectory, so that the listing has no file that has since been removed.
+void BlobStore::FindUnknownFiles() {
+  is_listing_due_ = false;
+  is_updating_directory_ = true;
+  auto sizes = std::make_shared<std::map<Digest, uint64_t>>();
+  RunDiskTask(
+      writes_, 0, [&disk = disk_, sizes] { *sizes = GetBlobSizes(disk.ListFiles()); },
+      [this, sizes](const std::optional<Error>& error) {
+        is_updating_directory_ = false;
+        if (error) RecordWriteError(*error);
+        AddFoundFiles(*sizes);
+        UpdateDirectory();
+      });
+}
+
+void BlobStore::AddFoundFiles(const std::map<Digest, uint64_t>& sizes) {
+  std::set<Digest> digests;
+  for (const auto& [digest, size] : sizes) {
+    if (!copies_.contains(digest) && !pending_writes_.contains(digest) &&
+        !pending_removals_.contains(digest)) {
+      digests.insert(digest);
+    }
+  }
+  if (digests.empty()) return;
+  is_listing_due_ = !handler_.accept_found(digests);
+  if (is_listing_due_) return;
+  spdlog::info("{} blobs have appeared in the blob directory", digests.size());
+  std::vector<BlobCopy> copies;
+  copies.reserve(digests.size());
+  for (const Digest& digest : digests) copies.push_back(AddCopy(digest, sizes.at(digest)));
+  handler_.on_found(copies);
 }
 
 void BlobStore::WriteTemporaryFile(const Digest& digest) {
@@ -271,6 +311,7 @@ void BlobStore::Tick() {
     if (activity->task_count > 0) ++activity->seconds_without_progress;
   }
   UpdateFault();
+  is_listing_due_ |= tick_count_ % kListingIntervalSeconds == 0;
   if (writes_.task_count == 0) ResumeWrites();
   if (!unusable_copies_.empty()) handler_.on_unusable(std::exchange(unusable_copies_, {}));
   scrub_budget_bytes_ = std::min(scrub_budget_bytes_ + kScrubBytesPerSecond, kScrubBytesPerSecond);
@@ -295,6 +336,7 @@ void BlobStore::ResumeWrites() {
   }
   const bool is_probe_due = !write_error_.empty() || tick_count_ % kProbeIntervalSeconds == 0;
   if (is_probe_due && pending_writes_.empty()) ProbeDisk();
+  if (is_listing_due_ && !is_updating_directory_) FindUnknownFiles();
 }
 
 void BlobStore::UpdateFault() {

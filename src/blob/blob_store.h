@@ -24,7 +24,7 @@ struct BlobCopy {
 };
 
 // Runs on the event loop, with disk work on `executor`. `disk` must outlive the executor's tasks.
-// It scrubs its files and probes the disk in the background.
+// It scrubs its files, lists them again and probes the disk in the background.
 class BlobStore {
  public:
   struct Handler {
@@ -38,6 +38,10 @@ class BlobStore {
     std::function<void()> on_loaded;
     // The copies could not be read or written. The store tries again until they are removed.
     std::function<void(const std::vector<BlobCopy>&)> on_unusable = [](const auto&) {};
+    // Files have appeared, as when a volume is mounted. The store asks again until it returns true,
+    // and then calls `on_found`.
+    std::function<bool(const std::set<Digest>&)> accept_found = [](const auto&) { return true; };
+    std::function<void(const std::vector<BlobCopy>&)> on_found = [](const auto&) {};
   };
 
   BlobStore(EventLoop& loop, Disk& disk, Executor& executor, Handler handler);
@@ -89,6 +93,8 @@ class BlobStore {
   void ReadCopy(const Digest& digest, bool bypasses_cache,
                 std::function<void(std::optional<Buffer>)> on_read);
   void LoadInventory();
+  void FindUnknownFiles();
+  void AddFoundFiles(const std::map<Digest, uint64_t>& sizes);
   void StartWrite(const Digest& digest, Buffer content, std::function<void()> on_written);
   void WriteTemporaryFile(const Digest& digest);
   void UpdateDirectory();
@@ -117,6 +123,7 @@ class BlobStore {
   std::vector<Digest> pending_renames_;  // Their temporary files are synced.
   std::set<Digest> pending_removals_;
   bool is_updating_directory_ = false;
+  bool is_listing_due_ = false;
 
   Activity reads_;
   Activity writes_;

@@ -16,8 +16,7 @@ using proto::link::CatalogState;
 
 constexpr const char* kCatalogFileName = "catalog";
 constexpr const char* kRetainedBlobsFileName = "retained_blobs";
-// A volume may be mounted or replaced while the node runs. This is less than the time for which a
-// leader keeps a reported blob.
+// A volume may be mounted or replaced while the node runs.
 constexpr Duration kCatalogFileCheckInterval = std::chrono::seconds(1);
 
 std::string AppendChecksumLine(const std::string& line) {
@@ -72,6 +71,12 @@ void AdvanceCatalogState(CatalogState& state, const CatalogState& other) {
   }
 }
 
+bool IsAheadOf(const CatalogState& state, const CatalogState& other) {
+  CatalogState advanced = other;
+  AdvanceCatalogState(advanced, state);
+  return EncodeCatalogState(advanced) != EncodeCatalogState(other);
+}
+
 std::set<std::string> ListBlobDigests(Disk& blob_disk) {
   std::set<std::string> digests;
   for (const FileEntry& file : blob_disk.ListFiles()) {
@@ -81,22 +86,30 @@ std::set<std::string> ListBlobDigests(Disk& blob_disk) {
   return digests;
 }
 
+// A damaged list retains every blob.
+std::set<std::string> ReadRetainedDigests(Disk& disk, Disk& blob_disk) {
+  const Json digests = ReadChecksummedFile(disk, kRetainedBlobsFileName).value_or(Json::array());
+  return digests.is_null() ? ListBlobDigests(blob_disk) : digests.get<std::set<std::string>>();
+}
+
 }  // namespace
 
 // Makes the files hold `state`, on a thread of the executor.
 struct CatalogFile::Update {
   void Run(Disk& disk, Disk& blob_disk) {
     const Json record = ReadChecksummedFile(disk, kCatalogFileName).value_or(Json());
-    if (!record.is_null()) {
-      const CatalogState found = DecodeCatalogState(record);
-      is_foreign = found.id() != stored_state.id() && found.id() != state.id();
-      if (is_foreign) return;
-    }
+    const CatalogState found = record.is_null() ? stored_state : DecodeCatalogState(record);
+    needs_reload =
+        found.id() == state.id() ? IsAheadOf(found, state) : found.id() != stored_state.id();
+    if (needs_reload) return;
     // The list is written first: once the state is stored, a restart does not list the blobs again.
-    const bool is_origin_unknown = has_file && record.is_null();
-    if (is_origin_unknown || stored_state.rollback_time_ms() != state.rollback_time_ms()) {
+    const bool is_origin_unknown =
+        (has_file && record.is_null()) || (has_left_catalog && !found_digests.empty());
+    if (is_origin_unknown || stored_state.rollback_time_ms() != state.rollback_time_ms() ||
+        found.rollback_time_ms() != state.rollback_time_ms()) {
       retained_digests = ListBlobDigests(blob_disk);
     }
+    if (!found_digests.empty()) listed_digests = ReadRetainedDigests(disk, blob_disk);
     const Json new_record = EncodeCatalogState(state);
     try {
       if (!retained_digests.empty()) {
@@ -118,8 +131,12 @@ struct CatalogFile::Update {
   CatalogState state;
   CatalogState stored_state;
   bool has_file = false;
-  bool is_foreign = false;  // The directory has been replaced by one of another catalog.
+  bool has_left_catalog = false;
+  std::set<Digest> found_digests;
+  // The directory has been replaced by one of another catalog, or of a newer state.
+  bool needs_reload = false;
   std::set<std::string> retained_digests;
+  std::optional<std::set<std::string>> listed_digests;  // Set once `found_digests` are checked.
 };
 
 CatalogFile::CatalogFile(EventLoop& loop, Executor& executor, Disk& disk, Disk& blob_disk,
@@ -143,6 +160,8 @@ bool CatalogFile::AcceptLeader(const CatalogState& leader_state, std::function<v
     }
     state_ = leader_state;
   }
+  // The node's next hello tells this leader that its catalog has lost writes.
+  if (!has_accepted_leader_ && IsAheadOf(state_, leader_state)) return false;
   accepts_any_catalog_ = false;
   has_accepted_leader_ = true;
   const bool is_id_stored = stored_state_.id() == state_.id();
@@ -159,17 +178,24 @@ bool CatalogFile::MayDeleteBlob(const Digest& digest) const {
          !retained_digests_.contains(digest.ToHex());
 }
 
+bool CatalogFile::AcceptFoundBlobs(const std::set<Digest>& digests) {
+  const bool are_checked = std::ranges::includes(std::exchange(checked_digests_, {}), digests);
+  found_digests_ = are_checked ? std::set<Digest>() : digests;
+  return are_checked;
+}
+
 // Blobs without a file are of a release before 0.5.0. A directory without blobs has nothing to
 // lose, and one with a damaged file retains all of its blobs, so both accept any catalog.
 void CatalogFile::LoadFiles() {
   const std::set<std::string> digests = ListBlobDigests(blob_disk_);
   const std::optional<Json> record = ReadChecksummedFile(disk_, kCatalogFileName);
-  const Json retained = ReadChecksummedFile(disk_, kRetainedBlobsFileName).value_or(Json::array());
   state_ = record && !record->is_null() ? DecodeCatalogState(*record) : CatalogState();
   if (!record && !digests.empty()) state_.set_id(GetLegacyCatalogId(cluster_id_));
   stored_state_ = state_;
-  retained_digests_ = retained.is_null() ? digests : retained.get<std::set<std::string>>();
+  retained_digests_ = ReadRetainedDigests(disk_, blob_disk_);
+  checked_digests_.clear();
   has_file_ = record.has_value();
+  has_left_catalog_ = false;
   // Without a rollback, blobs are retained only because they were found without a valid file.
   const bool is_origin_unknown =
       state_.rollback_time_ms() == 0 && std::ranges::includes(retained_digests_, digests);
@@ -184,26 +210,32 @@ void CatalogFile::RunTick() {
 
 void CatalogFile::StartUpdate() {
   if (!has_accepted_leader_ || std::exchange(is_updating_, true)) return;
-  const auto update = std::make_shared<Update>(Update{state_, stored_state_, has_file_});
+  const auto update = std::make_shared<Update>(Update{
+      state_, stored_state_, has_file_, has_left_catalog_, std::exchange(found_digests_, {})});
   RunInBackground(
       executor_, loop_,
       [update, &disk = disk_, &blob_disk = blob_disk_] { update->Run(disk, blob_disk); },
       scope_.Bind([this, update](const std::optional<Error>& error) {
         is_updating_ = false;
         retained_digests_.insert(update->retained_digests.begin(), update->retained_digests.end());
+        if (update->listed_digests) {
+          retained_digests_.merge(*update->listed_digests);
+          checked_digests_ = update->found_digests;
+        }
         if (!error) return FinishUpdate(*update);
         LogErrorOnce(fmt::format("cannot store the state of the catalog: {}", error->what()));
       }));
 }
 
 void CatalogFile::FinishUpdate(Update& update) {
-  if (update.is_foreign) return LoadFiles();
+  if (update.needs_reload) return LoadFiles();
   if (!update.retained_digests.empty()) {
     spdlog::warn(
         "{} blobs may belong to versions that the catalog has lost, and are never deleted. To free "
         "their space, delete {}/{} and restart this node",
         update.retained_digests.size(), directory_, kRetainedBlobsFileName);
   }
+  has_left_catalog_ |= has_file_ && stored_state_.id() != update.state.id();
   has_file_ = true;
   stored_state_ = std::move(update.state);
   if (on_stored_) std::exchange(on_stored_, {})();

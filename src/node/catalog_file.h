@@ -24,6 +24,7 @@ class CatalogFile final : public CatalogBinding {
   bool AcceptLeader(const proto::link::CatalogState& leader_state,
                     std::function<void()> on_stored) override;
   bool MayDeleteBlob(const Digest& digest) const override;
+  bool AcceptFoundBlobs(const std::set<Digest>& digests) override;
 
  private:
   struct Update;
@@ -43,7 +44,10 @@ class CatalogFile final : public CatalogBinding {
   proto::link::CatalogState state_;
   proto::link::CatalogState stored_state_;  // What a restart would load.
   std::set<std::string> retained_digests_;
+  std::set<Digest> found_digests_;    // The next update checks them.
+  std::set<Digest> checked_digests_;  // The files were read after these had been found.
   bool has_file_ = false;
+  bool has_left_catalog_ = false;  // It had no blobs of that catalog, but they may still appear.
   bool accepts_any_catalog_ = false;
   bool has_accepted_leader_ = false;
   bool is_updating_ = false;

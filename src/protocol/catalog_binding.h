@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <functional>
+#include <set>
 #include <string>
 
 #include "base/hash.h"
@@ -28,6 +29,10 @@ class CatalogBinding {
 
   // False if the blob may belong to a version that the leader's catalog does not know.
   virtual bool MayDeleteBlob(const Digest& digest) const = 0;
+
+  // For blobs that appeared on the disk, as when a volume is mounted. Returns whether MayDeleteBlob
+  // covers them. If not, it checks their origin in the background, and the caller asks again.
+  virtual bool AcceptFoundBlobs(const std::set<Digest>& digests) = 0;
 };
 
 // `leader_catalog` is "catalog ID", or a description such as "an empty catalog".

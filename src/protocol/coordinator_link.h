@@ -52,6 +52,9 @@ class CoordinatorLink {
   bool MayDeleteBlob(const Digest& digest) const {
     return catalog_ == nullptr || catalog_->MayDeleteBlob(digest);
   }
+  bool AcceptFoundBlobs(const std::set<Digest>& digests) {
+    return catalog_ == nullptr || catalog_->AcceptFoundBlobs(digests);
+  }
   std::string GetCatalogId() const { return catalog_ == nullptr ? "" : catalog_->GetState().id(); }
 
   // A non-empty `reason` takes this node out of service, and `cluster status` shows it.

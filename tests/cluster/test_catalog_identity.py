@@ -152,6 +152,30 @@ def test_a_restored_backup_deletes_no_shard_and_reuses_no_number(
         assert cluster.run_job(4)["version"] > job["version"]
 
 
+def test_a_late_volume_shows_that_a_backup_is_old(create_cluster, tmp_path):
+    cluster = create_cluster(worker_count=1)
+    meta_directory, worker_directory = map(cluster.get_data_directory, ("meta-0", "worker-0"))
+    with cluster:
+        digest = cluster.run_job(1)["digest"]
+    shutil.copytree(meta_directory, tmp_path / "backup")
+    with cluster:
+        cluster.run_job(2)
+    blobs = cluster.list_worker_blobs()
+    replace_directory(meta_directory, tmp_path / "backup")
+    worker_directory.rename(tmp_path / "volume")
+    (tmp_path / "mount-point").mkdir()
+    worker_directory.symlink_to(tmp_path / "mount-point")
+    with cluster:
+        (tmp_path / "link").symlink_to(tmp_path / "volume")
+        (tmp_path / "link").rename(worker_directory)
+        cluster.wait_for_log("meta-0", "the catalog has lost writes")
+        assert cluster.export_digest("m@1") == digest
+        cluster.wait_for_garbage_collection()
+    with cluster:
+        cluster.wait_for_garbage_collection()
+        assert cluster.list_worker_blobs() >= blobs
+
+
 def test_a_restored_backup_repeats_no_job_and_abandons_no_shard(create_cluster, tmp_path):
     cluster = create_cluster(meta_count=1, worker_count=4)
     meta_directory = cluster.get_data_directory("meta-0")

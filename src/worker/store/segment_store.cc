@@ -15,6 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kTickInterval = 1s;
+constexpr uint64_t kTicksPerListing = 10;
 constexpr Duration kYieldInterval = 50ms;
 // A slower load is abandoned, since a peer or the input is then the faster source.
 constexpr Duration kMinLoadTimeout = 5s;
@@ -131,7 +132,7 @@ void SegmentStore::LoadSegment(const std::string& dataset_id, uint32_t segment,
 void SegmentStore::RetainDatasets(std::set<std::string> dataset_ids) {
   DropEntries(
       [&](const Entry& entry) { return !dataset_ids.contains(entry.manifest.dataset().id()); });
-  if (has_unknown_files_) early_retained_ids_ = std::move(dataset_ids);
+  retained_ids_ = std::move(dataset_ids);
   Advance();
 }
 
@@ -169,14 +170,34 @@ void SegmentStore::ScanFiles() {
                 has_unknown_files_ = !has_succeeded;
                 if (!has_succeeded) return;
                 for (const SegmentManifest& manifest : *manifests) {
-                  entries_[GetSegmentName(manifest.dataset().id(), manifest.segment().segment())] =
+                  const std::string& dataset_id = manifest.dataset().id();
+                  const std::string name = GetSegmentName(dataset_id, manifest.segment().segment());
+                  if (entries_.contains(name) || pending_removals_.contains(name)) continue;
+                  entries_[name] =
                       std::make_shared<Entry>(Entry{.manifest = manifest,
                                                     .byte_count = CountSegmentBytes(manifest),
                                                     .used_at_ms = manifest.stored_at_ms(),
                                                     .is_admitted = true});
+                  if (retained_ids_ && !retained_ids_->contains(dataset_id)) DropEntry(name);
                 }
-                if (early_retained_ids_) RetainDatasets(*std::move(early_retained_ids_));
                 while (CountAdmittedBytes() > options_.limit_bytes) DropOldestDataset("");
+              });
+}
+
+// A volume may be mounted while the worker runs. A scan would delete an unfinished segment.
+void SegmentStore::FindUnknownFiles() {
+  const auto files = std::make_shared<std::vector<FileEntry>>();
+  const auto is_unknown = [this](const FileEntry& file) {
+    const std::string name = file.name.substr(0, file.name.rfind('.'));
+    return !entries_.contains(name) && !pending_removals_.contains(name);
+  };
+  const auto is_unfinished = [](const auto& item) {
+    return item.second->is_admitted && !item.second->buffers.empty();
+  };
+  RunDiskTask([&cache = disk_.GetCache(), files] { *files = cache.ListFiles(); },
+              [=, this](bool /*has_succeeded*/) {
+                has_unknown_files_ = std::ranges::any_of(*files, is_unknown) &&
+                                     std::ranges::none_of(entries_, is_unfinished);
               });
 }
 
@@ -185,7 +206,9 @@ void SegmentStore::RunTick() {
   loop_.PostAfter(kTickInterval, scope_.Bind([this] { RunTick(); }));
   if (!is_busy_ && has_unknown_files_) return ScanFiles();
   if (std::exchange(has_removal_failed_, false)) Advance();
-  if (is_busy_ || entries_.empty()) return;
+  if (is_busy_) return;
+  if (++tick_count_ % kTicksPerListing == 0) return FindUnknownFiles();
+  if (entries_.empty()) return;
   MeasureFreeSpace([this](uint64_t free_bytes) {
     if (free_bytes < CountAdmittedBytes() / 4) DropOldestDataset("");
   });

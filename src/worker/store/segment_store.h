@@ -74,6 +74,7 @@ class SegmentStore {
 
   void RunDiskTask(std::function<void()> work, std::function<void(bool has_succeeded)> done);
   void ScanFiles();
+  void FindUnknownFiles();
   void RunTick();
   void Advance();
   void MeasureFreeSpace(std::function<void(uint64_t free_bytes)> on_measured);
@@ -94,9 +95,10 @@ class SegmentStore {
   const SegmentStoreOptions options_;
   std::map<std::string, EntryPointer> entries_;  // By GetSegmentName.
   std::set<std::string> pending_removals_;
-  std::optional<std::set<std::string>> early_retained_ids_;  // Applied after the scan.
+  std::optional<std::set<std::string>> retained_ids_;  // Applied to the result of a scan.
   uint64_t eviction_count_;
   uint64_t loading_bytes_ = 0;
+  uint64_t tick_count_ = 0;
   bool is_scanned_ = false;
   // RunTick repeats a failed scan or removal.
   bool has_unknown_files_ = true;

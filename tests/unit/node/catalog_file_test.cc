@@ -38,6 +38,12 @@ class CatalogFileTest : public testing::Test {
     return Digest::Compute(text);
   }
 
+  void FindBlob(const Digest& digest) {
+    EXPECT_FALSE(catalog_->AcceptFoundBlobs({digest}));
+    simulator_.RunFor(2s);
+    EXPECT_TRUE(catalog_->AcceptFoundBlobs({digest}));
+  }
+
   Simulator simulator_{1};
   SimulatedDisk disk_{simulator_};
   SimulatedDisk blob_disk_{simulator_};
@@ -127,6 +133,40 @@ TEST_F(CatalogFileTest, AVolumeThatIsMountedAfterTheStartKeepsItsBlobs) {
     RestartNode();
     EXPECT_TRUE(JoinCatalog(image.empty() ? "legacy-cluster" : "first"));
   }
+}
+
+TEST_F(CatalogFileTest, ALateVolumeKeepsTheBlobsOfARollback) {
+  // The rollback follows or precedes the volume's last use.
+  for (const uint64_t rollback_time_ms : {0, 5}) {
+    const Digest blob = WriteBlob("shard");
+    disk_.Erase();
+    RestartNode();
+    JoinCatalog("legacy-cluster", rollback_time_ms);
+    const SimulatedDisk::Image image = disk_.GetDurableImage();
+    disk_.Erase();
+    blob_disk_.Erase();
+    RestartNode();
+    JoinCatalog("legacy-cluster", 5);
+    disk_.RestoreImage(image);
+    FindBlob(WriteBlob("shard"));
+    EXPECT_FALSE(catalog_->MayDeleteBlob(blob));
+    RestartNode();
+    EXPECT_TRUE(JoinCatalog("legacy-cluster", 5));
+    EXPECT_FALSE(catalog_->MayDeleteBlob(blob));
+  }
+}
+
+TEST_F(CatalogFileTest, AFoundBlobMayBeDeletedUnlessTheNodeHasLeftACatalog) {
+  for (const std::string catalog_id : {"first", "second"}) {
+    blob_disk_.Erase();
+    RestartNode();
+    EXPECT_TRUE(JoinCatalog(catalog_id));
+    const Digest blob = WriteBlob("shard");
+    FindBlob(blob);
+    EXPECT_EQ(catalog_->MayDeleteBlob(blob), catalog_id == "first");
+  }
+  RestartNode();
+  EXPECT_TRUE(JoinCatalog("first"));
 }
 
 }  // namespace

@@ -1,14 +1,12 @@
-"""Faults from which a cluster recovers only when a node is restarted."""
+"""A worker's volume is mounted while the worker runs."""
 
 import shutil
 
-import pytest
 from support.local_cluster import wait_until
 
 SMALL_JOB = ("submit", "synthetic:ratings=20000", "--model", "m", "--wait")
 
 
-@pytest.mark.xfail(strict=True, reason="a node lists its shards only when it starts")
 def test_a_volume_that_is_mounted_late_is_read(start_cluster, tmp_path):
     cluster = start_cluster(3, "--meta-nodes", 1)
     cluster.run(*SMALL_JOB)
@@ -24,7 +22,6 @@ def test_a_volume_that_is_mounted_late_is_read(start_cluster, tmp_path):
     wait_until(lambda: cluster.get_status()["under_replicated"] == 0, "the copies", timeout=25)
 
 
-@pytest.mark.xfail(strict=True, reason="a missing file counts as deleted")
 def test_a_deletion_reaches_a_volume_that_was_unmounted(start_cluster, tmp_path):
     cluster = start_cluster(3, "--meta-nodes", 1)
     cluster.run(*SMALL_JOB)
@@ -34,3 +31,15 @@ def test_a_deletion_reaches_a_volume_that_was_unmounted(start_cluster, tmp_path)
     wait_until(lambda: not list(directory.glob("*.blob")), "the deletion")
     shutil.copytree(tmp_path / "volume", directory, dirs_exist_ok=True)
     wait_until(lambda: not list(directory.glob("*.blob")), "the second deletion", timeout=25)
+
+
+def test_a_deletion_reaches_the_segments_of_a_volume_that_was_unmounted(start_cluster, tmp_path):
+    cluster = start_cluster(1, "--meta-nodes", 1)
+    cluster.run(*SMALL_JOB)
+    directory = cluster.get_data_directory("worker-0") / "segments"
+    wait_until(lambda: list(directory.glob("*.segment")), "a stored segment")
+    shutil.copytree(directory, tmp_path / "volume")
+    cluster.run("model", "delete", "m", "--all")
+    wait_until(lambda: not list(directory.iterdir()), "the deletion")
+    (tmp_path / "volume").rename(directory)
+    wait_until(lambda: not list(directory.iterdir()), "the second deletion")
