@@ -8,6 +8,6 @@
 
 **Fix.** A part whose inferred format differs is refused. Inside a file, the format of most numbers of a run decides, and hours and minutes count.
 
-**Cost.** A part of unset clocks needs `--time-format s`. Inside a file of Unix times, a run in an unlisted format such as `yyyyddd` still passes for unset clocks.
+**Cost.** A part of unset clocks needs `--time-format s`. Inside a file of Unix times, a run in an unlisted format still passes for unset clocks.
 
 **Test.** `tests/cluster/test_ordinary_inputs.py`.

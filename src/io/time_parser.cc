@@ -343,8 +343,12 @@ void TimeParser::ExtendRun(int64_t number) {
   // Every number is a valid count of these units, so it matches only near the window.
   for (const auto& [unit, count_per_day] : {std::pair("hours", 24), std::pair("minutes", 1440)}) {
     const RowTime time = number * (kMicrosecondsPerDay / count_per_day);
-    if (window.Overlaps(time - kYear, time + kYear)) add_match(unit, time);
+    if (IsPlausibleUnixTime(time) && window.Overlaps(time - kYear, time + kYear)) {
+      add_match(unit, time);
+    }
   }
+  if (number % 1000 <= 366) add_match("%Y%j", convert_number("%Y", number / 1000), kYear);
+  if (number % 100 <= 53) add_match("%G%V", convert_number("%Y", number / 100), kYear);
   if (number >= 1'01'0000) {
     // Of a date such as 31012027, only the year is certain.
     add_match("%d%m%Y", convert_number("%Y", number % 10'000), kYear);

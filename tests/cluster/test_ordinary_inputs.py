@@ -82,6 +82,11 @@ EQUIVALENT_INPUTS = {
         WINDOW,
     ),
     "run of an unset clock": (UNIX_LOG + UNSET_CLOCK_ROWS, CLEAN_LOG, WINDOW[:2]),
+    "unset clock before the first Unix time, without a window": (
+        TIME_HEADER + format_clock_rows(range(10, 70)) + UNIX_LOG.removeprefix(TIME_HEADER),
+        CLEAN_LOG + format_clock_rows(["1970-01-01"] * 60),
+        WINDOW[:1],
+    ),
     "run of an unset clock without a window": (
         UNIX_LOG + UNSET_CLOCK_ROWS,
         CLEAN_LOG + format_clock_rows(["1970-01-01"] * 45),
@@ -174,6 +179,8 @@ def format_two_digit_years(year, step_minutes):
 OTHER_FORMAT_TIMES = {
     "hours": [20_789 * 24] * 50,
     "minutes": [20_789 * 1440] * 50,
+    "ordinal dates": [2026_336] * 50,
+    "weeks": [2026_49] * 50,
     "spreadsheet dates with a placeholder": [46_358] * 10 + [1] + [46_358] * 39,
 }
 
@@ -269,3 +276,10 @@ def test_an_early_bound_gives_no_warning_about_timestamps(tmp_path):
     path = write_input(tmp_path / "input", create_log_table(ROWS, lambda time: time))
     status = run_dsgd_json(*create_command(path, "--time-column=day", "--since=1971-01-01"))
     assert "before 1974" not in str(status["warnings"])
+
+
+@pytest.mark.xfail(strict=True, reason="a partition's date is taken for that of its rows")
+def test_a_missing_file_under_an_unrelated_date_is_refused(tmp_path):
+    names = ["signup=2020-01-01/a.csv", "signup=2020-01-02/b.csv"]
+    path = write_input(tmp_path / "input", create_sink(*names, missing_name=names[0]))
+    assert "a.csv: not found" in get_error(path, *WINDOW)

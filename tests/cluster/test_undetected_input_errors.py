@@ -26,18 +26,12 @@ TIMES = [20788 if 100 <= index < 120 else 1796148000 + index for index in range(
             ],
             ["--time-column=time", "--since=2016-01-01"],
         ),
-        (
-            "part.csv",
-            ["user_id,item_id,day", *map("{},{}".format, PAIRS, TIMES[:100] + 60 * [2026335])],
-            ["--time-column=day", "--since=2026-12-01"],
-        ),
     ],
     ids=[
         "pandas_index_without_header",
         "count_as_partition_key",
         "day_counts_among_unix_times",
         "two_digit_year",
-        "ordinal_dates_among_unix_times",
     ],
 )
 def test_an_input_with_a_second_reading_is_refused(tmp_path, name, lines, options):
