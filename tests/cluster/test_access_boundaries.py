@@ -52,6 +52,16 @@ def test_a_link_that_appears_after_the_check_does_not_redirect_an_import(
     assert cluster.run_json("model", "import", "m", tmp_path / "root/data/m")["digest"] == expected
 
 
+def test_a_publication_reads_no_metadata_outside_the_roots(start_cluster, tmp_path):
+    target = tmp_path / "root/model"
+    run_dsgd("train", "synthetic:ratings=5000", "--output", target)
+    (target / "model.json").symlink_to((target / "model.json").rename(tmp_path / "outside.json"))
+    cluster = start_cluster(1, "--meta-nodes", 1, "--allowed-root", tmp_path / "root")
+    job = ("submit", "synthetic:ratings=5000", "--model", "m", "--publish", target)
+    error = cluster.run(*job, expected_exit_code=1).stderr
+    assert "model.json" in error and "symbolic link" in error
+
+
 def request_etcd(cluster, node_name, port_name):
     """Returns the status of a request to meta-0's etcd with the node's certificate."""
     directory = cluster.get_config_path(node_name).parent

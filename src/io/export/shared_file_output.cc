@@ -6,6 +6,7 @@
 #include "io/location.h"
 #include "io/model_layout.h"
 #include "io/model_verification.h"
+#include "io/sources/file_system.h"
 
 namespace dsgd {
 namespace {
@@ -15,12 +16,25 @@ std::string GetRankingPartPath(uint32_t stripe, const std::string& model_digest,
                      GetRankingPartName(stripe, model_digest, top_k));
 }
 
+// It reads through no symbolic link, which could lead out of the allowed roots.
+class ConfinedDirectoryStore : public DirectoryStore {
+ public:
+  std::string ReadFile(const std::string& location) override {
+    if (ResolveLocation(location, {}) != location) {
+      throw Error(ErrorCode::kConflict, "the path {} has a symbolic link; choose another output",
+                  location);
+    }
+    return FileSystemPath{.path = location, .location = location}.ReadContent();
+  }
+};
+
 }  // namespace
 
 std::unique_ptr<SharedOutput> plugin::OpenSharedOutput(Publication publication) {
+  static DirectoryStore& directory_store = *new ConfinedDirectoryStore();  // It outlives threads.
   return IsS3Location(publication.location)
              ? OpenSharedPrefix(ObjectStore::GetDefault(), std::move(publication))
-             : OpenSharedDirectory(DirectoryStore::GetDefault(), std::move(publication));
+             : OpenSharedDirectory(directory_store, std::move(publication));
 }
 
 SharedFileOutput::SharedFileOutput(FileStore& store, Publication publication)

@@ -128,7 +128,11 @@ void FinalizeS3() {
 }
 
 std::string ReadWholeFile(const std::string& location, const std::vector<std::string>& roots) {
-  const auto file = GetValueOrThrow(OpenFileSystem(location, roots).OpenFile(), location);
+  return OpenFileSystem(location, roots).ReadContent();
+}
+
+std::string FileSystemPath::ReadContent() const {
+  const auto file = GetValueOrThrow(OpenFile(), location);
   const int64_t size = GetValueOrThrow(file->GetSize(), location);
   return GetValueOrThrow(file->ReadAt(0, size), location)->ToString();
 }

@@ -28,6 +28,7 @@ struct FileSystemPath {
                                                        bool may_be_missing = false) const;
   // It follows no symbolic link, since `path` had none when it was checked.
   arrow::Result<std::shared_ptr<arrow::io::RandomAccessFile>> OpenFile() const;
+  std::string ReadContent() const;
 
   // It does all I/O on the calling thread and allocates from arrow::system_memory_pool().
   std::shared_ptr<arrow::fs::FileSystem> file_system;
