@@ -1,12 +1,14 @@
-# A reader can mix the recommendations of two versions
+# A reader could mix the recommendations of two versions
 
 Found by an independent tester (a language model).
 
 **Symptom.** Two versions with one digest, such as of ratings that differ by a constant, were published in turn to a fixed directory. PyArrow returned
 tables with rows of both.
 
-**Cause.** Ranking parts are named after the digest and the top-k, which determine neither the scores nor the excluded pairs.
+**Cause.** Ranking parts were named after the digest and the top-k, which determine neither the scores nor the excluded pairs.
 
-**Fix.** Open. A name that also covers those would fix it, but changes the documented names of the parts. `{version}` avoids the bug.
+**Fix.** A publication that would give a published name other content appends a suffix of its own to the names of its parts. A suffix on every table
+was rejected, since a published table must equal that of `recommend --all-users`. A reader that stays paused across two publications, of which only
+the second has its table's digest, is not covered.
 
-**Test.** `test_different_recommendations_have_different_part_names` in `tests/cluster/test_publication_identity.py`, which is expected to fail.
+**Test.** `test_different_recommendations_have_different_part_names` in `tests/cluster/test_publication_identity.py`, which failed before the fix.

@@ -2,8 +2,6 @@
 
 import os
 
-import pytest
-
 JOB = ("submit", "--model", "m", "--rank", 4, "--epochs", 1, "--wait")
 
 
@@ -19,15 +17,15 @@ def test_a_new_catalog_does_not_take_over_the_root_of_a_lost_one(start_cluster, 
     assert (tmp_path / "root/1/model.json").exists()
 
 
-@pytest.mark.xfail(strict=True, reason="ranking parts are named only after the digest and top-k")
 def test_different_recommendations_have_different_part_names(start_cluster, tmp_path):
     """With equal names, a reader mixes two versions while a fixed directory is exchanged."""
     cluster = start_cluster(1, "--meta-nodes", 1)
     names = []
-    for offset in (1, 2):
+    for offset in (1, 2, 3):
         rows = (f"{index % 31},{index % 17},{index % 4 + offset}\n" for index in range(256))
         path = tmp_path / f"{offset}.csv"
         path.write_text("user_id,item_id,value\n" + "".join(rows))
         cluster.run(*JOB, path, "--publish", tmp_path / "model", "--publish-top-k", 3)
         names.append(set(os.listdir(tmp_path / "model/recommendations.parquet")))
-    assert names[0] & names[1] == {"_SUCCESS"}
+    assert names[0] & names[1] == (names[0] | names[1]) & names[2] == {"_SUCCESS"}
+    assert len(names[0]) == len(names[2]) > 1

@@ -155,7 +155,7 @@ FileSizes OutputLayout::ListFiles(FileStore& store, const std::string& location)
 }
 
 OutputLayout CreateLayout(OutputKind kind) {
-  const std::string ranking_part = R"(ranking-\d+(-[0-9a-f]{16}-top\d+)?\.parquet)";
+  const std::string ranking_part = R"(ranking-\d+(-[0-9a-f]{16}-top\d+(-[0-9a-f]{8})?)?\.parquet)";
   if (kind == OutputKind::kRankingTable) {
     return {.name = "ranking table",
             .commit_file = kRankingMarkerName,

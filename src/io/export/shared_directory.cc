@@ -1,4 +1,5 @@
 // A publication to a directory. Each attempt has a StagingDirectory, which the next one removes.
+#include <algorithm>
 #include <random>
 
 #include "base/error.h"
@@ -48,7 +49,11 @@ class SharedDirectory : public SharedFileOutput {
     CompleteTables(layout_.ListFiles(store_, staging_.GetOutputPath()));
     WriteFile(kMetadataFileName, MakeTextWriter(FormatMetadataFile(publication_.metadata)));
     Check();
-    if (HasPublishedModel() && ListForeignPaths(layout_.ListFiles(store_, target_)).empty()) {
+    const FileSizes published_files = layout_.ListFiles(store_, target_);
+    if (!root_ && ReusesRankingNames(published_files)) {
+      RenameRankingParts();
+      staging_.ReplaceTarget(target_);
+    } else if (HasPublishedModel() && ListForeignPaths(published_files).empty()) {
       staging_.CompleteTarget(target_);
     } else {
       staging_.ReplaceTarget(target_);
@@ -111,6 +116,31 @@ class SharedDirectory : public SharedFileOutput {
   bool HasPublishedModel() const {
     return store_.HasFile(fs::path(target_) / kMetadataFileName) &&
            HasSameMetadata(store_, target_, publication_.metadata);
+  }
+
+  // The digest determines neither the scores nor the excluded pairs. A reader opens parts by name,
+  // so it would mix two tables whose parts have equal names.
+  bool ReusesRankingNames(const FileSizes& published_files) const {
+    return std::ranges::any_of(ListPartPaths(), [&](const std::string& path) {
+      if (!path.starts_with(kRecommendationsName)) return false;
+      const std::string renamed_prefix = GetRenamedPrefix(path);
+      const auto next = published_files.lower_bound(renamed_prefix);
+      return (next != published_files.end() && next->first.starts_with(renamed_prefix)) ||
+             store_.HasFile(staging_.GetDifferenceMarkerPath(path));
+    });
+  }
+
+  void RenameRankingParts() {
+    const std::string suffix = Digest::Compute(publication_.attempt_id).ToHex().substr(0, 8);
+    for (const std::string& path : ListPartPaths()) {
+      if (!path.starts_with(kRecommendationsName)) continue;
+      store_.RenameEntry(staging_.GetOutputPath() / path,
+                         staging_.GetOutputPath() / (GetRenamedPrefix(path) + suffix + ".parquet"));
+    }
+  }
+
+  static std::string GetRenamedPrefix(const std::string& path) {
+    return fs::path(path).replace_extension().string() + "-";
   }
 
   // Each writer compares its own parts with published ones, since Commit could not read them all.
