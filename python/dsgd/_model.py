@@ -181,7 +181,8 @@ class Model:
         exclude_rated: Ratings | None,
         options: Mapping[str, object],
     ) -> dict[str, Any]:
-        with StagedInputs() as staged:
+        # An interrupted table on S3 is completed only with inputs of the same names.
+        with tempfile.TemporaryDirectory() as directory, StagedInputs(directory, "table") as staged:
             summary: dict[str, Any] = self._run_query(
                 "recommend" if side == "user" else "similar",
                 output=output,

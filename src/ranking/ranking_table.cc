@@ -157,11 +157,14 @@ class TableWriter {
 
 RankingTableSummary WriteRankingTable(const FactorSource& model, const RankingTableOptions& options,
                                       Executor& executor) {
+  // The directory of a temporary input differs when the command is repeated.
+  InputOptions rated_input = options.rated_input;
+  for (std::string& input : rated_input.inputs) input.erase(0, input.rfind('/') + 1);
   const std::string query = fmt::format(
       "{} {} {} {} {}", model.GetInfo().digest, GetSideName(options.side),
       options.selected_ids.value_or(std::vector<std::string>()), options.query.excluded_ids,
-      Json{model.GetInfo().global_bias, options.rated_input}.dump(-1, ' ', false,
-                                                                  Json::error_handler_t::replace));
+      Json{model.GetInfo().global_bias, rated_input}.dump(-1, ' ', false,
+                                                          Json::error_handler_t::replace));
   const auto output = ModelOutput::Open(
       options.output,
       {.kind = OutputKind::kRankingTable, .top_k = options.query.top_k, .query = query});

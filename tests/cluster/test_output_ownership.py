@@ -1,13 +1,16 @@
 """Outputs delete and overwrite only what dsgd wrote for them, also when S3 requests are delayed."""
 
+import contextlib
 import json
 import os
 import types
 import uuid
 from unittest import mock
 
+import dsgd
+import pandas as pd
 import pytest
-from support.local_cluster import LocalCluster, run_dsgd
+from support.local_cluster import DSGD_BINARY, LocalCluster, run_dsgd
 from support.s3_server import make_error_reply, read_tree, run_proxy, s3_server  # noqa: F401
 
 JOB = ["synthetic:ratings=20000", "--rank", 4, "--epochs", 1, "--grid-size", 2]
@@ -275,3 +278,63 @@ def test_publishing_again_repairs_a_damaged_model_json(cluster, storage):
     assert storage.read_files() != files
     publish_version(cluster, 2, storage.root)
     assert storage.read_files() == files
+
+
+@contextlib.contextmanager
+def deny_writes(proxy, name):
+    def relay(request, forward):
+        is_denied = request.command in ("PUT", "POST") and name in request.path
+        return b"HTTP/1.0 403 Forbidden\r\n\r\n" if is_denied else forward()
+
+    with mock.patch.object(proxy, "relay", relay):
+        yield
+
+
+def test_a_query_reads_latest_while_a_publication_replaces_it(cluster, server, proxy, monkeypatch):
+    root = f"s3://{server.bucket}/growing"
+    publish_version(cluster, 1, root)
+
+    def publish_before_read(request, forward):
+        if request.command == "GET" and request.path.endswith("/latest.json"):
+            monkeypatch.undo()
+            publish_version(cluster, 2, root)
+        return forward()
+
+    monkeypatch.setattr(proxy, "relay", publish_before_read)
+    actual = run_dsgd("recommend", root, "--user", 5).stdout
+    assert actual == run_dsgd("recommend", f"{root}/2", "--user", 5).stdout
+
+
+def test_a_publication_completes_an_interrupted_export(cluster, server, proxy):
+    location = f"s3://{server.bucket}/completed"
+    with deny_writes(proxy, "part-00001-"):
+        cluster.run("model", "export", "m@1", "--output", location, expected_exit_code=1)
+    cluster.run("model", "publish", "m@1", location)
+    assert "model.json" in server.read_objects("completed")
+
+
+def test_a_ranking_table_is_completed_with_the_same_frame(
+    cluster, server, proxy, monkeypatch, tmp_path
+):
+    monkeypatch.setenv("DSGD_BINARY", str(DSGD_BINARY))
+    cluster.run("model", "export", "m@1", "--output", tmp_path / "model")
+    model, output = dsgd.Model(tmp_path / "model"), f"s3://{server.bucket}/table"
+    rated = pd.DataFrame(
+        {
+            side: pd.read_parquet(tmp_path / f"model/{side}s.parquet").id[:3]
+            for side in ("user", "item")
+        }
+    )
+    with deny_writes(proxy, "ranking-00001-"), pytest.raises(dsgd.DsgdError):
+        model.write_recommendations(output, exclude_rated=rated)
+    model.write_recommendations(output, exclude_rated=rated)
+    assert "_SUCCESS" in server.read_objects("table")
+
+
+def test_retention_deletes_a_publication_that_failed_at_latest(cluster, server, proxy):
+    location = f"s3://{server.bucket}/unserved/{{version}}"
+    with deny_writes(proxy, "/latest.json"):
+        cluster.run("model", "publish", "m@1", location, expected_exit_code=1)
+    assert "1/model.json" in server.read_objects("unserved")
+    cluster.run("model", "publish", "m@2", location, "--keep-versions", 1)
+    assert {path.split("/")[0] for path in server.read_objects("unserved")} == {"2", "latest.json"}

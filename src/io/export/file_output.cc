@@ -16,6 +16,7 @@
 #include "io/export/staging_directory.h"
 #include "io/location.h"
 #include "io/model_layout.h"
+#include "io/model_writer.h"
 #include "io/versioned_location.h"
 
 namespace dsgd {
@@ -163,7 +164,7 @@ class S3Output : public FileOutput {
     if (is_repeated_export_) {
       RequireSameMetadata(store_, location_, metadata);
     } else {
-      SetClaimPrefix(metadata.dump(), 0);
+      SetClaimPrefix(FormatMetadataFile(metadata), 0);
     }
     OutputLayout::RequireDigestInNames(location_, files_, metadata.at("digest"));
   }

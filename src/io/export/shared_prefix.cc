@@ -92,7 +92,7 @@ class SharedPrefix : public SharedFileOutput {
 
   // All attempts that write the same bytes share it.
   std::string GetClaimPrefix() const {
-    return FormatClaimPrefix(publication_.metadata.dump(), publication_.top_k);
+    return FormatClaimPrefix(FormatMetadataFile(publication_.metadata), publication_.top_k);
   }
 
   std::string GetClaimPath() const { return GetPath(GetClaimPrefix() + publication_.attempt_id); }

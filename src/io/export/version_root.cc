@@ -95,14 +95,11 @@ bool VersionRoot::HasOnlyPublishedFiles(uint64_t version, const LatestVersion& l
     const FileSizes files = CreateLayout(OutputKind::kModel).ListFiles(store_, directory);
     const auto record = latest.directories.find(location_.GetName(version));
     std::string digest = record != latest.directories.end() ? record->second : "";
-    if (files.contains(kMetadataFileName)) {
-      if (digest.empty() || read_digest(kMetadataFileName) != digest) return false;
-    } else {
-      // The record of a publication that failed is its claim. That of an export is empty.
-      for (const auto& [path, size] : files) {
-        if (digest.empty() && path.starts_with(kClaimPrefix)) digest = read_digest(path);
-      }
+    // The record of a publication that failed is its claim. That of an export is empty.
+    for (const auto& [path, size] : files) {
+      if (digest.empty() && path.starts_with(kClaimPrefix)) digest = read_digest(path);
     }
+    if (files.contains(kMetadataFileName) && read_digest(kMetadataFileName) != digest) return false;
     OutputLayout::RequireDigestInNames(directory, files, digest);
     return !digest.empty();
   } catch (const Error& error) {

@@ -132,9 +132,16 @@ std::string ReadWholeFile(const std::string& location, const std::vector<std::st
 }
 
 std::string FileSystemPath::ReadContent() const {
-  const auto file = GetValueOrThrow(OpenFile(), location);
-  const int64_t size = GetValueOrThrow(file->GetSize(), location);
-  return GetValueOrThrow(file->ReadAt(0, size), location)->ToString();
+  auto file = GetValueOrThrow(OpenFile(), location);
+  while (true) {
+    const int64_t size = GetValueOrThrow(file->GetSize(), location);
+    auto content = file->ReadAt(0, size);
+    // S3 gives the size and the content in two requests, between which the object may be replaced.
+    if (IsS3Location(location)) file = GetValueOrThrow(OpenFile(), location);
+    if (GetValueOrThrow(file->GetSize(), location) == size) {
+      return GetValueOrThrow(std::move(content), location)->ToString();
+    }
+  }
 }
 
 // The destructor of an open stream would publish the truncated object, so a stream that cannot be
