@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "base/number_parser.h"
+
 namespace dsgd {
 
 std::string_view RemoveZeroFraction(std::string_view text) {
@@ -16,6 +18,12 @@ bool IsNullMarker(std::string_view text) {
   constexpr std::array<std::string_view, 10> kMarkers = {"NA",  "N/A",  "#N/A", "<NA>", "NaN",
                                                          "nan", "null", "NULL", "None", "\\N"};
   return std::ranges::count(kMarkers, text) > 0;
+}
+
+bool HasExponent(std::string_view text) {
+  double number = 0;
+  return text.find_first_of("eE") != text.npos && text.find_first_of(".+") != text.npos &&
+         ParseWholeText(text, number);
 }
 
 std::string ParseCsvId(const std::string& text, bool is_numeric) {

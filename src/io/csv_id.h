@@ -15,6 +15,10 @@ std::string_view RemoveZeroFraction(std::string_view text);
 // Returns whether `text` is how R, pandas, a spreadsheet or a database writes a missing value.
 bool IsNullMarker(std::string_view text);
 
+// Returns whether `text` is a number in scientific notation, as pandas, R, Java and spreadsheets
+// write a float. A hexadecimal id such as 1e10 is not.
+bool HasExponent(std::string_view text);
+
 // Converts the fields of one column. In a column of whole numbers, the unquoted field 13.0 is the
 // id 13, as pandas writes it if the column ever had a missing value, and NA is a missing id.
 class CsvIdParser {
@@ -34,6 +38,10 @@ class CsvIdParser {
     const bool is_null = is_numeric_ && !field.is_quoted && IsNullMarker(field.text);
     has_assumed_numbers_ |= is_null;
     return is_null;
+  }
+
+  bool DetectExponent(const CsvField& field) const {
+    return is_numeric_ && !field.is_quoted && HasExponent(field.text);
   }
 
   // Whether a result so far would differ in a column of text.

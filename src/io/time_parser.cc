@@ -52,6 +52,11 @@ bool IsPlausibleUnixTime(int64_t number) {
   return number >= 315'532'800 && number < 2'524'608'000;
 }
 
+// .NET's ticks of 2000 to 2049 would be nanoseconds of the first half of 1990.
+bool IsDotNetTime(int64_t number) {
+  return number >= 630'822'816'000'000'000 && number < 646'602'048'000'000'000;
+}
+
 // Returns whether the first 8 digits of `number` are a date from 1990 to 2059.
 bool StartsWithDate(int64_t number) {
   while (number >= 100'000'000) number /= 10;
@@ -184,6 +189,13 @@ std::string InferFileTimeFormat(
       InferTimeFormat(read_later_sample()) == kUnixTimes) {
     format = kUnixTimes;
   }
+  const auto is_large = [](const std::string& text) {
+    double number = 0;
+    return ParseWholeText(text, number) && number >= kSmallUnixTimeLimit;
+  };
+  if (format.empty() && 2 * std::ranges::count_if(sample, is_large) > std::ssize(sample)) {
+    format = kUnknownTimes;
+  }
   return format;
 }
 
@@ -295,7 +307,7 @@ std::optional<RowTime> TimeParser::ConvertParts(int64_t whole, double fraction) 
 
 bool TimeParser::AcceptUnixTime(int64_t number) {
   if (number <= 0 || has_small_times_) return true;
-  if (StartsWithDate(number)) return false;
+  if (StartsWithDate(number) || IsDotNetTime(number)) return false;
   if (IsPlausibleUnixTime(number)) {
     last_unix_time_ = number;
     if (run_.length > 0) run_ = {};
@@ -308,13 +320,12 @@ bool TimeParser::AcceptUnixTime(int64_t number) {
 
 bool TimeParser::NumberRun::IsAmbiguous() const {
   return std::ranges::any_of(matches_by_format, [&](const auto& entry) {
-    return entry.second.overlaps_window && 2 * entry.second.count > length;
+    return entry.second.has_repeated_day && 2 * entry.second.count > length;
   });
 }
 
 void TimeParser::ExtendRun(int64_t number) {
   ++run_.length;
-  if (number >= kSmallUnixTimeLimit) return;
   // An open side of the window ends a year from the log's own times.
   constexpr RowTime kYear = 366 * kMicrosecondsPerDay;
   TimeWindow window = window_;
@@ -329,11 +340,18 @@ void TimeParser::ExtendRun(int64_t number) {
     if (!time) return;
     NumberRun::FormatMatches& matches = run_.matches_by_format[format];
     ++matches.count;
-    matches.overlaps_window = matches.overlaps_window || window.Overlaps(*time, *time + duration);
+    if (window.Overlaps(*time, *time + duration) &&
+        !matches.days_in_window.insert(*time / kMicrosecondsPerDay).second) {
+      matches.has_repeated_day = true;
+    }
   };
   const auto convert_number = [](std::string_view format, int64_t value) {
     return TimeParser(std::nullopt, format).ConvertInteger(value);
   };
+  if (number >= 10'00'00'00'00'00 && number < 100'00'00'00'00'00) {
+    add_match("%y%m%d%H%M%S", convert_number("%Y%m%d%H%M%S", number + 2000'00'00'00'00'00));
+  }
+  if (number >= kSmallUnixTimeLimit) return;
   for (const InferredFormat& format : kInferredFormats) {
     if (format.name != kSmallUnixTimes && number >= format.min_number &&
         number < format.end_number) {
@@ -343,7 +361,7 @@ void TimeParser::ExtendRun(int64_t number) {
   // Every number is a valid count of these units, so it matches only near the window.
   for (const auto& [unit, count_per_day] : {std::pair("hours", 24), std::pair("minutes", 1440)}) {
     const RowTime time = number * (kMicrosecondsPerDay / count_per_day);
-    if (IsPlausibleUnixTime(time) && window.Overlaps(time - kYear, time + kYear)) {
+    if (IsPlausibleUnixTime(time / 1'000'000) && window.Overlaps(time - kYear, time + kYear)) {
       add_match(unit, time);
     }
   }

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -23,6 +24,9 @@ inline constexpr std::string_view kUnixTimes = "Unix time";
 
 // The inferred format of numbers that are both Unix times and %y%m%d%H%M. No number has it.
 inline constexpr std::string_view kAmbiguousTimes = "Unix time or %y%m%d%H%M";
+
+// The format of a file whose numbers are large, but have none of the inferred formats.
+inline constexpr std::string_view kUnknownTimes = "unknown";
 
 // Parses the text that TimeParser accepts by default, except for numbers.
 std::optional<RowTime> ParseCalendarTime(std::string_view text);
@@ -68,13 +72,15 @@ class TimeParser {
   struct NumberRun {
     struct FormatMatches {
       size_t count = 0;
-      bool overlaps_window = false;
+      std::set<int64_t> days_in_window;
+      bool has_repeated_day = false;
     };
 
     size_t length = 0;
     std::map<std::string_view, FormatMatches> matches_by_format;
 
-    // Returns whether most numbers have one other format, and that puts any in the window.
+    // Returns whether most numbers have one other format, and that puts two on one day of the
+    // window. A log has many rows per day, whereas an uptime in seconds passes each day count once.
     bool IsAmbiguous() const;
   };
 

@@ -87,6 +87,11 @@ EQUIVALENT_INPUTS = {
         CLEAN_LOG + format_clock_rows(["1970-01-01"] * 60),
         WINDOW[:1],
     ),
+    "uptimes that pass through the window as day counts": (
+        UNIX_LOG + format_clock_rows(range(10_789, 70_000, 200)),
+        CLEAN_LOG,
+        WINDOW[:2],
+    ),
     "run of an unset clock without a window": (
         UNIX_LOG + UNSET_CLOCK_ROWS,
         CLEAN_LOG + format_clock_rows(["1970-01-01"] * 45),
@@ -157,6 +162,14 @@ EQUIVALENT_INPUTS = {
         CLEAN_PAIRS,
         [],
     ),
+    **{
+        f"id {text} beside {other}": (
+            f"user_id,item_id\n{other},1\n{text},2\n",
+            pa.table({"user_id": [other, text.strip('"')], "item_id": [1, 2]}),
+            [],
+        )
+        for text, other in [("1e10", "7"), ('"1e+05"', "7"), ("1e+05", "ann")]
+    },
     "padded Unix times": (format_log("{seconds:013}"), CLEAN_LOG, WINDOW),
 }
 
@@ -181,6 +194,8 @@ OTHER_FORMAT_TIMES = {
     "minutes": [20_789 * 1440] * 50,
     "ordinal dates": [2026_336] * 50,
     "weeks": [2026_49] * 50,
+    ".NET ticks": [(20_789 * 86_400 + 62_135_596_800) * 10**7] * 50,
+    "two-digit years with seconds": [26_12_02_18_00_00] * 50,
     "spreadsheet dates with a placeholder": [46_358] * 10 + [1] + [46_358] * 39,
 }
 
@@ -190,6 +205,19 @@ REFUSED_INPUTS = {
         create_sink("date=2026-12-02/a", "date=2026-12-03/b", missing_name="date=2026-12-02/a"),
         "date=2026-12-02/a: not found",
     ),
+    "sink whose month key was renamed": (
+        create_sink(
+            "year=2026/month=11/day=1/a", "year=2026/mon=12/b", missing_name="year=2026/mon=12/b"
+        ),
+        "mon=12/b: not found",
+    ),
+    **{
+        f"id {text} after {count} whole numbers": (
+            TIME_HEADER + "1,2,3,2026-12-02\n" * count + f"{text},2,3,2026-12-02\n",
+            f"the user id {text} has an exponent",
+        )
+        for text, count in [("3.9694818546794086e+18", 50), ("1e+05", 5), ("1.2345E7", 0)]
+    },
     "sink without a newer file": (create_sink("b", "a", missing_name="a"), "a: not found"),
     **{
         f"sink without {old}": (create_sink(old, new, missing_name=old), f"{old}: not found")
@@ -208,7 +236,11 @@ REFUSED_INPUTS = {
             {"a.csv": UNIX_LOG, "b.csv": TIME_HEADER + format_clock_rows(times)},
             "set --time-format",
         )
-        for name, times in {**OTHER_FORMAT_TIMES, "unset clocks": range(30_000)}.items()
+        for name, times in {
+            **OTHER_FORMAT_TIMES,
+            "unset clocks": range(30_000),
+            "Windows file times": [134_406_000 * 10**9] * 50,
+        }.items()
     },
     **{
         f"run of {name}": (UNIX_LOG + format_clock_rows(times), "set --time-format")

@@ -251,12 +251,21 @@ class CsvRangeReader {
 
   // Returns whether it rejected the row.
   bool RejectNullId(CsvIdParser& parser, const CsvField& field, std::string_view role) {
-    if (!parser.DetectNull(field)) return false;
+    if (!parser.DetectNull(field)) return RejectFloatId(parser, field, role);
     collector_.RejectRow(
         row_index_,
         fmt::format(
             "the {} id is the null marker {} in a column of numbers; quote it if it is an id", role,
             field.text));
+    return true;
+  }
+
+  bool RejectFloatId(const CsvIdParser& parser, const CsvField& field, std::string_view role) {
+    if (!parser.DetectExponent(field)) return false;
+    collector_.RejectRow(
+        row_index_, fmt::format("the {} id {:.64} has an exponent, so it may have lost digits; "
+                                "write ids as integers, or quote it if it is text",
+                                role, field.text));
     return true;
   }
 

@@ -96,7 +96,8 @@ void ResolveSmallTimes(const InputOptions& options, InputLayout& layout) {
     return time > 0 && time / 1'000'000 < kSmallUnixTimeLimit;
   });
   if (has_small_bound) {
-    if (layout.inferred_time_format().empty()) layout.set_inferred_time_format(kUnixTimes);
+    const std::string& format = layout.inferred_time_format();
+    if (format.empty() || format == kUnknownTimes) layout.set_inferred_time_format(kUnixTimes);
   } else if (layout.inferred_time_format() == kSmallUnixTimes &&
              (options.since || options.until || options.validation_after || options.half_life)) {
     throw Error(kInvalid,
@@ -135,7 +136,8 @@ std::map<std::string, RowTime> ListPartitionDates(const std::string& relative_pa
     const auto day = month ? FindPartitionValue(request, "day") : std::nullopt;
     const auto date = ParseCalendarTime(
         fmt::format("{}-{:0>2}-{:0>2}", *year, month.value_or("1"), day.value_or("1")));
-    if (date) dates["year"] = *date;
+    // A partition ends only at one with the same keys.
+    if (date) dates[fmt::format("year{}{}", month ? "/month" : "", day ? "/day" : "")] = *date;
   }
   return dates;
 }

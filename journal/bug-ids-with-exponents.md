@@ -1,0 +1,13 @@
+# Ids with an exponent became new users
+
+Found by an independent tester (a language model).
+
+**Symptom.** One missing id made pandas write a part's 64-bit ids as `3.9694818546794086e+18`. The job trained 398 users instead of 199, with no
+warning.
+
+**Cause.** Only a zero fraction was recognized as a float, so any other was a text id.
+
+**Fix.** An unquoted id with an exponent is a malformed row in a column of numbers, as an inexact float is in Parquet. That also covers R's `1e+05`
+and a spreadsheet's `1.23457E+11`.
+
+**Test.** The cases `id ... after N whole numbers` in `tests/cluster/test_ordinary_inputs.py`, which failed before the fix.

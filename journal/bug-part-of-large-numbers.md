@@ -1,0 +1,12 @@
+# A part with large numbers as times was dropped
+
+Found by an independent tester (a language model).
+
+**Symptom.** Beside a part with Unix times, one with `yyMMddHHmmss` or ticks gave no rows and no warning.
+
+**Cause.** A sample without a known format counted as agreeing with the input's, and its numbers as wrong clocks.
+
+**Fix.** Such a part has a format of its own, and is refused. So is a run of `yyMMddHHmmss` inside a file.
+.NET ticks passed for nanoseconds of 1990, which now need `--time-format ns`.
+
+**Test.** `Windows file times` and `two-digit years with seconds` in `tests/cluster/test_ordinary_inputs.py`, which failed before the fix.
