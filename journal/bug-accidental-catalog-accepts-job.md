@@ -15,6 +15,6 @@ the job must be accepted. No rule can accept it there and refuse it here, since 
 | Require a command that creates the catalog | It would close the gap, but every existing procedure that starts or restores a cluster would wait for ever |
 | Always wait 12 s for a worker's next hello | It delays every first start, and does not help while those workers are down |
 
-**What was fixed.** The job [does not get a real job's id](bug-reused-job-id.md) unless three empty workers have joined, so its client gets an error and not another job's outcome.
+**What was fixed.** The job [does not get a real job's id](bug-reused-job-id.md) unless an empty worker has joined.
 
 **Test.** `test_an_accidental_catalog_accepts_no_job_beside_an_empty_worker` is expected to fail.

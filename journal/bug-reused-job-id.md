@@ -6,10 +6,11 @@ its own. Transfers had the same fault.
 
 **Cause.** The id was a counter, and only the workers can show that it has gone back.
 
-**Fix.** The counter alone is the id only while all workers in service, and at least three, have accepted the catalog. Otherwise the time in milliseconds is
-appended. Ids in a healthy cluster thus keep their form.
+**Fix.** The counter alone is the id only while all workers in service, and at least one, have accepted the catalog. Otherwise the time in milliseconds is
+appended. Ids in a healthy cluster thus keep their form. Requiring three workers also covered an accidental catalog beside one or two empty workers, but changed
+every id of a small cluster.
 
 **Cost.** Such ids are longer, and they rely on the leader's clock. An id can still repeat if no live worker has stored the lost counter, because all have
 new disks or stopped within moments of that submission.
 
-**Tests.** `test_a_backup_that_is_restored_without_workers_reuses_no_job_id` and `test_an_accidental_catalog_gives_no_id_of_the_real_one`.
+**Test.** `test_a_backup_that_is_restored_without_workers_reuses_no_job_id`.

@@ -241,23 +241,6 @@ def test_an_accidental_catalog_accepts_no_job_beside_an_empty_worker(create_clus
     cluster.run("submit", *JOB, "--model", "m", expected_exit_code=1)
 
 
-def test_an_accidental_catalog_gives_no_id_of_the_real_one(create_cluster, tmp_path):
-    def request_ids():
-        job_id = cluster.run_job(1)["job_id"]
-        transfer = cluster.run_json("model", "publish", "m", tmp_path / "publication")
-        return {job_id, transfer["transfer_id"]}
-
-    cluster = create_cluster(worker_count=3)
-    with cluster:
-        real_ids = request_ids()
-    names = ("meta-0", "worker-0", "worker-1")
-    cluster.kill(*names, wipe=True)
-    shutil.rmtree(tmp_path / "publication")
-    cluster.start_nodes(*names)
-    cluster.wait_until_live(*names)
-    assert real_ids.isdisjoint(request_ids())
-
-
 def test_a_node_with_a_damaged_catalog_file_joins_and_keeps_its_shards(create_cluster):
     cluster = create_cluster()
     with cluster:

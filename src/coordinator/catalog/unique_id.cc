@@ -8,14 +8,12 @@ namespace dsgd {
 
 std::string CreateUniqueId(std::string_view kind, uint64_t sequence, const Membership& membership,
                            const EventLoop& loop) {
-  // An empty catalog knows no worker, and two workers may have lost their disks.
-  constexpr size_t kMinConfirmationCount = 3;
   const size_t confirmation_count =
       std::ranges::count_if(membership.GetNodes(), [](const auto& entry) {
         return entry.second.identity.role == NodeRole::kWorker && entry.second.is_live;
       });
   std::string id = fmt::format("{}-{:06}", kind, sequence);
-  if (confirmation_count < std::max(kMinConfirmationCount, membership.CountExpectedWorkers())) {
+  if (confirmation_count < std::max<size_t>(1, membership.CountExpectedWorkers())) {
     id += fmt::format("-{}", loop.GetUnixMilliseconds());
   }
   return id;
