@@ -82,6 +82,43 @@ TEST(SharedHost, TrainingSurvivesTheLossOfTwoHosts) {
   }
 }
 
+bool HasEverySegmentOnThreeHosts(const Placement& placement) {
+  return std::ranges::all_of(placement.segments(), [&](const auto& segment) {
+    std::set<std::string> hosts;
+    for (const Member& member : segment.members()) {
+      if (member.stage() == Member::IN_SYNC)
+        hosts.insert(GetHostName(GetNode(placement, member.node()).name()));
+    }
+    return hosts.size() == 3;
+  });
+}
+
+TEST(SharedHost, HostsThatReturnGetReplicas) {
+  for (const auto& [absent_count, grid_size, epoch] :
+       {std::tuple(6, 12, 0), {3, 12, 0}, {6, 3, 1}}) {
+    ExpectScriptToPass(
+        [&](Script& script) {
+          script.RunFor(2s);
+          script.WaitForEpoch(epoch);
+          const Duration absence = epoch == 0 ? 15s : 4s;
+          for (int index = 0; index < absent_count; ++index)
+            script.faults.CrashFor(script.cluster.worker_names[index], absence + index * 200ms);
+          script.RunFor(absence + 6s);
+          ASSERT_TRUE(script.history.IsTraining() && !script.HasJobEnded());
+          EXPECT_LT(script.history.state.placement().segments_size(), 9);
+          EXPECT_TRUE(HasEverySegmentOnThreeHosts(script.history.state.placement()));
+        },
+        [&](Scenario& scenario) {
+          UseSharedHosts(3, 3, grid_size)(scenario);
+          scenario.max_task_delay = 20ms;
+          scenario.jobs[0].submit_delay = 15s;
+          scenario.jobs[0].request.options.rank = 1;
+          scenario.jobs[0].request.options.epochs = 900 / grid_size;
+        },
+        /*seed_count=*/2);
+  }
+}
+
 // Two of three workers crash, and one crash is detected first. The other two workers share a host.
 TEST(SharedHost, ALackOfRoomDropsNoReplica) {
   const auto change_scenario = [](Scenario& scenario) { scenario.workers_per_host = 3; };

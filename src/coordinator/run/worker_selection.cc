@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 #include <numeric>
 #include <set>
 
@@ -213,6 +214,48 @@ void FillRing(const WorkerView& workers, uint32_t replica_count, RunState& state
   for (const Node& spare : spares) {
     if (std::cmp_less(state.ring_size(), replica_count))
       state.add_ring(FindOrAddNode(placement, spare));
+  }
+}
+
+void SpreadRingOverHosts(const WorkerView& workers, uint32_t replica_count, RunState& state) {
+  const int size = state.ring_size();
+  const auto get_node = [&](int position) -> const Node& {
+    return GetNode(state.placement(), state.ring(position));
+  };
+  std::map<uint32_t, std::vector<int>> positions;  // By host id.
+  std::set<uint64_t> ring_incarnations;
+  for (int position = 0; position < size; ++position) {
+    const Node& node = get_node(position);
+    ring_incarnations.insert(node.incarnation());
+    if (node.host_id() != 0 && workers.GetHealth(node) == NodeHealth::kHealthy)
+      positions[node.host_id()].push_back(position);
+  }
+  const auto find_largest_host = [&]() -> std::vector<int>& {
+    return std::ranges::max_element(positions, {},
+                                    [](const auto& host) { return host.second.size(); })
+        ->second;
+  };
+  const auto is_unbalanced = [&] {
+    return std::cmp_greater(find_largest_host().size() * replica_count, size);
+  };
+  if (positions.empty() || !is_unbalanced()) return;
+  std::vector<Node> spares = workers.ListHealthyWorkers();
+  std::erase_if(spares,
+                [&](const Node& node) { return ring_incarnations.contains(node.incarnation()); });
+  while (!spares.empty() && is_unbalanced()) {
+    const auto spare = std::ranges::min_element(
+        spares, {}, [&](const Node& node) { return positions[node.host_id()].size(); });
+    std::vector<int>& source = find_largest_host();
+    std::vector<int>& target = positions[spare->host_id()];
+    if (target.size() + 1 >= source.size()) return;
+    // As in OrderByHost, a host's workers should be `replica_count` positions apart.
+    const auto position = std::ranges::min_element(source, {}, [&](int candidate) {
+      return target.empty() ? 0 : std::abs(candidate - target.front()) % replica_count;
+    });
+    state.set_ring(*position, FindOrAddNode(*state.mutable_placement(), *spare));
+    target.push_back(*position);
+    source.erase(position);
+    spares.erase(spare);
   }
 }
 

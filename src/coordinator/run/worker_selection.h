@@ -59,4 +59,8 @@ size_t CountFastSpares(const std::vector<proto::job::Node>& workers,
 // segment has replicas grows.
 void FillRing(const WorkerView& workers, uint32_t replica_count, RunState& state);
 
+// A host with more than 1 / `replica_count` of the positions holds several replicas of a segment.
+// This gives such positions to the spares of hosts that have fewer.
+void SpreadRingOverHosts(const WorkerView& workers, uint32_t replica_count, RunState& state);
+
 }  // namespace dsgd

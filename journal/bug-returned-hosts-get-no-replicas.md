@@ -1,0 +1,14 @@
+# Hosts that returned got no replicas
+
+**Found by** an independent tester (a language model).
+
+**Symptom.** A job started while two of three hosts, with three workers each, rebooted. After their return all replicas stayed on one host, with `under_replicated` 0, and that host's crash lost every epoch.
+
+**Cause.** The ring took further workers only when it lacked workers, never when it lacked hosts.
+
+**Fix.** While a host has more than a third of the ring's positions (with three replicas), they go to idle workers of hosts that have fewer. The old replicas stay until the new ones
+are in sync, and `under_replicated` counts the segments meanwhile.
+
+**Cost.** Copies of the moved replicas. With more workers than stripes, a large or fast host gives positions to slower ones.
+
+**Test.** `SharedHost.HostsThatReturnGetReplicas`.
