@@ -4,6 +4,7 @@
 
 #include "base/proto.h"
 #include "base/release_handle.h"
+#include "blob/transfer_budget.h"
 #include "protocol/blob_key.h"
 
 namespace dsgd {
@@ -25,11 +26,13 @@ Packet MakeTransferPacket(const Digest& digest, bool is_reply) {
 }  // namespace
 
 BlobExchange::BlobExchange(EventLoop& loop, Network& network, Executor& executor, BlobStore& store,
+                           uint64_t memory_limit_bytes,
                            std::function<void(const std::vector<Digest>&)> locate)
     : loop_(loop),
       network_(network),
       executor_(executor),
       store_(store),
+      max_upload_bytes_(GetBlobTransferBudget(memory_limit_bytes)),
       locate_(std::move(locate)) {
   network_.SetReceiver(Channel::kBlobs, [this](const Address& sender, const Packet& packet) {
     ReceivePacket(sender, packet);
@@ -79,7 +82,9 @@ void BlobExchange::ReceivePacket(const Address& sender, const Packet& packet) {
   const auto transfer = ParseProto<proto::blob::Transfer>(packet.header);
   const Digest digest = DecodeBlobKey(transfer.key());
   if (!transfer.is_reply()) {
-    const Upload upload{sender, digest};
+    const std::vector<BlobCopy> copies = store_.ListCopies(digest, 1);
+    const Upload upload{sender, digest,
+                        !copies.empty() && copies[0].digest == digest ? copies[0].size : 0};
     if (std::ranges::count(queued_uploads_, upload) == 0) queued_uploads_.push_back(upload);
     StartUploads();
   } else if (packet.attachments.empty()) {
@@ -123,9 +128,15 @@ void BlobExchange::FinishDownload(const Digest& digest, const Buffer& content) {
   }
 }
 
+bool BlobExchange::CanStartUpload() const {
+  uint64_t byte_count = 0;
+  for (const auto& [id, upload] : active_uploads_) byte_count += upload.size;
+  return active_uploads_.size() < kMaxActiveUploads && byte_count < max_upload_bytes_;
+}
+
 void BlobExchange::StartUploads() {
   auto upload = queued_uploads_.begin();
-  while (upload != queued_uploads_.end() && active_uploads_.size() < kMaxActiveUploads) {
+  while (upload != queued_uploads_.end() && CanStartUpload()) {
     const auto is_same_peer = [&](const auto& entry) { return entry.second.peer == upload->peer; };
     if (std::ranges::count_if(active_uploads_, is_same_peer) >= kMaxActiveUploadsPerPeer) {
       ++upload;

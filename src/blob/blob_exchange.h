@@ -30,7 +30,7 @@ class BlobExchange {
  public:
   // `locate` asks the coordinator for the sources of blobs, which arrive through SetSources.
   BlobExchange(EventLoop& loop, Network& network, Executor& executor, BlobStore& store,
-               std::function<void(const std::vector<Digest>&)> locate);
+               uint64_t memory_limit_bytes, std::function<void(const std::vector<Digest>&)> locate);
   ~BlobExchange();
 
   // As BlobService::Fetch.
@@ -53,6 +53,7 @@ class BlobExchange {
   struct Upload {
     Address peer;
     Digest digest;
+    uint64_t size = 0;
 
     bool operator==(const Upload&) const = default;
   };
@@ -61,6 +62,7 @@ class BlobExchange {
   void ReceiveContent(const Address& sender, const Digest& digest, const Buffer& content);
   void AbandonSource(const Address& sender, const Digest& digest);
   void FinishDownload(const Digest& digest, const Buffer& content);
+  bool CanStartUpload() const;
   void StartUploads();
   void SendUpload(uint64_t upload_id, std::optional<Buffer> content);
   void DisconnectPeer(const Address& peer);
@@ -70,6 +72,7 @@ class BlobExchange {
   Network& network_;
   Executor& executor_;
   BlobStore& store_;
+  const uint64_t max_upload_bytes_;
   std::function<void(const std::vector<Digest>&)> locate_;
 
   uint64_t next_id_ = 0;

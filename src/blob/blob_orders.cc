@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "blob/transfer_budget.h"
 #include "protocol/blob_key.h"
 
 namespace dsgd {
@@ -72,10 +73,13 @@ BlobOrders::Target& BlobOrders::ScheduleFlush(const std::string& node) {
   return targets_[node];
 }
 
-void BlobOrders::StartReplications(Target& target) {
+void BlobOrders::StartReplications(const std::string& node, Target& target) {
+  const uint64_t max_bytes =
+      std::min(kMaxActiveBytes,
+               GetBlobTransferBudget(membership_.GetNodes().at(node).identity.memory_limit_bytes));
   if (target.active_sizes.empty()) target.last_progress = loop_.GetTime();
   while (!target.queue.empty() && target.active_sizes.size() < kMaxActiveReplications &&
-         target.active_bytes < kMaxActiveBytes) {
+         target.active_bytes < max_bytes) {
     auto queued = target.queued_sizes.extract(target.queue.front());
     target.queue.pop_front();
     if (!queued) continue;
@@ -89,7 +93,7 @@ void BlobOrders::Flush() {
   for (const std::string& node : std::exchange(unflushed_nodes_, {})) {
     const auto target = targets_.find(node);
     if (target == targets_.end()) continue;
-    StartReplications(target->second);
+    StartReplications(node, target->second);
     std::string header = std::exchange(target->second.pending_orders, {}).SerializeAsString();
     if (!header.empty()) membership_.Send(node, Topic::kBlobs, {.header = std::move(header)});
   }

@@ -47,7 +47,7 @@ class BlobOrders {
   };
 
   Target& ScheduleFlush(const std::string& node);
-  void StartReplications(Target& target);
+  void StartReplications(const std::string& node, Target& target);
   void Flush();
 
   EventLoop& loop_;

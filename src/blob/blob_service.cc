@@ -47,7 +47,7 @@ class BlobService::State {
                  [&link](const auto& digests) { return link.AcceptFoundBlobs(digests); },
              .on_found =
                  [this](const auto& copies) { SendReport(CreateInventoryReport(copies)); }}),
-        exchange_(loop, network, executor, store_,
+        exchange_(loop, network, executor, store_, link.GetIdentity().memory_limit_bytes,
                   [this](const std::vector<Digest>& digests) { RequestLocations(digests); }) {
     link_.SetHandler(Topic::kBlobs, {.on_session_started = scope_.Bind([this] { StartSession(); }),
                                      .on_packet = scope_.Bind([this](const Packet& packet) {

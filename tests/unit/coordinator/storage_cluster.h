@@ -72,7 +72,8 @@ struct StorageCluster {
         .failure_domain = domains.at(name),
         .address = name,
         .http_address = name,
-        .incarnation = simulator.DrawInteger(UINT64_MAX)};
+        .incarnation = simulator.DrawInteger(UINT64_MAX),
+        .memory_limit_bytes = memory_limit_bytes};
     processes.try_emplace(name, *this, identity, disks.at(name));
   }
 
@@ -109,6 +110,7 @@ struct StorageCluster {
   Simulator simulator;
   SimulatedLinks links{simulator};
   SimulatedEtcd etcd{simulator};
+  uint64_t memory_limit_bytes = UINT64_MAX;  // Of the nodes that start from now on.
   std::map<std::string, std::string> domains;
   std::map<std::string, SimulatedDisk> disks;
   std::map<std::string, Process> processes;
