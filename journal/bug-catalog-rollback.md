@@ -5,6 +5,9 @@
 **How it showed.** After a forced recovery from old disks, version 2 and `job-000002` named another model than before. If an election had been lost too,
 running workers ignored the new leader, whose term was lower. A restored backup of the meta nodes also deleted the shards of all later versions.
 
+The lost election also explains a meta node that was not `live` 90 s after a forced recovery under CPU load: it voted, but ignored the leader. On 0.4.0 that
+happened in the runs whose new term was not above the lost one.
+
 **Cause.** Numbers and terms came from etcd alone, so they went back with its data, and nothing noticed.
 
 **Fix.** The leader sends its committed counters of jobs, transfers and versions in every heartbeat reply, and nodes store them in their `catalog` file.

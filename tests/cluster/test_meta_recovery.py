@@ -195,6 +195,15 @@ def test_forced_recovery_copies_no_database_that_lacks_a_record(cluster):
     cluster.check_versions()
 
 
+@pytest.mark.xfail(strict=True, reason="a learner that replays the whole log differs from the seed")
+def test_a_new_cluster_recovers_from_its_only_disk_if_that_lacks_a_record(cluster):
+    damaged, others = stop_with_a_record_missing_beside_the_longest_log(cluster)
+    cluster.kill(*others, wipe=True)
+    cluster.force_recovery(damaged, *others[:2])
+    state = wait_until(lambda: re.search("database differs|: voting", cluster.read_log(others[0])))
+    assert state[0] == ": voting"
+
+
 def test_a_member_that_restarts_without_a_record_is_replaced(cluster):
     damaged, _ = stop_with_a_record_missing_beside_the_longest_log(cluster)
     cluster.start_nodes(*META_NODES)
@@ -370,16 +379,17 @@ def test_a_damaged_record_of_a_single_meta_node_deletes_nothing(tmp_path):
 def test_a_single_meta_node_that_lacks_records_deletes_no_shard(tmp_path):
     with RecoveryCluster(tmp_path / "cluster", meta_count=1) as cluster:
         cluster.train_version()
+        cluster.train_version()  # The nodes' counters cannot show that version 1 is missing.
+        blobs = list(cluster.directory.glob("worker-0/blobs/*.blob"))
         with cluster.connect_to_etcd("meta-0") as call_etcd:
             call_etcd("maintenance/defragment")  # Writes all records to the database file.
         cluster.close()
-        blobs = list(cluster.directory.glob("worker-0/blobs/*.blob"))
-        assert cluster.hide_record("meta-0", rb"catalog/[a-z_]+/m(?:/0+1)?") > 0
+        assert cluster.hide_record("meta-0", rb"catalog/[a-z_]+/m/0+1") > 0
         cluster.start()
         wait_until(
             lambda: (
                 "never deleted" in cluster.read_log("worker-0")
-                or not any(path.exists() for path in blobs)
+                or not all(path.exists() for path in blobs)
             )
         )
         assert blobs and all(path.exists() for path in blobs)
