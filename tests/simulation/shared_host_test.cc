@@ -82,18 +82,19 @@ TEST(SharedHost, TrainingSurvivesTheLossOfTwoHosts) {
   }
 }
 
-bool HasEverySegmentOnThreeHosts(const Placement& placement) {
+bool HasEverySegmentInThreeDomains(const Placement& placement) {
   return std::ranges::all_of(placement.segments(), [&](const auto& segment) {
-    std::set<std::string> hosts;
+    std::set<uint32_t> domains;
     for (const Member& member : segment.members()) {
       if (member.stage() == Member::IN_SYNC)
-        hosts.insert(GetHostName(GetNode(placement, member.node()).name()));
+        domains.insert(GetNode(placement, member.node()).domain_id());
     }
-    return hosts.size() == 3;
+    return domains.size() == 3;
   });
 }
 
-TEST(SharedHost, HostsThatReturnGetReplicas) {
+// Nine workers are in three failure domains.
+void ExpectReturnedDomainsToGetReplicas(uint32_t workers_per_host) {
   for (const auto& [absent_count, grid_size, epoch] :
        {std::tuple(6, 12, 0), {3, 12, 0}, {6, 3, 1}}) {
     ExpectScriptToPass(
@@ -101,15 +102,20 @@ TEST(SharedHost, HostsThatReturnGetReplicas) {
           script.RunFor(2s);
           script.WaitForEpoch(epoch);
           const Duration absence = epoch == 0 ? 15s : 4s;
+          std::vector<std::string> names = script.cluster.worker_names;
+          std::ranges::stable_sort(names, {}, [&](const std::string& name) {
+            return script.cluster.nodes.at(name).identity.failure_domain;
+          });
           for (int index = 0; index < absent_count; ++index)
-            script.faults.CrashFor(script.cluster.worker_names[index], absence + index * 200ms);
+            script.faults.CrashFor(names[index], absence + index * 200ms);
           script.RunFor(absence + 6s);
           ASSERT_TRUE(script.history.IsTraining() && !script.HasJobEnded());
           EXPECT_LT(script.history.state.placement().segments_size(), 9);
-          EXPECT_TRUE(HasEverySegmentOnThreeHosts(script.history.state.placement()));
+          EXPECT_TRUE(HasEverySegmentInThreeDomains(script.history.state.placement()));
         },
         [&](Scenario& scenario) {
           UseSharedHosts(3, 3, grid_size)(scenario);
+          scenario.workers_per_host = workers_per_host;
           scenario.max_task_delay = 20ms;
           scenario.jobs[0].submit_delay = 15s;
           scenario.jobs[0].request.options.rank = 1;
@@ -118,6 +124,10 @@ TEST(SharedHost, HostsThatReturnGetReplicas) {
         /*seed_count=*/2);
   }
 }
+
+TEST(SharedHost, HostsThatReturnGetReplicas) { ExpectReturnedDomainsToGetReplicas(3); }
+
+TEST(SharedRack, RacksThatReturnGetReplicas) { ExpectReturnedDomainsToGetReplicas(1); }
 
 // Two of three workers crash, and one crash is detected first. The other two workers share a host.
 TEST(SharedHost, ALackOfRoomDropsNoReplica) {

@@ -175,7 +175,10 @@ AttemptStep AttemptController::UpdatePlacement(const RunState& state, bool are_r
                                                Instant now) {
   RunState next = state;
   FillRing(workers_, spec_.replica_count, next);
-  if (!is_ingesting_) SpreadRingOverHosts(workers_, spec_.replica_count, next);
+  if (!is_ingesting_) {
+    SpreadRingOverHosts(workers_, spec_.replica_count, next);
+    SpreadRingOverDomains(workers_, spec_.replica_count, next);
+  }
   const bool is_reassigned =
       is_ingesting_ &&
       SlotPlanner(state.placement(), workers_).AssignMissingSegments(*next.mutable_placement());

@@ -118,17 +118,21 @@ size_t CountUnderReplicatedSegments(const RunState& state, const WorkerView& wor
     return get_health(member.node()) == NodeHealth::kHealthy;
   };
   const std::vector<uint32_t> hosts = ListHostIndices(state.placement().nodes());
-  const auto count_hosts = [&](const auto& members, const auto& is_counted) {
-    std::set<uint32_t> member_hosts;
+  std::vector<uint32_t> domains;
+  for (const auto& node : state.placement().nodes()) domains.push_back(node.domain_id());
+  const auto count_groups = [&](const std::vector<uint32_t>& groups, const auto& members,
+                                const auto& is_counted) {
+    std::set<uint32_t> member_groups;
     for (const Member& member : members) {
-      if (is_counted(member)) member_hosts.insert(hosts[member.node()]);
+      if (is_counted(member)) member_groups.insert(groups[member.node()]);
     }
-    return std::min<size_t>(member_hosts.size(), replica_count);
+    return std::min<size_t>(member_groups.size(), replica_count);
   };
   return std::ranges::count_if(state.placement().segments(), [&](const auto& segment) {
     const auto& members = segment.members();
     return std::ranges::count_if(members, is_intact) < replica_count ||
-           count_hosts(members, is_intact) < count_hosts(members, is_healthy);
+           count_groups(hosts, members, is_intact) < count_groups(hosts, members, is_healthy) ||
+           count_groups(domains, members, is_intact) < count_groups(domains, members, is_healthy);
   });
 }
 

@@ -69,6 +69,16 @@ bool FitsIntoMemory(const JobRunSpec& spec, const DatasetSummary& summary,
   return bytes + bytes / kGrowthDivisor <= limit_bytes;
 }
 
+std::vector<Node> ListSpares(const WorkerView& workers, const RunState& state) {
+  std::set<uint64_t> ring_incarnations;
+  for (const uint32_t node : state.ring())
+    ring_incarnations.insert(GetNode(state.placement(), node).incarnation());
+  std::vector<Node> spares = workers.ListHealthyWorkers();
+  std::erase_if(spares,
+                [&](const Node& node) { return ring_incarnations.contains(node.incarnation()); });
+  return spares;
+}
+
 }  // namespace
 
 std::vector<Node> SelectIngestWorkers(std::vector<Node> workers, bool requires_equal_segments) {
@@ -172,12 +182,7 @@ void FillRing(const WorkerView& workers, uint32_t replica_count, RunState& state
     if (workers.GetHealth(get_node(position)) != NodeHealth::kHealthy) vacancies.insert(position);
   }
   if (vacancies.empty() && size >= replica_count) return;
-  std::set<uint64_t> ring_incarnations;
-  for (const uint32_t node : state.ring())
-    ring_incarnations.insert(GetNode(placement, node).incarnation());
-  std::vector<Node> spares = workers.ListHealthyWorkers();
-  std::erase_if(spares,
-                [&](const Node& node) { return ring_incarnations.contains(node.incarnation()); });
+  std::vector<Node> spares = ListSpares(workers, state);
 
   // In order of preference: the restarted process, a worker on its host, one that continues the run
   // of another host, one on a host that holds none of the position's segments, and any.
@@ -223,10 +228,8 @@ void SpreadRingOverHosts(const WorkerView& workers, uint32_t replica_count, RunS
     return GetNode(state.placement(), state.ring(position));
   };
   std::map<uint32_t, std::vector<int>> positions;  // By host id.
-  std::set<uint64_t> ring_incarnations;
   for (int position = 0; position < size; ++position) {
     const Node& node = get_node(position);
-    ring_incarnations.insert(node.incarnation());
     if (node.host_id() != 0 && workers.GetHealth(node) == NodeHealth::kHealthy)
       positions[node.host_id()].push_back(position);
   }
@@ -239,9 +242,7 @@ void SpreadRingOverHosts(const WorkerView& workers, uint32_t replica_count, RunS
     return std::cmp_greater(find_largest_host().size() * replica_count, size);
   };
   if (positions.empty() || !is_unbalanced()) return;
-  std::vector<Node> spares = workers.ListHealthyWorkers();
-  std::erase_if(spares,
-                [&](const Node& node) { return ring_incarnations.contains(node.incarnation()); });
+  std::vector<Node> spares = ListSpares(workers, state);
   while (!spares.empty() && is_unbalanced()) {
     const auto spare = std::ranges::min_element(
         spares, {}, [&](const Node& node) { return positions[node.host_id()].size(); });
@@ -256,6 +257,53 @@ void SpreadRingOverHosts(const WorkerView& workers, uint32_t replica_count, RunS
     target.push_back(*position);
     source.erase(position);
     spares.erase(spare);
+  }
+}
+
+void SpreadRingOverDomains(const WorkerView& workers, uint32_t replica_count, RunState& state) {
+  std::vector<Node> spares = ListSpares(workers, state);
+  const int size = state.ring_size();
+  const auto get_node = [&](int position) -> const Node& {
+    return GetNode(state.placement(), state.ring((position + size) % size));
+  };
+  std::map<uint32_t, size_t> position_counts;  // By host id.
+  for (int position = 0; position < size; ++position)
+    ++position_counts[get_node(position).host_id()];
+  // Counts the positions in `domain_id` that share a segment with `position`.
+  const auto count_neighbours = [&](int position, uint32_t domain_id) {
+    int count = 0;
+    for (int distance = 1; distance < size && std::cmp_less(distance, replica_count); ++distance) {
+      for (const int other : {position - distance, position + distance})
+        count += get_node(other).domain_id() == domain_id ? 1 : 0;
+    }
+    return count;
+  };
+  const size_t spare_count = spares.size();
+  for (int position = 0; position < size && !spares.empty(); ++position) {
+    const Node& node = get_node(position);
+    if (count_neighbours(position, node.domain_id()) == 0) continue;
+    const auto spare = std::ranges::find_if(spares, [&](const Node& candidate) {
+      return candidate.domain_id() != node.domain_id() &&
+             count_neighbours(position, candidate.domain_id()) == 0 &&
+             position_counts[candidate.host_id()] < position_counts[node.host_id()] &&
+             IsFastEnoughSpare(candidate, node, replica_count);
+    });
+    if (spare == spares.end()) continue;
+    --position_counts[node.host_id()];
+    ++position_counts[spare->host_id()];
+    state.set_ring(position, FindOrAddNode(*state.mutable_placement(), *spare));
+    spares.erase(spare);
+  }
+  // The workers between the new ones may be in the wrong order, as in C B A C A B.
+  for (int position = 0; position < size && spares.size() < spare_count; ++position) {
+    const int next = (position + 1) % size;
+    const auto count_conflicts = [&] {
+      return count_neighbours(position, get_node(position).domain_id()) +
+             count_neighbours(next, get_node(next).domain_id());
+    };
+    const int previous_count = count_conflicts();
+    state.mutable_ring()->SwapElements(position, next);
+    if (count_conflicts() >= previous_count) state.mutable_ring()->SwapElements(position, next);
   }
 }
 
