@@ -1,7 +1,7 @@
 # Three slow meta disks block the cluster (open)
 
 Found by an independent tester (a language model). With each sync delayed by 1.5 s on three of five meta nodes, no job is
-accepted. Nothing is lost, and two slow disks do no harm.
+accepted. Nothing is lost. One slow disk [on the raft leader](bug-slow-raft-leader.md) slows every write.
 
 **Cause.** A member answers no raft message during a sync. So the raft leader logs `stepped down to follower since quorum is not active` after etcd's
 election timeout of 0.5 s. A vote needs a sync too, and arrives after its candidate has given up: the raft term rose every 1.5 s without a winner.

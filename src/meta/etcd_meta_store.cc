@@ -3,6 +3,8 @@
 #include <absl/strings/str_replace.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "meta/chunk_checksum.h"
@@ -12,6 +14,7 @@ namespace {
 
 constexpr size_t kMaxCommitBytes = 8 << 20;
 constexpr size_t kMaxKeyBytes = 2048;
+constexpr size_t kMaxBatchWriteCount = 256;  // Of chunks, so a batch stays below kMaxCommitBytes.
 constexpr std::string_view kZeroByte("\0", 1);
 constexpr std::string_view kChunkSeparator("\0\0", 2);
 constexpr std::string_view kEscapedZeroByte("\0\1", 2);
@@ -141,15 +144,40 @@ void EtcdMetaStore::StartNextOperation() {
   }
 }
 
-void EtcdMetaStore::SendCommit() {
-  // This request is sent after the queued leadership checks were made, so it also answers them.
-  size_t operation_count = 1;
-  while (operation_count < operations_.size() && operations_[operation_count].writes.empty() &&
-         operations_[operation_count].unread_ranges.empty()) {
+// Returns how many of the queued commits one transaction can hold. etcd refuses one that writes a
+// key twice.
+size_t EtcdMetaStore::CountBatchOperations() const {
+  std::vector<KeyRange> batch_ranges;
+  const auto overlaps_batch = [&](const KeyRange& range) {
+    return std::ranges::any_of(batch_ranges, [&](const KeyRange& other) {
+      return range.begin < other.end && other.begin < range.end;
+    });
+  };
+  size_t operation_count = 0;
+  for (const Operation& operation : operations_) {
+    std::vector<KeyRange> ranges(operation.writes.size());
+    std::ranges::transform(operation.writes, ranges.begin(), GetWrittenRange);
+    const bool is_too_large = operation_count > 0 && !ranges.empty() &&
+                              batch_ranges.size() + ranges.size() > kMaxBatchWriteCount;
+    if (!operation.unread_ranges.empty() || is_too_large ||
+        std::ranges::any_of(ranges, overlaps_batch)) {
+      break;
+    }
+    std::ranges::move(ranges, std::back_inserter(batch_ranges));
     ++operation_count;
   }
+  return operation_count;
+}
+
+// Batching keeps the queue short if etcd is slow. The request is sent after the queued leadership
+// checks were made, so it also answers them.
+void EtcdMetaStore::SendCommit() {
+  const size_t operation_count = CountBatchOperations();
   std::vector<Json> comparisons = {MakeRevisionComparison(keys_.leader, term_)};
-  std::vector<Json> writes = std::move(operations_.front().writes);
+  std::vector<Json> writes;
+  for (size_t index = 0; index < operation_count; ++index) {
+    std::ranges::move(operations_[index].writes, std::back_inserter(writes));
+  }
   if (!writes.empty()) {
     comparisons.push_back(MakeValueComparison(keys_.sequence, std::to_string(sequence_number_)));
     writes.push_back(key_digest_.ApplyWrites(writes));

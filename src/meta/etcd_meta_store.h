@@ -28,8 +28,8 @@ struct ClusterKeys {
   std::string data_prefix;  // Precedes the keys of MetaStore.
 };
 
-// Runs one operation at a time. Each is guarded by the term, and each write also by the sequence
-// key, so a duplicate or delayed copy of a request has no effect.
+// Runs one read or batch of commits at a time. Each is guarded by the term, and each write also by
+// the sequence key, so a duplicate or delayed copy of a request has no effect.
 class EtcdMetaStore : public MetaStore {
  public:
   // `on_superseded` runs when a later term is found, and must destroy the store.
@@ -59,6 +59,7 @@ class EtcdMetaStore : public MetaStore {
 
   void Enqueue(Operation operation);
   void StartNextOperation();
+  size_t CountBatchOperations() const;
   void SendCommit();
   void ReadNextPage();
   void FinishOperations(size_t operation_count);

@@ -109,6 +109,25 @@ TEST_F(EtcdMetaStoreTest, RunsOperationsInCallOrder) {
   EXPECT_EQ(ReadPrefix(""), (KeyValueMap{{"c", "nested"}}));
 }
 
+TEST_F(EtcdMetaStoreTest, BatchesQueuedCommitsUnlessTheyOverlap) {
+  for (int index = 0; index < 1000; ++index)
+    store_->Commit({{fmt::format("a/{}", index), "x"}}, {});
+  EXPECT_EQ(ReadPrefix("a/").size(), 1000);
+  const auto request =
+      client_.Execute(MakeTransaction({}, {MakeGet(keys_.sequence)}), [&](const Json& response) {
+        EXPECT_LE(std::stoi(GetEntry(response, 0).value), 10);
+        loop_.Stop();
+      });
+  loop_.Run();
+
+  for (const char* value : {"1", "2", "3"}) store_->Commit({{"b", value}}, {});
+  store_->Commit({{"a/deleted", "x"}}, {});
+  store_->Commit({{.key = "a/", .is_prefix = true}}, {});
+  Commit({{"a/kept", "x"}});
+  StartTerm();
+  EXPECT_EQ(snapshot_, (KeyValueMap{{"a/kept", "x"}, {"b", "3"}}));
+}
+
 TEST_F(EtcdMetaStoreTest, ASnapshotHasOnlyTheKeysOfManifests) {
   const std::string key = std::string(kManifestPrefix) + "m/1";
   const std::string manifest(40'000, 'x');
