@@ -1,7 +1,7 @@
 # A stalled meta node kept another from rejoining
 
 Found by the test suite. While one member's syncs were stalled, a restarted meta node was admitted as a learner again and again, and its etcd exited
-with status 0.
+with status 0. An independent tester (a language model) got the same result by breaking that member's link to the raft leader.
 
 **Cause.** An etcd without a log asks its peers for the member list in URL order, and takes its own id from the first answer
 (`GetClusterFromRemotePeers` and `ValidateClusterAndAssignIDs` in 3.4.16). A stalled member still answers, with the node's former, removed id. The peer

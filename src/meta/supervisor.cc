@@ -268,8 +268,8 @@ void Supervisor::HandleStatus(const Json& status) {
   // etcd answers only after it has applied an entry that it proposed at its start.
   if (!status.is_null() && replacement_) return ValidateReplacement(status);
   // A learner never campaigns, so it keeps naming a leader that is gone.
-  const bool has_raft_leader =
-      !status.is_null() && GetInteger(status, "leader") != 0 && !status.value("isLearner", false);
+  const bool is_voter = !status.is_null() && !status.value("isLearner", false);
+  const bool has_raft_leader = is_voter && GetInteger(status, "leader") != 0;
   const bool was_voting = IsVoting();
   report_.set_has_raft_leader(has_raft_leader);
   if (has_raft_leader) {
@@ -286,6 +286,11 @@ void Supervisor::HandleStatus(const Json& status) {
     if (now - phase_start_time_ > kStableRunDuration) failure_count_ = 0;
     SetStateDescription("voting");
     return MaintainVoter(status);
+  }
+  // This voter is only cut off from the raft leader. A learner would be too, and could not vote for
+  // that leader's successor. A removed member exits by itself once it reaches a peer.
+  if (is_voter && HasVotingQuorum(GetReports(), report_.running_generation())) {
+    raft_leader_time_ = now;
   }
   if (ShouldStopMember(GetReports(), node_index_, now - raft_leader_time_)) return StopMember();
   if (was_voting) SetStateDescription("waiting for a raft leader");

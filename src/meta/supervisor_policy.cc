@@ -333,6 +333,13 @@ RestartPlan PlanRestart(const NodeReports& reports, const std::vector<uint64_t>&
                        new_generation);
 }
 
+bool HasVotingQuorum(const NodeReports& reports, uint64_t generation) {
+  const auto voting_count = std::ranges::count_if(reports, [&](const NodeReport& report) {
+    return report.has_raft_leader() && report.running_generation() == generation;
+  });
+  return std::cmp_greater_equal(voting_count, GetQuorumSize(reports.size()));
+}
+
 bool ShouldStopMember(const NodeReports& reports, size_t self, Duration leaderless_duration) {
   const size_t quorum_size = GetQuorumSize(reports.size());
   const auto voting_count = std::ranges::count_if(reports, &NodeReport::has_raft_leader);

@@ -52,6 +52,9 @@ struct RestartPlan {
 
 RestartPlan PlanRestart(const NodeReports& reports, const std::vector<uint64_t>& round);
 
+// Returns true if a quorum of members of `generation` has a raft leader.
+bool HasVotingQuorum(const NodeReports& reports, uint64_t generation);
+
 // Returns true if node `self` should stop its etcd member, which has known no raft leader for
 // `leaderless_duration`, to take part in a restart round or to be replaced.
 bool ShouldStopMember(const NodeReports& reports, size_t self, Duration leaderless_duration);

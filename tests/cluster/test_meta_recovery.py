@@ -266,6 +266,35 @@ def test_a_second_outage_after_a_skipped_disk_needs_no_operator(cluster, tmp_pat
     cluster.check_versions()
 
 
+def test_a_voter_that_is_cut_off_from_the_raft_leader_elects_its_successor(tmp_path):
+    def transfer_raft_leadership(name):
+        with cluster.connect_to_etcd(name) as call_etcd:
+            member_id = call_etcd("maintenance/status")["header"]["member_id"]
+        for source in [node for node in META_NODES if ": voting" in cluster.read_log(node)]:
+            with cluster.connect_to_etcd(source) as call_etcd:
+                call_etcd("maintenance/transfer-leadership", targetID=member_id)
+        with cluster.connect_to_etcd(name) as call_etcd:
+            return call_etcd("maintenance/status").get("leader") == member_id
+
+    with contextlib.closing(RecoveryCluster(tmp_path / "cluster")) as cluster:
+        cluster.configure()
+        (cluster.directory / "logs").mkdir(exist_ok=True)
+        # These two members connect to the other three, but cannot connect to each other.
+        options = cluster.make_etcd_options("--listen-peer-urls=https://127.0.0.1:0")
+        cluster.start_nodes(*META_NODES[:2], options=options)
+        cluster.start_nodes(*META_NODES[2:], *cluster.list_nodes("worker"))
+        cluster.wait_for_log("meta-2", ": voting")
+        wait_until(lambda: transfer_raft_leadership("meta-2"))
+        cluster.wait_until_live(*cluster.list_nodes())
+        wait_until(lambda: transfer_raft_leadership("meta-0"))
+        log_offset = len(cluster.read_log("meta-1"))
+        # A learner without a raft leader is stopped after 120 s.
+        with contextlib.suppress(AssertionError):
+            wait_until(lambda: "inspecting" in cluster.read_log("meta-1")[log_offset:], timeout=125)
+        cluster.kill("meta-0", "meta-2")
+        cluster.train_version()
+
+
 def test_a_node_that_receives_no_admission_blocks_no_other(cluster):
     unreachable, healthy = [name for name in META_NODES if name != cluster.get_leader()][:2]
     cluster.kill(unreachable)
