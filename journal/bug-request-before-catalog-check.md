@@ -8,9 +8,9 @@ refusal of readers.
 **Cause.** The leader answered before the first worker's hello, and any job made its catalog count as used.
 
 **Fix.** It answers requests about jobs and models only once its term has settled, or a node that has run since an earlier term agrees with it, as after a
-failover. An unused catalog also waits for a worker, for at most 12 s. The refusal lasts until the catalog has a version.
+failover. An unused catalog also waits for its configured workers, for at most 12 s. The refusal lasts until the catalog has a version.
 
-**Cost.** About 0.6 s after a start of the whole cluster. If a worker without shards arrives first, an empty catalog can still accept a job.
+**Cost.** About 0.6 s after a start of the whole cluster. While every worker with shards is down, an empty catalog [can still accept a job](bug-accidental-catalog-accepts-job.md).
 
 **Test.** `test_no_request_is_answered_before_the_workers_are_heard` in `tests/cluster/test_catalog_identity.py`, and
 `CoordinatorTest.ANewLeaderAcceptsNoJobBeforeItHasHeardTheNodes`.

@@ -6,7 +6,7 @@ its own. Transfers had the same fault.
 
 **Cause.** The id was a counter, and only the workers can show that it has gone back.
 
-**Fix.** The counter alone is the id only while all workers in service, and at least one, have accepted the catalog. Otherwise the time in milliseconds is
+**Fix.** The counter alone is the id only while all configured workers and all in service, and at least one, have accepted the catalog. Otherwise the time in milliseconds is
 appended. Ids in a healthy cluster thus keep their form. Requiring three workers also covered an accidental catalog beside one or two empty workers, but changed
 every id of a small cluster.
 

@@ -4,6 +4,7 @@ import contextlib
 import json
 import shutil
 import tarfile
+import time
 
 import pytest
 from support.local_cluster import REPOSITORY, wait_until
@@ -239,6 +240,25 @@ def test_an_accidental_catalog_accepts_no_job_beside_an_empty_worker(create_clus
     cluster.start_nodes("meta-0", "worker-0")
     cluster.wait_until_live("meta-0", "worker-0")
     cluster.run("submit", *JOB, "--model", "m", expected_exit_code=1)
+
+
+def test_an_accidental_catalog_waits_for_every_worker_and_reuses_no_id(create_cluster, tmp_path):
+    def request_ids():
+        job_id = cluster.run_job(1)["job_id"]
+        transfer = cluster.run_json("model", "publish", "m", tmp_path / "publication")
+        return {job_id, transfer["transfer_id"]}
+
+    cluster = create_cluster()
+    with cluster:
+        real_ids = request_ids()
+    cluster.kill("meta-0", "worker-0", wipe=True)
+    shutil.rmtree(tmp_path / "publication")
+    start_time = time.monotonic()
+    cluster.start_nodes("meta-0", "worker-0")
+    cluster.run("model", "list", "--cluster-timeout", 120)
+    # A running worker-1 could take this many seconds to send its next hello.
+    assert time.monotonic() - start_time > 10
+    assert real_ids.isdisjoint(request_ids())
 
 
 def test_a_node_with_a_damaged_catalog_file_joins_and_keeps_its_shards(create_cluster):

@@ -61,15 +61,17 @@ void CatalogGuard::RequireExpectedCatalog() const {
   }
 }
 
-// An unused catalog knows no worker to which it could announce its leader.
+// An unused catalog knows no worker to which it could announce its leader. A worker with an empty
+// disk joins any catalog, so it waits for all configured ones.
 bool CatalogGuard::HaveNodesReported() const {
   const bool is_used = std::ranges::max(list_counters_()) > 0;
   if (is_used) return is_history_confirmed_ || membership_.IsSettled();
   const bool has_worker = std::ranges::any_of(membership_.GetNodes(), [](const auto& entry) {
     return entry.second.identity.role == NodeRole::kWorker;
   });
+  const bool has_all_workers = has_worker && membership_.GetUnregisteredWorkerCount() == 0;
   return membership_.IsSettled() &&
-         (has_worker || loop_.GetTime() - start_time_ > kForeignNodeTimeout);
+         (has_all_workers || loop_.GetTime() - start_time_ > kForeignNodeTimeout);
 }
 
 // A deposed leader also meets nodes that are ahead of it, but it cannot commit.

@@ -13,7 +13,9 @@ std::string CreateUniqueId(std::string_view kind, uint64_t sequence, const Membe
         return entry.second.identity.role == NodeRole::kWorker && entry.second.is_live;
       });
   std::string id = fmt::format("{}-{:06}", kind, sequence);
-  if (confirmation_count < std::max<size_t>(1, membership.CountExpectedWorkers())) {
+  const size_t expected_count =
+      membership.CountExpectedWorkers() + membership.GetUnregisteredWorkerCount();
+  if (confirmation_count < std::max<size_t>(1, expected_count)) {
     id += fmt::format("-{}", loop.GetUnixMilliseconds());
   }
   return id;
