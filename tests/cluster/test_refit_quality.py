@@ -99,6 +99,7 @@ def create_noisy_ratings():
         ("ratings", ["--regularization=0.1", "--epochs=3"], ["--regularization=0.1", "--epochs=1"]),
         ("plays", [], ["--learning-rate=0.02", "--epochs=2"]),
         ("plays", [], ["--learning-rate=0.1", "--epochs=2", "--regularization=10"]),
+        ("plays", [], ["--epochs=1", "--regularization=10"]),
         ("ratings", [], []),
         ("ratings", None, ["--initialization=core"]),
         ("plays", [], ["--regularization=0.01", "--epochs=2"]),

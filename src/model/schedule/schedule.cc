@@ -92,11 +92,12 @@ schema::Schedule PlanRefit(const TrainingOptions& options, const DatasetSummary&
       GetDefinition(options.objective)
           .GetDefaultOptions(GetPassSummary(summary, {.is_refit = true}));
   refit.set_epochs_planned(std::max<uint32_t>(epoch_count, defaults.epochs));
-  if (options.learning_rate && *options.learning_rate < defaults.learning_rate) {
+  if (options.learning_rate && *options.learning_rate < defaults.learning_rate)
     refit.set_refit_learning_rate(defaults.learning_rate);
-    // The job's regularization has been validated only with its smaller steps.
-    if (options.regularization > defaults.regularization)
-      refit.set_refit_regularization(defaults.regularization);
+  // Neither smaller steps nor a few epochs from another model's rows validate a regularization.
+  if ((refit.has_refit_learning_rate() || validated.warm_start().share() > 0) &&
+      options.regularization > defaults.regularization) {
+    refit.set_refit_regularization(defaults.regularization);
   }
   return refit;
 }
