@@ -146,12 +146,23 @@ def test_a_larger_fraction_does_not_hide_a_regression(submit):
     assert "cannot be compared fairly" in status["error"]
 
 
-def test_short_lived_items_are_no_changed_input(submit):
+@pytest.mark.parametrize("options", [[], ["--learning-rate=2"]], ids=str)
+def test_short_lived_items_are_no_changed_input(submit, options):
     rows = create_log("plays", user_count=6000, item_count=50)
     rows["item_id"] += 1000 * ((rows.time.dt.day + rows.item_id) // 4)
-    submit(rows, "--objective=plays", *list_window_options(1))
-    status = submit(rows, "--objective=plays", *list_window_options(2), "--max-regression=0.05")
+    options = ["--objective=plays", *options]
+    submit(rows, *options, *list_window_options(1))
+    status = submit(rows, *options, *list_window_options(2), "--max-regression=0.05")
     assert status["comparison"]["version_value"] < 0.75 * status["comparison"]["value"]
+
+
+@pytest.mark.xfail(strict=True, reason="the scores of a refit and of fewer epochs differ in scale")
+def test_short_lived_items_are_no_changed_input_after_a_core_start(submit):
+    rows = create_log("plays", user_count=6000, item_count=50)
+    rows["item_id"] += 1000 * ((rows.time.dt.day + rows.item_id) // 4)
+    options = ["--objective=plays", "--initialization=core", "--refit", "--time-column=time"]
+    submit(rows, *options, "--validation-after=2026-03-04", "--until=2026-03-05")
+    submit(rows, *options, "--validation-after=2026-03-06", "--max-regression=0.05")
 
 
 def test_permuted_ids_are_refused_under_a_sliding_window(submit):

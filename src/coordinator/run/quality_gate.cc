@@ -1,5 +1,6 @@
 #include "coordinator/run/quality_gate.h"
 
+#include <absl/time/civil_time.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
@@ -73,7 +74,12 @@ double BoundRefitAdvantage(const QualityGate& gate, const DatasetSummary& datase
 }
 
 // `previous` has its defaults resolved, so only the options that `job` sets are compared.
-bool HasSameHyperparameters(const TrainingOptions& job, const TrainingOptions& previous) {
+bool HasSameHyperparameters(TrainingOptions job, TrainingOptions previous) {
+  // Plays train alike with any learning rate from 1 on, and record it as 1.
+  for (TrainingOptions* options : {&job, &previous}) {
+    if (GetTraits(options->objective).kernel.has_all_pairs_penalty && options->learning_rate > 1)
+      options->learning_rate = 1;
+  }
   const auto is_same = [&](auto field) { return !(job.*field) || job.*field == previous.*field; };
   return job.rank == previous.rank && is_same(&TrainingOptions::epochs) &&
          is_same(&TrainingOptions::learning_rate) && is_same(&TrainingOptions::regularization);
@@ -115,6 +121,19 @@ double ComputeExpiredRowShare(const DayCounts& previous, const DayCounts& job) {
     expired_count += date < job.begin()->first ? count : 0;
   }
   return static_cast<double>(expired_count) / static_cast<double>(std::max<uint64_t>(row_count, 1));
+}
+
+// Returns whether most rows of `previous` are from days before that of `since`.
+bool DropsMostRows(const DayCounts& previous, RowTime since) {
+  const std::string first_date =
+      absl::FormatCivilTime(absl::CivilDay() + since / kMicrosecondsPerDay);
+  uint64_t dropped_count = 0;
+  uint64_t kept_count = 0;
+  for (const auto& [date, count] : previous) {
+    const bool is_dropped = (date == kEarlierDaysKey ? previous.begin()->first : date) < first_date;
+    (is_dropped ? dropped_count : kept_count) += count;
+  }
+  return dropped_count > kept_count;
 }
 
 // Returns the held-out share of the pairs of `job` over that of `previous`.
@@ -211,16 +230,20 @@ std::string FindBias(const QualityGate& gate, const DatasetSummary& dataset,
       ComputeExpiredRowShare(previous.dataset.rows_per_day, dataset.rows_per_day);
   if (!IsLowerBetter(gate.options) && paired.expired_pair_count == 0 && expired_share > 0.01 &&
       ExceedsLimit(paired, *gate.limits.max_regression - expired_share)) {
-    return "trained on days that the input no longer has; keep them for one more job, and select "
-           "the window with --since";
+    return "trained on days that the input no longer has, or that are too large to compare; keep "
+           "them for one more job, and select the window with --since";
   }
   // Rows without structure, as after a wrong join, defeat both models.
   double gain = ComputeBaselineGain(gate.options, dataset, progress);
-  // Wrong item ids defeat the ranking by popularity too, so the gain is a share of the record.
-  if (!IsLowerBetter(gate.options) && recorded->value < recorded->previous_value)
-    gain *= recorded->value / recorded->previous_value;
   const double previous_gain =
       ComputeBaselineGain(gate.options, previous.dataset, previous.metrics);
+  // Wrong item ids defeat the ranking by popularity too, so the gain is a share of the record. A
+  // hard day also lowers both scores, but the model keeps its multiple of popularity's.
+  if (!IsLowerBetter(gate.options) && gain > 0 && recorded->value < recorded->previous_value) {
+    const double popularity_share = 1 - gain + recorded->value_standard_error / recorded->value;
+    gain *= std::min(1.0, std::max(recorded->value / recorded->previous_value,
+                                   (1 - previous_gain) / popularity_share));
+  }
   if (IsSignificant(previous_gain * recorded->previous_value, *recorded) &&
       gain < kMinGainShare * previous_gain) {
     return fmt::format(
@@ -373,6 +396,8 @@ std::optional<std::string> QualityGate::FindExpiredSince() const {
   if (previous->metadata.input.contains("since"))
     input.since = previous->metadata.input.at("since");
   if (TimeWindow::FromOptions(input).since >= window.since) return std::nullopt;
+  // A window that was shortened to save memory must not read the old one. The record then decides.
+  if (DropsMostRows(previous->metadata.dataset.rows_per_day, window.since)) return std::nullopt;
   return input.since.value_or("");
 }
 

@@ -191,6 +191,14 @@ TEST(QualityGateTest, AGainOverACollapsedBaselineIsNoStructure) {
   ExpectSilentPass(CheckRegression(gate, kDataset, CompareNdcg(0.05, 0.049), 0.004));
 }
 
+TEST(QualityGateTest, AHardDayThatKeepsTheMultipleOfPopularityPasses) {
+  QualityGate gate = CreatePlaysGate();
+  gate.previous->metadata.metrics.popularity = {{"ndcg_at_10", 0.008}};
+  ModelComparison paired = CompareNdcg(0.01, 0.0099);
+  paired.value_standard_error = 0.0005;
+  ExpectSilentPass(CheckRegression(gate, kDataset, paired, 0.001));
+}
+
 TEST(QualityGateTest, MissingPairsCannotHideARegression) {
   const QualityGate gate = CreatePlaysGate();
   DatasetSummary dataset = kDataset;
