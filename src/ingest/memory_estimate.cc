@@ -69,11 +69,19 @@ uint64_t EstimateSampleBytes(const JobSize& size) {
   if ((size.previous_rank == 0 && !size.ranks_users) || size.user_count == 0) return 0;
   const uint64_t user_count = std::min<uint64_t>(
       size.user_count, GetMaxSampleSize(size.ranks_users, size.user_count, size.rating_count));
-  const uint64_t pair_count = size.rating_count / size.user_count * user_count;
-  // A user's unpacked row, and the candidates of two rankings while they are merged.
-  const uint64_t user_bytes = 4 * GetRowBytes({.rank = size.rank}) + 2048;
+  uint64_t pair_count = size.rating_count / size.user_count * user_count;
+  if (size.ranks_users) {
+    // The users with validation pairs may be the most active ones.
+    pair_count = std::max(pair_count, std::min(size.rating_count, kMaxSampledPairCount));
+    if (size.previous_rank > 0) pair_count += std::min(pair_count, kMaxExpiredPairCount);
+  }
+  const uint64_t row_bytes = GetRowBytes({.rank = size.rank});
   const uint64_t previous_row_bytes =
       size.previous_rank == 0 ? 0 : GetRowBytes({.rank = size.previous_rank}) + kRowMetadataBytes;
+  // A user's unpacked rows of both models, and the candidates of two rankings while they are
+  // merged.
+  const uint64_t user_bytes = 4 * std::max(row_bytes, previous_row_bytes) +
+                              2 * std::min(row_bytes, previous_row_bytes) + 2048;
   return user_count * user_bytes + GetShare(size, pair_count) * sizeof(SampledPair) +
          GetShare(size, user_count + size.item_count) * previous_row_bytes;
 }

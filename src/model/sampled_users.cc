@@ -16,16 +16,13 @@ namespace {
 constexpr uint64_t kRankedUserCount = 32768;
 // That is true of far fewer for RMSE. Up to this many rows travel without rounding.
 constexpr uint32_t kExactUserCount = 8192;
-constexpr uint32_t kMaxProgressUserCount = 2048;
 
 }  // namespace
 
 uint32_t GetMaxSampleSize(bool is_ranked, uint64_t user_count, uint64_t pair_count) {
   if (!is_ranked) return kExactUserCount;
-  // The sample's pairs are stored a second time. Users with more pairs also vary less.
-  constexpr uint64_t kMaxPairCount = 4'000'000;
   return static_cast<uint32_t>(
-      std::clamp<uint64_t>(kMaxPairCount * user_count / std::max<uint64_t>(pair_count, 1),
+      std::clamp<uint64_t>(kMaxSampledPairCount * user_count / std::max<uint64_t>(pair_count, 1),
                            kMaxProgressUserCount, kRankedUserCount));
 }
 

@@ -17,6 +17,13 @@ class SampledUsers;
 class Statistics;
 }  // namespace proto::model
 
+// A ranked sample's pairs are stored a second time, and users with more pairs also vary less. So it
+// ends at this many pairs, unless it would have fewer than kMaxProgressUserCount users.
+inline constexpr uint64_t kMaxSampledPairCount = 4'000'000;
+inline constexpr uint32_t kMaxProgressUserCount = 2048;
+// If the sampled users have more expired pairs, the comparison does without them.
+inline constexpr uint64_t kMaxExpiredPairCount = kMaxSampledPairCount / 2;
+
 // Returns the most users that ingest samples from a dataset of that size. `is_ranked` is
 // IsValidatedByRanking.
 uint32_t GetMaxSampleSize(bool is_ranked, uint64_t user_count, uint64_t pair_count);

@@ -13,12 +13,17 @@ namespace {
 // These bound the factors and the ranked items of a row group.
 constexpr size_t kMaxRowGroupFactorCount = size_t{1} << 21;
 constexpr size_t kMaxRowGroupItemCount = size_t{1} << 18;
+constexpr size_t kMaxRowGroupIdBytes = size_t{8} << 20;  // Writing copies them several times.
 constexpr size_t kTaskRowCount = 512;
 
 }  // namespace
 
 size_t RankingSpec::GetRowGroupSize() const {
-  return std::clamp<size_t>(kMaxRowGroupItemCount / top_k, 1, kMaxRowGroupFactorCount / model.rank);
+  const size_t id_bytes =
+      model.dataset.item_text_bytes / std::max<uint64_t>(model.dataset.item_count, 1);
+  const size_t item_count =
+      std::min(kMaxRowGroupItemCount, kMaxRowGroupIdBytes / std::max<size_t>(id_bytes, 1));
+  return std::clamp<size_t>(item_count / top_k, 1, kMaxRowGroupFactorCount / model.rank);
 }
 
 RankingTableSchema RankingSpec::GetSchema() const {

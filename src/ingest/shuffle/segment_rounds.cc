@@ -115,7 +115,7 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
     *totals.add_stripes() = std::move(built.statistics);
     if (context.HasUserSample() && !built.data.validation.entries.empty()) {
       *totals.mutable_sample_candidates() =
-          ListSampleCandidates(built.data, context.GetSampleSpec(facts));
+          ListSampleCandidates(built.data, context.GetSampleSpec(facts), built.expired_pairs);
     }
     context.AddTotals(totals);
     result.segment.stripes[index] = std::move(built.data);
@@ -133,7 +133,7 @@ SampledSegment SampleUsers(BuiltSegment previous, RoundContext& context, RoundIn
   InputFacts& facts = result.facts;
   SummarizeStripes(input.totals, facts.summary);
   facts.summary.unknown_validation_count -= facts.summary.validation_count;
-  const SampleCandidates& sample = input.totals.sample_candidates();
+  const SampleCandidates sample = LimitSampledPairs(input.totals.sample_candidates());
   if (context.IsRanked()) facts.summary.sampled_user_count = static_cast<uint32_t>(sample.size());
   if (facts.summary.head_item_count > 0) SendCoreParts(result.segment, context, outbox);
   if (!sample.empty()) result.max_sampled_hash = sample.rbegin()->hash();

@@ -67,13 +67,15 @@ uint64_t SampleSpec::ComputeUserHash(const IdView& id) const {
   return id.ComputeHash(MixBits(GetHashKey(seed, Side::kUsers)));
 }
 
-SampleCandidates ListSampleCandidates(const StripeData& stripe, const SampleSpec& spec) {
-  std::vector<uint8_t> has_pairs(stripe.GetUserCount());
-  stripe.validation.VisitAllRatings([&](uint32_t, uint32_t user, float) { has_pairs[user] = 1; });
+SampleCandidates ListSampleCandidates(const StripeData& stripe, const SampleSpec& spec,
+                                      std::span<const ExpiredPair> expired_pairs) {
+  std::vector<uint32_t> validation_counts(stripe.GetUserCount());
+  stripe.validation.VisitAllRatings(
+      [&](uint32_t, uint32_t user, float) { ++validation_counts[user]; });
   const IdColumn ids = IdColumn::Decode(stripe.user_ids);
   std::vector<std::pair<uint64_t, uint32_t>> users;
-  for (uint32_t user = 0; user < has_pairs.size(); ++user) {
-    if (has_pairs[user]) users.emplace_back(spec.ComputeUserHash(ids[user]), user);
+  for (uint32_t user = 0; user < validation_counts.size(); ++user) {
+    if (validation_counts[user] > 0) users.emplace_back(spec.ComputeUserHash(ids[user]), user);
   }
   // The first slots are exactly the smallest hashes. For the others, twice a stripe's share is
   // enough.
@@ -87,6 +89,11 @@ SampleCandidates ListSampleCandidates(const StripeData& stripe, const SampleSpec
     candidate.set_hash(hash);
     candidate.set_stripe(stripe.index);
     candidate.set_user(user);
+    if (!spec.includes_training_pairs) continue;
+    candidate.set_pair_count(stripe.user_rating_counts.AsSpan<uint64_t>()[user] +
+                             validation_counts[user]);
+    candidate.set_expired_pair_count(
+        std::ranges::equal_range(expired_pairs, user, {}, &ExpiredPair::user).size());
   }
   return candidates;
 }
@@ -101,15 +108,30 @@ void SelectSample(SampleCandidates& candidates, const SampleSpec& spec) {
   candidates.DeleteSubrange(count, candidates.size() - count);
 }
 
+SampleCandidates LimitSampledPairs(SampleCandidates sample) {
+  int count = 0;
+  for (uint64_t pair_count = 0; count < sample.size(); ++count) {
+    pair_count += sample[count].pair_count();
+    if (pair_count > kMaxSampledPairCount && std::cmp_greater_equal(count, kMaxProgressUserCount))
+      break;
+  }
+  sample.DeleteSubrange(count, sample.size() - count);
+  return sample;
+}
+
 void SendSampledPairs(const SampleCandidates& sample, const SampleSpec& spec,
                       const SampledItems& items,
                       std::span<const std::vector<ExpiredPair>> expired_pairs, SegmentData& segment,
                       Executor& executor, const Outbox& outbox) {
   AssignSlots(sample, segment);
+  uint64_t expired_count = 0;
+  for (const auto& user : sample) expired_count += user.expired_pair_count();
   const auto column_offsets = segment.routes.offsets.AsSpan<uint64_t>();
   RunParallelFor(executor, segment.stripes.size(), [&](size_t stripe) {
-    std::vector<ByteWriter> columns = WriteSampledPairs(segment.stripes[stripe], spec, items,
-                                                        expired_pairs[stripe], column_offsets);
+    std::span<const ExpiredPair> expired;
+    if (expired_count <= kMaxExpiredPairCount) expired = expired_pairs[stripe];
+    std::vector<ByteWriter> columns =
+        WriteSampledPairs(segment.stripes[stripe], spec, items, expired, column_offsets);
     SendStripeStreams(segment.grid, columns, outbox);
   });
 }

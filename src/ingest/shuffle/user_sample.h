@@ -37,10 +37,15 @@ struct SampledItems {
 };
 
 // Returns the stripe's users that have validation pairs and may be in the sample.
-SampleCandidates ListSampleCandidates(const StripeData& stripe, const SampleSpec& spec);
+// `expired_pairs` are sorted by user.
+SampleCandidates ListSampleCandidates(const StripeData& stripe, const SampleSpec& spec,
+                                      std::span<const ExpiredPair> expired_pairs);
 
 // Sorts `candidates` and keeps those in the sample. A candidate's index is then its slot.
 void SelectSample(SampleCandidates& candidates, const SampleSpec& spec);
+
+// Returns the first users of the selected `sample` that kMaxSampledPairCount allows.
+SampleCandidates LimitSampledPairs(SampleCandidates sample);
 
 // Sets the sampled users of each stripe, and sends their pairs to the items' home columns.
 void SendSampledPairs(const SampleCandidates& sample, const SampleSpec& spec,
