@@ -100,17 +100,18 @@ void SetScoredUsers(const TrainingOptions& options, const DatasetSummary& summar
   }
 }
 
-// A score in [0, 1] lowers the absolute error of a played pair by its value.
-double SumTrainingScores(const schema::Statistics& statistics) {
-  const schema::InitialErrors& errors = statistics.initial_errors();
-  return FromFixedPoint(errors.without_factors() - errors.with_factors());
+// Returns the effective number of training pairs with a high score, whatever the scores' scale.
+double CountFittedPairs(const schema::Statistics& statistics) {
+  const double sum = FromFixedPoint(statistics.training_score_sum());
+  const double squared_sum = FromFixedPoint(statistics.squared_training_score_sum());
+  return squared_sum > 0 ? sum * sum / squared_sum : 0;
 }
 
 void AddTrainingScore(double score, schema::Statistics& statistics) {
-  schema::InitialErrors& errors = *statistics.mutable_initial_errors();
-  const double error = score > 0 ? 1 - std::min(score, 1.0) : 1;
-  errors.set_without_factors(errors.without_factors() + ToFixedPoint(1));
-  errors.set_with_factors(errors.with_factors() + ToFixedPoint(error));
+  score = score > 0 ? std::min(score, 1.0) : 0;
+  statistics.set_training_score_sum(statistics.training_score_sum() + ToFixedPoint(score));
+  statistics.set_squared_training_score_sum(statistics.squared_training_score_sum() +
+                                            ToFixedPoint(score * score));
 }
 
 void AddScores(const TrainingOptions& options, const DatasetSummary& summary,
@@ -132,8 +133,8 @@ void AddScores(const TrainingOptions& options, const DatasetSummary& summary,
       add_user(values.at(user), previous_values.at(user),
                statistics.ranking().relevant_counts(user) > 0 ? 1 : 0);
     }
-    if (const double score_sum = SumTrainingScores(statistics); score_sum > 0)
-      state.set_training_fit_ratio(SumTrainingScores(previous) / score_sum);
+    if (const double fitted_count = CountFittedPairs(statistics); fitted_count > 0)
+      state.set_training_fit_ratio(CountFittedPairs(previous) / fitted_count);
     return;
   }
   const double scale = GetDefinition(options.objective).GetValueScale(summary).value_scale;

@@ -31,8 +31,9 @@ struct ModelComparison {
   IdCounts users;
   IdCounts items;
   uint64_t expired_pair_count = 0;
-  // For plays: the previous model's mean score of the job's training pairs whose ids it has, over
-  // the trained model's. Unlike `previous_value`, it hardly falls with the previous model's age.
+  // For plays: the previous model's (sum of scores)^2 / (sum of squared scores) on the job's
+  // training pairs whose ids it has, over the trained model's. Unlike `previous_value`, it hardly
+  // falls with the previous model's age.
   double training_fit_ratio = 0;
 };
 

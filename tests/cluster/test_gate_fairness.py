@@ -156,7 +156,6 @@ def test_short_lived_items_are_no_changed_input(submit, options):
     assert status["comparison"]["version_value"] < 0.75 * status["comparison"]["value"]
 
 
-@pytest.mark.xfail(strict=True, reason="the scores of a refit and of fewer epochs differ in scale")
 def test_short_lived_items_are_no_changed_input_after_a_core_start(submit):
     rows = create_log("plays", user_count=6000, item_count=50)
     rows["item_id"] += 1000 * ((rows.time.dt.day + rows.item_id) // 4)
