@@ -124,7 +124,9 @@ class BlobService::State {
     for (const auto& key : orders.verify()) Verify(DecodeBlobKey(key));
     for (const auto& copy : orders.remove()) {
       const Digest digest = DecodeBlobKey(copy.key());
-      if (link_.MayDeleteBlob(digest)) store_.Remove(digest, copy.id());
+      if (!link_.MayDeleteBlob(digest)) continue;
+      store_.Remove(digest, copy.id());
+      link_.RecordBlobDeletion(digest);
     }
     for (const auto& location : orders.locations()) {
       std::vector<BlobSource> sources;

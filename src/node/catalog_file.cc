@@ -8,6 +8,7 @@
 
 #include "base/json.h"
 #include "coordinator/catalog/catalog_identity.h"
+#include "net/credentials.h"
 
 namespace dsgd {
 namespace {
@@ -15,6 +16,7 @@ namespace {
 using proto::link::CatalogState;
 
 constexpr const char* kCatalogFileName = "catalog";
+constexpr const char* kDirectoryIdKey = "directory_id";
 constexpr const char* kRetainedBlobsFileName = "retained_blobs";
 // A volume may be mounted or replaced while the node runs.
 constexpr Duration kCatalogFileCheckInterval = std::chrono::seconds(1);
@@ -101,7 +103,11 @@ struct CatalogFile::Update {
     const CatalogState found = record.is_null() ? stored_state : DecodeCatalogState(record);
     needs_reload =
         found.id() == state.id() ? IsAheadOf(found, state) : found.id() != stored_state.id();
+    needs_reload |= record.is_null()
+                        ? !has_file && found.id().empty() && !ListBlobDigests(blob_disk).empty()
+                        : record.value(kDirectoryIdKey, "") != directory_id;
     if (needs_reload) return;
+    if (record.is_null()) directory_id = GenerateToken().substr(0, 16);
     // The list is written first: once the state is stored, a restart does not list the blobs again.
     const bool is_origin_unknown =
         (has_file && record.is_null()) || (has_left_catalog && !found_digests.empty());
@@ -109,14 +115,16 @@ struct CatalogFile::Update {
         found.rollback_time_ms() != state.rollback_time_ms()) {
       retained_digests = ListBlobDigests(blob_disk);
     }
-    if (!found_digests.empty()) listed_digests = ReadRetainedDigests(disk, blob_disk);
-    const Json new_record = EncodeCatalogState(state);
+    checked_digests = found_digests;
+    Json new_record = EncodeCatalogState(state);
+    const bool has_state_changed = EncodeCatalogState(stored_state) != new_record;
+    new_record[kDirectoryIdKey] = directory_id;
     try {
       if (!retained_digests.empty()) {
         WriteChecksummedFile(disk, kRetainedBlobsFileName, retained_digests);
       }
       // After a failed update, the file may have the new content without being durable.
-      if (record != new_record || EncodeCatalogState(stored_state) != new_record) {
+      if (record != new_record || has_state_changed) {
         WriteChecksummedFile(disk, kCatalogFileName, new_record);
       }
     } catch (const Error& error) {
@@ -133,10 +141,10 @@ struct CatalogFile::Update {
   bool has_file = false;
   bool has_left_catalog = false;
   std::set<Digest> found_digests;
-  // The directory has been replaced by one of another catalog, or of a newer state.
-  bool needs_reload = false;
+  std::string directory_id;
+  bool needs_reload = false;  // The directory has been replaced.
   std::set<std::string> retained_digests;
-  std::optional<std::set<std::string>> listed_digests;  // Set once `found_digests` are checked.
+  std::set<Digest> checked_digests;
 };
 
 CatalogFile::CatalogFile(EventLoop& loop, Executor& executor, Disk& disk, Disk& blob_disk,
@@ -181,7 +189,11 @@ bool CatalogFile::MayDeleteBlob(const Digest& digest) const {
 bool CatalogFile::AcceptFoundBlobs(const std::set<Digest>& digests) {
   const bool are_checked = std::ranges::includes(std::exchange(checked_digests_, {}), digests);
   found_digests_ = are_checked ? std::set<Digest>() : digests;
-  return are_checked;
+  if (!are_checked) return false;
+  for (const Digest& digest : digests) {
+    if (!own_digests_.contains(digest.ToHex())) retained_digests_.insert(digest.ToHex());
+  }
+  return true;
 }
 
 // Blobs without a file are of a release before 0.5.0. A directory without blobs has nothing to
@@ -193,6 +205,8 @@ void CatalogFile::LoadFiles() {
   if (!record && !digests.empty()) state_.set_id(GetLegacyCatalogId(cluster_id_));
   stored_state_ = state_;
   retained_digests_ = ReadRetainedDigests(disk_, blob_disk_);
+  own_digests_ = digests;
+  directory_id_ = record && !record->is_null() ? record->value(kDirectoryIdKey, "") : "";
   checked_digests_.clear();
   has_file_ = record.has_value();
   has_left_catalog_ = false;
@@ -210,18 +224,17 @@ void CatalogFile::RunTick() {
 
 void CatalogFile::StartUpdate() {
   if (!has_accepted_leader_ || std::exchange(is_updating_, true)) return;
-  const auto update = std::make_shared<Update>(Update{
-      state_, stored_state_, has_file_, has_left_catalog_, std::exchange(found_digests_, {})});
+  const auto update =
+      std::make_shared<Update>(Update{state_, stored_state_, has_file_, has_left_catalog_,
+                                      std::exchange(found_digests_, {}), directory_id_});
   RunInBackground(
       executor_, loop_,
       [update, &disk = disk_, &blob_disk = blob_disk_] { update->Run(disk, blob_disk); },
       scope_.Bind([this, update](const std::optional<Error>& error) {
         is_updating_ = false;
         retained_digests_.insert(update->retained_digests.begin(), update->retained_digests.end());
-        if (update->listed_digests) {
-          retained_digests_.merge(*update->listed_digests);
-          checked_digests_ = update->found_digests;
-        }
+        directory_id_ = update->directory_id;
+        if (!update->checked_digests.empty()) checked_digests_ = update->checked_digests;
         if (!error) return FinishUpdate(*update);
         LogErrorOnce(fmt::format("cannot store the state of the catalog: {}", error->what()));
       }));

@@ -25,6 +25,7 @@ class CatalogFile final : public CatalogBinding {
                     std::function<void()> on_stored) override;
   bool MayDeleteBlob(const Digest& digest) const override;
   bool AcceptFoundBlobs(const std::set<Digest>& digests) override;
+  void RecordBlobDeletion(const Digest& digest) override { own_digests_.insert(digest.ToHex()); }
 
  private:
   struct Update;
@@ -44,6 +45,10 @@ class CatalogFile final : public CatalogBinding {
   proto::link::CatalogState state_;
   proto::link::CatalogState stored_state_;  // What a restart would load.
   std::set<std::string> retained_digests_;
+  // Those that lay beside the file when it was loaded, or that its catalog has deleted. Nothing
+  // shows the origin of any other blob that appears.
+  std::set<std::string> own_digests_;
+  std::string directory_id_;          // New for each new file, so another one shows another volume.
   std::set<Digest> found_digests_;    // The next update checks them.
   std::set<Digest> checked_digests_;  // The files were read after these had been found.
   bool has_file_ = false;

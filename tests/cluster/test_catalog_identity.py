@@ -177,6 +177,21 @@ def test_a_late_volume_shows_that_a_backup_is_old(create_cluster, tmp_path):
         assert cluster.list_worker_blobs() >= blobs
 
 
+def test_shards_that_are_moved_back_without_their_catalog_are_kept(create_cluster, tmp_path):
+    cluster = create_cluster(worker_count=1)
+    with cluster:
+        cluster.run_job(1)
+    blobs = cluster.list_worker_blobs()
+    for name in cluster.list_nodes():
+        cluster.get_data_directory(name).rename(tmp_path / name)
+    with cluster:
+        for path in blobs:
+            (tmp_path / "worker-0/blobs" / path.name).rename(path)
+        cluster.wait_for_log("worker-0", "blobs have appeared")
+        cluster.wait_for_garbage_collection()
+        assert cluster.list_worker_blobs() == blobs
+
+
 def test_a_restored_backup_repeats_no_job_and_abandons_no_shard(create_cluster, tmp_path):
     cluster = create_cluster(meta_count=1, worker_count=4)
     meta_directory = cluster.get_data_directory("meta-0")

@@ -148,7 +148,9 @@ TEST_F(CatalogFileTest, ALateVolumeKeepsTheBlobsOfARollback) {
     RestartNode();
     JoinCatalog("legacy-cluster", 5);
     disk_.RestoreImage(image);
-    FindBlob(WriteBlob("shard"));
+    WriteBlob("shard");
+    JoinCatalog("legacy-cluster", 5);
+    FindBlob(blob);
     EXPECT_FALSE(catalog_->MayDeleteBlob(blob));
     RestartNode();
     EXPECT_TRUE(JoinCatalog("legacy-cluster", 5));
@@ -156,14 +158,34 @@ TEST_F(CatalogFileTest, ALateVolumeKeepsTheBlobsOfARollback) {
   }
 }
 
-TEST_F(CatalogFileTest, AFoundBlobMayBeDeletedUnlessTheNodeHasLeftACatalog) {
+TEST_F(CatalogFileTest, TheFileOfALateVolumeLetsItsBlobsBeDeleted) {
+  JoinCatalog("first");
+  const SimulatedDisk::Image image = disk_.GetDurableImage();
+  disk_.Erase();
+  RestartNode();
+  JoinCatalog("first");
+  disk_.RestoreImage(image);
+  const Digest blob = WriteBlob("shard");
+  simulator_.RunFor(2s);
+  EXPECT_TRUE(JoinCatalog("first"));
+  FindBlob(blob);
+  EXPECT_TRUE(catalog_->MayDeleteBlob(blob));
+}
+
+TEST_F(CatalogFileTest, AVolumeOfAnEarlierReleaseMayAppearBeforeTheFirstLeader) {
+  WriteBlob("shard");
+  EXPECT_FALSE(JoinCatalog("first"));
+  EXPECT_TRUE(JoinCatalog("legacy-cluster"));
+}
+
+TEST_F(CatalogFileTest, AFoundBlobIsKeptAndLetsTheNodeReturnToItsCatalog) {
   for (const std::string catalog_id : {"first", "second"}) {
     blob_disk_.Erase();
     RestartNode();
     EXPECT_TRUE(JoinCatalog(catalog_id));
     const Digest blob = WriteBlob("shard");
     FindBlob(blob);
-    EXPECT_EQ(catalog_->MayDeleteBlob(blob), catalog_id == "first");
+    EXPECT_FALSE(catalog_->MayDeleteBlob(blob));
   }
   RestartNode();
   EXPECT_TRUE(JoinCatalog("first"));

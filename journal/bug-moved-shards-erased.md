@@ -1,0 +1,16 @@
+# Shards that appeared beside a new catalog file were erased
+
+Found by an independent tester (a language model).
+
+**Symptom.** All nodes ran with empty directories, and the operator moved `blobs/*` back before `catalog`. Every copy was deleted within 25 s. So were
+those of a volume of 0.4.0 that was mounted before its worker had reached a leader.
+
+**Cause.** The [fix for late volumes](bug-late-volume-not-read.md) took an unchanged catalog file as evidence for blobs that appeared after it.
+
+**Fix.** A blob that appears may be deleted only if it lay beside the catalog file when that was loaded, or if this catalog has deleted it before.
+Each catalog file has a random id, so that a node notices another volume and loads it as at a start. It does the same if blobs precede its first file.
+
+Other blobs that appear are served, and kept until the node restarts.
+
+**Test.** `test_shards_that_are_moved_back_without_their_catalog_are_kept` in `tests/cluster/test_catalog_identity.py`, and
+`CatalogFileTest.AVolumeOfAnEarlierReleaseMayAppearBeforeTheFirstLeader`. Both failed before the fix.
