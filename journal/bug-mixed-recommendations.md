@@ -11,4 +11,6 @@ tables with rows of both.
 was rejected, since a published table must equal that of `recommend --all-users`. A reader that stays paused across two publications, of which only
 the second has its table's digest, is not covered.
 
+A second tester found that the first fix renamed suffixed parts at every repetition. Equal content now keeps its names.
+
 **Test.** `test_different_recommendations_have_different_part_names` in `tests/cluster/test_publication_identity.py`, which failed before the fix.

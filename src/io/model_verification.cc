@@ -27,6 +27,11 @@ Json AddChecksum(Json metadata) {
   return metadata;
 }
 
+Json RemoveChecksum(Json metadata) {
+  if (HasChecksum(metadata)) metadata.erase(kChecksumKey);
+  return metadata;
+}
+
 bool HasChecksum(const Json& metadata) { return metadata.contains(kChecksumKey); }
 
 bool HasHalfPrecisionRows(const Json& metadata) {

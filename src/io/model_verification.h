@@ -14,6 +14,7 @@ namespace dsgd {
 
 // Returns `metadata` with the key "checksum", which covers every key but "shard".
 Json AddChecksum(Json metadata);
+Json RemoveChecksum(Json metadata);
 
 // False for a directory of a release before 0.4.0. Its parts have no checksums either.
 bool HasChecksum(const Json& metadata);

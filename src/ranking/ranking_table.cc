@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <atomic>
 #include <mutex>
+#include <regex>
 #include <set>
 #include <utility>
 
@@ -157,9 +158,11 @@ class TableWriter {
 
 RankingTableSummary WriteRankingTable(const FactorSource& model, const RankingTableOptions& options,
                                       Executor& executor) {
-  // The directory of a temporary input differs when the command is repeated.
+  // The Python package names a temporary input after its content, in a new directory for each call.
+  const std::regex temporary_path(".*/(dsgd-[0-9a-f]{32}[^/]*)");
   InputOptions rated_input = options.rated_input;
-  for (std::string& input : rated_input.inputs) input.erase(0, input.rfind('/') + 1);
+  for (std::string& input : rated_input.inputs)
+    input = std::regex_replace(input, temporary_path, "$1");
   const std::string query = fmt::format(
       "{} {} {} {} {}", model.GetInfo().digest, GetSideName(options.side),
       options.selected_ids.value_or(std::vector<std::string>()), options.query.excluded_ids,

@@ -338,3 +338,28 @@ def test_retention_deletes_a_publication_that_failed_at_latest(cluster, server, 
     assert "1/model.json" in server.read_objects("unserved")
     cluster.run("model", "publish", "m@2", location, "--keep-versions", 1)
     assert {path.split("/")[0] for path in server.read_objects("unserved")} == {"2", "latest.json"}
+
+
+def test_retention_keeps_a_fixed_publication_that_has_a_claim(cluster, server, proxy):
+    def deny_deletion(request, forward):
+        is_denied = request.command == "DELETE" and "uploadId" not in request.path
+        return b"HTTP/1.0 403 Forbidden\r\n\r\n" if is_denied else forward()
+
+    root = f"s3://{server.bucket}/claimed"
+    with mock.patch.object(proxy, "relay", deny_deletion):
+        submit_job(cluster, "other", "--publish", f"{root}/1")
+    files = server.read_objects("claimed/1")
+    assert any(path.startswith(".dsgd-claim-") for path in files)
+    publish_version(cluster, 2, root)
+    assert server.read_objects("claimed/1") == files
+
+
+def test_a_ranking_table_is_not_completed_from_another_directory(cluster, server, proxy, tmp_path):
+    cluster.run("model", "export", "m@1", "--output", tmp_path / "model")
+    for seed in (0, 1):
+        run_dsgd("generate", "--ratings", 20000, "--seed", seed, "--output", tmp_path / str(seed))
+    output = ("--output", f"s3://{server.bucket}/other-table")
+    command = ("recommend", tmp_path / "model", "--all-users", *output, "--exclude-rated")
+    with deny_writes(proxy, "ranking-00001-"):
+        run_dsgd(*command, tmp_path / "0/train", expected_exit_code=1)
+    assert "other content" in run_dsgd(*command, tmp_path / "1/train", expected_exit_code=1).stderr

@@ -29,3 +29,7 @@ def test_different_recommendations_have_different_part_names(start_cluster, tmp_
         names.append(set(os.listdir(tmp_path / "model/recommendations.parquet")))
     assert names[0] & names[1] == (names[0] | names[1]) & names[2] == {"_SUCCESS"}
     assert len(names[0]) == len(names[2]) > 1
+    inode = (tmp_path / "model").stat().st_ino
+    cluster.run("model", "publish", "m", tmp_path / "model", "--top-k", 3)
+    assert set(os.listdir(tmp_path / "model/recommendations.parquet")) == names[2]
+    assert (tmp_path / "model").stat().st_ino == inode

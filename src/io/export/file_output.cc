@@ -16,7 +16,7 @@
 #include "io/export/staging_directory.h"
 #include "io/location.h"
 #include "io/model_layout.h"
-#include "io/model_writer.h"
+#include "io/model_verification.h"
 #include "io/versioned_location.h"
 
 namespace dsgd {
@@ -164,7 +164,7 @@ class S3Output : public FileOutput {
     if (is_repeated_export_) {
       RequireSameMetadata(store_, location_, metadata);
     } else {
-      SetClaimPrefix(FormatMetadataFile(metadata), 0);
+      SetClaimPrefix(RemoveChecksum(metadata).dump(), 0);
     }
     OutputLayout::RequireDigestInNames(location_, files_, metadata.at("digest"));
   }

@@ -49,11 +49,21 @@ class SharedDirectory : public SharedFileOutput {
     CompleteTables(layout_.ListFiles(store_, staging_.GetOutputPath()));
     WriteFile(kMetadataFileName, MakeTextWriter(FormatMetadataFile(publication_.metadata)));
     Check();
-    const FileSizes published_files = layout_.ListFiles(store_, target_);
-    if (!root_ && ReusesRankingNames(published_files)) {
-      RenameRankingParts();
-      staging_.ReplaceTarget(target_);
-    } else if (HasPublishedModel() && ListForeignPaths(published_files).empty()) {
+    FileSizes published_files = layout_.ListFiles(store_, target_);
+    std::string suffix = FindRankingSuffix();
+    bool has_other_ranking = false;
+    for (const std::string& path : ListPartPaths()) {
+      if (root_ || !IsRankingPart(path)) continue;
+      published_files.erase(InsertSuffix(path, suffix));
+      has_other_ranking |=
+          store_.HasFile(staging_.GetDifferenceMarkerPath(InsertSuffix(path, suffix)));
+    }
+    // The digest determines neither the scores nor the excluded pairs. A reader opens parts by
+    // name, so it would mix two tables whose parts have equal names.
+    if (has_other_ranking)
+      suffix = "-" + Digest::Compute(publication_.attempt_id).ToHex().substr(0, 8);
+    RenameRankingParts(suffix);
+    if (!has_other_ranking && HasPublishedModel() && ListForeignPaths(published_files).empty()) {
       staging_.CompleteTarget(target_);
     } else {
       staging_.ReplaceTarget(target_);
@@ -118,39 +128,45 @@ class SharedDirectory : public SharedFileOutput {
            HasSameMetadata(store_, target_, publication_.metadata);
   }
 
-  // The digest determines neither the scores nor the excluded pairs. A reader opens parts by name,
-  // so it would mix two tables whose parts have equal names.
-  bool ReusesRankingNames(const FileSizes& published_files) const {
-    return std::ranges::any_of(ListPartPaths(), [&](const std::string& path) {
-      if (!path.starts_with(kRecommendationsName)) return false;
-      const std::string renamed_prefix = GetRenamedPrefix(path);
-      const auto next = published_files.lower_bound(renamed_prefix);
-      return (next != published_files.end() && next->first.starts_with(renamed_prefix)) ||
-             store_.HasFile(staging_.GetDifferenceMarkerPath(path));
-    });
+  static bool IsRankingPart(const std::string& path) {
+    return path.starts_with(kRecommendationsName) && path.ends_with(".parquet");
   }
 
-  void RenameRankingParts() {
-    const std::string suffix = Digest::Compute(publication_.attempt_id).ToHex().substr(0, 8);
-    for (const std::string& path : ListPartPaths()) {
-      if (!path.starts_with(kRecommendationsName)) continue;
-      store_.RenameEntry(staging_.GetOutputPath() / path,
-                         staging_.GetOutputPath() / (GetRenamedPrefix(path) + suffix + ".parquet"));
+  static std::string InsertSuffix(std::string path, const std::string& suffix) {
+    return path.insert(path.rfind('.'), suffix);
+  }
+
+  // Returns the suffix of the published ranking parts with this digest and top-k, if they have one.
+  std::string FindRankingSuffix() const {
+    if (root_ || publication_.top_k == 0) return "";
+    const std::string infix = fmt::format("-{:.16}-top{}-", identity_.digest, publication_.top_k);
+    for (const StoredEntry& entry :
+         store_.ListEntries(fs::path(target_) / kRecommendationsName, /*is_recursive=*/false)) {
+      const std::string name = fs::path(entry.relative_path).stem();
+      if (name.find(infix) != std::string::npos) return name.substr(name.rfind('-'));
     }
+    return "";
   }
 
-  static std::string GetRenamedPrefix(const std::string& path) {
-    return fs::path(path).replace_extension().string() + "-";
+  void RenameRankingParts(const std::string& suffix) {
+    for (const std::string& path : ListPartPaths()) {
+      if (suffix.empty() || !IsRankingPart(path)) continue;
+      store_.RenameEntry(staging_.GetOutputPath() / path,
+                         staging_.GetOutputPath() / InsertSuffix(path, suffix));
+    }
   }
 
   // Each writer compares its own parts with published ones, since Commit could not read them all.
   void WriteFile(const std::string& relative_path, const WriteContent& write_content) override {
     const fs::path path = staging_.GetOutputPath() / relative_path;
     WriteAndRename(path, write_content);
-    const fs::path published_path = fs::path(target_) / relative_path;
+    const std::string published_name = IsRankingPart(relative_path)
+                                           ? InsertSuffix(relative_path, FindRankingSuffix())
+                                           : relative_path;
+    const fs::path published_path = fs::path(target_) / published_name;
     if (relative_path != kMetadataFileName && store_.HasFile(published_path) &&
         !HaveSameContent(path, published_path)) {
-      store_.WriteFile(staging_.GetDifferenceMarkerPath(relative_path), MakeTextWriter(""));
+      store_.WriteFile(staging_.GetDifferenceMarkerPath(published_name), MakeTextWriter(""));
     }
   }
 

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "io/export/shared_file_output.h"
 #include "io/model_layout.h"
+#include "io/model_verification.h"
 #include "io/model_writer.h"
 
 namespace dsgd {
@@ -92,10 +93,13 @@ class SharedPrefix : public SharedFileOutput {
 
   // All attempts that write the same bytes share it.
   std::string GetClaimPrefix() const {
-    return FormatClaimPrefix(FormatMetadataFile(publication_.metadata), publication_.top_k);
+    return FormatClaimPrefix(RemoveChecksum(publication_.metadata).dump(), publication_.top_k);
   }
 
-  std::string GetClaimPath() const { return GetPath(GetClaimPrefix() + publication_.attempt_id); }
+  std::string GetClaimPath() const {
+    return GetPath(GetClaimPrefix() + publication_.attempt_id +
+                   (root_ ? root_->GetClaimSuffix() : ""));
+  }
 
   // Throws kConflict if the prefix holds, or is claimed for, other content.
   FileSizes ListOwnFiles() const {

@@ -17,6 +17,10 @@ std::optional<VersionRoot> VersionRoot::Open(FileStore& store, const Publication
 
 std::string VersionRoot::GetLatestPath() const { return location_.root + "/" + kLatestFileName; }
 
+std::string VersionRoot::GetClaimSuffix() const {
+  return "-" + Digest::Compute(publication_.catalog_id + "/" + publication_.model).ToHex();
+}
+
 void VersionRoot::RequireAcceptance() const {
   if (store_.HasFile(location_.root + "/" + kMetadataFileName)) {
     throw Error(ErrorCode::kConflict,
@@ -95,9 +99,12 @@ bool VersionRoot::HasOnlyPublishedFiles(uint64_t version, const LatestVersion& l
     const FileSizes files = CreateLayout(OutputKind::kModel).ListFiles(store_, directory);
     const auto record = latest.directories.find(location_.GetName(version));
     std::string digest = record != latest.directories.end() ? record->second : "";
-    // The record of a publication that failed is its claim. That of an export is empty.
+    // The record of a publication that failed is its claim. That of an export is empty. A
+    // successful publication of another model may have left one beside its model.json.
+    const std::string suffix = files.contains(kMetadataFileName) ? GetClaimSuffix() : "";
     for (const auto& [path, size] : files) {
-      if (digest.empty() && path.starts_with(kClaimPrefix)) digest = read_digest(path);
+      if (digest.empty() && path.starts_with(kClaimPrefix) && path.ends_with(suffix))
+        digest = read_digest(path);
     }
     if (files.contains(kMetadataFileName) && read_digest(kMetadataFileName) != digest) return false;
     OutputLayout::RequireDigestInNames(directory, files, digest);

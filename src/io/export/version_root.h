@@ -21,6 +21,8 @@ class VersionRoot {
   const std::string& GetDirectory() const { return location_.root; }
   std::string GetTarget() const { return location_.GetLocation(publication_.version); }
   std::string GetLatestPath() const;
+  // Returns the end of the claims of this model's publications under a root.
+  std::string GetClaimSuffix() const;
 
   // Throws kConflict if the root is that of another model or cluster, or has deleted the version.
   void RequireAcceptance() const;
