@@ -7,7 +7,7 @@ days.
 
 **Cause.** Uptimes of 2 to 20 hours are all valid day counts or spreadsheet dates, and one value inside the window decided.
 
-**Fix.** A run is ambiguous only if its other reading puts two rows on one day of the window. A change of format that is missed therefore loses at
-most one row per day.
+**Fix.** A run is ambiguous only if its other reading puts two rows on equal or adjacent days of the window. The first fix required equal days, and a second
+tester showed that it dropped a log with one row per user and day.
 
 **Test.** `uptimes that pass through the window as day counts` in `tests/cluster/test_ordinary_inputs.py`, which failed before the fix.

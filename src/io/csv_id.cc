@@ -20,10 +20,15 @@ bool IsNullMarker(std::string_view text) {
   return std::ranges::count(kMarkers, text) > 0;
 }
 
-bool HasExponent(std::string_view text) {
+bool IsRoundedFloat(std::string_view text) {
+  constexpr std::string_view kFirstInexact = "9007199254740992.0";
+  if (text.starts_with('-')) text.remove_prefix(1);
+  const bool is_inexact =
+      text.size() == kFirstInexact.size() && text.ends_with(".0") && text >= kFirstInexact;
+  const bool has_exponent =
+      text.find_first_of("eE") != text.npos && text.find_first_of(".+") != text.npos;
   double number = 0;
-  return text.find_first_of("eE") != text.npos && text.find_first_of(".+") != text.npos &&
-         ParseWholeText(text, number);
+  return (is_inexact || has_exponent) && ParseWholeText(text, number);
 }
 
 std::string ParseCsvId(const std::string& text, bool is_numeric) {

@@ -16,8 +16,8 @@ std::string_view RemoveZeroFraction(std::string_view text);
 bool IsNullMarker(std::string_view text);
 
 // Returns whether `text` is a number in scientific notation, as pandas, R, Java and spreadsheets
-// write a float. A hexadecimal id such as 1e10 is not.
-bool HasExponent(std::string_view text);
+// write a float, or a float from 2^53 on that Python writes in full. A hexadecimal 1e10 is not.
+bool IsRoundedFloat(std::string_view text);
 
 // Converts the fields of one column. In a column of whole numbers, the unquoted field 13.0 is the
 // id 13, as pandas writes it if the column ever had a missing value, and NA is a missing id.
@@ -29,7 +29,7 @@ class CsvIdParser {
     const IdView id = IdView::FromText(field.text);
     if (id.kind != IdKind::kText || !is_numeric_ || field.is_quoted) return id;
     const IdView integer = IdView::FromText(RemoveZeroFraction(field.text));
-    if (integer.kind == IdKind::kText) return id;
+    if (integer.kind == IdKind::kText || IsRoundedFloat(field.text)) return id;
     has_assumed_numbers_ = true;
     return integer;
   }
@@ -40,8 +40,8 @@ class CsvIdParser {
     return is_null;
   }
 
-  bool DetectExponent(const CsvField& field) const {
-    return is_numeric_ && !field.is_quoted && HasExponent(field.text);
+  bool DetectRoundedFloat(const CsvField& field) const {
+    return is_numeric_ && !field.is_quoted && IsRoundedFloat(field.text);
   }
 
   // Whether a result so far would differ in a column of text.

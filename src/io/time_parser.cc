@@ -10,6 +10,7 @@
 #include <chrono>
 #include <cmath>
 #include <set>
+#include <tuple>
 #include <vector>
 
 #include "base/error.h"
@@ -181,20 +182,18 @@ std::string InferFileTimeFormat(
     std::span<const std::string> sample,
     const std::function<std::vector<std::string>()>& read_later_sample) {
   std::string format = InferTimeFormat(sample);
-  const auto is_small = [](const std::string& text) {
-    double number = 0;
-    return ParseWholeText(text, number) && number < kSmallUnixTimeLimit;
-  };
-  if ((format.empty() || format == kSmallUnixTimes) && std::ranges::any_of(sample, is_small) &&
-      InferTimeFormat(read_later_sample()) == kUnixTimes) {
-    format = kUnixTimes;
+  size_t small_count = 0;
+  size_t large_count = 0;
+  for (const std::string& text : sample) {
+    if (double number = 0; ParseWholeText(text, number)) {
+      ++(number < kSmallUnixTimeLimit ? small_count : large_count);
+    }
   }
-  const auto is_large = [](const std::string& text) {
-    double number = 0;
-    return ParseWholeText(text, number) && number >= kSmallUnixTimeLimit;
-  };
-  if (format.empty() && 2 * std::ranges::count_if(sample, is_large) > std::ssize(sample)) {
-    format = kUnknownTimes;
+  if (format.empty() && 2 * large_count > sample.size()) format = kUnknownTimes;
+  const bool may_have_wrong_clocks =
+      format == kUnknownTimes || ((format.empty() || format == kSmallUnixTimes) && small_count > 0);
+  if (may_have_wrong_clocks && InferTimeFormat(read_later_sample()) == kUnixTimes) {
+    format = kUnixTimes;
   }
   return format;
 }
@@ -320,7 +319,7 @@ bool TimeParser::AcceptUnixTime(int64_t number) {
 
 bool TimeParser::NumberRun::IsAmbiguous() const {
   return std::ranges::any_of(matches_by_format, [&](const auto& entry) {
-    return entry.second.has_repeated_day && 2 * entry.second.count > length;
+    return entry.second.has_adjacent_days && 2 * entry.second.count > length;
   });
 }
 
@@ -340,10 +339,12 @@ void TimeParser::ExtendRun(int64_t number) {
     if (!time) return;
     NumberRun::FormatMatches& matches = run_.matches_by_format[format];
     ++matches.count;
-    if (window.Overlaps(*time, *time + duration) &&
-        !matches.days_in_window.insert(*time / kMicrosecondsPerDay).second) {
-      matches.has_repeated_day = true;
-    }
+    if (!window.Overlaps(*time - kMicrosecondsPerDay, *time + duration + kMicrosecondsPerDay))
+      return;
+    const int64_t day = *time / kMicrosecondsPerDay;
+    const auto other_day = matches.days_in_window.lower_bound(day - 1);
+    matches.has_adjacent_days |= other_day != matches.days_in_window.end() && *other_day <= day + 1;
+    matches.days_in_window.insert(day);
   };
   const auto convert_number = [](std::string_view format, int64_t value) {
     return TimeParser(std::nullopt, format).ConvertInteger(value);
@@ -365,8 +366,14 @@ void TimeParser::ExtendRun(int64_t number) {
       add_match(unit, time);
     }
   }
-  if (number % 1000 <= 366) add_match("%Y%j", convert_number("%Y", number / 1000), kYear);
-  if (number % 100 <= 53) add_match("%G%V", convert_number("%Y", number / 100), kYear);
+  // A year that is followed by the number of a day or a week.
+  for (const auto& [format, base, day_count] : {std::tuple("%Y%j", 1000, 1), {"%G%V", 100, 7}}) {
+    const RowTime duration = day_count * kMicrosecondsPerDay;
+    const RowTime offset = (number % base - 1) * duration;
+    if (const auto year = convert_number("%Y", number / base); year && offset < kYear) {
+      add_match(format, *year + offset - duration / 2, 2 * duration);
+    }
+  }
   if (number >= 1'01'0000) {
     // Of a date such as 31012027, only the year is certain.
     add_match("%d%m%Y", convert_number("%Y", number % 10'000), kYear);

@@ -37,7 +37,7 @@ std::optional<RowTime> ParseCalendarTime(std::string_view text);
 std::string InferTimeFormat(std::span<const std::string> sample);
 
 // The same for a file. One that is sorted by time starts with its wrong clocks, so if `sample` has
-// small numbers of no other format, Unix times in a later sample decide.
+// numbers of no other format, Unix times in a later sample decide.
 std::string InferFileTimeFormat(std::span<const std::string> sample,
                                 const std::function<std::vector<std::string>()>& read_later_sample);
 
@@ -73,14 +73,14 @@ class TimeParser {
     struct FormatMatches {
       size_t count = 0;
       std::set<int64_t> days_in_window;
-      bool has_repeated_day = false;
+      bool has_adjacent_days = false;
     };
 
     size_t length = 0;
     std::map<std::string_view, FormatMatches> matches_by_format;
 
-    // Returns whether most numbers have one other format, and that puts two on one day of the
-    // window. A log has many rows per day, whereas an uptime in seconds passes each day count once.
+    // Returns whether most numbers have one other format, and that puts two on equal or adjacent
+    // days at the window. A log has rows on every day, whereas uptimes are many seconds apart.
     bool IsAmbiguous() const;
   };
 

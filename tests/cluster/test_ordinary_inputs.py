@@ -92,6 +92,22 @@ EQUIVALENT_INPUTS = {
         CLEAN_LOG,
         WINDOW[:2],
     ),
+    **{
+        f"uptimes from {first}": (
+            UNIX_LOG + format_clock_rows(range(first, first + 400, 5)),
+            CLEAN_LOG,
+            WINDOW[:2],
+        )
+        for first in (2026_00, 2026_000)
+    },
+    "part that starts with future clocks": (
+        {
+            "a.csv": UNIX_LOG,
+            "b.csv": UNIX_LOG.replace("\n", "\n" + format_clock_rows([4_102_444_800] * 25), 1),
+        },
+        {"a.csv": CLEAN_LOG, "b.csv": CLEAN_LOG},
+        WINDOW,
+    ),
     "run of an unset clock without a window": (
         UNIX_LOG + UNSET_CLOCK_ROWS,
         CLEAN_LOG + format_clock_rows(["1970-01-01"] * 45),
@@ -194,6 +210,7 @@ OTHER_FORMAT_TIMES = {
     "minutes": [20_789 * 1440] * 50,
     "ordinal dates": [2026_336] * 50,
     "weeks": [2026_49] * 50,
+    "consecutive day counts": range(20_789, 20_879),
     ".NET ticks": [(20_789 * 86_400 + 62_135_596_800) * 10**7] * 50,
     "two-digit years with seconds": [26_12_02_18_00_00] * 50,
     "spreadsheet dates with a placeholder": [46_358] * 10 + [1] + [46_358] * 39,
@@ -214,10 +231,14 @@ REFUSED_INPUTS = {
     **{
         f"id {text} after {count} whole numbers": (
             TIME_HEADER + "1,2,3,2026-12-02\n" * count + f"{text},2,3,2026-12-02\n",
-            f"the user id {text} has an exponent",
+            f"the user id {text} is a float",
         )
         for text, count in [("3.9694818546794086e+18", 50), ("1e+05", 5), ("1.2345E7", 0)]
     },
+    "id with a zero fraction above 2^53": (
+        TIME_HEADER + "9007199254740994.0,2,3,2026-12-02\n",
+        "9007199254740994.0 is a float",
+    ),
     "sink without a newer file": (create_sink("b", "a", missing_name="a"), "a: not found"),
     **{
         f"sink without {old}": (create_sink(old, new, missing_name=old), f"{old}: not found")

@@ -225,7 +225,7 @@ bool HasOnlyWholeNumbers(std::span<const CsvSample::Row> rows, const InputLayout
   return std::ranges::all_of(rows, [&](const CsvSample::Row& row) {
     if (row.fields.size() != layout.column_count()) return true;
     const std::string& id = row.fields[layout.column_indexes(role)];
-    return IsMissingValue(id) || HasExponent(id) || id == layout.column_names(role) ||
+    return IsMissingValue(id) || IsRoundedFloat(id) || id == layout.column_names(role) ||
            IdView::FromText(RemoveZeroFraction(id)).kind != IdKind::kText;
   });
 }

@@ -261,11 +261,11 @@ class CsvRangeReader {
   }
 
   bool RejectFloatId(const CsvIdParser& parser, const CsvField& field, std::string_view role) {
-    if (!parser.DetectExponent(field)) return false;
-    collector_.RejectRow(
-        row_index_, fmt::format("the {} id {:.64} has an exponent, so it may have lost digits; "
-                                "write ids as integers, or quote it if it is text",
-                                role, field.text));
+    if (!parser.DetectRoundedFloat(field)) return false;
+    collector_.RejectRow(row_index_,
+                         fmt::format("the {} id {:.64} is a float that may have lost digits; "
+                                     "write ids as integers, or quote it if it is text",
+                                     role, field.text));
     return true;
   }
 
