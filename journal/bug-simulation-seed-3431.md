@@ -7,6 +7,7 @@ Found by the simulator.
 **Cause.** Its log shows two failures among two workers. Worker-0 was isolated from the other workers, which here is one link, and the coordinator excluded its other end. Then
 worker-0 crashed, 50 ms after the repair had started. The checker attributed both faults to worker-0, and counted one. Nothing can show which end of a single link is faulty.
 
-**Fix.** An isolation that breaks a single link between two workers is counted as that link's failure, as a broken link always was. Alone, it is still one failure.
+**Fix.** The check of a restart also counts the other end of a worker's only link, if that end has lost its replicas during the fault. A first version counted every such
+isolation as a separate failure, which a reviewer found too loose.
 
 **Test.** `Simulation.TheOnlyLinkOfAWorkerAndItsCrashAreTwoFailures`.

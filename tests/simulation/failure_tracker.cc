@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/relay_tree.h"
+
 namespace dsgd {
 namespace {
 
@@ -32,6 +34,17 @@ void FailureTracker::AddLinkFailure(const std::string& link_name, TimePoint ends
   worker_failures_[link_name] = std::max(worker_failures_[link_name], ends_at + kReactionTime);
 }
 
+void FailureTracker::AddOnlyLinkFailure(const std::string& worker, const std::string& peer,
+                                        TimePoint ends_at) {
+  TimePoint& end_time = only_link_failures_[{worker, peer}];
+  end_time = std::max(end_time, ends_at + kReactionTime);
+}
+
+size_t FailureTracker::CountExcludedPeers() const {
+  return CountWorkerFailures({excluded_peers_.begin(), excluded_peers_.end()}) -
+         CountWorkerFailures();
+}
+
 void FailureTracker::AddDiskFailure(const std::string& name) {
   disk_failures_.insert(name);
   disk_failed_at_ = cluster_.simulator.GetTime();
@@ -56,7 +69,17 @@ void FailureTracker::EndDrain(const std::string& name) {
 void FailureTracker::Update() {
   const TimePoint now = cluster_.simulator.GetTime();
   const bool is_idle = history_.running_job_id.empty();
+  const auto has_replica = [&placement = history_.state.placement()](const std::string& name) {
+    return std::ranges::any_of(ListMemberNodes(placement), [&](uint32_t node) {
+      return GetNode(placement, node).name() == name;
+    });
+  };
+  for (const auto& [link, end_time] : only_link_failures_) {
+    if (now <= end_time && has_replica(link.first) && !has_replica(link.second))
+      excluded_peers_.insert(link.second);
+  }
   if (is_idle || AreSegmentsReplicated()) {
+    excluded_peers_.clear();
     std::erase_if(worker_failures_, [&](const auto& failure) { return failure.second <= now; });
     available_count_ = CountAvailableWorkers();
   }

@@ -19,6 +19,9 @@ class FailureTracker {
   void AddWorkerFailure(const std::string& name, TimePoint ends_at);
   // It is one failure, whichever end the coordinator excludes.
   void AddLinkFailure(const std::string& link_name, TimePoint ends_at);
+  // The failure of `worker` is that of its link to `peer`, which the coordinator may exclude
+  // instead.
+  void AddOnlyLinkFailure(const std::string& worker, const std::string& peer, TimePoint ends_at);
   void AddDiskFailure(const std::string& name);
   // The worker has not failed, but the cluster cannot give it replicas before `ends_at`.
   void AddUnavailability(const std::string& name, TimePoint ends_at);
@@ -31,6 +34,8 @@ class FailureTracker {
   // Both return the number of failures if `names` failed as well.
   size_t CountWorkerFailures(const std::vector<std::string>& names = {}) const;
   size_t CountDiskFailures(const std::vector<std::string>& names = {}) const;
+  // Returns the peers that have lost their replicas in that way, and have not failed themselves.
+  size_t CountExcludedPeers() const;
   // Returns the number of replicas that each segment had to have before the current failures.
   size_t GetExpectedReplicaCount() const;
   // Whether three disks have ever been damaged at once.
@@ -48,6 +53,8 @@ class FailureTracker {
   const StoreHistory& history_;
   std::map<std::string, TimePoint> worker_failures_;  // With the earliest time of their repair.
   std::map<std::string, TimePoint> available_at_;
+  std::map<std::pair<std::string, std::string>, TimePoint> only_link_failures_;  // With their ends.
+  std::set<std::string> excluded_peers_;
   std::set<std::string> draining_names_;
   size_t available_count_ = 0;  // When the segments were last fully replicated.
   std::set<std::string> disk_failures_;

@@ -402,10 +402,9 @@ void FaultInjector::AddWorkerFailures(const Names& workers, TimePoint ends_at) {
 void FaultInjector::AddIsolationFailure(const std::string& worker, const Names& peers,
                                         TimePoint ends_at) {
   if (peers.size() == 1 && cluster_.nodes.at(peers[0]).identity.role == NodeRole::kWorker) {
-    failures_.AddLinkFailure(worker + " to " + peers[0], ends_at);
-  } else {
-    failures_.AddWorkerFailure(worker, ends_at);
+    failures_.AddOnlyLinkFailure(worker, peers[0], ends_at);
   }
+  failures_.AddWorkerFailure(worker, ends_at);
 }
 
 // The limits are around the timeouts of failure detection, the lease and recovery.

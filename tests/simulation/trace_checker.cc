@@ -499,9 +499,10 @@ void TraceChecker::CheckRestart(const RunState& previous) {
                            "P4: ingest restarts without a failure");
   }
   record_.CountPath("restart beyond the tolerated failures");
-  record_.Require(failure_count >= failures_.GetExpectedReplicaCount(),
-                  "P4: training restarts after {} failures, with {} replicas expected",
-                  failure_count, failures_.GetExpectedReplicaCount());
+  record_.Require(
+      failure_count + failures_.CountExcludedPeers() >= failures_.GetExpectedReplicaCount(),
+      "P4: training restarts after {} failures, with {} replicas expected", failure_count,
+      failures_.GetExpectedReplicaCount());
 }
 
 void TraceChecker::CheckEpoch(const proto::run::EpochRecord& epoch, uint32_t pass) {
