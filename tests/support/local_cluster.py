@@ -5,11 +5,13 @@ import json
 import os
 import shutil
 import signal
+import socket
 import ssl
 import subprocess
 import time
 import urllib.error
 import urllib.request
+import weakref
 from pathlib import Path
 
 import psutil
@@ -106,6 +108,22 @@ class LocalCluster:
         """Writes the configuration of `worker_count` workers, and starts nothing."""
         arguments = ["--workers", self.worker_count, *self.start_options, *options]
         self._run_in_directory("start", *arguments, "--configure-only")
+        self._reserve_ports()
+
+    def _reserve_ports(self):
+        """Keeps concurrent tests from choosing the ports. The nodes can still listen on them."""
+        ports = set()
+        for config in map(self.read_config, self.list_nodes()):
+            addresses = config["listen_address"], config["http_listen_address"]
+            ports.update(int(address.rpartition(":")[2]) for address in addresses)
+            for node in config["meta_nodes"]:
+                ports.update((node["etcd_client_port"], node["etcd_peer_port"]))
+        for port in ports:
+            reservation = socket.socket()
+            weakref.finalize(self, reservation.close)
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            with contextlib.suppress(OSError):  # A running node holds its port itself.
+                reservation.bind(("127.0.0.1", port))
 
     def stop(self):
         return self._run_in_directory("stop")
