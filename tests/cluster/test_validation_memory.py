@@ -2,6 +2,7 @@
 
 import numpy as np
 import pandas as pd
+import pytest
 from test_memory_limit import (
     PROCESS_MIB,
     get_peak_mebibytes,
@@ -64,3 +65,18 @@ def test_a_top_k_of_long_item_ids(start_cluster, tmp_path):
     job += ["--publish", tmp_path / "model", "--publish-top-k=150"]
     commit_within_named_limit(start_cluster(3, "--meta-nodes=1", "--threads=1"), job, 300)
     assert (tmp_path / "model/recommendations.parquet").is_dir()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a whole stripe is held in memory")
+@pytest.mark.parametrize("use", ["warm start", "import"])
+def test_a_version_with_large_stripes(start_cluster, tmp_path, use):
+    cluster = start_cluster(1, "--meta-nodes=1", "--threads=1")
+    source = "synthetic:ratings=4000000,ratings_per_user=4,ratings_per_item=40"
+    options = ["--model=m", "--epochs=1", "--max-shrinkage=1"]
+    cluster.run("submit", source, *options, "--grid-size=1", "--publish", tmp_path / "m", "--wait")
+    set_memory_limit(cluster, 256)
+    if use == "import":
+        cluster.run("model", "import", "copy", tmp_path / "m", expected_exit_code=None)
+    else:
+        run_job(cluster, ["synthetic:ratings=20000", *options, "--warm-start=m"])
+    assert get_peak_mebibytes(cluster, cluster.list_workers()) < 256 + PROCESS_MIB
