@@ -64,6 +64,7 @@ void to_json(Json& json, const ModelMetadata& metadata) {
           {"fold_in", metadata.fold_in}};
   if (!metadata.mean_item.empty()) json["mean_item"] = metadata.mean_item;
   WriteOptional(json, "warm_start_share", metadata.warm_start_share);
+  WriteOptional(json, "options_before_refit", metadata.options_before_refit);
   if (!metadata.input.empty()) json["input"] = metadata.input;
 }
 
@@ -75,6 +76,7 @@ void from_json(const Json& json, ModelMetadata& metadata) {
     json.at("is_warm_start").get_to(metadata.is_warm_start);
     ReadOptional(json, "warm_start_share", metadata.warm_start_share);
     json.at("options").get_to(metadata.options);
+    ReadOptional(json, "options_before_refit", metadata.options_before_refit);
     json.at("dataset").get_to(metadata.dataset);
     json.at("metrics").get_to(metadata.metrics);
     json.at("fold_in").get_to(metadata.fold_in);

@@ -40,8 +40,9 @@ struct ModelMetadata {
   double global_bias = 0;
   double value_scale = 1;
   bool is_warm_start = false;
-  std::optional<double> warm_start_share;  // Releases before 0.3.0 did not store it.
-  TrainingOptions options;                 // With defaults resolved.
+  std::optional<double> warm_start_share;               // Releases before 0.3.0 did not store it.
+  TrainingOptions options;                              // With defaults resolved.
+  std::optional<TrainingOptions> options_before_refit;  // Set if the refit changed any.
   DatasetSummary dataset;
   TrainingProgress metrics;
   std::map<std::string, double> fold_in;     // The objective's weights for a new user's row.

@@ -156,10 +156,12 @@ def test_short_lived_items_are_no_changed_input(submit, options):
     assert status["comparison"]["version_value"] < 0.75 * status["comparison"]["value"]
 
 
-def test_short_lived_items_are_no_changed_input_after_a_core_start(submit):
+@pytest.mark.parametrize("extra_options", [[], ["--learning-rate=0.3"]], ids=str)
+def test_short_lived_items_are_no_changed_input_after_a_core_start(submit, extra_options):
     rows = create_log("plays", user_count=6000, item_count=50)
     rows["item_id"] += 1000 * ((rows.time.dt.day + rows.item_id) // 4)
     options = ["--objective=plays", "--initialization=core", "--refit", "--time-column=time"]
+    options += extra_options
     submit(rows, *options, "--validation-after=2026-03-04", "--until=2026-03-05")
     submit(rows, *options, "--validation-after=2026-03-06", "--max-regression=0.05")
 

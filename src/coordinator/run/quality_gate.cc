@@ -73,8 +73,9 @@ double BoundRefitAdvantage(const QualityGate& gate, const DatasetSummary& datase
   return 1 - std::sqrt(static_cast<double>(dataset.training_count) / static_cast<double>(count));
 }
 
-// `previous` has its defaults resolved, so only the options that `job` sets are compared.
-bool HasSameHyperparameters(TrainingOptions job, TrainingOptions previous) {
+// `version` has its defaults resolved, so only the options that `job` sets are compared.
+bool HasSameHyperparameters(TrainingOptions job, const ModelMetadata& version) {
+  TrainingOptions previous = version.options_before_refit.value_or(version.options);
   // Plays train alike with any learning rate from 1 on, and record it as 1.
   for (TrainingOptions* options : {&job, &previous}) {
     if (GetTraits(options->objective).kernel.has_all_pairs_penalty && options->learning_rate > 1)
@@ -90,7 +91,7 @@ bool HasSameHyperparameters(TrainingOptions job, TrainingOptions previous) {
 bool IsExplainedByRefit(const QualityGate& gate, const DatasetSummary& dataset,
                         ModelComparison paired) {
   const double advantage = BoundRefitAdvantage(gate, dataset);
-  if (!HasSameHyperparameters(gate.options, gate.previous->metadata.options))
+  if (!HasSameHyperparameters(gate.options, gate.previous->metadata))
     return !ExceedsLimit(paired, advantage);
   paired.regression -= advantage * paired.previous_value;
   return !FailsLimit(paired, *gate.limits.max_regression);
@@ -275,7 +276,7 @@ std::string FindInputChange(const QualityGate& gate, const DatasetSummary& datas
   // A version that still fits the training pairs has only aged, as with short-lived items.
   // Other hyperparameters change the scale of the scores, and so the ratio.
   if (paired.training_fit_ratio >= kMinTrainingFitRatio &&
-      HasSameHyperparameters(gate.options, gate.previous->metadata.options))
+      HasSameHyperparameters(gate.options, gate.previous->metadata))
     return "";
   // A version without a record is expected to reach its baseline.
   const char* name = GetMetricName(gate.options);
@@ -341,7 +342,7 @@ GateVerdict CheckRegression(const QualityGate& gate, const DatasetSummary& datas
                                  version, bias)};
   }
   // A scaled record is too rough to excuse the regression of changed hyperparameters as noise.
-  const bool allows_noise = HasSameHyperparameters(gate.options, gate.previous->metadata.options);
+  const bool allows_noise = HasSameHyperparameters(gate.options, gate.previous->metadata);
   if (HasOtherHeldOutShare(gate, dataset) &&
       (allows_noise ? FailsLimit(*recorded, limit) : ExceedsLimit(*recorded, limit))) {
     return {.error = fmt::format(

@@ -427,11 +427,16 @@ ModelMetadata DescribeModel(const TrainingOptions& options, const DatasetSummary
   const auto schedule = ParseProto<schema::Schedule>(spec.parameters);
   const DatasetSummary trained = GetPassSummary(summary, spec);
   const ValueScale scale = GetDefinition(options.objective).GetValueScale(trained);
+  std::optional<TrainingOptions> options_before_refit;
+  if (schedule.has_refit_learning_rate() || schedule.has_refit_regularization()) {
+    options_before_refit = ResolveOptions(options, summary, schedule.warm_start().share());
+  }
   return {.global_bias = scale.global_bias,
           .value_scale = scale.value_scale,
           .is_warm_start = schedule.has_warm_start(),
           .warm_start_share = schedule.warm_start().share(),
           .options = DescribeOptions(options, summary, schedule),
+          .options_before_refit = options_before_refit,
           .dataset = trained,
           .metrics = DescribeProgress(options, spec),
           .fold_in = DescribeFoldIn(options, trained, GetBestSchedule(schedule)),
