@@ -11,3 +11,6 @@ for all. A difference there restarts ingest instead of failing the job.
 **Cost.** After such a deletion, the [recorded metric decides](bug-gate-deleted-days.md).
 
 **Test.** `test_a_job_ingests_again_after_its_expired_day_is_deleted` in `tests/cluster/test_gate_fairness.py`, and `ReportsAConflictIfOnlyExpiredRowsAreGone` in `tests/unit/ingest/replacement_test.cc`.
+
+An independent tester (a language model) found a second trigger: a gated job of 0.4.0 failed at the upgrade, since its fingerprint lacked the expired days.
+That case commits after the fix.

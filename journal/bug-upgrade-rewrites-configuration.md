@@ -11,3 +11,5 @@ no release.
 
 **Test.** `test_only_a_local_cluster_of_an_earlier_release_may_have_an_empty_list_of_roots` in `tests/cluster/test_cluster_lifecycle.py`, whose last
 assertion failed before the fix.
+
+A later tester found that going back still failed after `cluster replace-credentials`, since the upgrade steps saved only the data. They now save the configuration too.

@@ -32,6 +32,7 @@ ARCHIVES = [
     "format-3",
     "format-4",
     "format-4-core-start",
+    "format-5",
 ]
 
 
