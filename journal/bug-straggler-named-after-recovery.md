@@ -6,9 +6,9 @@
 
 **Cause.** `is_slow` means that the job has retired the worker. A retired worker has no work, so its speed is no longer measured, but the page stated it as current. Only a lack of memory ended the retirement.
 
-**Fix.** The job takes slow workers back once fewer workers are in service than a segment has replicas. The page and the metric say what is known: the worker gets no new
+**Fix.** The job uses slow workers while fewer others are in service than a segment has replicas. A first version took them back for good, which a tester found. The page and the metric say what is known: the worker gets no new
 work after a slowdown. An earlier wording, "out of this job", was false while the worker still held replicas.
 
 **Cost.** After such failures the job may run at a slow worker's pace, with three replicas instead of two.
 
-**Tests.** `SlowWorker.IsUsedAgainWhenTooFewOthersRemain`, and the alarms in `tests/cluster/test_status_page.py`.
+**Tests.** `SlowWorker.IsUsedAgainWhenTooFewOthersRemain`, `SlowWorker.IsReplacedAgainOnceTheOthersHaveReturned`, and the alarms in `tests/cluster/test_status_page.py`.

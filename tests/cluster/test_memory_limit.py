@@ -106,3 +106,19 @@ def test_a_top_k_publication_and_an_ingest_stay_within_the_limit(
         cluster.run("model", "publish", "ranked", tmp_path / "second", f"--top-k={top_k}")
     assert cluster.run_json("job", "wait", job_id)["state"] == "committed"
     assert get_peak_mebibytes(cluster, ["worker-0"]) < limit_mib + PROCESS_MIB
+
+
+def test_a_waiting_job_does_not_delay_a_top_k_publication(start_cluster, tmp_path):
+    cluster = start_cluster(2, "--meta-nodes=1", "--threads=1", "--memory-limit=50MiB")
+    publication = [f"--publish={tmp_path}/first", "--publish-top-k=1"]
+    cluster.run("submit", "synthetic:ratings=5000", "--model=ranked", *publication, "--wait")
+    cluster.kill("worker-1")
+    wait_until(lambda: "worker-1 has timed out" in cluster.read_log("meta-0"), "its timeout")
+    job_id = cluster.run_json("submit", "synthetic:ratings=30000000", "--model=m")["job_id"]
+
+    def is_job_waiting():
+        return "fit" in cluster.run_json("job", "status", job_id).get("waiting_reason", "")
+
+    wait_until(is_job_waiting, "a lack of memory")
+    cluster.run("model", "publish", "ranked", tmp_path / "second", "--top-k=5", timeout=120)
+    assert is_job_waiting()

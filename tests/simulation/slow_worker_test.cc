@@ -77,6 +77,23 @@ TEST(SlowWorker, IsUsedAgainWhenTooFewOthersRemain) {
       UseManyItemRows, /*seed_count=*/1);
 }
 
+TEST(SlowWorker, IsReplacedAgainOnceTheOthersHaveReturned) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        WaitForReplacementOfSlowWorker(script);
+        script.faults.CrashFor("worker-0", 3s);
+        script.RunFor(8s);
+        ASSERT_FALSE(script.HasJobEnded());
+        EXPECT_THAT(ListAllMembers(script), Not(Contains("worker-2")));
+      },
+      [](Scenario& scenario) {
+        UseManyItemRows(scenario);
+        scenario.worker_count = 4;
+        scenario.jobs[0].request.options.epochs = 300;
+      },
+      /*seed_count=*/1);
+}
+
 TEST(SlowWorker, AWorkerThatPausesRepeatedlyIsTakenBackOnlyAfterItStops) {
   ExpectScriptToPass(
       [](Script& script) {

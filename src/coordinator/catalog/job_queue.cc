@@ -226,8 +226,6 @@ JobStatus JobQueue::GetStatus(const Job& job) const {
     status.waiting_reason =
         FindWaitingReason(context_.membership, status.state == JobState::kCommitting);
   }
-  if (status.waiting_reason.empty() && !queue_.front().is_started && transfers_.IsPublishingTopK())
-    status.waiting_reason = "a top-k publication is using the workers' memory";
   const std::chrono::milliseconds elapsed(context_.loop.GetUnixMilliseconds() -
                                           job.submitted_at_ms);
   status.seconds.total = std::max(ToSeconds(elapsed), 0.0);
@@ -244,7 +242,7 @@ Json JobQueue::DescribeBaseline(const Job& job) const {
 }
 
 void JobQueue::StartNextJob() {
-  if (queue_.empty() || queue_.front().is_started || transfers_.IsPublishingTopK()) return;
+  if (queue_.empty() || queue_.front().is_started) return;
   Job& job = queue_.front();
   auto& warm_start = job.request.warm_start;
   // A model's first job starts cold, so that the same request serves every night.
@@ -303,6 +301,7 @@ void JobQueue::CreateRun(const std::string& stored_state) {
     run_ = std::make_unique<JobRun>(
         context_, std::move(spec), stored_state,
         run_scope_.Bind([this](const JobRunResult& result) { HandleRunResult(result); }));
+    run_->SetPublicationCheck([this] { return transfers_.IsPublishingTopK(); });
   } catch (const Error& error) {
     FailJob(job, error.what());
   }

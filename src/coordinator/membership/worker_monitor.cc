@@ -57,8 +57,8 @@ void WorkerMonitor::ForgetStatuses() {
 
 void WorkerMonitor::UpdateBackoffs() {
   suspended_incarnations_.clear();
-  if (!slow_incarnations_.empty() && ListHealthyRecords().size() < replica_count_)
-    slow_incarnations_.clear();
+  needs_slow_workers_ = false;  // So that the next line counts only the others.
+  needs_slow_workers_ = !slow_incarnations_.empty() && ListHealthyRecords().size() < replica_count_;
   std::set<uint64_t> incarnations;
   size_t returned_count = 0;
   for (const NodeRecord* node : backoff_.UpdatePeriods(loop_.GetTime())) {

@@ -42,7 +42,7 @@ class WorkerMonitor final : public WorkerView {
 
   NodeHealth GetHealth(const Node& node) const override;
   bool IsSlow(const Node& node) const override {
-    return slow_incarnations_.contains(node.incarnation());
+    return !needs_slow_workers_ && slow_incarnations_.contains(node.incarnation());
   }
   size_t CountSlowWorkers() const override { return slow_incarnations_.size(); }
   bool IsRefusing(const Node& node) const override {
@@ -97,6 +97,7 @@ class WorkerMonitor final : public WorkerView {
   std::set<uint64_t> suspended_incarnations_;  // In a backoff period, and not needed.
   StragglerDetector straggler_detector_;
   std::set<uint64_t> slow_incarnations_;
+  bool needs_slow_workers_ = false;  // Too few others are in service.
   std::set<uint64_t> failed_incarnations_;
 };
 

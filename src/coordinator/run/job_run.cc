@@ -105,6 +105,12 @@ class JobRun::State {
 
   const RunState& GetState() const { return state_; }
 
+  bool IsAllocating() const {
+    return HoldsMemory() && state_.next_pass() <= state_.resumed_checkpoint().pass();
+  }
+
+  void SetPublicationCheck(std::function<bool()> check) { is_publishing_top_k_ = std::move(check); }
+
   JobStatus GetStatus() const {
     const auto& pass = attempt_->passes.GetPass();
     JobStatus status =
@@ -115,6 +121,10 @@ class JobRun::State {
         FindWaitingReason(context_.membership, /*is_committing=*/true).empty()) {
       status.waiting_reason =
           "the shards are not reaching three disks; check the workers' disks and links";
+    }
+    if (status.waiting_reason.empty() && AwaitsPublication() &&
+        FindWaitingReason(context_.membership, /*is_committing=*/false).empty()) {
+      status.waiting_reason = "a top-k publication is using the workers' memory";
     }
     if (const auto& comparison = attempt_->verdict.comparison) {
       status.comparison = {spec_->gate.previous->number, comparison->user_count, comparison->value,
@@ -141,6 +151,14 @@ class JobRun::State {
 
   TimePoint GetTime() const { return context_.loop.GetTime(); }
   Instant GetInstant() const { return {GetTime(), context_.loop.GetUnixMilliseconds()}; }
+
+  bool HoldsMemory() const {
+    using proto::job::RestoreOrder;
+    const RestoreOrder::Step step = state_.restore().step();
+    return state_.phase() != RunState::WAITING && step != RestoreOrder::LIST &&
+           step != RestoreOrder::LIST_WITH_INPUT;
+  }
+  bool AwaitsPublication() const { return !HoldsMemory() && is_publishing_top_k_(); }
 
   void CreateAttempt() {
     attempt_.emplace(AttemptController(*spec_, monitor_, blobs_, GetTime()),
@@ -326,6 +344,7 @@ class JobRun::State {
   void Apply(JobFailure step) { Finish({.error = std::move(step.reason)}); }
 
   void Apply(NewAttempt step) {
+    if (AwaitsPublication()) return;
     step.state.mutable_run()->set_term(context_.store.GetTerm());
     step.state.mutable_run()->set_sequence(context_.membership.TakeSequenceNumber());
     step.state.set_healthy_worker_count(monitor_.ListHealthyWorkers().size());
@@ -502,6 +521,7 @@ class JobRun::State {
   std::optional<Attempt> attempt_;  // Always set.
   ReleaseHandle blob_listener_;
   std::optional<JobFailure> failure_;  // As a worker reported it.
+  std::function<bool()> is_publishing_top_k_ = [] { return false; };
   TimePoint replanning_due_at_;
   bool is_placement_stale_ = true;
   bool is_advance_scheduled_ = false;
@@ -519,10 +539,10 @@ JobRun::~JobRun() = default;
 
 JobStatus JobRun::GetStatus() const { return state_->GetStatus(); }
 
-bool JobRun::IsAllocating() const {
-  const RunState& state = state_->GetState();
-  return state.phase() != RunState::TRAINING ||
-         state.next_pass() <= state.resumed_checkpoint().pass();
+bool JobRun::IsAllocating() const { return state_->IsAllocating(); }
+
+void JobRun::SetPublicationCheck(std::function<bool()> is_publishing_top_k) {
+  state_->SetPublicationCheck(std::move(is_publishing_top_k));
 }
 
 const std::string& JobRun::GetDatasetId() const { return state_->GetState().dataset().id(); }

@@ -54,8 +54,10 @@ class JobRun {
   // Returns what the run knows of the job's status. The state is not a final one.
   JobStatus GetStatus() const;
 
-  // Whether the workers' memory is still growing: until the attempt's first pass has ended.
+  // Whether the workers' memory is growing: from an ingest or load until its first pass has ended.
   bool IsAllocating() const;
+  // The run does not start allocating while `is_publishing_top_k` returns true.
+  void SetPublicationCheck(std::function<bool()> is_publishing_top_k);
 
   // Returns the id under which workers store the segments; empty during ingest.
   const std::string& GetDatasetId() const;

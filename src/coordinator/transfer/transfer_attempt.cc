@@ -161,6 +161,11 @@ Duration TransferAttempt::GetTimeWithoutCopies() const {
   return is_stalled ? idle_time : Duration();
 }
 
+bool TransferAttempt::IsStalled(Duration timeout) const {
+  return !workers_by_stripe_.empty() &&
+         loop_.GetTime() - std::max(progress_time_, assignment_time_) > timeout;
+}
+
 bool TransferAttempt::LacksCopies() const {
   if (is_import_ || !blobs_.IsSettled()) return false;
   const auto lacks_copies = [this](const std::vector<Digest>& digests) {
@@ -282,6 +287,7 @@ void TransferAttempt::AssignTasks(bool needs_holder) {
     if (count_tasks(worker) >= max_task_count) return false;
     ++task_counts[worker->identity.name];
     workers_by_stripe_[stripe] = worker->identity.name;
+    assignment_time_ = loop_.GetTime();
     SendTask(worker->identity.name, step_, stripe);
     return true;
   });

@@ -68,7 +68,9 @@ class TransferAttempt {
 
   void SetError(std::string error) { outcome_ = {std::move(error)}; }
 
-  TimePoint GetProgressTime() const { return progress_time_; }
+  // Whether its running tasks have made no progress for `timeout`.
+  bool IsStalled(Duration timeout) const;
+  bool LacksCopies() const;
   const TransferModel& GetModel() const { return model_; }
   const std::vector<std::string>& GetWarnings() const { return warnings_; }
   // Empty until a publication has the result of PREPARE.
@@ -81,7 +83,6 @@ class TransferAttempt {
   using Task = proto::transfer::Task;
 
   bool IsRankingStep() const { return step_ == Task::SPLIT_ITEMS || step_ == Task::RANK_SEGMENT; }
-  bool LacksCopies() const;
   std::vector<const NodeRecord*> ListUsableWorkers() const;
   std::set<std::string> SelectExclusions(std::set<std::string> workers) const;
   std::set<std::string> FindStalledWorkers();
@@ -113,6 +114,7 @@ class TransferAttempt {
   ReleaseHandle shard_reference_;
   std::vector<std::string> warnings_;
   TimePoint progress_time_;
+  TimePoint assignment_time_;  // Of the newest task.
   TimePoint stall_check_time_;
   size_t single_copy_count_ = 0;  // Of the blobs that the attempt has written, at that time.
   std::optional<TransferOutcome> outcome_;

@@ -282,9 +282,10 @@ TransferModel TransferQueue::CreateModel(const TransferRequest& request,
 bool TransferQueue::IsPublishingTopK() const {
   if (queue_.empty()) return false;
   const Transfer& transfer = *queue_.begin()->second;
-  return transfer.request.top_k > 0 && transfer.stalled_time == Duration::zero() &&
-         (!attempt_ ||
-          loop_.GetTime() - attempt_->GetProgressTime() < 2 * kFirstTransferStallTimeout);
+  if (transfer.request.top_k == 0) return false;
+  if (transfer.stalled_time > Duration::zero() && (!attempt_ || attempt_->LacksCopies()))
+    return false;
+  return !attempt_ || !attempt_->IsStalled(2 * kFirstTransferStallTimeout);
 }
 
 void TransferQueue::RunTick() {

@@ -50,8 +50,8 @@ class TransferQueue {
     is_job_known_ = std::move(is_job_known);
   }
 
-  // A top-k publication and a job share the workers' memory. So no job starts while this is true,
-  // and no such publication while `is_job_allocating` returns true.
+  // A top-k publication and a job share the workers' memory. So no job's attempt starts while this
+  // is true, and no such publication while `is_job_allocating` returns true.
   bool IsPublishingTopK() const;
   void SetAllocationCheck(std::function<bool()> is_job_allocating) {
     is_job_allocating_ = std::move(is_job_allocating);
