@@ -94,6 +94,28 @@ TEST(SlowWorker, IsReplacedAgainOnceTheOthersHaveReturned) {
       /*seed_count=*/1);
 }
 
+TEST(SlowWorker, IsReplacedAgainAfterItsOwnRestart) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        WaitForReplacementOfSlowWorker(script);
+        script.faults.CrashFor("worker-2", 2s);
+        script.WaitUntil([&] { return std::ranges::count(ListAllMembers(script), "worker-2") > 0; },
+                         "a replica on the new process");
+        script.cluster.simulator.RunUntil(
+            [&] { return std::ranges::count(ListAllMembers(script), "worker-2") == 0; }, 10s);
+        ASSERT_FALSE(script.HasJobEnded());
+        EXPECT_THAT(ListAllMembers(script), Not(Contains("worker-2")));
+        script.faults.DelayLinks("worker-2", {});
+        ExpectCommitInAttempt(script, 1);
+      },
+      [](Scenario& scenario) {
+        UseManyItemRows(scenario);
+        scenario.worker_count = 4;
+        scenario.jobs[0].request.options.epochs = 150;
+      },
+      /*seed_count=*/1);
+}
+
 TEST(SlowWorker, AWorkerThatPausesRepeatedlyIsTakenBackOnlyAfterItStops) {
   ExpectScriptToPass(
       [](Script& script) {

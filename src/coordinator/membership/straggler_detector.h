@@ -45,6 +45,8 @@ class StragglerDetector {
     ++new_status_count_;
   }
   void ForgetUsage() { RestartWindows(/*is_training=*/false); }
+  // Call it once when a retired worker has restarted, since its new process fills a vacancy.
+  void RecordStragglerRestart() { vacancy_count_ -= vacancy_count_ > 0 ? 1 : 0; }
 
   // Call it periodically, and retire the workers that it returns.
   std::vector<Straggler> DetectStragglers(const Input& input);

@@ -37,6 +37,11 @@ bool WorkerMonitor::RecordStatus(const NodeRecord& node, Status status) {
   link_detector_.RecordStatus(incarnation, status, loop_.GetTime());
   blocked_detector_.RecordActivity(node.identity.name, status.activity(), loop_.GetTime());
   straggler_detector_.RecordStatus(incarnation, node.identity.thread_count, status);
+  if (const auto retired = retired_incarnations_.find(node.identity.name);
+      retired != retired_incarnations_.end() && retired->second != incarnation) {
+    retired_incarnations_.erase(retired);
+    straggler_detector_.RecordStragglerRestart();
+  }
   previous = std::move(status);
   return is_changed;
 }
@@ -199,6 +204,7 @@ void WorkerMonitor::DetectStragglers(const Placement& placement, const ProgressE
            {placement, estimate, nodes, replica_count_, count_spares})) {
     const Node& node = GetNode(placement, straggler.node);
     slow_incarnations_.insert(node.incarnation());
+    retired_incarnations_[node.name()] = node.incarnation();
     spdlog::warn("worker {} {} and is being replaced", node.name(), straggler.reason);
   }
 }

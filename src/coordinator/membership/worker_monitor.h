@@ -97,7 +97,8 @@ class WorkerMonitor final : public WorkerView {
   std::set<uint64_t> suspended_incarnations_;  // In a backoff period, and not needed.
   StragglerDetector straggler_detector_;
   std::set<uint64_t> slow_incarnations_;
-  bool needs_slow_workers_ = false;  // Too few others are in service.
+  std::map<std::string, uint64_t> retired_incarnations_;  // By name, until the worker restarts.
+  bool needs_slow_workers_ = false;                       // Too few others are in service.
   std::set<uint64_t> failed_incarnations_;
 };
 
