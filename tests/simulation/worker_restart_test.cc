@@ -1,0 +1,87 @@
+// Workers restart while one of them has little memory or reaches no other host.
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include "simulation/script.h"
+
+namespace dsgd {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A fourth worker with `spare_memory_bytes` joins a job on three, and then one of those restarts.
+bool IsReplicaRebuiltAfterRestart(uint64_t spare_memory_bytes) {
+  bool is_rebuilt = false;
+  ExpectScriptToPass(
+      [&](Script& script) {
+        script.WaitForEpoch(1);
+        const std::string spare = script.cluster.AddNode(NodeRole::kWorker);
+        script.cluster.nodes.at(spare).identity.memory_limit_bytes = spare_memory_bytes;
+        script.cluster.StartProcess(spare);
+        script.RunFor(2s);
+        script.faults.CrashFor("worker-0", 3s);
+        script.RunFor(20s);
+        ASSERT_FALSE(script.HasJobEnded());
+        is_rebuilt = script.ListFewestReplicas().size() == 3;
+      },
+      [](Scenario& scenario) {
+        scenario.worker_count = 3;
+        scenario.max_link_delay = 1ms;
+        scenario.max_task_delay = 20ms;
+        scenario.jobs[0].request.options.rank = 1;
+        scenario.jobs[0].request.options.epochs = 400;
+      },
+      /*seed_count=*/1);
+  return is_rebuilt;
+}
+
+// All workers of five hosts restart, and those of the last host reach only the meta nodes.
+bool DoesJobResumeWithIsolatedHost(uint32_t workers_per_host) {
+  bool has_resumed = false;
+  ExpectScriptToPass(
+      [&](Script& script) {
+        script.WaitUntil([&] { return script.history.state.checkpoint().epoch_count() > 1; },
+                         "a checkpoint");
+        const std::vector<std::string>& names = script.cluster.worker_names;
+        for (const std::string& name : names) script.faults.CrashFor(name, 3s);
+        script.faults.CutOffFor({names.end() - workers_per_host, names.end()}, names, 280s);
+        script.RunFor(3s);
+        const uint32_t epoch_count = script.history.state.epochs_committed();
+        has_resumed = script.cluster.simulator.RunUntil(
+            [&] { return script.history.state.epochs_committed() > epoch_count + 1; }, 60s);
+      },
+      [&](Scenario& scenario) {
+        scenario.domain_count = 5;
+        scenario.workers_per_host = workers_per_host;
+        scenario.worker_count = 5 * workers_per_host;
+        scenario.max_disk_delay = 1ms;
+        scenario.jobs[0].request.options.grid_size = 30;
+        scenario.jobs[0].request.options.epochs = 12;
+        scenario.jobs[0].request.checkpoint_interval_seconds = 0;
+      },
+      /*seed_count=*/1);
+  return has_resumed;
+}
+
+TEST(WorkerRestart, AReplicaIsRebuiltWithALargeSpare) {
+  EXPECT_TRUE(IsReplicaRebuiltAfterRestart(UINT64_MAX));
+}
+
+// An expected failure: journal/bug-small-spare-blocks-repair.md.
+TEST(WorkerRestart, AReplicaIsRebuiltWithASmallSpare) {
+  const bool is_rebuilt = IsReplicaRebuiltAfterRestart(/*spare_memory_bytes=*/1024);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_rebuilt), "is_rebuilt");
+}
+
+TEST(WorkerRestart, AJobResumesWithAnIsolatedHostOfTwoWorkers) {
+  EXPECT_TRUE(DoesJobResumeWithIsolatedHost(2));
+}
+
+// An expected failure: journal/bug-isolated-host-delays-restart.md.
+TEST(WorkerRestart, AJobResumesWithAnIsolatedHostOfThreeWorkers) {
+  const bool has_resumed = DoesJobResumeWithIsolatedHost(3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_resumed), "has_resumed");
+}
+
+}  // namespace
+}  // namespace dsgd
