@@ -14,3 +14,5 @@ Scaling that bound by the biases' deviation left the noise-free factors unstable
 **Cost.** Of the benchmark's 32 sets of ratings that were run, `noise-free` loses 4% and `low-noise-decaying` 3%; the others keep their RMSE. Models of Last.fm 2k and ml-latest-small keep their bits.
 
 **Test.** `tests/cluster/test_dominant_biases.py`.
+
+An independent tester (a language model) measured a cost of 3.9 to 5.5% on other generated ratings with a noise of 0.1, and 6.3% with 0.02.

@@ -166,6 +166,14 @@ def test_short_lived_items_are_no_changed_input_after_a_core_start(submit, extra
     submit(rows, *options, "--validation-after=2026-03-06", "--max-regression=0.05")
 
 
+def test_a_window_that_drops_most_rows_is_compared_on_the_same_rows(submit):
+    rows = create_log("plays", user_count=6000)
+    options = ["--objective=plays", "--time-column=time", "--max-regression=0.3"]
+    submit(rows, *options, "--validation-after=2026-03-03", "--until=2026-03-04")
+    status = submit(rows, *options, "--since=2026-03-04", "--validation-after=2026-03-06")
+    assert "recorded" not in str(status["warnings"])
+
+
 def test_permuted_ids_are_refused_under_a_sliding_window(submit):
     rows = create_log("plays")
     submit(rows, "--objective=plays", *list_window_options(1))

@@ -102,3 +102,10 @@ def test_rare_real_values_are_not_clipped(tmp_path, levels, shares):
     for policy, expected in (("keep", levels), ("clip", levels[:2])):
         dataset = train(rows, tmp_path, f"--outliers={policy}")["dataset"]
         assert (dataset["min_value"], dataset["max_value"]) == (min(expected), max(expected))
+
+
+def test_two_adjacent_codes_are_clipped(tmp_path):
+    rows = create_ratings(user_count=2000)[0]
+    levels, shares = [0.2, 0.6, 1, -98, -99], [0.33, 0.33, 0.33, 0.005, 0.005]
+    rows = rows.assign(value=np.random.default_rng(0).choice(levels, len(rows), p=shares))
+    assert train(rows, tmp_path)["dataset"]["min_value"] == pytest.approx(0.2)

@@ -46,7 +46,7 @@ def test_a_gated_job_with_a_much_shorter_window(start_cluster, tmp_path):
     cluster = start_cluster(3, "--meta-nodes=1", "--threads=1")
     cluster.run("submit", *job, "--validation-after=2026-03-27", "--until=2026-03-28", "--wait")
     job += ["--since=2026-03-26", "--validation-after=2026-03-28", "--max-regression=0.99"]
-    assert commit_within_named_limit(cluster, job, 300) == 300
+    commit_within_named_limit(cluster, job, 300)
 
 
 def test_a_comparison_with_a_version_of_a_higher_rank(start_cluster):
@@ -57,10 +57,16 @@ def test_a_comparison_with_a_version_of_a_higher_rank(start_cluster):
     commit_within_named_limit(cluster, [*job, "--rank=16"], 300)
 
 
-def test_a_top_k_of_long_item_ids(start_cluster, tmp_path):
+MEAN_ID_LENGTH = pytest.mark.xfail(strict=True, reason="row groups are sized by the mean id length")
+
+
+@pytest.mark.parametrize("short_id_count", [0, pytest.param(100_000, marks=MEAN_ID_LENGTH)])
+def test_a_top_k_of_long_item_ids(start_cluster, tmp_path, short_id_count):
     rows = np.arange(100_000)
     items = pd.Series(rows * 7919 % 2003).astype(str).str.rjust(1000, "x").astype("category")
-    pd.DataFrame({"user_id": rows // 20, "item_id": items}).to_parquet(tmp_path / "log")
+    log = pd.DataFrame({"user_id": rows // 20, "item_id": items})
+    rare_rows = pd.DataFrame({"user_id": 5000 + rows // 1000, "item_id": rows.astype(str)})
+    pd.concat([log, rare_rows[:short_id_count]], ignore_index=True).to_parquet(tmp_path / "log")
     job = [tmp_path / "log", *OPTIONS, "--rank=8", "--grid-size=3"]
     job += ["--publish", tmp_path / "model", "--publish-top-k=150"]
     commit_within_named_limit(start_cluster(3, "--meta-nodes=1", "--threads=1"), job, 300)

@@ -1,6 +1,5 @@
 #include "coordinator/run/quality_gate.h"
 
-#include <absl/time/civil_time.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
@@ -93,6 +92,7 @@ bool IsExplainedByRefit(const QualityGate& gate, const DatasetSummary& dataset,
   const double advantage = BoundRefitAdvantage(gate, dataset);
   if (!HasSameHyperparameters(gate.options, gate.previous->metadata))
     return !ExceedsLimit(paired, advantage);
+  if (gate.previous->metadata.options_before_refit) return true;  // Other options have no bound.
   paired.regression -= advantage * paired.previous_value;
   return !FailsLimit(paired, *gate.limits.max_regression);
 }
@@ -122,19 +122,6 @@ double ComputeExpiredRowShare(const DayCounts& previous, const DayCounts& job) {
     expired_count += date < job.begin()->first ? count : 0;
   }
   return static_cast<double>(expired_count) / static_cast<double>(std::max<uint64_t>(row_count, 1));
-}
-
-// Returns whether most rows of `previous` are from days before that of `since`.
-bool DropsMostRows(const DayCounts& previous, RowTime since) {
-  const std::string first_date =
-      absl::FormatCivilTime(absl::CivilDay() + since / kMicrosecondsPerDay);
-  uint64_t dropped_count = 0;
-  uint64_t kept_count = 0;
-  for (const auto& [date, count] : previous) {
-    const bool is_dropped = (date == kEarlierDaysKey ? previous.begin()->first : date) < first_date;
-    (is_dropped ? dropped_count : kept_count) += count;
-  }
-  return dropped_count > kept_count;
 }
 
 // Returns the held-out share of the pairs of `job` over that of `previous`.
@@ -242,8 +229,9 @@ std::string FindBias(const QualityGate& gate, const DatasetSummary& dataset,
   // hard day also lowers both scores, but the model keeps its multiple of popularity's.
   if (!IsLowerBetter(gate.options) && gain > 0 && recorded->value < recorded->previous_value) {
     const double popularity_share = 1 - gain + recorded->value_standard_error / recorded->value;
-    gain *= std::min(1.0, std::max(recorded->value / recorded->previous_value,
-                                   (1 - previous_gain) / popularity_share));
+    // A few correct rows keep that multiple too, so it at most doubles the share of the record.
+    const double share = recorded->value / recorded->previous_value;
+    gain *= std::clamp((1 - previous_gain) / popularity_share, share, std::min(1.0, 2 * share));
   }
   if (IsSignificant(previous_gain * recorded->previous_value, *recorded) &&
       gain < kMinGainShare * previous_gain) {
@@ -397,8 +385,6 @@ std::optional<std::string> QualityGate::FindExpiredSince() const {
   if (previous->metadata.input.contains("since"))
     input.since = previous->metadata.input.at("since");
   if (TimeWindow::FromOptions(input).since >= window.since) return std::nullopt;
-  // A window that was shortened to save memory must not read the old one. The record then decides.
-  if (DropsMostRows(previous->metadata.dataset.rows_per_day, window.since)) return std::nullopt;
   return input.since.value_or("");
 }
 

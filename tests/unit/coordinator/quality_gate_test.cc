@@ -191,12 +191,30 @@ TEST(QualityGateTest, AGainOverACollapsedBaselineIsNoStructure) {
   ExpectSilentPass(CheckRegression(gate, kDataset, CompareNdcg(0.05, 0.049), 0.004));
 }
 
+TEST(QualityGateTest, ATenthOfTheRecordFailsDespiteTheMultipleOfPopularity) {
+  QualityGate gate = CreatePlaysGate();
+  gate.previous->metadata.metrics.popularity = {{"ndcg_at_10", 0.008}};
+  const double value = gate.previous->metadata.metrics.validation.at("ndcg_at_10") / 12;
+  ModelComparison paired = CompareNdcg(value, 0.99 * value);
+  paired.value_standard_error = value / 20;
+  EXPECT_NE(CheckRegression(gate, kDataset, paired, value / 10).error, "");
+}
+
+TEST(QualityGateTest, TheRecordDecidesIfTheRefitReplacedTheOptions) {
+  QualityGate gate = CreatePlaysGate();
+  const double value = gate.previous->metadata.metrics.validation.at("ndcg_at_10");
+  const ModelComparison paired = CompareNdcg(value, 1.5 * value);
+  EXPECT_NE(CheckRegression(gate, kDataset, paired).error, "");
+  gate.previous->metadata.options_before_refit = gate.options;
+  EXPECT_EQ(CheckRegression(gate, kDataset, paired).error, "");
+}
+
 TEST(QualityGateTest, AHardDayThatKeepsTheMultipleOfPopularityPasses) {
   QualityGate gate = CreatePlaysGate();
   gate.previous->metadata.metrics.popularity = {{"ndcg_at_10", 0.008}};
-  ModelComparison paired = CompareNdcg(0.01, 0.0099);
+  ModelComparison paired = CompareNdcg(0.02, 0.0199);
   paired.value_standard_error = 0.0005;
-  ExpectSilentPass(CheckRegression(gate, kDataset, paired, 0.001));
+  ExpectSilentPass(CheckRegression(gate, kDataset, paired, 0.002));
 }
 
 TEST(QualityGateTest, MissingPairsCannotHideARegression) {
