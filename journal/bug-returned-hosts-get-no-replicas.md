@@ -12,4 +12,7 @@ are in sync, and `under_replicated` counts the segments meanwhile.
 
 **Cost.** Copies of the moved replicas. With more workers than stripes, a large or fast host gives positions to slower ones. The search over racks is greedy, so a longer ring may keep some segments in only two.
 
+A second tester found that a ring of five kept a segment in one rack, since a move had to remove all of a position's conflicts. It now only has to lower
+them (`SharedRack.NoSegmentOfAnOddRingStaysInOneRack`).
+
 **Test.** `SharedHost.HostsThatReturnGetReplicas` and `SharedRack.RacksThatReturnGetReplicas`.

@@ -129,6 +129,39 @@ TEST(SharedHost, HostsThatReturnGetReplicas) { ExpectReturnedDomainsToGetReplica
 
 TEST(SharedRack, RacksThatReturnGetReplicas) { ExpectReturnedDomainsToGetReplicas(1); }
 
+// A ring of five cannot have three racks in every segment.
+TEST(SharedRack, NoSegmentOfAnOddRingStaysInOneRack) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        script.RunFor(2s);
+        const auto get_domain = [&](const std::string& name) {
+          return script.cluster.nodes.at(name).identity.failure_domain;
+        };
+        for (const std::string& name : script.cluster.worker_names) {
+          if (get_domain(name) != get_domain("worker-0")) script.faults.CrashFor(name, 15s);
+        }
+        script.RunFor(21s);
+        ASSERT_TRUE(script.history.IsTraining() && !script.HasJobEnded());
+        const Placement& placement = script.history.state.placement();
+        ASSERT_EQ(placement.segments_size(), 5);
+        for (const auto& segment : placement.segments()) {
+          std::set<std::string> domains;
+          for (const auto& member : segment.members())
+            domains.insert(get_domain(GetNode(placement, member.node()).name()));
+          EXPECT_GT(domains.size(), 1);
+        }
+      },
+      [](Scenario& scenario) {
+        UseSharedHosts(3, 5, 5)(scenario);
+        scenario.workers_per_host = 1;
+        scenario.max_task_delay = 20ms;
+        scenario.jobs[0].submit_delay = 15s;
+        scenario.jobs[0].request.options.rank = 1;
+        scenario.jobs[0].request.options.epochs = 180;
+      },
+      /*seed_count=*/2);
+}
+
 // Two of three workers crash, and one crash is detected first. The other two workers share a host.
 TEST(SharedHost, ALackOfRoomDropsNoReplica) {
   const auto change_scenario = [](Scenario& scenario) { scenario.workers_per_host = 3; };

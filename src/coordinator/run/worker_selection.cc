@@ -281,10 +281,11 @@ void SpreadRingOverDomains(const WorkerView& workers, uint32_t replica_count, Ru
   const size_t spare_count = spares.size();
   for (int position = 0; position < size && !spares.empty(); ++position) {
     const Node& node = get_node(position);
-    if (count_neighbours(position, node.domain_id()) == 0) continue;
+    const int neighbour_count = count_neighbours(position, node.domain_id());
+    if (neighbour_count == 0) continue;
     const auto spare = std::ranges::find_if(spares, [&](const Node& candidate) {
       return candidate.domain_id() != node.domain_id() &&
-             count_neighbours(position, candidate.domain_id()) == 0 &&
+             count_neighbours(position, candidate.domain_id()) < neighbour_count &&
              position_counts[candidate.host_id()] < position_counts[node.host_id()] &&
              IsFastEnoughSpare(candidate, node, replica_count);
     });

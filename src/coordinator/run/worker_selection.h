@@ -63,7 +63,7 @@ void FillRing(const WorkerView& workers, uint32_t replica_count, RunState& state
 // This gives such positions to the spares of hosts that have fewer.
 void SpreadRingOverHosts(const WorkerView& workers, uint32_t replica_count, RunState& state);
 
-// Gives a position that shares its failure domain with a neighbour to a spare that does not, unless
+// Gives a position that shares its failure domain with neighbours to a spare with fewer, unless
 // that concentrates the positions on a host.
 void SpreadRingOverDomains(const WorkerView& workers, uint32_t replica_count, RunState& state);
 
