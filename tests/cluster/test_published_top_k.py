@@ -1,5 +1,6 @@
 """`--publish-top-k`, against `recommend --all-users` and the rows that the job read."""
 
+import json
 import os
 import threading
 from unittest import mock
@@ -159,3 +160,19 @@ def test_known_items_survive_crashes_during_the_commit(sync_gate, start_cluster,
     cluster.run("job", "wait", job_id)
     files = read_expected_files(cluster, "m", ratings, tmp_path / "expected")
     assert read_files(tmp_path / "model") == files
+
+
+def test_a_job_that_waits_for_a_top_k_starts_from_a_rollback(start_cluster, tmp_path):
+    cluster = start_cluster(1, "--meta-nodes", 1)
+    job = ("submit", "synthetic:ratings=20000", "--rank=8", "--epochs=2")
+    cluster.run(*job, "--model=m", "--wait")
+    expected = cluster.run_json(*job, "--model=reference", "--warm-start=m", "--wait")["digest"]
+    publication = ("--publish", tmp_path / "model", "--publish-top-k=3")
+    cluster.run(*job, "--model=m", "--seed=2", *publication, "--wait")
+    cluster.run("cluster", "drain", "worker-0")
+    body = json.dumps({"location": str(tmp_path / "other"), "top_k": 3}).encode()
+    assert cluster.request("meta-0", "/v1/models/m/versions/2/publish", body)[0] == 200
+    job_id = cluster.run_json(*job, "--model=next", "--warm-start=m")["job_id"]
+    cluster.run("model", "rollback", "m", "--version=1")
+    cluster.run("cluster", "drain", "worker-0", "--undo")
+    assert cluster.run_json("job", "wait", job_id)["digest"] == expected

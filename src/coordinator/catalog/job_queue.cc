@@ -226,6 +226,8 @@ JobStatus JobQueue::GetStatus(const Job& job) const {
     status.waiting_reason =
         FindWaitingReason(context_.membership, status.state == JobState::kCommitting);
   }
+  if (status.waiting_reason.empty() && !queue_.front().is_started && transfers_.IsPublishingTopK())
+    status.waiting_reason = kTopKWaitingReason;
   const std::chrono::milliseconds elapsed(context_.loop.GetUnixMilliseconds() -
                                           job.submitted_at_ms);
   status.seconds.total = std::max(ToSeconds(elapsed), 0.0);
@@ -242,7 +244,8 @@ Json JobQueue::DescribeBaseline(const Job& job) const {
 }
 
 void JobQueue::StartNextJob() {
-  if (queue_.empty() || queue_.front().is_started) return;
+  // A job that waits selects its warm start and baseline afterwards, so that it follows a rollback.
+  if (queue_.empty() || queue_.front().is_started || transfers_.IsPublishingTopK()) return;
   Job& job = queue_.front();
   auto& warm_start = job.request.warm_start;
   // A model's first job starts cold, so that the same request serves every night.

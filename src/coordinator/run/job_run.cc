@@ -124,7 +124,7 @@ class JobRun::State {
     }
     if (status.waiting_reason.empty() && AwaitsPublication() &&
         FindWaitingReason(context_.membership, /*is_committing=*/false).empty()) {
-      status.waiting_reason = "a top-k publication is using the workers' memory";
+      status.waiting_reason = kTopKWaitingReason;
     }
     if (const auto& comparison = attempt_->verdict.comparison) {
       status.comparison = {spec_->gate.previous->number, comparison->user_count, comparison->value,
