@@ -1,6 +1,8 @@
 #include "blob/blob_exchange.h"
 
 #include <algorithm>
+#include <set>
+#include <utility>
 
 #include "base/proto.h"
 #include "base/release_handle.h"
@@ -128,17 +130,24 @@ void BlobExchange::FinishDownload(const Digest& digest, const Buffer& content) {
   }
 }
 
-bool BlobExchange::CanStartUpload() const {
+// A second peer may exceed the budget by one blob, so that one slow receiver blocks no other.
+bool BlobExchange::CanStartUpload(const Address& peer) const {
   uint64_t byte_count = 0;
-  for (const auto& [id, upload] : active_uploads_) byte_count += upload.size;
-  return active_uploads_.size() < kMaxActiveUploads && byte_count < max_upload_bytes_;
+  size_t peer_upload_count = 0;
+  std::set<Address> peers;
+  for (const auto& [id, upload] : active_uploads_) {
+    byte_count += upload.size;
+    peer_upload_count += upload.peer == peer ? 1 : 0;
+    peers.insert(upload.peer);
+  }
+  return std::cmp_less(peer_upload_count, kMaxActiveUploadsPerPeer) &&
+         (byte_count < max_upload_bytes_ || (peer_upload_count == 0 && peers.size() == 1));
 }
 
 void BlobExchange::StartUploads() {
   auto upload = queued_uploads_.begin();
-  while (upload != queued_uploads_.end() && CanStartUpload()) {
-    const auto is_same_peer = [&](const auto& entry) { return entry.second.peer == upload->peer; };
-    if (std::ranges::count_if(active_uploads_, is_same_peer) >= kMaxActiveUploadsPerPeer) {
+  while (upload != queued_uploads_.end() && active_uploads_.size() < kMaxActiveUploads) {
+    if (!CanStartUpload(upload->peer)) {
       ++upload;
       continue;
     }

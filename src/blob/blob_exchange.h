@@ -62,7 +62,7 @@ class BlobExchange {
   void ReceiveContent(const Address& sender, const Digest& digest, const Buffer& content);
   void AbandonSource(const Address& sender, const Digest& digest);
   void FinishDownload(const Digest& digest, const Buffer& content);
-  bool CanStartUpload() const;
+  bool CanStartUpload(const Address& peer) const;
   void StartUploads();
   void SendUpload(uint64_t upload_id, std::optional<Buffer> content);
   void DisconnectPeer(const Address& peer);

@@ -32,7 +32,7 @@ TEST(BlobTransferMemoryTest, CopiesInTransitTakeASmallPartOfTheMemoryLimit) {
   BlobDirectory& blobs = cluster.leader->blobs;
   const auto reference = blobs.AddReference(digests, /*is_urgent=*/true);
   ASSERT_TRUE(cluster.simulator.RunUntil([&] { return blobs.AreDurable(digests); }, 10s));
-  EXPECT_EQ(max_count, 1);
+  EXPECT_EQ(max_count, 2);  // A second receiver does not wait for a slow first one.
 }
 
 }  // namespace
