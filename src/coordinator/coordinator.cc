@@ -291,8 +291,14 @@ void Coordinator::LeaseVersion(const std::string& model, std::optional<uint64_t>
 
 void Coordinator::RollBackModel(const std::string& model, uint64_t version,
                                 const std::string& request_id, Reply reply) {
-  state_->RespondFromCatalog(std::move(reply),
-                             [&] { return state_->versions.RollBack(model, version, request_id); });
+  state_->RespondFromCatalog(std::move(reply), [&] {
+    const Membership& membership = state_->membership;
+    const size_t heard_count = std::ranges::count_if(membership.GetNodes(), [](const auto& entry) {
+      return entry.second.identity.role == NodeRole::kWorker;
+    });
+    return state_->versions.RollBack(model, version, request_id,
+                                     heard_count >= membership.CountKnownNodes(NodeRole::kWorker));
+  });
 }
 
 void Coordinator::DeleteVersions(const std::string& model, uint64_t first_version,

@@ -159,3 +159,14 @@ def test_copies_count_again_when_their_volume_returns(start_cluster, tmp_path):
     cluster.resume(*workers)
     wait_until(lambda: is_recovered(cluster), "the copies", timeout=60)
     assert cluster.run_json("model", "export", "m", "--output", tmp_path / "m")["digest"] == digest
+
+
+def test_a_leader_that_has_heard_no_worker_reports_no_lost_shard(start_cluster):
+    cluster = start_cluster(3, "--meta-nodes", 1)
+    cluster.run("submit", "synthetic:ratings=5000", "--model", "m", "--wait")
+    cluster.kill(*cluster.list_nodes())
+    cluster.restart_node("meta-0")
+    rollback = ("model", "rollback", "m", "--version", 1)
+    cluster.run(*rollback, expected_exit_code=3)
+    cluster.start()
+    assert cluster.run_json(*rollback)["version"] == 2

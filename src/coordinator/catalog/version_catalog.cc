@@ -293,7 +293,7 @@ size_t VersionCatalog::GetStoredBytes(const ModelVersion& version) {
 }
 
 Json VersionCatalog::RollBack(const std::string& model, uint64_t number,
-                              const std::string& request_id) {
+                              const std::string& request_id, bool has_heard_all_workers) {
   ValidateRequestId(request_id);
   RequireDescriptions(model);
   if (Json reply = FindRollback(model, request_id); !reply.is_null()) {
@@ -302,7 +302,7 @@ Json VersionCatalog::RollBack(const std::string& model, uint64_t number,
                 request_id, reply.at("rolled_back_to").dump());
   }
   ModelVersion copy = GetVersion(model, number);
-  RequireDurableShards(copy);
+  RequireDurableShards(copy, has_heard_all_workers);
   copy.rolled_back_to = number;
   copy.request_id = request_id;
   std::vector<MetaWrite> writes;
@@ -324,13 +324,14 @@ Json VersionCatalog::FindRollback(const std::string& model, const std::string& r
   return deleted_rollbacks_.FindReply(model, request_id);
 }
 
-void VersionCatalog::RequireDurableShards(const ModelVersion& version) {
+void VersionCatalog::RequireDurableShards(const ModelVersion& version, bool has_heard_all_workers) {
   LocateBlobs(version);
   if (blobs_.AreDurable(version.shards)) return;
   const auto has_no_copy = [this](const Digest& shard) {
     return blobs_.ListHolders(shard).empty();
   };
-  if (blobs_.IsSettled() && std::ranges::any_of(version.shards, has_no_copy)) {
+  if (has_heard_all_workers && blobs_.IsSettled() &&
+      std::ranges::any_of(version.shards, has_no_copy)) {
     throw Error(ErrorCode::kConflict,
                 "cannot roll back to {}@{}: one of its shards has no copy on a running node",
                 version.model, version.number);

@@ -115,7 +115,9 @@ class VersionCatalog {
 
   // Returns the description of the new version. Throws kConflict if `request_id` was used to roll
   // back to another version or a shard has no copy, and kUnavailable while one is short of copies.
-  Json RollBack(const std::string& model, uint64_t number, const std::string& request_id);
+  // A shard without a copy counts as lost only if this term `has_heard_all_workers`.
+  Json RollBack(const std::string& model, uint64_t number, const std::string& request_id,
+                bool has_heard_all_workers = true);
 
   // Retires the versions in one transaction, and returns those that were not retired already. Only
   // a number that the model has never had is an error, so a repeated request changes nothing.
@@ -152,7 +154,7 @@ class VersionCatalog {
   void RequireManifest(const VersionId& version) const;
   void RequireDescriptions(const std::string& model) const;
   Json FindRollback(const std::string& model, const std::string& request_id) const;
-  void RequireDurableShards(const ModelVersion& version);
+  void RequireDurableShards(const ModelVersion& version, bool has_heard_all_workers);
   void ReadNextManifest();
   void LoadDeletions(const Json& record);
   void LoadVersion(const Json& record);
