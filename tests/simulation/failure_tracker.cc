@@ -75,7 +75,9 @@ void FailureTracker::Update() {
     });
   };
   for (const auto& [link, end_time] : only_link_failures_) {
-    if (now <= end_time && has_replica(link.first) && !has_replica(link.second))
+    if (now <= end_time && has_replica(link.first) && !has_replica(link.second) &&
+        std::ranges::count(history_.state.placement().nodes(), link.second,
+                           &proto::job::Node::name) > 0)
       excluded_peers_.insert(link.second);
   }
   if (is_idle || AreSegmentsReplicated()) {
