@@ -18,4 +18,6 @@ the job must be accepted. No rule can accept it there and refuse it here, since 
 That also delays a first start at which a worker is missing. The job [does not get a real job's id](bug-reused-job-id.md) until that many have joined.
 `test_an_accidental_catalog_waits_for_every_worker_and_reuses_no_id` shows both.
 
+An independent tester (a language model) showed that the wait is too short if `initial_worker_count` is absent or too low, as in an upgraded or grown cluster.
+
 **Test.** `test_an_accidental_catalog_accepts_no_job_beside_an_empty_worker` is expected to fail.

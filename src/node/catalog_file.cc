@@ -109,8 +109,7 @@ struct CatalogFile::Update {
     if (needs_reload) return;
     if (record.is_null()) directory_id = GenerateToken().substr(0, 16);
     // The list is written first: once the state is stored, a restart does not list the blobs again.
-    const bool is_origin_unknown =
-        (has_file && record.is_null()) || (has_left_catalog && !found_digests.empty());
+    const bool is_origin_unknown = (has_file && record.is_null()) || has_found_unknown_blob;
     if (is_origin_unknown || stored_state.rollback_time_ms() != state.rollback_time_ms() ||
         found.rollback_time_ms() != state.rollback_time_ms()) {
       retained_digests = ListBlobDigests(blob_disk);
@@ -139,7 +138,7 @@ struct CatalogFile::Update {
   CatalogState state;
   CatalogState stored_state;
   bool has_file = false;
-  bool has_left_catalog = false;
+  bool has_found_unknown_blob = false;
   std::set<Digest> found_digests;
   std::string directory_id;
   bool needs_reload = false;  // The directory has been replaced.
@@ -209,7 +208,6 @@ void CatalogFile::LoadFiles() {
   directory_id_ = record && !record->is_null() ? record->value(kDirectoryIdKey, "") : "";
   checked_digests_.clear();
   has_file_ = record.has_value();
-  has_left_catalog_ = false;
   // Without a rollback, blobs are retained only because they were found without a valid file.
   const bool is_origin_unknown =
       state_.rollback_time_ms() == 0 && std::ranges::includes(retained_digests_, digests);
@@ -224,8 +222,11 @@ void CatalogFile::RunTick() {
 
 void CatalogFile::StartUpdate() {
   if (!has_accepted_leader_ || std::exchange(is_updating_, true)) return;
+  const bool has_found_unknown_blob = std::ranges::any_of(
+      found_digests_,
+      [this](const Digest& digest) { return !own_digests_.contains(digest.ToHex()); });
   const auto update =
-      std::make_shared<Update>(Update{state_, stored_state_, has_file_, has_left_catalog_,
+      std::make_shared<Update>(Update{state_, stored_state_, has_file_, has_found_unknown_blob,
                                       std::exchange(found_digests_, {}), directory_id_});
   RunInBackground(
       executor_, loop_,
@@ -248,7 +249,6 @@ void CatalogFile::FinishUpdate(Update& update) {
         "their space, delete {}/{} and restart this node",
         update.retained_digests.size(), directory_, kRetainedBlobsFileName);
   }
-  has_left_catalog_ |= has_file_ && stored_state_.id() != update.state.id();
   has_file_ = true;
   stored_state_ = std::move(update.state);
   if (on_stored_) std::exchange(on_stored_, {})();

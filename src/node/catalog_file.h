@@ -52,7 +52,6 @@ class CatalogFile final : public CatalogBinding {
   std::set<Digest> found_digests_;    // The next update checks them.
   std::set<Digest> checked_digests_;  // The files were read after these had been found.
   bool has_file_ = false;
-  bool has_left_catalog_ = false;  // It had no blobs of that catalog, but they may still appear.
   bool accepts_any_catalog_ = false;
   bool has_accepted_leader_ = false;
   bool is_updating_ = false;

@@ -189,7 +189,25 @@ def test_shards_that_are_moved_back_without_their_catalog_are_kept(create_cluste
             (tmp_path / "worker-0/blobs" / path.name).rename(path)
         cluster.wait_for_log("worker-0", "blobs have appeared")
         cluster.wait_for_garbage_collection()
+    with cluster:
+        for _ in range(2):  # The first job can delay the deletion of other blobs.
+            cluster.wait_for_garbage_collection()
         assert cluster.list_worker_blobs() == blobs
+
+
+@pytest.mark.xfail(strict=True, reason="a shard does not name its catalog")
+def test_shards_that_are_merged_into_a_stopped_node_are_kept(create_cluster):
+    cluster = create_cluster(worker_count=1)
+    with cluster:
+        cluster.run_job(1)
+    with create_cluster(worker_count=1) as other:
+        other.kill("worker-0")
+        source, target = (entry.directory / "worker-0/blobs" for entry in (cluster, other))
+        shutil.copytree(source, target, dirs_exist_ok=True)
+        other.start_nodes("worker-0")
+        for _ in range(2):
+            other.wait_for_garbage_collection()
+        assert other.list_worker_blobs()
 
 
 def test_a_restored_backup_repeats_no_job_and_abandons_no_shard(create_cluster, tmp_path):

@@ -2,6 +2,7 @@
 
 import shutil
 
+import pytest
 from support.local_cluster import wait_until
 
 SMALL_JOB = ("submit", "synthetic:ratings=20000", "--model", "m", "--wait")
@@ -43,3 +44,16 @@ def test_a_deletion_reaches_the_segments_of_a_volume_that_was_unmounted(start_cl
     wait_until(lambda: not list(directory.iterdir()), "the deletion")
     (tmp_path / "volume").rename(directory)
     wait_until(lambda: not list(directory.iterdir()), "the second deletion")
+
+
+@pytest.mark.xfail(strict=True, reason="nothing shows the origin of shards that appear alone")
+def test_a_deletion_reaches_shards_that_were_copied_back(start_cluster, tmp_path):
+    cluster = start_cluster(1, "--meta-nodes", 1)
+    cluster.run(*SMALL_JOB)
+    directory = cluster.get_data_directory("worker-0") / "blobs"
+    cluster.kill("worker-0")
+    directory.rename(tmp_path / "copy")
+    cluster.run("model", "delete", "m", "--all")
+    cluster.start()
+    shutil.copytree(tmp_path / "copy", directory, dirs_exist_ok=True)
+    wait_until(lambda: not list(directory.glob("*.blob")), "the deletion", timeout=30)

@@ -152,7 +152,8 @@ ValueRange FindInlierRange(const ValueClusters& clusters, const Concentrations& 
     // A mainly positive scale does not continue far below 0.
     const bool has_other_sign = cluster.max < 0 && low + high > 0;
     // Real values can have any distribution, so only the value itself identifies a code.
-    if ((cluster.is_discrete || cluster.max - cluster.min <= 1) && IsSentinelValue(cluster.min) && IsSentinelValue(cluster.max) &&
+    if ((cluster.is_discrete || cluster.max - cluster.min <= 1) && IsSentinelValue(cluster.min) &&
+        IsSentinelValue(cluster.max) &&
         (has_other_sign || (!is_predictable && !cluster.is_frequent))) {
       continue;
     }
