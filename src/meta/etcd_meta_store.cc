@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <memory>
 #include <utility>
 
 #include "meta/chunk_checksum.h"
@@ -86,6 +87,10 @@ std::vector<Json> MakeChecksumUpgrades(const std::vector<EtcdEntry>& page) {
   return puts;
 }
 
+bool HasKeyOverlap(const KeyRange& left, const KeyRange& right) {
+  return left.begin < right.end && right.begin < left.end;
+}
+
 }  // namespace
 
 EtcdMetaStore::EtcdMetaStore(TransactionClient& client, ClusterKeys keys, uint64_t term,
@@ -106,7 +111,9 @@ void EtcdMetaStore::Commit(std::vector<MetaWrite> writes, std::function<void()> 
 }
 
 void EtcdMetaStore::ReadPrefix(std::string prefix, std::function<void(KeyValueMap)> on_read) {
-  Enqueue({.unread_ranges = {GetPrefixRange(EscapeKey(keys_.data_prefix, prefix))},
+  const std::string read_prefix = EscapeKey(keys_.data_prefix, prefix);
+  Enqueue({.unread_ranges = {GetPrefixRange(read_prefix)},
+           .read_prefix = read_prefix,
            .on_done = std::move(on_read)});
 }
 
@@ -149,9 +156,8 @@ void EtcdMetaStore::StartNextOperation() {
 size_t EtcdMetaStore::CountBatchOperations() const {
   std::vector<KeyRange> batch_ranges;
   const auto overlaps_batch = [&](const KeyRange& range) {
-    return std::ranges::any_of(batch_ranges, [&](const KeyRange& other) {
-      return range.begin < other.end && other.begin < range.end;
-    });
+    return std::ranges::any_of(batch_ranges,
+                               [&](const KeyRange& other) { return HasKeyOverlap(range, other); });
   };
   size_t operation_count = 0;
   for (const Operation& operation : operations_) {
@@ -223,14 +229,35 @@ void EtcdMetaStore::ReadNextPage() {
       operations_.push_front({.writes = std::move(upgrades), .on_done = [](const KeyValueMap&) {}});
       return SendCommit();
     }
-    if (operation.unread_ranges.empty()) return FinishOperations(1);
-    ReadNextPage();
+    if (!operation.unread_ranges.empty()) return ReadNextPage();
+    CoalesceQueuedReads();
+    FinishOperations(1);
   };
   std::vector<Json> gets = {MakeGet(range, limit, omits_values)};
   if (operations_.front().is_key_scan) gets.push_back(MakeGet(keys_.key_digest));
   request_ = client_.ExecuteVerifiedRead(
       MakeTransaction({MakeRevisionComparison(keys_.leader, term_)}, std::move(gets)), append_page,
       on_resigned_);
+}
+
+// Shares the result of the finished read with the queued reads of its prefix, up to the first write
+// under that prefix. They stay queued as leadership checks, which are batched. If such a check
+// succeeds, no other node has written since the read, so the result is still current.
+void EtcdMetaStore::CoalesceQueuedReads() {
+  const Operation& read = operations_.front();
+  if (!read.read_prefix) return;
+  const KeyRange range = GetPrefixRange(*read.read_prefix);
+  const auto overlaps_read = [&](const Json& write) {
+    return HasKeyOverlap(GetWrittenRange(write), range);
+  };
+  const auto entries = std::make_shared<const KeyValueMap>(read.entries);
+  for (Operation& operation : operations_) {
+    if (std::ranges::any_of(operation.writes, overlaps_read)) break;
+    if (operation.unread_ranges.empty() || operation.read_prefix != read.read_prefix) continue;
+    operation = {.on_done = [entries, on_read = std::move(operation.on_done)](const KeyValueMap&) {
+      on_read(*entries);
+    }};
+  }
 }
 
 void EtcdMetaStore::FinishOperations(size_t operation_count) {

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -51,6 +52,7 @@ class EtcdMetaStore : public MetaStore {
   struct Operation {
     std::vector<Json> writes;
     std::vector<KeyRange> unread_ranges;
+    std::optional<std::string> read_prefix;  // The key prefix in etcd; set only by ReadPrefix.
     bool is_snapshot = false;
     bool is_key_scan = false;  // Reads keys only for `key_digest_`.
     KeyValueMap entries;
@@ -62,6 +64,7 @@ class EtcdMetaStore : public MetaStore {
   size_t CountBatchOperations() const;
   void SendCommit();
   void ReadNextPage();
+  void CoalesceQueuedReads();
   void FinishOperations(size_t operation_count);
 
   TransactionClient& client_;

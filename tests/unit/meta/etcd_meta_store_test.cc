@@ -1,6 +1,7 @@
 #include "meta/etcd_meta_store.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "meta/election.h"
 #include "meta/etcd_member_process.h"
@@ -70,6 +71,19 @@ class EtcdMetaStoreTest : public testing::Test {
     return result;
   }
 
+  // Queues one read per prefix and then a write, and returns how many transactions they take.
+  size_t CountTransactionsUntilCommit(const std::vector<std::string>& prefixes) {
+    DuplicatingClient client(client_);  // Records no heartbeats of the election.
+    EtcdMetaStore store(client, keys_, store_->GetTerm(), [&] {
+      ADD_FAILURE() << "the term was superseded";
+      loop_.Stop();
+    });
+    for (const std::string& prefix : prefixes) store.ReadPrefix(prefix, [](const KeyValueMap&) {});
+    store.Commit({{"key", "value"}}, [&] { loop_.Stop(); });
+    loop_.Run();
+    return client.transactions.size();
+  }
+
   void ReplayTransactionsInReverse() {
     for (std::vector<Json> transactions = duplicating_client_.transactions; !transactions.empty();
          transactions.pop_back()) {
@@ -126,6 +140,42 @@ TEST_F(EtcdMetaStoreTest, BatchesQueuedCommitsUnlessTheyOverlap) {
   Commit({{"a/kept", "x"}});
   StartTerm();
   EXPECT_EQ(snapshot_, (KeyValueMap{{"a/kept", "x"}, {"b", "3"}}));
+}
+
+TEST_F(EtcdMetaStoreTest, CoalescesQueuedReadsOfOnePrefix) {
+  EXPECT_EQ(CountTransactionsUntilCommit(std::vector<std::string>(100, "archive/1/")), 2);
+}
+
+TEST_F(EtcdMetaStoreTest, QueuedReadsObserveEarlierWrites) {
+  std::vector<KeyValueMap> results;
+  const auto enqueue_read = [&](const char* prefix) {
+    store_->ReadPrefix(prefix, [&](KeyValueMap entries) { results.push_back(std::move(entries)); });
+  };
+  const KeyValueMap initial = {{"a/1", "x"}, {"a/2", "x"}};
+  const KeyValueMap updated = {{"a/1", "y"}, {"a/2", "x"}};
+  store_->Commit({{"a/1", "x"}, {"a/2", "x"}}, {});
+  enqueue_read("a/");
+  store_->Commit({{"b", "x"}}, {});
+  enqueue_read("a/2");
+  enqueue_read("a/");
+  store_->Commit({{"a/1", "y"}}, {});
+  enqueue_read("a/");
+  enqueue_read("a/");
+  store_->Commit({{.key = "a", .is_prefix = true}}, {});
+  enqueue_read("a/");
+  Commit({});
+  EXPECT_EQ(results,
+            (std::vector<KeyValueMap>{initial, {{"a/2", "x"}}, initial, updated, updated, {}}));
+}
+
+// An open bug: see journal/bug-reads-block-commits.md.
+TEST_F(EtcdMetaStoreTest, BatchesQueuedReadsOfDistinctPrefixes) {
+  std::vector<std::string> prefixes(100);
+  for (size_t index = 0; index < prefixes.size(); ++index) {
+    prefixes[index] = fmt::format("archive/{}/", index);
+  }
+  const size_t transaction_count = CountTransactionsUntilCommit(prefixes);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(transaction_count, 10), "transaction_count");
 }
 
 TEST_F(EtcdMetaStoreTest, ASnapshotHasOnlyTheKeysOfManifests) {
