@@ -295,6 +295,39 @@ def test_a_voter_that_is_cut_off_from_the_raft_leader_elects_its_successor(tmp_p
         cluster.train_version()
 
 
+@pytest.mark.xfail(strict=True, reason="a restarted etcd answers no status without a raft leader")
+def test_a_voter_that_is_cut_off_since_a_restart_keeps_running(cluster, tmp_path):
+    other = RecoveryCluster(tmp_path / "other")
+    other.configure()
+    ca_path = other.get_config_path("meta-0").with_name("ca.pem")
+
+    def get_raft_index(name):
+        with cluster.connect_to_etcd(name) as call_etcd:
+            return call_etcd("maintenance/status")["raftIndex"]
+
+    # Without writers the logs become equal, so all five members restart as voters.
+    for name in META_NODES:
+        cluster.get_process(name).suspend()
+    wait_until(lambda: len({get_raft_index(name) for name in META_NODES * 2}) == 1)
+    cluster.kill(*META_NODES)
+    # This voter trusts none of its peers, so it is cut off from every raft leader.
+    voter, *others = META_NODES
+    options = cluster.make_etcd_options(f"--peer-trusted-ca-file={ca_path}")
+    cluster.start_nodes(voter, options=options)
+    cluster.start_nodes(*others)
+    cluster.wait_for_log(voter, "restarting from")
+    for name in others:
+        cluster.wait_for_log(name, ": voting")
+
+    def is_voter_stopped():
+        return "inspecting" in cluster.read_log(voter).partition("restarting from")[2]
+
+    # A learner without a raft leader is stopped after 120 s.
+    with contextlib.suppress(AssertionError):
+        wait_until(is_voter_stopped, timeout=180)
+    assert not is_voter_stopped()
+
+
 def test_a_node_that_receives_no_admission_blocks_no_other(cluster):
     unreachable, healthy = [name for name in META_NODES if name != cluster.get_leader()][:2]
     cluster.kill(unreachable)
