@@ -9,5 +9,7 @@ against it.
 
 **Fix.** If the job's options are unchanged and the version's refit replaced them, the recorded metric decides.
 
+A second tester showed that the first fix also excused a job without `--refit`, whose model was 12 to 21% worse. The job's own refit must replace the same options.
+
 **Test.** `QualityGateTest.TheRecordDecidesIfTheRefitReplacedTheOptions` in `tests/unit/coordinator/quality_gate_test.cc`, which failed before the
 fix.

@@ -85,6 +85,19 @@ bool HasSameHyperparameters(TrainingOptions job, const ModelMetadata& version) {
          is_same(&TrainingOptions::learning_rate) && is_same(&TrainingOptions::regularization);
 }
 
+// Returns whether the version's refit replaced options, and the job's refit will replace them too.
+bool RefitReplacesSameOptions(const QualityGate& gate) {
+  const ModelMetadata& version = gate.previous->metadata;
+  const TrainingOptions& job = gate.options;
+  if (!version.options_before_refit || !job.refit) return false;
+  const auto is_replaced_alike = [&, &original = *version.options_before_refit](auto field) {
+    return original.*field == version.options.*field || original.*field == job.*field;
+  };
+  return (gate.has_warm_start || job.initialization == Initialization::kCore) &&
+         is_replaced_alike(&TrainingOptions::learning_rate) &&
+         is_replaced_alike(&TrainingOptions::regularization);
+}
+
 // Returns whether the version's refit can explain that `paired` fails the limit. The bound is also
 // subtracted from the regression, unless changed hyperparameters are the likelier cause.
 bool IsExplainedByRefit(const QualityGate& gate, const DatasetSummary& dataset,
@@ -92,7 +105,7 @@ bool IsExplainedByRefit(const QualityGate& gate, const DatasetSummary& dataset,
   const double advantage = BoundRefitAdvantage(gate, dataset);
   if (!HasSameHyperparameters(gate.options, gate.previous->metadata))
     return !ExceedsLimit(paired, advantage);
-  if (gate.previous->metadata.options_before_refit) return true;  // Other options have no bound.
+  if (RefitReplacesSameOptions(gate)) return true;  // Other options have no bound.
   paired.regression -= advantage * paired.previous_value;
   return !FailsLimit(paired, *gate.limits.max_regression);
 }

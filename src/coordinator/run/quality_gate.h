@@ -63,6 +63,7 @@ struct QualityGate {
   std::optional<PreviousVersion> previous;
   TimeWindow window;               // The job's.
   bool has_timed_ratings = false;  // The job reads InputOptions::ratings with a time column.
+  bool has_warm_start = false;
 };
 
 }  // namespace dsgd

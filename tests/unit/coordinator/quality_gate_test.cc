@@ -205,8 +205,19 @@ TEST(QualityGateTest, TheRecordDecidesIfTheRefitReplacedTheOptions) {
   const double value = gate.previous->metadata.metrics.validation.at("ndcg_at_10");
   const ModelComparison paired = CompareNdcg(value, 1.5 * value);
   EXPECT_NE(CheckRegression(gate, kDataset, paired).error, "");
+  gate.options.regularization = 2;
+  gate.options.refit = gate.has_warm_start = true;
   gate.previous->metadata.options_before_refit = gate.options;
   EXPECT_EQ(CheckRegression(gate, kDataset, paired).error, "");
+
+  // None of these jobs has a refit that replaces its regularization.
+  std::vector<QualityGate> others(3, gate);
+  others[0].options.refit = false;
+  others[1].has_warm_start = false;
+  others[2].options.regularization.reset();
+  for (const QualityGate& other : others) {
+    EXPECT_NE(CheckRegression(other, kDataset, paired).error, "");
+  }
 }
 
 TEST(QualityGateTest, AHardDayThatKeepsTheMultipleOfPopularityPasses) {
