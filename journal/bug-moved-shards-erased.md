@@ -16,3 +16,5 @@ since it cannot tell them from its own garbage (`test_shards_that_are_merged_int
 
 **Test.** `test_shards_that_are_moved_back_without_their_catalog_are_kept` in `tests/cluster/test_catalog_identity.py`, and
 `CatalogFileTest.AVolumeOfAnEarlierReleaseMayAppearBeforeTheFirstLeader`. Both failed before the fix.
+
+**Open.** A third tester showed that a restart before the next listing, within 10 s of the copy, acts like a copy into a stopped node.

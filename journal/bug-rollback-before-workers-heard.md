@@ -9,3 +9,6 @@ Found by an independent tester (a language model).
 **Fix.** The reply is 503, which clients retry, until this term has heard every registered worker.
 
 **Test.** `test_a_leader_that_has_heard_no_worker_reports_no_lost_shard` in `tests/cluster/test_copy_placement.py`, which failed before the fix.
+
+**Open.** A second tester showed that the rollback of a version whose workers are dead can now report that no leader replied, after a change of leader.
+`test_a_new_leader_names_the_lost_shard_of_a_rollback` is expected to fail.

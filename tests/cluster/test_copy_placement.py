@@ -170,3 +170,13 @@ def test_a_leader_that_has_heard_no_worker_reports_no_lost_shard(start_cluster):
     cluster.run(*rollback, expected_exit_code=3)
     cluster.start()
     assert cluster.run_json(*rollback)["version"] == 2
+
+
+@pytest.mark.xfail(strict=True, reason="a new leader cannot tell dead workers from cut-off ones")
+def test_a_new_leader_names_the_lost_shard_of_a_rollback(start_cluster):
+    cluster = start_cluster(3, "--meta-nodes", 1)
+    cluster.run(*SMALL_JOB)
+    cluster.kill(*cluster.list_nodes("worker"), wipe=True)
+    cluster.restart_node("meta-0")
+    result = cluster.run("model", "rollback", "m", "--version", 1, expected_exit_code=None)
+    assert "no copy" in result.stderr

@@ -46,7 +46,17 @@ def test_a_gated_job_with_a_much_shorter_window(start_cluster, tmp_path):
     cluster = start_cluster(3, "--meta-nodes=1", "--threads=1")
     cluster.run("submit", *job, "--validation-after=2026-03-27", "--until=2026-03-28", "--wait")
     job += ["--since=2026-03-26", "--validation-after=2026-03-28", "--max-regression=0.99"]
-    commit_within_named_limit(cluster, job, 300)
+    assert commit_within_named_limit(cluster, job, 300) == 300
+
+
+@pytest.mark.xfail(strict=True, reason="the gate reads all expired rows")
+def test_a_gated_job_needs_no_memory_for_expired_rows(start_cluster, tmp_path):
+    rows = np.arange(30_000_000, dtype="int32")
+    job = write_log(tmp_path / "log", rows % 10_000, rows // 1_071_429)
+    cluster = start_cluster(1, "--meta-nodes=1", "--threads=3")
+    cluster.run("submit", *job, "--validation-after=2026-03-27", "--until=2026-03-28", "--wait")
+    job += ["--since=2026-03-27", "--validation-after=2026-03-28", "--max-regression=0.99"]
+    assert commit_within_named_limit(cluster, job, 200) == 200
 
 
 def test_a_comparison_with_a_version_of_a_higher_rank(start_cluster):

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "unit/coordinator/storage_cluster.h"
 
@@ -33,6 +34,8 @@ TEST(BlobTransferMemoryTest, CopiesInTransitTakeASmallPartOfTheMemoryLimit) {
   const auto reference = blobs.AddReference(digests, /*is_urgent=*/true);
   ASSERT_TRUE(cluster.simulator.RunUntil([&] { return blobs.AreDurable(digests); }, 10s));
   EXPECT_EQ(max_count, 2);  // A second receiver does not wait for a slow first one.
+  // An open bug: the estimate has no room for it (journal/bug-slow-receiver-blocks-uploads.md).
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(max_count, 1), "max_count");
 }
 
 }  // namespace

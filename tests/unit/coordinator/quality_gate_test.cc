@@ -1,6 +1,7 @@
 #include "coordinator/run/quality_gate.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace dsgd {
@@ -218,6 +219,16 @@ TEST(QualityGateTest, TheRecordDecidesIfTheRefitReplacedTheOptions) {
   for (const QualityGate& other : others) {
     EXPECT_NE(CheckRegression(other, kDataset, paired).error, "");
   }
+}
+
+// An open bug: journal/bug-gate-mostly-wrong-day.md.
+TEST(QualityGateTest, AVeryHardDayPasses) {
+  QualityGate gate = CreatePlaysGate();
+  gate.previous->metadata.metrics.popularity = {{"ndcg_at_10", 0.008}};
+  ModelComparison paired = CompareNdcg(0.01, 0.0099);
+  paired.value_standard_error = 0.0005;
+  const std::string error = CheckRegression(gate, kDataset, paired, 0.001).error;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), "hardly better");
 }
 
 TEST(QualityGateTest, AHardDayThatKeepsTheMultipleOfPopularityPasses) {
