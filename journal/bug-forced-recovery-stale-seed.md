@@ -17,5 +17,5 @@ not enough, since each start raises the seed's raft term. A seed without a quoru
 **Cost.** Every forced recovery with an absent node rebuilds the cluster from one member, which takes two more copies of
 the database before it serves. It waits for the operator while a running node cannot read its disk.
 
-**Tests.** The `test_forced_recovery_*` tests in `test_meta_recovery.py`, `PlanRestartTest` and
+**Tests.** The `test_forced_recovery_*` tests in `test_meta_forced_recovery.py`, `PlanRestartTest` and
 `EtcdMemberTest.OnlyASeedWithoutAQuorumOfDisksRecordsARollback`.

@@ -8,6 +8,7 @@ pytest.register_assert_rewrite("support")
 
 from support.fault_scenario import FaultScenario  # noqa: E402
 from support.local_cluster import LocalCluster, build_preload_library  # noqa: E402
+from support.meta_recovery import RecoveryCluster  # noqa: E402
 
 
 @pytest.fixture
@@ -46,6 +47,14 @@ def start_scenario(tmp_path):
             return scenario
 
         yield start
+
+
+@pytest.fixture
+def recovery_cluster(tmp_path):
+    """A RecoveryCluster with one committed version."""
+    with RecoveryCluster(tmp_path / "cluster") as cluster:
+        cluster.train_version()
+        yield cluster
 
 
 @pytest.fixture(scope="module")

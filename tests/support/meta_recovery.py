@@ -11,6 +11,7 @@ import ssl
 import subprocess
 
 import psutil
+import pytest
 from support.local_cluster import DSGD_BINARY, LocalCluster, wait_until
 
 META_NODES = [f"meta-{index}" for index in range(5)]
@@ -156,6 +157,47 @@ class RecoveryCluster(LocalCluster):
         longest = max(META_NODES, key=lambda name: _scan_wal(paths[name])[0])
         _append_wal_entry(paths[longest])
         return longest, [name for name in META_NODES if name != longest]
+
+
+def damage_database(cluster, name):
+    """Keeps the node's etcd from starting, and returns a function that repairs it."""
+    path = cluster.get_etcd_directory(name) / "member/snap/db"
+    link = cluster.directory / "damaged-database"
+    link.hardlink_to(path)
+    content = path.read_bytes()
+    path.write_bytes(bytes(8192) + content[8192:])
+    return lambda: link.write_bytes(content)
+
+
+def stop_with_a_record_missing_beside_the_longest_log(cluster):
+    for name in META_NODES:
+        with cluster.connect_to_etcd(name) as call_etcd:
+            call_etcd("maintenance/defragment")  # Writes all records to the database file.
+    damaged, others = cluster.stop_with_one_longer_log()
+    assert cluster.hide_first_manifest(damaged) > 0
+    return damaged, others
+
+
+@contextlib.contextmanager
+def delay_log_syncs(cluster, name, delay_seconds):
+    if not shutil.which("strace"):
+        pytest.skip("strace is not installed")
+    (etcd,) = cluster.get_process(name).children()
+    path = max(cluster.get_etcd_directory(name).glob("member/wal/*.wal"))
+    command = ["strace", "-f", "-o", "/dev/null", "-p", str(etcd.pid), "-P", path.resolve()]
+    command += [
+        "-e",
+        "trace=fdatasync",
+        "-e",
+        f"inject=fdatasync:delay_enter={delay_seconds * 1e6:.0f}",
+    ]
+    with subprocess.Popen(command, stderr=subprocess.PIPE) as tracer:
+        try:
+            if b"attached" not in tracer.stderr.readline():
+                pytest.skip("this user may not trace processes")
+            yield
+        finally:
+            tracer.kill()
 
 
 def _encode_varint(number):
