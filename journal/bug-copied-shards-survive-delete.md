@@ -1,12 +1,12 @@
-# Open: shards that are copied to a running worker survive model delete
+# Shards that were copied back to a running worker survived model delete
 
 Found by an independent tester (a language model).
 
 **Symptom.** An operator copied a worker's `catalog` back, and then its `blobs`. After `model delete`, the files remained, and the worker stayed
 `draining`.
 
-**Cause.** A node [retains blobs whose origin nothing shows](bug-moved-shards-erased.md).
+**Cause.** Nothing showed the origin of a blob that appeared, so the node retained all of its blobs.
 
-**Fix.** Open. Deleting them was the earlier behaviour, and it erased versions.
+**Fix.** Each blob has a [marker that names its catalog file](bug-moved-shards-erased.md), and a copy of the directory includes it.
 
-**Test.** `test_a_deletion_reaches_shards_that_were_copied_back` in `tests/cluster/test_late_volumes.py`, which is expected to fail.
+**Test.** `test_a_deletion_reaches_shards_that_were_copied_back` in `tests/cluster/test_late_volumes.py`, which failed before.

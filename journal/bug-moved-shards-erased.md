@@ -7,14 +7,15 @@ those of a volume of 0.4.0 that was mounted before its worker had reached a lead
 
 **Cause.** The [fix for late volumes](bug-late-volume-not-read.md) took an unchanged catalog file as evidence for blobs that appeared after it.
 
-**Fix.** A blob that appears may be deleted only if it lay beside the catalog file when that was loaded, or if this catalog has deleted it before.
-Each catalog file has a random id, so that a node notices another volume and loads it as at a start. It does the same if blobs precede its first file.
+**Two fixes failed.** The first let a node delete a blob only if it lay beside the catalog file when that was loaded. It kept that in memory, and a second
+tester showed that a restart erased the shards. The second stored it, and a third tester copied shards into a stopped node, or restarted it within 10 s
+of the copy. Both inferred a blob's origin from the time at which it was seen.
 
-Any other blob that appears is served, and makes the node retain all its blobs. That was first kept in memory, and a second tester showed that a restart
-of the worker then erased them. Shards that are copied beside another catalog's file while the node is stopped still count as that catalog's,
-since it cannot tell them from its own garbage (`test_shards_that_are_merged_into_a_stopped_node_are_kept`, an expected failure).
+**Fix.** A node writes an empty marker, `DIGEST.OWNER.owner`, before each blob. OWNER is the random id of its catalog file, which changes with the catalog, and
+the time of the last rollback. A blob without that marker is served, and added to `retained_blobs`. That one rule also covers a rollback and a damaged catalog file.
+The first catalog file of a directory marks the blobs of an earlier release. Another id in the file shows another volume, which the node loads as at a start.
 
-**Test.** `test_shards_that_are_moved_back_without_their_catalog_are_kept` in `tests/cluster/test_catalog_identity.py`, and
-`CatalogFileTest.AVolumeOfAnEarlierReleaseMayAppearBeforeTheFirstLeader`. Both failed before the fix.
+**Cost.** One empty file per blob, and no further sync. A shard that a running node sees before its marker, during a slow copy, is retained.
 
-**Open.** A third tester showed that a restart before the next listing, within 10 s of the copy, acts like a copy into a stopped node.
+**Test.** `test_shards_that_are_moved_back_without_their_catalog_are_kept` and `test_shards_that_are_merged_into_a_stopped_node_are_kept` in
+`tests/cluster/test_catalog_identity.py`, and `CatalogFileTest.AVolumeOfAnEarlierReleaseMayAppearBeforeTheFirstLeader`. All failed before.

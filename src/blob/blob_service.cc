@@ -45,8 +45,8 @@ class BlobService::State {
              .on_unusable = [this](const std::vector<BlobCopy>& copies) { ReportUnusable(copies); },
              .accept_found =
                  [&link](const auto& digests) { return link.AcceptFoundBlobs(digests); },
-             .on_found =
-                 [this](const auto& copies) { SendReport(CreateInventoryReport(copies)); }}),
+             .on_found = [this](const auto& copies) { SendReport(CreateInventoryReport(copies)); },
+             .get_owner = [&link] { return link.GetBlobOwner(); }}),
         exchange_(loop, network, executor, store_, link.GetIdentity().memory_limit_bytes,
                   [this](const std::vector<Digest>& digests) { RequestLocations(digests); }) {
     link_.SetHandler(Topic::kBlobs, {.on_session_started = scope_.Bind([this] { StartSession(); }),
@@ -124,9 +124,7 @@ class BlobService::State {
     for (const auto& key : orders.verify()) Verify(DecodeBlobKey(key));
     for (const auto& copy : orders.remove()) {
       const Digest digest = DecodeBlobKey(copy.key());
-      if (!link_.MayDeleteBlob(digest)) continue;
-      store_.Remove(digest, copy.id());
-      link_.RecordBlobDeletion(digest);
+      if (link_.MayDeleteBlob(digest)) store_.Remove(digest, copy.id());
     }
     for (const auto& location : orders.locations()) {
       std::vector<BlobSource> sources;

@@ -6,6 +6,8 @@
 #include <memory>
 #include <utility>
 
+#include "blob/blob_names.h"
+
 namespace dsgd {
 namespace {
 
@@ -22,30 +24,18 @@ constexpr uint64_t kMinScrubCycleSeconds = 10;
 constexpr int64_t kScrubBytesPerSecond = 8 << 20;
 constexpr int64_t kMinScrubCostBytes = 64 << 10;
 
-constexpr std::string_view kBlobSuffix = ".blob";
 constexpr std::string_view kTemporarySuffix = ".tmp";
 
-std::string GetBlobName(const Digest& digest) { return digest.ToHex().append(kBlobSuffix); }
 std::string GetTemporaryName(const Digest& digest) {
   return digest.ToHex().append(kTemporarySuffix);
 }
 
-std::optional<Digest> ParseBlobName(const std::string& name) {
-  try {
-    const Digest digest = Digest::ParseHex(name.substr(0, name.find('.')));
-    if (GetBlobName(digest) == name) return digest;
-  } catch (const Error&) {
-    spdlog::debug("ignoring the file {:?} in the blob directory", name);
+// Removes the markers, of any owner, of the blobs for which `is_removed` returns true.
+void RemoveOwnerMarkers(Disk& disk, const std::function<bool(const Digest&)>& is_removed) {
+  for (const FileEntry& file : disk.ListFiles()) {
+    const std::optional<Digest> digest = ParseOwnerMarkerName(file.name);
+    if (digest && is_removed(*digest)) disk.RemoveFile(file.name);
   }
-  return std::nullopt;
-}
-
-std::map<Digest, uint64_t> GetBlobSizes(const std::vector<FileEntry>& files) {
-  std::map<Digest, uint64_t> sizes;
-  for (const FileEntry& file : files) {
-    if (const auto digest = ParseBlobName(file.name)) sizes.emplace(*digest, file.size);
-  }
-  return sizes;
 }
 
 void WriteSyncedFile(Disk& disk, const std::string& name, const Buffer& content) {
@@ -166,6 +156,7 @@ void BlobStore::LoadInventory() {
       if (file.name.ends_with(kTemporarySuffix)) disk.RemoveFile(file.name);
     }
     *found = GetBlobSizes(files);
+    RemoveOwnerMarkers(disk, [&](const Digest& digest) { return !found->contains(digest); });
     disk.SyncDirectory();  // The previous process may have ended between a rename and its sync.
   };
   RunDiskTask(writes_, 0, list_blobs, [this, found](const std::optional<Error>& error) {
@@ -232,9 +223,13 @@ void BlobStore::UpdateDirectory() {
   const std::vector<Digest> renames = std::exchange(pending_renames_, {});
   std::set<Digest> removals = std::exchange(pending_removals_, {});
   std::erase_if(removals, [this](const Digest& digest) { return copies_.contains(digest); });
-  auto update_names = [&disk = disk_, renames, removals] {
+  auto update_names = [&disk = disk_, renames, removals, owner = handler_.get_owner()] {
     for (const Digest& digest : removals) disk.RemoveFile(GetBlobName(digest));
+    if (!removals.empty()) {
+      RemoveOwnerMarkers(disk, [&](const Digest& digest) { return removals.contains(digest); });
+    }
     for (const Digest& digest : renames) {
+      if (!owner.empty()) disk.WriteFile(GetOwnerMarkerName(digest, owner), {});
       disk.RenameFile(GetTemporaryName(digest), GetBlobName(digest));
     }
     if (!renames.empty()) disk.SyncDirectory();

@@ -42,6 +42,8 @@ class BlobStore {
     // and then calls `on_found`.
     std::function<bool(const std::set<Digest>&)> accept_found = [](const auto&) { return true; };
     std::function<void(const std::vector<BlobCopy>&)> on_found = [](const auto&) {};
+    // Returns the owner that new copies are marked with (blob_names.h), or "" for no marker.
+    std::function<std::string()> get_owner = [] { return std::string(); };
   };
 
   BlobStore(EventLoop& loop, Disk& disk, Executor& executor, Handler handler);

@@ -3,10 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <filesystem>
 #include <nlohmann/json.hpp>
 
 #include "base/json.h"
+#include "blob/blob_names.h"
 #include "coordinator/catalog/catalog_identity.h"
 #include "net/credentials.h"
 
@@ -79,13 +79,34 @@ bool IsAheadOf(const CatalogState& state, const CatalogState& other) {
   return EncodeCatalogState(advanced) != EncodeCatalogState(other);
 }
 
+std::string GenerateDirectoryId() { return GenerateToken().substr(0, 16); }
+
+std::string FormatBlobOwner(const std::string& directory_id, const CatalogState& state) {
+  return fmt::format("{}-{}", directory_id, state.rollback_time_ms());
+}
+
 std::set<std::string> ListBlobDigests(Disk& blob_disk) {
   std::set<std::string> digests;
-  for (const FileEntry& file : blob_disk.ListFiles()) {
-    const std::filesystem::path path(file.name);
-    if (path.extension() == ".blob") digests.insert(path.stem());
-  }
+  for (const auto& [digest, size] : GetBlobSizes(blob_disk.ListFiles()))
+    digests.insert(digest.ToHex());
   return digests;
+}
+
+// Returns those of `digests` and of the disk's blobs that lack the marker of `owner`.
+std::set<Digest> ListUnmarkedBlobs(Disk& blob_disk, const std::string& owner,
+                                   std::set<Digest> digests) {
+  const std::vector<FileEntry> files = blob_disk.ListFiles();
+  for (const auto& [digest, size] : GetBlobSizes(files)) digests.insert(digest);
+  std::erase_if(digests, [&](const Digest& digest) {
+    return std::ranges::binary_search(files, GetOwnerMarkerName(digest, owner), {},
+                                      &FileEntry::name);
+  });
+  return digests;
+}
+
+void WriteOwnerMarkers(Disk& blob_disk, const std::string& owner, const std::set<Digest>& digests) {
+  for (const Digest& digest : digests) blob_disk.WriteFile(GetOwnerMarkerName(digest, owner), {});
+  if (!digests.empty()) blob_disk.SyncDirectory();
 }
 
 // A damaged list retains every blob.
@@ -103,25 +124,34 @@ struct CatalogFile::Update {
     const CatalogState found = record.is_null() ? stored_state : DecodeCatalogState(record);
     needs_reload =
         found.id() == state.id() ? IsAheadOf(found, state) : found.id() != stored_state.id();
-    needs_reload |= record.is_null()
-                        ? !has_file && found.id().empty() && !ListBlobDigests(blob_disk).empty()
-                        : record.value(kDirectoryIdKey, "") != directory_id;
+    const std::string found_directory_id =
+        record.is_null() ? "" : record.value(kDirectoryIdKey, "");
+    needs_reload |=
+        record.is_null()
+            ? !has_file && found.id().empty() && !ListBlobDigests(blob_disk).empty()
+            : found_directory_id != directory_id && found_directory_id != stored_directory_id;
     if (needs_reload) return;
-    if (record.is_null()) directory_id = GenerateToken().substr(0, 16);
-    // The list is written first: once the state is stored, a restart does not list the blobs again.
-    const bool is_origin_unknown = (has_file && record.is_null()) || has_found_unknown_blob;
-    if (is_origin_unknown || stored_state.rollback_time_ms() != state.rollback_time_ms() ||
-        found.rollback_time_ms() != state.rollback_time_ms()) {
-      retained_digests = ListBlobDigests(blob_disk);
+    const std::string owner = FormatBlobOwner(directory_id, state);
+    std::set<Digest> unmarked_digests;
+    if (!found_digests.empty() || FormatBlobOwner(found_directory_id, found) != owner) {
+      unmarked_digests = ListUnmarkedBlobs(blob_disk, owner, found_digests);
+    }
+    // The first file adopts the blobs of an earlier release, which have no markers.
+    const bool is_adoption = !has_file && state.rollback_time_ms() == 0 && found_digests.empty();
+    if (!unmarked_digests.empty() && !is_adoption) {
+      retained_digests = ReadRetainedDigests(disk, blob_disk);
+      for (const Digest& digest : unmarked_digests) retained_digests.insert(digest.ToHex());
     }
     checked_digests = found_digests;
     Json new_record = EncodeCatalogState(state);
     const bool has_state_changed = EncodeCatalogState(stored_state) != new_record;
     new_record[kDirectoryIdKey] = directory_id;
     try {
+      // The list is written first: a blob that is marked and not listed may be deleted.
       if (!retained_digests.empty()) {
         WriteChecksummedFile(disk, kRetainedBlobsFileName, retained_digests);
       }
+      WriteOwnerMarkers(blob_disk, owner, unmarked_digests);
       // After a failed update, the file may have the new content without being durable.
       if (record != new_record || has_state_changed) {
         WriteChecksummedFile(disk, kCatalogFileName, new_record);
@@ -131,6 +161,7 @@ struct CatalogFile::Update {
       // These writes need no free space. An empty list or a torn state retains every blob.
       OverwriteFile(disk, kRetainedBlobsFileName, "");
       disk.SyncDirectory();
+      WriteOwnerMarkers(blob_disk, owner, unmarked_digests);
       OverwriteFile(disk, kCatalogFileName, AppendChecksumLine(new_record.dump()));
     }
   }
@@ -138,9 +169,9 @@ struct CatalogFile::Update {
   CatalogState state;
   CatalogState stored_state;
   bool has_file = false;
-  bool has_found_unknown_blob = false;
   std::set<Digest> found_digests;
   std::string directory_id;
+  std::string stored_directory_id;
   bool needs_reload = false;  // The directory has been replaced.
   std::set<std::string> retained_digests;
   std::set<Digest> checked_digests;
@@ -166,6 +197,7 @@ bool CatalogFile::AcceptLeader(const CatalogState& leader_state, std::function<v
       return false;
     }
     state_ = leader_state;
+    directory_id_ = GenerateDirectoryId();
   }
   // The node's next hello tells this leader that its catalog has lost writes.
   if (!has_accepted_leader_ && IsAheadOf(state_, leader_state)) return false;
@@ -188,12 +220,10 @@ bool CatalogFile::MayDeleteBlob(const Digest& digest) const {
 bool CatalogFile::AcceptFoundBlobs(const std::set<Digest>& digests) {
   const bool are_checked = std::ranges::includes(std::exchange(checked_digests_, {}), digests);
   found_digests_ = are_checked ? std::set<Digest>() : digests;
-  if (!are_checked) return false;
-  for (const Digest& digest : digests) {
-    if (!own_digests_.contains(digest.ToHex())) retained_digests_.insert(digest.ToHex());
-  }
-  return true;
+  return are_checked;
 }
+
+std::string CatalogFile::GetBlobOwner() const { return FormatBlobOwner(directory_id_, state_); }
 
 // Blobs without a file are of a release before 0.5.0. A directory without blobs has nothing to
 // lose, and one with a damaged file retains all of its blobs, so both accept any catalog.
@@ -204,11 +234,16 @@ void CatalogFile::LoadFiles() {
   if (!record && !digests.empty()) state_.set_id(GetLegacyCatalogId(cluster_id_));
   stored_state_ = state_;
   retained_digests_ = ReadRetainedDigests(disk_, blob_disk_);
-  own_digests_ = digests;
-  directory_id_ = record && !record->is_null() ? record->value(kDirectoryIdKey, "") : "";
-  checked_digests_.clear();
+  directory_id_ =
+      record && !record->is_null() ? record->value(kDirectoryIdKey, "") : GenerateDirectoryId();
+  stored_directory_id_ = directory_id_;
   has_file_ = record.has_value();
-  // Without a rollback, blobs are retained only because they were found without a valid file.
+  found_digests_ = has_file_
+                       ? ListUnmarkedBlobs(blob_disk_, FormatBlobOwner(directory_id_, state_), {})
+                       : std::set<Digest>();
+  for (const Digest& digest : found_digests_) retained_digests_.insert(digest.ToHex());
+  checked_digests_.clear();
+  // Without a rollback, blobs are retained only because their origin is unknown.
   const bool is_origin_unknown =
       state_.rollback_time_ms() == 0 && std::ranges::includes(retained_digests_, digests);
   accepts_any_catalog_ = digests.empty() || is_origin_unknown || state_.id().empty();
@@ -222,19 +257,15 @@ void CatalogFile::RunTick() {
 
 void CatalogFile::StartUpdate() {
   if (!has_accepted_leader_ || std::exchange(is_updating_, true)) return;
-  const bool has_found_unknown_blob = std::ranges::any_of(
-      found_digests_,
-      [this](const Digest& digest) { return !own_digests_.contains(digest.ToHex()); });
-  const auto update =
-      std::make_shared<Update>(Update{state_, stored_state_, has_file_, has_found_unknown_blob,
-                                      std::exchange(found_digests_, {}), directory_id_});
+  const auto update = std::make_shared<Update>(Update{state_, stored_state_, has_file_,
+                                                      std::exchange(found_digests_, {}),
+                                                      directory_id_, stored_directory_id_});
   RunInBackground(
       executor_, loop_,
       [update, &disk = disk_, &blob_disk = blob_disk_] { update->Run(disk, blob_disk); },
       scope_.Bind([this, update](const std::optional<Error>& error) {
         is_updating_ = false;
         retained_digests_.insert(update->retained_digests.begin(), update->retained_digests.end());
-        directory_id_ = update->directory_id;
         if (!update->checked_digests.empty()) checked_digests_ = update->checked_digests;
         if (!error) return FinishUpdate(*update);
         LogErrorOnce(fmt::format("cannot store the state of the catalog: {}", error->what()));
@@ -251,6 +282,7 @@ void CatalogFile::FinishUpdate(Update& update) {
   }
   has_file_ = true;
   stored_state_ = std::move(update.state);
+  stored_directory_id_ = update.directory_id;
   if (on_stored_) std::exchange(on_stored_, {})();
   if (stored_state_.SerializeAsString() != state_.SerializeAsString()) StartUpdate();
 }

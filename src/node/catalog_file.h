@@ -1,6 +1,6 @@
 // A node's CatalogBinding, in two checksummed files of its data directory. `catalog` holds the
-// newest known state of the catalog. `retained_blobs` lists the blobs that the node held when the
-// catalog lost writes, which no leader can tell from garbage.
+// newest known state of the catalog. `retained_blobs` lists the blobs that no leader can tell from
+// garbage: those that were written beside another file, or before the catalog lost writes.
 #pragma once
 
 #include <set>
@@ -25,7 +25,7 @@ class CatalogFile final : public CatalogBinding {
                     std::function<void()> on_stored) override;
   bool MayDeleteBlob(const Digest& digest) const override;
   bool AcceptFoundBlobs(const std::set<Digest>& digests) override;
-  void RecordBlobDeletion(const Digest& digest) override { own_digests_.insert(digest.ToHex()); }
+  std::string GetBlobOwner() const override;
 
  private:
   struct Update;
@@ -45,10 +45,9 @@ class CatalogFile final : public CatalogBinding {
   proto::link::CatalogState state_;
   proto::link::CatalogState stored_state_;  // What a restart would load.
   std::set<std::string> retained_digests_;
-  // Those that lay beside the file when it was loaded, or that its catalog has deleted. Nothing
-  // shows the origin of any other blob that appears.
-  std::set<std::string> own_digests_;
-  std::string directory_id_;          // New for each new file, so another one shows another volume.
+  // New for each volume and each catalog that it joins, so another one shows another volume.
+  std::string directory_id_;
+  std::string stored_directory_id_;
   std::set<Digest> found_digests_;    // The next update checks them.
   std::set<Digest> checked_digests_;  // The files were read after these had been found.
   bool has_file_ = false;

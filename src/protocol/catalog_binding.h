@@ -33,8 +33,8 @@ class CatalogBinding {
   // For blobs that appeared on the disk, as when a volume is mounted. Returns whether MayDeleteBlob
   // covers them. If not, it checks their origin in the background, and the caller asks again.
   virtual bool AcceptFoundBlobs(const std::set<Digest>& digests) = 0;
-  // The blob may be deleted again if it appears, since its volume may have been away.
-  virtual void RecordBlobDeletion(const Digest& digest) = 0;
+  // Returns the name that new blobs are marked with. A blob without that marker is retained.
+  virtual std::string GetBlobOwner() const = 0;
 };
 
 // `leader_catalog` is "catalog ID", or a description such as "an empty catalog".

@@ -55,9 +55,7 @@ class CoordinatorLink {
   bool AcceptFoundBlobs(const std::set<Digest>& digests) {
     return catalog_ == nullptr || catalog_->AcceptFoundBlobs(digests);
   }
-  void RecordBlobDeletion(const Digest& digest) {
-    if (catalog_ != nullptr) catalog_->RecordBlobDeletion(digest);
-  }
+  std::string GetBlobOwner() const { return catalog_ == nullptr ? "" : catalog_->GetBlobOwner(); }
   std::string GetCatalogId() const { return catalog_ == nullptr ? "" : catalog_->GetState().id(); }
 
   // A non-empty `reason` takes this node out of service, and `cluster status` shows it.

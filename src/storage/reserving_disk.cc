@@ -10,7 +10,8 @@ namespace dsgd {
 void ReservingDisk::WriteFile(const std::string& name, const Buffer& content) {
   const uint64_t required_bytes = unwritten_byte_count_ += content.size();
   const ReleaseHandle write = MakeReleaseHandle([&] { unwritten_byte_count_ -= content.size(); });
-  const uint64_t reserved_bytes = name == kProbeFileName ? 0 : reserve_.get_byte_count();
+  const uint64_t reserved_bytes =
+      name == kProbeFileName || content.empty() ? 0 : reserve_.get_byte_count();
   if (reserved_bytes > 0 && PosixDisk::GetFreeBytes() < reserved_bytes + required_bytes) {
     throw Error(ErrorCode::kResourceExhausted,
                 "cannot write {}: the last {} MiB of the device are reserved for {}", name,

@@ -195,19 +195,25 @@ def test_shards_that_are_moved_back_without_their_catalog_are_kept(create_cluste
         assert cluster.list_worker_blobs() == blobs
 
 
-@pytest.mark.xfail(strict=True, reason="a shard does not name its catalog")
-def test_shards_that_are_merged_into_a_stopped_node_are_kept(create_cluster):
+@pytest.mark.parametrize("pattern", ["*", "*.blob"])
+def test_shards_that_are_merged_into_a_stopped_node_are_kept(create_cluster, pattern):
     cluster = create_cluster(worker_count=1)
     with cluster:
         cluster.run_job(1)
     with create_cluster(worker_count=1) as other:
         other.kill("worker-0")
         source, target = (entry.directory / "worker-0/blobs" for entry in (cluster, other))
-        shutil.copytree(source, target, dirs_exist_ok=True)
-        other.start_nodes("worker-0")
+        for path in source.glob(pattern):
+            shutil.copy(path, target)
         for _ in range(2):
+            other.start_nodes("worker-0")
             other.wait_for_garbage_collection()
-        assert other.list_worker_blobs()
+            other.kill("worker-0")
+        assert other.list_worker_blobs() == {target / path.name for path in source.glob("*.blob")}
+
+        (target.parent / "retained_blobs").unlink()
+        other.start_nodes("worker-0")
+        wait_until(lambda: not list(target.iterdir()), "the deletion of shards and markers")
 
 
 def test_a_restored_backup_repeats_no_job_and_abandons_no_shard(create_cluster, tmp_path):
@@ -292,6 +298,24 @@ def test_an_accidental_catalog_waits_for_every_worker_and_reuses_no_id(create_cl
     # A running worker-1 could take this many seconds to send its next hello.
     assert time.monotonic() - start_time > 10
     assert real_ids.isdisjoint(request_ids())
+
+
+@pytest.mark.parametrize("history", ["upgraded", "grown"])
+def test_an_accidental_catalog_waits_for_workers_that_it_was_not_created_with(
+    create_cluster, history
+):
+    cluster = create_cluster(worker_count=1)
+    if history == "upgraded":
+        cluster.update_config("meta-0", initial_worker_count=0)
+    cluster.worker_count = 2
+    cluster.start()
+    cluster.run_job(1)
+    cluster.kill("worker-1")
+    cluster.kill("meta-0", "worker-0", wipe=True)
+    start_time = time.monotonic()
+    cluster.start_nodes("meta-0", "worker-0")
+    cluster.run("model", "list", "--cluster-timeout", 120)
+    assert time.monotonic() - start_time > 10
 
 
 def test_a_node_with_a_damaged_catalog_file_joins_and_keeps_its_shards(create_cluster):

@@ -2,7 +2,6 @@
 
 import shutil
 
-import pytest
 from support.local_cluster import wait_until
 
 SMALL_JOB = ("submit", "synthetic:ratings=20000", "--model", "m", "--wait")
@@ -46,7 +45,6 @@ def test_a_deletion_reaches_the_segments_of_a_volume_that_was_unmounted(start_cl
     wait_until(lambda: not list(directory.iterdir()), "the second deletion")
 
 
-@pytest.mark.xfail(strict=True, reason="nothing shows the origin of shards that appear alone")
 def test_a_deletion_reaches_shards_that_were_copied_back(start_cluster, tmp_path):
     cluster = start_cluster(1, "--meta-nodes", 1)
     cluster.run(*SMALL_JOB)

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "blob/blob_names.h"
 #include "support/simulation/simulated_disk.h"
 
 namespace dsgd {
@@ -33,9 +34,11 @@ class CatalogFileTest : public testing::Test {
     return AcceptLeader(catalog_id, rollback_time_ms);
   }
 
-  Digest WriteBlob(const std::string& text) {
-    blob_disk_.WriteFile(Digest::Compute(text).ToHex() + ".blob", Buffer::CopyFrom(text));
-    return Digest::Compute(text);
+  Digest WriteBlob(const std::string& text, const std::string& owner = "") {
+    const Digest digest = Digest::Compute(text);
+    blob_disk_.WriteFile(GetBlobName(digest), Buffer::CopyFrom(text));
+    if (!owner.empty()) blob_disk_.WriteFile(GetOwnerMarkerName(digest, owner), {});
+    return digest;
   }
 
   void FindBlob(const Digest& digest) {
@@ -56,7 +59,7 @@ TEST_F(CatalogFileTest, TheIdIsDurableBeforeTheFirstSessionAndBindsOnlyBlobs) {
   EXPECT_TRUE(JoinCatalog("first"));
   RestartNode();
   EXPECT_TRUE(JoinCatalog("second"));
-  const Digest blob = WriteBlob("shard");
+  const Digest blob = WriteBlob("shard", catalog_->GetBlobOwner());
   RestartNode();
   EXPECT_FALSE(JoinCatalog("first"));
   EXPECT_FALSE(catalog_->MayDeleteBlob(blob));
@@ -77,7 +80,7 @@ TEST_F(CatalogFileTest, AFullDiskOfAnEarlierReleaseJoinsOnlyItsOwnCatalog) {
 
 TEST_F(CatalogFileTest, ARollbackRetainsBlobsDespiteAFullDiskAndRestarts) {
   JoinCatalog("first");
-  const Digest old_blob = WriteBlob("old");
+  const Digest old_blob = WriteBlob("old", catalog_->GetBlobOwner());
   for (const bool is_full : {true, false}) {
     disk_.SetFull(is_full);
     EXPECT_TRUE(AcceptLeader("first", 5));
@@ -86,7 +89,7 @@ TEST_F(CatalogFileTest, ARollbackRetainsBlobsDespiteAFullDiskAndRestarts) {
     EXPECT_FALSE(catalog_->MayDeleteBlob(old_blob));
     RestartNode();
   }
-  const Digest new_blob = WriteBlob("new");
+  const Digest new_blob = WriteBlob("new", catalog_->GetBlobOwner());
   JoinCatalog("first", 5);
   EXPECT_FALSE(catalog_->MayDeleteBlob(old_blob));
   EXPECT_TRUE(catalog_->MayDeleteBlob(new_blob));
@@ -105,7 +108,7 @@ TEST_F(CatalogFileTest, ARollbackRetainsBlobsDespiteAFullDiskAndRestarts) {
 
 TEST_F(CatalogFileTest, TheOperatorCanFreeADiskThatWasFullAtARollback) {
   JoinCatalog("first");
-  const Digest blob = WriteBlob("shard");
+  const Digest blob = WriteBlob("shard", catalog_->GetBlobOwner());
   disk_.SetCapacity(disk_.ReadFile("catalog").size());
   JoinCatalog("first", 5);
   RestartNode();
@@ -160,16 +163,34 @@ TEST_F(CatalogFileTest, ALateVolumeKeepsTheBlobsOfARollback) {
 
 TEST_F(CatalogFileTest, TheFileOfALateVolumeLetsItsBlobsBeDeleted) {
   JoinCatalog("first");
+  const std::string owner = catalog_->GetBlobOwner();
   const SimulatedDisk::Image image = disk_.GetDurableImage();
   disk_.Erase();
   RestartNode();
   JoinCatalog("first");
   disk_.RestoreImage(image);
-  const Digest blob = WriteBlob("shard");
+  const Digest blob = WriteBlob("shard", owner);
   simulator_.RunFor(2s);
   EXPECT_TRUE(JoinCatalog("first"));
   FindBlob(blob);
   EXPECT_TRUE(catalog_->MayDeleteBlob(blob));
+}
+
+TEST_F(CatalogFileTest, ABlobThatWasAwayDuringAChangeOfTheCatalogIsKept) {
+  JoinCatalog("first");
+  for (const auto& [catalog_id, rollback_time_ms] : {std::pair("second", 0), {"second", 5}}) {
+    const std::string owner = catalog_->GetBlobOwner();
+    RestartNode();
+    JoinCatalog(catalog_id, rollback_time_ms);
+    const Digest old_blob = WriteBlob("old " + owner, owner);
+    const Digest new_blob = WriteBlob("new " + owner, catalog_->GetBlobOwner());
+    for (int start_count = 0; start_count < 2; ++start_count) {
+      RestartNode();
+      JoinCatalog(catalog_id, rollback_time_ms);
+      EXPECT_FALSE(catalog_->MayDeleteBlob(old_blob));
+      EXPECT_TRUE(catalog_->MayDeleteBlob(new_blob));
+    }
+  }
 }
 
 TEST_F(CatalogFileTest, AVolumeOfAnEarlierReleaseMayAppearBeforeTheFirstLeader) {
