@@ -18,6 +18,7 @@ the job must be accepted. No rule can accept it there and refuse it here, since 
 That also delays a first start at which a worker is missing. The job [does not get a real job's id](bug-reused-job-id.md) until that many have joined.
 `test_an_accidental_catalog_waits_for_every_worker_and_reuses_no_id` shows both.
 
-An independent tester (a language model) showed that the wait is too short if `initial_worker_count` is absent or too low, as in an upgraded or grown cluster.
+An independent tester (a language model) showed that the wait was too short in an upgraded cluster, which has no `initial_worker_count`, and in a grown one.
+Without that number the catalog now waits all 12 s, and adding workers raises it (`test_an_accidental_catalog_waits_for_workers_that_it_was_not_created_with`).
 
 **Test.** `test_an_accidental_catalog_accepts_no_job_beside_an_empty_worker` is expected to fail.

@@ -53,10 +53,11 @@ class Coordinator::State {
                datasets.NotifyAllWorkers();
              }),
         datasets(store, membership, [this] { return ListDatasetIds(); }),
-        guard(loop, store, membership, CatalogIdentity::Read(snapshot), [this] {
-          return std::vector{jobs.GetLastSequence(), transfers.GetLastSequence(),
-                             versions.SumLastNumbers()};
-        }) {
+        guard(loop, store, membership, CatalogIdentity::Read(snapshot), initial_worker_count > 0,
+              [this] {
+                return std::vector{jobs.GetLastSequence(), transfers.GetLastSequence(),
+                                   versions.SumLastNumbers()};
+              }) {
     versions.SetOnManifestsRead([this] { datasets.NotifyAllWorkers(); });
   }
 

@@ -56,6 +56,12 @@ void WriteCredentials(const CertifiedKey& authority, const NodeConfig& config) {
       {authority.certificate_pem, IssueCertificate(authority, config.name, hosts)});
 }
 
+uint32_t CountNamedWorkers(const std::vector<NodePlan>& plans) {
+  return std::ranges::count_if(plans, [](const NodePlan& plan) {
+    return plan.role == NodeRole::kWorker && plan.host != kSharedHost;
+  });
+}
+
 }  // namespace
 
 void ApplySettings(const ClusterSettings& settings, NodeConfig& config) {
@@ -120,9 +126,7 @@ void ClusterDirectory::Create(const ClusterFoundation& foundation,
                                  get_port(3)});
     common.meta_http_addresses.push_back(HostPort{plan.host, get_port(1)}.ToString());
   }
-  common.initial_worker_count = std::ranges::count_if(plans, [](const NodePlan& plan) {
-    return plan.role == NodeRole::kWorker && plan.host != kSharedHost;
-  });
+  common.initial_worker_count = CountNamedWorkers(plans);
   for (const NodePlan& plan : plans) AddNode(plan, common);
 
   for (NodeConfig& node : nodes_) {
@@ -151,6 +155,11 @@ void ClusterDirectory::Update(const std::vector<NodePlan>& worker_plans,
                               const ClusterSettings& settings) {
   const size_t first_new_index = nodes_.size();
   for (const NodePlan& plan : worker_plans) AddNode(plan, nodes_.front());
+  if (nodes_.front().initial_worker_count > 0) {
+    const uint32_t worker_count =
+        nodes_.front().initial_worker_count + CountNamedWorkers(worker_plans);
+    for (NodeConfig& node : nodes_) node.initial_worker_count = worker_count;
+  }
   WriteNodes(worker_plans.empty() ? CertifiedKey() : ReadAuthority(), first_new_index, settings);
 }
 

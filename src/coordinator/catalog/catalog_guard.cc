@@ -17,11 +17,13 @@ constexpr Duration kForeignNodeTimeout = std::chrono::seconds(12);
 }  // namespace
 
 CatalogGuard::CatalogGuard(EventLoop& loop, MetaStore& store, Membership& membership,
-                           CatalogIdentity identity, CounterLister list_counters)
+                           CatalogIdentity identity, bool is_worker_count_known,
+                           CounterLister list_counters)
     : loop_(loop),
       store_(store),
       membership_(membership),
       identity_(std::move(identity)),
+      is_worker_count_known_(is_worker_count_known),
       list_counters_(std::move(list_counters)) {
   membership_.SetAdmissionCheck(std::bind_front(&CatalogGuard::AdmitNode, this));
   membership_.SetCatalogState(CreateState({}));
@@ -62,14 +64,13 @@ void CatalogGuard::RequireExpectedCatalog() const {
 }
 
 // An unused catalog knows no worker to which it could announce its leader. A worker with an empty
-// disk joins any catalog, so it waits for all configured ones.
+// disk joins any catalog, so it waits for all configured ones, or for the timeout if their number
+// is unknown.
 bool CatalogGuard::HaveNodesReported() const {
   const bool is_used = std::ranges::max(list_counters_()) > 0;
   if (is_used) return is_history_confirmed_ || membership_.IsSettled();
-  const bool has_worker = std::ranges::any_of(membership_.GetNodes(), [](const auto& entry) {
-    return entry.second.identity.role == NodeRole::kWorker;
-  });
-  const bool has_all_workers = has_worker && membership_.GetUnregisteredWorkerCount() == 0;
+  const bool has_all_workers =
+      is_worker_count_known_ && membership_.GetUnregisteredWorkerCount() == 0;
   return membership_.IsSettled() &&
          (has_all_workers || loop_.GetTime() - start_time_ > kForeignNodeTimeout);
 }

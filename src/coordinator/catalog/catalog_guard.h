@@ -20,7 +20,7 @@ class CatalogGuard {
   using CounterLister = std::function<std::vector<uint64_t>()>;
 
   CatalogGuard(EventLoop& loop, MetaStore& store, Membership& membership, CatalogIdentity identity,
-               CounterLister list_counters);
+               bool is_worker_count_known, CounterLister list_counters);
 
   // Sends the counters to the nodes, once the queued transactions have committed.
   void PublishCounters();
@@ -48,6 +48,7 @@ class CatalogGuard {
   MetaStore& store_;
   Membership& membership_;
   const CatalogIdentity identity_;
+  const bool is_worker_count_known_;
   const CounterLister list_counters_;
   std::vector<uint64_t> published_counters_;
   std::map<std::string, ForeignNode> foreign_nodes_;  // By name.
