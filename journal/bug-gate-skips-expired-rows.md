@@ -6,10 +6,6 @@ Found by an independent tester (a language model).
 
 **Cause.** To [save memory](bug-sample-exceeds-memory.md), such a job did not read the expired rows, so the version's score was biased.
 
-**Fix.** That rule is removed. A job that shortens its window to save
-memory may have to run once without the gate.
+**Fix.** That rule is removed. The job [keeps a bounded share of those rows](bug-expired-rows-exceed-memory.md).
 
 **Test.** `test_a_window_that_drops_most_rows_is_compared_on_the_same_rows` in `tests/cluster/test_gate_fairness.py`, which failed before the fix.
-
-**Open.** A second tester measured 270 MiB at a limit of 200 before the refusal, for a job that needs 115 without the expired rows. Only the sampled users'
-expired rows should be kept. `test_a_gated_job_needs_no_memory_for_expired_rows` is expected to fail.

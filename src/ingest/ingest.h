@@ -58,6 +58,7 @@ struct IngestSpec {
   bool resumes_checkpoint = false;
   // With a checkpoint: the shards of the job's warm start, which are the last fetched ones.
   uint32_t alignment_shard_count = 0;
+  double expired_user_share = 1;  // As in InputOptions.
 };
 
 struct IngestResult {

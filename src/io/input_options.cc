@@ -34,6 +34,8 @@ void VisitFields(Options& options, Visitor visit) {
   visit("time_format", options.time_format);
   visit("since", options.since);
   visit("expired_since", options.expired_since);
+  visit("expired_until", options.expired_until);
+  visit("expired_user_share", options.expired_user_share);
   visit("until", options.until);
   visit("validation_after", options.validation_after);
   visit("half_life", options.half_life);

@@ -199,8 +199,9 @@ class SourceWithExpiredRows final : public CombinedSource {
 
   static SourceSpec SelectExpiredRows(SourceSpec spec) {
     InputOptions& options = spec.options;
-    options.until = options.since;
-    options.since = options.expired_since == "" ? std::nullopt : options.expired_since;
+    if (!GetRatingsOptions(options).time_column) options.ratings = {};  // They never expire.
+    options.since = options.expired_since;
+    options.until = options.expired_until;
     options.validation_after.reset();
     options.validation_inputs.clear();
     options.max_skipped_rows = UINT64_MAX;
@@ -230,7 +231,7 @@ std::shared_ptr<const InputSource> OpenInputSource(const InputOptions& options, 
   ValidateInputOptions(options);
   CheckInputObjective(options, objective);
   const SourceSpec spec{options, objective, roots};
-  if (options.expired_since) return std::make_shared<SourceWithExpiredRows>(spec);
+  if (options.expired_until) return std::make_shared<SourceWithExpiredRows>(spec);
   return std::make_shared<CombinedSource>(spec);
 }
 

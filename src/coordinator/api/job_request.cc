@@ -64,8 +64,9 @@ JobRequest JobRequest::Parse(const Json& json) {
   } catch (const Json::exception& error) {
     throw Error(ErrorCode::kInvalidArgument, "malformed input or options: {}", error.what());
   }
-  if (request.input.expired_since) {
-    throw Error(ErrorCode::kInvalidArgument, "unknown input option \"expired_since\"");
+  for (const char* key : {"expired_since", "expired_until", "expired_user_share"}) {
+    if (Json(request.input).contains(key))
+      throw Error(ErrorCode::kInvalidArgument, "unknown input option {:?}", key);
   }
   ValidateInputOptions(request.input);  // It also keeps credentials out of the stored record.
   ValidateOptions(request.options);

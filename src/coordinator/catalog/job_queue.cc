@@ -300,7 +300,7 @@ void JobQueue::CreateRun(const std::string& stored_state) {
       spec.gate.window = TimeWindow::FromOptions(job.request.input);
       const InputOptions ratings = GetRatingsOptions(job.request.input);
       spec.gate.has_timed_ratings = !ratings.inputs.empty() && ratings.time_column;
-      spec.input.expired_since = spec.gate.FindExpiredSince();
+      spec.gate.RequestExpiredRows(spec.input);
     }
     run_ = std::make_unique<JobRun>(
         context_, std::move(spec), stored_state,

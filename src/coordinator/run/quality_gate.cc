@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "coordinator/run/empty_days.h"
+#include "coordinator/run/expired_rows.h"
 #include "model/objectives/objective.h"
 #include "model/validation_leak.h"
 
@@ -392,13 +393,8 @@ bool QualityGate::NeedsComparison() const {
          previous->metadata.options.objective == options.objective;
 }
 
-std::optional<std::string> QualityGate::FindExpiredSince() const {
-  if (!NeedsComparison() || IsLowerBetter(options)) return std::nullopt;
-  InputOptions input;
-  if (previous->metadata.input.contains("since"))
-    input.since = previous->metadata.input.at("since");
-  if (TimeWindow::FromOptions(input).since >= window.since) return std::nullopt;
-  return input.since.value_or("");
+void QualityGate::RequestExpiredRows(InputOptions& input) const {
+  if (NeedsComparison() && !IsLowerBetter(options)) SetExpiredRowOptions(previous->metadata, input);
 }
 
 std::string QualityGate::CheckDataset(const DatasetSummary& dataset) const {

@@ -42,9 +42,9 @@ struct QualityGate {
   // Whether the job must score the previous version on its validation rows.
   bool NeedsComparison() const;
 
-  // Returns InputOptions::expired_since: where the previous version's time window started, if a
-  // comparison of rankings needs the rows that the job's window has dropped.
-  std::optional<std::string> FindExpiredSince() const;
+  // Sets the expired_* fields of `input`, if a comparison of rankings needs the rows of the
+  // previous version that the job's window has dropped.
+  void RequestExpiredRows(InputOptions& input) const;
 
   // Returns why the job fails after ingest, or an empty string.
   std::string CheckDataset(const DatasetSummary& dataset) const;

@@ -9,6 +9,7 @@
 #include "ingest/memory_limit.h"
 #include "ingest/shuffle/row_decay.h"
 #include "ingest/shuffle/time_histogram.h"
+#include "ingest/shuffle/user_sample.h"
 #include "model/objectives/objective.h"
 
 namespace dsgd::shuffle {
@@ -216,7 +217,11 @@ proto::ingest::Totals RatingSender::ReadSplit(const proto::ingest::Assignment::S
       {split.is_validation(), split.estimated_row_count(), split.source_descriptor()},
       [&](const RatingBatch& batch) {
         before_batch();
-        if (batch.is_expired) return reader.AddBatch(batch, kExpiredSeries);
+        if (batch.is_expired) {
+          return reader.AddBatch(
+              FilterExpiredRows(batch, spec_.expired_user_share, spec_.options.seed),
+              kExpiredSeries);
+        }
         if (batch.is_neutral) return reader.AddBatch(batch, kNeutralSeries);
         const bool is_validation = split.is_validation() || batch.is_validation;
         row_counts[is_validation ? 1 : 0] += batch.values.size();

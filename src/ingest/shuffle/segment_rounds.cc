@@ -43,7 +43,7 @@ std::vector<bool> FlagNewItems(const SegmentItems& items, const SegmentRoutes& r
   return is_new;
 }
 
-// The users that it accepts are a uniform sample, which includes all sampled users.
+// The users that it accepts are a uniform sample, which includes all compared users.
 std::function<bool(const IdView&)> CreateSampleFilter(const SampledSegment& segment,
                                                       const RoundContext& context) {
   return [sample = context.GetSampleSpec(segment.facts), max_hash = segment.max_sampled_hash](
@@ -119,9 +119,7 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
     }
     context.AddTotals(totals);
     result.segment.stripes[index] = std::move(built.data);
-    // The gate would take a subset of the expired pairs for all of them.
-    if (!facts.has_unread_expired_rows)
-      result.expired_pairs[index] = std::move(built.expired_pairs);
+    result.expired_pairs[index] = std::move(built.expired_pairs);
   });
   return result;
 }
@@ -137,6 +135,14 @@ SampledSegment SampleUsers(BuiltSegment previous, RoundContext& context, RoundIn
   if (context.IsRanked()) facts.summary.sampled_user_count = static_cast<uint32_t>(sample.size());
   if (facts.summary.head_item_count > 0) SendCoreParts(result.segment, context, outbox);
   if (!sample.empty()) result.max_sampled_hash = sample.rbegin()->hash();
+  // The comparison needs all expired pairs of its users, or none.
+  if (facts.read_totals.expired_digest() != 0 && !facts.has_unread_expired_rows &&
+      HasEnoughExpiredUsers(sample, context.spec.expired_user_share)) {
+    result.max_sampled_hash =
+        std::min(result.max_sampled_hash, GetMaxExpiredUserHash(context.spec.expired_user_share));
+  } else {
+    for (std::vector<ExpiredPair>& pairs : previous.expired_pairs) pairs.clear();
+  }
   if (!sample.empty() && facts.layout.stripe_count > 0) {
     SendSampledPairs(sample, context.GetSampleSpec(facts),
                      {*previous.item_table, previous.stop_items, *result.partitions.items},

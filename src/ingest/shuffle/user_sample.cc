@@ -67,6 +67,29 @@ uint64_t SampleSpec::ComputeUserHash(const IdView& id) const {
   return id.ComputeHash(MixBits(GetHashKey(seed, Side::kUsers)));
 }
 
+uint64_t GetMaxExpiredUserHash(double user_share) {
+  return user_share < 1 ? static_cast<uint64_t>(user_share * 0x1p64) : UINT64_MAX;
+}
+
+RatingBatch FilterExpiredRows(const RatingBatch& batch, double user_share, uint64_t seed) {
+  const SampleSpec spec = {.seed = seed};
+  const uint64_t max_hash = GetMaxExpiredUserHash(user_share);
+  RatingBatch result = {.is_expired = true};
+  for (size_t row = 0; row < batch.values.size(); ++row) {
+    if (spec.ComputeUserHash(batch.users[row]) > max_hash) continue;
+    result.users.Append(batch.users[row]);
+    result.items.Append(batch.items[row]);
+    result.values.push_back(batch.values[row]);
+  }
+  return result;
+}
+
+bool HasEnoughExpiredUsers(const SampleCandidates& sample, double user_share) {
+  constexpr int kMinUserCount = 100;
+  return !sample.empty() && sample[std::min(sample.size(), kMinUserCount) - 1].hash() <=
+                                GetMaxExpiredUserHash(user_share);
+}
+
 SampleCandidates ListSampleCandidates(const StripeData& stripe, const SampleSpec& spec,
                                       std::span<const ExpiredPair> expired_pairs) {
   std::vector<uint32_t> validation_counts(stripe.GetUserCount());

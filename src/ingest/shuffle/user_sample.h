@@ -8,6 +8,7 @@
 #include "engine/segment_data.h"
 #include "ingest/shuffle/item_routes.h"
 #include "ingest/shuffle/shuffle.pb.h"
+#include "io/input_source.h"
 
 namespace dsgd::shuffle {
 
@@ -28,6 +29,15 @@ struct ExpiredPair {
   uint32_t user;  // Index in the stripe.
   uint32_t item;  // Dictionary index.
 };
+
+// Returns the largest ComputeUserHash of the users whose expired rows ingest keeps.
+uint64_t GetMaxExpiredUserHash(double user_share);
+
+// Returns the rows of the expired `batch` that belong to those users.
+RatingBatch FilterExpiredRows(const RatingBatch& batch, double user_share, uint64_t seed);
+
+// Returns whether enough users of the selected `sample` are among them for a comparison.
+bool HasEnoughExpiredUsers(const SampleCandidates& sample, double user_share);
 
 // What a segment needs to name and route the items of its pairs.
 struct SampledItems {

@@ -100,7 +100,8 @@ IngestSpec IngestHost::CreateSpec(uint32_t index) const {
           .max_retained_bytes = hosts_.size() > 1 ? memory_limit_bytes / kRetainedMemoryDivisor : 0,
           .keeps_known_items = definition.keeps_known_items(),
           .resumes_checkpoint = definition.restore().resumes_checkpoint(),
-          .alignment_shard_count = alignment_count};
+          .alignment_shard_count = alignment_count,
+          .expired_user_share = input.expired_user_share.value_or(1)};
 }
 
 void IngestHost::StartSlot(uint32_t index, const std::vector<uint32_t>& replacements) {
