@@ -6,9 +6,7 @@ Found by an independent tester (a language model).
 
 **Cause.** One upload could fill the [budget for transfers](bug-training-buffers-exceed-limit.md).
 
-**Fix.** A second peer may always start one upload. That costs the memory of one more blob.
+**Fix.** An upload is one chunk, and one peer gets only half of a node's uploads. The first fix let a second peer start one whole blob beyond
+the budget, which [exceeded the memory limit](bug-whole-blobs-in-transit.md).
 
-**Test.** `BlobTransferMemoryTest.CopiesInTransitTakeASmallPartOfTheMemoryLimit` now requires two concurrent uploads; before the fix there was one.
-
-**Open.** A second tester measured 566 to 580 MiB at a limit of 480 in three of five runs, with `--replicas 1`, `--grid-size 4` and frequent checkpoints.
-The estimate should include two shards. The test keeps its former bound as an expected failure.
+**Test.** `BlobTransferMemoryTest.CopiesInTransitTakeASmallPartOfTheMemoryLimit` requires two concurrent uploads.

@@ -1,7 +1,7 @@
 #include "blob/blob_exchange.h"
 
 #include <algorithm>
-#include <set>
+#include <bit>
 #include <utility>
 
 #include "base/proto.h"
@@ -17,25 +17,34 @@ constexpr Duration kPeerStallTimeout = std::chrono::seconds(3);
 constexpr uint64_t kMaxDownloadTimeoutSeconds = 600;
 constexpr size_t kMaxActiveUploads = 8;
 constexpr ptrdiff_t kMaxActiveUploadsPerPeer = 4;
+constexpr uint64_t kMinBlobChunkBytes = 1 << 20;
+constexpr uint64_t kMaxBlobChunkBytes = 8 << 20;
 
-Packet MakeTransferPacket(const Digest& digest, bool is_reply) {
+uint64_t GetBlobChunkBytes(uint64_t memory_limit_bytes) {
+  return std::clamp(std::bit_floor(GetBlobTransferBudget(memory_limit_bytes) / kMaxActiveUploads),
+                    kMinBlobChunkBytes, kMaxBlobChunkBytes);
+}
+
+proto::blob::Transfer CreateTransfer(const Digest& digest, uint64_t offset) {
   proto::blob::Transfer transfer;
   EncodeBlobKey(digest, transfer.mutable_key());
-  transfer.set_is_reply(is_reply);
-  return {.header = transfer.SerializeAsString()};
+  transfer.set_offset(offset);
+  return transfer;
 }
 
 }  // namespace
 
 BlobExchange::BlobExchange(EventLoop& loop, Network& network, Executor& executor, BlobStore& store,
                            uint64_t memory_limit_bytes,
-                           std::function<void(const std::vector<Digest>&)> locate)
+                           std::function<void(const std::vector<Digest>&)> locate,
+                           std::function<void(const Digest&)> verify)
     : loop_(loop),
       network_(network),
       executor_(executor),
       store_(store),
-      max_upload_bytes_(GetBlobTransferBudget(memory_limit_bytes)),
-      locate_(std::move(locate)) {
+      chunk_bytes_(GetBlobChunkBytes(memory_limit_bytes)),
+      locate_(std::move(locate)),
+      verify_(std::move(verify)) {
   network_.SetReceiver(Channel::kBlobs, [this](const Address& sender, const Packet& packet) {
     ReceivePacket(sender, packet);
   });
@@ -46,21 +55,42 @@ BlobExchange::~BlobExchange() { network_.SetReceiver(Channel::kBlobs, {}); }
 
 ReleaseHandle BlobExchange::Fetch(const Digest& digest, std::function<void(Buffer)> on_fetched,
                                   Executor* executor) {
-  const auto [download, is_new] = downloads_.try_emplace(digest);
+  return StartDownload({digest, Destination::kMemory}, std::move(on_fetched), executor);
+}
+
+ReleaseHandle BlobExchange::StoreCopy(const Digest& digest,
+                                      const std::function<void()>& on_stored) {
+  return StartDownload(
+      {digest, Destination::kDisk}, [on_stored](const Buffer&) { on_stored(); }, nullptr);
+}
+
+ReleaseHandle BlobExchange::StartDownload(const DownloadKey& key,
+                                          std::function<void(Buffer)> on_finished,
+                                          Executor* executor) {
+  const auto [download, is_new] = downloads_.try_emplace(key);
   const uint64_t id = next_id_++;
-  download->second.callbacks.emplace(id, std::move(on_fetched));
-  if (executor != nullptr) download->second.executor = executor;
-  if (is_new) {
-    store_.Read(digest, scope_.Bind([this, digest](const std::optional<Buffer>& content) {
-      if (content) return FinishDownload(digest, *content);
-      const auto found = downloads_.find(digest);
-      if (found == downloads_.end()) return;
-      found->second.is_reading_locally = false;
-      locate_({digest});
-    }));
+  download->second.callbacks.emplace(id, std::move(on_finished));
+  if (executor != nullptr && std::exchange(download->second.executor, executor) != executor) {
+    download->second.assembly.reset();  // Its chunk may wait for an executor that hangs.
+    download->second.source.reset();
   }
-  return MakeReleaseHandle(scope_.Bind([this, digest, id] {
-    const auto found = downloads_.find(digest);
+  const std::function<void(const std::optional<Buffer>&)> finish_local_read =
+      scope_.Bind([this, key](const std::optional<Buffer>& content) {
+        if (content) return FinishDownload(key, *content);
+        const auto found = downloads_.find(key);
+        if (found == downloads_.end()) return;
+        found->second.is_reading_locally = false;
+        locate_({key.digest});
+      });
+  if (is_new && key.destination == Destination::kMemory) {
+    store_.Read(key.digest, finish_local_read);
+  } else if (is_new) {
+    store_.RenewCopy(key.digest, [finish_local_read](bool is_intact) {
+      finish_local_read(is_intact ? std::optional(Buffer()) : std::nullopt);
+    });
+  }
+  return MakeReleaseHandle(scope_.Bind([this, key, id] {
+    const auto found = downloads_.find(key);
     if (found == downloads_.end()) return;
     const auto callback = found->second.callbacks.extract(id);  // Destroyed last.
     if (found->second.callbacks.empty()) downloads_.erase(found);
@@ -68,61 +98,117 @@ ReleaseHandle BlobExchange::Fetch(const Digest& digest, std::function<void(Buffe
 }
 
 void BlobExchange::SetSources(const Digest& digest, const std::vector<BlobSource>& sources) {
-  const auto found = downloads_.find(digest);
-  if (found == downloads_.end() || sources.empty()) return;
-  Download& download = found->second;
-  if (download.source && std::ranges::count(sources, *download.source) > 0) return;
-  // Readers of one blob start at different sources.
-  const Address& local_address = network_.GetLocalAddress();
-  const uint64_t first_index = HashBytes(local_address.data(), local_address.size(), digest.low);
-  download.source = sources[(first_index + download.attempt_count++) % sources.size()];
+  for (const Destination destination : {Destination::kMemory, Destination::kDisk}) {
+    const auto found = downloads_.find({digest, destination});
+    if (found == downloads_.end() || sources.empty()) continue;
+    Download& download = found->second;
+    if (download.source && std::ranges::count(sources, *download.source) > 0) continue;
+    // Readers of one blob start at different sources.
+    const Address& local_address = network_.GetLocalAddress();
+    const uint64_t first_index = HashBytes(local_address.data(), local_address.size(), digest.low);
+    download.source = sources[(first_index + download.attempt_count++) % sources.size()];
+    RequestChunk(digest, download);
+  }
+}
+
+void BlobExchange::RequestChunk(const Digest& digest, Download& download) {
   download.waited_seconds = 0;
-  network_.Send(download.source->address, Channel::kBlobs, MakeTransferPacket(digest, false));
+  if (!download.source || (download.assembly && download.assembly->is_writing)) return;
+  network_.Send(download.source->address, Channel::kBlobs,
+                {CreateTransfer(digest, download.GetNextOffset()).SerializeAsString()});
 }
 
 void BlobExchange::ReceivePacket(const Address& sender, const Packet& packet) {
   const auto transfer = ParseProto<proto::blob::Transfer>(packet.header);
   const Digest digest = DecodeBlobKey(transfer.key());
+  if (transfer.requests_verification()) return verify_(digest);
   if (!transfer.is_reply()) {
-    const std::vector<BlobCopy> copies = store_.ListCopies(digest, 1);
-    const Upload upload{sender, digest,
-                        !copies.empty() && copies[0].digest == digest ? copies[0].size : 0};
+    const Upload upload{sender, digest, transfer.offset()};
     if (std::ranges::count(queued_uploads_, upload) == 0) queued_uploads_.push_back(upload);
-    StartUploads();
-  } else if (packet.attachments.empty()) {
-    AbandonSource(sender, digest);
-  } else if (downloads_.contains(digest)) {
-    ReceiveContent(sender, digest, packet.attachments.front());
+    return StartUploads();
+  }
+  for (const Destination destination : {Destination::kMemory, Destination::kDisk}) {
+    const DownloadKey key{digest, destination};
+    if (!downloads_.contains(key)) continue;
+    if (packet.attachments.empty()) {
+      AbandonSource(sender, key);
+    } else {
+      ReceiveChunk(sender, key,
+                   {packet.attachments.front(), transfer.offset(), transfer.blob_size()});
+    }
   }
 }
 
-void BlobExchange::ReceiveContent(const Address& sender, const Digest& digest,
-                                  const Buffer& content) {
-  auto is_intact = std::make_shared<bool>(false);
-  Executor* executor = downloads_.at(digest).executor;
-  RunInBackground(
-      executor != nullptr ? *executor : executor_, loop_,
-      [digest, content, is_intact] { *is_intact = Digest::Compute(content.AsText()) == digest; },
-      scope_.Bind([this, sender, digest, content, is_intact](const std::optional<Error>&) {
-        if (!*is_intact) return AbandonSource(sender, digest);
-        FinishDownload(digest, content);
-      }));
+void BlobExchange::ReceiveChunk(const Address& sender, const DownloadKey& key,
+                                const BlobChunk& chunk) {
+  Download& download = downloads_.at(key);
+  if (chunk.offset != download.GetNextOffset()) return;
+  if (!download.assembly) {
+    download.assembly = std::make_unique<Assembly>();
+    download.assembly->blob_size = chunk.blob_size;
+  }
+  Assembly& assembly = *download.assembly;
+  if (assembly.is_writing) return;
+  assembly.senders.insert(sender);
+  assembly.next_offset += chunk.content.size();
+  if (chunk.blob_size != assembly.blob_size || assembly.next_offset > assembly.blob_size) {
+    return RestartDownload(key, /*is_corrupt=*/true);
+  }
+  assembly.is_writing = true;
+  const auto finish_chunk = assembly.scope.Bind(
+      [this, key](const std::optional<Error>& error) { FinishChunk(key, error); });
+  if (key.destination == Destination::kDisk) {
+    if (!assembly.file) assembly.file = store_.CreatePartialCopy(key.digest);
+    return store_.WriteChunk(assembly.file, chunk, finish_chunk);
+  }
+  if (chunk.offset == 0) {
+    assembly.content = chunk.IsLast() ? chunk.content : Buffer::Allocate(chunk.blob_size);
+  }
+  const auto copy_chunk = [digest = key.digest, content = assembly.content, chunk]() mutable {
+    if (content.data() != chunk.content.data()) {
+      std::ranges::copy(chunk.content.AsSpan<std::byte>(), content.mutable_data() + chunk.offset);
+    }
+    if (chunk.IsLast()) RequireBlobDigest(Digest::Compute(content.AsText()), digest);
+  };
+  RunInBackground(download.executor != nullptr ? *download.executor : executor_, loop_, copy_chunk,
+                  finish_chunk);
 }
 
-void BlobExchange::AbandonSource(const Address& sender, const Digest& digest) {
-  const auto found = downloads_.find(digest);
-  if (found == downloads_.end()) return;
-  Download& download = found->second;
+void BlobExchange::FinishChunk(const DownloadKey& key, const std::optional<Error>& error) {
+  if (error) return RestartDownload(key, error->GetCode() == ErrorCode::kCorruption);
+  Download& download = downloads_.at(key);
+  download.assembly->is_writing = false;
+  if (download.assembly->next_offset < download.assembly->blob_size) {
+    return RequestChunk(key.digest, download);
+  }
+  FinishDownload(key, std::exchange(download.assembly, nullptr)->content);
+}
+
+void BlobExchange::RestartDownload(const DownloadKey& key, bool is_corrupt) {
+  Download& download = downloads_.at(key);
+  const std::unique_ptr<Assembly> assembly = std::move(download.assembly);
+  if (is_corrupt) {
+    proto::blob::Transfer transfer = CreateTransfer(key.digest, 0);
+    transfer.set_requests_verification(true);
+    for (const Address& sender : assembly->senders) {
+      network_.Send(sender, Channel::kBlobs, {transfer.SerializeAsString()});
+      AbandonSource(sender, key);
+    }
+  }
+  download.source.reset();
+}
+
+void BlobExchange::AbandonSource(const Address& sender, const DownloadKey& key) {
+  Download& download = downloads_.at(key);
   if (!download.source || download.source->address != sender) return;
   download.source.reset();
   // Once each of three holders has been tried, retry only at the pace of the tick.
-  if (download.attempt_count < 3) locate_({digest});
+  if (download.attempt_count < 3) locate_({key.digest});
 }
 
 // A callback may release or start other fetches of the same blob.
-void BlobExchange::FinishDownload(const Digest& digest, const Buffer& content) {
-  for (auto found = downloads_.find(digest); found != downloads_.end();
-       found = downloads_.find(digest)) {
+void BlobExchange::FinishDownload(const DownloadKey& key, const Buffer& content) {
+  for (auto found = downloads_.find(key); found != downloads_.end(); found = downloads_.find(key)) {
     auto& callbacks = found->second.callbacks;
     const auto callback = callbacks.extract(callbacks.begin());
     if (callbacks.empty()) downloads_.erase(found);
@@ -130,41 +216,33 @@ void BlobExchange::FinishDownload(const Digest& digest, const Buffer& content) {
   }
 }
 
-// A second peer may exceed the budget by one blob, so that one slow receiver blocks no other.
-bool BlobExchange::CanStartUpload(const Address& peer) const {
-  uint64_t byte_count = 0;
-  size_t peer_upload_count = 0;
-  std::set<Address> peers;
-  for (const auto& [id, upload] : active_uploads_) {
-    byte_count += upload.size;
-    peer_upload_count += upload.peer == peer ? 1 : 0;
-    peers.insert(upload.peer);
-  }
-  return std::cmp_less(peer_upload_count, kMaxActiveUploadsPerPeer) &&
-         (byte_count < max_upload_bytes_ || (peer_upload_count == 0 && peers.size() == 1));
-}
-
+// One peer gets only half of the uploads, so that a slow receiver blocks no other.
 void BlobExchange::StartUploads() {
   auto upload = queued_uploads_.begin();
   while (upload != queued_uploads_.end() && active_uploads_.size() < kMaxActiveUploads) {
-    if (!CanStartUpload(upload->peer)) {
+    const auto has_same_peer = [&](const auto& entry) { return entry.second.peer == upload->peer; };
+    if (std::ranges::count_if(active_uploads_, has_same_peer) >= kMaxActiveUploadsPerPeer) {
       ++upload;
       continue;
     }
     const uint64_t id = next_id_++;
     active_uploads_.emplace(id, *upload);
-    store_.Read(upload->digest, scope_.Bind([this, id](std::optional<Buffer> content) {
-      SendUpload(id, std::move(content));
-    }));
+    store_.ReadChunk(upload->digest, upload->offset, chunk_bytes_,
+                     scope_.Bind([this, id](std::optional<BlobChunk> chunk) {
+                       SendUpload(id, std::move(chunk));
+                     }));
     upload = queued_uploads_.erase(upload);
   }
 }
 
-void BlobExchange::SendUpload(uint64_t upload_id, std::optional<Buffer> content) {
+void BlobExchange::SendUpload(uint64_t upload_id, std::optional<BlobChunk> chunk) {
   const auto upload = active_uploads_.find(upload_id);
   if (upload == active_uploads_.end()) return;
-  Packet packet = MakeTransferPacket(upload->second.digest, true);
-  if (content) packet.attachments.push_back(std::move(*content));
+  proto::blob::Transfer transfer = CreateTransfer(upload->second.digest, upload->second.offset);
+  transfer.set_is_reply(true);
+  if (chunk) transfer.set_blob_size(chunk->blob_size);
+  Packet packet{transfer.SerializeAsString()};
+  if (chunk) packet.attachments.push_back(std::move(chunk->content));
   network_.Send(upload->second.peer, Channel::kBlobs, std::move(packet),
                 scope_.Bind([this, upload_id] {
                   active_uploads_.erase(upload_id);
@@ -176,7 +254,7 @@ void BlobExchange::DisconnectPeer(const Address& peer) {
   network_.Disconnect(peer, Channel::kBlobs);
   std::erase_if(queued_uploads_, [&](const Upload& upload) { return upload.peer == peer; });
   std::erase_if(active_uploads_, [&](const auto& entry) { return entry.second.peer == peer; });
-  for (auto& [digest, download] : downloads_) {
+  for (auto& [key, download] : downloads_) {
     if (download.source && download.source->address == peer) download.source.reset();
   }
 }
@@ -188,14 +266,14 @@ void BlobExchange::Tick() {
   }
   StartUploads();
   std::vector<Digest> digests;
-  for (auto& [digest, download] : downloads_) {
+  for (auto& [key, download] : downloads_) {
     // A local read that lasts until the second tick may be on a stalled disk.
     if (std::exchange(download.is_reading_locally, false)) continue;
     if (download.source && ++download.waited_seconds > download.timeout_seconds) {
       download.source.reset();
       download.timeout_seconds = std::min(download.timeout_seconds * 2, kMaxDownloadTimeoutSeconds);
     }
-    digests.push_back(digest);
+    digests.push_back(key.digest);
   }
   if (!digests.empty()) locate_(digests);
   loop_.PostAfter(kExchangeTickInterval, scope_.Bind([this] { Tick(); }));

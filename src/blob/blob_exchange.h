@@ -1,4 +1,5 @@
 // Moves blobs between nodes: it fetches them for this node and serves the requests of others.
+// A blob travels in chunks, so only a node that uses its content holds it in memory.
 #pragma once
 
 #include <cstdint>
@@ -7,6 +8,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -29,19 +31,48 @@ struct BlobSource {
 class BlobExchange {
  public:
   // `locate` asks the coordinator for the sources of blobs, which arrive through SetSources.
+  // `verify` checks a local copy that a peer suspects.
   BlobExchange(EventLoop& loop, Network& network, Executor& executor, BlobStore& store,
-               uint64_t memory_limit_bytes, std::function<void(const std::vector<Digest>&)> locate);
+               uint64_t memory_limit_bytes, std::function<void(const std::vector<Digest>&)> locate,
+               std::function<void(const Digest&)> verify);
   ~BlobExchange();
 
   // As BlobService::Fetch.
   [[nodiscard]] ReleaseHandle Fetch(const Digest& digest, std::function<void(Buffer)> on_fetched,
                                     Executor* executor = nullptr);
 
+  // Gives the store a durable copy, retrying until it succeeds or the returned handle is released.
+  [[nodiscard]] ReleaseHandle StoreCopy(const Digest& digest,
+                                        const std::function<void()>& on_stored);
+
   void SetSources(const Digest& digest, const std::vector<BlobSource>& sources);
 
  private:
+  enum class Destination : uint8_t { kMemory, kDisk };
+
+  struct DownloadKey {
+    Digest digest;
+    Destination destination;
+
+    auto operator<=>(const DownloadKey&) const = default;
+  };
+
+  // The leading chunks of a blob. They may come from several sources.
+  struct Assembly {
+    uint64_t blob_size = 0;
+    uint64_t next_offset = 0;
+    bool is_writing = false;
+    std::set<Address> senders;
+    Buffer content;                           // For kMemory.
+    std::shared_ptr<const PartialCopy> file;  // For kDisk.
+    CallbackScope scope;
+  };
+
   struct Download {
+    uint64_t GetNextOffset() const { return assembly ? assembly->next_offset : 0; }
+
     std::map<uint64_t, std::function<void(Buffer)>> callbacks;
+    std::unique_ptr<Assembly> assembly;
     Executor* executor = nullptr;  // Verifies a peer's reply, if set.
     bool is_reading_locally = true;
     std::optional<BlobSource> source;  // Set while a request is outstanding.
@@ -53,18 +84,22 @@ class BlobExchange {
   struct Upload {
     Address peer;
     Digest digest;
-    uint64_t size = 0;
+    uint64_t offset = 0;
 
     bool operator==(const Upload&) const = default;
   };
 
+  ReleaseHandle StartDownload(const DownloadKey& key, std::function<void(Buffer)> on_finished,
+                              Executor* executor);
+  void RequestChunk(const Digest& digest, Download& download);
   void ReceivePacket(const Address& sender, const Packet& packet);
-  void ReceiveContent(const Address& sender, const Digest& digest, const Buffer& content);
-  void AbandonSource(const Address& sender, const Digest& digest);
-  void FinishDownload(const Digest& digest, const Buffer& content);
-  bool CanStartUpload(const Address& peer) const;
+  void ReceiveChunk(const Address& sender, const DownloadKey& key, const BlobChunk& chunk);
+  void FinishChunk(const DownloadKey& key, const std::optional<Error>& error);
+  void RestartDownload(const DownloadKey& key, bool is_corrupt);
+  void AbandonSource(const Address& sender, const DownloadKey& key);
+  void FinishDownload(const DownloadKey& key, const Buffer& content);
   void StartUploads();
-  void SendUpload(uint64_t upload_id, std::optional<Buffer> content);
+  void SendUpload(uint64_t upload_id, std::optional<BlobChunk> chunk);
   void DisconnectPeer(const Address& peer);
   void Tick();
 
@@ -72,13 +107,14 @@ class BlobExchange {
   Network& network_;
   Executor& executor_;
   BlobStore& store_;
-  const uint64_t max_upload_bytes_;
+  const uint64_t chunk_bytes_;
   std::function<void(const std::vector<Digest>&)> locate_;
+  std::function<void(const Digest&)> verify_;
 
   uint64_t next_id_ = 0;
-  std::map<Digest, Download> downloads_;
+  std::map<DownloadKey, Download> downloads_;
   std::deque<Upload> queued_uploads_;
-  std::map<uint64_t, Upload> active_uploads_;  // Each holds its blob in memory until delivery.
+  std::map<uint64_t, Upload> active_uploads_;  // Each holds its chunk in memory until delivery.
   CallbackScope scope_;
 };
 

@@ -5,14 +5,15 @@
 #include <set>
 
 #include "base/release_handle.h"
+#include "blob/blob_file_reader.h"
 #include "blob/blob_service.h"
-#include "model/shard.h"
+#include "model/shard_stream.h"
 #include "net/http_server.h"
 
 namespace dsgd {
 namespace {
 
-// A blob stays in memory until it has been sent, so the number of downloads is limited.
+// Each download holds a few chunks in memory.
 constexpr ptrdiff_t kMaxDownloads = 32;
 constexpr std::chrono::seconds kSlotTimeout(5);
 
@@ -26,44 +27,29 @@ Digest GetDigestParameter(const HttpRequest& request) {
   }
 }
 
-// Returns `encoded` with only the rows of `side`, and of those only `ids` unless it is empty.
-Buffer SelectRows(const Buffer& encoded, Side side, const std::set<IdView>& ids) {
-  Shard shard = Shard::Decode(encoded);
-  (side == Side::kUsers ? shard.items : shard.users) = {};
-  if (ids.empty()) return shard.Encode();
-  ShardTable& table = side == Side::kUsers ? shard.users : shard.items;
-  const size_t row_bytes = shard.header.row_bytes;
-  IdColumn selected_ids;
-  std::string selected_rows;
-  for (size_t row = 0; row < table.ids.size(); ++row) {
-    if (!ids.contains(table.ids[row])) continue;
-    selected_ids.Append(table.ids[row]);
-    selected_rows += table.rows.AsText().substr(row * row_bytes, row_bytes);
-  }
-  table = {std::move(selected_ids), Buffer::CopyFrom(selected_rows)};
-  return shard.Encode();
-}
-
-Buffer ReadRows(BlobService& blobs, const HttpRequest& request, Side side) {
-  IdColumn column;
+IdColumn DecodeIdFilter(const Buffer& body) {
   try {
-    column = IdColumn::Decode(request.body);
+    return IdColumn::Decode(body);
   } catch (const Error& error) {
     throw Error(ErrorCode::kInvalidArgument, "the body is not an id column: {}", error.what());
   }
-  std::set<IdView> ids;
-  for (size_t index = 0; index < column.size(); ++index) ids.insert(column[index]);
-  return SelectRows(blobs.ReadLocalCopy(GetDigestParameter(request)), side, ids);
 }
 
-HttpResponse ServeDownload(const DownloadSlots& slots, const std::function<Buffer()>& read) {
+HttpResponse ServeDownload(
+    BlobService& blobs, const DownloadSlots& slots, const HttpRequest& request,
+    const std::function<void(BlobFileReader&, const ByteSink&)>& copy_bytes) {
+  const Digest digest = GetDigestParameter(request);
   if (!slots->try_acquire_for(kSlotTimeout)) {
     throw Error(ErrorCode::kUnavailable, "{} downloads are already running", kMaxDownloads);
   }
   const auto slot = MakeReleaseHandle([slots] { slots->release(); });
-  Buffer content = read();
-  return {.content_type = "application/octet-stream",
-          .body = {MakeReleaseHandle([slot, content] {}), content.mutable_data(), content.size()}};
+  return HttpResponse::FromProducer([&blobs, slot, digest, copy_bytes](const ByteSink& write) {
+    blobs.ScanLocalCopy(digest, [&](BlobFileReader& reader) { copy_bytes(reader, write); });
+  });
+}
+
+void CopyWholeBlob(BlobFileReader& reader, const ByteSink& write) {
+  for (Buffer chunk; !(chunk = reader.ReadBytes(kFileChunkBytes)).empty();) write(chunk);
 }
 
 }  // namespace
@@ -71,13 +57,17 @@ HttpResponse ServeDownload(const DownloadSlots& slots, const std::function<Buffe
 void RegisterBlobRoutes(HttpServer& server, BlobService& blobs) {
   const auto slots = std::make_shared<std::counting_semaphore<>>(kMaxDownloads);
   server.AddRoute("GET", "/v1/blobs/:digest", [&blobs, slots](const HttpRequest& request) {
-    return ServeDownload(slots, [&] { return blobs.ReadLocalCopy(GetDigestParameter(request)); });
+    return ServeDownload(blobs, slots, request, CopyWholeBlob);
   });
   for (const Side side : {Side::kUsers, Side::kItems}) {
-    server.AddRoute("POST", fmt::format("/v1/blobs/:digest/{}", GetSideName(side)),
-                    [&blobs, slots, side](const HttpRequest& request) {
-                      return ServeDownload(slots, [&] { return ReadRows(blobs, request, side); });
-                    });
+    const auto serve_rows = [&blobs, slots, side](const HttpRequest& request) {
+      const auto copy_rows = [side, ids = DecodeIdFilter(request.body)](BlobFileReader& reader,
+                                                                        const ByteSink& write) {
+        SelectRows(std::bind_front(&BlobFileReader::ReadBytes, &reader), side, ids, write);
+      };
+      return ServeDownload(blobs, slots, request, copy_rows);
+    };
+    server.AddRoute("POST", fmt::format("/v1/blobs/:digest/{}", GetSideName(side)), serve_rows);
   }
 }
 

@@ -47,8 +47,10 @@ class BlobService::State {
                  [&link](const auto& digests) { return link.AcceptFoundBlobs(digests); },
              .on_found = [this](const auto& copies) { SendReport(CreateInventoryReport(copies)); },
              .get_owner = [&link] { return link.GetBlobOwner(); }}),
-        exchange_(loop, network, executor, store_, link.GetIdentity().memory_limit_bytes,
-                  [this](const std::vector<Digest>& digests) { RequestLocations(digests); }) {
+        exchange_(
+            loop, network, executor, store_, link.GetIdentity().memory_limit_bytes,
+            [this](const std::vector<Digest>& digests) { RequestLocations(digests); },
+            [this](const Digest& digest) { Verify(digest); }) {
     link_.SetHandler(Topic::kBlobs, {.on_session_started = scope_.Bind([this] { StartSession(); }),
                                      .on_packet = scope_.Bind([this](const Packet& packet) {
                                        ApplyOrders(ParseProto<proto::blob::Orders>(packet.header));
@@ -60,9 +62,11 @@ class BlobService::State {
   BlobStore& GetStore() { return store_; }
   BlobExchange& GetExchange() { return exchange_; }
 
-  Buffer ReadLocalCopy(const Digest& digest) {
+  void ScanLocalCopy(const Digest& digest, const std::function<void(BlobFileReader&)>& scan) {
     try {
-      return BlobStore::ReadVerifiedFile(disk_, digest);
+      BlobFileReader reader = BlobStore::OpenFile(disk_, digest);
+      scan(reader);
+      reader.VerifyFile();
     } catch (const Error&) {
       // The store reads the file again, since it may have been replaced meanwhile.
       loop_.Post(scope_.Bind([this, digest] { Verify(digest); }));
@@ -137,10 +141,8 @@ class BlobService::State {
   }
 
   void Replicate(const Digest& digest) {
-    replications_[digest] = exchange_.Fetch(digest, [this, digest](Buffer content) {
-      store_.Write(digest, std::move(content));
-      replications_.erase(digest);
-    });
+    replications_[digest] =
+        exchange_.StoreCopy(digest, [this, digest] { replications_.erase(digest); });
   }
 
   // Blobs are verified one at a time, so that they do not delay writes.
@@ -153,8 +155,8 @@ class BlobService::State {
   void VerifyNextBlob() {
     if (pending_verifications_.empty()) return;
     const Digest digest = *pending_verifications_.begin();
-    store_.Verify(digest, [this, digest](const std::optional<Buffer>& content) {
-      if (content) {
+    store_.Verify(digest, [this, digest](bool is_intact) {
+      if (is_intact) {
         proto::blob::Report report;
         EncodeBlobKey(digest, report.add_verified());
         SendReport(report);
@@ -213,6 +215,9 @@ ReleaseHandle BlobService::Fetch(const Digest& digest, std::function<void(Buffer
   return state_->GetExchange().Fetch(digest, std::move(on_fetched), executor);
 }
 
-Buffer BlobService::ReadLocalCopy(const Digest& digest) { return state_->ReadLocalCopy(digest); }
+void BlobService::ScanLocalCopy(const Digest& digest,
+                                const std::function<void(BlobFileReader&)>& scan) {
+  state_->ScanLocalCopy(digest, scan);
+}
 
 }  // namespace dsgd

@@ -16,6 +16,7 @@
 
 namespace dsgd {
 
+class BlobFileReader;
 class Disk;
 
 // Every node has one, meta nodes too. It runs on the event loop, with disk work on `disk_executor`.
@@ -37,9 +38,9 @@ class BlobService {
   [[nodiscard]] ReleaseHandle Fetch(const Digest& digest, std::function<void(Buffer)> on_fetched,
                                     Executor* executor = nullptr);
 
-  // Returns this node's copy, verified. It blocks, and may be called from any thread. Throws
-  // kNotFound if there is no intact copy; a damaged one is reported.
-  Buffer ReadLocalCopy(const Digest& digest);
+  // Lets `scan` read this node's copy, and then verifies it. It blocks, and may be called from any
+  // thread. Throws kNotFound if there is no intact copy or `scan` throws; damage is reported.
+  void ScanLocalCopy(const Digest& digest, const std::function<void(BlobFileReader&)>& scan);
 
  private:
   class State;

@@ -38,9 +38,14 @@ void RemoveOwnerMarkers(Disk& disk, const std::function<bool(const Digest&)>& is
   }
 }
 
-void WriteSyncedFile(Disk& disk, const std::string& name, const Buffer& content) {
+// Writes `content` `repeat_count` times.
+void WriteSyncedFile(Disk& disk, const std::string& name, const Buffer& content,
+                     uint64_t repeat_count = 1) {
   try {
     disk.WriteFile(name, content);
+    for (uint64_t index = 1; index < repeat_count; ++index) {
+      disk.WriteFileRange(name, index * content.size(), content);
+    }
     disk.SyncFile(name);
   } catch (const Error&) {
     disk.RemoveFile(name);
@@ -60,17 +65,75 @@ BlobStore::BlobStore(EventLoop& loop, Disk& disk, Executor& executor, Handler ha
 void BlobStore::Write(const Digest& digest, Buffer content, std::function<void()> on_written) {
   if (!copies_.contains(digest))
     return StartWrite(digest, std::move(content), std::move(on_written));
-  Verify(digest, [=, this](const std::optional<Buffer>& stored) {
-    if (!stored || !copies_.contains(digest)) return StartWrite(digest, content, on_written);
-    handler_.on_added({AddCopy(digest, content.size())});
+  RenewCopy(digest, [=, this](bool is_intact) {
+    if (!is_intact) return StartWrite(digest, content, on_written);
     if (on_written) on_written();
   });
 }
 
+void BlobStore::RenewCopy(const Digest& digest, const std::function<void(bool)>& on_verified) {
+  Verify(digest, [=, this](bool is_intact) {
+    is_intact = is_intact && copies_.contains(digest);
+    if (is_intact) handler_.on_added({AddCopy(digest, copies_.at(digest).size)});
+    on_verified(is_intact);
+  });
+}
+
+std::shared_ptr<const PartialCopy> BlobStore::CreatePartialCopy(const Digest& digest) {
+  const std::string name =
+      fmt::format("{}-{}{}", digest.ToHex(), next_copy_id_++, kTemporarySuffix);
+  auto copy = std::make_shared<const PartialCopy>(PartialCopy{digest, name});
+  partial_copies_.emplace(name, copy);
+  return copy;
+}
+
+void BlobStore::WriteChunk(const std::shared_ptr<const PartialCopy>& copy, const BlobChunk& chunk,
+                           const ChunkCallback& on_written) {
+  if (!is_loaded_) {  // LoadInventory would remove the file.
+    return loop_.Post(scope_.Bind(std::bind_front(
+        on_written, Error(ErrorCode::kUnavailable, "the blob directory has not been listed"))));
+  }
+  auto write_chunk = [&disk = disk_, copy, chunk] {
+    disk.WriteFileRange(copy->temporary_name, chunk.offset, chunk.content);
+    if (!chunk.IsLast()) return;
+    BlobFileReader(disk, copy->temporary_name, copy->digest).VerifyFile();
+    disk.SyncFile(copy->temporary_name);
+  };
+  const auto finish_write = [this, copy, size = chunk.blob_size, is_last = chunk.IsLast(),
+                             on_written](const std::optional<Error>& error) {
+    if (!error && is_last) {
+      verified_copies_.push_back({copy, size, on_written});
+      return UpdateDirectory();
+    }
+    if (error && error->GetCode() != ErrorCode::kCorruption) {
+      pending_writes_.try_emplace(
+          copy->digest, PendingWrite{.id = next_copy_id_++, .size = size, .is_probe = true});
+      RecordWriteError(*error);
+    }
+    on_written(error);
+  };
+  RunDiskTask(writes_, chunk.IsLast() ? chunk.blob_size : chunk.content.size(), write_chunk,
+              finish_write);
+}
+
+void BlobStore::RemoveAbandonedCopies() {
+  for (const auto& [name, copy] : partial_copies_) {
+    if (!copy.expired()) continue;
+    RunDiskTask(
+        writes_, 0, [&disk = disk_, name] { disk.RemoveFile(name); },
+        [this, name](const std::optional<Error>& error) {
+          if (error) return RecordWriteError(*error);
+          partial_copies_.erase(name);
+        });
+  }
+}
+
 void BlobStore::StartWrite(const Digest& digest, Buffer content, std::function<void()> on_written) {
   if (on_written) write_callbacks_.emplace(digest, std::move(on_written));
+  const uint64_t size = content.size();
   const bool is_new =
-      pending_writes_.insert_or_assign(digest, PendingWrite{std::move(content), next_copy_id_++})
+      pending_writes_
+          .insert_or_assign(digest, PendingWrite{std::move(content), next_copy_id_++, size})
           .second;
   if (is_new && is_loaded_) WriteTemporaryFile(digest);
 }
@@ -88,31 +151,69 @@ void BlobStore::Remove(const Digest& digest, uint64_t copy_id) {
 }
 
 void BlobStore::Read(const Digest& digest, std::function<void(std::optional<Buffer>)> on_read) {
-  ReadCopy(digest, /*bypasses_cache=*/false, std::move(on_read));
+  auto content = std::make_shared<std::optional<Buffer>>();
+  ReadCopy(
+      digest,
+      [&disk = disk_, digest, content] {
+        return content->emplace(ReadVerifiedFile(disk, digest)).size();
+      },
+      [content, on_read = std::move(on_read)](bool /*is_intact*/) {
+        on_read(std::move(*content));
+      });
 }
 
-void BlobStore::Verify(const Digest& digest, std::function<void(std::optional<Buffer>)> on_read) {
-  ReadCopy(digest, /*bypasses_cache=*/true, std::move(on_read));
+void BlobStore::ReadChunk(const Digest& digest, uint64_t offset, uint64_t max_size,
+                          const std::function<void(std::optional<BlobChunk>)>& on_read) {
+  const auto copy = copies_.find(digest);
+  if (copy == copies_.end() || (offset == 0 && copy->second.size <= max_size)) {
+    return Read(digest, [on_read](const std::optional<Buffer>& content) {
+      on_read(content ? std::optional(BlobChunk{*content, 0, content->size()}) : std::nullopt);
+    });
+  }
+  if (!copy->second.is_readable || offset >= copy->second.size) {
+    return loop_.Post(scope_.Bind([on_read] { on_read(std::nullopt); }));
+  }
+  const auto chunk = std::make_shared<BlobChunk>(BlobChunk{{}, offset, copy->second.size});
+  const uint64_t size = std::min(max_size, chunk->blob_size - offset);
+  auto read_chunk = [&disk = disk_, digest, chunk, size] {
+    chunk->content = disk.ReadFileRange(GetBlobName(digest), chunk->offset, size);
+    if (chunk->content.size() < size) {
+      throw Error(ErrorCode::kCorruption, "blob {} has fewer than {} bytes", digest.ToHex(),
+                  chunk->blob_size);
+    }
+  };
+  RunDiskTask(reads_, size, read_chunk,
+              [=, this, copy_id = copy->second.id](const std::optional<Error>& error) {
+                if (!error) return on_read(std::move(*chunk));
+                RecordReadOutcome(digest, copy_id, 0, error);
+                on_read(std::nullopt);
+              });
 }
 
-void BlobStore::ReadCopy(const Digest& digest, bool bypasses_cache,
-                         std::function<void(std::optional<Buffer>)> on_read) {
+void BlobStore::Verify(const Digest& digest, std::function<void(bool)> on_verified) {
+  const auto verify_file = [&disk = disk_, digest] {
+    disk.DropCachedContent(GetBlobName(digest));
+    return OpenFile(disk, digest).VerifyFile();
+  };
+  ReadCopy(digest, verify_file, std::move(on_verified));
+}
+
+// `read_and_verify` returns the size of the blob.
+void BlobStore::ReadCopy(const Digest& digest, std::function<uint64_t()> read_and_verify,
+                         std::function<void(bool)> on_read) {
   const auto copy = copies_.find(digest);
   if (copy == copies_.end()) {
-    loop_.Post(scope_.Bind([on_read = std::move(on_read)] { on_read(std::nullopt); }));
+    loop_.Post(scope_.Bind([on_read = std::move(on_read)] { on_read(false); }));
     return;
   }
-  auto content = std::make_shared<std::optional<Buffer>>();
+  auto size = std::make_shared<uint64_t>();
   RunDiskTask(
       reads_, copy->second.size,
-      [&disk = disk_, digest, content, bypasses_cache] {
-        if (bypasses_cache) disk.DropCachedContent(GetBlobName(digest));
-        *content = ReadVerifiedFile(disk, digest);
-      },
-      [this, digest, copy_id = copy->second.id, content,
+      [size, read_and_verify = std::move(read_and_verify)] { *size = read_and_verify(); },
+      [this, digest, copy_id = copy->second.id, size,
        on_read = std::move(on_read)](const std::optional<Error>& error) {
-        RecordReadOutcome(digest, copy_id, error);
-        on_read(std::move(*content));
+        RecordReadOutcome(digest, copy_id, *size, error);
+        on_read(!error);
       });
 }
 
@@ -126,11 +227,13 @@ std::vector<BlobCopy> BlobStore::ListCopies(const Digest& first, size_t limit) c
   return copies;
 }
 
+BlobFileReader BlobStore::OpenFile(Disk& disk, const Digest& digest) {
+  return {disk, GetBlobName(digest), digest};
+}
+
 Buffer BlobStore::ReadVerifiedFile(Disk& disk, const Digest& digest) {
   Buffer content = disk.ReadFile(GetBlobName(digest));
-  if (Digest::Compute(content.AsText()) != digest) {
-    throw Error(ErrorCode::kCorruption, "blob {} does not match its digest", digest.ToHex());
-  }
+  RequireBlobDigest(Digest::Compute(content.AsText()), digest);
   return content;
 }
 
@@ -202,6 +305,7 @@ void BlobStore::AddFoundFiles(const std::map<Digest, uint64_t>& sizes) {
 }
 
 void BlobStore::WriteTemporaryFile(const Digest& digest) {
+  if (pending_writes_.at(digest).is_probe) return ProbeSpace(digest);
   const Buffer& content = pending_writes_.at(digest).content;
   auto write_file = [&disk = disk_, digest, content] {
     DSGD_CHECK(Digest::Compute(content.AsText()) == digest, "blob {}", digest.ToHex());
@@ -215,28 +319,53 @@ void BlobStore::WriteTemporaryFile(const Digest& digest) {
               });
 }
 
+void BlobStore::ProbeSpace(const Digest& digest) {
+  const uint64_t size = pending_writes_.at(digest).size;
+  auto write_probe = [&disk = disk_, name = GetTemporaryName(digest), size] {
+    const uint64_t chunk_count = size / kFileChunkBytes + 1;
+    WriteSyncedFile(disk, name, Buffer::CopyFrom(std::string(size / chunk_count, 'p')),
+                    chunk_count);
+    disk.RemoveFile(name);
+  };
+  RunDiskTask(writes_, size, write_probe, [this, digest](const std::optional<Error>& error) {
+    if (error) return RecordWriteError(*error);
+    if (pending_writes_.at(digest).is_probe) pending_writes_.erase(digest);
+  });
+}
+
 // One task at a time changes blob names, so a removal cannot overtake a later write of the same
 // digest, and all files that became ready meanwhile share one directory sync.
 void BlobStore::UpdateDirectory() {
-  if (is_updating_directory_ || (pending_renames_.empty() && pending_removals_.empty())) return;
+  if (is_updating_directory_ ||
+      (pending_renames_.empty() && verified_copies_.empty() && pending_removals_.empty()))
+    return;
   is_updating_directory_ = true;
   const std::vector<Digest> renames = std::exchange(pending_renames_, {});
+  const std::vector<VerifiedCopy> verified = std::exchange(verified_copies_, {});
   std::set<Digest> removals = std::exchange(pending_removals_, {});
   std::erase_if(removals, [this](const Digest& digest) { return copies_.contains(digest); });
-  auto update_names = [&disk = disk_, renames, removals, owner = handler_.get_owner()] {
+  auto update_names = [&disk = disk_, renames, verified, removals, owner = handler_.get_owner()] {
     for (const Digest& digest : removals) disk.RemoveFile(GetBlobName(digest));
     if (!removals.empty()) {
       RemoveOwnerMarkers(disk, [&](const Digest& digest) { return removals.contains(digest); });
     }
-    for (const Digest& digest : renames) {
+    const auto rename_file = [&](const std::string& name, const Digest& digest) {
       if (!owner.empty()) disk.WriteFile(GetOwnerMarkerName(digest, owner), {});
-      disk.RenameFile(GetTemporaryName(digest), GetBlobName(digest));
+      disk.RenameFile(name, GetBlobName(digest));
+    };
+    for (const Digest& digest : renames) rename_file(GetTemporaryName(digest), digest);
+    for (const VerifiedCopy& copy : verified) {
+      rename_file(copy.file->temporary_name, copy.file->digest);
     }
-    if (!renames.empty()) disk.SyncDirectory();
+    if (!renames.empty() || !verified.empty()) disk.SyncDirectory();
   };
   RunDiskTask(
-      writes_, 0, update_names, [this, renames, removals](const std::optional<Error>& error) {
+      writes_, 0, update_names,
+      [this, renames, verified, removals](const std::optional<Error>& error) {
         is_updating_directory_ = false;
+        for (const VerifiedCopy& copy : verified) {
+          loop_.Post(scope_.Bind(std::bind_front(copy.on_written, error)));
+        }
         if (error) {
           pending_removals_.insert(removals.begin(), removals.end());
           return RecordWriteError(*error);
@@ -246,6 +375,10 @@ void BlobStore::UpdateDirectory() {
         for (const Digest& digest : renames) {
           added.push_back(AddCopy(digest, pending_writes_.extract(digest).mapped().content.size()));
           PostWriteCallbacks(digest);
+        }
+        for (const VerifiedCopy& copy : verified) {
+          added.push_back(AddCopy(copy.file->digest, copy.size));
+          partial_copies_.erase(copy.file->temporary_name);
         }
         UpdateDirectory();
         handler_.on_added(added);
@@ -275,12 +408,13 @@ BlobCopy BlobStore::AddCopy(const Digest& digest, uint64_t size) {
   return {digest, next_copy_id_++, size};
 }
 
-void BlobStore::RecordReadOutcome(const Digest& digest, uint64_t copy_id,
+void BlobStore::RecordReadOutcome(const Digest& digest, uint64_t copy_id, uint64_t size,
                                   const std::optional<Error>& error) {
   const auto copy = copies_.find(digest);
   if (copy == copies_.end() || copy->second.id != copy_id) return;
   if (!error) {
-    if (!copy->second.is_readable) handler_.on_added({AddCopy(digest, copy->second.size)});
+    copy->second.size = size;  // The file may have been listed while it was being copied back.
+    if (!copy->second.is_readable) handler_.on_added({AddCopy(digest, size)});
     return;
   }
   if (std::exchange(copy->second.is_readable, false)) {
@@ -319,6 +453,7 @@ void BlobStore::Tick() {
 // succeed or are cancelled: a disk with room for the probe but not for a blob stays out of service.
 void BlobStore::ResumeWrites() {
   if (!is_loaded_) return LoadInventory();
+  RemoveAbandonedCopies();
   pending_renames_.clear();
   UpdateDirectory();
   for (const auto& [digest, write] : pending_writes_) {
@@ -326,7 +461,7 @@ void BlobStore::ResumeWrites() {
   }
   std::erase_if(pending_writes_, [](const auto& entry) { return entry.second.is_cancelled; });
   for (const auto& [digest, write] : pending_writes_) {
-    unusable_copies_.push_back({digest, write.id, write.content.size()});
+    unusable_copies_.push_back({digest, write.id, write.size});
     WriteTemporaryFile(digest);
   }
   const bool is_probe_due = !write_error_.empty() || tick_count_ % kProbeIntervalSeconds == 0;
@@ -361,14 +496,13 @@ void BlobStore::ScrubNextCopy() {
   }
   scrub_cursor_ = copy->first;
   is_scrub_read_running_ = true;
-  Verify(copy->first,
-         [this, was_readable = copy->second.is_readable](const std::optional<Buffer>& content) {
-           is_scrub_read_running_ = false;
-           // Other reads are free, so that the loss or the return of a volume is reported at once.
-           if (content && was_readable)
-             scrub_budget_bytes_ -= std::max<int64_t>(std::ssize(*content), kMinScrubCostBytes);
-           ScrubNextCopy();
-         });
+  Verify(copy->first, [this, stored = copy->second](bool is_intact) {
+    is_scrub_read_running_ = false;
+    // Other reads are free, so that the loss or the return of a volume is reported at once.
+    if (is_intact && stored.is_readable)
+      scrub_budget_bytes_ -= std::max(static_cast<int64_t>(stored.size), kMinScrubCostBytes);
+    ScrubNextCopy();
+  });
 }
 
 }  // namespace dsgd

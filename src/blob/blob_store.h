@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -12,6 +13,7 @@
 #include "base/buffer.h"
 #include "base/event_loop.h"
 #include "base/hash.h"
+#include "blob/blob_file_reader.h"
 #include "storage/disk.h"
 
 namespace dsgd {
@@ -21,6 +23,20 @@ struct BlobCopy {
   // New for each write, so that an order to delete an older copy cannot delete this one.
   uint64_t id = 0;
   uint64_t size = 0;
+};
+
+struct BlobChunk {
+  bool IsLast() const { return offset + content.size() == blob_size; }
+
+  Buffer content;
+  uint64_t offset = 0;
+  uint64_t blob_size = 0;
+};
+
+// A copy that is written in chunks.
+struct PartialCopy {
+  Digest digest;
+  std::string temporary_name;
 };
 
 // Runs on the event loop, with disk work on `executor`. `disk` must outlive the executor's tasks.
@@ -53,14 +69,30 @@ class BlobStore {
   // cancelled the write.
   void Write(const Digest& digest, Buffer content, std::function<void()> on_written = {});
 
+  // The file of an unfinished copy is removed after the result has been released.
+  std::shared_ptr<const PartialCopy> CreatePartialCopy(const Digest& digest);
+
+  // Appends the next chunk, after `on_written` of the previous one. The last one makes the copy
+  // durable. An error ends the copy, and is kCorruption if the chunks do not match the digest.
+  using ChunkCallback = std::function<void(const std::optional<Error>&)>;
+  void WriteChunk(const std::shared_ptr<const PartialCopy>& copy, const BlobChunk& chunk,
+                  const ChunkCallback& on_written);
+
+  // Verifies an existing copy, and reports it as written again if it is intact.
+  void RenewCopy(const Digest& digest, const std::function<void(bool is_intact)>& on_verified);
+
   // Does nothing unless `copy_id` names the current copy, or the current write, which it cancels.
   void Remove(const Digest& digest, uint64_t copy_id);
 
   // Calls `on_read`, from the loop, with the verified content of the durable copy, if there is one.
   void Read(const Digest& digest, std::function<void(std::optional<Buffer>)> on_read);
 
-  // As Read, but from the device: the page cache would hide its damage.
-  void Verify(const Digest& digest, std::function<void(std::optional<Buffer>)> on_read);
+  // As Read, for at most `max_size` bytes. Only a chunk that is the whole blob is verified.
+  void ReadChunk(const Digest& digest, uint64_t offset, uint64_t max_size,
+                 const std::function<void(std::optional<BlobChunk>)>& on_read);
+
+  // Reads the copy in chunks, and from the device: the page cache would hide its damage.
+  void Verify(const Digest& digest, std::function<void(bool is_intact)> on_verified);
 
   bool IsLoaded() const { return is_loaded_; }
   // Returns up to `limit` readable copies, in the order of their digests, from `first` on.
@@ -69,6 +101,7 @@ class BlobStore {
 
   // Blocks, and may be called from any thread. Throws kCorruption or the disk's error.
   static Buffer ReadVerifiedFile(Disk& disk, const Digest& digest);
+  static BlobFileReader OpenFile(Disk& disk, const Digest& digest);
 
  private:
   struct StoredCopy {
@@ -80,7 +113,17 @@ class BlobStore {
   struct PendingWrite {
     Buffer content;
     uint64_t id = 0;
+    uint64_t size = 0;
+    // It stands for a failed PartialCopy and has no content. It ends once `size` bytes can be
+    // written.
+    bool is_probe = false;
     bool is_cancelled = false;
+  };
+
+  struct VerifiedCopy {
+    std::shared_ptr<const PartialCopy> file;
+    uint64_t size = 0;
+    ChunkCallback on_written;
   };
 
   // Unfinished disk tasks of one kind.
@@ -92,18 +135,21 @@ class BlobStore {
 
   void RunDiskTask(Activity& activity, uint64_t byte_count, std::function<void()> work,
                    std::function<void(std::optional<Error>)> done);
-  void ReadCopy(const Digest& digest, bool bypasses_cache,
-                std::function<void(std::optional<Buffer>)> on_read);
+  void ReadCopy(const Digest& digest, std::function<uint64_t()> read_and_verify,
+                std::function<void(bool is_intact)> on_read);
   void LoadInventory();
   void FindUnknownFiles();
   void AddFoundFiles(const std::map<Digest, uint64_t>& sizes);
   void StartWrite(const Digest& digest, Buffer content, std::function<void()> on_written);
   void WriteTemporaryFile(const Digest& digest);
+  void ProbeSpace(const Digest& digest);
+  void RemoveAbandonedCopies();
   void UpdateDirectory();
   void PostWriteCallbacks(const Digest& digest);
   void ProbeDisk();
   BlobCopy AddCopy(const Digest& digest, uint64_t size);
-  void RecordReadOutcome(const Digest& digest, uint64_t copy_id, const std::optional<Error>& error);
+  void RecordReadOutcome(const Digest& digest, uint64_t copy_id, uint64_t size,
+                         const std::optional<Error>& error);
   void RecordWriteError(const Error& error);
   void Tick();
   void ResumeWrites();
@@ -123,6 +169,8 @@ class BlobStore {
   std::map<Digest, PendingWrite> pending_writes_;
   std::multimap<Digest, std::function<void()>> write_callbacks_;
   std::vector<Digest> pending_renames_;  // Their temporary files are synced.
+  std::map<std::string, std::weak_ptr<const PartialCopy>> partial_copies_;  // By temporary name.
+  std::vector<VerifiedCopy> verified_copies_;  // They are synced, and wait for their renames.
   std::set<Digest> pending_removals_;
   bool is_updating_directory_ = false;
   bool is_listing_due_ = false;

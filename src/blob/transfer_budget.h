@@ -4,8 +4,8 @@
 
 namespace dsgd {
 
-// Returns the memory for the blobs that a node is sending, and also for the copies that it is
-// receiving. A transfer starts while less is in use. A job's estimate includes neither.
+// Returns the memory for the chunks that a node is sending, and also for the copies that it is
+// receiving. A job's estimate includes neither.
 inline uint64_t GetBlobTransferBudget(uint64_t memory_limit_bytes) {
   return memory_limit_bytes / 64 + 1;
 }

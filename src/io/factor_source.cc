@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "io/model_verification.h"
+#include "model/shard_stream.h"
 
 namespace dsgd {
 namespace {
@@ -21,20 +22,17 @@ bool HasSameFactors(const ShardHeader& header, const Buffer& rows, bool is_half_
 }
 
 // Updates the summary and is_exact of `shard`.
-ShardTable RebuildTable(const FactorSource& source, const ShardHeader& header, Side side,
-                        bool is_half_precision, RebuiltShard& shard) {
-  IdColumn ids;
-  std::vector<std::byte> rows;
+void RebuildTable(const FactorSource& source, const ShardHeader& header, Side side,
+                  bool is_half_precision, ShardBuilder& builder, RebuiltShard& shard) {
   source.ScanPart(side, header.stripe, {}, [&](const FactorBatch& batch) {
-    for (size_t row = 0; row < batch.size(); ++row) ids.Append(batch.GetId(row));
+    for (size_t row = 0; row < batch.size(); ++row) builder.AppendId(side, batch.GetId(row));
     const Buffer encoded = (is_half_precision ? EncodeHalfPrecisionFactors : EncodeFactors)(
         header, batch.features, batch.biases);
     if (!HasChecksum(source.GetMetadata())) VerifyQuantization(source.GetMetadata(), batch);
     shard.summary[static_cast<size_t>(side)].AddRows(batch);
     shard.is_exact = shard.is_exact && HasSameFactors(header, encoded, is_half_precision, batch);
-    rows.insert(rows.end(), encoded.data(), encoded.data() + encoded.size());
+    builder.AppendRows(side, encoded);
   });
-  return {std::move(ids), Buffer::FromVector(std::move(rows))};
 }
 
 RebuiltShard RebuildShardInFormat(const FactorSource& source, uint32_t stripe,
@@ -43,10 +41,11 @@ RebuiltShard RebuildShardInFormat(const FactorSource& source, uint32_t stripe,
   header.stripe = stripe;
   if (is_half_precision) header.row_bytes = GetHalfPrecisionRowBytes(header.rank);
   RebuiltShard rebuilt;
-  const Shard shard{header, RebuildTable(source, header, Side::kUsers, is_half_precision, rebuilt),
-                    RebuildTable(source, header, Side::kItems, is_half_precision, rebuilt),
-                    is_half_precision};
-  rebuilt.encoded = shard.Encode();
+  ShardBuilder builder(header, is_half_precision);
+  for (const Side side : {Side::kUsers, Side::kItems}) {
+    RebuildTable(source, header, side, is_half_precision, builder, rebuilt);
+  }
+  rebuilt.encoded = std::move(builder).Encode();
   return rebuilt;
 }
 
@@ -101,6 +100,7 @@ std::map<IdView, FactorRow> FindRows(const FactorSource& source, Side side,
 RebuiltShard RebuildShard(const FactorSource& source, uint32_t stripe) {
   RebuiltShard shard = RebuildShardInFormat(source, stripe, /*is_half_precision=*/false);
   if (shard.is_exact || !HasHalfPrecisionRows(source.GetMetadata())) return shard;
+  shard.encoded = {};
   shard = RebuildShardInFormat(source, stripe, /*is_half_precision=*/true);
   if (shard.is_exact) return shard;
   throw Error(ErrorCode::kCorruption,

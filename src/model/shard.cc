@@ -7,11 +7,14 @@
 #include <cmath>
 #include <cstring>
 #include <nlohmann/json.hpp>
+#include <set>
+#include <utility>
 
 #include "base/error.h"
 #include "model/options.h"
 #include "model/rows/row.h"
 #include "model/rows/row_math.h"
+#include "model/shard_stream.h"
 
 namespace dsgd {
 namespace {
@@ -24,6 +27,8 @@ constexpr size_t kSectionAlignment = 64;
 
 // The start of an encoded shard. Each section follows at the next multiple of kSectionAlignment.
 struct Preamble {
+  bool HasHalfPrecisionRows() const { return format_version == kHalfPrecisionFormatVersion; }
+
   uint64_t magic = kMagic;
   uint32_t format_version = kFormatVersion;
   ShardHeader header;
@@ -60,13 +65,11 @@ float ReadHalfPrecisionRow(const std::byte* row, uint32_t rank, float* factors) 
   return *reinterpret_cast<const float*>(row + GetHalfPrecisionBytes(rank));
 }
 
-}  // namespace
-
-Shard Shard::Decode(const Buffer& encoded) {
+Preamble DecodePreamble(const Buffer& encoded) {
   Preamble preamble;
   std::memcpy(&preamble, encoded.Slice(0, sizeof(preamble)).data(), sizeof(preamble));
   if (preamble.magic != kMagic) throw Error(ErrorCode::kCorruption, "shard has no magic number");
-  const bool has_half_precision_rows = preamble.format_version == kHalfPrecisionFormatVersion;
+  const bool has_half_precision_rows = preamble.HasHalfPrecisionRows();
   if (preamble.format_version != kFormatVersion && !has_half_precision_rows) {
     throw Error(ErrorCode::kCorruption, "shard has format version {}, expected {}",
                 preamble.format_version, kFormatVersion);
@@ -76,6 +79,112 @@ Shard Shard::Decode(const Buffer& encoded) {
     throw Error(ErrorCode::kCorruption, "invalid shard header: rank {}, row_bytes {}, scale {}",
                 header.rank, header.row_bytes, header.value_scale);
   }
+  return preamble;
+}
+
+// It releases each part of a section once it has copied it.
+Buffer EncodeSections(const ShardHeader& header, bool has_half_precision_rows,
+                      std::array<std::vector<Buffer>, 4> sections) {
+  Preamble preamble{
+      .format_version = has_half_precision_rows ? kHalfPrecisionFormatVersion : kFormatVersion,
+      .header = header};
+  size_t size = sizeof(preamble);
+  for (size_t index = 0; index < sections.size(); ++index) {
+    for (const Buffer& part : sections[index]) preamble.section_sizes[index] += part.size();
+    size += AlignSize(preamble.section_sizes[index]);
+  }
+  Buffer encoded = Buffer::Allocate(size);
+  std::memcpy(encoded.mutable_data(), &preamble, sizeof(preamble));
+  std::byte* output = encoded.mutable_data() + sizeof(preamble);
+  for (size_t index = 0; index < sections.size(); ++index) {
+    for (Buffer& part : sections[index]) {
+      output = std::ranges::copy(std::exchange(part, {}).AsSpan<std::byte>(), output).out;
+    }
+    const size_t section_size = preamble.section_sizes[index];
+    output = std::fill_n(output, AlignSize(section_size) - section_size, std::byte{0});
+  }
+  return encoded;
+}
+
+// Visits the next `size` bytes in parts that hold whole elements.
+void VisitNextBytes(const ByteSource& read, uint64_t size, size_t element_bytes,
+                    const ByteSink& visit) {
+  const uint64_t max_part_size = (size_t{512} << 10) / element_bytes * element_bytes;
+  while (size > 0) {
+    const Buffer part = read(std::min(size, max_part_size)).Slice(0, std::min(size, max_part_size));
+    size -= part.size();
+    visit(part);
+  }
+}
+
+}  // namespace
+
+void SelectRows(const ByteSource& read, Side side, const IdColumn& ids, const ByteSink& write) {
+  Preamble preamble = DecodePreamble(read(sizeof(Preamble)));
+  const auto sizes = preamble.section_sizes;
+  const size_t id_section = side == Side::kUsers ? 0 : 2;
+  if (side == Side::kItems) {
+    VisitNextBytes(read, AlignSize(sizes[0]) + AlignSize(sizes[1]), 1, [](const Buffer&) {});
+  }
+  if (ids.size() == 0) {
+    std::string empty_table(ids.Encode().AsText());
+    preamble.section_sizes[2 - id_section] = empty_table.size();
+    preamble.section_sizes[3 - id_section] = 0;
+    empty_table.resize(AlignSize(empty_table.size()));
+    write(Buffer::CopyFrom(&preamble, sizeof(preamble)));
+    if (side == Side::kItems) write(Buffer::CopyFrom(empty_table));
+    VisitNextBytes(read, AlignSize(sizes[id_section]) + AlignSize(sizes[id_section + 1]), 1, write);
+    if (side == Side::kUsers) write(Buffer::CopyFrom(empty_table));
+    return;
+  }
+  std::set<IdView> selected_ids;
+  for (size_t index = 0; index < ids.size(); ++index) selected_ids.insert(ids[index]);
+  const IdColumn table_ids =
+      IdColumn::Decode(read(AlignSize(sizes[id_section])).Slice(0, sizes[id_section]));
+  const size_t row_bytes = preamble.header.row_bytes;
+  ShardBuilder builder(preamble.header, preamble.HasHalfPrecisionRows());
+  size_t row = 0;
+  VisitNextBytes(read, table_ids.size() * row_bytes, row_bytes, [&](const Buffer& rows) {
+    for (size_t offset = 0; offset < rows.size(); offset += row_bytes, ++row) {
+      if (!selected_ids.contains(table_ids[row])) continue;
+      builder.AppendId(side, table_ids[row]);
+      builder.AppendRows(side, rows.Slice(offset, row_bytes));
+    }
+  });
+  write(std::move(builder).Encode());
+}
+
+void ShardBuilder::AppendRows(Side side, const Buffer& rows) {
+  std::vector<Buffer>& blocks = row_blocks_[static_cast<size_t>(side)];
+  size_t& unused_bytes = unused_block_bytes_[static_cast<size_t>(side)];
+  for (size_t offset = 0; offset < rows.size();) {
+    if (unused_bytes == 0) {
+      // Blocks grow from 64 KiB to 4 MiB, which return to the operating system when they are freed.
+      unused_bytes = size_t{64} << (10 + std::min<size_t>(blocks.size(), 6));
+      blocks.push_back(Buffer::Allocate(unused_bytes));
+    }
+    const size_t size = std::min(unused_bytes, rows.size() - offset);
+    std::copy_n(rows.data() + offset, size,
+                blocks.back().mutable_data() + blocks.back().size() - unused_bytes);
+    offset += size;
+    unused_bytes -= size;
+  }
+}
+
+Buffer ShardBuilder::Encode() && {
+  std::array<std::vector<Buffer>, 4> sections;
+  for (size_t side = 0; side < ids_.size(); ++side) {
+    sections[2 * side] = {std::exchange(ids_[side], {}).Encode()};
+    std::vector<Buffer>& blocks = sections[2 * side + 1] = std::move(row_blocks_[side]);
+    if (blocks.empty()) continue;
+    blocks.back() = blocks.back().Slice(0, blocks.back().size() - unused_block_bytes_[side]);
+  }
+  return EncodeSections(header_, has_half_precision_rows_, std::move(sections));
+}
+
+Shard Shard::Decode(const Buffer& encoded) {
+  const Preamble preamble = DecodePreamble(encoded);
+  const ShardHeader& header = preamble.header;
   std::array<Buffer, 4> sections;
   size_t offset = sizeof(preamble);
   for (size_t index = 0; index < sections.size(); ++index) {
@@ -86,27 +195,12 @@ Shard Shard::Decode(const Buffer& encoded) {
     throw Error(ErrorCode::kCorruption, "shard has {} bytes, expected {}", encoded.size(), offset);
   }
   return {header, DecodeTable(sections[0], sections[1], header.row_bytes),
-          DecodeTable(sections[2], sections[3], header.row_bytes), has_half_precision_rows};
+          DecodeTable(sections[2], sections[3], header.row_bytes), preamble.HasHalfPrecisionRows()};
 }
 
 Buffer Shard::Encode() const {
-  const std::array sections = {users.ids.Encode(), users.rows, items.ids.Encode(), items.rows};
-  Preamble preamble{
-      .format_version = has_half_precision_rows ? kHalfPrecisionFormatVersion : kFormatVersion,
-      .header = header};
-  size_t size = sizeof(preamble);
-  for (size_t index = 0; index < sections.size(); ++index) {
-    preamble.section_sizes[index] = sections[index].size();
-    size += AlignSize(sections[index].size());
-  }
-  Buffer encoded = Buffer::Allocate(size);
-  std::memcpy(encoded.mutable_data(), &preamble, sizeof(preamble));
-  std::byte* output = encoded.mutable_data() + sizeof(preamble);
-  for (const Buffer& section : sections) {
-    output = std::copy_n(section.data(), section.size(), output);
-    output = std::fill_n(output, AlignSize(section.size()) - section.size(), std::byte{0});
-  }
-  return encoded;
+  return EncodeSections(header, has_half_precision_rows,
+                        {{{users.ids.Encode()}, {users.rows}, {items.ids.Encode()}, {items.rows}}});
 }
 
 void Shard::ReadFactors(Side side, size_t first, std::span<float> features,

@@ -28,6 +28,23 @@ constexpr std::array<StatusMapping, 9> kStatusMappings = {{{ErrorCode::kInvalidA
 
 }  // namespace
 
+HttpResponse HttpResponse::FromProducer(const BodyProducer& produce_body) {
+  constexpr size_t kMaxKeptBodyBytes = 1 << 20;
+  HttpResponse response{.content_type = "application/octet-stream"};
+  std::vector<std::byte> body;
+  produce_body([&](const Buffer& part) {
+    response.produced_size += part.size();
+    if (response.produced_size > kMaxKeptBodyBytes) return;
+    body.insert(body.end(), part.data(), part.data() + part.size());
+  });
+  if (response.produced_size > kMaxKeptBodyBytes) {
+    response.produce_body = produce_body;
+  } else {
+    response.body = Buffer::FromVector(std::move(body));
+  }
+  return response;
+}
+
 HttpResponse HttpResponse::FromJson(const Json& value, int status) {
   return {.status = status,
           .body = Buffer::CopyFrom(value.dump(-1, ' ', false, Json::error_handler_t::replace))};

@@ -1,6 +1,7 @@
 // What the HTTP client and server share.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 #include <string_view>
@@ -11,7 +12,14 @@
 
 namespace dsgd {
 
+// Passes the consecutive parts of a body to its argument. Each call gives the same bytes, or
+// throws.
+using BodyProducer = std::function<void(const std::function<void(const Buffer&)>&)>;
+
 struct HttpResponse {
+  // Calls `produce_body` once, so its errors are thrown here. A large body is not kept, but
+  // produced again while it is sent. If that call throws, the client gets a truncated response.
+  static HttpResponse FromProducer(const BodyProducer& produce_body);
   static HttpResponse FromJson(const Json& value, int status = 200);
   // Returns {"error": message} with the status for the error's code (docs/http-api.md).
   static HttpResponse FromError(const Error& error);
@@ -25,6 +33,8 @@ struct HttpResponse {
   std::string content_type = "application/json";
   Buffer body;
   std::map<std::string, std::string> headers;  // Further headers to send; the client omits them.
+  BodyProducer produce_body;  // If set, it replaces `body` and gives `produced_size` bytes.
+  size_t produced_size = 0;
 };
 
 // Percent-encodes `text` for use as one path segment or query value.

@@ -92,9 +92,40 @@ bool IsCrossOrigin(const httplib::Request& request) {
          request.get_header_value("Origin") != "https://" + request.get_header_value("Host");
 }
 
+// The last part is sent only after `produce_body` has succeeded.
+bool WriteProducedRange(const BodyProducer& produce_body, size_t offset, size_t size,
+                        httplib::DataSink& sink) {
+  Buffer unsent_part;
+  const auto send_part = [&] {
+    if (!unsent_part.empty() && !sink.write(unsent_part.AsText().data(), unsent_part.size())) {
+      throw std::ios_base::failure("the client has closed the connection");
+    }
+  };
+  try {
+    produce_body([&](const Buffer& part) {
+      const size_t skipped_size = std::min(offset, part.size());
+      const size_t part_size = std::min(size, part.size() - skipped_size);
+      offset -= skipped_size;
+      size -= part_size;
+      if (part_size == 0) return;
+      send_part();
+      unsent_part = part.Slice(skipped_size, part_size);
+    });
+    send_part();
+  } catch (const std::exception&) {
+    return false;
+  }
+  return size == 0;
+}
+
 void WriteResponse(const HttpResponse& source, httplib::Response& response) {
   response.status = source.status;
   for (const auto& [name, value] : source.headers) response.set_header(name, value);
+  if (source.produce_body) {
+    response.set_content_provider(source.produced_size, source.content_type,
+                                  std::bind_front(WriteProducedRange, source.produce_body));
+    return;
+  }
   if (source.body.size() <= kCopiedBodyBytes) {
     response.set_content(std::string(source.body.AsText()), source.content_type);
     return;

@@ -13,14 +13,15 @@ ReleaseHandle CountWrite(std::atomic<uint32_t>& write_count) {
 
 }  // namespace
 
-void CacheEvictingDisk::WriteFile(const std::string& name, const Buffer& content) {
+void CacheEvictingDisk::WriteFileRange(const std::string& name, uint64_t offset,
+                                       const Buffer& content) {
   const ReleaseHandle write = CountWrite(primary_write_count_);
   try {
-    primary_.WriteFile(name, content);
+    primary_.WriteFileRange(name, offset, content);
   } catch (const Error& error) {
     if (error.GetCode() != ErrorCode::kResourceExhausted) throw;
     EvictCache();
-    primary_.WriteFile(name, content);
+    primary_.WriteFileRange(name, offset, content);
   }
 }
 

@@ -17,7 +17,10 @@ class CacheEvictingDisk final : public Disk {
  public:
   CacheEvictingDisk(Disk& primary, Disk& cache) : primary_(primary), cache_(cache) {}
 
-  void WriteFile(const std::string& name, const Buffer& content) override;
+  void WriteFile(const std::string& name, const Buffer& content) override {
+    WriteFileRange(name, 0, content);
+  }
+  void WriteFileRange(const std::string& name, uint64_t offset, const Buffer& content) override;
   void SyncFile(const std::string& name) override;
   void RenameFile(const std::string& source, const std::string& target) override {
     primary_.RenameFile(source, target);
@@ -25,6 +28,9 @@ class CacheEvictingDisk final : public Disk {
   void RemoveFile(const std::string& name) override { primary_.RemoveFile(name); }
   void SyncDirectory() override { primary_.SyncDirectory(); }
   Buffer ReadFile(const std::string& name) override { return primary_.ReadFile(name); }
+  Buffer ReadFileRange(const std::string& name, uint64_t offset, uint64_t size) override {
+    return primary_.ReadFileRange(name, offset, size);
+  }
   void DropCachedContent(const std::string& name) override { primary_.DropCachedContent(name); }
   std::vector<FileEntry> ListFiles() override { return primary_.ListFiles(); }
   uint64_t GetFreeBytes() override { return primary_.GetFreeBytes(); }

@@ -36,6 +36,9 @@ class OpenFile {
   ~OpenFile() { close(descriptor_); }
 
   int GetDescriptor() const { return descriptor_; }
+  bool Seek(uint64_t offset) const {
+    return offset == 0 || lseek(descriptor_, static_cast<off_t>(offset), SEEK_SET) >= 0;
+  }
   void DropPageCache() const { posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED); }
 
  private:
@@ -62,6 +65,17 @@ size_t WriteHugePages(const OpenFile& file, const Buffer& content) {
 
 }  // namespace
 
+void Disk::WriteFileRange(const std::string& name, uint64_t offset, const Buffer& content) {
+  std::string bytes(offset == 0 ? "" : ReadFileRange(name, 0, offset).AsText());
+  WriteFile(name, Buffer::CopyFrom(bytes.append(content.AsText())));
+}
+
+Buffer Disk::ReadFileRange(const std::string& name, uint64_t offset, uint64_t size) {
+  const Buffer content = ReadFile(name);
+  if (offset >= content.size()) return {};
+  return content.Slice(offset, std::min<uint64_t>(size, content.size() - offset));
+}
+
 void SyncPath(const std::string& path) {
   if (fsync(OpenFile(path, O_RDONLY).GetDescriptor()) != 0) ThrowFileError("sync", path);
 }
@@ -81,15 +95,16 @@ PosixDisk::PosixDisk(std::string directory, bool keeps_page_cache)
   CreateDirectories(directory_);
 }
 
-void PosixDisk::WriteFile(const std::string& name, const Buffer& content) {
+void PosixDisk::WriteFileRange(const std::string& name, uint64_t offset, const Buffer& content) {
   CreateDirectories(directory_);  // The disk may have been replaced by an empty one.
   const std::string path = GetPath(name);
-  const OpenFile file(path, O_WRONLY | O_CREAT | O_TRUNC);
-  for (size_t offset = WriteHugePages(file, content); offset < content.size();) {
+  const OpenFile file(path, offset == 0 ? O_WRONLY | O_CREAT | O_TRUNC : O_WRONLY);
+  if (!file.Seek(offset)) ThrowFileError("seek in", path);
+  for (size_t position = WriteHugePages(file, content); position < content.size();) {
     const ssize_t count =
-        write(file.GetDescriptor(), content.data() + offset, content.size() - offset);
+        write(file.GetDescriptor(), content.data() + position, content.size() - position);
     if (count < 0 && errno != EINTR) ThrowFileError("write", path);
-    offset += std::max<ssize_t>(count, 0);
+    position += std::max<ssize_t>(count, 0);
   }
 }
 
@@ -112,22 +127,24 @@ void PosixDisk::RemoveFile(const std::string& name) {
 
 void PosixDisk::SyncDirectory() { SyncPath(directory_); }
 
-Buffer PosixDisk::ReadFile(const std::string& name) {
+Buffer PosixDisk::ReadFileRange(const std::string& name, uint64_t offset, uint64_t size) {
   const std::string path = GetPath(name);
   const OpenFile file(path, O_RDONLY);
   struct stat status{};
   if (fstat(file.GetDescriptor(), &status) != 0) ThrowFileError("stat", path);
-  Buffer content = Buffer::Allocate(status.st_size);
-  size_t offset = 0;
-  while (offset < content.size()) {
+  if (!file.Seek(offset)) ThrowFileError("seek in", path);
+  const uint64_t remaining_size = std::max<uint64_t>(status.st_size, offset) - offset;
+  Buffer content = Buffer::Allocate(std::min(size, remaining_size));
+  size_t position = 0;
+  while (position < content.size()) {
     const ssize_t count =
-        read(file.GetDescriptor(), content.mutable_data() + offset, content.size() - offset);
+        read(file.GetDescriptor(), content.mutable_data() + position, content.size() - position);
     if (count == 0) break;
     if (count < 0 && errno != EINTR) ThrowFileError("read", path);
-    offset += std::max<ssize_t>(count, 0);
+    position += std::max<ssize_t>(count, 0);
   }
   if (!keeps_page_cache_) file.DropPageCache();
-  return content.Slice(0, offset);
+  return content.Slice(0, position);
 }
 
 void PosixDisk::DropCachedContent(const std::string& name) {

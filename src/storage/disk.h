@@ -1,4 +1,4 @@
-// One directory of whole files. Production uses PosixDisk; the simulator has its own
+// One directory of files. Production uses PosixDisk; the simulator has its own
 // implementation, which loses what was not synced.
 #pragma once
 
@@ -27,6 +27,9 @@ class Disk {
 
   // Creates or replaces the file. Its content is durable after SyncFile.
   virtual void WriteFile(const std::string& name, const Buffer& content) = 0;
+  // Writes at `offset`, which is at most the file's size. At offset 0 it is WriteFile. The default
+  // rewrites the whole file.
+  virtual void WriteFileRange(const std::string& name, uint64_t offset, const Buffer& content);
   virtual void SyncFile(const std::string& name) = 0;
 
   // Atomically replaces `target`, if it exists.
@@ -37,6 +40,8 @@ class Disk {
   virtual void SyncDirectory() = 0;
 
   virtual Buffer ReadFile(const std::string& name) = 0;
+  // Returns fewer than `size` bytes if the file ends before. The default reads the whole file.
+  virtual Buffer ReadFileRange(const std::string& name, uint64_t offset, uint64_t size);
   // Makes the next ReadFile read the device instead of the page cache.
   virtual void DropCachedContent(const std::string& /*name*/) {}
   // Returns the files sorted by name.
@@ -56,12 +61,16 @@ class PosixDisk : public Disk {
   // `keeps_page_cache`, a file leaves the page cache once it is synced or read.
   explicit PosixDisk(std::string directory, bool keeps_page_cache = true);
 
-  void WriteFile(const std::string& name, const Buffer& content) override;
+  void WriteFile(const std::string& name, const Buffer& content) override {
+    WriteFileRange(name, 0, content);
+  }
+  void WriteFileRange(const std::string& name, uint64_t offset, const Buffer& content) override;
   void SyncFile(const std::string& name) override;
   void RenameFile(const std::string& source, const std::string& target) override;
   void RemoveFile(const std::string& name) override;
   void SyncDirectory() override;
-  Buffer ReadFile(const std::string& name) override;
+  Buffer ReadFile(const std::string& name) override { return ReadFileRange(name, 0, UINT64_MAX); }
+  Buffer ReadFileRange(const std::string& name, uint64_t offset, uint64_t size) override;
   void DropCachedContent(const std::string& name) override;
   std::vector<FileEntry> ListFiles() override;
   uint64_t GetFreeBytes() override;

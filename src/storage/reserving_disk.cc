@@ -7,7 +7,8 @@
 
 namespace dsgd {
 
-void ReservingDisk::WriteFile(const std::string& name, const Buffer& content) {
+void ReservingDisk::WriteFileRange(const std::string& name, uint64_t offset,
+                                   const Buffer& content) {
   const uint64_t required_bytes = unwritten_byte_count_ += content.size();
   const ReleaseHandle write = MakeReleaseHandle([&] { unwritten_byte_count_ -= content.size(); });
   const uint64_t reserved_bytes =
@@ -17,7 +18,7 @@ void ReservingDisk::WriteFile(const std::string& name, const Buffer& content) {
                 "cannot write {}: the last {} MiB of the device are reserved for {}", name,
                 reserved_bytes >> 20, reserve_.owner);
   }
-  PosixDisk::WriteFile(name, content);
+  PosixDisk::WriteFileRange(name, offset, content);
 }
 
 uint64_t ReservingDisk::GetFreeBytes() {

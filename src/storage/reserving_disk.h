@@ -20,7 +20,7 @@ class ReservingDisk final : public PosixDisk {
   ReservingDisk(std::string directory, SpaceReserve reserve, bool keeps_page_cache = true)
       : PosixDisk(std::move(directory), keeps_page_cache), reserve_(std::move(reserve)) {}
 
-  void WriteFile(const std::string& name, const Buffer& content) override;
+  void WriteFileRange(const std::string& name, uint64_t offset, const Buffer& content) override;
   uint64_t GetFreeBytes() override;
 
  private:

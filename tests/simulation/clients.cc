@@ -1,6 +1,7 @@
 #include "simulation/clients.h"
 
 #include <algorithm>
+#include "blob/blob_file_reader.h"
 
 namespace dsgd {
 namespace {
@@ -156,7 +157,9 @@ void Clients::CheckManifest(const Json& manifest) {
 bool Clients::ReadCopy(const std::string& name, const Digest& shard) {
   if (!cluster_.IsRunning(name)) return false;
   try {
-    const Buffer content = cluster_.FindProcess(name)->blobs.ReadLocalCopy(shard);
+    Buffer content;
+    cluster_.FindProcess(name)->blobs.ScanLocalCopy(
+        shard, [&](BlobFileReader& reader) { content = reader.ReadBytes(UINT64_MAX); });
     record_.Require(Digest::Compute(content.AsText()) == shard, "P2: {} served a damaged shard",
                     name);
     return true;
