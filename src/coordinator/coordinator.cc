@@ -56,7 +56,8 @@ class Coordinator::State {
         guard(loop, store, membership, CatalogIdentity::Read(snapshot), initial_worker_count > 0,
               [this] {
                 return std::vector{jobs.GetLastSequence(), transfers.GetLastSequence(),
-                                   versions.SumLastNumbers()};
+                                   versions.SumLastNumbers(), jobs.CountFinishedSequences(),
+                                   transfers.CountFinishedSequences()};
               }) {
     versions.SetOnManifestsRead([this] { datasets.NotifyAllWorkers(); });
   }

@@ -240,6 +240,24 @@ def test_a_restored_backup_repeats_no_job_and_abandons_no_shard(create_cluster, 
         ] == "draining"
 
 
+def test_a_restored_backup_does_not_run_a_cancelled_job(create_cluster, tmp_path):
+    cluster = create_cluster()
+    with cluster:
+        cluster.run_job(1)
+        cluster.kill(*cluster.list_nodes("worker"))
+        job_id = cluster.run_json("submit", *JOB, "--model", "m")["job_id"]
+    shutil.copytree(cluster.get_data_directory("meta-0"), tmp_path / "backup")
+    cluster.start_nodes("meta-0")
+    cluster.run("job", "cancel", job_id)
+    cluster.start_nodes(*cluster.list_nodes("worker"))
+    cluster.run("model", "delete", "m", "--all")
+    wait_until(lambda: not cluster.list_worker_blobs(), "the workers to obey this leader")
+    cluster.close()
+    replace_directory(cluster.get_data_directory("meta-0"), tmp_path / "backup")
+    with cluster:
+        assert "lost writes" in cluster.run("job", "wait", job_id, expected_exit_code=1).stderr
+
+
 def test_no_request_is_answered_before_the_workers_are_heard(create_cluster):
     cluster = create_cluster()
     cluster.start()

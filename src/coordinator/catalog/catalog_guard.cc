@@ -10,6 +10,7 @@
 namespace dsgd {
 namespace {
 
+constexpr size_t kVersionCounterIndex = 2;
 constexpr Duration kCounterPollInterval = std::chrono::milliseconds(100);
 // Longer than the interval at which a node without a session repeats its hello.
 constexpr Duration kForeignNodeTimeout = std::chrono::seconds(12);
@@ -54,7 +55,7 @@ std::vector<std::string> CatalogGuard::ListWarnings() const {
 
 void CatalogGuard::RequireExpectedCatalog() const {
   const std::vector<std::string> warnings = ListWarnings();
-  if (!warnings.empty() && list_counters_().back() == 0) {
+  if (!warnings.empty() && list_counters_().at(kVersionCounterIndex) == 0) {
     throw Error(ErrorCode::kConflict, "{}", warnings.front());
   }
   if (!identity_.id.empty() && (has_lost_writes_ || !HaveNodesReported())) {

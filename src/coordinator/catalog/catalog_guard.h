@@ -15,7 +15,7 @@ namespace dsgd {
 // One instance per leadership term, on the event loop.
 class CatalogGuard {
  public:
-  // Returns CatalogState::counters, including the transactions that are only queued. The last one
+  // Returns CatalogState::counters, including the transactions that are only queued. The third one
   // is that of the versions.
   using CounterLister = std::function<std::vector<uint64_t>()>;
 

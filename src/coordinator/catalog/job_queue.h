@@ -51,6 +51,7 @@ class JobQueue {
   Json ListJobs() const;
 
   uint64_t GetLastSequence() const { return last_sequence_; }
+  uint64_t CountFinishedSequences() const { return last_sequence_ - queue_.size(); }
   const JobHistory& GetHistory() const { return history_; }
   // Returns null if no job is running.
   const JobRun* GetRun() const { return run_.get(); }

@@ -66,6 +66,7 @@ class TransferQueue {
   void AddToModels(Json& models) const;
   // Returns a number that grows with each new or retried transfer.
   uint64_t GetLastSequence() const { return last_sequence_; }
+  uint64_t CountFinishedSequences() const { return last_sequence_ - queue_.size(); }
 
  private:
   struct Transfer {
