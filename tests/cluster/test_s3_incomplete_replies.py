@@ -69,6 +69,8 @@ FAULTS = {
     "embedded-error": replace_result("<Error><Code>InternalError</Code></Error>"),
     "too-many-requests": reply_with_error(429, "TooManyRequests"),
     "request-timeout": reply_with_error(400, "RequestTimeout"),
+    "starting-server": reply_with_error(503, "XMinioServerNotInitialized"),
+    "unknown-error": reply_with_error(500, "UnknownError"),
 }
 
 

@@ -7,6 +7,8 @@
 #include <aws/core/utils/xml/XmlSerializer.h>
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <array>
 #include <optional>
 #include <string_view>
 
@@ -20,6 +22,7 @@ namespace aws_http = Aws::Http;
 using Aws::Client::CoreErrors;
 
 constexpr const char* kCopySourceHeader = "x-amz-copy-source";
+constexpr std::array kTransientStatuses = {408, 429, 500, 502, 503, 504};
 
 // A request runs entirely on the thread that makes it.
 thread_local bool has_complete_headers = false;
@@ -96,13 +99,14 @@ void VerifyReply(const aws_http::HttpRequest& request, aws_http::HttpResponse& r
     return set_error("the connection closed inside the headers of the reply");
   }
   // The SDK ignores the status if the body has an error code, and retries only codes that it knows.
-  if (status == 429) return set_error("the server replied 429 Too Many Requests");
-  if (status == 400 &&
-      ReadBodyPrefix(response.GetResponseBody(), body_size).find("<Code>RequestTimeout</Code>") !=
-          std::string::npos) {
-    return set_error("the server replied RequestTimeout");
+  if (status >= 300) {
+    const std::string body = ReadBodyPrefix(response.GetResponseBody(), body_size);
+    if (std::ranges::count(kTransientStatuses, status) > 0 ||
+        body.find("<Code>RequestTimeout</Code>") != std::string::npos) {
+      set_error(fmt::format("the server replied {}: {:?}", status, body));
+    }
+    return;
   }
-  if (status >= 300) return;
   if (const char* element = FindRequiredElement(request);
       element != nullptr && !HasXmlResult(response.GetResponseBody(), element)) {
     return set_error(fmt::format("the reply is not a complete S3 result: {:?}",
