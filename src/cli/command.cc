@@ -86,7 +86,26 @@ void AddValueChecks(CLI::App& command) {
   for (CLI::App* child : command.get_subcommands({})) AddValueChecks(*child);
 }
 
+// The shell expands a glob after an option with one value, and the other files would be INPUTs.
+void AddGlobCheck(CLI::App& command, int argc, char** argv) {
+  CLI::Option* input = command.get_option_no_throw("INPUT");
+  for (int index = 1; input != nullptr && index + 2 < argc; ++index) {
+    const CLI::Option* option = command.get_option_no_throw(argv[index]);
+    if (option == nullptr || option->get_expected_max() <= 1 || option->get_allow_extra_args() ||
+        argv[index + 2][0] == '-') {
+      continue;
+    }
+    const std::string message = fmt::format(
+        "it is ambiguous whether {0:?} is an INPUT or belongs to {1}, which takes one location; "
+        "give {1} a directory or repeat it, and put the INPUTs first",
+        std::string_view(argv[index + 2]), argv[index]);
+    input->check(
+        [input, message](const std::string&) { return input->count() > 1 ? message : ""; });
+  }
+}
+
 int ParseAndRun(CLI::App& app, int argc, char** argv) {
+  for (CLI::App* command : app.get_subcommands({})) AddGlobCheck(*command, argc, argv);
   try {
     std::vector<std::string> reversed_arguments;
     for (int index = argc - 1; index > 0; --index) {

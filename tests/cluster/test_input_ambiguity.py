@@ -344,6 +344,18 @@ def test_refuses_a_time_format_that_loses_a_field(tmp_path, pattern):
     assert "every field from the year down" in error
 
 
+@pytest.mark.parametrize("option", ["--validation", "--with-ratings"])
+def test_the_files_of_a_glob_after_an_option_are_not_trained(tmp_path, option):
+    first, second, third = (write_input(tmp_path / name, CLEAN_PLAYS) for name in "abc")
+    assert f"belongs to {option}" in get_error(first, option, second, third, exit_code=2)
+
+
+def test_the_only_input_may_follow_an_option(tmp_path):
+    plays, stars = (write_input(tmp_path / name, CLEAN_PLAYS) for name in "ab")
+    status = run_dsgd_json("train", "--with-ratings", stars, *create_command(plays)[1:])
+    assert status["digest"] == train_digest(plays, "--with-ratings", stars)
+
+
 def test_a_number_that_is_both_a_name_and_an_index_is_ambiguous(tmp_path):
     path = write_input(tmp_path / "input", "user_id,item_id,0\n" + format_rows(TRIPLE))
     assert 'more than one column matches "0"' in get_error(path, "--user-column=0")
