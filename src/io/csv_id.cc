@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 
 #include "base/number_parser.h"
 
@@ -21,14 +22,12 @@ bool IsNullMarker(std::string_view text) {
 }
 
 bool IsRoundedFloat(std::string_view text) {
-  constexpr std::string_view kFirstInexact = "9007199254740992.0";
-  if (text.starts_with('-')) text.remove_prefix(1);
-  const bool is_inexact =
-      text.size() == kFirstInexact.size() && text.ends_with(".0") && text >= kFirstInexact;
   const bool has_exponent =
       text.find_first_of("eE") != text.npos && text.find_first_of(".+") != text.npos;
   double number = 0;
-  return (is_inexact || has_exponent) && ParseWholeText(text, number);
+  if (has_exponent) return ParseWholeText(text, number);
+  return RemoveZeroFraction(text) != text && ParseWholeText(text, number) &&
+         std::abs(number) >= 0x1p53;
 }
 
 std::string ParseCsvId(const std::string& text, bool is_numeric) {

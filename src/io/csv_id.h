@@ -16,7 +16,7 @@ std::string_view RemoveZeroFraction(std::string_view text);
 bool IsNullMarker(std::string_view text);
 
 // Returns whether `text` is a number in scientific notation, as pandas, R, Java and spreadsheets
-// write a float, or a float from 2^53 on that Python writes in full. A hexadecimal 1e10 is not.
+// write a float, or a number from 2^53 on with a zero fraction. A hexadecimal 1e10 is not.
 bool IsRoundedFloat(std::string_view text);
 
 // Converts the fields of one column. In a column of whole numbers, the unquoted field 13.0 is the

@@ -154,14 +154,28 @@ bool MayHaveTwoDigitYears(std::span<const double> numbers) {
   return !hours.empty() && (*hours.begin() >= 19'00'00'00 || hours.size() >= kMinHourCount);
 }
 
+// 0 and -1 often stand for a missing time.
+std::vector<double> ListPositiveNumbers(std::span<const std::string> sample) {
+  std::vector<double> numbers;
+  for (const std::string& text : sample) {
+    if (double number = 0; ParseWholeText(text, number) && number > 0) numbers.push_back(number);
+  }
+  return numbers;
+}
+
+double GetMedianNumber(std::span<const std::string> sample) {
+  std::vector<double> numbers = ListPositiveNumbers(sample);
+  std::ranges::sort(numbers);
+  return numbers.empty() ? 0 : numbers[numbers.size() / 2];
+}
+
+// Returns whether `number` is centuries after `unix_time`, in the unit of that time.
+bool ExceedsAnyClock(double number, double unix_time) { return number > 5 * unix_time; }
+
 }  // namespace
 
 std::string InferTimeFormat(std::span<const std::string> sample) {
-  std::vector<double> numbers;
-  for (const std::string& text : sample) {
-    // 0 and -1 often stand for a missing time.
-    if (double number = 0; ParseWholeText(text, number) && number > 0) numbers.push_back(number);
-  }
+  const std::vector<double> numbers = ListPositiveNumbers(sample);
   for (const InferredFormat& format : kInferredFormats) {
     TimeParser parser(std::nullopt, format.name);
     const auto is_valid = [&](double number) {
@@ -192,7 +206,10 @@ std::string InferFileTimeFormat(
   if (format.empty() && 2 * large_count > sample.size()) format = kUnknownTimes;
   const bool may_have_wrong_clocks =
       format == kUnknownTimes || ((format.empty() || format == kSmallUnixTimes) && small_count > 0);
-  if (may_have_wrong_clocks && InferTimeFormat(read_later_sample()) == kUnixTimes) {
+  if (!may_have_wrong_clocks) return format;
+  const std::vector<std::string> later_sample = read_later_sample();
+  if (InferTimeFormat(later_sample) == kUnixTimes &&
+      !ExceedsAnyClock(GetMedianNumber(sample), GetMedianNumber(later_sample))) {
     format = kUnixTimes;
   }
   return format;
@@ -318,13 +335,18 @@ bool TimeParser::AcceptUnixTime(int64_t number) {
 }
 
 bool TimeParser::NumberRun::IsAmbiguous() const {
+  if (has_distinct_numbers && 2 * excessive_number_count > length) return true;
   return std::ranges::any_of(matches_by_format, [&](const auto& entry) {
     return entry.second.has_adjacent_days && 2 * entry.second.count > length;
   });
 }
 
 void TimeParser::ExtendRun(int64_t number) {
-  ++run_.length;
+  if (++run_.length == 1) run_.first_number = number;
+  run_.has_distinct_numbers |= number != run_.first_number;
+  run_.excessive_number_count +=
+      last_unix_time_ &&
+      ExceedsAnyClock(static_cast<double>(number), static_cast<double>(*last_unix_time_));
   // An open side of the window ends a year from the log's own times.
   constexpr RowTime kYear = 366 * kMicrosecondsPerDay;
   TimeWindow window = window_;

@@ -81,6 +81,11 @@ EQUIVALENT_INPUTS = {
         {"day=2026-12-02/a.csv": CLEAN_PLAYS},
         WINDOW,
     ),
+    "run of the year 9999": (
+        UNIX_LOG + format_clock_rows([253_402_300_799] * 50),
+        CLEAN_LOG,
+        WINDOW,
+    ),
     "run of an unset clock": (UNIX_LOG + UNSET_CLOCK_ROWS, CLEAN_LOG, WINDOW[:2]),
     "unset clock before the first Unix time, without a window": (
         TIME_HEADER + format_clock_rows(range(10, 70)) + UNIX_LOG.removeprefix(TIME_HEADER),
@@ -205,7 +210,12 @@ def format_two_digit_years(year, step_minutes):
 
 
 # Times on 2026-12-02.
+LARGE_TIMES = {
+    "dates that start with the month": range(12_02_2026_18_00_00, 12_02_2026_18_00_50),
+    "microseconds since 1601": range(13_440_650_000 * 10**6, 13_440_650_050 * 10**6, 10**6),
+}
 OTHER_FORMAT_TIMES = {
+    **LARGE_TIMES,
     "hours": [20_789 * 24] * 50,
     "minutes": [20_789 * 1440] * 50,
     "ordinal dates": [2026_336] * 50,
@@ -235,10 +245,20 @@ REFUSED_INPUTS = {
         )
         for text, count in [("3.9694818546794086e+18", 50), ("1e+05", 5), ("1.2345E7", 0)]
     },
-    "id with a zero fraction above 2^53": (
-        TIME_HEADER + "9007199254740994.0,2,3,2026-12-02\n",
-        "9007199254740994.0 is a float",
-    ),
+    **{
+        f"id {text}": (TIME_HEADER + f"{text},2,3,2026-12-02\n", f"{text} is a float")
+        for text in ("9007199254740994.0", "1152921504606847232.0", "-9007199254740994.000000")
+    },
+    **{
+        f"{name} before Unix times": (
+            {
+                "a.csv": UNIX_LOG,
+                "b.csv": UNIX_LOG.replace("\n", "\n" + format_clock_rows(times), 1),
+            },
+            "set --time-format",
+        )
+        for name, times in LARGE_TIMES.items()
+    },
     "sink without a newer file": (create_sink("b", "a", missing_name="a"), "a: not found"),
     **{
         f"sink without {old}": (create_sink(old, new, missing_name=old), f"{old}: not found")
