@@ -127,9 +127,13 @@ def convert_pandas_frame(frame: Any) -> Any:
     columns = list(frame.items())
     # The index comes last, so that column numbers are those of the frame.
     level_columns = [
-        (name, frame.index.get_level_values(level).to_series())
-        for level, name in enumerate(frame.index.names)
-        if name is not None and name not in frame.columns
+        (level.name, level.to_series())
+        for level in map(frame.index.get_level_values, range(frame.index.nlevels))
+        if level.name is not None
+        and not any(
+            name == level.name and level.equals(column.to_frame().set_index(name).index)
+            for name, column in columns
+        )
     ]
     columns += level_columns
     # Integer labels are the column numbers of a file that was read without a header.

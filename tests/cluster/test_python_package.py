@@ -75,6 +75,29 @@ def test_named_index_levels_are_columns(tmp_path):
     assert len(digests) == 1
 
 
+def test_a_column_does_not_hide_an_index_level_with_other_values(tmp_path):
+    counts = TRAIN.groupby(["user_id", "item_id"]).item_id.count()
+    with pytest.raises(dsgd.JobFailedError, match="could be the item column"):
+        dsgd.train(counts, tmp_path / "model", objective="plays", rank=4)
+
+
+@pytest.mark.parametrize("time", [1_796_169_600, 2026_12_01])
+def test_unnamed_times_are_not_values(tmp_path, time):
+    frame = TRAIN.assign(value=time).set_axis([0, 1, 2], axis="columns")
+    with pytest.raises(dsgd.JobFailedError, match="column 2 looks like"):
+        dsgd.train(frame, tmp_path / "model", objective="plays", rank=4)
+
+
+@pytest.mark.parametrize("value_type", ["bool", "uint8", "float16", "float32", "str"])
+def test_unnamed_values_may_have_any_type(tmp_path, value_type):
+    named = TRAIN.assign(value=1).astype({"value": value_type})
+    frames = named, named.set_axis([0, 1, 2], axis="columns")
+    statuses = [
+        dsgd.train(frame, tmp_path / "model", objective="plays", rank=4) for frame in frames
+    ]
+    assert statuses[0]["digest"] == statuses[1]["digest"]
+
+
 def test_a_column_of_mixed_types_is_read_as_text(tmp_path):
     frame = TRAIN.astype({"user_id": object}).replace({"user_id": {14: "guest", 15: 15.0}})
     dsgd.train(frame, tmp_path / "model", rank=4)

@@ -10,6 +10,7 @@
 #include "io/csv_tokenizer.h"
 #include "io/sources/file_system.h"
 #include "io/sources/row_collector.h"
+#include "io/sources/unnamed_values.h"
 
 namespace dsgd {
 namespace {
@@ -17,7 +18,6 @@ namespace {
 // In order of preference. A semicolon precedes a comma, which may then be a decimal comma.
 constexpr std::array<std::string_view, 6> kSeparators = {"\t", ";", "|", "::", ",", " "};
 // March 1973. No rating or play count is as large in every row.
-constexpr double kMinUnixTime = 1e8;
 
 struct OtherFormat {
   std::string_view prefix;
@@ -313,25 +313,8 @@ void CsvLayoutDetector::CheckFirstRowIsData(const InputLayout& layout) const {
 }
 
 void CsvLayoutDetector::CheckValuesAreNotTimes(const InputLayout& layout) const {
-  const int column = layout.column_indexes(kValueRole);
-  if (request_.options.value_column || column == kNoColumn) return;
-  const std::vector<std::string> fields = sample_.ListFields(column, first_data_row_);
-  const std::string format = InferTimeFormat(fields);
-  TimeParser parser(std::nullopt, format);
-  const auto is_large = [](auto& field) { return ParseValue(field).value_or(0) >= kMinUnixTime; };
-  const auto is_time = [&](auto& field) { return parser.ParseText(field).has_value(); };
-  // A few counts may be in the range of years or day counts by chance, but not a whole sample.
-  const bool has_times =
-      IsUncertainTimeFormat(format)
-          ? format != kSmallUnixTimes && sample_.rows.size() == kSampleRowCount &&
-                std::ranges::all_of(fields, is_time)
-          : !format.empty() || 2 * std::ranges::count_if(fields, is_large) > std::ssize(fields);
-  if (!has_times) return;
-  throw Error(kInvalid,
-              "{0}: column {1} looks like {2}; set --value-column to {1} if it holds "
-              "values, or with --objective plays to \"none\" to count each row as 1",
-              request_.location, column,
-              format.empty() || format == kUnixTimes ? "Unix timestamps" : "dates");
+  RefuseTimesAsValues(layout, request_, sample_.rows.size() == kSampleRowCount,
+                      [&](int column) { return sample_.ListFields(column, first_data_row_); });
 }
 
 void CsvLayoutDetector::SetTimeFormat(InputLayout& layout) const {

@@ -13,6 +13,7 @@
 #include "io/sources/file_system.h"
 #include "io/sources/parquet_column.h"
 #include "io/sources/table_inspector.h"
+#include "io/sources/unnamed_values.h"
 
 namespace dsgd {
 namespace {
@@ -165,6 +166,16 @@ InputLayout SelectFields(parquet::arrow::FileReader& reader, const LayoutRequest
   }
   InputLayout layout = SelectColumns(columns, request);
   layout.set_has_field_ids(has_field_ids);
+  if (!layout.has_names()) {
+    const bool is_sample_full =
+        std::cmp_greater_equal(reader.parquet_reader()->metadata()->num_rows(), kSampleRowCount);
+    RefuseTimesAsValues(layout, request, is_sample_full, [&](int index) {
+      const bool is_boolean =
+          reader.manifest().schema_fields[index].field->type()->id() == arrow::Type::BOOL;
+      return is_boolean ? std::vector<std::string>()
+                        : SampleFields(reader, index, request.location);
+    });
+  }
   if (const int index = layout.column_indexes(kTimeRole);
       index != kNoColumn && !request.options.time_format) {
     const auto read_later_sample = [&] {
