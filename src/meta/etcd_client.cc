@@ -228,6 +228,10 @@ RequestHandle EtcdClient::CallOnce(std::string url, const Json& request, Duratio
               std::move(on_result));
 }
 
+RequestHandle EtcdClient::FetchUrl(std::string url, Duration timeout, ResultCallback on_result) {
+  return Post(std::move(url), /*body=*/nullptr, timeout, std::move(on_result));
+}
+
 RequestHandle EtcdClient::Post(std::string url, std::shared_ptr<const std::string> body,
                                Duration timeout, ResultCallback on_result) {
   auto handle = std::make_shared<char>();
@@ -238,9 +242,9 @@ RequestHandle EtcdClient::Post(std::string url, std::shared_ptr<const std::strin
       [=, this, url = std::move(url), body = std::move(body)] {
         if (is_cancelled()) return;
         const HttpResponse reply = http_client_.Send(
-            {.method = "POST",
+            {.method = body ? "POST" : "GET",
              .url = url,
-             .body = *body,
+             .body = body ? *body : "",
              .timeout = std::chrono::duration_cast<std::chrono::milliseconds>(timeout),
              .is_cancelled = is_cancelled});
         if (reply.status != 200) {

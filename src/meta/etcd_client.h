@@ -61,12 +61,16 @@ class EtcdClient : public TransactionClient {
   [[nodiscard]] RequestHandle CallOnce(std::string url, const Json& request, Duration timeout,
                                        ResultCallback on_result);
 
+  // As CallOnce, for a GET request.
+  [[nodiscard]] RequestHandle FetchUrl(std::string url, Duration timeout, ResultCallback on_result);
+
   // Returns the endpoint that answered the latest transaction.
   const std::string& GetPreferredEndpoint() const { return endpoints_[preferred_index_]; }
 
  private:
   class HedgedRequest;
 
+  // Sends a GET request if `body` is null.
   RequestHandle Post(std::string url, std::shared_ptr<const std::string> body, Duration timeout,
                      ResultCallback on_result);
 

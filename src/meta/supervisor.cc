@@ -52,6 +52,14 @@ bool HasSpaceAlarm(const Json& status) {
   });
 }
 
+// `members` is null if the request failed.
+bool ContainsVoter(const Json& members, const std::string& peer_url) {
+  return std::ranges::any_of(members, [&](const Json& member) {
+    return member.contains("peerURLs") && member["peerURLs"] == Json::array({peer_url}) &&
+           !member.value("isLearner", false);
+  });
+}
+
 std::string DescribeWait(const std::vector<MetaNodeAddress>& nodes, const NodeReports& reports,
                          const proto::meta::DiskState& disk, const std::string& reason) {
   if (const auto voter = std::ranges::find_if(reports, &NodeReport::has_raft_leader);
@@ -244,6 +252,7 @@ void Supervisor::ExecutePlan(const RestartPlan& plan) {
 void Supervisor::StartMember(NodeReport::Phase phase, uint64_t generation,
                              std::function<void()> start) {
   report_.set_running_generation(generation);
+  has_answered_status_ = false;
   EnterPhase(phase);
   RunProcessTask(std::move(start), [this] {
     raft_leader_time_ = loop_.GetTime();
@@ -252,24 +261,39 @@ void Supervisor::StartMember(NodeReport::Phase phase, uint64_t generation,
 }
 
 void Supervisor::MonitorMember() {
-  RunProcessTask([this] { process_.CheckRunning(); },
-                 [this] {
-                   CallMaintenance("status", Json::object(), kStatusTimeout,
-                                   [this](const Json& status) { HandleStatus(status); });
-                 });
+  const auto on_status = [this](const Json& status) {
+    has_answered_status_ |= !status.is_null();
+    if (!has_answered_status_ && !replacement_) return ProbeStartingMember();
+    HandleStatus(status, !status.is_null() && !status.value("isLearner", false));
+  };
+  RunProcessTask(
+      [this] { process_.CheckRunning(); },
+      [=, this] { CallMaintenance("status", Json::object(), kStatusTimeout, on_status); });
+}
+
+// etcd votes as soon as it serves its peer port, but serves clients only after it has reached a
+// raft leader.
+void Supervisor::ProbeStartingMember() {
+  if (!HasVotingQuorum(GetReports(), report_.running_generation())) {
+    return HandleStatus(Json(), /*is_voter=*/false);
+  }
+  const std::string peer_url = GetEtcdPeerUrl(nodes_[node_index_]);
+  member_request_ = client_.FetchUrl(peer_url + "/members", kStatusTimeout,
+                                     [=, this](const Json& members, const std::string&) {
+                                       HandleStatus(Json(), ContainsVoter(members, peer_url));
+                                     });
 }
 
 void Supervisor::MonitorMemberAfter(Duration delay) {
   loop_.PostAfter(delay, phase_scope_.Bind([this] { MonitorMember(); }));
 }
 
-void Supervisor::HandleStatus(const Json& status) {
+void Supervisor::HandleStatus(const Json& status, bool is_voter) {
   const TimePoint now = loop_.GetTime();
   // etcd answers only after it has applied an entry that it proposed at its start.
   if (!status.is_null() && replacement_) return ValidateReplacement(status);
   // A learner never campaigns, so it keeps naming a leader that is gone.
-  const bool is_voter = !status.is_null() && !status.value("isLearner", false);
-  const bool has_raft_leader = is_voter && GetInteger(status, "leader") != 0;
+  const bool has_raft_leader = is_voter && !status.is_null() && GetInteger(status, "leader") != 0;
   const bool was_voting = IsVoting();
   report_.set_has_raft_leader(has_raft_leader);
   if (has_raft_leader) {
@@ -291,6 +315,7 @@ void Supervisor::HandleStatus(const Json& status) {
   // that leader's successor. A removed member exits by itself once it reaches a peer.
   if (is_voter && HasVotingQuorum(GetReports(), report_.running_generation())) {
     raft_leader_time_ = now;
+    SetStateDescription("waiting for a raft leader");
   }
   if (ShouldStopMember(GetReports(), node_index_, now - raft_leader_time_)) return StopMember();
   if (was_voting) SetStateDescription("waiting for a raft leader");

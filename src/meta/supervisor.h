@@ -54,7 +54,8 @@ class Supervisor {
   void ExecutePlan(const RestartPlan& plan);
   void StartMember(NodeReport::Phase phase, uint64_t generation, std::function<void()> start);
   void MonitorMember();
-  void HandleStatus(const Json& status);
+  void ProbeStartingMember();
+  void HandleStatus(const Json& status, bool is_voter);
   void ValidateReplacement(const Json& status);
   void CompareReplacement();
   void UpdatePeerUrl(const Json& status);
@@ -97,6 +98,7 @@ class Supervisor {
   uint32_t start_failure_count_ = 0;
   uint32_t failed_join_count_ = 0;
   bool is_starting_from_disk_ = false;  // From a round's plan until the member votes.
+  bool has_answered_status_ = false;    // Since the member started.
   std::optional<Replacement> replacement_;
   TimePoint next_check_time_;
   // When the last comparison of the database ended, and the last one of all its keys.

@@ -41,7 +41,6 @@ def test_a_voter_that_is_cut_off_from_the_raft_leader_elects_its_successor(tmp_p
         cluster.train_version()
 
 
-@pytest.mark.xfail(strict=True, reason="a restarted etcd answers no status without a raft leader")
 def test_a_voter_that_is_cut_off_since_a_restart_keeps_running(cluster, tmp_path):
     other = RecoveryCluster(tmp_path / "other")
     other.configure()
