@@ -57,7 +57,8 @@ class MetaService {
   // Returns one line on what the etcd member is doing or waiting for.
   std::string DescribeMemberState() const;
 
-  // Whether the etcd member is a voter that knows a raft leader. True with an external etcd.
+  // Whether the etcd member is a voter that knows a raft leader and applies its entries. True with
+  // an external etcd.
   bool IsVoting() const;
 
  private:

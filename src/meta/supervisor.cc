@@ -19,6 +19,8 @@ using namespace std::chrono_literals;
 constexpr Duration kTickInterval = 100ms;
 constexpr Duration kReportTimeout = 2s;
 constexpr Duration kStatusTimeout = 1s;
+// The election writes several raft entries per second, even in an idle cluster.
+constexpr Duration kApplyTimeout = 5s;
 // How long a forced recovery waits for other nodes to start.
 constexpr Duration kForcedRecoveryDelay = 5s;
 // After a failure the node stays UNAVAILABLE for a delay that doubles, so that a member that cannot
@@ -109,6 +111,18 @@ void Supervisor::StartReconciling(MetaStore& store, const KeyValueMap& snapshot,
   reconciler_ = std::make_unique<MembershipReconciler>(
       loop_, client_, store, snapshot, nodes_, [this] { return GetReports(); },
       std::move(on_redundant));
+}
+
+std::string Supervisor::DescribeState() const {
+  if (!report_.has_raft_leader() || IsVoting()) return state_description_;
+  return fmt::format("stalled: no raft entry was applied for {:.0f} s; check the node's disk",
+                     ToSeconds(kApplyTimeout));
+}
+
+// A member whose disk is stalled keeps reporting its last raft leader. The stall can also block
+// MonitorMember, so the result expires without a new status.
+bool Supervisor::IsVoting() const {
+  return report_.has_raft_leader() && loop_.GetTime() - applied_index_time_ < kApplyTimeout;
 }
 
 void Supervisor::Tick() {
@@ -294,10 +308,12 @@ void Supervisor::HandleStatus(const Json& status, bool is_voter) {
   if (!status.is_null() && replacement_) return ValidateReplacement(status);
   // A learner never campaigns, so it keeps naming a leader that is gone.
   const bool has_raft_leader = is_voter && !status.is_null() && GetInteger(status, "leader") != 0;
-  const bool was_voting = IsVoting();
+  const bool was_voting = report_.has_raft_leader();
   report_.set_has_raft_leader(has_raft_leader);
   if (has_raft_leader) {
     raft_leader_time_ = now;
+    const uint64_t applied_index = GetInteger(status, "raftAppliedIndex");
+    if (std::exchange(applied_index_, applied_index) != applied_index) applied_index_time_ = now;
     failed_round_count_ = 0;
     start_failure_count_ = 0;
     failed_join_count_ = 0;

@@ -31,8 +31,8 @@ class Supervisor {
                         std::function<void()> on_redundant);
   void StopReconciling() { reconciler_.reset(); }
 
-  const std::string& DescribeState() const { return state_description_; }
-  bool IsVoting() const { return report_.has_raft_leader(); }
+  std::string DescribeState() const;
+  bool IsVoting() const;
 
  private:
   // The provisional directory of a learner or a seed.
@@ -93,6 +93,8 @@ class Supervisor {
   const TimePoint creation_time_;
   TimePoint phase_start_time_;
   TimePoint raft_leader_time_;  // When the member started or last knew a raft leader.
+  uint64_t applied_index_ = 0;
+  TimePoint applied_index_time_;  // When `applied_index_` last changed.
   bool is_recovery_forced_;
   uint32_t failed_round_count_ = 0;
   uint32_t start_failure_count_ = 0;

@@ -14,23 +14,26 @@ std::string GetHealthPath(bool requires_readiness) {
   return requires_readiness ? "/health/ready" : "/health/live";
 }
 
+// Returns "" if the node is ready.
+std::string DescribeUnreadiness(const CoordinatorLink& link) {
+  if (!link.HasLease()) return "no leader answers it";
+  if (const std::string reason = link.GetJoiningReason(); !reason.empty()) {
+    return "its etcd member does not vote: " + reason;
+  }
+  return link.GetFault().empty() ? "" : "it is faulty: " + link.GetFault();
+}
+
 }  // namespace
 
 void RegisterHealthRoutes(HttpServer& server, EventLoop& loop, const CoordinatorLink& link) {
   for (const bool requires_readiness : {false, true}) {
     const auto handler = [&loop, &link, requires_readiness](const HttpRequest&) {
-      bool has_lease = false;
-      std::string joining_reason;
-      RunOnLoop(loop, [&] {
-        has_lease = link.HasLease();
-        joining_reason = link.GetJoiningReason();
-      });
-      const bool is_ready = has_lease && joining_reason.empty();
+      std::string reason;
+      RunOnLoop(loop, [&] { reason = DescribeUnreadiness(link); });
+      const bool is_ready = reason.empty();
       const std::string& name = link.GetIdentity().name;
       if (requires_readiness && !is_ready) {
-        throw Error(ErrorCode::kUnavailable, "{} is running, but {}", name,
-                    has_lease ? "its etcd member does not vote: " + joining_reason
-                              : "no leader answers it");
+        throw Error(ErrorCode::kUnavailable, "{} is running, but {}", name, reason);
       }
       return HttpResponse::FromJson({{"name", name}, {"is_ready", is_ready}});
     };

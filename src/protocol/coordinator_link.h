@@ -60,6 +60,7 @@ class CoordinatorLink {
 
   // A non-empty `reason` takes this node out of service, and `cluster status` shows it.
   void SetFault(std::string reason);
+  const std::string& GetFault() const { return fault_; }
 
   // For a meta node: `get_reason` returns why its etcd member does not vote, or an empty string.
   void SetJoiningReasonSource(std::function<std::string()> get_reason);
