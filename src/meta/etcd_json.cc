@@ -76,6 +76,8 @@ KeyRange GetWrittenRange(const Json& write) {
   return {key, request.contains("range_end") ? DecodeBytes(request, "range_end") : key + '\0'};
 }
 
+std::string GetPutValue(const Json& put) { return DecodeBytes(put.front(), "value"); }
+
 Json MakeTransaction(std::vector<Json> comparisons, std::vector<Json> on_success,
                      std::vector<Json> on_failure) {
   on_failure.push_back(MakeDelete(kUnusedKey));

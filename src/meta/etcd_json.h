@@ -49,6 +49,7 @@ Json MakeDelete(const KeyRange& range);
 // `write` is a result of MakePut or MakeDelete.
 bool IsPut(const Json& write);
 KeyRange GetWrittenRange(const Json& write);
+std::string GetPutValue(const Json& put);
 
 // Executes `on_success` if all `comparisons` hold, and `on_failure` otherwise. It goes through the
 // raft log even if it only reads: etcd 3.4 drops a linearizable read that reaches a new raft leader

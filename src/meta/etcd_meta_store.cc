@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <iterator>
 #include <memory>
+#include <set>
 #include <utility>
 
 #include "meta/chunk_checksum.h"
@@ -186,6 +187,7 @@ void EtcdMetaStore::SendCommit() {
   }
   if (!writes.empty()) {
     comparisons.push_back(MakeValueComparison(keys_.sequence, std::to_string(sequence_number_)));
+    page_planner_.ApplyWrites(writes);
     writes.push_back(key_digest_.ApplyWrites(writes));
     writes.push_back(MakePut(keys_.sequence, std::to_string(++sequence_number_)));
   }
@@ -204,59 +206,106 @@ void EtcdMetaStore::SendCommit() {
 // The pages form one snapshot without pinning a revision, which could be compacted: no other node
 // writes while the term lasts, and this node's writes wait in the queue.
 void EtcdMetaStore::ReadNextPage() {
-  const KeyRange& range = operations_.front().unread_ranges.back();
-  const bool omits_values = operations_.front().is_key_scan ||
-                            (operations_.front().is_snapshot &&
-                             range.begin.starts_with(keys_.data_prefix + kManifestPrefix));
-  const size_t limit = omits_values ? kPageKeyCount : kPageEntryCount;
-  const auto append_page = [this, limit](const Json& response) {
-    if (!HasSucceeded(response)) return std::function{on_superseded_}();
-    Operation& operation = operations_.front();
-    const std::vector<EtcdEntry> page = GetEntries(response, 0);
-    if (operation.is_key_scan || operation.is_snapshot) key_digest_.AddEntries(page);
-    if (operation.is_key_scan) {
-      key_digest_.AddEntries(GetEntries(response, 1));
-    } else {
-      for (const EtcdEntry& chunk : page) AppendChunk(keys_.data_prefix, chunk, operation.entries);
-    }
-    if (page.size() == limit) {
-      operation.unread_ranges.back().begin = page.back().key + '\0';
-    } else {
-      operation.unread_ranges.pop_back();
-    }
-    if (std::vector<Json> upgrades = MakeChecksumUpgrades(page); !upgrades.empty()) {
-      // The read continues afterwards. Without unread ranges, it finishes as a leadership check.
-      operations_.push_front({.writes = std::move(upgrades), .on_done = [](const KeyValueMap&) {}});
-      return SendCommit();
-    }
-    if (!operation.unread_ranges.empty()) return ReadNextPage();
-    CoalesceQueuedReads();
-    FinishOperations(1);
-  };
-  std::vector<Json> gets = {MakeGet(range, limit, omits_values)};
+  const std::vector<PageRequest> pages = PlanPages();
+  std::vector<Json> gets(pages.size());
+  std::ranges::transform(pages, gets.begin(), [](const PageRequest& page) {
+    return MakeGet(page.range, page.limit, page.omits_values);
+  });
   if (operations_.front().is_key_scan) gets.push_back(MakeGet(keys_.key_digest));
   request_ = client_.ExecuteVerifiedRead(
-      MakeTransaction({MakeRevisionComparison(keys_.leader, term_)}, std::move(gets)), append_page,
-      on_resigned_);
+      MakeTransaction({MakeRevisionComparison(keys_.leader, term_)}, std::move(gets)),
+      std::bind_front(&EtcdMetaStore::HandlePages, this, pages), on_resigned_);
 }
 
-// Shares the result of the finished read with the queued reads of its prefix, up to the first write
-// under that prefix. They stay queued as leadership checks, which are batched. If such a check
-// succeeds, no other node has written since the read, so the result is still current.
-void EtcdMetaStore::CoalesceQueuedReads() {
-  const Operation& read = operations_.front();
-  if (!read.read_prefix) return;
-  const KeyRange range = GetPrefixRange(*read.read_prefix);
-  const auto overlaps_read = [&](const Json& write) {
-    return HasKeyOverlap(GetWrittenRange(write), range);
-  };
-  const auto entries = std::make_shared<const KeyValueMap>(read.entries);
+// Returns the next page of the first operation, and then the prefixes of the queued reads that fit
+// in the same response.
+std::vector<EtcdMetaStore::PageRequest> EtcdMetaStore::PlanPages() {
+  const Operation& first = operations_.front();
+  std::vector<KeyRange> ranges = {first.unread_ranges.back()};
+  if (!first.read_prefix) {
+    const bool omits_values =
+        first.is_key_scan || ranges[0].begin.starts_with(keys_.data_prefix + kManifestPrefix);
+    return {{ranges[0], omits_values ? kPageKeyCount : kPageEntryCount, omits_values}};
+  }
+  std::set<std::string> prefixes = {*first.read_prefix};
+  for (const Operation* read : ListUnblockedReads()) {
+    if (prefixes.insert(*read->read_prefix).second) ranges.push_back(read->unread_ranges.back());
+  }
+  const std::vector<size_t> limits = page_planner_.PlanLimits(ranges);
+  std::vector<PageRequest> pages;
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    if (limits[index] > 0) pages.push_back({ranges[index], limits[index]});
+  }
+  return pages;
+}
+
+void EtcdMetaStore::HandlePages(const std::vector<PageRequest>& pages, const Json& response) {
+  if (!HasSucceeded(response)) return std::function{on_superseded_}();
+  ReadResults results;
+  for (size_t index = 1; index < pages.size(); ++index) {
+    const std::vector<EtcdEntry> page = GetEntries(response, index);
+    // Such a read is repeated as the first of a transaction, for which the client retries damage.
+    if (page.size() == pages[index].limit || !std::ranges::all_of(page, HasChunkHeader) ||
+        std::ranges::any_of(page, IsChunkDamaged)) {
+      continue;
+    }
+    page_planner_.AddEntries(page);
+    const auto entries = results[pages[index].range.begin] = std::make_shared<KeyValueMap>();
+    for (const EtcdEntry& chunk : page) AppendChunk(keys_.data_prefix, chunk, *entries);
+  }
+  CoalesceQueuedReads(results);
+  AppendFirstPage(response, pages[0].limit);
+}
+
+void EtcdMetaStore::AppendFirstPage(const Json& response, size_t limit) {
+  Operation& operation = operations_.front();
+  const std::vector<EtcdEntry> page = GetEntries(response, 0);
+  page_planner_.AddEntries(page);
+  if (operation.is_key_scan || operation.is_snapshot) key_digest_.AddEntries(page);
+  if (operation.is_key_scan) {
+    key_digest_.AddEntries(GetEntries(response, 1));
+  } else {
+    for (const EtcdEntry& chunk : page) AppendChunk(keys_.data_prefix, chunk, operation.entries);
+  }
+  if (page.size() == limit) {
+    operation.unread_ranges.back().begin = page.back().key + '\0';
+  } else {
+    operation.unread_ranges.pop_back();
+  }
+  if (std::vector<Json> upgrades = MakeChecksumUpgrades(page); !upgrades.empty()) {
+    // The read continues afterwards. Without unread ranges, it finishes as a leadership check.
+    operations_.push_front({.writes = std::move(upgrades), .on_done = [](const KeyValueMap&) {}});
+    return SendCommit();
+  }
+  if (!operation.unread_ranges.empty()) return ReadNextPage();
+  if (operation.read_prefix) {
+    CoalesceQueuedReads(
+        {{*operation.read_prefix, std::make_shared<KeyValueMap>(operation.entries)}});
+  }
+  FinishOperations(1);
+}
+
+// Returns the unfinished reads of a prefix under which no earlier operation in the queue writes.
+std::vector<EtcdMetaStore::Operation*> EtcdMetaStore::ListUnblockedReads() {
+  std::vector<Operation*> reads;
+  std::vector<KeyRange> written_ranges;
   for (Operation& operation : operations_) {
-    if (std::ranges::any_of(operation.writes, overlaps_read)) break;
-    if (operation.unread_ranges.empty() || operation.read_prefix != read.read_prefix) continue;
-    operation = {.on_done = [entries, on_read = std::move(operation.on_done)](const KeyValueMap&) {
-      on_read(*entries);
-    }};
+    std::ranges::transform(operation.writes, std::back_inserter(written_ranges), GetWrittenRange);
+    if (!operation.read_prefix || operation.unread_ranges.empty()) continue;
+    const auto overlaps_read = std::bind_front(HasKeyOverlap, operation.unread_ranges.back());
+    if (std::ranges::none_of(written_ranges, overlaps_read)) reads.push_back(&operation);
+  }
+  return reads;
+}
+
+// The reads that get a result stay queued as leadership checks, which are batched. If such a check
+// succeeds, no other node has written since the read, so the result is still current.
+void EtcdMetaStore::CoalesceQueuedReads(const ReadResults& results) {
+  for (Operation* read : ListUnblockedReads()) {
+    const auto result = results.find(*read->read_prefix);
+    if (result == results.end()) continue;
+    *read = {.on_done = [entries = result->second, on_read = std::move(read->on_done)](
+                            const KeyValueMap&) { on_read(*entries); }};
   }
 }
 

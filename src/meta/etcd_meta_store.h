@@ -2,6 +2,8 @@
 
 #include <deque>
 #include <functional>
+#include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -10,6 +12,7 @@
 #include "meta/etcd_json.h"
 #include "meta/key_digest.h"
 #include "meta/meta_store.h"
+#include "meta/page_planner.h"
 
 namespace dsgd {
 
@@ -29,7 +32,7 @@ struct ClusterKeys {
   std::string data_prefix;  // Precedes the keys of MetaStore.
 };
 
-// Runs one read or batch of commits at a time. Each is guarded by the term, and each write also by
+// Runs one batch of reads or commits at a time. Each is guarded by the term, and each write also by
 // the sequence key, so a duplicate or delayed copy of a request has no effect.
 class EtcdMetaStore : public MetaStore {
  public:
@@ -59,12 +62,23 @@ class EtcdMetaStore : public MetaStore {
     std::function<void(KeyValueMap)> on_done;
   };
 
+  struct PageRequest {
+    KeyRange range;
+    size_t limit = 0;
+    bool omits_values = false;
+  };
+  using ReadResults = std::map<std::string, std::shared_ptr<KeyValueMap>>;  // By `read_prefix`.
+
   void Enqueue(Operation operation);
   void StartNextOperation();
   size_t CountBatchOperations() const;
   void SendCommit();
   void ReadNextPage();
-  void CoalesceQueuedReads();
+  std::vector<PageRequest> PlanPages();
+  void HandlePages(const std::vector<PageRequest>& pages, const Json& response);
+  void AppendFirstPage(const Json& response, size_t limit);
+  std::vector<Operation*> ListUnblockedReads();
+  void CoalesceQueuedReads(const ReadResults& results);
   void FinishOperations(size_t operation_count);
 
   TransactionClient& client_;
@@ -74,6 +88,7 @@ class EtcdMetaStore : public MetaStore {
   const std::function<void()> on_resigned_;
   uint64_t sequence_number_ = 0;
   KeyDigest key_digest_{keys_};
+  PagePlanner page_planner_;
   std::deque<Operation> operations_;
   RequestHandle request_;  // Set while an operation runs.
 };

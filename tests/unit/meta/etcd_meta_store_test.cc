@@ -1,7 +1,6 @@
 #include "meta/etcd_meta_store.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "meta/election.h"
 #include "meta/etcd_member_process.h"
@@ -168,14 +167,84 @@ TEST_F(EtcdMetaStoreTest, QueuedReadsObserveEarlierWrites) {
             (std::vector<KeyValueMap>{initial, {{"a/2", "x"}}, initial, updated, updated, {}}));
 }
 
-// An open bug: see journal/bug-reads-block-commits.md.
 TEST_F(EtcdMetaStoreTest, BatchesQueuedReadsOfDistinctPrefixes) {
   std::vector<std::string> prefixes(100);
   for (size_t index = 0; index < prefixes.size(); ++index) {
     prefixes[index] = fmt::format("archive/{}/", index);
   }
-  const size_t transaction_count = CountTransactionsUntilCommit(prefixes);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(transaction_count, 10), "transaction_count");
+  EXPECT_LE(CountTransactionsUntilCommit(prefixes), 10);
+}
+
+// Its term has no election, so it cannot expire on an overloaded host.
+class BatchedReadTest : public EtcdMetaStoreTest {
+ protected:
+  void SetUp() override {
+    cluster_.StartAll();
+    const auto request = client_.Execute(
+        MakeTransaction({MakeRevisionComparison(keys_.leader, 0)},
+                        {MakePut(keys_.leader, "node"), MakePut(keys_.sequence, "0")}),
+        [&](const Json&) { loop_.Stop(); });
+    loop_.Run();
+    CreateStore();
+  }
+
+  // Only the first store can write.
+  void CreateStore() {
+    const auto request =
+        client_.Execute(MakeTransaction({}, {MakeGet(keys_.leader)}), [&](const Json& response) {
+          store_ = &owned_store_.emplace(duplicating_client_, keys_, GetEntry(response, 0).revision,
+                                         [] { FAIL() << "the term was superseded"; });
+          owned_store_->ReadSnapshot([&](const KeyValueMap&) { loop_.Stop(); });
+        });
+    loop_.Run();
+  }
+
+  void WritePrefixes(size_t prefix_count, size_t key_count, size_t value_size) {
+    for (size_t index = 0; index < prefix_count * key_count; ++index) {
+      const std::string prefix = fmt::format("archive/{}/", index / key_count);
+      const std::string key = prefix + std::to_string(index % key_count);
+      expected_[prefix][key] = key + std::string(value_size, 'x');
+      store_->Commit({{key, expected_[prefix][key]}}, {});
+    }
+    Commit({});
+  }
+
+  // Queues two reads of each prefix, checks their results and returns the number of transactions.
+  size_t ReadAllPrefixes() {
+    duplicating_client_.transactions.clear();
+    size_t read_count = 0;
+    for (int round = 0; round < 2; ++round) {
+      for (const auto& [prefix, expected_entries] : expected_) {
+        store_->ReadPrefix(prefix, [&, prefix](const KeyValueMap& entries) {
+          EXPECT_TRUE(entries == expected_.at(prefix)) << prefix;
+          ++read_count;
+        });
+      }
+    }
+    Commit({});
+    EXPECT_EQ(read_count, 2 * expected_.size());
+    return duplicating_client_.transactions.size();
+  }
+
+  std::optional<EtcdMetaStore> owned_store_;
+  std::map<std::string, KeyValueMap> expected_;  // By prefix.
+};
+
+TEST_F(BatchedReadTest, BatchesPrefixesOfManySmallValues) {
+  WritePrefixes(/*prefix_count=*/12, /*key_count=*/250, /*value_size=*/10);
+  EXPECT_LE(ReadAllPrefixes(), 4);
+  CreateStore();
+  ReadAllPrefixes();  // A new store gets the sizes of archived values from its first read.
+  EXPECT_LE(ReadAllPrefixes(), 4);
+}
+
+TEST_F(BatchedReadTest, SplitsABatchAtTheResponseLimitAfterValuesHaveGrown) {
+  WritePrefixes(/*prefix_count=*/30, /*key_count=*/5, /*value_size=*/10);
+  EXPECT_LE(ReadAllPrefixes(), 4);
+  WritePrefixes(/*prefix_count=*/30, /*key_count=*/5, /*value_size=*/32'000);
+  EXPECT_LE(ReadAllPrefixes(), 6);
+  CreateStore();
+  EXPECT_LE(ReadAllPrefixes(), 6);
 }
 
 TEST_F(EtcdMetaStoreTest, ASnapshotHasOnlyTheKeysOfManifests) {
