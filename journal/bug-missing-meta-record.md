@@ -25,10 +25,6 @@ and their etcd versions in its transaction (`KeyDigest`). The versions show an o
 **Cost.** Each comparison reads the keys once per voter. A new leader reads all keys once more and keeps them in memory, and each write has one more put.
 A record that is edited with `etcdctl` counts as damage. The digest cannot show that the latest transactions are hidden entirely; only the nodes' counters can.
 
-**Open.** Until etcd's first snapshot, after 5,000 entries, a learner replays the whole log. It then differs from an only remaining disk that lacks a record, and
-rejects its copy. With a snapshot the same recovery succeeded. Accepting the copy would give two voters that disagree.
-`test_a_new_cluster_recovers_from_its_only_disk_if_that_lacks_a_record` is expected to fail.
-
 **Tests.** `test_a_rolling_restart_copies_no_damaged_database`, `test_a_member_that_restarts_without_a_record_is_replaced`,
 `test_forced_recovery_copies_no_database_that_lacks_a_record`, `test_a_single_meta_node_that_lacks_records_deletes_no_shard`, `StoredChunkTest.*KeyDigest*`,
 `VersionCatalogTest.ASummaryWithoutItsManifestDeletesNoShard` and `PlanRestartTest.ADiskWithKnownDamageCountsAsLost`.

@@ -23,6 +23,7 @@ constexpr const char* kDamageMarkerFile = "damaged";
 constexpr const char* kNodeNameFile = "node_name";
 constexpr const char* kVersionFile = "version";
 constexpr const char* kWalDirectory = "member/wal";
+constexpr const char* kSnapshotDirectory = "member/snap";
 constexpr const char* kDiscardedName = "etcd.discarded";
 // etcd writes the initial membership in this raft term; the first leader has a later one.
 constexpr uint64_t kBootstrapTerm = 1;
@@ -177,6 +178,18 @@ void EtcdDirectory::BeginSeedReplacement(LogPosition skipped_position) {
   fork.set_last_term(position.term);
   fork.set_last_index(position.index);
   WriteMessageFile(path_, kAncestryFile, disk.ancestry());
+}
+
+// etcd deletes no entry before its first snapshot. The copy omits damaged records, so the original
+// log is scanned for them.
+void EtcdDirectory::DeleteDatabaseIfLogIsComplete() {
+  const fs::path directory = path_ / kSnapshotDirectory;
+  const bool has_snapshot =
+      std::ranges::any_of(fs::directory_iterator(directory),
+                          [](const fs::path& path) { return path.extension() == ".snap"; });
+  if (has_snapshot || ScanWal(previous_path_ / kWalDirectory).scanner.HasFoundDamage()) return;
+  fs::remove(directory / "db");
+  SyncPath(directory);
 }
 
 void EtcdDirectory::CommitReplacement(uint64_t generation) {

@@ -29,6 +29,9 @@ class EtcdDirectory {
   // The replacement is a copy, prepared for --force-new-cluster. It supersedes the logs of its
   // generation up to its own end, or up to `skipped_position` if that is later.
   void BeginSeedReplacement(LogPosition skipped_position = {});
+  // Deletes the seed's copy of the database if its log holds every entry since the bootstrap. etcd
+  // then rebuilds the database, as a learner does.
+  void DeleteDatabaseIfLogIsComplete();
   // Marks the replacement as a voter's directory of `generation`. The replaced one is kept as
   // `etcd.discarded/` until the next replacement, or for good as `etcd.discarded.GENERATION/` if
   // its generation or history differs, since it may then hold writes that the replacement lacks.

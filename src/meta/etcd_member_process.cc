@@ -85,9 +85,10 @@ void EtcdMemberProcess::Restart(const proto::meta::RestartHistory& history) {
   Start({"--initial-cluster-state=existing"});
 }
 
-void EtcdMemberProcess::ForceNewCluster(LogPosition skipped_position) {
+void EtcdMemberProcess::ForceNewCluster(LogPosition skipped_position, bool is_database_suspect) {
   CheckBinary();
   directory_.BeginSeedReplacement(skipped_position);
+  if (is_database_suspect) directory_.DeleteDatabaseIfLogIsComplete();
   Start({"--initial-cluster-state=existing", "--force-new-cluster"});
 }
 

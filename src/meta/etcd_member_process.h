@@ -37,7 +37,7 @@ class EtcdMemberProcess {
                      const proto::meta::RestartHistory& history = {});
   // These two start from the existing directory.
   void Restart(const proto::meta::RestartHistory& history = {});
-  void ForceNewCluster(LogPosition skipped_position = {});
+  void ForceNewCluster(LogPosition skipped_position = {}, bool is_database_suspect = false);
 
   // Until this call, StopAndInspect undoes JoinAsLearner and ForceNewCluster. See EtcdDirectory.
   void CommitReplacement(uint64_t generation) { directory_.CommitReplacement(generation); }

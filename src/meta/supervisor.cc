@@ -253,13 +253,17 @@ void Supervisor::ExecutePlan(const RestartPlan& plan) {
   } else {
     SetStateDescription("starting a new cluster from the data directory");
     is_starting_from_disk_ = true;
-    replacement_ = Replacement{.generation = generation,
-                               .must_record_rollback = plan.may_lose_writes,
-                               .must_update_peer_url = true,
-                               .must_verify_key_digest = !plan.is_only_copy};
+    // The only copy is accepted with a wrong digest, but only after an attempt to rebuild it.
+    const bool is_database_suspect = start_failure_count_ > 0 || report_.disk().is_damaged();
+    replacement_ =
+        Replacement{.generation = generation,
+                    .must_record_rollback = plan.may_lose_writes,
+                    .must_update_peer_url = true,
+                    .must_verify_key_digest = !plan.is_only_copy || !is_database_suspect};
     report_.set_is_provisional_seed(true);
-    StartMember(NodeReport::RUNNING, generation,
-                [this, position = plan.skipped_position] { process_.ForceNewCluster(position); });
+    StartMember(NodeReport::RUNNING, generation, [=, this, position = plan.skipped_position] {
+      process_.ForceNewCluster(position, is_database_suspect);
+    });
   }
 }
 

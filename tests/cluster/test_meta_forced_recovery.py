@@ -98,13 +98,47 @@ def test_forced_recovery_copies_no_database_that_lacks_a_record(cluster):
     cluster.check_versions()
 
 
-@pytest.mark.xfail(strict=True, reason="a learner that replays the whole log differs from the seed")
 def test_a_new_cluster_recovers_from_its_only_disk_if_that_lacks_a_record(cluster):
     damaged, others = stop_with_a_record_missing_beside_the_longest_log(cluster)
     cluster.kill(*others, wipe=True)
     cluster.force_recovery(damaged, *others[:2])
     state = wait_until(lambda: re.search("database differs|: voting", cluster.read_log(others[0])))
     assert state[0] == ": voting"
+    cluster.wait_until_live(*cluster.processes)
+    cluster.check_versions()
+    cluster.train_version()
+
+
+def create_raft_snapshots(cluster):
+    """Afterwards, etcd cannot rebuild a database from its log."""
+    cluster.kill(*META_NODES)
+    cluster.start_nodes(*META_NODES, options=cluster.make_etcd_options("--snapshot-count=20"))
+    cluster.wait_until_live(*META_NODES)
+    directories = list(map(cluster.get_etcd_directory, META_NODES))
+    wait_until(lambda: all(any(path.glob("member/snap/*.snap")) for path in directories))
+
+
+def test_forced_recovery_skips_a_database_that_cannot_be_rebuilt(cluster):
+    cluster.train_version()
+    create_raft_snapshots(cluster)
+    damaged, others = stop_with_a_record_missing_beside_the_longest_log(cluster)
+    cluster.force_recovery(damaged, *others[1:])
+    cluster.wait_until_live(*cluster.processes)
+    cluster.check_versions()
+
+
+def test_the_only_disk_is_accepted_if_its_database_cannot_be_rebuilt(cluster):
+    cluster.train_version()  # The coordinator needs the manifest of the served version.
+    create_raft_snapshots(cluster)
+    blobs = list(cluster.directory.glob("worker-0/blobs/*.blob"))
+    damaged, others = stop_with_a_record_missing_beside_the_longest_log(cluster)
+    cluster.kill(*others, wipe=True)
+    cluster.force_recovery(damaged, *others[:2])
+    cluster.wait_until_live(*cluster.processes)
+    cluster.train_version()
+    logs = "".join(map(cluster.read_log, cluster.processes))
+    assert "a record of the catalog is missing" in logs
+    assert blobs and all(path.exists() for path in blobs)
 
 
 def test_forced_recovery_from_a_directory_that_was_moved_to_another_node(cluster):
