@@ -296,10 +296,14 @@ void Supervisor::ProbeStartingMember() {
     return HandleStatus(Json(), /*is_voter=*/false);
   }
   const std::string peer_url = GetEtcdPeerUrl(nodes_[node_index_]);
-  member_request_ = client_.FetchUrl(peer_url + "/members", kStatusTimeout,
-                                     [=, this](const Json& members, const std::string&) {
-                                       HandleStatus(Json(), ContainsVoter(members, peer_url));
-                                     });
+  const auto on_result = [=, this, send_time = loop_.GetTime()](const Json& members,
+                                                                const std::string&) {
+    // A hung etcd has bound its ports, so the request times out. A prompt error comes from a
+    // firewall or from TLS, which may be what cuts the member off.
+    const bool is_prompt = loop_.GetTime() - send_time < kStatusTimeout / 2;
+    HandleStatus(Json(), members.is_null() ? is_prompt : ContainsVoter(members, peer_url));
+  };
+  member_request_ = client_.FetchUrl(peer_url + "/members", kStatusTimeout, on_result);
 }
 
 void Supervisor::MonitorMemberAfter(Duration delay) {

@@ -1,6 +1,7 @@
 """Meta nodes that cannot reach some of their peers."""
 
 import contextlib
+import fcntl
 
 import pytest
 from support.local_cluster import wait_until
@@ -41,11 +42,7 @@ def test_a_voter_that_is_cut_off_from_the_raft_leader_elects_its_successor(tmp_p
         cluster.train_version()
 
 
-def test_a_voter_that_is_cut_off_since_a_restart_keeps_running(cluster, tmp_path):
-    other = RecoveryCluster(tmp_path / "other")
-    other.configure()
-    ca_path = other.get_config_path("meta-0").with_name("ca.pem")
-
+def stop_with_equal_logs(cluster):
     def get_raft_index(name):
         with cluster.connect_to_etcd(name) as call_etcd:
             return call_etcd("maintenance/status")["raftIndex"]
@@ -55,6 +52,13 @@ def test_a_voter_that_is_cut_off_since_a_restart_keeps_running(cluster, tmp_path
         cluster.get_process(name).suspend()
     wait_until(lambda: len({get_raft_index(name) for name in META_NODES * 2}) == 1)
     cluster.kill(*META_NODES)
+
+
+def test_a_voter_that_is_cut_off_since_a_restart_keeps_running(cluster, tmp_path):
+    other = RecoveryCluster(tmp_path / "other")
+    other.configure()
+    ca_path = other.get_config_path("meta-0").with_name("ca.pem")
+    stop_with_equal_logs(cluster)
     # This voter trusts none of its peers, so it is cut off from every raft leader.
     voter, *others = META_NODES
     options = cluster.make_etcd_options(f"--peer-trusted-ca-file={ca_path}")
@@ -71,6 +75,15 @@ def test_a_voter_that_is_cut_off_since_a_restart_keeps_running(cluster, tmp_path
     with contextlib.suppress(AssertionError):
         wait_until(is_voter_stopped, timeout=180)
     assert not is_voter_stopped()
+
+
+def test_a_member_that_hangs_at_its_restart_is_replaced(cluster):
+    stop_with_equal_logs(cluster)
+    with open(cluster.get_etcd_directory("meta-0") / "member/snap/db") as database:
+        fcntl.flock(database, fcntl.LOCK_EX)  # etcd binds its ports, and then waits for this lock.
+        cluster.start_nodes(*META_NODES)
+        cluster.wait_for_log("meta-0", "restarting from")
+        cluster.wait_until_live(*META_NODES, timeout=300)
 
 
 def test_a_node_that_receives_no_admission_blocks_no_other(cluster):
