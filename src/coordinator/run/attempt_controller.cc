@@ -122,7 +122,7 @@ std::optional<AttemptEnd> AttemptController::CheckForStraggler(const RunState& s
 // The first standbys are built like any later one.
 NewPlacement AttemptController::PlaceStandbys(RunState state) const {
   state.set_phase(RunState::TRAINING);
-  FillRing(workers_, spec_.replica_count, state);
+  FillRing(spec_, workers_, state);
   *state.mutable_placement() = PlanNextPlacement(state).next;
   return {std::move(state)};
 }
@@ -150,7 +150,7 @@ PlacementPlan AttemptController::PlanNextPlacement(const RunState& state,
              return retains_replicas && !workers_.IsRefusing(GetNode(placement, node));
            },
        .has_memory_for =
-           [&](size_t load) { return HasMemoryForReplicas(spec_, state, workers_, load); },
+           [&](size_t load) { return load <= std::ranges::max(capacities); },
        .capacities = capacities});
 }
 
@@ -174,10 +174,10 @@ bool AttemptController::HasEverySegmentBeenReplicated(const RunState& state) {
 AttemptStep AttemptController::UpdatePlacement(const RunState& state, bool are_replicas_needed,
                                                Instant now) {
   RunState next = state;
-  FillRing(workers_, spec_.replica_count, next);
+  FillRing(spec_, workers_, next);
   if (!is_ingesting_) {
-    SpreadRingOverHosts(workers_, spec_.replica_count, next);
-    SpreadRingOverDomains(workers_, spec_.replica_count, next);
+    SpreadRingOverHosts(spec_, workers_, next);
+    SpreadRingOverDomains(spec_, workers_, next);
   }
   const bool is_reassigned =
       is_ingesting_ &&

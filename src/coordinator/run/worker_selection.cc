@@ -69,14 +69,89 @@ bool FitsIntoMemory(const JobRunSpec& spec, const DatasetSummary& summary,
   return bytes + bytes / kGrowthDivisor <= limit_bytes;
 }
 
-std::vector<Node> ListSpares(const WorkerView& workers, const RunState& state) {
+// How many of a ring position's replicas fit into each worker's memory.
+class PositionCapacities {
+ public:
+  PositionCapacities(const JobRunSpec& spec, const RunState& state, const WorkerView& workers)
+      : workers_(workers),
+        size_(GetTrainingSize(spec, state)),
+        full_capacity_(std::min<uint64_t>(spec.replica_count, state.placement().segments_size())) {}
+
+  uint64_t GetFullCapacity() const { return full_capacity_; }
+  uint64_t GetCapacity(const Node& node) const {
+    return std::min(full_capacity_, CountFittingReplicas(size_, workers_.GetMemoryLimit(node)));
+  }
+
+ private:
+  const WorkerView& workers_;
+  const JobSize size_;
+  const uint64_t full_capacity_;
+};
+
+using SparesByCapacity = std::map<uint64_t, std::vector<Node>, std::greater<>>;
+
+SparesByCapacity GroupSparesByCapacity(const PositionCapacities& capacities,
+                                       const WorkerView& workers, const RunState& state) {
   std::set<uint64_t> ring_incarnations;
   for (const uint32_t node : state.ring())
     ring_incarnations.insert(GetNode(state.placement(), node).incarnation());
-  std::vector<Node> spares = workers.ListHealthyWorkers();
-  std::erase_if(spares,
-                [&](const Node& node) { return ring_incarnations.contains(node.incarnation()); });
+  SparesByCapacity spares;
+  for (const Node& node : workers.ListHealthyWorkers()) {
+    if (!ring_incarnations.contains(node.incarnation()))
+      spares[capacities.GetCapacity(node)].push_back(node);
+  }
   return spares;
+}
+
+std::vector<Node> ListSparesWithFullCapacity(const JobRunSpec& spec, const WorkerView& workers,
+                                             const RunState& state) {
+  const PositionCapacities capacities(spec, state, workers);
+  return GroupSparesByCapacity(capacities, workers, state)[capacities.GetFullCapacity()];
+}
+
+void AssignSpares(std::vector<Node> spares, std::set<size_t> vacancies, uint32_t replica_count,
+                  RunState& state) {
+  Placement& placement = *state.mutable_placement();
+  const size_t size = state.ring_size();
+  const auto get_node = [&](size_t position) -> const Node& {
+    return GetNode(placement, state.ring(static_cast<int>(position % size)));
+  };
+  // In order of preference: the restarted process, a worker on its host, one that continues the run
+  // of another host, one on a host that holds none of the position's segments, and any.
+  const size_t back_offset = size - replica_count % size;
+  const std::function<bool(const Node&, size_t)> criteria[] = {
+      [&](const Node& spare, size_t position) { return spare.name() == get_node(position).name(); },
+      [&](const Node& spare, size_t position) { return IsOnSameHost(spare, get_node(position)); },
+      [&](const Node& spare, size_t position) {
+        return IsOnSameHost(spare, get_node(position + back_offset));
+      },
+      [&](const Node& spare, size_t position) {
+        return std::ranges::none_of(std::views::iota(1U, 2 * replica_count), [&](size_t offset) {
+          return IsOnSameHost(spare, get_node(position + back_offset + offset));
+        });
+      },
+      [](const Node&, size_t) { return true; }};
+  for (const bool allows_slow_spares : {false, true}) {
+    for (const auto& is_suitable : criteria) {
+      for (const size_t position : std::set(vacancies)) {
+        const bool needs_any_spare =
+            allows_slow_spares &&
+            (vacancies.size() > kToleratedFailureCount || size < vacancies.size() + replica_count);
+        const auto spare = std::ranges::find_if(spares, [&](const Node& node) {
+          return (needs_any_spare || IsFastEnoughSpare(node, get_node(position), replica_count)) &&
+                 is_suitable(node, position);
+        });
+        if (spare == spares.end()) continue;
+        state.set_ring(static_cast<int>(position), FindOrAddNode(placement, *spare));
+        spares.erase(spare);
+        vacancies.erase(position);
+      }
+    }
+  }
+  for (const Node& spare : spares) {
+    if (std::cmp_less(state.ring_size(), replica_count))
+      state.add_ring(FindOrAddNode(placement, spare));
+  }
 }
 
 }  // namespace
@@ -131,12 +206,6 @@ Grid PlanGrid(const Placement& placement, uint32_t grid_size, uint32_t replica_c
   return PlanSegments(grid_size, ListSpeeds(placement), replica_count);
 }
 
-bool HasMemoryForReplicas(const JobRunSpec& spec, const RunState& state, const WorkerView& workers,
-                          size_t replica_count) {
-  return replica_count <=
-         CountFittingReplicas(GetTrainingSize(spec, state), workers.GetMinMemoryBytes());
-}
-
 std::vector<uint64_t> ListReplicaCapacities(const JobRunSpec& spec, const RunState& state,
                                             const WorkerView& workers) {
   const JobSize size = GetTrainingSize(spec, state);
@@ -171,58 +240,29 @@ size_t CountFastSpares(const std::vector<Node>& workers,
   return spare_hosts.size();
 }
 
-void FillRing(const WorkerView& workers, uint32_t replica_count, RunState& state) {
-  Placement& placement = *state.mutable_placement();
-  const size_t size = state.ring_size();
-  const auto get_node = [&](size_t position) -> const Node& {
-    return GetNode(placement, state.ring(static_cast<int>(position % size)));
-  };
-  std::set<size_t> vacancies;
-  for (size_t position = 0; position < size; ++position) {
-    if (workers.GetHealth(get_node(position)) != NodeHealth::kHealthy) vacancies.insert(position);
-  }
-  if (vacancies.empty() && size >= replica_count) return;
-  std::vector<Node> spares = ListSpares(workers, state);
-
-  // In order of preference: the restarted process, a worker on its host, one that continues the run
-  // of another host, one on a host that holds none of the position's segments, and any.
-  const size_t back_offset = size - replica_count % size;
-  const std::function<bool(const Node&, size_t)> criteria[] = {
-      [&](const Node& spare, size_t position) { return spare.name() == get_node(position).name(); },
-      [&](const Node& spare, size_t position) { return IsOnSameHost(spare, get_node(position)); },
-      [&](const Node& spare, size_t position) {
-        return IsOnSameHost(spare, get_node(position + back_offset));
-      },
-      [&](const Node& spare, size_t position) {
-        return std::ranges::none_of(std::views::iota(1U, 2 * replica_count), [&](size_t offset) {
-          return IsOnSameHost(spare, get_node(position + back_offset + offset));
-        });
-      },
-      [](const Node&, size_t) { return true; }};
-  for (const bool allows_slow_spares : {false, true}) {
-    for (const auto& is_suitable : criteria) {
-      for (const size_t position : std::set(vacancies)) {
-        const bool needs_any_spare =
-            allows_slow_spares &&
-            (vacancies.size() > kToleratedFailureCount || size < vacancies.size() + replica_count);
-        const auto spare = std::ranges::find_if(spares, [&](const Node& node) {
-          return (needs_any_spare || IsFastEnoughSpare(node, get_node(position), replica_count)) &&
-                 is_suitable(node, position);
-        });
-        if (spare == spares.end()) continue;
-        state.set_ring(static_cast<int>(position), FindOrAddNode(placement, *spare));
-        spares.erase(spare);
-        vacancies.erase(position);
+void FillRing(const JobRunSpec& spec, const WorkerView& workers, RunState& state) {
+  const PositionCapacities capacities(spec, state, workers);
+  const auto list_vacancies = [&](uint64_t min_capacity) {
+    std::set<size_t> vacancies;
+    for (int position = 0; position < state.ring_size(); ++position) {
+      const Node& node = GetNode(state.placement(), state.ring(position));
+      if (workers.GetHealth(node) != NodeHealth::kHealthy ||
+          capacities.GetCapacity(node) < min_capacity) {
+        vacancies.insert(position);
       }
     }
+    return vacancies;
+  };
+  if (std::cmp_greater_equal(state.ring_size(), spec.replica_count) &&
+      list_vacancies(capacities.GetFullCapacity()).empty()) {
+    return;
   }
-  for (const Node& spare : spares) {
-    if (std::cmp_less(state.ring_size(), replica_count))
-      state.add_ring(FindOrAddNode(placement, spare));
-  }
+  for (auto& [capacity, spares] : GroupSparesByCapacity(capacities, workers, state))
+    AssignSpares(std::move(spares), list_vacancies(capacity), spec.replica_count, state);
 }
 
-void SpreadRingOverHosts(const WorkerView& workers, uint32_t replica_count, RunState& state) {
+void SpreadRingOverHosts(const JobRunSpec& spec, const WorkerView& workers, RunState& state) {
+  const uint32_t replica_count = spec.replica_count;
   const int size = state.ring_size();
   const auto get_node = [&](int position) -> const Node& {
     return GetNode(state.placement(), state.ring(position));
@@ -242,7 +282,7 @@ void SpreadRingOverHosts(const WorkerView& workers, uint32_t replica_count, RunS
     return std::cmp_greater(find_largest_host().size() * replica_count, size);
   };
   if (positions.empty() || !is_unbalanced()) return;
-  std::vector<Node> spares = ListSpares(workers, state);
+  std::vector<Node> spares = ListSparesWithFullCapacity(spec, workers, state);
   while (!spares.empty() && is_unbalanced()) {
     const auto spare = std::ranges::min_element(
         spares, {}, [&](const Node& node) { return positions[node.host_id()].size(); });
@@ -260,8 +300,9 @@ void SpreadRingOverHosts(const WorkerView& workers, uint32_t replica_count, RunS
   }
 }
 
-void SpreadRingOverDomains(const WorkerView& workers, uint32_t replica_count, RunState& state) {
-  std::vector<Node> spares = ListSpares(workers, state);
+void SpreadRingOverDomains(const JobRunSpec& spec, const WorkerView& workers, RunState& state) {
+  const uint32_t replica_count = spec.replica_count;
+  std::vector<Node> spares = ListSparesWithFullCapacity(spec, workers, state);
   const int size = state.ring_size();
   const auto get_node = [&](int position) -> const Node& {
     return GetNode(state.placement(), state.ring((position + size) % size));

@@ -31,10 +31,6 @@ std::vector<proto::job::Node> ArrangeSharedHosts(std::vector<proto::job::Node> w
 // Returns the grid that an ingest on the nodes of `placement` builds.
 Grid PlanGrid(const Placement& placement, uint32_t grid_size, uint32_t replica_count);
 
-// Whether each healthy worker has the memory to train `replica_count` of the attempt's segments.
-bool HasMemoryForReplicas(const JobRunSpec& spec, const RunState& state, const WorkerView& workers,
-                          size_t replica_count);
-
 // Returns how many segments of state.dataset() each node of state.placement() has the memory to
 // train now.
 std::vector<uint64_t> ListReplicaCapacities(const JobRunSpec& spec, const RunState& state,
@@ -55,16 +51,16 @@ bool IsFastEnoughSpare(const proto::job::Node& spare, const proto::job::Node& fa
 size_t CountFastSpares(const std::vector<proto::job::Node>& workers,
                        const std::set<uint64_t>& busy_incarnations, uint32_t replica_count);
 
-// Gives each position whose node is not healthy to a spare. A ring with fewer positions than a
-// segment has replicas grows.
-void FillRing(const WorkerView& workers, uint32_t replica_count, RunState& state);
+// Gives a position to a spare if its node is not healthy, or has the memory for fewer of the
+// position's replicas. A ring with fewer positions than a segment has replicas grows.
+void FillRing(const JobRunSpec& spec, const WorkerView& workers, RunState& state);
 
 // A host with more than 1 / `replica_count` of the positions holds several replicas of a segment.
 // This gives such positions to the spares of hosts that have fewer.
-void SpreadRingOverHosts(const WorkerView& workers, uint32_t replica_count, RunState& state);
+void SpreadRingOverHosts(const JobRunSpec& spec, const WorkerView& workers, RunState& state);
 
 // Gives a position that shares its failure domain with neighbours to a spare with fewer, unless
 // that concentrates the positions on a host.
-void SpreadRingOverDomains(const WorkerView& workers, uint32_t replica_count, RunState& state);
+void SpreadRingOverDomains(const JobRunSpec& spec, const WorkerView& workers, RunState& state);
 
 }  // namespace dsgd
