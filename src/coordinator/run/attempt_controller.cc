@@ -23,6 +23,22 @@ constexpr Duration kRepairBatchTime = 20ms;
 constexpr Duration kRepairBatchTimePerNode = 1ms;
 constexpr int kFirstReplicationBatchDivisor = 8;  // Of the attempt's age.
 
+// Selects the newest readable checkpoint. A newer one becomes the fallback, since its workers may
+// return while the job waits for their segments or their memory.
+RunState SelectCheckpoint(RunState state, const BlobView& blobs) {
+  std::vector<proto::run::Checkpoint> checkpoints;
+  if (state.has_checkpoint()) checkpoints.push_back(state.checkpoint());
+  if (state.has_fallback_checkpoint()) checkpoints.push_back(state.fallback_checkpoint());
+  std::ranges::stable_sort(checkpoints, std::greater(), &proto::run::Checkpoint::pass);
+  state.clear_fallback_checkpoint();
+  for (const proto::run::Checkpoint& checkpoint : checkpoints) {
+    *state.mutable_checkpoint() = checkpoint;
+    if (HasReadableCheckpoint(state, blobs)) break;
+    *state.mutable_fallback_checkpoint() = checkpoints.front();
+  }
+  return state;
+}
+
 }  // namespace
 
 AttemptStep AttemptController::PlanStep(const RunState& state, bool are_replicas_needed,
@@ -38,6 +54,8 @@ AttemptStep AttemptController::SelectStep(const RunState& state, bool are_replic
                                           Instant now) {
   if (state.phase() == RunState::WAITING) return StartAttempt(state, now);
   is_ingesting_ = false;
+  if (IsListingSegments(state) && HasReadableFallback(state, blobs_))
+    return AttemptEnd{"a newer checkpoint has become readable"};
   if (state.phase() == RunState::INGESTING) {
     waiting_reason_ = SlotPlanner(state.placement(), workers_).DescribeStalledRead();
     if (state.placement().generation() > 0) return AwaitIngest(state, now.time);
@@ -62,10 +80,7 @@ void AttemptController::RecordPlacement(TimePoint now) {
 AttemptStep AttemptController::StartAttempt(const RunState& state, Instant now) {
   const std::vector<Node> workers = workers_.ListHealthyWorkers();
   if (auto step = outages_.AwaitWorkers(state, workers.size(), now.time)) return *step;
-  RunState next = state;
-  if (state.has_fallback_checkpoint() && !HasReadableCheckpoint(state, blobs_))
-    *next.mutable_checkpoint() = state.fallback_checkpoint();
-  next.clear_fallback_checkpoint();
+  RunState next = SelectCheckpoint(state, blobs_);
   const bool can_resume =
       HasReadableCheckpoint(next, blobs_) && !LacksMemoryForCheckpoint(spec_, next, workers_);
   next = BeginAttempt(spec_, next, workers_, can_resume, now.unix_ms);

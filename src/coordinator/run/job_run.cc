@@ -153,10 +153,7 @@ class JobRun::State {
   Instant GetInstant() const { return {GetTime(), context_.loop.GetUnixMilliseconds()}; }
 
   bool HoldsMemory() const {
-    using proto::job::RestoreOrder;
-    const RestoreOrder::Step step = state_.restore().step();
-    return state_.phase() != RunState::WAITING && step != RestoreOrder::LIST &&
-           step != RestoreOrder::LIST_WITH_INPUT;
+    return state_.phase() != RunState::WAITING && !IsListingSegments(state_);
   }
   bool AwaitsPublication() const { return !HoldsMemory() && is_publishing_top_k_(); }
 

@@ -52,6 +52,11 @@ bool HasReadableCheckpoint(const RunState& state, const BlobView& blobs) {
   return state.has_checkpoint() && blobs.AreReadable(ListCheckpointBlobs(state.checkpoint(), true));
 }
 
+bool HasReadableFallback(const RunState& state, const BlobView& blobs) {
+  return state.has_fallback_checkpoint() &&
+         blobs.AreReadable(ListCheckpointBlobs(state.fallback_checkpoint(), true));
+}
+
 Duration OutagePolicy::RecordBlocked(bool is_blocked, TimePoint now) {
   return MeasureBlockedTime(is_blocked, now, blocked_since_);
 }
@@ -63,15 +68,19 @@ std::optional<AttemptStep> OutagePolicy::AwaitWorkers(const RunState& state, siz
       worker_count <= state.insufficient_worker_count() && workers_.MayGainWorkers();
   const Duration blocked_time = RecordBlocked(
       worker_count == 0 || lacks_memory || state.has_checkpoint() != has_checkpoint, now);
+  // The time without any worker says nothing about when the others follow the first.
+  const Duration unreadable_time = MeasureBlockedTime(
+      worker_count > 0 && state.has_checkpoint() != has_checkpoint, now, shard_missing_since_);
   const bool awaits_arrivals =
       AwaitArrivals(state, worker_count, worker_count > 0 && !lacks_memory, now);
   if (worker_count == 0 && blocked_time > kNoWorkerTimeout)
     return CreateNoWorkerFailure(blocked_time);
   if (worker_count == 0) return AttemptStep();
   if (state.has_checkpoint() && !has_checkpoint) {
+    const bool awaits_holders = workers_.MayGainWorkers() && !HasReadableFallback(state, blobs_);
     const Duration timeout = std::max<Duration>(
-        kRecoveryTimeout, std::chrono::milliseconds(state.checkpoint().training_ms()));
-    if (blocked_time < timeout) {
+        awaits_holders ? kMinOutageTimeout : kRecoveryTimeout, std::chrono::milliseconds(state.checkpoint().training_ms()));
+    if (unreadable_time < timeout) {
       return AttemptWait{fmt::format(
           "a shard of the checkpoint after epoch {} has no reachable copy; after {:.0f} s the job "
           "starts without it",

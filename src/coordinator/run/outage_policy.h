@@ -11,6 +11,7 @@
 namespace dsgd {
 
 bool HasReadableCheckpoint(const RunState& state, const BlobView& blobs);
+bool HasReadableFallback(const RunState& state, const BlobView& blobs);
 
 // One instance serves one attempt, or the wait before it. The references outlive it.
 class OutagePolicy {

@@ -57,6 +57,7 @@ RecoveryStep PassSequencer::RecoverPass(const RunState& state, bool is_replicate
   if (IsAtFirstPass(state) && state.timer() != RunState::TRAIN) {
     if (!is_replicated) return {};  // P4 must hold from the first block on.
     TrainingStart start{state};
+    start.state.clear_fallback_checkpoint();
     SwitchTimer(start.state, RunState::TRAIN, now.unix_ms);
     return start;
   }

@@ -56,6 +56,12 @@ DatasetSummary ParseSummary(const RunState& state) {
   return ParseJsonText(state.summary_json()).get<DatasetSummary>();
 }
 
+bool IsListingSegments(const RunState& state) {
+  using proto::job::RestoreOrder;
+  const RestoreOrder::Step step = state.restore().step();
+  return step == RestoreOrder::LIST || step == RestoreOrder::LIST_WITH_INPUT;
+}
+
 int64_t GetRetainedTrainingMs(const RunState& state, int64_t unix_ms) {
   return state.resumed_checkpoint().training_ms() +
          (state.timer() == RunState::TRAIN ? unix_ms - state.timer_started_at_ms() : 0);

@@ -96,6 +96,9 @@ std::string EncodeRunState(RunState state);
 // Returns an empty summary before the first ingest has ended.
 DatasetSummary ParseSummary(const RunState& state);
 
+// Whether the attempt has yet to choose between loading its segments and ingesting.
+bool IsListingSegments(const RunState& state);
+
 // Charges the time so far to the current timer, and starts `timer`.
 void SwitchTimer(RunState& state, RunState::Timer timer, int64_t unix_ms);
 // Until the commit: the time that the current rows took to train, without what restarts have lost.
