@@ -118,8 +118,10 @@ class RestorePlanner {
     const auto own = candidates_.find(state_.dataset().id());
     const bool is_complete = own != candidates_.end() && own->second.IsComplete();
     if (auto step = is_complete ? StartLoad(own->second) : std::nullopt) return *std::move(step);
-    if (!HasTrained() || nodes_.size() >= state_.dataset().worker_count() ||
-        step_time_ > kMissingWorkerTimeout) {
+    const bool has_every_list =
+        !has_unlisted_worker_ && nodes_.size() >= std::max<size_t>(state_.dataset().worker_count(),
+                                                                   workers_.CountExpectedWorkers());
+    if (!HasTrained() || has_every_list || step_time_ > kMissingWorkerTimeout) {
       return StartStep(RestoreOrder::INGEST);
     }
     if (state_.restore().step() == RestoreOrder::LIST) {

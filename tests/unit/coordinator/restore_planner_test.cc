@@ -117,6 +117,34 @@ TEST_F(RestorePlannerTest, WaitsForMissingWorkersOnlyIfTheInputIsGone) {
   EXPECT_EQ(CommitStep(), RestoreOrder::INGEST);
 }
 
+TEST_F(RestorePlannerTest, WaitsForTheListsOfReturnedWorkers) {
+  for (const size_t index : {2, 3}) workers.processes[index].health = NodeHealth::kUnreachable;
+  StartAttempt(true);
+  EXPECT_EQ(CommitStep(), RestoreOrder::LIST_WITH_INPUT);
+  GetStatus(0).mutable_input();
+  const RestoreStatus listed_status = GetStatus(2);
+  for (const size_t index : {2, 3}) {
+    workers.processes[index].health = NodeHealth::kHealthy;
+    GetStatus(index).clear_datasets();
+    GetStatus(index).set_state(RestoreStatus::BUSY);
+  }
+  EXPECT_TRUE(IsWaitingAt(1min));
+  GetStatus(2) = listed_status;
+  EXPECT_EQ(CommitStep(1min), RestoreOrder::LOAD);
+}
+
+TEST_F(RestorePlannerTest, WorkersWithoutSegmentsDoNotEndTheWait) {
+  for (const size_t index : {2, 3}) {
+    workers.processes[index].health = NodeHealth::kUnreachable;
+    workers.Start(fmt::format("spare-{}", index));
+    GetStatus(workers.processes.size() - 1).set_state(RestoreStatus::LISTED);
+  }
+  StartAttempt(true);
+  ASSERT_EQ(CommitStep(), RestoreOrder::LIST_WITH_INPUT);
+  GetStatus(0).mutable_input();
+  EXPECT_TRUE(IsWaitingAt(1min));
+}
+
 TEST_F(RestorePlannerTest, AWarmStartNeedsItsRowsOrACheckpoint) {
   spec.warm_start_shards.resize(1);
   StartAttempt(true);
