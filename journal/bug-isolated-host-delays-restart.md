@@ -1,13 +1,17 @@
-# Open: an isolated host with three or more workers delays a job's restart
+# An isolated host with three or more workers delayed a job's start by minutes
 
 Found by an independent tester (a language model).
 
 **Symptom.** A job restarted from a checkpoint while one of five hosts reached only the meta nodes. With two workers per host it resumed after 13 s, with four
-after 99 s, and with three not within 150 s (one run each). The simulator takes 11 s with two, and 96 s and seven attempts with three, four or six.
+after 99 s, and with three not within 150 s (one run each). In the simulator a first attempt was delayed too.
 
 **Cause.** `BrokenLinkDetector` excludes one worker at a time, at first for 10 s. Its timeout and the wait for an unreachable segment grow with each attempt,
-so the host's first exclusion ends before the last begins, and the next attempt uses that worker again. The job resumes when the exclusions have doubled often enough to overlap.
+so the host's first exclusion ended before the last began, and the next attempt used that worker again.
 
-**Fix.** Open. It needs exclusions that last until the job progresses, or that cover a host. Both would also prolong or widen a wrong exclusion.
+**Fix.** Exclusions do not expire while an attempt ingests, loads or builds its first replicas. In that time, three on one host, for links to other hosts, cover the whole host.
+They do expire while the job waits for workers, so a wrong one cannot fail it. The tester's case now takes 29 s, as does a host of six workers in the simulator.
+Covering the host at the second exclusion would be faster, but could turn two tolerated failures into a restart.
 
-**Test.** `WorkerRestart.AJobResumesWithAnIsolatedHostOfThreeWorkers` in `tests/simulation/worker_restart_test.cc`, which is expected to fail.
+**Cost.** A worker that is excluded early in an ingest returns only after the first pass has started. Isolated workers on different hosts are still found one at a time.
+
+**Tests.** `WorkerRestart.AJobResumesWithAnIsolatedHostOfThreeWorkers` and `WorkerRestart.AJobCommitsWithAnIsolatedHostOfSixWorkers`.

@@ -1,6 +1,5 @@
-// Workers restart while one of them has little memory or reaches no other host.
+// Workers restart while one of them has little memory, is late or reaches no other host.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "simulation/script.h"
 
@@ -67,20 +66,62 @@ TEST(WorkerRestart, AReplicaIsRebuiltWithALargeSpare) {
   EXPECT_TRUE(IsReplicaRebuiltAfterRestart(UINT64_MAX));
 }
 
-// An expected failure: journal/bug-small-spare-blocks-repair.md.
 TEST(WorkerRestart, AReplicaIsRebuiltWithASmallSpare) {
-  const bool is_rebuilt = IsReplicaRebuiltAfterRestart(/*spare_memory_bytes=*/1024);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_rebuilt), "is_rebuilt");
+  EXPECT_TRUE(IsReplicaRebuiltAfterRestart(/*spare_memory_bytes=*/1024));
 }
 
 TEST(WorkerRestart, AJobResumesWithAnIsolatedHostOfTwoWorkers) {
   EXPECT_TRUE(DoesJobResumeWithIsolatedHost(2));
 }
 
-// An expected failure: journal/bug-isolated-host-delays-restart.md.
 TEST(WorkerRestart, AJobResumesWithAnIsolatedHostOfThreeWorkers) {
-  const bool has_resumed = DoesJobResumeWithIsolatedHost(3);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_resumed), "has_resumed");
+  EXPECT_TRUE(DoesJobResumeWithIsolatedHost(3));
+}
+
+// The host's workers reach each other, and the fault outlasts the job.
+TEST(WorkerRestart, AJobCommitsWithAnIsolatedHostOfSixWorkers) {
+  for (const bool is_restart : {false, true}) {
+    SCOPED_TRACE(is_restart ? "a restart" : "the first attempt");
+    ExpectScriptToPass(
+        [&](Script& script) {
+          const std::vector<std::string>& names = script.cluster.worker_names;
+          if (is_restart) {
+            script.WaitForEpoch(3);
+            for (const std::string& name : names) script.faults.CrashFor(name, 3s);
+          }
+          script.faults.CutOffFor({names.begin() + 6, names.begin() + 12}, names, 200s);
+          EXPECT_TRUE(script.cluster.simulator.RunUntil(
+              [&] { return !script.history.versions.empty(); }, 45s));
+        },
+        [](Scenario& scenario) {
+          scenario.domain_count = 4;
+          scenario.workers_per_host = 6;
+          scenario.worker_count = 24;
+          scenario.max_disk_delay = 1ms;
+          scenario.jobs[0].submit_delay = {};
+          scenario.jobs[0].request.options.grid_size = 24;
+          scenario.jobs[0].request.checkpoint_interval_seconds = 0;
+        },
+        /*seed_count=*/2);
+  }
+}
+
+TEST(WorkerRestart, AJobKeepsItsCheckpointIfMostWorkersReturnLate) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        const proto::run::RunState& state = script.history.state;
+        script.WaitUntil([&] { return state.checkpoint().epoch_count() > 1; }, "a checkpoint");
+        for (const std::string& name : script.cluster.worker_names)
+          script.faults.CrashFor(name, name == "worker-0" ? 3s : 70s);
+        script.WaitUntil([&] { return state.attempt() > 1; }, "the restart");
+        EXPECT_GT(state.epochs_committed(), 1);
+      },
+      [](Scenario& scenario) {
+        scenario.max_disk_delay = 1ms;
+        scenario.jobs[0].request.options.epochs = 16;
+        scenario.jobs[0].request.checkpoint_interval_seconds = 0;
+      },
+      /*seed_count=*/2);
 }
 
 }  // namespace

@@ -6,6 +6,8 @@
 #include <set>
 #include <utility>
 
+#include "coordinator/run/placement_policy.h"
+
 namespace dsgd {
 namespace {
 
@@ -50,9 +52,24 @@ void BrokenLinkDetector::RecordStatus(uint64_t incarnation, const proto::job::Wo
   if (stalls.start_times.empty() && stalls.ended_durations.empty()) stalls_.erase(incarnation);
 }
 
-bool BrokenLinkDetector::IsExcluded(const std::string& name, TimePoint now) const {
-  const auto exclusion = exclusions_.find(name);
-  return exclusion != exclusions_.end() && now < exclusion->second.ends_at;
+void BrokenLinkDetector::ExtendExclusions(Duration duration, TimePoint now) {
+  std::map<uint32_t, std::vector<TimePoint>> end_times;  // By host id.
+  for (auto& [name, exclusion] : exclusions_) {
+    if (now >= exclusion.ends_at) continue;
+    exclusion.ends_at += duration;
+    if (exclusion.host_id != 0) end_times[exclusion.host_id].push_back(exclusion.ends_at);
+  }
+  for (const auto& [host_id, times] : end_times) {
+    if (times.size() > kToleratedFailureCount)
+      host_exclusion_ends_[host_id] = std::ranges::min(times);
+  }
+}
+
+bool BrokenLinkDetector::IsExcluded(const proto::job::Node& node, TimePoint now) const {
+  const auto exclusion = exclusions_.find(node.name());
+  const auto host = host_exclusion_ends_.find(node.host_id());
+  return (exclusion != exclusions_.end() && now < exclusion->second.ends_at) ||
+         (host != host_exclusion_ends_.end() && now < host->second);
 }
 
 void BrokenLinkDetector::DetectBrokenLink(const Placement& placement,
@@ -61,6 +78,7 @@ void BrokenLinkDetector::DetectBrokenLink(const Placement& placement,
   // The node with the most broken links is excluded; of two, the one that does not answer.
   std::map<std::string, int> scores;
   std::map<std::string, std::set<std::string>> peers;  // The other ends of each node's links.
+  std::map<std::string, uint32_t> host_ids;
   Duration longest_stall{};
   recent_stall_ = recent_stall_ * kRetainedStallPerMille / 1000;
   for (int index = 0; index < placement.nodes_size(); ++index) {
@@ -80,6 +98,8 @@ void BrokenLinkDetector::DetectBrokenLink(const Placement& placement,
       scores[peer_name] += 3;
       peers[node.name()].insert(peer_name);
       peers[peer_name].insert(node.name());
+      host_ids[node.name()] = node.host_id();
+      host_ids[peer_name] = GetNode(placement, peer).host_id();
     }
   }
   // On a congested network stalls come and go, so the timeout follows them (journal/scale.md).
@@ -106,6 +126,9 @@ void BrokenLinkDetector::DetectBrokenLink(const Placement& placement,
   }
   Exclusion& exclusion = exclusions_[name];
   exclusion.peer = peers[name].size() == 1 ? *peers[name].begin() : "";
+  const bool has_local_peer = std::ranges::any_of(
+      peers[name], [&](const std::string& peer) { return host_ids[peer] == host_ids[name]; });
+  exclusion.host_id = has_local_peer ? 0 : host_ids[name];
   exclusion.duration = std::clamp(2 * exclusion.duration, kFirstExclusion, kMaxExclusion);
   exclusion.ends_at = now + exclusion.duration;
   spdlog::warn("worker {} has a broken link to another worker and is excluded for {:.0f} s", name,

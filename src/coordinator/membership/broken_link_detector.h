@@ -24,7 +24,11 @@ class BrokenLinkDetector {
                         const std::function<bool(uint32_t)>& is_reachable, Duration min_timeout,
                         TimePoint now);
 
-  bool IsExcluded(const std::string& name, TimePoint now) const;
+  // Prolongs the current exclusions by `duration`. If a host has more of them than a job tolerates
+  // failures, they then cover its other workers too.
+  void ExtendExclusions(Duration duration, TimePoint now);
+
+  bool IsExcluded(const proto::job::Node& node, TimePoint now) const;
 
  private:
   struct Stalls {
@@ -36,10 +40,12 @@ class BrokenLinkDetector {
     TimePoint ends_at;
     Duration duration{};
     std::string peer;  // If only one link had stalled: its other end, which may be the faulty one.
+    uint32_t host_id = 0;  // Of the worker, if all of those links lead to other hosts.
   };
 
   std::map<uint64_t, Stalls> stalls_;  // By the incarnation that reported them.
   std::map<std::string, Exclusion> exclusions_;
+  std::map<uint32_t, TimePoint> host_exclusion_ends_;  // By host id.
   // The longest stall that ended by itself, or that led to an exclusion. It decays.
   Duration recent_stall_{};
 };

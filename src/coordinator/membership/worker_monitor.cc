@@ -134,7 +134,7 @@ NodeHealth WorkerMonitor::GetHealth(const Node& node) const {
       failed_incarnations_.contains(node.incarnation())) {
     return NodeHealth::kGone;
   }
-  if (!record.is_live || link_detector_.IsExcluded(node.name(), loop_.GetTime()) ||
+  if (!record.is_live || link_detector_.IsExcluded(node, loop_.GetTime()) ||
       blocked_detector_.IsExcluded(node.name(), loop_.GetTime())) {
     return NodeHealth::kUnreachable;
   }
@@ -179,6 +179,10 @@ void WorkerMonitor::DetectBrokenLinks(const Placement& placement) {
   };
   link_detector_.DetectBrokenLink(placement, is_reachable, membership_.GetFailureTimeout(),
                                   loop_.GetTime());
+}
+
+void WorkerMonitor::ExtendLinkExclusions(Duration duration) {
+  if (!ListHealthyRecords().empty()) link_detector_.ExtendExclusions(duration, loop_.GetTime());
 }
 
 void WorkerMonitor::DetectBlockedWorkers() {

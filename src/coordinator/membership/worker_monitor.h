@@ -66,6 +66,8 @@ class WorkerMonitor final : public WorkerView {
   // Excludes, for a time, one end of a link that has stalled although both ends are alive.
   // Call it every 100 ms.
   void DetectBrokenLinks(const Placement& placement);
+  // As BrokenLinkDetector::ExtendExclusions, unless no worker is healthy.
+  void ExtendLinkExclusions(Duration duration);
 
   // As the methods of BlockedWorkerDetector.
   void DetectBlockedWorkers();

@@ -54,7 +54,9 @@ AttemptStep AttemptController::SelectStep(const RunState& state, bool are_replic
                                           Instant now) {
   if (state.phase() == RunState::WAITING) return StartAttempt(state, now);
   is_ingesting_ = false;
-  if (IsListingSegments(state) && HasReadableFallback(state, blobs_))
+  const bool is_loading =
+      state.timer() == RunState::INGEST && state.restore().step() == proto::job::RestoreOrder::LOAD;
+  if ((IsListingSegments(state) || is_loading) && HasReadableFallback(state, blobs_))
     return AttemptEnd{"a newer checkpoint has become readable"};
   if (state.phase() == RunState::INGESTING) {
     waiting_reason_ = SlotPlanner(state.placement(), workers_).DescribeStalledRead();
@@ -164,8 +166,7 @@ PlacementPlan AttemptController::PlanNextPlacement(const RunState& state,
            [&](uint32_t node) {
              return retains_replicas && !workers_.IsRefusing(GetNode(placement, node));
            },
-       .has_memory_for =
-           [&](size_t load) { return load <= std::ranges::max(capacities); },
+       .has_memory_for = [&](size_t load) { return load <= std::ranges::max(capacities); },
        .capacities = capacities});
 }
 

@@ -16,12 +16,12 @@ namespace dsgd {
 class AttemptController {
  public:
   AttemptController(const JobRunSpec& spec, const WorkerView& workers, const BlobView& blobs,
-                    TimePoint now)
+                    TimePoint now, std::optional<TimePoint> shard_missing_since = {})
       : spec_(spec),
         workers_(workers),
         blobs_(blobs),
         created_at_(now),
-        outages_(spec, workers, blobs) {}
+        outages_(spec, workers, blobs, shard_missing_since) {}
 
   // Without `are_replicas_needed`, the loss of a segment does not end the attempt.
   AttemptStep PlanStep(const RunState& state, bool are_replicas_needed, Instant now);
@@ -36,6 +36,7 @@ class AttemptController {
   // Whether it found a segment being built or unreachable. The timeout of a pass does not apply
   // then.
   bool IsAwaitingSegments() const { return is_ingesting_ || !waiting_reason_.empty(); }
+  std::optional<TimePoint> GetShardOutageStart() const { return outages_.GetShardOutageStart(); }
 
  private:
   AttemptStep SelectStep(const RunState& state, bool are_replicas_needed, Instant now);

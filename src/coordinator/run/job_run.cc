@@ -157,8 +157,8 @@ class JobRun::State {
   }
   bool AwaitsPublication() const { return !HoldsMemory() && is_publishing_top_k_(); }
 
-  void CreateAttempt() {
-    attempt_.emplace(AttemptController(*spec_, monitor_, blobs_, GetTime()),
+  void CreateAttempt(std::optional<TimePoint> shard_missing_since = {}) {
+    attempt_.emplace(AttemptController(*spec_, monitor_, blobs_, GetTime(), shard_missing_since),
                      PassSequencer(*spec_, blobs_, GetTime()));
     monitor_.ForgetStatuses();
   }
@@ -184,6 +184,10 @@ class JobRun::State {
       monitor_.DetectBlockedWorkers();
       monitor_.DetectStragglers(state_.placement(), EstimateProgress());
     }
+    // The first pass waits for every worker of the placement. A job that waits for more workers
+    // holds no memory, so its exclusions expire.
+    if (HoldsMemory() && state_.timer() == RunState::INGEST)
+      monitor_.ExtendLinkExclusions(kTickInterval);
     is_placement_stale_ |= GetTime() >= replanning_due_at_;
     if (is_placement_stale_) {
       replanning_due_at_ = GetTime() + kReplanningIntervalPerNode * state_.placement().nodes_size();
@@ -311,7 +315,8 @@ class JobRun::State {
       return;
     }
     if ((state_.phase() == RunState::INGESTING || attempt_->controller.IsIngesting()) &&
-        GetTime() - monitor_.GetProgressTime() > kProgressTimeout) {
+        GetTime() - std::max(monitor_.GetProgressTime(), publication_awaited_at_) >
+            kProgressTimeout) {
       return Apply(AttemptEnd{
           fmt::format("ingest made no progress for {:.0f} s", ToSeconds(kProgressTimeout)),
           /*is_stall=*/true});
@@ -341,7 +346,10 @@ class JobRun::State {
   void Apply(JobFailure step) { Finish({.error = std::move(step.reason)}); }
 
   void Apply(NewAttempt step) {
-    if (AwaitsPublication()) return;
+    if (AwaitsPublication()) {
+      publication_awaited_at_ = GetTime();
+      return;
+    }
     step.state.mutable_run()->set_term(context_.store.GetTerm());
     step.state.mutable_run()->set_sequence(context_.membership.TakeSequenceNumber());
     step.state.set_healthy_worker_count(monitor_.ListHealthyWorkers().size());
@@ -352,7 +360,7 @@ class JobRun::State {
       spdlog::info("job {}: attempt {} starts on {} workers after epoch {} with {}", spec_->job_id,
                    state_.attempt(), state_.placement().nodes_size(), state_.epochs_committed(),
                    proto::job::RestoreOrder::Step_Name(state_.restore().step()));
-      CreateAttempt();
+      CreateAttempt(attempt_->controller.GetShardOutageStart());
       checkpointer_.ResetToState(state_);
       for (const Packet& packet : MakeRunCommands()) Broadcast(packet);
     });
@@ -519,6 +527,7 @@ class JobRun::State {
   ReleaseHandle blob_listener_;
   std::optional<JobFailure> failure_;  // As a worker reported it.
   std::function<bool()> is_publishing_top_k_ = [] { return false; };
+  TimePoint publication_awaited_at_;  // When a publication last delayed a step.
   TimePoint replanning_due_at_;
   bool is_placement_stale_ = true;
   bool is_advance_scheduled_ = false;

@@ -69,17 +69,25 @@ std::optional<AttemptStep> OutagePolicy::AwaitWorkers(const RunState& state, siz
   const Duration blocked_time = RecordBlocked(
       worker_count == 0 || lacks_memory || state.has_checkpoint() != has_checkpoint, now);
   // The time without any worker says nothing about when the others follow the first.
-  const Duration unreadable_time = MeasureBlockedTime(
-      worker_count > 0 && state.has_checkpoint() != has_checkpoint, now, shard_missing_since_);
+  const bool awaits_checkpoint = worker_count > 0 && state.has_checkpoint() && !has_checkpoint;
+  const Duration unreadable_time =
+      MeasureBlockedTime(awaits_checkpoint, now, checkpoint_missing_since_);
+  MeasureBlockedTime(
+      awaits_checkpoint && (!blobs_.AreReadable(spec_.warm_start_shards) || LacksPreviousShard()),
+      now, shard_missing_since_);
   const bool awaits_arrivals =
       AwaitArrivals(state, worker_count, worker_count > 0 && !lacks_memory, now);
   if (worker_count == 0 && blocked_time > kNoWorkerTimeout)
     return CreateNoWorkerFailure(blocked_time);
   if (worker_count == 0) return AttemptStep();
-  if (state.has_checkpoint() && !has_checkpoint) {
-    const bool awaits_holders = workers_.MayGainWorkers() && !HasReadableFallback(state, blobs_);
-    const Duration timeout = std::max<Duration>(
-        awaits_holders ? kMinOutageTimeout : kRecoveryTimeout, std::chrono::milliseconds(state.checkpoint().training_ms()));
+  if (awaits_checkpoint) {
+    // A worker reports its blobs only some time after its session has started.
+    const bool awaits_holders =
+        (workers_.MayGainWorkers() || now - workers_.GetLastSessionChange() < kRecoveryTimeout) &&
+        !HasReadableFallback(state, blobs_);
+    const Duration timeout =
+        std::max<Duration>(awaits_holders ? kMinOutageTimeout : kRecoveryTimeout,
+                           std::chrono::milliseconds(state.checkpoint().training_ms()));
     if (unreadable_time < timeout) {
       return AttemptWait{fmt::format(
           "a shard of the checkpoint after epoch {} has no reachable copy; after {:.0f} s the job "
@@ -145,13 +153,15 @@ bool OutagePolicy::AreWorkersReconnecting(const Placement& placement, TimePoint 
                           kToleratedFailureCount);
 }
 
+bool OutagePolicy::LacksPreviousShard() const {
+  return spec_.gate.NeedsComparison() && !blobs_.AreReadable(spec_.gate.previous->shards);
+}
+
 AttemptStep OutagePolicy::AwaitShards(const RunState& state, TimePoint now) {
   const bool lacks_initial_shard = !blobs_.AreReadable(ListInitialShards(spec_, state));
   const bool lacks_warm_start_shard = !blobs_.AreReadable(spec_.warm_start_shards);
-  const bool lacks_previous_shard =
-      spec_.gate.NeedsComparison() && !blobs_.AreReadable(spec_.gate.previous->shards);
   const Duration blocked_time =
-      MeasureBlockedTime(lacks_initial_shard || lacks_warm_start_shard || lacks_previous_shard, now,
+      MeasureBlockedTime(lacks_initial_shard || lacks_warm_start_shard || LacksPreviousShard(), now,
                          shard_missing_since_);
   if (lacks_initial_shard && state.has_resumed_checkpoint() && blocked_time > kRecoveryTimeout) {
     return AttemptEnd{"a shard of the checkpoint has no readable copy"};

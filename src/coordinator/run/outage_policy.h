@@ -16,8 +16,13 @@ bool HasReadableFallback(const RunState& state, const BlobView& blobs);
 // One instance serves one attempt, or the wait before it. The references outlive it.
 class OutagePolicy {
  public:
-  OutagePolicy(const JobRunSpec& spec, const WorkerView& workers, const BlobView& blobs)
-      : spec_(spec), workers_(workers), blobs_(blobs) {}
+  OutagePolicy(const JobRunSpec& spec, const WorkerView& workers, const BlobView& blobs,
+               std::optional<TimePoint> shard_missing_since)
+      : spec_(spec), workers_(workers), blobs_(blobs), shard_missing_since_(shard_missing_since) {}
+
+  // For the instance of the next step, so that a wait for a checkpoint counts toward the timeout of
+  // a version that is missing too.
+  std::optional<TimePoint> GetShardOutageStart() const { return shard_missing_since_; }
 
   // Returns nothing if an attempt should start on the `worker_count` healthy workers.
   std::optional<AttemptStep> AwaitWorkers(const RunState& state, size_t worker_count,
@@ -37,12 +42,14 @@ class OutagePolicy {
   void RecordProgress() { blocked_since_.reset(); }
 
  private:
+  bool LacksPreviousShard() const;
   bool AwaitArrivals(const RunState& state, size_t worker_count, bool can_start, TimePoint now);
 
   const JobRunSpec& spec_;
   const WorkerView& workers_;
   const BlobView& blobs_;
   std::optional<TimePoint> shard_missing_since_;
+  std::optional<TimePoint> checkpoint_missing_since_;
   std::optional<TimePoint> blocked_since_;
   std::optional<TimePoint> startable_since_;
   std::optional<TimePoint> retaining_since_;

@@ -101,6 +101,52 @@ TEST_F(AttemptControllerTest, ARestartResumesFromAReadableCheckpoint) {
   EXPECT_EQ(std::get<NewAttempt>(PlanStepAfter(10s)).state.epochs_committed(), 0);
 }
 
+TEST_F(AttemptControllerTest, ACheckpointThatReturnsBeforeTheLoadIsResumed) {
+  StartTraining();
+  state.mutable_checkpoint()->set_pass(4);
+  state.mutable_checkpoint()->set_epoch_count(3);
+  state.mutable_checkpoint()->set_pass_digest(Digest::Compute("pass").ToHex());
+  EndCurrentAttempt();
+  blobs.are_readable = false;
+  EXPECT_TRUE(IsWaiting(PlanStep()));
+  now += 2min;
+  StartAttempt();
+  ASSERT_EQ(state.epochs_committed(), 0);
+  blobs.are_readable = true;
+  ASSERT_TRUE(std::holds_alternative<AttemptEnd>(PlanStep()));
+  EndCurrentAttempt();
+  StartAttempt();
+  EXPECT_EQ(state.epochs_committed(), 3);
+  EXPECT_FALSE(std::holds_alternative<AttemptEnd>(PlanStep()));
+}
+
+TEST_F(AttemptControllerTest, TheWaitsForACheckpointAndAVersionOverlap) {
+  for (FakeWorkers::Worker& worker : workers.processes)
+    worker.status.set_ingest_state(WorkerView::Status::RUNNING);
+  spec.warm_start_shards.resize(1);
+  spec.reuses_segments = false;
+  state.mutable_checkpoint()->set_pass_digest(Digest::Compute("pass").ToHex());
+  blobs.are_readable = false;
+  EXPECT_TRUE(IsWaiting(PlanStep()));
+  state = std::get<NewAttempt>(PlanStepAfter(90s)).state;
+  controller.emplace(spec, workers, blobs, now, controller->GetShardOutageStart());
+  EXPECT_TRUE(IsWaiting(PlanStepAfter(29s)));
+  EXPECT_TRUE(std::holds_alternative<JobFailure>(PlanStepAfter(2s)));
+}
+
+TEST_F(AttemptControllerTest, ASpareOfAnotherHostNeedsMemoryToTakeARingPosition) {
+  for (FakeWorkers::Worker& worker : workers.processes) worker.node.set_host_id(1);
+  StartTraining();
+  workers.Start("spare");
+  FakeWorkers::Worker& spare = workers.processes.back();
+  spare.node.set_host_id(2);
+  spare.node.set_domain_id(2);
+  spare.memory_limit_bytes = 1024;
+  EXPECT_TRUE(IsWaiting(PlanStep()));
+  spare.memory_limit_bytes = UINT64_MAX;
+  EXPECT_TRUE(std::holds_alternative<NewPlacement>(PlanStep()));
+}
+
 TEST_F(AttemptControllerTest, ARestartRefusesOtherRows) {
   StartTraining();
   EndCurrentAttempt();

@@ -23,6 +23,7 @@ class FakeWorkers final : public WorkerView {
     Status status;
     bool is_slow = false;
     bool is_refusing = false;
+    uint64_t memory_limit_bytes = UINT64_MAX;
   };
 
   explicit FakeWorkers(size_t count) {
@@ -45,7 +46,9 @@ class FakeWorkers final : public WorkerView {
   NodeHealth GetHealth(const Node& node) const override {
     return processes[node.incarnation()].health;
   }
-  uint64_t GetMemoryLimit(const Node& /*node*/) const override { return UINT64_MAX; }
+  uint64_t GetMemoryLimit(const Node& node) const override {
+    return processes[node.incarnation()].memory_limit_bytes;
+  }
   uint64_t GetMinMemoryBytes() const override { return UINT64_MAX; }
   size_t CountExpectedWorkers() const override {
     return processes.size() - std::ranges::count(processes, NodeHealth::kGone, &Worker::health);
