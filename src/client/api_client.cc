@@ -2,11 +2,13 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <random>
 #include <thread>
 
 #include "base/event_loop.h"
+#include "protocol/follower_error.h"
 
 namespace dsgd {
 namespace {
@@ -51,6 +53,10 @@ class ApiClient::Race {
     changed_.notify_all();
     if (winner_) return std::move(*winner_);
     if (running_count_ == 0 && fatal_error_) throw Error(*fatal_error_);
+    if (!refusals_.empty()) {
+      throw Error(ErrorCode::kUnavailable, "the cluster is unavailable: {} (retried for {:g} s)",
+                  refusals_.begin()->second, ToSeconds(timeout));
+    }
     throw Error(ErrorCode::kUnavailable,
                 "the cluster is unavailable: no leader replied in {:g} s ({})", ToSeconds(timeout),
                 last_failure_);
@@ -64,8 +70,10 @@ class ApiClient::Race {
     for (; !changed_.wait_for(lock, delay, [&] { return is_decided_.load(); });
          delay = kRetryInterval) {
       lock.unlock();
+      bool has_replied = false;
       try {
         HttpResponse response = http_.Send(request);
+        has_replied = true;
         if (response.status == kStatusUnavailable) response.ThrowIfFailed();
         lock.lock();
         if (!is_decided_.exchange(true)) winner_ = Winner{index, std::move(response)};
@@ -73,6 +81,8 @@ class ApiClient::Race {
         const Error error = GetCurrentError();
         lock.lock();
         last_failure_ = error.what();
+        refusals_.erase(index);
+        if (has_replied && last_failure_ != kFollowerError) refusals_[index] = last_failure_;
         // An untrusted certificate rules out this address only.
         if (error.GetCode() != ErrorCode::kUnavailable) {
           fatal_error_ = error;
@@ -92,6 +102,7 @@ class ApiClient::Race {
   std::optional<Winner> winner_;
   std::optional<Error> fatal_error_;
   std::string last_failure_ = "no meta node replied";
+  std::map<size_t, std::string> refusals_;  // By node: its last reply, unless it is a follower.
   std::vector<std::jthread> threads_;
 };
 

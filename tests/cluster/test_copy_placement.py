@@ -172,7 +172,6 @@ def test_a_leader_that_has_heard_no_worker_reports_no_lost_shard(start_cluster):
     assert cluster.run_json(*rollback)["version"] == 2
 
 
-@pytest.mark.xfail(strict=True, reason="a new leader cannot tell dead workers from cut-off ones")
 def test_a_new_leader_names_the_lost_shard_of_a_rollback(start_cluster):
     cluster = start_cluster(3, "--meta-nodes", 1)
     cluster.run(*SMALL_JOB)

@@ -5,6 +5,8 @@
 #include <future>
 #include <utility>
 
+#include "protocol/follower_error.h"
+
 namespace dsgd {
 namespace {
 
@@ -33,9 +35,8 @@ Json CoordinatorGateway::Call(Request request, Duration wait) {
   return WaitForReply(
       [this, request = std::move(request)](Coordinator::Reply reply) {
         if (coordinator_) return request(*coordinator_, std::move(reply));
-        reply(
-            start_error_.value_or(Error(ErrorCode::kUnavailable, "{}",
-                                        refusal_reason_.value_or("this node is not the leader"))));
+        reply(start_error_.value_or(
+            Error(ErrorCode::kUnavailable, "{}", refusal_reason_.value_or(kFollowerError))));
       },
       wait);
 }

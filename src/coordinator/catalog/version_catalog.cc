@@ -330,11 +330,13 @@ void VersionCatalog::RequireDurableShards(const ModelVersion& version, bool has_
   const auto has_no_copy = [this](const Digest& shard) {
     return blobs_.ListHolders(shard).empty();
   };
-  if (has_heard_all_workers && blobs_.IsSettled() &&
-      std::ranges::any_of(version.shards, has_no_copy)) {
-    throw Error(ErrorCode::kConflict,
-                "cannot roll back to {}@{}: one of its shards has no copy on a running node",
-                version.model, version.number);
+  if (blobs_.IsSettled() && std::ranges::any_of(version.shards, has_no_copy)) {
+    throw Error(has_heard_all_workers ? ErrorCode::kConflict : ErrorCode::kUnavailable,
+                "cannot roll back to {}@{}: one of its shards has no copy on {}", version.model,
+                version.number,
+                has_heard_all_workers
+                    ? "a running node"
+                    : "the nodes that the leader has heard; start or remove the missing workers");
   }
   throw Error(ErrorCode::kUnavailable,
               "cannot roll back to {}@{} while its shards are short of copies", version.model,

@@ -7,6 +7,7 @@
 
 #include "client/cluster_model.h"
 #include "net/http_server.h"
+#include "protocol/follower_error.h"
 #include "unit/client/test_model.h"
 
 namespace dsgd {
@@ -21,7 +22,7 @@ using ::testing::ThrowsMessage;
 auto ThrowsCode(ErrorCode code) { return Throws<Error>(Property(&Error::GetCode, code)); }
 
 HttpResponse ReplyAsFollower(const HttpRequest&) {
-  throw Error(ErrorCode::kUnavailable, "not the leader");
+  throw Error(ErrorCode::kUnavailable, "{}", kFollowerError);
 }
 
 // Each node is a server on loopback with one route.
@@ -80,6 +81,16 @@ class ApiClientTest : public ::testing::Test {
   std::atomic<size_t> request_count_ = 0;
   std::vector<std::unique_ptr<HttpServer>> servers_;
 };
+
+TEST_F(ApiClientTest, ReportsTheLeadersRefusalAlthoughAFollowerRepliesLast) {
+  StartMeta(ReplyAsFollower);
+  StartMeta([this](const HttpRequest&) {
+    if (request_count_++ > 0) return Pause();
+    throw Error(ErrorCode::kUnavailable, "a shard has no copy");
+  });
+  EXPECT_THAT([&] { ApiClient(config_, 3s).Get("/v1/jobs/a"); },
+              ThrowsMessage<Error>(HasSubstr("unavailable: a shard has no copy")));
+}
 
 TEST_F(ApiClientTest, FindsTheLeaderAmongPausedAndUntrustedNodes) {
   const CertifiedKey other_authority = GenerateCertificateAuthority();
