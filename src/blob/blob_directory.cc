@@ -115,6 +115,11 @@ class BlobDirectory::State {
     return holders;
   }
 
+  uint64_t GetBlobSize(const Digest& digest) {
+    const BlobEntry* blob = FindBlob(digest);
+    return blob != nullptr ? blob->size : 0;
+  }
+
   void SetClusterSize(ClusterSize size) {
     if (std::exchange(cluster_size_, size) != size) UpdatePlacement();
   }
@@ -646,6 +651,10 @@ bool BlobDirectory::AreDurable(const std::vector<Digest>& digests) const {
 
 std::vector<const NodeRecord*> BlobDirectory::ListHolders(const Digest& digest) const {
   return state_->ListHolders(digest);
+}
+
+uint64_t BlobDirectory::GetBlobSize(const Digest& digest) const {
+  return state_->GetBlobSize(digest);
 }
 
 ReleaseHandle BlobDirectory::AddListener(std::function<void()> listener) {

@@ -59,6 +59,9 @@ class BlobDirectory {
   // Returns the live nodes that hold the blob, those with a disk fault last.
   std::vector<const NodeRecord*> ListHolders(const Digest& digest) const;
 
+  // Returns 0 if no node has reported the blob.
+  uint64_t GetBlobSize(const Digest& digest) const;
+
   // Calls `listener` after copies were reported, until the returned handle is released.
   [[nodiscard]] ReleaseHandle AddListener(std::function<void()> listener);
 

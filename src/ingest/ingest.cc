@@ -41,6 +41,7 @@ void CheckSampledMemory(const IngestSpec& spec, size_t thread_count) {
   size.thread_count = thread_count;
   size.is_warm_start = spec.initial_shard_count > 0;
   size.previous_rank = spec.previous_shards.rank;
+  size.fetched_versions = spec.fetched_versions;
   size.keeps_known_items = spec.keeps_known_items;
   const uint64_t bytes = EstimateWorkerMemory(size).GetPeakBytes() + spec.held_bytes;
   const uint64_t margin_bytes = bytes / 20;  // For the error of the sample and uneven segments.
@@ -384,11 +385,15 @@ class Ingest::State : public std::enable_shared_from_this<State> {
            collective_.GetUndeliveredByteCount() < kMaxUndeliveredBytes;
   }
 
-  // Starts as many of the round's shards as the threads and the network allow. Returns whether all
-  // have ended.
+  // Starts as many of the round's shards as the threads, the memory and the network allow. Returns
+  // whether all have ended.
   bool StartShardTasks() {
     if (!GetRound().sends_shards) return true;
-    for (; next_shard_ < spec_.GetFetchedShardCount() && CanStartTask(round_tasks_);
+    // The estimate includes one shard.
+    const uint64_t max_extra_count =
+        pipeline_->GetSpareByteCount() / 2 / (spec_.fetched_versions.task_bytes + 1);
+    for (; next_shard_ < spec_.GetFetchedShardCount() && CanStartTask(round_tasks_) &&
+           round_tasks_.running_count <= max_extra_count;
          next_shard_ += spec_.worker_count) {
       FetchShard(next_shard_);
     }

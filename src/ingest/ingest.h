@@ -11,6 +11,7 @@
 #include "base/event_loop.h"
 #include "base/executor.h"
 #include "engine/segment_data.h"
+#include "ingest/job_size.h"
 #include "io/input_source.h"
 #include "model/options.h"
 #include "net/network.h"
@@ -58,6 +59,7 @@ struct IngestSpec {
   bool resumes_checkpoint = false;
   // With a checkpoint: the shards of the job's warm start, which are the last fetched ones.
   uint32_t alignment_shard_count = 0;
+  FetchedVersions fetched_versions;
   double expired_user_share = 1;  // As in InputOptions.
 };
 

@@ -22,6 +22,14 @@ struct RowShape {
   bool has_half_life = false;
 };
 
+// The stored versions whose rows ingest distributes: those of the warm start and of the comparison.
+struct FetchedVersions {
+  uint64_t sent_bytes = 0;  // The ids and rows that all workers send.
+  uint64_t task_bytes = 0;  // The memory for sending those of one shard.
+  // All users of the compared version. The sampled ones are sent besides sent_bytes.
+  uint64_t previous_user_bytes = 0;
+};
+
 struct JobSize {
   uint64_t rating_count = 0;  // Distinct training and validation pairs.
   uint64_t user_count = 0;    // 0 if unknown, which gives a lower bound.
@@ -44,6 +52,7 @@ struct JobSize {
   bool has_rating_weights = false;              // As in DatasetSummary.
   uint64_t refit_pair_count = 0;                // The held-out pairs, if the job refits.
   uint64_t thread_count = 1;  // Of one worker. Only ingest's memory depends on it.
+  FetchedVersions fetched_versions;
 };
 
 // Returns the size of a job on one worker with one replica, without a warm start or a comparison.

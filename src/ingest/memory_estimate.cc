@@ -182,8 +182,32 @@ uint64_t EstimateReplicaBytes(const JobSize& size) {
 
 }  // namespace
 
+// A stripe receives all rows of a stored version that hash to it, and then keeps those of its ids.
+uint64_t EstimateVersionShuffleBytes(const JobSize& size, double sampled_share) {
+  const FetchedVersions& versions = size.fetched_versions;
+  if (versions.task_bytes == 0) return 0;
+  const uint64_t sampled_bytes = ScaleCount(versions.previous_user_bytes, sampled_share);
+  const uint64_t outgoing_bytes =
+      ScaleCount(std::min(versions.previous_user_bytes, versions.task_bytes),
+                 sampled_share * (1 - 1.0 / size.worker_count));
+  const uint64_t buffer_bytes =
+      std::min((versions.sent_bytes + sampled_bytes) / size.worker_count / 4,
+               size.worker_count > 1 ? kIngestNetworkBytes : kIngestBytesPerThread);
+  return buffer_bytes + GetShare(size, size.rating_count) * kPackedBytesPerRating +
+         GetShare(size, size.user_count + size.item_count) * kRowMetadataBytes +
+         EstimateIdTextBytes(size) + GetShare(size, versions.sent_bytes + sampled_bytes) +
+         std::max(versions.task_bytes + outgoing_bytes, GetSegmentRowBytes(size));
+}
+
 MemoryEstimate EstimateWorkerMemory(const JobSize& size) {
-  return {.ingest_bytes = EstimateIngestBytes(size),
+  // It is higher if only some users have validation pairs.
+  const double sampled_share =
+      size.user_count == 0
+          ? 0
+          : std::min(1.0, GetMaxSampleSize(size.ranks_users, size.user_count, size.rating_count) /
+                              static_cast<double>(size.user_count));
+  return {.ingest_bytes =
+              std::max(EstimateIngestBytes(size), EstimateVersionShuffleBytes(size, sampled_share)),
           .training_bytes =
               EstimateReplicaBytes(size) * size.replicas_per_worker + EstimateCoreBytes(size)};
 }

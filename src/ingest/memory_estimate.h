@@ -24,6 +24,10 @@ struct MemoryEstimate {
 // Estimates the memory of a worker that has the largest segment.
 MemoryEstimate EstimateWorkerMemory(const JobSize& size);
 
+// Estimates the round of ingest that distributes JobSize::fetched_versions. `sampled_share` is the
+// part of all hashes that the user sample covers.
+uint64_t EstimateVersionShuffleBytes(const JobSize& size, double sampled_share);
+
 // Returns the highest replicas_per_worker whose training_bytes are at most `limit_bytes`.
 uint64_t CountFittingReplicas(const JobSize& size, uint64_t limit_bytes);
 

@@ -18,9 +18,7 @@
 namespace dsgd {
 namespace {
 
-// The estimate leaves out the process itself, and the libraries' buffers, which dominate a small
-// job.
-constexpr uint64_t kProcessBaseBytes = 32 << 20;
+// The libraries' buffers dominate a small job.
 constexpr uint64_t kMinEnforcedBytes = 256 << 20;
 // A smaller allocation counts in the next measurement.
 constexpr size_t kMinGuardedBytes = 256 << 10;
@@ -71,6 +69,10 @@ MemoryGuard& GetMemoryGuard() {
 }  // namespace
 
 void SetProcessMemoryLimit(uint64_t limit_bytes) { GetMemoryGuard().limit_bytes = limit_bytes; }
+
+bool IsWithinProcessLimit(uint64_t byte_count) {
+  return GetMemoryGuard().IsWithinLimit(byte_count);
+}
 
 void ReleaseFreePages() {
   ShrinkHugePageCache(SIZE_MAX);

@@ -12,10 +12,16 @@
 
 namespace dsgd {
 
+// Estimates leave out the process itself.
+inline constexpr uint64_t kProcessBaseBytes = 32 << 20;
+
 // All are thread-safe.
 
 // Without this call, nothing is measured or refused.
 void SetProcessMemoryLimit(uint64_t limit_bytes);
+
+// Whether the process may have `byte_count` bytes of private memory in total.
+bool IsWithinProcessLimit(uint64_t byte_count);
 
 // Returns the free pages of the heap and of the huge page cache to the operating system.
 void ReleaseFreePages();

@@ -85,6 +85,11 @@ class FactorSource {
   virtual void ScanPart(Side side, uint32_t part, const std::set<IdView>& needed_ids,
                         const BatchVisitor& visit) const = 0;
 
+  // Returns the users and items of `part` without reading them. The default is their mean.
+  virtual uint64_t EstimateRowCount(uint32_t /*part*/) const {
+    return (info_.dataset.user_count + info_.dataset.item_count) / GetPartCount();
+  }
+
  protected:
   // A subclass calls it in its constructor.
   void SetMetadata(const Json& metadata);

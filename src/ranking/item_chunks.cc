@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "engine/known_item_blobs.h"
 #include "ranking/mean_user.h"
+#include "ranking/row_group_ranker.h"
 #include "ranking/shard_scan.h"
 #include "scoring/item_bounds.h"
 
@@ -113,11 +114,23 @@ ItemChunks SplitItems(const SegmentBlobs& segment, Executor& executor) {
   CheckDistinctHashes(columns, segment.metadata.at("options").at("seed"));
   const std::vector<ChunkItem> items = SortItemsByNorm(columns);
   ItemChunks result;
+  IdLengthCounts id_lengths;
+  for (const Shard& column : columns) CountIdLengths(column.items.ids, id_lengths);
+  for (const auto& [length, count] : id_lengths) {
+    proto::ranking::IdLengthCount& entry = *result.catalog.add_id_lengths();
+    entry.set_length(length);
+    entry.set_count(count);
+  }
   for (size_t first = 0; first < items.size();) {
     const size_t target_count = std::max(
         {kMinChunkItemCount, items.size() / kFirstChunkDivisor, first * (kChunkGrowthFactor - 1)});
-    const size_t count = std::min(
-        {target_count, kMaxChunkRowBytes / columns.front().header.row_bytes, items.size() - first});
+    size_t count = 0;
+    for (size_t byte_count = 0; count < std::min(target_count, items.size() - first); ++count) {
+      const ChunkItem& item = items[first + count];
+      const Shard& column = columns[item.column_index];
+      byte_count += column.header.row_bytes + column.items.ids[item.row].text.size();
+      if (byte_count > kMaxChunkRowBytes) break;
+    }
     proto::ranking::ItemChunk& chunk = *result.catalog.add_chunks();
     chunk.set_first_column(segment.first_stripe);
     chunk.set_column_count(segment.GetStripeCount());

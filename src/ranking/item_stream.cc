@@ -33,17 +33,14 @@ ItemStream::ItemStream(const SegmentBlobs& segment, const proto::ranking::ItemCa
       route_rows_(route_items_.hashes.AsSpan<uint64_t>().size(), kNoRow) {
   std::vector<const ItemChunk*> chunks;
   uint64_t item_count = 0;
-  uint64_t byte_count = 0;
   for (const ItemChunk& chunk : catalog.chunks()) {
     chunks.push_back(&chunk);
     item_count += chunk.item_count();
-    byte_count += chunk.byte_count();
   }
   if (item_count == 0 || item_count != model_.dataset.item_count) {
     throw Error(ErrorCode::kCorruption, "the item chunks have {} rows, but item_count is {}",
                 item_count, model_.dataset.item_count);
   }
-  mean_id_bytes_ = byte_count / item_count - RowLayout(model_.rank).row_bytes;
   // Each segment starts a tier with its own chunk, so that the workers fetch from different
   // holders.
   std::ranges::sort(chunks, {}, [&](const ItemChunk* chunk) {

@@ -30,7 +30,6 @@ class ItemStream {
 
   uint64_t EstimateMemoryBytes() const;
   uint64_t GetFetchedItemCount() const { return fetched_item_count_; }
-  uint64_t GetMeanIdBytes() const { return mean_id_bytes_; }
   std::span<const uint64_t> GetRouteOffsets() const {
     return route_items_.offsets.AsSpan<uint64_t>();
   }
@@ -58,7 +57,6 @@ class ItemStream {
   const RouteItems route_items_;
   std::vector<uint32_t> route_rows_;  // All are kNoRow between groups.
   std::vector<Group> groups_;
-  uint64_t mean_id_bytes_ = 0;
   uint64_t fetched_item_count_ = 0;
 };
 

@@ -30,7 +30,8 @@ class TableWriter {
         spec_{.model = model.GetInfo(),
               .side = options.side,
               .top_k = std::clamp<size_t>(items_.size(), 1, options.query.top_k),
-              .get_mean_user = std::bind_front(&TableWriter::GetMeanUser, this)},
+              .get_mean_user = std::bind_front(&TableWriter::GetMeanUser, this),
+              .max_ranking_text_bytes = MeasureRankingText()},
         item_index_(spec_.GetSimilarity(), items_.GetRows(),
                     {spec_.model.dataset.item_id_type, &items_.GetIds()}, &executor) {}
 
@@ -57,6 +58,12 @@ class TableWriter {
   }
 
  private:
+  uint64_t MeasureRankingText() const {
+    IdLengthCounts counts;
+    CountIdLengths(items_.GetIds(), counts);
+    return ComputeMaxRankingTextBytes(counts, options_.query.top_k);
+  }
+
   const FactorRow& GetMeanUser() {
     const std::lock_guard lock(mean_user_mutex_);
     if (!mean_user_) mean_user_ = ComputeMeanUser(model_);

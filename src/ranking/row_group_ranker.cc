@@ -18,12 +18,32 @@ constexpr size_t kTaskRowCount = 512;
 
 }  // namespace
 
+void CountIdLengths(const IdColumn& ids, IdLengthCounts& counts) {
+  if (ids.GetTextBytes() == 0) return;
+  for (size_t row = 0; row < ids.size(); ++row) ++counts[ids[row].text.size()];
+}
+
+uint64_t ComputeMaxRankingTextBytes(const IdLengthCounts& counts, uint64_t top_k) {
+  uint64_t byte_count = 0;
+  for (const auto& [length, count] : counts) {
+    byte_count += length * std::min(count, top_k);
+    top_k -= std::min(count, top_k);
+  }
+  return byte_count;
+}
+
+size_t RankingSpec::GetRowTextBytes() const {
+  const DatasetSummary& dataset = model.dataset;
+  const size_t user_text_bytes =
+      side == Side::kUsers ? dataset.user_text_bytes / std::max<uint64_t>(dataset.user_count, 1)
+                           : 0;
+  return user_text_bytes + max_ranking_text_bytes;
+}
+
 size_t RankingSpec::GetRowGroupSize() const {
-  const size_t id_bytes =
-      model.dataset.item_text_bytes / std::max<uint64_t>(model.dataset.item_count, 1);
-  const size_t item_count =
-      std::min(kMaxRowGroupItemCount, kMaxRowGroupIdBytes / std::max<size_t>(id_bytes, 1));
-  return std::clamp<size_t>(item_count / top_k, 1, kMaxRowGroupFactorCount / model.rank);
+  const size_t row_count = std::min(kMaxRowGroupItemCount / top_k,
+                                    kMaxRowGroupIdBytes / std::max<size_t>(GetRowTextBytes(), 1));
+  return std::clamp<size_t>(row_count, 1, kMaxRowGroupFactorCount / model.rank);
 }
 
 RankingTableSchema RankingSpec::GetSchema() const {

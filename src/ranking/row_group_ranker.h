@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
@@ -15,10 +16,19 @@
 
 namespace dsgd {
 
+// The number of ids of each text length, longest first.
+using IdLengthCounts = std::map<uint32_t, uint64_t, std::greater<>>;
+void CountIdLengths(const IdColumn& ids, IdLengthCounts& counts);
+
+// Returns the text of the `top_k` longest ids, which bounds that of any ranking.
+uint64_t ComputeMaxRankingTextBytes(const IdLengthCounts& counts, uint64_t top_k);
+
 // What the row groups of one table share.
 struct RankingSpec {
   // Returns the rows of a full row group.
   size_t GetRowGroupSize() const;
+  // Returns the text of one row: a mean user id and the longest ranking.
+  size_t GetRowTextBytes() const;
   RankingTableSchema GetSchema() const;
   Similarity GetSimilarity() const {
     return side == Side::kUsers ? Similarity::kPrediction : Similarity::kCosine;
@@ -28,6 +38,7 @@ struct RankingSpec {
   Side side = Side::kUsers;
   size_t top_k = 1;                                 // Positive, and at most the number of items.
   std::function<const FactorRow&()> get_mean_user;  // Thread-safe.
+  uint64_t max_ranking_text_bytes = 0;
 };
 
 class RowGroupRanker {

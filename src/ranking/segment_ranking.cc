@@ -46,6 +46,9 @@ class SegmentRanker {
                executor) {
     DSGD_CHECK(mean_user_.features.size() == spec_.model.rank);
     spec_.top_k = std::clamp<size_t>(spec_.model.dataset.item_count, 1, options.top_k);
+    IdLengthCounts id_lengths;
+    for (const auto& entry : catalog.id_lengths()) id_lengths[entry.length()] += entry.count();
+    spec_.max_ranking_text_bytes = ComputeMaxRankingTextBytes(id_lengths, spec_.top_k);
   }
 
   SegmentRankingSummary WriteParts() {
@@ -83,7 +86,7 @@ class SegmentRanker {
     constexpr uint64_t kQueryBytes = 128;
     const size_t rank = spec_.model.rank;
     return rank * sizeof(float) + PadRank(rank) + kQueryBytes +
-           spec_.top_k * (sizeof(ScoredItem) + items_.GetMeanIdBytes());
+           spec_.top_k * (sizeof(ScoredItem) + sizeof(uint64_t)) + spec_.GetRowTextBytes();
   }
 
   uint64_t GetUnusedBytes(uint64_t stripe_bytes) const {

@@ -1,13 +1,22 @@
 """A worker handles a stored version within its memory limit, however large the shards are."""
 
+import numpy as np
+import pandas as pd
+import pytest
 from support.local_cluster import wait_until
-from test_memory_limit import PROCESS_MIB, get_peak_mebibytes, run_job, set_memory_limit
+from test_memory_limit import (
+    PROCESS_MIB,
+    get_peak_mebibytes,
+    get_required_mebibytes,
+    run_job,
+    set_memory_limit,
+)
 
 OPTIONS = ["--model=m", "--epochs=1", "--max-shrinkage=1"]
 
 
 def create_source(user_count):
-    return f"synthetic:ratings={4 * user_count},ratings_per_user=4,ratings_per_item=40"
+    return f"synthetic:ratings={4 * user_count},ratings_per_user=4,ratings_per_item=4000"
 
 
 def list_blobs(cluster, name):
@@ -25,3 +34,52 @@ def test_repair_and_reads_of_a_shard_that_exceeds_the_limit(start_cluster, tmp_p
     result = cluster.run_json("model", "export", "m", "--output", tmp_path / "m")
     assert result["digest"] == status["digest"]
     assert get_peak_mebibytes(cluster, cluster.list_workers()) < 32 + PROCESS_MIB
+
+
+def run_within_named_limit(cluster, command):
+    """Raises the limit to the amount that each refusal names, and returns the last limit."""
+    limit_mib = 256
+    for _ in range(4):
+        set_memory_limit(cluster, limit_mib)
+        result = cluster.run(*command, expected_exit_code=None)
+        peak_mib = get_peak_mebibytes(cluster, cluster.list_workers())
+        print(command, limit_mib, peak_mib)
+        assert peak_mib < limit_mib + PROCESS_MIB, command
+        if result.returncode == 0:
+            return limit_mib
+        limit_mib = get_required_mebibytes({"error": result.stderr + result.stdout})
+    raise AssertionError(result.stderr)
+
+
+def write_skewed_log(path):
+    """One user has half of the rows, so a stripe of two has all other users."""
+    rows = np.arange(1_000_000)
+    users, items = np.maximum(rows - 500_000, 0), np.where(rows < 500_000, rows, rows % 100)
+    pd.DataFrame({"user_id": users, "item_id": items, "rating": rows % 5}).to_parquet(path)
+    return path
+
+
+@pytest.mark.parametrize(
+    ("worker_count", "grid_size", "is_skewed"), [(1, 1, False), (2, 8, False), (2, 2, True)]
+)
+def test_each_use_of_large_shards_fits_the_named_limit(
+    start_cluster, tmp_path, worker_count, grid_size, is_skewed
+):
+    cluster = start_cluster(worker_count, "--meta-nodes=1", "--threads=4")
+    source = write_skewed_log(tmp_path / "log") if is_skewed else create_source(1_000_000)
+    publication = ["--publish", tmp_path / "m", "--publish-top-k=1"]
+    cluster.run("submit", source, *OPTIONS, f"--grid-size={grid_size}", *publication, "--wait")
+    small_job = ["submit", "synthetic:ratings=20000", "--epochs=1", "--wait"]
+    for command in (
+        ["model", "import", "copy", tmp_path / "m"],
+        ["model", "publish", "m", tmp_path / "m", "--top-k=1"],
+        [*small_job, "--model=warm", "--warm-start=m"],
+        [
+            *small_job,
+            "--model=m",
+            "--max-shrinkage=1",
+            "--validation-fraction=0.1",
+            "--max-regression=0.99",
+        ],
+    ):
+        run_within_named_limit(cluster, command)

@@ -89,10 +89,7 @@ def test_a_comparison_with_a_version_of_a_higher_rank(start_cluster):
     commit_within_named_limit(cluster, [*job, "--rank=16"], 300)
 
 
-MEAN_ID_LENGTH = pytest.mark.xfail(strict=True, reason="row groups are sized by the mean id length")
-
-
-@pytest.mark.parametrize("short_id_count", [0, pytest.param(100_000, marks=MEAN_ID_LENGTH)])
+@pytest.mark.parametrize("short_id_count", [0, 100_000])
 def test_a_top_k_of_long_item_ids(start_cluster, tmp_path, short_id_count):
     rows = np.arange(100_000)
     items = pd.Series(rows * 7919 % 2003).astype(str).str.rjust(1000, "x").astype("category")
@@ -105,7 +102,6 @@ def test_a_top_k_of_long_item_ids(start_cluster, tmp_path, short_id_count):
     assert (tmp_path / "model/recommendations.parquet").is_dir()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a whole stripe is held in memory")
 @pytest.mark.parametrize("use", ["warm start", "import"])
 def test_a_version_with_large_stripes(start_cluster, tmp_path, use):
     cluster = start_cluster(1, "--meta-nodes=1", "--threads=1")

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "coordinator/run/fetched_versions.h"
 #include "coordinator/run/host_order.h"
 #include "ingest/memory_estimate.h"
 #include "protocol/ingest_slots.h"
@@ -37,6 +38,10 @@ proto::job::RunDefinition DefineRun(const JobRunSpec& spec, const RunState& stat
     for (const Digest& shard : spec.warm_start_shards)
       definition.add_alignment_shards(shard.ToHex());
   }
+  const FetchedVersions versions = EstimateFetchedVersions(spec, node_count);
+  definition.set_fetched_sent_bytes(versions.sent_bytes);
+  definition.set_fetched_task_bytes(versions.task_bytes);
+  definition.set_previous_user_bytes(versions.previous_user_bytes);
   if (spec.gate.NeedsComparison()) {
     for (const Digest& shard : spec.gate.previous->shards)
       definition.add_previous_shards(shard.ToHex());

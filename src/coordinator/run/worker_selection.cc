@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/median.h"
+#include "coordinator/run/fetched_versions.h"
 #include "coordinator/run/host_order.h"
 #include "engine/segment_plan.h"
 #include "ingest/memory_estimate.h"
@@ -65,6 +66,7 @@ bool FitsIntoMemory(const JobRunSpec& spec, const DatasetSummary& summary,
       PlanGrid(placement, size.grid_size, spec.replica_count).GetMaxStripeCount();
   size.replicas_per_worker =
       GetReservedReplicaCount(spec.replica_count, size.worker_count, GetMaxWorkersPerHost(workers));
+  size.fetched_versions = EstimateFetchedVersions(spec, size.worker_count);
   const uint64_t bytes = EstimateWorkerMemory(AddJobProperties(spec, size)).GetPeakBytes();
   return bytes + bytes / kGrowthDivisor <= limit_bytes;
 }

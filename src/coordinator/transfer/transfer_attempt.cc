@@ -17,6 +17,8 @@ namespace {
 constexpr Duration kMissingCopyTimeout = std::chrono::seconds(10);
 constexpr int kSilentTaskTimeoutFactor = 10;  // For tasks that report only their result.
 constexpr Duration kStallCheckInterval = std::chrono::seconds(1);
+constexpr uint64_t kMaxTaskBufferBytes = 32 << 20;  // For a row group.
+constexpr uint64_t kKnownItemBytesPerPair = 8;      // Packed and unpacked.
 constexpr size_t kMaxTaskErrorBytes = 1024;
 constexpr size_t kMaxTaskWarningCount = 10;
 
@@ -144,6 +146,7 @@ void TransferAttempt::HandleResult(const NodeRecord& node, const proto::transfer
         ParseJsonText(model_.metadata_text).get<ModelMetadata>().dataset.grid_size);
     imported_stripes_.resize(model_.shards.size());
     location_ = result.model_directory();
+    max_stripe_row_count_ = result.max_stripe_row_count();
   } else if (step_ == Task::READ_STRIPE) {
     model_.shards[task.stripe()] = Digest::ParseHex(result.shard_digest());
     model_.is_exact = model_.is_exact && result.is_exact();
@@ -176,10 +179,33 @@ bool TransferAttempt::LacksCopies() const {
          (model_.top_k > 0 && std::ranges::any_of(model_.known_items.segment_blobs, lacks_copies));
 }
 
+// It is for the largest stripe, which may far exceed the mean if a few ids have most ratings.
+uint64_t TransferAttempt::EstimateTaskMemory() const {
+  if (step_ != Task::READ_STRIPE && step_ != Task::WRITE_STRIPE && !IsRankingStep()) return 0;
+  const auto metadata = ParseJsonText(model_.metadata_text).get<ModelMetadata>();
+  const DatasetSummary& dataset = metadata.dataset;
+  const StoredSize size(metadata);
+  uint64_t shard_bytes = max_stripe_row_count_ * ((size.user_bytes + size.item_bytes) /
+                                                  (dataset.user_count + dataset.item_count + 1));
+  for (const Digest& shard : model_.shards)
+    shard_bytes = std::max(shard_bytes, blobs_.GetBlobSize(shard));
+  const uint64_t id_bytes =
+      size.shard_id_bytes * (16 * shard_bytes / (size.shard_bytes + 1) + 1) / 16;
+  // SPLIT_ITEMS holds a segment's items and their chunks, and RANK_SEGMENT a stripe's known items.
+  // All steps count them, so that the first one refuses with the whole amount.
+  const uint64_t ranking_bytes =
+      model_.top_k == 0
+          ? 0
+          : std::max(2 * size.item_bytes / ranking_.GetSegmentCount(),
+                     kKnownItemBytesPerPair * dataset.training_count / model_.shards.size());
+  return shard_bytes + id_bytes + std::min(shard_bytes, kMaxTaskBufferBytes) + ranking_bytes;
+}
+
 std::vector<const NodeRecord*> TransferAttempt::ListUsableWorkers() const {
   std::vector<const NodeRecord*> workers = ListEligibleWorkers(membership_);
   std::erase_if(workers, [this](const NodeRecord* node) {
-    return excluded_workers_.contains(node->identity.name);
+    return excluded_workers_.contains(node->identity.name) ||
+           node->identity.memory_limit_bytes < task_memory_bytes_;
   });
   return workers.empty() ? ListEligibleWorkers(membership_) : workers;
 }
@@ -227,6 +253,7 @@ void TransferAttempt::DiscardOutput() {
 
 void TransferAttempt::StartStep(Task::Kind kind, size_t task_count) {
   step_ = kind;
+  task_memory_bytes_.reset();
   for (uint32_t stripe = 0; stripe < task_count; ++stripe) pending_stripes_.insert(stripe);
 }
 
@@ -268,6 +295,7 @@ void TransferAttempt::StartRanking() {
 // A stripe is written by a worker that holds its shard, unless none is in service.
 void TransferAttempt::AssignTasks(bool needs_holder) {
   if (pending_stripes_.empty()) return;
+  if (!task_memory_bytes_) task_memory_bytes_ = EstimateTaskMemory();
   const size_t max_task_count = IsRankingStep() ? 1 : kMaxTransferTasksPerWorker;
   std::map<std::string, size_t> task_counts;
   for (const auto& [stripe, worker] : workers_by_stripe_) ++task_counts[worker];
@@ -280,7 +308,8 @@ void TransferAttempt::AssignTasks(bool needs_holder) {
     if (IsRankingStep() && needs_holder)
       holders = blobs_.ListHolders(ranking_.GetFirstShard(stripe));
     std::erase_if(holders, [this](const NodeRecord* node) {
-      return !IsEligibleWorker(*node) || excluded_workers_.contains(node->identity.name);
+      return !IsEligibleWorker(*node) || excluded_workers_.contains(node->identity.name) ||
+             node->identity.memory_limit_bytes < task_memory_bytes_;
     });
     const NodeRecord* worker =
         std::ranges::min(holders.empty() ? workers : holders, {}, count_tasks);
@@ -296,6 +325,7 @@ void TransferAttempt::AssignTasks(bool needs_holder) {
 void TransferAttempt::SendTask(const std::string& worker, Task::Kind kind, uint32_t stripe) {
   Task task = model_.CreateTask(kind, id_, location_);
   task.set_stripe(stripe);
+  if (kind == step_) task.set_memory_bytes(task_memory_bytes_.value_or(0));
   if (kind == Task::SPLIT_ITEMS || kind == Task::RANK_SEGMENT) {
     *task.mutable_segment() = ranking_.DescribeSegment(stripe);
   }

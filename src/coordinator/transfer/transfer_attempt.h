@@ -14,6 +14,7 @@
 #include "coordinator/transfer/ranking_plan.h"
 #include "coordinator/transfer/transfer_request.h"
 #include "io/factor_source.h"
+#include "model/stored_size.h"
 #include "protocol/membership_view.h"
 #include "protocol/transfer.pb.h"
 
@@ -83,6 +84,7 @@ class TransferAttempt {
   using Task = proto::transfer::Task;
 
   bool IsRankingStep() const { return step_ == Task::SPLIT_ITEMS || step_ == Task::RANK_SEGMENT; }
+  uint64_t EstimateTaskMemory() const;
   std::vector<const NodeRecord*> ListUsableWorkers() const;
   std::set<std::string> SelectExclusions(std::set<std::string> workers) const;
   std::set<std::string> FindStalledWorkers();
@@ -107,7 +109,9 @@ class TransferAttempt {
   Buffer item_catalog_;
   bool may_lack_chunks_ = false;  // A worker has failed since the last check of the item chunks.
   Task::Kind step_ = Task::PREPARE;
-  std::set<uint32_t> pending_stripes_;  // A step with a single task uses stripe 0.
+  std::optional<uint64_t> task_memory_bytes_;  // Of this step, once it has assigned tasks.
+  uint64_t max_stripe_row_count_ = 0;          // Of an import.
+  std::set<uint32_t> pending_stripes_;         // A step with a single task uses stripe 0.
   std::map<uint32_t, std::string> workers_by_stripe_;
   std::vector<PartSummaries> imported_stripes_;
   ReleaseHandle deletion_suspension_;

@@ -15,6 +15,8 @@ namespace {
 // row_bytes * 8 + role * 2 + side.
 constexpr std::array<Side, 2> kSides = {Side::kUsers, Side::kItems};
 
+constexpr size_t kMaxBufferedRowBytes = 8 << 20;
+
 // The received rows of one side, by index in the stripe.
 class RowMatcher {
  public:
@@ -76,6 +78,7 @@ void SendShardRows(const Shard& shard, ShardRole role, const RowDestinations& de
   const auto& [grid, stripes, columns, seed, is_user_needed] = destinations;
   const size_t row_bytes = shard.header.row_bytes;
   std::vector<ByteWriter> streams(grid.size);
+  size_t buffered_bytes = 0;
   for (const Side side : kSides) {
     const ShardTable& table = shard.GetTable(side);
     const Partition& partition = side == Side::kUsers ? stripes : columns;
@@ -87,6 +90,11 @@ void SendShardRows(const Shard& shard, ShardRole role, const RowDestinations& de
       stream.AppendCountedId(
           id, row_bytes * 8 + static_cast<size_t>(role) * 2 + static_cast<size_t>(side));
       stream.AppendBytes(table.rows.AsText().substr(index * row_bytes, row_bytes));
+      buffered_bytes += id.text.size() + row_bytes;
+      if (buffered_bytes < kMaxBufferedRowBytes) continue;
+      SendStripeStreams(grid, streams, outbox);
+      streams = std::vector<ByteWriter>(grid.size);
+      buffered_bytes = 0;
     }
   }
   SendStripeStreams(grid, streams, outbox);

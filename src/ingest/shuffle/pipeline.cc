@@ -6,6 +6,7 @@
 #include "base/background_release.h"
 #include "base/json.h"
 #include "base/proto.h"
+#include "ingest/memory_guard.h"
 #include "model/objectives/objective.h"
 
 namespace dsgd::shuffle {
@@ -54,6 +55,9 @@ void Pipeline::RunRound(size_t round, RoundInput input, const Outbox& outbox) {
   context_.ThrowIfCancelled();
   (this->*rounds_[round].run)(input, outbox);
   context_.ReleaseFreeMemoryNearLimit();
+  if (!rounds_[round].sends_shards) return;
+  const auto& segment = std::get<SampledSegment>(result_);
+  context_.CheckVersionShuffleMemory(segment.facts, segment.max_sampled_hash);
 }
 
 void Pipeline::AcceptAssignment(const Assignment& assignment) {
@@ -158,7 +162,13 @@ void Pipeline::GroupReceivedRatings(RoundInput& input, const Outbox& outbox) {
 }
 
 void Pipeline::SendInitialShard(uint32_t index, const Buffer& encoded, const Outbox& outbox) {
-  SendShard(std::get<SampledSegment>(result_), context_, index, encoded, outbox);
+  // The estimate is for a shard of the mean size. A checkpoint's job has been admitted already.
+  const Outbox guarded_outbox = [&](std::vector<Bundle> bundles) {
+    if (!context_.spec.resumes_checkpoint) CheckProcessMemory();
+    outbox(std::move(bundles));
+  };
+  SendShard(std::get<SampledSegment>(result_), context_, index, encoded, guarded_outbox);
+  context_.ReleaseFreeMemoryNearLimit();
 }
 
 Buffer Pipeline::ReduceTotals(const std::vector<Buffer>& child_totals) {

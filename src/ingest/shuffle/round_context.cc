@@ -59,10 +59,8 @@ void RoundContext::CheckSkippedRows(const Totals& totals) const {
               totals.skipped_row_count(), spec.max_skipped_rows, totals.skip_reason());
 }
 
-void RoundContext::CheckMemory(const InputFacts& facts, uint64_t min_rating_count) {
-  if (facts.layout.stripe_count == 0) return;
+JobSize RoundContext::DescribeJobSize(const InputFacts& facts) const {
   JobSize size = GetJobSize(facts.summary, spec.options);
-  size.rating_count = std::max(size.rating_count, min_rating_count);
   size.grid_size = facts.layout.grid.size;
   size.worker_count = spec.worker_count;
   size.max_stripe_count = facts.layout.grid.GetMaxStripeCount();
@@ -70,9 +68,24 @@ void RoundContext::CheckMemory(const InputFacts& facts, uint64_t min_rating_coun
   size.is_warm_start = spec.initial_shard_count > 0 && spec.expected_fingerprint.empty();
   size.thread_count = executor.GetThreadCount();
   size.previous_rank = spec.previous_shards.rank;
+  size.fetched_versions = spec.fetched_versions;
   size.moves_all_users = facts.moves_all_users;
   size.keeps_known_items = spec.keeps_known_items;
   if (size.item_count == 0) size.rows.item_text_bytes = facts.local_item_text_bytes;
+  return size;
+}
+
+void RoundContext::CheckVersionShuffleMemory(const InputFacts& facts, uint64_t max_sampled_hash) {
+  const uint64_t byte_count = EstimateVersionShuffleBytes(
+      DescribeJobSize(facts), static_cast<double>(max_sampled_hash) * 0x1p-64);
+  CheckMemoryLimit(byte_count, spec.memory_limit_bytes);
+  estimated_bytes_ = std::max<uint64_t>(estimated_bytes_, byte_count);
+}
+
+void RoundContext::CheckMemory(const InputFacts& facts, uint64_t min_rating_count) {
+  if (facts.layout.stripe_count == 0) return;
+  JobSize size = DescribeJobSize(facts);
+  size.rating_count = std::max(size.rating_count, min_rating_count);
   const MemoryEstimate estimate = EstimateWorkerMemory(size);
   CheckMemoryLimit(estimate.GetPeakBytes() + spec.held_bytes, spec.memory_limit_bytes);
   estimated_bytes_ = estimate.ingest_bytes;

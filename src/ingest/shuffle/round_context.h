@@ -75,6 +75,8 @@ class RoundContext {
   void CheckSkippedRows(const Totals& totals) const;
   // The user and item counts of `facts` are 0 until they are known.
   void CheckMemory(const InputFacts& facts, uint64_t min_rating_count = 0);
+  void CheckVersionShuffleMemory(const InputFacts& facts, uint64_t max_sampled_hash);
+  JobSize DescribeJobSize(const InputFacts& facts) const;
   // Checks the rows that have arrived so far, and the training of their distinct pairs.
   void CheckReceivedMemory(RatingReceiver& receiver);
   // Returns the part of the memory limit that the last estimate for ingest leaves.

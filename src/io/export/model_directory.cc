@@ -166,6 +166,20 @@ class ModelDirectory : public FactorSource {
     }
   }
 
+  uint64_t EstimateRowCount(uint32_t part) const override {
+    uint64_t row_count = 0;
+    try {
+      for (const Side side : {Side::kUsers, Side::kItems}) {
+        const std::string path =
+            directory_.location + "/" + FindPartPath(GetMetadata(), side, part);
+        row_count += OpenPart(path)->metadata()->num_rows();
+      }
+    } catch (const std::exception&) {
+      return FactorSource::EstimateRowCount(part);  // ScanPart reports the error.
+    }
+    return std::min(row_count, GetInfo().dataset.user_count + GetInfo().dataset.item_count);
+  }
+
  private:
   std::unique_ptr<parquet::ParquetFileReader> OpenPart(const std::string& path) const {
     // Column chunks, of about 16 MiB, are read whole. A buffered stream would allocate the size in

@@ -83,7 +83,13 @@ class PartWriter {
     ThrowIfFailed(sink_->Write("PAR1", 4), "cannot write a Parquet header");
     const auto file = parquet::FileMetaDataBuilder::Make(&schema_, properties_);
     const size_t row_count = shard_.GetTable(side_).ids.size();
-    const size_t group_rows = kRowGroupBytes / (shard_.header.rank * sizeof(float) + 12);
+    // WriteIds holds a string, a view and a parquet::ByteArray for each string id.
+    const size_t id_bytes =
+        id_type_ != IdType::kString
+            ? sizeof(uint64_t)
+            : 64 + shard_.GetTable(side_).ids.GetTextBytes() / std::max<size_t>(row_count, 1);
+    const size_t group_rows =
+        kRowGroupBytes / ((shard_.header.rank + 1) * sizeof(float) + id_bytes);
     for (size_t first = 0; first < row_count; first += group_rows) {
       WriteRowGroup(first, std::min(group_rows, row_count - first), *file->AppendRowGroup());
     }

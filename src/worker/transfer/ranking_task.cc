@@ -4,11 +4,13 @@
 
 #include <future>
 #include <memory>
+#include <nlohmann/json.hpp>
 
 #include "base/digest_list.h"
 #include "base/proto.h"
 #include "base/resident_size.h"
 #include "base/thread_pool.h"
+#include "model/stored_size.h"
 #include "ranking/segment_ranking.h"
 
 namespace dsgd {
@@ -57,7 +59,13 @@ SegmentBlobs OpenSegment(const RankingTaskContext& context) {
 }  // namespace
 
 ItemChunks RunSplitTask(const RankingTaskContext& context) {
-  ThreadPool pool(context.node.thread_count, kRankingNiceIncrement);
+  // Each thread holds a shard.
+  const uint64_t shard_bytes =
+      StoredSize(context.metadata.get<ModelMetadata>()).GetDecodedShardBytes();
+  ThreadPool pool(
+      std::clamp<uint64_t>(MeasureMemoryBudget(context.node.memory_limit_bytes) / (shard_bytes + 1),
+                           1, std::max<uint64_t>(context.node.thread_count, 1)),
+      kRankingNiceIncrement);
   return SplitItems(OpenSegment(context), pool);
 }
 

@@ -42,6 +42,18 @@ std::unique_ptr<FactorSource> OpenImportSource(const std::string& location,
   return source;
 }
 
+// Stripes are alike, except for smaller ones that hold a heavy id, so a sample suffices.
+uint64_t EstimateMaxStripeRowCount(const FactorSource& source) {
+  constexpr uint32_t kSampledStripeCount = 8;
+  const uint32_t sample_count = std::min(kSampledStripeCount, source.GetPartCount());
+  uint64_t row_count = source.FactorSource::EstimateRowCount(0);
+  for (uint32_t index = 0; index < sample_count; ++index) {
+    row_count =
+        std::max(row_count, source.EstimateRowCount(index * source.GetPartCount() / sample_count));
+  }
+  return row_count;
+}
+
 }  // namespace
 
 struct TransferService::Operation {
@@ -51,6 +63,7 @@ struct TransferService::Operation {
   }
 
   Task task;
+  MemoryAdmission::Reservation reservation;
   std::string catalog_id;  // Identifies the owner of a versioned root.
   Buffer metadata_text;
   Buffer shard;                     // The input of WRITE_STRIPE, or the output of READ_STRIPE.
@@ -86,6 +99,20 @@ void TransferService::ReceiveTask(const Packet& packet) {
   if (packet.attachments.size() > 1) operation->item_catalog = packet.attachments[1];
   if (task.kind() == Task::CHECK) return StartCheck(operation);
   if (std::exchange(attempt_id_, task.attempt_id()) != task.attempt_id()) CancelTasks();
+  if (task.memory_bytes() == 0) return FetchInput(operation);
+  admission_.AddRequest({task.memory_bytes(),
+                         [this, operation](MemoryAdmission::Reservation reservation) {
+                           operation->reservation = std::move(reservation);
+                           FetchInput(operation);
+                         },
+                         [this, operation](const Error& error) {
+                           operation->SetError(error);
+                           SendResult(*operation);
+                         }});
+}
+
+void TransferService::FetchInput(const OperationPointer& operation) {
+  const Task& task = operation->task;
   if (task.kind() != Task::WRITE_STRIPE) return StartOperation(operation);
   fetch_handles_.push_back(blobs_.Fetch(Digest::ParseHex(task.shard_digest()),
                                         scope_.Bind([this, operation](Buffer shard) {
@@ -98,6 +125,7 @@ void TransferService::ReceiveTask(const Packet& packet) {
 void TransferService::CancelTasks() {
   ++cancellation_count_;
   scope_.CancelAll();
+  admission_.CancelRequests();
   fetch_handles_.clear();
   if (pool_) pool_->ReplaceBusyThreads();
 }
@@ -184,14 +212,15 @@ void TransferService::RunOperation(Operation& operation,
     const std::string location = ResolveLocation(
         FindModelDirectory(ResolveLocation(task.location(), roots_), roots_), roots_);
     operation.result.set_model_directory(location);
-    const Buffer text =
-        Buffer::CopyFrom(OpenImportSource(location, roots_, runtime_)->GetMetadata().dump());
+    const auto source = OpenImportSource(location, roots_, runtime_);
+    const Buffer text = Buffer::CopyFrom(source->GetMetadata().dump());
     if (text.size() > kMaxImportedManifestBytes) {
       throw Error(ErrorCode::kInvalidInput,
                   "model.json is too large: it has {} bytes, and the limit is {}", text.size(),
                   kMaxImportedManifestBytes);
     }
     operation.metadata_text = text;
+    operation.result.set_max_stripe_row_count(EstimateMaxStripeRowCount(*source));
     return;
   }
   const Json metadata = ParseJsonText(std::exchange(operation.metadata_text, {}).AsText());
@@ -243,11 +272,13 @@ void TransferService::RunOperation(Operation& operation,
   if (task.kind() == Task::DISCARD) output->Discard();
 }
 
-void TransferService::SendResult(const Operation& operation) {
+void TransferService::SendResult(Operation& operation) {
   proto::transfer::Result result = operation.result;
   *result.mutable_task() = operation.task;
   link_.Send(Topic::kTransfers,
              {result.SerializeAsString(), {operation.metadata_text, operation.item_catalog}});
+  operation.reservation.reset();
+  admission_.AdmitRequests();
 }
 
 }  // namespace dsgd

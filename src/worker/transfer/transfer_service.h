@@ -14,6 +14,7 @@
 #include "io/input_source.h"
 #include "io/shared_output.h"
 #include "protocol/coordinator_link.h"
+#include "worker/transfer/memory_admission.h"
 
 namespace dsgd {
 
@@ -36,6 +37,7 @@ class TransferService {
   using OperationPointer = std::shared_ptr<Operation>;
 
   void ReceiveTask(const Packet& packet);
+  void FetchInput(const OperationPointer& operation);
   void CancelTasks();
   Executor& GetExecutor(bool is_check);
   void StartCheck(const OperationPointer& operation);
@@ -44,13 +46,14 @@ class TransferService {
   void StoreItemChunks(const OperationPointer& operation);
   // Tells the coordinator, until the operation has finished, whether it has made progress.
   void ScheduleProgressReport(const OperationPointer& operation);
-  void SendResult(const Operation& operation);
+  void SendResult(Operation& operation);
 
   EventLoop& loop_;
   CoordinatorLink& link_;
   BlobService& blobs_;
   const AllowedRoots roots_;
   const TransferRuntime runtime_;
+  MemoryAdmission admission_{loop_, link_.GetIdentity().memory_limit_bytes};
   std::string attempt_id_;
   std::vector<ReleaseHandle> fetch_handles_;
   std::atomic<uint64_t> cancellation_count_ = 0;
