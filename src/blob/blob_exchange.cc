@@ -14,6 +14,7 @@ namespace {
 
 constexpr Duration kExchangeTickInterval = std::chrono::seconds(1);
 constexpr Duration kPeerStallTimeout = std::chrono::seconds(3);
+constexpr Duration kSourceBackoff = std::chrono::seconds(60);
 constexpr uint64_t kMaxDownloadTimeoutSeconds = 600;
 constexpr size_t kMaxActiveUploads = 8;
 constexpr ptrdiff_t kMaxActiveUploadsPerPeer = 4;
@@ -106,7 +107,11 @@ void BlobExchange::SetSources(const Digest& digest, const std::vector<BlobSource
     // Readers of one blob start at different sources.
     const Address& local_address = network_.GetLocalAddress();
     const uint64_t first_index = HashBytes(local_address.data(), local_address.size(), digest.low);
-    download.source = sources[(first_index + download.attempt_count++) % sources.size()];
+    // Only the first cycle skips a source, since it may have the only intact copy.
+    do {
+      download.source = sources[(first_index + download.attempt_count++) % sources.size()];
+    } while (download.attempt_count < sources.size() &&
+             loop_.GetTime() < backoff_ends_[download.source->address]);
     RequestChunk(digest, download);
   }
 }
@@ -252,6 +257,7 @@ void BlobExchange::SendUpload(uint64_t upload_id, std::optional<BlobChunk> chunk
 
 void BlobExchange::DisconnectPeer(const Address& peer) {
   network_.Disconnect(peer, Channel::kBlobs);
+  backoff_ends_[peer] = loop_.GetTime() + kSourceBackoff;
   std::erase_if(queued_uploads_, [&](const Upload& upload) { return upload.peer == peer; });
   std::erase_if(active_uploads_, [&](const auto& entry) { return entry.second.peer == peer; });
   for (auto& [key, download] : downloads_) {
@@ -270,6 +276,7 @@ void BlobExchange::Tick() {
     // A local read that lasts until the second tick may be on a stalled disk.
     if (std::exchange(download.is_reading_locally, false)) continue;
     if (download.source && ++download.waited_seconds > download.timeout_seconds) {
+      backoff_ends_[download.source->address] = loop_.GetTime() + kSourceBackoff;
       download.source.reset();
       download.timeout_seconds = std::min(download.timeout_seconds * 2, kMaxDownloadTimeoutSeconds);
     }

@@ -113,6 +113,8 @@ class BlobExchange {
 
   uint64_t next_id_ = 0;
   std::map<DownloadKey, Download> downloads_;
+  // By peer: until when a download tries its other sources first.
+  std::map<Address, TimePoint> backoff_ends_;
   std::deque<Upload> queued_uploads_;
   std::map<uint64_t, Upload> active_uploads_;  // Each holds its chunk in memory until delivery.
   CallbackScope scope_;
