@@ -1,5 +1,6 @@
 // Workers restart while one of them has little memory, is late or reaches no other host.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/script.h"
 
@@ -104,6 +105,26 @@ TEST(WorkerRestart, AJobCommitsWithAnIsolatedHostOfSixWorkers) {
         },
         /*seed_count=*/2);
   }
+}
+
+// An expected failure: journal/bug-checkpoint-behind-partition.md.
+TEST(WorkerRestart, AJobCommitsWithThreeIsolatedNeighbours) {
+  bool has_committed = false;
+  ExpectScriptToPass(
+      [&](Script& script) {
+        script.WaitUntil([&] { return script.history.state.checkpoint().epoch_count() > 1; },
+                         "a checkpoint");
+        script.faults.CutOffFor(script.ListMembers(2), script.cluster.worker_names, 10min);
+        has_committed = script.cluster.simulator.RunUntil(
+            [&] { return !script.history.versions.empty(); }, 9min);
+      },
+      [](Scenario& scenario) {
+        scenario.worker_count = scenario.domain_count = 9;
+        scenario.max_disk_delay = 1ms;
+        scenario.jobs[0].request.checkpoint_interval_seconds = 0;
+      },
+      /*seed_count=*/1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_committed), "has_committed");
 }
 
 TEST(WorkerRestart, AJobKeepsItsCheckpointIfMostWorkersReturnLate) {
