@@ -10,6 +10,7 @@ Found by an independent tester (a language model), by reading. The simulator rep
 The unreadable checkpoint is kept until training starts. If it returns while the job lists or loads its segments, or before a further attempt, the job resumes from it.
 
 The first version added those 90 s to the 120 s for a lost version, so simulator seed 194 exceeded its bound on the time to a final state. The two waits now overlap.
+It also left `Checkpointer` with a reference to the dropped checkpoint, which failed the job in 3 of 1,500 seeds (`WorkerRestart.AJobCommitsWithoutACheckpointThatStaysUnreadable`).
 
 **Cost.** If the checkpoint is lost for good, a short job restarts up to 80 s later.
 

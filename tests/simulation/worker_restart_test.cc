@@ -127,15 +127,18 @@ TEST(WorkerRestart, AJobCommitsWithThreeIsolatedNeighbours) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_committed), "has_committed");
 }
 
-TEST(WorkerRestart, AJobKeepsItsCheckpointIfMostWorkersReturnLate) {
+// All workers restart, and all but one only after `delay`. Returns the second attempt's first
+// epoch.
+uint32_t RestartWithLateWorkers(Duration delay) {
+  uint32_t epoch_count = 0;
   ExpectScriptToPass(
-      [](Script& script) {
+      [&](Script& script) {
         const proto::run::RunState& state = script.history.state;
         script.WaitUntil([&] { return state.checkpoint().epoch_count() > 1; }, "a checkpoint");
         for (const std::string& name : script.cluster.worker_names)
-          script.faults.CrashFor(name, name == "worker-0" ? 3s : 70s);
+          script.faults.CrashFor(name, name == "worker-0" ? 3s : delay);
         script.WaitUntil([&] { return state.attempt() > 1; }, "the restart");
-        EXPECT_GT(state.epochs_committed(), 1);
+        epoch_count = state.epochs_committed();
       },
       [](Scenario& scenario) {
         scenario.max_disk_delay = 1ms;
@@ -143,6 +146,15 @@ TEST(WorkerRestart, AJobKeepsItsCheckpointIfMostWorkersReturnLate) {
         scenario.jobs[0].request.checkpoint_interval_seconds = 0;
       },
       /*seed_count=*/2);
+  return epoch_count;
+}
+
+TEST(WorkerRestart, AJobKeepsItsCheckpointIfMostWorkersReturnLate) {
+  EXPECT_GT(RestartWithLateWorkers(70s), 1);
+}
+
+TEST(WorkerRestart, AJobCommitsWithoutACheckpointThatStaysUnreadable) {
+  EXPECT_EQ(RestartWithLateWorkers(200s), 0);
 }
 
 }  // namespace

@@ -399,8 +399,10 @@ class JobRun::State {
   }
 
   void Apply(TrainingStart step) {
-    CommitState(std::move(step.state), {},
-                [this] { Broadcast(MakeCommand(state_, Command::END_INGEST)); });
+    CommitState(std::move(step.state), {}, [this] {
+      checkpointer_.ResetToState(state_);
+      Broadcast(MakeCommand(state_, Command::END_INGEST));
+    });
   }
 
   void Apply(const PassRequest& step) {
