@@ -69,7 +69,7 @@ dsgd_add_module(storage dsgd_base)
 
 dsgd_add_module(scoring dsgd_base hwy::hwy_contrib)
 
-dsgd_add_module(model dsgd_scoring)
+dsgd_add_module(model dsgd_scoring absl::strings)
 # Vectorizes element-wise loops, which leaves their results unchanged.
 target_compile_options(dsgd_model PRIVATE -ftree-vectorize)
 # With these passes, GCC computes all products of an unrolled sum first, and spills them.

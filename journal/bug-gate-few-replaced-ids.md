@@ -1,29 +1,33 @@
-# The gate cannot tell replaced ids from turnover (open)
+# The gate could not tell wrong ids from turnover (partly open)
 
-**Found by** developers and an independent tester (language models). A job in which a tenth of the ids are renamed passes `--max-regression`.
-Without `--time-column`, a real turnover of a third of the users fails it.
+**Found by** developers and independent testers (language models). `--max-regression` passed jobs with 10% of the ids renamed, 40% permuted, or 80% with `--epochs 2`.
+Without `--time-column`, it failed a real turnover of a third of the users.
 
-**Cause.** The gate [counts the ids that are gone and new](bug-gate-changed-input.md), and both causes give the same counts. No limit on that share can refuse 10% and accept 33%.
+**Cause.** The gate inferred a change of ids from [scores and counts](bug-gate-changed-input.md), which healthy inputs change as much.
 
-**A real turnover is undecidable.** Users 0 to 499 are gone, and users 1,500 to 1,999 have new rows. Either they are new people, or they are the old ones with new plays
-under wrong ids. The input files are the same byte for byte, and the right verdicts are opposite. So the job fails, and names `--max-shrinkage 1`. For the same reason,
-wrong ids that occur only in rows later than the version's cannot be detected at any share.
+**Fix.** A version stores a MinHash of the history, the set of pairs, of 512 users and 512 items. They are selected by that hash and their pair count, not by id, so the next job selects the same
+histories under any ids. It fails if over 5% of the common ones have another owner, and clearly more than the equal histories within one sample explain.
+If they have the same owners, a turnover without times passes, and so do short-lived items with other hyperparameters.
 
-**Renamed ids that keep their old rows are decidable, but not from what a version stores.** Two statistics were tried in pandas, on Last.fm 2k and ml-latest-small,
-for users and items. The table has Last.fm's users, with 9% renamed or 10% exchanged, and random days for the windows.
+The table counts the inputs that this check refuses, on Last.fm 2k and ml-latest-small, in 12 chains of 6 nights per row; 3 have the real order of times, and the others random days. Every night deletes 2% of the users,
+merges 5 pairs of items and changes all counts. Damage is to users or to items. The samples are those of `dsgd train`, compared by a Python copy of the rule.
 
-| | Replaced share | Change of the items' counts | Histories under another id |
-|---|---|---|---|
-| Real turnover | .099 | .102 | 0 of 1,528 |
-| Renamed | .089 | 0 | 167 of 1,875 |
-| Renamed, window of 28 days | .089 | .033 | 98 of 1,050 |
-| Renamed, window of 7 days | .089 | .134 | 19 of 195 |
-| Renamed, window of 1 day | .089 | 1.03 | 0 of 0 |
+| Window and step, in days | Healthy, of 60 | 10% renamed, of 24 | 10% permuted | 40% | 80% |
+|---|---|---|---|---|---|
+| 28, 1 | 0 | 24 | 24 | 24 | 24 |
+| Growing from 5, 1 | 0 | 19 | 21 | 24 | 24 |
+| 7, 1 | 0 | 11 | 8 | 24 | 24 |
+| 28, 7 | 0 | 1 | 1 | 18 | 21 |
+| 13, 7 | 0 | 0 | 0 | 0 | 3 |
+| 1, 1 | 0 | 0 | 0 | 0 | 0 |
 
-- **The change of the counts,** sum (n' - n)^2 / sum (n' + n), needs no new data, and a real turnover raises it to the replaced share. It failed: a window of 7 days alone
-  changes the counts by more. It would also refuse any real turnover of items if each user has a fixed number of rows.
-- **A history** is a hash of the 8 items of a user that have the smallest hashes. It separates the cases while the windows overlap; the worst healthy case had 2 of 225.
-  It was not built. Every job would have to hash all pairs, exchange the items' histories between workers, and store a sample with its version.
-  Existing and imported versions have none, and intended merges of ids would still need a limit.
+**Rejected.** The change of the items' counts was measured: a window of 7 days alone changes them more than a turnover of 10% does. A sample of rows that must still exist
+cannot tell renamed users from deleted ones, or without times exchanged ones from expired rows. The rules on scores and counts stay: they cover versions without a sample,
+windows with little overlap, changed values, and inputs in which all users and all items have changed.
 
-**Test.** Two expected failures in `tests/cluster/test_gate_fairness.py`: `test_a_tenth_of_replaced_ids_is_refused` and `test_a_real_turnover_of_users_commits_without_a_time_column`.
+**Cost.** 5.5 KB in `model.json` and in a running job's state. Ingest reads its pairs once more, and sends at most about 4 MB: items' histories cover only as many users as have 2^19 pairs,
+so in a large input they show only popular items. An intended change of over 5% of the ids needs one job without the gate.
+
+**Open.** Wrong ids that occur only in rows later than the version's are undecidable: the same bytes could be new behavior. Windows that overlap by half share too few histories.
+
+**Test.** `tests/cluster/test_gate_id_histories.py`, and two former expected failures in `test_gate_fairness.py`. The open cases are in `test_gate_open_cases.py`.

@@ -6,7 +6,6 @@ Found by an independent tester (a language model).
 
 **Cause.** The [ratio of the training scores](bug-gate-item-turnover.md) divides by the new model's scores, which the regularization had shrunk.
 
-**Fix.** The ratio counts only if the hyperparameters are the same. A job with short-lived items that also changes them may need one submission
-without `--max-regression`.
+**Fix.** The ratio counts only if the hyperparameters are the same, or if [the histories](bug-gate-few-replaced-ids.md) show unchanged ids.
 
 **Test.** `QualityGateTest.TheFitRatioExcusesALossOnlyWithTheSameHyperparameters`.

@@ -6,6 +6,6 @@
 
 **Fix.** Rows later than the version's may all have new ids; the 20% applies to the rest.
 
-**Cost.** A nightly job's limit is 23% with a window of 28 days, and 31% with 7. Without `--time-column`, turnover still counts as replacement.
+**Cost.** A nightly job's limit is 23% with a window of 28 days, and 31% with 7. Without `--time-column`, [the histories](bug-gate-few-replaced-ids.md) decide.
 
 **Test.** `test_new_users_of_later_days_replace_no_ids` in `tests/cluster/test_gate_fairness.py`.

@@ -78,6 +78,9 @@ struct DatasetSummary {
   std::optional<int64_t> last_row_time;
   bool has_validation_time = false;  // InputOptions::validation_after is set.
   uint64_t clipped_validation_count = 0;
+  // See model/history_sample.h. Empty before release 0.5.0.
+  std::string user_histories;
+  std::string item_histories;
 };
 
 void to_json(Json& json, const DatasetSummary& summary);

@@ -63,7 +63,10 @@ void to_json(Json& json, const JobStatus& status) {
   if (status.state == JobState::kTraining && status.initialization_seconds > 0) {
     json["initialization_seconds"] = status.initialization_seconds;
   }
-  if (status.dataset) json["dataset"] = *status.dataset;
+  if (status.dataset) {
+    json["dataset"] = *status.dataset;
+    for (const char* key : {"user_histories", "item_histories"}) json["dataset"].erase(key);
+  }
   if (status.comparison) json["comparison"] = *status.comparison;
   if (status.output) json["output"] = *status.output;
   if (const auto& attempt = status.attempt) {

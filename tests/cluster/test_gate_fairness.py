@@ -46,10 +46,10 @@ def rename_a_third(ids):
     ("objective", "column", "transform", "expected_error"),
     [
         ("plays", "item_id", lambda ids: (ids + 1) % 500, "changed their meaning"),
-        ("plays", "item_id", rename_a_third, "new item ids have replaced"),
-        ("plays", "user_id", rename_a_third, "new user ids have replaced"),
+        ("plays", "item_id", rename_a_third, "item ids have changed"),
+        ("plays", "user_id", rename_a_third, "user ids have changed"),
         ("ratings", "user_id", lambda ids: (ids + 1) % 2000, "changed their meaning"),
-        ("ratings", "item_id", rename_a_third, "new item ids have replaced"),
+        ("ratings", "item_id", rename_a_third, "item ids have changed"),
         ("ratings", "value", lambda values: 6 - values, "changed their meaning"),
         ("ratings", "value", lambda values: 20 * values, "changed their meaning"),
     ],
@@ -189,11 +189,10 @@ def test_new_users_of_later_days_replace_no_ids(submit):
     submit(rows, *options, "--until=2026-03-04")
     options.append("--since=2026-03-02")
     renamed = rows.assign(user_id=rename_a_third(rows.user_id))
-    assert "have replaced" in submit(renamed, *options, expected_exit_code=1)["error"]
+    assert "user ids have changed" in submit(renamed, *options, expected_exit_code=1)["error"]
     assert submit(rows, *options)["version"] == 2
 
 
-@pytest.mark.xfail(strict=True, reason="up to 20% of replaced ids count as normal turnover")
 def test_a_tenth_of_replaced_ids_is_refused(submit):
     rows, options = create_log("plays"), [*GATE, "--objective=plays"]
     submit(rows, *options)
@@ -209,7 +208,6 @@ def test_another_fraction_and_rank_commit_an_equal_model(submit):
     submit(rows, *options, "--validation-fraction=0.02", rank=17)
 
 
-@pytest.mark.xfail(strict=True, reason="without times, new users look like replaced ids")
 def test_a_real_turnover_of_users_commits_without_a_time_column(submit):
     rows, options = create_log("plays"), [*GATE, "--objective=plays"]
     submit(rows[rows.user_id < 1500], *options)

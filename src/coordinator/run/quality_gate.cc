@@ -9,6 +9,7 @@
 
 #include "coordinator/run/empty_days.h"
 #include "coordinator/run/expired_rows.h"
+#include "model/history_sample.h"
 #include "model/objectives/objective.h"
 #include "model/validation_leak.h"
 
@@ -266,19 +267,29 @@ std::string FindInputChange(const QualityGate& gate, const DatasetSummary& datas
   // New ids are normal in the rows that are later than the version's.
   const double max_share = std::lerp(kMaxReplacedIdShare, 1.0,
                                      ComputeLaterRowShare(old.rows_per_day, dataset.rows_per_day));
-  for (const auto& [side, share] :
-       {std::pair("user", paired.users.ComputeReplacedShare(dataset.user_count, old.user_count)),
-        std::pair("item", paired.items.ComputeReplacedShare(dataset.item_count, old.item_count))}) {
-    if (share <= max_share || gate.limits.max_shrinkage >= 1) continue;
+  const double user_share = paired.users.ComputeReplacedShare(dataset.user_count, old.user_count);
+  const double item_share = paired.items.ComputeReplacedShare(dataset.item_count, old.item_count);
+  const bool keeps_users =
+      MatchHistories(old.user_histories, dataset.user_histories).ShowsUnchangedIds();
+  const bool keeps_items =
+      MatchHistories(old.item_histories, dataset.item_histories).ShowsUnchangedIds();
+  // Without times, only the histories can show a real turnover. They miss rows with two new ids.
+  const bool may_be_turnover = (old.rows_per_day.empty() || dataset.rows_per_day.empty()) &&
+                               std::min(user_share, item_share) <= max_share;
+  for (const auto& [side, share, keeps_ids] :
+       {std::tuple("user", user_share, keeps_users), std::tuple("item", item_share, keeps_items)}) {
+    if (share <= max_share || gate.limits.max_shrinkage >= 1 || (may_be_turnover && keeps_ids))
+      continue;
     return fmt::format(
         "new {0} ids have replaced {1:.0f}% of those of version {2}; check the input's "
         "{0} ids, or pass --max-shrinkage 1 if that is intended",
         side, 100 * share, gate.previous->number);
   }
   // A version that still fits the training pairs has only aged, as with short-lived items.
-  // Other hyperparameters change the scale of the scores, and so the ratio.
+  // Other hyperparameters can raise the ratio, so the histories must then confirm it.
   if (paired.training_fit_ratio >= kMinTrainingFitRatio &&
-      HasSameHyperparameters(gate.options, gate.previous->metadata))
+      (HasSameHyperparameters(gate.options, gate.previous->metadata) ||
+       (keeps_users && keeps_items)))
     return "";
   // A version without a record is expected to reach its baseline.
   const char* name = GetMetricName(gate.options);
@@ -369,6 +380,22 @@ std::string CheckThreshold(const QualityGate& gate, const Metrics& validation) {
                      value, *gate.limits.threshold);
 }
 
+std::string CheckHistories(const QualityGate& gate, const DatasetSummary& dataset) {
+  if (!gate.NeedsComparison()) return "";
+  for (const auto& [side, sample] : {std::pair("user", &DatasetSummary::user_histories),
+                                     std::pair("item", &DatasetSummary::item_histories)}) {
+    const HistoryMatches matches =
+        MatchHistories(gate.previous->metadata.dataset.*sample, dataset.*sample);
+    if (!matches.ShowsChangedIds()) continue;
+    return fmt::format(
+        "quality gate failed: {0} ids have changed their meaning: of {1} {0}s of version {2} that "
+        "were recognized by their pairs, {3} have another id; if that is intended, submit once "
+        "without --max-regression",
+        side, matches.count, gate.previous->number, matches.moved_count);
+  }
+  return "";
+}
+
 std::string CheckDays(const QualityGate& gate, const DatasetSummary& dataset) {
   if (!gate.previous || gate.limits.allows_empty_days) return "";
   for (const auto& [name, days] :
@@ -399,6 +426,7 @@ void QualityGate::RequestExpiredRows(InputOptions& input) const {
 
 std::string QualityGate::CheckDataset(const DatasetSummary& dataset) const {
   if (std::string error = CheckDays(*this, dataset); !error.empty()) return error;
+  if (std::string error = CheckHistories(*this, dataset); !error.empty()) return error;
   if (previous) {
     const DatasetSummary& old = previous->metadata.dataset;
     for (const auto& [side, count, old_count] :

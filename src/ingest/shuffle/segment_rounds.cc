@@ -7,6 +7,7 @@
 #include "ingest/shuffle/refit_statistics.h"
 #include "ingest/shuffle/rounds.h"
 #include "model/core/core_sample.h"
+#include "model/history_sample.h"
 #include "model/objectives/objective.h"
 
 namespace dsgd::shuffle {
@@ -56,6 +57,7 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
                           const Outbox& /*outbox*/) {
   BuiltSegment result{std::move(previous.facts),
                       {std::move(previous.users.partition), std::move(previous.item_partition)}};
+  result.facts.summary.item_histories = EncodeHistorySample(input.totals.history_keys());
   const InputFacts& facts = result.facts;
   if (facts.layout.stripe_count == 0) return result;
   SegmentRoutes routes = BuildRoutes(

@@ -10,6 +10,7 @@
 #include "ingest/shuffle/refit_statistics.h"
 #include "ingest/shuffle/time_histogram.h"
 #include "ingest/shuffle/value_statistics.h"
+#include "model/history_sample.h"
 #include "model/refit.h"
 
 namespace dsgd::shuffle {
@@ -56,6 +57,12 @@ void MergeTotals(const Totals& totals, Totals& sum) {
   MergeCountHistograms(totals.item_count_histogram(), *sum.mutable_item_count_histogram());
   sum.set_head_item_count(std::max(sum.head_item_count(), totals.head_item_count()));
   sum.mutable_sample_candidates()->MergeFrom(totals.sample_candidates());
+  if (!totals.history_keys().empty()) {
+    auto& keys = *sum.mutable_history_keys();
+    keys.MergeFrom(totals.history_keys());
+    std::ranges::sort(keys);
+    keys.Truncate(std::min<int>(keys.size(), kHistorySampleSize));
+  }
   if (!totals.empty_previous_shard().empty()) {
     sum.set_empty_previous_shard(totals.empty_previous_shard());
   }
