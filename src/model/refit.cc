@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/proto.h"
 #include "model/training.pb.h"
 
 namespace dsgd {
@@ -25,6 +26,10 @@ TrainingOptions GetScheduleOptions(TrainingOptions options,
   options.initialization = Initialization::kRandom;
   options.early_stopping_epochs = 0;
   return options;
+}
+
+TrainingOptions GetPassOptions(const TrainingOptions& options, const PassSpec& spec) {
+  return GetScheduleOptions(options, ParseProto<proto::model::Schedule>(spec.parameters));
 }
 
 DatasetSummary ExcludeRefitRows(DatasetSummary summary) {

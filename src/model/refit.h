@@ -24,6 +24,7 @@ uint32_t CountScheduleEpochs(const proto::model::Schedule& schedule);
 
 // Returns the options that the epochs of `schedule` follow.
 TrainingOptions GetScheduleOptions(TrainingOptions options, const proto::model::Schedule& schedule);
+TrainingOptions GetPassOptions(const TrainingOptions& options, const PassSpec& spec);
 
 // Returns `summary` without the rows that only a refit trains.
 DatasetSummary ExcludeRefitRows(DatasetSummary summary);

@@ -33,6 +33,29 @@ def create_log(objective, user_count=2000, item_count=500):
     return rows.assign(time=pd.Timestamp("2026-03-01") + pd.to_timedelta(days, "D"))
 
 
+def create_genre_log(user_count, item_count, row_count, day_count):
+    """Returns plays, of which 80% are in one of 20 genres per user."""
+    generator = np.random.default_rng(0)
+    users = generator.integers(user_count, size=row_count)
+    is_own_genre = generator.random(row_count) < 0.8
+    genres = np.where(is_own_genre, users % 20, generator.integers(20, size=row_count))
+    items = (item_count // 20 * generator.random(row_count) ** 3).astype(int) * 20 + genres
+    days = pd.to_timedelta(generator.integers(day_count, size=row_count), "D")
+    return pd.DataFrame(
+        {"user_id": users, "item_id": items, "time": pd.Timestamp("2026-03-01") + days}
+    )
+
+
+def list_nightly_options(last_day, day_count):
+    bounds = {
+        "since": last_day + 1 - day_count,
+        "validation-after": last_day,
+        "until": last_day + 1,
+    }
+    options = ["--objective=plays", "--time-column=time", "--refit", "--max-regression=0.05"]
+    return options + [f"--{name}=2026-03-{day:02}" for name, day in bounds.items()]
+
+
 def list_window_options(first_day):
     bounds = {"since": first_day, "validation-after": first_day + 4, "until": first_day + 5}
     return ["--time-column=time", *(f"--{name}=2026-03-0{day}" for name, day in bounds.items())]
@@ -164,6 +187,20 @@ def test_short_lived_items_are_no_changed_input_after_a_core_start(submit, extra
     options += extra_options
     submit(rows, *options, "--validation-after=2026-03-04", "--until=2026-03-05")
     submit(rows, *options, "--validation-after=2026-03-06", "--max-regression=0.05")
+
+
+def test_only_a_refit_that_replaces_the_regularization_excuses_it(submit):
+    rows = create_genre_log(3000, 2000, 30_000, 29)
+
+    def submit_day(day, *options, **keywords):
+        options = [*options, *list_nightly_options(day, day), "--epochs=3", "--regularization=2"]
+        return submit(rows, *options, rank=32, **keywords)
+
+    warm_start = f"--warm-start={submit_day(27)['model']}"
+    submit_day(28, warm_start)
+    error = submit_day(29, "--initialization=core", expected_exit_code=1)["error"]
+    assert "on the same validation rows" in error
+    submit_day(29, warm_start)
 
 
 def test_a_window_that_drops_most_rows_is_compared_on_the_same_rows(submit):

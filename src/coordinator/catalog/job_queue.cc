@@ -290,7 +290,6 @@ void JobQueue::CreateRun(const std::string& stored_state) {
     }
     const Json baseline = job.baseline.is_null() ? DescribeBaseline(job) : job.baseline;
     if (!baseline.empty()) {
-      spec.gate.has_warm_start = job.request.warm_start.has_value();
       spec.gate.previous = {baseline.at("version"),
                             ParseJsonText(baseline.at("metadata").get<std::string>())};
       if (job.compared_version) {

@@ -152,8 +152,9 @@ void SetProgress(RunState& state, const TrainingOptions& options, const PassSpec
   state.set_progress_json(Json(DescribeProgress(options, pass)).dump());
 }
 
-GateVerdict EvaluateGate(const QualityGate& gate, const DatasetSummary& summary,
+GateVerdict EvaluateGate(QualityGate gate, const DatasetSummary& summary,
                          const PassSpec& gated_pass) {
+  if (gated_pass.is_refit) gate.refit_options = GetPassOptions(gate.options, gated_pass);
   return gate.CheckModel(summary, DescribeProgress(gate.options, gated_pass),
                          GetComparison(gate.options, gated_pass));
 }

@@ -94,7 +94,7 @@ RunState CommitPass(RunState state, const TrainingOptions& options, const PassSp
 void SetProgress(RunState& state, const TrainingOptions& options, const PassSpec& pass);
 
 // Applies the gate's limits on the metric to the model of `gated_pass`.
-GateVerdict EvaluateGate(const QualityGate& gate, const DatasetSummary& summary,
+GateVerdict EvaluateGate(QualityGate gate, const DatasetSummary& summary,
                          const PassSpec& gated_pass);
 
 }  // namespace dsgd

@@ -91,13 +91,14 @@ bool HasSameHyperparameters(TrainingOptions job, const ModelMetadata& version) {
 bool RefitReplacesSameOptions(const QualityGate& gate) {
   const ModelMetadata& version = gate.previous->metadata;
   const TrainingOptions& job = gate.options;
-  if (!version.options_before_refit || !job.refit) return false;
-  const auto is_replaced_alike = [&, &original = *version.options_before_refit](auto field) {
-    return original.*field == version.options.*field || original.*field == job.*field;
+  if (!version.options_before_refit || !gate.refit_options) return false;
+  // A refit only raises the learning rate and lowers the regularization.
+  const auto list_replacements = [](const TrainingOptions& original, const TrainingOptions& refit) {
+    return std::pair(refit.learning_rate > original.learning_rate,
+                     original.regularization > refit.regularization);
   };
-  return (gate.has_warm_start || job.initialization == Initialization::kCore) &&
-         is_replaced_alike(&TrainingOptions::learning_rate) &&
-         is_replaced_alike(&TrainingOptions::regularization);
+  return list_replacements(*version.options_before_refit, version.options) ==
+         list_replacements(job, *gate.refit_options);
 }
 
 // Returns whether the version's refit can explain that `paired` fails the limit. The bound is also

@@ -63,7 +63,7 @@ struct QualityGate {
   std::optional<PreviousVersion> previous;
   TimeWindow window;               // The job's.
   bool has_timed_ratings = false;  // The job reads InputOptions::ratings with a time column.
-  bool has_warm_start = false;
+  std::optional<TrainingOptions> refit_options;  // For CheckModel: those of the planned refit.
 };
 
 }  // namespace dsgd

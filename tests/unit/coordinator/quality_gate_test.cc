@@ -207,15 +207,17 @@ TEST(QualityGateTest, TheRecordDecidesIfTheRefitReplacedTheOptions) {
   const ModelComparison paired = CompareNdcg(value, 1.5 * value);
   EXPECT_NE(CheckRegression(gate, kDataset, paired).error, "");
   gate.options.regularization = 2;
-  gate.options.refit = gate.has_warm_start = true;
+  gate.previous->metadata.options.regularization = 0.1;
+  gate.refit_options = gate.previous->metadata.options;
   gate.previous->metadata.options_before_refit = gate.options;
   EXPECT_EQ(CheckRegression(gate, kDataset, paired).error, "");
 
   // None of these jobs has a refit that replaces its regularization.
   std::vector<QualityGate> others(3, gate);
-  others[0].options.refit = false;
-  others[1].has_warm_start = false;
+  others[0].refit_options.reset();
+  others[1].refit_options = gate.options;
   others[2].options.regularization.reset();
+  others[2].refit_options = others[2].options;
   for (const QualityGate& other : others) {
     EXPECT_NE(CheckRegression(other, kDataset, paired).error, "");
   }
@@ -237,6 +239,17 @@ TEST(QualityGateTest, AHardDayThatKeepsTheMultipleOfPopularityPasses) {
   ModelComparison paired = CompareNdcg(0.02, 0.0199);
   paired.value_standard_error = 0.0005;
   ExpectSilentPass(CheckRegression(gate, kDataset, paired, 0.002));
+}
+
+TEST(QualityGateTest, ReplacedIdsFailWithoutAValidHistorySample) {
+  QualityGate gate = CreatePlaysGate();
+  ModelComparison paired = CompareNdcg(0.1, 0.1);
+  for (const bool is_known : {true, true, false}) paired.users.AddId(10, is_known);
+  for (const char* sample : {"", "not Base64!"}) {
+    gate.previous->metadata.dataset.user_histories = sample;
+    EXPECT_THAT(gate.CheckDataset(kDataset), IsEmpty());
+    EXPECT_THAT(CheckRegression(gate, kDataset, paired).error, HasSubstr("have replaced 33%"));
+  }
 }
 
 TEST(QualityGateTest, MissingPairsCannotHideARegression) {
