@@ -13,4 +13,4 @@ day with mostly wrong ids equal those of a day with mostly new tracks, so no bou
 the fix.
 
 **Open.** A second tester showed that a day with 85% seasonal plays fails again, in two of three seeds. The hard-day test now has a fifth of the record, and
-its former case, a tenth, is the expected failure `QualityGateTest.AVeryHardDayPasses`.
+its former case, a tenth, is the expected failure `QualityGateTest.AVeryHardDayPasses`. `tests/cluster/test_gate_open_cases.py` has the seasonal day.

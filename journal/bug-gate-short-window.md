@@ -9,4 +9,6 @@ Changed hyperparameters keep the strict rule: a model that was 8% worse measured
 
 **Cost.** Damaged data within that allowance is caught only by the recorded metric. An option that returns to its default counts as unchanged.
 
+**Open.** An equally good model of another rank can fail; see `tests/cluster/test_gate_open_cases.py`.
+
 **Test.** `TheFurtherDayOfARefittedVersionExplainsOnlyASmallRegression` in `tests/unit/coordinator/quality_gate_test.cc`.
