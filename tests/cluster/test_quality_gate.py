@@ -127,13 +127,21 @@ def test_another_seed_holds_out_rows_that_the_version_trained_on(submit, data):
     assert "worse than the current" in status["error"]
 
 
-@pytest.mark.parametrize("column", ["user_id", "item_id"])
-def test_an_input_of_unknown_ids_is_refused(submit, data, column, tmp_path):
+@pytest.mark.parametrize(
+    ("columns", "expected_error"),
+    [
+        (["user_id"], "user ids have changed"),
+        (["item_id"], "item ids have changed"),
+        (["user_id", "item_id"], "knows none"),
+    ],
+)
+def test_an_input_of_unknown_ids_is_refused(submit, data, columns, expected_error, tmp_path):
     rows = pd.read_parquet(data / "train")
-    renamed = write_rows(rows.assign(**{column: rows[column] + 10**6}), tmp_path / "rows.parquet")
+    rows[columns] += 10**6
+    renamed = write_rows(rows, tmp_path / "rows.parquet")
     submit(data / "train")
     nightly = ("--validation-fraction", 0.1, "--max-regression", 0.02)
-    assert "knows none" in submit(renamed, *nightly, expected_exit_code=1)["error"]
+    assert expected_error in submit(renamed, *nightly, expected_exit_code=1)["error"]
 
 
 def test_a_version_of_another_objective_gives_a_warning(shared_cluster, tmp_path):
