@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <numeric>
 #include <ranges>
 #include <set>
 #include <utility>
@@ -71,7 +72,7 @@ class EtcdClient::HedgedRequest {
         body_(std::make_shared<const std::string>(std::move(body))),
         on_response_(std::move(on_response)),
         on_unverified_(std::move(on_unverified)),
-        next_index_(client.preferred_index_),
+        endpoint_order_(client.endpoint_order_),
         start_time_(client.loop_.GetTime()),
         warning_time_(start_time_) {
     Hedge();
@@ -96,8 +97,8 @@ class EtcdClient::HedgedRequest {
   }
 
   void SendToNextEndpoint() {
-    const size_t index = next_index_++ % client_.endpoints_.size();
-    const size_t attempt = next_index_;
+    const size_t index = endpoint_order_[attempt_count_ % endpoint_order_.size()];
+    const size_t attempt = ++attempt_count_;
     const Duration delay = GetHedgeDelay();
     const TimePoint send_time = client_.loop_.GetTime();
     attempts_[attempt] = client_.Post(
@@ -137,6 +138,11 @@ class EtcdClient::HedgedRequest {
         if (other == entries || other["succeeded"] != entries["succeeded"]) continue;
         LogDamagedDatabase(client_.endpoints_[index]);
       }
+      // The next read then waits for no hedge delay, whichever other members are silent.
+      std::ranges::stable_partition(
+          client_.endpoint_order_ | std::views::drop(1), [&](size_t index) {
+            return read_entries_.contains(index) && read_entries_.at(index) == entries;
+          });
       return Finish(response);
     }
     client_.loop_.PostAfter(kInitialHedgeDelay, scope_.Bind([=, this] {
@@ -158,7 +164,8 @@ class EtcdClient::HedgedRequest {
   void AcceptResponse(size_t endpoint_index, TimePoint send_time, const Json& response) {
     const Duration latency = client_.loop_.GetTime() - send_time;
     client_.typical_latency_ += (latency - client_.typical_latency_) / kLatencySampleCount;
-    client_.preferred_index_ = endpoint_index;
+    std::vector<size_t>& order = client_.endpoint_order_;
+    std::ranges::rotate(order, std::ranges::find(order, endpoint_index));
     Finish(response);
   }
 
@@ -181,7 +188,8 @@ class EtcdClient::HedgedRequest {
   const std::shared_ptr<const std::string> body_;
   std::function<void(const Json&)> on_response_;
   std::function<void()> on_unverified_;
-  size_t next_index_;
+  const std::vector<size_t> endpoint_order_;
+  size_t attempt_count_ = 0;
   size_t immediate_retries_left_ = 0;
   const TimePoint start_time_;
   TimePoint warning_time_;
@@ -195,8 +203,11 @@ class EtcdClient::HedgedRequest {
 EtcdClient::EtcdClient(EventLoop& loop, std::vector<std::string> endpoints, TlsCredentials tls)
     : loop_(loop),
       endpoints_(std::move(endpoints)),
+      endpoint_order_(endpoints_.size()),
       http_client_({.tls = std::move(tls)}),
-      thread_pool_(kThreadCount) {}
+      thread_pool_(kThreadCount) {
+  std::iota(endpoint_order_.begin(), endpoint_order_.end(), 0);
+}
 
 // Before 3.4.21 and 3.5.5, the only member of a cluster answers while it is still writing the entry
 // to its log. It processes no later entry until that write is synced, so a second transaction is a

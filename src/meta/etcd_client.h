@@ -65,7 +65,7 @@ class EtcdClient : public TransactionClient {
   [[nodiscard]] RequestHandle FetchUrl(std::string url, Duration timeout, ResultCallback on_result);
 
   // Returns the endpoint that answered the latest transaction.
-  const std::string& GetPreferredEndpoint() const { return endpoints_[preferred_index_]; }
+  const std::string& GetPreferredEndpoint() const { return endpoints_[endpoint_order_[0]]; }
 
  private:
   class HedgedRequest;
@@ -76,8 +76,8 @@ class EtcdClient : public TransactionClient {
 
   EventLoop& loop_;
   const std::vector<std::string> endpoints_;
-  size_t preferred_index_ = 0;
-  Duration typical_latency_{};  // A moving average over the calls that were answered first.
+  std::vector<size_t> endpoint_order_;  // The indices in the order in which a request tries them.
+  Duration typical_latency_{};          // A moving average over the calls that were answered first.
   HttpClient http_client_;
   ThreadPool thread_pool_;
 };
