@@ -45,6 +45,20 @@ TEST(ReplicaRetention, WorkersThatReconnectOneByOneKeepTheirReplicas) {
   }
 }
 
+TEST(ReplicaRetention, ACopyChangesItsSourceIfThatIsRetainedButUnreachable) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        script.WaitForEpoch(3);
+        const std::vector<std::string> members = script.ListMembers(3);
+        script.faults.CrashFor(members[1], 120s);
+        script.RunFor(600ms);
+        script.faults.PauseFor(members[0], 120s);
+        script.RunFor(20s);
+        EXPECT_GT(script.GetStatus().at("epochs_committed"), 5);
+      },
+      UseLongJob(4), /*seed_count=*/2);
+}
+
 TEST(ReplicaRetention, ALeaderThatLosesTwoWorkersKeepsTheirReplicas) {
   for (const uint32_t worker_count : {3, 6}) {
     for (const Duration timeout : {1500ms, 15'000ms}) {

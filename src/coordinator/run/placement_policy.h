@@ -56,7 +56,7 @@ uint32_t FindOrAddNode(Placement& placement, const proto::job::Node& node);
 // ring. After failures the load is spread evenly over the survivors, up to their capacities. A
 // working replica is dropped only after all targets are in sync, and the last in-sync replicas are
 // never dropped. One network fault can make two replicas unreachable, so those stay until a
-// replacement is in sync.
+// replacement is in sync. They are listed last, so that the replacement does not copy from them.
 PlacementPlan PlanPlacement(const PlacementInput& input);
 
 }  // namespace dsgd

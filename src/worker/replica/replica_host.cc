@@ -119,15 +119,20 @@ bool ReplicaHost::TryLoadRatings(uint32_t segment, Slot& slot) {
 }
 
 void ReplicaHost::RequestRatings(uint32_t segment, Slot& slot) {
+  const auto& members = placement_->segments(static_cast<int>(segment)).members();
+  const uint32_t local_node = context_.replica.local_node;
   if (slot.ratings_source) {
     const Member* source = FindMember(*placement_, segment, slot.ratings_source->node());
-    if (source != nullptr &&
+    // An in-sync member that follows a copying one is unreachable (PlanPlacement).
+    const auto get_index = [&](uint32_t node) {
+      return std::ranges::find(members, node, &Member::node) - members.begin();
+    };
+    if (source != nullptr && get_index(source->node()) < get_index(local_node) &&
         source->since_generation() == slot.ratings_source->since_generation()) {
       return;
     }
   }
   // The owner is the best source: the coordinator ranks slow and draining members last.
-  const auto& members = placement_->segments(static_cast<int>(segment)).members();
   const uint32_t owner = slot.ratings_source.emplace(members[0]).node();
   if (slot.stored_data) {
     PeerBatch request;
@@ -135,7 +140,6 @@ void ReplicaHost::RequestRatings(uint32_t segment, Slot& slot) {
     request.message.set_omits_ratings(true);
     return Send(owner, Channel::kRepair, std::move(request));
   }
-  const uint32_t local_node = context_.replica.local_node;
   std::optional<uint32_t> other_member;
   for (const Member& member : members) {
     if (!other_member && member.node() != owner && member.node() != local_node) {
