@@ -135,6 +135,25 @@ TEST(WorkerShortage, TheWaitForMissingWorkersEndsAfterFiveMinutes) {
   EXPECT_NEAR(status.at("seconds").at("total"), 310, 10);
 }
 
+// With shared hosts, an attempt selects its workers again after it has listed the input.
+TEST(WorkerShortage, ALossBeforeTheIngestDoesNotEndTheWait) {
+  const auto change_scenario = [](Scenario& scenario) {
+    UseMemoryLimit(1000)(scenario);
+    scenario.workers_per_host = 2;
+  };
+  Json status;
+  const auto run_script = [&](Script& script) {
+    CrashFirstWorkers(script, 1, 20s);
+    script.WaitUntil([&] { return script.history.state.attempt() == 2; }, "the second attempt");
+    script.faults.CrashFor(script.history.state.placement().nodes(1).name(), 60s);
+    script.RunFor(30s);
+    EXPECT_FALSE(script.HasJobEnded());
+    status = script.WaitForJob();
+  };
+  RunSimulation({.change_scenario = change_scenario, .run_script = run_script});
+  EXPECT_EQ(status.at("attempt"), 3);
+}
+
 // The first leader is deposed before it has stored any node, and keeps answering the workers.
 TEST(WorkerShortage, ANewLeaderFindsWorkersThatItsPredecessorDidNotStore) {
   for (uint64_t seed = 0; seed < 5; ++seed) {

@@ -86,6 +86,7 @@ AttemptStep AttemptController::StartAttempt(const RunState& state, Instant now) 
   const bool can_resume =
       HasReadableCheckpoint(next, blobs_) && !LacksMemoryForCheckpoint(spec_, next, workers_);
   next = BeginAttempt(spec_, next, workers_, can_resume, now.unix_ms);
+  next.set_has_worker_wait_expired(workers.size() <= state.insufficient_worker_count());
   // Without a summary, the ledger can hold only epochs that an upgrade has discarded.
   return NewAttempt{std::move(next), state.attempt() > 0 && state.summary_json().empty()};
 }

@@ -272,7 +272,7 @@ class JobRun::State {
     monitor_.ReinstateWorkers();
     const uint32_t worker_count = state_.healthy_worker_count();
     if (monitor_.ListHealthyWorkers().size() > worker_count ||
-        (monitor_.MayGainWorkers() && worker_count > state_.insufficient_worker_count())) {
+        (monitor_.MayGainWorkers() && !state_.has_worker_wait_expired())) {
       attempt_->reported_end = {.reason = reason, .needs_more_workers = true};
     } else if (!failure_) {
       failure_ = {reason};
