@@ -71,6 +71,22 @@ TEST_F(HttpTest, TransfersALargeBody) {
   EXPECT_TRUE(response.body.AsText() == content);
 }
 
+TEST_F(HttpTest, AProducedBodyIsCompleteOnlyIfItsProducerSucceeds) {
+  const Buffer part = Buffer::CopyFrom(std::string(1'000'001, 'x'));
+  std::atomic<int> call_count = 0;
+  server_.AddRoute("GET", "/blob", [&](const HttpRequest&) {
+    return HttpResponse::FromProducer([&](const auto& write) {
+      for (int index = 0; index < 3; ++index) write(part);
+      if (++call_count > 3) throw Error(ErrorCode::kNotFound, "the blob is damaged");
+    });
+  });
+  server_.Start();
+  const auto download_blob = [&] { return client_.Send(MakeCall("GET", "/blob")); };
+  EXPECT_EQ(download_blob().body.size(), 3 * part.size());
+  EXPECT_THROW(download_blob(), Error);  // Only its second call fails, after the last part.
+  EXPECT_EQ(download_blob().status, 404);
+}
+
 TEST_F(HttpTest, PreservesErrorCodes) {
   std::atomic<ErrorCode> thrown;
   server_.AddRoute("GET", "/fail",
