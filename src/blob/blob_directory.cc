@@ -10,6 +10,7 @@
 #include "base/release_handle.h"
 #include "blob/blob_orders.h"
 #include "blob/blob_placement.h"
+#include "blob/blob_store.h"
 #include "blob/blob_table.h"
 #include "blob/inventory_collector.h"
 #include "protocol/blob_key.h"
@@ -380,6 +381,8 @@ class BlobDirectory::State {
     const NodeList keepers =
         is_referenced ? GetPlacement(blob).SelectKeepers(blob.ListHolders()) : NodeList();
     if (is_referenced && !blob.copies.empty() && !GetPlacement(blob).IsSufficient(keepers)) {
+      if (ListReadableWorkers(blob).size() > GetPlacement(blob).GetRule().copy_count)
+        deletions_.Add(digest, blob, loop_.GetTime());
       // No replica is about to write a checkpoint's extra copy.
       if (blob.urgent_reference_count > 0 || placement_.IsSufficient(keepers))
         return OrderReplications(digest, blob);
@@ -398,6 +401,12 @@ class BlobDirectory::State {
   }
 
   void OrderReplications(const Digest& digest, BlobEntry& blob) {
+    // Replacing the intact copies of full workers would only fill the few nodes that have space.
+    if (placement_.GetRule().uses_meta_nodes &&
+        blob.reference_count == blob.version_reference_count &&
+        placement_.IsSufficient(ListReadableWorkers(blob))) {
+      return;
+    }
     if (!AddTargets(digest, blob, placement_, {})) blobs_without_target_.insert(digest);
     if (!stalled_nodes_.empty()) AddTargets(digest, blob, reachable_placement_, stalled_nodes_);
     if (blob.checkpoint_reference_count == 0) return;
@@ -499,6 +508,26 @@ class BlobDirectory::State {
            (!blob.was_version_shard || std::ranges::any_of(blob.copies, is_new));
   }
 
+  static bool IsFull(const NodeRecord* node) { return node->fault.starts_with(kDiskFullFault); }
+
+  // Returns the holders that are workers in service, or would be if they had space.
+  static NodeList ListReadableWorkers(const BlobEntry& blob) {
+    NodeList holders = blob.ListHolders();
+    std::erase_if(holders, [](const NodeRecord* node) {
+      return node->identity.role != NodeRole::kWorker || !node->is_live || node->is_draining ||
+             (!node->fault.empty() && !IsFull(node));
+    });
+    return holders;
+  }
+
+  // Later holders lose a surplus copy first, which reverses a repair once its node is back.
+  NodeList SortByUsage(NodeList holders) const {
+    std::ranges::stable_sort(holders, {}, [this](const NodeRecord* node) {
+      return std::pair(IsFull(node), CountCopies(node->identity.name));
+    });
+    return holders;
+  }
+
   void DeleteSurplusCopies(const Digest& digest, uint64_t last_report_number) {
     BlobEntry* found = FindBlob(digest);
     // A blob that is scheduled again has changed since leadership was confirmed.
@@ -506,9 +535,16 @@ class BlobDirectory::State {
     BlobEntry& blob = *found;
     NodeList keepers;
     if (blob.reference_count > 0) {
-      keepers = GetPlacement(blob).SelectKeepers(blob.ListHolders());
-      if (keepers.size() == blob.copies.size() || !GetPlacement(blob).IsSufficient(keepers)) return;
+      const BlobPlacement& placement = GetPlacement(blob);
+      keepers = placement.SelectKeepers(SortByUsage(blob.ListHolders()));
+      // Nodes that a repair has filled would otherwise wait for one another to free space.
+      const bool needs_full_nodes = !placement.IsSufficient(keepers);
+      if (needs_full_nodes)
+        keepers = placement.SelectAnyKeepers(SortByUsage(ListReadableWorkers(blob)));
+      if (keepers.size() == blob.copies.size() || !placement.IsSufficient(keepers)) return;
       if (RequestMissingVerifications(digest, blob, keepers)) return;
+      if (needs_full_nodes)
+        std::ranges::remove_copy_if(blob.ListHolders(), std::back_inserter(keepers), IsFull);
     } else if (IsDeletionSuspended(blob)) {
       return;
     }

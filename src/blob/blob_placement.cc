@@ -69,6 +69,10 @@ bool BlobPlacement::IsSufficient(const NodeList& nodes) const {
 
 NodeList BlobPlacement::SelectKeepers(NodeList holders) const {
   std::erase_if(holders, [this](const NodeRecord* node) { return !IsCandidate(*node); });
+  return SelectAnyKeepers(std::move(holders));
+}
+
+NodeList BlobPlacement::SelectAnyKeepers(NodeList holders) const {
   if (holders.size() <= rule_.copy_count) return holders;
   if (rule_.uses_meta_nodes) std::ranges::stable_partition(holders, IsWorker);
   if (rule_.uses_draining_nodes)

@@ -47,6 +47,8 @@ class BlobPlacement {
   // Returns the holders whose copies should stay, preferring nodes that are not draining, then
   // workers, and then earlier holders.
   NodeList SelectKeepers(NodeList holders) const;
+  // The same, but holders that could not receive a copy may keep theirs.
+  NodeList SelectAnyKeepers(NodeList holders) const;
 
   // Returns a node for one more copy, or null if none would help. Nodes are chosen in turn.
   const NodeRecord* ChooseTarget(const NodeList& holders);

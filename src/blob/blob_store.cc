@@ -429,7 +429,7 @@ void BlobStore::RecordReadOutcome(const Digest& digest, uint64_t copy_id, uint64
 void BlobStore::RecordWriteError(const Error& error) {
   const bool is_full = error.GetCode() == ErrorCode::kResourceExhausted;
   if (write_error_.empty()) {
-    write_error_ = fmt::format("disk {}: {}", is_full ? "full" : "error", error.what());
+    write_error_ = fmt::format("{}: {}", is_full ? kDiskFullFault : "disk error", error.what());
   }
   UpdateFault();
 }

@@ -18,6 +18,9 @@
 
 namespace dsgd {
 
+// The fault of a full disk starts with this.
+inline constexpr std::string_view kDiskFullFault = "disk full";
+
 struct BlobCopy {
   Digest digest;
   // New for each write, so that an order to delete an older copy cannot delete this one.

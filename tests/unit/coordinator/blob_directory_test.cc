@@ -299,6 +299,38 @@ TEST(BlobDirectoryTest, AFailedWriteIsAFaultOnlyWhileItsBlobIsNeeded) {
   EXPECT_EQ(node.fault, "");
 }
 
+TEST(BlobDirectoryTest, DisksThatARepairHasFilledAreFreedWhenTheWorkerReturns) {
+  StorageCluster cluster(4, 4);
+  for (auto& [name, disk] : cluster.disks)
+    disk.SetCapacity(name.starts_with("meta") ? 15'000 : 365'000);
+  std::vector<Digest> digests;
+  for (int index = 0; index < 40; ++index) {
+    std::vector<std::string> holders = {"worker-0", "worker-1", "worker-2", "worker-3"};
+    holders.erase(holders.begin() + index % 4);
+    digests.push_back(cluster.Store(fmt::format("{:10000}", index), holders));
+  }
+  BlobDirectory& blobs = cluster.leader->blobs;
+  const auto reference = blobs.AddVersionReference(digests);
+  cluster.simulator.RunFor(5s);
+  cluster.processes.erase("worker-3");
+  cluster.simulator.RunFor(20s);
+  const auto& nodes = cluster.leader->membership.GetNodes();
+  ASSERT_THAT(nodes.at("worker-0").fault, StartsWith("disk full"));
+  cluster.StartNode("worker-3");
+  const auto lacks_copies = [&](const Digest& digest) {
+    return cluster.ListIntactCopies(digest).size() < 3;
+  };
+  for (int second = 0; second < 60; ++second) {
+    cluster.simulator.RunFor(1s);
+    ASSERT_FALSE(std::ranges::any_of(digests, lacks_copies));
+  }
+  EXPECT_EQ(blobs.CountUnderReplicatedBlobs(), 0);
+  for (const auto& [name, node] : nodes) {
+    EXPECT_EQ(node.fault, "") << name;
+    EXPECT_LE(blobs.CountCopies(name), 32) << name;
+  }
+}
+
 TEST(BlobDirectoryTest, ACancelledWriteCallsItsCallback) {
   StorageCluster cluster(3, 3);
   cluster.disks.at("worker-0").SetCapacity(10'000);
