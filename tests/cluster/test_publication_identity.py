@@ -2,6 +2,9 @@
 
 import os
 
+import pyarrow.parquet as pq
+from support.local_cluster import run_dsgd
+
 JOB = ("submit", "--model", "m", "--rank", 4, "--epochs", 1, "--wait")
 
 
@@ -33,3 +36,35 @@ def test_different_recommendations_have_different_part_names(start_cluster, tmp_
     cluster.run("model", "publish", "m", tmp_path / "model", "--top-k", 3)
     assert set(os.listdir(tmp_path / "model/recommendations.parquet")) == names[2]
     assert (tmp_path / "model").stat().st_ino == inode
+
+
+def test_different_ranking_tables_have_different_part_names(tmp_path):
+    run_dsgd("train", "synthetic:ratings=5000", "--rank", 4, "--output", tmp_path / "model")
+    query = (
+        "recommend",
+        tmp_path / "model",
+        "--all-users",
+        "--top-k",
+        3,
+        "--output",
+        tmp_path / "table",
+    )
+    run_dsgd(*query)
+    first, second, _ = pq.read_table(tmp_path / "table")["items"][0].as_py()
+    names = [set(os.listdir(tmp_path / "table"))]
+    for excluded_id in (first, second, second):
+        run_dsgd(*query, "--exclude", excluded_id)
+        names.append(set(os.listdir(tmp_path / "table")))
+    assert names[0] & names[1] == (names[0] | names[1]) & names[2] == {"_SUCCESS"}
+    assert names[2] == names[3] and len(names[3]) == len(names[0])
+
+
+def test_publishing_a_version_again_keeps_its_recommendations(start_cluster, tmp_path):
+    cluster = start_cluster(1, "--meta-nodes", 1)
+    location = tmp_path / "model"
+    cluster.run(*JOB, "synthetic:ratings=5000", "--publish", location, "--publish-top-k", 3)
+    paths = set(location.rglob("*"))
+    cluster.run("model", "publish", "m@1", location)
+    assert set(location.rglob("*")) == paths
+    cluster.run(*JOB, "synthetic:ratings=6000", "--publish", location)
+    assert not (location / "recommendations.parquet").exists()

@@ -102,10 +102,44 @@ class LocalOutput : public FileOutput {
   void Commit(const std::string& metadata_text) override {
     WriteFile(layout_.commit_file, MakeTextWriter(metadata_text));
     layout_.RequireReplaceableTarget(store_, target_);
-    if (!IsAlreadyAtTarget()) staging_.ReplaceTarget(target_);
+    // The digest and the top-k do not determine a table. A reader opens parts by name, so it would
+    // mix two tables whose parts have equal names.
+    const std::optional<std::string> suffix = FindRankingSuffix();
+    if (suffix) ReplaceRankingSuffix("", *suffix);
+    if (IsAlreadyAtTarget()) return;
+    if (suffix)
+      ReplaceRankingSuffix(*suffix, "-" + Digest::Compute(writer_id_).ToHex().substr(0, 8));
+    staging_.ReplaceTarget(target_);
   }
 
  private:
+  std::vector<std::string> ListRankingStems(const fs::path& directory) const {
+    std::vector<std::string> stems;
+    for (const auto& [path, size] : layout_.ListFiles(store_, directory)) {
+      if (path.starts_with("ranking-")) stems.push_back(fs::path(path).stem());
+    }
+    return stems;
+  }
+
+  // Returns nothing unless the target has ranking parts with this digest and top-k.
+  std::optional<std::string> FindRankingSuffix() const {
+    const std::vector<std::string> stems = ListRankingStems(staging_.GetOutputPath());
+    for (const std::string& other : ListRankingStems(target_)) {
+      for (const std::string& stem : stems) {
+        if (other == stem || other.starts_with(stem + "-")) return other.substr(stem.size());
+      }
+    }
+    return std::nullopt;
+  }
+
+  void ReplaceRankingSuffix(const std::string& old_suffix, const std::string& new_suffix) const {
+    const fs::path directory = staging_.GetOutputPath();
+    for (const std::string& stem : ListRankingStems(directory)) {
+      const std::string name = stem.substr(0, stem.size() - old_suffix.size()) + new_suffix;
+      store_.RenameEntry(directory / (stem + ".parquet"), directory / (name + ".parquet"));
+    }
+  }
+
   // Exchanging equal directories would only give a concurrent reader a partial listing.
   bool IsAlreadyAtTarget() const {
     const FileSizes files = layout_.ListFiles(store_, staging_.GetOutputPath());

@@ -50,6 +50,10 @@ class SharedDirectory : public SharedFileOutput {
     WriteFile(kMetadataFileName, MakeTextWriter(FormatMetadataFile(publication_.metadata)));
     Check();
     FileSizes published_files = layout_.ListFiles(store_, target_);
+    if (publication_.top_k == 0) {
+      std::erase_if(published_files,
+                    [](const auto& file) { return file.first.starts_with(kRecommendationsName); });
+    }
     std::string suffix = FindRankingSuffix();
     bool has_other_ranking = false;
     for (const std::string& path : ListPartPaths()) {
