@@ -163,7 +163,9 @@ def convert_to_table(ratings: Any) -> Any:
 def format_location(location: Location) -> str:
     """Return `location` in a form that cannot be taken for an option or a model name."""
     text = os.fspath(location)
-    return text if "://" in text or text.startswith("synthetic:") else os.path.abspath(text)
+    return (
+        text if "://" in text or text.startswith(("synthetic:", "s3:/")) else os.path.abspath(text)
+    )
 
 
 class StagedInputs:

@@ -57,6 +57,9 @@ void ValidateLocation(std::string_view location) {
   }
   if (IsS3Location(location)) {
     ValidateS3Path(location.substr(kS3Prefix.size()));
+  } else if (location.starts_with("s3:/")) {  // Python's pathlib drops the second slash.
+    throw Error(ErrorCode::kInvalidArgument, "{:?} lacks a slash; expected s3://BUCKET/KEY",
+                location);
   } else if (const size_t end = location.find("://"); end < location.find('/')) {
     throw Error(ErrorCode::kInvalidArgument,
                 "unsupported URI scheme {:?}; expected a local path or s3://BUCKET/KEY",

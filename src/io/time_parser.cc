@@ -58,12 +58,14 @@ bool IsDotNetTime(int64_t number) {
   return number >= 630'822'816'000'000'000 && number < 646'602'048'000'000'000;
 }
 
-// Returns whether the first 8 digits of `number` are a date from 1990 to 2059.
-bool StartsWithDate(int64_t number) {
+// Returns the date in the first 8 digits of `number`, if they are one from 1990 to 2059.
+std::optional<RowTime> FindLeadingDate(int64_t number) {
   while (number >= 100'000'000) number /= 10;
-  if (number < 1990'00'00 || number >= 2060'00'00) return false;
+  if (number < 1990'00'00 || number >= 2060'00'00) return std::nullopt;
   const auto digits = static_cast<int>(number);
-  return (std::chrono::year(digits / 10'000) / (digits / 100 % 100) / (digits % 100)).ok();
+  const auto date = std::chrono::year(digits / 10'000) / (digits / 100 % 100) / (digits % 100);
+  if (!date.ok()) return std::nullopt;
+  return std::chrono::sys_days(date).time_since_epoch().count() * kMicrosecondsPerDay;
 }
 
 // Among Unix times, this many consecutive numbers of an uncertain format are a change of format.
@@ -284,7 +286,9 @@ std::optional<RowTime> TimeParser::ConvertFloat(double number) {
 
 bool TimeParser::IsMonotonic(int64_t first, int64_t last) const {
   if (format_.empty()) {
-    return (has_small_times_ ? first >= 0 : IsPlausibleUnixTime(first)) &&
+    return (has_small_times_ ? first >= 0
+                             : IsPlausibleUnixTime(first) && !FindLeadingDate(first) &&
+                                   !FindLeadingDate(last)) &&
            ChooseUnixUnit(first) == ChooseUnixUnit(last);
   }
   return is_inferred_ || pattern_.empty();
@@ -323,7 +327,14 @@ std::optional<RowTime> TimeParser::ConvertParts(int64_t whole, double fraction) 
 
 bool TimeParser::AcceptUnixTime(int64_t number) {
   if (number <= 0 || has_small_times_) return true;
-  if (StartsWithDate(number) || IsDotNetTime(number)) return false;
+  if (const std::optional<RowTime> date = FindLeadingDate(number)) {
+    // The two readings give the same result if the window excludes both.
+    const TimeUnit& unit = kTimeUnits[ChooseUnixUnit(number)];
+    return allows_wrong_clocks_ &&
+           !window_.Overlaps(*date - kMicrosecondsPerDay, *date + 2 * kMicrosecondsPerDay) &&
+           !window_.Contains(number / unit.divisor * unit.multiplier);
+  }
+  if (IsDotNetTime(number)) return false;
   if (IsPlausibleUnixTime(number)) {
     last_unix_time_ = number;
     if (run_.length > 0) run_ = {};

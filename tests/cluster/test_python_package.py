@@ -98,6 +98,12 @@ def test_unnamed_values_may_have_any_type(tmp_path, value_type):
     assert statuses[0]["digest"] == statuses[1]["digest"]
 
 
+def test_an_s3_location_that_pathlib_has_changed_is_refused(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with pytest.raises(dsgd.UsageError, match="lacks a slash"):
+        dsgd.train(TRAIN, "s3:/bucket/model", rank=4)
+
+
 def test_a_column_of_mixed_types_is_read_as_text(tmp_path):
     frame = TRAIN.astype({"user_id": object}).replace({"user_id": {14: "guest", 15: 15.0}})
     dsgd.train(frame, tmp_path / "model", rank=4)

@@ -70,6 +70,7 @@ FAULTS = {
     "too-many-requests": reply_with_error(429, "TooManyRequests"),
     "request-timeout": reply_with_error(400, "RequestTimeout"),
     "starting-server": reply_with_error(503, "XMinioServerNotInitialized"),
+    "concurrent-operation": reply_with_error(409, "OperationAborted"),
     "unknown-error": reply_with_error(500, "UnknownError"),
 }
 

@@ -323,7 +323,11 @@ InputLayout SelectColumns(std::span<const ColumnDescription> columns,
 void CheckSameColumns(const InputLayout& first, const InputLayout& second) {
   if (first.location().empty() || second.location().empty()) return;
   const bool compares_names = first.has_names() && second.has_names();
-  if (!compares_names && (first.separator().empty() || second.separator().empty())) return;
+  // A Parquet file says nothing about a CSV file without a header.
+  if (first.separator().empty() != second.separator().empty() &&
+      !(first.separator().empty() ? second : first).has_names()) {
+    return;
+  }
   for (int role = 0; role < kRoleCount; ++role) {
     if (compares_names
             ? NormalizeName(first.column_names(role)) == NormalizeName(second.column_names(role))

@@ -46,7 +46,7 @@ struct LayoutRequest {
 InputLayout SelectColumns(std::span<const ColumnDescription> columns, const LayoutRequest& request);
 
 // Throws kInvalidInput unless the two files give their columns the same roles: by name if both have
-// names, and by index if both are CSV and one has no header.
+// names, and otherwise by index.
 void CheckSameColumns(const InputLayout& first, const InputLayout& second);
 
 // Returns the file's partition keys and their values, outermost first.

@@ -16,8 +16,7 @@ namespace dsgd {
 namespace {
 
 // In order of preference. A semicolon precedes a comma, which may then be a decimal comma.
-constexpr std::array<std::string_view, 6> kSeparators = {"\t", ";", "|", "::", ",", " "};
-// March 1973. No rating or play count is as large in every row.
+constexpr std::array<std::string_view, 7> kSeparators = {"\x01", "\t", ";", "|", "::", ",", " "};
 
 struct OtherFormat {
   std::string_view prefix;
@@ -82,6 +81,12 @@ bool IsAlternativeReading(const CsvSample& other, const CsvSample& best) {
     return false;
   }
   if (other.rows.empty() || best.rows.empty()) return false;
+  // Hadoop writes "user,item<TAB>count", and uniq -c writes "count user,item".
+  if (best.column_count == 2 && other.column_count == 2) {
+    if (other.separator == ",") return true;
+    if (other.separator == " " && other.IsNumericColumn(0, 0) && !best.IsNumericColumn(0, 0))
+      return true;
+  }
   // No id holds a tab, or is the '|' of "1 | 2".
   const auto is_no_id = [&](auto& field) {
     return field.find('\t') != field.npos || field == best.separator;
@@ -267,7 +272,9 @@ InputLayout CsvLayoutDetector::SelectCsvColumns() const {
   std::vector<ColumnDescription> columns(column_count);
   for (size_t column = 0; column < column_count; ++column) {
     columns[column] = {names ? (*names)[column] : std::to_string(column),
-                       sample_.IsNumericColumn(column, first_data_row_)};
+                       sample_.IsNumericColumn(column, first_data_row_), [&, column] {
+                         return AreMostlyNumbers(sample_.ListFields(column, first_data_row_));
+                       }};
   }
   // A separator at the end of every row adds no column to choose from.
   if (!names && column_count > 3 &&
@@ -351,7 +358,8 @@ InputLayout CsvLayoutDetector::DetectLayout() const {
   }
   if (!HasHeader() && !sample_.alternative_separator.empty()) {
     throw Error(kInvalid,
-                "{}: it is ambiguous whether the separator is {:?} or {:?}; set --separator",
+                "{}: it is ambiguous whether the separator is {:?} or {:?}; set --separator, or "
+                "use one separator between all fields",
                 request_.location, sample_.separator, sample_.alternative_separator);
   }
   if (is_ambiguous_) ThrowAmbiguousHeader(sample_.rows[0]);

@@ -83,6 +83,12 @@ class CsvRangeReader {
     std::string buffer;
     for (bool has_more = true; has_more && buffer.size() <= kMaxRowBytes;) {
       has_more = stream.Read(kTextReadBytes, buffer);
+      if (buffer.find('\0') != std::string::npos) {
+        throw Error(
+            kInvalid,
+            "{}: the file has NUL bytes, so it may have lost rows; write it again, or remove them",
+            request_.location);
+      }
       std::string_view text = GetCompleteLines(buffer);
       while (!text.empty()) {
         const CsvRow row = tokenizer.ParseRow(text);

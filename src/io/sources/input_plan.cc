@@ -1,5 +1,6 @@
 #include "io/sources/input_plan.h"
 
+#include <arrow/buffer.h>
 #include <arrow/util/utf8.h>
 
 #include <algorithm>
@@ -177,6 +178,32 @@ void EraseIncompleteFilesOutsideWindow(InputFiles& input, const SourceSpec& spec
   });
 }
 
+// A Parquet file has no footer while it is written. Erases such files of the newest partition, if
+// that is after `window`. `keys` holds each file's value of the time key.
+void EraseOpenParquetFiles(std::vector<FileInfo>& files, std::span<const std::string> keys,
+                           const SourceSpec& spec, const TimeWindow& window,
+                           TimeParser& key_parser) {
+  constexpr std::string_view kParquetEnd = "PAR1";
+  std::optional<RowTime> newest_time;
+  for (const std::string& key : keys)
+    newest_time = std::max(newest_time, key_parser.ParseText(key));
+  if (newest_time < window.until) return;
+  std::set<std::string> open_paths;
+  for (size_t index = 0; index < files.size(); ++index) {
+    const FileInfo& info = files[index];
+    if (key_parser.ParseText(keys[index]) != newest_time) continue;
+    const InputFile file = InputFile::Open(info.path(), spec.roots);
+    if (file.format != FileFormat::kParquet) continue;
+    const int64_t offset = info.size() - std::ssize(kParquetEnd);
+    if (offset <= 0 ||
+        GetValueOrThrow(file.content->ReadAt(offset, std::ssize(kParquetEnd)), info.path())
+                ->ToString() != kParquetEnd) {
+      open_paths.insert(info.path());
+    }
+  }
+  std::erase_if(files, [&](const FileInfo& info) { return open_paths.contains(info.path()); });
+}
+
 // Files without a header are read in the default order. Throws if a header in the partitions
 // outside the window has another.
 void CheckExcludedHeaders(const InputFiles& input, std::span<const FileInfo> selected_files,
@@ -246,6 +273,7 @@ InputLayout PlanInput(InputFiles& input, const SourceSpec& spec) {
     });
   } else {
     EraseIncompleteFilesOutsideWindow(input, spec, window, key_parser);
+    EraseOpenParquetFiles(files, keys, spec, window, key_parser);
   }
   RefuseIncompleteFiles(input, spec.roots);
   if (options.time_format) {

@@ -129,9 +129,7 @@ bool HasCountsAsText(parquet::arrow::FileReader& reader, int column_index,
   }
   const std::vector<std::string> fields = SampleFields(reader, column_index, location);
   const std::string time_format = InferTimeFormat(fields);
-  const auto is_number = [](auto& text) { return ParseValue(text).has_value(); };
-  return 2 * std::ranges::count_if(fields, is_number) > std::ssize(fields) &&
-         (time_format.empty() || IsUncertainTimeFormat(time_format));
+  return AreMostlyNumbers(fields) && (time_format.empty() || IsUncertainTimeFormat(time_format));
 }
 
 // TableInspector cannot find a table whose metadata is stored apart from its data.

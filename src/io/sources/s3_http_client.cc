@@ -23,6 +23,8 @@ using Aws::Client::CoreErrors;
 
 constexpr const char* kCopySourceHeader = "x-amz-copy-source";
 constexpr std::array kTransientStatuses = {408, 429, 500, 502, 503, 504};
+constexpr std::array kTransientCodes = {"RequestTimeout", "OperationAborted",
+                                        "ConditionalRequestConflict"};
 
 // A request runs entirely on the thread that makes it.
 thread_local bool has_complete_headers = false;
@@ -101,8 +103,11 @@ void VerifyReply(const aws_http::HttpRequest& request, aws_http::HttpResponse& r
   // The SDK ignores the status if the body has an error code, and retries only codes that it knows.
   if (status >= 300) {
     const std::string body = ReadBodyPrefix(response.GetResponseBody(), body_size);
+    const auto has_code = [&](const char* code) {
+      return body.find(fmt::format("<Code>{}</Code>", code)) != std::string::npos;
+    };
     if (std::ranges::count(kTransientStatuses, status) > 0 ||
-        body.find("<Code>RequestTimeout</Code>") != std::string::npos) {
+        std::ranges::any_of(kTransientCodes, has_code)) {
       set_error(fmt::format("the server replied {}: {:?}", status, body));
     }
     return;

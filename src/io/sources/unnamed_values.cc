@@ -1,12 +1,21 @@
 #include "io/sources/unnamed_values.h"
 
 #include <algorithm>
+#include <regex>
 
 #include "base/error.h"
 #include "io/sources/row_collector.h"
 #include "io/time_parser.h"
 
 namespace dsgd {
+
+bool AreMostlyNumbers(std::span<const std::string> fields) {
+  static const std::regex grouped_digits("[1-9][0-9]{0,2}(([,' ]|\u00A0|\u202F)[0-9]{3}){1,3}");
+  const auto is_number = [](const std::string& field) {
+    return ParseValue(field) || std::regex_match(field, grouped_digits);
+  };
+  return 2 * std::ranges::count_if(fields, is_number) > std::ssize(fields);
+}
 
 void RefuseTimesAsValues(const InputLayout& layout, const LayoutRequest& request,
                          bool is_sample_full,

@@ -1,13 +1,17 @@
-// Checks a value column that was chosen by its position.
+// Checks columns that may hold values, but that no known name identifies.
 #pragma once
 
 #include <functional>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "io/sources/columns.h"
 
 namespace dsgd {
+
+// Returns whether over half of `fields` are numbers, with or without thousands separators.
+bool AreMostlyNumbers(std::span<const std::string> fields);
 
 // Throws kInvalidInput if the value column, which no option has selected, looks like times.
 // `read_sample` returns the first fields of a column: kSampleRowCount if `is_sample_full`.

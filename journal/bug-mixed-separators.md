@@ -1,0 +1,12 @@
+# Fields that were joined by another separator were trained as one id
+
+Found by an independent tester (a language model).
+
+**Symptom.** Without a header, `user,item<TAB>count`, the output of `uniq -c` and Hive's Ctrl-A files with a timestamp trained over 3,000 users
+instead of 199.
+
+**Cause.** A tab always won against a comma, and a comma against a space. Ctrl-A was unknown, so the timestamp's space was the separator.
+
+**Fix.** The first two have two readings and are refused. Ctrl-A is a separator.
+
+**Test.** The first cases of `tests/cluster/test_tool_outputs.py`, which failed before.
