@@ -102,6 +102,12 @@ class BlobDirectory::State {
            (HasEnoughCopies(*blob, placement_) || HasEnoughCopies(*blob, reachable_placement_));
   }
 
+  bool IsStored(const Digest& digest) {
+    const BlobEntry* blob = FindBlob(digest);
+    return IsDurable(digest) ||
+           (blob != nullptr && placement_.IsSufficient(ListReadableWorkers(*blob)));
+  }
+
   bool HasExtraCopy(const Digest& digest) {
     const BlobEntry* blob = FindBlob(digest);
     return blob != nullptr && HasEnoughCopies(*blob, reachable_checkpoint_placement_);
@@ -683,6 +689,10 @@ ReleaseHandle BlobDirectory::SuspendDeletion() { return state_->SuspendDeletion(
 
 bool BlobDirectory::AreDurable(const std::vector<Digest>& digests) const {
   return std::ranges::all_of(digests, [&](const Digest& blob) { return state_->IsDurable(blob); });
+}
+
+bool BlobDirectory::AreStored(const std::vector<Digest>& digests) const {
+  return std::ranges::all_of(digests, [&](const Digest& blob) { return state_->IsStored(blob); });
 }
 
 std::vector<const NodeRecord*> BlobDirectory::ListHolders(const Digest& digest) const {

@@ -55,6 +55,8 @@ class BlobDirectory {
   // nodes that can receive a copy allow. A cluster with fewer than three nodes in total needs a
   // copy on each.
   bool AreDurable(const std::vector<Digest>& digests) const;
+  // The same, but the copies of workers whose disks are full count too.
+  bool AreStored(const std::vector<Digest>& digests) const;
 
   // Returns the live nodes that hold the blob, those with a disk fault last.
   std::vector<const NodeRecord*> ListHolders(const Digest& digest) const;

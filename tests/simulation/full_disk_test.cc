@@ -86,6 +86,11 @@ TEST_F(FullDiskTest, ADeletionLetsTheWaitingJobCommitUnderANewNumber) {
   EXPECT_FALSE(committed.contains("waiting_reason"));
 }
 
+TEST_F(FullDiskTest, ARollbackNeedsNoSpace) {
+  ASSERT_THAT(RunJobFor(CreateRequest(2), 30s).value("waiting_reason", ""), HasSubstr("disk full"));
+  EXPECT_EQ(Call(&Coordinator::RollBackModel, "m", 1, "")["version"], 2);
+}
+
 TEST_F(FullDiskTest, AJobThatTimesOutNamesTheFullDisk) {
   JobRequest request = CreateRequest(2);
   request.deadline_seconds = 20;

@@ -92,6 +92,13 @@ class TransferTest : public testing::Test {
   std::vector<Files> exports_;
 };
 
+TEST_F(TransferTest, WorkersWithFullDisksPublish) {
+  for (auto& [name, node] : cluster_.cluster.nodes) node.disk.SetFull(true);
+  cluster_.simulator.RunFor(20s);
+  EXPECT_EQ(RunTransfer({.model = "m", .location = "s3://bucket/archive"}).at("error"), nullptr);
+  EXPECT_EQ(ReadVersion("s3://bucket/archive"), kVersionCount);
+}
+
 class PublicationFaultTest
     : public TransferTest,
       public testing::WithParamInterface<std::tuple<Storage, bool, TransferFault>> {

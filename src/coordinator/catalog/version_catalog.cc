@@ -326,7 +326,7 @@ Json VersionCatalog::FindRollback(const std::string& model, const std::string& r
 
 void VersionCatalog::RequireDurableShards(const ModelVersion& version, bool has_heard_all_workers) {
   LocateBlobs(version);
-  if (blobs_.AreDurable(version.shards)) return;
+  if (blobs_.AreStored(version.shards)) return;
   const auto has_no_copy = [this](const Digest& shard) {
     return blobs_.ListHolders(shard).empty();
   };

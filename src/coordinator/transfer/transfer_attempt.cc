@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/json.h"
+#include "blob/blob_store.h"
 #include "io/location.h"
 #include "io/model_verification.h"
 #include "model/metadata.h"
@@ -203,6 +204,14 @@ uint64_t TransferAttempt::EstimateTaskMemory() const {
 
 std::vector<const NodeRecord*> TransferAttempt::ListUsableWorkers() const {
   std::vector<const NodeRecord*> workers = ListEligibleWorkers(membership_);
+  // Such a publication stores no blob, and may be what lets the operator delete a version.
+  if (workers.empty() && !is_import_ && model_.top_k == 0) {
+    for (const auto& [name, node] : membership_.GetNodes()) {
+      if (node.identity.role == NodeRole::kWorker && node.is_live &&
+          node.fault.starts_with(kDiskFullFault))
+        workers.push_back(&node);
+    }
+  }
   std::erase_if(workers, [this](const NodeRecord* node) {
     return excluded_workers_.contains(node->identity.name) ||
            node->identity.memory_limit_bytes < task_memory_bytes_;

@@ -1,6 +1,7 @@
 #include "blob/blob_directory.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "unit/coordinator/storage_cluster.h"
 
@@ -329,6 +330,23 @@ TEST(BlobDirectoryTest, DisksThatARepairHasFilledAreFreedWhenTheWorkerReturns) {
     EXPECT_EQ(node.fault, "") << name;
     EXPECT_LE(blobs.CountCopies(name), 32) << name;
   }
+}
+
+// An expected failure: the placement does not know the capacity of a disk.
+TEST(BlobDirectoryTest, ASmallDiskThatIsAloneInItsDomainIsNotRefilled) {
+  StorageCluster cluster(5, 3);
+  cluster.disks.at("worker-2").SetCapacity(55'000);
+  std::vector<Digest> digests(10);
+  for (size_t index = 0; index < digests.size(); ++index) {
+    digests[index] =
+        cluster.Store(fmt::format("{:10000}", index), {"worker-0", "worker-1", "worker-3"});
+  }
+  const auto reference = cluster.leader->blobs.AddVersionReference(digests);
+  cluster.simulator.RunFor(60s);
+  const NodeRecord& node = cluster.leader->membership.GetNodes().at("worker-2");
+  const bool has_changed = cluster.simulator.RunUntil(
+      [&, was_eligible = node.IsEligible()] { return node.IsEligible() != was_eligible; }, 60s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_changed), "has_changed");
 }
 
 TEST(BlobDirectoryTest, ACancelledWriteCallsItsCallback) {
