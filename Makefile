@@ -31,7 +31,7 @@ configure: environment
 test: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure
-	pytest --numprocesses $$(( ($(JOBS) + 3) / 4 ))
+	pytest --dist worksteal --numprocesses $$(( ($(JOBS) + 3) / 4 ))
 
 # Runs the supervisor's tests on another etcd than the bundled one.
 ETCD_BINARY ?= build/etcd-3.5/etcd
