@@ -19,6 +19,7 @@ class EtcdDirectory {
   explicit EtcdDirectory(const std::filesystem::path& parent);
 
   const std::filesystem::path& GetPath() const { return path_; }
+  const std::filesystem::path& GetPreviousPath() const { return previous_path_; }
 
   // Rolls back a replacement that was not committed, and returns what the directory then holds.
   proto::meta::DiskState RecoverAndInspect();

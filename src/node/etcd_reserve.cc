@@ -2,8 +2,11 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <optional>
 #include <set>
+
+#include "meta/etcd_directory.h"
 
 namespace dsgd {
 namespace {
@@ -30,6 +33,13 @@ uint64_t SumFileSizes(const fs::path& directory) {
   return byte_count;
 }
 
+// Discarded directories are never copied. A replacement grows to about the size of the previous
+// one.
+uint64_t MeasureMemberBytes(const fs::path& meta_directory) {
+  const EtcdDirectory member(meta_directory);
+  return std::max(SumFileSizes(member.GetPath()), SumFileSizes(member.GetPreviousPath()));
+}
+
 }  // namespace
 
 SpaceReserve MakeEtcdReserve(const NodeConfig& config, const std::string& subdirectory) {
@@ -46,7 +56,7 @@ SpaceReserve MakeEtcdReserve(const NodeConfig& config, const std::string& subdir
               if (!device) device = FindDevice(directory);  // etcd has not started yet.
               if (!device || device != FindDevice(target_directory)) continue;
               byte_count = byte_count.value_or(kEtcdGrowthBytes) +
-                           kEtcdCopyCount * SumFileSizes(directory / "meta");
+                           kEtcdCopyCount * MeasureMemberBytes(directory / "meta");
             }
             return byte_count.value_or(0);
           }};

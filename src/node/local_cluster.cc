@@ -230,6 +230,20 @@ bool IsMetaMajorityRunning(const ClusterDirectory& directory) {
   return 2 * running_count > directory.CountNodes(NodeRole::kMeta);
 }
 
+// Returns the start of the first `port_count` consecutive ports from `first_port` that no node has.
+size_t SkipConfiguredPorts(const ClusterDirectory& directory, size_t first_port,
+                           size_t port_count) {
+  std::map<size_t, size_t> end_ports;  // By first port.
+  for (const NodeConfig& node : directory.GetNodes()) {
+    const size_t port = HostPort::Parse(node.address).port;
+    end_ports[port] = port + (node.role == NodeRole::kMeta ? kMetaPortCount : kWorkerPortCount);
+  }
+  for (const auto& [port, end_port] : end_ports) {
+    if (port < first_port + port_count) first_port = std::max(first_port, end_port);
+  }
+  return first_port;
+}
+
 // Writes the configuration, and returns the reservation of the new nodes' ports.
 std::unique_ptr<PortReservation> Configure(ClusterDirectory& directory,
                                            const LocalClusterOptions& options) {
@@ -250,10 +264,13 @@ std::unique_ptr<PortReservation> Configure(ClusterDirectory& directory,
                 "--base-port {} applies only to new nodes, and the existing ones start at {}",
                 *first_port, directory.GetNodes().front().address);
   }
-  if (first_port) *first_port += old_metas * kMetaPortCount + old_workers * kWorkerPortCount;
-  auto ports = std::make_unique<PortReservation>(
-      (metas - old_metas) * kMetaPortCount + (workers - old_workers) * kWorkerPortCount,
-      first_port);
+  const size_t port_count =
+      (metas - old_metas) * kMetaPortCount + (workers - old_workers) * kWorkerPortCount;
+  if (first_port) {
+    *first_port += old_metas * kMetaPortCount + old_workers * kWorkerPortCount;
+    first_port = SkipConfiguredPorts(directory, *first_port, port_count);
+  }
+  auto ports = std::make_unique<PortReservation>(port_count, first_port);
 
   std::vector<NodePlan> plans;
   uint16_t port = ports->GetFirstPort();
