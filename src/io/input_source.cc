@@ -144,6 +144,7 @@ class CombinedSource : public InputSource {
     RunWithRatingsOptionNames([&] { ratings = ListInputs(ratings_spec_); });
     AppendSplits(ratings, &SplitDescriptor::set_is_rating, listing);
     listing.fingerprint = Digest::Compute(listing.fingerprint + ratings.fingerprint).ToHex();
+    listing.changed_at_ms = std::max(listing.changed_at_ms, ratings.changed_at_ms);
     std::ranges::transform(ratings.warnings, std::back_inserter(listing.warnings),
                            RenameToRatingsOptions);
   }

@@ -61,7 +61,8 @@ struct InputListing {
   std::vector<InputSplit> splits;
   // Changes if a file is added, removed or modified, unless it is listed only for expired rows.
   std::string fingerprint;
-  InputColumns columns;  // Of the first training input that is not synthetic.
+  int64_t changed_at_ms = 0;  // The last change of those files or of their local directories.
+  InputColumns columns;       // Of the first training input that is not synthetic.
   // No pair repeats and no row is filtered out, so the estimated row counts are those of pairs.
   bool has_distinct_pairs = false;
   bool has_validation_time = false;  // InputOptions::validation_after is set.

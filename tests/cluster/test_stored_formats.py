@@ -1,8 +1,6 @@
 """Every release opens the cluster directories and models that earlier releases stored."""
 
-import base64
 import json
-import subprocess
 import tarfile
 import time
 
@@ -16,14 +14,12 @@ from fixtures.write_format_fixture import (
     read_first_users,
 )
 from support.local_cluster import (
-    DSGD_BINARY,
     REPOSITORY,
     LocalCluster,
     run_dsgd,
     run_dsgd_json,
-    wait_until,
 )
-from support.ports import find_free_ports
+from support.stored_catalog import rewrite_values
 
 ARCHIVES = [
     "format-1",
@@ -51,25 +47,12 @@ def expected(stored_directory):
 
 def renew_deadlines(etcd_directory):
     """Sets the submission time of the unfinished jobs to now, since their deadlines have passed."""
-    client_url, peer_url = (f"http://127.0.0.1:{port}" for port in find_free_ports(2))
-    command = [DSGD_BINARY.with_name("etcd"), f"--data-dir={etcd_directory}", "--log-level=error"]
-    command += [f"--{kind}-client-urls={client_url}" for kind in ("listen", "advertise")]
-    etcdctl = [REPOSITORY / ".env/bin/etcdctl", "--endpoints", client_url, "--command-timeout=60s"]
-    with subprocess.Popen([*command, f"--listen-peer-urls={peer_url}"]) as etcd:
-        try:
-            query = [*etcdctl, "get", "--prefix", "", "--write-out=json"]
-            reply = wait_until(lambda: subprocess.run(query, capture_output=True).stdout, "etcd")
-            for entry in json.loads(reply)["kvs"]:
-                if b"catalog/queue/" in (key := base64.b64decode(entry["key"])):
-                    value = base64.b64decode(entry["value"])
-                    record = json.loads(value[value.index(b"{") :])  # Omits the checksum.
-                    record["submitted_at_ms"] = int(time.time() * 1000)
-                    # The stored digest of the keys covers each key's number of puts.
-                    subprocess.check_output([*etcdctl, "del", key])
-                    for _ in range(entry["version"]):
-                        subprocess.check_output([*etcdctl, "put", key, json.dumps(record)])
-        finally:
-            etcd.terminate()
+
+    def renew_deadline(value):
+        record = json.loads(value[value.index(b"{") :])  # Omits the checksum.
+        return json.dumps(record | {"submitted_at_ms": int(time.time() * 1000)}).encode()
+
+    rewrite_values(etcd_directory, b"catalog/queue/", renew_deadline)
 
 
 @pytest.fixture(scope="module")

@@ -32,6 +32,8 @@ proto::job::RunDefinition DefineRun(const JobRunSpec& spec, const RunState& stat
   definition.mutable_ingest_nodes()->Assign(placement.nodes().begin(),
                                             placement.nodes().begin() + node_count);
   definition.set_expected_fingerprint(state.fingerprint());
+  if (!state.has_content_digest())
+    definition.set_earlier_release_listed_by_ms(state.earlier_release_listed_by_ms());
   for (const Digest& shard : ListInitialShards(spec, state))
     definition.add_initial_shards(shard.ToHex());
   if (state.has_resumed_checkpoint()) {

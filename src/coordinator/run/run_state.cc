@@ -11,7 +11,17 @@
 namespace dsgd {
 namespace {
 
-// The rows and the grid of another release would not give this release's model.
+// The input was listed before any of the time that the job has spent in training and committing.
+int64_t GetLatestListingTimeMs(const RunState& state) {
+  int64_t unix_ms = state.timer_started_at_ms();
+  for (const auto& [timer, elapsed_ms] : state.elapsed_ms()) {
+    if (timer != RunState::INGEST) unix_ms -= elapsed_ms;
+  }
+  return unix_ms;
+}
+
+// The rows and the grid of another release would not give this release's model. That release may
+// also list other files of the same input, and read other rows from them.
 void DiscardTraining(RunState& state) {
   state.set_phase(RunState::WAITING);
   state.clear_ring();
@@ -21,6 +31,8 @@ void DiscardTraining(RunState& state) {
   state.clear_resumed_checkpoint();
   state.clear_summary_json();
   state.clear_dataset();
+  state.clear_content_digest();
+  state.set_earlier_release_listed_by_ms(GetLatestListingTimeMs(state));
   state.clear_progress_json();
   state.clear_epochs_committed();
   state.clear_finished_sub_epochs();

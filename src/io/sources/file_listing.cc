@@ -95,9 +95,11 @@ InputFiles ListDataFiles(const std::string& directory, const AllowedRoots& roots
   std::vector<FileInfo> files = std::move(listing.entries);
   std::set<std::string> success_directories;
   std::set<std::string> locations;
+  std::vector<std::string> subdirectories;
   for (const FileInfo& file : files) {
     const std::string& path = *locations.insert(file.path()).first;
     inspector.AddListedEntry(path);
+    if (file.IsDirectory()) subdirectories.push_back(path);
     if (path.ends_with("/_SUCCESS")) success_directories.insert(path.substr(0, path.rfind('/')));
   }
   std::string exclusion;
@@ -136,6 +138,7 @@ InputFiles ListDataFiles(const std::string& directory, const AllowedRoots& roots
   std::ranges::sort(files, FileInfo::ByPath());
   return {.is_dataset = true,
           .directory = directory,
+          .subdirectories = std::move(subdirectories),
           .files = std::move(files),
           .incomplete_files = std::move(incomplete_files)};
 }

@@ -15,6 +15,7 @@ namespace dsgd {
 struct InputFiles {
   bool is_dataset = false;  // A directory or a file list, whose files may have no rows.
   std::string directory;    // Empty unless the input is a directory.
+  std::vector<std::string> subdirectories;  // Of `directory`, at any depth.
   // At least one, in order of path. The paths are resolved locations, and no file has 0 bytes.
   std::vector<arrow::fs::FileInfo> files;
   FileList file_list;                      // Empty unless the input is a file list.

@@ -1,5 +1,6 @@
 // Lists input files as byte ranges and reads them, checking that they have not changed.
 #include <arrow/util/key_value_metadata.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <chrono>
@@ -71,6 +72,28 @@ SplitDescriptor DescribeFile(const FileInfo& file, const AllowedRoots& roots) {
   return descriptor;
 }
 
+// Returns a Unix time. The deletion of a local file changes its directory; S3 keeps no such time.
+int64_t FindLastChangeMs(const InputFiles& input) {
+  constexpr int64_t kNanosecondsPerMs = 1'000'000;
+  int64_t changed_at_ms = 0;
+  std::vector<std::string> paths = input.subdirectories;
+  if (!input.directory.empty()) paths.push_back(input.directory);
+  for (const FileInfo& file : input.files) {
+    if (IsS3Location(file.path())) {
+      changed_at_ms = std::max(changed_at_ms, GetModificationTime(file) / kNanosecondsPerMs);
+    } else {
+      paths.push_back(file.path());
+    }
+  }
+  for (const std::string& path : paths) {
+    struct stat status{};
+    if (IsS3Location(path) || stat(path.c_str(), &status) != 0) continue;
+    changed_at_ms = std::max(
+        changed_at_ms, status.st_ctim.tv_sec * 1000 + status.st_ctim.tv_nsec / kNanosecondsPerMs);
+  }
+  return changed_at_ms;
+}
+
 void AppendSplits(SplitDescriptor descriptor, const FileSample& sample, bool is_validation,
                   InputListing& listing) {
   const uint64_t size = descriptor.file_size();
@@ -129,6 +152,7 @@ void plugin::ListFileSplits(const std::vector<std::string>& inputs, bool is_vali
     }
     const InputLayout layout = PlanInput(input, spec);
     AddInputLayout(layout, is_validation, listing);
+    listing.changed_at_ms = std::max(listing.changed_at_ms, FindLastChangeMs(input));
     const auto samples = SampleFiles(files, spec.roots);
     std::vector<std::string> previous_locations;
     for (const FileInfo& file : files) {

@@ -1,0 +1,56 @@
+"""A running job of an earlier release, which listed and digested its input differently."""
+
+import json
+
+import pytest
+from support.local_cluster import wait_until
+from support.stored_catalog import rewrite_values
+
+# Fields of RunState. In protobuf, the last occurrence of a field applies.
+FORMAT_5 = b"\x08\x05\x10"  # With the tag of the next field.
+FORMAT_4 = b"\x08\x04"
+OTHER_CONTENT_DIGEST = b"\xf1\x01" + b"12345678"
+OTHER_FINGERPRINT = b"\x5a\x05other"
+
+
+def write_part(path, first_user):
+    rows = (
+        f"{user},{item},{1 + user * item % 5}\n"
+        for user in range(first_user, first_user + 50)
+        for item in range(20)
+    )
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_text("user,item,rating\n" + "".join(rows))
+
+
+@pytest.mark.parametrize("change", ["content_digest", "fingerprint", "rewrite", "add", "delete"])
+def test_only_a_changed_input_fails_an_upgraded_job(sync_gate, start_cluster, tmp_path, change):
+    parts = [tmp_path / f"input/{index}/part.csv" for index in range(3)]
+    write_part(parts[0], 0)
+    write_part(parts[1], 100)
+    cluster = start_cluster(1, "--meta-nodes", 1)
+    sync_gate.touch()
+    job = (tmp_path / "input", "--model", "m", "--rank", 4, "--epochs", 2)
+    job_id = cluster.run_json("submit", *job)["job_id"]
+    wait_until(lambda: cluster.run_json("job", "status", job_id)["epochs_committed"])
+    cluster.kill(*cluster.list_nodes())
+    sync_gate.unlink()
+
+    fields = {"content_digest": OTHER_CONTENT_DIGEST, "fingerprint": OTHER_FINGERPRINT}
+    rewrite_values(
+        cluster.get_data_directory("meta-0") / "meta/etcd",
+        b"runs/",
+        lambda value: value[value.index(FORMAT_5) :] + FORMAT_4 + fields.get(change, b""),
+    )
+    if change == "delete":
+        parts[1].unlink()
+    elif change not in fields:
+        write_part(parts[2 if change == "add" else 1], 200)
+    cluster.start()
+    status = json.loads(
+        cluster.run("job", "wait", job_id, "--json", expected_exit_code=None).stdout
+    )
+    if change in fields:
+        assert status["state"] == "committed", status["error"]
+    else:
+        assert "the input has changed" in status["error"]
