@@ -60,6 +60,8 @@ class Coordinator::State {
                                    transfers.CountFinishedSequences()};
               }) {
     versions.SetOnManifestsRead([this] { datasets.NotifyAllWorkers(); });
+    membership.SetRebuildCheck(
+        [this] { return jobs.GetRun() != nullptr && jobs.GetRun()->IsRebuildingReplicas(); });
   }
 
   void Respond(Reply reply, const std::function<Json()>& compute) {

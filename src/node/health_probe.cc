@@ -20,7 +20,10 @@ std::string DescribeUnreadiness(const CoordinatorLink& link) {
   if (const std::string reason = link.GetJoiningReason(); !reason.empty()) {
     return "its etcd member does not vote: " + reason;
   }
-  return link.GetFault().empty() ? "" : "it is faulty: " + link.GetFault();
+  if (!link.GetFault().empty()) return "it is faulty: " + link.GetFault();
+  return link.IsAwaitingReplicas()
+             ? "the leader has yet to confirm that no job is rebuilding replicas"
+             : "";
 }
 
 }  // namespace

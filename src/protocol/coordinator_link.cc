@@ -150,6 +150,7 @@ void CoordinatorLink::ReceiveReply(const LinkRoute& route, const Packet& packet)
   }
   confirmed_at_ = std::max(confirmed_at_, node_time);
   is_relayed_ |= !route.relay.empty();
+  is_awaiting_replicas_ &= reply.is_rebuilding_replicas();
   if (std::exchange(is_unrecorded_, reply.is_unrecorded()) && !is_unrecorded_)
     DisconnectOtherMetaNodes();
   SendHeartbeat(route, reply.leader_time());

@@ -47,6 +47,9 @@ class CoordinatorLink {
 
   // Whether the coordinator has answered recently. A worker trains only while it has (P5).
   bool HasLease() const;
+  // Whether this is a worker since whose start the running job has yet to regain its replicas. Once
+  // false, it stays false, so the restart of one worker does not affect the readiness of others.
+  bool IsAwaitingReplicas() const { return is_awaiting_replicas_; }
 
   // Whether an order to delete the blob may be applied; see CatalogBinding.
   bool MayDeleteBlob(const Digest& digest) const {
@@ -92,6 +95,7 @@ class CoordinatorLink {
   std::optional<PayloadStream> stream_;  // Set from the first session on.
   bool is_relayed_ = false;              // A reply of this session has come through a relay.
   bool is_unrecorded_ = false;           // As in the last HeartbeatReply.
+  bool is_awaiting_replicas_ = identity_.role == NodeRole::kWorker;
   TimePoint confirmed_at_;  // When this node sent the newest packet that the leader answered.
   CallbackScope scope_;
 };

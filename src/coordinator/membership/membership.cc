@@ -332,6 +332,7 @@ void Membership::SendReply(const Session& session, const LinkRoute& route) {
   reply.set_received_payload_count(session.stream.GetReceivedCount());
   reply.set_relay(session.stream.GetRelay());
   reply.set_is_unrecorded(is_recorded_ && !is_recorded_(session.identity));
+  reply.set_is_rebuilding_replicas(!session.is_live || !is_settled_ || is_rebuilding_replicas_());
   *reply.mutable_catalog() = catalog_state_;
   if (session.identity.role == NodeRole::kMeta && route.peer != network_.GetLocalAddress())
     reply.mutable_probe_targets()->Assign(probe_targets_.begin(), probe_targets_.end());

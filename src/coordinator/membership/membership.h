@@ -72,6 +72,10 @@ class Membership final : public MembershipView {
   void SetRecordCheck(std::function<bool(const NodeIdentity&)> is_recorded) {
     is_recorded_ = std::move(is_recorded);
   }
+  // A worker that starts is not ready while `is_rebuilding_replicas` returns true.
+  void SetRebuildCheck(std::function<bool()> is_rebuilding_replicas) {
+    is_rebuilding_replicas_ = std::move(is_rebuilding_replicas);
+  }
   // Whether the host at `address` refuses the term's announcement, since the node's process has
   // ended. A firewall refuses too, so it is false if another meta node may reach the node.
   bool IsAnnouncementRefused(const Address& address) const;
@@ -140,6 +144,7 @@ class Membership final : public MembershipView {
   TimePoint last_arrival_;  // Of a node that had no session in this term.
   TimePoint last_session_change_ = started_at_;
   std::function<bool(const NodeIdentity&)> is_recorded_;
+  std::function<bool()> is_rebuilding_replicas_ = [] { return false; };
   bool is_settled_ = false;
   Duration own_delay_{};  // The longest time for which this process did not run, decaying.
   Duration failure_timeout_;

@@ -209,6 +209,8 @@ AttemptStep AttemptController::UpdatePlacement(const RunState& state, bool are_r
   plan.is_changed |= is_reassigned;
   plan.removes_failed_member |= is_reassigned;
   const bool has_unreachable_segment = !plan.unreachable_segments.empty();
+  is_rebuilding_replicas_ =
+      !has_unreachable_segment && (plan.is_changed || plan.has_unfinished_member);
   // A worker that is excluded for a broken link counts as unreachable, but may still finish passes.
   if (std::exchange(observed_pass_, state.next_pass()) != state.next_pass())
     outages_.RecordProgress();

@@ -30,6 +30,8 @@ class AttemptController {
 
   // Whether the segments have the replicas that the first pass needs.
   bool IsReplicated() const { return is_replicated_; }
+  // Whether the last PlanStep found a repair of the placement that needs no absent worker.
+  bool IsRebuildingReplicas() const { return is_rebuilding_replicas_; }
   // Returns what the last PlanStep found the job to be waiting for, or an empty string.
   const std::string& GetWaitingReason() const { return waiting_reason_; }
   bool IsIngesting() const { return is_ingesting_; }
@@ -55,6 +57,7 @@ class AttemptController {
   OutagePolicy outages_;
   bool is_ingesting_ = false;
   bool is_replicated_ = false;
+  bool is_rebuilding_replicas_ = false;
   std::set<uint32_t> replicated_segments_;  // They have had all their replicas, and still have one.
   uint32_t observed_pass_ = 0;
   TimePoint placed_at_;

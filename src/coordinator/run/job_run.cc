@@ -133,6 +133,12 @@ class JobRun::State {
     return status;
   }
 
+  bool IsRebuildingReplicas() const {
+    return state_.phase() == RunState::TRAINING && state_.timer() != RunState::INGEST &&
+           !checkpointer_.IsModelStored() && !checkpointer_.IsCommitStalled(GetTime()) &&
+           (has_unplanned_node_change_ || attempt_->controller.IsRebuildingReplicas());
+  }
+
   size_t CountUnderReplicatedSegments() const {
     const size_t worker_count = context_.membership.CountKnownNodes(NodeRole::kWorker);
     return dsgd::CountUnderReplicatedSegments(state_, monitor_,
@@ -198,6 +204,7 @@ class JobRun::State {
 
   void HandleNodeChange(const NodeRecord& node) {
     if (node.identity.role != NodeRole::kWorker) return;
+    has_unplanned_node_change_ = true;
     if (node.is_live) {
       for (Packet& packet : MakeRunCommands()) {
         context_.membership.Send(node.identity.name, Topic::kJob, std::move(packet));
@@ -309,10 +316,11 @@ class JobRun::State {
     if (failure_) return Apply(*failure_);
     if (attempt_->reported_end) return Apply(*attempt_->reported_end);
     // Until the term has settled, a node without a session may not have found this leader yet.
-    if (context_.membership.IsSettled() && std::exchange(is_placement_stale_, false) &&
-        ApplyStep(
-            attempt_->controller.PlanStep(state_, !checkpointer_.IsModelStored(), GetInstant()))) {
-      return;
+    if (context_.membership.IsSettled() && std::exchange(is_placement_stale_, false)) {
+      has_unplanned_node_change_ = false;
+      const bool are_replicas_needed = !checkpointer_.IsModelStored();
+      if (ApplyStep(attempt_->controller.PlanStep(state_, are_replicas_needed, GetInstant())))
+        return;
     }
     if ((state_.phase() == RunState::INGESTING || attempt_->controller.IsIngesting()) &&
         GetTime() - std::max(monitor_.GetProgressTime(), publication_awaited_at_) >
@@ -532,6 +540,7 @@ class JobRun::State {
   TimePoint publication_awaited_at_;  // When a publication last delayed a step.
   TimePoint replanning_due_at_;
   bool is_placement_stale_ = true;
+  bool has_unplanned_node_change_ = true;
   bool is_advance_scheduled_ = false;
   bool is_busy_ = false;  // A commit or a background computation is in progress.
   bool is_finished_ = false;
@@ -558,6 +567,8 @@ const std::string& JobRun::GetDatasetId() const { return state_->GetState().data
 size_t JobRun::CountUnderReplicatedSegments() const {
   return state_->CountUnderReplicatedSegments();
 }
+
+bool JobRun::IsRebuildingReplicas() const { return state_->IsRebuildingReplicas(); }
 
 std::vector<std::string> JobRun::ListRing() const { return dsgd::ListRing(state_->GetState()); }
 

@@ -66,6 +66,10 @@ class JobRun {
   // or than the cluster has workers, dead and draining ones included.
   size_t CountUnderReplicatedSegments() const;
 
+  // Whether training lacks replicas that the workers in service can provide, or has yet to plan for
+  // a change of those workers. It is false while the job needs other workers to continue.
+  bool IsRebuildingReplicas() const;
+
   // Returns the workers of the run in ring order; empty before ingest starts.
   std::vector<std::string> ListRing() const;
 
