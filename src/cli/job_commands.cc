@@ -69,7 +69,8 @@ std::string FormatEstimate(const Json& estimate) {
 void RunSubmit(const SubmitArguments& arguments, ApiClient& client, const Output& output) {
   const Json request = CreateJobRequest(arguments);
   if (arguments.is_dry_run) {
-    const Json estimate = EstimateJob(request, client.Get("/v1/cluster"), arguments.assumptions);
+    const Json estimate = EstimateJob(request, client.Get("/v1/cluster"), arguments.assumptions,
+                                      FetchDryRunVersions(request, client));
     return output.Print(estimate, FormatEstimate(estimate));
   }
   try {

@@ -5,6 +5,8 @@
 #include <optional>
 
 #include "base/json.h"
+#include "client/api_client.h"
+#include "model/metadata.h"
 
 namespace dsgd {
 
@@ -14,8 +16,18 @@ struct DryRunAssumptions {
   double link_gbit_per_second = 10;
 };
 
+// The stored versions that a job reads.
+struct DryRunVersions {
+  std::optional<ModelMetadata> warm_start;
+  std::optional<ModelMetadata> baseline;
+};
+
+// It omits a version that does not exist yet.
+DryRunVersions FetchDryRunVersions(const Json& request, ApiClient& client);
+
 // `request` is a job request and `cluster` the cluster's status (docs/http-api.md). It samples the
 // input from this process. Throws kConflict if no worker is live.
-Json EstimateJob(const Json& request, const Json& cluster, const DryRunAssumptions& assumptions);
+Json EstimateJob(const Json& request, const Json& cluster, const DryRunAssumptions& assumptions,
+                 const DryRunVersions& versions = {});
 
 }  // namespace dsgd

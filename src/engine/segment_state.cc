@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "engine/blocking_engine.h"
+#include "engine/buffer_limits.h"
 #include "model/core/core_training.h"
 
 namespace dsgd {
@@ -113,12 +114,17 @@ std::vector<Buffer> SegmentState::EncodeShards(const PassSpec& next, size_t firs
   const std::unique_ptr<Pass> pass = create_pass_(options_, data_->summary, next);
   ReleaseUnusedBuffers();  // This makes room for the shards.
   std::vector<Buffer> shards(std::min(max_count, stripes_.size() - first_index));
-  RunParallelFor(executor_, shards.size(), [&](size_t index) {
-    const StripeData& data = data_->stripes[first_index + index];
-    StripeRows& rows = stripes_[first_index + index].rows;
-    shards[index] = pass->EncodeShard(data, HasPass() ? rows : pass->RestoreStripe(data));
-    if (next.is_final) pass->ShareRowsWithShard(shards[index], rows);
-  });
+  // The memory estimate has room for the copies of one batch, whatever the thread count.
+  const size_t batch_size = GetCheckpointBatchSize(stripes_.size());
+  for (size_t start = 0; start < shards.size(); start += batch_size) {
+    RunParallelFor(executor_, std::min(batch_size, shards.size() - start), [&](size_t offset) {
+      const size_t index = start + offset;
+      const StripeData& data = data_->stripes[first_index + index];
+      StripeRows& rows = stripes_[first_index + index].rows;
+      shards[index] = pass->EncodeShard(data, HasPass() ? rows : pass->RestoreStripe(data));
+      if (next.is_final) pass->ShareRowsWithShard(shards[index], rows);
+    });
+  }
   return shards;
 }
 

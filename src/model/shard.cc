@@ -225,16 +225,22 @@ void Shard::ReadFactors(Side side, size_t first, std::span<float> features,
   }
 }
 
+Buffer Shard::ReadFixedPointRows(Side side, size_t first, size_t row_count) const {
+  if (!has_half_precision_rows)
+    return GetTable(side).rows.Slice(first * header.row_bytes, row_count * header.row_bytes);
+  std::vector<float> biases(row_count);
+  std::vector<float> features(row_count * header.rank);
+  ReadFactors(side, first, features, biases);
+  return EncodeFactors(header, features, biases);
+}
+
 Shard Shard::ConvertToFixedPoint() const {
   if (!has_half_precision_rows) return *this;
   Shard converted{header, users, items};
   converted.header.row_bytes = RowLayout(header.rank).row_bytes;
   for (const Side side : {Side::kUsers, Side::kItems}) {
-    std::vector<float> biases(GetTable(side).ids.size());
-    std::vector<float> features(biases.size() * header.rank);
-    ReadFactors(side, 0, features, biases);
     (side == Side::kUsers ? converted.users : converted.items).rows =
-        EncodeFactors(converted.header, features, biases);
+        ReadFixedPointRows(side, 0, GetTable(side).ids.size());
   }
   return converted;
 }

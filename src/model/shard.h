@@ -42,6 +42,9 @@ struct Shard {
   void ReadFactors(Side side, size_t first, std::span<float> features,
                    std::span<float> biases) const;
 
+  // Returns rows [first, first + row_count) in the current format.
+  Buffer ReadFixedPointRows(Side side, size_t first, size_t row_count) const;
+
   // Returns this shard in the current format: the same as one rebuilt from its export.
   Shard ConvertToFixedPoint() const;
 

@@ -19,6 +19,13 @@
 namespace dsgd {
 
 struct WorkerContext {
+  // Returns the memory limit of a job that leaves `transfer_bytes` for a transfer.
+  uint64_t GetJobMemoryLimit(uint64_t transfer_bytes) const {
+    const uint64_t limit_bytes = link.GetIdentity().memory_limit_bytes;
+    if (limit_bytes == UINT64_MAX) return limit_bytes;
+    return limit_bytes > transfer_bytes ? limit_bytes - transfer_bytes : 1;
+  }
+
   EventLoop& loop;
   Network& network;
   Executor& executor;

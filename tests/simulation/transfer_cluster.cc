@@ -89,8 +89,14 @@ class TransferCluster::TransferWorker : public Executor {
   TransferService service_;
 };
 
-TransferCluster::TransferCluster(bool has_exchange)
-    : directories(std::bind_front(&TransferCluster::RunOperation, this), has_exchange),
+TransferCluster::TransferCluster(bool has_exchange, uint64_t memory_limit_bytes)
+    : scenario{.worker_count = 3,
+               .domain_count = 3,
+               .memory_limit_bytes = memory_limit_bytes,
+               .max_link_delay = 1ms,
+               .max_task_delay = 1ms,
+               .max_etcd_latency = 1ms},
+      directories(std::bind_front(&TransferCluster::RunOperation, this), has_exchange),
       s3(std::bind_front(&TransferCluster::RunOperation, this)) {
   spdlog::set_level(spdlog::level::off);
   cluster.on_elected = [](const std::string&) {};
@@ -160,6 +166,7 @@ void TransferCluster::RunOperation(const std::string& name, const std::function<
       fault_ == TransferFault::kSlowThread || fault_ == TransferFault::kStaleLeader;
   const bool is_faulty_task = running_task_ == faulty_task_;
   if (is_faulty_task && (is_slow || fault_ == TransferFault::kPause)) faulty_task_->Suspend();
+  if (is_first && fault_ == TransferFault::kBlockedThread) faulty_task_->Suspend();
   if (!is_faulty_task && faulty_task_ && is_slow && simulator.DrawBool(0.1))
     ResumeTask(faulty_task_);
   if ((fault_ == TransferFault::kCrash && is_faulty_task) ||

@@ -20,11 +20,12 @@ enum class TransferFault : uint8_t {
   kIoError,          // The operation has no effect.
   kLostReply,        // The operation takes effect and fails.
   kPersistentError,  // The operation fails in every attempt.
+  kBlockedThread,    // The task stops before the operation, until EndFault, and its worker runs.
 };
 
 class TransferCluster {
  public:
-  explicit TransferCluster(bool has_exchange);
+  explicit TransferCluster(bool has_exchange, uint64_t memory_limit_bytes = UINT64_MAX);
   ~TransferCluster();
 
   // Throws the reply's error.
@@ -41,11 +42,7 @@ class TransferCluster {
   void EndFault();
 
   Simulator simulator{1};
-  const Scenario scenario{.worker_count = 3,
-                          .domain_count = 3,
-                          .max_link_delay = std::chrono::milliseconds(1),
-                          .max_task_delay = std::chrono::milliseconds(1),
-                          .max_etcd_latency = std::chrono::milliseconds(1)};
+  Scenario scenario;
   SimulatedCluster cluster{simulator, scenario};
   SimulatedDirectoryStore directories;
   SimulatedObjectStore s3;

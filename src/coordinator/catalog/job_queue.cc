@@ -42,8 +42,9 @@ JobQueue::JobQueue(const CoordinatorContext& context, VersionCatalog& versions,
       on_job_finished_(std::move(on_job_finished)) {
   transfers_.SetJobFilter(
       [this](const std::string& id) { return history_.GetJobs().contains(id); });
-  transfers_.SetAllocationCheck([this] {
-    return !queue_.empty() && queue_.front().is_started && (!run_ || run_->IsAllocating());
+  transfers_.SetJobMemoryQuery([this] {
+    if (!run_) return JobMemoryUse{.is_allocating = !queue_.empty() && queue_.front().is_started};
+    return JobMemoryUse{run_->HoldsMemory(), run_->IsAllocating(), run_->GetTransferBytes()};
   });
   LoadRecords(snapshot, kSequenceKey,
               [this](const Json& record) { last_sequence_ = record.at("sequence"); });
@@ -305,6 +306,7 @@ void JobQueue::CreateRun(const std::string& stored_state) {
         context_, std::move(spec), stored_state,
         run_scope_.Bind([this](const JobRunResult& result) { HandleRunResult(result); }));
     run_->SetPublicationCheck([this] { return transfers_.IsPublishingTopK(); });
+    run_->SetTransferMemoryQuery([this] { return transfers_.GetWorkerMemoryBytes(); });
   } catch (const Error& error) {
     FailJob(job, error.what());
   }

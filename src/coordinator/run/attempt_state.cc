@@ -75,6 +75,7 @@ std::variant<RunState, JobFailure> EndAttempt(RunState state, const AttemptEnd& 
   state.set_phase(RunState::WAITING);
   state.clear_ring();
   if (end.requires_equal_segments) state.set_requires_equal_segments(true);
+  if (end.awaits_transfers) state.set_awaits_transfers(true);
   if (end.discards_dataset) state.clear_dataset();
   if (end.needs_more_workers) {
     state.set_insufficient_worker_count(

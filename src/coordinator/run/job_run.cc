@@ -105,11 +105,17 @@ class JobRun::State {
 
   const RunState& GetState() const { return state_; }
 
+  bool HoldsMemory() const {
+    return state_.phase() != RunState::WAITING && !IsListingSegments(state_);
+  }
   bool IsAllocating() const {
     return HoldsMemory() && state_.next_pass() <= state_.resumed_checkpoint().pass();
   }
 
   void SetPublicationCheck(std::function<bool()> check) { is_publishing_top_k_ = std::move(check); }
+  void SetTransferMemoryQuery(std::function<uint64_t()> query) {
+    get_transfer_bytes_ = std::move(query);
+  }
 
   JobStatus GetStatus() const {
     const auto& pass = attempt_->passes.GetPass();
@@ -124,7 +130,7 @@ class JobRun::State {
     }
     if (status.waiting_reason.empty() && AwaitsPublication() &&
         FindWaitingReason(context_.membership, /*is_committing=*/false).empty()) {
-      status.waiting_reason = kTopKWaitingReason;
+      status.waiting_reason = is_publishing_top_k_() ? kTopKWaitingReason : kTransferWaitingReason;
     }
     if (const auto& comparison = attempt_->verdict.comparison) {
       status.comparison = {spec_->gate.previous->number, comparison->user_count, comparison->value,
@@ -158,10 +164,10 @@ class JobRun::State {
   TimePoint GetTime() const { return context_.loop.GetTime(); }
   Instant GetInstant() const { return {GetTime(), context_.loop.GetUnixMilliseconds()}; }
 
-  bool HoldsMemory() const {
-    return state_.phase() != RunState::WAITING && !IsListingSegments(state_);
+  bool AwaitsPublication() const {
+    return !HoldsMemory() &&
+           (is_publishing_top_k_() || (state_.awaits_transfers() && get_transfer_bytes_() > 0));
   }
-  bool AwaitsPublication() const { return !HoldsMemory() && is_publishing_top_k_(); }
 
   void CreateAttempt(std::optional<TimePoint> shard_missing_since = {}) {
     attempt_.emplace(AttemptController(*spec_, monitor_, blobs_, GetTime(), shard_missing_since),
@@ -242,6 +248,10 @@ class JobRun::State {
       attempt_->reported_end = {report.conflict()};
     } else if (report.has_failure() && !failure_) {
       failure_ = {report.failure()};
+    } else if (report.has_memory_failure() && state_.transfer_bytes() > 0) {
+      attempt_->reported_end = {
+          .reason = fmt::format("it does not fit beside a transfer on {}", name),
+          .awaits_transfers = true};
     } else if (report.has_memory_failure() && state_.placement().nodes(0).speed() > 0 &&
                !state_.requires_equal_segments()) {
       attempt_->reported_end = {
@@ -360,6 +370,7 @@ class JobRun::State {
     }
     step.state.mutable_run()->set_term(context_.store.GetTerm());
     step.state.mutable_run()->set_sequence(context_.membership.TakeSequenceNumber());
+    step.state.set_transfer_bytes(get_transfer_bytes_());
     step.state.set_healthy_worker_count(monitor_.ListHealthyWorkers().size());
     std::vector<MetaWrite> writes;
     if (step.deletes_ledger)
@@ -537,6 +548,7 @@ class JobRun::State {
   ReleaseHandle blob_listener_;
   std::optional<JobFailure> failure_;  // As a worker reported it.
   std::function<bool()> is_publishing_top_k_ = [] { return false; };
+  std::function<uint64_t()> get_transfer_bytes_ = [] { return uint64_t{0}; };
   TimePoint publication_awaited_at_;  // When a publication last delayed a step.
   TimePoint replanning_due_at_;
   bool is_placement_stale_ = true;
@@ -561,6 +573,14 @@ bool JobRun::IsAllocating() const { return state_->IsAllocating(); }
 void JobRun::SetPublicationCheck(std::function<bool()> is_publishing_top_k) {
   state_->SetPublicationCheck(std::move(is_publishing_top_k));
 }
+
+void JobRun::SetTransferMemoryQuery(std::function<uint64_t()> get_transfer_bytes) {
+  state_->SetTransferMemoryQuery(std::move(get_transfer_bytes));
+}
+
+uint64_t JobRun::GetTransferBytes() const { return state_->GetState().transfer_bytes(); }
+
+bool JobRun::HoldsMemory() const { return state_->HoldsMemory(); }
 
 const std::string& JobRun::GetDatasetId() const { return state_->GetState().dataset().id(); }
 

@@ -58,6 +58,11 @@ class JobRun {
   bool IsAllocating() const;
   // The run does not start allocating while `is_publishing_top_k` returns true.
   void SetPublicationCheck(std::function<bool()> is_publishing_top_k);
+  // An attempt leaves `get_transfer_bytes()` of each worker's memory limit unused. If that is too
+  // little for the job, it waits until the result is 0.
+  void SetTransferMemoryQuery(std::function<uint64_t()> get_transfer_bytes);
+  uint64_t GetTransferBytes() const;  // Of the current attempt.
+  bool HoldsMemory() const;
 
   // Returns the id under which workers store the segments; empty during ingest.
   const std::string& GetDatasetId() const;

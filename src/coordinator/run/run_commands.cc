@@ -17,6 +17,7 @@ proto::job::RunDefinition DefineRun(const JobRunSpec& spec, const RunState& stat
   proto::job::RunDefinition definition;
   definition.set_job_id(spec.job_id);
   definition.set_options_json(Json(spec.options).dump());
+  definition.set_transfer_bytes(state.transfer_bytes());
   definition.set_replica_count(spec.replica_count);
   definition.set_keeps_known_items(spec.keeps_known_items);
   const Placement& placement = state.placement();

@@ -54,6 +54,7 @@ struct AttemptEnd {
   bool requires_equal_segments = false;
   bool discards_dataset = false;    // The next attempt is to build other segments.
   bool needs_more_workers = false;  // The job does not fit into the memory of this attempt's.
+  bool awaits_transfers = false;    // As in RunState.
 };
 struct JobFailure {
   std::string reason;

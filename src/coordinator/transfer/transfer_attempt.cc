@@ -80,7 +80,7 @@ TransferAttempt::TransferAttempt(EventLoop& loop, MembershipView& membership, Bl
   if (model_.top_k > 0 && ranking_.GetSegmentCount() == 0) outcome_ = {kNoKnownItemsError};
 }
 
-std::optional<TransferOutcome> TransferAttempt::Advance() {
+std::optional<TransferOutcome> TransferAttempt::Advance(const JobMemoryUse& job) {
   if (!outcome_ && pending_stripes_.empty() && workers_by_stripe_.empty()) StartNextStep();
   if (!outcome_ && loop_.GetTime() - progress_time_ > kTransferProgressTimeout) {
     outcome_ = {fmt::format("no progress for {:.0f} s, with {} workers in service",
@@ -97,6 +97,12 @@ std::optional<TransferOutcome> TransferAttempt::Advance() {
     outcome_ = {"a worker failed with the only copy of an item chunk", /*is_retryable=*/true};
   }
   if (!outcome_ && blobs_.AreReferencesLocated() && (step_ != Task::PREPARE || !LacksCopies())) {
+    UpdateMemoryEstimate();
+    if (HandlesShards() && !pending_stripes_.empty() && job.is_allocating &&
+        worker_memory_bytes_ > job.transfer_bytes) {
+      progress_time_ = loop_.GetTime();
+      return std::nullopt;
+    }
     AssignTasks(/*needs_holder=*/true);
     if (IsRankingStep()) AssignTasks(/*needs_holder=*/false);
   }
@@ -120,7 +126,7 @@ void TransferAttempt::HandleNodeChange(const NodeRecord& node) {
 }
 
 void TransferAttempt::HandleResult(const NodeRecord& node, const proto::transfer::Result& result,
-                                   const Packet& packet) {
+                                   const Packet& packet, const JobMemoryUse& job) {
   const Task& task = result.task();
   const auto assignment = workers_by_stripe_.find(task.stripe());
   if (task.attempt_id() != id_ || task.kind() != step_ || assignment == workers_by_stripe_.end() ||
@@ -129,6 +135,11 @@ void TransferAttempt::HandleResult(const NodeRecord& node, const proto::transfer
   }
   progress_time_ = loop_.GetTime();
   if (result.is_unfinished()) return;
+  if (result.lacks_memory() && job.holds_memory) {
+    pending_stripes_.insert(task.stripe());
+    workers_by_stripe_.erase(assignment);
+    return;
+  }
   if (step_ == Task::PREPARE) resolved_location_ = result.model_directory();
   std::ranges::transform(result.warnings(), std::back_inserter(warnings_), SanitizeTaskMessage);
   warnings_.resize(std::min(warnings_.size(), kMaxTaskWarningCount));
@@ -182,7 +193,6 @@ bool TransferAttempt::LacksCopies() const {
 
 // It is for the largest stripe, which may far exceed the mean if a few ids have most ratings.
 uint64_t TransferAttempt::EstimateTaskMemory() const {
-  if (step_ != Task::READ_STRIPE && step_ != Task::WRITE_STRIPE && !IsRankingStep()) return 0;
   const auto metadata = ParseJsonText(model_.metadata_text).get<ModelMetadata>();
   const DatasetSummary& dataset = metadata.dataset;
   const StoredSize size(metadata);
@@ -200,6 +210,15 @@ uint64_t TransferAttempt::EstimateTaskMemory() const {
           : std::max(2 * size.item_bytes / ranking_.GetSegmentCount(),
                      kKnownItemBytesPerPair * dataset.training_count / model_.shards.size());
   return shard_bytes + id_bytes + std::min(shard_bytes, kMaxTaskBufferBytes) + ranking_bytes;
+}
+
+void TransferAttempt::UpdateMemoryEstimate() {
+  if (task_memory_bytes_) return;
+  const uint64_t task_bytes = model_.shards.empty() ? 0 : EstimateTaskMemory();
+  task_memory_bytes_ = HandlesShards() ? task_bytes : 0;
+  const uint64_t total_bytes =
+      task_bytes * std::min(kMaxTransferTasksPerWorker, model_.shards.size());
+  worker_memory_bytes_ = total_bytes > kUnmeasuredTransferBytes ? total_bytes : 0;
 }
 
 std::vector<const NodeRecord*> TransferAttempt::ListUsableWorkers() const {
@@ -304,7 +323,6 @@ void TransferAttempt::StartRanking() {
 // A stripe is written by a worker that holds its shard, unless none is in service.
 void TransferAttempt::AssignTasks(bool needs_holder) {
   if (pending_stripes_.empty()) return;
-  if (!task_memory_bytes_) task_memory_bytes_ = EstimateTaskMemory();
   const size_t max_task_count = IsRankingStep() ? 1 : kMaxTransferTasksPerWorker;
   std::map<std::string, size_t> task_counts;
   for (const auto& [stripe, worker] : workers_by_stripe_) ++task_counts[worker];

@@ -43,6 +43,13 @@ struct TransferOutcome {
   std::set<std::string> faulty_workers;  // The next attempt should omit them.
 };
 
+// How the running job restricts a transfer.
+struct JobMemoryUse {
+  bool holds_memory = false;
+  bool is_allocating = false;   // Its memory is growing, so a worker cannot measure what it leaves.
+  uint64_t transfer_bytes = 0;  // What it leaves of each worker's limit in any case.
+};
+
 std::vector<const NodeRecord*> ListEligibleWorkers(const MembershipView& membership);
 
 // Returns the error of `result` as valid UTF-8 of a bounded length.
@@ -58,11 +65,11 @@ class TransferAttempt {
 
   // Assigns tasks, and returns the outcome once there is one. Call it after each event, and
   // periodically. A successful import's shards are durable.
-  std::optional<TransferOutcome> Advance();
+  std::optional<TransferOutcome> Advance(const JobMemoryUse& job);
 
   void HandleNodeChange(const NodeRecord& node);
   void HandleResult(const NodeRecord& node, const proto::transfer::Result& result,
-                    const Packet& packet);
+                    const Packet& packet, const JobMemoryUse& job);
 
   // Tells a worker to remove the uncommitted files of a publication. It expects no result.
   void DiscardOutput();
@@ -72,6 +79,9 @@ class TransferAttempt {
   // Whether its running tasks have made no progress for `timeout`.
   bool IsStalled(Duration timeout) const;
   bool LacksCopies() const;
+  // Returns the most memory that its tasks take on one worker, or 0 if that is negligible. It is 0
+  // for an import until its model.json has been read.
+  uint64_t GetWorkerMemoryBytes() const { return worker_memory_bytes_; }
   const TransferModel& GetModel() const { return model_; }
   const std::vector<std::string>& GetWarnings() const { return warnings_; }
   // Empty until a publication has the result of PREPARE.
@@ -84,7 +94,11 @@ class TransferAttempt {
   using Task = proto::transfer::Task;
 
   bool IsRankingStep() const { return step_ == Task::SPLIT_ITEMS || step_ == Task::RANK_SEGMENT; }
+  bool HandlesShards() const {
+    return step_ == Task::READ_STRIPE || step_ == Task::WRITE_STRIPE || IsRankingStep();
+  }
   uint64_t EstimateTaskMemory() const;
+  void UpdateMemoryEstimate();
   std::vector<const NodeRecord*> ListUsableWorkers() const;
   std::set<std::string> SelectExclusions(std::set<std::string> workers) const;
   std::set<std::string> FindStalledWorkers();
@@ -109,9 +123,10 @@ class TransferAttempt {
   Buffer item_catalog_;
   bool may_lack_chunks_ = false;  // A worker has failed since the last check of the item chunks.
   Task::Kind step_ = Task::PREPARE;
-  std::optional<uint64_t> task_memory_bytes_;  // Of this step, once it has assigned tasks.
-  uint64_t max_stripe_row_count_ = 0;          // Of an import.
-  std::set<uint32_t> pending_stripes_;         // A step with a single task uses stripe 0.
+  std::optional<uint64_t> task_memory_bytes_;  // Of this step, once it can assign tasks.
+  uint64_t worker_memory_bytes_ = 0;
+  uint64_t max_stripe_row_count_ = 0;   // Of an import.
+  std::set<uint32_t> pending_stripes_;  // A step with a single task uses stripe 0.
   std::map<uint32_t, std::string> workers_by_stripe_;
   std::vector<PartSummaries> imported_stripes_;
   ReleaseHandle deletion_suspension_;

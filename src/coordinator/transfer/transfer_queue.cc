@@ -61,7 +61,7 @@ TransferQueue::TransferQueue(EventLoop& loop, MetaStore& store, Membership& memb
     const auto result = ParseProto<proto::transfer::Result>(packet.header);
     if (result.task().kind() == proto::transfer::Task::CHECK) return checker_.HandleResult(result);
     if (!attempt_) return;
-    attempt_->HandleResult(node, result, packet);
+    attempt_->HandleResult(node, result, packet, get_job_memory_());
     if (result.task().kind() == proto::transfer::Task::PREPARE) {
       CheckResolvedLocation();
       ConfirmAttempt();
@@ -301,7 +301,7 @@ void TransferQueue::StartAttempt() {
     transfer.is_superseded = true;
     return FinishTransfer(transfer, kLostOutcomeError);
   }
-  if (transfer.request.top_k > 0 && is_job_allocating_ && is_job_allocating_()) return;
+  if (transfer.request.top_k > 0 && get_job_memory_().is_allocating) return;
   std::optional<TransferModel> model;
   if (!transfer.request.is_import) {
     if (!versions_.RequestManifest(transfer.request.model, *transfer.version)) return;
@@ -351,7 +351,8 @@ void TransferQueue::ConfirmAttempt() {
 
 void TransferQueue::AdvanceAttempt() {
   if (!attempt_ || pending_confirmation_count_ > 0) return;
-  const std::optional<TransferOutcome> outcome = attempt_->Advance();
+  const std::optional<TransferOutcome> outcome = attempt_->Advance(get_job_memory_());
+  worker_memory_bytes_ = std::max(worker_memory_bytes_, attempt_->GetWorkerMemoryBytes());
   if (!outcome) return PostponeStalledAttempt();
   Transfer& transfer = *queue_.begin()->second;
   excluded_workers_.insert(outcome->faulty_workers.begin(), outcome->faulty_workers.end());
@@ -380,6 +381,7 @@ void TransferQueue::PostponeStalledAttempt() {
   }
   attempt_.reset();
   attempt_count_ = 0;
+  worker_memory_bytes_ = 0;
   excluded_workers_.clear();
   if (queue_.size() > 1) MoveToEndOfQueue(transfer);
 }
@@ -469,6 +471,7 @@ void TransferQueue::FinishTransfer(Transfer& transfer, const std::string& error)
   });
   if (!transfer.error && !transfer.request.is_import) MarkSupersededFailures(transfer);
   attempt_count_ = pending_confirmation_count_ = 0;
+  worker_memory_bytes_ = 0;
   excluded_workers_.clear();
   attempt_.reset();
   queue_.erase(transfer.sequence);

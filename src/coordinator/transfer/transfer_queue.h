@@ -51,10 +51,12 @@ class TransferQueue {
   }
 
   // A top-k publication and a job share the workers' memory. So no job's attempt starts while this
-  // is true, and no such publication while `is_job_allocating` returns true.
+  // is true, and no such publication while a job is allocating.
   bool IsPublishingTopK() const;
-  void SetAllocationCheck(std::function<bool()> is_job_allocating) {
-    is_job_allocating_ = std::move(is_job_allocating);
+  // Returns what a job's attempt that starts now must leave of each worker's memory limit.
+  uint64_t GetWorkerMemoryBytes() const { return worker_memory_bytes_; }
+  void SetJobMemoryQuery(std::function<JobMemoryUse()> get_job_memory) {
+    get_job_memory_ = std::move(get_job_memory);
   }
 
   // Returns the status in docs/http-api.md. Throws kNotFound for an unknown id.
@@ -123,7 +125,8 @@ class TransferQueue {
   VersionCatalog& versions_;
   LocationChecker checker_{loop_, membership_};
   std::function<bool(const std::string&)> is_job_known_;
-  std::function<bool()> is_job_allocating_;
+  std::function<JobMemoryUse()> get_job_memory_ = [] { return JobMemoryUse(); };
+  uint64_t worker_memory_bytes_ = 0;           // Of the first transfer, also between its attempts.
   std::map<std::string, Transfer> transfers_;  // By id.
   uint64_t rollback_time_ms_ = 0;              // As in CatalogIdentity.
   uint64_t last_sequence_ = 0;

@@ -7,6 +7,7 @@
 
 #include "ingest/shuffle/byte_stream.h"
 #include "ingest/shuffle/id_table.h"
+#include "model/rows/row.h"
 
 namespace dsgd::shuffle {
 namespace {
@@ -76,7 +77,8 @@ IdColumn ListNeededUsers(const StripeData& stripe, ShardRole role) {
 void SendShardRows(const Shard& shard, ShardRole role, const RowDestinations& destinations,
                    const Outbox& outbox) {
   const auto& [grid, stripes, columns, seed, is_user_needed] = destinations;
-  const size_t row_bytes = shard.header.row_bytes;
+  const size_t row_bytes = shard.has_half_precision_rows ? RowLayout(shard.header.rank).row_bytes
+                                                         : shard.header.row_bytes;
   std::vector<ByteWriter> streams(grid.size);
   size_t buffered_bytes = 0;
   for (const Side side : kSides) {
@@ -89,7 +91,7 @@ void SendShardRows(const Shard& shard, ShardRole role, const RowDestinations& de
       ByteWriter& stream = streams[partition.GetPart(id, id.ComputeHash(hash_key))];
       stream.AppendCountedId(
           id, row_bytes * 8 + static_cast<size_t>(role) * 2 + static_cast<size_t>(side));
-      stream.AppendBytes(table.rows.AsText().substr(index * row_bytes, row_bytes));
+      stream.AppendBytes(shard.ReadFixedPointRows(side, index, 1).AsText());
       buffered_bytes += id.text.size() + row_bytes;
       if (buffered_bytes < kMaxBufferedRowBytes) continue;
       SendStripeStreams(grid, streams, outbox);

@@ -172,8 +172,12 @@ void SendShard(const SampledSegment& current, RoundContext& context, uint32_t in
   const InputFacts& facts = current.facts;
   context.ThrowIfCancelled();
   // The rows travel without their format version.
-  const Shard shard = Shard::Decode(encoded).ConvertToFixedPoint();
-  const std::string empty_shard(Shard{.header = shard.header}.Encode().AsText());
+  const Shard shard = Shard::Decode(encoded);
+  const std::string empty_shard(
+      Shard{.header = shard.header, .has_half_precision_rows = shard.has_half_precision_rows}
+          .ConvertToFixedPoint()
+          .Encode()
+          .AsText());
   RowDestinations destinations{facts.layout.grid, *current.partitions.users,
                                *current.partitions.items, context.spec.options.seed};
   Totals totals;

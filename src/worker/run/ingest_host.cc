@@ -76,7 +76,7 @@ IngestSpec IngestHost::CreateSpec(uint32_t index) const {
   const proto::job::RunDefinition& definition = context_.definition;
   // A slot that joins another one has room for its own segment, in its share of the memory.
   const uint64_t memory_limit_bytes =
-      context_.worker.link.GetIdentity().memory_limit_bytes / assigned_count_;
+      context_.worker.GetJobMemoryLimit(definition.transfer_bytes()) / assigned_count_;
   const auto previous_count = static_cast<uint32_t>(definition.previous_shards_size());
   const auto alignment_count = static_cast<uint32_t>(definition.alignment_shards_size());
   const auto input = ParseJsonText(definition.input_json()).get<InputOptions>();

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "ingest/memory_estimate.h"
+#include "ingest/memory_limit.h"
 
 namespace dsgd {
 namespace {
@@ -97,12 +98,22 @@ std::vector<proto::job::StoredDataset> SegmentRestorer::ListUsableDatasets() con
   std::erase_if(datasets, [&](const proto::job::StoredDataset& stored) {
     const proto::job::Dataset& dataset = stored.dataset();
     if (!order_.dataset_id().empty()) return dataset.id() != order_.dataset_id();
-    return dataset.input_version().empty() || !FitsIntoMemory(dataset);
+    return dataset.input_version().empty() ||
+           EstimateTrainingBytes(dataset) > context_.link.GetIdentity().memory_limit_bytes;
   });
   return datasets;
 }
 
-bool SegmentRestorer::FitsIntoMemory(const proto::job::Dataset& dataset) const {
+void SegmentRestorer::CheckMemoryBesideTransfer() const {
+  if (order_.step() != RestoreOrder::LOAD || definition_.transfer_bytes() == 0) return;
+  for (const proto::job::StoredDataset& stored : context_.segments.ListDatasets(order_.key())) {
+    if (stored.dataset().id() != order_.dataset_id()) continue;
+    CheckMemoryLimit(EstimateTrainingBytes(stored.dataset()),
+                     context_.GetJobMemoryLimit(definition_.transfer_bytes()));
+  }
+}
+
+uint64_t SegmentRestorer::EstimateTrainingBytes(const proto::job::Dataset& dataset) const {
   const auto summary = Json::parse(dataset.summary_json()).get<DatasetSummary>();
   JobSize size = GetJobSize(summary, ParseOptions(definition_));
   size.worker_count = dataset.segment_count();
@@ -111,8 +122,7 @@ bool SegmentRestorer::FitsIntoMemory(const proto::job::Dataset& dataset) const {
   size.is_warm_start = definition_.initial_shards_size() > 0;
   size.previous_rank = definition_.previous_rank();
   size.keeps_known_items = definition_.keeps_known_items();
-  return EstimateWorkerMemory(size).training_bytes <=
-         context_.link.GetIdentity().memory_limit_bytes;
+  return EstimateWorkerMemory(size).training_bytes;
 }
 
 void SegmentRestorer::ListSegments() {

@@ -24,6 +24,9 @@ class SegmentRestorer final : public SegmentCache {
                   const proto::job::RunDefinition& definition, std::optional<uint32_t> local_node,
                   std::function<void()> on_status_changed);
 
+  // Throws kResourceExhausted if the dataset to load does not fit beside a transfer.
+  void CheckMemoryBesideTransfer() const;
+
   bool ShouldIngest() const { return status_.state() == proto::job::RestoreStatus::INGESTING; }
   // Returns the job's input. The status reports the state in which node 0 first lists it.
   std::shared_ptr<const InputSource> OpenInput();
@@ -43,7 +46,7 @@ class SegmentRestorer final : public SegmentCache {
 
  private:
   std::vector<proto::job::StoredDataset> ListUsableDatasets() const;
-  bool FitsIntoMemory(const proto::job::Dataset& dataset) const;
+  uint64_t EstimateTrainingBytes(const proto::job::Dataset& dataset) const;
   void ListSegments();
   void ListInput();
   void LoadOwnSegments();

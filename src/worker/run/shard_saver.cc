@@ -5,7 +5,9 @@
 #include <memory>
 #include <utility>
 
+#include "base/resident_size.h"
 #include "engine/buffer_limits.h"
+#include "ingest/memory_guard.h"
 
 namespace dsgd {
 namespace {
@@ -36,6 +38,8 @@ void ShardSaver::EncodeBatch() {
   const auto batch = std::make_shared<Batch>();
   const auto encode = [batch, first, count, encode_shards = context_.encode_shards,
                        &executor = context_.executor] {
+    // The heap may still hold the free pages of ingest, which the shards cannot reuse.
+    if (first == 0 && !IsWithinProcessLimit(2 * GetPrivateResidentBytes())) ReleaseFreePages();
     batch->shards = encode_shards(first, count);
     batch->digests.resize(batch->shards.size());
     RunParallelFor(executor, batch->shards.size(), [&](size_t index) {

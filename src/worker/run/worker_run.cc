@@ -61,6 +61,7 @@ WorkerRun::WorkerRun(const WorkerContext& context, MeteredExecutor& executor,
   const std::optional<uint32_t> index = FindLocalNode();
   restorer_.emplace(context_, executor_, definition_, index, [this] { SendStatus(); });
   try {
+    restorer_->CheckMemoryBesideTransfer();
     if (!definition_.input_json().empty()) {
       CreateIngestHost();
       ingest_->SetPlacement(placement_, index, restorer_->ShouldIngest());
@@ -144,12 +145,13 @@ void WorkerRun::SetPlacement(Placement placement) {
 
 void WorkerRun::CreateHost(uint32_t local_node,
                            const std::vector<std::shared_ptr<SegmentData>>& segments) {
-  ReplicaContext replica{.loop = context_.loop,
-                         .executor = executor_,
-                         .options = options_,
-                         .local_node = local_node,
-                         .replicas_per_worker = definition_.replicas_per_worker(),
-                         .memory_limit_bytes = context_.link.GetIdentity().memory_limit_bytes};
+  ReplicaContext replica{
+      .loop = context_.loop,
+      .executor = executor_,
+      .options = options_,
+      .local_node = local_node,
+      .replicas_per_worker = definition_.replicas_per_worker(),
+      .memory_limit_bytes = context_.GetJobMemoryLimit(definition_.transfer_bytes())};
   replica.store_blob = std::bind_front(&BlobService::Store, &context_.blobs);
   replica.send_report = [this](proto::job::Report report, std::vector<Buffer> attachments) {
     if (report.has_saved_shards()) SendStatus();  // The job's final counters.

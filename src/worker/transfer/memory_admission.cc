@@ -4,14 +4,13 @@
 
 #include "base/resident_size.h"
 #include "ingest/memory_guard.h"
+#include "protocol/transfer_limits.h"
 
 namespace dsgd {
 namespace {
 
 constexpr Duration kAdmissionPollInterval = std::chrono::milliseconds(50);
 constexpr Duration kAdmissionTimeout = std::chrono::minutes(2);
-// So much is admitted even beside a job that uses its whole limit.
-constexpr uint64_t kUnmeasuredTransferBytes = 16 << 20;
 
 Error MakeTransferMemoryError(ErrorCode code, uint64_t required_bytes, uint64_t limit_bytes,
                               const char* remedy) {

@@ -107,6 +107,8 @@ void TransferService::ReceiveTask(const Packet& packet) {
                          },
                          [this, operation](const Error& error) {
                            operation->SetError(error);
+                           operation->result.set_lacks_memory(error.GetCode() ==
+                                                              ErrorCode::kResourceExhausted);
                            SendResult(*operation);
                          }});
 }

@@ -1,0 +1,34 @@
+#include "ingest/fetched_versions.h"
+
+#include <algorithm>
+
+#include "model/schedule/warm_start.h"
+#include "model/stored_size.h"
+
+namespace dsgd {
+
+FetchedVersions EstimateFetchedVersions(const TrainingOptions& options,
+                                        const std::optional<ModelMetadata>& warm_start,
+                                        const std::optional<ModelMetadata>& baseline,
+                                        uint32_t worker_count) {
+  FetchedVersions versions;
+  uint64_t shard_bytes = 0;
+  uint64_t outgoing_bytes = 0;  // A shard that belongs to both versions is sent twice.
+  const auto add_version = [&](const ModelMetadata& metadata, bool sends_users) {
+    const StoredSize size(metadata);
+    const uint64_t sent_bytes = size.item_bytes + (sends_users ? size.user_bytes : 0);
+    const uint64_t shard_sent_bytes = sent_bytes / std::max(metadata.dataset.grid_size, 1U);
+    versions.sent_bytes += sent_bytes;
+    shard_bytes = std::max(shard_bytes, size.GetDecodedShardBytes());
+    outgoing_bytes += shard_sent_bytes - shard_sent_bytes / std::max(worker_count, 1U);
+  };
+  if (warm_start) add_version(*warm_start, MayContinueTraining(options));
+  if (baseline) {
+    add_version(*baseline, /*sends_users=*/false);
+    versions.previous_user_bytes = StoredSize(*baseline).user_bytes;
+  }
+  versions.task_bytes = shard_bytes + outgoing_bytes;
+  return versions;
+}
+
+}  // namespace dsgd
