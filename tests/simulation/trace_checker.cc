@@ -454,7 +454,7 @@ void TraceChecker::ObserveChange(const StoreChange& change) {
     const uint64_t grid_size =
         history_.jobs.at(history_.running_job_id).request.at("options").at("grid_size");
     const uint64_t kept_count = state.epochs_committed() * grid_size;
-    const uint64_t committed_count = previous.epochs_committed() * grid_size;
+    const uint64_t committed_count = std::max(kept_count, previous.epochs_committed() * grid_size);
     const uint64_t started_count =
         std::max(committed_count, runs_[GetRunOrder(previous.run())].started_sub_epochs);
     RepeatBounds& bounds = repeat_bounds_[history_.running_job_id];

@@ -82,9 +82,8 @@ std::optional<AttemptStep> OutagePolicy::AwaitWorkers(const RunState& state, siz
   if (worker_count == 0) return AttemptStep();
   if (awaits_checkpoint) {
     // A worker reports its blobs only some time after its session has started.
-    const bool awaits_holders =
-        (workers_.MayGainWorkers() || now - workers_.GetLastSessionChange() < kRecoveryTimeout) &&
-        !HasReadableFallback(state, blobs_);
+    const bool awaits_holders = now - workers_.GetLastSessionChange() < kRecoveryTimeout ||
+                                (workers_.MayGainWorkers() && !HasReadableFallback(state, blobs_));
     const Duration timeout =
         std::max<Duration>(awaits_holders ? kMinOutageTimeout : kRecoveryTimeout,
                            std::chrono::milliseconds(state.checkpoint().training_ms()));
@@ -166,11 +165,14 @@ AttemptStep OutagePolicy::AwaitShards(const RunState& state, TimePoint now) {
   if (lacks_initial_shard && state.has_resumed_checkpoint() && blocked_time > kRecoveryTimeout) {
     return AttemptEnd{"a shard of the checkpoint has no readable copy"};
   }
-  if (blocked_time <= kVersionShardTimeout) return {};
-  return JobFailure{fmt::format("a shard of the {} has no readable copy",
-                                lacks_warm_start_shard
-                                    ? "warm start's version"
-                                    : "version that max_regression compares with")};
+  if (!lacks_warm_start_shard && !LacksPreviousShard()) return {};
+  const std::string reason =
+      fmt::format("a shard of the {} has no readable copy",
+                  lacks_warm_start_shard ? "warm start's version"
+                                         : "version that max_regression compares with");
+  if (blocked_time > kVersionShardTimeout) return JobFailure{reason};
+  return AttemptWait{
+      fmt::format("{}; after {:.0f} s the job fails", reason, ToSeconds(kVersionShardTimeout))};
 }
 
 // An outage is expected to last about as long again as it has lasted. So a restart is expected to

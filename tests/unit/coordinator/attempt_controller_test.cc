@@ -1,6 +1,7 @@
 #include "coordinator/run/attempt_controller.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <nlohmann/json.hpp>
 
@@ -132,6 +133,19 @@ TEST_F(AttemptControllerTest, TheWaitsForACheckpointAndAVersionOverlap) {
   controller.emplace(spec, workers, blobs, now, controller->GetShardOutageStart());
   EXPECT_TRUE(IsWaiting(PlanStepAfter(29s)));
   EXPECT_TRUE(std::holds_alternative<JobFailure>(PlanStepAfter(2s)));
+}
+
+TEST_F(AttemptControllerTest, AnIngestWaitsForTheWorkersWithItsWarmStart) {
+  for (FakeWorkers::Worker& worker : workers.processes)
+    worker.status.set_ingest_state(WorkerView::Status::RUNNING);
+  spec.warm_start_shards.resize(1);
+  SetHealth({0, 1, 2}, NodeHealth::kUnreachable);
+  StartAttempt();
+  blobs.are_readable = false;
+  EXPECT_THAT(std::get<AttemptWait>(PlanStep()).reason, HasSubstr("warm start's version"));
+  // An expected failure: journal/bug-late-workers-fail-warm-start.md.
+  const bool is_waiting = IsWaiting(PlanStepAfter(210s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_waiting), "is_waiting");
 }
 
 TEST_F(AttemptControllerTest, ASpareOfAnotherHostNeedsMemoryToTakeARingPosition) {
