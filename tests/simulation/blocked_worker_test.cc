@@ -63,6 +63,28 @@ TEST(BlockedWorker, DoesNotBlockTheLoadOfACheckpoint) {
       CheckpointEveryEpoch, /*seed_count=*/3);
 }
 
+TEST(BlockedWorker, WorkersThatWaitForAMissingShardAreNotExcluded) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        script.WaitForJob();
+        for (const char* name : {"worker-3", "worker-4", "worker-5"})
+          script.faults.CrashFor(name, 110s);
+        script.RunFor(100s);
+        EXPECT_EQ(script.history.state.phase(), proto::run::RunState::INGESTING);
+        EXPECT_EQ(script.history.state.attempt(), 1);
+        EXPECT_EQ(script.history.state.placement().slot_moves_size(), 0);
+      },
+      [](Scenario& scenario) {
+        JobPlan job = scenario.jobs.front();
+        job.submit_delay = 20s;
+        JobRequest& request = job.request;
+        request.request_id += "-warm";
+        request.warm_start = {.model = request.model};
+        scenario.jobs.push_back(std::move(job));
+      },
+      /*seed_count=*/2);
+}
+
 // All workers are idle, since packets of the shuffle are acknowledged and then dropped.
 TEST(BlockedWorker, AnIngestWithoutProgressRestarts) {
   ExpectScriptToPass(

@@ -18,6 +18,7 @@ class BlockedWorkerDetector {
 
   void RecordActivity(const std::string& name, Activity activity, TimePoint now);
   void ForgetWorker(const std::string& name) { blocked_since_.erase(name); }
+  void ForgetWorkers() { blocked_since_.clear(); }
   void StartAttempt(TimePoint now);
 
   // Call it every 100 ms.

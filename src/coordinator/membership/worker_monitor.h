@@ -71,6 +71,7 @@ class WorkerMonitor final : public WorkerView {
 
   // As the methods of BlockedWorkerDetector.
   void DetectBlockedWorkers();
+  void ForgetBlockedWorkers() { blocked_detector_.ForgetWorkers(); }
   TimePoint GetProgressTime() const { return blocked_detector_.GetProgressTime(); }
 
   // Retires, until the job needs them, the workers whose replacement saves time. Call it every 100

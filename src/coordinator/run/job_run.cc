@@ -193,6 +193,9 @@ class JobRun::State {
     monitor_.UpdateBackoffs();
     if (state_.phase() != RunState::WAITING) {
       monitor_.DetectBrokenLinks(state_.placement());
+      // No other worker could fetch a shard that has no readable copy.
+      if (attempt_->controller.IsIngesting() && attempt_->controller.GetShardOutageStart())
+        monitor_.ForgetBlockedWorkers();
       monitor_.DetectBlockedWorkers();
       monitor_.DetectStragglers(state_.placement(), EstimateProgress());
     }
