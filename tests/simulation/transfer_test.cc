@@ -283,14 +283,24 @@ TEST_F(TransferTest, ARetryKeepsALaterPublicationThatIsForgotten) {
   }
 }
 
-TEST_F(TransferTest, APublicationContinuesWithoutALiveWorkerWhoseWriteHangs) {
+// The parameter says whether a second of the three workers is dead.
+class HungWriteTest : public TransferTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Failures, HungWriteTest, testing::Bool());
+
+TEST_P(HungWriteTest, APublicationContinuesWithoutALiveWorkerWhoseWriteHangs) {
+  std::vector<std::string> names = cluster_.cluster.worker_names;
+  if (GetParam()) {
+    cluster_.cluster.FindProcess(names.back())->loop.Pause();
+    names.pop_back();
+    cluster_.simulator.RunFor(5s);
+  }
   cluster_.on_operation = [this, has_part = false](const std::string& name) mutable {
     if (name.starts_with("put part-") && !std::exchange(has_part, true)) {
       cluster_.ScheduleFault(TransferFault::kPause, 0);
     }
   };
   const Json status = cluster_.SubmitTransfer({.model = "m", .location = "s3://bucket/model"});
-  const std::vector<std::string>& names = cluster_.cluster.worker_names;
   const auto is_paused = [&](const std::string& name) { return !cluster_.cluster.IsRunning(name); };
   ASSERT_TRUE(
       cluster_.simulator.RunUntil([&] { return std::ranges::any_of(names, is_paused); }, 5s));

@@ -7,6 +7,7 @@
 
 #include "base/json.h"
 #include "blob/blob_store.h"
+#include "coordinator/run/placement_policy.h"
 #include "io/location.h"
 #include "io/model_verification.h"
 #include "model/metadata.h"
@@ -238,10 +239,13 @@ std::vector<const NodeRecord*> TransferAttempt::ListUsableWorkers() const {
   return workers.empty() ? ListEligibleWorkers(membership_) : workers;
 }
 
-// If half of the workers seem faulty, the cause is not theirs.
-std::set<std::string> TransferAttempt::SelectExclusions(std::set<std::string> workers) const {
+// If half of the workers and more than `tolerated_count` seem faulty, the cause is not theirs.
+std::set<std::string> TransferAttempt::SelectExclusions(std::set<std::string> workers,
+                                                        size_t tolerated_count) const {
   for (const std::string& worker : excluded_workers_) workers.erase(worker);
-  if (2 * (workers.size() + excluded_workers_.size()) >= ListEligibleWorkers(membership_).size())
+  const size_t count = workers.size() + excluded_workers_.size();
+  const size_t eligible_count = ListEligibleWorkers(membership_).size();
+  if (count >= eligible_count || (count > tolerated_count && 2 * count >= eligible_count))
     return {};
   return workers;
 }
@@ -271,7 +275,7 @@ std::set<std::string> TransferAttempt::FindStalledWorkers() {
   if (workers.empty()) {
     for (const auto& [stripe, worker] : workers_by_stripe_) workers.insert(worker);
   }
-  return SelectExclusions(std::move(workers));
+  return SelectExclusions(std::move(workers), kToleratedFailureCount);
 }
 
 void TransferAttempt::DiscardOutput() {

@@ -100,7 +100,8 @@ class TransferAttempt {
   uint64_t EstimateTaskMemory() const;
   void UpdateMemoryEstimate();
   std::vector<const NodeRecord*> ListUsableWorkers() const;
-  std::set<std::string> SelectExclusions(std::set<std::string> workers) const;
+  std::set<std::string> SelectExclusions(std::set<std::string> workers,
+                                         size_t tolerated_count = 0) const;
   std::set<std::string> FindStalledWorkers();
   void StartStep(Task::Kind kind, size_t task_count);
   void StartNextStep();
