@@ -7,10 +7,11 @@ Without `--time-column`, it failed a real turnover of a third of the users.
 
 **Fix.** A version stores a MinHash of the history, the set of pairs, of 512 users and 512 items. They are selected by that hash and their pair count, not by id, so the next job selects the same
 histories under any ids. It fails if over 5% of the common ones have another owner, and clearly more than the equal histories within one sample explain.
-If they have the same owners, a turnover without times passes, and so do short-lived items with other hyperparameters.
+If they have the same owners, short-lived items pass with other hyperparameters too. They [cannot excuse a turnover](bug-gate-swapped-part.md).
 
 The table counts the inputs that this check refuses, on Last.fm 2k and ml-latest-small, in 12 chains of 6 nights per row; 3 have the real order of times, and the others random days. Every night deletes 2% of the users,
-merges 5 pairs of items and changes all counts. Damage is to users or to items. The samples are those of `dsgd train`, compared by a Python copy of the rule.
+merges 5 pairs of items and changes all counts. Damage is to users or to items. The samples are those of `dsgd train`, compared by a Python copy of the rule
+without the [allowance for expired ids](bug-gate-weekly-episodes.md).
 
 | Window and step, in days | Healthy, of 60 | 10% renamed, of 24 | 10% permuted | 40% | 80% |
 |---|---|---|---|---|---|
@@ -29,5 +30,6 @@ windows with little overlap, changed values, and inputs in which all users and a
 so in a large input they show only popular items. An intended change of over 5% of the ids needs one job without the gate.
 
 **Open.** Wrong ids that occur only in rows later than the version's are undecidable: the same bytes could be new behavior. Windows that overlap by half share too few histories.
+Wrong users change the items' histories and vice versa, so 10 to 15% of both usually pass.
 
-**Test.** `tests/cluster/test_gate_id_histories.py`, and two former expected failures in `test_gate_fairness.py`. The open cases are in `test_gate_open_cases.py`.
+**Test.** `tests/cluster/test_gate_id_histories.py`, and a former expected failure in `test_gate_fairness.py`. The open cases are in `test_gate_open_cases.py`.

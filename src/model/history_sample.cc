@@ -31,6 +31,25 @@ double CountHistories(const OwnersByHistory& histories, size_t owner_count) {
       histories, [&](const auto& entry) { return entry.second.size() == owner_count; }));
 }
 
+// Covers the errors of a count and of its estimate `expected_count`.
+double ComputePoissonMargin(double expected_count) { return 4 * std::sqrt(expected_count) + 4; }
+
+// Returns how many histories may have moved from an expired id to a new one, as between the
+// episodes of a show. That takes all rows of both ids, so the expired and later rows that are
+// needed to explain the unmatched histories do not count (journal/bug-gate-weekly-episodes.md).
+double BoundInheritedHistories(const HistoryMatches& matches, double expired_share,
+                               double later_share) {
+  if (matches.count == 0) return 0;
+  const double matched_share = matches.count / matches.sample_size;
+  const double similarity = std::pow(matched_share, 1.0 / HistorySketch::kHashCount);
+  const double changed_pair_share = (1 - similarity) / (1 + similarity);
+  const double count =
+      matches.sample_size * std::clamp((expired_share + later_share) / 2 - changed_pair_share, 0.0,
+                                       std::min(expired_share, later_share));
+  // `count` is unbiased if all histories match, and otherwise too high, so it needs less margin.
+  return count + matched_share * ComputePoissonMargin(count);
+}
+
 }  // namespace
 
 std::optional<uint64_t> HistorySketch::ComputeSampleKey(uint32_t id_hash) const {
@@ -50,10 +69,10 @@ std::string EncodeHistorySample(std::span<const uint64_t> keys) {
   return absl::Base64Escape(bytes);
 }
 
-bool HistoryMatches::ShowsChangedIds() const {
-  // The margin covers the Poisson errors of the count and of its estimate.
+bool HistoryMatches::ShowsChangedIds(double expired_share, double later_share) const {
   return moved_count > kMaxMovedHistoryShare * count &&
-         moved_count > chance_moved_count + 4 * std::sqrt(chance_moved_count) + 4;
+         moved_count > chance_moved_count + ComputePoissonMargin(chance_moved_count) &&
+         moved_count > BoundInheritedHistories(*this, expired_share, later_share);
 }
 
 bool HistoryMatches::ShowsUnchangedIds() const {
@@ -72,6 +91,7 @@ HistoryMatches MatchHistories(std::string_view previous_sample, std::string_view
     if (match->second != owners) ++matches.moved_count;
   }
   if (matches.count == 0) return matches;
+  matches.sample_size = std::min(CountHistories(previous, 1), CountHistories(current, 1));
   // Two ids have equal histories by chance as often across samples as within one. Such a match also
   // needs one id to lose the history and another to gain it.
   constexpr double kPriorCollisionCount = 4;

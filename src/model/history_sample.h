@@ -1,6 +1,6 @@
 // Shows whether the ids of two inputs mean the same. An id's history is the set of ids that it has
 // pairs with. A history that reappears under another id is evidence of renamed or exchanged ids,
-// which new, deleted and expired rows do not give (journal/bug-gate-few-replaced-ids.md).
+// unless a new id has replaced an expired one (journal/bug-gate-few-replaced-ids.md).
 //
 // Versions store the samples, so the hashes must never change.
 #pragma once
@@ -28,6 +28,8 @@ inline uint64_t ComputeHistoryIdHash(const IdView& id) {
 // A MinHash of one history. Two with the Jaccard similarity J are equal with probability J^5.
 class HistorySketch {
  public:
+  static constexpr size_t kHashCount = 5;
+
   // `id_hash` is the low half of ComputeHistoryIdHash, here and below.
   void AddPair(uint32_t id_hash) {
     for (size_t index = 0; index < kMultipliers.size(); ++index)
@@ -40,8 +42,8 @@ class HistorySketch {
   std::optional<uint64_t> ComputeSampleKey(uint32_t id_hash) const;
 
  private:
-  static constexpr std::array<uint32_t, 5> kMultipliers = {0x9e3779b1, 0x85ebca77, 0xc2b2ae3d,
-                                                           0x27d4eb2f, 0x165667b1};
+  static constexpr std::array<uint32_t, kHashCount> kMultipliers = {
+      0x9e3779b1, 0x85ebca77, 0xc2b2ae3d, 0x27d4eb2f, 0x165667b1};
 
   std::array<uint32_t, kMultipliers.size()> extremes_{};
   uint64_t pair_count_ = 0;
@@ -52,10 +54,12 @@ std::string EncodeHistorySample(std::span<const uint64_t> keys);
 
 // Of the histories that occur exactly once in each of two samples.
 struct HistoryMatches {
-  // Both are false if the inputs have too few distinct histories in common.
-  bool ShowsChangedIds() const;
+  // Both are false if the inputs have too few distinct histories in common. `expired_share` is of
+  // the previous input's rows, and `later_share` of the current input's rows.
+  bool ShowsChangedIds(double expired_share, double later_share) const;
   bool ShowsUnchangedIds() const;
 
+  double sample_size = 0;  // The upper bound of `count`.
   uint32_t count = 0;
   uint32_t moved_count = 0;       // Those that have another owner.
   double chance_moved_count = 0;  // The estimate of moved_count for unchanged ids.

@@ -6,7 +6,7 @@ import numpy as np
 import pandas as pd
 import pytest
 from support.local_cluster import run_dsgd_json
-from test_gate_fairness import GATE, create_log
+from test_gate_fairness import GATE, create_genre_log, create_log
 from test_gate_fairness import submit as submit
 
 
@@ -58,6 +58,51 @@ def test_a_turnover_of_both_users_and_items_is_refused(submit):
         market = rows.assign(user_id=rows.user_id + offset, item_id=rows.item_id + offset)
         status = submit(pd.concat([rows, market]), *options, expected_exit_code=exit_code)
     assert "new user ids have replaced" in status["error"]
+
+
+@pytest.mark.parametrize("damage", ["swapped_columns", "session_ids"])
+def test_recognized_users_do_not_excuse_a_damaged_part(submit, damage):
+    rows = create_log("ratings")
+    options = ["--validation-fraction=0.2", "--max-regression=0.2"]
+    rows["item_id"] += 10**6
+    submit(rows, *options)
+    part = rows[rows.user_id % 3 == 0]
+    if damage == "swapped_columns":
+        part = part.assign(user_id=part.item_id, item_id=part.user_id)
+    else:
+        part = part.assign(user_id=part.user_id + 10**7 * (1 + part.index % 8))
+    status = submit(pd.concat([rows[rows.user_id % 3 > 0], part]), *options, expected_exit_code=1)
+    assert "new user ids have replaced" in status["error"]
+
+
+def create_episode_log(play_probability):
+    """Returns 4 weeks of plays of 600 shows, each with one new item per week."""
+    generator = np.random.default_rng(0)
+    subscriptions = create_genre_log(5000, 600, 80_000, 1).drop_duplicates(["user_id", "item_id"])
+    weeks = []
+    for week in range(4):
+        rows = subscriptions[generator.random(len(subscriptions)) < play_probability]
+        offsets = pd.to_timedelta(168 * week + 12 * (rows.item_id % 14), "h")
+        weeks.append(rows.assign(item_id=rows.item_id + 1000 * week, time=rows.time + offsets))
+    return pd.concat(weeks, ignore_index=True)
+
+
+@pytest.mark.parametrize(("play_probability", "hour"), [(0.9, 0), (1, 0), (1, 12)])
+def test_weekly_episodes_commit(submit, play_probability, hour):
+    rows = create_episode_log(play_probability)
+    options = ["--objective=plays", "--validation-fraction=0.1", "--max-regression=0.05"]
+    for day in (1, 2, 4, 8):
+        since, until = (f"2026-03-{bound:02}T{hour:02}:00:00Z" for bound in (day, day + 7))
+        submit(rows, *options, "--time-column=time", f"--since={since}", f"--until={until}")
+
+
+def test_weekly_episodes_without_times_commit_with_the_named_option(submit):
+    rows = create_episode_log(1)
+    options = ["--objective=plays", "--validation-fraction=0.1", "--max-regression=0.05"]
+    submit(rows[rows.time.dt.day <= 7], *options)
+    rows = rows[rows.time.dt.day.between(2, 8)]
+    assert "--max-shrinkage 1" in submit(rows, *options, expected_exit_code=1)["error"]
+    assert submit(rows, *options, "--max-shrinkage=1")["version"] == 2
 
 
 def test_scores_decide_if_no_history_is_recognized(submit):

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from test_gate_fairness import create_genre_log, list_nightly_options
 from test_gate_fairness import submit as submit
-from test_gate_id_histories import create_monthly_log, permute_ids
+from test_gate_id_histories import create_monthly_log, permute_ids, rename_ids
 
 
 @pytest.mark.xfail(strict=True, reason="wrong ids in new rows look like new behavior")
@@ -45,3 +45,13 @@ def test_a_day_of_mostly_seasonal_plays_commits(submit):
     is_seasonal = (rows.time.dt.day == 29) & (generator.random(len(rows)) < 0.85)
     rows.loc[is_seasonal, "item_id"] = 3000 + generator.integers(30, size=is_seasonal.sum())
     submit(rows, *list_nightly_options(29, 28), rank=32)
+
+
+@pytest.mark.xfail(strict=True, reason="each side's wrong ids change the other side's histories")
+def test_a_part_of_renamed_users_and_items_is_refused(submit):
+    rows = create_genre_log(600, 9000, 100_000, 1)
+    options = ["--objective=plays", "--validation-fraction=0.2", "--max-regression=0.1"]
+    submit(rows, *options)
+    for column in ("user_id", "item_id"):
+        rows[column] = rename_ids(rows[column], 0.15)
+    submit(rows, *options, expected_exit_code=1)

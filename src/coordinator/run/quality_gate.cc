@@ -129,13 +129,18 @@ double ComputeLaterRowShare(const DayCounts& previous, const DayCounts& job) {
 }
 
 // Returns the share of the rows of `previous` that are from days before the first one of `job`.
-double ComputeExpiredRowShare(const DayCounts& previous, const DayCounts& job) {
+// `includes_first_day` adds the rows that `job` lacks on that day.
+double ComputeExpiredRowShare(const DayCounts& previous, const DayCounts& job,
+                              bool includes_first_day = false) {
   if (job.empty() || job.contains(kEarlierDaysKey)) return 0;
   uint64_t row_count = 0;
   uint64_t expired_count = 0;
+  const auto& [first_date, first_count] = *job.begin();
   for (const auto& [date, count] : previous) {
     row_count += count;
-    expired_count += date < job.begin()->first ? count : 0;
+    if (date < first_date) expired_count += count;
+    if (date == first_date && includes_first_day)
+      expired_count += count - std::min(count, first_count);
   }
   return static_cast<double>(expired_count) / static_cast<double>(std::max<uint64_t>(row_count, 1));
 }
@@ -268,19 +273,10 @@ std::string FindInputChange(const QualityGate& gate, const DatasetSummary& datas
   // New ids are normal in the rows that are later than the version's.
   const double max_share = std::lerp(kMaxReplacedIdShare, 1.0,
                                      ComputeLaterRowShare(old.rows_per_day, dataset.rows_per_day));
-  const double user_share = paired.users.ComputeReplacedShare(dataset.user_count, old.user_count);
-  const double item_share = paired.items.ComputeReplacedShare(dataset.item_count, old.item_count);
-  const bool keeps_users =
-      MatchHistories(old.user_histories, dataset.user_histories).ShowsUnchangedIds();
-  const bool keeps_items =
-      MatchHistories(old.item_histories, dataset.item_histories).ShowsUnchangedIds();
-  // Without times, only the histories can show a real turnover. They miss rows with two new ids.
-  const bool may_be_turnover = (old.rows_per_day.empty() || dataset.rows_per_day.empty()) &&
-                               std::min(user_share, item_share) <= max_share;
-  for (const auto& [side, share, keeps_ids] :
-       {std::tuple("user", user_share, keeps_users), std::tuple("item", item_share, keeps_items)}) {
-    if (share <= max_share || gate.limits.max_shrinkage >= 1 || (may_be_turnover && keeps_ids))
-      continue;
+  for (const auto& [side, share] :
+       {std::pair("user", paired.users.ComputeReplacedShare(dataset.user_count, old.user_count)),
+        std::pair("item", paired.items.ComputeReplacedShare(dataset.item_count, old.item_count))}) {
+    if (share <= max_share || gate.limits.max_shrinkage >= 1) continue;
     return fmt::format(
         "new {0} ids have replaced {1:.0f}% of those of version {2}; check the input's "
         "{0} ids, or pass --max-shrinkage 1 if that is intended",
@@ -290,7 +286,8 @@ std::string FindInputChange(const QualityGate& gate, const DatasetSummary& datas
   // Other hyperparameters can raise the ratio, so the histories must then confirm it.
   if (paired.training_fit_ratio >= kMinTrainingFitRatio &&
       (HasSameHyperparameters(gate.options, gate.previous->metadata) ||
-       (keeps_users && keeps_items)))
+       (MatchHistories(old.user_histories, dataset.user_histories).ShowsUnchangedIds() &&
+        MatchHistories(old.item_histories, dataset.item_histories).ShowsUnchangedIds())))
     return "";
   // A version without a record is expected to reach its baseline.
   const char* name = GetMetricName(gate.options);
@@ -383,16 +380,25 @@ std::string CheckThreshold(const QualityGate& gate, const Metrics& validation) {
 
 std::string CheckHistories(const QualityGate& gate, const DatasetSummary& dataset) {
   if (!gate.NeedsComparison()) return "";
+  const DatasetSummary& old = gate.previous->metadata.dataset;
+  // Without times, only max_shrinkage can state that ids expire.
+  const bool has_times = !old.rows_per_day.empty() && !dataset.rows_per_day.empty();
+  if (!has_times && gate.limits.max_shrinkage >= 1) return "";
+  const double expired_share =
+      ComputeExpiredRowShare(old.rows_per_day, dataset.rows_per_day, /*includes_first_day=*/true);
+  const double later_share = ComputeLaterRowShare(old.rows_per_day, dataset.rows_per_day);
   for (const auto& [side, sample] : {std::pair("user", &DatasetSummary::user_histories),
                                      std::pair("item", &DatasetSummary::item_histories)}) {
-    const HistoryMatches matches =
-        MatchHistories(gate.previous->metadata.dataset.*sample, dataset.*sample);
-    if (!matches.ShowsChangedIds()) continue;
+    const HistoryMatches matches = MatchHistories(old.*sample, dataset.*sample);
+    if (!matches.ShowsChangedIds(expired_share, later_share)) continue;
     return fmt::format(
         "quality gate failed: {0} ids have changed their meaning: of {1} {0}s of version {2} that "
         "were recognized by their pairs, {3} have another id; if that is intended, submit once "
-        "without --max-regression",
-        side, matches.count, gate.previous->number, matches.moved_count);
+        "without --max-regression{4}",
+        side, matches.count, gate.previous->number, matches.moved_count,
+        has_times ? ""
+                  : "; if new ids regularly replace expired ones, give every job --time-column or "
+                    "--max-shrinkage 1");
   }
   return "";
 }
