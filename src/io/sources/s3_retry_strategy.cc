@@ -25,10 +25,10 @@ bool IsConnectFailure(const std::string& message) {
 }  // namespace
 
 bool JitteredRetryStrategy::ShouldRetry(const AWSErrorDetail& error, int64_t retry_count) {
-  // The SDK writes an error reply into the buffer of the read, and loses the reply's status if that
-  // buffer is too small.
-  const bool is_retryable =
-      error.should_retry || error.message.starts_with("Failed to flush response stream");
+  // The SDK does not know MinIO's SlowDownRead and SlowDownWrite. It also writes an error reply
+  // into the buffer of the read, and loses the reply's status if that buffer is too small.
+  const bool is_retryable = error.should_retry || error.exception_name.starts_with("SlowDown") ||
+                            error.message.starts_with("Failed to flush response stream");
   if (!is_retryable) return false;
   if (!IsConnectFailure(error.message)) CountArrowCall();  // S3 answers, so the read does not hang.
   return retry_count < (IsConnectFailure(error.message) ? kMaxConnectRetries : kMaxRetries);
