@@ -92,7 +92,7 @@ void Election::Campaign() {
                       failure_gets),
       [this, candidate, get_count = failure_gets.size()](const Json& response) {
         const EtcdEntry leader = GetEntry(response, HasSucceeded(response) ? 3 : 0);
-        if (leader.value == candidate) return StartTerm(leader.revision);
+        if (leader.value == candidate) return StartTerm({leader.revision, candidate});
         for (size_t index = 1; index < get_count; ++index) {
           for (const EtcdEntry& entry : GetEntries(response, index)) ReportForeignKey(entry.key);
         }
@@ -108,19 +108,20 @@ void Election::ReportForeignKey(const std::string& key) {
   resignation_ends_at_ = loop_.GetTime() + kForeignKeyRetryInterval;
 }
 
-void Election::StartTerm(uint64_t term) {
+void Election::StartTerm(const TermFence& fence) {
+  const uint64_t term = fence.revision;
   spdlog::info("{} is the leader in term {}", node_name_, term);
   RecordTerm(term, node_name_);
   heartbeat_revision_ = term;
   heartbeat_time_ = loop_.GetTime();
   store_ = std::make_unique<EtcdMetaStore>(
-      client_, keys_, term, [this] { StepDown("another node was elected"); },
+      client_, keys_, fence, [this] { StepDown("another node was elected"); },
       [this] { loop_.Post(scope_.Bind([this] { Resign(); })); });
   store_->ReadSnapshot([this](KeyValueMap snapshot) {
     has_announced_term_ = true;
     callbacks_.on_elected(*store_, std::move(snapshot));
   });
-  renewer_.StartRenewal(term, GetElectionTimeout() * kLeaseInElectionTimeouts,
+  renewer_.StartRenewal(fence, GetElectionTimeout() * kLeaseInElectionTimeouts,
                         scope_.Bind([this](const char* reason) { StepDown(reason); }));
 }
 

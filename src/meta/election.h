@@ -24,7 +24,7 @@ class Election {
   void HandlePoll(const Json& response, Duration latency);
   void Campaign();
   void ReportForeignKey(const std::string& key);
-  void StartTerm(uint64_t term);
+  void StartTerm(const TermFence& fence);
   void Resign();
   void StepDown(const char* reason);
   void RecordTerm(uint64_t term, std::string leader_name);

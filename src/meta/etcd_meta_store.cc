@@ -94,11 +94,17 @@ bool HasKeyOverlap(const KeyRange& left, const KeyRange& right) {
 
 }  // namespace
 
-EtcdMetaStore::EtcdMetaStore(TransactionClient& client, ClusterKeys keys, uint64_t term,
+std::vector<Json> TermFence::CreateComparisons(const ClusterKeys& keys) const {
+  std::vector<Json> comparisons = {MakeRevisionComparison(keys.leader, revision)};
+  if (value) comparisons.push_back(MakeValueComparison(keys.leader, *value));
+  return comparisons;
+}
+
+EtcdMetaStore::EtcdMetaStore(TransactionClient& client, ClusterKeys keys, TermFence term,
                              std::function<void()> on_superseded, std::function<void()> on_resigned)
     : client_(client),
       keys_(std::move(keys)),
-      term_(term),
+      term_(std::move(term)),
       on_superseded_(std::move(on_superseded)),
       on_resigned_(std::move(on_resigned)) {}
 
@@ -180,7 +186,7 @@ size_t EtcdMetaStore::CountBatchOperations() const {
 // checks were made, so it also answers them.
 void EtcdMetaStore::SendCommit() {
   const size_t operation_count = CountBatchOperations();
-  std::vector<Json> comparisons = {MakeRevisionComparison(keys_.leader, term_)};
+  std::vector<Json> comparisons = term_.CreateComparisons(keys_);
   std::vector<Json> writes;
   for (size_t index = 0; index < operation_count; ++index) {
     std::ranges::move(operations_[index].writes, std::back_inserter(writes));
@@ -195,7 +201,7 @@ void EtcdMetaStore::SendCommit() {
       MakeTransaction(std::move(comparisons), std::move(writes), {MakeGet(keys_.leader)}),
       [this, operation_count](const Json& response) {
         // Within the term, only another copy of this request can have advanced the sequence key.
-        if (HasSucceeded(response) || GetEntry(response, 0).revision == term_) {
+        if (HasSucceeded(response) || term_.Matches(GetEntry(response, 0))) {
           FinishOperations(operation_count);
         } else {
           std::function{on_superseded_}();
@@ -213,7 +219,7 @@ void EtcdMetaStore::ReadNextPage() {
   });
   if (operations_.front().is_key_scan) gets.push_back(MakeGet(keys_.key_digest));
   request_ = client_.ExecuteVerifiedRead(
-      MakeTransaction({MakeRevisionComparison(keys_.leader, term_)}, std::move(gets)),
+      MakeTransaction(term_.CreateComparisons(keys_), std::move(gets)),
       std::bind_front(&EtcdMetaStore::HandlePages, this, pages), on_resigned_);
 }
 

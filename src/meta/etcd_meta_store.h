@@ -32,16 +32,28 @@ struct ClusterKeys {
   std::string data_prefix;  // Precedes the keys of MetaStore.
 };
 
+// Identifies a term by its write of the leader key. The revision alone can repeat, since a seed
+// that fails is started again from the same log.
+struct TermFence {
+  std::vector<Json> CreateComparisons(const ClusterKeys& keys) const;
+  bool Matches(const EtcdEntry& leader) const {
+    return leader.revision == revision && leader.value == value.value_or(leader.value);
+  }
+
+  uint64_t revision = 0;
+  std::optional<std::string> value;
+};
+
 // Runs one batch of reads or commits at a time. Each is guarded by the term, and each write also by
 // the sequence key, so a duplicate or delayed copy of a request has no effect.
 class EtcdMetaStore : public MetaStore {
  public:
   // `on_superseded` runs when a later term is found, and must destroy the store.
   EtcdMetaStore(
-      TransactionClient& client, ClusterKeys keys, uint64_t term,
+      TransactionClient& client, ClusterKeys keys, TermFence term,
       std::function<void()> on_superseded, std::function<void()> on_resigned = [] {});
 
-  uint64_t GetTerm() const override { return term_; }
+  uint64_t GetTerm() const override { return term_.revision; }
   void Commit(std::vector<MetaWrite> writes, std::function<void()> on_committed) override;
   void ReadPrefix(std::string prefix, std::function<void(KeyValueMap)> on_read) override;
   void Resign() override { on_resigned_(); }
@@ -83,7 +95,7 @@ class EtcdMetaStore : public MetaStore {
 
   TransactionClient& client_;
   const ClusterKeys keys_;
-  const uint64_t term_;
+  const TermFence term_;
   const std::function<void()> on_superseded_;
   const std::function<void()> on_resigned_;
   uint64_t sequence_number_ = 0;

@@ -16,13 +16,14 @@ TermRenewer::TermRenewer(EventLoop& main_loop, EventLoop& renewal_loop, Transact
                          ClusterKeys keys)
     : main_loop_(main_loop), loop_(renewal_loop), client_(client), keys_(std::move(keys)) {}
 
-void TermRenewer::StartRenewal(uint64_t term, Duration lease_duration, EndCallback on_ended) {
+void TermRenewer::StartRenewal(const TermFence& term, Duration lease_duration,
+                               EndCallback on_ended) {
   loop_.Post(scope_.Bind([=, this, on_ended = std::move(on_ended)] {
     ResetRenewal();
     renewal_ = {.term = term,
                 .lease_duration = lease_duration,
                 .on_ended = on_ended,
-                .heartbeat_revision = term,
+                .heartbeat_revision = term.revision,
                 .acknowledged_at = loop_.GetTime()};
     SendHeartbeat();
     CheckLease();
@@ -36,13 +37,13 @@ void TermRenewer::StopRenewal() {
 // Comparing the heartbeat's own revision keeps delayed copies from prolonging a dead leader's term.
 void TermRenewer::SendHeartbeat() {
   const Json get_heartbeat = MakeGet(keys_.heartbeat);
+  std::vector<Json> comparisons = renewal_.term.CreateComparisons(keys_);
+  comparisons.push_back(MakeRevisionComparison(keys_.heartbeat, renewal_.heartbeat_revision));
   renewal_.request = client_.Execute(
-      MakeTransaction({MakeRevisionComparison(keys_.leader, renewal_.term),
-                       MakeRevisionComparison(keys_.heartbeat, renewal_.heartbeat_revision)},
-                      {MakePut(keys_.heartbeat, ""), get_heartbeat},
+      MakeTransaction(std::move(comparisons), {MakePut(keys_.heartbeat, ""), get_heartbeat},
                       {MakeGet(keys_.leader), get_heartbeat}),
       [this, send_time = loop_.GetTime()](const Json& response) {
-        if (!HasSucceeded(response) && GetEntry(response, 0).revision != renewal_.term) {
+        if (!HasSucceeded(response) && !renewal_.term.Matches(GetEntry(response, 0))) {
           return EndRenewal("another node was elected");
         }
         renewal_.heartbeat_revision = GetEntry(response, 1).revision;

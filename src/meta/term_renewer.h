@@ -21,13 +21,13 @@ class TermRenewer {
 
   // Renews `term` until StopRenewal. It stops earlier, and calls `on_ended` on `main_loop`, if a
   // later term exists, etcd acknowledges no heartbeat for `lease_duration` or `main_loop` hangs.
-  void StartRenewal(uint64_t term, Duration lease_duration, EndCallback on_ended);
+  void StartRenewal(const TermFence& term, Duration lease_duration, EndCallback on_ended);
   // A call of `on_ended` that is already posted still runs.
   void StopRenewal();
 
  private:
   struct Renewal {
-    uint64_t term = 0;
+    TermFence term;
     Duration lease_duration{};
     EndCallback on_ended;
     uint64_t heartbeat_revision = 0;

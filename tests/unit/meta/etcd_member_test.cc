@@ -153,7 +153,7 @@ class StoredChunkTest : public testing::Test {
   KeyValueMap ReadSnapshot(const std::vector<MetaWrite>& writes = {}) {
     StartTerm();
     KeyValueMap result;
-    EtcdMetaStore store(client_, keys_, term_, [] {});
+    EtcdMetaStore store(client_, keys_, {term_}, [] {});
     store.ReadSnapshot([&](KeyValueMap snapshot) {
       result = std::move(snapshot);
       store.Commit(writes, [&] { loop_.Stop(); });
@@ -241,7 +241,7 @@ TEST_F(StoredChunkTest, ALeaderThatReachesOneOfSeveralVotersResigns) {
   EtcdClient client(loop_,
                     {endpoint_, GetEtcdPeerUrl(config_.nodes[1]), GetEtcdPeerUrl(config_.nodes[2])},
                     config_.tls.Read());
-  EtcdMetaStore store(client, keys_, term_, [] {}, [&] { loop_.Stop(); });
+  EtcdMetaStore store(client, keys_, {term_}, [] {}, [&] { loop_.Stop(); });
   store.ReadSnapshot([&](const KeyValueMap&) {
     ADD_FAILURE() << "the answer of one member was used";
     loop_.Stop();

@@ -73,7 +73,7 @@ class EtcdMetaStoreTest : public testing::Test {
   // Queues one read per prefix and then a write, and returns how many transactions they take.
   size_t CountTransactionsUntilCommit(const std::vector<std::string>& prefixes) {
     DuplicatingClient client(client_);  // Records no heartbeats of the election.
-    EtcdMetaStore store(client, keys_, store_->GetTerm(), [&] {
+    EtcdMetaStore store(client, keys_, {store_->GetTerm()}, [&] {
       ADD_FAILURE() << "the term was superseded";
       loop_.Stop();
     });
@@ -192,7 +192,8 @@ class BatchedReadTest : public EtcdMetaStoreTest {
   void CreateStore() {
     const auto request =
         client_.Execute(MakeTransaction({}, {MakeGet(keys_.leader)}), [&](const Json& response) {
-          store_ = &owned_store_.emplace(duplicating_client_, keys_, GetEntry(response, 0).revision,
+          store_ = &owned_store_.emplace(duplicating_client_, keys_,
+                                         TermFence{GetEntry(response, 0).revision},
                                          [] { FAIL() << "the term was superseded"; });
           owned_store_->ReadSnapshot([&](const KeyValueMap&) { loop_.Stop(); });
         });
@@ -268,11 +269,22 @@ TEST_F(EtcdMetaStoreTest, DelayedRequestsHaveNoEffect) {
   EXPECT_EQ(ReadPrefix(""), (KeyValueMap{{"key", "second"}}));
 }
 
+TEST_F(EtcdMetaStoreTest, AnotherCampaignWithTheSameRevisionCannotWrite) {
+  bool has_committed = false;
+  EtcdMetaStore other(client_, keys_, {store_->GetTerm(), "meta-1 token"}, [&] { loop_.Stop(); });
+  other.Commit({{"key", "other"}}, [&] {
+    has_committed = true;
+    loop_.Stop();
+  });
+  loop_.Run();
+  EXPECT_FALSE(has_committed);
+}
+
 TEST_F(EtcdMetaStoreTest, EarlierTermCannotWriteOrConfirm) {
   const uint64_t term = store_->GetTerm();
   StartTerm();
   for (const auto& writes : {std::vector<MetaWrite>{{"key", "stale"}}, std::vector<MetaWrite>{}}) {
-    EtcdMetaStore stale_store(client_, keys_, term, [&] { loop_.Stop(); });
+    EtcdMetaStore stale_store(client_, keys_, {term}, [&] { loop_.Stop(); });
     stale_store.Commit(writes, [&] {
       ADD_FAILURE() << "a superseded term committed";
       loop_.Stop();
@@ -371,7 +383,7 @@ TEST(EtcdDamageTest, ReadsIgnoreTheDamagedDatabaseOfOneMember) {
 
   for (int round = 0; round < 10; ++round) {
     EtcdClient client(loop, endpoints, config.tls.Read());
-    EtcdMetaStore store(client, keys, GetEntry(response, 2).revision, [] {});
+    EtcdMetaStore store(client, keys, {GetEntry(response, 2).revision}, [] {});
     store.ReadSnapshot([&](const KeyValueMap& snapshot) {
       EXPECT_EQ(snapshot, (KeyValueMap{{"key", value}}));
       loop.Stop();

@@ -33,7 +33,7 @@ class AcknowledgingClient : public TransactionClient {
 class TermRenewerTest : public testing::Test {
  protected:
   void StartTerm(uint64_t term) {
-    renewer_.StartRenewal(term, /*lease_duration=*/2s,
+    renewer_.StartRenewal({term}, /*lease_duration=*/2s,
                           [this](const char* reason) { end_reasons_.emplace_back(reason); });
     simulator_.RunFor(1s);
   }
