@@ -324,6 +324,9 @@ class BlobDirectory::State {
         if (copy.node == &node) copy.verified_at = loop_.GetTime();
       }
     }
+    for (const auto& copy : report.partial()) {
+      orders_.RecordProgress(node.identity.name, DecodeBlobKey(copy.key()), copy.size());
+    }
     for (const auto& key : report.locate()) SendLocation(node, DecodeBlobKey(key));
     if (!report.added().empty()) NotifyListeners();
   }
@@ -338,7 +341,7 @@ class BlobDirectory::State {
     inventory.insert(digest);
     if (added.is_retained()) inventories_.at(node.identity.name).retained_digests.insert(digest);
     if (std::erase(blob.targets, &node) > 0) {
-      orders_.RemoveReplication(node.identity.name, digest);
+      orders_.CompleteReplication(node.identity.name, digest);
       std::erase(stalled_nodes_, &node);
     } else if (blob.reference_count > blob.version_reference_count &&
                blob.copies.size() < placement_.GetRule().copy_count) {
@@ -438,22 +441,37 @@ class BlobDirectory::State {
     return placement.IsSufficient(placement.SelectKeepers(planned));
   }
 
-  // The caller continues the reviews.
-  void CancelReplicationsTo(const NodeRecord& node) {
+  // Returns whether `node` is among the targets with the most bytes, one for each missing copy.
+  bool IsLeadingTarget(const NodeRecord& node, const Digest& digest) {
+    const BlobEntry& blob = *FindBlob(digest);
+    const uint64_t received_bytes = orders_.GetReceivedBytes(node.identity.name, digest);
+    const size_t rank = std::ranges::count_if(blob.targets, [&](const NodeRecord* target) {
+      return target != &node &&
+             orders_.GetReceivedBytes(target->identity.name, digest) >= received_bytes;
+    });
+    const BlobPlacement& placement = GetPlacement(blob);
+    return rank == 0 || placement.SelectKeepers(blob.ListHolders()).size() + rank <
+                            placement.GetRule().copy_count;
+  }
+
+  // A leading replication of `advanced_digests` continues beside its replacement, since the slow
+  // side may be the holders. The caller continues the reviews.
+  void CancelReplicationsTo(const NodeRecord& node, const std::set<Digest>& advanced_digests = {}) {
     auto digests = std::make_shared<DigestSet>();
     for (const Digest& digest : orders_.ListReplications(node.identity.name)) {
+      digests->insert(digest);
+      if (advanced_digests.contains(digest) && IsLeadingTarget(node, digest)) continue;
       orders_.RemoveReplication(node.identity.name, digest);
       std::erase(FindBlob(digest)->targets, &node);
-      digests->insert(digest);
     }
     sweeps_.push_front({std::move(digests)});
   }
 
   void Tick() {
     loop_.PostAfter(kTickInterval, scope_.Bind([this] { Tick(); }));
-    for (const std::string& name : orders_.TakeStalledNodes()) {
+    for (const auto& [name, advanced_digests] : orders_.TakeStalledNodes()) {
       const NodeRecord& node = membership_.GetNodes().at(name);
-      CancelReplicationsTo(node);
+      CancelReplicationsTo(node, advanced_digests);
       if (std::ranges::count(stalled_nodes_, &node) == 0) stalled_nodes_.push_back(&node);
       UpdatePlacement();
       ContinueReviews();

@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kExchangeTickInterval = std::chrono::seconds(1);
 constexpr Duration kPeerStallTimeout = std::chrono::seconds(3);
 constexpr Duration kSourceBackoff = std::chrono::seconds(60);
+constexpr Duration kSourceReviewInterval = std::chrono::seconds(2);
+constexpr int kSourceReuseFactor = 16;
 constexpr uint64_t kMaxDownloadTimeoutSeconds = 600;
 constexpr size_t kMaxActiveUploads = 8;
 constexpr ptrdiff_t kMaxActiveUploadsPerPeer = 4;
@@ -103,22 +105,58 @@ void BlobExchange::SetSources(const Digest& digest, const std::vector<BlobSource
     const auto found = downloads_.find({digest, destination});
     if (found == downloads_.end() || sources.empty()) continue;
     Download& download = found->second;
+    download.sources = sources;
     if (download.source && std::ranges::count(sources, *download.source) > 0) continue;
-    // Readers of one blob start at different sources.
-    const Address& local_address = network_.GetLocalAddress();
-    const uint64_t first_index = HashBytes(local_address.data(), local_address.size(), digest.low);
     // Only the first cycle skips a source, since it may have the only intact copy.
     do {
-      download.source = sources[(first_index + download.attempt_count++) % sources.size()];
+      download.source = GetSource(digest, download, download.attempt_count++);
     } while (download.attempt_count < sources.size() &&
              loop_.GetTime() < backoff_ends_[download.source->address]);
+    download.source_chosen_at = loop_.GetTime();
     RequestChunk(digest, download);
   }
+}
+
+uint64_t BlobExchange::GetPartialCopySize(const Digest& digest) const {
+  const auto found = downloads_.find({digest, Destination::kDisk});
+  return found == downloads_.end() ? 0 : found->second.GetNextOffset();
+}
+
+const BlobSource& BlobExchange::GetSource(const Digest& digest, const Download& download,
+                                          uint64_t attempt_index) const {
+  // Readers of one blob start at different sources.
+  const Address& local_address = network_.GetLocalAddress();
+  const uint64_t first_index = HashBytes(local_address.data(), local_address.size(), digest.low);
+  return download.sources[(first_index + attempt_index) % download.sources.size()];
+}
+
+// Runs between two chunks, so a change of source discards nothing. A source's reuse is postponed in
+// proportion to the duration of its last chunk, so the fastest one sends most of a large blob.
+void BlobExchange::ReviewSource(const Digest& digest, Download& download) {
+  const TimePoint now = loop_.GetTime();
+  if (!download.source || now - download.source_chosen_at < kSourceReviewInterval) return;
+  TimePoint earliest_time = now + (now - download.chunk_requested_at) * kSourceReuseFactor;
+  download.reuse_times[download.source->address] = earliest_time;
+  const uint64_t end_index = download.attempt_count + download.sources.size();
+  for (uint64_t index = download.attempt_count; index < end_index; ++index) {
+    const BlobSource& source = GetSource(digest, download, index);
+    const TimePoint reuse_time =
+        std::max(download.reuse_times[source.address], backoff_ends_[source.address]);
+    if (reuse_time >= earliest_time) continue;
+    earliest_time = reuse_time;
+    download.source = source;
+    download.attempt_count = index + 1;
+  }
+  // It applies if the source fails before the next review.
+  download.reuse_times[download.source->address] =
+      now + std::chrono::seconds(download.timeout_seconds) * kSourceReuseFactor;
+  download.source_chosen_at = now;
 }
 
 void BlobExchange::RequestChunk(const Digest& digest, Download& download) {
   download.waited_seconds = 0;
   if (!download.source || (download.assembly && download.assembly->is_writing)) return;
+  download.chunk_requested_at = loop_.GetTime();
   network_.Send(download.source->address, Channel::kBlobs,
                 {CreateTransfer(digest, download.GetNextOffset()).SerializeAsString()});
 }
@@ -184,6 +222,7 @@ void BlobExchange::FinishChunk(const DownloadKey& key, const std::optional<Error
   Download& download = downloads_.at(key);
   download.assembly->is_writing = false;
   if (download.assembly->next_offset < download.assembly->blob_size) {
+    ReviewSource(key.digest, download);
     return RequestChunk(key.digest, download);
   }
   FinishDownload(key, std::exchange(download.assembly, nullptr)->content);

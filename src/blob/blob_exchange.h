@@ -47,6 +47,9 @@ class BlobExchange {
 
   void SetSources(const Digest& digest, const std::vector<BlobSource>& sources);
 
+  // Returns the number of bytes that a running StoreCopy has received, or 0.
+  uint64_t GetPartialCopySize(const Digest& digest) const;
+
  private:
   enum class Destination : uint8_t { kMemory, kDisk };
 
@@ -76,6 +79,10 @@ class BlobExchange {
     Executor* executor = nullptr;  // Verifies a peer's reply, if set.
     bool is_reading_locally = true;
     std::optional<BlobSource> source;  // Set while a request is outstanding.
+    std::vector<BlobSource> sources;
+    std::map<Address, TimePoint> reuse_times;  // ReviewSource prefers the earliest.
+    TimePoint source_chosen_at;
+    TimePoint chunk_requested_at;
     uint64_t attempt_count = 0;
     uint64_t waited_seconds = 0;
     uint64_t timeout_seconds = 10;  // It doubles, so that a slow transfer ends.
@@ -91,6 +98,9 @@ class BlobExchange {
 
   ReleaseHandle StartDownload(const DownloadKey& key, std::function<void(Buffer)> on_finished,
                               Executor* executor);
+  const BlobSource& GetSource(const Digest& digest, const Download& download,
+                              uint64_t attempt_index) const;
+  void ReviewSource(const Digest& digest, Download& download);
   void RequestChunk(const Digest& digest, Download& download);
   void ReceivePacket(const Address& sender, const Packet& packet);
   void ReceiveChunk(const Address& sender, const DownloadKey& key, const BlobChunk& chunk);

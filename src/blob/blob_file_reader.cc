@@ -12,7 +12,7 @@ void RequireBlobDigest(const Digest& actual, const Digest& expected) {
 
 Buffer BlobFileReader::ReadBytes(uint64_t size) {
   if (is_at_end_) return {};
-  Buffer bytes = disk_.ReadFileRange(name_, offset_, size);
+  Buffer bytes = read_range_(offset_, size);
   builder_.AppendBytes(bytes.AsText());
   offset_ += bytes.size();
   is_at_end_ = bytes.size() < size;

@@ -19,8 +19,11 @@ void RequireBlobDigest(const Digest& actual, const Digest& expected);
 // Methods block, and throw the errors of Disk.
 class BlobFileReader {
  public:
-  BlobFileReader(Disk& disk, std::string name, const Digest& digest)
-      : disk_(disk), name_(std::move(name)), digest_(digest) {}
+  BlobFileReader(Disk& disk, const std::string& name, const Digest& digest)
+      : read_range_(disk.OpenReader(name)), digest_(digest) {}
+
+  // Returns a reader at the start of the same open file.
+  BlobFileReader CloneAtStart() const { return {read_range_, digest_}; }
 
   // Returns the next bytes, which are not yet verified. They are fewer only at the end of the file.
   Buffer ReadBytes(uint64_t size);
@@ -29,8 +32,10 @@ class BlobFileReader {
   uint64_t VerifyFile();
 
  private:
-  Disk& disk_;
-  const std::string name_;
+  BlobFileReader(FileRangeReader read_range, const Digest& digest)
+      : read_range_(std::move(read_range)), digest_(digest) {}
+
+  const FileRangeReader read_range_;
   const Digest digest_;
   DigestBuilder builder_;
   uint64_t offset_ = 0;

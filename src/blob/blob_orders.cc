@@ -35,6 +35,8 @@ void BlobOrders::RemoveReplication(const std::string& node, const Digest& digest
   target.queued_sizes.erase(digest);
   if (const auto active = target.active_sizes.extract(digest)) {
     target.active_bytes -= active.mapped();
+    target.received_bytes.erase(digest);
+    target.advanced_digests.erase(digest);
     target.last_progress = loop_.GetTime();
     EncodeBlobKey(digest, target.pending_orders.add_cancel_replication());
   }
@@ -50,19 +52,50 @@ std::vector<Digest> BlobOrders::ListReplications(const std::string& node) const 
   return digests;
 }
 
-std::vector<std::string> BlobOrders::TakeStalledNodes() {
-  std::vector<std::string> nodes;
+void BlobOrders::CompleteReplication(const std::string& node, const Digest& digest) {
+  Target& target = ScheduleFlush(node);
+  // Commits wait for the node again, so it keeps only the timeout that this replication needed.
+  if (std::exchange(target.is_stalled, false)) {
+    const Duration duration = loop_.GetTime() - target.last_progress;
+    target.timeout_multiplier = std::min(target.timeout_multiplier,
+                                         1 + static_cast<int>(2 * duration / kReplicationTimeout));
+  }
+  RemoveReplication(node, digest);
+}
+
+void BlobOrders::RecordProgress(const std::string& node, const Digest& digest,
+                                uint64_t received_bytes) {
+  const auto target = targets_.find(node);
+  if (target == targets_.end() || !target->second.active_sizes.contains(digest)) return;
+  if (received_bytes <= GetReceivedBytes(node, digest)) return;
+  target->second.received_bytes[digest] = received_bytes;
+  target->second.advanced_digests.insert(digest);
+}
+
+uint64_t BlobOrders::GetReceivedBytes(const std::string& node, const Digest& digest) const {
+  const auto target = targets_.find(node);
+  if (target == targets_.end()) return 0;
+  const auto found = target->second.received_bytes.find(digest);
+  return found == target->second.received_bytes.end() ? 0 : found->second;
+}
+
+std::map<std::string, std::set<Digest>> BlobOrders::TakeStalledNodes() {
+  std::map<std::string, std::set<Digest>> nodes;
   for (auto& [name, target] : targets_) {
     const Duration timeout =
         (kReplicationTimeout + std::chrono::seconds(target.active_bytes / kSlowestBytesPerSecond)) *
         target.timeout_multiplier;
     if (loop_.GetTime() - target.last_progress <= timeout) continue;
     if (target.active_sizes.empty()) {
-      target.timeout_multiplier = 1;
-    } else {
-      target.timeout_multiplier = std::min(target.timeout_multiplier * 2, kMaxTimeoutMultiplier);
-      nodes.push_back(name);
+      if (!target.is_stalled) target.timeout_multiplier = 1;
+      continue;
     }
+    if (target.advanced_digests.empty()) {
+      target.timeout_multiplier = std::min(target.timeout_multiplier * 2, kMaxTimeoutMultiplier);
+    }
+    target.is_stalled = true;
+    target.last_progress = loop_.GetTime();
+    nodes.emplace(name, std::exchange(target.advanced_digests, {}));
   }
   return nodes;
 }

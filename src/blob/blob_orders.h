@@ -29,8 +29,15 @@ class BlobOrders {
   void RemoveReplication(const std::string& node, const Digest& digest);
   std::vector<Digest> ListReplications(const std::string& node) const;
 
-  // Returns the nodes that have completed no replication within their timeout, which then doubles.
-  std::vector<std::string> TakeStalledNodes();
+  // RemoveReplication for one that has succeeded.
+  void CompleteReplication(const std::string& node, const Digest& digest);
+
+  void RecordProgress(const std::string& node, const Digest& digest, uint64_t received_bytes);
+  uint64_t GetReceivedBytes(const std::string& node, const Digest& digest) const;
+
+  // Returns the nodes that have completed no replication within their timeout, each with the
+  // replications that advanced in that time. If none did, the node's timeout doubles.
+  std::map<std::string, std::set<Digest>> TakeStalledNodes();
 
   // Drops all orders for a node whose session has ended.
   void RemoveNode(const std::string& node) { targets_.erase(node); }
@@ -42,6 +49,9 @@ class BlobOrders {
     std::map<Digest, uint64_t> queued_sizes;
     std::map<Digest, uint64_t> active_sizes;
     uint64_t active_bytes = 0;
+    std::map<Digest, uint64_t> received_bytes;  // The maximum that an active replication reported.
+    std::set<Digest> advanced_digests;  // Their `received_bytes` grew since the last timeout.
+    bool is_stalled = false;            // It has completed no replication since its last timeout.
     TimePoint last_progress;
     int timeout_multiplier = 1;
   };

@@ -43,8 +43,10 @@ HttpResponse ServeDownload(
     throw Error(ErrorCode::kUnavailable, "{} downloads are already running", kMaxDownloads);
   }
   const auto slot = MakeReleaseHandle([slots] { slots->release(); });
-  return HttpResponse::FromProducer([&blobs, slot, digest, copy_bytes](const ByteSink& write) {
-    blobs.ScanLocalCopy(digest, [&](BlobFileReader& reader) { copy_bytes(reader, write); });
+  const auto file = std::make_shared<std::unique_ptr<BlobFileReader>>();  // For both passes.
+  return HttpResponse::FromProducer([&blobs, slot, file, digest,
+                                     copy_bytes](const ByteSink& write) {
+    blobs.ScanLocalCopy(digest, *file, [&](BlobFileReader& reader) { copy_bytes(reader, write); });
   });
 }
 

@@ -62,9 +62,11 @@ class BlobService::State {
   BlobStore& GetStore() { return store_; }
   BlobExchange& GetExchange() { return exchange_; }
 
-  void ScanLocalCopy(const Digest& digest, const std::function<void(BlobFileReader&)>& scan) {
+  void ScanLocalCopy(const Digest& digest, std::unique_ptr<BlobFileReader>& file,
+                     const std::function<void(BlobFileReader&)>& scan) {
     try {
-      BlobFileReader reader = BlobStore::OpenFile(disk_, digest);
+      if (!file) file = std::make_unique<BlobFileReader>(BlobStore::OpenFile(disk_, digest));
+      BlobFileReader reader = file->CloneAtStart();
       scan(reader);
       reader.VerifyFile();
     } catch (const Error&) {
@@ -180,7 +182,14 @@ class BlobService::State {
 
   void RequestLocations(const std::vector<Digest>& digests) {
     proto::blob::Report report;
-    for (const Digest& digest : digests) EncodeBlobKey(digest, report.add_locate());
+    for (const Digest& digest : digests) {
+      EncodeBlobKey(digest, report.add_locate());
+      if (const uint64_t size = exchange_.GetPartialCopySize(digest); size > 0) {
+        proto::blob::Copy* copy = report.add_partial();
+        EncodeBlobKey(digest, copy->mutable_key());
+        copy->set_size(size);
+      }
+    }
     SendReport(report);
   }
 
@@ -217,7 +226,13 @@ ReleaseHandle BlobService::Fetch(const Digest& digest, std::function<void(Buffer
 
 void BlobService::ScanLocalCopy(const Digest& digest,
                                 const std::function<void(BlobFileReader&)>& scan) {
-  state_->ScanLocalCopy(digest, scan);
+  std::unique_ptr<BlobFileReader> file;
+  ScanLocalCopy(digest, file, scan);
+}
+
+void BlobService::ScanLocalCopy(const Digest& digest, std::unique_ptr<BlobFileReader>& file,
+                                const std::function<void(BlobFileReader&)>& scan) {
+  state_->ScanLocalCopy(digest, file, scan);
 }
 
 }  // namespace dsgd

@@ -41,6 +41,9 @@ class BlobService {
   // Lets `scan` read this node's copy, and then verifies it. It blocks, and may be called from any
   // thread. Throws kNotFound if there is no intact copy or `scan` throws; damage is reported.
   void ScanLocalCopy(const Digest& digest, const std::function<void(BlobFileReader&)>& scan);
+  // Opens `file` if it is null. Calls that share it read the same file, even after its removal.
+  void ScanLocalCopy(const Digest& digest, std::unique_ptr<BlobFileReader>& file,
+                     const std::function<void(BlobFileReader&)>& scan);
 
  private:
   class State;

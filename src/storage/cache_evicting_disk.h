@@ -31,6 +31,7 @@ class CacheEvictingDisk final : public Disk {
   Buffer ReadFileRange(const std::string& name, uint64_t offset, uint64_t size) override {
     return primary_.ReadFileRange(name, offset, size);
   }
+  FileRangeReader OpenReader(const std::string& name) override { return primary_.OpenReader(name); }
   void DropCachedContent(const std::string& name) override { primary_.DropCachedContent(name); }
   std::vector<FileEntry> ListFiles() override { return primary_.ListFiles(); }
   uint64_t GetFreeBytes() override { return primary_.GetFreeBytes(); }

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <filesystem>
+#include <memory>
 #include <system_error>
 #include <utility>
 
@@ -63,6 +64,24 @@ size_t WriteHugePages(const OpenFile& file, const Buffer& content) {
   return std::max<ssize_t>(count, 0);
 }
 
+Buffer ReadOpenFileRange(const OpenFile& file, const std::string& path, uint64_t offset,
+                         uint64_t size, bool keeps_page_cache) {
+  struct stat status{};
+  if (fstat(file.GetDescriptor(), &status) != 0) ThrowFileError("stat", path);
+  const uint64_t remaining_size = std::max<uint64_t>(status.st_size, offset) - offset;
+  Buffer content = Buffer::Allocate(std::min(size, remaining_size));
+  size_t position = 0;
+  while (position < content.size()) {
+    const ssize_t count = pread(file.GetDescriptor(), content.mutable_data() + position,
+                                content.size() - position, static_cast<off_t>(offset + position));
+    if (count == 0) break;
+    if (count < 0 && errno != EINTR) ThrowFileError("read", path);
+    position += std::max<ssize_t>(count, 0);
+  }
+  if (!keeps_page_cache) file.DropPageCache();
+  return content.Slice(0, position);
+}
+
 }  // namespace
 
 void Disk::WriteFileRange(const std::string& name, uint64_t offset, const Buffer& content) {
@@ -74,6 +93,10 @@ Buffer Disk::ReadFileRange(const std::string& name, uint64_t offset, uint64_t si
   const Buffer content = ReadFile(name);
   if (offset >= content.size()) return {};
   return content.Slice(offset, std::min<uint64_t>(size, content.size() - offset));
+}
+
+FileRangeReader Disk::OpenReader(const std::string& name) {
+  return std::bind_front(&Disk::ReadFileRange, this, name);
 }
 
 void SyncPath(const std::string& path) {
@@ -128,23 +151,14 @@ void PosixDisk::RemoveFile(const std::string& name) {
 void PosixDisk::SyncDirectory() { SyncPath(directory_); }
 
 Buffer PosixDisk::ReadFileRange(const std::string& name, uint64_t offset, uint64_t size) {
-  const std::string path = GetPath(name);
-  const OpenFile file(path, O_RDONLY);
-  struct stat status{};
-  if (fstat(file.GetDescriptor(), &status) != 0) ThrowFileError("stat", path);
-  if (!file.Seek(offset)) ThrowFileError("seek in", path);
-  const uint64_t remaining_size = std::max<uint64_t>(status.st_size, offset) - offset;
-  Buffer content = Buffer::Allocate(std::min(size, remaining_size));
-  size_t position = 0;
-  while (position < content.size()) {
-    const ssize_t count =
-        read(file.GetDescriptor(), content.mutable_data() + position, content.size() - position);
-    if (count == 0) break;
-    if (count < 0 && errno != EINTR) ThrowFileError("read", path);
-    position += std::max<ssize_t>(count, 0);
-  }
-  if (!keeps_page_cache_) file.DropPageCache();
-  return content.Slice(0, position);
+  return OpenReader(name)(offset, size);
+}
+
+FileRangeReader PosixDisk::OpenReader(const std::string& name) {
+  const auto file = std::make_shared<const OpenFile>(GetPath(name), O_RDONLY);
+  return [this, file, path = GetPath(name)](uint64_t offset, uint64_t size) {
+    return ReadOpenFileRange(*file, path, offset, size, keeps_page_cache_);
+  };
 }
 
 void PosixDisk::DropCachedContent(const std::string& name) {

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,9 @@ struct FileEntry {
   std::string name;
   uint64_t size = 0;
 };
+
+// Disk::ReadFileRange for one file.
+using FileRangeReader = std::function<Buffer(uint64_t offset, uint64_t size)>;
 
 // Methods block and are thread-safe. They throw kNotFound for a missing file, kResourceExhausted
 // for a full disk and kIo otherwise.
@@ -42,6 +46,9 @@ class Disk {
   virtual Buffer ReadFile(const std::string& name) = 0;
   // Returns fewer than `size` bytes if the file ends before. The default reads the whole file.
   virtual Buffer ReadFileRange(const std::string& name, uint64_t offset, uint64_t size);
+  // The reader keeps the file open, so a later removal or replacement does not affect it. The
+  // default reads by name instead.
+  virtual FileRangeReader OpenReader(const std::string& name);
   // Makes the next ReadFile read the device instead of the page cache.
   virtual void DropCachedContent(const std::string& /*name*/) {}
   // Returns the files sorted by name.
@@ -71,6 +78,7 @@ class PosixDisk : public Disk {
   void SyncDirectory() override;
   Buffer ReadFile(const std::string& name) override { return ReadFileRange(name, 0, UINT64_MAX); }
   Buffer ReadFileRange(const std::string& name, uint64_t offset, uint64_t size) override;
+  FileRangeReader OpenReader(const std::string& name) override;
   void DropCachedContent(const std::string& name) override;
   std::vector<FileEntry> ListFiles() override;
   uint64_t GetFreeBytes() override;
