@@ -13,4 +13,6 @@ a run of them, unless it repeats one placeholder.
 Two other inputs of that tester have two readings. NTP seconds are also a clock in 2096, and are dropped. A device that logs its uptime once per
 second from 20,000 on writes the same numbers as consecutive day counts, and the job fails and names `--time-format`.
 
+The first version also refused one placeholder at a file's start or after an unset clock, as a second tester showed.
+
 **Test.** The cases of `LARGE_TIMES` in `tests/cluster/test_ordinary_inputs.py`, which failed before.

@@ -120,6 +120,14 @@ def decode_dictionaries(table: Any) -> Any:
     return table
 
 
+def has_same_values(column: Any, level: Any) -> bool:
+    """Return whether a pandas column and an index level are equal, or are as text."""
+    return level.equals(column.to_frame(0).set_index(0).index) or all(
+        format_cell(first) == format_cell(second)
+        for first, second in zip(column, level, strict=True)
+    )
+
+
 def convert_pandas_frame(frame: Any) -> Any:
     """Return an Arrow table of the columns and the named index levels of a DataFrame or Series."""
     if frame.ndim == 1:
@@ -131,8 +139,7 @@ def convert_pandas_frame(frame: Any) -> Any:
         for level in map(frame.index.get_level_values, range(frame.index.nlevels))
         if level.name is not None
         and not any(
-            name == level.name and level.equals(column.to_frame().set_index(name).index)
-            for name, column in columns
+            name == level.name and has_same_values(column, level) for name, column in columns
         )
     ]
     columns += level_columns

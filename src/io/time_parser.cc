@@ -165,12 +165,6 @@ std::vector<double> ListPositiveNumbers(std::span<const std::string> sample) {
   return numbers;
 }
 
-double GetMedianNumber(std::span<const std::string> sample) {
-  std::vector<double> numbers = ListPositiveNumbers(sample);
-  std::ranges::sort(numbers);
-  return numbers.empty() ? 0 : numbers[numbers.size() / 2];
-}
-
 // Returns whether `number` is centuries after `unix_time`, in the unit of that time.
 bool ExceedsAnyClock(double number, double unix_time) { return number > 5 * unix_time; }
 
@@ -210,10 +204,15 @@ std::string InferFileTimeFormat(
       format == kUnknownTimes || ((format.empty() || format == kSmallUnixTimes) && small_count > 0);
   if (!may_have_wrong_clocks) return format;
   const std::vector<std::string> later_sample = read_later_sample();
-  if (InferTimeFormat(later_sample) == kUnixTimes &&
-      !ExceedsAnyClock(GetMedianNumber(sample), GetMedianNumber(later_sample))) {
-    format = kUnixTimes;
+  if (InferTimeFormat(later_sample) != kUnixTimes) return format;
+  std::vector<double> later_numbers = ListPositiveNumbers(later_sample);
+  std::ranges::sort(later_numbers);
+  std::set<double> excessive_numbers;
+  for (const double number : ListPositiveNumbers(sample)) {
+    if (ExceedsAnyClock(number, later_numbers[later_numbers.size() / 2]))
+      excessive_numbers.insert(number);
   }
+  if (excessive_numbers.size() <= 1) format = kUnixTimes;  // One may be a placeholder.
   return format;
 }
 
@@ -353,11 +352,12 @@ bool TimeParser::NumberRun::IsAmbiguous() const {
 }
 
 void TimeParser::ExtendRun(int64_t number) {
-  if (++run_.length == 1) run_.first_number = number;
-  run_.has_distinct_numbers |= number != run_.first_number;
-  run_.excessive_number_count +=
-      last_unix_time_ &&
-      ExceedsAnyClock(static_cast<double>(number), static_cast<double>(*last_unix_time_));
+  ++run_.length;
+  if (last_unix_time_ &&
+      ExceedsAnyClock(static_cast<double>(number), static_cast<double>(*last_unix_time_))) {
+    if (++run_.excessive_number_count == 1) run_.first_number = number;
+    run_.has_distinct_numbers |= number != run_.first_number;
+  }
   // An open side of the window ends a year from the log's own times.
   constexpr RowTime kYear = 366 * kMicrosecondsPerDay;
   TimeWindow window = window_;

@@ -77,9 +77,10 @@ class TimeParser {
     };
 
     size_t length = 0;
+    // These three describe the numbers that no clock gives in the file's unit.
+    size_t excessive_number_count = 0;
     int64_t first_number = 0;
     bool has_distinct_numbers = false;  // Otherwise it may be a placeholder.
-    size_t excessive_number_count = 0;  // Of those that no clock gives in the file's unit.
     std::map<std::string_view, FormatMatches> matches_by_format;
 
     // Returns whether most numbers have one other format, and that puts two on equal or adjacent

@@ -86,6 +86,16 @@ EQUIVALENT_INPUTS = {
         CLEAN_LOG,
         WINDOW,
     ),
+    "log that starts with the year 9999": (
+        UNIX_LOG.replace("\n", "\n" + format_clock_rows([253_402_300_799] * 60), 1),
+        CLEAN_LOG,
+        WINDOW,
+    ),
+    "year 9999 after an unset clock": (
+        UNIX_LOG + format_clock_rows([77] + [253_402_300_799] * 50),
+        CLEAN_LOG,
+        WINDOW,
+    ),
     "run of an unset clock": (UNIX_LOG + UNSET_CLOCK_ROWS, CLEAN_LOG, WINDOW[:2]),
     "unset clock before the first Unix time, without a window": (
         TIME_HEADER + format_clock_rows(range(10, 70)) + UNIX_LOG.removeprefix(TIME_HEADER),

@@ -66,6 +66,8 @@ def test_named_index_levels_are_columns(tmp_path):
         TRAIN,
         TRAIN.assign(helpful=1).set_index("user_id"),
         TRAIN.set_index("user_id", drop=False),
+        TRAIN.set_index("user_id", drop=False).convert_dtypes(),
+        TRAIN.set_index("user_id", drop=False).astype({"user_id": str}),
         TRAIN.groupby(["user_id", "item_id"]).sum(),
         TRAIN.groupby(["user_id", "item_id"]).value.sum(),
     ]

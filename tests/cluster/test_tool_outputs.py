@@ -19,6 +19,10 @@ SWAPPED_TABLE = pa.Table.from_pylist(ROWS).select(["item", "user", "plays"])
 # The content and the cause.
 REFUSED_INPUTS = {
     "key and value": (format_rows("{user},{item}\t{plays}"), "set --separator"),
+    "Ctrl-A in a column between tabs": (
+        format_rows("{user}\t{item}\t1\x012\x013\x014"),
+        "set --separator",
+    ),
     "uniq -c": (format_rows("{plays:7} {user},{item}"), "set --separator"),
     "Hive with times": (format_rows("{user}\x01{item}\x012026-12-02 10:00:00"), "is not a number"),
     "block of zeros in an unused column": (

@@ -81,6 +81,7 @@ bool IsAlternativeReading(const CsvSample& other, const CsvSample& best) {
     return false;
   }
   if (other.rows.empty() || best.rows.empty()) return false;
+  if (best.separator == "\x01" && other.separator != " ") return true;  // It also joins lists.
   // Hadoop writes "user,item<TAB>count", and uniq -c writes "count user,item".
   if (best.column_count == 2 && other.column_count == 2) {
     if (other.separator == ",") return true;
