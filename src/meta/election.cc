@@ -36,7 +36,8 @@ Election::Election(EventLoop& loop, TransactionClient& client, TermRenewer& rene
       keys_(std::move(keys)),
       node_name_(std::move(node_name)),
       callbacks_(std::move(callbacks)),
-      is_etcd_shared_(is_etcd_shared) {
+      is_etcd_shared_(is_etcd_shared),
+      store_client_(loop, client, [this] { Resign("a read or commit in etcd timed out"); }) {
   PollHeartbeat();
 }
 
@@ -115,8 +116,8 @@ void Election::StartTerm(const TermFence& fence) {
   heartbeat_revision_ = term;
   heartbeat_time_ = loop_.GetTime();
   store_ = std::make_unique<EtcdMetaStore>(
-      client_, keys_, fence, [this] { StepDown("another node was elected"); },
-      [this] { loop_.Post(scope_.Bind([this] { Resign(); })); });
+      store_client_, keys_, fence, [this] { StepDown("another node was elected"); },
+      [this] { loop_.Post(scope_.Bind([this] { Resign("it has resigned"); })); });
   store_->ReadSnapshot([this](KeyValueMap snapshot) {
     has_announced_term_ = true;
     callbacks_.on_elected(*store_, std::move(snapshot));
@@ -125,9 +126,9 @@ void Election::StartTerm(const TermFence& fence) {
                         scope_.Bind([this](const char* reason) { StepDown(reason); }));
 }
 
-void Election::Resign() {
+void Election::Resign(const char* reason) {
   resignation_ends_at_ = loop_.GetTime() + kResignationInElectionTimeouts * GetElectionTimeout();
-  StepDown("it has resigned");
+  StepDown(reason);
 }
 
 void Election::StepDown(const char* reason) {

@@ -10,6 +10,7 @@
 #include "base/event_loop.h"
 #include "meta/etcd_meta_store.h"
 #include "meta/term_renewer.h"
+#include "meta/timed_transaction_client.h"
 
 namespace dsgd {
 
@@ -25,7 +26,7 @@ class Election {
   void Campaign();
   void ReportForeignKey(const std::string& key);
   void StartTerm(const TermFence& fence);
-  void Resign();
+  void Resign(const char* reason);
   void StepDown(const char* reason);
   void RecordTerm(uint64_t term, std::string leader_name);
   Duration GetElectionTimeout() const;
@@ -47,6 +48,7 @@ class Election {
   TimePoint resignation_ends_at_;  // Until then, this node leaves the campaign to the others.
   bool was_last_poll_slow_ = false;
 
+  TimedTransactionClient store_client_;
   std::unique_ptr<EtcdMetaStore> store_;  // Set while this node leads.
   bool has_announced_term_ = false;
   RequestHandle request_;

@@ -18,6 +18,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint64_t kMaxLogBytes = 16 << 20;
+// etcd randomizes each timeout up to twice this value.
+constexpr std::chrono::milliseconds kRaftElectionTimeout(500);
+constexpr int kSuspensionInRaftElectionTimeouts = 5;
 
 std::string FormatUrl(const std::string& host, uint16_t port) {
   return "https://" + HostPort{host, port}.ToString();
@@ -104,6 +107,13 @@ void EtcdMemberProcess::CheckRunning() {
   if (fs::file_size(log_path_, ignored) > kMaxLogBytes) fs::resize_file(log_path_, 0, ignored);
 }
 
+void EtcdMemberProcess::SuspendForRaftElection() {
+  if (!pid_) return;
+  kill(*pid_, SIGSTOP);
+  std::this_thread::sleep_for(kSuspensionInRaftElectionTimeouts * kRaftElectionTimeout);
+  kill(*pid_, SIGCONT);
+}
+
 // A package upgrade may replace the binary while the node runs.
 void EtcdMemberProcess::CheckBinary() {
   std::error_code error;
@@ -158,7 +168,7 @@ std::vector<std::string> EtcdMemberProcess::GetCommonArguments() const {
       // A peer's source address need not be the address in its certificate.
       "--experimental-peer-skip-client-san-verification",
       "--heartbeat-interval=50",
-      "--election-timeout=500",
+      fmt::format("--election-timeout={}", kRaftElectionTimeout.count()),
       "--pre-vote",
       // The check refuses to add a member while any other is down. PlanMembershipChange keeps the
       // quorum instead.

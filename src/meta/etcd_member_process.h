@@ -46,6 +46,9 @@ class EtcdMemberProcess {
   // Throws if etcd has exited. Also bounds the size of its log file.
   void CheckRunning();
 
+  // Suspends etcd for long enough that the other members elect a raft leader.
+  void SuspendForRaftElection();
+
  private:
   void CheckBinary();
   void Start(const std::vector<std::string>& extra_arguments);

@@ -115,8 +115,9 @@ void Supervisor::StartReconciling(MetaStore& store, const KeyValueMap& snapshot,
 
 std::string Supervisor::DescribeState() const {
   if (!report_.has_raft_leader() || IsVoting()) return state_description_;
-  return fmt::format("stalled: no raft entry was applied for {:.0f} s; check the node's disk",
-                     ToSeconds(kApplyTimeout));
+  return fmt::format(
+      "stalled: no raft entry was applied for {:.0f} s; check the node's disk and MTU",
+      ToSeconds(kApplyTimeout));
 }
 
 // A member whose disk is stalled keeps reporting its last raft leader. The stall can also block
@@ -321,7 +322,8 @@ void Supervisor::HandleStatus(const Json& status, bool is_voter) {
   if (has_raft_leader) {
     raft_leader_time_ = now;
     const uint64_t applied_index = GetInteger(status, "raftAppliedIndex");
-    if (std::exchange(applied_index_, applied_index) != applied_index) applied_index_time_ = now;
+    const bool has_applied_entry = std::exchange(applied_index_, applied_index) != applied_index;
+    if (has_applied_entry) applied_index_time_ = now;
     failed_round_count_ = 0;
     start_failure_count_ = 0;
     failed_join_count_ = 0;
@@ -329,6 +331,8 @@ void Supervisor::HandleStatus(const Json& status, bool is_voter) {
     report_.set_etcd_cluster_id(GetInteger(status.at("header"), "cluster_id"));
     report_.set_etcd_member_id(GetInteger(status.at("header"), "member_id"));
     report_.set_is_raft_leader(GetInteger(status, "leader") == report_.etcd_member_id());
+    const bool is_stalled_leader = was_voting && report_.is_raft_leader() && !has_applied_entry;
+    stalled_leader_status_count_ = is_stalled_leader ? stalled_leader_status_count_ + 1 : 0;
     report_.set_has_received_damage(false);
     is_recovery_forced_ = false;
     if (now - phase_start_time_ > kStableRunDuration) failure_count_ = 0;
@@ -416,6 +420,10 @@ void Supervisor::CommitReplacement() {
 }
 
 void Supervisor::MaintainVoter(const Json& status) {
+  // Statuses are counted, since the clock also advances while the whole host is suspended.
+  if (nodes_.size() > 1 && stalled_leader_status_count_ >= kApplyTimeout / kTickInterval) {
+    return YieldRaftLeadership();
+  }
   CheckDatabaseIfSuspected();
   CompareDatabaseIfDue();
   // Learners copy the database of the raft leader.
@@ -430,6 +438,16 @@ void Supervisor::MaintainVoter(const Json& status) {
   if (IsDatabaseSparse(status)) return Defragment();
   if (HasSpaceAlarm(status)) return ClearSpaceAlarm();
   MonitorMemberAfter(kTickInterval);
+}
+
+// A raft leader whose heartbeats arrive stays the leader even if its entries do not. etcd transfers
+// the leadership only to a member that has all entries, and a stopped member would lose its vote.
+void Supervisor::YieldRaftLeadership() {
+  spdlog::warn(
+      "etcd member {} is the raft leader, but applied no entry for {:.0f} s; suspending it",
+      nodes_[node_index_].name, ToSeconds(kApplyTimeout));
+  stalled_leader_status_count_ = 0;
+  RunProcessTask([this] { process_.SuspendForRaftElection(); }, [this] { MonitorMember(); });
 }
 
 void Supervisor::CheckDatabaseIfSuspected() {

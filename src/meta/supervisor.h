@@ -62,6 +62,7 @@ class Supervisor {
   void RecordRollback();
   void CommitReplacement();
   void MaintainVoter(const Json& status);
+  void YieldRaftLeadership();
   void CheckDatabaseIfSuspected();
   void CompareDatabaseIfDue();
   void CompareDatabase(const std::string& first_key,
@@ -95,6 +96,8 @@ class Supervisor {
   TimePoint raft_leader_time_;  // When the member started or last knew a raft leader.
   uint64_t applied_index_ = 0;
   TimePoint applied_index_time_;  // When `applied_index_` last changed.
+  // Consecutive statuses in which the member is the raft leader and has applied no further entry.
+  int stalled_leader_status_count_ = 0;
   bool is_recovery_forced_;
   uint32_t failed_round_count_ = 0;
   uint32_t start_failure_count_ = 0;
