@@ -47,9 +47,9 @@ struct IngestSpec {
   uint64_t held_bytes = 0;  // What the caller keeps of that limit during the whole job.
   // If not empty, the job fails unless the input still has this fingerprint.
   std::string expected_fingerprint;
-  // If not 0, an earlier release computed expected_fingerprint by this Unix time. It may have
+  // If not 0, an earlier release computed expected_fingerprint after this Unix time. It may have
   // selected other files, so a difference counts only if InputListing::changed_at_ms is later.
-  int64_t earlier_release_listed_by_ms = 0;
+  int64_t earlier_release_listed_after_ms = 0;
   // The shards of a warm start or checkpoint, from any grid. Their rows are matched by id.
   uint32_t initial_shard_count = 0;
   bool needs_initial_users = true;  // If false, only the items of those shards are kept.

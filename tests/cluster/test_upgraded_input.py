@@ -1,6 +1,7 @@
 """A running job of an earlier release, which listed and digested its input differently."""
 
 import json
+import time
 
 import pytest
 from support.local_cluster import wait_until
@@ -23,7 +24,21 @@ def write_part(path, first_user):
     path.write_text("user,item,rating\n" + "".join(rows))
 
 
-@pytest.mark.parametrize("change", ["content_digest", "fingerprint", "rewrite", "add", "delete"])
+def encode_varint(value):
+    return bytes([value]) if value < 128 else bytes([value % 128 + 128]) + encode_varint(value >> 7)
+
+
+def encode_outage(started_at_ms):
+    """Return the timers of a job that has been ingesting or waiting until a minute from now."""
+    resumed_at_ms = time.time_ns() // 10**6 + 60_000
+    ingest_entry = b"\x08\x01\x10" + encode_varint(resumed_at_ms - started_at_ms)
+    timer_started_at_ms = b"\x98\x01" + encode_varint(resumed_at_ms)
+    return timer_started_at_ms + b"\xa2\x01" + encode_varint(len(ingest_entry)) + ingest_entry
+
+
+@pytest.mark.parametrize(
+    "change", ["content_digest", "fingerprint", "rewrite", "add", "delete", "delete_before_outage"]
+)
 def test_only_a_changed_input_fails_an_upgraded_job(sync_gate, start_cluster, tmp_path, change):
     parts = [tmp_path / f"input/{index}/part.csv" for index in range(3)]
     write_part(parts[0], 0)
@@ -31,18 +46,20 @@ def test_only_a_changed_input_fails_an_upgraded_job(sync_gate, start_cluster, tm
     cluster = start_cluster(1, "--meta-nodes", 1)
     sync_gate.touch()
     job = (tmp_path / "input", "--model", "m", "--rank", 4, "--epochs", 2)
+    submitted_at_ms = time.time_ns() // 10**6
     job_id = cluster.run_json("submit", *job)["job_id"]
     wait_until(lambda: cluster.run_json("job", "status", job_id)["epochs_committed"])
     cluster.kill(*cluster.list_nodes())
     sync_gate.unlink()
 
     fields = {"content_digest": OTHER_CONTENT_DIGEST, "fingerprint": OTHER_FINGERPRINT}
+    timers = encode_outage(submitted_at_ms) if change == "delete_before_outage" else b""
     rewrite_values(
         cluster.get_data_directory("meta-0") / "meta/etcd",
         b"runs/",
-        lambda value: value[value.index(FORMAT_5) :] + FORMAT_4 + fields.get(change, b""),
+        lambda value: value[value.index(FORMAT_5) :] + FORMAT_4 + fields.get(change, timers),
     )
-    if change == "delete":
+    if change.startswith("delete"):
         parts[1].unlink()
     elif change not in fields:
         write_part(parts[2 if change == "add" else 1], 200)

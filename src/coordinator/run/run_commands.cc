@@ -34,7 +34,7 @@ proto::job::RunDefinition DefineRun(const JobRunSpec& spec, const RunState& stat
                                             placement.nodes().begin() + node_count);
   definition.set_expected_fingerprint(state.fingerprint());
   if (!state.has_content_digest())
-    definition.set_earlier_release_listed_by_ms(state.earlier_release_listed_by_ms());
+    definition.set_earlier_release_listed_after_ms(state.earlier_release_listed_after_ms());
   for (const Digest& shard : ListInitialShards(spec, state))
     definition.add_initial_shards(shard.ToHex());
   if (state.has_resumed_checkpoint()) {

@@ -11,12 +11,10 @@
 namespace dsgd {
 namespace {
 
-// The input was listed before any of the time that the job has spent in training and committing.
-int64_t GetLatestListingTimeMs(const RunState& state) {
+// Returns when the run started. No later time is certain to precede the listing of the input.
+int64_t GetEarliestListingTimeMs(const RunState& state) {
   int64_t unix_ms = state.timer_started_at_ms();
-  for (const auto& [timer, elapsed_ms] : state.elapsed_ms()) {
-    if (timer != RunState::INGEST) unix_ms -= elapsed_ms;
-  }
+  for (const auto& [timer, elapsed_ms] : state.elapsed_ms()) unix_ms -= elapsed_ms;
   return unix_ms;
 }
 
@@ -32,7 +30,7 @@ void DiscardTraining(RunState& state) {
   state.clear_summary_json();
   state.clear_dataset();
   state.clear_content_digest();
-  state.set_earlier_release_listed_by_ms(GetLatestListingTimeMs(state));
+  state.set_earlier_release_listed_after_ms(GetEarliestListingTimeMs(state));
   state.clear_progress_json();
   state.clear_epochs_committed();
   state.clear_finished_sub_epochs();

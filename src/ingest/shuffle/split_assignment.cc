@@ -28,8 +28,8 @@ void CheckFingerprint(const std::string& fingerprint, const std::string& expecte
 
 Assignment CreateListing(const IngestSpec& spec) {
   InputListing listing = spec.source->ListSplits();
-  const bool may_have_changed = spec.earlier_release_listed_by_ms == 0 ||
-                                listing.changed_at_ms > spec.earlier_release_listed_by_ms;
+  const bool may_have_changed = spec.earlier_release_listed_after_ms == 0 ||
+                                listing.changed_at_ms > spec.earlier_release_listed_after_ms;
   if (!spec.expected_fingerprint.empty() && may_have_changed)
     CheckFingerprint(listing.fingerprint, spec.expected_fingerprint);
   Assignment common;

@@ -91,7 +91,7 @@ IngestSpec IngestHost::CreateSpec(uint32_t index) const {
           .replicas_per_worker = assigned_count_ > 1 ? 1 : definition.replicas_per_worker(),
           .memory_limit_bytes = memory_limit_bytes,
           .expected_fingerprint = definition.expected_fingerprint(),
-          .earlier_release_listed_by_ms = definition.earlier_release_listed_by_ms(),
+          .earlier_release_listed_after_ms = definition.earlier_release_listed_after_ms(),
           .initial_shard_count = static_cast<uint32_t>(definition.initial_shards_size()),
           .needs_initial_users =
               definition.restore().resumes_checkpoint() || MayContinueTraining(context_.options),
