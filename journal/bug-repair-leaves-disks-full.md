@@ -13,6 +13,6 @@ That alone, and also cancelling the failed writes, passed the unit test and fail
 the first node to recover was filled again with the others'
 shards.
 
-So while fewer than three workers have space, a shard with three intact copies on workers is not copied.
+So while full workers are losing their surplus copies and fewer than three workers have space, a shard with three intact copies on workers is not copied.
 
 **Test.** `BlobDirectoryTest.DisksThatARepairHasFilledAreFreedWhenTheWorkerReturns`, which failed before.

@@ -21,6 +21,8 @@ namespace {
 constexpr Duration kTickInterval = std::chrono::milliseconds(200);
 constexpr Duration kReplicationDelay = std::chrono::seconds(1);
 constexpr Duration kDeletionDelay = std::chrono::seconds(3);
+// From the deletion of a copy until a full node reports that it has space.
+constexpr Duration kDiskRecoveryTimeout = std::chrono::seconds(5);
 // A surplus copy is deleted only if the remaining ones were read this recently.
 constexpr Duration kVerificationLifetime = std::chrono::seconds(60);
 constexpr size_t kMaxBlobsPerTick = 8192;
@@ -390,8 +392,10 @@ class BlobDirectory::State {
     const NodeList keepers =
         is_referenced ? GetPlacement(blob).SelectKeepers(blob.ListHolders()) : NodeList();
     if (is_referenced && !blob.copies.empty() && !GetPlacement(blob).IsSufficient(keepers)) {
-      if (ListReadableWorkers(blob).size() > GetPlacement(blob).GetRule().copy_count)
+      if (HasSurplusCopyOnFullWorker(blob)) {
         deletions_.Add(digest, blob, loop_.GetTime());
+        space_expected_until_ = loop_.GetTime() + kDeletionDelay + kDiskRecoveryTimeout;
+      }
       // No replica is about to write a checkpoint's extra copy.
       if (blob.urgent_reference_count > 0 || placement_.IsSufficient(keepers))
         return OrderReplications(digest, blob);
@@ -410,11 +414,11 @@ class BlobDirectory::State {
   }
 
   void OrderReplications(const Digest& digest, BlobEntry& blob) {
-    // Replacing the intact copies of full workers would only fill the few nodes that have space.
-    if (placement_.GetRule().uses_meta_nodes &&
+    // While full workers are being freed, replacing their copies would fill the first to recover.
+    if (loop_.GetTime() < space_expected_until_ && placement_.GetRule().uses_meta_nodes &&
         blob.reference_count == blob.version_reference_count &&
         placement_.IsSufficient(ListReadableWorkers(blob))) {
-      return;
+      return version_replications_.Add(digest, blob, loop_.GetTime());
     }
     if (!AddTargets(digest, blob, placement_, {})) blobs_without_target_.insert(digest);
     if (!stalled_nodes_.empty()) AddTargets(digest, blob, reachable_placement_, stalled_nodes_);
@@ -552,6 +556,15 @@ class BlobDirectory::State {
     return holders;
   }
 
+  bool HasSurplusCopyOnFullWorker(const BlobEntry& blob) {
+    const NodeList holders = ListReadableWorkers(blob);
+    const BlobPlacement& placement = GetPlacement(blob);
+    if (holders.size() <= placement.GetRule().copy_count) return false;
+    const NodeList keepers = placement.SelectAnyKeepers(SortByUsage(holders));
+    return placement.IsSufficient(keepers) &&
+           std::ranges::count_if(keepers, IsFull) < std::ranges::count_if(holders, IsFull);
+  }
+
   void DeleteSurplusCopies(const Digest& digest, uint64_t last_report_number) {
     BlobEntry* found = FindBlob(digest);
     // A blob that is scheduled again has changed since leadership was confirmed.
@@ -662,6 +675,7 @@ class BlobDirectory::State {
   // Of the last copy that a job wrote itself, other than a blob's third. Until those end all disks
   // are busy, and copying would only add to their work. Afterwards it bypasses the slowest disk.
   TimePoint last_write_time_;
+  TimePoint space_expected_until_;  // On full workers that have surplus copies.
   DigestSet blobs_without_target_;  // They wait for a node to become eligible.
   BlobSchedule deletions_{&BlobEntry::deletion_due, kDeletionDelay};
   size_t suspension_count_ = 0;

@@ -349,6 +349,23 @@ TEST(BlobDirectoryTest, ASmallDiskThatIsAloneInItsDomainIsNotRefilled) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_changed), "has_changed");
 }
 
+TEST(BlobDirectoryTest, VersionShardsMoveFromFullWorkersToMetaNodes) {
+  for (const int worker_count : {3, 4}) {
+    StorageCluster cluster(worker_count, worker_count);
+    const std::vector<Digest> digests = {cluster.Store("shard", kFirstWorkers)};
+    BlobDirectory& blobs = cluster.leader->blobs;
+    const auto reference = blobs.AddVersionReference(digests);
+    cluster.simulator.RunFor(5s);
+    for (const char* name : {"worker-0", "worker-1"}) cluster.disks.at(name).SetCapacity(0);
+    cluster.simulator.RunFor(60s);
+    ASSERT_THAT(cluster.leader->membership.GetNodes().at("worker-0").fault,
+                StartsWith("disk full"));
+    EXPECT_EQ(blobs.CountUnderReplicatedBlobs(), 0);
+    EXPECT_EQ(blobs.CountCopies("worker-0"), 0);
+    EXPECT_THAT(cluster.ListIntactCopies(digests.front()), SizeIs(3));
+  }
+}
+
 TEST(BlobDirectoryTest, ACancelledWriteCallsItsCallback) {
   StorageCluster cluster(3, 3);
   cluster.disks.at("worker-0").SetCapacity(10'000);
