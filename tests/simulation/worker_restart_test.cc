@@ -1,6 +1,5 @@
 // Workers restart while one of them has little memory, is late or reaches no other host.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "simulation/script.h"
 
@@ -107,7 +106,7 @@ TEST(WorkerRestart, AJobCommitsWithAnIsolatedHostOfSixWorkers) {
   }
 }
 
-// An expected failure: journal/bug-checkpoint-behind-partition.md.
+// They have the only copies of a shard of the checkpoint.
 TEST(WorkerRestart, AJobCommitsWithThreeIsolatedNeighbours) {
   bool has_committed = false;
   ExpectScriptToPass(
@@ -124,7 +123,7 @@ TEST(WorkerRestart, AJobCommitsWithThreeIsolatedNeighbours) {
         scenario.jobs[0].request.checkpoint_interval_seconds = 0;
       },
       /*seed_count=*/1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_committed), "has_committed");
+  EXPECT_TRUE(has_committed);
 }
 
 // All workers restart, and all but one only after `delay`. Returns the second attempt's first

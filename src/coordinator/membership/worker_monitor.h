@@ -35,8 +35,9 @@ class WorkerMonitor final : public WorkerView {
   // For the rest of the job, this process counts as one that has ended.
   void RecordFailure(const NodeRecord& node) {
     failed_incarnations_.insert(node.identity.incarnation);
+    failed_names_.insert(node.identity.name);
   }
-  size_t CountFailedWorkers() const { return failed_incarnations_.size(); }
+  size_t CountFailedWorkers() const { return failed_names_.size(); }
   // Returns whether the median healthy worker has clearly more memory than `node`.
   bool HasLittleMemory(const NodeRecord& node) const;
 
@@ -103,6 +104,7 @@ class WorkerMonitor final : public WorkerView {
   std::map<std::string, uint64_t> retired_incarnations_;  // By name, until the worker restarts.
   bool needs_slow_workers_ = false;                       // Too few others are in service.
   std::set<uint64_t> failed_incarnations_;
+  std::set<std::string> failed_names_;
 };
 
 }  // namespace dsgd

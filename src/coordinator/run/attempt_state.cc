@@ -77,6 +77,7 @@ std::variant<RunState, JobFailure> EndAttempt(RunState state, const AttemptEnd& 
   if (end.requires_equal_segments) state.set_requires_equal_segments(true);
   if (end.awaits_transfers) state.set_awaits_transfers(true);
   if (end.discards_dataset) state.clear_dataset();
+  if (end.discards_checkpoint) state.clear_checkpoint();
   if (end.needs_more_workers) {
     state.set_insufficient_worker_count(
         std::max(state.insufficient_worker_count(), state.healthy_worker_count()));

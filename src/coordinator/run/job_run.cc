@@ -10,6 +10,7 @@
 #include "base/proto.h"
 #include "coordinator/catalog/stored_record.h"
 #include "coordinator/catalog/waiting_reason.h"
+#include "coordinator/membership/ring_order.h"
 #include "coordinator/membership/worker_monitor.h"
 #include "coordinator/run/attempt_controller.h"
 #include "coordinator/run/attempt_state.h"
@@ -32,6 +33,8 @@ constexpr Duration kTickInterval = 100ms;
 constexpr Duration kAdvanceDelayPer100Nodes = 2ms;
 // Without an event, only a timeout can change the placement.
 constexpr Duration kReplanningIntervalPerNode = 500us;
+// Without progress, while a shard of the checkpoint is only on excluded workers.
+constexpr Duration kMinCheckpointFetchTimeout = 90s;
 constexpr size_t kMaxFailedWorkerCount = 2;
 
 class DirectoryView final : public BlobView {
@@ -123,6 +126,8 @@ class JobRun::State {
         DescribeRun(state_, monitor_, attempt_->counters,
                     pass ? std::optional(pass->spec.index) : std::nullopt, GetInstant().unix_ms);
     status.waiting_reason = attempt_->controller.GetWaitingReason();
+    if (!last_exclusion_.empty() && monitor_.ListHealthyWorkers().empty())
+      status.waiting_reason = "no worker is in service; " + last_exclusion_;
     if (status.waiting_reason.empty() && checkpointer_.IsCommitStalled(GetTime()) &&
         FindWaitingReason(context_.membership, /*is_committing=*/true).empty()) {
       status.waiting_reason =
@@ -169,6 +174,22 @@ class JobRun::State {
            (is_publishing_top_k_() || (state_.awaits_transfers() && get_transfer_bytes_() > 0));
   }
 
+  // Returns whether the attempt has yet to train, and only excluded workers have some blob of its
+  // checkpoint. The blob counts as readable, since their links may work again.
+  bool IsCheckpointIsolated() const {
+    if (!HoldsMemory() || state_.timer() != RunState::INGEST || !state_.has_resumed_checkpoint())
+      return false;
+    const auto is_excluded = [this](const NodeRecord* node) {
+      return monitor_.GetHealth(DescribeNode(*node)) >= NodeHealth::kUnreachable;
+    };
+    return std::ranges::any_of(
+        ListCheckpointBlobs(state_.resumed_checkpoint(), /*includes_pass=*/true),
+        [&](const Digest& digest) {
+          const auto holders = context_.blobs.ListHolders(digest);
+          return !holders.empty() && std::ranges::all_of(holders, is_excluded);
+        });
+  }
+
   void CreateAttempt(std::optional<TimePoint> shard_missing_since = {}) {
     attempt_.emplace(AttemptController(*spec_, monitor_, blobs_, GetTime(), shard_missing_since),
                      PassSequencer(*spec_, blobs_, GetTime()));
@@ -194,8 +215,10 @@ class JobRun::State {
     if (state_.phase() != RunState::WAITING) {
       monitor_.DetectBrokenLinks(state_.placement());
       // No other worker could fetch a shard that has no readable copy.
-      if (attempt_->controller.IsIngesting() && attempt_->controller.GetShardOutageStart())
+      if ((attempt_->controller.IsIngesting() && attempt_->controller.GetShardOutageStart()) ||
+          IsCheckpointIsolated()) {
         monitor_.ForgetBlockedWorkers();
+      }
       monitor_.DetectBlockedWorkers();
       monitor_.DetectStragglers(state_.placement(), EstimateProgress());
     }
@@ -303,9 +326,10 @@ class JobRun::State {
   void ExcludeWorker(const NodeRecord& node, const std::string& reason) {
     spdlog::warn("job {}: worker {} is excluded: {}", spec_->job_id, node.identity.name, reason);
     monitor_.RecordFailure(node);
+    last_exclusion_ = fmt::format("{} was excluded: {}", node.identity.name, reason);
     is_placement_stale_ = true;
     const bool is_widespread = monitor_.CountFailedWorkers() > kMaxFailedWorkerCount ||
-                               monitor_.ListHealthyWorkers().empty();
+                               monitor_.CountExpectedWorkers() == 0;
     if (is_widespread && !failure_) failure_ = {reason};
   }
 
@@ -335,9 +359,17 @@ class JobRun::State {
       if (ApplyStep(attempt_->controller.PlanStep(state_, are_replicas_needed, GetInstant())))
         return;
     }
+    const Duration stalled_time =
+        GetTime() - std::max(monitor_.GetProgressTime(), publication_awaited_at_);
+    const Duration fetch_timeout =
+        std::clamp<Duration>(std::chrono::milliseconds(state_.resumed_checkpoint().training_ms()),
+                             kMinCheckpointFetchTimeout, kProgressTimeout);
+    if (stalled_time > fetch_timeout && IsCheckpointIsolated()) {
+      return Apply(AttemptEnd{.reason = "only excluded workers have a shard of the checkpoint",
+                              .discards_checkpoint = true});
+    }
     if ((state_.phase() == RunState::INGESTING || attempt_->controller.IsIngesting()) &&
-        GetTime() - std::max(monitor_.GetProgressTime(), publication_awaited_at_) >
-            kProgressTimeout) {
+        stalled_time > kProgressTimeout) {
       return Apply(AttemptEnd{
           fmt::format("ingest made no progress for {:.0f} s", ToSeconds(kProgressTimeout)),
           /*is_stall=*/true});
@@ -364,7 +396,11 @@ class JobRun::State {
   void Apply(std::monostate /*step*/) {}
   void Apply(const AttemptWait& /*step*/) {}
 
-  void Apply(JobFailure step) { Finish({.error = std::move(step.reason)}); }
+  void Apply(JobFailure step) {
+    if (!failure_ && !last_exclusion_.empty() && monitor_.ListHealthyWorkers().empty())
+      step.reason += "; " + last_exclusion_;
+    Finish({.error = std::move(step.reason)});
+  }
 
   void Apply(NewAttempt step) {
     if (AwaitsPublication()) {
@@ -550,6 +586,7 @@ class JobRun::State {
   std::optional<Attempt> attempt_;  // Always set.
   ReleaseHandle blob_listener_;
   std::optional<JobFailure> failure_;  // As a worker reported it.
+  std::string last_exclusion_;         // The worker and the error of the last ExcludeWorker.
   std::function<bool()> is_publishing_top_k_ = [] { return false; };
   std::function<uint64_t()> get_transfer_bytes_ = [] { return uint64_t{0}; };
   TimePoint publication_awaited_at_;  // When a publication last delayed a step.

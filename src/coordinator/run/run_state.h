@@ -52,9 +52,10 @@ struct AttemptEnd {
   std::string reason;
   bool is_stall = false;  // The cause is not a node failure. Only a few of those are retried.
   bool requires_equal_segments = false;
-  bool discards_dataset = false;    // The next attempt is to build other segments.
-  bool needs_more_workers = false;  // The job does not fit into the memory of this attempt's.
-  bool awaits_transfers = false;    // As in RunState.
+  bool discards_dataset = false;     // The next attempt is to build other segments.
+  bool discards_checkpoint = false;  // The workers could not fetch it.
+  bool needs_more_workers = false;   // The job does not fit into the memory of this attempt's.
+  bool awaits_transfers = false;     // As in RunState.
 };
 struct JobFailure {
   std::string reason;
