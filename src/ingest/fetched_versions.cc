@@ -25,7 +25,9 @@ FetchedVersions EstimateFetchedVersions(const TrainingOptions& options,
   if (warm_start) add_version(*warm_start, MayContinueTraining(options));
   if (baseline) {
     add_version(*baseline, /*sends_users=*/false);
-    versions.previous_user_bytes = StoredSize(*baseline).user_bytes;
+    constexpr uint64_t kCountedIdBytes = 12;
+    versions.previous_user_bytes =
+        baseline->dataset.user_count * kCountedIdBytes + baseline->dataset.user_text_bytes;
   }
   versions.task_bytes = shard_bytes + outgoing_bytes;
   return versions;

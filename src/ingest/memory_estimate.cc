@@ -64,11 +64,15 @@ uint64_t EstimateTransitBytes(const JobSize& size, uint64_t stop_count) {
          (is_compact ? std::min(parcel_bytes, parcel_bytes / 2 + kBufferBytes) : parcel_bytes);
 }
 
+uint64_t GetMaxSampledUserCount(const JobSize& size) {
+  return std::min<uint64_t>(size.user_count,
+                            GetMaxSampleSize(size.ranks_users, size.user_count, size.rating_count));
+}
+
 // Returns the bytes of the user sample and of the previous model's rows in one replica.
 uint64_t EstimateSampleBytes(const JobSize& size) {
   if ((size.previous_rank == 0 && !size.ranks_users) || size.user_count == 0) return 0;
-  const uint64_t user_count = std::min<uint64_t>(
-      size.user_count, GetMaxSampleSize(size.ranks_users, size.user_count, size.rating_count));
+  const uint64_t user_count = GetMaxSampledUserCount(size);
   uint64_t pair_count = size.rating_count / size.user_count * user_count;
   if (size.ranks_users) {
     // The users with validation pairs may be the most active ones.
@@ -186,10 +190,12 @@ uint64_t EstimateReplicaBytes(const JobSize& size) {
 uint64_t EstimateVersionShuffleBytes(const JobSize& size, double sampled_share) {
   const FetchedVersions& versions = size.fetched_versions;
   if (versions.task_bytes == 0) return 0;
-  const uint64_t sampled_bytes = ScaleCount(versions.previous_user_bytes, sampled_share);
+  const uint64_t compared_user_count = size.previous_rank == 0 ? 0 : GetMaxSampledUserCount(size);
+  const uint64_t sampled_bytes = ScaleCount(versions.previous_user_bytes, sampled_share) +
+                                 compared_user_count * GetRowBytes({.rank = size.previous_rank});
   const uint64_t outgoing_bytes =
-      ScaleCount(std::min(versions.previous_user_bytes, versions.task_bytes),
-                 sampled_share * (1 - 1.0 / size.worker_count));
+      ScaleCount(std::min(sampled_bytes, ScaleCount(versions.task_bytes, sampled_share)),
+                 1 - 1.0 / size.worker_count);
   const uint64_t buffer_bytes =
       std::min((versions.sent_bytes + sampled_bytes) / size.worker_count / 4,
                size.worker_count > 1 ? kIngestNetworkBytes : kIngestBytesPerThread);

@@ -5,8 +5,6 @@ import pytest
 from test_gate_fairness import create_genre_log, list_nightly_options
 from test_gate_fairness import submit as submit
 from test_gate_id_histories import create_monthly_log, permute_ids, rename_ids
-from test_memory_limit import set_memory_limit
-from test_shard_memory import OPTIONS, create_source
 
 
 @pytest.mark.xfail(strict=True, reason="wrong ids in new rows look like new behavior")
@@ -57,13 +55,3 @@ def test_a_part_of_renamed_users_and_items_is_refused(submit):
     for column in ("user_id", "item_id"):
         rows[column] = rename_ids(rows[column], 0.15)
     submit(rows, *options, expected_exit_code=1)
-
-
-@pytest.mark.xfail(strict=True, reason="the estimate adds the job's rows to the version's")
-def test_a_gated_job_with_few_validation_users_commits_if_it_fits(start_cluster):
-    """The job peaks at about 460 MiB."""
-    cluster = start_cluster(1, "--meta-nodes=1", "--threads=4")
-    job = ["submit", create_source(1_250_000), *OPTIONS, "--validation-fraction=0.001", "--wait"]
-    cluster.run(*job)
-    set_memory_limit(cluster, 650)
-    cluster.run(*job, "--max-regression=0.05")

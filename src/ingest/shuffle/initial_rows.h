@@ -22,6 +22,8 @@ struct RowDestinations {
   const Partition& columns;
   uint64_t seed = 0;
   std::function<bool(const IdView&)> is_user_needed;  // Empty if all are.
+  // Of a needed user that it rejects, only the id is sent. Empty if all rows are needed.
+  std::function<bool(const IdView&)> is_user_row_needed;
 };
 
 // Sends each row of `shard` to the stripe that has its id if the id is in the input.

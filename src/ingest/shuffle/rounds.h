@@ -128,6 +128,7 @@ struct SampledSegment {
   Partitions partitions;
   SegmentData segment;
   uint64_t max_sampled_hash = 0;
+  std::vector<uint64_t> sampled_hashes;  // Of the sampled users of all segments, ascending.
 };
 
 BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInput& input,

@@ -137,6 +137,7 @@ SampledSegment SampleUsers(BuiltSegment previous, RoundContext& context, RoundIn
   if (context.IsRanked()) facts.summary.sampled_user_count = static_cast<uint32_t>(sample.size());
   if (facts.summary.head_item_count > 0) SendCoreParts(result.segment, context, outbox);
   if (!sample.empty()) result.max_sampled_hash = sample.rbegin()->hash();
+  for (const auto& user : sample) result.sampled_hashes.push_back(user.hash());
   // The comparison needs all expired pairs of its users, or none.
   if (facts.read_totals.expired_digest() != 0 && !facts.has_unread_expired_rows &&
       HasEnoughExpiredUsers(sample, context.spec.expired_user_share)) {
@@ -196,6 +197,9 @@ void SendShard(const SampledSegment& current, RoundContext& context, uint32_t in
     if (index == context.spec.previous_shards.first_index)
       totals.set_empty_previous_shard(empty_shard);
     destinations.is_user_needed = CreateSampleFilter(current, context);
+    destinations.is_user_row_needed = [&, sample = context.GetSampleSpec(facts)](const IdView& id) {
+      return std::ranges::binary_search(current.sampled_hashes, sample.ComputeUserHash(id));
+    };
     SendShardRows(shard, ShardRole::kPrevious, destinations, outbox);
   }
   const uint32_t first_alignment_index =
