@@ -5,11 +5,10 @@
 **Cause.** A transfer's task started when the measured memory left room, and a job that started next was admitted against the whole limit.
 
 **Fix.** An attempt that starts during a transfer gets the limit less what the transfer's tasks can take on one worker. If it lacks memory, it ends, and the job waits for
-the transfer. So a job that fits does not wait, even if the transfer hangs. In the other order, the transfer's tasks wait for the end of the job's first pass, when its
-memory can be measured. Transfers of up to 16 MiB per worker are exempt from both rules.
+the transfer. So a job that fits does not wait, even if the transfer hangs. In the other order, the transfer
+[waits only if both may not fit](bug-transfer-waits-for-ingest.md). Transfers of up to 16 MiB per worker are exempt from both rules.
 
-**Cost.** A job near the limit takes an extra attempt. It assumes that a worker runs four of the transfer's tasks. A transfer, also a rollback's, that is requested during
-an ingest waits for the first pass even if both would fit.
+**Cost.** A job near the limit takes an extra attempt. It assumes that a worker runs four of the transfer's tasks.
 
 **Limit.** From reading: the replicas that a worker takes beyond its reserved ones, after failures, do not count a transfer's memory.
 

@@ -1,5 +1,7 @@
 """A worker handles a stored version within its memory limit, however large the shards are."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 import pandas as pd
 import pytest
@@ -83,3 +85,31 @@ def test_each_use_of_large_shards_fits_the_named_limit(
         ],
     ):
         run_within_named_limit(cluster, command)
+
+
+def test_a_gated_job_with_few_validation_users_commits_if_it_fits(start_cluster):
+    """The job peaks at about 460 MiB."""
+    cluster = start_cluster(1, "--meta-nodes=1", "--threads=4")
+    job = ["submit", create_source(1_250_000), *OPTIONS, "--validation-fraction=0.001", "--wait"]
+    cluster.run(*job)
+    set_memory_limit(cluster, 650)
+    cluster.run(*job, "--max-regression=0.05")
+    assert get_peak_mebibytes(cluster, cluster.list_workers()) < 650
+
+
+def test_a_publication_waits_for_the_only_worker_with_enough_memory(start_cluster, tmp_path):
+    cluster = start_cluster(4, "--meta-nodes=1", "--threads=1", "--memory-limit=4000MiB")
+    cluster.run("submit", create_source(1_000_000), *OPTIONS, "--grid-size=1", "--wait")
+    for name in ("worker-1", "worker-2", "worker-3"):
+        cluster.kill(name)
+        cluster.update_config(name, memory_limit_bytes=256 << 20)
+        cluster.restart_node(name)
+    cluster.kill("worker-0")
+    with ThreadPoolExecutor() as executor:
+        publication = executor.submit(cluster.run, "model", "publish", "m", tmp_path / "m")
+        wait_until(lambda: publication.done() or "a larger worker" in cluster.read_log("meta-0"))
+        # It delays neither a job nor the transfers behind it.
+        small_job = ["submit", "synthetic:ratings=20000", "--model=small", "--epochs=1", "--wait"]
+        cluster.run(*small_job, "--replicas=1", "--publish", tmp_path / "small", timeout=120)
+        cluster.restart_node("worker-0")
+        publication.result()

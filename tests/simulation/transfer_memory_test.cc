@@ -51,13 +51,14 @@ class TransferMemoryTest : public testing::Test {
     return status;
   }
 
-  void SubmitJob(size_t user_count, uint32_t epochs) {
+  void SubmitJob(size_t user_count, uint32_t epochs, size_t split_row_count = 1000) {
     std::vector<TestRating> ratings(user_count);
     for (size_t index = 0; index < ratings.size(); ++index) {
       ratings[index] = {std::to_string(index), std::to_string(index % 20),
                         static_cast<float>(1 + index % 5)};
     }
-    cluster_->scenario.inputs["/users"] = std::make_shared<MemoryInputSource>(std::move(ratings));
+    cluster_->scenario.inputs["/users"] = std::make_shared<MemoryInputSource>(
+        std::move(ratings), std::vector<TestRating>(), split_row_count);
     JobRequest request{.model = "trained", .request_id = "job"};
     request.input.inputs = {"/users"};
     request.options = {.rank = 256, .epochs = epochs, .grid_size = 3};
@@ -67,6 +68,14 @@ class TransferMemoryTest : public testing::Test {
                     coordinator.SubmitJob(request, reply);
                   })
                   .at("job_id");
+  }
+
+  void StartSlowIngest() {
+    for (const std::string& name : cluster_->cluster.worker_names)
+      cluster_->cluster.FindProcess(name)->loop.SetMaxTaskDelay(100ms);
+    SubmitJob(/*user_count=*/3000, /*epochs=*/2, /*split_row_count=*/1);
+    cluster_->simulator.RunFor(3s);
+    ASSERT_EQ(GetJobStatus().at("state"), "ingesting");
   }
 
   Json GetJobStatus() {
@@ -100,6 +109,35 @@ TEST_F(TransferMemoryTest, AJobThatFitsOnlyAloneWaitsForATransfer) {
   cluster_->EndFault();
   EXPECT_EQ(cluster_->WaitForTransfer(transfer).at("error"), nullptr);
   cluster_->simulator.RunFor(10s);
+  EXPECT_EQ(GetJobStatus().at("state"), "committed") << GetJobStatus();
+}
+
+TEST_F(TransferMemoryTest, TransfersThatFitFinishDuringAnIngest) {
+  StartCluster(256 << 20);
+  StartSlowIngest();
+  const Json transfer = cluster_->SubmitTransfer({.model = "m", .location = directory_ + "/m"});
+  EXPECT_EQ(cluster_->WaitForTransfer(transfer).at("error"), nullptr);
+  EXPECT_EQ(cluster_->WaitForTransfer(StartImport()).at("error"), nullptr);
+  EXPECT_EQ(GetJobStatus().at("state"), "ingesting");
+}
+
+TEST_F(TransferMemoryTest, AJobThatFitsTrainsBesideATransferThatStartedDuringItsIngest) {
+  StartCluster(256 << 20);
+  StartSlowIngest();
+  StartBlockedImport();
+  cluster_->simulator.RunFor(2min);
+  EXPECT_EQ(GetJobStatus().at("state"), "committed");
+}
+
+TEST_F(TransferMemoryTest, AJobThatFitsOnlyAloneWaitsForATransferThatStartedDuringItsIngest) {
+  StartCluster(20 << 20);
+  StartSlowIngest();
+  const Json transfer = StartBlockedImport();
+  cluster_->simulator.RunFor(2min);
+  EXPECT_THAT(GetJobStatus().dump(), testing::HasSubstr("is using the workers' memory"));
+  cluster_->EndFault();
+  EXPECT_EQ(cluster_->WaitForTransfer(transfer).at("error"), nullptr);
+  cluster_->simulator.RunFor(2min);
   EXPECT_EQ(GetJobStatus().at("state"), "committed") << GetJobStatus();
 }
 

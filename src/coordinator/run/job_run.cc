@@ -18,6 +18,7 @@
 #include "coordinator/run/pass_sequencer.h"
 #include "coordinator/run/run_commands.h"
 #include "coordinator/run/run_status.h"
+#include "coordinator/run/worker_selection.h"
 #include "model/schedule/schedule.h"
 #include "model/shard.h"
 #include "protocol/ingest_slots.h"
@@ -115,6 +116,11 @@ class JobRun::State {
     return HoldsMemory() && state_.next_pass() <= state_.resumed_checkpoint().pass();
   }
 
+  // Ingest measures the process, so only the memory of training needs an estimate.
+  uint64_t GetTransferBudget(const RunState& state) const {
+    return std::max<uint64_t>(state.transfer_bytes(), EstimateUnusedBytes(*spec_, state, monitor_));
+  }
+
   void SetPublicationCheck(std::function<bool()> check) { is_publishing_top_k_ = std::move(check); }
   void SetTransferMemoryQuery(std::function<uint64_t()> query) {
     get_transfer_bytes_ = std::move(query);
@@ -164,6 +170,7 @@ class JobRun::State {
     AttemptCounters counters;
     GateVerdict verdict;                     // Set with the final pass.
     std::optional<AttemptEnd> reported_end;  // Caused by a report of a worker.
+    bool has_overlapped_transfer = false;
   };
 
   TimePoint GetTime() const { return context_.loop.GetTime(); }
@@ -211,6 +218,7 @@ class JobRun::State {
 
   void RunTick() {
     if (is_finished_) return;
+    if (HoldsMemory() && get_transfer_bytes_() > 0) attempt_->has_overlapped_transfer = true;
     monitor_.UpdateBackoffs();
     if (state_.phase() != RunState::WAITING) {
       monitor_.DetectBrokenLinks(state_.placement());
@@ -274,7 +282,8 @@ class JobRun::State {
       attempt_->reported_end = {report.conflict()};
     } else if (report.has_failure() && !failure_) {
       failure_ = {report.failure()};
-    } else if (report.has_memory_failure() && state_.transfer_bytes() > 0) {
+    } else if (report.has_memory_failure() &&
+               (state_.transfer_bytes() > 0 || attempt_->has_overlapped_transfer)) {
       attempt_->reported_end = {
           .reason = fmt::format("it does not fit beside a transfer on {}", name),
           .awaits_transfers = true};
@@ -440,6 +449,14 @@ class JobRun::State {
   }
 
   void Apply(NewPlacement step) {
+    // A transfer that has started during ingest keeps its memory.
+    if (const uint64_t transfer_bytes = get_transfer_bytes_();
+        transfer_bytes > 0 && state_.phase() == RunState::INGESTING &&
+        transfer_bytes <= GetTransferBudget(state_) &&
+        transfer_bytes > GetTransferBudget(step.state)) {
+      return Apply(AttemptEnd{.reason = "its training does not fit beside a transfer",
+                              .awaits_transfers = true});
+    }
     const Placement& next = step.state.placement();
     for (const auto& move :
          next.slot_moves() | std::views::drop(state_.placement().slot_moves_size())) {
@@ -618,7 +635,9 @@ void JobRun::SetTransferMemoryQuery(std::function<uint64_t()> get_transfer_bytes
   state_->SetTransferMemoryQuery(std::move(get_transfer_bytes));
 }
 
-uint64_t JobRun::GetTransferBytes() const { return state_->GetState().transfer_bytes(); }
+uint64_t JobRun::GetTransferBytes() const {
+  return IsAllocating() ? state_->GetTransferBudget(state_->GetState()) : UINT64_MAX;
+}
 
 bool JobRun::HoldsMemory() const { return state_->HoldsMemory(); }
 

@@ -61,7 +61,8 @@ class JobRun {
   // An attempt leaves `get_transfer_bytes()` of each worker's memory limit unused. If that is too
   // little for the job, it waits until the result is 0.
   void SetTransferMemoryQuery(std::function<uint64_t()> get_transfer_bytes);
-  uint64_t GetTransferBytes() const;  // Of the current attempt.
+  // Returns the most memory per worker with which a transfer may start tasks now.
+  uint64_t GetTransferBytes() const;
   bool HoldsMemory() const;
 
   // Returns the id under which workers store the segments; empty during ingest.

@@ -208,6 +208,19 @@ Grid PlanGrid(const Placement& placement, uint32_t grid_size, uint32_t replica_c
   return PlanSegments(grid_size, ListSpeeds(placement), replica_count);
 }
 
+uint64_t EstimateUnusedBytes(const JobRunSpec& spec, const RunState& state,
+                             const WorkerView& workers) {
+  const auto& nodes = state.placement().nodes();
+  if (state.summary_json().empty() || nodes.empty()) return UINT64_MAX;
+  JobSize size = GetTrainingSize(spec, state);
+  if (size.worker_count == 0) return UINT64_MAX;
+  size.replicas_per_worker = GetReservedReplicaCount(
+      spec.replica_count, size.worker_count, GetMaxWorkersPerHost({nodes.begin(), nodes.end()}));
+  uint64_t limit_bytes = UINT64_MAX;
+  for (const Node& node : nodes) limit_bytes = std::min(limit_bytes, workers.GetMemoryLimit(node));
+  return limit_bytes - std::min(limit_bytes, EstimateWorkerMemory(size).training_bytes);
+}
+
 std::vector<uint64_t> ListReplicaCapacities(const JobRunSpec& spec, const RunState& state,
                                             const WorkerView& workers) {
   const JobSize size = GetTrainingSize(spec, state);

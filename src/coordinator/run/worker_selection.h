@@ -36,6 +36,11 @@ Grid PlanGrid(const Placement& placement, uint32_t grid_size, uint32_t replica_c
 std::vector<uint64_t> ListReplicaCapacities(const JobRunSpec& spec, const RunState& state,
                                             const WorkerView& workers);
 
+// Returns the least memory that training leaves on a node of state.placement(), or UINT64_MAX while
+// the job has no dataset.
+uint64_t EstimateUnusedBytes(const JobRunSpec& spec, const RunState& state,
+                             const WorkerView& workers);
+
 // Whether the cluster's only worker lacks the memory for a checkpoint's rows beside its own. With
 // more workers, the room of a further replica holds them.
 bool LacksMemoryForCheckpoint(const JobRunSpec& spec, const RunState& state,

@@ -1,6 +1,7 @@
 #include "coordinator/transfer/transfer_attempt.h"
 
 #include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
@@ -136,7 +137,19 @@ void TransferAttempt::HandleResult(const NodeRecord& node, const proto::transfer
   }
   progress_time_ = loop_.GetTime();
   if (result.is_unfinished()) return;
-  if (result.lacks_memory() && job.holds_memory) {
+  const auto has_enough_memory = [this](const auto& entry) {
+    const NodeRecord& other = entry.second;
+    return other.identity.role == NodeRole::kWorker && !other.is_draining &&
+           !excluded_workers_.contains(entry.first) &&
+           other.identity.memory_limit_bytes >= task_memory_bytes_;
+  };
+  const bool needs_larger_worker = result.exceeds_memory_limit() &&
+                                   std::ranges::any_of(membership_.GetNodes(), has_enough_memory);
+  if (needs_larger_worker && memory_refusal_.empty()) {
+    memory_refusal_ = fmt::format("{}: {}", node.identity.name, GetTaskError(result));
+    spdlog::warn("the transfer attempt {} waits for a larger worker: {:?}", id_, memory_refusal_);
+  }
+  if (needs_larger_worker || (result.lacks_memory() && job.holds_memory)) {
     pending_stripes_.insert(task.stripe());
     workers_by_stripe_.erase(assignment);
     return;
@@ -170,10 +183,11 @@ void TransferAttempt::HandleResult(const NodeRecord& node, const proto::transfer
   workers_by_stripe_.erase(assignment);
 }
 
-Duration TransferAttempt::GetTimeWithoutCopies() const {
+Duration TransferAttempt::GetTimeWithoutNodes() const {
   const Duration idle_time = loop_.GetTime() - progress_time_;
   const bool is_stalled = idle_time >= kMissingCopyTimeout && step_ != Task::COMMIT &&
-                          !ListEligibleWorkers(membership_).empty() && LacksCopies();
+                          !ListEligibleWorkers(membership_).empty() &&
+                          (LacksCopies() || AwaitsLargerWorker());
   return is_stalled ? idle_time : Duration();
 }
 
@@ -236,7 +250,7 @@ std::vector<const NodeRecord*> TransferAttempt::ListUsableWorkers() const {
     return excluded_workers_.contains(node->identity.name) ||
            node->identity.memory_limit_bytes < task_memory_bytes_;
   });
-  return workers.empty() ? ListEligibleWorkers(membership_) : workers;
+  return workers.empty() && memory_refusal_.empty() ? ListEligibleWorkers(membership_) : workers;
 }
 
 // If half of the workers and more than `tolerated_count` seem faulty, the cause is not theirs.

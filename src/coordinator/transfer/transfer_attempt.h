@@ -47,7 +47,7 @@ struct TransferOutcome {
 struct JobMemoryUse {
   bool holds_memory = false;
   bool is_allocating = false;   // Its memory is growing, so a worker cannot measure what it leaves.
-  uint64_t transfer_bytes = 0;  // What it leaves of each worker's limit in any case.
+  uint64_t transfer_bytes = 0;  // What a transfer may take on each worker meanwhile.
 };
 
 std::vector<const NodeRecord*> ListEligibleWorkers(const MembershipView& membership);
@@ -79,6 +79,11 @@ class TransferAttempt {
   // Whether its running tasks have made no progress for `timeout`.
   bool IsStalled(Duration timeout) const;
   bool LacksCopies() const;
+  // Whether a worker has refused a task for its memory limit, and no larger one is in service.
+  bool AwaitsLargerWorker() const {
+    return !memory_refusal_.empty() && ListUsableWorkers().empty();
+  }
+  std::string GetMemoryRefusal() const { return memory_refusal_; }
   // Returns the most memory that its tasks take on one worker, or 0 if that is negligible. It is 0
   // for an import until its model.json has been read.
   uint64_t GetWorkerMemoryBytes() const { return worker_memory_bytes_; }
@@ -87,8 +92,8 @@ class TransferAttempt {
   // Empty until a publication has the result of PREPARE.
   const std::string& GetResolvedLocation() const { return resolved_location_; }
   // Returns the time without progress if it is long, and a blob that the publication needs has no
-  // copy on a live node. Otherwise it returns zero.
-  Duration GetTimeWithoutCopies() const;
+  // copy on a live node, or AwaitsLargerWorker. Otherwise it returns zero.
+  Duration GetTimeWithoutNodes() const;
 
  private:
   using Task = proto::transfer::Task;
@@ -126,6 +131,7 @@ class TransferAttempt {
   Task::Kind step_ = Task::PREPARE;
   std::optional<uint64_t> task_memory_bytes_;  // Of this step, once it can assign tasks.
   uint64_t worker_memory_bytes_ = 0;
+  std::string memory_refusal_;
   uint64_t max_stripe_row_count_ = 0;   // Of an import.
   std::set<uint32_t> pending_stripes_;  // A step with a single task uses stripe 0.
   std::map<uint32_t, std::string> workers_by_stripe_;

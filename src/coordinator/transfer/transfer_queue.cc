@@ -283,7 +283,8 @@ bool TransferQueue::IsPublishingTopK() const {
   if (queue_.empty()) return false;
   const Transfer& transfer = *queue_.begin()->second;
   if (transfer.request.top_k == 0) return false;
-  if (transfer.stalled_time > Duration::zero() && (!attempt_ || attempt_->LacksCopies()))
+  if (transfer.stalled_time > Duration::zero() &&
+      (!attempt_ || attempt_->LacksCopies() || attempt_->AwaitsLargerWorker()))
     return false;
   return !attempt_ || !attempt_->IsStalled(2 * kFirstTransferStallTimeout);
 }
@@ -353,6 +354,7 @@ void TransferQueue::AdvanceAttempt() {
   if (!attempt_ || pending_confirmation_count_ > 0) return;
   const std::optional<TransferOutcome> outcome = attempt_->Advance(get_job_memory_());
   worker_memory_bytes_ = std::max(worker_memory_bytes_, attempt_->GetWorkerMemoryBytes());
+  if (attempt_->AwaitsLargerWorker()) worker_memory_bytes_ = 0;
   if (!outcome) return PostponeStalledAttempt();
   Transfer& transfer = *queue_.begin()->second;
   excluded_workers_.insert(outcome->faulty_workers.begin(), outcome->faulty_workers.end());
@@ -366,14 +368,17 @@ void TransferQueue::AdvanceAttempt() {
   FinishTransfer(transfer, outcome->error);
 }
 
-// The node with the shard may return, so the publication fails only after the whole timeout.
+// The node with the shard or the memory may return, so the transfer fails only after the whole
+// timeout.
 void TransferQueue::PostponeStalledAttempt() {
-  const Duration stalled_time = attempt_->GetTimeWithoutCopies();
+  const Duration stalled_time = attempt_->GetTimeWithoutNodes();
   if (stalled_time == Duration::zero()) return;
   Transfer& transfer = *queue_.begin()->second;
   transfer.stalled_time += stalled_time;
   attempt_->DiscardOutput();
   if (transfer.stalled_time > kTransferProgressTimeout) {
+    if (attempt_->AwaitsLargerWorker())
+      return FinishTransfer(transfer, attempt_->GetMemoryRefusal());
     return FinishTransfer(
         transfer,
         fmt::format("a shard of the version has had no copy on a running node for {:.0f} s",

@@ -100,17 +100,18 @@ void TransferService::ReceiveTask(const Packet& packet) {
   if (task.kind() == Task::CHECK) return StartCheck(operation);
   if (std::exchange(attempt_id_, task.attempt_id()) != task.attempt_id()) CancelTasks();
   if (task.memory_bytes() == 0) return FetchInput(operation);
-  admission_.AddRequest({task.memory_bytes(),
-                         [this, operation](MemoryAdmission::Reservation reservation) {
-                           operation->reservation = std::move(reservation);
-                           FetchInput(operation);
-                         },
-                         [this, operation](const Error& error) {
-                           operation->SetError(error);
-                           operation->result.set_lacks_memory(error.GetCode() ==
-                                                              ErrorCode::kResourceExhausted);
-                           SendResult(*operation);
-                         }});
+  admission_.AddRequest(
+      {task.memory_bytes(),
+       [this, operation](MemoryAdmission::Reservation reservation) {
+         operation->reservation = std::move(reservation);
+         FetchInput(operation);
+       },
+       [this, operation](const Error& error) {
+         operation->SetError(error);
+         operation->result.set_lacks_memory(error.GetCode() == ErrorCode::kResourceExhausted);
+         operation->result.set_exceeds_memory_limit(!operation->result.lacks_memory());
+         SendResult(*operation);
+       }});
 }
 
 void TransferService::FetchInput(const OperationPointer& operation) {
