@@ -106,6 +106,22 @@ TEST(WorkerRestart, AJobCommitsWithAnIsolatedHostOfSixWorkers) {
   }
 }
 
+TEST(WorkerRestart, AFaultOfAllLinksDuringIngestLeavesSeveralSegments) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        const std::vector<std::string>& names = script.cluster.worker_names;
+        for (const std::string& name : names) script.faults.CutOffFor({name}, names, 50s);
+        script.RunFor(45s);
+        script.WaitForEpoch(1);
+        EXPECT_GE(script.history.state.placement().segments_size(), 3);
+      },
+      [](Scenario& scenario) {
+        scenario.jobs[0].submit_delay = {};
+        scenario.jobs[0].request.options.grid_size = 12;
+      },
+      /*seed_count=*/3);
+}
+
 // They have the only copies of a shard of the checkpoint.
 TEST(WorkerRestart, AJobCommitsWithThreeIsolatedNeighbours) {
   bool has_committed = false;

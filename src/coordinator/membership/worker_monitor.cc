@@ -182,7 +182,13 @@ void WorkerMonitor::DetectBrokenLinks(const Placement& placement) {
 }
 
 void WorkerMonitor::ExtendLinkExclusions(Duration duration) {
-  if (!ListHealthyRecords().empty()) link_detector_.ExtendExclusions(duration, loop_.GetTime());
+  const size_t eligible_count =
+      std::ranges::count_if(membership_.GetNodes(), [](const auto& entry) {
+        return entry.second.identity.role == NodeRole::kWorker && entry.second.IsEligible();
+      });
+  // If most workers are excluded, the cause is not theirs.
+  if (2 * ListHealthyRecords().size() >= eligible_count)
+    link_detector_.ExtendExclusions(duration, loop_.GetTime());
 }
 
 void WorkerMonitor::DetectBlockedWorkers() {
