@@ -114,6 +114,26 @@ def test_a_job_without_input_waits_for_the_workers_that_have_its_segments(start_
     assert (status["digest"], status["skipped_ingest"]) == (expected, True)
 
 
+def test_a_job_without_input_loads_the_segments_of_draining_workers(start_cluster, tmp_path):
+    cluster = start_cluster(5, "--meta-nodes", 1)
+    path = write_input(tmp_path)
+    expected = train_locally(path, *LONG_JOB)
+    job_id = start_job_and_delete_its_input(cluster, path)
+    names = cluster.list_workers()[:3]
+    cluster.kill(*names)
+
+    def lacks_segments():
+        return "segments" in cluster.run_json("job", "status", job_id).get("waiting_reason", "")
+
+    wait_until(lacks_segments)
+    for name in names:
+        cluster.run("cluster", "drain", name)
+        cluster.restart_node(name)
+    wait_until(lambda: not lacks_segments(), "the stored segments")
+    status = cluster.run_json("job", "wait", job_id)
+    assert (status["digest"], status["skipped_ingest"]) == (expected, True)
+
+
 def test_a_later_job_skips_ingest_only_for_the_same_content_and_options(start_cluster, tmp_path):
     cluster = start_cluster(4, "--meta-nodes", 1)
     path = write_input(tmp_path)

@@ -172,6 +172,16 @@ std::vector<WorkerMonitor::Node> WorkerMonitor::ListHealthyWorkers() const {
   return ArrangeWorkers(ListHealthyRecords(), speeds_);
 }
 
+std::vector<WorkerMonitor::Node> WorkerMonitor::ListRetiringWorkers() const {
+  std::vector<Node> nodes;
+  for (const auto& [name, record] : membership_.GetNodes()) {
+    Node node = DescribeNode(record);
+    if (record.identity.role == NodeRole::kWorker && GetHealth(node) == NodeHealth::kRetiring)
+      nodes.push_back(std::move(node));
+  }
+  return nodes;
+}
+
 void WorkerMonitor::DetectBrokenLinks(const Placement& placement) {
   const auto is_reachable = [&](uint32_t index) {
     return std::cmp_less(index, placement.nodes_size()) &&

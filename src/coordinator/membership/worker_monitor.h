@@ -56,6 +56,7 @@ class WorkerMonitor final : public WorkerView {
                             const Member& member) const override;
 
   std::vector<Node> ListHealthyWorkers() const override;
+  std::vector<Node> ListRetiringWorkers() const override;
   uint64_t GetMemoryLimit(const Node& node) const override;
   uint64_t GetMinMemoryBytes() const override;
   size_t CountExpectedWorkers() const override;

@@ -121,7 +121,8 @@ class RestorePlanner {
     const bool has_every_list =
         !has_unlisted_worker_ && nodes_.size() >= std::max<size_t>(state_.dataset().worker_count(),
                                                                    workers_.CountExpectedWorkers());
-    if (!HasTrained() || has_every_list || step_time_ > kMissingWorkerTimeout) {
+    std::optional<AttemptStep> retiring_load = PlanLoadOnRetiringWorkers();
+    if (!HasTrained() || (has_every_list && !retiring_load) || step_time_ > kMissingWorkerTimeout) {
       return StartStep(RestoreOrder::INGEST);
     }
     if (state_.restore().step() == RestoreOrder::LIST) {
@@ -130,6 +131,7 @@ class RestorePlanner {
     const InputState* input = FindInput();
     if (input == nullptr) return {};
     if (input->fingerprint() == state_.fingerprint()) return StartStep(RestoreOrder::INGEST);
+    if (retiring_load) return *std::move(retiring_load);
     if (is_complete) {
       return AttemptWait{fmt::format(
           "the input has changed or cannot be listed, and the stored segments do not fit into the "
@@ -142,6 +144,18 @@ class RestorePlanner {
         "in service; the job waits up to {:.0f} s for the missing workers",
         segment_count - (own != candidates_.end() ? own->second.holders.size() : 0), segment_count,
         ToSeconds(kMissingWorkerTimeout))};
+  }
+
+  // The last resort of a job whose input has changed. Healthy workers then copy those segments.
+  std::optional<AttemptStep> PlanLoadOnRetiringWorkers() const {
+    const std::vector<Node> retiring = workers_.ListRetiringWorkers();
+    if (retiring.empty()) return std::nullopt;
+    RestorePlanner planner(spec_, state_, workers_, step_time_);
+    planner.CollectCandidates(retiring);
+    if (planner.IsAnyListMissing()) return AttemptStep();
+    const auto own = planner.candidates_.find(state_.dataset().id());
+    if (own == planner.candidates_.end() || !own->second.IsComplete()) return std::nullopt;
+    return planner.StartLoad(own->second);
   }
 
   AttemptStep AwaitLoad(const BlobView& blobs) const {
@@ -179,8 +193,9 @@ class RestorePlanner {
   bool IsAnyListMissing() const { return has_unlisted_worker_ && step_time_ < kListTimeout; }
 
   // Includes workers that have joined since the step started.
-  void CollectCandidates() {
+  void CollectCandidates(const std::vector<Node>& extra_nodes = {}) {
     nodes_ = workers_.ListHealthyWorkers();
+    nodes_.insert(nodes_.end(), extra_nodes.begin(), extra_nodes.end());
     const bool needs_warm_start_rows =
         !spec_.warm_start_shards.empty() && !state_.has_resumed_checkpoint();
     for (const Node& node : state_.placement().nodes()) {
@@ -297,7 +312,7 @@ class RestorePlanner {
   const RunState& state_;
   const WorkerView& workers_;
   const Duration step_time_;
-  std::vector<Node> nodes_;                      // The healthy workers, which Holder::node indexes.
+  std::vector<Node> nodes_;                      // The workers that Holder::node indexes.
   std::map<std::string, Candidate> candidates_;  // By dataset id.
   bool has_deferring_worker_ = false;
   bool has_unlisted_worker_ = false;

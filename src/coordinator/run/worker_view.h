@@ -35,7 +35,9 @@ class WorkerView {
   virtual std::vector<Node> ListHealthyWorkers() const = 0;
   // Returns the lowest memory limit of those workers.
   virtual uint64_t GetMinMemoryBytes() const = 0;
-  // Returns how many there would be if every worker of the cluster had recovered.
+  // Returns the workers that are reachable but out of service, such as draining ones.
+  virtual std::vector<Node> ListRetiringWorkers() const = 0;
+  // Returns how many healthy workers there would be if every worker of the cluster had recovered.
   virtual size_t CountExpectedWorkers() const = 0;
   // Whether an expected worker is not healthy, or the cluster has been growing during the job.
   virtual bool MayGainWorkers() const = 0;

@@ -73,9 +73,15 @@ class FakeWorkers final : public WorkerView {
   }
 
   std::vector<Node> ListHealthyWorkers() const override {
+    return ListWorkers(NodeHealth::kHealthy);
+  }
+  std::vector<Node> ListRetiringWorkers() const override {
+    return ListWorkers(NodeHealth::kRetiring);
+  }
+  std::vector<Node> ListWorkers(NodeHealth health) const {
     std::vector<Node> nodes;
     for (const Worker& worker : processes) {
-      if (worker.health == NodeHealth::kHealthy) nodes.push_back(worker.node);
+      if (worker.health == health) nodes.push_back(worker.node);
     }
     return nodes;
   }
