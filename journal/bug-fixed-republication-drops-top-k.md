@@ -8,4 +8,6 @@ Found by an independent tester (a language model).
 
 **Fix.** A publication of the same model without a top-k leaves them.
 
+That includes an import of the same model, for which an earlier test had expected their removal.
+
 **Test.** `test_publishing_a_version_again_keeps_its_recommendations` in `tests/cluster/test_publication_identity.py`, which failed before.

@@ -69,7 +69,7 @@ def test_known_items_are_those_that_the_job_read(shared_cluster, tmp_path):
     assert "no record of its users' known items" in result.stderr
     assert read_files(target) == files
     cluster.run("model", "publish", "top", target)
-    assert not (target / "recommendations.parquet").exists()
+    assert read_files(target) == files
 
 
 def test_held_out_pairs_are_known_and_zero_vectors_get_the_fallback(shared_cluster, tmp_path):
