@@ -141,7 +141,8 @@ class Coordinator::State {
     std::ranges::copy(nodes.ListWarnings(), std::back_inserter(warnings));
     return {
         {"nodes", nodes.ListNodes(jobs.GetRun())},
-        {"under_replicated", blobs.CountUnderReplicatedBlobs() + CountUnderReplicatedSegments()},
+        {"under_replicated", blobs.CountUnderReplicatedBlobs() + CountUnderReplicatedSegments() +
+                                 versions.CountUnreadManifests()},
         {"warnings", warnings},
         {"is_settled", membership.IsSettled()},
         {"term", context.store.GetTerm()}};

@@ -92,6 +92,7 @@ class VersionCatalog {
   // Returns false if a later call may find the manifest read. The manifest is then read next.
   bool RequestManifest(const std::string& model, uint64_t number) const;
   bool AreManifestsRead() const { return unread_versions_.empty(); }
+  size_t CountUnreadManifests() const { return unread_versions_.size(); }
   // `callback` runs when AreManifestsRead becomes true.
   void SetOnManifestsRead(std::function<void()> callback) {
     on_manifests_read_ = std::move(callback);
