@@ -33,18 +33,23 @@ TEST(Refit, ContinuesAfterACrashOfTheLeaderAndAWorker) {
   }
 }
 
+// A checkpoint is skipped while an earlier one is written, which can take longer than three epochs.
 TEST(Refit, ResumesACheckpointOfItsEpochs) {
+  static constexpr uint32_t kEpochCount = 4 * kValidatedEpochCount;
   ExpectScriptToPass(
       [](Script& script) {
         const proto::run::RunState& state = script.history.state;
         // The checkpoint before the first epoch of the refit holds only random rows.
-        script.WaitUntil([&] { return state.checkpoint().epoch_count() > kValidatedEpochCount; },
+        script.WaitUntil([&] { return state.checkpoint().epoch_count() > kEpochCount; },
                          "a checkpoint");
         for (const std::string& name : script.ListNodes()) script.faults.CrashFor(name, 1s);
         script.WaitUntil([&] { return state.has_resumed_checkpoint(); }, "the next attempt");
-        EXPECT_EQ(script.WaitForJob().at("epochs_committed"), 2 * kValidatedEpochCount);
+        EXPECT_EQ(script.WaitForJob().at("epochs_committed"), 2 * kEpochCount);
       },
-      EnableRefit);
+      [](Scenario& scenario) {
+        EnableRefit(scenario);
+        scenario.jobs.front().request.options.epochs = kEpochCount;
+      });
 }
 
 }  // namespace

@@ -74,8 +74,8 @@ TEST_F(HttpTest, TransfersALargeBody) {
 TEST_F(HttpTest, AProducedBodyIsCompleteOnlyIfItsProducerSucceeds) {
   const Buffer part = Buffer::CopyFrom(std::string(1'000'001, 'x'));
   std::atomic<int> call_count = 0;
-  server_.AddRoute("GET", "/blob", [&](const HttpRequest&) {
-    return HttpResponse::FromProducer([&](const auto& write) {
+  server_.AddRoute("GET", "/blob", [&call_count, part](const HttpRequest&) {
+    return HttpResponse::FromProducer([&call_count, part](const auto& write) {
       for (int index = 0; index < 3; ++index) write(part);
       if (++call_count > 3) throw Error(ErrorCode::kNotFound, "the blob is damaged");
     });
