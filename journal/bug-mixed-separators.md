@@ -9,6 +9,6 @@ instead of 199.
 
 **Fix.** The first two have two readings and are refused. Ctrl-A is a separator.
 
-A second tester's tab-separated file had a list joined by Ctrl-A, and was split there. It is now ambiguous.
+A second tester's tab-separated file had a list joined by Ctrl-A, and was split there. It is now ambiguous, as is a third tester's file with spaces.
 
 **Test.** The first cases of `tests/cluster/test_tool_outputs.py`, which failed before.

@@ -38,9 +38,10 @@ void JobStatus::SetCommitted(const ModelMetadata& metadata) {
 }
 
 uint64_t JobStatus::ComputeRevision() const {
-  std::string text = fmt::format(
-      "{},{},{},{},{}", GetJobStateName(state), dataset ? dataset->rating_count : 0,
-      progress.initialization_passes_committed, progress.epochs_committed, waiting_reason);
+  std::string text =
+      fmt::format("{},{},{},{},{},{}", GetJobStateName(state), dataset ? dataset->rating_count : 0,
+                  progress.initialization_passes_committed, progress.epochs_committed,
+                  progress.epochs_planned, waiting_reason);
   if (attempt)
     text += fmt::format(",{},{},{}", attempt->number, attempt->generation, attempt->replica_count);
   return (HashBytes(text.data(), text.size()) >> 12) + 1;

@@ -23,6 +23,10 @@ REFUSED_INPUTS = {
         format_rows("{user}\t{item}\t1\x012\x013\x014"),
         "set --separator",
     ),
+    "Ctrl-A in a column between spaces": (
+        format_rows("{user} {item} 1\x012\x013"),
+        "set --separator",
+    ),
     "uniq -c": (format_rows("{plays:7} {user},{item}"), "set --separator"),
     "Hive with times": (format_rows("{user}\x01{item}\x012026-12-02 10:00:00"), "is not a number"),
     "block of zeros in an unused column": (
@@ -73,3 +77,11 @@ def test_an_uptime_that_starts_with_a_date_matters_only_at_the_window(tmp_path, 
     expected = train_digest(write_input(tmp_path / "clean", CLEAN_LOG), *WINDOW)
     assert train_digest(write_log(2011_05_17), *WINDOW) == expected
     assert "--time-format" in get_error(write_log(2026_12_02), *WINDOW)
+
+
+def test_a_missing_input_is_not_reported_as_an_outage(start_cluster, tmp_path):
+    cluster = start_cluster(3, "--meta-nodes", 1)
+    result = cluster.run(
+        "submit", tmp_path / "missing", "--model=m", "--wait", expected_exit_code=1
+    )
+    assert "not found" in result.stderr and "no worker" not in result.stderr.splitlines()[-1]

@@ -26,12 +26,24 @@ TIMES = [20788 if 100 <= index < 120 else 1796148000 + index for index in range(
             ],
             ["--time-column=time", "--since=2016-01-01"],
         ),
+        (
+            "part.csv",
+            [
+                "user_id,item_id,time",
+                *(
+                    f"{pair},{12022026000000 if index < 50 else 1796169600}"
+                    for index, pair in enumerate(PAIRS)
+                ),
+            ],
+            ["--time-column=time", "--since=2026-12-01", "--until=2026-12-09"],
+        ),
     ],
     ids=[
         "pandas_index_without_header",
         "count_as_partition_key",
         "day_counts_among_unix_times",
         "two_digit_year",
+        "leading_date_as_placeholder",
     ],
 )
 def test_an_input_with_a_second_reading_is_refused(tmp_path, name, lines, options):

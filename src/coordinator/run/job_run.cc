@@ -132,7 +132,7 @@ class JobRun::State {
         DescribeRun(state_, monitor_, attempt_->counters,
                     pass ? std::optional(pass->spec.index) : std::nullopt, GetInstant().unix_ms);
     status.waiting_reason = attempt_->controller.GetWaitingReason();
-    if (!last_exclusion_.empty() && monitor_.ListHealthyWorkers().empty())
+    if (!failure_ && !last_exclusion_.empty() && monitor_.ListHealthyWorkers().empty())
       status.waiting_reason = "no worker is in service; " + last_exclusion_;
     if (status.waiting_reason.empty() && checkpointer_.IsCommitStalled(GetTime()) &&
         FindWaitingReason(context_.membership, /*is_committing=*/true).empty()) {

@@ -81,7 +81,8 @@ bool IsAlternativeReading(const CsvSample& other, const CsvSample& best) {
     return false;
   }
   if (other.rows.empty() || best.rows.empty()) return false;
-  if (best.separator == "\x01" && other.separator != " ") return true;  // It also joins lists.
+  // Ctrl-A also joins the lists in a field. One space may be that of a timestamp.
+  if (best.separator == "\x01" && (other.separator != " " || other.column_count > 2)) return true;
   // Hadoop writes "user,item<TAB>count", and uniq -c writes "count user,item".
   if (best.column_count == 2 && other.column_count == 2) {
     if (other.separator == ",") return true;
