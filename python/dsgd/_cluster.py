@@ -6,7 +6,13 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Any, Unpack, cast
 
-from dsgd._command import ClusterUnavailableError, JobFailedError, PublishFailedError, run_command
+from dsgd._command import (
+    ClusterUnavailableError,
+    JobFailedError,
+    PublishFailedError,
+    UsageError,
+    run_command,
+)
 from dsgd._factors import Factors, load_factors
 from dsgd._inputs import Ratings, StagedInputs
 from dsgd._model import Model
@@ -77,6 +83,8 @@ class Cluster:
         **options: Unpack[JobOptions],
     ) -> Job:
         """Return the job once it is durable. A repeated `request_id` returns the first job."""
+        if isinstance(location := options.get("publish"), bool):
+            raise UsageError(f"publish is {location}; expected a directory, an s3:// URL or None")
         # The staged files are named after the id, which ClusterUnavailableError offers for a retry.
         if request_id is None:
             request_id = uuid.uuid4().hex

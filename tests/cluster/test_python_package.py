@@ -177,6 +177,14 @@ def test_load_factors_from_s3(s3_server, tmp_path, monkeypatch):  # noqa: F811
     np.testing.assert_array_equal(actual.items.features, expected.items.features)
 
 
+@pytest.mark.parametrize("value", [False, True])
+def test_a_boolean_is_no_publication_location(shared_cluster, tmp_path, monkeypatch, value):
+    monkeypatch.chdir(tmp_path)
+    client = dsgd.Cluster(shared_cluster.cluster_file)
+    with pytest.raises(dsgd.UsageError, match=f"publish is {value}"):
+        client.submit(TRAIN, "m", publish=value)
+
+
 def test_errors_have_their_own_types(tmp_path, monkeypatch):
     with pytest.raises(dsgd.UsageError, match="rank"):
         dsgd.train(TRAIN, tmp_path / "model", rank=0)
