@@ -15,6 +15,6 @@ second from 20,000 on writes the same numbers as consecutive day counts, and the
 
 The first version also refused one placeholder at a file's start or after an unset clock, as a second tester showed.
 
-**Open.** One repeated date at a file's start now passes for a placeholder (`leading_date_as_placeholder`, an expected failure).
+Allowing placeholders then let [one repeated date](bug-repeated-date-taken-for-placeholder.md) pass.
 
 **Test.** The cases of `LARGE_TIMES` in `tests/cluster/test_ordinary_inputs.py`, which failed before.

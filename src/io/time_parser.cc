@@ -385,6 +385,13 @@ void TimeParser::ExtendRun(int64_t number) {
   if (number >= 10'00'00'00'00'00 && number < 100'00'00'00'00'00) {
     add_match("%y%m%d%H%M%S", convert_number("%Y%m%d%H%M%S", number + 2000'00'00'00'00'00));
   }
+  // Of a date such as 31012027, with or without a time of day, only the year is certain.
+  for (const auto& [format, divisor] :
+       {std::pair("%d%m%Y", 1), {"%d%m%Y%H%M", 1'00'00}, {"%d%m%Y%H%M%S", 1'00'00'00}}) {
+    if (const int64_t date = number / divisor; date >= 1'01'0000 && date < kSmallUnixTimeLimit) {
+      add_match(format, convert_number("%Y", date % 10'000), kYear);
+    }
+  }
   if (number >= kSmallUnixTimeLimit) return;
   for (const InferredFormat& format : kInferredFormats) {
     if (format.name != kSmallUnixTimes && number >= format.min_number &&
@@ -407,10 +414,7 @@ void TimeParser::ExtendRun(int64_t number) {
       add_match(format, *year + offset - duration / 2, 2 * duration);
     }
   }
-  if (number >= 1'01'0000) {
-    // Of a date such as 31012027, only the year is certain.
-    add_match("%d%m%Y", convert_number("%Y", number % 10'000), kYear);
-  } else if (number >= 10'00'00) {
+  if (number >= 10'00'00 && number < 1'01'0000) {
     add_match("%y%m%d", convert_number("%Y%m%d", number + 2000'00'00));
   }
 }

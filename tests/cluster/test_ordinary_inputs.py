@@ -222,6 +222,8 @@ def format_two_digit_years(year, step_minutes):
 # Times on 2026-12-02.
 LARGE_TIMES = {
     "dates that start with the month": range(12_02_2026_18_00_00, 12_02_2026_18_00_50),
+    "one date that starts with the month": [12_02_2026_00_00_00] * 50,
+    "one date without seconds": [12_02_2026_00_00] * 50,
     "microseconds since 1601": range(13_440_650_000 * 10**6, 13_440_650_050 * 10**6, 10**6),
 }
 OTHER_FORMAT_TIMES = {

@@ -31,7 +31,7 @@ TIMES = [20788 if 100 <= index < 120 else 1796148000 + index for index in range(
             [
                 "user_id,item_id,time",
                 *(
-                    f"{pair},{12022026000000 if index < 50 else 1796169600}"
+                    f"{pair},{2122026000000 if index < 50 else 1796169600}"
                     for index, pair in enumerate(PAIRS)
                 ),
             ],
@@ -43,7 +43,7 @@ TIMES = [20788 if 100 <= index < 120 else 1796148000 + index for index in range(
         "count_as_partition_key",
         "day_counts_among_unix_times",
         "two_digit_year",
-        "leading_date_as_placeholder",
+        "unpadded_date_as_milliseconds",
     ],
 )
 def test_an_input_with_a_second_reading_is_refused(tmp_path, name, lines, options):
