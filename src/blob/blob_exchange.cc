@@ -96,8 +96,22 @@ ReleaseHandle BlobExchange::StartDownload(const DownloadKey& key,
     const auto found = downloads_.find(key);
     if (found == downloads_.end()) return;
     const auto callback = found->second.callbacks.extract(id);  // Destroyed last.
-    if (found->second.callbacks.empty()) downloads_.erase(found);
+    if (!found->second.callbacks.empty()) return;
+    const std::optional<BlobSource> source = found->second.source;
+    downloads_.erase(found);
+    if (source) CancelRequestsIfUnused(source->address);
   }));
+}
+
+// The rest of a chunk that no download needs would take bandwidth from the source's other peers.
+void BlobExchange::CancelRequestsIfUnused(const Address& source) {
+  if (network_.GetPartialPacketSize(source, Channel::kBlobs) == 0) return;
+  for (const auto& [key, download] : downloads_) {
+    if (download.source && download.source->address == source) return;
+  }
+  proto::blob::Transfer transfer;
+  transfer.set_cancels_requests(true);
+  network_.Send(source, Channel::kBlobs, {transfer.SerializeAsString()});
 }
 
 void BlobExchange::SetSources(const Digest& digest, const std::vector<BlobSource>& sources) {
@@ -119,7 +133,7 @@ void BlobExchange::SetSources(const Digest& digest, const std::vector<BlobSource
 
 uint64_t BlobExchange::GetPartialCopySize(const Digest& digest) const {
   const auto found = downloads_.find({digest, Destination::kDisk});
-  return found == downloads_.end() ? 0 : found->second.GetNextOffset();
+  return found == downloads_.end() ? 0 : found->second.received_bytes;
 }
 
 const BlobSource& BlobExchange::GetSource(const Digest& digest, const Download& download,
@@ -163,6 +177,7 @@ void BlobExchange::RequestChunk(const Digest& digest, Download& download) {
 
 void BlobExchange::ReceivePacket(const Address& sender, const Packet& packet) {
   const auto transfer = ParseProto<proto::blob::Transfer>(packet.header);
+  if (transfer.cancels_requests()) return DisconnectPeer(sender);
   const Digest digest = DecodeBlobKey(transfer.key());
   if (transfer.requests_verification()) return verify_(digest);
   if (!transfer.is_reply()) {
@@ -194,6 +209,7 @@ void BlobExchange::ReceiveChunk(const Address& sender, const DownloadKey& key,
   if (assembly.is_writing) return;
   assembly.senders.insert(sender);
   assembly.next_offset += chunk.content.size();
+  download.received_bytes = std::max(download.received_bytes, assembly.next_offset);
   if (chunk.blob_size != assembly.blob_size || assembly.next_offset > assembly.blob_size) {
     return RestartDownload(key, /*is_corrupt=*/true);
   }
@@ -231,6 +247,7 @@ void BlobExchange::FinishChunk(const DownloadKey& key, const std::optional<Error
 void BlobExchange::RestartDownload(const DownloadKey& key, bool is_corrupt) {
   Download& download = downloads_.at(key);
   const std::unique_ptr<Assembly> assembly = std::move(download.assembly);
+  download.received_bytes = 0;
   if (is_corrupt) {
     proto::blob::Transfer transfer = CreateTransfer(key.digest, 0);
     transfer.set_requests_verification(true);
@@ -296,7 +313,6 @@ void BlobExchange::SendUpload(uint64_t upload_id, std::optional<BlobChunk> chunk
 
 void BlobExchange::DisconnectPeer(const Address& peer) {
   network_.Disconnect(peer, Channel::kBlobs);
-  backoff_ends_[peer] = loop_.GetTime() + kSourceBackoff;
   std::erase_if(queued_uploads_, [&](const Upload& upload) { return upload.peer == peer; });
   std::erase_if(active_uploads_, [&](const auto& entry) { return entry.second.peer == peer; });
   for (auto& [key, download] : downloads_) {
@@ -304,17 +320,42 @@ void BlobExchange::DisconnectPeer(const Address& peer) {
   }
 }
 
+// Returns the sources whose partial packet has grown since the last call. Its blob is not known
+// yet, so the growth is divided among the downloads that wait for the source.
+std::map<Address, uint64_t> BlobExchange::MeasureBytesPerDownload() {
+  std::map<Address, uint64_t> download_counts;
+  for (const auto& [key, download] : downloads_) {
+    if (download.source) ++download_counts[download.source->address];
+  }
+  std::map<Address, uint64_t> previous_sizes = std::exchange(partial_packet_sizes_, {});
+  std::map<Address, uint64_t> byte_counts;
+  for (const auto& [source, download_count] : download_counts) {
+    const uint64_t size = network_.GetPartialPacketSize(source, Channel::kBlobs);
+    partial_packet_sizes_[source] = size;
+    if (size > previous_sizes[source])
+      byte_counts[source] = (size - previous_sizes[source]) / download_count;
+  }
+  return byte_counts;
+}
+
 // Locating a blob again reveals that its source has died, long before the timeout.
 void BlobExchange::Tick() {
   for (const Address& peer : network_.ListStalledPeers(Channel::kBlobs, kPeerStallTimeout)) {
     DisconnectPeer(peer);
+    backoff_ends_[peer] = loop_.GetTime() + kSourceBackoff;
   }
   StartUploads();
+  const std::map<Address, uint64_t> byte_counts = MeasureBytesPerDownload();
   std::vector<Digest> digests;
   for (auto& [key, download] : downloads_) {
     // A local read that lasts until the second tick may be on a stalled disk.
     if (std::exchange(download.is_reading_locally, false)) continue;
-    if (download.source && ++download.waited_seconds > download.timeout_seconds) {
+    const bool is_receiving = download.source && byte_counts.contains(download.source->address);
+    if (is_receiving) download.received_bytes += byte_counts.at(download.source->address);
+    // A second request to the only source would just make it send the chunk twice.
+    const bool is_timeout_paused = is_receiving && download.sources.size() == 1;
+    if (download.source && !is_timeout_paused &&
+        ++download.waited_seconds > download.timeout_seconds) {
       backoff_ends_[download.source->address] = loop_.GetTime() + kSourceBackoff;
       download.source.reset();
       download.timeout_seconds = std::min(download.timeout_seconds * 2, kMaxDownloadTimeoutSeconds);

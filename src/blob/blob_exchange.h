@@ -47,7 +47,8 @@ class BlobExchange {
 
   void SetSources(const Digest& digest, const std::vector<BlobSource>& sources);
 
-  // Returns the number of bytes that a running StoreCopy has received, or 0.
+  // Returns the number of bytes that a running StoreCopy has received, or 0. It includes a share of
+  // the chunks that are arriving from its source.
   uint64_t GetPartialCopySize(const Digest& digest) const;
 
  private:
@@ -84,6 +85,7 @@ class BlobExchange {
     TimePoint source_chosen_at;
     TimePoint chunk_requested_at;
     uint64_t attempt_count = 0;
+    uint64_t received_bytes = 0;  // See GetPartialCopySize.
     uint64_t waited_seconds = 0;
     uint64_t timeout_seconds = 10;  // It doubles, so that a slow transfer ends.
   };
@@ -108,9 +110,11 @@ class BlobExchange {
   void RestartDownload(const DownloadKey& key, bool is_corrupt);
   void AbandonSource(const Address& sender, const DownloadKey& key);
   void FinishDownload(const DownloadKey& key, const Buffer& content);
+  void CancelRequestsIfUnused(const Address& source);
   void StartUploads();
   void SendUpload(uint64_t upload_id, std::optional<BlobChunk> chunk);
   void DisconnectPeer(const Address& peer);
+  std::map<Address, uint64_t> MeasureBytesPerDownload();
   void Tick();
 
   EventLoop& loop_;
@@ -125,6 +129,7 @@ class BlobExchange {
   std::map<DownloadKey, Download> downloads_;
   // By peer: until when a download tries its other sources first.
   std::map<Address, TimePoint> backoff_ends_;
+  std::map<Address, uint64_t> partial_packet_sizes_;  // By source, at the last tick.
   std::deque<Upload> queued_uploads_;
   std::map<uint64_t, Upload> active_uploads_;  // Each holds its chunk in memory until delivery.
   CallbackScope scope_;

@@ -82,6 +82,9 @@ class Network {
   // `peer`. A paused or unreachable peer does not refuse.
   virtual bool IsRefused(const Address& /*peer*/, Channel /*channel*/) const { return false; }
 
+  // Returns the bytes that have arrived of the next packet from `peer` on an ordered `channel`.
+  virtual uint64_t GetPartialPacketSize(const Address& peer, Channel channel) const = 0;
+
   // Returns the bytes sent to other nodes on `channel`, including framing.
   virtual uint64_t GetSentByteCount(Channel channel) const = 0;
 };

@@ -35,6 +35,9 @@ class StripedNetwork : public Network {
   bool IsRefused(const Address& peer, Channel channel) const override {
     return network_.IsRefused(peer, channel);
   }
+  uint64_t GetPartialPacketSize(const Address& peer, Channel channel) const override {
+    return network_.GetPartialPacketSize(peer, channel);
+  }
   uint64_t GetSentByteCount(Channel channel) const override;
 
  private:

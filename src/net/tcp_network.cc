@@ -100,6 +100,10 @@ bool TcpNetwork::IsRefused(const Address& peer, Channel channel) const {
   return stream != streams.end() && stream->second->IsRefused();
 }
 
+uint64_t TcpNetwork::GetPartialPacketSize(const Address& peer, Channel channel) const {
+  return state_->listener.GetPartialFrameSize(peer, channel);
+}
+
 uint64_t TcpNetwork::GetSentByteCount(Channel channel) const {
   return state_->context.sent_byte_counts[static_cast<size_t>(channel)];
 }

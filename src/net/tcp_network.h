@@ -43,6 +43,7 @@ class TcpNetwork : public Network {
   void Disconnect(const Address& peer, Channel channel) override;
   std::vector<Address> ListStalledPeers(Channel channel, Duration timeout) const override;
   bool IsRefused(const Address& peer, Channel channel) const override;
+  uint64_t GetPartialPacketSize(const Address& peer, Channel channel) const override;
   uint64_t GetSentByteCount(Channel channel) const override;
 
   // Returns the number of established connections, in both directions.

@@ -31,6 +31,9 @@ class MeteredNetwork : public Network {
   std::vector<Address> ListStalledPeers(Channel channel, Duration timeout) const override {
     return network_.ListStalledPeers(channel, timeout);
   }
+  uint64_t GetPartialPacketSize(const Address& peer, Channel channel) const override {
+    return network_.GetPartialPacketSize(peer, channel);
+  }
   uint64_t GetSentByteCount(Channel channel) const override {
     return network_.GetSentByteCount(channel);
   }

@@ -68,6 +68,15 @@ size_t Listener::GetConnectionCount() const {
       sessions_, [](const auto& entry) { return entry.second.connection != nullptr; });
 }
 
+uint64_t Listener::GetPartialFrameSize(const Address& sender, Channel channel) const {
+  const auto end = sessions_.upper_bound({sender, channel, UINT64_MAX});
+  for (auto entry = sessions_.lower_bound({sender, channel, 0}); entry != end; ++entry) {
+    const Session& session = entry->second;
+    if (session.connection) return session.decoder.GetOffset() - session.decoder.GetFrameOffset();
+  }
+  return 0;
+}
+
 void Listener::CheckTimeouts() {
   if (!is_accepting_) Accept();
   const Duration now = context_.clock.GetTime();

@@ -22,6 +22,7 @@ class Listener {
 
   std::string GetBoundAddress() const;
   size_t GetConnectionCount() const;
+  uint64_t GetPartialFrameSize(const Address& sender, Channel channel) const;
   // Called on each tick of the clock.
   void CheckTimeouts();
 

@@ -36,6 +36,8 @@ struct SimulatedLinks {
   std::multiset<std::pair<Address, Address>> blocked;
   bool rejects_blocked_connections = false;  // As a firewall that answers with a reset.
   std::map<Address, Duration> send_delays;   // Added to every packet of a sender.
+  // By sender, in bytes per second. Its streams of Channel::kBlobs share that rate equally.
+  std::map<Address, uint64_t> blob_send_rates;
   // By (sender, receiver). A larger packet stalls its stream, as with a wrong MTU.
   std::map<std::pair<Address, Address>, uint64_t> max_packet_bytes;
   // The time that a node needs to send or receive a small packet. It handles one at a time, so more
@@ -110,6 +112,13 @@ class SimulatedNetwork : public Network {
            (is_open ? !links_.endpoints.contains(peer) : links_.rejects_blocked_connections);
   }
 
+  uint64_t GetPartialPacketSize(const Address& peer, Channel channel) const override {
+    const auto sender = links_.endpoints.find(peer);
+    if (sender == links_.endpoints.end()) return 0;
+    const auto stream = sender->second->streams_.find({channel, address_});
+    return stream == sender->second->streams_.end() ? 0 : stream->second.partial_packet_size;
+  }
+
   uint64_t GetSentByteCount(Channel channel) const override {
     return sent_byte_counts_[static_cast<size_t>(channel)];
   }
@@ -136,6 +145,7 @@ class SimulatedNetwork : public Network {
   struct Stream {
     std::deque<QueuedPacket> queue;
     TimePoint progressed_at;
+    uint64_t partial_packet_size = 0;
     CallbackScope scope;
   };
 
@@ -164,6 +174,17 @@ class SimulatedNetwork : public Network {
     const auto limit = links_.max_packet_bytes.find({address_, peer});
     if (limit != links_.max_packet_bytes.end() && next->byte_count > limit->second)
       return ScheduleDelivery(key, process_.GetTime() + kRetryInterval);
+    if (channel == Channel::kBlobs && links_.blob_send_rates.contains(address_)) {
+      const uint64_t stream_count = std::ranges::count_if(streams_, [](const auto& entry) {
+        return entry.first.first == Channel::kBlobs && !entry.second.queue.empty();
+      });
+      stream.partial_packet_size += links_.blob_send_rates.at(address_) /
+                                    (std::chrono::seconds(1) / kRetryInterval) / stream_count;
+      stream.progressed_at = process_.GetTime();
+      if (stream.partial_packet_size < next->byte_count)
+        return ScheduleDelivery(key, process_.GetTime() + kRetryInterval);
+    }
+    stream.partial_packet_size = 0;
     QueuedPacket delivered = std::move(*next);
     stream.queue.erase(next);
     stream.progressed_at = process_.GetTime();

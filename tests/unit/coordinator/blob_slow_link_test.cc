@@ -51,6 +51,14 @@ TEST(BlobSlowLinkTest, AFetchLeavesASlowSource) {
   }
 }
 
+TEST(BlobSlowLinkTest, AFetchLeavesASlowSourceWithinAChunk) {
+  for (const char* slow_source : {"worker-0", "worker-1"}) {
+    SlowLinkCluster cluster(2);
+    cluster.links.blob_send_rates[slow_source] = 1000;
+    EXPECT_TRUE(cluster.FetchBlob(15s)) << slow_source;
+  }
+}
+
 TEST(BlobSlowLinkTest, AFetchReturnsToASlowSourceIfTheOtherSendsNothing) {
   for (const char* failed_source : {"worker-0", "worker-1"}) {
     SlowLinkCluster cluster(8);
@@ -69,6 +77,19 @@ TEST(BlobSlowLinkTest, ARepairFromSlowSourcesKeepsItsProgress) {
   });
   EXPECT_TRUE(cluster.RepairBlob(45s));
   EXPECT_LE(chunk_count, 2 * 16);
+}
+
+TEST(BlobSlowLinkTest, ARepairContinuesIfAChunkTakesLongerThanTheTimeouts) {
+  constexpr int kChunkCount = 5;
+  for (const int chunk_seconds : {7, 30}) {
+    SlowLinkCluster cluster(kChunkCount);
+    cluster.processes.erase("worker-1");
+    cluster.simulator.RunFor(5s);
+    cluster.links.blob_send_rates["worker-0"] = (1 << 20) / chunk_seconds;
+    // Two targets and their two replacements share the link.
+    EXPECT_TRUE(cluster.RepairBlob(5 * kChunkCount * std::chrono::seconds(chunk_seconds)))
+        << chunk_seconds;
+  }
 }
 
 TEST(BlobSlowLinkTest, SlowTargetsDoNotBlockACommit) {

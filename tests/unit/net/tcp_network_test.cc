@@ -202,6 +202,16 @@ TEST_P(TcpNetworkTest, BulkDataDoesNotDelayAnotherChannel) {
   EXPECT_LT(sender_->GetSentByteCount(kChannel), 128 << 20);
 }
 
+TEST_P(TcpNetworkTest, ReportsTheSizeOfAPartialPacket) {
+  Send({"", std::vector<Buffer>(32, MakeSampleBuffer(0, 1 << 20))});
+  RunUntil([&] { return receiver_->GetPartialPacketSize("sender:1", kChannel) > (1 << 20); });
+  EXPECT_THAT(received_, IsEmpty());
+  EXPECT_EQ(receiver_->GetPartialPacketSize("sender:1", Channel::kIngest), 0);
+  EXPECT_EQ(receiver_->GetPartialPacketSize("sender:2", kChannel), 0);
+  ExpectAllDelivered();
+  EXPECT_EQ(receiver_->GetPartialPacketSize("sender:1", kChannel), 0);
+}
+
 TEST_P(TcpNetworkTest, DisconnectDropsPacketsAndTheirCallbacks) {
   for (int index = 0; index < 50; ++index) {
     sender_->Send(address_, kChannel, {"old"}, [this, index] {
