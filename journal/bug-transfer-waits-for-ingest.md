@@ -9,6 +9,7 @@ it starts if the estimate of training leaves room. If ingest or training does no
 
 **Cost.** Such a job may repeat its ingest.
 
-**Limits.** A top-k publication still waits for the first epoch, since it sizes its buffers by the unused memory. From reading: ingest sees only the part of a task's memory that is already resident.
+**Limits.** A top-k publication still waits for the first epoch, since it sizes its buffers by the unused memory.
+This fix caused two bugs: [exhausted attempts](bug-publications-exhaust-attempts.md) and [an exceeded limit](bug-import-during-ingest-exceeds-limit.md).
 
 **Tests.** `TransferMemoryTest.*Ingest`.

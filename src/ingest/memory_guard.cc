@@ -32,13 +32,17 @@ struct MemoryGuard {
     return bytes <= kMinEnforcedBytes || bytes - kProcessBaseBytes <= limit_bytes;
   }
 
+  uint64_t MeasureUsedBytes() const {
+    // In this order, an allocation that ends meanwhile counts at least once.
+    const uint64_t byte_count = pending_bytes;
+    return byte_count + GetPrivateResidentBytes();
+  }
+
   // Adds `byte_count` to pending_bytes.
   void ReserveBytes(size_t byte_count) {
     std::unique_lock lock(mutex);
     for (int poll_count = 0;; ++poll_count) {
-      // In this order, an allocation that ends meanwhile counts at least once.
-      uint64_t required_bytes = byte_count + pending_bytes;
-      required_bytes += GetPrivateResidentBytes();
+      const uint64_t required_bytes = byte_count + transfer_bytes + MeasureUsedBytes();
       if (IsWithinLimit(required_bytes)) break;
       if (poll_count == kMaxReleasePollCount) {
         throw MakeMemoryError(required_bytes, limit_bytes, /*is_lower_bound=*/true);
@@ -56,6 +60,7 @@ struct MemoryGuard {
 
   std::atomic<uint64_t> limit_bytes = UINT64_MAX;
   std::atomic<uint64_t> pending_bytes = 0;  // Reserved, but not yet resident.
+  std::atomic<uint64_t> transfer_bytes = 0;
   std::mutex mutex;
   std::list<std::function<void()>> pressure_handlers;
 };
@@ -72,6 +77,16 @@ void SetProcessMemoryLimit(uint64_t limit_bytes) { GetMemoryGuard().limit_bytes 
 
 bool IsWithinProcessLimit(uint64_t byte_count) {
   return GetMemoryGuard().IsWithinLimit(byte_count);
+}
+
+void SetReservedTransferBytes(uint64_t byte_count) { GetMemoryGuard().transfer_bytes = byte_count; }
+
+bool TrySetReservedTransferBytes(uint64_t byte_count) {
+  MemoryGuard& guard = GetMemoryGuard();
+  const std::lock_guard lock(guard.mutex);
+  const bool has_room = guard.IsWithinLimit(byte_count + guard.MeasureUsedBytes());
+  if (has_room) guard.transfer_bytes = byte_count;
+  return has_room;
 }
 
 void ReleaseFreePages() {

@@ -23,6 +23,12 @@ void SetProcessMemoryLimit(uint64_t limit_bytes);
 // Whether the process may have `byte_count` bytes of private memory in total.
 bool IsWithinProcessLimit(uint64_t byte_count);
 
+// Sets the memory that the tasks of a transfer may still allocate. AllocateWithinLimit and
+// CheckProcessMemory count it as used.
+void SetReservedTransferBytes(uint64_t byte_count);
+// As above, if the process has room for `byte_count` more bytes. Otherwise it returns false.
+bool TrySetReservedTransferBytes(uint64_t byte_count);
+
 // Returns the free pages of the heap and of the huge page cache to the operating system.
 void ReleaseFreePages();
 

@@ -23,8 +23,10 @@ bool HasSameFactors(const ShardHeader& header, const Buffer& rows, bool is_half_
 
 // Updates the summary and is_exact of `shard`.
 void RebuildTable(const FactorSource& source, const ShardHeader& header, Side side,
-                  bool is_half_precision, ShardBuilder& builder, RebuiltShard& shard) {
+                  bool is_half_precision, ShardBuilder& builder, RebuiltShard& shard,
+                  const std::function<void()>& check_cancellation) {
   source.ScanPart(side, header.stripe, {}, [&](const FactorBatch& batch) {
+    if (check_cancellation) check_cancellation();
     for (size_t row = 0; row < batch.size(); ++row) builder.AppendId(side, batch.GetId(row));
     const Buffer encoded = (is_half_precision ? EncodeHalfPrecisionFactors : EncodeFactors)(
         header, batch.features, batch.biases);
@@ -36,14 +38,15 @@ void RebuildTable(const FactorSource& source, const ShardHeader& header, Side si
 }
 
 RebuiltShard RebuildShardInFormat(const FactorSource& source, uint32_t stripe,
-                                  bool is_half_precision) {
+                                  bool is_half_precision,
+                                  const std::function<void()>& check_cancellation) {
   ShardHeader header = CreateShardHeader(source.GetMetadata());
   header.stripe = stripe;
   if (is_half_precision) header.row_bytes = GetHalfPrecisionRowBytes(header.rank);
   RebuiltShard rebuilt;
   ShardBuilder builder(header, is_half_precision);
   for (const Side side : {Side::kUsers, Side::kItems}) {
-    RebuildTable(source, header, side, is_half_precision, builder, rebuilt);
+    RebuildTable(source, header, side, is_half_precision, builder, rebuilt, check_cancellation);
   }
   rebuilt.encoded = std::move(builder).Encode();
   return rebuilt;
@@ -97,11 +100,13 @@ std::map<IdView, FactorRow> FindRows(const FactorSource& source, Side side,
   return rows;
 }
 
-RebuiltShard RebuildShard(const FactorSource& source, uint32_t stripe) {
-  RebuiltShard shard = RebuildShardInFormat(source, stripe, /*is_half_precision=*/false);
+RebuiltShard RebuildShard(const FactorSource& source, uint32_t stripe,
+                          const std::function<void()>& check_cancellation) {
+  RebuiltShard shard =
+      RebuildShardInFormat(source, stripe, /*is_half_precision=*/false, check_cancellation);
   if (shard.is_exact || !HasHalfPrecisionRows(source.GetMetadata())) return shard;
   shard.encoded = {};
-  shard = RebuildShardInFormat(source, stripe, /*is_half_precision=*/true);
+  shard = RebuildShardInFormat(source, stripe, /*is_half_precision=*/true, check_cancellation);
   if (shard.is_exact) return shard;
   throw Error(ErrorCode::kCorruption,
               "stripe {} has a factor that is not a half-precision value, so it is damaged",

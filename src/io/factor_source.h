@@ -127,7 +127,9 @@ struct RebuiltShard {
   PartSummaries summary;
 };
 
-RebuiltShard RebuildShard(const FactorSource& source, uint32_t stripe);
+// `check_cancellation` runs before each batch of rows, and may throw.
+RebuiltShard RebuildShard(const FactorSource& source, uint32_t stripe,
+                          const std::function<void()>& check_cancellation = {});
 
 // Returns the encoded shards of `source`, for a warm start. Throws as VerifyStripes.
 std::vector<Buffer> RebuildShards(const FactorSource& source, Executor& executor);

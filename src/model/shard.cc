@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/huge_pages.h"
 #include "model/options.h"
 #include "model/rows/row.h"
 #include "model/rows/row_math.h"
@@ -83,8 +84,9 @@ Preamble DecodePreamble(const Buffer& encoded) {
 }
 
 // It releases each part of a section once it has copied it.
+// If `releases_pages`, the memory of each copied part does not stay in the huge page cache.
 Buffer EncodeSections(const ShardHeader& header, bool has_half_precision_rows,
-                      std::array<std::vector<Buffer>, 4> sections) {
+                      std::array<std::vector<Buffer>, 4> sections, bool releases_pages = false) {
   Preamble preamble{
       .format_version = has_half_precision_rows ? kHalfPrecisionFormatVersion : kFormatVersion,
       .header = header};
@@ -98,7 +100,9 @@ Buffer EncodeSections(const ShardHeader& header, bool has_half_precision_rows,
   std::byte* output = encoded.mutable_data() + sizeof(preamble);
   for (size_t index = 0; index < sections.size(); ++index) {
     for (Buffer& part : sections[index]) {
+      const size_t page_bytes = RoundDownToHugePages(part.size());
       output = std::ranges::copy(std::exchange(part, {}).AsSpan<std::byte>(), output).out;
+      if (releases_pages && page_bytes > 0) ShrinkHugePageCache(page_bytes);
     }
     const size_t section_size = preamble.section_sizes[index];
     output = std::fill_n(output, AlignSize(section_size) - section_size, std::byte{0});
@@ -179,7 +183,8 @@ Buffer ShardBuilder::Encode() && {
     if (blocks.empty()) continue;
     blocks.back() = blocks.back().Slice(0, blocks.back().size() - unused_block_bytes_[side]);
   }
-  return EncodeSections(header_, has_half_precision_rows_, std::move(sections));
+  return EncodeSections(header_, has_half_precision_rows_, std::move(sections),
+                        /*releases_pages=*/true);
 }
 
 Shard Shard::Decode(const Buffer& encoded) {

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pandas as pd
 import pytest
-from support.local_cluster import wait_until
+from support.local_cluster import build_preload_library, wait_until
 from test_memory_limit import (
     PROCESS_MIB,
     get_peak_mebibytes,
@@ -113,3 +113,36 @@ def test_a_publication_waits_for_the_only_worker_with_enough_memory(start_cluste
         cluster.run(*small_job, "--replicas=1", "--publish", tmp_path / "small", timeout=120)
         cluster.restart_node("worker-0")
         publication.result()
+
+
+def test_an_import_during_an_ingest_stays_within_the_limit(start_cluster, tmp_path):
+    limit_mib = 500
+    cluster = start_cluster(3, "--meta-nodes=1", "--threads=2")
+    publication = ["--grid-size=2", "--publish", tmp_path / "m", "--wait"]
+    cluster.run("submit", create_source(2_400_000), *OPTIONS, *publication)
+    set_memory_limit(cluster, limit_mib)
+    job = ["synthetic:ratings=50000000", "--model=large", "--rank=8", "--epochs=1"]
+    job_id = cluster.run_json("submit", *job)["job_id"]
+    cluster.run("model", "import", "copy", tmp_path / "m")
+    assert cluster.run_json("job", "wait", job_id)["state"] == "committed"
+    assert get_peak_mebibytes(cluster, cluster.list_workers()) < limit_mib + PROCESS_MIB
+
+
+def test_hung_tasks_of_a_failed_import_reserve_no_memory(start_cluster, tmp_path, monkeypatch):
+    cluster = start_cluster(1, "--meta-nodes=1", "--threads=2")
+    publication = ["--grid-size=12", "--publish", tmp_path / "m", "--wait"]
+    cluster.run("submit", create_source(1_600_000), *OPTIONS, *publication)
+    # The import opens none of these four parts before it starts its tasks.
+    parts = sorted((tmp_path / "m").glob("user*/*.parquet"))
+    (tmp_path / "hang").write_bytes(bytes(100))
+    for part in parts[2:9:3]:
+        part.unlink()
+        part.symlink_to(tmp_path / "hang")
+    parts[11].write_bytes(bytes(100))
+    monkeypatch.setenv("LD_PRELOAD", build_preload_library("read_fault", tmp_path))
+    set_memory_limit(cluster, 300)
+    result = cluster.run("model", "import", "copy", tmp_path / "m", expected_exit_code=1)
+    assert parts[11].name in result.stderr
+    job = ["synthetic:ratings=12000000", "--model=large", "--rank=8", "--epochs=1"]
+    assert run_job(cluster, job)["error"] is None
+    cluster.kill("worker-0")

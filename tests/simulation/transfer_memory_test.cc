@@ -42,6 +42,10 @@ class TransferMemoryTest : public testing::Test {
         {.is_import = true, .model = "m", .location = directory_ + "/export"});
   }
 
+  Json StartPublication() {
+    return cluster_->SubmitTransfer({.model = "m", .location = directory_ + "/m"});
+  }
+
   // The task that reads the shard blocks until EndFault.
   Json StartBlockedImport() {
     cluster_->ScheduleFault(TransferFault::kBlockedThread, /*operation_count=*/1);
@@ -70,12 +74,36 @@ class TransferMemoryTest : public testing::Test {
                   .at("job_id");
   }
 
-  void StartSlowIngest() {
+  void SetMaxTaskDelay(Duration delay) {
     for (const std::string& name : cluster_->cluster.worker_names)
-      cluster_->cluster.FindProcess(name)->loop.SetMaxTaskDelay(100ms);
+      cluster_->cluster.FindProcess(name)->loop.SetMaxTaskDelay(delay);
+  }
+
+  void StartSlowIngest() {
+    SetMaxTaskDelay(100ms);
     SubmitJob(/*user_count=*/3000, /*epochs=*/2, /*split_row_count=*/1);
     cluster_->simulator.RunFor(3s);
     ASSERT_EQ(GetJobStatus().at("state"), "ingesting");
+  }
+
+  // Submits a job that has to wait for a blocked import, with further transfers in the queue.
+  // Returns its status at the end of the first of those, and then lets all finish.
+  Json RunJobBesideQueuedTransfers(size_t user_count, const std::function<Json()>& start_transfer) {
+    StartBlockedImport();
+    SetMaxTaskDelay(2s);
+    SubmitJob(user_count, /*epochs=*/1);
+    cluster_->simulator.RunFor(1min);
+    EXPECT_THAT(GetJobStatus().dump(), testing::HasSubstr("is using the workers' memory"));
+    std::vector<Json> transfers(10);
+    std::ranges::generate(transfers, start_transfer);
+    cluster_->EndFault();
+    cluster_->WaitForTransfer(transfers.front());
+    Json status = GetJobStatus();
+    for (const Json& transfer : transfers)
+      EXPECT_EQ(cluster_->WaitForTransfer(transfer).at("error"), nullptr);
+    cluster_->simulator.RunFor(10min);
+    EXPECT_EQ(GetJobStatus().at("attempt"), 2);
+    return status;
   }
 
   Json GetJobStatus() {
@@ -115,7 +143,7 @@ TEST_F(TransferMemoryTest, AJobThatFitsOnlyAloneWaitsForATransfer) {
 TEST_F(TransferMemoryTest, TransfersThatFitFinishDuringAnIngest) {
   StartCluster(256 << 20);
   StartSlowIngest();
-  const Json transfer = cluster_->SubmitTransfer({.model = "m", .location = directory_ + "/m"});
+  const Json transfer = StartPublication();
   EXPECT_EQ(cluster_->WaitForTransfer(transfer).at("error"), nullptr);
   EXPECT_EQ(cluster_->WaitForTransfer(StartImport()).at("error"), nullptr);
   EXPECT_EQ(GetJobStatus().at("state"), "ingesting");
@@ -141,10 +169,34 @@ TEST_F(TransferMemoryTest, AJobThatFitsOnlyAloneWaitsForATransferThatStartedDuri
   EXPECT_EQ(GetJobStatus().at("state"), "committed") << GetJobStatus();
 }
 
+TEST_F(TransferMemoryTest, AJobThatFitsOnlyAloneTrainsBeforeQueuedPublications) {
+  StartCluster(20 << 20);
+  const Json status =
+      RunJobBesideQueuedTransfers(/*user_count=*/100, [this] { return StartPublication(); });
+  EXPECT_THAT(status.at("state").get<std::string>(),
+              testing::AnyOf("training", "committing", "committed"));
+  EXPECT_EQ(GetJobStatus().at("state"), "committed") << GetJobStatus();
+}
+
+TEST_F(TransferMemoryTest, AJobThatFitsOnlyAloneTrainsBeforeQueuedImports) {
+  StartCluster(20 << 20);
+  const Json status =
+      RunJobBesideQueuedTransfers(/*user_count=*/100, [this] { return StartImport(); });
+  EXPECT_THAT(status.at("state").get<std::string>(),
+              testing::AnyOf("training", "committing", "committed"));
+  EXPECT_EQ(GetJobStatus().at("state"), "committed") << GetJobStatus();
+}
+
+TEST_F(TransferMemoryTest, AJobThatDoesNotFitAloneFailsBeforeQueuedImports) {
+  StartCluster(20 << 20);
+  const Json status =
+      RunJobBesideQueuedTransfers(/*user_count=*/30'000, [this] { return StartImport(); });
+  EXPECT_THAT(status.dump(), testing::HasSubstr("not enough memory: the job needs"));
+}
+
 TEST_F(TransferMemoryTest, APublicationWaitsForALongJobThatHoldsItsMemory) {
   StartCluster(256 << 20);
-  for (const std::string& name : cluster_->cluster.worker_names)
-    cluster_->cluster.FindProcess(name)->loop.SetMaxTaskDelay(2s);
+  SetMaxTaskDelay(2s);
   SubmitJob(/*user_count=*/100, /*epochs=*/1000);
   cluster_->simulator.RunFor(3min);
 
@@ -152,7 +204,7 @@ TEST_F(TransferMemoryTest, APublicationWaitsForALongJobThatHoldsItsMemory) {
   Buffer job_memory = Buffer::Allocate(256 << 20);
   std::ranges::fill(job_memory.AsMutableSpan<char>(), 1);
   SetProcessMemoryLimit(1);
-  const Json transfer = cluster_->SubmitTransfer({.model = "m", .location = directory_ + "/m"});
+  const Json transfer = StartPublication();
   cluster_->simulator.RunFor(20min);
   ASSERT_EQ(GetJobStatus().at("state"), "training");
   EXPECT_FALSE(std::filesystem::exists(directory_ + "/m"));

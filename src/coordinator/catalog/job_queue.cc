@@ -46,6 +46,9 @@ JobQueue::JobQueue(const CoordinatorContext& context, VersionCatalog& versions,
     if (!run_) return JobMemoryUse{.is_allocating = !queue_.empty() && queue_.front().is_started};
     return JobMemoryUse{run_->HoldsMemory(), run_->IsAllocating(), run_->GetTransferBytes()};
   });
+  transfers_.SetMemoryReleaseHandler([this] {
+    if (run_) run_->HandleTransferEnd();
+  });
   LoadRecords(snapshot, kSequenceKey,
               [this](const Json& record) { last_sequence_ = record.at("sequence"); });
   const uint64_t rollback_time_ms = CatalogIdentity::Read(snapshot).rollback_time_ms;

@@ -113,17 +113,26 @@ class JobRun::State {
     return state_.phase() != RunState::WAITING && !IsListingSegments(state_);
   }
   bool IsAllocating() const {
-    return HoldsMemory() && state_.next_pass() <= state_.resumed_checkpoint().pass();
+    return is_starting_attempt_ ||
+           (HoldsMemory() && state_.next_pass() <= state_.resumed_checkpoint().pass());
   }
 
   // Ingest measures the process, so only the memory of training needs an estimate.
   uint64_t GetTransferBudget(const RunState& state) const {
+    if (ExcludesTransfers()) return 0;
     return std::max<uint64_t>(state.transfer_bytes(), EstimateUnusedBytes(*spec_, state, monitor_));
   }
 
   void SetPublicationCheck(std::function<bool()> check) { is_publishing_top_k_ = std::move(check); }
   void SetTransferMemoryQuery(std::function<uint64_t()> query) {
     get_transfer_bytes_ = std::move(query);
+  }
+
+  void HandleTransferEnd() {
+    RecordTransferOverlap();
+    if (!AwaitsPublication()) return;
+    is_placement_stale_ = true;
+    ScheduleAdvance();
   }
 
   JobStatus GetStatus() const {
@@ -176,9 +185,20 @@ class JobRun::State {
   TimePoint GetTime() const { return context_.loop.GetTime(); }
   Instant GetInstant() const { return {GetTime(), context_.loop.GetUnixMilliseconds()}; }
 
+  bool ExcludesTransfers() const { return has_yielded_to_transfer_ && IsAllocating(); }
+
+  // An excluded transfer has started no task that holds a shard.
+  uint64_t GetActiveTransferBytes() const {
+    return ExcludesTransfers() ? 0 : get_transfer_bytes_();
+  }
+
+  void RecordTransferOverlap() {
+    if (HoldsMemory() && GetActiveTransferBytes() > 0) attempt_->has_overlapped_transfer = true;
+  }
+
   bool AwaitsPublication() const {
     return !HoldsMemory() &&
-           (is_publishing_top_k_() || (state_.awaits_transfers() && get_transfer_bytes_() > 0));
+           (is_publishing_top_k_() || (state_.awaits_transfers() && GetActiveTransferBytes() > 0));
   }
 
   // Returns whether the attempt has yet to train, and only excluded workers have some blob of its
@@ -218,7 +238,7 @@ class JobRun::State {
 
   void RunTick() {
     if (is_finished_) return;
-    if (HoldsMemory() && get_transfer_bytes_() > 0) attempt_->has_overlapped_transfer = true;
+    RecordTransferOverlap();
     monitor_.UpdateBackoffs();
     if (state_.phase() != RunState::WAITING) {
       monitor_.DetectBrokenLinks(state_.placement());
@@ -418,12 +438,14 @@ class JobRun::State {
     }
     step.state.mutable_run()->set_term(context_.store.GetTerm());
     step.state.mutable_run()->set_sequence(context_.membership.TakeSequenceNumber());
-    step.state.set_transfer_bytes(get_transfer_bytes_());
+    step.state.set_transfer_bytes(GetActiveTransferBytes());
     step.state.set_healthy_worker_count(monitor_.ListHealthyWorkers().size());
     std::vector<MetaWrite> writes;
     if (step.deletes_ledger)
       writes.push_back({.key = GetLedgerPrefix(spec_->job_id), .is_prefix = true});
+    is_starting_attempt_ = true;
     CommitState(std::move(step.state), std::move(writes), [this] {
+      is_starting_attempt_ = false;
       spdlog::info("job {}: attempt {} starts on {} workers after epoch {} with {}", spec_->job_id,
                    state_.attempt(), state_.placement().nodes_size(), state_.epochs_committed(),
                    proto::job::RestoreOrder::Step_Name(state_.restore().step()));
@@ -440,7 +462,8 @@ class JobRun::State {
     if (const auto* failure = std::get_if<JobFailure>(&next)) return Apply(*failure);
     auto& state = std::get<RunState>(next);
     state.set_earlier_bytes_sent(attempt_->counters.GetBytesSent(state_));
-    CommitState(std::move(state), {}, [this] {
+    CommitState(std::move(state), {}, [this, awaits_transfers = step.awaits_transfers] {
+      has_yielded_to_transfer_ |= awaits_transfers;
       CreateAttempt();
       checkpointer_.ResetToState(state_);
       is_placement_stale_ = true;
@@ -450,7 +473,7 @@ class JobRun::State {
 
   void Apply(NewPlacement step) {
     // A transfer that has started during ingest keeps its memory.
-    if (const uint64_t transfer_bytes = get_transfer_bytes_();
+    if (const uint64_t transfer_bytes = GetActiveTransferBytes();
         transfer_bytes > 0 && state_.phase() == RunState::INGESTING &&
         transfer_bytes <= GetTransferBudget(state_) &&
         transfer_bytes > GetTransferBudget(step.state)) {
@@ -610,6 +633,9 @@ class JobRun::State {
   TimePoint replanning_due_at_;
   bool is_placement_stale_ = true;
   bool has_unplanned_node_change_ = true;
+  // As RunState.awaits_transfers, but for this term: an earlier leader's tasks may still run.
+  bool has_yielded_to_transfer_ = false;
+  bool is_starting_attempt_ = false;  // Its transfer_bytes are chosen, but not yet committed.
   bool is_advance_scheduled_ = false;
   bool is_busy_ = false;  // A commit or a background computation is in progress.
   bool is_finished_ = false;
@@ -634,6 +660,8 @@ void JobRun::SetPublicationCheck(std::function<bool()> is_publishing_top_k) {
 void JobRun::SetTransferMemoryQuery(std::function<uint64_t()> get_transfer_bytes) {
   state_->SetTransferMemoryQuery(std::move(get_transfer_bytes));
 }
+
+void JobRun::HandleTransferEnd() { state_->HandleTransferEnd(); }
 
 uint64_t JobRun::GetTransferBytes() const {
   return IsAllocating() ? state_->GetTransferBudget(state_->GetState()) : UINT64_MAX;

@@ -59,8 +59,11 @@ class JobRun {
   // The run does not start allocating while `is_publishing_top_k` returns true.
   void SetPublicationCheck(std::function<bool()> is_publishing_top_k);
   // An attempt leaves `get_transfer_bytes()` of each worker's memory limit unused. If that is too
-  // little for the job, it waits until the result is 0.
+  // little for the job, it waits until the result is 0, and then excludes transfers while
+  // allocating.
   void SetTransferMemoryQuery(std::function<uint64_t()> get_transfer_bytes);
+  // Call it just before that result becomes 0, so that a waiting job precedes the next transfer.
+  void HandleTransferEnd();
   // Returns the most memory per worker with which a transfer may start tasks now.
   uint64_t GetTransferBytes() const;
   bool HoldsMemory() const;

@@ -363,6 +363,7 @@ void TransferQueue::AdvanceAttempt() {
                  outcome->error);
     return attempt_.reset();
   }
+  CancelWorkerTasks();
   if (!outcome->error.empty()) attempt_->DiscardOutput();
   transfer.warnings = attempt_->GetWarnings();
   FinishTransfer(transfer, outcome->error);
@@ -375,6 +376,7 @@ void TransferQueue::PostponeStalledAttempt() {
   if (stalled_time == Duration::zero()) return;
   Transfer& transfer = *queue_.begin()->second;
   transfer.stalled_time += stalled_time;
+  CancelWorkerTasks();
   attempt_->DiscardOutput();
   if (transfer.stalled_time > kTransferProgressTimeout) {
     if (attempt_->AwaitsLargerWorker())
@@ -386,9 +388,21 @@ void TransferQueue::PostponeStalledAttempt() {
   }
   attempt_.reset();
   attempt_count_ = 0;
-  worker_memory_bytes_ = 0;
+  ReleaseWorkerMemory();
   excluded_workers_.clear();
   if (queue_.size() > 1) MoveToEndOfQueue(transfer);
+}
+
+// Tasks of a failed attempt may still run or hang, with memory that the next job needs.
+void TransferQueue::CancelWorkerTasks() {
+  proto::transfer::Task task;
+  task.set_kind(proto::transfer::Task::CANCEL);
+  membership_.SendToWorkers(Topic::kTransfers, {task.SerializeAsString()});
+}
+
+void TransferQueue::ReleaseWorkerMemory() {
+  on_memory_release_();
+  worker_memory_bytes_ = 0;
 }
 
 // An export omits the optimizer's state, so imported shards differ from the original ones. The
@@ -476,7 +490,7 @@ void TransferQueue::FinishTransfer(Transfer& transfer, const std::string& error)
   });
   if (!transfer.error && !transfer.request.is_import) MarkSupersededFailures(transfer);
   attempt_count_ = pending_confirmation_count_ = 0;
-  worker_memory_bytes_ = 0;
+  ReleaseWorkerMemory();
   excluded_workers_.clear();
   attempt_.reset();
   queue_.erase(transfer.sequence);

@@ -58,6 +58,10 @@ class TransferQueue {
   void SetJobMemoryQuery(std::function<JobMemoryUse()> get_job_memory) {
     get_job_memory_ = std::move(get_job_memory);
   }
+  // `on_release` runs when a transfer ends or is postponed, before GetWorkerMemoryBytes becomes 0.
+  void SetMemoryReleaseHandler(std::function<void()> on_release) {
+    on_memory_release_ = std::move(on_release);
+  }
 
   // Returns the status in docs/http-api.md. Throws kNotFound for an unknown id.
   Json DescribeTransfer(const std::string& id) const;
@@ -113,6 +117,8 @@ class TransferQueue {
   void ConfirmAttempt();
   void AdvanceAttempt();
   void PostponeStalledAttempt();
+  void CancelWorkerTasks();
+  void ReleaseWorkerMemory();
   void CommitImport(Transfer& transfer, std::vector<MetaWrite>& writes);
   void ResolveJobPublication(Transfer& publication, std::vector<MetaWrite>& writes);
   void MarkSupersededFailures(const Transfer& publication);
@@ -126,6 +132,7 @@ class TransferQueue {
   LocationChecker checker_{loop_, membership_};
   std::function<bool(const std::string&)> is_job_known_;
   std::function<JobMemoryUse()> get_job_memory_ = [] { return JobMemoryUse(); };
+  std::function<void()> on_memory_release_ = [] {};
   uint64_t worker_memory_bytes_ = 0;           // Of the first transfer, also between its attempts.
   std::map<std::string, Transfer> transfers_;  // By id.
   uint64_t rollback_time_ms_ = 0;              // As in CatalogIdentity.

@@ -32,6 +32,12 @@ void MemoryAdmission::AddRequest(Request request) {
   AdmitRequests();
 }
 
+void MemoryAdmission::CancelRequests() {
+  requests_.clear();
+  reservations_.clear();
+  SetReservedTransferBytes(0);
+}
+
 uint64_t MemoryAdmission::CountReservedBytes() {
   uint64_t byte_count = 0;
   std::erase_if(reservations_, [&](const auto& entry) {
@@ -42,13 +48,15 @@ uint64_t MemoryAdmission::CountReservedBytes() {
   return byte_count;
 }
 
-// A running task may count twice, as reserved and as resident, which only delays the next one.
+// A running task may count twice, as reserved and as resident, which delays the next one or a job.
 void MemoryAdmission::AdmitRequests() {
+  const uint64_t reserved_bytes = CountReservedBytes();
+  SetReservedTransferBytes(reserved_bytes > kUnmeasuredTransferBytes ? reserved_bytes : 0);
   while (!requests_.empty()) {
     const uint64_t task_bytes = CountReservedBytes() + requests_.front().request.byte_count;
     const uint64_t required_bytes = task_bytes + GetPrivateResidentBytes();
     const bool has_room =
-        task_bytes <= kUnmeasuredTransferBytes || IsWithinProcessLimit(required_bytes);
+        task_bytes <= kUnmeasuredTransferBytes || TrySetReservedTransferBytes(task_bytes);
     if (!has_room && requests_.front().waited_time < kAdmissionTimeout) return SchedulePoll();
     const Request request = std::move(requests_.front().request);
     requests_.pop_front();

@@ -29,11 +29,8 @@ class MemoryAdmission {
 
   void AddRequest(Request request);
   // A cancelled task may hang, so from then on only its resident memory counts.
-  void CancelRequests() {
-    requests_.clear();
-    reservations_.clear();
-  }
-  // It also runs periodically while a request waits.
+  void CancelRequests();
+  // Call it after releasing a Reservation. It also runs periodically while a request waits.
   void AdmitRequests();
 
  private:

@@ -98,6 +98,7 @@ void TransferService::ReceiveTask(const Packet& packet) {
   if (!packet.attachments.empty()) operation->metadata_text = packet.attachments.front();
   if (packet.attachments.size() > 1) operation->item_catalog = packet.attachments[1];
   if (task.kind() == Task::CHECK) return StartCheck(operation);
+  if (task.kind() == Task::CANCEL) return CancelTasks();
   if (std::exchange(attempt_id_, task.attempt_id()) != task.attempt_id()) CancelTasks();
   if (task.memory_bytes() == 0) return FetchInput(operation);
   admission_.AddRequest(
@@ -242,7 +243,7 @@ void TransferService::RunOperation(Operation& operation,
     if (source->GetMetadata() != metadata) {
       throw Error(ErrorCode::kUnavailable, "{} was replaced during the import", task.location());
     }
-    RebuiltShard shard = RebuildShard(*source, task.stripe());
+    RebuiltShard shard = RebuildShard(*source, task.stripe(), operation.check_cancellation);
     operation.result.set_shard_digest(Digest::Compute(shard.encoded.AsText()).ToHex());
     operation.result.set_is_exact(shard.is_exact);
     for (const Side side : {Side::kUsers, Side::kItems}) {
