@@ -94,6 +94,23 @@ def test_a_ranking_table_does_not_replace_a_users_table(cluster, tmp_path):
     assert (tmp_path / "ranking-0.parquet").exists()
 
 
+def test_a_root_has_one_name_pattern(cluster, storage):
+    publish_version(cluster, 1, storage.root)
+    files = storage.read_files()
+    location = storage.root + "/archive-{version}"
+    result = cluster.run("model", "publish", "m@2", location, expected_exit_code=1)
+    assert "another name pattern" in result.stderr
+    assert storage.read_files() == files
+
+
+def test_retention_spares_an_export_with_the_name_of_a_deleted_version(cluster, storage):
+    for version in (1, 2):
+        publish_version(cluster, version, storage.root)
+    cluster.run("model", "export", "m@1", "--output", f"{storage.root}/1")
+    publish_version(cluster, 2, storage.root)
+    assert "1/model.json" in storage.read_files()
+
+
 @pytest.mark.parametrize("content", ["table", "metadata", "export", "publication-and-table"])
 def test_retention_spares_what_was_not_published(cluster, storage, content):
     if content == "export":

@@ -1,5 +1,6 @@
 """A publication is not mistaken for one of another catalog or with other recommendations."""
 
+import json
 import os
 
 import pyarrow.parquet as pq
@@ -68,3 +69,15 @@ def test_publishing_a_version_again_keeps_its_recommendations(start_cluster, tmp
     assert set(location.rglob("*")) == paths
     cluster.run(*JOB, "synthetic:ratings=6000", "--publish", location)
     assert not (location / "recommendations.parquet").exists()
+
+
+def test_repairing_the_metadata_does_not_delete_the_recommendations(start_cluster, tmp_path):
+    cluster = start_cluster(1, "--meta-nodes", 1)
+    location = tmp_path / "model"
+    cluster.run(*JOB, "synthetic:ratings=5000", "--publish", location, "--publish-top-k", 3)
+    paths, text = set(location.rglob("*")), (location / "model.json").read_text()
+    (location / "model.json").write_text(json.dumps(json.loads(text) | {"global_bias": 9}))
+    result = cluster.run("model", "publish", "m@1", location, expected_exit_code=1)
+    assert "pass --top-k" in result.stderr and set(location.rglob("*")) == paths
+    cluster.run("model", "publish", "m@1", location, "--top-k", 3)
+    assert (location / "model.json").read_text() == text and set(location.rglob("*")) == paths

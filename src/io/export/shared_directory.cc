@@ -6,6 +6,7 @@
 #include "io/export/shared_file_output.h"
 #include "io/export/staging_directory.h"
 #include "io/model_layout.h"
+#include "io/model_verification.h"
 #include "io/model_writer.h"
 
 namespace dsgd {
@@ -27,7 +28,7 @@ class SharedDirectory : public SharedFileOutput {
   void Check() override {
     store_.RequireWritable(parent_);
     layout_.RequireReplaceableTarget(store_, target_);
-    if (!root_) return;
+    if (!root_) return RequireNoLostRanking();
     root_->RequireAcceptance();
     if (store_.HasFile(fs::path(target_) / kMetadataFileName)) {
       RequireSameModel(store_, layout_.ListFiles(store_, target_));
@@ -72,17 +73,18 @@ class SharedDirectory : public SharedFileOutput {
     } else {
       staging_.ReplaceTarget(target_);
     }
-    if (root_) {
-      WriteAndRename(root_->GetLatestPath(), MakeTextWriter(root_->FormatNextLatest()));
-      store_.SyncDirectory(parent_);
-    }
+    if (root_) UpdateLatest();
     std::vector<std::string> warnings;
     RunCleanup(warnings, [&] {
       if (!root_) return;
-      for (const std::string& directory : root_->ListExpiredDirectories()) {
+      const std::vector<std::string> expired_directories = root_->ListExpiredDirectories();
+      for (const std::string& directory : expired_directories) {
         RunCleanup(warnings, [&] { staging_.RetireDirectory(directory); });
         publication_.report_progress();
       }
+      // The record of a deleted directory must not claim an export that takes its name.
+      if (expired_directories.empty()) return;
+      UpdateLatest();
     });
     RunCleanup(warnings, [&] {
       // A later attempt would have fenced this one, so greater ids are those of a lost cluster.
@@ -110,6 +112,11 @@ class SharedDirectory : public SharedFileOutput {
   }
 
  private:
+  void UpdateLatest() {
+    WriteAndRename(root_->GetLatestPath(), MakeTextWriter(root_->FormatNextLatest()));
+    store_.SyncDirectory(parent_);
+  }
+
   std::vector<std::string> ListStagingNames() const {
     std::vector<std::string> names;
     for (const StoredEntry& entry : store_.ListEntries(parent_, /*is_recursive=*/false)) {
@@ -125,6 +132,22 @@ class SharedDirectory : public SharedFileOutput {
                                 ? staging_prefix_.size()
                                 : index + StagingDirectory::kRemoverSeparator.size();
     return name.substr(id_index) > publication_.attempt_id;
+  }
+
+  // Without a valid checksum in its model.json, Commit exchanges the directory with all its tables.
+  void RequireNoLostRanking() const {
+    const fs::path ranking_path = fs::path(target_) / kRecommendationsName;
+    const fs::path metadata_path = fs::path(target_) / kMetadataFileName;
+    if (publication_.top_k > 0 || !store_.HasFile(ranking_path) || !store_.HasFile(metadata_path))
+      return;
+    const Json metadata = ParseJsonText(store_.ReadFile(metadata_path));
+    if (metadata.at("digest") != identity_.digest ||
+        (HasChecksum(metadata) && !HasWrongChecksum(metadata)))
+      return;
+    throw Error(ErrorCode::kConflict,
+                "{} is damaged or of an earlier release, so publishing this model again would "
+                "delete {}; pass --top-k, remove that table, or choose another location",
+                metadata_path.string(), ranking_path.string());
   }
 
   bool HasPublishedModel() const {

@@ -32,7 +32,7 @@ class SharedPrefix : public SharedFileOutput {
       root_->RequireAcceptance();
     }
     if (!ListOwnFiles().contains(kMetadataFileName)) ClaimPrefix();
-    if (root_) store_.WriteFile(GetStagedLatestPath(), MakeTextWriter(root_->FormatNextLatest()));
+    if (root_) StageLatest();
   }
 
   std::vector<std::string> Commit() override {
@@ -59,13 +59,19 @@ class SharedPrefix : public SharedFileOutput {
       }
       if (!root_) return;
       Discard();
-      for (const std::string& directory : root_->ListExpiredDirectories()) {
+      const std::vector<std::string> expired_directories = root_->ListExpiredDirectories();
+      for (const std::string& directory : expired_directories) {
         RunCleanup(warnings, [&] {
           RemoveObject(directory + "/" + kMetadataFileName);
           store_.RemoveTree(directory);
         });
         publication_.report_progress();
       }
+      // The record of a deleted directory must not claim an export that takes its name.
+      if (expired_directories.empty()) return;
+      StageLatest();
+      UpdateLatest();
+      Discard();
     });
     return warnings;
   }
@@ -140,6 +146,10 @@ class SharedPrefix : public SharedFileOutput {
     } else {
       WriteFile(kMetadataFileName, MakeTextWriter(FormatMetadataFile(publication_.metadata)));
     }
+  }
+
+  void StageLatest() {
+    store_.WriteFile(GetStagedLatestPath(), MakeTextWriter(root_->FormatNextLatest()));
   }
 
   // A refused copy is read back, since the repetition of a successful one fails its precondition.

@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "io/export/output_layout.h"
+#include "io/location.h"
 #include "io/model_layout.h"
 
 namespace dsgd {
@@ -36,6 +37,13 @@ void VersionRoot::RequireAcceptance() const {
                 "location",
                 GetLatestPath(), latest.model, latest.version, publication_.model);
   }
+  // One latest.json cannot describe the newest and the retained versions of two patterns.
+  if (!latest.path.ends_with("/" + location_.GetName(latest.version))) {
+    throw Error(ErrorCode::kConflict,
+                "{} names {}, which has another name pattern than {}; keep that pattern, or choose "
+                "another root",
+                GetLatestPath(), latest.path, publication_.location);
+  }
   if (publication_.version < latest.first_retained_version) {
     throw Error(ErrorCode::kConflict,
                 "{} retains only the versions from {} on; publish version {} to another location",
@@ -55,8 +63,16 @@ std::string VersionRoot::FormatNextLatest() const {
   for (const StoredEntry& entry : store_.ListEntries(location_.root, /*is_recursive=*/false)) {
     names.insert(entry.relative_path);
   }
-  std::erase_if(latest.directories,
-                [&](const auto& entry) { return !names.contains(entry.first); });
+  std::erase_if(latest.directories, [&](const auto& entry) {
+    const std::string& name = entry.first;
+    // Some S3 servers go on listing a prefix whose objects are deleted.
+    return !names.contains(name) ||
+           (IsS3Location(location_.root) &&
+            location_.ParseName(name) < latest.first_retained_version &&
+            std::ranges::all_of(
+                store_.ListEntries(location_.root + "/" + name, /*is_recursive=*/true),
+                &StoredEntry::is_directory));
+  });
   latest.directories[location_.GetName(publication_.version)] = publication_.metadata.at("digest");
   if (publication_.keep_versions == 0) return latest.Format();
   std::set<uint64_t> versions = ListVersions();

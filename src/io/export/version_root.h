@@ -24,7 +24,8 @@ class VersionRoot {
   // Returns the end of the claims of this model's publications under a root.
   std::string GetClaimSuffix() const;
 
-  // Throws kConflict if the root is that of another model or cluster, or has deleted the version.
+  // Throws kConflict if the root is that of another model, cluster or name pattern, or has deleted
+  // the version.
   void RequireAcceptance() const;
   // Returns the content that latest.json takes once the publication's version is complete.
   std::string FormatNextLatest() const;
