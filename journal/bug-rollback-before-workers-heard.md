@@ -10,5 +10,5 @@ Found by an independent tester (a language model).
 
 **Test.** `test_a_leader_that_has_heard_no_worker_reports_no_lost_shard` in `tests/cluster/test_copy_placement.py`, which failed before the fix.
 
-**Open.** A second tester showed that the rollback of a version whose workers are dead can now report that no leader replied, after a change of leader.
-`test_a_new_leader_names_the_lost_shard_of_a_rollback` is expected to fail.
+A second tester showed that the rollback of a version whose workers are dead could then report that no leader replied. The client now reports the
+leader's reason (`test_a_new_leader_names_the_lost_shard_of_a_rollback`). A third found the same mistake in [a sitting leader](bug-cut-off-leader-refuses-rollback.md).

@@ -298,8 +298,11 @@ void Coordinator::RollBackModel(const std::string& model, uint64_t version,
                                 const std::string& request_id, Reply reply) {
   state_->RespondFromCatalog(std::move(reply), [&] {
     const Membership& membership = state_->membership;
-    const size_t heard_count = std::ranges::count_if(membership.GetNodes(), [](const auto& entry) {
-      return entry.second.identity.role == NodeRole::kWorker;
+    // A silent worker may still run, since this leader may be the one that is cut off.
+    const size_t heard_count = std::ranges::count_if(membership.GetNodes(), [&](const auto& entry) {
+      const NodeRecord& node = entry.second;
+      return node.identity.role == NodeRole::kWorker &&
+             (node.is_live || membership.IsAnnouncementRefused(node.identity.address));
     });
     return state_->versions.RollBack(model, version, request_id,
                                      heard_count >= membership.CountKnownNodes(NodeRole::kWorker));

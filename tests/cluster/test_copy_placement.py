@@ -179,3 +179,19 @@ def test_a_new_leader_names_the_lost_shard_of_a_rollback(start_cluster):
     cluster.restart_node("meta-0")
     result = cluster.run("model", "rollback", "m", "--version", 1, expected_exit_code=None)
     assert "no copy" in result.stderr
+
+
+def test_silent_workers_are_no_evidence_of_a_lost_shard(start_cluster):
+    cluster = start_cluster(3, "--meta-nodes", 1)
+    cluster.run(*SMALL_JOB)
+    cluster.pause(*cluster.list_nodes("worker"))
+
+    def count_dead_nodes():
+        nodes = cluster.run_json("cluster", "status")["nodes"]
+        return sum(node["state"] == "dead" for node in nodes)
+
+    wait_until(lambda: count_dead_nodes() == 3, "the end of the sessions")
+    rollback = ("model", "rollback", "m", "--version", 1)
+    cluster.run(*rollback, expected_exit_code=3)
+    cluster.resume(*cluster.list_nodes("worker"))
+    assert cluster.run_json(*rollback)["version"] == 2
