@@ -8,7 +8,7 @@ the files that it selects. The fix of an [earlier trigger](bug-expired-day-delet
 **Fix.** The upgrade discards the content digest. A different fingerprint fails the job only if the storage confirms a change: a listed file or one of its
 local directories has changed since the job started. Discarding the fingerprint too would have hidden every real change.
 
-**Cost.** One more `stat` per local file and directory in each listing. The first ingest after an upgrade misses deleted S3 objects, edits of a file list
-that name no newer file, and rewrites that keep a file's size and modification time. It then trains from epoch 0 on the current input.
+**Cost.** One more `stat` per local file and directory in each listing. The first ingest after an upgrade misses rewrites that keep a file's size and
+modification time. It then trains from epoch 0 on the current input. It also missed [deletions on S3 and changed links](bug-upgrade-misses-deleted-objects.md).
 
 **Test.** `tests/cluster/test_upgraded_input.py`.

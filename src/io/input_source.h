@@ -61,7 +61,7 @@ struct InputListing {
   std::vector<InputSplit> splits;
   // Changes if a file is added, removed or modified, unless it is listed only for expired rows.
   std::string fingerprint;
-  int64_t changed_at_ms = 0;  // The last change of those files or of their local directories.
+  int64_t changed_at_ms = 0;  // The latest time at which the fingerprint can have changed.
   InputColumns columns;       // Of the first training input that is not synthetic.
   // No pair repeats and no row is filtered out, so the estimated row counts are those of pairs.
   bool has_distinct_pairs = false;

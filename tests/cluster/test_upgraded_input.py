@@ -5,6 +5,7 @@ import time
 
 import pytest
 from support.local_cluster import wait_until
+from support.s3_server import s3_server  # noqa: F401
 from support.stored_catalog import rewrite_values
 
 # Fields of RunState. In protobuf, the last occurrence of a field applies.
@@ -37,15 +38,40 @@ def encode_outage(started_at_ms):
 
 
 @pytest.mark.parametrize(
-    "change", ["content_digest", "fingerprint", "rewrite", "add", "delete", "delete_before_outage"]
+    "change",
+    [
+        "content_digest",
+        "fingerprint",
+        "rewrite",
+        "add",
+        "delete",
+        "delete_before_outage",
+        "link",
+        "s3",
+    ],
 )
-def test_only_a_changed_input_fails_an_upgraded_job(sync_gate, start_cluster, tmp_path, change):
+def test_only_a_changed_input_fails_an_upgraded_job(
+    sync_gate,
+    start_cluster,
+    s3_server,  # noqa: F811
+    monkeypatch,
+    tmp_path,
+    change,
+):
     parts = [tmp_path / f"input/{index}/part.csv" for index in range(3)]
     write_part(parts[0], 0)
     write_part(parts[1], 100)
+    location = tmp_path / "current"
+    location.symlink_to("input")
+    if change == "s3":
+        location = f"s3://{s3_server.bucket}/input"
+        for index in range(2):
+            s3_server.put_object(f"input/{index}.csv", parts[index].read_bytes())
+        for name, value in s3_server.make_environment().items():
+            monkeypatch.setenv(name, value)
     cluster = start_cluster(1, "--meta-nodes", 1)
     sync_gate.touch()
-    job = (tmp_path / "input", "--model", "m", "--rank", 4, "--epochs", 2)
+    job = (location, "--model", "m", "--rank", 4, "--epochs", 2)
     submitted_at_ms = time.time_ns() // 10**6
     job_id = cluster.run_json("submit", *job)["job_id"]
     wait_until(lambda: cluster.run_json("job", "status", job_id)["epochs_committed"])
@@ -61,6 +87,11 @@ def test_only_a_changed_input_fails_an_upgraded_job(sync_gate, start_cluster, tm
     )
     if change.startswith("delete"):
         parts[1].unlink()
+    elif change == "link":
+        location.unlink()
+        location.symlink_to("input/0")
+    elif change == "s3":
+        s3_server.file_system.delete_file(f"{s3_server.bucket}/input/1.csv")
     elif change not in fields:
         write_part(parts[2 if change == "add" else 1], 200)
     cluster.start()

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <filesystem>
 #include <map>
 #include <optional>
 
@@ -73,11 +74,13 @@ SplitDescriptor DescribeFile(const FileInfo& file, const AllowedRoots& roots) {
 }
 
 // Returns a Unix time. The deletion of a local file changes its directory; S3 keeps no such time.
-int64_t FindLastChangeMs(const InputFiles& input) {
+int64_t FindLastChangeMs(const std::string& location, const InputFiles& input) {
+  // S3 keeps no time of a deletion, so it cannot rule out a change.
+  if (input.is_dataset && IsS3Location(location)) return INT64_MAX;
   constexpr int64_t kNanosecondsPerMs = 1'000'000;
   int64_t changed_at_ms = 0;
   std::vector<std::string> paths = input.subdirectories;
-  if (!input.directory.empty()) paths.push_back(input.directory);
+  paths.push_back(location);
   for (const FileInfo& file : input.files) {
     if (IsS3Location(file.path())) {
       changed_at_ms = std::max(changed_at_ms, GetModificationTime(file) / kNanosecondsPerMs);
@@ -85,11 +88,16 @@ int64_t FindLastChangeMs(const InputFiles& input) {
       paths.push_back(file.path());
     }
   }
-  for (const std::string& path : paths) {
-    struct stat status{};
-    if (IsS3Location(path) || stat(path.c_str(), &status) != 0) continue;
+  struct stat status{};
+  const auto add_change_time = [&] {
     changed_at_ms = std::max(
         changed_at_ms, status.st_ctim.tv_sec * 1000 + status.st_ctim.tv_nsec / kNanosecondsPerMs);
+  };
+  for (const std::string& path : paths) {
+    if (!IsS3Location(path) && stat(path.c_str(), &status) == 0) add_change_time();
+  }
+  for (std::filesystem::path path = location; path.has_relative_path(); path = path.parent_path()) {
+    if (lstat(path.c_str(), &status) == 0 && S_ISLNK(status.st_mode)) add_change_time();
   }
   return changed_at_ms;
 }
@@ -141,6 +149,7 @@ int64_t CheckUnchanged(const FileSystemPath& path, const SplitDescriptor& split,
 
 void plugin::ListFileSplits(const std::vector<std::string>& inputs, bool is_validation,
                             const SourceSpec& spec, InputListing& listing) {
+  size_t input_index = 0;
   for (InputFiles& input : ListInputFiles(inputs, spec.roots)) {
     const std::vector<FileInfo>& files = input.files;
     // The states are recorded first, so that a change after the layout was chosen is noticed.
@@ -152,7 +161,8 @@ void plugin::ListFileSplits(const std::vector<std::string>& inputs, bool is_vali
     }
     const InputLayout layout = PlanInput(input, spec);
     AddInputLayout(layout, is_validation, listing);
-    listing.changed_at_ms = std::max(listing.changed_at_ms, FindLastChangeMs(input));
+    listing.changed_at_ms =
+        std::max(listing.changed_at_ms, FindLastChangeMs(inputs[input_index++], input));
     const auto samples = SampleFiles(files, spec.roots);
     std::vector<std::string> previous_locations;
     for (const FileInfo& file : files) {
