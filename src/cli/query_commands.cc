@@ -225,6 +225,9 @@ std::vector<std::string> ReadListFile(const std::string& flag, const std::string
   std::string text;
   for (std::string line; std::getline(file, line);) text += line + '\n';
   if (!file.eof()) throw CLI::ValidationError(flag, "cannot read " + path);
+  if (text.find('\0') != std::string::npos) {
+    throw CLI::ValidationError(flag, path + " has NUL bytes, as UTF-16 does; save it as UTF-8");
+  }
   if (path.ends_with(".ids.json")) {
     try {
       return ParseJsonText(text).get<std::vector<std::string>>();

@@ -2,6 +2,7 @@
 
 import pyarrow as pa
 import pytest
+from support.local_cluster import run_dsgd
 from test_input_ambiguity import (
     CLEAN_LOG,
     CLEAN_PLAYS,
@@ -27,6 +28,23 @@ REFUSED_INPUTS = {
         format_rows("{user} {item} 1\x012\x013"),
         "set --separator",
     ),
+    **{
+        f"{name} below the header": (
+            f"user,item\n{line}\n" + format_rows("{user},{item}"),
+            "row 2: the row looks like a second header line",
+        )
+        for name, line in {"dashes": "----,----", "types": '"UInt64","UInt64"'}.items()
+    },
+    "counts of a time column": (
+        "user,item,timestamp\n" + format_rows("{user},{item},{plays}"),
+        "--value-column",
+    ),
+    "counts of a time column in Parquet": (
+        SWAPPED_TABLE.rename_columns(["item", "user", "timestamp"]),
+        "--value-column",
+    ),
+    "Spark's tuples": (format_rows("({user},{item})"), "enclosed in brackets"),
+    "Spark's rows": (format_rows("[{user},{item}]"), "enclosed in brackets"),
     "uniq -c": (format_rows("{plays:7} {user},{item}"), "set --separator"),
     "Hive with times": (format_rows("{user}\x01{item}\x012026-12-02 10:00:00"), "is not a number"),
     "block of zeros in an unused column": (
@@ -51,6 +69,20 @@ REFUSED_INPUTS = {
 @pytest.mark.parametrize(("content", "cause"), REFUSED_INPUTS.values(), ids=REFUSED_INPUTS)
 def test_names_the_cause(tmp_path, content, cause):
     assert cause in get_error(write_input(tmp_path / "input", content))
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "user,item\n" * 2 + format_rows("{user},{item}"),
+        "user,item,timestamp\n" + format_rows("{user},{item},179614800{plays}"),
+        "user,item,timestamp\n" + format_rows("{user},{item},0"),
+    ],
+    ids=["repeated header", "Unix times", "missing times"],
+)
+def test_a_log_without_counts_needs_no_option(tmp_path, content):
+    expected = train_digest(write_input(tmp_path / "clean", format_rows("{user},{item}")))
+    assert train_digest(write_input(tmp_path / "input", content)) == expected
 
 
 def test_hive_separates_fields_with_a_control_character(tmp_path):
@@ -85,3 +117,10 @@ def test_a_missing_input_is_not_reported_as_an_outage(start_cluster, tmp_path):
         "submit", tmp_path / "missing", "--model=m", "--wait", expected_exit_code=1
     )
     assert "not found" in result.stderr and "no worker" not in result.stderr.splitlines()[-1]
+
+
+def test_a_list_of_ids_in_utf_16_is_refused(tmp_path):
+    run_dsgd("train", "synthetic:ratings=5000", "--rank=4", "--output", tmp_path / "model")
+    (tmp_path / "ids.txt").write_text("1\n2\n", encoding="utf-16")
+    query = ("recommend", tmp_path / "model", "--user=1", "--exclude-file", tmp_path / "ids.txt")
+    assert "save it as UTF-8" in run_dsgd(*query, expected_exit_code=2).stderr

@@ -12,6 +12,8 @@ TIMES = [20788 if 100 <= index < 120 else 1796148000 + index for index in range(
     ("name", "lines", "options"),
     [
         ("part.csv", [f"{index},{pair}" for index, pair in enumerate(PAIRS)], []),
+        ("part.csv", ["user_id,item_id,artist", *(f"{pair},2" for pair in PAIRS)], []),
+        ("part.csv", [*(pair.replace(",", " ") for pair in PAIRS), "(160 rows)"], []),
         ("listens=3/part.csv", ["user_id,item_id", *PAIRS], []),
         (
             "part.csv",
@@ -40,6 +42,8 @@ TIMES = [20788 if 100 <= index < 120 else 1796148000 + index for index in range(
     ],
     ids=[
         "pandas_index_without_header",
+        "count_with_the_name_of_an_id",
+        "trailer_with_two_words",
         "count_as_partition_key",
         "day_counts_among_unix_times",
         "two_digit_year",

@@ -36,9 +36,10 @@ constexpr std::array<Role, kRoleCount> kRoles = {{
      " value rating ratings plays playcount count weight score stars "},
     {"time", &InputOptions::time_column, "", ""},
 }};
-// Numeric columns that do not hold play counts: times and row indexes.
-constexpr std::string_view kIgnoredNames =
-    " timestamp ts time date datetime eventtime createdat updatedat index indexlevel0 unnamed0 ";
+constexpr std::string_view kTimeNames =
+    " timestamp ts time date datetime eventtime createdat updatedat ";
+// Numeric columns that do not hold play counts: row indexes.
+constexpr std::string_view kIgnoredNames = " index indexlevel0 unnamed0 ";
 // Beside a column whose name contains one of these, the artist may be an attribute of the item.
 constexpr std::array<std::string_view, 8> kItemNameParts = {
     "track", "song", "title", "album", "release", "video", "recording", "item"};
@@ -225,6 +226,11 @@ class ColumnSelector {
       };
       if (ContainsName(kIgnoredNames, column.name) || std::ranges::any_of(kRoles, is_known))
         return false;
+      // pandas' count() keeps the name of the column that it counts.
+      if (ContainsName(kTimeNames, column.name)) {
+        return IsOptional(role) && column.is_numeric && column.may_have_counts &&
+               column.may_have_counts();
+      }
       // pandas leaves its index, the first column, unnamed.
       if (&column == columns_.data() && NormalizeName(column.name).empty()) return false;
       return role != kValueRole || column.is_numeric ||

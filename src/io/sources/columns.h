@@ -27,8 +27,9 @@ inline constexpr int kNoColumn = -1;
 struct ColumnDescription {
   std::string name;  // In a file without a header, the index.
   bool is_numeric = false;
-  // Optional. It reads a sample, so it is called only if the column could be the missing value.
+  // Optional. They read a sample, so they are called only if the column could be the missing value.
   std::function<bool()> has_numeric_text = nullptr;
+  std::function<bool()> may_have_counts = nullptr;
 };
 
 // What the choice of a file's layout depends on, besides its content.

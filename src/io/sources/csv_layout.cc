@@ -273,10 +273,11 @@ InputLayout CsvLayoutDetector::SelectCsvColumns() const {
   const size_t column_count = names ? names->size() : sample_.column_count;
   std::vector<ColumnDescription> columns(column_count);
   for (size_t column = 0; column < column_count; ++column) {
-    columns[column] = {names ? (*names)[column] : std::to_string(column),
-                       sample_.IsNumericColumn(column, first_data_row_), [&, column] {
-                         return AreMostlyNumbers(sample_.ListFields(column, first_data_row_));
-                       }};
+    columns[column] = {
+        names ? (*names)[column] : std::to_string(column),
+        sample_.IsNumericColumn(column, first_data_row_),
+        [&, column] { return AreMostlyNumbers(sample_.ListFields(column, first_data_row_)); },
+        [&, column] { return MayBeCounts(sample_.ListFields(column, first_data_row_)); }};
   }
   // A separator at the end of every row adds no column to choose from.
   if (!names && column_count > 3 &&
@@ -298,12 +299,13 @@ void CsvLayoutDetector::ThrowAmbiguousHeader(const CsvSample::Row& row) const {
 
 // A header or a title may hold a number too, so the row's ids must resemble those below them.
 void CsvLayoutDetector::CheckFirstRowIsData(const InputLayout& layout) const {
-  if (request_.options.has_header.has_value() || sample_.rows.size() < 2) return;
-  const CsvSample::Row& row = sample_.rows[0];
+  if (request_.options.has_header.has_value() || sample_.rows.size() < first_data_row_ + 2) return;
+  const CsvSample::Row& row = sample_.rows[first_data_row_];
   if (row.fields.size() != layout.column_count()) return;
   const auto may_be_name = [&](ColumnRole role) {
     const std::string& id = row.fields[layout.column_indexes(role)];
-    std::vector<std::string> others = sample_.ListFields(layout.column_indexes(role), 1);
+    std::vector<std::string> others =
+        sample_.ListFields(layout.column_indexes(role), first_data_row_ + 1);
     if (IsMissingValue(id) || std::ranges::count(others, id) > 0) return false;
     if (others.size() > 2) others.erase(others.begin());  // Below a title, it may be the header.
     std::erase_if(others, IsMissingValue);
@@ -312,6 +314,15 @@ void CsvLayoutDetector::CheckFirstRowIsData(const InputLayout& layout) const {
                                    std::ranges::all_of(others, IsNumber)) ||
                                   (!HasDigit(id) && std::ranges::all_of(others, HasDigit))));
   };
+  if (HasHeader()) {
+    if (row.fields == sample_.rows[first_data_row_ - 1].fields || !may_be_name(kUserRole) ||
+        !may_be_name(kItemRole))
+      return;
+    throw Error(kInvalid,
+                "{}, row {}: the row looks like a second header line; remove it, or set --header "
+                "if it is data",
+                request_.location, row.number);
+  }
   // A part starts at an arbitrary row, and there may be many, so one unusual id is a sign only in
   // the file that gave the layout.
   const int min_name_count = layout.location() == request_.location ? 1 : 2;
@@ -365,6 +376,20 @@ InputLayout CsvLayoutDetector::DetectLayout() const {
                 request_.location, sample_.separator, sample_.alternative_separator);
   }
   if (is_ambiguous_) ThrowAmbiguousHeader(sample_.rows[0]);
+  const auto is_tuple = [](const CsvSample::Row& row) {
+    const std::string& first = row.fields.front();
+    const std::string& last = row.fields.back();
+    return first.find_first_of(")]") == first.npos &&
+           ((first.starts_with('(') && last.ends_with(')')) ||
+            (first.starts_with('[') && last.ends_with(']')));
+  };
+  if (!request_.options.separator && !sample_.rows.empty() &&
+      std::ranges::all_of(sample_.rows, is_tuple)) {
+    throw Error(kInvalid,
+                "{}: each row is enclosed in brackets, as a tuple is; write CSV, or set "
+                "--separator if they are part of the ids",
+                request_.location);
+  }
   InputLayout layout = SelectCsvColumns();
   const auto rows = std::span(sample_.rows).subspan(first_data_row_);
   layout.set_has_numeric_users(HasOnlyWholeNumbers(rows, layout, kUserRole));
@@ -398,6 +423,11 @@ CsvLayout CsvLayoutDetector::ApplyLayout(const InputLayout& input_layout) const 
   CsvLayout layout{SelectCsvColumns(), header.end_offset, header.number};
   CheckSameColumns(input_layout, layout.input);
   std::ranges::transform(header.fields, std::back_inserter(layout.header_names), NormalizeName);
+  // With a value or a time, a line of dashes or type names is a malformed row.
+  if (layout.input.column_indexes(kValueRole) == kNoColumn &&
+      layout.input.column_indexes(kTimeRole) == kNoColumn) {
+    CheckFirstRowIsData(layout.input);
+  }
   layout.has_word_ids = HasWordIds(layout.input);
   if (!layout.input.has_names()) CheckValuesAreNotTimes(layout.input);
   SetTimeFormat(layout.input);

@@ -160,7 +160,11 @@ InputLayout SelectFields(parquet::arrow::FileReader& reader, const LayoutRequest
     const auto has_numeric_text = [&, index = static_cast<int>(columns.size())] {
       return HasCountsAsText(reader, index, request.location);
     };
-    columns.push_back({field.field->name(), IsNumericField(field), has_numeric_text});
+    const auto may_have_counts = [&, index = static_cast<int>(columns.size())] {
+      return MayBeCounts(SampleFields(reader, index, request.location));
+    };
+    columns.push_back(
+        {field.field->name(), IsNumericField(field), has_numeric_text, may_have_counts});
   }
   InputLayout layout = SelectColumns(columns, request);
   layout.set_has_field_ids(has_field_ids);

@@ -17,6 +17,11 @@ bool AreMostlyNumbers(std::span<const std::string> fields) {
   return 2 * std::ranges::count_if(fields, is_number) > std::ssize(fields);
 }
 
+bool MayBeCounts(std::span<const std::string> fields) {
+  return InferTimeFormat(fields) == kSmallUnixTimes &&
+         std::ranges::count_if(fields, [](auto& field) { return ParseValue(field) == 1; }) > 1;
+}
+
 void RefuseTimesAsValues(const InputLayout& layout, const LayoutRequest& request,
                          bool is_sample_full,
                          const std::function<std::vector<std::string>(int)>& read_sample) {
