@@ -134,6 +134,34 @@ def test_a_job_without_input_loads_the_segments_of_draining_workers(start_cluste
     assert (status["digest"], status["skipped_ingest"]) == (expected, True)
 
 
+def test_a_drain_waits_while_a_job_lacks_stored_segments(start_cluster, tmp_path):
+    cluster = start_cluster(5, "--meta-nodes", 1)
+    path = write_input(tmp_path)
+    job_id = start_job_and_delete_its_input(cluster, path, "--checkpoint-interval=1000")
+    # The first one's return leaves a segment that only the other three have.
+    draining_name, *late_names = cluster.list_workers()[:4]
+    cluster.kill(draining_name, *late_names)
+    wait_until(
+        lambda: "segments" in cluster.run_json("job", "status", job_id).get("waiting_reason", "")
+    )
+    cluster.run("cluster", "drain", draining_name)
+    cluster.restart_node(draining_name)
+
+    def get_state():
+        nodes = cluster.run_json("cluster", "status")["nodes"]
+        return next(node["state"] for node in nodes if node["name"] == draining_name)
+
+    wait_until(lambda: get_state() in ("draining", "drained"))
+    deadline = time.monotonic() + 3
+    while time.monotonic() < deadline:
+        assert get_state() == "draining"
+    for name in late_names:
+        cluster.restart_node(name)
+    wait_until(lambda: get_state() == "drained")
+    cluster.kill(draining_name)
+    assert cluster.run_json("job", "wait", job_id)["skipped_ingest"]
+
+
 def test_a_later_job_skips_ingest_only_for_the_same_content_and_options(start_cluster, tmp_path):
     cluster = start_cluster(4, "--meta-nodes", 1)
     path = write_input(tmp_path)

@@ -146,6 +146,11 @@ std::vector<std::string> ListRing(const RunState& state) {
 }
 
 bool IsWorkerInUse(const RunState& state, const std::string& name) {
+  // Until a restart has loaded its segments or begun to ingest, any worker may store the last copy.
+  const bool is_restoring = state.phase() == RunState::WAITING ||
+                            (state.phase() == RunState::INGESTING &&
+                             state.restore().step() != proto::job::RestoreOrder::INGEST);
+  if (state.has_dataset() && is_restoring) return true;
   const Placement& placement = state.placement();
   if (state.phase() == RunState::INGESTING) {
     return std::ranges::count(placement.nodes(), name, &proto::job::Node::name) > 0;
