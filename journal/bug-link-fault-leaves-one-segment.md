@@ -11,3 +11,6 @@ Found by an independent tester (a language model). It was a regression of [an ea
 **Cost.** Such a job starts later, and can still start on fewer than all workers. If most workers are isolated for good, they are tried again whenever their exclusions expire.
 
 **Test.** `WorkerRestart.AFaultOfAllLinksDuringIngestLeavesSeveralSegments`.
+
+**Still open.** Another tester (a language model) found that four workers can still be left with one segment. `AwaitArrivals` waits 10 s, but a second exclusion
+lasts 20 s. It costs only speed, and no fix has been tried. `WorkerRestart.AFaultOfAllLinksOfFourWorkersLeavesSeveralSegments` is expected to fail.

@@ -1,5 +1,9 @@
 // Workers restart while one of them has little memory, is late or reaches no other host.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include <algorithm>
+#include <climits>
 
 #include "simulation/script.h"
 
@@ -106,20 +110,57 @@ TEST(WorkerRestart, AJobCommitsWithAnIsolatedHostOfSixWorkers) {
   }
 }
 
-TEST(WorkerRestart, AFaultOfAllLinksDuringIngestLeavesSeveralSegments) {
+// All links between the workers fail during ingest. Returns the lowest count of three seeds.
+int CountSegmentsAfterLinkFault(uint32_t worker_count) {
+  int segment_count = INT_MAX;
   ExpectScriptToPass(
-      [](Script& script) {
+      [&](Script& script) {
         const std::vector<std::string>& names = script.cluster.worker_names;
         for (const std::string& name : names) script.faults.CutOffFor({name}, names, 50s);
         script.RunFor(45s);
         script.WaitForEpoch(1);
-        EXPECT_GE(script.history.state.placement().segments_size(), 3);
+        segment_count = std::min(segment_count, script.history.state.placement().segments_size());
       },
-      [](Scenario& scenario) {
+      [&](Scenario& scenario) {
+        scenario.worker_count = worker_count;
         scenario.jobs[0].submit_delay = {};
         scenario.jobs[0].request.options.grid_size = 12;
       },
       /*seed_count=*/3);
+  return segment_count;
+}
+
+TEST(WorkerRestart, AFaultOfAllLinksDuringIngestLeavesSeveralSegments) {
+  EXPECT_GE(CountSegmentsAfterLinkFault(/*worker_count=*/6), 3);
+}
+
+// journal/bug-link-fault-leaves-one-segment.md
+TEST(WorkerRestart, AFaultOfAllLinksOfFourWorkersLeavesSeveralSegments) {
+  const int segment_count = CountSegmentsAfterLinkFault(/*worker_count=*/4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(segment_count, 1), "segment_count");
+}
+
+// journal/bug-isolated-holders-block-warm-start.md
+TEST(WorkerRestart, AWarmStartEndsWithThreeIsolatedHolders) {
+  bool has_ended = false;
+  ExpectScriptToPass(
+      [&](Script& script) {
+        script.WaitForJob();
+        script.faults.CutOffFor({"worker-3", "worker-4", "worker-5"}, script.cluster.worker_names,
+                                5min);
+        script.RunFor(290s);
+        ASSERT_EQ(script.history.jobs.size(), 2);
+        has_ended = !script.history.jobs.rbegin()->second.final_status.is_null();
+      },
+      [](Scenario& scenario) {
+        JobPlan job = scenario.jobs.front();
+        job.submit_delay = 20s;
+        job.request.request_id += "-warm";
+        job.request.warm_start = {.model = job.request.model};
+        scenario.jobs.push_back(std::move(job));
+      },
+      /*seed_count=*/1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_ended), "has_ended");
 }
 
 // They have the only copies of a shard of the checkpoint.

@@ -1,0 +1,13 @@
+# Isolated holders of a shard block a warm start (open)
+
+Found by an independent tester (a language model).
+
+**Symptom.** The three workers with a shard of a warm start's version reached the meta nodes but no other worker. The job stayed `ingesting` without a waiting reason,
+and restarted every 10 minutes. By the code it fails after about 40 minutes; the tester stopped after 25.
+
+**Cause.** `DirectoryView::AreReadable` counts excluded holders, and `IsCheckpointIsolated` covers only checkpoints.
+
+**Fix.** None has been tried. Counting such a shard as unreadable is unsafe: exclusions last for the whole ingest, so after a brief link fault an ingest that takes
+over 2 minutes would fail although it had fetched the shard. A fix must also require that the ingest makes no progress, as for a checkpoint.
+
+**Test.** `WorkerRestart.AWarmStartEndsWithThreeIsolatedHolders` is expected to fail.
