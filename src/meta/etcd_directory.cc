@@ -94,7 +94,11 @@ proto::meta::DiskState InspectDirectory(const fs::path& directory) {
   if (disk.has_history()) disk.set_etcd_cluster_id(scanner.GetClusterId());
   disk.set_commit_index(scanner.GetCommitIndex());
   ReadMessageFile(directory, kAncestryFile, *disk.mutable_ancestry());
+  // Releases before 0.5.0 wrote neither file; later ones write the restart history first.
+  const bool is_restart_history_lost =
+      fs::exists(directory / kNodeNameFile) && !fs::exists(directory / kRestartHistoryFile);
   disk.set_has_damaged_restart_history(
+      is_restart_history_lost ||
       !ReadMessageFile(directory, kRestartHistoryFile, *disk.mutable_restart_history()));
   return disk;
 }

@@ -59,6 +59,7 @@ void EtcdMemberProcess::Bootstrap(uint64_t generation) {
   CheckBinary();
   directory_.BeginEmptyReplacement();
   directory_.CommitReplacement(generation);
+  directory_.WriteRestartHistory({});
   // A new member first queries its peers in URL order until one answers, and loses a second on each
   // that is starting too. So the first in that order starts early.
   if (std::ranges::min(config_.nodes, {}, GetEtcdPeerUrl).name != node_.name) {
@@ -91,6 +92,7 @@ void EtcdMemberProcess::Restart(const proto::meta::RestartHistory& history) {
 void EtcdMemberProcess::ForceNewCluster(LogPosition skipped_position, bool is_database_suspect) {
   CheckBinary();
   directory_.BeginSeedReplacement(skipped_position);
+  directory_.WriteRestartHistory({});
   if (is_database_suspect) directory_.DeleteDatabaseIfLogIsComplete();
   Start({"--initial-cluster-state=existing", "--force-new-cluster"});
 }

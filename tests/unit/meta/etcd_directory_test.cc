@@ -62,6 +62,14 @@ TEST_F(EtcdDirectoryTest, AnEmptyRestartHistoryFileIsDamaged) {
   EXPECT_TRUE(directory_.RecoverAndInspect().has_damaged_restart_history());
 }
 
+TEST_F(EtcdDirectoryTest, AMissingRestartHistoryIsDamagedExceptInAnEarlierRelease) {
+  EXPECT_FALSE(original_.has_damaged_restart_history());
+  std::filesystem::remove(parent_ / "etcd/restart_history");
+  EXPECT_TRUE(directory_.RecoverAndInspect().has_damaged_restart_history());
+  std::filesystem::remove(parent_ / "etcd/node_name");
+  EXPECT_FALSE(directory_.RecoverAndInspect().has_damaged_restart_history());
+}
+
 TEST_F(EtcdDirectoryTest, KeepsTheLastDirectoryOfAnEarlierGeneration) {
   for (int count = 0; count < 3; ++count) {
     directory_.BeginEmptyReplacement();
