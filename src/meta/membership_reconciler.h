@@ -23,6 +23,8 @@ class MembershipReconciler {
 
   // Returns the admission for the learner that was added last; its nonce is 0 if there is none.
   const proto::meta::Admission& GetAdmission() const { return admission_; }
+  // Returns, by node index, the decimal id of the member whose removal was last recorded, or "".
+  const std::vector<std::string>& GetRemovalIds() const { return removal_ids_; }
 
  private:
   void Reconcile();

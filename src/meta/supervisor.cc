@@ -148,7 +148,11 @@ void Supervisor::ReceiveReport(const Packet& packet) {
 
 void Supervisor::BroadcastReport() {
   report_.clear_admission();
-  if (reconciler_) *report_.mutable_admission() = reconciler_->GetAdmission();
+  report_.clear_removal_ids();
+  if (reconciler_) {
+    *report_.mutable_admission() = reconciler_->GetAdmission();
+    for (const std::string& id : reconciler_->GetRemovalIds()) report_.add_removal_ids(id);
+  }
   for (size_t index = 0; index < nodes_.size(); ++index) {
     if (index == node_index_) continue;
     network_.Send(nodes_[index].peer_address, Channel::kSupervisor, {report_.SerializeAsString()});
@@ -226,7 +230,8 @@ bool Supervisor::JoinIfAdmitted(const NodeReports& reports) {
   if (generation == 0) return false;
   *report_.mutable_running_restart_history() = history;
   ++failed_join_count_;  // Until the member votes.
-  replacement_ = Replacement{.generation = generation};
+  replacement_ =
+      Replacement{.generation = generation, .learner_id = issuer->admission().etcd_member_id()};
   report_.clear_round();
   SetStateDescription("catching up as a learner");
   StartMember(NodeReport::CATCHING_UP, generation,
@@ -315,6 +320,9 @@ void Supervisor::HandleStatus(const Json& status, bool is_voter) {
   const TimePoint now = loop_.GetTime();
   // etcd answers only after it has applied an entry that it proposed at its start.
   if (!status.is_null() && replacement_) return ValidateReplacement(status);
+  // No peer contacts a learner that was removed before it started, so its etcd does not exit.
+  if (replacement_ && IsRemovalRecorded(GetReports(), replacement_->learner_id))
+    return StopMember();
   // A learner never campaigns, so it keeps naming a leader that is gone.
   const bool has_raft_leader = is_voter && !status.is_null() && GetInteger(status, "leader") != 0;
   const bool was_voting = report_.has_raft_leader();

@@ -38,6 +38,7 @@ class Supervisor {
   // The provisional directory of a learner or a seed.
   struct Replacement {
     uint64_t generation = 0;
+    uint64_t learner_id = 0;  // 0 for a seed.
     bool must_record_rollback = false;
     bool must_update_peer_url = false;
     bool must_verify_key_digest = false;

@@ -340,6 +340,12 @@ bool HasVotingQuorum(const NodeReports& reports, uint64_t generation) {
   return std::cmp_greater_equal(voting_count, GetQuorumSize(reports.size()));
 }
 
+bool IsRemovalRecorded(const NodeReports& reports, uint64_t member_id) {
+  return std::ranges::any_of(reports, [id = std::to_string(member_id)](const NodeReport& report) {
+    return std::ranges::count(report.removal_ids(), id) > 0;
+  });
+}
+
 bool ShouldStopMember(const NodeReports& reports, size_t self, Duration leaderless_duration) {
   const size_t quorum_size = GetQuorumSize(reports.size());
   const auto voting_count = std::ranges::count_if(reports, &NodeReport::has_raft_leader);

@@ -55,6 +55,9 @@ RestartPlan PlanRestart(const NodeReports& reports, const std::vector<uint64_t>&
 // Returns true if a quorum of members of `generation` has a raft leader.
 bool HasVotingQuorum(const NodeReports& reports, uint64_t generation);
 
+// Returns true if a coordinator reports that it has removed `member_id`, or will remove it.
+bool IsRemovalRecorded(const NodeReports& reports, uint64_t member_id);
+
 // Returns true if node `self` should stop its etcd member, which has known no raft leader for
 // `leaderless_duration`, to take part in a restart round or to be replaced.
 bool ShouldStopMember(const NodeReports& reports, size_t self, Duration leaderless_duration);

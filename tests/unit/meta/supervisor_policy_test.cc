@@ -197,6 +197,14 @@ TEST(RoundTest, AgreementSurvivesAStartButNotARestart) {
   EXPECT_FALSE(IsRoundAgreed(reports, ProposeRound(reports, 0)));
 }
 
+TEST(IsRemovalRecordedTest, MatchesOnlyTheRemovedMemberId) {
+  NodeReports reports = MakeStoppedReports({1, 1, 1});
+  for (const char* id : {"", "17", ""}) reports[2].add_removal_ids(id);
+  EXPECT_TRUE(IsRemovalRecorded(reports, 17));
+  EXPECT_FALSE(IsRemovalRecorded(reports, 18));
+  EXPECT_FALSE(IsRemovalRecorded(reports, 0));
+}
+
 TEST(ShouldStopMemberTest, StopsOnlyIfARoundCanForm) {
   NodeReports reports = MakeStoppedReports({1, 1, 1, 1, kAbsent});
   reports[0].set_phase(NodeReport::RUNNING);
