@@ -223,6 +223,7 @@ class BlobDirectory::State {
         checkpoint_blobs_.insert(digest);
         if (blob.checkpoint_reference_count == 0) checkpoint_blobs_.erase(digest);
       }
+      blob.was_referenced = true;
       blob.was_version_shard |= kind == ReferenceKind::kVersion;
       blob.deletion_due.reset();
       // A version's shard leaves replications_, which a job's checkpoints can delay indefinitely.
@@ -629,6 +630,7 @@ class BlobDirectory::State {
       proto::blob::Copy* removal = orders_.GetPendingOrders(copy.node->identity.name).add_remove();
       EncodeBlobKey(digest, removal->mutable_key());
       removal->set_id(copy.id);
+      removal->set_is_unknown(!blob.was_referenced);
       RemoveCopy(*copy.node, digest);
     }
   }

@@ -130,6 +130,7 @@ class BlobService::State {
     for (const auto& key : orders.verify()) Verify(DecodeBlobKey(key));
     for (const auto& copy : orders.remove()) {
       const Digest digest = DecodeBlobKey(copy.key());
+      if (copy.is_unknown() && link_.IsAdoptedBlob(digest)) continue;
       if (link_.MayDeleteBlob(digest)) store_.Remove(digest, copy.id());
     }
     for (const auto& location : orders.locations()) {

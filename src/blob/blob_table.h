@@ -38,6 +38,7 @@ struct BlobEntry {
   uint32_t urgent_reference_count = 0;
   uint32_t version_reference_count = 0;
   uint32_t checkpoint_reference_count = 0;
+  bool was_referenced = false;
   bool was_version_shard = false;
   bool is_under_replicated = false;
   bool is_under_replicated_version_shard = false;

@@ -18,6 +18,7 @@ using proto::link::CatalogState;
 constexpr const char* kCatalogFileName = "catalog";
 constexpr const char* kDirectoryIdKey = "directory_id";
 constexpr const char* kRetainedBlobsFileName = "retained_blobs";
+constexpr const char* kAdoptedBlobsFileName = "adopted_blobs";
 // A volume may be mounted or replaced while the node runs.
 constexpr Duration kCatalogFileCheckInterval = std::chrono::seconds(1);
 
@@ -109,9 +110,9 @@ void WriteOwnerMarkers(Disk& blob_disk, const std::string& owner, const std::set
   if (!digests.empty()) blob_disk.SyncDirectory();
 }
 
-// A damaged list retains every blob.
-std::set<std::string> ReadRetainedDigests(Disk& disk, Disk& blob_disk) {
-  const Json digests = ReadChecksummedFile(disk, kRetainedBlobsFileName).value_or(Json::array());
+// A damaged list includes every blob.
+std::set<std::string> ReadDigestList(Disk& disk, const std::string& name, Disk& blob_disk) {
+  const Json digests = ReadChecksummedFile(disk, name).value_or(Json::array());
   return digests.is_null() ? ListBlobDigests(blob_disk) : digests.get<std::set<std::string>>();
 }
 
@@ -139,7 +140,7 @@ struct CatalogFile::Update {
     // The first file adopts the blobs of an earlier release, which have no markers.
     const bool is_adoption = !has_file && state.rollback_time_ms() == 0 && found_digests.empty();
     if (!unmarked_digests.empty() && !is_adoption) {
-      retained_digests = ReadRetainedDigests(disk, blob_disk);
+      retained_digests = ReadDigestList(disk, kRetainedBlobsFileName, blob_disk);
       for (const Digest& digest : unmarked_digests) retained_digests.insert(digest.ToHex());
     }
     checked_digests = found_digests;
@@ -148,6 +149,9 @@ struct CatalogFile::Update {
     new_record[kDirectoryIdKey] = directory_id;
     try {
       // The list is written first: a blob that is marked and not listed may be deleted.
+      if (is_adoption && !unmarked_digests.empty()) {
+        WriteChecksummedFile(disk, kAdoptedBlobsFileName, ListBlobDigests(blob_disk));
+      }
       if (!retained_digests.empty()) {
         WriteChecksummedFile(disk, kRetainedBlobsFileName, retained_digests);
       }
@@ -217,6 +221,10 @@ bool CatalogFile::MayDeleteBlob(const Digest& digest) const {
          !retained_digests_.contains(digest.ToHex());
 }
 
+bool CatalogFile::IsAdoptedBlob(const Digest& digest) const {
+  return adopted_digests_.contains(digest.ToHex());
+}
+
 bool CatalogFile::AcceptFoundBlobs(const std::set<Digest>& digests) {
   const bool are_checked = std::ranges::includes(std::exchange(checked_digests_, {}), digests);
   found_digests_ = are_checked ? std::set<Digest>() : digests;
@@ -233,7 +241,8 @@ void CatalogFile::LoadFiles() {
   state_ = record && !record->is_null() ? DecodeCatalogState(*record) : CatalogState();
   if (!record && !digests.empty()) state_.set_id(GetLegacyCatalogId(cluster_id_));
   stored_state_ = state_;
-  retained_digests_ = ReadRetainedDigests(disk_, blob_disk_);
+  retained_digests_ = ReadDigestList(disk_, kRetainedBlobsFileName, blob_disk_);
+  adopted_digests_ = record ? ReadDigestList(disk_, kAdoptedBlobsFileName, blob_disk_) : digests;
   directory_id_ =
       record && !record->is_null() ? record->value(kDirectoryIdKey, "") : GenerateDirectoryId();
   stored_directory_id_ = directory_id_;

@@ -1,6 +1,7 @@
-// A node's CatalogBinding, in two checksummed files of its data directory. `catalog` holds the
+// A node's CatalogBinding, in checksummed files of its data directory. `catalog` holds the
 // newest known state of the catalog. `retained_blobs` lists the blobs that no leader can tell from
 // garbage: those that were written beside another file, or before the catalog lost writes.
+// `adopted_blobs` lists those of a release before 0.5.0.
 #pragma once
 
 #include <set>
@@ -24,6 +25,7 @@ class CatalogFile final : public CatalogBinding {
   bool AcceptLeader(const proto::link::CatalogState& leader_state,
                     std::function<void()> on_stored) override;
   bool MayDeleteBlob(const Digest& digest) const override;
+  bool IsAdoptedBlob(const Digest& digest) const override;
   bool AcceptFoundBlobs(const std::set<Digest>& digests) override;
   std::string GetBlobOwner() const override;
 
@@ -45,6 +47,7 @@ class CatalogFile final : public CatalogBinding {
   proto::link::CatalogState state_;
   proto::link::CatalogState stored_state_;  // What a restart would load.
   std::set<std::string> retained_digests_;
+  std::set<std::string> adopted_digests_;
   // New for each volume and each catalog that it joins, so another one shows another volume.
   std::string directory_id_;
   std::string stored_directory_id_;

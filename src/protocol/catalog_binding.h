@@ -29,6 +29,9 @@ class CatalogBinding {
 
   // False if the blob may belong to a version that the leader's catalog does not know.
   virtual bool MayDeleteBlob(const Digest& digest) const = 0;
+  // Whether a release before 0.5.0 wrote the blob. It stored no state that could show a catalog to
+  // be outdated, so only a leader that has had a reference to the blob may delete it.
+  virtual bool IsAdoptedBlob(const Digest& digest) const = 0;
 
   // For blobs that appeared on the disk, as when a volume is mounted. Returns whether MayDeleteBlob
   // covers them. If not, it checks their origin in the background, and the caller asks again.

@@ -55,6 +55,9 @@ class CoordinatorLink {
   bool MayDeleteBlob(const Digest& digest) const {
     return catalog_ == nullptr || catalog_->MayDeleteBlob(digest);
   }
+  bool IsAdoptedBlob(const Digest& digest) const {
+    return catalog_ != nullptr && catalog_->IsAdoptedBlob(digest);
+  }
   bool AcceptFoundBlobs(const std::set<Digest>& digests) {
     return catalog_ == nullptr || catalog_->AcceptFoundBlobs(digests);
   }

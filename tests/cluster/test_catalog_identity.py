@@ -153,6 +153,55 @@ def test_a_restored_backup_deletes_no_shard_and_reuses_no_number(
         assert cluster.run_job(4)["version"] > job["version"]
 
 
+def prepare_upgrade_with_old_backup(cluster, tmp_path):
+    """Returns the blobs of m@1, and the job of m@2, which only `tmp_path / "newest"` records."""
+    with tarfile.open(REPOSITORY / "tests/fixtures/format-3.tar.xz") as archive:
+        archive.extractall(tmp_path / "stored", filter="data")
+    cluster_id = json.loads((tmp_path / "stored/expected.json").read_text())["cluster_id"]
+    for name in cluster.list_nodes():
+        cluster.update_config(name, cluster_id=cluster_id)
+        (tmp_path / "stored" / name).rename(cluster.get_data_directory(name))
+    meta_directory = cluster.get_data_directory("meta-0")
+    with cluster:
+        cluster.run_job(98, model="other")  # Any unfinished job of the archive ends first.
+        stored_blobs = cluster.list_worker_blobs()
+        cluster.run_job(1)
+        first_blobs = cluster.list_worker_blobs() - stored_blobs
+    shutil.copytree(meta_directory, tmp_path / "backup")
+    with cluster:
+        lost_job = cluster.run_job(2)
+    meta_directory.rename(tmp_path / "newest")
+    (tmp_path / "backup").rename(meta_directory)
+    # Releases before 0.5.0 wrote neither these files nor owner markers.
+    for pattern in ("*/catalog", "*/adopted_blobs", "*/blobs/*"):
+        for path in cluster.directory.glob(pattern):
+            if path.suffix != ".blob":
+                path.unlink()
+    return first_blobs, lost_job
+
+
+def test_an_upgrade_with_an_old_backup_deletes_only_known_shards(create_cluster, tmp_path):
+    cluster = create_cluster()
+    first_blobs, lost_job = prepare_upgrade_with_old_backup(cluster, tmp_path)
+    with cluster:
+        cluster.wait_for_garbage_collection()
+    with cluster:
+        assert first_blobs & cluster.list_worker_blobs()
+        cluster.run("model", "delete", "m", "--all")
+        wait_until(lambda: first_blobs.isdisjoint(cluster.list_worker_blobs()), "the deletion")
+    replace_directory(cluster.get_data_directory("meta-0"), tmp_path / "newest")
+    with cluster:
+        assert cluster.export_digest("m@2") == lost_job["digest"]
+
+
+@pytest.mark.xfail(strict=True, reason="workers of releases before 0.5.0 stored no counters")
+def test_an_upgrade_with_an_old_backup_reuses_no_number(create_cluster, tmp_path):
+    cluster = create_cluster()
+    _, lost_job = prepare_upgrade_with_old_backup(cluster, tmp_path)
+    with cluster:
+        assert cluster.run_job(3)["version"] > lost_job["version"]
+
+
 def test_a_late_volume_shows_that_a_backup_is_old(create_cluster, tmp_path):
     cluster = create_cluster(worker_count=1)
     meta_directory, worker_directory = map(cluster.get_data_directory, ("meta-0", "worker-0"))
