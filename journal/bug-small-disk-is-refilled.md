@@ -1,15 +1,13 @@
-# A small disk that was alone in its rack was filled and emptied without end
+# A small disk that is alone in its rack is filled and emptied without end (open)
 
 Found by an independent tester (a language model).
 
 **Symptom.** In a cluster with three racks, a worker that could not hold every shard became `faulty` and `live` 12 times in 70 s. Jobs still committed
-equal models. A small disk in one of three workers had the same effect.
+equal models.
 
-**Cause.** Each of three racks needs a copy of every shard. A full node's copies were replaced and deleted, which cleared its fault.
+**Cause.** Each of three racks needs a copy of every shard. A full node's copies are replaced and deleted, which clears its fault.
 
-**Fix.** A full worker's copies are still replaced, but it keeps those that the placement would return to it: for its rack, for its host, or in place of
-a meta node. They are deleted as before if fewer than three workers are eligible and at least as many are full, since jobs then need those workers.
+**Fix.** An attempt let a full worker keep the copies that the placement would return to it. A tester showed that both workers of a rack then stayed
+`faulty` after one was down for 15 s, which is worse, so it was reverted. The placement would need the capacity of each disk, and a rule for when a rack may lack its copy.
 
-**Cost.** The worker stays `faulty` until versions are deleted or its disk grows. Meanwhile its shards have a fourth copy.
-
-**Tests.** `BlobDirectoryTest.*SmallDisk*`, which failed before.
+**Test.** `BlobDirectoryTest.ASmallDiskThatIsAloneInItsDomainIsNotRefilled` is an expected failure.

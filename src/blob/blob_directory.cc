@@ -269,26 +269,10 @@ class BlobDirectory::State {
     if (checkpoint_placement_.GetRule() != previous_checkpoint_rule) {
       for (const Digest& digest : checkpoint_blobs_) Review(digest);
     }
-    const bool was_evacuating = std::exchange(evacuates_full_workers_, MustEvacuateFullWorkers());
-    if (std::pair(placement_.GetRule(), reachable_placement_.GetRule()) == previous &&
-        was_evacuating == evacuates_full_workers_) {
-      return;
-    }
+    if (std::pair(placement_.GetRule(), reachable_placement_.GetRule()) == previous) return;
     // The rule changes several times as the first nodes of a term arrive.
     if (is_membership_settled_) StartFullReview();
     NotifyListeners();
-  }
-
-  // Returns whether so few workers have space that jobs need the full ones back in service.
-  bool MustEvacuateFullWorkers() const {
-    size_t eligible_count = 0;
-    size_t full_count = 0;
-    for (const auto& [name, node] : membership_.GetNodes()) {
-      if (node.identity.role != NodeRole::kWorker || !node.is_live) continue;
-      eligible_count += node.IsEligible();
-      full_count += IsFull(&node);
-    }
-    return placement_.GetRule().uses_meta_nodes && full_count >= eligible_count;
   }
 
   void StartFullReview() {
@@ -423,7 +407,7 @@ class BlobDirectory::State {
     for (const NodeRecord* target : std::exchange(blob.targets, {})) {
       orders_.RemoveReplication(target->identity.name, digest);
     }
-    if (blob.copies.size() > keepers.size() + ListFullKeepers(blob, keepers).size()) {
+    if (blob.copies.size() > keepers.size()) {
       deletions_.Add(digest, blob, loop_.GetTime());
     } else if (!is_referenced) {
       blobs_.GetPartition(digest).erase(digest);
@@ -582,23 +566,6 @@ class BlobDirectory::State {
            std::ranges::count_if(keepers, IsFull) < std::ranges::count_if(holders, IsFull);
   }
 
-  // Returns the full workers that keep their copies in addition to `keepers`. The placement prefers
-  // them, so a deletion would clear their fault and the repair would fill them again.
-  NodeList ListFullKeepers(const BlobEntry& blob, const NodeList& keepers) {
-    if (evacuates_full_workers_ || blob.reference_count == 0 ||
-        blob.copies.size() == keepers.size()) {
-      return {};
-    }
-    NodeList holders = ListReadableWorkers(blob);
-    std::erase_if(holders, [&](const NodeRecord* node) {
-      if (!IsFull(node)) return true;
-      NodeList candidates = keepers;
-      candidates.push_back(node);
-      return std::ranges::count(GetPlacement(blob).SelectAnyKeepers(candidates), node) == 0;
-    });
-    return holders;
-  }
-
   void DeleteSurplusCopies(const Digest& digest, uint64_t last_report_number) {
     BlobEntry* found = FindBlob(digest);
     // A blob that is scheduled again has changed since leadership was confirmed.
@@ -614,11 +581,8 @@ class BlobDirectory::State {
         keepers = placement.SelectAnyKeepers(SortByUsage(ListReadableWorkers(blob)));
       if (keepers.size() == blob.copies.size() || !placement.IsSufficient(keepers)) return;
       if (RequestMissingVerifications(digest, blob, keepers)) return;
-      if (needs_full_nodes) {
+      if (needs_full_nodes)
         std::ranges::remove_copy_if(blob.ListHolders(), std::back_inserter(keepers), IsFull);
-      } else {
-        std::ranges::copy(ListFullKeepers(blob, keepers), std::back_inserter(keepers));
-      }
     } else if (IsDeletionSuspended(blob)) {
       return;
     }
@@ -695,7 +659,6 @@ class BlobDirectory::State {
   BlobPlacement reachable_checkpoint_placement_{/*has_extra_copy=*/true};
   DigestSet checkpoint_blobs_;
   ClusterSize cluster_size_;
-  bool evacuates_full_workers_ = true;
   bool is_membership_settled_ = false;
   size_t deferral_count_ = 0;
   bool is_settled_ = false;
