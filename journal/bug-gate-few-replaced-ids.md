@@ -30,6 +30,6 @@ windows with little overlap, changed values, and inputs in which all users and a
 so in a large input they show only popular items. An intended change of over 5% of the ids needs one job without the gate.
 
 **Open.** Wrong ids that occur only in rows later than the version's are undecidable: the same bytes could be new behavior. Windows that overlap by half share too few histories.
-Wrong users change the items' histories and vice versa, so 10 to 15% of both usually pass.
+Wrong users change the items' histories and vice versa, so [a part of both can pass](bug-gate-both-sides-renamed.md).
 
 **Test.** `tests/cluster/test_gate_id_histories.py`, and a former expected failure in `test_gate_fairness.py`. The open cases are in `test_gate_open_cases.py`.

@@ -80,6 +80,12 @@ bool HistoryMatches::ShowsUnchangedIds() const {
   return count >= kMinMatchCount && moved_count <= kMaxMovedHistoryShare * count;
 }
 
+bool HistoryMatches::SuggestsChangedIds() const {
+  return moved_count > kMaxMovedHistoryShare * count &&
+         moved_count > chance_moved_count + std::sqrt(chance_moved_count) &&
+         count > chance_moved_count + ComputePoissonMargin(chance_moved_count);
+}
+
 HistoryMatches MatchHistories(std::string_view previous_sample, std::string_view sample) {
   const OwnersByHistory previous = DecodeHistorySample(previous_sample);
   const OwnersByHistory current = DecodeHistorySample(sample);

@@ -54,10 +54,13 @@ std::string EncodeHistorySample(std::span<const uint64_t> keys);
 
 // Of the histories that occur exactly once in each of two samples.
 struct HistoryMatches {
-  // Both are false if the inputs have too few distinct histories in common. `expired_share` is of
+  // All are false if the inputs have too few distinct histories in common. `expired_share` is of
   // the previous input's rows, and `later_share` of the current input's rows.
   bool ShowsChangedIds(double expired_share, double later_share) const;
   bool ShowsUnchangedIds() const;
+  // Allows only one standard deviation of `chance_moved_count`, so it needs independent evidence.
+  // It is false if chance can explain all of `count`, as with disjoint windows.
+  bool SuggestsChangedIds() const;
 
   double sample_size = 0;  // The upper bound of `count`.
   uint32_t count = 0;

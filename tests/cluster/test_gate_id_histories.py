@@ -41,6 +41,36 @@ def test_a_part_of_wrong_ids_is_refused(submit, objective, has_times):
     assert submit(rows, *options)["version"] == 2
 
 
+@pytest.mark.parametrize("time_options", [[], ["--time-column=time"]], ids=str)
+def test_a_part_of_renamed_users_and_items_is_refused(submit, time_options):
+    rows = create_genre_log(600, 9000, 100_000, 1)
+    options = ["--objective=plays", "--validation-fraction=0.2", "--max-regression=0.1"]
+    options += time_options
+    submit(rows, *options)
+    for share in (0.15, 0.12, 0.18, 0.25, 0.5):
+        renamed = {column: rename_ids(rows[column], share) for column in ("user_id", "item_id")}
+        assert "ids have" in submit(rows.assign(**renamed), *options, expected_exit_code=1)["error"]
+
+
+def test_renamed_users_and_items_commit_with_the_named_option(submit):
+    rows = create_genre_log(600, 9000, 100_000, 1)
+    options = ["--objective=plays", "--validation-fraction=0.2", "--max-regression=0.1"]
+    submit(rows, *options)
+    for column in ("user_id", "item_id"):
+        rows[column] = rename_ids(rows[column], 0.15)
+    assert "--max-shrinkage 1" in submit(rows, *options, expected_exit_code=1)["error"]
+    assert submit(rows, *options, "--max-shrinkage=1")["version"] == 2
+
+
+def test_a_real_turnover_of_a_part_of_users_and_items_commits(submit):
+    """15% of each side is replaced by ids with other histories."""
+    rows = create_genre_log(690, 9000, 130_000, 1)
+    options = ["--objective=plays", "--validation-fraction=0.2", "--max-regression=0.1"]
+    remainders = rows[["user_id", "item_id"]] % 23
+    submit(rows[(remainders < 20).all(axis=1)], *options)
+    assert submit(rows[(remainders >= 3).all(axis=1)], *options)["version"] == 2
+
+
 @pytest.mark.parametrize("item_count", [50, 500])
 def test_deleted_users_merged_items_and_new_counts_commit(submit, item_count):
     """With 50 items, many users have equal histories by chance."""

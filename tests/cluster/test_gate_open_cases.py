@@ -47,11 +47,12 @@ def test_a_day_of_mostly_seasonal_plays_commits(submit):
     submit(rows, *list_nightly_options(29, 28), rank=32)
 
 
-@pytest.mark.xfail(strict=True, reason="each side's wrong ids change the other side's histories")
-def test_a_part_of_renamed_users_and_items_is_refused(submit):
-    rows = create_genre_log(600, 9000, 100_000, 1)
+@pytest.mark.xfail(strict=True, reason="the later rows explain the replaced ids")
+def test_a_part_of_renamed_users_and_items_is_refused_in_a_short_window(submit):
+    rows = create_genre_log(600, 9000, 100_000, 6)
     options = ["--objective=plays", "--validation-fraction=0.2", "--max-regression=0.1"]
-    submit(rows, *options)
+    options.append("--time-column=time")
+    submit(rows, *options, "--until=2026-03-06")
     for column in ("user_id", "item_id"):
         rows[column] = rename_ids(rows[column], 0.15)
     submit(rows, *options, expected_exit_code=1)

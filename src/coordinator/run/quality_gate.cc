@@ -271,23 +271,39 @@ std::string FindInputChange(const QualityGate& gate, const DatasetSummary& datas
                             const std::optional<ModelComparison>& recorded) {
   const DatasetSummary& old = gate.previous->metadata.dataset;
   // New ids are normal in the rows that are later than the version's.
-  const double max_share = std::lerp(kMaxReplacedIdShare, 1.0,
-                                     ComputeLaterRowShare(old.rows_per_day, dataset.rows_per_day));
-  for (const auto& [side, share] :
-       {std::pair("user", paired.users.ComputeReplacedShare(dataset.user_count, old.user_count)),
-        std::pair("item", paired.items.ComputeReplacedShare(dataset.item_count, old.item_count))}) {
+  const double later_share = ComputeLaterRowShare(old.rows_per_day, dataset.rows_per_day);
+  const double max_share = std::lerp(kMaxReplacedIdShare, 1.0, later_share);
+  const double user_share = paired.users.ComputeReplacedShare(dataset.user_count, old.user_count);
+  const double item_share = paired.items.ComputeReplacedShare(dataset.item_count, old.item_count);
+  for (const auto& [side, share] : {std::pair("user", user_share), std::pair("item", item_share)}) {
     if (share <= max_share || gate.limits.max_shrinkage >= 1) continue;
     return fmt::format(
         "new {0} ids have replaced {1:.0f}% of those of version {2}; check the input's "
         "{0} ids, or pass --max-shrinkage 1 if that is intended",
         side, 100 * share, gate.previous->number);
   }
+  // Renamed ids of each side change the histories of the other, which leaves too few matches for
+  // CheckHistories. So the limit also applies to the pairs with either id replaced, if the
+  // remaining matches contradict a real turnover (journal/bug-gate-both-sides-renamed.md).
+  const HistoryMatches users = MatchHistories(old.user_histories, dataset.user_histories);
+  const HistoryMatches items = MatchHistories(old.item_histories, dataset.item_histories);
+  const auto compute_kept_share = [&](double replaced_share) {
+    return replaced_share > later_share ? (1 - replaced_share) / (1 - later_share) : 1;
+  };
+  if (1 - compute_kept_share(user_share) * compute_kept_share(item_share) > kMaxReplacedIdShare &&
+      (users.SuggestsChangedIds() || items.SuggestsChangedIds()) && gate.limits.max_shrinkage < 1) {
+    return fmt::format(
+        "new ids have replaced {:.0f}% of the users and {:.0f}% of the items of version {}, and {} "
+        "of {} that were recognized by their pairs have another id; check the input's ids, or pass "
+        "--max-shrinkage 1 if that is intended",
+        100 * user_share, 100 * item_share, gate.previous->number,
+        users.moved_count + items.moved_count, users.count + items.count);
+  }
   // A version that still fits the training pairs has only aged, as with short-lived items.
   // Other hyperparameters can raise the ratio, so the histories must then confirm it.
   if (paired.training_fit_ratio >= kMinTrainingFitRatio &&
       (HasSameHyperparameters(gate.options, gate.previous->metadata) ||
-       (MatchHistories(old.user_histories, dataset.user_histories).ShowsUnchangedIds() &&
-        MatchHistories(old.item_histories, dataset.item_histories).ShowsUnchangedIds())))
+       (users.ShowsUnchangedIds() && items.ShowsUnchangedIds())))
     return "";
   // A version without a record is expected to reach its baseline.
   const char* name = GetMetricName(gate.options);

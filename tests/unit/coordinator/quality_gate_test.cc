@@ -4,6 +4,8 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "model/history_sample.h"
+
 namespace dsgd {
 namespace {
 
@@ -250,6 +252,18 @@ TEST(QualityGateTest, ReplacedIdsFailWithoutAValidHistorySample) {
     EXPECT_THAT(gate.CheckDataset(kDataset), IsEmpty());
     EXPECT_THAT(CheckRegression(gate, kDataset, paired).error, HasSubstr("have replaced 33%"));
   }
+}
+
+TEST(QualityGateTest, ChanceMatchesDoNotSuggestChangedIds) {
+  const auto suggests_change = [](uint32_t count, uint32_t moved_count, double chance_count) {
+    return HistoryMatches{kHistorySampleSize, count, moved_count, chance_count}
+        .SuggestsChangedIds();
+  };
+  EXPECT_TRUE(suggests_change(200, 20, 7.3));
+  EXPECT_FALSE(suggests_change(0, 0, 0));     // The version has no sample.
+  EXPECT_FALSE(suggests_change(16, 16, 12));  // Disjoint windows.
+  EXPECT_FALSE(suggests_change(28, 4, 3.6));  // A real turnover.
+  EXPECT_FALSE(suggests_change(400, 10, 1));  // Merged accounts.
 }
 
 TEST(QualityGateTest, MissingPairsCannotHideARegression) {
