@@ -195,3 +195,19 @@ def test_silent_workers_are_no_evidence_of_a_lost_shard(start_cluster):
     cluster.run(*rollback, expected_exit_code=3)
     cluster.resume(*cluster.list_nodes("worker"))
     assert cluster.run_json(*rollback)["version"] == 2
+
+
+@pytest.mark.xfail(strict=True, reason="shards without that file are taken for those of 0.4.0")
+def test_a_worker_without_its_catalog_file_rejoins(start_cluster):
+    cluster = start_cluster(3, "--meta-nodes", 1)
+    cluster.run(*SMALL_JOB)
+
+    def count_live_nodes():
+        nodes = cluster.run_json("cluster", "status")["nodes"]
+        return sum(node["state"] == "live" for node in nodes)
+
+    cluster.kill("worker-0")
+    wait_until(lambda: count_live_nodes() == 3, "the end of the session")
+    (cluster.get_data_directory("worker-0") / "catalog").unlink()
+    cluster.restart_node("worker-0")
+    wait_until(lambda: count_live_nodes() == 4, "a new session", timeout=15)
