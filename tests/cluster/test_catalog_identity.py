@@ -189,6 +189,9 @@ def test_an_upgrade_with_an_old_backup_deletes_only_known_shards(create_cluster,
         assert first_blobs & cluster.list_worker_blobs()
         cluster.run("model", "delete", "m", "--all")
         wait_until(lambda: first_blobs.isdisjoint(cluster.list_worker_blobs()), "the deletion")
+    # The export must depend on the workers' copies.
+    for path in (tmp_path / "newest/blobs").iterdir():
+        path.unlink()
     replace_directory(cluster.get_data_directory("meta-0"), tmp_path / "newest")
     with cluster:
         assert cluster.export_digest("m@2") == lost_job["digest"]
