@@ -1,5 +1,5 @@
 // Measures blob storage: durable writes to a directory under TMPDIR, and the coordinator's
-// bookkeeping for a large simulated cluster. See journal/blob-storage.md.
+// bookkeeping for a large simulated cluster. See journal/design/blob-storage.md.
 #include <benchmark/benchmark.h>
 #include <unistd.h>
 

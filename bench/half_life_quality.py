@@ -1,4 +1,4 @@
-"""Measures NDCG@10 with --half-life on a temporal split (journal/half-life.md).
+"""Measures NDCG@10 with --half-life on a temporal split (journal/design/half-life.md).
 
 SPLIT is a directory with train.parquet and test.parquet, whose columns are user_id, item_id, value
 and timestamp (Unix seconds). Each pair has one row.

@@ -1,4 +1,4 @@
-"""Counts what PyArrow returns while a table's directory is exchanged (journal/publishing.md)."""
+"""Counts what PyArrow reads while a directory is exchanged (journal/design/publishing.md)."""
 
 import argparse
 import collections

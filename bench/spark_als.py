@@ -18,7 +18,7 @@ from pathlib import Path
 from pyspark.ml.recommendation import ALS
 from pyspark.sql import DataFrame, SparkSession, functions
 
-# The best settings for 20M generated ratings (journal/spark-comparison.md).
+# The best settings for 20M generated ratings (journal/measurements/spark-comparison.md).
 DEFAULT_REGULARIZATION = {"ratings": 0.05, "plays": 0.3}
 WARM_UP_ROW_COUNT = 50_000
 
@@ -86,7 +86,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--blocks", type=int, help="default: one per thread")
     parser.add_argument("--memory", default="40g")
     # Off because Java's vectorized BLAS was faster on the small calls of rank 128; try it at higher
-    # ranks (journal/spark-comparison.md). LAPACK is native either way.
+    # ranks (journal/measurements/spark-comparison.md). LAPACK is native either way.
     parser.add_argument("--native-blas", action="store_true")
     return parser.parse_args()
 

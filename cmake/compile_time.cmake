@@ -1,4 +1,4 @@
-# Reduces the CPU time of a build; see journal/build-time.md.
+# Reduces the CPU time of a build; see journal/measurements/build-time.md.
 
 # For code that is on no hot path.
 set(DSGD_COLD_CODE_OPTIONS $<$<CONFIG:Release>:-O1>)

@@ -1,5 +1,5 @@
 # A unity build compiles several source files of a module as one translation unit. It halves the
-# CPU time of a full build, but an edit recompiles its whole group; see journal/build-time.md.
+# CPU time of a full build, but an edit recompiles its whole group; see journal/measurements/build-time.md.
 option(DSGD_UNITY_BUILD "Compile source files in groups" OFF)
 set(DSGD_MAX_UNITY_GROUP_SIZE 32)
 

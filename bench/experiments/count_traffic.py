@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Count the rows per epoch that two rejected designs would send (journal/scale.md).
+"""Count the rows per epoch that two rejected designs would send (journal/measurements/scale.md).
 
 One places users with similar taste on one segment, by clustering the factors of an earlier model.
 The other sends each block's changed user rows to two standbys, which then need no item rows.

@@ -1,6 +1,6 @@
 // Measures the memory traffic of training without its arithmetic: each thread reads and writes
 // random rows of one stripe per block, and changes between several stripes. The sizes are those of
-// 100M ratings at rank 128. journal/cluster-epoch.md has the results.
+// 100M ratings at rank 128. journal/measurements/cluster-epoch.md has the results.
 //
 //   g++ -O2 -std=c++20 -march=native -pthread row_bandwidth.cc -o row_bandwidth && ./row_bandwidth
 #include <sys/mman.h>

@@ -1,5 +1,5 @@
 // Prints candidates for a worker's start-up benchmark: the kernel's rate on every CPU at once, with
-// rows that do and do not fit into the cache (journal/unequal-segments.md).
+// rows that do and do not fit into the cache (journal/design/unequal-segments.md).
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 

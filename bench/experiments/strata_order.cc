@@ -1,5 +1,5 @@
 // Compares the ring order of blocks with a new random order in every epoch, by held-out quality.
-// Results are in journal/block-scheduling.md.
+// Results are in journal/design/block-scheduling.md.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>

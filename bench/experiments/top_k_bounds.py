@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Print the share of items that bounds cannot rule out of a user's best 25 (journal/top-k.md).
+"""Print the share of items that bounds cannot rule out of a top 25 (journal/design/top-k.md).
 
     PYTHONPATH=python bench/experiments/top_k_bounds.py MODEL...
 

@@ -1,5 +1,6 @@
 // The storage of large buffers. The first touch of a new page costs up to 3 s per GB on a virtual
-// machine, so freed pages can be kept for later buffers of any size (journal/ingest-cluster.md).
+// machine, so freed pages can be kept for later buffers of any size
+// (journal/design/ingest-cluster.md).
 #pragma once
 
 #include <cstddef>

@@ -1,6 +1,6 @@
 // What BlobDirectory knows about each blob. A new leader fills the table with millions of copies
 // while it must keep answering heartbeats, so every operation takes constant time
-// (journal/blob-storage.md).
+// (journal/design/blob-storage.md).
 #pragma once
 
 #include <absl/container/btree_set.h>

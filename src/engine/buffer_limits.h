@@ -1,4 +1,4 @@
-// Bounds on the parcels and shards that a replica holds in memory (journal/memory.md).
+// Bounds on the parcels and shards that a replica holds in memory (journal/measurements/memory.md).
 #pragma once
 
 #include <cstdint>

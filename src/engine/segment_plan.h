@@ -1,5 +1,5 @@
-// Divides the stripes among workers of different speeds (journal/unequal-segments.md). Every node
-// that calls it with the same arguments gets the same result.
+// Divides the stripes among workers of different speeds (journal/design/unequal-segments.md). Every
+// node that calls it with the same arguments gets the same result.
 #pragma once
 
 #include <cstdint>

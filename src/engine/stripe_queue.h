@@ -1,4 +1,5 @@
-// Decides which stripe of a segment runs next. journal/block-scheduling.md has the measurements.
+// Decides which stripe of a segment runs next. journal/design/block-scheduling.md has the
+// measurements.
 #pragma once
 
 #include <cstdint>

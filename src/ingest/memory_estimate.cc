@@ -13,7 +13,7 @@
 namespace dsgd {
 namespace {
 
-// Fitted to the peaks that bench/ingest_benchmark.cc reports (journal/ingest-design.md).
+// Fitted to the peaks that bench/ingest_benchmark.cc reports (journal/design/ingest-design.md).
 constexpr double kLogEntryBytes = 8;
 constexpr double kLogSlackBytes = 4;
 constexpr double kSortedRowBytes = 12;

@@ -1,4 +1,4 @@
-// The memory that a job needs on one worker (journal/memory.md).
+// The memory that a job needs on one worker (journal/measurements/memory.md).
 #pragma once
 
 #include <algorithm>

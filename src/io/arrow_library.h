@@ -1,6 +1,6 @@
 // The interface of libdsgd_arrow.so, which is built from io/sources and io/export and holds all
 // code that needs Arrow's libraries. They add 30 MB to a process and most of its start-up time, so
-// every program, tests included, loads them on first use (journal/memory.md).
+// every program, tests included, loads them on first use (journal/measurements/memory.md).
 //
 // The library has its own copy of the modules that it calls.
 #pragma once

@@ -1,6 +1,6 @@
 // Divides CSV text into rows and fields. Unlike Arrow's parser, it reports every quote that does
 // not enclose a whole field, and accepts separators of several characters
-// (journal/input-layout.md).
+// (journal/design/input-layout.md).
 #pragma once
 
 #include <array>

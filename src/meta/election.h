@@ -1,6 +1,7 @@
 // Elects one coordinator. The leader keeps rewriting a heartbeat key; a follower that sees it
 // unchanged for the election timeout replaces the leader with a compare-and-swap on that key.
-// Clocks decide only when to try. journal/leader-election.md says why this is not an etcd lease.
+// Clocks decide only when to try. journal/design/leader-election.md says why this is not an etcd
+// lease.
 #pragma once
 
 #include <deque>

@@ -38,7 +38,8 @@ struct MetaServiceConfig {
   std::vector<std::string> external_endpoints;
   // Restarts etcd from the members that are reachable even if that is not provably safe. It
   // recovers from the permanent loss of too many meta nodes, and may lose acknowledged writes, so
-  // it is off by default. See journal/metadata-design.md and journal/etcd-supervisor.md.
+  // it is off by default. See journal/design/metadata-design.md and
+  // journal/design/etcd-supervisor.md.
   bool force_recovery = false;
 };
 

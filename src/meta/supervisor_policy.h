@@ -1,5 +1,5 @@
-// The supervisor's decisions, as pure functions. journal/metadata-design.md argues why they are
-// safe.
+// The supervisor's decisions, as pure functions. journal/design/metadata-design.md argues why they
+// are safe.
 #pragma once
 
 #include <cstdint>

@@ -1,5 +1,6 @@
 // Scores a trained model and a previous one on the same validation rows, in passes between the end
-// of training and the final pass. They change no row. journal/quality-gate.md has the design.
+// of training and the final pass. They change no row. journal/design/quality-gate.md has the
+// design.
 //
 // The first pass collects the rows of the sampled users, and the second scores them against the
 // home columns. So the previous model may have any rank and grid size. Users that it lacks are left

@@ -36,7 +36,8 @@ double ComputePoissonMargin(double expected_count) { return 4 * std::sqrt(expect
 
 // Returns how many histories may have moved from an expired id to a new one, as between the
 // episodes of a show. That takes all rows of both ids, so the expired and later rows that are
-// needed to explain the unmatched histories do not count (journal/bug-gate-weekly-episodes.md).
+// needed to explain the unmatched histories do not count
+// (journal/bugs/gate/gate-weekly-episodes.md).
 double BoundInheritedHistories(const HistoryMatches& matches, double expired_share,
                                double later_share) {
   if (matches.count == 0) return 0;

@@ -1,6 +1,6 @@
 // Shows whether the ids of two inputs mean the same. An id's history is the set of ids that it has
 // pairs with. A history that reappears under another id is evidence of renamed or exchanged ids,
-// unless a new id has replaced an expired one (journal/bug-gate-few-replaced-ids.md).
+// unless a new id has replaced an expired one (journal/bugs/gate/gate-few-replaced-ids.md).
 //
 // Versions store the samples, so the hashes must never change.
 #pragma once

@@ -14,7 +14,7 @@ enum class Objective : uint8_t { kRatings, kPlays };
 enum class Partitioning : uint8_t {
   kBalanced,
   // Equal numbers of rows, as in textbook DSGD. Popular rows make its largest block larger, so it
-  // is for comparison only (journal/partitioner.md).
+  // is for comparison only (journal/design/partitioner.md).
   kEqualWidth,
 };
 
@@ -26,7 +26,7 @@ enum class ItemPrecision : uint8_t { kFull, kCompact };
 enum class Initialization : uint8_t {
   // From the trained core of the data (model/core/). It about halves the training time from 200M
   // pairs on, but does not train users whose items are outside the head, so it suits only data
-  // with a single market (journal/bug-core-start-markets.md).
+  // with a single market (journal/bugs/model/core-start-markets.md).
   kCore,
   kRandom,
 };
@@ -38,7 +38,8 @@ enum class OutlierPolicy : uint8_t { kClip, kKeep };
 enum class Rotation : uint8_t {
   kSparse,
   // Every row visits every segment, as in textbook DSGD. Rows then go only to the next segment, but
-  // sparse data sends more bytes, so it is for comparison only (journal/cluster-epoch.md).
+  // sparse data sends more bytes, so it is for comparison only
+  // (journal/measurements/cluster-epoch.md).
   kWholeColumn,
 };
 
@@ -46,7 +47,7 @@ enum class Rotation : uint8_t {
 enum class Scheduling : uint8_t {
   kDataflow,
   // A barrier after each sub-epoch, as in textbook DSGD. It is slower, and for comparison only
-  // (journal/block-scheduling.md).
+  // (journal/design/block-scheduling.md).
   kBarrier,
 };
 

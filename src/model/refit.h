@@ -1,5 +1,5 @@
 // A refit trains a second model on the training and held-out pairs together
-// (journal/refit.md, journal/bug-refit-quality.md).
+// (journal/design/refit.md, journal/bugs/model/refit-quality.md).
 //
 // Ingest gives a row to every user and item of either part. A row without a training pair has the
 // rating count 0 until the refit, and its pairs are not validated.

@@ -1,4 +1,4 @@
-// journal/quality-gate.md has the measurements behind the sizes.
+// journal/design/quality-gate.md has the measurements behind the sizes.
 #include "model/sampled_users.h"
 
 #include <algorithm>

@@ -1,5 +1,5 @@
 // Divides large packets among several connections to a peer, because networks limit the rate of a
-// single flow (journal/cluster-scaling.md).
+// single flow (journal/measurements/cluster-scaling.md).
 #pragma once
 
 #include <array>

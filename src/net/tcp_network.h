@@ -1,5 +1,6 @@
 // The production Network: one mutually authenticated TCP connection per stream, resumed without
-// loss or duplication when it breaks. journal/transport.md has the design and its measurements.
+// loss or duplication when it breaks. journal/design/transport.md has the design and its
+// measurements.
 #pragma once
 
 #include <map>
@@ -19,7 +20,7 @@ struct TcpNetworkOptions {
   // Connects to the mapped address instead of the peer's own, for example through a proxy.
   std::map<Address, std::string> dial_addresses;
   // Keeps encrypting after the handshake between loopback peers. It is off because only root can
-  // read loopback traffic, and it costs CPU (journal/transport.md). Turn it on if a loopback
+  // read loopback traffic, and it costs CPU (journal/design/transport.md). Turn it on if a loopback
   // address is a tunnel to another host, or to measure the cost of TLS on one machine.
   bool encrypt_loopback = false;
   // A worker's certificate cannot send from these addresses, or on Channel::kSupervisor.

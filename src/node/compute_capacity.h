@@ -1,4 +1,5 @@
-// Measures how fast a worker can train, before it joins the cluster (journal/unequal-segments.md).
+// Measures how fast a worker can train, before it joins the cluster
+// (journal/design/unequal-segments.md).
 #pragma once
 
 #include <cstdint>

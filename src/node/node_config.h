@@ -62,7 +62,7 @@ struct NodeConfig {
   // A file, absolute or relative to `directory`, to which a worker appends its replicas' progress.
   // It shows stalls and repeated sub-epochs. It costs a write per sub-epoch and grows without
   // bound, so it is off (empty) by default; set it to test failovers
-  // (journal/failure-detection.md).
+  // (journal/design/failure-detection.md).
   std::string trace_file;
 };
 

@@ -21,7 +21,7 @@ void RaiseDescriptorLimit();
 
 // Until the result is released, heaps grow in large steps and keep their free pages. By default a
 // thread's heap grows in thousands of mprotect calls, each of which waits for the page faults of
-// all other threads (journal/ingest-shuffle.md).
+// all other threads (journal/design/ingest-shuffle.md).
 [[nodiscard]] ReleaseHandle ReserveHeapInLargeSteps();
 
 // From now on, returns free heap memory to the system whenever the process becomes idle.

@@ -1,4 +1,5 @@
-// Ties a node's data to the catalog that it was written for (journal/bug-foreign-catalog.md).
+// Ties a node's data to the catalog that it was written for
+// (journal/bugs/metadata/foreign-catalog.md).
 #pragma once
 
 #include <fmt/format.h>

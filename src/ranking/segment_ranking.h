@@ -1,4 +1,5 @@
-// The parts of a published ranking table for one segment's users (journal/published-top-k.md).
+// The parts of a published ranking table for one segment's users
+// (journal/design/published-top-k.md).
 #pragma once
 
 #include <cstddef>

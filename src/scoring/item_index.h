@@ -1,6 +1,6 @@
 // Exact top-k search for many queries. Bounds on norms and biases skip most items, 8-bit estimates
 // with a bounded error reject most others, and QueryScorer scores the rest. So the result is that
-// of scoring every item, on every instruction set. journal/top-k.md has the measurements.
+// of scoring every item, on every instruction set. journal/design/top-k.md has the measurements.
 //
 // Directions all have the norm 1, so for the cosine the items are clustered. With the center c,
 // u . v = u . c + c . (v - c) + (u - c) . (v - c), which has the form of a prediction with biases.

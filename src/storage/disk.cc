@@ -51,7 +51,7 @@ void CreateDirectories(const std::filesystem::path& path) {
 }
 
 // Writes the whole huge pages at the start of `content` without a copy in the page cache, whose new
-// pages cost far more than the write (journal/blob-storage.md). Returns the number of bytes
+// pages cost far more than the write (journal/design/blob-storage.md). Returns the number of bytes
 // written, which is 0 after an error or on a file system without O_DIRECT.
 size_t WriteHugePages(const OpenFile& file, const Buffer& content) {
   const size_t size = content.size() / kHugePageBytes * kHugePageBytes;

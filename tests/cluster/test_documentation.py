@@ -10,7 +10,11 @@ from pathlib import Path
 from support.local_cluster import DSGD_BINARY, REPOSITORY, LocalCluster, run_dsgd
 
 CODE_BLOCK = re.compile(r"^ *```(\w*)\n(.*?)^ *```$", re.MULTILINE | re.DOTALL)
-DOCUMENTS = [path for name in (".", "docs", "journal") for path in (REPOSITORY / name).glob("*.md")]
+DOCUMENTS = [
+    path
+    for pattern in ("*.md", "docs/*.md", "journal/**/*.md")
+    for path in REPOSITORY.glob(pattern)
+]
 BLOCK_SEPARATOR = "--- next block ---"
 
 
@@ -83,7 +87,7 @@ def test_documents_named_in_source_files_exist():
         for directory in ("bench", "cmake", "examples", "python", "src", "tests")
         for path in (REPOSITORY / directory).rglob("*")
         if path.suffix in (".cc", ".cmake", ".h", ".proto", ".py")
-        for name in re.findall(r"(?:docs|journal)/[\w.-]+\.md(?:#[\w-]+)?", path.read_text())
+        for name in re.findall(r"(?:docs|journal)/[\w./-]+\.md(?:#[\w-]+)?", path.read_text())
         if not is_valid_link(REPOSITORY / "README.md", name)
     ]
     assert missing_documents == []

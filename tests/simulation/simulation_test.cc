@@ -214,7 +214,7 @@ void CrashBeforeFirstStandby(Scenario& scenario) {
   scenario.jobs[0].request.deadline_seconds = 9;
 }
 
-// From WorkersAreReleasedAfterTheCommit on, each has exposed a bug (journal/simulation.md).
+// From WorkersAreReleasedAfterTheCommit on, each has exposed a bug (journal/design/simulation.md).
 INSTANTIATE_TEST_SUITE_P(
     Simulation, Paths,
     testing::Values(PathCase{"RandomSeeds", ListPathsOfRandomSeeds(), {}, 1},

@@ -134,13 +134,13 @@ TEST(WorkerRestart, AFaultOfAllLinksDuringIngestLeavesSeveralSegments) {
   EXPECT_GE(CountSegmentsAfterLinkFault(/*worker_count=*/6), 3);
 }
 
-// journal/bug-link-fault-leaves-one-segment.md
+// journal/bugs/training/link-fault-leaves-one-segment.md
 TEST(WorkerRestart, AFaultOfAllLinksOfFourWorkersLeavesSeveralSegments) {
   const int segment_count = CountSegmentsAfterLinkFault(/*worker_count=*/4);
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(segment_count, 1), "segment_count");
 }
 
-// journal/bug-isolated-holders-block-warm-start.md
+// journal/bugs/training/isolated-holders-block-warm-start.md
 TEST(WorkerRestart, AWarmStartEndsWithThreeIsolatedHolders) {
   bool has_ended = false;
   ExpectScriptToPass(

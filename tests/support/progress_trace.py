@@ -1,4 +1,4 @@
-"""Counts repeated sub-epochs in the workers' traces (journal/fault-tolerance-design.md)."""
+"""Counts repeated sub-epochs in the workers' traces (journal/design/fault-tolerance-design.md)."""
 
 import json
 from collections import defaultdict

@@ -1,5 +1,5 @@
-// The oracle for the solver: one block of an epoch of plays (journal/model-design.md) in scalar
-// code.
+// The oracle for the solver: one block of an epoch of plays (journal/design/model-design.md) in
+// scalar code.
 #pragma once
 
 #include <algorithm>

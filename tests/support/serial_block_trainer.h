@@ -1,4 +1,5 @@
-// The oracle for the kernel: the training of one block (journal/model-design.md) in scalar code.
+// The oracle for the kernel: the training of one block (journal/design/model-design.md) in scalar
+// code.
 #pragma once
 
 #include <algorithm>

@@ -1,6 +1,6 @@
-// The oracle for every training path: the model's definition (journal/model-design.md) in scalar
-// code, on one thread. It shares the initial rows, the change of basis and the schedule with the
-// product, but not the kernel or the order of blocks.
+// The oracle for every training path: the model's definition (journal/design/model-design.md) in
+// scalar code, on one thread. It shares the initial rows, the change of basis and the schedule with
+// the product, but not the kernel or the order of blocks.
 #pragma once
 
 #include <array>

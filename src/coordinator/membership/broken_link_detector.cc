@@ -102,7 +102,8 @@ void BrokenLinkDetector::DetectBrokenLink(const Placement& placement,
       host_ids[peer_name] = GetNode(placement, peer).host_id();
     }
   }
-  // On a congested network stalls come and go, so the timeout follows them (journal/scale.md).
+  // On a congested network stalls come and go, so the timeout follows them
+  // (journal/measurements/scale.md).
   const Duration timeout = std::max(
       {min_timeout, kLinkTimeoutPerWorker * placement.nodes_size(), kStallMargin * recent_stall_});
   if (longest_stall <= std::min(timeout, kMaxLinkTimeout)) return;

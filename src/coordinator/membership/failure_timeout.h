@@ -1,4 +1,4 @@
-// The heartbeat age at which a node counts as dead (journal/failure-detection.md).
+// The heartbeat age at which a node counts as dead (journal/design/failure-detection.md).
 #pragma once
 
 #include <vector>

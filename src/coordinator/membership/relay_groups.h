@@ -3,7 +3,7 @@
 // The workers form a fixed number of groups, so the leader's packets do not grow with them. A few
 // workers of each group relay its heartbeats in turn: every route stays connected, and a failed
 // relay loses only its share of them. Groups and relays follow from the workers' addresses, so a
-// new leader finds the same routes. See journal/leader-load.md.
+// new leader finds the same routes. See journal/measurements/leader-load.md.
 #pragma once
 
 #include <cstdint>

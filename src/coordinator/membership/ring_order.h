@@ -1,4 +1,4 @@
-// Orders the ring by the workers' speeds (journal/unequal-segments.md).
+// Orders the ring by the workers' speeds (journal/design/unequal-segments.md).
 #pragma once
 
 #include <vector>

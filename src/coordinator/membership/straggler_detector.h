@@ -1,5 +1,5 @@
-// Finds the workers whose replacement saves more time than it costs (journal/stragglers.md). It
-// does no I/O.
+// Finds the workers whose replacement saves more time than it costs (journal/design/stragglers.md).
+// It does no I/O.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// Measures what a unit of a job's progress costs each worker (journal/stragglers.md).
+// Measures what a unit of a job's progress costs each worker (journal/design/stragglers.md).
 #pragma once
 
 #include <cstdint>

@@ -1,5 +1,5 @@
 // Predicts how fast each worker trains, from its processors and from earlier jobs
-// (journal/unequal-segments.md).
+// (journal/design/unequal-segments.md).
 #pragma once
 
 #include <cstdint>

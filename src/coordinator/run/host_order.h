@@ -1,4 +1,5 @@
-// Orders a ring so that the workers of one host pass rows to each other (journal/shared-hosts.md).
+// Orders a ring so that the workers of one host pass rows to each other
+// (journal/design/shared-hosts.md).
 #pragma once
 
 #include <cstdint>

@@ -177,7 +177,7 @@ AttemptStep OutagePolicy::AwaitShards(const RunState& state, TimePoint now) {
 
 // An outage is expected to last about as long again as it has lasted. So a restart is expected to
 // be faster once the outage is longer than the work that the restart would repeat
-// (journal/recovery.md).
+// (journal/design/recovery.md).
 AttemptStep OutagePolicy::AwaitSegments(const RunState& state,
                                         const std::vector<uint32_t>& segments, Instant now) {
   Duration blocked_time = RecordBlocked(true, now.time);

@@ -1,4 +1,5 @@
-// Decides how long a job waits for missing workers, shards or replicas (journal/recovery.md).
+// Decides how long a job waits for missing workers, shards or replicas
+// (journal/design/recovery.md).
 #pragma once
 
 #include <cstdint>

@@ -25,7 +25,7 @@ constexpr double kMinPairShare = 0.8;
 // gain over the baseline.
 constexpr double kMinGainShare = 0.25;
 // The input has changed if the version loses more than this share of its quality on it, which a
-// week of age did not cause in journal/refit.md...
+// week of age did not cause in journal/design/refit.md...
 constexpr double kMaxVersionLoss = 0.25;
 // ...or if new ids have replaced more than this share of its users or items.
 constexpr double kMaxReplacedIdShare = 0.2;
@@ -66,7 +66,8 @@ bool LacksTrainedPairs(const DatasetSummary& previous, const DatasetSummary& job
 }
 
 // Returns the share of its NDCG that a model may lack until its refit, if the version has had one.
-// It takes NDCG to grow with the square root of the pairs (journal/bug-gate-sliding-window.md).
+// It takes NDCG to grow with the square root of the pairs
+// (journal/bugs/gate/gate-sliding-window.md).
 double BoundRefitAdvantage(const QualityGate& gate, const DatasetSummary& dataset) {
   const ModelMetadata& previous = gate.previous->metadata;
   if (IsLowerBetter(gate.options) || !previous.options.refit || !dataset.refit) return 0;
@@ -284,7 +285,7 @@ std::string FindInputChange(const QualityGate& gate, const DatasetSummary& datas
   }
   // Renamed ids of each side change the histories of the other, which leaves too few matches for
   // CheckHistories. So the limit also applies to the pairs with either id replaced, if the
-  // remaining matches contradict a real turnover (journal/bug-gate-both-sides-renamed.md).
+  // remaining matches contradict a real turnover (journal/bugs/gate/gate-both-sides-renamed.md).
   const HistoryMatches users = MatchHistories(old.user_histories, dataset.user_histories);
   const HistoryMatches items = MatchHistories(old.item_histories, dataset.item_histories);
   const auto compute_kept_share = [&](double replaced_share) {

@@ -1,5 +1,5 @@
 // Decides whether an attempt takes its segments from the workers' disks instead of ingesting
-// (journal/storage-design.md). Each change of RunState::restore starts a new run of the same
+// (journal/design/storage-design.md). Each change of RunState::restore starts a new run of the same
 // attempt.
 #pragma once
 

@@ -1,5 +1,6 @@
 // Keeps an ingest going when workers are lost: it moves their slots, and has the slots' hosts build
-// the segments that have no replica (journal/ingest-design.md). It applies until the first pass.
+// the segments that have no replica (journal/design/ingest-design.md). It applies until the first
+// pass.
 #pragma once
 
 #include <cstdint>

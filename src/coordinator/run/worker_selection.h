@@ -1,4 +1,4 @@
-// Chooses by their speeds the workers that get segments (journal/unequal-segments.md).
+// Chooses by their speeds the workers that get segments (journal/design/unequal-segments.md).
 #pragma once
 
 #include <set>

@@ -1,5 +1,5 @@
 // Decides which distant clusters of values are outliers: those that the other values of their users
-// or items do not predict (journal/outliers.md). The values must need no conversion.
+// or items do not predict (journal/design/outliers.md). The values must need no conversion.
 #pragma once
 
 #include <cstdint>

@@ -174,7 +174,7 @@ Partition::Partition(const RowWeights& weights, uint32_t grid_size, uint64_t has
   }
   // The hash alone is the random permutation of textbook DSGD, cut into equal widths. It saves
   // moving a few percent of the ratings, but it is off because it doubles the largest block. Use it
-  // only as a comparison (journal/partitioner.md).
+  // only as a comparison (journal/design/partitioner.md).
   if (partitioning == Partitioning::kEqualWidth) return;
 
   const std::vector<HeavyRow> heavy_rows = SortHeavyRows(weights, hash_key);

@@ -1,4 +1,4 @@
-// The weights that --half-life gives to ratings (journal/signals.md).
+// The weights that --half-life gives to ratings (journal/design/signals.md).
 #pragma once
 
 #include <span>

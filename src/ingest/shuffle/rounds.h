@@ -1,5 +1,5 @@
-// The rounds of one worker's ingest after reading (journal/ingest-design.md). Each consumes the
-// result of the previous one. It runs in an executor task and throws Error.
+// The rounds of one worker's ingest after reading (journal/design/ingest-design.md). Each consumes
+// the result of the previous one. It runs in an executor task and throws Error.
 //
 // What a round sends and adds to the totals may depend only on the multiset of the input's rows,
 // and not on the order of bundles: a worker that replays another's part must agree with what that

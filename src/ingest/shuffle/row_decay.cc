@@ -10,7 +10,7 @@ namespace {
 constexpr int kHalfLivesPerEra = 32;
 constexpr int kEraShift = 4;
 constexpr uint32_t kEraMask = (kRatingSeries >> kEraShift) - 1;
-// journal/half-life.md compares other values.
+// journal/design/half-life.md compares other values.
 constexpr double kMinLargestPairValue = 0x1p-5;
 
 // Returns 2^fraction for a fraction in [0, 1]. The last bit of std::exp2 depends on the C library.

@@ -70,7 +70,7 @@ std::string EncodeLevels(size_t row_count, size_t rank) {
 
 // Parquet's column writer takes two levels per value, which costs several times more than the
 // values do. All lists have one length, so the pages of `features` are assembled here instead; see
-// journal/model-export.md.
+// journal/design/model-export.md.
 class PartWriter {
  public:
   PartWriter(const Shard& shard, Side side, IdType id_type,

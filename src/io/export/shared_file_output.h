@@ -1,5 +1,5 @@
-// Writes a model from several processes, to a shared directory or to S3. journal/publishing.md
-// explains how each fences a delayed writer.
+// Writes a model from several processes, to a shared directory or to S3.
+// journal/design/publishing.md explains how each fences a delayed writer.
 #pragma once
 
 #include <memory>

@@ -1,4 +1,5 @@
-// Infers a CSV file's separator, header and columns from its first rows (journal/input-layout.md).
+// Infers a CSV file's separator, header and columns from its first rows
+// (journal/design/input-layout.md).
 #pragma once
 
 #include <algorithm>

@@ -1,4 +1,4 @@
-// The layout of a BlockTable (journal/packed-ratings.md).
+// The layout of a BlockTable (journal/design/packed-ratings.md).
 //
 // A block's keys, item << user_bits | user, ascend, so it stores the gaps between them. An empty
 // block has no bytes. The ratings of any other form groups of kRatingsPerGroup, of which the last

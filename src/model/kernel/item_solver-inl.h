@@ -1,6 +1,6 @@
 // Solves the items of a block. A window of runs passes through several short loops, whose
-// iterations the CPU overlaps (journal/solver-kernel.md). Highway includes this file once per
-// target.
+// iterations the CPU overlaps (journal/design/solver-kernel.md). Highway includes this file once
+// per target.
 #if defined(DSGD_MODEL_ITEM_SOLVER_INL_H_) == defined(HWY_TARGET_TOGGLE)
 #ifdef DSGD_MODEL_ITEM_SOLVER_INL_H_
 #undef DSGD_MODEL_ITEM_SOLVER_INL_H_

@@ -1,4 +1,4 @@
-// Stochastic gradient descent on one block. journal/model-design.md defines the arithmetic.
+// Stochastic gradient descent on one block. journal/design/model-design.md defines the arithmetic.
 #pragma once
 
 #include <cstddef>
@@ -14,7 +14,7 @@ namespace dsgd {
 // their updates. An item row takes the summed gradient of its ratings in a window. Once a run (the
 // ratings of one item) has reached kLongRunSize at the end of a window, the rest of it forms large
 // mini-batches, whose chunks may run on different threads. These sizes are part of the model's
-// definition; journal/kernel.md has the measurements.
+// definition; journal/design/kernel.md has the measurements.
 inline constexpr size_t kWindowSize = 32;
 inline constexpr size_t kLongRunSize = 1024;
 inline constexpr size_t kLargeBatchSize = 32768;

@@ -1,6 +1,6 @@
 // One pass of alternating least squares on one block, for a loss that includes the scores of all
-// pairs. journal/model-design.md defines the arithmetic, and journal/plays-optimizer.md has the
-// measurements.
+// pairs. journal/design/model-design.md defines the arithmetic, and
+// journal/design/plays-optimizer.md has the measurements.
 //
 // An epoch solves the rows of one side, and only reads the other side. A solved row x minimizes
 //

@@ -1,6 +1,6 @@
 // Solves the users of a block. Their steps are queued, and then pass through several short loops,
-// whose iterations the CPU overlaps (journal/solver-kernel.md). Highway includes this file once per
-// target.
+// whose iterations the CPU overlaps (journal/design/solver-kernel.md). Highway includes this file
+// once per target.
 #if defined(DSGD_MODEL_USER_SOLVER_INL_H_) == defined(HWY_TARGET_TOGGLE)
 #ifdef DSGD_MODEL_USER_SOLVER_INL_H_
 #undef DSGD_MODEL_USER_SOLVER_INL_H_

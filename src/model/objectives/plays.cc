@@ -1,4 +1,4 @@
-// journal/plays-optimizer.md has the measurements behind the constants.
+// journal/design/plays-optimizer.md has the measurements behind the constants.
 #include "model/objectives/plays.h"
 
 #include <algorithm>
@@ -92,7 +92,8 @@ double GetItemCountWeight(const DatasetSummary& summary) {
 
 // A play adds w q_k / (the user's penalty_k) to its user, so an item that is solved from its users
 // mostly finds itself if they have few other plays. Cancelling that term leaves what it shares with
-// other items (journal/sparse-users.md). `regularization_ratio` is the job's over the default.
+// other items (journal/design/sparse-users.md). `regularization_ratio` is the job's over the
+// default.
 void PlanSelfWeights(const DatasetSummary& summary, const proto::model::Schedule& schedule,
                      double regularization_ratio, SolverParameters& solver) {
   // Both steps are proportional to the residual, which falls with the regularization.

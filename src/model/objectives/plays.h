@@ -1,4 +1,5 @@
-// Play counts: the loss of implicit ALS, without sampled negatives (journal/model-design.md).
+// Play counts: the loss of implicit ALS, without sampled negatives
+// (journal/design/model-design.md).
 #pragma once
 
 #include "model/objectives/objective.h"

@@ -1,4 +1,4 @@
-// journal/ratings-penalties.md has the measurements behind the constants.
+// journal/design/ratings-penalties.md has the measurements behind the constants.
 #include "model/objectives/ratings.h"
 
 #include <algorithm>
@@ -164,7 +164,7 @@ double GetLearningRateShare(double training_error, Position position) {
   constexpr double kReferenceError = 0.6;
   constexpr double kMinError = 0.05;
   // The accumulators stay small if the biases or a few steps remove the error, and a higher rate is
-  // then unstable (journal/bug-low-noise-instability.md).
+  // then unstable (journal/bugs/model/low-noise-instability.md).
   constexpr double kMaxRateFactor = 1.35;
   const double share = ComputeFourthRoot(kReferenceEpochs / position.epoch_count);
   if (position.progress == 0) return share * kFirstEpochShare;

@@ -1,4 +1,5 @@
-// Explicit ratings: the squared error of normalized values, with biases (journal/model-design.md).
+// Explicit ratings: the squared error of normalized values, with biases
+// (journal/design/model-design.md).
 #pragma once
 
 #include "model/objectives/objective.h"

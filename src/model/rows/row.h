@@ -1,5 +1,5 @@
 // The layout of a user or item row: 16-bit fixed-point factors, padded with zeros to a multiple of
-// kGroupSize, then a RowState. journal/row-format.md has the measurements behind it.
+// kGroupSize, then a RowState. journal/design/row-format.md has the measurements behind it.
 #pragma once
 
 #include <algorithm>

@@ -42,7 +42,7 @@ HWY_EXPORT(RoundRowToNearestOnTarget);
 
 // Compact rows halve the traffic. Below the threshold a ring moves at most 80 MB per host and epoch
 // at rank 128, and rounding would only slow down one machine; on slow links, select it explicitly
-// (journal/compact-rows.md).
+// (journal/design/compact-rows.md).
 ItemPrecision GetItemPrecision(const TrainingOptions& options, uint64_t user_count,
                                uint64_t item_count) {
   constexpr uint64_t kMinCompactItemCount = 300'000;

@@ -1,5 +1,6 @@
 // Rounds the factors of items to a coarse grid, so that model/rows/row_codec.h can send them in a
-// few bits. It is part of the model's definition; journal/compact-rows.md has the measurements.
+// few bits. It is part of the model's definition; journal/design/compact-rows.md has the
+// measurements.
 //
 // A row's spacing is a power of two, and at least its quantum. Each factor gets a dither below the
 // spacing, and is then rounded down.

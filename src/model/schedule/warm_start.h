@@ -1,7 +1,7 @@
 // Decides how much of an initial model a job keeps. With a `share` of 1, training continues from
 // its rows for a third of the epochs. A lower share moves the rows towards random ones and trains
 // longer, and 0 trains as a cold start does. The result is then aligned with the initial model
-// (model/linalg/alignment.h). journal/warm-start.md has the measurements.
+// (model/linalg/alignment.h). journal/design/warm-start.md has the measurements.
 #pragma once
 
 #include "model/dataset.h"

@@ -1,6 +1,6 @@
 // The load of this worker and of its peers: the share of time for which their threads are busy. The
 // ring runs at the pace of its most loaded worker, so the others take over what that one would send
-// (journal/ring-packets.md).
+// (journal/design/ring-packets.md).
 #pragma once
 
 #include <cstdint>

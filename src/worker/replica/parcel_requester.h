@@ -1,6 +1,6 @@
 // Chooses the replica of each source that sends a parcel, and asks it. All replicas of a source
 // compute the same parcels, so a slow machine or link is asked for fewer
-// (journal/cluster-scaling.md, journal/ring-packets.md).
+// (journal/measurements/cluster-scaling.md, journal/design/ring-packets.md).
 #pragma once
 
 #include <cstdint>

@@ -29,7 +29,8 @@ Replica::Replica(const ReplicaContext& context, std::shared_ptr<SegmentData> dat
       engine_(std::make_shared<SegmentEngine>(
           context.options, data_, context.executor,
           [&loop = context.loop, poll = context.request_poll] { loop.Post(poll); },
-          // Each update costs packets and wake-ups on other nodes (journal/cluster-epoch.md).
+          // Each update costs packets and wake-ups on other nodes
+          // (journal/measurements/cluster-epoch.md).
           EngineOptions{.blocks_per_update = GetColumnsPerUpdate(data_->grid) *
                                              static_cast<uint32_t>(data_->stripes.size())})),
       sender_(*data_, GetRowBytes(context.options), context.local_node, spare_memory_.parcel_bytes),

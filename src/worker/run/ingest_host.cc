@@ -13,7 +13,7 @@ namespace dsgd {
 namespace {
 
 // The bundles that a slot retains for replacements may take this part of the memory limit. They are
-// released before the rows of training are allocated (journal/recovery.md).
+// released before the rows of training are allocated (journal/design/recovery.md).
 constexpr uint64_t kRetainedMemoryDivisor = 8;
 
 // Returns the initial shards, followed by the previous model's unless they are the same, and

@@ -1,5 +1,6 @@
 // Touches the memory of a job's replicas while the threads wait for the copies to the standbys, so
-// that neither the event loop nor the first pass waits for new pages (journal/ingest-cluster.md).
+// that neither the event loop nor the first pass waits for new pages
+// (journal/design/ingest-cluster.md).
 #pragma once
 
 #include <cstdint>

@@ -1,5 +1,5 @@
-// The segments on one worker's disk (journal/storage-design.md). They are a cache: any failure only
-// makes a segment unavailable.
+// The segments on one worker's disk (journal/design/storage-design.md). They are a cache: any
+// failure only makes a segment unavailable.
 #pragma once
 
 #include <cstdint>

@@ -143,7 +143,7 @@ TEST_F(AttemptControllerTest, AnIngestWaitsForTheWorkersWithItsWarmStart) {
   StartAttempt();
   blobs.are_readable = false;
   EXPECT_THAT(std::get<AttemptWait>(PlanStep()).reason, HasSubstr("warm start's version"));
-  // An expected failure: journal/bug-late-workers-fail-warm-start.md.
+  // An expected failure: journal/bugs/training/late-workers-fail-warm-start.md.
   const bool is_waiting = IsWaiting(PlanStepAfter(210s));
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_waiting), "is_waiting");
 }

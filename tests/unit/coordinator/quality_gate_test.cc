@@ -225,7 +225,7 @@ TEST(QualityGateTest, TheRecordDecidesIfTheRefitReplacedTheOptions) {
   }
 }
 
-// An open bug: journal/bug-gate-mostly-wrong-day.md.
+// An open bug: journal/bugs/gate/gate-mostly-wrong-day.md.
 TEST(QualityGateTest, AVeryHardDayPasses) {
   QualityGate gate = CreatePlaysGate();
   gate.previous->metadata.metrics.popularity = {{"ndcg_at_10", 0.008}};

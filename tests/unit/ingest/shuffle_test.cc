@@ -74,7 +74,8 @@ TEST(MemoryEstimateTest, CoversInitialRowsOfWarmStart) {
   EXPECT_GT(EstimateWorkerMemory(size).training_bytes, cold_bytes + 3 * 460e6 * 272 / 64);
 }
 
-// The peaks of bench/worker_memory.py with the estimate as the limit (journal/memory.md).
+// The peaks of bench/worker_memory.py with the estimate as the limit
+// (journal/measurements/memory.md).
 TEST(MemoryEstimateTest, CoversMeasuredPeaksOfIngest) {
   JobSize size{30'000'000, 483'870, 71'942, 4, 64, 3};
   size.rows.rows_per_run = 1;

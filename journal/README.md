@@ -1,0 +1,21 @@
+# Journal
+
+The record of why dsgd is as it is: each decision with its options, numbers, failures and wrong guesses. An entry describes the code of its time.
+[The manual](../docs/manual.md) and [the architecture](../docs/architecture.md) describe today's product.
+
+| Directory | One file for each |
+|---|---|
+| [design/](design) | Key decision |
+| [measurements/](measurements) | Series of runs, such as a release's figures, a profile or a comparison with a peer |
+| [bugs/](bugs) | Bug, with its cause, fix and test |
+
+| Area | Start with | Bugs |
+|---|---|---|
+| Input | [Input checks](design/input-design.md), [ingest](design/ingest-design.md) | [input](bugs/input) |
+| Model | [The model](design/model-design.md), [the optimizer for plays](design/plays-optimizer.md), [the kernels](design/solver-kernel.md) | [model](bugs/model) |
+| Training on a cluster | [The ring](design/ring-design.md), [fault tolerance](design/fault-tolerance-design.md), [simulation](design/simulation.md) | [training](bugs/training), [memory](bugs/memory) |
+| Storage | [Storage](design/storage-design.md), [publishing](design/publishing.md) | [storage](bugs/storage), [publishing](bugs/publishing) |
+| Metadata | [etcd, leadership and recovery](design/metadata-design.md) | [metadata](bugs/metadata) |
+| Quality gate | [The gate](design/quality-gate.md) | [gate](bugs/gate) |
+| Clients and operation | [Times of commands](measurements/command-times.md), [the status page](design/status-page.md) | [clients](bugs/clients), [operations](bugs/operations) |
+| Speed | [Separate machines](measurements/scale.md), [a cluster's epoch](measurements/cluster-epoch.md), [build time](measurements/build-time.md) | |

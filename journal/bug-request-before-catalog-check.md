@@ -1,16 +1,0 @@
-# A retrying client was answered before the catalog had been checked
-
-**Found by** an independent tester (a language model), in the fixes for [empty](bug-foreign-catalog.md) and [outdated](bug-catalog-rollback.md) catalogs.
-
-**How it showed.** After a restored backup, `model rollback` gave version 2 again. With empty meta volumes, `submit` was acknowledged, which also ended the
-refusal of readers.
-
-**Cause.** The leader answered before the first worker's hello, and any job made its catalog count as used.
-
-**Fix.** It answers requests about jobs and models only once its term has settled, or a node that has run since an earlier term agrees with it, as after a
-failover. An unused catalog also waits for its configured workers, for at most 12 s. The refusal lasts until the catalog has a version.
-
-**Cost.** About 0.6 s after a start of the whole cluster. While every worker with shards is down, an empty catalog [can still accept a job](bug-accidental-catalog-accepts-job.md).
-
-**Test.** `test_no_request_is_answered_before_the_workers_are_heard` in `tests/cluster/test_catalog_identity.py`, and
-`CoordinatorTest.ANewLeaderAcceptsNoJobBeforeItHasHeardTheNodes`.

@@ -1,23 +1,0 @@
-# Three slow meta disks block the cluster (open)
-
-Found by an independent tester (a language model). With each sync delayed by 1.5 s on three of five meta nodes, no job is
-accepted. Nothing is lost. One slow disk [on the raft leader](bug-slow-raft-leader.md) slows every write.
-
-**Cause.** A member answers no raft message during a sync. So the raft leader logs `stepped down to follower since quorum is not active` after etcd's
-election timeout of 0.5 s. A vote needs a sync too, and arrives after its candidate has given up: the raft term rose every 1.5 s without a winner.
-
-**Attempts,** one run each:
-
-| etcd's election timeout | Result under the fault |
-|---|---|
-| 5 s on all members | A submission failed after 15 s. Without the fault, replacing a killed raft leader took 6 s |
-| 8 s on all members | etcd kept its leader, and a write took 2.6 s. The coordinator's lease of 2 s then ended five terms, until it had doubled. The first request succeeded after 68 s |
-| 8 s on one member, so that the others still replace a leader quickly | No request succeeded in 66 s |
-
-A fix needs a long timeout in etcd. One setting governs both the quorum check and the detection of a dead leader, so a fixed one makes every failure of
-the raft leader outlast the workers' lease of 3 s. etcd reads it only at its start, so adapting it means stopping all five running members for a restart
-round. If one of the failing disks then dies, an outage that would have ended by itself needs a forced recovery. Neither was adopted, since both harm
-the cases with at most two failed nodes.
-
-**Test.** `test_three_meta_nodes_with_slow_syncs_accept_a_write` is expected to fail. Its fault ends with the etcd process, so it cannot verify a fix that
-restarts etcd.
