@@ -61,7 +61,8 @@ def main() -> None:
     factors = train_factors(arguments.plays, arguments.cluster)
     tracks = factors.items
     # A plays model has no biases, so a score is an inner product. For millions of tracks, pass
-    # an approximate index type, such as "HNSW32".
+    # an approximate index type, such as "HNSW32", and set index.hnsw.efConstruction = 200 and
+    # efSearch = 256. With the defaults, it misses about half of the best tracks.
     index = faiss.index_factory(tracks.features.shape[1], "Flat", faiss.METRIC_INNER_PRODUCT)
     index.add(tracks.features)
     faiss.write_index(index, str(arguments.index))

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "client/test_set.h"
+#include "client/test_times.h"
 #include "io/query_input.h"
 #include "model/objectives/objective.h"
 #include "ranking/factor_table.h"
@@ -67,6 +68,7 @@ class Evaluation {
       : options_(options),
         executor_(executor),
         info_(model.GetInfo()),
+        metadata_(model.GetMetadata().get<ModelMetadata>()),
         source_(OpenRows(options.input, info_.objective)),
         splits_(source_->ListSplits().splits),
         users_(model, Side::kUsers, executor),
@@ -79,6 +81,7 @@ class Evaluation {
     if (HasTrainingRows()) {
       SelectUsers(test_set);
       const std::vector<uint64_t> item_row_counts = ReadTrainingRows(test_set);
+      times_.RefuseTrainedRows(metadata_);
       AssignTestItems(test_set);
       result["overlapping_test_pair_count"] = test_set.CountTrainingPairs();
       AddRankingMetrics(item_row_counts, result);
@@ -98,13 +101,14 @@ class Evaluation {
   // Calls visit(row) for each test or training row of `split` whose ids the model has, and
   // returns the number of those with other ids.
   template <typename Visitor>
-  uint64_t VisitKnownRows(const InputSplit& split, RowKind kind, const Visitor& visit) const {
+  uint64_t VisitKnownRows(const InputSplit& split, RowKind kind, const Visitor& visit) {
     const bool is_split_by_time = options_.input.validation_after.has_value();
     const bool needs_test_rows = kind == RowKind::kTest;
     if (!is_split_by_time && HasTrainingRows() && split.is_validation != needs_test_rows) return 0;
     uint64_t unknown_count = 0;
     source_->ReadSplit(split, [&](const RatingBatch& batch) {
       if (batch.is_neutral || (is_split_by_time && batch.is_validation != needs_test_rows)) return;
+      needs_test_rows ? times_.AddTestRows(batch.times) : times_.AddTrainingRows(batch.times);
       const std::vector<uint32_t> users = users_.FindRows(batch.users);
       const std::vector<uint32_t> items = items_.FindRows(batch.items);
       for (size_t row = 0; row < batch.values.size(); ++row) {
@@ -118,7 +122,7 @@ class Evaluation {
     return unknown_count;
   }
 
-  TestSet ReadTestRows(Json& result) const {
+  TestSet ReadTestRows(Json& result) {
     std::vector<std::vector<TestRow>> rows(splits_.size());
     std::atomic<uint64_t> unknown_count = 0;
     RunParallelFor(executor_, splits_.size(), [&](size_t split) {
@@ -126,6 +130,12 @@ class Evaluation {
                                       [&](const TestRow& row) { rows[split].push_back(row); });
     });
     if (std::ranges::all_of(rows, &std::vector<TestRow>::empty)) {
+      const InputOptions& input = options_.input;
+      if (unknown_count == 0 && (input.since || input.until || input.validation_after)) {
+        throw Error(ErrorCode::kInvalidInput,
+                    "the time options leave no test rows; --since and --until select the rows of "
+                    "--test too, and --validation-after T ends the training rows at T");
+      }
       throw Error(ErrorCode::kInvalidInput,
                   "none of the {} test rows has both its user and its item in the model",
                   unknown_count.load());
@@ -283,11 +293,13 @@ class Evaluation {
   const EvaluationOptions& options_;
   Executor& executor_;
   const ModelInfo info_;
+  const ModelMetadata metadata_;
   const std::shared_ptr<const QueryInput> source_;
   const std::vector<InputSplit> splits_;
   const FactorTable users_;
   const FactorTable items_;
   const size_t max_cutoff_;
+  TestTimes times_;
   std::vector<RankedUser> ranked_users_;
   std::vector<uint32_t> ranked_indices_;  // By user row: the index in ranked_users_.
 };

@@ -105,7 +105,7 @@ class TableWriter {
                   "model; check --user-column and --item-column",
                   counts.total);
     }
-    if (counts.with_known_pair == 0 || matched_count < counts.total / 2) {
+    if (counts.with_known_pair == 0 || matched_count + excluded_count < counts.total / 2) {
       summary.warnings.push_back(fmt::format(
           "only {} of the {} rows of the --exclude-rated input have a ranked user and an eligible "
           "item; check --user-column and --item-column",

@@ -57,3 +57,11 @@ def test_fold_in_of_an_id_with_an_equals_sign(model):
     assert run_dsgd_json(*command, "track?id=7") == run_dsgd_json(*command, "track?id=7=1")
     assert "is ambiguous" in run_dsgd(*command, "a=2", expected_exit_code=2).stderr
     assert list_items(run_dsgd_json(*command, "a=2=1", "a=2e0")) == ITEMS[2:]
+
+
+def test_many_excluded_items_are_no_sign_of_wrong_columns(model, tmp_path):
+    (tmp_path / "users").write_text("1\n")
+    rated = write_rows(tmp_path / "rated", "".join(f"1,{item},1\n" for item in ITEMS))
+    command = ["recommend", model, "--user-file", tmp_path / "users", "--output", tmp_path / "out"]
+    result = run_dsgd_json(*command, "--exclude", *ITEMS[:4], "--exclude-rated", rated)
+    assert "warnings" not in result
