@@ -33,6 +33,9 @@ struct BlobEntry {
     return holders;
   }
 
+  // The nodes report such a blob ahead of their inventories.
+  bool HasJobReference() const { return reference_count > version_reference_count; }
+
   uint64_t size = 0;
   uint32_t reference_count = 0;
   uint32_t urgent_reference_count = 0;

@@ -1,0 +1,193 @@
+#include "blob/blob_repair.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "blob/blob_store.h"
+
+namespace dsgd {
+namespace {
+
+constexpr Duration kReplicationDelay = std::chrono::seconds(1);
+
+bool MeetsPlacement(const BlobEntry& blob, const BlobPlacement& placement) {
+  NodeList holders = blob.ListHolders();
+  // Another handler may ask before the directory has heard of a node's death.
+  std::erase_if(holders, [](const auto* node) { return !node->is_live || !node->fault.empty(); });
+  return placement.IsSufficient(holders);
+}
+
+}  // namespace
+
+bool HasFullDisk(const NodeRecord* node) { return node->fault.starts_with(kDiskFullFault); }
+
+NodeList ListReadableWorkers(const BlobEntry& blob) {
+  NodeList holders = blob.ListHolders();
+  std::erase_if(holders, [](const NodeRecord* node) {
+    return node->identity.role != NodeRole::kWorker || !node->is_live || node->is_draining ||
+           (!node->fault.empty() && !HasFullDisk(node));
+  });
+  return holders;
+}
+
+BlobRepair::BlobRepair(EventLoop& loop, const MembershipView& membership, BlobIndex& index,
+                       BlobOrders& orders)
+    : loop_(loop),
+      membership_(membership),
+      index_(index),
+      orders_(orders),
+      version_replications_(&BlobEntry::replication_due, kReplicationDelay),
+      job_replications_(&BlobEntry::replication_due, kReplicationDelay) {}
+
+bool BlobRepair::UpdatePlacements(ClusterSize size) {
+  const std::pair previous(placement_.GetRule(), reachable_placement_.GetRule());
+  const PlacementRule previous_checkpoint_rule = checkpoint_placement_.GetRule();
+  const auto& nodes = membership_.GetNodes();
+  placement_.SetNodes(nodes, size);
+  reachable_placement_.SetNodes(nodes, size, stalled_nodes_);
+  checkpoint_placement_.SetNodes(nodes, size);
+  reachable_checkpoint_placement_.SetNodes(nodes, size, stalled_nodes_);
+  if (checkpoint_placement_.GetRule() != previous_checkpoint_rule) {
+    for (const Digest& digest : checkpoint_blobs_) index_.Review(digest);
+  }
+  return std::pair(placement_.GetRule(), reachable_placement_.GetRule()) != previous;
+}
+
+void BlobRepair::UpdateCheckpointBlob(const Digest& digest, const BlobEntry& blob) {
+  if (blob.checkpoint_reference_count > 0) {
+    checkpoint_blobs_.insert(digest);
+  } else {
+    checkpoint_blobs_.erase(digest);
+  }
+}
+
+const BlobPlacement& BlobRepair::GetPlacement(const BlobEntry& blob) const {
+  const bool has_extra_copy =
+      blob.checkpoint_reference_count > 0 &&
+      checkpoint_placement_.GetRule().copy_count > placement_.GetRule().copy_count;
+  return has_extra_copy ? checkpoint_placement_ : placement_;
+}
+
+bool BlobRepair::HasEnoughCopies(const BlobEntry& blob) const {
+  return MeetsPlacement(blob, placement_);
+}
+
+bool BlobRepair::IsDurable(const BlobEntry& blob) const {
+  return HasEnoughCopies(blob) || MeetsPlacement(blob, reachable_placement_);
+}
+
+bool BlobRepair::HasExtraCopy(const BlobEntry& blob) const {
+  return MeetsPlacement(blob, reachable_checkpoint_placement_);
+}
+
+void BlobRepair::ScheduleReplications(const Digest& digest, BlobEntry& blob,
+                                      const NodeList& keepers) {
+  blobs_without_target_.erase(digest);
+  // No replica is about to write a checkpoint's extra copy.
+  if (blob.urgent_reference_count > 0 || placement_.IsSufficient(keepers))
+    return OrderReplications(digest, blob);
+  (blob.HasJobReference() ? job_replications_ : version_replications_)
+      .Add(digest, blob, loop_.GetTime());
+}
+
+void BlobRepair::CancelReplications(const Digest& digest, BlobEntry& blob) {
+  blobs_without_target_.erase(digest);
+  blob.replication_due.reset();
+  for (const NodeRecord* target : std::exchange(blob.targets, {})) {
+    orders_.RemoveReplication(target->identity.name, digest);
+  }
+}
+
+void BlobRepair::OrderDueJobReplications() {
+  if (loop_.GetTime() < last_write_time_ + kReplicationDelay) return;
+  for (const Digest& digest : index_.TakeDue(job_replications_))
+    OrderReplications(digest, *index_.FindBlob(digest));
+}
+
+void BlobRepair::OrderDueVersionReplications() {
+  for (const Digest& digest : index_.TakeDue(version_replications_))
+    OrderReplications(digest, *index_.FindBlob(digest));
+}
+
+bool BlobRepair::RecordCopy(const NodeRecord& node, const Digest& digest, BlobEntry& blob) {
+  if (std::erase(blob.targets, &node) > 0) {
+    orders_.CompleteReplication(node.identity.name, digest);
+    return std::erase(stalled_nodes_, &node) > 0;
+  }
+  if (blob.HasJobReference() && blob.copies.size() < placement_.GetRule().copy_count)
+    last_write_time_ = loop_.GetTime();
+  return false;
+}
+
+void BlobRepair::UpdateNode(const NodeRecord& node) {
+  if (!node.IsEligible()) CancelReplicationsTo(node, {});
+  if (!node.is_live) {
+    orders_.RemoveNode(node.identity.name);
+    std::erase(stalled_nodes_, &node);
+  } else if (node.fault.empty()) {
+    index_.AppendSweep(std::make_shared<DigestSet>(std::exchange(blobs_without_target_, {})));
+  }
+}
+
+void BlobRepair::RecordStall(const NodeRecord& node, const std::set<Digest>& advanced_digests) {
+  CancelReplicationsTo(node, advanced_digests);
+  if (std::ranges::count(stalled_nodes_, &node) == 0) stalled_nodes_.push_back(&node);
+}
+
+void BlobRepair::OrderReplications(const Digest& digest, BlobEntry& blob) {
+  // While full workers are being freed, replacing their copies would fill the first to recover.
+  if (loop_.GetTime() < space_expected_until_ && placement_.GetRule().uses_meta_nodes &&
+      !blob.HasJobReference() && placement_.IsSufficient(ListReadableWorkers(blob))) {
+    return version_replications_.Add(digest, blob, loop_.GetTime());
+  }
+  if (!AddTargets(digest, blob, placement_, {})) blobs_without_target_.insert(digest);
+  if (!stalled_nodes_.empty()) AddTargets(digest, blob, reachable_placement_, stalled_nodes_);
+  if (blob.checkpoint_reference_count == 0) return;
+  AddTargets(digest, blob, checkpoint_placement_, {});
+  if (!stalled_nodes_.empty())
+    AddTargets(digest, blob, reachable_checkpoint_placement_, stalled_nodes_);
+}
+
+// Returns whether the copies and the targets other than `ignored_targets` will meet `placement`.
+bool BlobRepair::AddTargets(const Digest& digest, BlobEntry& blob, BlobPlacement& placement,
+                            const NodeList& ignored_targets) {
+  NodeList planned = blob.ListHolders();
+  for (const NodeRecord* target : blob.targets) {
+    if (std::ranges::count(ignored_targets, target) == 0) planned.push_back(target);
+  }
+  // The last copy of a blob goes ahead of routine repair, like the blobs of a waiting commit.
+  const bool is_urgent = blob.urgent_reference_count > 0 || blob.copies.size() == 1;
+  while (const NodeRecord* target = placement.ChooseTarget(planned)) {
+    planned.push_back(target);
+    blob.targets.push_back(target);
+    orders_.AddReplication(target->identity.name, digest, blob.size, is_urgent);
+  }
+  return placement.IsSufficient(placement.SelectKeepers(planned));
+}
+
+// Returns whether `node` is among the targets with the most bytes, one for each missing copy.
+bool BlobRepair::IsLeadingTarget(const NodeRecord& node, const Digest& digest) {
+  const BlobEntry& blob = *index_.FindBlob(digest);
+  const uint64_t received_bytes = orders_.GetReceivedBytes(node.identity.name, digest);
+  const size_t rank = std::ranges::count_if(blob.targets, [&](const NodeRecord* target) {
+    return target != &node &&
+           orders_.GetReceivedBytes(target->identity.name, digest) >= received_bytes;
+  });
+  const BlobPlacement& placement = GetPlacement(blob);
+  return rank == 0 ||
+         placement.SelectKeepers(blob.ListHolders()).size() + rank < placement.GetRule().copy_count;
+}
+
+void BlobRepair::CancelReplicationsTo(const NodeRecord& node,
+                                      const std::set<Digest>& advanced_digests) {
+  auto digests = std::make_shared<DigestSet>();
+  for (const Digest& digest : orders_.ListReplications(node.identity.name)) {
+    digests->insert(digest);
+    if (advanced_digests.contains(digest) && IsLeadingTarget(node, digest)) continue;
+    orders_.RemoveReplication(node.identity.name, digest);
+    std::erase(index_.FindBlob(digest)->targets, &node);
+  }
+  index_.PrependSweep(std::move(digests));
+}
+
+}  // namespace dsgd

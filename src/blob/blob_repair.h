@@ -1,0 +1,86 @@
+// Orders the copies that referenced blobs lack, and replaces the targets that stall.
+#pragma once
+
+#include <set>
+
+#include "base/event_loop.h"
+#include "blob/blob_index.h"
+#include "blob/blob_orders.h"
+#include "blob/blob_placement.h"
+
+namespace dsgd {
+
+bool HasFullDisk(const NodeRecord* node);
+// Returns the holders that are workers in service, or would be if they had space.
+NodeList ListReadableWorkers(const BlobEntry& blob);
+
+// The references outlive it.
+class BlobRepair {
+ public:
+  BlobRepair(EventLoop& loop, const MembershipView& membership, BlobIndex& index,
+             BlobOrders& orders);
+
+  // Call it after any change of the nodes. Returns whether every blob needs a review.
+  bool UpdatePlacements(ClusterSize size);
+  // Call it after a change of the blob's checkpoint_reference_count.
+  void UpdateCheckpointBlob(const Digest& digest, const BlobEntry& blob);
+
+  // Returns the placement of blobs that are not part of a checkpoint.
+  const BlobPlacement& GetPlacement() const { return placement_; }
+  const BlobPlacement& GetPlacement(const BlobEntry& blob) const;
+  bool HasEnoughCopies(const BlobEntry& blob) const;
+  // As the methods of BlobDirectory.
+  bool IsDurable(const BlobEntry& blob) const;
+  bool HasExtraCopy(const BlobEntry& blob) const;
+
+  // For a referenced blob whose copies on `keepers` do not meet its placement.
+  void ScheduleReplications(const Digest& digest, BlobEntry& blob, const NodeList& keepers);
+  // For any other blob.
+  void CancelReplications(const Digest& digest, BlobEntry& blob);
+  // Orders the scheduled replications of the blobs that jobs reference, or of all others.
+  void OrderDueJobReplications();
+  void OrderDueVersionReplications();
+
+  // Call it before the blob's review. Returns whether `node` had stalled until now.
+  bool RecordCopy(const NodeRecord& node, const Digest& digest, BlobEntry& blob);
+  // Full workers have surplus copies, and are expected to have space by `time`.
+  void ExpectSpaceAt(TimePoint time) { space_expected_until_ = time; }
+
+  // After these two, the caller updates the placements and continues the reviews.
+  void UpdateNode(const NodeRecord& node);
+  // A leading replication of `advanced_digests` continues beside its replacement, since the slow
+  // side may be the holders.
+  void RecordStall(const NodeRecord& node, const std::set<Digest>& advanced_digests);
+
+ private:
+  void OrderReplications(const Digest& digest, BlobEntry& blob);
+  bool AddTargets(const Digest& digest, BlobEntry& blob, BlobPlacement& placement,
+                  const NodeList& ignored_targets);
+  bool IsLeadingTarget(const NodeRecord& node, const Digest& digest);
+  void CancelReplicationsTo(const NodeRecord& node, const std::set<Digest>& advanced_digests);
+
+  EventLoop& loop_;
+  const MembershipView& membership_;
+  BlobIndex& index_;
+  BlobOrders& orders_;
+  BlobPlacement placement_;
+  // They have completed no replication since their last timeout, as when cut off from the holders.
+  NodeList stalled_nodes_;
+  // Without `stalled_nodes_`. A commit waits only for this, and the repair continues until
+  // `placement_` is met.
+  BlobPlacement reachable_placement_;
+  // The same two, for checkpoints.
+  BlobPlacement checkpoint_placement_{/*has_extra_copy=*/true};
+  BlobPlacement reachable_checkpoint_placement_{/*has_extra_copy=*/true};
+  DigestSet checkpoint_blobs_;
+
+  BlobSchedule version_replications_;
+  BlobSchedule job_replications_;
+  // Of the last copy that a job wrote itself, other than a blob's third. Until those end all disks
+  // are busy, and copying would only add to their work. Afterwards it bypasses the slowest disk.
+  TimePoint last_write_time_;
+  TimePoint space_expected_until_;
+  DigestSet blobs_without_target_;  // They wait for a node to become eligible.
+};
+
+}  // namespace dsgd
