@@ -15,6 +15,9 @@ from dsgd._ids import format_id, format_ids
 from dsgd._inputs import Ratings, StagedInputs, format_location
 from dsgd._types import ColumnOptions, Id, Location, RankedItems, SplitOptions
 
+# This many ids of 1,024 bytes fit into the 2 GiB of an Arrow string array.
+MAX_CHUNK_ID_COUNT = 2**21 - 1
+
 
 class TableOptions(ColumnOptions, total=False):
     """How to read `exclude_rated`, and the number of threads."""
@@ -22,13 +25,32 @@ class TableOptions(ColumnOptions, total=False):
     threads: int
 
 
+def widen_type(data_type: Any) -> Any:
+    """Return the equivalent of an Arrow type that has 64-bit offsets."""
+    if pa.types.is_list(data_type):
+        return pa.large_list(widen_type(data_type.value_type))
+    return pa.large_string() if pa.types.is_string(data_type) else data_type
+
+
 def read_table(directory: Path, ids: list[str] | None) -> pa.Table:
     """Return the rows of a ranking table in the order of `ids`, or else in ascending id order."""
     table = pq.read_table(directory)
     if ids is None:
-        return table.sort_by("id")
-    rows = pc.index_in(pa.array(ids, pa.string()), table["id"].cast(pa.string()).combine_chunks())
-    return table.take(rows.drop_null())
+        rows = pc.sort_indices(table["id"])
+    else:
+        table_ids = table["id"].cast(pa.large_string()).combine_chunks()
+        rows = pc.index_in(pa.array(ids, pa.large_string()), table_ids).drop_null()
+    # take() concatenates a column's chunks, so it needs types with 64-bit offsets.
+    schema = table.schema
+    table = table.cast(pa.schema(field.with_type(widen_type(field.type)) for field in schema))
+    table = table.combine_chunks()
+    max_item_count = pc.max(pc.list_value_length(table["items"])).as_py() or 1
+    chunk_row_count = max(1, MAX_CHUNK_ID_COUNT // max_item_count)
+    chunks = [
+        table.take(rows[start : start + chunk_row_count]).cast(schema)
+        for start in range(0, len(rows), chunk_row_count)
+    ]
+    return pa.concat_tables(chunks) if chunks else schema.empty_table()
 
 
 class Model:

@@ -141,6 +141,15 @@ def test_an_id_reaches_a_query_unchanged(train_digest, tmp_path, special_id):
     assert not model.find_similar_items(special_id)["fallback"]
 
 
+def test_a_table_may_hold_over_2_gib_of_item_ids(train_digest, tmp_path):
+    items = [f"t{index:01023}" for index in range(1000)]
+    train_digest(pa.table({"user_id": [1, 2] * 500, "item_id": items, "value": [1, 5] * 500}))
+    model = dsgd.Model(tmp_path / "model")
+    expected = model.recommend_for_users([2], top_k=1000)
+    table = model.recommend_for_users([1] * 2100 + [2], top_k=1000)
+    assert table.num_rows == 2101 and table[2100:].equals(expected)
+
+
 def test_a_table_has_a_row_for_each_spelling_of_an_id(train_digest, tmp_path):
     train_digest(RATINGS)
     table = dsgd.Model(tmp_path / "model").recommend_for_users(["7.0", 3, " 5", 999])
