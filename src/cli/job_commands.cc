@@ -9,6 +9,7 @@
 #include "client/cluster_model.h"
 #include "client/dry_run.h"
 #include "io/location.h"
+#include "net/http_server.h"
 
 namespace dsgd {
 namespace {
@@ -72,6 +73,13 @@ void RunSubmit(const SubmitArguments& arguments, ApiClient& client, const Output
     const Json estimate = EstimateJob(request, client.Get("/v1/cluster"), arguments.assumptions,
                                       FetchDryRunVersions(request, client));
     return output.Print(estimate, FormatEstimate(estimate));
+  }
+  const size_t size = request.dump(-1, ' ', false, Json::error_handler_t::replace).size();
+  if (size > HttpServerOptions().max_request_bytes) {
+    throw Error(ErrorCode::kInvalidArgument,
+                "the request has {} bytes, and the limit is {}; instead of many INPUTs, give a "
+                "directory or a file list (*.files.json)",
+                size, HttpServerOptions().max_request_bytes);
   }
   try {
     Json status = client.Post("/v1/jobs", request);
