@@ -120,6 +120,12 @@ def decode_dictionaries(table: Any) -> Any:
     return table
 
 
+def remove_field_ids(table: Any) -> Any:
+    """Return `table` without the Parquet field ids that would mark it as a file of Iceberg."""
+    schema = pa.schema([field.remove_metadata() for field in table.schema])
+    return pa.Table.from_arrays(table.columns, schema=schema)
+
+
 def has_same_values(column: Any, level: Any) -> bool:
     """Return whether a pandas column and an index level are equal, or are as text."""
     return level.equals(column.to_frame(0).set_index(0).index) or all(
@@ -207,7 +213,7 @@ class StagedInputs:
             content = format_file_list(ratings)
             return [self._write_file(FILE_LIST_SUFFIX, lambda path: path.write_bytes(content))]
         try:
-            table = decode_dictionaries(convert_to_table(ratings))
+            table = remove_field_ids(decode_dictionaries(convert_to_table(ratings)))
             write_parquet = partial(pq.write_table, table, use_dictionary=False)
             return [self._write_file(".parquet", write_parquet)]
         except (pa.ArrowInvalid, pa.ArrowNotImplementedError, pa.ArrowTypeError) as error:

@@ -84,6 +84,7 @@ void SubtractNeutralRating(const RatingBatch& batch, float neutral_rating,
 // Appends the splits of `other`, each with a flag set in its descriptor.
 void AppendSplits(const InputListing& other, void (SplitDescriptor::*set_flag)(bool),
                   InputListing& listing) {
+  listing.has_file_versions &= other.has_file_versions;
   for (const InputSplit& split : other.splits) {
     auto descriptor = ParseProto<SplitDescriptor>(split.descriptor);
     (descriptor.*set_flag)(true);

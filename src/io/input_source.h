@@ -61,6 +61,9 @@ struct InputListing {
   std::vector<InputSplit> splits;
   // Changes if a file is added, removed or modified, unless it is listed only for expired rows.
   std::string fingerprint;
+  // Every file has a version (sources/file_version.h), so an equal result of ComputeVersion means
+  // equal rows. Otherwise nothing that was computed from this listing may serve a later job.
+  bool has_file_versions = true;
   int64_t changed_at_ms = 0;  // The latest time at which the fingerprint can have changed.
   InputColumns columns;       // Of the first training input that is not synthetic.
   // No pair repeats and no row is filtered out, so the estimated row counts are those of pairs.
@@ -94,7 +97,7 @@ class InputSource {
 
   virtual InputListing ListSplits() const = 0;
 
-  // A split holds at most a few million rows, except for a format that cannot be split (gzip).
+  // A split holds at most a few million rows, except for compressed CSV, which cannot be split.
   // Throws if this split alone has more than max_skipped_rows malformed rows. Exceptions from
   // `consume` pass through.
   virtual SplitSummary ReadSplit(const InputSplit& split,

@@ -1,8 +1,6 @@
 """An input gives the clean file's model, or an error that names the cause and what settles it."""
 
 import datetime
-import json
-import uuid
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -210,14 +208,6 @@ def test_names_the_option_that_settles_it(tmp_path, content, clean_content, caus
 
 
 BY_INDEX = ["--user-column=0", "--item-column=1"]
-SINK_LOG = "v1\n" + "\n".join(
-    json.dumps({"path": f"s3a://lake/sink/{name}", "action": "add"})
-    for name in ("day=2026-12-01/a.csv", "day=2026-12-02/b.csv")
-)
-FIELD_ID_SCHEMA = pa.schema(
-    pa.field(name, pa.int64(), metadata={"PARQUET:field_id": str(index + 1)})
-    for index, name in enumerate(["user", "item"])
-)
 # The content, the options and the cause.
 REFUSED_INPUTS = {
     "unknown names beside a number": ("who,what,0\n" + format_rows(TRIPLE), [], "is a header"),
@@ -302,31 +292,6 @@ REFUSED_INPUTS = {
         )
         for pattern in ("%y%m%d", "%y%m%d%H%M", "%y%m%d%H%M%S", "%Y%m%d%H%M%S00", "%d%m%Y%H%M%S")
     },
-    "empty part beside another partition's _SUCCESS": (
-        {"day=1/a.csv": CLEAN_PLAYS, "day=1/_SUCCESS": "", "day=10/a.csv": ""},
-        [],
-        "day=10/a.csv: the file is empty",
-    ),
-    "empty gzip part": (
-        {"a.csv": CLEAN_PLAYS, "_SUCCESS": "", "b.csv.gz": ""},
-        [],
-        "b.csv.gz: the file is empty",
-    ),
-    "missing file of a streaming sink": (
-        {"day=2026-12-02/b.csv": CLEAN_PLAYS, "_spark_metadata/0": SINK_LOG},
-        [],
-        "day=2026-12-01/a.csv: not found",
-    ),
-    "missing file of a Databricks transaction": (
-        {"day=1/a.csv": CLEAN_PLAYS, "day=2/_committed_7": '{"added":["part-0-tid-7-b.csv"]}'},
-        [],
-        "day=2/part-0-tid-7-b.csv: not found",
-    ),
-    "Iceberg data without its metadata": (
-        {f"00000-0-{uuid.UUID(int=1)}.parquet": pa.Table.from_pylist(ROWS, FIELD_ID_SCHEMA)},
-        [],
-        "is a data file of an Iceberg table",
-    ),
 }
 
 
@@ -365,29 +330,3 @@ def test_a_directory_above_the_input_does_not_compete_with_a_column(tmp_path):
     content = {"a.csv": "user,item\n" + format_rows(PAIR)}
     expected = train_digest(write_input(tmp_path / "clean", content))
     assert train_digest(write_input(tmp_path / "customer=acme/input", content)) == expected
-
-
-def test_a_sink_may_lack_a_partition_outside_the_window(tmp_path):
-    content = {"day=2026-12-02/b.csv": CLEAN_PLAYS, "_spark_metadata/0": SINK_LOG}
-    expected = train_digest(write_input(tmp_path / "clean", CLEAN_PLAYS))
-    assert train_digest(write_input(tmp_path / "input", content), *WINDOW) == expected
-
-
-@pytest.mark.parametrize("name", ["a.csv", "a.csv._COPYING_"])
-def test_an_unfinished_file_matters_only_inside_the_window(tmp_path, name):
-    content = {"day=2026-12-02/a.csv": CLEAN_PLAYS, f"day=2026-12-03/{name}": ""}
-    path = write_input(tmp_path / "input", content)
-    assert train_digest(path, *WINDOW) == train_digest(write_input(tmp_path / "clean", CLEAN_PLAYS))
-    assert f"day=2026-12-03/{name}: " in get_error(path, *WINDOW[:2])
-
-
-@pytest.mark.parametrize("link_type", ["directory", "file", "hard"])
-def test_refuses_a_second_path_to_a_file(tmp_path, link_type):
-    path = write_input(tmp_path / "input", {"day=1/a.csv": CLEAN_PLAYS})
-    expected = train_digest(path)
-    link = path / "latest"
-    create_link = link.hardlink_to if link_type == "hard" else link.symlink_to
-    create_link(path / ("day=1" if link_type == "directory" else "day=1/a.csv"))
-    assert "are links to one file" in get_error(path)
-    link.rename(path / "_latest")
-    assert train_digest(path) == expected

@@ -1,8 +1,6 @@
 """Training and queries read the same spellings of an id, and name what they cannot read."""
 
 import pandas as pd
-import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
 from support.local_cluster import run_dsgd, run_dsgd_json
 
@@ -96,15 +94,3 @@ def test_null_marker_is_not_skipped_in_a_column_of_text(tmp_path):
     assert run_dsgd_json(*command)["dataset"]["user_count"] == 2
     command = write_training_command(tmp_path, "NA,1,1\n" * 50 + "DE,1,2\n")
     assert "ambiguous" in run_dsgd(*command, "--max-skipped-rows=50", expected_exit_code=1).stderr
-
-
-def test_warns_about_iceberg_field_ids(shared_cluster, tmp_path):
-    columns = {"user_id": [1, 2], "item_id": [3, 4], "value": [5, 1]}
-    fields = [
-        pa.field(name, pa.int64(), metadata={"PARQUET:field_id": str(field_id)})
-        for field_id, name in enumerate(columns, start=1)
-    ]
-    pq.write_table(pa.table(columns, pa.schema(fields)), tmp_path / "data.parquet")
-    status = shared_cluster.run_json("submit", tmp_path, "--model=field-ids", "--wait")
-    [warning] = status["warnings"]
-    assert "field ids" in warning and "Iceberg" in warning

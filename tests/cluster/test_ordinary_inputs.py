@@ -2,7 +2,6 @@
 
 import datetime
 import gzip
-import json
 
 import pyarrow as pa
 import pytest
@@ -28,15 +27,6 @@ from test_input_ambiguity import (
 )
 
 
-def format_sink_log(*names):
-    return "\n".join(["v1", *(json.dumps({"path": f"s3a://lake/sink/{name}"}) for name in names)])
-
-
-def create_sink(*names, missing_name):
-    files = dict.fromkeys(set(names) - {missing_name}, CLEAN_LOG)
-    return {**files, "_spark_metadata/0": format_sink_log(*names)}
-
-
 def format_clock_rows(times):
     return "".join(f"1,2,3,{time}\n" for time in times)
 
@@ -56,22 +46,6 @@ def create_word_case(last_row, names="", fields=""):
 
 # The content, the clean content and the options.
 EQUIVALENT_INPUTS = {
-    **{
-        f"sink without {old}": (create_sink(old, new, missing_name=old), CLEAN_LOG, WINDOW)
-        for old, new in [
-            ("date=2026-12-01/a.csv", "date=2026-12-02/b.csv"),
-            ("dt=20261201/a.csv", "dt=20261202/b.csv"),
-            ("year=2026/month=11/a.csv", "year=2026/month=12/b.csv"),
-            ("year=2026/month=12/day=1/a.csv", "year=2026/month=12/day=2/b.csv"),
-            ("date=2026-12-01/hour=00/a.csv", "date=2026-12-02/hour=00/b.csv"),
-            ("week=2026-11-23/a.csv", "week=2026-11-30/b.csv"),
-        ]
-    },
-    "open partition whose key is also a column": (
-        {"day=2026-12-02/a.csv": CLEAN_LOG, "day=2026-12-03/a.csv": ""},
-        CLEAN_LOG,
-        WINDOW,
-    ),
     "damaged file and equal header before the window": (
         {
             "day=2026-12-01/a.csv": "\0",
@@ -240,16 +214,6 @@ OTHER_FORMAT_TIMES = {
 
 # The content and the cause.
 REFUSED_INPUTS = {
-    "sink without a partition in the window": (
-        create_sink("date=2026-12-02/a", "date=2026-12-03/b", missing_name="date=2026-12-02/a"),
-        "date=2026-12-02/a: not found",
-    ),
-    "sink whose month key was renamed": (
-        create_sink(
-            "year=2026/month=11/day=1/a", "year=2026/mon=12/b", missing_name="year=2026/mon=12/b"
-        ),
-        "mon=12/b: not found",
-    ),
     **{
         f"id {text} after {count} whole numbers": (
             TIME_HEADER + "1,2,3,2026-12-02\n" * count + f"{text},2,3,2026-12-02\n",
@@ -270,19 +234,6 @@ REFUSED_INPUTS = {
             "set --time-format",
         )
         for name, times in LARGE_TIMES.items()
-    },
-    "sink without a newer file": (create_sink("b", "a", missing_name="a"), "a: not found"),
-    **{
-        f"sink without {old}": (create_sink(old, new, missing_name=old), f"{old}: not found")
-        for old, new in [
-            ("date=2026-12-02/hour=00/a", "date=2026-12-02/hour=06/b"),
-            ("date=2026-12-02/account=1234567890/a", "date=2026-12-02/account=1234567891/b"),
-            ("date=2026-12-02/signup=2020-01-01/a", "date=2026-12-02/signup=2020-01-02/b"),
-            ("week=2026-11-30/a", "week=2026-11-30/b"),
-            ("year=2026/month=12/day=2/a", "year=2026/month=12/day=3/b"),
-            ("year=2026/mon=12/day=2/a", "year=2026/mon=12/day=3/b"),
-            ("undated", "b"),
-        ]
     },
     **{
         f"part of {name}": (
@@ -347,24 +298,7 @@ def test_empty_parts_do_not_hide_another_column_order(tmp_path, empty_part_count
     assert "d.csv: the file has no header" in get_error(path)
 
 
-def test_a_committed_file_that_the_listing_lacks_is_checked_again(tmp_path):
-    """The listing skips a hidden directory, as it misses a batch that commits after it."""
-    names = ["a.csv", "_unlisted/b.csv"]
-    content = {**dict.fromkeys(names, CLEAN_PLAYS), "_spark_metadata/0": format_sink_log(*names)}
-    path = write_input(tmp_path / "input", content)
-    assert train_digest(path) == train_digest(write_input(tmp_path / "clean", CLEAN_PLAYS))
-    (path / names[1]).unlink()
-    assert "b.csv: not found" in get_error(path)
-
-
 def test_an_early_bound_gives_no_warning_about_timestamps(tmp_path):
     path = write_input(tmp_path / "input", create_log_table(ROWS, lambda time: time))
     status = run_dsgd_json(*create_command(path, "--time-column=day", "--since=1971-01-01"))
     assert "before 1974" not in str(status["warnings"])
-
-
-@pytest.mark.xfail(strict=True, reason="a partition's date is taken for that of its rows")
-def test_a_missing_file_under_an_unrelated_date_is_refused(tmp_path):
-    names = ["signup=2020-01-01/a.csv", "signup=2020-01-02/b.csv"]
-    path = write_input(tmp_path / "input", create_sink(*names, missing_name=names[0]))
-    assert "a.csv: not found" in get_error(path, *WINDOW)

@@ -4,9 +4,11 @@ import concurrent.futures
 import itertools
 import json
 import os
+import re
 import threading
 import time
 import urllib.parse
+import uuid
 from unittest import mock
 
 import pytest
@@ -236,6 +238,65 @@ def test_names_a_missing_prefix(server, tmp_path):
     result = run_training(server.make_environment(), location, tmp_path / "model")
     assert result.returncode == 1
     assert f"{location}: not found" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("names", "result"),
+    [
+        (["a_0000_part_00.csv", "a_0001_part_00.csv", "a_test.csv", "b_0000_part_00.csv"], 6),
+        (["a_000", "a_2026.csv"], 3),
+        (["a_test.csv", "a_2026.csv"], "a_: not found"),
+        (["a_0000_part_00", "_delta_log/0.json"], "Delta table"),
+        (["a_/part-0.csv", "a_/_temporary/0/part-1.csv"], "has not finished"),
+    ],
+)
+def test_a_name_prefix_is_only_the_parts_of_an_export(server, tmp_path, names, result):
+    prefix = uuid.uuid4().hex
+    for user, name in enumerate(names):
+        rows = "".join(f"{user},{item},{item}\n" for item in range(1, 4))
+        server.put_object(f"{prefix}/{name}", f"user_id,item_id,value\n{rows}".encode())
+    location = f"s3://{server.bucket}/{prefix}/a_"
+    actual = run_training(server.make_environment(), location, tmp_path / "model")
+    if isinstance(result, int):
+        assert parse_status(actual)["rating_count"] == result
+    else:
+        assert actual.returncode == 1 and result in actual.stderr
+
+
+def test_names_an_expired_session_token(server, tmp_path):
+    with run_proxy(server, lambda *_: make_error_reply(400, "ExpiredToken")) as environment:
+        result = run_training(environment, f"s3://{server.bucket}/plays", tmp_path / "model")
+    assert result.returncode == 1 and "AWS_SESSION_TOKEN" in result.stderr
+
+
+@pytest.mark.parametrize("suffix", ["", "/a&b.csv"])
+def test_segments_are_reused_only_for_the_same_etag(server, start_cluster, tmp_path, suffix):
+    prefix = uuid.uuid4().hex
+    key = f"{prefix}/a&b.csv"
+    server.put_object(key, RATINGS)
+    hidden_patterns = []
+
+    def freeze_times(request, forward):
+        reply = re.sub(rb"(<LastModified>)[^<]{19}", rb"\g<1>2024-01-01T00:00:00", forward())
+        reply = re.sub(rb"(Last-Modified: )[^\r]*", rb"\1Mon, 01 Jan 2024 00:00:00 GMT", reply)
+        for pattern in hidden_patterns:
+            reply = re.sub(pattern, lambda match: b"X" * len(match[0]), reply)
+        return reply
+
+    with run_proxy(server, lambda *_: None, relay=freeze_times) as environment:
+        with mock.patch.dict(os.environ, environment):
+            cluster = start_cluster(1, "--meta-nodes", 1)
+        location = f"s3://{server.bucket}/{prefix}{suffix}"
+
+        def submit_job():
+            return cluster.run_json("submit", location, "--model=m", "--epochs=1", "--wait")
+
+        first_digest = submit_job()["digest"]
+        wait_until(lambda: submit_job()["skipped_ingest"], "segment reuse")
+        server.put_object(key, RATINGS.replace(b"5", b"1"))
+        assert submit_job()["digest"] != first_digest
+        hidden_patterns.append(rb"(?i)etag")
+        assert not any(submit_job()["skipped_ingest"] for _ in range(3))
 
 
 def test_reports_wrong_credentials_without_printing_them(server, tmp_path):

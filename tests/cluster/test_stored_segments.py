@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 import pytest
-from support.local_cluster import run_dsgd_json, wait_until
+from support.local_cluster import build_preload_library, run_dsgd_json, wait_until
 from support.ratings import create_ratings
 
 LONG_JOB = ["--rank=8", "--grid-size=10", "--epochs=600", "--validation-fraction=0.1"]
@@ -195,6 +195,15 @@ def test_a_later_job_skips_ingest_only_for_the_same_content_and_options(start_cl
         "input.csv"
         in cluster.run_json("submit", path, "--model=m", "--wait", expected_exit_code=1)["error"]
     )
+
+
+def test_the_attributes_of_a_network_mount_allow_no_reuse(start_cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("LD_PRELOAD", build_preload_library("network_mount", tmp_path))
+    cluster = start_cluster(1, "--meta-nodes", 1)
+    path = write_input(tmp_path)
+    submit(cluster, path, "--epochs=2")
+    wait_until(lambda: list_segment_files(cluster, "worker-0", "*.segment"))
+    assert not submit(cluster, path, "--epochs=2")["skipped_ingest"]
 
 
 def test_a_cache_of_zero_bytes_stores_nothing(start_cluster):

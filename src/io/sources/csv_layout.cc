@@ -9,6 +9,7 @@
 #include "io/csv_id.h"
 #include "io/csv_tokenizer.h"
 #include "io/sources/file_system.h"
+#include "io/sources/input_file.h"
 #include "io/sources/row_collector.h"
 #include "io/sources/unnamed_values.h"
 
@@ -17,34 +18,6 @@ namespace {
 
 // In order of preference. A semicolon precedes a comma, which may then be a decimal comma.
 constexpr std::array<std::string_view, 7> kSeparators = {"\x01", "\t", ";", "|", "::", ",", " "};
-
-struct OtherFormat {
-  std::string_view prefix;
-  std::string_view description;
-};
-
-constexpr std::array<OtherFormat, 11> kOtherFormats = {{
-    {"\xFF\xFE", "UTF-16 text"},
-    {"\xFE\xFF", "UTF-16 text"},
-    {"%%MatrixMarket", "Matrix Market"},
-    {"{\"", "JSON or JSON Lines"},
-    {"[{", "JSON"},
-    {"PK\x03\x04", "a ZIP archive or an Excel workbook"},
-    {"BZh9", "compressed with bzip2"},
-    {"\x28\xB5\x2F\xFD", "compressed with Zstandard"},
-    {"\3757zXZ", "compressed with xz"},
-    {"Obj\x01", "Avro"},
-    {"ARROW1", "Arrow IPC (Feather)"},
-}};
-
-void RejectOtherFormats(std::string_view head, const std::string& location) {
-  if (head.starts_with(kByteOrderMark)) head.remove_prefix(kByteOrderMark.size());
-  const auto format = std::ranges::find_if(
-      kOtherFormats, [&](const OtherFormat& other) { return head.starts_with(other.prefix); });
-  if (format == kOtherFormats.end() && head.find('\0') == std::string_view::npos) return;
-  throw Error(kInvalid, "{}: the file is {}; convert it to Parquet, or UTF-8 CSV (plain or gzip)",
-              location, format == kOtherFormats.end() ? "binary (NUL bytes)" : format->description);
-}
 
 CsvSample ParseSample(std::string_view head, std::string_view separator,
                       const InputOptions& options, size_t max_row_count = kSampleRowCount) {

@@ -49,7 +49,8 @@ class CsvRangeReader {
   }
 
   SplitSummary Read() {
-    const bool is_last = file_.format == FileFormat::kGzipCsv || request_.split.end() >= file_.size;
+    const bool is_last =
+        file_.format == FileFormat::kCompressedCsv || request_.split.end() >= file_.size;
     begin_ =
         request_.split.begin() == 0 ? layout_.data_offset : FindRowBoundary(request_.split.begin());
     const uint64_t end = is_last ? UINT64_MAX : FindRowBoundary(request_.split.end());
@@ -361,11 +362,11 @@ void CheckPreviousHeader(const ReadRequest& request, const AllowedRoots& roots) 
 }  // namespace
 
 FileSample SampleCsvFile(const InputFile& file) {
-  const bool is_gzip = file.format == FileFormat::kGzipCsv;
+  const bool is_compressed = file.format == FileFormat::kCompressedCsv;
   const uint64_t size = file.size;
   // Rows get longer along a file that is sorted by id. An estimate from its start alone would
   // predict the wrong grid size, which costs a second shuffle.
-  const uint64_t window_count = is_gzip || size <= kTextReadBytes ? 1 : kSampleWindows;
+  const uint64_t window_count = is_compressed || size <= kTextReadBytes ? 1 : kSampleWindows;
   int64_t row_count = 0;
   uint64_t byte_count = 0;
   for (uint64_t window = 0; window < window_count; ++window) {
@@ -376,12 +377,12 @@ FileSample SampleCsvFile(const InputFile& file) {
     byte_count += stream.GetStoredPosition();
   }
   return {static_cast<double>(row_count) / static_cast<double>(std::max<uint64_t>(1, byte_count)),
-          is_gzip ? size : 2 * kMaxRowBytes};
+          is_compressed ? size : 2 * kMaxRowBytes};
 }
 
 SplitSummary ReadCsvRange(const InputFile& file, const ReadRequest& request,
                           const AllowedRoots& roots) {
-  if (file.format == FileFormat::kGzipCsv && request.split.begin() > 0) return {};
+  if (file.format == FileFormat::kCompressedCsv && request.split.begin() > 0) return {};
   const std::string head = file.ReadTextWindow(0);
   if (IsBlankText(head) && head.size() < kTextWindowBytes) {
     if (request.split.may_be_empty()) return {};

@@ -10,6 +10,8 @@
 #include <set>
 
 #include "io/sources/file_system.h"
+#include "io/sources/s3_http_client.h"
+#include "io/sources/side_files.h"
 #include "io/sources/table_inspector.h"
 
 namespace dsgd {
@@ -31,13 +33,22 @@ void CheckDataFile(const FileInfo& file) {
 }
 
 struct DirectoryEntries {
-  std::vector<FileInfo> entries;  // At any depth, with locations as paths.
+  std::vector<FileInfo> entries;                   // At any depth, with locations as paths.
+  std::map<std::string, std::string> entity_tags;  // By location.
   bool has_symbolic_links = false;
 };
 
 DirectoryEntries ListS3Entries(const std::string& directory, const AllowedRoots& roots,
                                bool is_recursive = true) {
-  return {GetValueOrThrow(OpenFileSystem(directory, roots).ListEntries(is_recursive), directory)};
+  std::map<std::string, std::string> tags_by_key;
+  const ReleaseHandle collector = CollectS3EntityTags(tags_by_key);
+  DirectoryEntries result{
+      GetValueOrThrow(OpenFileSystem(directory, roots).ListEntries(is_recursive), directory)};
+  const std::string bucket = directory.substr(0, directory.find('/', kS3Prefix.size()));
+  for (const auto& [key, tag] : tags_by_key) {
+    result.entity_tags.emplace(fmt::format("{}/{}", bucket, key), tag);
+  }
+  return result;
 }
 
 // Arrow's listing would omit dangling symbolic links and follow others out of `roots`.
@@ -67,9 +78,10 @@ DirectoryEntries ListLocalEntries(const std::string& directory, const AllowedRoo
 }
 
 // Spark writes 0 bytes for an empty partition of plain CSV, and _SUCCESS at the root of that job's
-// output. Any other empty file is more likely a failed copy.
+// output. Redshift does so with a manifest. Any other empty file is more likely a failed copy.
 bool IsEmptyPart(const FileInfo& file, const std::set<std::string>& success_directories) {
-  constexpr std::array<std::string_view, 4> kNeverEmptyExtensions = {"parquet", "parq", "pq", "gz"};
+  constexpr auto kNeverEmptyExtensions =
+      std::to_array<std::string_view>({"parquet", "parq", "pq", "gz", "zst", "bz2"});
   if (file.size() != 0 || std::ranges::count(kNeverEmptyExtensions, file.extension()) > 0) {
     return false;
   }
@@ -88,30 +100,52 @@ std::string GetFileIdentity(const FileInfo& file) {
                      file.mtime().time_since_epoch().count());
 }
 
-InputFiles ListDataFiles(const std::string& directory, const AllowedRoots& roots,
-                         TableInspector& inspector) {
-  DirectoryEntries listing = IsS3Location(directory) ? ListS3Entries(directory, roots)
-                                                     : ListLocalEntries(directory, roots);
-  std::vector<FileInfo> files = std::move(listing.entries);
+// Moves the side files from input.files to input.side_files. Returns the directories that have the
+// manifest of a finished export.
+std::set<std::string> SeparateSideFiles(InputFiles& input, const AllowedRoots& roots) {
+  std::set<std::string> data_locations;
+  std::erase_if(input.files, [&](const FileInfo& file) {
+    if (!IsSideFile(file.path())) {
+      data_locations.insert(file.path());
+      return false;
+    }
+    input.side_files.push_back(file.path());
+    return true;
+  });
+  std::set<std::string> directories;
+  for (const std::string& location : input.side_files) {
+    if (VerifyUnloadManifest(location, data_locations, roots)) {
+      directories.insert(location.substr(0, location.rfind('/')));
+    }
+  }
+  return directories;
+}
+
+// `inspector` must know all entries of `directory`, of which `listing` may hold a part.
+InputFiles SelectDataFiles(const std::string& directory, DirectoryEntries listing,
+                           const AllowedRoots& roots, TableInspector& inspector) {
+  InputFiles input{
+      .is_dataset = true, .directory = directory, .entity_tags = std::move(listing.entity_tags)};
+  std::vector<FileInfo>& files = input.files;
+  std::map<std::string, Error>& incomplete_files = input.incomplete_files;
   std::set<std::string> success_directories;
   std::set<std::string> locations;
-  std::vector<std::string> subdirectories;
-  for (const FileInfo& file : files) {
-    const std::string& path = *locations.insert(file.path()).first;
-    inspector.AddListedEntry(path);
-    if (file.IsDirectory()) subdirectories.push_back(path);
-    if (path.ends_with("/_SUCCESS")) success_directories.insert(path.substr(0, path.rfind('/')));
+  std::ranges::sort(listing.entries, FileInfo::ByPath());
+  for (FileInfo& entry : listing.entries) {
+    const std::string& path = *locations.insert(entry.path()).first;
+    const std::string parent = path.substr(0, path.rfind('/'));
+    if (path.ends_with("/_SUCCESS")) success_directories.insert(parent);
+    if (entry.IsDirectory()) input.subdirectories.push_back(path);
+    if (IsHidden(std::string_view(parent).substr(directory.size()))) continue;
+    if (const auto error = FindUnfinishedWriteError(path)) {
+      incomplete_files.emplace(path, *error);
+    } else if (!entry.IsDirectory() && !IsHidden(entry.base_name())) {
+      files.push_back(std::move(entry));
+    }
   }
+  success_directories.merge(SeparateSideFiles(input, roots));
   std::string exclusion;
-  std::map<std::string, Error> incomplete_files;
   std::erase_if(files, [&](const FileInfo& file) {
-    if (file.IsDirectory() || IsHidden(std::string_view(file.path()).substr(directory.size()))) {
-      return true;
-    }
-    if (const auto error = FindUnfinishedCopyError(file.path())) {
-      incomplete_files.emplace(file.path(), *error);
-      return true;
-    }
     auto reason = inspector.FindExclusionReason(file.path());
     if (!reason && listing.has_symbolic_links) {
       reason = inspector.FindExclusionReason(ResolveLocation(file.path(), roots));
@@ -127,7 +161,8 @@ InputFiles ListDataFiles(const std::string& directory, const AllowedRoots& roots
         location,
         Error(ErrorCode::kNotFound,
               "{}: not found, although _spark_metadata or a _committed_ marker lists it; restore "
-              "the file, or give the complete partitions or a file list as the input",
+              "the file, give the complete partitions or a file list as the input, or if its "
+              "partition has expired, set --time-column to the partition key",
               location));
   }
   if (files.empty() && !incomplete_files.empty()) throw Error(incomplete_files.begin()->second);
@@ -135,12 +170,39 @@ InputFiles ListDataFiles(const std::string& directory, const AllowedRoots& roots
     throw Error(kInvalid, "{}: the directory is empty: it has no data files{}", directory,
                 exclusion);
   }
-  std::ranges::sort(files, FileInfo::ByPath());
-  return {.is_dataset = true,
-          .directory = directory,
-          .subdirectories = std::move(subdirectories),
-          .files = std::move(files),
-          .incomplete_files = std::move(incomplete_files)};
+  return input;
+}
+
+InputFiles ListDataFiles(const std::string& directory, const AllowedRoots& roots,
+                         TableInspector& inspector) {
+  DirectoryEntries listing = IsS3Location(directory) ? ListS3Entries(directory, roots)
+                                                     : ListLocalEntries(directory, roots);
+  for (const FileInfo& entry : listing.entries) inspector.AddListedEntry(entry.path());
+  InputFiles input = SelectDataFiles(directory, std::move(listing), roots, inspector);
+  inspector.RefuseUnfinishedWriteAbove(directory);
+  return input;
+}
+
+// Returns the parts that an UNLOAD to `prefix` has written, if there are any. Other objects whose
+// names start with it, as plays_test does with plays, are no part of that data.
+std::optional<InputFiles> ListUnloadedFiles(const std::string& prefix, const AllowedRoots& roots,
+                                            TableInspector& inspector) {
+  const size_t name_offset = prefix.rfind('/') + 1;
+  const std::string directory = prefix.substr(0, name_offset - 1);
+  if (name_offset == kS3Prefix.size() || !IsAllowedLocation(directory, roots)) return std::nullopt;
+  DirectoryEntries listing;
+  try {
+    listing = ListS3Entries(directory, roots, /*is_recursive=*/false);
+  } catch (const Error& error) {
+    if (error.GetCode() != ErrorCode::kNotFound) throw;
+  }
+  for (const FileInfo& entry : listing.entries) inspector.AddListedEntry(entry.path());
+  std::erase_if(listing.entries, [&](const FileInfo& entry) {
+    return !entry.IsFile() || !entry.path().starts_with(prefix) ||
+           !IsUnloadSuffix(std::string_view(entry.path()).substr(prefix.size()));
+  });
+  if (listing.entries.empty()) return std::nullopt;
+  return SelectDataFiles(directory, std::move(listing), roots, inspector);
 }
 
 // A shell glob names every file of a directory, live or not.
@@ -151,6 +213,7 @@ void RequireLiveFile(const std::string& location, TableInspector& inspector) {
                 "committed files are read",
                 location, *reason);
   }
+  inspector.RefuseUnfinishedWriteAbove(location);
 }
 
 // On S3, one listing of a directory replaces a request for each of its files.
@@ -168,7 +231,8 @@ InputFiles ExpandFileList(const std::string& location, const AllowedRoots& roots
     }
     const std::string directory = file.substr(0, file.rfind('/'));
     if (listed_directories.insert(directory).second) {
-      const DirectoryEntries listing = ListS3Entries(directory, roots, /*is_recursive=*/false);
+      DirectoryEntries listing = ListS3Entries(directory, roots, /*is_recursive=*/false);
+      input.entity_tags.merge(listing.entity_tags);
       for (const FileInfo& object : listing.entries) objects.emplace(object.path(), object);
     }
     input.files.push_back(objects.try_emplace(file, file, FileType::NotFound).first->second);
@@ -192,6 +256,9 @@ InputFiles ListInput(const std::string& input, const AllowedRoots& roots,
   }
   const FileInfo info = GetValueOrThrow(result, location);
   if (info.IsDirectory()) return ListDataFiles(location, roots, inspector);
+  if (info.type() == FileType::NotFound && IsS3Location(location) && !input.ends_with('/')) {
+    if (auto files = ListUnloadedFiles(location, roots, inspector)) return *std::move(files);
+  }
   if (info.IsFile()) {
     RequireLiveFile(location, inspector);
     if (const std::filesystem::path link = input; !IsS3Location(input) && is_symlink(link)) {

@@ -3,6 +3,7 @@
 
 #include <arrow/filesystem/filesystem.h>
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -14,12 +15,14 @@ namespace dsgd {
 
 struct InputFiles {
   bool is_dataset = false;  // A directory or a file list, whose files may have no rows.
-  std::string directory;    // Empty unless the input is a directory.
+  std::string directory;    // Empty unless the input is a directory or an S3 name prefix.
   std::vector<std::string> subdirectories;  // Of `directory`, at any depth.
   // At least one, in order of path. The paths are resolved locations, and no file has 0 bytes.
   std::vector<arrow::fs::FileInfo> files;
-  FileList file_list;                      // Empty unless the input is a file list.
-  std::vector<std::string> table_columns;  // Empty unless the file list has them.
+  std::map<std::string, std::string> entity_tags;  // By location, as far as S3 has listed them.
+  std::vector<std::string> side_files;             // The locations of skipped files, in order.
+  FileList file_list;                              // Empty unless the input is a file list.
+  std::vector<std::string> table_columns;          // Empty unless the file list has them.
   // By location: files of a directory that are missing or still being written, and are not in
   // `files`. Each is an error unless its partition is outside the time window.
   std::map<std::string, Error> incomplete_files;

@@ -18,9 +18,9 @@ FileSample SampleParquetFile(const InputFile& file);
 // The result is empty if the file has no rows.
 InputLayout DetectParquetLayout(const InputFile& file, const LayoutRequest& request);
 
-// A plain file is divided at a row boundary near each end of the byte range; a gzip file belongs to
-// the range that starts at 0. Rows are numbered from 1, as in a spreadsheet: the header and empty
-// rows count.
+// A plain file is divided at a row boundary near each end of the byte range; a compressed one
+// belongs to the range that starts at 0. Rows are numbered from 1, as in a spreadsheet: the header
+// and empty rows count.
 SplitSummary ReadCsvRange(const InputFile& file, const ReadRequest& request,
                           const AllowedRoots& roots);
 

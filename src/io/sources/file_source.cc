@@ -1,5 +1,4 @@
 // Lists input files as byte ranges and reads them, checking that they have not changed.
-#include <arrow/util/key_value_metadata.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -22,18 +21,13 @@ using arrow::fs::FileInfo;
 using proto::input::SplitDescriptor;
 
 constexpr double kRowsPerSplit = 1 << 20;
-constexpr uint32_t kSemanticsRevision = 2;
-// A gzip file without rows may be this large, since it stores its name.
+constexpr uint32_t kSemanticsRevision = 3;
+// A compressed file without rows may be this large, since gzip stores its name.
 constexpr int64_t kMaxBlankFileBytes = 512;
 constexpr size_t kMaxPreviousLocations = 16;
 // S3 reports times in whole seconds, so a recently written object could be replaced within the same
 // second. Its entity tag is recorded too. The interval includes a margin for clock skew.
 constexpr std::chrono::seconds kRecentWriteInterval(10);
-
-std::string FetchEntityTag(const FileSystemPath& path) {
-  const auto file = GetValueOrThrow(path.OpenFile(), path.location, kInvalid);
-  return GetValueOrThrow(file->ReadMetadata(), path.location, kInvalid)->Get("ETag").ValueOr("");
-}
 
 // An S3 listing may report milliseconds that a HEAD request omits.
 int64_t GetModificationTime(const FileInfo& info) {
@@ -59,17 +53,22 @@ std::map<std::string, FileSample> SampleFiles(const std::vector<FileInfo>& files
   return samples;
 }
 
-SplitDescriptor DescribeFile(const FileInfo& file, const AllowedRoots& roots) {
+SplitDescriptor DescribeFile(const FileInfo& file, const InputFiles& input,
+                             const AllowedRoots& roots) {
   SplitDescriptor descriptor;
   descriptor.set_location(file.path());
   descriptor.set_semantics_revision(kSemanticsRevision);
   descriptor.set_file_size(file.size());
   descriptor.set_modified_at_ns(GetModificationTime(file));
-  if (!IsS3Location(file.path())) {
-    descriptor.set_file_version(GetLocalFileVersion(file.path(), roots));
-  } else if (file.mtime() > std::chrono::system_clock::now() - kRecentWriteInterval) {
-    descriptor.set_entity_tag(FetchEntityTag(OpenFileSystem(file.path(), roots)));
+  if (IsS3Location(file.path()) &&
+      file.mtime() > std::chrono::system_clock::now() - kRecentWriteInterval) {
+    descriptor.set_entity_tag(FetchEntityTag(file.path(), roots));
   }
+  const auto listed_tag = input.entity_tags.find(file.path());
+  const bool has_listed_tag =
+      descriptor.entity_tag().empty() && listed_tag != input.entity_tags.end();
+  const std::string& tag = has_listed_tag ? listed_tag->second : descriptor.entity_tag();
+  descriptor.set_file_version(FindFileVersion(file.path(), tag, roots).value_or(""));
   return descriptor;
 }
 
@@ -135,7 +134,8 @@ int64_t CheckUnchanged(const FileSystemPath& path, const SplitDescriptor& split,
     change = fmt::format("its size is {} bytes instead of {}", info.size(), split.file_size());
   } else if (expected_time_ns && time_ns != *expected_time_ns) {
     change = "its modification time differs";
-  } else if (!split.entity_tag().empty() && FetchEntityTag(path) != split.entity_tag()) {
+  } else if (!split.entity_tag().empty() &&
+             FetchEntityTag(path.location, {}) != split.entity_tag()) {
     change = "its ETag differs";
   } else {
     return time_ns;
@@ -154,19 +154,26 @@ void plugin::ListFileSplits(const std::vector<std::string>& inputs, bool is_vali
     const std::vector<FileInfo>& files = input.files;
     // The states are recorded first, so that a change after the layout was chosen is noticed.
     std::map<std::string, SplitDescriptor> descriptors;
-    for (const FileInfo& file : files) descriptors[file.path()] = DescribeFile(file, spec.roots);
+    for (const FileInfo& file : files) {
+      descriptors[file.path()] = DescribeFile(file, input, spec.roots);
+    }
     const std::vector<std::string> names = ResolveColumnIndexes(input.table_columns, spec.options);
     for (auto& [location, entry] : input.file_list) {
       entry.mutable_indexed_column_names()->Assign(names.begin(), names.end());
     }
     const InputLayout layout = PlanInput(input, spec);
     AddInputLayout(layout, is_validation, listing);
+    if (!input.side_files.empty()) {
+      listing.warnings.push_back(fmt::format("skipped {} side file(s) without rows, such as {:?}",
+                                             input.side_files.size(), input.side_files.front()));
+    }
     listing.changed_at_ms =
         std::max(listing.changed_at_ms, FindLastChangeMs(inputs[input_index++], input));
     const auto samples = SampleFiles(files, spec.roots);
     std::vector<std::string> previous_locations;
     for (const FileInfo& file : files) {
       SplitDescriptor descriptor = std::move(descriptors.at(file.path()));
+      listing.has_file_versions &= !descriptor.file_version().empty();
       descriptor.set_may_be_empty(input.is_dataset);
       if (const auto* entry = input.FindListEntry(file.path())) {
         *descriptor.mutable_list_entry() = *entry;

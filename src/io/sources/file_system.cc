@@ -183,7 +183,12 @@ Error MakeArrowError(const arrow::Status& status, std::string_view context, Erro
   } else if (status.IsIOError() && status.message().find("AWS Error ") != std::string::npos) {
     code = ErrorCode::kIo;  // Arrow marks a failed S3 request only in the text.
   }
-  const std::string detail = status.detail() ? " " + status.detail()->ToString() : "";
+  std::string detail = status.detail() ? " " + status.detail()->ToString() : "";
+  if (status.message().find("(HTTP status 400) during Head") != std::string::npos) {
+    detail +=
+        " S3 names no cause in a reply to HEAD; check that the session token "
+        "(AWS_SESSION_TOKEN) has not expired, and that AWS_REGION is the bucket's region";
+  }
   return {code, "{}: {}{}", context, status.message(), detail};
 }
 

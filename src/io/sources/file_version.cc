@@ -2,12 +2,15 @@
 
 #include <arrow/buffer.h>
 #include <arrow/io/interfaces.h>
+#include <arrow/util/key_value_metadata.h>
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <chrono>
 
 #include "base/hash.h"
@@ -15,6 +18,13 @@
 
 namespace dsgd {
 namespace {
+
+// Values of statfs::f_type that <linux/magic.h> lacks.
+constexpr uint32_t kZfsMagic = 0x2fc12fc1;
+constexpr uint32_t kBcachefsMagic = 0xca451a4e;
+constexpr auto kDiskFileSystems =
+    std::to_array<uint32_t>({EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC,
+                             OVERLAYFS_SUPER_MAGIC, kZfsMagic, kBcachefsMagic});
 
 bool WriteBackDirtyPages(const std::string& path) {
   const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK);
@@ -34,31 +44,46 @@ uint64_t HashFileContent(const std::string& path, const AllowedRoots& roots) {
   }
 }
 
-}  // namespace
-
 // A user can restore a file's modification time, but not its status change time. A further write
-// within the resolution of that time would leave it equal, so such a recent file gets a version
-// that matches no other.
+// within the resolution of that time would leave it equal, so such a recent file has no version.
 //
 // A store through a shared mapping sets that time only if its page is clean, so the pages are
-// written back first. Those of tmpfs never become clean, so there the content is hashed.
-std::string GetLocalFileVersion(const std::string& path, const AllowedRoots& roots) {
+// written back first. Those of tmpfs never become clean, so there the content is hashed. On a
+// network mount, one worker would need longer for that than all workers need for the ingest.
+std::optional<std::string> FindLocalFileVersion(const std::string& path,
+                                                const AllowedRoots& roots) {
   using std::chrono::milliseconds;
+  struct statfs file_system{};
+  if (statfs(path.c_str(), &file_system) != 0) return std::nullopt;
+  const auto type = static_cast<uint32_t>(file_system.f_type);
+  const bool is_in_memory = type == TMPFS_MAGIC || type == RAMFS_MAGIC;
+  if (!is_in_memory && std::ranges::count(kDiskFileSystems, type) == 0) return std::nullopt;
   const auto now = std::chrono::system_clock::now().time_since_epoch();
   struct stat status{};
-  struct statfs file_system{};
-  if (WriteBackDirtyPages(path) && stat(path.c_str(), &status) == 0 &&
-      statfs(path.c_str(), &file_system) == 0) {
-    const auto changed_at = std::chrono::seconds(status.st_ctim.tv_sec) +
-                            std::chrono::nanoseconds(status.st_ctim.tv_nsec);
-    if (now - changed_at > (status.st_ctim.tv_nsec == 0 ? milliseconds(3000) : milliseconds(20))) {
-      const bool is_in_memory =
-          file_system.f_type == TMPFS_MAGIC || file_system.f_type == RAMFS_MAGIC;
-      return fmt::format("inode {}, changed at {}, hash {}", status.st_ino, changed_at.count(),
-                         is_in_memory ? HashFileContent(path, roots) : 0);
-    }
+  if (!WriteBackDirtyPages(path) || stat(path.c_str(), &status) != 0) return std::nullopt;
+  const auto changed_at = std::chrono::seconds(status.st_ctim.tv_sec) +
+                          std::chrono::nanoseconds(status.st_ctim.tv_nsec);
+  if (now - changed_at <= (status.st_ctim.tv_nsec == 0 ? milliseconds(3000) : milliseconds(20))) {
+    return std::nullopt;
   }
-  return fmt::format("listed at {}", now.count());
+  return fmt::format("inode {}, changed at {}, hash {}", status.st_ino, changed_at.count(),
+                     is_in_memory ? HashFileContent(path, roots) : 0);
+}
+
+}  // namespace
+
+std::optional<std::string> FindFileVersion(const std::string& location,
+                                           const std::string& listed_entity_tag,
+                                           const AllowedRoots& roots) {
+  if (!IsS3Location(location)) return FindLocalFileVersion(location, roots);
+  std::string tag = listed_entity_tag.empty() ? FetchEntityTag(location, roots) : listed_entity_tag;
+  std::erase(tag, '"');  // Some servers quote it only in a header.
+  return tag.empty() ? std::nullopt : std::optional("ETag " + tag);
+}
+
+std::string FetchEntityTag(const std::string& location, const AllowedRoots& roots) {
+  const auto file = GetValueOrThrow(OpenFileSystem(location, roots).OpenFile(), location, kInvalid);
+  return GetValueOrThrow(file->ReadMetadata(), location, kInvalid)->Get("ETag").ValueOr("");
 }
 
 }  // namespace dsgd

@@ -5,28 +5,76 @@
 #include <arrow/io/compressed.h>
 
 #include <algorithm>
+#include <array>
+#include <regex>
 
 #include "io/sources/file_system.h"
 
 namespace dsgd {
 namespace {
 
-FileFormat DetectFormat(arrow::io::RandomAccessFile& file, const std::string& location) {
-  if (HasParquetName(location)) return FileFormat::kParquet;
-  // More than the magic number, since an S3 error reply has to fit in the buffer of the read.
-  constexpr int64_t kProbeBytes = 4096;
-  const std::string magic =
-      GetValueOrThrow(file.ReadAt(0, kProbeBytes), location, kInvalid)->ToString();
-  if (magic.starts_with("PAR1")) return FileFormat::kParquet;
-  return magic.starts_with("\x1f\x8b") ? FileFormat::kGzipCsv : FileFormat::kCsv;
+struct OtherFormat {
+  std::string_view prefix;
+  std::string_view description;
+};
+
+constexpr auto kOtherFormats = std::to_array<OtherFormat>({
+    {"\xFF\xFE", "UTF-16 text"},
+    {"\xFE\xFF", "UTF-16 text"},
+    {"%%MatrixMarket", "Matrix Market"},
+    {"PK\x03\x04", "a ZIP archive or an Excel workbook"},
+    {"\3757zXZ", "compressed with xz"},
+    {"Obj\x01", "Avro"},
+    {"ARROW1", "Arrow IPC (Feather)"},
+});
+
+arrow::Compression::type DetectCompression(std::string_view magic) {
+  if (magic.starts_with("\x1f\x8b")) return arrow::Compression::GZIP;
+  if (magic.starts_with("\x28\xB5\x2F\xFD")) return arrow::Compression::ZSTD;
+  // The block size is followed by the marker of a block, or of the end of the stream.
+  if (magic.starts_with("BZh") && magic.size() > 4 &&
+      (magic.substr(4).starts_with("1AY&SY") || magic.substr(4).starts_with("\x17rE8P\x90"))) {
+    return arrow::Compression::BZ2;
+  }
+  return arrow::Compression::UNCOMPRESSED;
+}
+
+std::string_view FindOtherFormat(std::string_view head) {
+  for (const auto& [prefix, description] : kOtherFormats) {
+    if (head.starts_with(prefix)) return description;
+  }
+  static const std::regex json_start(R"(^\s*(\[\s*\{|\{\s*"))");
+  if (std::regex_search(std::string(head.substr(0, 64)), json_start)) return "JSON or JSON Lines";
+  return head.find('\0') == std::string_view::npos ? "" : "binary (NUL bytes)";
 }
 
 }  // namespace
 
 InputFile InputFile::Open(const std::string& location, const AllowedRoots& roots) {
-  const auto file = GetValueOrThrow(OpenFileSystem(location, roots).OpenFile(), location, kInvalid);
-  const uint64_t size = GetValueOrThrow(file->GetSize(), location, kInvalid);
-  return {location, file, size, DetectFormat(*file, location)};
+  const auto content =
+      GetValueOrThrow(OpenFileSystem(location, roots).OpenFile(), location, kInvalid);
+  const uint64_t size = GetValueOrThrow(content->GetSize(), location, kInvalid);
+  if (HasParquetName(location)) return {location, content, size, FileFormat::kParquet};
+  // More than the magic number, since an S3 error reply has to fit in the buffer of the read.
+  constexpr int64_t kProbeBytes = 4096;
+  const std::string magic =
+      GetValueOrThrow(content->ReadAt(0, kProbeBytes), location, kInvalid)->ToString();
+  if (magic.starts_with("PAR1")) return {location, content, size, FileFormat::kParquet};
+  const auto compression = DetectCompression(magic);
+  const bool is_plain = compression == arrow::Compression::UNCOMPRESSED;
+  return {location, content, size, is_plain ? FileFormat::kCsv : FileFormat::kCompressedCsv,
+          compression};
+}
+
+void RejectOtherFormats(std::string_view head, const std::string& location) {
+  constexpr std::string_view kUtf8Mark = "\xEF\xBB\xBF";
+  if (head.starts_with(kUtf8Mark)) head.remove_prefix(kUtf8Mark.size());
+  const std::string_view format = FindOtherFormat(head);
+  if (format.empty()) return;
+  throw Error(kInvalid,
+              "{}: the file is {}; convert it to Parquet, or UTF-8 CSV (plain, gzip, Zstandard or "
+              "bzip2)",
+              location, format);
 }
 
 std::string InputFile::ReadTextWindow(uint64_t offset) const {
@@ -37,15 +85,15 @@ std::string InputFile::ReadTextWindow(uint64_t offset) const {
 
 TextStream::TextStream(const InputFile& file, uint64_t begin, uint64_t end)
     : location_(file.location) {
-  const bool is_gzip = file.format == FileFormat::kGzipCsv;
-  remaining_bytes_ = (is_gzip ? end : std::min(end, file.size)) - begin;
+  const bool is_compressed = file.format == FileFormat::kCompressedCsv;
+  remaining_bytes_ = (is_compressed ? end : std::min(end, file.size)) - begin;
   const auto offset = static_cast<int64_t>(begin);
-  stream_ = stored_ =
-      GetValueOrThrow(arrow::io::RandomAccessFile::GetStream(file.content, is_gzip ? 0 : offset,
-                                                             static_cast<int64_t>(file.size)),
-                      location_, kInvalid);
-  if (!is_gzip) return;
-  codec_ = GetValueOrThrow(arrow::util::Codec::Create(arrow::Compression::GZIP), location_);
+  stream_ = stored_ = GetValueOrThrow(
+      arrow::io::RandomAccessFile::GetStream(file.content, is_compressed ? 0 : offset,
+                                             static_cast<int64_t>(file.size)),
+      location_, kInvalid);
+  if (!is_compressed) return;
+  codec_ = GetValueOrThrow(arrow::util::Codec::Create(file.compression), location_);
   arrow::MemoryPool* pool = arrow::system_memory_pool();
   // The decompressor reads 64 KB at a time, which is too little for an S3 request.
   stored_ = GetValueOrThrow(arrow::io::BufferedInputStream::Create(kTextReadBytes, pool, stored_),

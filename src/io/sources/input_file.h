@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <memory>
 #include <string>
+#include <string_view>
 
 #include "io/input_source.h"
 
@@ -16,7 +17,7 @@ namespace dsgd {
 inline constexpr uint64_t kTextWindowBytes = uint64_t{128} << 10;
 inline constexpr uint64_t kTextReadBytes = uint64_t{2} << 20;
 
-enum class FileFormat : uint8_t { kParquet, kCsv, kGzipCsv };
+enum class FileFormat : uint8_t { kParquet, kCsv, kCompressedCsv };
 
 inline bool HasParquetName(const std::string& location) { return location.ends_with(".parquet"); }
 
@@ -31,7 +32,11 @@ struct InputFile {
   std::shared_ptr<arrow::io::RandomAccessFile> content;
   uint64_t size = 0;  // As stored.
   FileFormat format = FileFormat::kParquet;
+  arrow::Compression::type compression = arrow::Compression::UNCOMPRESSED;  // Of kCompressedCsv.
 };
+
+// Throws an error that names the format if `head`, the start of a file's text, is plainly no CSV.
+void RejectOtherFormats(std::string_view head, const std::string& location);
 
 // The text of a file from `begin` to `end`, or to the end of the file if that is earlier.
 class TextStream {

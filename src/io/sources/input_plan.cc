@@ -4,7 +4,6 @@
 #include <arrow/util/utf8.h>
 
 #include <algorithm>
-#include <map>
 #include <ranges>
 #include <set>
 #include <span>
@@ -36,12 +35,6 @@ void AddLayoutWarnings(const InputLayout& layout, std::vector<std::string>& warn
   const auto add_warning = [&](const std::string& warning) {
     if (std::ranges::count(warnings, warning) == 0) warnings.push_back(warning);
   };
-  if (layout.has_field_ids()) {
-    add_warning(
-        "the input's Parquet columns have field ids, as the data files of an Iceberg table do; "
-        "such files may hold deleted and replaced rows, so train on a file list from "
-        "dsgd.write_file_list");
-  }
   if (IsUncertainTimeFormat(layout.inferred_time_format())) {
     add_warning(
         fmt::format("as Unix seconds, the first times of {} are before 1974; they were read as "
@@ -118,63 +111,15 @@ void RefuseIncompleteFiles(const InputFiles& input, const AllowedRoots& roots) {
   }
 }
 
-// Returns the partition values in `relative_path` that are dates, by key. The keys year, month and
-// day form one date.
-std::map<std::string, RowTime> ListPartitionDates(const std::string& relative_path,
-                                                  const SourceSpec& spec) {
-  const LayoutRequest request{relative_path, spec.options, spec.objective};
-  std::map<std::string, RowTime> dates;
-  for (const auto& [key, value] : ListPartitionKeys(request)) {
-    // Any number but calendar digits may be an hour, a flag or an id.
-    const std::string format = InferTimeFormat({&value, 1});
-    const auto date = format.starts_with("%Y%m%d")
-                          ? TimeParser(std::nullopt, format).ParseText(value)
-                          : ParseCalendarTime(value);
-    if (date) dates[std::string(key)] = *date;
-  }
-  if (const auto year = FindPartitionValue(request, "year")) {
-    const auto month = FindPartitionValue(request, "month");
-    const auto day = month ? FindPartitionValue(request, "day") : std::nullopt;
-    const auto date = ParseCalendarTime(
-        fmt::format("{}-{:0>2}-{:0>2}", *year, month.value_or("1"), day.value_or("1")));
-    // A partition ends only at one with the same keys.
-    if (date) dates[fmt::format("year{}{}", month ? "/month" : "", day ? "/day" : "")] = *date;
-  }
-  return dates;
-}
-
-// Erases the incomplete files whose paths show that they are outside `window`, in an input whose
-// times are in a column. A dated partition lasts until the next date of its key.
-void EraseIncompleteFilesOutsideWindow(InputFiles& input, const SourceSpec& spec,
-                                       const TimeWindow& window, TimeParser& key_parser) {
-  if (input.incomplete_files.empty()) return;
-  const auto get_partition = [&](const std::string& location) {
-    return location.substr(0, location.rfind('/') + 1).substr(input.directory.size());
-  };
-  std::map<std::string, std::map<std::string, RowTime>> dates_by_partition;
-  for (const FileInfo& file : input.files)
-    dates_by_partition.try_emplace(get_partition(file.path()));
-  for (const std::string& location : input.incomplete_files | std::views::keys) {
-    dates_by_partition.try_emplace(get_partition(location));
-  }
-  std::map<std::string, std::set<RowTime>> dates_by_key;
-  for (auto& [partition, dates] : dates_by_partition) {
-    dates = ListPartitionDates(partition, spec);
-    for (const auto& [key, date] : dates) dates_by_key[key].insert(date);
-  }
-  const auto overlaps_window = [&](const auto& entry) {
-    const std::set<RowTime>& dates = dates_by_key.at(entry.first);
-    const auto next = dates.upper_bound(entry.second);
-    return entry.second < window.until && (next == dates.end() || *next > window.since);
-  };
+// Erases the incomplete files whose value of the time key is outside `window`. No other key
+// tells the times of a file's rows.
+void EraseIncompleteFiles(InputFiles& input, const SourceSpec& spec, const TimeWindow& window,
+                          TimeParser& key_parser) {
   std::erase_if(input.incomplete_files, [&](const auto& entry) {
-    const std::string partition = get_partition(entry.first);
     const auto key =
-        FindPartitionValue({partition, spec.options, spec.objective}, *spec.options.time_column);
-    if (key_parser.ParseText(key.value_or("")) >= window.until) return true;
-    const auto& dates = dates_by_partition.at(partition);
-    return entry.second.GetCode() == ErrorCode::kNotFound && !dates.empty() &&
-           std::ranges::none_of(dates, overlaps_window);
+        FindPartitionValue({entry.first, spec.options, spec.objective}, *spec.options.time_column);
+    const auto time = key_parser.ParseText(key.value_or(""));
+    return time && !window.Contains(*time);
   });
 }
 
@@ -265,14 +210,10 @@ InputLayout PlanInput(InputFiles& input, const SourceSpec& spec) {
     layout.set_inferred_time_format(key_format);
     CheckExcludedHeaders(input, selected_files, layout, spec);
     files = std::move(selected_files);
-    std::erase_if(input.incomplete_files, [&](const auto& entry) {
-      const auto key =
-          FindPartitionValue({entry.first, options, spec.objective}, *options.time_column);
-      const auto time = key_parser.ParseText(key.value_or(""));
-      return time && !window.Contains(*time);
-    });
+    EraseIncompleteFiles(input, spec, window, key_parser);
   } else {
-    EraseIncompleteFilesOutsideWindow(input, spec, window, key_parser);
+    // The key is the start of a partition, whose rows may be later.
+    EraseIncompleteFiles(input, spec, {.until = window.until}, key_parser);
     EraseOpenParquetFiles(files, keys, spec, window, key_parser);
   }
   RefuseIncompleteFiles(input, spec.roots);

@@ -1,5 +1,6 @@
 #include "io/sources/parquet_column.h"
 
+#include <absl/strings/ascii.h>
 #include <arrow/array.h>
 #include <arrow/compute/cast.h>
 #include <arrow/compute/exec.h>
@@ -27,6 +28,7 @@ namespace {
 constexpr int64_t kRowsPerRead = 1024;
 // The decoder of DELTA_BYTE_ARRAY copies a shared prefix into every value of one read.
 constexpr int64_t kRowsPerDeltaRead = 16;
+constexpr int64_t kBinarySampleRows = 256;
 constexpr uint32_t kNullSize = UINT32_MAX;
 
 arrow::Type::type GetValueTypeId(const parquet::arrow::SchemaField& field) {
@@ -35,7 +37,9 @@ arrow::Type::type GetValueTypeId(const parquet::arrow::SchemaField& field) {
   return static_cast<const arrow::DictionaryType&>(type).value_type()->id();
 }
 
-bool IsPrintableAscii(char character) { return character >= ' ' && character <= '~'; }
+bool IsPrintableText(std::string_view bytes) {
+  return std::ranges::none_of(bytes, absl::ascii_iscntrl) && arrow::util::ValidateUTF8(bytes);
+}
 
 bool IsAscii(std::string_view text) {
   constexpr size_t kBlockBytes = 256;  // A constant count lets the compiler vectorize the loop.
@@ -86,11 +90,31 @@ ParquetColumn::ParquetColumn(parquet::arrow::FileReader& reader,
     kind_ = Kind::kTime;
   } else if (!arrow::is_integer(type) && (type != arrow::Type::BOOL || is_time) &&
              type != arrow::Type::NA) {
-    throw Error(kInvalid, "{}: column {} has type {}; expected {}a number or a string", location,
+    throw Error(kInvalid, "{}: column {} has type {}; expected {}a number or a string{}", location,
                 QuoteText(field.field->name()), field.field->type()->ToString(),
-                is_time ? "a timestamp, a date, " : "");
+                is_time ? "a timestamp, a date, " : "",
+                type == arrow::Type::STRUCT ? "; set its column option to COLUMN.FIELD" : "");
   }
   descriptor_ = reader.manifest().descr->Column(column_index_);
+}
+
+bool ParquetColumn::HasUntypedBytes() const {
+  return kind_ == Kind::kBytes && descriptor_->logical_type()->is_none();
+}
+
+bool ParquetColumn::DetectBinaryValues() {
+  if (!HasUntypedBytes()) return false;
+  arrow::util::InitializeUTF8();
+  int64_t binary_count = 0;
+  int64_t text_count = 0;
+  for (int group = 0; group < reader_.num_row_groups() && binary_count + text_count == 0; ++group) {
+    OpenRowGroup(group, kBinarySampleRows);
+    ReadBatch();
+    for (int64_t index = 0; index < row_count_; ++index) {
+      if (!IsNull(index)) ++(IsPrintableText(GetText(index)) ? text_count : binary_count);
+    }
+  }
+  return binary_count > text_count;
 }
 
 void ParquetColumn::OpenRowGroup(int group_index, int64_t batch_size) {
@@ -113,7 +137,13 @@ int64_t ParquetColumn::ReadBatch() {
   if (kind_ != Kind::kBytes) {
     const auto batch = GetValueOrThrow(batches_->Next(), location_, kInvalid);
     if (batch == nullptr) return 0;
-    SetBatch(*batch->column(0));
+    std::shared_ptr<arrow::Array> array = batch->column(0);
+    while (array->type_id() == arrow::Type::STRUCT) {  // It has only the selected field.
+      array = GetValueOrThrow(static_cast<const arrow::StructArray&>(*array).GetFlattenedField(
+                                  0, arrow::system_memory_pool()),
+                              location_, kInvalid);
+    }
+    SetBatch(*array);
   } else if (descriptor_->physical_type() == parquet::Type::BYTE_ARRAY) {
     row_count_ = ReadBytesBatch<parquet::ByteArrayReader>();
   } else {
@@ -153,13 +183,16 @@ int64_t ParquetColumn::ReadBytesBatch() {
                          nullptr, values.data(), &value_count);
     if (row_count == 0) break;
     if constexpr (std::is_same_v<Reader, parquet::ByteArrayReader>) {
-      if (value_count == row_count && TryAppendTexts(std::span(values).first(row_count))) continue;
+      if (value_count == row_count && !is_hexadecimal_ &&
+          TryAppendTexts(std::span(values).first(row_count))) {
+        continue;
+      }
     }
     for (int64_t row = 0, value_index = 0; row < row_count; ++row) {
       if (levels[row] != defined_level) {
         slots_.push_back({0, kNullSize});
       } else if (value_index < value_count) {
-        AppendText(values[value_index++]);
+        AppendValue(values[value_index++]);
       } else {
         throw Error(kInvalid, "{}: a page has too few values; the file is corrupt", location_);
       }
@@ -190,31 +223,38 @@ bool ParquetColumn::TryAppendTexts(std::span<const parquet::ByteArray> values) {
   return true;
 }
 
-inline void ParquetColumn::AppendText(const parquet::ByteArray& value) {
+inline void ParquetColumn::AppendText(std::string_view text) {
   if (text_size_ + kMaxIdBytes >= text_.size()) text_.resize(2 * (text_size_ + kMaxIdBytes));
-  const size_t size = std::min<size_t>(value.len, kMaxIdBytes + 1);
-  slots_.emplace_back(static_cast<uint32_t>(text_size_), value.len);
-  std::copy_n(reinterpret_cast<const char*>(value.ptr), size, text_.data() + text_size_);
+  const size_t size = std::min<size_t>(text.size(), kMaxIdBytes + 1);
+  slots_.emplace_back(static_cast<uint32_t>(text_size_), static_cast<uint32_t>(text.size()));
+  std::copy_n(text.data(), size, text_.data() + text_size_);
   text_size_ += size;
 }
 
-// Hexadecimal text is twice as long as the column's other ids, so it cannot equal one of them.
-void ParquetColumn::AppendText(const parquet::FixedLenByteArray& value) {
-  const parquet::ByteArray array(descriptor_->type_length(), value.ptr);
-  const std::string_view bytes(array);
-  const bool is_uuid = descriptor_->logical_type()->is_UUID();
-  if (bytes.size() > kMaxIdBytes || (!is_uuid && std::ranges::all_of(bytes, IsPrintableAscii))) {
-    return AppendText(array);
-  }
+void ParquetColumn::AppendHexadecimal(std::string_view bytes, bool is_uuid) {
+  if (bytes.size() > kMaxIdBytes) return AppendText(bytes);  // It is too long either way.
   constexpr std::string_view kDigits = "0123456789abcdef";
   std::array<char, 2 * kMaxIdBytes> text;
   char* end = text.data();
   for (size_t index = 0; index < bytes.size(); ++index) {
     if (is_uuid && index >= 4 && index <= 10 && index % 2 == 0) *end++ = '-';
-    *end++ = kDigits[value.ptr[index] / 16];
-    *end++ = kDigits[value.ptr[index] % 16];
+    const auto byte = static_cast<uint8_t>(bytes[index]);
+    *end++ = kDigits[byte / 16];
+    *end++ = kDigits[byte % 16];
   }
-  AppendText(parquet::ByteArray(std::string_view(text.data(), end)));
+  AppendText({text.data(), end});
+}
+
+inline void ParquetColumn::AppendValue(const parquet::ByteArray& value) {
+  if (is_hexadecimal_) return AppendHexadecimal(std::string_view(value), /*is_uuid=*/false);
+  AppendText(std::string_view(value));
+}
+
+void ParquetColumn::AppendValue(const parquet::FixedLenByteArray& value) {
+  const std::string_view bytes(parquet::ByteArray(descriptor_->type_length(), value.ptr));
+  const bool is_uuid = descriptor_->logical_type()->is_UUID();
+  if (is_uuid || is_hexadecimal_) return AppendHexadecimal(bytes, is_uuid);
+  AppendText(bytes.substr(0, bytes.find_last_not_of('\0') + 1));
 }
 
 bool ParquetColumn::IsNull(int64_t index) const {

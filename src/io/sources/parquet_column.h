@@ -24,10 +24,17 @@ bool IsNumericField(const parquet::arrow::SchemaField& field);
 // parquet::ParquetException.
 class ParquetColumn {
  public:
-  // `reader` and `location` must outlive this
-  // object. Throws unless the column holds numbers, text or, if `is_time`, timestamps or dates.
+  // `field` may be in a struct. `reader` and `location` must outlive this object. Throws unless the
+  // column holds numbers, text or, if `is_time`, timestamps or dates.
   ParquetColumn(parquet::arrow::FileReader& reader, const parquet::arrow::SchemaField& field,
                 bool is_time, const std::string& location);
+
+  // Returns whether the schema declares bytes that may or may not be text, and most values in the
+  // first batch are not. It replaces the last batch.
+  bool DetectBinaryValues();
+  // From now on, the text of such bytes is their hexadecimal digits. Otherwise it is the bytes
+  // themselves, without the NUL bytes that pad a fixed length.
+  void EnableHexadecimal() { is_hexadecimal_ = HasUntypedBytes(); }
 
   void OpenRowGroup(int group_index, int64_t batch_size);
 
@@ -72,13 +79,16 @@ class ParquetColumn {
     uint32_t size;    // Before it was cut off; UINT32_MAX for null.
   };
 
+  bool HasUntypedBytes() const;
   std::optional<IdColumn> TryGetTextIds() const;
   void SetBatch(const arrow::Array& array);
   template <typename Reader>
   int64_t ReadBytesBatch();
   bool TryAppendTexts(std::span<const parquet::ByteArray> values);
-  void AppendText(const parquet::ByteArray& value);
-  void AppendText(const parquet::FixedLenByteArray& value);
+  void AppendValue(const parquet::ByteArray& value);
+  void AppendValue(const parquet::FixedLenByteArray& value);
+  void AppendText(std::string_view text);
+  void AppendHexadecimal(std::string_view bytes, bool is_uuid);
 
   parquet::arrow::FileReader& reader_;
   int column_index_;
@@ -97,6 +107,7 @@ class ParquetColumn {
 
   // Arrow would copy a dictionary's value into every row, whatever its length.
   std::shared_ptr<parquet::ColumnReader> bytes_reader_;
+  bool is_hexadecimal_ = false;
   int64_t rows_per_read_ = 0;
   std::vector<TextSlot> slots_;
   std::vector<char> text_;  // It only grows, so that it is rarely initialized.

@@ -1,3 +1,4 @@
+#include <absl/strings/match.h>
 #include <arrow/io/interfaces.h>
 #include <arrow/util/key_value_metadata.h>
 #include <parquet/arrow/reader.h>
@@ -12,7 +13,6 @@
 #include "io/sources/file_readers.h"
 #include "io/sources/file_system.h"
 #include "io/sources/parquet_column.h"
-#include "io/sources/table_inspector.h"
 #include "io/sources/unnamed_values.h"
 
 namespace dsgd {
@@ -89,12 +89,41 @@ auto RunWithReader(const InputFile& file, const Reader& read) {
   }
 }
 
+using ParquetFields = std::vector<std::pair<std::string, const parquet::arrow::SchemaField*>>;
+
+// Appends the fields in the struct `parent` that a column option names, as COLUMN.FIELD.
+void AppendNamedFields(const std::string& parent_name, const parquet::arrow::SchemaField& parent,
+                       const InputOptions& options, ParquetFields& fields) {
+  if (parent.field->type()->id() != arrow::Type::STRUCT) return;
+  const auto is_named = [&](const std::string& name) {
+    return std::ranges::any_of(
+        std::array{&options.user_column, &options.item_column, &options.value_column,
+                   &options.time_column},
+        [&](const auto* option) { return absl::EqualsIgnoreCase(option->value_or(""), name); });
+  };
+  for (const auto& child : parent.children) {
+    const std::string name = fmt::format("{}.{}", parent_name, child.field->name());
+    if (is_named(name)) fields.emplace_back(name, &child);
+    AppendNamedFields(name, child, options, fields);
+  }
+}
+
+// Returns what InputLayout::column_indexes counts: the columns, and then the selected fields.
+ParquetFields ListFields(const parquet::arrow::FileReader& reader, const InputOptions& options) {
+  const auto& columns = reader.manifest().schema_fields;
+  ParquetFields fields;
+  for (const auto& column : columns) fields.emplace_back(column.field->name(), &column);
+  for (const auto& column : columns)
+    AppendNamedFields(column.field->name(), column, options, fields);
+  return fields;
+}
+
 // Returns the first fields of a column, or none if its type is a timestamp or a date.
-std::vector<std::string> SampleFields(parquet::arrow::FileReader& reader, int column_index,
+std::vector<std::string> SampleFields(parquet::arrow::FileReader& reader,
+                                      const parquet::arrow::SchemaField& field,
                                       const std::string& location,
                                       size_t max_row_count = kSampleRowCount) {
-  ParquetColumn column(reader, reader.manifest().schema_fields[column_index], /*is_time=*/true,
-                       location);
+  ParquetColumn column(reader, field, /*is_time=*/true, location);
   std::vector<std::string> fields;
   if (column.HoldsTimes()) return fields;
   auto remaining_count = static_cast<int64_t>(max_row_count);
@@ -119,55 +148,55 @@ bool IsLabelName(std::string_view name) {
 }
 
 // Returns whether a string column starts with numbers that are neither ids nor times.
-bool HasCountsAsText(parquet::arrow::FileReader& reader, int column_index,
+bool HasCountsAsText(parquet::arrow::FileReader& reader, const parquet::arrow::SchemaField& field,
                      const std::string& location) {
-  const parquet::arrow::SchemaField& field = reader.manifest().schema_fields[column_index];
   if (!field.is_leaf() ||
       !reader.manifest().descr->Column(field.column_index)->logical_type()->is_string() ||
       IsLabelName(NormalizeName(field.field->name()))) {
     return false;
   }
-  const std::vector<std::string> fields = SampleFields(reader, column_index, location);
+  const std::vector<std::string> fields = SampleFields(reader, field, location);
   const std::string time_format = InferTimeFormat(fields);
   return AreMostlyNumbers(fields) && (time_format.empty() || IsUncertainTimeFormat(time_format));
 }
 
-// TableInspector cannot find a table whose metadata is stored apart from its data.
-void RefuseIcebergFile(const parquet::FileMetaData& metadata, bool has_field_ids,
-                       const std::string& location) {
-  const auto& footer = metadata.key_value_metadata();
-  const bool has_schema_key = footer != nullptr && footer->Contains("iceberg.schema");
-  if (!has_schema_key && !(has_field_ids && HasUuidInName(location))) return;
-  throw Error(kInvalid,
-              "{} is a data file of an Iceberg table ({}), and may hold deleted and replaced rows; "
-              "give a file list from dsgd.write_file_list, or export the table as plain Parquet",
-              location,
-              has_schema_key ? "its footer has iceberg.schema"
-                             : "judging by its field ids and the UUID in its name");
+// TableInspector cannot find a table whose metadata is stored apart from its data. Such a table
+// marks its files with field ids, and some of its writers with nothing else.
+void RefuseIcebergFile(const parquet::FileMetaData& metadata, const std::string& location) {
+  const auto has_key = [footer = metadata.key_value_metadata()](std::string_view key) {
+    return footer != nullptr && footer->Contains(key);
+  };
+  const parquet::schema::GroupNode& schema = *metadata.schema()->group_node();
+  // Protobuf and Thrift write the numbers of their fields there.
+  const bool has_table_field_ids =
+      !has_key("parquet.proto.class") && !has_key("thrift.class") &&
+      std::ranges::all_of(std::views::iota(0, schema.field_count()),
+                          [&](int index) { return schema.field(index)->field_id() > 0; });
+  if (!has_key("iceberg.schema") && !has_table_field_ids) return;
+  throw Error(
+      kInvalid,
+      "{} is a data file of an Iceberg table ({}), and may hold deleted and replaced rows; "
+      "give a file list (*.files.json) of the live files, as from dsgd.write_file_list",
+      location,
+      has_key("iceberg.schema") ? "its footer has iceberg.schema" : "judging by its field ids");
 }
 
 InputLayout SelectFields(parquet::arrow::FileReader& reader, const LayoutRequest& request) {
-  const parquet::schema::GroupNode& schema = *reader.manifest().descr->group_node();
-  const bool has_field_ids =
-      request.list_entry == nullptr &&
-      std::ranges::all_of(std::views::iota(0, schema.field_count()),
-                          [&](int index) { return schema.field(index)->field_id() > 0; });
   if (request.list_entry == nullptr) {
-    RefuseIcebergFile(*reader.parquet_reader()->metadata(), has_field_ids, request.location);
+    RefuseIcebergFile(*reader.parquet_reader()->metadata(), request.location);
   }
+  const ParquetFields schema_fields = ListFields(reader, request.options);
   std::vector<ColumnDescription> columns;
-  for (const auto& field : reader.manifest().schema_fields) {
-    const auto has_numeric_text = [&, index = static_cast<int>(columns.size())] {
-      return HasCountsAsText(reader, index, request.location);
+  for (const auto& [name, field] : schema_fields) {
+    const auto has_numeric_text = [&, field] {
+      return HasCountsAsText(reader, *field, request.location);
     };
-    const auto may_have_counts = [&, index = static_cast<int>(columns.size())] {
-      return MayBeCounts(SampleFields(reader, index, request.location));
+    const auto may_have_counts = [&, field] {
+      return MayBeCounts(SampleFields(reader, *field, request.location));
     };
-    columns.push_back(
-        {field.field->name(), IsNumericField(field), has_numeric_text, may_have_counts});
+    columns.push_back({name, IsNumericField(*field), has_numeric_text, may_have_counts});
   }
   InputLayout layout = SelectColumns(columns, request);
-  layout.set_has_field_ids(has_field_ids);
   if (!layout.has_names()) {
     const bool is_sample_full =
         std::cmp_greater_equal(reader.parquet_reader()->metadata()->num_rows(), kSampleRowCount);
@@ -175,19 +204,20 @@ InputLayout SelectFields(parquet::arrow::FileReader& reader, const LayoutRequest
       const bool is_boolean =
           reader.manifest().schema_fields[index].field->type()->id() == arrow::Type::BOOL;
       return is_boolean ? std::vector<std::string>()
-                        : SampleFields(reader, index, request.location);
+                        : SampleFields(reader, *schema_fields[index].second, request.location);
     });
   }
   if (const int index = layout.column_indexes(kTimeRole);
       index != kNoColumn && !request.options.time_format) {
     const auto read_later_sample = [&] {
-      auto fields = SampleFields(reader, index, request.location, kMaxTimeSampleRowCount);
+      auto fields = SampleFields(reader, *schema_fields[index].second, request.location,
+                                 kMaxTimeSampleRowCount);
       if (fields.size() > kSampleRowCount)
         fields.erase(fields.begin(), fields.end() - kSampleRowCount);
       return fields;
     };
-    layout.set_inferred_time_format(
-        InferFileTimeFormat(SampleFields(reader, index, request.location), read_later_sample));
+    layout.set_inferred_time_format(InferFileTimeFormat(
+        SampleFields(reader, *schema_fields[index].second, request.location), read_later_sample));
   }
   return layout;
 }
@@ -199,13 +229,16 @@ class RowGroupReader {
                  const ReadRequest& request)
       : location_(request.location),
         collector_(request, layout, [](uint64_t row, bool) { return fmt::format("row {}", row); }) {
+    const ParquetFields fields = ListFields(reader, request.options);
     for (int role = 0; role < kRoleCount; ++role) {
       if (const int index = layout.column_indexes(role); index != kNoColumn) {
-        columns_[role] = std::make_unique<ParquetColumn>(
-            reader, reader.manifest().schema_fields[index], role == kTimeRole, location_);
+        columns_[role] = std::make_unique<ParquetColumn>(reader, *fields[index].second,
+                                                         role == kTimeRole, location_);
         if (columns_[role]->HoldsText()) max_batch_size_ = kTextBatchRows;
       }
     }
+    if (request.split.layout().has_binary_users()) columns_[kUserRole]->EnableHexadecimal();
+    if (request.split.layout().has_binary_items()) columns_[kItemRole]->EnableHexadecimal();
   }
 
   void ReadRowGroup(int group_index, uint64_t first_row, int64_t row_count) {
@@ -315,7 +348,16 @@ FileSample SampleParquetFile(const InputFile& file) {
 InputLayout DetectParquetLayout(const InputFile& file, const LayoutRequest& request) {
   return RunWithReader(file, [&](parquet::arrow::FileReader& reader) -> InputLayout {
     if (reader.parquet_reader()->metadata()->num_rows() == 0) return {};
-    return SelectFields(reader, request);
+    InputLayout layout = SelectFields(reader, request);
+    const ParquetFields fields = ListFields(reader, request.options);
+    const auto has_binary_ids = [&](ColumnRole role) {
+      return ParquetColumn(reader, *fields[layout.column_indexes(role)].second, /*is_time=*/false,
+                           file.location)
+          .DetectBinaryValues();
+    };
+    layout.set_has_binary_users(has_binary_ids(kUserRole));
+    layout.set_has_binary_items(has_binary_ids(kItemRole));
+    return layout;
   });
 }
 

@@ -76,6 +76,10 @@ RowCollector::RowCollector(const ReadRequest& request, const InputLayout& layout
 
 bool RowCollector::SelectPartitionRow(uint64_t row) {
   if (partition_time_) return SelectRowByTime(*partition_time_);
+  if (partition_value_ == "__HIVE_DEFAULT_PARTITION__" || partition_value_ == "null") {
+    RejectRow(row, "the time of its partition is null; --max-skipped-rows skips such rows");
+    return false;
+  }
   RejectRow(row,
             fmt::format("the time {} of its partition {}", QuoteText(partition_value_.value_or("")),
                         time_parser_.DescribeMismatch()));

@@ -29,6 +29,7 @@ constexpr std::array kTransientCodes = {"RequestTimeout", "OperationAborted",
 // A request runs entirely on the thread that makes it.
 thread_local bool has_complete_headers = false;
 thread_local std::optional<std::string> copy_target_entity_tag;
+thread_local std::map<std::string, std::string>* listed_entity_tags = nullptr;
 
 // The SDK owns libcurl's header callback, so the end of the headers is observed in the trace.
 int TraceReplyHeaders(CURL*, curl_infotype type, char* data, size_t size, void*) {
@@ -65,6 +66,15 @@ const char* FindRequiredElement(const aws_http::HttpRequest& request) {
   return parameters.contains("delete") ? "" : nullptr;
 }
 
+void RecordEntityTags(const Aws::Utils::Xml::XmlNode& listing) {
+  using Aws::Utils::Xml::DecodeEscapedXmlText;
+  for (auto object = listing.FirstChild("Contents"); !object.IsNull();
+       object = object.NextNode("Contents")) {
+    (*listed_entity_tags)[DecodeEscapedXmlText(object.FirstChild("Key").GetText())] =
+        DecodeEscapedXmlText(object.FirstChild("ETag").GetText());
+  }
+}
+
 // S3 sends the status 200 of a copy or an upload before it has done the work, so only the body
 // tells the outcome. S3 asks for a retry after an <Error> there.
 bool HasXmlResult(Aws::IOStream& body, std::string_view required_element) {
@@ -74,6 +84,7 @@ bool HasXmlResult(Aws::IOStream& body, std::string_view required_element) {
   if (!document.WasParseSuccessful()) return false;
   auto root = document.GetRootElement();
   if (root.IsNull() || root.GetName() == "Error") return false;
+  if (listed_entity_tags != nullptr) RecordEntityTags(root);
   if (required_element.empty()) return root.GetName().starts_with("Delete");
   return !root.FirstChild(Aws::String(required_element)).IsNull();
 }
@@ -194,6 +205,11 @@ void InstallS3HttpClient() {
 ReleaseHandle SetS3CopyPrecondition(std::string entity_tag) {
   copy_target_entity_tag = std::move(entity_tag);
   return MakeReleaseHandle([] { copy_target_entity_tag.reset(); });
+}
+
+ReleaseHandle CollectS3EntityTags(std::map<std::string, std::string>& tags_by_key) {
+  listed_entity_tags = &tags_by_key;
+  return MakeReleaseHandle([] { listed_entity_tags = nullptr; });
 }
 
 }  // namespace dsgd

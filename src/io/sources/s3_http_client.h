@@ -3,6 +3,7 @@
 // or a filled buffer. This client makes every incomplete reply a network error, which is retried.
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "base/release_handle.h"
@@ -15,5 +16,9 @@ void InstallS3HttpClient();
 // While the calling thread holds the result, its CopyObject requests require that the target has
 // `entity_tag`, or is missing if that is empty. Arrow has no parameter for this.
 ReleaseHandle SetS3CopyPrecondition(std::string entity_tag);
+
+// While the calling thread holds the result, its listings add each object's ETag to `tags_by_key`.
+// Arrow's listings omit them.
+ReleaseHandle CollectS3EntityTags(std::map<std::string, std::string>& tags_by_key);
 
 }  // namespace dsgd

@@ -18,6 +18,7 @@ namespace {
 
 constexpr std::string_view kStartMarkerPrefix = "_started_";
 constexpr std::string_view kCommitMarkerPrefix = "_committed_";
+constexpr const char* kTemporaryName = "_temporary";
 
 // The parent of a top-level local directory is "", so that a child's location is always
 // parent + "/" + name.
@@ -40,9 +41,28 @@ void ThrowUnlessMissingOrDenied(const arrow::Status& status, const std::string& 
   if (error.GetCode() != ErrorCode::kNotFound) throw Error(error);
 }
 
+Error MakeTemporaryError(const std::string& location) {
+  return {kInvalid,
+          "{}: a Spark or Hadoop job has not finished writing its directory; wait for the job, or "
+          "if it failed, delete its files and _temporary",
+          location};
+}
+
 bool IsIcebergMetadataName(const std::string& name) {
   static const std::regex pattern(R"(v?\d+([-.].*)?\.metadata\.json(\.gz)?|version-hint\.text)");
   return std::regex_match(name, pattern);
+}
+
+// The metastore alone knows which of these directories are committed and not yet replaced.
+bool IsHiveTransactionName(const std::string& name) {
+  static const std::regex pattern(R"((base|(delete_)?delta_\d{7})_\d{7}(_\d{4})?(_v\d+)?)");
+  return std::regex_match(name, pattern);
+}
+
+// Tables and streaming sinks put one in the name of each file.
+bool HasUuidInName(std::string_view location) {
+  static const std::regex pattern("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
+  return std::regex_search(GetName(location), pattern);
 }
 
 // Returns the ID of a name such as part-00000-tid-ID-....parquet, or "" if it has none.
@@ -81,17 +101,13 @@ bool IsHidden(std::string_view relative_path) {
   return false;
 }
 
-std::optional<Error> FindUnfinishedCopyError(const std::string& location) {
+std::optional<Error> FindUnfinishedWriteError(const std::string& location) {
+  if (GetName(location) == kTemporaryName) return MakeTemporaryError(location);
   if (!location.ends_with("._COPYING_")) return std::nullopt;
   return Error(kInvalid,
                "{}: a Hadoop copy into this file is unfinished; wait for it, or delete the file "
                "and copy it again",
                location);
-}
-
-bool HasUuidInName(std::string_view location) {
-  static const std::regex pattern("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
-  return std::regex_search(GetName(location), pattern);
 }
 
 void TableInspector::AddListedEntry(std::string_view location) {
@@ -144,6 +160,13 @@ void TableInspector::RefuseTableRoot(const std::string& directory) {
         directory, format, marker,
         format == "a Hudi" ? "" : ", or give a file list from dsgd.write_file_list in Python");
   };
+  if (IsHiveTransactionName(GetName(directory))) {
+    throw Error(kInvalid,
+                "{} belongs to a transactional Hive table, whose directories also hold replaced "
+                "and aborted rows; export the table to a directory outside it, or give a file list "
+                "(*.files.json) of the live files",
+                directory);
+  }
   const Listing delta_log = ListMarkerDirectory(directory, "_delta_log",
                                                 {"00000000000000000000.json", "_last_checkpoint"});
   if (delta_log.exists) refuse_table("a Delta", "_delta_log");
@@ -294,7 +317,7 @@ std::optional<std::string> TableInspector::FindTransactionExclusionReason(
 }
 
 std::optional<std::string> TableInspector::FindExclusionReason(const std::string& location) {
-  if (const auto error = FindUnfinishedCopyError(location)) throw Error(*error);
+  if (const auto error = FindUnfinishedWriteError(location)) throw Error(*error);
   const auto sink = InspectAncestors(GetParent(location));
   RequireReadableTableRoot(location);
   if (sink == nullptr) return FindTransactionExclusionReason(location);
@@ -310,6 +333,20 @@ std::optional<std::string> TableInspector::FindExclusionReason(const std::string
   }
   return fmt::format("the Spark streaming log {}/_spark_metadata does not list it",
                      sink->directory);
+}
+
+void TableInspector::RefuseUnfinishedWriteAbove(const std::string& location) {
+  const auto is_in_output = [](const std::string& entry) {
+    const std::string name = GetName(entry);
+    return HasParent(entry) && (name.starts_with("part-") || name.find('=') != std::string::npos);
+  };
+  for (std::string entry = location; is_in_output(entry); entry = GetParent(entry)) {
+    const std::string directory = GetParent(entry);
+    if (!finished_directories_.insert(directory).second) return;
+    if (ListMarkerDirectory(directory, kTemporaryName, {}).exists) {
+      throw MakeTemporaryError(fmt::format("{}/{}", directory, kTemporaryName));
+    }
+  }
 }
 
 std::vector<std::string> TableInspector::ListMissingFiles(const std::string& directory,

@@ -18,10 +18,8 @@ namespace dsgd {
 // hidden. S3 gateways mark directories with "_$folder$" objects.
 bool IsHidden(std::string_view relative_path);
 
-std::optional<Error> FindUnfinishedCopyError(const std::string& location);
-
-// Returns whether the file's name has a UUID, as those of tables and streaming sinks do.
-bool HasUuidInName(std::string_view location);
+// Returns an error if `location` is an entry that Hadoop or Spark keep only while they write.
+std::optional<Error> FindUnfinishedWriteError(const std::string& location);
 
 // It inspects each directory once. Outside `roots` it checks which markers exist and reads no file.
 // Directories that the process may not read count as having no markers, except for the possible
@@ -34,8 +32,13 @@ class TableInspector {
   void AddListedEntry(std::string_view location);
 
   // Returns why the file at `location` is not part of its directory's committed data, or nothing if
-  // it is. Throws kInvalidInput if that cannot be decided, as in a Delta, Iceberg or Hudi table.
+  // it is. Throws kInvalidInput if that cannot be decided, as in a Delta, Iceberg, Hudi or Hive
+  // table.
   std::optional<std::string> FindExclusionReason(const std::string& location);
+
+  // Throws kInvalidInput if the input `location` is a part file or a KEY=VALUE directory of an
+  // output that Spark or Hadoop have not finished.
+  void RefuseUnfinishedWriteAbove(const std::string& location);
 
   // Returns the committed files below `directory` that are not among its entries, `locations`.
   // FindExclusionReason must have been called for each of its data files.
@@ -80,7 +83,8 @@ class TableInspector {
   std::map<std::string, Names, std::less<>> listed_markers_;  // The maps' keys are directories.
   std::map<std::string, std::shared_ptr<SinkLog>> enclosing_sinks_;
   std::map<std::string, Transactions> transactions_;
-  Names denied_directories_;  // It is unknown which markers they have.
+  Names finished_directories_;  // They have no _temporary.
+  Names denied_directories_;    // It is unknown which markers they have.
 };
 
 }  // namespace dsgd

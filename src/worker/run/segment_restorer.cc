@@ -32,7 +32,7 @@ class ObservedSource final : public InputSource {
     proto::job::InputState state;
     state.set_estimated_row_count(row_count);
     state.set_fingerprint(listing.fingerprint);
-    state.set_version(listing.ComputeVersion());
+    if (listing.has_file_versions) state.set_version(listing.ComputeVersion());
     on_listed_(std::move(state));
     return listing;
   }

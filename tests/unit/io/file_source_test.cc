@@ -16,7 +16,7 @@ TEST_F(FileSourceTest, ReadsASparkDirectory) {
   WriteFile("table/day=1/.part-0.csv.crc", "checksum");
   WriteFile("table/day=2/_region=eu/000000_0", "4,5,6\n");
   WriteFile("table/day=2/part-1.csv", "");
-  WriteFile("table/_temporary/0/part-9.csv", "9,9,9\n");
+  WriteFile("table/_logs/history/job.txt", "9,9,9\n");
   EXPECT_THAT(GetReadError(directory / "table"), HasSubstr("day=2/part-1.csv: the file is empty"));
   WriteFile("table/_SUCCESS", "");
   EXPECT_THAT(ReadRows(directory / "table/"), ElementsAre("1|2|3", "4|5|6"));
