@@ -37,7 +37,7 @@ void ListModels(ApiClient& client, const Output& output) {
 void ListVersions(const ModelArguments& arguments, ApiClient& client, const Output& output) {
   const Json versions = client.Get(GetModelPath(arguments.name) + "/versions");
   output.Print(versions, FormatTable(versions, {"version", "digest", "job_id", "committed_at",
-                                                "rolled_back_to", "validation"}));
+                                                "availability", "rolled_back_to", "validation"}));
 }
 
 void RollBackModel(const ModelArguments& arguments, ApiClient& client, const Output& output) {

@@ -59,16 +59,7 @@ ClusterModel::ClusterModel(ApiClient& client, ModelReference reference)
   const Json manifest = AcquireLease(std::nullopt);
   reference_.version = manifest.at("version").get<uint64_t>();
   SetMetadata(manifest.at("metadata"));
-  for (const Json& shard : manifest.at("shards")) {
-    shard_digests_.push_back(Digest::ParseHex(shard.at("digest").get<std::string>()));
-  }
-  if (shard_digests_.size() != GetPartCount() ||
-      ComputeModelDigest(shard_digests_).ToHex() !=
-          manifest.at("shard_list_digest").get<std::string>()) {
-    throw Error(ErrorCode::kCorruption, "the shards of {}@{} do not match its digest",
-                reference_.name, GetVersion());
-  }
-  StoreHolders(manifest);
+  StoreManifest(manifest);
   renewal_thread_ = std::jthread([this](const std::stop_token& stop) {
     std::mutex mutex;
     std::unique_lock lock(mutex);
@@ -87,13 +78,23 @@ Json ClusterModel::AcquireLease(std::optional<Milliseconds> timeout) const {
                        .timeout = timeout});
 }
 
-void ClusterModel::StoreHolders(const Json& manifest) const {
-  std::vector<std::vector<std::string>> holders(shard_digests_.size());
-  for (size_t stripe = 0; stripe < holders.size(); ++stripe) {
-    manifest.at("shards").at(stripe).at("holders").get_to(holders[stripe]);
+void ClusterModel::StoreManifest(const Json& manifest) const {
+  std::vector<ShardSource> shards;
+  std::vector<Digest> digests;
+  for (const Json& shard : manifest.at("shards")) {
+    digests.push_back(Digest::ParseHex(shard.at("digest").get<std::string>()));
+    shards.push_back({digests.back(), shard.at("holders")});
+  }
+  if (digests.size() != GetPartCount() ||
+      manifest.at("metadata").at("digest") != GetInfo().digest ||
+      ComputeModelDigest(digests).ToHex() != manifest.at("shard_list_digest").get<std::string>()) {
+    throw Error(ErrorCode::kCorruption, "the shards of {}@{} do not match its digest",
+                reference_.name, GetVersion());
   }
   const std::lock_guard lock(mutex_);
-  holders_ = std::move(holders);
+  shards_ = std::move(shards);
+  availability_reason_ = manifest.value("availability_reason", "");
+  if (manifest.value("availability", "") == "restoring") last_restoring_time_ = Clock::now();
 }
 
 // Threads that fail together share one request.
@@ -101,38 +102,43 @@ void ClusterModel::RenewLease() const {
   const std::lock_guard lock(renewal_mutex_);
   if (Clock::now() - renewal_time_ < kDownloadRetryInterval) return;
   try {
-    StoreHolders(AcquireLease(kLeaseRenewalTimeout));
+    StoreManifest(AcquireLease(kLeaseRenewalTimeout));
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
     // The known holders serve shards without a leader. If they fail too, FetchShard reports it.
   }
   renewal_time_ = Clock::now();
 }
 
-std::vector<std::string> ClusterModel::RankHolders(uint32_t stripe) const {
+ClusterModel::ShardSource ClusterModel::GetShardSource(uint32_t stripe) const {
   const std::lock_guard lock(mutex_);
-  std::vector<std::string> holders = holders_[stripe];
+  ShardSource source = shards_[stripe];
   // The hash spreads the shards of one reader, and the readers of one shard, over the holders.
   const uint64_t seed = HashBytes(lease_id_.data(), lease_id_.size(), stripe);
-  std::ranges::sort(holders, {}, [&](const std::string& holder) {
+  std::ranges::sort(source.holders, {}, [&](const std::string& holder) {
     return std::pair(failure_counts_[holder], HashBytes(holder.data(), holder.size(), seed));
   });
-  return holders;
+  return source;
 }
 
-Buffer ClusterModel::CallHolders(uint32_t stripe, HttpCall call,
-                                 const std::function<void(const Buffer&)>& verify) const {
-  const TimePoint deadline = Clock::now() + 2 * client_.GetTimeout();
-  const std::string path = fmt::format("/v1/blobs/{}{}", shard_digests_[stripe].ToHex(), call.url);
+Buffer ClusterModel::CallHolders(
+    uint32_t stripe, HttpCall call,
+    const std::function<void(const Buffer&, const Digest&)>& verify) const {
+  const auto has_timed_out = [this, start_time = Clock::now()] {
+    const std::lock_guard lock(mutex_);
+    return Clock::now() >= std::max(start_time, last_restoring_time_) + 2 * client_.GetTimeout();
+  };
+  const std::string path = call.url;
   std::string failure = "no node holds it";
   call.timeout = 0ms;
-  for (call.stall_timeout = kFirstStallTimeout; Clock::now() < deadline;
+  for (call.stall_timeout = kFirstStallTimeout; !has_timed_out();
        call.stall_timeout = std::min(2 * call.stall_timeout, kMaxStallTimeout)) {
-    for (const std::string& holder : RankHolders(stripe)) {
+    const ShardSource source = GetShardSource(stripe);
+    for (const std::string& holder : source.holders) {
       try {
-        call.url = fmt::format("https://{}{}", holder, path);
+        call.url = fmt::format("https://{}/v1/blobs/{}{}", holder, source.digest.ToHex(), path);
         const HttpResponse response = client_.GetHttpClient().Send(call);
         response.ThrowIfFailed();
-        verify(response.body);
+        verify(response.body, source.digest);
         return response.body;
       } catch (const Error& error) {
         failure = fmt::format("{}: {}", holder, error.what());
@@ -143,12 +149,14 @@ Buffer ClusterModel::CallHolders(uint32_t stripe, HttpCall call,
     std::this_thread::sleep_for(kDownloadRetryInterval);
     RenewLease();
   }
-  throw Error(ErrorCode::kUnavailable, "cannot read shard {} of {}@{}: {}", stripe, reference_.name,
-              GetVersion(), failure);
+  const std::lock_guard lock(mutex_);
+  throw Error(ErrorCode::kUnavailable, "cannot read shard {} of {}@{}: {}{}{}", stripe,
+              reference_.name, GetVersion(), failure, availability_reason_.empty() ? "" : "; ",
+              availability_reason_);
 }
 
 Buffer ClusterModel::FetchShard(uint32_t stripe) const {
-  return CallHolders(stripe, {}, [&digest = shard_digests_[stripe]](const Buffer& shard) {
+  return CallHolders(stripe, {}, [](const Buffer& shard, const Digest& digest) {
     if (Digest::Compute(shard.AsText()) != digest) {
       throw Error(ErrorCode::kCorruption, "its bytes do not match the digest {}", digest.ToHex());
     }
@@ -162,7 +170,7 @@ void ClusterModel::ScanPart(Side side, uint32_t part, const std::set<IdView>& ne
               {.method = "POST",
                .url = fmt::format("/{}", GetSideName(side)),
                .body = EncodeRowFilter(needed_ids)},
-              [&](const Buffer& body) { shard = Shard::Decode(body); });
+              [&](const Buffer& body, const Digest& /*digest*/) { shard = Shard::Decode(body); });
   ScanShardRows(shard, side, 0, shard.GetTable(side).ids.size(), visit);
 }
 

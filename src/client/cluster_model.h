@@ -35,7 +35,8 @@ class ClusterModel : public FactorSource {
   uint64_t GetVersion() const { return reference_.version.value(); }
 
   // Returns the shard after verifying its digest. It tries every holder and asks the leader for new
-  // ones, and throws kUnavailable once that has failed for twice the client's timeout.
+  // ones, and throws kUnavailable once that has failed for twice the client's timeout. That time
+  // does not run while the cluster restores the version from a publication.
   Buffer FetchShard(uint32_t stripe) const;
 
   // The holder verifies the shard and sends only the needed rows.
@@ -43,23 +44,31 @@ class ClusterModel : public FactorSource {
                 const BatchVisitor& visit) const override;
 
  private:
+  // A restoration replaces a shard by one with the same factors and another digest.
+  struct ShardSource {
+    Digest digest;
+    std::vector<std::string> holders;
+  };
+
   Json AcquireLease(std::optional<Milliseconds> timeout) const;
-  void StoreHolders(const Json& manifest) const;
+  // Throws kCorruption unless `manifest` lists the shards of this version.
+  void StoreManifest(const Json& manifest) const;
   void RenewLease() const;
-  // Returns the holders of `stripe`, those that failed least often first.
-  std::vector<std::string> RankHolders(uint32_t stripe) const;
+  // The holders that failed least often come first.
+  ShardSource GetShardSource(uint32_t stripe) const;
   // Sends `call` to the holders of `stripe` until one gives a body for which `verify` does not
   // throw. Its `url` is relative to the shard's.
   Buffer CallHolders(uint32_t stripe, HttpCall call,
-                     const std::function<void(const Buffer&)>& verify) const;
+                     const std::function<void(const Buffer&, const Digest&)>& verify) const;
 
   ApiClient& client_;
   ModelReference reference_;
   const std::string lease_id_ = GenerateRequestId();
-  std::vector<Digest> shard_digests_;
 
   mutable std::mutex mutex_;
-  mutable std::vector<std::vector<std::string>> holders_;   // By stripe.
+  mutable std::vector<ShardSource> shards_;  // By stripe.
+  mutable std::string availability_reason_;
+  mutable std::chrono::steady_clock::time_point last_restoring_time_;
   mutable std::map<std::string, uint64_t> failure_counts_;  // By holder.
   mutable std::mutex renewal_mutex_;
   mutable std::chrono::steady_clock::time_point renewal_time_;

@@ -126,7 +126,18 @@ class Coordinator::State {
         throw Error(ErrorCode::kUnavailable, "the new leader is still locating the shards");
       }
     }
-    return versions.DescribeManifest(version);
+    Json manifest = versions.DescribeManifest(version);
+    transfers.GetRestorer().RequestVersion(version).AddToJson(manifest);
+    return manifest;
+  }
+
+  // Each description is of a version of `model`, or has the model's name.
+  Json AddAvailability(Json descriptions, const std::string& model = "") {
+    for (Json& version : descriptions) {
+      const VersionId id(version.value("name", model), version.at("version").get<uint64_t>());
+      transfers.GetRestorer().GetAvailability(id).AddToJson(version);
+    }
+    return descriptions;
   }
 
   Json DescribeCluster() {
@@ -139,10 +150,12 @@ class Coordinator::State {
           name));
     }
     std::ranges::copy(nodes.ListWarnings(), std::back_inserter(warnings));
+    std::ranges::copy(transfers.GetRestorer().ListWarnings(), std::back_inserter(warnings));
     return {
         {"nodes", nodes.ListNodes(jobs.GetRun())},
         {"under_replicated", blobs.CountUnderReplicatedBlobs() + CountUnderReplicatedSegments() +
                                  versions.CountUnreadManifests()},
+        {"unreadable_version_count", transfers.GetRestorer().ListLostVersions().size()},
         {"warnings", warnings},
         {"is_settled", membership.IsSettled()},
         {"term", context.store.GetTerm()}};
@@ -152,7 +165,7 @@ class Coordinator::State {
     ClusterOverview overview{
         .time_ms = context.loop.GetUnixMilliseconds(),
         .cluster = DescribeCluster(),
-        .models = versions.ListModels(),
+        .models = AddAvailability(versions.ListModels()),
         .versions = Json::object(),
         .jobs = jobs.ListJobs(),
         .under_replicated_version_shard_count = blobs.CountUnderReplicatedVersionShards(),
@@ -160,7 +173,8 @@ class Coordinator::State {
         .are_copies_counted = blobs.IsSettled()};
     for (const Json& model : overview.models) {
       const std::string name = model.at("name");
-      overview.versions[name] = versions.ListKnownVersions(name, kMaxOverviewVersionCount);
+      overview.versions[name] =
+          AddAvailability(versions.ListKnownVersions(name, kMaxOverviewVersionCount), name);
     }
     transfers.AddToModels(overview.models);
     return overview;
@@ -272,12 +286,14 @@ void Coordinator::GetLedger(const std::string& job_id, Reply reply) {
 }
 
 void Coordinator::ListModels(Reply reply) {
-  state_->RespondFromCatalog(std::move(reply), [&] { return state_->versions.ListModels(); });
+  state_->RespondFromCatalog(
+      std::move(reply), [&] { return state_->AddAvailability(state_->versions.ListModels()); });
 }
 
 void Coordinator::ListVersions(const std::string& model, Reply reply) {
-  state_->RespondFromCatalog(std::move(reply),
-                             [&] { return state_->versions.ListVersions(model); });
+  state_->RespondFromCatalog(std::move(reply), [&] {
+    return state_->AddAvailability(state_->versions.ListVersions(model), model);
+  });
 }
 
 void Coordinator::GetManifest(const std::string& model, std::optional<uint64_t> version,
@@ -297,6 +313,13 @@ void Coordinator::LeaseVersion(const std::string& model, std::optional<uint64_t>
 void Coordinator::RollBackModel(const std::string& model, uint64_t version,
                                 const std::string& request_id, Reply reply) {
   state_->RespondFromCatalog(std::move(reply), [&] {
+    if (const ModelVersion* source = state_->versions.FindVersion(model, version)) {
+      const Availability availability = state_->transfers.GetRestorer().RequestVersion(*source);
+      if (availability.state == Availability::kRestoring) {
+        throw Error(ErrorCode::kUnavailable, "cannot roll back to {}@{} yet: {}", model, version,
+                    availability.reason);
+      }
+    }
     const Membership& membership = state_->membership;
     // A silent worker may still run, since this leader may be the one that is cut off.
     const size_t heard_count = std::ranges::count_if(membership.GetNodes(), [&](const auto& entry) {

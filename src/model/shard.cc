@@ -43,6 +43,14 @@ size_t AlignSize(size_t size) {
 
 size_t GetHalfPrecisionBytes(uint32_t rank) { return PadToLanes(rank) * sizeof(hwy::float16_t); }
 
+// Inverts the multiplication of ReadFactors. The quotient can miss a `bias` that is a power of two,
+// since the floats below that are twice as dense as those above.
+float NormalizeBias(float bias, float value_scale) {
+  const float quotient = bias / value_scale;
+  const float successor = std::nextafter(quotient, 2 * quotient);
+  return quotient * value_scale != bias && successor * value_scale == bias ? successor : quotient;
+}
+
 bool IsValid(const ShardHeader& header, bool has_half_precision_rows = false) {
   const size_t row_bytes = has_half_precision_rows ? GetHalfPrecisionRowBytes(header.rank)
                                                    : RowLayout(header.rank).row_bytes;
@@ -278,7 +286,7 @@ Buffer EncodeFactors(const ShardHeader& header, std::span<const float> features,
     for (size_t k = 0; k < layout.rank; ++k) {
       factors[k] = features[index * layout.rank + k] * factor_scale;
     }
-    layout.GetState(row) = {.bias = biases[index] / header.value_scale};
+    layout.GetState(row) = {.bias = NormalizeBias(biases[index], header.value_scale)};
     PackTightly(layout, factors.data(), row);
   }
   if (const uint64_t count = CountDivergedRows(layout, rows.data(), biases.size()); count > 0) {

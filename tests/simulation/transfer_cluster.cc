@@ -151,12 +151,19 @@ void TransferCluster::EndFault() {
   const std::shared_ptr<TaskThread> task = std::exchange(faulty_task_, {});
   if (!task) return;
   ResumeTask(task);
-  if (cluster.FindProcess(task->worker) == nullptr) {
-    cluster.StartProcess(task->worker);
-    workers_[task->worker] = std::make_unique<TransferWorker>(*this, task->worker);
-  }
+  if (cluster.FindProcess(task->worker) == nullptr) StartWorker(task->worker);
   cluster.FindProcess(task->worker)->loop.Resume();
   simulator.RunFor(2s);
+}
+
+void TransferCluster::StopWorker(const std::string& name) {
+  workers_.erase(name);
+  cluster.nodes.at(name).process.reset();
+}
+
+void TransferCluster::StartWorker(const std::string& name) {
+  cluster.StartProcess(name);
+  workers_[name] = std::make_unique<TransferWorker>(*this, name);
 }
 
 void TransferCluster::RunOperation(const std::string& name, const std::function<void()>& run) {
@@ -190,10 +197,7 @@ void TransferCluster::StartFault(const std::string& name) {
   if (fault_ > TransferFault::kCrash) return;
   cluster.FindProcess(worker)->loop.Pause();
   if (fault_ != TransferFault::kCrash) return;
-  simulator.Schedule({}, [this, worker] {
-    workers_.erase(worker);
-    cluster.nodes.at(worker).process.reset();
-  });
+  simulator.Schedule({}, [this, worker] { StopWorker(worker); });
 }
 
 void TransferCluster::ResumeTask(std::shared_ptr<TaskThread> task) {

@@ -40,6 +40,9 @@ class TransferCluster {
   std::optional<std::string> StopFault();
   // Lets a suspended task finish, and resumes or restarts its worker.
   void EndFault();
+  // The worker's disk stays as it is.
+  void StopWorker(const std::string& name);
+  void StartWorker(const std::string& name);
 
   Simulator simulator{1};
   Scenario scenario;

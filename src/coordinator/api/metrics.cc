@@ -26,6 +26,8 @@ void AddClusterMetrics(Registry& registry, const Json& cluster) {
   AddGauge(registry, "term", "The leadership term.", {}, cluster.at("term"));
   AddGauge(registry, "under_replicated", "Shards and segments that are short of copies.", {},
            cluster.at("under_replicated"));
+  AddGauge(registry, "unreadable_versions", "Versions with a shard that no running node holds.", {},
+           cluster.value("unreadable_version_count", Json()));
   auto& counts = AddFamily(registry, "nodes", "Nodes by role and state.");
   for (const char* role : {"meta", "worker"}) {
     for (const char* state :

@@ -310,9 +310,28 @@ void JobQueue::CreateRun(const std::string& stored_state) {
         run_scope_.Bind([this](const JobRunResult& result) { HandleRunResult(result); }));
     run_->SetPublicationCheck([this] { return transfers_.IsPublishingTopK(); });
     run_->SetTransferMemoryQuery([this] { return transfers_.GetWorkerMemoryBytes(); });
+    UpdateVersionShards();
   } catch (const Error& error) {
     FailJob(job, error.what());
   }
+}
+
+void JobQueue::UpdateVersionShards() {
+  if (!run_) return;
+  const Job& job = queue_.front();
+  VersionShards shards;
+  const auto request_shards = [&](const std::string& model, std::optional<uint64_t> number) {
+    const ModelVersion& version = versions_.GetVersion(model, number);
+    const Availability availability = transfers_.GetRestorer().RequestVersion(version);
+    if (availability.state == Availability::kRestoring)
+      shards.waiting_reason = fmt::format("{}@{}: {}", model, version.number, availability.reason);
+    return version.shards;
+  };
+  if (const auto& source = job.request.warm_start)
+    shards.warm_start = request_shards(source->model, source->version);
+  if (job.compared_version)
+    shards.baseline = request_shards(job.request.model, job.compared_version);
+  run_->SetVersionShards(std::move(shards));
 }
 
 void JobQueue::HandleRunResult(const JobRunResult& result) {
@@ -397,6 +416,7 @@ void JobQueue::EnforceDeadlines() {
 
 void JobQueue::RunTick() {
   EnforceDeadlines();
+  UpdateVersionShards();
   StartNextJob();  // It may have waited for a manifest.
   context_.loop.PostAfter(kJobTickInterval, scope_.Bind([this] { RunTick(); }));
 }

@@ -82,6 +82,7 @@ class JobQueue {
   Json DescribeBaseline(const Job& job) const;
   void StartNextJob();
   void CreateRun(const std::string& stored_state);
+  void UpdateVersionShards();
   void HandleRunResult(const JobRunResult& result);
   void CommitVersion(const JobRunResult& result, JobStatus status);
   void FailJob(const Job& job, const std::string& error);

@@ -288,6 +288,17 @@ const ModelVersion& VersionCatalog::AddVersion(ModelVersion version,
   return InsertVersion(std::move(version));
 }
 
+void VersionCatalog::ReplaceShards(const VersionId& id, std::vector<Digest> shards) {
+  ModelVersion version = *FindPinnedVersion(id.first, id.second);
+  version.imported_shard_digest = ComputeModelDigest(shards).ToHex();
+  version.shards = std::move(shards);
+  const auto has_no_copy = [this](const Digest& blob) { return blobs_.ListHolders(blob).empty(); };
+  if (std::ranges::any_of(ListBlobs(version), has_no_copy)) version.known_items = {};
+  store_.Commit({EncodeManifest(version), EncodeSummary(version)},
+                [id] { spdlog::info("restored model {} version {}", id.first, id.second); });
+  InsertVersion(std::move(version));
+}
+
 size_t VersionCatalog::GetStoredBytes(const ModelVersion& version) {
   return EncodeManifest(version).value.value().size() + EncodeSummary(version).value.value().size();
 }
@@ -399,6 +410,14 @@ std::set<std::string> VersionCatalog::ListDatasetIds() const {
       ids.insert(versions.at(number).version.dataset_id);
   }
   return ids;
+}
+
+std::vector<const ModelVersion*> VersionCatalog::ListAllVersions() const {
+  std::vector<const ModelVersion*> versions;
+  for (const auto& [model, entries] : models_) {
+    for (const auto& [number, entry] : entries) versions.push_back(&entry.version);
+  }
+  return versions;
 }
 
 Json VersionCatalog::ListModels() const {

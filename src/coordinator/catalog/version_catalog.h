@@ -37,7 +37,7 @@ struct ModelVersion {
   Metrics validation;
   std::string metadata_text;  // model.json, as the release that committed the version wrote it.
   std::vector<Digest> shards;
-  // For an import: ComputeModelDigest(shards), which otherwise is `digest`.
+  // After an import or ReplaceShards: ComputeModelDigest(shards), which otherwise is `digest`.
   std::optional<std::string> imported_shard_digest;
   int64_t committed_at_ms = 0;
   // Lower versions are retired from this one's commit on: only existing leases can read them.
@@ -110,6 +110,10 @@ class VersionCatalog {
   const ModelVersion& AddVersion(ModelVersion version, std::optional<uint64_t> keep_versions,
                                  std::vector<MetaWrite>& writes);
 
+  // Stores `shards`, which are durable and hold the same factors, in place of the version's. If a
+  // blob of its known items has no copy, the version loses them all.
+  void ReplaceShards(const VersionId& id, std::vector<Digest> shards);
+
   // Returns the size of the writes of AddVersion, except for the digits of the numbers that it
   // sets.
   static size_t GetStoredBytes(const ModelVersion& version);
@@ -130,6 +134,9 @@ class VersionCatalog {
 
   // Returns the dataset_id of each version that is not retired. It needs AreManifestsRead.
   std::set<std::string> ListDatasetIds() const;
+
+  // It includes the retired ones. A version whose manifest is unread has no shards.
+  std::vector<const ModelVersion*> ListAllVersions() const;
 
   Json ListModels() const;
   Json ListVersions(const std::string& model) const;

@@ -128,6 +128,12 @@ class JobRun::State {
     get_transfer_bytes_ = std::move(query);
   }
 
+  void SetVersionShards(VersionShards shards) {
+    spec_->warm_start_shards = std::move(shards.warm_start);
+    if (spec_->gate.previous) spec_->gate.previous->shards = std::move(shards.baseline);
+    restoration_reason_ = std::move(shards.waiting_reason);
+  }
+
   void HandleTransferEnd() {
     RecordTransferOverlap();
     if (!AwaitsPublication()) return;
@@ -141,6 +147,7 @@ class JobRun::State {
         DescribeRun(state_, monitor_, attempt_->counters,
                     pass ? std::optional(pass->spec.index) : std::nullopt, GetInstant().unix_ms);
     status.waiting_reason = attempt_->controller.GetWaitingReason();
+    if (!HoldsMemory() && !restoration_reason_.empty()) status.waiting_reason = restoration_reason_;
     if (!failure_ && !last_exclusion_.empty() && monitor_.ListHealthyWorkers().empty())
       status.waiting_reason = "no worker is in service; " + last_exclusion_;
     if (status.waiting_reason.empty() && checkpointer_.IsCommitStalled(GetTime()) &&
@@ -184,6 +191,20 @@ class JobRun::State {
 
   TimePoint GetTime() const { return context_.loop.GetTime(); }
   Instant GetInstant() const { return {GetTime(), context_.loop.GetUnixMilliseconds()}; }
+
+  std::string ComputeVersionShardsDigest() const {
+    std::string text = ComputeModelDigest(spec_->warm_start_shards).ToHex();
+    if (spec_->gate.previous) text += ComputeModelDigest(spec_->gate.previous->shards).ToHex();
+    return text;
+  }
+
+  // Release 0.5.0 stored no version_shards_digest.
+  bool IngestsRestoredVersion() const {
+    const std::string& digest = state_.version_shards_digest();
+    return HoldsMemory() && attempt_->controller.IsIngesting() &&
+           (!restoration_reason_.empty() ||
+            (!digest.empty() && digest != ComputeVersionShardsDigest()));
+  }
 
   bool ExcludesTransfers() const { return has_yielded_to_transfer_ && IsAllocating(); }
 
@@ -381,6 +402,8 @@ class JobRun::State {
     if (is_busy_ || is_finished_) return;
     if (failure_) return Apply(*failure_);
     if (attempt_->reported_end) return Apply(*attempt_->reported_end);
+    if (IngestsRestoredVersion())
+      return Apply(AttemptEnd{"a version that it reads is restored from its publication"});
     // Until the term has settled, a node without a session may not have found this leader yet.
     if (context_.membership.IsSettled() && std::exchange(is_placement_stale_, false)) {
       has_unplanned_node_change_ = false;
@@ -432,13 +455,14 @@ class JobRun::State {
   }
 
   void Apply(NewAttempt step) {
-    if (AwaitsPublication()) {
+    if (AwaitsPublication() || !restoration_reason_.empty()) {
       publication_awaited_at_ = GetTime();
       return;
     }
     step.state.mutable_run()->set_term(context_.store.GetTerm());
     step.state.mutable_run()->set_sequence(context_.membership.TakeSequenceNumber());
     step.state.set_transfer_bytes(GetActiveTransferBytes());
+    step.state.set_version_shards_digest(ComputeVersionShardsDigest());
     step.state.set_healthy_worker_count(monitor_.ListHealthyWorkers().size());
     std::vector<MetaWrite> writes;
     if (step.deletes_ledger)
@@ -615,7 +639,7 @@ class JobRun::State {
   void Broadcast(const Packet& packet) { context_.membership.SendToWorkers(Topic::kJob, packet); }
 
   const CoordinatorContext context_;
-  const std::shared_ptr<const JobRunSpec> spec_;  // Shared with background tasks.
+  const std::shared_ptr<JobRunSpec> spec_;  // Background tasks read all but its shard lists.
   const std::function<void(JobRunResult)> on_finished_;
   RunState state_;
   // They describe `state_`. All sessions share their bodies, so a relay receives one copy.
@@ -629,6 +653,7 @@ class JobRun::State {
   std::string last_exclusion_;         // The worker and the error of the last ExcludeWorker.
   std::function<bool()> is_publishing_top_k_ = [] { return false; };
   std::function<uint64_t()> get_transfer_bytes_ = [] { return uint64_t{0}; };
+  std::string restoration_reason_;    // As VersionShards::waiting_reason.
   TimePoint publication_awaited_at_;  // When a publication last delayed a step.
   TimePoint replanning_due_at_;
   bool is_placement_stale_ = true;
@@ -650,6 +675,8 @@ JobRun::JobRun(const CoordinatorContext& context, JobRunSpec spec, const std::st
 JobRun::~JobRun() = default;
 
 JobStatus JobRun::GetStatus() const { return state_->GetStatus(); }
+
+void JobRun::SetVersionShards(VersionShards shards) { state_->SetVersionShards(std::move(shards)); }
 
 bool JobRun::IsAllocating() const { return state_->IsAllocating(); }
 

@@ -40,6 +40,13 @@ struct JobRunResult {
   std::vector<std::string> gate_warnings;  // They describe the job, so `metadata` omits them.
 };
 
+// The current shards of the versions that a job reads. Restoring a version replaces some.
+struct VersionShards {
+  std::vector<Digest> warm_start;
+  std::vector<Digest> baseline;
+  std::string waiting_reason;  // Empty unless a version is being restored.
+};
+
 // At most one exists at a time. It owns the key GetRunKey(job_id), which the caller deletes in the
 // transaction that finishes the job, and writes the job's ledger under GetLedgerPrefix(job_id).
 // Destroying it stops the run; the workers keep their state until ReleaseWorkers.
@@ -53,6 +60,9 @@ class JobRun {
 
   // Returns what the run knows of the job's status. The state is not a final one.
   JobStatus GetStatus() const;
+
+  // An ingest restarts if the shards have changed. It leaves the workers' memory to a restoration.
+  void SetVersionShards(VersionShards shards);
 
   // Whether the workers' memory is growing: from an ingest or load until its first pass has ended.
   bool IsAllocating() const;

@@ -42,7 +42,7 @@ void TransferQueue::AddToModels(Json& models) const {
   std::map<std::string, std::string> resolved_locations;
   for (const auto& [sequence, id] : ids_by_sequence_) {
     const Transfer& transfer = transfers_.at(id);
-    if (transfer.resolved_location.empty()) continue;
+    if (transfer.request.is_import || transfer.resolved_location.empty()) continue;
     resolved_locations[NormalizeLocation(transfer.request.location)] =
         NormalizeLocation(transfer.resolved_location);
   }

@@ -15,7 +15,8 @@
 namespace dsgd {
 
 inline constexpr const char* kNoKnownItemsError =
-    "the version has no record of its users' known items, since it was imported or its job had no "
+    "the version has no record of its users' known items, since it was imported or restored, or "
+    "its job had no "
     "--publish-top-k or preceded release 0.4.0; use `dsgd recommend --all-users --exclude-rated`";
 
 class RankingPlan {

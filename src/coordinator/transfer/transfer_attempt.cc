@@ -17,6 +17,8 @@
 namespace dsgd {
 namespace {
 
+// A ranking task reports its progress every 10 s.
+constexpr Duration kFirstTransferStallTimeout = std::chrono::seconds(25);
 constexpr Duration kMissingCopyTimeout = std::chrono::seconds(10);
 constexpr int kSilentTaskTimeoutFactor = 10;  // For tasks that report only their result.
 constexpr Duration kStallCheckInterval = std::chrono::seconds(1);
@@ -35,6 +37,11 @@ std::string SanitizeTaskMessage(const std::string& message) {
 }
 
 }  // namespace
+
+Duration GetTransferStallTimeout(uint32_t number) {
+  return number < kMaxTransferAttempts ? kFirstTransferStallTimeout * (1 << (number - 1))
+                                       : Duration::max();
+}
 
 proto::transfer::Task TransferModel::CreateTask(proto::transfer::Task::Kind kind,
                                                 const std::string& attempt_id,
@@ -80,6 +87,11 @@ TransferAttempt::TransferAttempt(EventLoop& loop, MembershipView& membership, Bl
       progress_time_(loop.GetTime()) {
   StartStep(is_import_ ? Task::INSPECT : Task::PREPARE, 1);
   if (model_.top_k > 0 && ranking_.GetSegmentCount() == 0) outcome_ = {kNoKnownItemsError};
+}
+
+void TransferAttempt::RestoreVersion(std::string digest, std::vector<Digest> shards) {
+  restored_digest_ = std::move(digest);
+  model_.shards = std::move(shards);
 }
 
 std::optional<TransferOutcome> TransferAttempt::Advance(const JobMemoryUse& job) {
@@ -167,20 +179,39 @@ void TransferAttempt::HandleResult(const NodeRecord& node, const proto::transfer
   } else if (step_ == Task::SPLIT_ITEMS) {
     ranking_.RecordSplit(node.identity.name, result, packet.attachments.at(1));
   } else if (step_ == Task::INSPECT) {
-    model_.metadata_text = packet.attachments.at(0).AsText();
-    model_.shards.resize(
-        ParseJsonText(model_.metadata_text).get<ModelMetadata>().dataset.grid_size);
-    imported_stripes_.resize(model_.shards.size());
-    location_ = result.model_directory();
-    max_stripe_row_count_ = result.max_stripe_row_count();
+    RecordInspection(result, std::string(packet.attachments.at(0).AsText()));
   } else if (step_ == Task::READ_STRIPE) {
-    model_.shards[task.stripe()] = Digest::ParseHex(result.shard_digest());
-    model_.is_exact = model_.is_exact && result.is_exact();
-    imported_stripes_[task.stripe()] = {
-        PartSummary{result.users().row_count(), result.users().hash()},
-        PartSummary{result.items().row_count(), result.items().hash()}};
+    RecordShard(result);
   }
   workers_by_stripe_.erase(assignment);
+}
+
+void TransferAttempt::RecordInspection(const proto::transfer::Result& result,
+                                       std::string metadata_text) {
+  model_.metadata_text = std::move(metadata_text);
+  const Json content = ParseJsonText(model_.metadata_text);
+  const auto metadata = content.get<ModelMetadata>();
+  const uint32_t grid_size = metadata.dataset.grid_size;
+  if (restored_digest_ &&
+      (metadata.digest != restored_digest_ || grid_size != model_.shards.size())) {
+    outcome_ = {"it holds another model"};
+  } else if (restored_digest_ && !HasChecksum(content)) {
+    outcome_ = {"it has no checksums"};
+  }
+  model_.shards.resize(grid_size);
+  imported_stripes_.resize(grid_size);
+  resolved_location_ = location_ = result.model_directory();
+  max_stripe_row_count_ = result.max_stripe_row_count();
+}
+
+void TransferAttempt::RecordShard(const proto::transfer::Result& result) {
+  const uint32_t stripe = result.task().stripe();
+  const Digest shard = Digest::ParseHex(result.shard_digest());
+  if (std::exchange(model_.shards[stripe], shard) != shard) shard_reference_.reset();
+  model_.is_exact = model_.is_exact && result.is_exact();
+  if (restored_digest_ && !model_.is_exact) outcome_ = {"its factors cannot be stored bit for bit"};
+  imported_stripes_[stripe] = {PartSummary{result.users().row_count(), result.users().hash()},
+                               PartSummary{result.items().row_count(), result.items().hash()}};
 }
 
 Duration TransferAttempt::GetTimeWithoutNodes() const {
@@ -229,7 +260,7 @@ uint64_t TransferAttempt::EstimateTaskMemory() const {
 
 void TransferAttempt::UpdateMemoryEstimate() {
   if (task_memory_bytes_) return;
-  const uint64_t task_bytes = model_.shards.empty() ? 0 : EstimateTaskMemory();
+  const uint64_t task_bytes = step_ == Task::INSPECT ? 0 : EstimateTaskMemory();
   task_memory_bytes_ = HandlesShards() ? task_bytes : 0;
   const uint64_t total_bytes =
       task_bytes * std::min(kMaxTransferTasksPerWorker, model_.shards.size());
@@ -311,9 +342,16 @@ void TransferAttempt::StartNextStep() {
   }
   if (step_ == Task::SPLIT_ITEMS) return StartRanking();
   if (step_ == Task::WRITE_STRIPE || step_ == Task::RANK_SEGMENT) return StartStep(Task::COMMIT, 1);
-  if (step_ == Task::INSPECT) return StartStep(Task::READ_STRIPE, model_.shards.size());
+  if (step_ == Task::INSPECT) {
+    StartStep(Task::READ_STRIPE, model_.shards.size());
+    std::erase_if(pending_stripes_, [this](uint32_t stripe) {
+      return restored_digest_ && !blobs_.ListHolders(model_.shards[stripe]).empty();
+    });
+    return;
+  }
   try {
-    if (step_ == Task::READ_STRIPE)
+    // A restoration reads only some parts, whose checksums cover their rows and their stripe.
+    if (step_ == Task::READ_STRIPE && !restored_digest_)
       VerifyStripes(ParseJsonText(model_.metadata_text), imported_stripes_);
   } catch (const Error& error) {
     outcome_ = {fmt::format("{}: {}", location_, error.what())};

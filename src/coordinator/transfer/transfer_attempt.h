@@ -1,5 +1,6 @@
-// One attempt to publish a version or to import a model directory. It gives the tasks of
-// transfer.proto to workers, and gives those of a failed worker to another. It stores nothing.
+// One attempt to publish a version, to import a model directory or to restore a version from one.
+// It gives the tasks of transfer.proto to workers, and gives those of a failed worker to another.
+// It stores nothing.
 #pragma once
 
 #include <map>
@@ -21,6 +22,10 @@
 namespace dsgd {
 
 inline constexpr Duration kTransferProgressTimeout = std::chrono::minutes(10);
+inline constexpr uint32_t kMaxTransferAttempts = 5;
+
+// Returns the stall_timeout of a transfer's attempt with `number`, which starts at 1.
+Duration GetTransferStallTimeout(uint32_t number);
 
 struct TransferModel {
   proto::transfer::Task CreateTask(proto::transfer::Task::Kind kind, const std::string& attempt_id,
@@ -63,6 +68,10 @@ class TransferAttempt {
                   std::string location, std::optional<TransferModel> model,
                   std::set<std::string> excluded_workers, Duration stall_timeout);
 
+  // Makes an import rebuild only those of `shards` that have no copy, and fail unless the directory
+  // has `digest` and checksums. Call it before Advance.
+  void RestoreVersion(std::string digest, std::vector<Digest> shards);
+
   // Assigns tasks, and returns the outcome once there is one. Call it after each event, and
   // periodically. A successful import's shards are durable.
   std::optional<TransferOutcome> Advance(const JobMemoryUse& job);
@@ -79,6 +88,9 @@ class TransferAttempt {
   // Whether its running tasks have made no progress for `timeout`.
   bool IsStalled(Duration timeout) const;
   bool LacksCopies() const;
+  bool HandlesShards() const {
+    return step_ == Task::READ_STRIPE || step_ == Task::WRITE_STRIPE || IsRankingStep();
+  }
   // Whether a worker has refused a task for its memory limit, and no larger one is in service.
   bool AwaitsLargerWorker() const {
     return !memory_refusal_.empty() && ListUsableWorkers().empty();
@@ -89,7 +101,7 @@ class TransferAttempt {
   uint64_t GetWorkerMemoryBytes() const { return worker_memory_bytes_; }
   const TransferModel& GetModel() const { return model_; }
   const std::vector<std::string>& GetWarnings() const { return warnings_; }
-  // Empty until a publication has the result of PREPARE.
+  // Empty until it has the result of PREPARE or INSPECT.
   const std::string& GetResolvedLocation() const { return resolved_location_; }
   // Returns the time without progress if it is long, and a blob that the publication needs has no
   // copy on a live node, or AwaitsLargerWorker. Otherwise it returns zero.
@@ -99,9 +111,8 @@ class TransferAttempt {
   using Task = proto::transfer::Task;
 
   bool IsRankingStep() const { return step_ == Task::SPLIT_ITEMS || step_ == Task::RANK_SEGMENT; }
-  bool HandlesShards() const {
-    return step_ == Task::READ_STRIPE || step_ == Task::WRITE_STRIPE || IsRankingStep();
-  }
+  void RecordInspection(const proto::transfer::Result& result, std::string metadata_text);
+  void RecordShard(const proto::transfer::Result& result);
   uint64_t EstimateTaskMemory() const;
   void UpdateMemoryEstimate();
   std::vector<const NodeRecord*> ListUsableWorkers() const;
@@ -122,6 +133,7 @@ class TransferAttempt {
   std::string location_;
   std::string resolved_location_;
   const bool is_import_;
+  std::optional<std::string> restored_digest_;
   TransferModel model_;
   const std::set<std::string> excluded_workers_;
   const Duration stall_timeout_;

@@ -19,18 +19,24 @@ namespace {
 constexpr const char* kTransferPrefix = "catalog/transfers/";
 constexpr const char* kForgottenPublicationKey = "catalog/forgotten_publication";
 constexpr Duration kTransferTickInterval = std::chrono::milliseconds(100);
+constexpr Duration kRestorerTickInterval = std::chrono::milliseconds(250);
 constexpr size_t kMaxUnfinishedTransfers = 256;
 constexpr size_t kRetainedTransferCount = 2 * kFinishedJobCount;
-constexpr uint32_t kMaxTransferAttempts = 5;
-// A ranking task reports its progress every 10 s. The timeout doubles with each attempt.
-constexpr Duration kFirstTransferStallTimeout = std::chrono::seconds(25);
 
 }  // namespace
 
 TransferQueue::TransferQueue(EventLoop& loop, MetaStore& store, Membership& membership,
                              BlobDirectory& blobs, VersionCatalog& versions,
                              const KeyValueMap& snapshot)
-    : loop_(loop), store_(store), membership_(membership), blobs_(blobs), versions_(versions) {
+    : loop_(loop),
+      store_(store),
+      membership_(membership),
+      blobs_(blobs),
+      versions_(versions),
+      restorer_(loop, store, membership, blobs, versions, snapshot, [this] {
+        CancelWorkerTasks();
+        on_memory_release_();
+      }) {
   last_sequence_ = rollback_time_ms_ = CatalogIdentity::Read(snapshot).rollback_time_ms;
   LoadRecords(snapshot, kTransferPrefix, [this](const Json& record) {
     Transfer& transfer = transfers_[record.at("transfer_id")];
@@ -54,12 +60,17 @@ TransferQueue::TransferQueue(EventLoop& loop, MetaStore& store, Membership& memb
     last_sequence_ = std::max(last_sequence_, transfer.sequence);
     if (!transfer.is_finished) EnqueueTransfer(transfer);
   });
+  for (const auto& [sequence, id] : ids_by_sequence_) RecordCopy(transfers_.at(id));
   LoadRecords(snapshot, kForgottenPublicationKey, [this](const Json& record) {
     forgotten_request_sequence_ = record.at("request_sequence");
   });
   const auto handle_result = [this](const NodeRecord& node, const Packet& packet) {
     const auto result = ParseProto<proto::transfer::Result>(packet.header);
     if (result.task().kind() == proto::transfer::Task::CHECK) return checker_.HandleResult(result);
+    if (TransferAttempt* restoration = restorer_.GetAttempt()) {
+      restoration->HandleResult(node, result, packet, get_job_memory_());
+      return restorer_.AdvanceAttempt(get_job_memory_());
+    }
     if (!attempt_) return;
     attempt_->HandleResult(node, result, packet, get_job_memory_());
     if (result.task().kind() == proto::transfer::Task::PREPARE) {
@@ -70,8 +81,10 @@ TransferQueue::TransferQueue(EventLoop& loop, MetaStore& store, Membership& memb
   };
   const auto handle_node_change = [this](const NodeRecord& node) {
     if (attempt_) attempt_->HandleNodeChange(node);
+    if (TransferAttempt* restoration = restorer_.GetAttempt()) restoration->HandleNodeChange(node);
   };
   membership_.SetHandler(Topic::kTransfers, {handle_node_change, handle_result});
+  loop_.PostAfter(kRestorerTickInterval, scope_.Bind([this] { RunRestorerTick(); }));
 }
 
 TransferQueue::~TransferQueue() { membership_.SetHandler(Topic::kTransfers, {}); }
@@ -286,13 +299,36 @@ bool TransferQueue::IsPublishingTopK() const {
   if (transfer.stalled_time > Duration::zero() &&
       (!attempt_ || attempt_->LacksCopies() || attempt_->AwaitsLargerWorker()))
     return false;
-  return !attempt_ || !attempt_->IsStalled(2 * kFirstTransferStallTimeout);
+  return !attempt_ || !attempt_->IsStalled(GetTransferStallTimeout(2));
+}
+
+uint64_t TransferQueue::GetWorkerMemoryBytes() const {
+  const TransferAttempt* restoration = restorer_.GetAttempt();
+  return std::max(worker_memory_bytes_,
+                  restoration != nullptr ? restoration->GetWorkerMemoryBytes() : 0);
+}
+
+void TransferQueue::RecordCopy(const Transfer& transfer) {
+  if (!transfer.is_finished || transfer.error || !transfer.version || !transfer.digest) return;
+  const std::string& location =
+      transfer.resolved_location.empty() ? transfer.request.location : transfer.resolved_location;
+  restorer_.AddCopy(*transfer.digest, transfer.request.is_import
+                                          ? location
+                                          : ExpandVersion(location, *transfer.version));
+}
+
+void TransferQueue::RunRestorerTick() {
+  loop_.PostAfter(kRestorerTickInterval, scope_.Bind([this] { RunRestorerTick(); }));
+  restorer_.DetectLosses();
+  if (!attempt_) restorer_.ScheduleAttempt(/*has_waiting_transfer=*/!queue_.empty());
+  restorer_.AdvanceAttempt(get_job_memory_());
 }
 
 void TransferQueue::RunTick() {
   if (queue_.empty()) return;
   loop_.PostAfter(kTransferTickInterval, queue_scope_.Bind([this] { RunTick(); }));
-  if (!attempt_) StartAttempt();
+  if (!attempt_) restorer_.ScheduleAttempt(/*has_waiting_transfer=*/true);
+  if (!attempt_ && restorer_.GetAttempt() == nullptr) StartAttempt();
   AdvanceAttempt();
 }
 
@@ -319,10 +355,7 @@ void TransferQueue::StartAttempt() {
     model->shards = version->shards;
     model->known_items = version->known_items;
   }
-  ++attempt_count_;
-  const Duration stall_timeout = attempt_count_ < kMaxTransferAttempts
-                                     ? kFirstTransferStallTimeout * (1 << (attempt_count_ - 1))
-                                     : Duration::max();
+  const Duration stall_timeout = GetTransferStallTimeout(++attempt_count_);
   attempt_ = std::make_unique<TransferAttempt>(
       loop_, membership_, blobs_,
       fmt::format("{:016}-{:010}", store_.GetTerm(), ++started_attempt_count_),
@@ -376,6 +409,10 @@ void TransferQueue::PostponeStalledAttempt() {
   if (stalled_time == Duration::zero()) return;
   Transfer& transfer = *queue_.begin()->second;
   transfer.stalled_time += stalled_time;
+  if (!transfer.request.is_import) {
+    restorer_.RequestVersion(
+        *versions_.FindPinnedVersion(transfer.request.model, *transfer.version));
+  }
   CancelWorkerTasks();
   attempt_->DiscardOutput();
   if (transfer.stalled_time > kTransferProgressTimeout) {
@@ -437,6 +474,7 @@ void TransferQueue::CommitImport(Transfer& transfer, std::vector<MetaWrite>& wri
   const ModelVersion& version = versions_.AddVersion(std::move(imported), std::nullopt, writes);
   transfer.version = version.number;
   transfer.digest = version.digest;
+  transfer.resolved_location = attempt_->GetResolvedLocation();
 }
 
 // A job's failed publication has succeeded once a later transfer has done its work.
@@ -484,6 +522,7 @@ void TransferQueue::FinishTransfer(Transfer& transfer, const std::string& error)
   }
   transfer.version_pin.reset();
   transfer.is_finished = true;
+  RecordCopy(transfer);
   writes.push_back(EncodeTransfer(transfer));
   store_.Commit(std::move(writes), [status = DescribeTransfer(transfer)] {
     spdlog::info("finished a transfer: {}", status.dump());

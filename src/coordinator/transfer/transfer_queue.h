@@ -1,6 +1,7 @@
 // Transfers, from their request to their final state. A transfer publishes a version to a model
 // directory, or imports one as a version. They run one at a time, in order, beside the jobs. A
-// publication that waits for a missing shard lets the others pass.
+// publication that waits for a missing shard lets the others pass. The VersionRestorer runs between
+// their attempts.
 #pragma once
 
 #include <cstdint>
@@ -18,6 +19,7 @@
 #include "coordinator/transfer/location_checker.h"
 #include "coordinator/transfer/transfer_attempt.h"
 #include "coordinator/transfer/transfer_request.h"
+#include "coordinator/transfer/version_restorer.h"
 
 namespace dsgd {
 
@@ -54,7 +56,7 @@ class TransferQueue {
   // is true, and no such publication while a job is allocating.
   bool IsPublishingTopK() const;
   // Returns what a job's attempt that starts now must leave of each worker's memory limit.
-  uint64_t GetWorkerMemoryBytes() const { return worker_memory_bytes_; }
+  uint64_t GetWorkerMemoryBytes() const;
   void SetJobMemoryQuery(std::function<JobMemoryUse()> get_job_memory) {
     get_job_memory_ = std::move(get_job_memory);
   }
@@ -62,6 +64,8 @@ class TransferQueue {
   void SetMemoryReleaseHandler(std::function<void()> on_release) {
     on_memory_release_ = std::move(on_release);
   }
+
+  VersionRestorer& GetRestorer() { return restorer_; }
 
   // Returns the status in docs/http-api.md. Throws kNotFound for an unknown id.
   Json DescribeTransfer(const std::string& id) const;
@@ -92,7 +96,7 @@ class TransferQueue {
     bool is_finished = false;
     std::vector<std::string> warnings;
     uint64_t retry_count = 0;
-    std::string resolved_location;  // Of a publication, as a worker has resolved it.
+    std::string resolved_location;  // As a worker has resolved it.
     bool is_repair = false;         // It has done the work of a job's failed publication.
     bool is_superseded = false;     // It has failed, and repeating it could replace a later one.
     Duration stalled_time{};        // For which its attempts in this term have waited for a shard.
@@ -111,6 +115,8 @@ class TransferQueue {
   void MoveToEndOfQueue(Transfer& transfer);
   std::string DescribeLaterPublication(const Transfer& publication) const;
   TransferModel CreateModel(const TransferRequest& request, const ModelVersion* version) const;
+  void RecordCopy(const Transfer& transfer);
+  void RunRestorerTick();
   void RunTick();
   void StartAttempt();
   void CheckResolvedLocation();
@@ -130,6 +136,7 @@ class TransferQueue {
   BlobDirectory& blobs_;
   VersionCatalog& versions_;
   LocationChecker checker_{loop_, membership_};
+  VersionRestorer restorer_;
   std::function<bool(const std::string&)> is_job_known_;
   std::function<JobMemoryUse()> get_job_memory_ = [] { return JobMemoryUse(); };
   std::function<void()> on_memory_release_ = [] {};
@@ -147,6 +154,7 @@ class TransferQueue {
   uint64_t started_attempt_count_ = 0;        // Of all transfers, in this term.
   uint32_t pending_confirmation_count_ = 0;
   CallbackScope queue_scope_;  // Cancelled when a transfer finishes.
+  CallbackScope scope_;
 };
 
 }  // namespace dsgd

@@ -45,6 +45,21 @@ TEST(ShardTest, EncodingExportedFactorsLosesNothing) {
   }
 }
 
+TEST(ShardTest, EncodingAnExportedBiasLosesNothing) {
+  for (int step = 0; step < 1000; ++step) {
+    const float value_scale = 1 + static_cast<float>(step) / 1000;
+    Shard shard{CreateShardHeader({{"options", {{"rank", 1}}}, {"value_scale", value_scale}})};
+    for (const float bias : {1 / value_scale, std::nextafter(1 / value_scale, 2.F)}) {
+      const std::array exported = {bias * value_scale};
+      std::array<float, 1> factors{};
+      std::array<float, 1> imported{};
+      shard.users.rows = EncodeFactors(shard.header, factors, exported);
+      shard.ReadFactors(Side::kUsers, 0, factors, imported);
+      ASSERT_EQ(imported, exported) << value_scale;
+    }
+  }
+}
+
 TEST(ShardTest, RejectsTruncatedOrMalformedBytes) {
   const Buffer encoded = CreateShard().Encode();
   for (size_t size = 0; size < encoded.size(); ++size) {

@@ -25,6 +25,7 @@ struct VersionRecord {
   std::optional<double> run_seconds;
   std::string rollback_text;
   bool is_deleted = true;
+  std::string availability = "readable";
 };
 
 using VersionHistory = std::map<uint64_t, VersionRecord>;
@@ -54,6 +55,7 @@ VersionHistory CollectVersions(const ClusterOverview& overview, const std::vecto
     record.committed_at_ms = version.at("committed_at_ms");
     record.validation = version.at("validation");
     record.is_deleted = false;
+    record.availability = version.value("availability", record.availability);
     if (version.contains("rolled_back_to")) {
       record.rollback_text = "rollback to version " + EscapeHtml(version["rolled_back_to"]);
     }
@@ -86,7 +88,8 @@ std::string RenderOrigin(const VersionRecord& record) {
 
 // Returns the cells of a version from its number to its metrics.
 std::vector<std::string> RenderVersionCells(uint64_t number, const VersionRecord& record) {
-  return {fmt::format("{}{}", number, record.is_deleted ? " (deleted)" : ""),
+  const std::string state = record.is_deleted ? "deleted" : EscapeHtml(record.availability);
+  return {state == "readable" ? std::to_string(number) : fmt::format("{} ({})", number, state),
           RenderTime(record.committed_at_ms), RenderOrigin(record),
           record.run_seconds ? FormatDuration(*record.run_seconds) : "",
           RenderMetrics(record.validation)};

@@ -1,0 +1,214 @@
+#include "coordinator/transfer/version_restorer.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <array>
+#include <ranges>
+
+namespace dsgd {
+namespace {
+
+// The time for a holder to restart. It runs only while a worker is in service, and doubles with
+// each failed round.
+constexpr Duration kRestorationDelay = std::chrono::seconds(10);
+constexpr uint32_t kMaxRestorationDelayDoublings = 5;
+constexpr size_t kMaxExaminedShardCount = 8192;
+constexpr size_t kMaxWarnedVersionCount = 10;
+
+}  // namespace
+
+void Availability::AddToJson(Json& version) const {
+  version["availability"] = std::array{"readable", "restoring", "unreadable"}.at(state);
+  if (!reason.empty()) version["availability_reason"] = reason;
+}
+
+VersionRestorer::VersionRestorer(EventLoop& loop, MetaStore& store, MembershipView& membership,
+                                 BlobDirectory& blobs, VersionCatalog& versions,
+                                 const KeyValueMap& snapshot, std::function<void()> on_attempt_end)
+    : loop_(loop),
+      store_(store),
+      membership_(membership),
+      blobs_(blobs),
+      versions_(versions),
+      on_attempt_end_(std::move(on_attempt_end)),
+      copies_(snapshot) {}
+
+void VersionRestorer::AddCopy(const std::string& digest, const std::string& location) {
+  copies_.AddLocation(digest, location);
+  for (auto& [id, loss] : losses_) {
+    if (loss.digest != digest || loss.failed_round_count == 0) continue;
+    loss.failed_round_count = 0;
+    loss.due_time = loop_.GetTime();
+  }
+}
+
+void VersionRestorer::DetectLosses() {
+  copies_.CommitChanges(store_, versions_);
+  if (losses_.empty() && blobs_.CountUnderReplicatedVersionShards() == 0) return;
+  const std::vector<const ModelVersion*> versions = versions_.ListAllVersions();
+  std::erase_if(losses_, [this](const auto& entry) {
+    return versions_.FindPinnedVersion(entry.first.first, entry.first.second) == nullptr;
+  });
+  size_t shard_count = 0;
+  for (size_t count = 0; count < versions.size() && shard_count < kMaxExaminedShardCount; ++count) {
+    const ModelVersion& version = *versions[next_examined_index_++ % versions.size()];
+    shard_count += UpdateLoss(version) ? 1 : version.shards.size();
+  }
+  has_workers_ = !ListEligibleWorkers(membership_).empty();
+  if (has_workers_) return;
+  for (auto& [id, loss] : losses_) loss.due_time = loop_.GetTime() + kRestorationDelay;
+}
+
+void VersionRestorer::ScheduleAttempt(bool has_waiting_transfer) {
+  std::pair<const VersionId, Loss>* next = nullptr;
+  // A model's newest version comes first.
+  for (auto& entry : losses_ | std::views::reverse) {
+    const auto& [id, loss] = entry;
+    if (loss.due_time > loop_.GetTime() || copies_.ListLocations(loss.digest).empty()) continue;
+    if (loss.is_requested) {
+      next = &entry;
+      break;
+    }
+    if (next == nullptr && !has_waiting_transfer && versions_.HasVersion(id.first, id.second)) {
+      next = &entry;
+    }
+  }
+  if (!attempt_) {
+    if (next != nullptr) StartAttempt(next->first, next->second);
+  } else if (!losses_.at(restored_version_).is_requested &&
+             (next == nullptr || next->second.is_requested)) {
+    EndAttempt();
+  }
+}
+
+void VersionRestorer::AdvanceAttempt(const JobMemoryUse& job) {
+  if (!attempt_) return;
+  std::optional<TransferOutcome> outcome = attempt_->Advance(job);
+  if (!outcome && attempt_->GetTimeWithoutNodes() > Duration::zero()) {
+    outcome = {attempt_->GetMemoryRefusal()};
+  }
+  if (!outcome) return;
+  if (outcome->error.empty()) {
+    versions_.ReplaceShards(restored_version_, attempt_->GetModel().shards);
+    losses_.erase(restored_version_);
+  } else {
+    RecordFailure(*outcome);
+  }
+  EndAttempt();
+}
+
+Availability VersionRestorer::RequestVersion(const ModelVersion& version) {
+  const VersionId id(version.model, version.number);
+  if (UpdateLoss(version)) losses_.at(id).is_requested = true;
+  return GetAvailability(id);
+}
+
+Availability VersionRestorer::GetAvailability(const VersionId& id) const {
+  const auto entry = losses_.find(id);
+  if (entry == losses_.end()) return {};
+  const Loss& loss = entry->second;
+  const auto describe = [](Availability::State state, const std::string& detail) {
+    return Availability{state, "a shard has no copy on a running node, and " + detail};
+  };
+  const std::vector<std::string> locations = copies_.ListLocations(loss.digest);
+  if (locations.empty()) {
+    return describe(Availability::kUnreadable, "the version has no publication");
+  }
+  const std::string& location = locations.at(loss.location_index);
+  if (!has_workers_) {
+    return describe(Availability::kUnreadable,
+                    "no worker is in service to restore it from " + location);
+  }
+  const bool is_reading = attempt_ && restored_version_ == id && attempt_->HandlesShards();
+  if (loss.failed_round_count > 0 && !is_reading) {
+    return describe(Availability::kUnreadable, loss.error);
+  }
+  return describe(Availability::kRestoring, "is being restored from " + location);
+}
+
+std::vector<VersionId> VersionRestorer::ListLostVersions() const {
+  std::vector<VersionId> ids;
+  for (const auto& [id, loss] : losses_) {
+    if (versions_.HasVersion(id.first, id.second)) ids.push_back(id);
+  }
+  return ids;
+}
+
+std::vector<std::string> VersionRestorer::ListWarnings() const {
+  std::map<std::pair<std::string, Availability::State>, std::vector<uint64_t>> groups;
+  for (const VersionId& id : ListLostVersions()) {
+    groups[{id.first, GetAvailability(id).state}].push_back(id.second);
+  }
+  std::vector<std::string> warnings;
+  for (auto& [key, numbers] : groups) {
+    std::ranges::reverse(numbers);
+    const size_t total_count = numbers.size();
+    numbers.resize(std::min(total_count, kMaxWarnedVersionCount));
+    warnings.push_back(fmt::format(
+        "{}@{}{} cannot be read{}: {}", key.first, fmt::join(numbers, ","),
+        total_count > numbers.size() ? fmt::format(" and {} more", total_count - numbers.size())
+                                     : "",
+        total_count > 1 ? fmt::format("; version {}", numbers.front()) : "",
+        GetAvailability({key.first, numbers.front()}).reason));
+  }
+  return warnings;
+}
+
+bool VersionRestorer::LacksShard(const ModelVersion& version) const {
+  return blobs_.IsSettled() && std::ranges::any_of(version.shards, [this](const Digest& shard) {
+           return blobs_.ListHolders(shard).empty();
+         });
+}
+
+bool VersionRestorer::UpdateLoss(const ModelVersion& version) {
+  const VersionId id(version.model, version.number);
+  if (LacksShard(version)) {
+    losses_.try_emplace(id, Loss{version.digest, loop_.GetTime() + kRestorationDelay});
+    return true;
+  }
+  if (attempt_ && restored_version_ == id) EndAttempt();
+  losses_.erase(id);
+  return false;
+}
+
+void VersionRestorer::StartAttempt(const VersionId& id, Loss& loss) {
+  const ModelVersion* version = versions_.FindPinnedVersion(id.first, id.second);
+  if (version == nullptr) return;
+  restored_version_ = id;
+  version_pin_ = versions_.PinVersion(id.first, id.second);
+  attempt_ = std::make_unique<TransferAttempt>(
+      loop_, membership_, blobs_,
+      fmt::format("restore-{}-{}", store_.GetTerm(), ++started_attempt_count_),
+      copies_.ListLocations(loss.digest).at(loss.location_index), std::nullopt,
+      loss.excluded_workers, GetTransferStallTimeout(loss.attempt_count + 1));
+  attempt_->RestoreVersion(version->digest, version->shards);
+}
+
+void VersionRestorer::RecordFailure(const TransferOutcome& outcome) {
+  Loss& loss = losses_.at(restored_version_);
+  const std::vector<std::string> locations = copies_.ListLocations(loss.digest);
+  const std::string error = fmt::format("cannot be restored from {}: {}",
+                                        locations.at(loss.location_index), outcome.error);
+  spdlog::warn("model {} version {} {:?}", restored_version_.first, restored_version_.second,
+               error);
+  if (loss.location_index == 0) loss.error = error;
+  loss.excluded_workers.insert(outcome.faulty_workers.begin(), outcome.faulty_workers.end());
+  if (outcome.is_retryable && ++loss.attempt_count < kMaxTransferAttempts) return;
+  loss.attempt_count = 0;
+  if (++loss.location_index < locations.size()) return;
+  loss.location_index = 0;
+  loss.is_requested = false;
+  const uint32_t doubling_count =
+      std::min(loss.failed_round_count++, kMaxRestorationDelayDoublings);
+  loss.due_time = loop_.GetTime() + kRestorationDelay * (1 << doubling_count);
+}
+
+void VersionRestorer::EndAttempt() {
+  on_attempt_end_();
+  attempt_.reset();
+  version_pin_.reset();
+}
+
+}  // namespace dsgd

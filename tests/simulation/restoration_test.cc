@@ -1,0 +1,296 @@
+// Every copy of a version's shards is lost, and its publication remains. The checks read the
+// simulated disks.
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "model/shard.h"
+#include "simulation/transfer_cluster.h"
+#include "support/memory_input_source.h"
+
+namespace dsgd {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+using Rows = std::map<std::pair<Side, std::string>, std::vector<float>>;  // Factors, then the bias.
+
+// Has version 1 of the model m, which is published to ROOT/1.
+class RestorationTest : public testing::Test {
+ protected:
+  explicit RestorationTest(uint32_t user_count = 200, uint32_t rank = 8) : rank_(rank) {
+    DSGD_CHECK(mkdtemp(root_.data()) != nullptr);
+    cluster_.cluster.on_progress = [](const std::string&, const ProgressEvent&) {};
+    std::vector<TestRating> ratings(std::max(user_count, 2000U));
+    for (size_t index = 0; index < ratings.size(); ++index) {
+      ratings[index] = {std::to_string(index % user_count), std::to_string(index % 37),
+                        static_cast<float>(1 + index % 7)};
+    }
+    cluster_.scenario.inputs["/ratings"] =
+        std::make_shared<MemoryInputSource>(std::move(ratings), std::vector<TestRating>(), 1000);
+    WaitForJob(SubmitJob("m", /*is_warm_start=*/false));
+    PublishVersion(1, root_ + "/{version}");
+    manifest_ = GetManifest();
+    rows_ = ReadDurableRows();
+  }
+  ~RestorationTest() override { fs::remove_all(root_); }
+
+  std::string SubmitJob(const std::string& model, bool is_warm_start) {
+    JobRequest request{.model = model, .request_id = fmt::format("job-{}", ++job_count_)};
+    request.input.inputs = {"/ratings"};
+    request.options = {.rank = rank_, .epochs = 2, .grid_size = 6};
+    if (is_warm_start) request.warm_start = WarmStartSource{"m", 1};
+    return cluster_
+        .Call([request](Coordinator& coordinator, const Coordinator::Reply& reply) {
+          coordinator.SubmitJob(request, reply);
+        })
+        .at("job_id");
+  }
+
+  // Returns the digest.
+  std::string WaitForJob(const std::string& id) {
+    Json status;
+    // It is shorter than kProgressTimeout, after which any stalled ingest restarts.
+    for (Duration time{}; time < 100s && status["digest"].is_null(); time += 1s) {
+      cluster_.simulator.RunFor(1s);
+      status = cluster_.Call([id](Coordinator& coordinator, const Coordinator::Reply& reply) {
+        coordinator.GetJob(id, reply);
+      });
+    }
+    EXPECT_EQ(status.at("state"), "committed") << status;
+    return status.at("digest").dump();
+  }
+
+  void PublishVersion(uint64_t version, const std::string& location) {
+    const Json status = cluster_.WaitForTransfer(
+        cluster_.SubmitTransfer({.model = "m", .version = version, .location = location}));
+    EXPECT_EQ(status.at("error"), nullptr);
+  }
+
+  Json GetManifest() {
+    return cluster_.Call([](Coordinator& coordinator, const Coordinator::Reply& reply) {
+      coordinator.GetManifest("m", 1, reply);
+    });
+  }
+
+  // Unlike GetManifest, it does not request a restoration.
+  Json DescribeVersion() {
+    return cluster_
+        .Call([](Coordinator& coordinator, const Coordinator::Reply& reply) {
+          coordinator.ListVersions("m", reply);
+        })
+        .at(0);
+  }
+
+  // Omits the shards of version 1 that have fewer than three durable copies.
+  Rows ReadDurableRows() {
+    Rows rows;
+    const Json manifest = GetManifest();
+    for (const Json& entry : manifest.at("shards")) {
+      const std::string digest = entry.at("digest");
+      if (cluster_.cluster.CountDurableCopies(Digest::ParseHex(digest)) < 3) continue;
+      for (const auto& [name, node] : cluster_.cluster.nodes) {
+        const Buffer content = node.disk.ReadDurableContent(digest + ".blob");
+        if (!content.empty()) AddRows(Shard::Decode(content), rows);
+      }
+    }
+    return rows;
+  }
+
+  void AddRows(const Shard& shard, Rows& rows) const {
+    for (const Side side : {Side::kUsers, Side::kItems}) {
+      const IdColumn& ids = shard.GetTable(side).ids;
+      for (size_t index = 0; index < ids.size(); ++index) {
+        std::vector<float>& row = rows[{side, ids[index].ToText()}] = std::vector<float>(rank_ + 1);
+        shard.ReadFactors(side, index, std::span(row).first(rank_), std::span(row).last(1));
+      }
+    }
+  }
+
+  void StopWorkers() {
+    for (const std::string& name : cluster_.cluster.worker_names) cluster_.StopWorker(name);
+  }
+
+  void StartWorkers() {
+    for (const std::string& name : cluster_.cluster.worker_names) cluster_.StartWorker(name);
+  }
+
+  void EraseWorkers() {
+    StopWorkers();
+    for (const std::string& name : cluster_.cluster.worker_names) {
+      cluster_.cluster.nodes.at(name).disk.Erase();
+    }
+    StartWorkers();
+  }
+
+  void ExpectRestoredVersion(Duration duration = 40s) {
+    cluster_.simulator.RunFor(duration);
+    EXPECT_EQ(DescribeVersion().at("availability"), "readable") << DescribeVersion();
+    EXPECT_EQ(GetManifest().at("metadata"), manifest_.at("metadata"));
+    EXPECT_TRUE(ReadDurableRows() == rows_);
+  }
+
+  void ExpectUnreadableVersion(const std::string& reason) {
+    cluster_.simulator.RunFor(30s);
+    EXPECT_EQ(DescribeVersion().at("availability"), "unreadable");
+    EXPECT_THAT(DescribeVersion().value("availability_reason", ""), HasSubstr(reason));
+    EXPECT_EQ(GetManifest().at("shard_list_digest"), manifest_.at("digest"));
+  }
+
+  TransferCluster cluster_{/*has_exchange=*/true};
+  std::string root_ = fs::temp_directory_path() / "dsgd-test-XXXXXX";
+  const uint32_t rank_;
+  size_t job_count_ = 0;
+  Json manifest_;
+  Rows rows_;
+};
+
+TEST_F(RestorationTest, TheRepairNeedsNoReader) {
+  ASSERT_EQ(rows_.size(), 237);
+  for (int loss = 0; loss < 2; ++loss) {
+    EraseWorkers();
+    ExpectRestoredVersion();
+    cluster_.cluster.EndTerm({});
+    ExpectRestoredVersion(10s);
+  }
+}
+
+TEST_F(RestorationTest, OnlyTheLostShardIsReplaced) {
+  const Json lost_digest = manifest_.at("shards").at(2).at("digest");
+  StopWorkers();
+  for (auto& [name, node] : cluster_.cluster.nodes) {
+    node.disk.RemoveFile(lost_digest.get<std::string>() + ".blob");
+    node.disk.SyncDirectory();
+  }
+  StartWorkers();
+  ExpectRestoredVersion();
+  const Json shards = GetManifest().at("shards");
+  for (size_t stripe = 0; stripe < shards.size(); ++stripe) {
+    EXPECT_EQ(shards[stripe].at("digest") == manifest_["shards"][stripe].at("digest"), stripe != 2);
+  }
+}
+
+TEST_F(RestorationTest, HoldersThatReturnKeepTheirShards) {
+  StopWorkers();
+  ExpectUnreadableVersion("no worker is in service");
+  StartWorkers();
+  ExpectRestoredVersion();
+  EXPECT_EQ(GetManifest().at("shard_list_digest"), manifest_.at("digest"));
+}
+
+TEST_F(RestorationTest, AFaultAtEachReadOnlyDelaysIt) {
+  const std::vector<std::function<void()>> faults = {[&] { cluster_.cluster.EndTerm(2s); },
+                                                     [&] { EraseWorkers(); }};
+  for (const std::function<void()>& inject_fault : faults) {
+    for (int read_count = 1; read_count <= 7; ++read_count) {
+      SCOPED_TRACE(read_count);
+      int remaining_count = read_count;
+      cluster_.on_operation = [&](const std::string& /*name*/) { --remaining_count; };
+      EraseWorkers();
+      ASSERT_TRUE(cluster_.simulator.RunUntil([&] { return remaining_count <= 0; }, 1min));
+      cluster_.on_operation = {};
+      inject_fault();
+      ExpectRestoredVersion();
+    }
+  }
+  for (const TransferFault fault : {TransferFault::kCrash, TransferFault::kIoError}) {
+    for (const size_t read_count : {0, 1, 6}) {
+      cluster_.ScheduleFault(fault, read_count);
+      EraseWorkers();
+      ExpectRestoredVersion();
+      EXPECT_EQ(cluster_.StopFault(), "read");
+      cluster_.EndFault();
+      cluster_.simulator.RunFor(20s);  // The copies move back from a meta node.
+    }
+  }
+}
+
+TEST_F(RestorationTest, ADamagedPartIsNotUsedUntilItIsRepaired) {
+  const fs::path part = fs::directory_iterator(root_ + "/1/users.parquet")->path();
+  fs::copy_file(part, root_ + "/intact");
+  std::fstream(part).seekp(600) << "damage";
+  EraseWorkers();
+  ExpectUnreadableVersion(part.filename());
+  fs::rename(root_ + "/intact", part);
+  ExpectRestoredVersion(1min);
+}
+
+TEST_F(RestorationTest, AnotherVersionInItsDirectoryIsNotUsed) {
+  WaitForJob(SubmitJob("m", /*is_warm_start=*/true));
+  PublishVersion(2, root_ + "/{version}");
+  fs::rename(root_ + "/1", root_ + "/moved");
+  fs::copy(root_ + "/2", root_ + "/1", fs::copy_options::recursive);
+  EraseWorkers();
+  ExpectUnreadableVersion("another model");
+  cluster_.WaitForTransfer(
+      cluster_.SubmitTransfer({.is_import = true, .model = "other", .location = root_ + "/moved"}));
+  ExpectRestoredVersion();
+}
+
+TEST_F(RestorationTest, APublicationOutlivesTheRecordOfItsTransfer) {
+  cluster_.simulator.RunFor(1s);
+  const auto is_transfer = [](const auto& entry) {
+    return entry.first.starts_with("catalog/transfers/");
+  };
+  ASSERT_EQ(std::erase_if(cluster_.cluster.etcd.values, is_transfer), 1);
+  cluster_.cluster.EndTerm({});
+  EraseWorkers();
+  ExpectRestoredVersion();
+}
+
+TEST_F(RestorationTest, APublicationOfAnEarlierReleaseHasOnlyThatRecord) {
+  cluster_.simulator.RunFor(1s);
+  const auto is_location = [](const auto& entry) {
+    return entry.first.starts_with("catalog/copy_locations/");
+  };
+  ASSERT_EQ(std::erase_if(cluster_.cluster.etcd.values, is_location), 1);
+  cluster_.cluster.EndTerm({});
+  EraseWorkers();
+  ExpectRestoredVersion();
+}
+
+TEST_F(RestorationTest, AQueuedPublicationWaitsForIt) {
+  EraseWorkers();
+  PublishVersion(1, root_ + "/second");
+  fs::remove_all(root_ + "/1");
+  EraseWorkers();
+  ExpectRestoredVersion();
+}
+
+TEST_F(RestorationTest, AWarmStartGivesTheSameBitsWheneverTheLossOccurs) {
+  const std::string expected_digest = WaitForJob(SubmitJob("clean", /*is_warm_start=*/true));
+  for (const Duration delay : {0ms, 10ms, 30ms, 60ms, 100ms}) {
+    SCOPED_TRACE(ToSeconds(delay));
+    const std::string id = SubmitJob("next", /*is_warm_start=*/true);
+    cluster_.simulator.RunFor(delay);
+    EraseWorkers();
+    EXPECT_EQ(WaitForJob(id), expected_digest);
+  }
+}
+
+TEST_F(RestorationTest, AWarmStartSurvivesALeaderChange) {
+  const std::string expected_digest = WaitForJob(SubmitJob("clean", /*is_warm_start=*/true));
+  for (const Duration delay : {9900ms, 10200ms, 10500ms, 11000ms, 12000ms}) {
+    EraseWorkers();
+    const std::string id = SubmitJob("next", /*is_warm_start=*/true);
+    cluster_.simulator.RunFor(delay);
+    cluster_.cluster.EndTerm({});
+    EXPECT_EQ(WaitForJob(id), expected_digest);
+  }
+}
+
+// Its tasks need more than kUnmeasuredTransferBytes, so they do not run beside an ingest.
+class LargeRestorationTest : public RestorationTest {
+ protected:
+  LargeRestorationTest() : RestorationTest(/*user_count=*/30'000, /*rank=*/256) {}
+};
+
+TEST_F(LargeRestorationTest, AWaitingJobLeavesItTheMemory) {
+  EraseWorkers();
+  WaitForJob(SubmitJob("next", /*is_warm_start=*/true));
+}
+
+}  // namespace
+}  // namespace dsgd
