@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "protocol/copy_spread.h"
 #include "protocol/membership_view.h"
 
 namespace dsgd {
@@ -14,8 +15,7 @@ using NodeList = std::vector<const NodeRecord*>;
 // What the cluster's current nodes allow.
 struct PlacementRule {
   size_t copy_count = 3;
-  size_t domain_count = 1;
-  size_t host_count = 1;
+  CopySpread spread{1, 1};
   bool uses_meta_nodes = true;       // Fewer than three workers are eligible.
   bool uses_draining_nodes = false;  // The cluster has fewer than `copy_count` other nodes.
 
@@ -54,7 +54,6 @@ class BlobPlacement {
   const NodeRecord* ChooseTarget(const NodeList& holders);
 
  private:
-  bool NeedsAnotherHost(const NodeList& nodes) const;
   bool IsCandidate(const NodeRecord& node) const;
 
   const bool has_extra_copy_;

@@ -70,14 +70,16 @@ std::string SimulatedCluster::AddNode(NodeRole role) {
   const size_t host = names.size() / scenario.workers_per_host;
   if (!is_meta && scenario.workers_per_host > 1)
     name = fmt::format("host-{}:{}", host, names.size());
-  NodeIdentity identity{
-      .name = name,
-      .role = role,
-      .failure_domain = is_meta ? name : std::to_string(host % scenario.domain_count),
-      .address = name,
-      .http_address = name,
-      .thread_count = scenario.thread_count,
-      .memory_limit_bytes = scenario.memory_limit_bytes};
+  const std::vector<uint32_t>& domains = scenario.host_domains;
+  const size_t domain =
+      domains.empty() ? host % scenario.domain_count : domains[host % domains.size()];
+  NodeIdentity identity{.name = name,
+                        .role = role,
+                        .failure_domain = is_meta ? name : std::to_string(domain),
+                        .address = name,
+                        .http_address = name,
+                        .thread_count = scenario.thread_count,
+                        .memory_limit_bytes = scenario.memory_limit_bytes};
   if (const std::vector<double>& counts = scenario.cpu_counts; !counts.empty()) {
     identity.capacity.cpu_count = counts[names.size() % counts.size()];
   }

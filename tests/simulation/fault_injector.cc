@@ -73,6 +73,15 @@ void FaultInjector::CrashFor(const std::string& name, Duration duration) {
   Crash(name, /*keeps_disk=*/true, duration);
 }
 
+void FaultInjector::DestroyWorker(const std::string& worker) {
+  has_injected_fault_ = true;
+  failures_.Update();
+  cluster_.nodes.at(worker).process.reset();
+  cluster_.nodes.at(worker).disk.RestoreImage({});
+  failures_.AddDiskFailure(worker);
+  failures_.AddWorkerFailure(worker, simulator_.GetTime() + kForever);
+}
+
 void FaultInjector::PauseFor(const std::string& worker, Duration duration) {
   has_injected_fault_ = true;
   AddWorkerFailures({worker}, simulator_.GetTime() + duration);

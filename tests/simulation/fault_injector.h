@@ -33,6 +33,8 @@ class FaultInjector {
 
   // For scripts: faults that start now and end after `duration`. A crash keeps the disk.
   void CrashFor(const std::string& name, Duration duration);
+  // The worker never returns, and its disk is lost.
+  void DestroyWorker(const std::string& worker);
   void PauseFor(const std::string& worker, Duration duration);
   void CutOffFor(const std::vector<std::string>& workers, const std::vector<std::string>& others,
                  Duration duration);

@@ -102,7 +102,8 @@ struct Scenario {
   uint32_t meta_count = 3;
   uint32_t worker_count = 1;
   uint32_t domain_count = 1;
-  uint32_t workers_per_host = 1;  // With more, the workers are named "host-H:INDEX".
+  std::vector<uint32_t> host_domains;  // By host, repeated as needed. It overrides `domain_count`.
+  uint32_t workers_per_host = 1;       // With more, the workers are named "host-H:INDEX".
   uint32_t thread_count = 1;
   uint64_t memory_limit_bytes = UINT64_MAX;
   bool needs_memory_of_all_workers = false;  // An ingest on fewer may restart without a failure.

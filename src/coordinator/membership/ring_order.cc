@@ -2,15 +2,43 @@
 
 #include <algorithm>
 #include <list>
+#include <map>
 #include <ranges>
+#include <span>
 #include <utility>
 
-#include "coordinator/run/host_order.h"
+#include "coordinator/run/ring_spread.h"
 
 namespace dsgd {
 namespace {
 
 using Node = proto::job::Node;
+using NodeList = std::vector<const NodeRecord*>;
+
+constexpr uint32_t kNeighbourCount = 3;  // The default number of replicas.
+
+// `domains` are sorted by size, the largest first.
+NodeList InterleaveDomains(std::span<const NodeList> domains) {
+  if (domains.empty()) return {};
+  const NodeList& largest = domains.front();
+  NodeList nodes;
+  std::ranges::copy(std::views::join(domains), std::back_inserter(nodes));
+  std::multimap<double, const NodeRecord*> ring;
+  if (kNeighbourCount * largest.size() <= nodes.size()) {
+    // A table whose first column is the largest domain is filled by columns and read by rows. Every
+    // row has three nodes or more, so no domain is among any three neighbours twice.
+    for (size_t index = 0; index < nodes.size(); ++index)
+      ring.emplace(static_cast<double>(index % largest.size()), nodes[index]);
+  } else {
+    // The largest domain and the others are each spread evenly, which keeps its runs shortest.
+    for (const NodeList& part : {largest, InterleaveDomains(domains.subspan(1))}) {
+      for (double rank = 0.5; const NodeRecord* node : part)
+        ring.emplace(rank++ / static_cast<double>(part.size()), node);
+    }
+  }
+  std::ranges::copy(std::views::values(ring), nodes.begin());
+  return nodes;
+}
 
 // Takes next the fastest worker whose domain differs from those of the last two, or the last one.
 std::vector<Node> OrderBySpeed(std::vector<Node> workers) {
@@ -48,19 +76,16 @@ std::vector<const NodeRecord*> OrderRing(std::vector<const NodeRecord*> nodes) {
   std::ranges::sort(nodes, {}, [](const NodeRecord* node) {
     return std::pair<size_t, const std::string&>(node->identity.name.size(), node->identity.name);
   });
-  std::map<std::string, std::vector<size_t>> domains;
-  for (size_t index = 0; index < nodes.size(); ++index) {
-    domains[nodes[index]->identity.failure_domain].push_back(index);
+  std::map<std::string_view, size_t> domain_indices;
+  std::vector<NodeList> domains;
+  for (const NodeRecord* node : nodes) {
+    const auto [entry, is_new] =
+        domain_indices.emplace(node->identity.failure_domain, domains.size());
+    if (is_new) domains.emplace_back();
+    domains[entry->second].push_back(node);
   }
-  // Each domain's nodes are spread evenly over the ring.
-  std::map<std::pair<double, size_t>, const NodeRecord*> ring;
-  for (const auto& [domain, indices] : domains) {
-    for (double rank = 0.5; const size_t index : indices) {
-      ring[{rank++ / static_cast<double>(indices.size()), indices.front()}] = nodes[index];
-    }
-  }
-  std::ranges::copy(std::views::values(ring), nodes.begin());
-  return nodes;
+  std::ranges::stable_sort(domains, std::greater(), std::ranges::size);
+  return InterleaveDomains(domains);
 }
 
 std::vector<Node> ArrangeWorkers(std::vector<const NodeRecord*> workers,
@@ -72,8 +97,12 @@ std::vector<Node> ArrangeWorkers(std::vector<const NodeRecord*> workers,
   }
   if (std::ranges::adjacent_find(ring, std::not_equal_to(), &Node::speed) == ring.end())
     return ring;
-  std::vector<Node> sorted = OrderBySpeed(ring);
-  return CountSingleDomainSegments(sorted) <= CountSingleDomainSegments(ring) ? sorted : ring;
+  const std::vector<Node> sorted = OrderBySpeed(ring);
+  std::vector<Node> spread;
+  for (const size_t index : SpreadRing(sorted, sorted.size(), kNeighbourCount))
+    spread.push_back(sorted[index]);
+  return ComputeRingCost(spread, kNeighbourCount) <= ComputeRingCost(ring, kNeighbourCount) ? spread
+                                                                                            : ring;
 }
 
 }  // namespace dsgd

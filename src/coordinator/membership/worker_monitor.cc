@@ -20,6 +20,12 @@ bool IsEqual(const proto::job::ReplicaStatus& left, const proto::job::ReplicaSta
          left.has_rows() == right.has_rows();
 }
 
+bool SpanDomains(const std::vector<const NodeRecord*>& workers) {
+  return std::ranges::any_of(workers, [&](const NodeRecord* worker) {
+    return worker->identity.failure_domain != workers.front()->identity.failure_domain;
+  });
+}
+
 }  // namespace
 
 WorkerMonitor::WorkerMonitor(EventLoop& loop, const Membership& membership,
@@ -62,8 +68,14 @@ void WorkerMonitor::ForgetStatuses() {
 
 void WorkerMonitor::UpdateBackoffs() {
   suspended_incarnations_.clear();
-  needs_slow_workers_ = false;  // So that the next line counts only the others.
-  needs_slow_workers_ = !slow_incarnations_.empty() && ListHealthyRecords().size() < replica_count_;
+  needs_slow_workers_ = false;
+  if (!slow_incarnations_.empty()) {
+    const std::vector<const NodeRecord*> fast_workers = ListHealthyRecords();
+    needs_slow_workers_ = true;  // So that the next list includes them.
+    needs_slow_workers_ =
+        fast_workers.size() < replica_count_ ||
+        (replica_count_ > 1 && !SpanDomains(fast_workers) && SpanDomains(ListHealthyRecords()));
+  }
   std::set<uint64_t> incarnations;
   size_t returned_count = 0;
   for (const NodeRecord* node : backoff_.UpdatePeriods(loop_.GetTime())) {

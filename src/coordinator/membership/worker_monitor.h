@@ -103,7 +103,7 @@ class WorkerMonitor final : public WorkerView {
   StragglerDetector straggler_detector_;
   std::set<uint64_t> slow_incarnations_;
   std::map<std::string, uint64_t> retired_incarnations_;  // By name, until the worker restarts.
-  bool needs_slow_workers_ = false;                       // Too few others are in service.
+  bool needs_slow_workers_ = false;  // The others are too few, or in one domain.
   std::set<uint64_t> failed_incarnations_;
   std::set<std::string> failed_names_;
 };

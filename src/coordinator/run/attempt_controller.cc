@@ -141,6 +141,7 @@ std::optional<AttemptEnd> AttemptController::CheckForStraggler(const RunState& s
 NewPlacement AttemptController::PlaceStandbys(RunState state) const {
   state.set_phase(RunState::TRAINING);
   FillRing(spec_, workers_, state);
+  if (state.placement().slot_moves().empty()) SpreadRingPositions(spec_, workers_, state);
   *state.mutable_placement() = PlanNextPlacement(state).next;
   return {std::move(state)};
 }
@@ -148,8 +149,7 @@ NewPlacement AttemptController::PlaceStandbys(RunState state) const {
 PlacementPlan AttemptController::PlanNextPlacement(const RunState& state,
                                                    bool retains_replicas) const {
   const Placement& placement = state.placement();
-  std::vector<NodeHealth> health;
-  for (const Node& node : placement.nodes()) health.push_back(workers_.GetHealth(node));
+  const std::vector<NodeHealth> health = workers_.ListHealth(placement);
   const SlotPlanner slots(placement, workers_);
   const bool may_build = state.timer() == RunState::INGEST;
   const std::vector<uint64_t> capacities = ListReplicaCapacities(spec_, state, workers_);
@@ -176,12 +176,11 @@ PlacementPlan AttemptController::PlanNextPlacement(const RunState& state,
 bool AttemptController::HasEverySegmentBeenReplicated(const RunState& state) {
   const Placement& placement = state.placement();
   const SlotPlanner slots(placement, workers_);
+  const std::vector<NodeHealth> health = workers_.ListHealth(placement);
   for (uint32_t segment = 0; std::cmp_less(segment, placement.segments_size()); ++segment) {
-    const auto& members = placement.segments(static_cast<int>(segment)).members();
     if (!slots.HasReplica(segment)) {
       replicated_segments_.erase(segment);
-    } else if (std::ranges::count(members, Member::IN_SYNC, &Member::stage) >=
-               spec_.replica_count) {
+    } else if (!IsUnderReplicated(placement, segment, health, spec_.replica_count)) {
       replicated_segments_.insert(segment);
     }
   }
@@ -192,10 +191,7 @@ AttemptStep AttemptController::UpdatePlacement(const RunState& state, bool are_r
                                                Instant now) {
   RunState next = state;
   FillRing(spec_, workers_, next);
-  if (!is_ingesting_) {
-    SpreadRingOverHosts(spec_, workers_, next);
-    SpreadRingOverDomains(spec_, workers_, next);
-  }
+  if (!is_ingesting_) SpreadRingPositions(spec_, workers_, next);
   const bool is_reassigned =
       is_ingesting_ &&
       SlotPlanner(state.placement(), workers_).AssignMissingSegments(*next.mutable_placement());

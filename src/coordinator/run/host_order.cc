@@ -6,6 +6,8 @@
 #include <ranges>
 #include <utility>
 
+#include "coordinator/run/ring_spread.h"
+
 namespace dsgd {
 namespace {
 
@@ -65,13 +67,6 @@ uint32_t GetMaxWorkersPerHost(const std::vector<Node>& workers) {
   return static_cast<uint32_t>(worker_count);
 }
 
-size_t CountSingleDomainSegments(const std::vector<Node>& ring) {
-  const auto get_domain = [&](size_t index) { return ring[index % ring.size()].domain_id(); };
-  return std::ranges::count_if(std::views::iota(size_t{0}, ring.size()), [&](size_t index) {
-    return get_domain(index) == get_domain(index + 1) && get_domain(index) == get_domain(index + 2);
-  });
-}
-
 std::vector<Node> OrderByHost(std::vector<Node> workers, size_t segment_count,
                               uint32_t replica_count) {
   InterleaveHosts(workers);
@@ -85,7 +80,7 @@ std::vector<Node> OrderByHost(std::vector<Node> workers, size_t segment_count,
   // Unequal hosts can bring those of one domain side by side. Consecutive ones hold a single run.
   std::ranges::stable_sort(hosts, {}, [](const HostWorkers& host) { return host[0].domain_id(); });
   std::vector<Node> grouped_ring = PlaceHosts(std::move(hosts), segment_count, replica_count);
-  if (CountSingleDomainSegments(grouped_ring) < CountSingleDomainSegments(ring)) {
+  if (ComputeRingCost(grouped_ring, replica_count) < ComputeRingCost(ring, replica_count)) {
     ring = std::move(grouped_ring);
   }
   std::ranges::move(ring, workers.begin());

@@ -12,14 +12,11 @@ namespace dsgd {
 // Hosts are as in ListHostIndices. Returns at least 1.
 uint32_t GetMaxWorkersPerHost(const std::vector<proto::job::Node>& workers);
 
-// Returns how many runs of three consecutive workers are in one failure domain.
-size_t CountSingleDomainSegments(const std::vector<proto::job::Node>& ring);
-
 // Returns `workers` with a ring of `segment_count` first, to which each host contributes in
 // proportion to its speed. Position p holds the `replica_count` segments from p, so a host's
 // workers are `replica_count` positions apart and hold one replica each of a run of consecutive
-// segments. The hosts keep the order of their first workers, unless one failure domain would then
-// hold all replicas of a segment. With one worker per host that is the order of `workers`.
+// segments. The hosts keep the order of their first workers, unless the order of their failure
+// domains has a lower ComputeRingCost.
 std::vector<proto::job::Node> OrderByHost(std::vector<proto::job::Node> workers,
                                           size_t segment_count, uint32_t replica_count);
 

@@ -1,8 +1,10 @@
 #include "coordinator/run/placement_policy.h"
 
 #include <algorithm>
-#include <set>
 #include <tuple>
+
+#include "coordinator/run/replica_targets.h"
+#include "protocol/copy_spread.h"
 
 namespace dsgd {
 namespace {
@@ -80,102 +82,6 @@ void ApplyTargets(const PlacementInput& input, const std::vector<uint32_t>& targ
   });
 }
 
-// An owner waits for the owner before it, so consecutive owners should share a host. Prefers the
-// target that comes earliest in its host's run, which has its rows last.
-void PreferRunStarts(const PlacementInput& input, const std::vector<uint32_t>& hosts,
-                     std::vector<std::vector<uint32_t>>& targets) {
-  const size_t size = input.ring.size();
-  std::vector<size_t> run_offsets(hosts.size());  // By node.
-  for (size_t position = 0; position < 2 * size; ++position) {
-    const uint32_t node = input.ring[position % size];
-    const uint32_t next = input.ring[(position + input.replica_count) % size];
-    if (next != node && hosts[next] == hosts[node]) run_offsets[next] = run_offsets[node] + 1;
-  }
-  for (std::vector<uint32_t>& nodes : targets) {
-    std::ranges::stable_sort(nodes, {}, [&](uint32_t node) { return run_offsets[node]; });
-  }
-}
-
-uint64_t GetCapacity(const PlacementInput& input, uint32_t node) {
-  const uint64_t segment_count = input.current.segments_size();
-  return input.capacities.empty() ? segment_count : std::min(segment_count, input.capacities[node]);
-}
-
-// Returns how many replicas of every segment the healthy nodes should hold.
-size_t CountTargets(const PlacementInput& input) {
-  uint64_t capacity = 0;
-  for (const uint32_t node : input.ring)
-    capacity += input.health[node] == NodeHealth::kHealthy ? GetCapacity(input, node) : 0;
-  return std::clamp<size_t>(capacity / input.current.segments_size(), 1, input.replica_count);
-}
-
-// Returns the nodes that should hold each segment, preferred owner first. Beyond a segment's
-// predecessors it prefers current members, and counts the replicas that a node has yet to drop. So
-// the load stays within GetReservedReplicaCount during a repair too. A host gets a second replica
-// of a segment only if no other host has room for it, and only within that load or the
-// workers' memory.
-std::vector<std::vector<uint32_t>> ComputeTargets(const PlacementInput& input) {
-  const size_t size = input.ring.size();
-  std::vector<std::vector<uint32_t>> targets(input.current.segments_size());
-  const auto is_healthy = [&](uint32_t node) { return input.health[node] == NodeHealth::kHealthy; };
-  const size_t healthy_count = std::ranges::count_if(input.ring, is_healthy);
-  if (healthy_count == 0 || targets.empty()) return targets;
-  const size_t target_count = CountTargets(input);
-  const std::vector<uint32_t> hosts = ListHostIndices(input.current.nodes());
-  std::set<uint32_t> healthy_hosts;
-  for (const uint32_t node : std::views::filter(input.ring, is_healthy)) {
-    healthy_hosts.insert(hosts[node]);
-  }
-  size_t missing_count = targets.size() * target_count;
-  bool separates_hosts = true;
-  const auto get_unit = [&](uint32_t node) { return separates_hosts ? hosts[node] : node; };
-  std::vector<size_t> target_loads(input.health.size());
-  std::vector<size_t> held_loads(input.health.size());  // Targets and current members.
-  for (const auto& segment : input.current.segments()) {
-    for (const Member& member : segment.members()) ++held_loads[member.node()];
-  }
-  const auto fill = [&](size_t max_distance, size_t max_target_load, size_t max_held_load) {
-    for (size_t segment = 0; segment < targets.size(); ++segment) {
-      std::vector<uint32_t>& nodes = targets[segment];
-      for (size_t distance = 0; distance < max_distance && nodes.size() < target_count;
-           ++distance) {
-        const uint32_t node = input.ring[(segment + size - distance) % size];
-        if (!is_healthy(node) || std::ranges::count(nodes, get_unit(node), get_unit) > 0) continue;
-        const bool is_member = FindMember(input.current, segment, node) != nullptr;
-        if (target_loads[node] >= max_target_load ||
-            (!is_member && held_loads[node] >= std::min(max_held_load, GetCapacity(input, node)))) {
-          continue;
-        }
-        nodes.push_back(node);
-        --missing_count;
-        ++target_loads[node];
-        if (!is_member) ++held_loads[node];
-      }
-    }
-  };
-  const auto fill_evenly = [&](size_t min_load, size_t max_load) {
-    for (size_t load = min_load; load <= max_load && missing_count > 0; ++load) {
-      fill(size, load, 0);
-      fill(size, load, load);
-    }
-  };
-  fill(target_count, SIZE_MAX, SIZE_MAX);
-  PreferRunStarts(input, hosts, targets);
-  const size_t separate_count = targets.size() * std::min(target_count, healthy_hosts.size());
-  const size_t even_load = (separate_count + healthy_count - 1) / healthy_count;
-  const size_t max_load = target_count + 2;
-  fill_evenly(even_load, std::max(even_load, std::min(even_load + 1, max_load)));
-  if (healthy_hosts.size() == healthy_count) fill_evenly(even_load + 1, size + 1);
-  separates_hosts = false;
-  fill(target_count, target_count, SIZE_MAX);
-  fill_evenly(target_count, max_load);
-  for (size_t load = max_load + 1; missing_count > 0 && load <= size && input.has_memory_for(load);
-       ++load) {
-    fill_evenly(load, load);
-  }
-  return targets;
-}
-
 }  // namespace
 
 uint32_t FindOrAddNode(Placement& placement, const proto::job::Node& node) {
@@ -184,6 +90,24 @@ uint32_t FindOrAddNode(Placement& placement, const proto::job::Node& node) {
       std::ranges::find(nodes, node.incarnation(), &proto::job::Node::incarnation) - nodes.begin();
   if (index == nodes.size()) *placement.add_nodes() = node;
   return static_cast<uint32_t>(index);
+}
+
+bool IsUnderReplicated(const Placement& placement, uint32_t segment,
+                       std::span<const NodeHealth> health, uint32_t replica_count) {
+  std::vector<uint32_t> intact_nodes;
+  std::vector<uint32_t> healthy_nodes;
+  for (const Member& member : placement.segments(static_cast<int>(segment)).members()) {
+    if (IsMemberInSync(member) && health[member.node()] <= NodeHealth::kRetiring)
+      intact_nodes.push_back(member.node());
+    if (health[member.node()] == NodeHealth::kHealthy) healthy_nodes.push_back(member.node());
+  }
+  const auto get_location = [&](uint32_t node) {
+    return CopyLocation{GetNode(placement, node).domain_id(), GetNode(placement, node).host_id()};
+  };
+  const CopySpread planned_spread = MeasureCopySpread(
+      SelectSpreadNodes(healthy_nodes, replica_count, get_location), get_location);
+  return intact_nodes.size() < replica_count ||
+         !MeasureCopySpread(intact_nodes, get_location).IsAtLeast(planned_spread);
 }
 
 PlacementPlan PlanPlacement(const PlacementInput& input) {

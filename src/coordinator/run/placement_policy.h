@@ -52,11 +52,15 @@ struct PlacementPlan {
 // Returns the index of this process in placement.nodes().
 uint32_t FindOrAddNode(Placement& placement, const proto::job::Node& node);
 
-// Takes one step toward each segment's targets: the healthy nodes at and before its position in the
-// ring. After failures the load is spread evenly over the survivors, up to their capacities. A
-// working replica is dropped only after all targets are in sync, and the last in-sync replicas are
-// never dropped. One network fault can make two replicas unreachable, so those stay until a
-// replacement is in sync. They are listed last, so that the replacement does not copy from them.
+// Whether `segment` has fewer than `replica_count` reachable in-sync replicas, or has them in fewer
+// failure domains or on fewer hosts than its members will be. `health` is by node.
+bool IsUnderReplicated(const Placement& placement, uint32_t segment,
+                       std::span<const NodeHealth> health, uint32_t replica_count);
+
+// Takes one step toward each segment's targets (ComputeTargets). A working replica is dropped only
+// after all targets are in sync, and the last in-sync replicas are never dropped. One network fault
+// can make two replicas unreachable, so those stay until a replacement is in sync. They are listed
+// last, so that the replacement does not copy from them.
 PlacementPlan PlanPlacement(const PlacementInput& input);
 
 }  // namespace dsgd

@@ -108,31 +108,10 @@ JobStatus DescribeRun(const RunState& state, const WorkerView& workers,
 
 size_t CountUnderReplicatedSegments(const RunState& state, const WorkerView& workers,
                                     uint32_t replica_count) {
-  const auto get_health = [&](uint32_t node) {
-    return workers.GetHealth(GetNode(state.placement(), node));
-  };
-  const auto is_intact = [&](const Member& member) {
-    return member.stage() == Member::IN_SYNC && get_health(member.node()) <= NodeHealth::kRetiring;
-  };
-  const auto is_healthy = [&](const Member& member) {
-    return get_health(member.node()) == NodeHealth::kHealthy;
-  };
-  const std::vector<uint32_t> hosts = ListHostIndices(state.placement().nodes());
-  std::vector<uint32_t> domains;
-  for (const auto& node : state.placement().nodes()) domains.push_back(node.domain_id());
-  const auto count_groups = [&](const std::vector<uint32_t>& groups, const auto& members,
-                                const auto& is_counted) {
-    std::set<uint32_t> member_groups;
-    for (const Member& member : members) {
-      if (is_counted(member)) member_groups.insert(groups[member.node()]);
-    }
-    return std::min<size_t>(member_groups.size(), replica_count);
-  };
-  return std::ranges::count_if(state.placement().segments(), [&](const auto& segment) {
-    const auto& members = segment.members();
-    return std::ranges::count_if(members, is_intact) < replica_count ||
-           count_groups(hosts, members, is_intact) < count_groups(hosts, members, is_healthy) ||
-           count_groups(domains, members, is_intact) < count_groups(domains, members, is_healthy);
+  const Placement& placement = state.placement();
+  const std::vector<NodeHealth> health = workers.ListHealth(placement);
+  return std::ranges::count_if(std::views::iota(0, placement.segments_size()), [&](int segment) {
+    return IsUnderReplicated(placement, segment, health, replica_count);
   });
 }
 

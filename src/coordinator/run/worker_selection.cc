@@ -9,6 +9,7 @@
 #include "base/median.h"
 #include "coordinator/run/fetched_versions.h"
 #include "coordinator/run/host_order.h"
+#include "coordinator/run/ring_spread.h"
 #include "engine/segment_plan.h"
 #include "ingest/memory_estimate.h"
 
@@ -105,12 +106,6 @@ SparesByCapacity GroupSparesByCapacity(const PositionCapacities& capacities,
   return spares;
 }
 
-std::vector<Node> ListSparesWithFullCapacity(const JobRunSpec& spec, const WorkerView& workers,
-                                             const RunState& state) {
-  const PositionCapacities capacities(spec, state, workers);
-  return GroupSparesByCapacity(capacities, workers, state)[capacities.GetFullCapacity()];
-}
-
 void AssignSpares(std::vector<Node> spares, std::set<size_t> vacancies, uint32_t replica_count,
                   RunState& state) {
   Placement& placement = *state.mutable_placement();
@@ -119,18 +114,13 @@ void AssignSpares(std::vector<Node> spares, std::set<size_t> vacancies, uint32_t
     return GetNode(placement, state.ring(static_cast<int>(position % size)));
   };
   // In order of preference: the restarted process, a worker on its host, one that continues the run
-  // of another host, one on a host that holds none of the position's segments, and any.
+  // of another host, and any. SpreadRingPositions then corrects the choice.
   const size_t back_offset = size - replica_count % size;
   const std::function<bool(const Node&, size_t)> criteria[] = {
       [&](const Node& spare, size_t position) { return spare.name() == get_node(position).name(); },
       [&](const Node& spare, size_t position) { return IsOnSameHost(spare, get_node(position)); },
       [&](const Node& spare, size_t position) {
         return IsOnSameHost(spare, get_node(position + back_offset));
-      },
-      [&](const Node& spare, size_t position) {
-        return std::ranges::none_of(std::views::iota(1U, 2 * replica_count), [&](size_t offset) {
-          return IsOnSameHost(spare, get_node(position + back_offset + offset));
-        });
       },
       [](const Node&, size_t) { return true; }};
   for (const bool allows_slow_spares : {false, true}) {
@@ -238,10 +228,6 @@ bool LacksMemoryForCheckpoint(const JobRunSpec& spec, const RunState& state,
   return CountFittingReplicas(size, workers.GetMinMemoryBytes()) == 0;
 }
 
-bool IsFastEnoughSpare(const Node& spare, const Node& failed, uint32_t replica_count) {
-  return uint64_t{spare.speed()} * (replica_count + 1) >= uint64_t{failed.speed()} * replica_count;
-}
-
 size_t CountFastSpares(const std::vector<Node>& workers,
                        const std::set<uint64_t>& busy_incarnations, uint32_t replica_count) {
   const std::vector<uint32_t> hosts = ListHostIndices(workers);
@@ -276,91 +262,23 @@ void FillRing(const JobRunSpec& spec, const WorkerView& workers, RunState& state
     AssignSpares(std::move(spares), list_vacancies(capacity), spec.replica_count, state);
 }
 
-void SpreadRingOverHosts(const JobRunSpec& spec, const WorkerView& workers, RunState& state) {
-  const uint32_t replica_count = spec.replica_count;
-  const int size = state.ring_size();
-  const auto get_node = [&](int position) -> const Node& {
-    return GetNode(state.placement(), state.ring(position));
-  };
-  std::map<uint32_t, std::vector<int>> positions;  // By host id.
-  for (int position = 0; position < size; ++position) {
-    const Node& node = get_node(position);
-    if (node.host_id() != 0 && workers.GetHealth(node) == NodeHealth::kHealthy)
-      positions[node.host_id()].push_back(position);
+void SpreadRingPositions(const JobRunSpec& spec, const WorkerView& workers, RunState& state) {
+  std::vector<Node> nodes;
+  std::vector<size_t> vacancies;
+  for (const uint32_t index : state.ring()) {
+    const Node& node = GetNode(state.placement(), index);
+    if (workers.GetHealth(node) != NodeHealth::kHealthy) vacancies.push_back(nodes.size());
+    nodes.push_back(node);
   }
-  const auto find_largest_host = [&]() -> std::vector<int>& {
-    return std::ranges::max_element(positions, {},
-                                    [](const auto& host) { return host.second.size(); })
-        ->second;
-  };
-  const auto is_unbalanced = [&] {
-    return std::cmp_greater(find_largest_host().size() * replica_count, size);
-  };
-  if (positions.empty() || !is_unbalanced()) return;
-  std::vector<Node> spares = ListSparesWithFullCapacity(spec, workers, state);
-  while (!spares.empty() && is_unbalanced()) {
-    const auto spare = std::ranges::min_element(
-        spares, {}, [&](const Node& node) { return positions[node.host_id()].size(); });
-    std::vector<int>& source = find_largest_host();
-    std::vector<int>& target = positions[spare->host_id()];
-    if (target.size() + 1 >= source.size()) return;
-    // As in OrderByHost, a host's workers should be `replica_count` positions apart.
-    const auto position = std::ranges::min_element(source, {}, [&](int candidate) {
-      return target.empty() ? 0 : std::abs(candidate - target.front()) % replica_count;
-    });
-    state.set_ring(*position, FindOrAddNode(*state.mutable_placement(), *spare));
-    target.push_back(*position);
-    source.erase(position);
-    spares.erase(spare);
-  }
-}
-
-void SpreadRingOverDomains(const JobRunSpec& spec, const WorkerView& workers, RunState& state) {
-  const uint32_t replica_count = spec.replica_count;
-  std::vector<Node> spares = ListSparesWithFullCapacity(spec, workers, state);
-  const int size = state.ring_size();
-  const auto get_node = [&](int position) -> const Node& {
-    return GetNode(state.placement(), state.ring((position + size) % size));
-  };
-  std::map<uint32_t, size_t> position_counts;  // By host id.
-  for (int position = 0; position < size; ++position)
-    ++position_counts[get_node(position).host_id()];
-  // Counts the positions in `domain_id` that share a segment with `position`.
-  const auto count_neighbours = [&](int position, uint32_t domain_id) {
-    int count = 0;
-    for (int distance = 1; distance < size && std::cmp_less(distance, replica_count); ++distance) {
-      for (const int other : {position - distance, position + distance})
-        count += get_node(other).domain_id() == domain_id ? 1 : 0;
-    }
-    return count;
-  };
-  const size_t spare_count = spares.size();
-  for (int position = 0; position < size && !spares.empty(); ++position) {
-    const Node& node = get_node(position);
-    const int neighbour_count = count_neighbours(position, node.domain_id());
-    if (neighbour_count == 0) continue;
-    const auto spare = std::ranges::find_if(spares, [&](const Node& candidate) {
-      return candidate.domain_id() != node.domain_id() &&
-             count_neighbours(position, candidate.domain_id()) < neighbour_count &&
-             position_counts[candidate.host_id()] < position_counts[node.host_id()] &&
-             IsFastEnoughSpare(candidate, node, replica_count);
-    });
-    if (spare == spares.end()) continue;
-    --position_counts[node.host_id()];
-    ++position_counts[spare->host_id()];
-    state.set_ring(position, FindOrAddNode(*state.mutable_placement(), *spare));
-    spares.erase(spare);
-  }
-  // The workers between the new ones may be in the wrong order, as in C B A C A B.
-  for (int position = 0; position < size && spares.size() < spare_count; ++position) {
-    const int next = (position + 1) % size;
-    const auto count_conflicts = [&] {
-      return count_neighbours(position, get_node(position).domain_id()) +
-             count_neighbours(next, get_node(next).domain_id());
-    };
-    const int previous_count = count_conflicts();
-    state.mutable_ring()->SwapElements(position, next);
-    if (count_conflicts() >= previous_count) state.mutable_ring()->SwapElements(position, next);
+  if (ComputeRingCost(nodes, spec.replica_count) == 0) return;
+  const PositionCapacities capacities(spec, state, workers);
+  SparesByCapacity spares = GroupSparesByCapacity(capacities, workers, state);
+  std::ranges::move(spares[capacities.GetFullCapacity()], std::back_inserter(nodes));
+  const std::vector<size_t> order =
+      SpreadRing(nodes, state.ring_size(), spec.replica_count, vacancies);
+  for (int position = 0; position < state.ring_size(); ++position) {
+    if (std::cmp_not_equal(order[position], position))
+      state.set_ring(position, FindOrAddNode(*state.mutable_placement(), nodes[order[position]]));
   }
 }
 

@@ -46,11 +46,6 @@ uint64_t EstimateUnusedBytes(const JobRunSpec& spec, const RunState& state,
 bool LacksMemoryForCheckpoint(const JobRunSpec& spec, const RunState& state,
                               const WorkerView& workers);
 
-// Whether `spare` in the position of `failed` is faster than an additional replica on its
-// neighbours.
-bool IsFastEnoughSpare(const proto::job::Node& spare, const proto::job::Node& failed,
-                       uint32_t replica_count);
-
 // Returns how many hosts of `workers` have no work and are fast enough to replace the median one.
 // `workers` are in ring order.
 size_t CountFastSpares(const std::vector<proto::job::Node>& workers,
@@ -60,12 +55,8 @@ size_t CountFastSpares(const std::vector<proto::job::Node>& workers,
 // position's replicas. A ring with fewer positions than a segment has replicas grows.
 void FillRing(const JobRunSpec& spec, const WorkerView& workers, RunState& state);
 
-// A host with more than 1 / `replica_count` of the positions holds several replicas of a segment.
-// This gives such positions to the spares of hosts that have fewer.
-void SpreadRingOverHosts(const JobRunSpec& spec, const WorkerView& workers, RunState& state);
-
-// Gives a position that shares its failure domain with neighbours to a spare with fewer, unless
-// that concentrates the positions on a host.
-void SpreadRingOverDomains(const JobRunSpec& spec, const WorkerView& workers, RunState& state);
+// Applies SpreadRing to the healthy workers of the ring and to the spares that have the memory for
+// a position.
+void SpreadRingPositions(const JobRunSpec& spec, const WorkerView& workers, RunState& state);
 
 }  // namespace dsgd

@@ -20,6 +20,11 @@ class WorkerView {
   // Returns null unless this very process has reported in its current session.
   virtual const Status* FindStatus(const Node& node) const = 0;
   virtual NodeHealth GetHealth(const Node& node) const = 0;
+  std::vector<NodeHealth> ListHealth(const Placement& placement) const {
+    std::vector<NodeHealth> health;
+    for (const Node& node : placement.nodes()) health.push_back(GetHealth(node));
+    return health;
+  }
   // Whether the node's host answers that no process listens at its address.
   virtual bool IsRefusing(const Node& node) const = 0;
   // As Membership::GetEarlierSilence.

@@ -10,11 +10,16 @@
 namespace dsgd {
 namespace {
 
-SpareMemory EstimateSpareMemory(const ReplicaContext& context, const SegmentData& data) {
+SpareMemory EstimateSpareMemory(const ReplicaContext& context, const SegmentData& data,
+                                const Placement& placement) {
+  // A worker of a small failure domain may hold more replicas than the job has reserved.
+  const auto replica_count = static_cast<uint32_t>(std::ranges::count_if(
+      std::views::iota(0, placement.segments_size()),
+      [&](int segment) { return FindMember(placement, segment, context.local_node) != nullptr; }));
   JobSize size = GetJobSize(data.summary, context.options);
   size.worker_count = data.grid.segment_count;
   size.max_stripe_count = data.grid.GetMaxStripeCount();
-  size.replicas_per_worker = context.replicas_per_worker;
+  size.replicas_per_worker = std::max(context.replicas_per_worker, replica_count);
   size.keeps_known_items = data.keeps_known_items;
   return dsgd::EstimateSpareMemory(size, context.memory_limit_bytes);
 }
@@ -25,7 +30,7 @@ Replica::Replica(const ReplicaContext& context, std::shared_ptr<SegmentData> dat
                  std::shared_ptr<const Placement> placement)
     : context_(context),
       data_(std::move(data)),
-      spare_memory_(EstimateSpareMemory(context, *data_)),
+      spare_memory_(EstimateSpareMemory(context, *data_, *placement)),
       engine_(std::make_shared<SegmentEngine>(
           context.options, data_, context.executor,
           [&loop = context.loop, poll = context.request_poll] { loop.Post(poll); },

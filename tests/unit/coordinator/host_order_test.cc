@@ -104,7 +104,12 @@ TEST(HostOrder, EachHostHoldsAtMostTwoRunsAndEachSegmentIsOnThreeHosts) {
     SCOPED_TRACE(testing::PrintToString(worker_counts));
     const HostRing ring = OrderByHost(workers, workers.size(), 3);
     EXPECT_EQ(CountFewestHosts(PlaceHostRing(ring)), 3);
-    EXPECT_EQ(CountSingleDomainSegments(ring), 0);
+    for (size_t index = 0; index < ring.size(); ++index) {
+      const auto get_domain = [&](size_t offset) {
+        return ring[(index + offset) % ring.size()].domain_id();
+      };
+      EXPECT_FALSE(get_domain(0) == get_domain(1) && get_domain(0) == get_domain(2));
+    }
     for (const auto& [host, run_count] : CountHostRuns(ring)) EXPECT_LE(run_count, 2);
   }
 }

@@ -17,9 +17,12 @@ using testing::ElementsAre;
 
 // A ring whose members have whatever their stage was waiting for by the next plan.
 struct Ring {
-  Ring(uint32_t node_count, uint32_t segment_count) : nodes(node_count), health(node_count) {
+  // `domains` has a letter for each node, or is empty.
+  Ring(uint32_t node_count, uint32_t segment_count, std::string_view domains = {})
+      : nodes(node_count), health(node_count) {
     std::iota(nodes.begin(), nodes.end(), 0);
-    for (uint32_t node = 0; node < node_count; ++node) placement.add_nodes();
+    for (uint32_t node = 0; node < node_count; ++node)
+      placement.add_nodes()->set_domain_id(domains.empty() ? node : domains[node]);
     for (uint32_t segment = 0; segment < segment_count; ++segment) {
       Member& owner = *placement.add_segments()->add_members();
       owner.set_node(segment);
@@ -60,6 +63,17 @@ struct Ring {
       for (const Member& member : segment.members()) ++loads[member.node()];
     }
     return std::ranges::max(loads);
+  }
+
+  size_t CountFewestDomains() const {
+    size_t count = SIZE_MAX;
+    for (int segment = 0; segment < placement.segments_size(); ++segment) {
+      std::set<uint32_t> domains;
+      for (const uint32_t node : ListInSyncNodes(segment))
+        domains.insert(GetNode(placement, node).domain_id());
+      count = std::min(count, domains.size());
+    }
+    return count;
   }
 
   std::vector<uint32_t> nodes;
@@ -176,6 +190,42 @@ TEST(PlacementPolicy, NoNodeExceedsItsReservedReplicasDuringTwoRepairs) {
         ASSERT_FALSE(ring.Plan().is_changed);
       }
     }
+  }
+}
+
+TEST(PlacementPolicy, NoOrderAndNoFailureLeavesASegmentInOneDomain) {
+  Simulator random(0);
+  for (int trial = 0; trial < 500; ++trial) {
+    std::string domains = "BCD";
+    for (uint64_t count = 2 + random.DrawInteger(20); count > 0; --count)
+      domains.insert(random.DrawInteger(domains.size()), 1, "AAAABC"[random.DrawInteger(6)]);
+    SCOPED_TRACE(domains);
+    Ring ring(domains.size(), domains.size(), domains);
+    ASSERT_GE(ring.CountFewestDomains(), 2);
+    ring.health[random.DrawInteger(domains.size())] = NodeHealth::kGone;
+    ring.Converge();
+    ASSERT_GE(ring.CountFewestDomains(), 2);
+  }
+}
+
+TEST(PlacementPolicy, ARepairPrefersAThirdDomain) {
+  Ring ring(12, 12, "ABCABCABCABC");
+  ring.health[4] = NodeHealth::kGone;
+  ring.Converge();
+  EXPECT_EQ(ring.CountFewestDomains(), 3);
+  EXPECT_EQ(ring.GetMaxLoad(), 4);
+}
+
+// A part of the segments in two domains would slow the job and not let it survive.
+TEST(PlacementPolicy, SmallDomainsTakeFurtherReplicasOnlyIfAllSegmentsFit) {
+  for (const auto& [capacity, domain_count, load] : {std::tuple(5, 1, 3), {6, 2, 6}}) {
+    Ring ring(12, 12);
+    for (int node = 0; node < 12; ++node)
+      ring.placement.mutable_nodes(node)->set_domain_id("BAAAAACAAAAA"[node]);
+    ring.capacities.assign(12, capacity);
+    ring.Converge();
+    EXPECT_EQ(ring.CountFewestDomains(), domain_count);
+    EXPECT_EQ(ring.GetMaxLoad(), load);
   }
 }
 

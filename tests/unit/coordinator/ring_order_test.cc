@@ -5,6 +5,9 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <set>
+
+#include "support/simulation/simulator.h"
 
 namespace dsgd {
 namespace {
@@ -108,6 +111,34 @@ TEST_F(RingOrderTest, SpeedsDoNotPutASegmentIntoOneDomain) {
   for (int count = 0; count < 2; ++count) AddWorker(2, 10, "", "fast");
   for (int count = 0; count < 4; ++count) AddWorker(1, 10, "", "slow");
   EXPECT_THAT(DescribeRing(), ElementsAre("2:100", "0:200", "3:100", "4:100", "1:200", "5:100"));
+}
+
+TEST_F(RingOrderTest, NeighboursAreInAsManyDomainsAsTheLargestAllows) {
+  Simulator random(0);
+  for (int trial = 0; trial < 2000; ++trial) {
+    records_.clear();
+    pointers_.clear();
+    std::vector<size_t> sizes(2 + random.DrawInteger(8));
+    for (size_t domain = 0; domain < sizes.size(); ++domain) {
+      sizes[domain] = 1 + random.DrawInteger(random.DrawBool(0.3) ? 12 : 3);
+      for (size_t index = 0; index < sizes[domain]; ++index) {
+        const double cpu_count =
+            trial % 2 == 0 ? 1 : 1 + static_cast<double>(random.DrawInteger(4));
+        AddWorker(cpu_count, 10, "", std::to_string(domain));
+      }
+    }
+    const std::vector<proto::job::Node> ring = ArrangeWorkers(pointers_, speeds_);
+    ASSERT_EQ(ring.size(), pointers_.size());
+    const size_t largest = std::ranges::max(sizes);
+    if (3 * largest > 2 * ring.size()) continue;
+    for (size_t position = 0; position < ring.size(); ++position) {
+      std::set<uint32_t> domains;
+      for (const size_t offset : {0, 1, 2})
+        domains.insert(ring[(position + offset) % ring.size()].domain_id());
+      ASSERT_GE(domains.size(), 3 * largest <= ring.size() ? 3 : 2)
+          << testing::PrintToString(sizes);
+    }
+  }
 }
 
 }  // namespace

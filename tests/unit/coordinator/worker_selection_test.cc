@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "coordinator/run/ring_spread.h"
+
 namespace dsgd {
 namespace {
 
