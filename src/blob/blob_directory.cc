@@ -103,6 +103,16 @@ class BlobDirectory::State {
     return is_settled_ ? under_replicated_version_shard_count_ : 0;
   }
 
+  bool IsRepairing(NodeRole role) const {
+    if (role == NodeRole::kMeta && !repair_.GetPlacement().GetRule().uses_meta_nodes) return false;
+    return !is_settled_ || index_.HasQueuedReviews() || repair_.IsRepairing();
+  }
+
+  bool IsHandingOver(const std::string& node_name) {
+    return !is_settled_ || index_.HasQueuedReviews() ||
+           !index_.GetInventory(node_name).is_complete || repair_.IsHandingOver(node_name);
+  }
+
   size_t CountCopies(const std::string& node_name) {
     return index_.GetInventory(node_name).digests->size();
   }
@@ -356,6 +366,12 @@ size_t BlobDirectory::CountUnderReplicatedBlobs() const {
 
 size_t BlobDirectory::CountUnderReplicatedVersionShards() const {
   return state_->CountUnderReplicatedVersionShards();
+}
+
+bool BlobDirectory::IsRepairing(NodeRole role) const { return state_->IsRepairing(role); }
+
+bool BlobDirectory::IsHandingOver(const std::string& node_name) const {
+  return state_->IsHandingOver(node_name);
 }
 
 size_t BlobDirectory::CountCopies(const std::string& node_name) const {

@@ -51,8 +51,8 @@ class BlobDirectory {
   // caller's writes may be waiting for their space.
   [[nodiscard]] ReleaseHandle ProtectNewBlobs();
 
-  // Whether each blob is fsynced on three live nodes, in as many failure domains and hosts as the
-  // nodes that can receive a copy allow. A cluster with fewer than three nodes in total needs a
+  // Whether each blob is fsynced on three staying nodes, in as many failure domains and hosts as
+  // the nodes that can receive a copy allow. A cluster with fewer than three nodes in total needs a
   // copy on each.
   bool AreDurable(const std::vector<Digest>& digests) const;
   // The same, but the copies of workers whose disks are full count too.
@@ -80,6 +80,13 @@ class BlobDirectory {
   // Returns the number of those that belong to a version, as opposed to being saved by a job. It is
   // 0 until the directory is settled.
   size_t CountUnderReplicatedVersionShards() const;
+
+  // Whether a version or a checkpoint may lack a copy that can be made, and that nodes with `role`
+  // could hold. A blob without a readable copy or a working target does not count.
+  bool IsRepairing(NodeRole role) const;
+  // Whether the leaving node may hold a blob that has fewer than kHandoverCopyCount copies on
+  // staying nodes, and that another node could receive.
+  bool IsHandingOver(const std::string& node_name) const;
 
   // Returns the number of copies on a live node.
   size_t CountCopies(const std::string& node_name) const;

@@ -57,6 +57,7 @@ class BlobIndex {
   }
   void ContinueReviews();
   void StartFullReview();
+  bool HasQueuedReviews() const { return !sweeps_.empty() || unreviewed_partition_count_ > 0; }
 
  private:
   // The review of a set of blobs, over several turns of the loop.

@@ -24,15 +24,20 @@ proto::blob::Orders& BlobOrders::GetPendingOrders(const std::string& node) {
 }
 
 void BlobOrders::AddReplication(const std::string& node, const Digest& digest, uint64_t size,
-                                bool is_urgent) {
+                                ReplicationPriority priority) {
   Target& target = ScheduleFlush(node);
-  target.queued_sizes.emplace(digest, size);
-  target.queue.insert(is_urgent ? target.queue.begin() : target.queue.end(), digest);
+  if (target.active_sizes.contains(digest)) return;
+  const auto [entry, is_new] = target.queued.try_emplace(digest, size, priority);
+  if (!is_new && entry->second.priority <= priority) return;
+  entry->second.priority = priority;
+  std::deque<Digest>& queue = target.queues[static_cast<size_t>(priority)];
+  // A commit does not wait for the urgent repairs that were queued before it.
+  queue.insert(priority == ReplicationPriority::kUrgent ? queue.begin() : queue.end(), digest);
 }
 
 void BlobOrders::RemoveReplication(const std::string& node, const Digest& digest) {
   Target& target = ScheduleFlush(node);
-  target.queued_sizes.erase(digest);
+  target.queued.erase(digest);
   if (const auto active = target.active_sizes.extract(digest)) {
     target.active_bytes -= active.mapped();
     target.received_bytes.erase(digest);
@@ -46,9 +51,8 @@ std::vector<Digest> BlobOrders::ListReplications(const std::string& node) const 
   std::vector<Digest> digests;
   const auto target = targets_.find(node);
   if (target == targets_.end()) return digests;
-  for (const auto* sizes : {&target->second.active_sizes, &target->second.queued_sizes}) {
-    for (const auto& [digest, size] : *sizes) digests.push_back(digest);
-  }
+  for (const auto& [digest, size] : target->second.active_sizes) digests.push_back(digest);
+  for (const auto& [digest, replication] : target->second.queued) digests.push_back(digest);
   return digests;
 }
 
@@ -111,14 +115,16 @@ void BlobOrders::StartReplications(const std::string& node, Target& target) {
       std::min(kMaxActiveBytes,
                GetBlobTransferBudget(membership_.GetNodes().at(node).identity.memory_limit_bytes));
   if (target.active_sizes.empty()) target.last_progress = loop_.GetTime();
-  while (!target.queue.empty() && target.active_sizes.size() < kMaxActiveReplications &&
-         target.active_bytes < max_bytes) {
-    auto queued = target.queued_sizes.extract(target.queue.front());
-    target.queue.pop_front();
-    if (!queued) continue;
-    EncodeBlobKey(queued.key(), target.pending_orders.add_replicate());
-    target.active_bytes += queued.mapped();
-    target.active_sizes.insert(std::move(queued));
+  for (std::deque<Digest>& queue : target.queues) {
+    while (!queue.empty() && target.active_sizes.size() < kMaxActiveReplications &&
+           target.active_bytes < max_bytes) {
+      const auto queued = target.queued.extract(queue.front());
+      queue.pop_front();
+      if (!queued) continue;
+      EncodeBlobKey(queued.key(), target.pending_orders.add_replicate());
+      target.active_bytes += queued.mapped().size;
+      target.active_sizes.emplace(queued.key(), queued.mapped().size);
+    }
   }
 }
 

@@ -2,6 +2,7 @@
 // replications that are in flight to each node.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <deque>
 #include <map>
@@ -16,6 +17,13 @@
 
 namespace dsgd {
 
+// In the order in which a node starts its queued replications.
+enum class ReplicationPriority : uint8_t {
+  kFirstCopy,  // Every holder is leaving.
+  kUrgent,     // One holder is staying, or a commit is waiting.
+  kRoutine,
+};
+
 class BlobOrders {
  public:
   BlobOrders(EventLoop& loop, MembershipView& membership) : loop_(loop), membership_(membership) {}
@@ -23,8 +31,9 @@ class BlobOrders {
   // Returns the node's next message, which is sent when control returns to the loop.
   proto::blob::Orders& GetPendingOrders(const std::string& node);
 
-  // An urgent replication goes ahead of those that are queued.
-  void AddReplication(const std::string& node, const Digest& digest, uint64_t size, bool is_urgent);
+  // For a replication that exists, it only raises the priority.
+  void AddReplication(const std::string& node, const Digest& digest, uint64_t size,
+                      ReplicationPriority priority);
   // Ends a replication, whether queued, in flight or complete.
   void RemoveReplication(const std::string& node, const Digest& digest);
   std::vector<Digest> ListReplications(const std::string& node) const;
@@ -43,10 +52,16 @@ class BlobOrders {
   void RemoveNode(const std::string& node) { targets_.erase(node); }
 
  private:
+  struct QueuedReplication {
+    uint64_t size = 0;
+    ReplicationPriority priority = ReplicationPriority::kRoutine;
+  };
+
   struct Target {
     proto::blob::Orders pending_orders;
-    std::deque<Digest> queue;  // May also hold digests that are no longer in `queued_sizes`.
-    std::map<Digest, uint64_t> queued_sizes;
+    // By priority. They may also hold digests that are no longer in `queued`.
+    std::array<std::deque<Digest>, 3> queues;
+    std::map<Digest, QueuedReplication> queued;
     std::map<Digest, uint64_t> active_sizes;
     uint64_t active_bytes = 0;
     std::map<Digest, uint64_t> received_bytes;  // The maximum that an active replication reported.

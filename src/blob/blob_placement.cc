@@ -73,7 +73,8 @@ const NodeRecord* BlobPlacement::ChooseTarget(const NodeList& holders) {
 }
 
 bool BlobPlacement::IsCandidate(const NodeRecord& node) const {
-  return node.is_live && node.fault.empty() && (rule_.uses_draining_nodes || !node.is_draining) &&
+  return node.is_live && node.fault.empty() && !node.is_leaving &&
+         (rule_.uses_draining_nodes || !node.is_draining) &&
          (rule_.uses_meta_nodes || IsWorker(&node));
 }
 

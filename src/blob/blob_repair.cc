@@ -13,8 +13,40 @@ constexpr Duration kReplicationDelay = std::chrono::seconds(1);
 bool MeetsPlacement(const BlobEntry& blob, const BlobPlacement& placement) {
   NodeList holders = blob.ListHolders();
   // Another handler may ask before the directory has heard of a node's death.
-  std::erase_if(holders, [](const auto* node) { return !node->is_live || !node->fault.empty(); });
+  std::erase_if(holders, [](const auto* node) {
+    return !node->is_live || node->is_leaving || !node->fault.empty();
+  });
   return placement.IsSufficient(holders);
+}
+
+bool HasLeavingHolder(const BlobEntry& blob) {
+  return std::ranges::any_of(blob.copies, &NodeRecord::is_leaving, &ReportedCopy::node);
+}
+
+size_t CountStayingCopies(const NodeList& holders) {
+  return std::ranges::count_if(
+      holders, [](const NodeRecord* node) { return !node->is_leaving && node->fault.empty(); });
+}
+
+bool NeedsHandover(const BlobEntry& blob) {
+  return HasLeavingHolder(blob) && CountStayingCopies(blob.ListHolders()) < kHandoverCopyCount;
+}
+
+// Returns the most copies on staying nodes to order now. A handover makes one copy at a time, so
+// that all first copies precede the second ones, and leaves the third until the holders have left.
+size_t GetCopyLimit(const BlobEntry& blob) {
+  const bool is_awaited =
+      blob.reference_count > blob.version_reference_count + blob.checkpoint_reference_count;
+  if (is_awaited || !HasLeavingHolder(blob)) return SIZE_MAX;
+  return std::min(kHandoverCopyCount, CountStayingCopies(blob.ListHolders()) + 1);
+}
+
+ReplicationPriority GetPriority(const BlobEntry& blob) {
+  const size_t remaining_count = std::ranges::count_if(
+      blob.copies, [](const ReportedCopy& copy) { return !copy.node->is_leaving; });
+  if (remaining_count == 0) return ReplicationPriority::kFirstCopy;
+  return remaining_count == 1 || blob.urgent_reference_count > 0 ? ReplicationPriority::kUrgent
+                                                                 : ReplicationPriority::kRoutine;
 }
 
 }  // namespace
@@ -80,14 +112,24 @@ bool BlobRepair::HasExtraCopy(const BlobEntry& blob) const {
   return MeetsPlacement(blob, reachable_checkpoint_placement_);
 }
 
+bool BlobRepair::IsHandingOver(const std::string& node_name) const {
+  const DigestSet& digests = *index_.GetInventory(node_name).digests;
+  return std::ranges::any_of(handover_blobs_,
+                             [&](const Digest& digest) { return digests.contains(digest); });
+}
+
 void BlobRepair::ScheduleReplications(const Digest& digest, BlobEntry& blob,
                                       const NodeList& keepers) {
   blobs_without_target_.erase(digest);
   // No replica is about to write a checkpoint's extra copy.
-  if (blob.urgent_reference_count > 0 || placement_.IsSufficient(keepers))
+  if (blob.urgent_reference_count > 0 || placement_.IsSufficient(keepers) || NeedsHandover(blob))
     return OrderReplications(digest, blob);
-  (blob.HasJobReference() ? job_replications_ : version_replications_)
-      .Add(digest, blob, loop_.GetTime());
+  // With a leaving holder, the delay starts at the review that the end of its session causes.
+  if (GetCopyLimit(blob) == SIZE_MAX) {
+    (blob.HasJobReference() ? job_replications_ : version_replications_)
+        .Add(digest, blob, loop_.GetTime());
+  }
+  RecordPendingWork(digest, blob);
 }
 
 void BlobRepair::CancelReplications(const Digest& digest, BlobEntry& blob) {
@@ -96,6 +138,7 @@ void BlobRepair::CancelReplications(const Digest& digest, BlobEntry& blob) {
   for (const NodeRecord* target : std::exchange(blob.targets, {})) {
     orders_.RemoveReplication(target->identity.name, digest);
   }
+  RecordPendingWork(digest, blob);
 }
 
 void BlobRepair::OrderDueJobReplications() {
@@ -138,29 +181,53 @@ void BlobRepair::OrderReplications(const Digest& digest, BlobEntry& blob) {
   // While full workers are being freed, replacing their copies would fill the first to recover.
   if (loop_.GetTime() < space_expected_until_ && placement_.GetRule().uses_meta_nodes &&
       !blob.HasJobReference() && placement_.IsSufficient(ListReadableWorkers(blob))) {
-    return version_replications_.Add(digest, blob, loop_.GetTime());
+    version_replications_.Add(digest, blob, loop_.GetTime());
+    return RecordPendingWork(digest, blob);
   }
-  if (!AddTargets(digest, blob, placement_, {})) blobs_without_target_.insert(digest);
-  if (!stalled_nodes_.empty()) AddTargets(digest, blob, reachable_placement_, stalled_nodes_);
-  if (blob.checkpoint_reference_count == 0) return;
-  AddTargets(digest, blob, checkpoint_placement_, {});
-  if (!stalled_nodes_.empty())
-    AddTargets(digest, blob, reachable_checkpoint_placement_, stalled_nodes_);
+  if (!AddTargets(blob, placement_, {})) blobs_without_target_.insert(digest);
+  if (!stalled_nodes_.empty()) AddTargets(blob, reachable_placement_, stalled_nodes_);
+  if (blob.checkpoint_reference_count > 0) {
+    AddTargets(blob, checkpoint_placement_, {});
+    if (!stalled_nodes_.empty()) AddTargets(blob, reachable_checkpoint_placement_, stalled_nodes_);
+  }
+  for (const NodeRecord* target : blob.targets)
+    orders_.AddReplication(target->identity.name, digest, blob.size, GetPriority(blob));
+  RecordPendingWork(digest, blob);
+}
+
+void BlobRepair::RecordPendingWork(const Digest& digest, BlobEntry& blob) {
+  if (!blob.targets.empty() && NeedsHandover(blob)) {
+    handover_blobs_.insert(digest);
+  } else {
+    handover_blobs_.erase(digest);
+  }
+  const auto is_readable = [](const ReportedCopy& copy) {
+    return copy.node->fault.empty() || HasFullDisk(copy.node);
+  };
+  const auto is_working = [this](const NodeRecord* target) {
+    return std::ranges::count(stalled_nodes_, target) == 0;
+  };
+  repairing_count_ -= blob.is_being_repaired;
+  blob.is_being_repaired = blob.is_under_replicated &&
+                           blob.version_reference_count + blob.checkpoint_reference_count > 0 &&
+                           std::ranges::any_of(blob.copies, is_readable) &&
+                           (blob.replication_due || HasLeavingHolder(blob) ||
+                            std::ranges::any_of(blob.targets, is_working));
+  repairing_count_ += blob.is_being_repaired;
 }
 
 // Returns whether the copies and the targets other than `ignored_targets` will meet `placement`.
-bool BlobRepair::AddTargets(const Digest& digest, BlobEntry& blob, BlobPlacement& placement,
+bool BlobRepair::AddTargets(BlobEntry& blob, BlobPlacement& placement,
                             const NodeList& ignored_targets) {
   NodeList planned = blob.ListHolders();
   for (const NodeRecord* target : blob.targets) {
     if (std::ranges::count(ignored_targets, target) == 0) planned.push_back(target);
   }
-  // The last copy of a blob goes ahead of routine repair, like the blobs of a waiting commit.
-  const bool is_urgent = blob.urgent_reference_count > 0 || blob.copies.size() == 1;
-  while (const NodeRecord* target = placement.ChooseTarget(planned)) {
+  for (const size_t limit = GetCopyLimit(blob); CountStayingCopies(planned) < limit;) {
+    const NodeRecord* target = placement.ChooseTarget(planned);
+    if (target == nullptr) break;
     planned.push_back(target);
     blob.targets.push_back(target);
-    orders_.AddReplication(target->identity.name, digest, blob.size, is_urgent);
   }
   return placement.IsSufficient(placement.SelectKeepers(planned));
 }

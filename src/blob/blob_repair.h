@@ -1,4 +1,5 @@
-// Orders the copies that referenced blobs lack, and replaces the targets that stall.
+// Orders the copies that referenced blobs lack, and replaces the targets that stall. The blobs of
+// a leaving node are repaired at once, but only as far as its handover needs.
 #pragma once
 
 #include <set>
@@ -33,6 +34,11 @@ class BlobRepair {
   bool IsDurable(const BlobEntry& blob) const;
   bool HasExtraCopy(const BlobEntry& blob) const;
 
+  // Whether a version or a checkpoint lacks a copy that can be made.
+  bool IsRepairing() const { return repairing_count_ > 0; }
+  // Whether the leaving node holds a blob that lacks copies on staying nodes, and has a target.
+  bool IsHandingOver(const std::string& node_name) const;
+
   // For a referenced blob whose copies on `keepers` do not meet its placement.
   void ScheduleReplications(const Digest& digest, BlobEntry& blob, const NodeList& keepers);
   // For any other blob.
@@ -54,8 +60,8 @@ class BlobRepair {
 
  private:
   void OrderReplications(const Digest& digest, BlobEntry& blob);
-  bool AddTargets(const Digest& digest, BlobEntry& blob, BlobPlacement& placement,
-                  const NodeList& ignored_targets);
+  bool AddTargets(BlobEntry& blob, BlobPlacement& placement, const NodeList& ignored_targets);
+  void RecordPendingWork(const Digest& digest, BlobEntry& blob);
   bool IsLeadingTarget(const NodeRecord& node, const Digest& digest);
   void CancelReplicationsTo(const NodeRecord& node, const std::set<Digest>& advanced_digests);
 
@@ -81,6 +87,8 @@ class BlobRepair {
   TimePoint last_write_time_;
   TimePoint space_expected_until_;
   DigestSet blobs_without_target_;  // They wait for a node to become eligible.
+  DigestSet handover_blobs_;
+  size_t repairing_count_ = 0;  // Of BlobEntry::is_being_repaired.
 };
 
 }  // namespace dsgd

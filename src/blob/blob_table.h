@@ -45,6 +45,7 @@ struct BlobEntry {
   bool was_version_shard = false;
   bool is_under_replicated = false;
   bool is_under_replicated_version_shard = false;
+  bool is_being_repaired = false;    // See BlobRepair::IsRepairing.
   std::vector<ReportedCopy> copies;  // On live nodes.
   NodeList targets;                  // Nodes that are ordered to make a copy.
   std::optional<TimePoint> replication_due;

@@ -60,8 +60,15 @@ class Coordinator::State {
                                    transfers.CountFinishedSequences()};
               }) {
     versions.SetOnManifestsRead([this] { datasets.NotifyAllWorkers(); });
-    membership.SetRebuildCheck(
-        [this] { return jobs.GetRun() != nullptr && jobs.GetRun()->IsRebuildingReplicas(); });
+    membership.SetRepairCheck([this](const NodeIdentity& node) {
+      return blobs.IsRepairing(node.role) ||
+             (node.role == NodeRole::kWorker && jobs.GetRun() != nullptr &&
+              jobs.GetRun()->IsRebuildingReplicas());
+    });
+    membership.SetHandoverCheck([this](const std::string& name) {
+      return blobs.IsHandingOver(name) ||
+             (jobs.GetRun() != nullptr && jobs.GetRun()->IsHandingOver(name));
+    });
   }
 
   void Respond(Reply reply, const std::function<Json()>& compute) {

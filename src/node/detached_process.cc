@@ -174,8 +174,8 @@ void StopProcesses(const std::vector<ProcessHandle>& processes) {
     std::vector<ProcessHandle> members = ProcessHandle::ListSessionMembers(processes);
     if (members.empty()) return;
     for (const ProcessHandle& member : members) {
-      member.SendSignal(SIGTERM);
-      member.SendSignal(SIGCONT);
+      // A worker takes SIGTERM alone as a notice, and two of them could be merged into one.
+      for (const int number : {SIGTERM, SIGINT, SIGCONT}) member.SendSignal(number);
     }
     if (WaitForExit(members, kTerminateTimeout)) continue;
     for (const ProcessHandle& member : members) member.SendSignal(SIGKILL);

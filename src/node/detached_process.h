@@ -43,6 +43,7 @@ class ProcessHandle {
 };
 
 // Ends `processes` and all that they have started, paused or not, and waits until they have exited.
+// Workers hand nothing over.
 void StopProcesses(const std::vector<ProcessHandle>& processes);
 
 }  // namespace dsgd

@@ -21,9 +21,9 @@ std::string DescribeUnreadiness(const CoordinatorLink& link) {
     return "its etcd member does not vote: " + reason;
   }
   if (!link.GetFault().empty()) return "it is faulty: " + link.GetFault();
-  return link.IsAwaitingReplicas()
-             ? "the leader has yet to confirm that no job is rebuilding replicas"
-             : "";
+  return link.HasRepairEnded() ? ""
+                               : "the leader has yet to confirm that no copies of shards or "
+                                 "segments are being rebuilt";
 }
 
 }  // namespace

@@ -8,8 +8,8 @@
 namespace dsgd {
 
 // Adds /health/live, which succeeds while `loop` runs callbacks, and /health/ready, which also
-// requires the lease of `link`, no fault and, on a meta node, an etcd member that votes. A worker
-// that has just started also waits until the running job has regained its replicas.
+// requires the lease of `link`, no fault and, on a meta node, an etcd member that votes. A node
+// that has just started also waits for CoordinatorLink::HasRepairEnded.
 void RegisterHealthRoutes(HttpServer& server, EventLoop& loop, const CoordinatorLink& link);
 
 // Returns the reply of one of those routes. Throws kUnavailable if it fails or times out.

@@ -19,7 +19,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeConfig, name, role, cluster_id, token, fa
                                    meta_nodes, meta_http_addresses, etcd_endpoints, etcd_binary,
                                    allowed_roots, thread_count, memory_limit_bytes,
                                    host_worker_count, segment_cache_bytes, trace_file,
-                                   initial_worker_count)
+                                   initial_worker_count, shutdown_grace_seconds)
 
 namespace {
 
@@ -54,7 +54,7 @@ NodeConfig Decode(Json value) {
   const Json defaults = NodeConfig();
   for (const char* key :
        {"dial_addresses", "encrypt_loopback", "etcd_binary", "thread_count", "memory_limit_bytes",
-        "segment_cache_bytes", "trace_file", "initial_worker_count"}) {
+        "segment_cache_bytes", "trace_file", "initial_worker_count", "shutdown_grace_seconds"}) {
     complete.emplace(key, defaults[key]);
   }
   if (value.at("allowed_roots") == Json::array()) {

@@ -7,6 +7,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <csignal>
 #include <fstream>
 
@@ -23,6 +24,24 @@ using namespace std::chrono_literals;
 constexpr Duration kTrimInterval = 1s;
 // An interval with less CPU time is idle. Heartbeats and the scrub of blobs stay below it.
 constexpr Duration kIdleCpuTime = 50ms;
+
+constexpr Duration kNoticePollInterval = 50ms;
+
+// For the signal handler.
+std::atomic<uint32_t> termination_grace_seconds = 0;
+std::atomic<bool> has_termination_notice = false;
+
+void HandleTermination(int number) {
+  if (number != SIGTERM || termination_grace_seconds == 0 || has_termination_notice.exchange(true))
+    _exit(0);
+  alarm(termination_grace_seconds + 1);
+}
+
+void PollNotice(EventLoop& loop, std::function<void()> on_notice) {
+  if (has_termination_notice) return on_notice();
+  loop.PostAfter(kNoticePollInterval,
+                 [&loop, on_notice = std::move(on_notice)] { PollNotice(loop, on_notice); });
+}
 
 void ReserveHeapInSmallSteps() {
   mallopt(M_TOP_PAD, 128 << 10);
@@ -57,9 +76,14 @@ void SetUpNodeProcess(const std::string& node_name) {
   spdlog::cfg::load_env_levels();
   // The failed write reports the error instead.
   for (const int number : {SIGPIPE, SIGXFSZ}) std::signal(number, SIG_IGN);
-  for (const int number : {SIGTERM, SIGINT}) std::signal(number, [](int) { _exit(0); });
+  for (const int number : {SIGTERM, SIGINT, SIGALRM}) std::signal(number, HandleTermination);
   RaiseDescriptorLimit();
   ConfigureAllocator();
+}
+
+void DeferTermination(EventLoop& loop, uint32_t grace_seconds, std::function<void()> on_notice) {
+  termination_grace_seconds = grace_seconds;
+  PollNotice(loop, std::move(on_notice));
 }
 
 void RaiseDescriptorLimit() {

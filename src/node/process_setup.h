@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -12,9 +13,12 @@
 namespace dsgd {
 
 // Sets up logging, signals, the descriptor limit and the allocator. SIGTERM and SIGINT then exit at
-// once: a node must survive a crash at any point anyway, so a separate shutdown path would only add
-// a way to hang.
+// once, which a node survives like a crash.
 void SetUpNodeProcess(const std::string& node_name);
+
+// From now on, the first SIGTERM calls `on_notice` on `loop` instead. The process exits at a second
+// signal, and a second after `grace_seconds` even if `loop` hangs.
+void DeferTermination(EventLoop& loop, uint32_t grace_seconds, std::function<void()> on_notice);
 
 // Raises RLIMIT_NOFILE to its hard limit.
 void RaiseDescriptorLimit();

@@ -1,3 +1,5 @@
+#include <unistd.h>
+
 #include "base/cpu_time.h"
 #include "ingest/memory_guard.h"
 #include "node/node_main.h"
@@ -5,6 +7,7 @@
 #include "node/process_setup.h"
 #include "node/progress_trace.h"
 #include "node/worker_metrics.h"
+#include "worker/departure.h"
 #include "worker/transfer/transfer_service.h"
 #include "worker/worker.h"
 
@@ -36,6 +39,10 @@ void RunWorkerNode(const NodeConfig& config) {
        .reserve_ingest_heap = ReserveHeapInLargeSteps});
   TransferService transfers(runtime.loop, runtime.link, runtime.blobs, config.allowed_roots);
   RegisterWorkerMetricsRoute(runtime);
+  DeferTermination(runtime.loop, config.shutdown_grace_seconds, [&] {
+    StartDeparture(runtime.loop, runtime.link, std::chrono::seconds(config.shutdown_grace_seconds),
+                   [] { _exit(0); });
+  });
   runtime.Serve();
 }
 

@@ -71,6 +71,13 @@ bool CoordinatorLink::HasLease() const {
   return stream_ && loop_.GetTime() - confirmed_at_ < kLeaseDuration;
 }
 
+bool CoordinatorLink::IsCoordinatorAbsent() const {
+  const auto is_refused = [this](const Address& address) {
+    return network_.IsRefused(address, Channel::kHeartbeat);
+  };
+  return !stream_ || (!HasLease() && std::ranges::all_of(meta_addresses_, is_refused));
+}
+
 void CoordinatorLink::SetFault(std::string reason) { fault_ = std::move(reason); }
 
 void CoordinatorLink::SetJoiningReasonSource(std::function<std::string()> get_reason) {
@@ -96,6 +103,7 @@ void CoordinatorLink::SendHello(const LinkRoute& route) {
   proto::link::Heartbeat heartbeat;
   heartbeat.set_node_time(loop_.GetTime().time_since_epoch().count());
   *heartbeat.mutable_hello() = EncodeIdentity(identity_);
+  heartbeat.set_is_leaving(is_leaving_);
   heartbeat.set_term(session_.first);
   if (catalog_ != nullptr) {
     *heartbeat.mutable_catalog() = catalog_->GetState();
@@ -114,6 +122,7 @@ void CoordinatorLink::SendHeartbeat(const LinkRoute& route, int64_t leader_time)
   heartbeat.set_node_time(loop_.GetTime().time_since_epoch().count());
   heartbeat.set_leader_time(leader_time);
   heartbeat.set_fault(fault_);
+  heartbeat.set_is_leaving(is_leaving_);
   if (get_joining_reason_) heartbeat.set_joining_reason(get_joining_reason_());
   heartbeat.set_received_payload_count(stream_->GetReceivedCount());
   for (const Address& worker : std::exchange(responding_workers_, {}))
@@ -150,7 +159,8 @@ void CoordinatorLink::ReceiveReply(const LinkRoute& route, const Packet& packet)
   }
   confirmed_at_ = std::max(confirmed_at_, node_time);
   is_relayed_ |= !route.relay.empty();
-  is_awaiting_replicas_ &= reply.is_rebuilding_replicas();
+  has_repair_ended_ |= reply.has_repair_ended();
+  may_exit_ |= reply.may_exit();
   if (std::exchange(is_unrecorded_, reply.is_unrecorded()) && !is_unrecorded_)
     DisconnectOtherMetaNodes();
   SendHeartbeat(route, reply.leader_time());

@@ -47,9 +47,16 @@ class CoordinatorLink {
 
   // Whether the coordinator has answered recently. A worker trains only while it has (P5).
   bool HasLease() const;
-  // Whether this is a worker since whose start the running job has yet to regain its replicas. Once
-  // false, it stays false, so the restart of one worker does not affect the readiness of others.
-  bool IsAwaitingReplicas() const { return is_awaiting_replicas_; }
+  // Whether the cluster has, since this process started, had all the copies and replicas that it
+  // can rebuild. It stays true, so the restart of one node does not affect the readiness of others.
+  bool HasRepairEnded() const { return has_repair_ended_; }
+
+  // Makes this node NodeRecord::is_leaving for every leader from now on.
+  void AnnounceDeparture() { is_leaving_ = true; }
+  // Whether a leader has then confirmed the end of the handover.
+  bool MayExit() const { return may_exit_; }
+  // Whether this process has never had a session, or the processes of all meta nodes have ended.
+  bool IsCoordinatorAbsent() const;
 
   // Whether an order to delete the blob may be applied; see CatalogBinding.
   bool MayDeleteBlob(const Digest& digest) const {
@@ -98,7 +105,9 @@ class CoordinatorLink {
   std::optional<PayloadStream> stream_;  // Set from the first session on.
   bool is_relayed_ = false;              // A reply of this session has come through a relay.
   bool is_unrecorded_ = false;           // As in the last HeartbeatReply.
-  bool is_awaiting_replicas_ = identity_.role == NodeRole::kWorker;
+  bool has_repair_ended_ = false;
+  bool is_leaving_ = false;
+  bool may_exit_ = false;
   TimePoint confirmed_at_;  // When this node sent the newest packet that the leader answered.
   CallbackScope scope_;
 };

@@ -11,13 +11,17 @@
 
 namespace dsgd {
 
+// A leaving worker hands over the data that has fewer copies than this on staying nodes.
+inline constexpr size_t kHandoverCopyCount = 2;
+
 struct NodeRecord {
   // Whether the node may be given new work or data.
   bool IsEligible() const { return is_live && !is_draining && fault.empty(); }
 
   NodeIdentity identity;
-  bool is_live = false;  // It has a session.
-  bool is_draining = false;
+  bool is_live = false;        // It has a session.
+  bool is_draining = false;    // By an operator's order, or since it is leaving.
+  bool is_leaving = false;     // Its process has announced that it will exit.
   std::string fault;           // As reported by CoordinatorLink::SetFault.
   std::string joining_reason;  // Why a meta node's etcd member does not vote; empty if it does.
   TimePoint last_heard;

@@ -173,7 +173,8 @@ void Membership::SetDraining(const std::string& name, bool is_draining) {
     draining_names_.erase(name);
   }
   const auto node = nodes_.find(name);
-  if (node == nodes_.end() || node->second.is_draining == is_draining) return;
+  if (node == nodes_.end() || node->second.is_leaving || node->second.is_draining == is_draining)
+    return;
   node->second.is_draining = is_draining;
   NotifyHandlers(node->second);
 }
@@ -255,8 +256,22 @@ void Membership::StartRound() {
   }
   lacks_most_meta_nodes_ = LacksMostMetaNodes();
   SelectProbeTargets();
+  if (is_settled_) UpdateReadiness();
   RequestHeartbeats();
   AnnounceTerm();
+}
+
+// A node may replace one whose death has yet to be detected. So the repair counts as ended only
+// once every other node has been heard, or has timed out, after the start of the node's session.
+void Membership::UpdateReadiness() {
+  TimePoint all_heard_at = last_tick_;
+  for (const auto& [name, node] : nodes_) {
+    if (node.is_live) all_heard_at = std::min(all_heard_at, node.last_heard);
+  }
+  for (auto& [address, session] : sessions_) {
+    if (session.is_live && !session.has_repair_ended && session.started_at < all_heard_at)
+      session.has_repair_ended = !is_repairing_(session.identity);
+  }
 }
 
 // Probes start after half of the failure timeout, so that their results precede a session's end.
@@ -332,7 +347,10 @@ void Membership::SendReply(const Session& session, const LinkRoute& route) {
   reply.set_received_payload_count(session.stream.GetReceivedCount());
   reply.set_relay(session.stream.GetRelay());
   reply.set_is_unrecorded(is_recorded_ && !is_recorded_(session.identity));
-  reply.set_is_rebuilding_replicas(!session.is_live || !is_settled_ || is_rebuilding_replicas_());
+  reply.set_has_repair_ended(session.has_repair_ended);
+  reply.set_may_exit(session.is_live && is_settled_ &&
+                     nodes_.at(session.identity.name).is_leaving &&
+                     !is_handing_over_(session.identity.name));
   *reply.mutable_catalog() = catalog_state_;
   if (session.identity.role == NodeRole::kMeta && route.peer != network_.GetLocalAddress())
     reply.mutable_probe_targets()->Assign(probe_targets_.begin(), probe_targets_.end());
@@ -353,6 +371,7 @@ void Membership::ReceiveHeartbeat(const LinkRoute& route, const Packet& packet) 
   if (heartbeat.has_hello()) {
     Session& session = OfferSession(route, ReadIdentity(route.peer, heartbeat.hello()));
     session.node_time = std::max(session.node_time, heartbeat.node_time());
+    session.is_leaving |= heartbeat.is_leaving();
     if (!session.is_live) SendReply(session, route);
     return;
   }
@@ -370,7 +389,13 @@ void Membership::ReceiveHeartbeat(const LinkRoute& route, const Packet& packet) 
   session.node_time = heartbeat.node_time();
   session.stream.ConfirmRoute(route.relay, heartbeat.received_payload_count());
   node->joining_reason = heartbeat.joining_reason();
-  if (std::exchange(node->fault, heartbeat.fault()) != heartbeat.fault()) NotifyHandlers(*node);
+  const bool starts_leaving = heartbeat.is_leaving() && !node->is_leaving;
+  if (starts_leaving) {
+    spdlog::info("node {} is leaving", node->identity.name);
+    node->is_leaving = node->is_draining = true;
+  }
+  if (std::exchange(node->fault, heartbeat.fault()) != heartbeat.fault() || starts_leaving)
+    NotifyHandlers(*node);
 }
 
 void Membership::ReceivePayload(const LinkRoute& route, Packet packet) {
@@ -411,7 +436,7 @@ NodeRecord* Membership::ConfirmSession(const Address& sender, uint64_t term, uin
   refusal_times_.erase(sender);
   overdue_addresses_.erase(sender);
   probe_results_.ForgetWorker(sender);
-  const TimePoint now = loop_.GetTime();
+  const TimePoint now = session.started_at = loop_.GetTime();
   if (is_first) {
     node.last_heard = started_at_;
     last_arrival_ = now;
@@ -426,7 +451,8 @@ NodeRecord* Membership::ConfirmSession(const Address& sender, uint64_t term, uin
   if (!is_meta) last_session_change_ = now;
   node = {.identity = session.identity,
           .is_live = true,
-          .is_draining = draining_names_.contains(session.identity.name),
+          .is_draining = session.is_leaving || IsDraining(session.identity.name),
+          .is_leaving = session.is_leaving,
           .joining_reason = is_meta ? "awaiting its first heartbeat" : "",
           .last_heard = now,
           .peak_heartbeat_age = was_late ? age : Duration::zero()};

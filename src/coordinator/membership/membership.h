@@ -72,9 +72,13 @@ class Membership final : public MembershipView {
   void SetRecordCheck(std::function<bool(const NodeIdentity&)> is_recorded) {
     is_recorded_ = std::move(is_recorded);
   }
-  // A worker that starts is not ready while `is_rebuilding_replicas` returns true.
-  void SetRebuildCheck(std::function<bool()> is_rebuilding_replicas) {
-    is_rebuilding_replicas_ = std::move(is_rebuilding_replicas);
+  // A node that starts is not ready while `is_repairing` returns true for it.
+  void SetRepairCheck(std::function<bool(const NodeIdentity&)> is_repairing) {
+    is_repairing_ = std::move(is_repairing);
+  }
+  // A leaving node does not exit while `is_handing_over` returns true for its name.
+  void SetHandoverCheck(std::function<bool(const std::string&)> is_handing_over) {
+    is_handing_over_ = std::move(is_handing_over);
   }
   // Whether the host at `address` refuses the term's announcement, since the node's process has
   // ended. A firewall refuses too, so it is false if another meta node may reach the node.
@@ -94,6 +98,9 @@ class Membership final : public MembershipView {
     bool is_live = false;
     int64_t node_time = 0;                  // Of the newest heartbeat.
     std::optional<uint64_t> relayed_round;  // When a heartbeat last came through a relay.
+    TimePoint started_at;
+    bool is_leaving = false;        // As of its hello.
+    bool has_repair_ended = false;  // As in HeartbeatReply.
   };
 
   void RunTick();
@@ -106,6 +113,7 @@ class Membership final : public MembershipView {
   void SelectProbeTargets();
   // Returns no route if the node has no relays.
   std::optional<LinkRoute> FindRelayedRoute(const NodeIdentity& node) const;
+  void UpdateReadiness();
   void RequestHeartbeats();
   void AnnounceTerm();
   void SendReply(const Session& session, const LinkRoute& route);
@@ -144,7 +152,8 @@ class Membership final : public MembershipView {
   TimePoint last_arrival_;  // Of a node that had no session in this term.
   TimePoint last_session_change_ = started_at_;
   std::function<bool(const NodeIdentity&)> is_recorded_;
-  std::function<bool()> is_rebuilding_replicas_ = [] { return false; };
+  std::function<bool(const NodeIdentity&)> is_repairing_ = [](const auto&) { return false; };
+  std::function<bool(const std::string&)> is_handing_over_ = [](const auto&) { return false; };
   bool is_settled_ = false;
   Duration own_delay_{};  // The longest time for which this process did not run, decaying.
   Duration failure_timeout_;

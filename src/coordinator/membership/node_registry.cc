@@ -185,7 +185,7 @@ void NodeRegistry::RecordNewProcesses() {
     if (node.incarnation == record.identity.incarnation && node.address == record.identity.address)
       continue;
     node = record.identity;
-    writes.push_back(EncodeNode(node, record.is_draining));
+    writes.push_back(EncodeNode(node, context_.membership.IsDraining(name)));
     addresses[name] = node.address;
   }
   CommitInBatches(context_.store, writes);

@@ -42,6 +42,10 @@ class WorkerMonitor final : public WorkerView {
   bool HasLittleMemory(const NodeRecord& node) const;
 
   NodeHealth GetHealth(const Node& node) const override;
+  bool IsLeaving(const Node& node) const override {
+    return GetHealth(node) == NodeHealth::kRetiring &&
+           membership_.GetNodes().at(node.name()).is_leaving;
+  }
   bool IsSlow(const Node& node) const override {
     return !needs_slow_workers_ && slow_incarnations_.contains(node.incarnation());
   }

@@ -7,6 +7,7 @@
 
 #include "coordinator/run/attempt_state.h"
 #include "coordinator/run/restore_planner.h"
+#include "coordinator/run/segment_handover.h"
 #include "coordinator/run/slot_planner.h"
 #include "coordinator/run/worker_selection.h"
 
@@ -202,6 +203,7 @@ AttemptStep AttemptController::UpdatePlacement(const RunState& state, bool are_r
   } else if (!plan.retaining_segments.empty()) {
     plan = PlanNextPlacement(next);
   }
+  handover_workers_ = PlanSegmentHandover(state.placement(), workers_, plan);
   plan.is_changed |= is_reassigned;
   plan.removes_failed_member |= is_reassigned;
   const bool has_unreachable_segment = !plan.unreachable_segments.empty();

@@ -32,6 +32,8 @@ class AttemptController {
   bool IsReplicated() const { return is_replicated_; }
   // Whether the last PlanStep found a repair of the placement that needs no absent worker.
   bool IsRebuildingReplicas() const { return is_rebuilding_replicas_; }
+  // Whether it found that the leaving worker has a segment to hand over.
+  bool IsHandingOver(const std::string& name) const { return handover_workers_.contains(name); }
   // Returns what the last PlanStep found the job to be waiting for, or an empty string.
   const std::string& GetWaitingReason() const { return waiting_reason_; }
   bool IsIngesting() const { return is_ingesting_; }
@@ -59,6 +61,7 @@ class AttemptController {
   bool is_replicated_ = false;
   bool is_rebuilding_replicas_ = false;
   std::set<uint32_t> replicated_segments_;  // They have had all their replicas, and still have one.
+  std::set<std::string> handover_workers_;
   uint32_t observed_pass_ = 0;
   TimePoint placed_at_;
   std::string waiting_reason_;

@@ -172,6 +172,11 @@ class JobRun::State {
            (has_unplanned_node_change_ || attempt_->controller.IsRebuildingReplicas());
   }
 
+  bool IsHandingOver(const std::string& name) const {
+    return state_.phase() == RunState::TRAINING && !checkpointer_.IsModelStored() &&
+           (has_unplanned_node_change_ || attempt_->controller.IsHandingOver(name));
+  }
+
   size_t CountUnderReplicatedSegments() const {
     const size_t worker_count = context_.membership.CountKnownNodes(NodeRole::kWorker);
     return dsgd::CountUnderReplicatedSegments(state_, monitor_,
@@ -703,6 +708,8 @@ size_t JobRun::CountUnderReplicatedSegments() const {
 }
 
 bool JobRun::IsRebuildingReplicas() const { return state_->IsRebuildingReplicas(); }
+
+bool JobRun::IsHandingOver(const std::string& name) const { return state_->IsHandingOver(name); }
 
 std::vector<std::string> JobRun::ListRing() const { return dsgd::ListRing(state_->GetState()); }
 

@@ -88,6 +88,8 @@ class JobRun {
   // Whether training lacks replicas that the workers in service can provide, or has yet to plan for
   // a change of those workers. It is false while the job needs other workers to continue.
   bool IsRebuildingReplicas() const;
+  // Whether the leaving worker may have a segment that too few staying workers have.
+  bool IsHandingOver(const std::string& name) const;
 
   // Returns the workers of the run in ring order; empty before ingest starts.
   std::vector<std::string> ListRing() const;

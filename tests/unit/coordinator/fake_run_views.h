@@ -61,6 +61,7 @@ class FakeWorkers final : public WorkerView {
     return processes[node.incarnation()].is_refusing;
   }
   Duration GetEarlierSilence(const Node& /*node*/) const override { return {}; }
+  bool IsLeaving(const Node& /*node*/) const override { return false; }
   bool IsSlow(const Node& node) const override { return processes[node.incarnation()].is_slow; }
   size_t CountSlowWorkers() const override {
     return std::ranges::count_if(processes, &Worker::is_slow);

@@ -1,0 +1,38 @@
+#include "worker/departure.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+namespace dsgd {
+namespace {
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(20);
+
+void PollDeparture(EventLoop& loop, const CoordinatorLink& link, TimePoint deadline,
+                   std::function<void()> exit_process) {
+  if (link.MayExit()) {
+    spdlog::info("exiting: nothing remains that a staying node could receive");
+  } else if (link.IsCoordinatorAbsent()) {
+    spdlog::warn("exiting without a handover, since there is no coordinator");
+  } else if (loop.GetTime() >= deadline) {
+    spdlog::warn("exiting: shutdown_grace_seconds has passed before the handover ended");
+  } else {
+    return loop.PostAfter(kPollInterval,
+                          [&loop, &link, deadline, exit_process = std::move(exit_process)] {
+                            PollDeparture(loop, link, deadline, exit_process);
+                          });
+  }
+  exit_process();
+}
+
+}  // namespace
+
+void StartDeparture(EventLoop& loop, CoordinatorLink& link, Duration grace_period,
+                    std::function<void()> exit_process) {
+  spdlog::info("handing over data for up to {:.0f} s", ToSeconds(grace_period));
+  link.AnnounceDeparture();
+  PollDeparture(loop, link, loop.GetTime() + grace_period, std::move(exit_process));
+}
+
+}  // namespace dsgd

@@ -1,0 +1,17 @@
+// A worker's side of the handover (journal/design/handover.md).
+#pragma once
+
+#include <functional>
+
+#include "base/event_loop.h"
+#include "protocol/coordinator_link.h"
+
+namespace dsgd {
+
+// Tells the coordinator that this worker is leaving. Calls `exit_process` from the loop once the
+// worker is no longer needed, no coordinator can exist, or `grace_period` has passed. `link` must
+// outlive the callbacks of `loop`.
+void StartDeparture(EventLoop& loop, CoordinatorLink& link, Duration grace_period,
+                    std::function<void()> exit_process);
+
+}  // namespace dsgd
