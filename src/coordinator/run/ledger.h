@@ -10,7 +10,7 @@
 
 namespace dsgd {
 
-inline constexpr uint32_t kRunFormatVersion = 5;
+inline constexpr uint32_t kRunFormatVersion = 6;
 
 // Returns what is wrong, or nothing if every stripe trained every column once and the ratings add
 // up to the dataset's.
