@@ -80,6 +80,10 @@ bool IsAheadOf(const CatalogState& state, const CatalogState& other) {
   return EncodeCatalogState(advanced) != EncodeCatalogState(other);
 }
 
+bool IsUnused(const CatalogState& state) {
+  return state.rollback_time_ms() == 0 && std::ranges::all_of(state.counters(), std::logical_not());
+}
+
 std::string GenerateDirectoryId() { return GenerateToken().substr(0, 16); }
 
 std::string FormatBlobOwner(const std::string& directory_id, const CatalogState& state) {
@@ -91,6 +95,12 @@ std::set<std::string> ListBlobDigests(Disk& blob_disk) {
   for (const auto& [digest, size] : GetBlobSizes(blob_disk.ListFiles()))
     digests.insert(digest.ToHex());
   return digests;
+}
+
+bool HasOwnerMarkers(Disk& blob_disk) {
+  return std::ranges::any_of(blob_disk.ListFiles(), [](const FileEntry& file) {
+    return ParseOwnerMarkerName(file.name).has_value();
+  });
 }
 
 // Returns those of `digests` and of the disk's blobs that lack the marker of `owner`.
@@ -205,7 +215,8 @@ bool CatalogFile::AcceptLeader(const CatalogState& leader_state, std::function<v
   }
   // The node's next hello tells this leader that its catalog has lost writes.
   if (!has_accepted_leader_ && IsAheadOf(state_, leader_state)) return false;
-  accepts_any_catalog_ = false;
+  // No blob has been written for an unused catalog, which a restore may replace with another.
+  accepts_any_catalog_ &= IsUnused(leader_state) && IsUnused(state_);
   has_accepted_leader_ = true;
   const bool is_id_stored = stored_state_.id() == state_.id();
   if (!is_id_stored) on_stored_ = std::move(on_stored);
@@ -233,11 +244,13 @@ bool CatalogFile::AcceptFoundBlobs(const std::set<Digest>& digests) {
 
 std::string CatalogFile::GetBlobOwner() const { return FormatBlobOwner(directory_id_, state_); }
 
-// Blobs without a file are of a release before 0.5.0. A directory without blobs has nothing to
-// lose, and one with a damaged file retains all of its blobs, so both accept any catalog.
+// Blobs without a file or markers are of a release before 0.5.0; beside markers, a missing file is
+// a damaged one. A directory without blobs has nothing to lose, and one with a damaged file retains
+// all of its blobs, so both accept any catalog.
 void CatalogFile::LoadFiles() {
   const std::set<std::string> digests = ListBlobDigests(blob_disk_);
-  const std::optional<Json> record = ReadChecksummedFile(disk_, kCatalogFileName);
+  std::optional<Json> record = ReadChecksummedFile(disk_, kCatalogFileName);
+  if (!record && HasOwnerMarkers(blob_disk_)) record.emplace();
   state_ = record && !record->is_null() ? DecodeCatalogState(*record) : CatalogState();
   if (!record && !digests.empty()) state_.set_id(GetLegacyCatalogId(cluster_id_));
   stored_state_ = state_;

@@ -197,7 +197,6 @@ def test_silent_workers_are_no_evidence_of_a_lost_shard(start_cluster):
     assert cluster.run_json(*rollback)["version"] == 2
 
 
-@pytest.mark.xfail(strict=True, reason="shards without that file are taken for those of 0.4.0")
 def test_a_worker_without_its_catalog_file_rejoins(start_cluster):
     cluster = start_cluster(3, "--meta-nodes", 1)
     cluster.run(*SMALL_JOB)
