@@ -6,6 +6,7 @@ import pytest
 
 pytest.register_assert_rewrite("support")
 
+from support.catalog_cluster import CatalogCluster  # noqa: E402
 from support.fault_scenario import FaultScenario  # noqa: E402
 from support.local_cluster import LocalCluster, build_preload_library  # noqa: E402
 from support.meta_recovery import RecoveryCluster  # noqa: E402
@@ -64,3 +65,19 @@ def shared_cluster(tmp_path_factory):
         yield cluster
     for name in cluster.list_nodes("meta"):  # pytest would keep their 600 MB until its end.
         shutil.rmtree(cluster.get_data_directory(name))
+
+
+@pytest.fixture
+def create_cluster(tmp_path):
+    """Returns a function that configures a CatalogCluster."""
+    clusters = []
+
+    def create(meta_count=1, worker_count=2):
+        clusters.append(
+            CatalogCluster(tmp_path / f"cluster-{len(clusters)}", meta_count, worker_count)
+        )
+        return clusters[-1]
+
+    yield create
+    for cluster in clusters:
+        cluster.close()

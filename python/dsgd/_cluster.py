@@ -172,5 +172,17 @@ class Cluster:
             self.export(name, Path(directory, "model"), version)
             return load_factors(Path(directory, "model"))
 
+    def create(self) -> bool:
+        """Create the catalog of a new cluster, and return False if one exists."""
+        return bool(self._run("cluster", "create")["created"])
+
+    def back_up(self, output: Location) -> None:
+        """Write the catalog of jobs and versions to the file `output`."""
+        self._run("cluster", "backup", output=output)
+
+    def restore(self, path: Location, request_id: str | None = None) -> None:
+        """Replace the catalog with the backup at `path`, which drops later jobs and versions."""
+        self._run("cluster", "restore", str(path), request_id=request_id)
+
     def _run(self, *arguments: str, **options: object) -> Any:
         return run_command(arguments, {**self._options, **options})

@@ -3,6 +3,7 @@
 
 #include "base/timestamp.h"
 #include "cli/api_command.h"
+#include "cli/catalog_commands.h"
 #include "cli/commands.h"
 #include "cli/job_display.h"
 #include "cli/shared_options.h"
@@ -65,7 +66,7 @@ Json DescribeCluster(const ClusterDirectory& directory) {
 
 // Each of `nodes` has a "role" and an "http_address", and is left out if its "state" is "dead".
 std::string FormatStatusPageAddresses(const Json& nodes) {
-  std::string text = "Status page (any user name; the password is the token in cluster.json):";
+  std::string text = "Status page (any user name; the password is read_token in cluster.json):";
   for (const Json& node : nodes) {
     if (node.at("role") == "meta" && node.value("state", "") != "dead" &&
         node.at("http_address") != "") {
@@ -167,8 +168,12 @@ void AddInitCommand(CLI::App& group) {
   const auto etcd_files = std::make_shared<TlsFiles>();
   const auto run = [options, etcd_files](ClusterDirectory& directory, const Output& output) {
     if (!etcd_files->ca_path.empty()) options->foundation.etcd_credentials = etcd_files->Read();
+    const bool is_new = directory.GetNodes().empty();
     InitializeHostCluster(directory, *options);
-    output.Print(DescribeCluster(directory), FormatCopyInstructions(directory));
+    output.Print(
+        DescribeCluster(directory),
+        FormatCopyInstructions(directory) +
+            (is_new ? "\nOnce the meta nodes run, run `dsgd cluster create` with that file." : ""));
   };
   CLI::App& command = AddDirectoryCommand(
       group, "init", "Write configuration and credentials for real hosts, or add workers", true,
@@ -238,6 +243,7 @@ void AddClusterCommands(CLI::App& app) {
   AddStopCommand(group);
   AddRestartCommand(group);
   AddInitCommand(group);
+  AddCatalogCommands(group);
   AddRenewCommand(group);
   AddReplaceCredentialsCommand(group);
   AddApiCommand(group, "status", "List the nodes, with workers in ring order", ShowCluster);

@@ -53,12 +53,11 @@ class Coordinator::State {
                datasets.NotifyAllWorkers();
              }),
         datasets(store, membership, [this] { return ListDatasetIds(); }),
-        guard(loop, store, membership, CatalogIdentity::Read(snapshot), initial_worker_count > 0,
-              [this] {
-                return std::vector{jobs.GetLastSequence(), transfers.GetLastSequence(),
-                                   versions.SumLastNumbers(), jobs.CountFinishedSequences(),
-                                   transfers.CountFinishedSequences()};
-              }) {
+        guard(loop, store, membership, CatalogIdentity::Read(snapshot), [this] {
+          return std::vector{jobs.GetLastSequence(), transfers.GetLastSequence(),
+                             versions.SumLastNumbers(), jobs.CountFinishedSequences(),
+                             transfers.CountFinishedSequences()};
+        }) {
     versions.SetOnManifestsRead([this] { datasets.NotifyAllWorkers(); });
     membership.SetRepairCheck([this](const NodeIdentity& node) {
       return blobs.IsRepairing(node.role) ||

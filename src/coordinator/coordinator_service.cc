@@ -6,12 +6,12 @@
 #include <utility>
 
 #include "coordinator/api/api_routes.h"
+#include "coordinator/api/catalog_routes.h"
 #include "coordinator/api/coordinator_gateway.h"
 #include "coordinator/api/metrics.h"
 #include "coordinator/api/page/assets.h"
 #include "coordinator/api/page/status_page.h"
 #include "coordinator/api/request_fields.h"
-#include "coordinator/catalog/required_manifests.h"
 
 namespace dsgd {
 namespace {
@@ -53,40 +53,30 @@ CoordinatorService::CoordinatorService(CoordinatorServiceContext context)
       gateway_(context_.loop),
       leader_client_(context_.http_client_options) {}
 
-void CoordinatorService::CommitIdentity(MetaStore& store, KeyValueMap snapshot) {
-  std::vector<MetaWrite> writes;
-  try {
-    writes = UpdateCatalogIdentity(
-        snapshot, {context_.cluster_id, context_.catalog.GetState().id(), store.GetTerm(),
-                   static_cast<uint64_t>(context_.loop.GetUnixMilliseconds())});
-  } catch (const Error& error) {
-    spdlog::critical("this node cannot lead: {}", error.what());
-    gateway_.RefuseTerm(error.what());
-    return store.Resign();
-  }
-  auto start_term = scope_.Bind([this, &store, snapshot = std::move(snapshot)]() mutable {
-    ReadRequiredManifests(
-        store, std::move(snapshot),
-        scope_.Bind(std::bind_front(&CoordinatorService::StartTerm, this, std::ref(store))));
-  });
-  if (writes.empty()) return start_term();
-  store.Commit(std::move(writes), std::move(start_term));
+void CoordinatorService::StartTerm(MetaStore& store, KeyValueMap snapshot) {
+  term_.emplace(
+      context_.loop, store, std::move(snapshot),
+      CatalogStart{context_.cluster_id, context_.catalog.GetState().id()},
+      CatalogTermCallbacks{std::bind_front(&CoordinatorService::StartCoordinator, this),
+                           std::bind_front(&CoordinatorGateway::RefuseRequests, &gateway_)});
 }
 
-void CoordinatorService::StartTerm(MetaStore& store, const KeyValueMap& snapshot) {
+void CoordinatorService::StartCoordinator(MetaStore& store, const KeyValueMap& snapshot) {
   std::vector<std::string> meta_names;
   meta_names.reserve(context_.meta_nodes.size());
   for (const NodeIdentity& node : context_.meta_nodes) meta_names.push_back(node.name);
   gateway_.StartTerm([&] {
-    store_.emplace(store, CatalogIdentity::Read(snapshot).term_offset);
-    return std::make_unique<Coordinator>(context_.loop, context_.executor, context_.network,
-                                         *store_, snapshot, meta_names, kDefaultRelayGroupCount,
+    return std::make_unique<Coordinator>(context_.loop, context_.executor, context_.network, store,
+                                         snapshot, meta_names, kDefaultRelayGroupCount,
                                          context_.initial_worker_count);
   });
 }
 
 HttpResponse CoordinatorService::ServeMetrics() {
-  const auto overview = ReadIfAvailable([this] { return ReadOverview(gateway_, ""); });
+  // A node without a coordinator, as one without a catalog, does not count as the leader.
+  const auto overview = gateway_.HasCoordinator()
+                            ? ReadIfAvailable([this] { return ReadOverview(gateway_, ""); })
+                            : std::nullopt;
   return {.content_type = "text/plain; version=0.0.4; charset=utf-8",
           .body = Buffer::CopyFrom(FormatMetrics(overview))};
 }
@@ -127,22 +117,26 @@ std::string CoordinatorService::FindOtherLeader() const {
 }
 
 LeadershipCallbacks CoordinatorService::GetLeadershipCallbacks() {
-  return {.on_elected = scope_.Bind(std::bind_front(&CoordinatorService::CommitIdentity, this)),
-          .on_deposed = scope_.Bind([this] { gateway_.EndTerm(); })};
+  return {.on_elected = scope_.Bind(std::bind_front(&CoordinatorService::StartTerm, this)),
+          .on_deposed = scope_.Bind([this] {
+            gateway_.EndTerm();
+            term_.reset();
+          })};
 }
 
 void CoordinatorService::RegisterRoutes(HttpServer& server) {
   RegisterApiRoutes(server, gateway_, context_.allowed_roots);
-  server.AddRoute("GET", "/metrics", [this](const HttpRequest&) { return ServeMetrics(); });
-  server.AddRoute("GET", kOverviewPath, [this](const HttpRequest& request) {
+  RegisterCatalogRoutes(server, gateway_, term_);
+  server.AddStatusRoute("/metrics", [this](const HttpRequest&) { return ServeMetrics(); });
+  server.AddStatusRoute(kOverviewPath, [this](const HttpRequest& request) {
     return HttpResponse::FromJson(ReadOverview(gateway_, GetQueryText(request, "job")));
   });
-  server.AddRoute("GET", kPageScriptPath, [](const HttpRequest&) {
+  server.AddStatusRoute(kPageScriptPath, [](const HttpRequest&) {
     return HttpResponse{.content_type = "text/javascript; charset=utf-8",
                         .body = Buffer::CopyFrom(kPageScript)};
   });
-  server.AddRoute("GET", "/",
-                  [this](const HttpRequest& request) { return ServeStatusPage(request); });
+  server.AddStatusRoute("/",
+                        [this](const HttpRequest& request) { return ServeStatusPage(request); });
 }
 
 }  // namespace dsgd

@@ -9,7 +9,7 @@
 #include "base/event_loop.h"
 #include "base/executor.h"
 #include "coordinator/api/coordinator_gateway.h"
-#include "coordinator/catalog/catalog_identity.h"
+#include "coordinator/catalog/catalog_term.h"
 #include "io/input_source.h"
 #include "meta/meta_store.h"
 #include "net/http_client.h"
@@ -49,15 +49,15 @@ class CoordinatorService {
   void RegisterRoutes(HttpServer& server);
 
  private:
-  void CommitIdentity(MetaStore& store, KeyValueMap snapshot);
-  void StartTerm(MetaStore& store, const KeyValueMap& snapshot);
+  void StartTerm(MetaStore& store, KeyValueMap snapshot);
+  void StartCoordinator(MetaStore& store, const KeyValueMap& snapshot);
   HttpResponse ServeMetrics();
   HttpResponse ServeStatusPage(const HttpRequest& request);
   ClusterOverview ReadOverviewFromLeader(const std::string& job_id);
   std::string FindOtherLeader() const;
 
   CoordinatorServiceContext context_;
-  std::optional<TermOffsetStore> store_;  // That of the gateway's coordinator.
+  std::optional<CatalogTerm> term_;  // It outlives the gateway's coordinator.
   CoordinatorGateway gateway_;
   HttpClient leader_client_;
   CallbackScope scope_;

@@ -14,8 +14,6 @@
 namespace dsgd {
 namespace {
 
-constexpr size_t kMaxCommitBytes = 8 << 20;
-constexpr size_t kMaxKeyBytes = 2048;
 constexpr size_t kMaxBatchWriteCount = 256;  // Of chunks, so a batch stays below kMaxCommitBytes.
 constexpr std::string_view kZeroByte("\0", 1);
 constexpr std::string_view kChunkSeparator("\0\0", 2);

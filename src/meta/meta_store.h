@@ -21,6 +21,8 @@ struct MetaWrite {
 };
 
 inline constexpr size_t kMaxWritesPerTransaction = 100;
+inline constexpr size_t kMaxCommitBytes = 8 << 20;
+inline constexpr size_t kMaxKeyBytes = 2048;
 
 // The store as one leader sees it, for one term. Methods and callbacks run on the event loop.
 //

@@ -5,6 +5,7 @@
 #include "base/json.h"
 #include "net/address.h"
 #include "net/private_file.h"
+#include "net/read_token.h"
 
 namespace dsgd {
 namespace {
@@ -22,7 +23,9 @@ ClusterConfig ClusterConfig::Read(const std::string& path) {
                   "{} is not a cluster file: expected a JSON object with format_version {}", path,
                   kClusterFileFormatVersion);
     }
-    ClusterConfig config{value.at("meta_http_addresses"), value.at("ca_pem"), value.at("token")};
+    const bool is_read_only = !value.contains("token") && value.contains("read_token");
+    ClusterConfig config{value.at("meta_http_addresses"), value.at("ca_pem"),
+                         value.at(is_read_only ? "read_token" : "token")};
     if (config.meta_http_addresses.empty()) {
       throw Error(ErrorCode::kInvalidArgument, "{}: meta_http_addresses is empty", path);
     }
@@ -39,7 +42,8 @@ void ClusterConfig::Write(const std::string& path) const {
   const Json value = {{"format_version", kClusterFileFormatVersion},
                       {"meta_http_addresses", meta_http_addresses},
                       {"ca_pem", ca_pem},
-                      {"token", token}};
+                      {"token", token},
+                      {"read_token", DeriveReadToken(token)}};
   WritePrivateFile(path, value.dump(2) + "\n");
 }
 

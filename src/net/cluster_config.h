@@ -8,7 +8,8 @@
 
 namespace dsgd {
 
-// Stored as {"format_version": 1, "meta_http_addresses": [...], "ca_pem": "...", "token": "..."}.
+// Stored as {"format_version": 1, "meta_http_addresses": [...], "ca_pem": "...", "token": "...",
+// "read_token": "..."}. A file without "token" gives a client that presents the read token.
 struct ClusterConfig {
   // Throws kInvalidArgument if the file is missing or malformed.
   static ClusterConfig Read(const std::string& path);

@@ -14,6 +14,7 @@
 
 #include "net/address.h"
 #include "net/openssl.h"
+#include "net/read_token.h"
 
 namespace dsgd {
 namespace {
@@ -80,7 +81,7 @@ std::string ExtractToken(const std::string& authorization) {
   return decoded.substr(decoded.find(':') + 1);
 }
 
-bool IsAuthorized(const httplib::Request& request, const std::string& token) {
+bool HasToken(const httplib::Request& request, const std::string& token) {
   const std::string presented = ExtractToken(request.get_header_value("Authorization"));
   return presented.size() == token.size() &&
          CRYPTO_memcmp(presented.data(), token.data(), token.size()) == 0;
@@ -141,13 +142,22 @@ void WriteError(int status, const std::string& message, httplib::Response& respo
   WriteResponse(HttpResponse::FromJson({{"error", message}}, status), response);
 }
 
-// Runs before the request's body is read.
+constexpr const char* kReadTokenError =
+    "the read token allows only the status page, metrics, health probes and status requests";
+
+// Runs before the request's body is read, so only the holder of `token` can send one.
 httplib::Server::HandlerResponse CheckAccess(const std::string& token,
+                                             const std::string& read_token,
                                              const httplib::Request& request,
                                              httplib::Response& response) {
-  if (!IsAuthorized(request, token)) {
+  const bool has_token = HasToken(request, token);
+  const bool may_have_body = request.method != "GET" || request.has_header("Transfer-Encoding") ||
+                             request.get_header_value_u64("Content-Length") != 0;
+  if (!has_token && !HasToken(request, read_token)) {
     response.set_header("WWW-Authenticate", "Basic realm=\"dsgd\"");
     WriteError(401, "the request lacks the cluster's token", response);
+  } else if (!has_token && may_have_body) {
+    WriteError(403, kReadTokenError, response);
   } else if (IsCrossOrigin(request)) {
     WriteError(403, "cross-origin requests are not allowed", response);
   } else {
@@ -166,6 +176,15 @@ HttpResponse CallHandler(const HttpHandler& handler, const httplib::Request& req
   }
 }
 
+httplib::Server::Handler AdaptHandler(HttpHandler handler) {
+  return
+      [handler = std::move(handler)](const httplib::Request& request, httplib::Response& response) {
+        WriteResponse(CallHandler(handler, request), response);
+        // httplib answers a Range header with status 206 only if the handler left the status unset.
+        if (response.status == 200) response.status = -1;
+      };
+}
+
 }  // namespace
 
 class HttpServer::State {
@@ -178,11 +197,15 @@ class HttpServer::State {
   httplib::SSLServer server;
   int port = 0;
   std::thread accept_thread;
+  std::string token;
+  size_t max_request_bytes = 0;
 };
 
 HttpServer::HttpServer(const HttpServerOptions& options)
     : state_(std::make_unique<State>(options.identity)) {
   DSGD_CHECK(!options.token.empty());
+  state_->token = options.token;
+  state_->max_request_bytes = options.max_request_bytes;
   httplib::Server& server = state_->server;
   CheckOpenSsl(server.is_valid(), "load the HTTPS certificate");
   server.new_task_queue = [] { return new ConnectionThreads(); };
@@ -192,9 +215,10 @@ HttpServer::HttpServer(const HttpServerOptions& options)
   server.set_tcp_nodelay(true);
   server.set_keep_alive_max_count(100000);
   server.set_write_timeout(std::chrono::seconds(30));
-  server.set_payload_max_length(options.max_request_bytes);
+  server.set_payload_max_length(kMaxUploadBytes);
   server.set_default_headers({{"X-Content-Type-Options", "nosniff"}});
-  server.set_pre_routing_handler(std::bind_front(CheckAccess, options.token));
+  server.set_pre_routing_handler(
+      std::bind_front(CheckAccess, options.token, DeriveReadToken(options.token)));
   server.set_error_handler([](const httplib::Request&, httplib::Response& response) {
     if (response.has_header("Content-Type")) return;
     WriteError(response.status, httplib::status_message(response.status), response);
@@ -220,16 +244,27 @@ void HttpServer::AddRoute(const std::string& method, const std::string& pattern,
                           HttpHandler handler) {
   DSGD_CHECK(method == "GET" || method == "POST", "unsupported method {}", method);
   const httplib::Server::Handler adapter =
-      [handler = std::move(handler)](const httplib::Request& request, httplib::Response& response) {
-        WriteResponse(CallHandler(handler, request), response);
-        // httplib answers a Range header with status 206 only if the handler left the status unset.
-        if (response.status == 200) response.status = -1;
+      [state = state_.get(), serve = AdaptHandler(std::move(handler))](
+          const httplib::Request& request, httplib::Response& response) {
+        if (!HasToken(request, state->token)) return WriteError(403, kReadTokenError, response);
+        if (request.body.size() > state->max_request_bytes)
+          return WriteError(413, httplib::status_message(413), response);
+        serve(request, response);
       };
   if (method == "GET") {
     state_->server.Get(pattern, adapter);
   } else {
     state_->server.Post(pattern, adapter);
   }
+}
+
+void HttpServer::AddStatusRoute(const std::string& pattern, HttpHandler handler) {
+  state_->server.Get(pattern, AdaptHandler(std::move(handler)));
+}
+
+// CheckAccess refuses a POST with the read token.
+void HttpServer::AddUploadRoute(const std::string& pattern, HttpHandler handler) {
+  state_->server.Post(pattern, AdaptHandler(std::move(handler)));
 }
 
 void HttpServer::Start() {

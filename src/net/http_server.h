@@ -23,10 +23,12 @@ struct HttpRequest {
 // is HttpResponse::FromError.
 using HttpHandler = std::function<HttpResponse(const HttpRequest&)>;
 
+inline constexpr size_t kMaxUploadBytes = size_t{1} << 30;
+
 struct HttpServerOptions {
   std::string listen_address;  // "host:port"; port 0 picks a free one.
   CertifiedKey identity;
-  std::string token;  // Required on every route, as a bearer token or as the Basic password.
+  std::string token;  // Allows every route, as a bearer token or as the Basic password.
   size_t max_request_bytes = size_t{1} << 20;
 };
 
@@ -40,6 +42,10 @@ class HttpServer {
   // `method` is "GET" or "POST", and `pattern` is a path such as "/v1/jobs/:job/cancel". Routes are
   // added before Start().
   void AddRoute(const std::string& method, const std::string& pattern, HttpHandler handler);
+  // Adds a GET route that the read token (DeriveReadToken) allows too.
+  void AddStatusRoute(const std::string& pattern, HttpHandler handler);
+  // Adds a POST route whose body may have kMaxUploadBytes, instead of `max_request_bytes`.
+  void AddUploadRoute(const std::string& pattern, HttpHandler handler);
   void Start();
 
   uint16_t GetPort() const;

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <asio/ip/address.hpp>
 #include <map>
+#include <nlohmann/json.hpp>
 
+#include "base/json.h"
 #include "base/thread_pool.h"
 #include "net/address.h"
 #include "net/private_file.h"
@@ -135,6 +137,7 @@ void ClusterDirectory::Create(const ClusterFoundation& foundation,
     fs::create_directories(fs::path(node.GetEtcdTlsFiles().ca_path).parent_path());
     node.GetEtcdTlsFiles().Write(*foundation.etcd_credentials);
   }
+  WritePrivateFile(GetNewClusterMarker(), "");
   ReplaceCredentials();
 }
 
@@ -161,6 +164,9 @@ void ClusterDirectory::Update(const std::vector<NodePlan>& worker_plans,
     for (NodeConfig& node : nodes_) node.initial_worker_count = worker_count;
   }
   WriteNodes(worker_plans.empty() ? CertifiedKey() : ReadAuthority(), first_new_index, settings);
+  const ClusterConfig cluster = ClusterConfig::Read(GetClusterFile());
+  if (!ParseJsonText(ReadConfigFile(GetClusterFile())).contains("read_token"))
+    cluster.Write(GetClusterFile());
 }
 
 int64_t ClusterDirectory::RenewCertificates() const {

@@ -3,6 +3,7 @@
 //   cluster.json        for clients
 //   authority/          the certificate authority, needed only to add nodes and renew certificates
 //   config/NODE/        node.json and the node's PEM files
+//   new                 exists until `cluster start` has created the catalog
 #pragma once
 
 #include <filesystem>
@@ -60,6 +61,7 @@ class ClusterDirectory {
 
   const std::filesystem::path& GetPath() const { return path_; }
   std::filesystem::path GetClusterFile() const { return path_ / "cluster.json"; }
+  std::filesystem::path GetNewClusterMarker() const { return path_ / "new"; }
 
   // Meta nodes first, each role in order of creation. Empty for a new cluster.
   const std::vector<NodeConfig>& GetNodes() const { return nodes_; }
@@ -68,7 +70,8 @@ class ClusterDirectory {
   // Creates the authority, the token and the nodes of a new cluster; `plans` starts with the metas.
   void Create(const ClusterFoundation& foundation, const std::vector<NodePlan>& plans,
               const ClusterSettings& settings);
-  // Adds workers to an existing cluster, and applies `settings`.
+  // Adds workers to an existing cluster, applies `settings`, and gives a cluster.json of an
+  // earlier release its read token.
   void Update(const std::vector<NodePlan>& worker_plans, const ClusterSettings& settings);
   // Replaces each node's certificate.pem, or none if one of them cannot be renewed. Returns the
   // Unix time in milliseconds at which the first of them expires.

@@ -40,7 +40,7 @@ void RegisterHealthRoutes(HttpServer& server, EventLoop& loop, const Coordinator
       }
       return HttpResponse::FromJson({{"name", name}, {"is_ready", is_ready}});
     };
-    server.AddRoute("GET", GetHealthPath(requires_readiness), handler);
+    server.AddStatusRoute(GetHealthPath(requires_readiness), handler);
   }
 }
 

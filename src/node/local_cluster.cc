@@ -16,6 +16,7 @@
 #include "node/detached_process.h"
 #include "node/port_reservation.h"
 #include "node/process_setup.h"
+#include "storage/disk.h"
 
 namespace dsgd {
 namespace {
@@ -29,6 +30,8 @@ constexpr const char* kLoopbackHost = "127.0.0.1";
 constexpr const char* kDataRoot = "../..";  // From config/NODE, so that the directory can move.
 constexpr size_t kDefaultWorkerCount = 3;
 constexpr size_t kDefaultMetaCount = 5;
+constexpr int kStatusConflict = 409;
+constexpr int kStatusUnavailable = 503;
 constexpr auto kRestartTimeout = 60s;
 // A restarted node may be unable to reach the leader, as in a partition.
 constexpr auto kRejoinTimeout = 5s;
@@ -140,6 +143,28 @@ class ClusterObserver {
     }
   }
 
+  // Returns whether the leader has a catalog, if there is a leader. With `should_create`, it asks
+  // for one.
+  std::optional<bool> FindCatalog(bool should_create) {
+    for (const std::string& address : config_.meta_http_addresses) {
+      const std::optional<HttpResponse> response = RequestCluster(address);
+      if (!response || response->status == kStatusUnavailable) continue;
+      if (response->status != kStatusConflict) return true;
+      if (!should_create) return false;
+      try {
+        client_
+            .Send({.method = "POST",
+                   .url = "https://" + address + "/v1/cluster/create",
+                   .timeout = 10s})
+            .ThrowIfFailed();
+        return true;
+      } catch (const Error& error) {
+        if (error.GetCode() != ErrorCode::kUnavailable) throw;
+      }
+    }
+    return std::nullopt;
+  }
+
   // Returns how the leader sees `processes`, if there is a leader.
   std::optional<LeaderView> GetLeaderView(const Processes& processes) {
     std::vector<std::string>& addresses = config_.meta_http_addresses;
@@ -196,15 +221,21 @@ std::string DescribeObstacle(const std::optional<LeaderView>& view) {
   return view->is_settled ? "" : "the leader's term has not settled";
 }
 
-void WaitUntilReady(const ClusterDirectory& directory, const Processes& processes,
+// Returns false if the meta nodes have no catalog, and the directory is not new.
+bool WaitUntilReady(const ClusterDirectory& directory, const Processes& processes,
                     std::chrono::seconds timeout) {
   ClusterObserver observer(directory);
   std::string obstacle;
+  std::optional<bool> has_catalog;
   const auto is_ready = [&] {
-    obstacle = DescribeObstacle(observer.GetLeaderView(processes));
+    if (!has_catalog)
+      has_catalog = observer.FindCatalog(fs::exists(directory.GetNewClusterMarker()));
+    if (has_catalog == false) return true;
+    if (has_catalog && fs::remove(directory.GetNewClusterMarker())) SyncPath(directory.GetPath());
+    obstacle = DescribeObstacle(has_catalog ? observer.GetLeaderView(processes) : std::nullopt);
     return obstacle.empty();
   };
-  if (WaitUntil(directory, processes, timeout, is_ready)) return;
+  if (WaitUntil(directory, processes, timeout, is_ready)) return has_catalog.value_or(true);
   throw Error(ErrorCode::kUnavailable, "the cluster is not ready after {} s: {}. See {}/logs",
               timeout.count(), obstacle, directory.GetPath().string());
 }
@@ -305,11 +336,16 @@ void StartLocalCluster(ClusterDirectory& directory, const LocalClusterOptions& o
       if (!process) process = started.emplace_back(StartNode(directory, node));
       processes.emplace(node.name, *process);
     }
-    WaitUntilReady(directory, processes, options.timeout);
+    if (WaitUntilReady(directory, processes, options.timeout)) return;
   } catch (...) {
     StopProcesses(started);
     throw;
   }
+  throw Error(ErrorCode::kConflict,
+              "the nodes are running, but the meta nodes have no catalog. Stop them and put their "
+              "data directories back, or run `dsgd cluster restore FILE` or, to start without "
+              "models, `dsgd cluster create`, with --cluster {}",
+              directory.GetClusterFile().string());
 }
 
 std::vector<ProcessHandle> ListLocalProcesses(const ClusterDirectory& directory) {

@@ -28,7 +28,8 @@ struct LocalClusterOptions {
 
 // Creates or extends the cluster, starts the nodes that are not running, and returns when a leader
 // sees every node, every etcd member votes and a job would start at once. If that fails, it stops
-// the nodes that it started, and throws.
+// the nodes that it started, and throws. It creates the catalog only for a new directory; if
+// another has none, it throws and leaves the nodes running, for a restore.
 void StartLocalCluster(ClusterDirectory& directory, const LocalClusterOptions& options);
 
 // Returns the nodes that StartLocalCluster or RestartLocalNode has started and that still run.

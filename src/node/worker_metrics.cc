@@ -47,7 +47,7 @@ void CollectMetrics(const NodeRuntime& runtime, prometheus::Registry& registry) 
 }  // namespace
 
 void RegisterWorkerMetricsRoute(NodeRuntime& runtime) {
-  runtime.http_server.AddRoute("GET", "/metrics", [&runtime](const HttpRequest&) {
+  runtime.http_server.AddStatusRoute("/metrics", [&runtime](const HttpRequest&) {
     prometheus::Registry registry;
     RunOnLoop(runtime.loop, [&] { CollectMetrics(runtime, registry); });
     return HttpResponse{

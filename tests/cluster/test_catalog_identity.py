@@ -4,54 +4,14 @@ import contextlib
 import json
 import shutil
 import tarfile
-import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from support.catalog_cluster import JOB
 from support.local_cluster import REPOSITORY, wait_until
-from support.meta_recovery import RecoveryCluster
 
-JOB = ["synthetic:ratings=20000", "--rank", 4, "--epochs", 1, "--grid-size", 2]
 MISMATCH = "belongs to catalog"
-
-
-class CatalogCluster(RecoveryCluster):
-    def __init__(self, directory, meta_count, worker_count):
-        super().__init__(directory, meta_count, worker_count)
-        self.configure()
-        (self.directory / "logs").mkdir(exist_ok=True)
-
-    def list_worker_blobs(self):
-        return set(self.directory.glob("worker-*/blobs/*.blob"))
-
-    def run_job(self, seed, *options, model="m"):
-        return self.run_json("submit", *JOB, "--model", model, "--seed", seed, "--wait", *options)
-
-    def export_digest(self, reference):
-        self.run("model", "export", reference, "--output", self.directory / "export")
-        return json.loads((self.directory / "export/model.json").read_text())["digest"]
-
-    def wait_for_garbage_collection(self):
-        """Deletes a new version, and waits until the workers have deleted its shards."""
-        old_blobs = self.list_worker_blobs()
-        version = self.run_job(99, model="garbage")["version"]
-        assert self.list_worker_blobs() - old_blobs
-        self.run("model", "delete", "garbage", "--version", version)
-        wait_until(lambda: self.list_worker_blobs() <= old_blobs, "garbage collection")
-
-
-@pytest.fixture
-def create_cluster(tmp_path):
-    clusters = []
-
-    def create(meta_count=1, worker_count=2):
-        clusters.append(
-            CatalogCluster(tmp_path / f"cluster-{len(clusters)}", meta_count, worker_count)
-        )
-        return clusters[-1]
-
-    yield create
-    for cluster in clusters:
-        cluster.close()
+NO_CATALOG = "have no catalog"
 
 
 def replace_directory(target, source):
@@ -59,7 +19,7 @@ def replace_directory(target, source):
     source.rename(target)
 
 
-@pytest.mark.parametrize("is_foreign", [False, True], ids=["empty", "foreign"])
+@pytest.mark.parametrize("is_foreign", [False, True], ids=["created", "foreign"])
 def test_workers_refuse_the_leader_of_another_catalog(create_cluster, tmp_path, is_foreign):
     cluster = create_cluster()
     with cluster:
@@ -75,6 +35,7 @@ def test_workers_refuse_the_leader_of_another_catalog(create_cluster, tmp_path, 
         other.get_data_directory("meta-0").rename(meta_directory)
 
     cluster.start_nodes(*cluster.list_nodes())
+    assert cluster.run_json("cluster", "create") == {"created": not is_foreign}
     for name in cluster.list_nodes("worker"):
         cluster.wait_for_log(name, MISMATCH)
     assert MISMATCH in cluster.get_status()["warnings"][0]
@@ -96,9 +57,8 @@ def test_a_meta_node_that_lost_only_etcd_creates_no_catalog(create_cluster, tmp_
     etcd_directory = cluster.get_data_directory("meta-0") / "meta"
     etcd_directory.rename(tmp_path / "volume")
     cluster.start_nodes(*cluster.list_nodes())
-    cluster.wait_for_log("meta-0", MISMATCH)
-    result = cluster.run("model", "list", "--cluster-timeout", 3, expected_exit_code=3)
-    assert MISMATCH in result.stderr
+    assert MISMATCH in cluster.run("cluster", "create", expected_exit_code=1).stderr
+    assert NO_CATALOG in cluster.run("model", "list", expected_exit_code=1).stderr
     cluster.close()
     replace_directory(etcd_directory, tmp_path / "volume")
     with cluster:
@@ -162,6 +122,7 @@ def prepare_upgrade_with_old_backup(cluster, tmp_path):
         cluster.update_config(name, cluster_id=cluster_id)
         (tmp_path / "stored" / name).rename(cluster.get_data_directory(name))
     meta_directory = cluster.get_data_directory("meta-0")
+    cluster.has_catalog = True
     with cluster:
         cluster.run_job(98, model="other")  # Any unfinished job of the archive ends first.
         stored_blobs = cluster.list_worker_blobs()
@@ -236,6 +197,7 @@ def test_shards_that_are_moved_back_without_their_catalog_are_kept(create_cluste
     blobs = cluster.list_worker_blobs()
     for name in cluster.list_nodes():
         cluster.get_data_directory(name).rename(tmp_path / name)
+    cluster.has_catalog = False
     with cluster:
         for path in blobs:
             (tmp_path / "worker-0/blobs" / path.name).rename(path)
@@ -310,7 +272,7 @@ def test_a_restored_backup_does_not_run_a_cancelled_job(create_cluster, tmp_path
         assert "lost writes" in cluster.run("job", "wait", job_id, expected_exit_code=1).stderr
 
 
-def test_no_request_is_answered_before_the_workers_are_heard(create_cluster):
+def test_no_request_is_answered_from_an_empty_disk(create_cluster):
     cluster = create_cluster()
     cluster.start()
     cluster.run_job(2)
@@ -323,7 +285,7 @@ def test_no_request_is_answered_before_the_workers_are_heard(create_cluster):
             return status != 503 and json.loads(body)
 
     reply = wait_until(request_rollback, interval=0)
-    assert MISMATCH in str(reply)
+    assert NO_CATALOG in str(reply)
 
 
 def test_a_backup_that_is_restored_without_workers_reuses_no_job_id(create_cluster, tmp_path):
@@ -339,61 +301,52 @@ def test_a_backup_that_is_restored_without_workers_reuses_no_job_id(create_clust
     assert cluster.run_json("submit", *JOB, "--model", "m")["job_id"] != lost_job_id
 
 
-@pytest.mark.xfail(strict=True, reason="only a worker with shards can show that a catalog is wrong")
-def test_an_accidental_catalog_accepts_no_job_beside_an_empty_worker(create_cluster):
+def test_empty_meta_disks_accept_no_job_beside_an_empty_worker(create_cluster):
     cluster = create_cluster()
     cluster.start()
     cluster.run_job(1)
     cluster.kill("worker-1")
     cluster.kill("meta-0", "worker-0", wipe=True)
-    cluster.start_nodes("meta-0", "worker-0")
-    cluster.wait_until_live("meta-0", "worker-0")
-    cluster.run("submit", *JOB, "--model", "m", expected_exit_code=1)
+    for _ in range(2):  # The first start leaves no catalog behind.
+        cluster.start_nodes("meta-0", "worker-0")
+        for command in [("submit", *JOB, "--model", "m"), ("model", "list"), ("cluster", "status")]:
+            result = cluster.run(*command, "--cluster-timeout", 120, expected_exit_code=1)
+            assert NO_CATALOG in result.stderr
+        assert b"dsgd_is_leader 0" in cluster.request("meta-0", "/metrics")[1]
+        cluster.kill("meta-0", "worker-0")
 
 
-def test_an_accidental_catalog_waits_for_every_worker_and_reuses_no_id(create_cluster, tmp_path):
-    def request_ids():
-        job_id = cluster.run_job(1)["job_id"]
-        transfer = cluster.run_json("model", "publish", "m", tmp_path / "publication")
-        return {job_id, transfer["transfer_id"]}
-
-    cluster = create_cluster()
-    with cluster:
-        real_ids = request_ids()
-    cluster.kill("meta-0", "worker-0", wipe=True)
-    shutil.rmtree(tmp_path / "publication")
-    start_time = time.monotonic()
-    cluster.start_nodes("meta-0", "worker-0")
-    cluster.run("model", "list", "--cluster-timeout", 120)
-    # A running worker-1 could take this many seconds to send its next hello.
-    assert time.monotonic() - start_time > 10
-    assert real_ids.isdisjoint(request_ids())
+def test_create_waits_for_the_meta_nodes_and_changes_no_catalog(create_cluster):
+    cluster = create_cluster(meta_count=3)
+    with ThreadPoolExecutor() as executor:
+        creations = [executor.submit(cluster.run_json, "cluster", "create") for _ in range(3)]
+        cluster.start_nodes(*cluster.list_nodes())
+        assert sum(creation.result()["created"] for creation in creations) <= 1
+    cluster.wait_until_live(*cluster.list_nodes())
+    job = cluster.run_job(1)
+    assert (job["job_id"], job["version"]) == ("job-000001", 1)
+    assert cluster.run_json("cluster", "create") == {"created": False}
+    assert cluster.export_digest("m") == job["digest"]
 
 
-@pytest.mark.parametrize("history", ["upgraded", "grown"])
-def test_an_accidental_catalog_waits_for_workers_that_it_was_not_created_with(
-    create_cluster, history
-):
-    cluster = create_cluster(worker_count=1)
-    if history == "upgraded":
-        cluster.update_config("meta-0", initial_worker_count=0)
-    cluster.worker_count = 2
-    cluster.start()
-    cluster.run_job(1)
-    cluster.kill("worker-1")
-    cluster.kill("meta-0", "worker-0", wipe=True)
-    start_time = time.monotonic()
-    cluster.start_nodes("meta-0", "worker-0")
-    cluster.run("model", "list", "--cluster-timeout", 120)
-    assert time.monotonic() - start_time > 10
+def test_cluster_start_creates_a_catalog_only_in_a_new_directory(start_cluster):
+    cluster = start_cluster(1, "--meta-nodes", 1)
+    cluster.kill(*cluster.list_nodes(), wipe=True)
+    start = ("cluster", "start", "--directory", cluster.directory)
+    assert NO_CATALOG in cluster.run(*start, expected_exit_code=1).stderr
+    assert cluster.run_json("cluster", "create") == {"created": True}
+    cluster.run(*start)
 
 
-def test_a_node_with_a_damaged_catalog_file_joins_and_keeps_its_shards(create_cluster):
+@pytest.mark.parametrize("is_missing", [False, True], ids=["damaged", "missing"])
+def test_a_node_without_a_valid_catalog_file_joins_and_keeps_its_shards(create_cluster, is_missing):
     cluster = create_cluster()
     with cluster:
         cluster.run_job(1)
     path = cluster.get_data_directory("worker-0") / "catalog"
     path.write_text(path.read_text().replace('"catalog_id":"', '"catalog_id":"0'))
+    if is_missing:
+        path.unlink()
     blobs = set(path.parent.glob("blobs/*.blob"))
     with cluster:
         cluster.run("model", "delete", "m", "--version", 1)
@@ -415,8 +368,9 @@ def test_directories_of_earlier_releases_are_adopted(create_cluster, tmp_path, a
         (stored / name).rename(cluster.get_data_directory(name))
     blobs = cluster.list_worker_blobs()
 
-    # The meta node's volume is not mounted at the first start.
+    # The meta node's volume is not mounted at the first start, and a catalog is created by mistake.
     cluster.start_nodes(*cluster.list_nodes())
+    cluster.create_catalog()
     for name in cluster.list_nodes("worker"):
         cluster.wait_for_log(name, MISMATCH)
     cluster.close()

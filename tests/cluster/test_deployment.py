@@ -153,6 +153,7 @@ def test_the_moved_bundle_runs_initialized_nodes_with_an_empty_environment(bundl
         for name in ("meta-0", "worker-0"):
             nodes.append(cleanup.enter_context(psutil.Popen(command, env={"DSGD_NODE": name})))
             cleanup.callback(nodes[-1].terminate)
+        run_dsgd("cluster", "create", "--cluster", tmp_path / "admin/cluster.json")
         wait_until(lambda: list_live_nodes() == ["r1", "r2"], "both nodes")
         bundled = {"binary": bundle / "bin/dsgd", "env": {}}
         run_dsgd("generate", "--ratings", 10000, "--output", tmp_path / "input", **bundled)

@@ -32,6 +32,7 @@ def test_a_voter_that_is_cut_off_from_the_raft_leader_elects_its_successor(tmp_p
         cluster.start_nodes(*META_NODES[2:], *cluster.list_nodes("worker"))
         cluster.wait_for_log("meta-2", ": voting")
         wait_until(lambda: transfer_raft_leadership("meta-2"))
+        cluster.create_catalog()
         cluster.wait_until_live(*cluster.list_nodes())
         wait_until(lambda: transfer_raft_leadership("meta-0"))
         log_offset = len(cluster.read_log("meta-1"))

@@ -102,6 +102,7 @@ def cluster(tmp_path, proxy):
             cluster.update_config(name, meta_nodes=meta_nodes)
             cluster.start_nodes(name, options=["--etcd-binary", tmp_path / name])
         cluster.start_nodes(*cluster.list_nodes("worker"))
+        cluster.create_catalog()
         cluster.wait_until_live(*cluster.list_nodes())
         yield cluster
 

@@ -46,6 +46,7 @@ def test_workers_join_from_one_configuration_and_answer_probes(tmp_path):
         unready = run_dsgd_json("health", *workers[0], "--ready", expected_exit_code=3)
         assert "no leader" in unready["error"]
         start_node("meta", *meta)
+        run_dsgd("cluster", "create", *cluster)
         wait_until(
             lambda: all(probe_health(*node, "--ready") == 0 for node in [meta, *workers]),
             "ready nodes",

@@ -23,12 +23,20 @@ class RecoveryCluster(LocalCluster):
         super().__init__(directory, worker_count, "--threads", 1, "--meta-nodes", meta_count)
         self.processes = {}
         self.digests = {}
+        self.has_catalog = False
 
     def start(self):
         self.configure()
         (self.directory / "logs").mkdir(exist_ok=True)
         self.start_nodes(*self.list_nodes())
+        self.create_catalog()
         self.wait_until_live(*self.list_nodes())
+
+    def create_catalog(self):
+        """Runs `cluster create` at the first start only, as an operator does."""
+        if not self.has_catalog:
+            self.run("cluster", "create")
+        self.has_catalog = True
 
     def close(self):
         self.kill(*self.processes)

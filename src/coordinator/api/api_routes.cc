@@ -81,16 +81,17 @@ void RegisterJobRoutes(HttpServer& server, CoordinatorGateway& gateway,
     if (job.publish) CheckOutputLocation(*job.publish, allowed_roots);
     return CallMethod(gateway, &Coordinator::SubmitJob, job);
   });
-  server.AddRoute("GET", "/v1/jobs", [&gateway](const HttpRequest&) {
+  server.AddStatusRoute("/v1/jobs", [&gateway](const HttpRequest&) {
     return CallMethod(gateway, &Coordinator::ListJobs);
   });
-  server.AddRoute("GET", "/v1/jobs/:job",
-                  [&gateway, slots = std::make_shared<std::counting_semaphore<>>(kMaxLongPolls)](
-                      const HttpRequest& request) { return GetJob(gateway, *slots, request); });
+  server.AddStatusRoute(
+      "/v1/jobs/:job",
+      [&gateway, slots = std::make_shared<std::counting_semaphore<>>(kMaxLongPolls)](
+          const HttpRequest& request) { return GetJob(gateway, *slots, request); });
   server.AddRoute("POST", "/v1/jobs/:job/cancel", [&gateway](const HttpRequest& request) {
     return CallMethod(gateway, &Coordinator::CancelJob, request.path_parameters.at("job"));
   });
-  server.AddRoute("GET", "/v1/jobs/:job/ledger", [&gateway](const HttpRequest& request) {
+  server.AddStatusRoute("/v1/jobs/:job/ledger", [&gateway](const HttpRequest& request) {
     return CallMethod(gateway, &Coordinator::GetLedger, request.path_parameters.at("job"));
   });
 }
@@ -110,10 +111,10 @@ HttpResponse DeleteVersions(CoordinatorGateway& gateway, const HttpRequest& requ
 }
 
 void RegisterModelRoutes(HttpServer& server, CoordinatorGateway& gateway) {
-  server.AddRoute("GET", "/v1/models", [&gateway](const HttpRequest&) {
+  server.AddStatusRoute("/v1/models", [&gateway](const HttpRequest&) {
     return CallMethod(gateway, &Coordinator::ListModels);
   });
-  server.AddRoute("GET", "/v1/models/:model/versions", [&gateway](const HttpRequest& request) {
+  server.AddStatusRoute("/v1/models/:model/versions", [&gateway](const HttpRequest& request) {
     return CallMethod(gateway, &Coordinator::ListVersions, request.path_parameters.at("model"));
   });
   server.AddRoute(
@@ -179,13 +180,13 @@ void RegisterTransferRoutes(HttpServer& server, CoordinatorGateway& gateway,
                   [&gateway, roots](const HttpRequest& request) {
                     return SubmitTransfer(gateway, roots, request, /*is_import=*/true);
                   });
-  server.AddRoute("GET", "/v1/transfers/:transfer", [&gateway](const HttpRequest& request) {
+  server.AddStatusRoute("/v1/transfers/:transfer", [&gateway](const HttpRequest& request) {
     return CallMethod(gateway, &Coordinator::GetTransfer, request.path_parameters.at("transfer"));
   });
 }
 
 void RegisterClusterRoutes(HttpServer& server, CoordinatorGateway& gateway) {
-  server.AddRoute("GET", "/v1/cluster", [&gateway](const HttpRequest&) {
+  server.AddStatusRoute("/v1/cluster", [&gateway](const HttpRequest&) {
     return CallMethod(gateway, &Coordinator::DescribeCluster);
   });
   server.AddRoute("POST", "/v1/nodes/:node/drain", [&gateway](const HttpRequest& request) {

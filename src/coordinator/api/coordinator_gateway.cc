@@ -16,27 +16,30 @@ constexpr Duration kReplyTimeout = std::chrono::seconds(10);
 
 void CoordinatorGateway::StartTerm(
     const std::function<std::unique_ptr<Coordinator>()>& create_coordinator) {
-  refusal_reason_.reset();
   try {
     coordinator_ = create_coordinator();
   } catch (const Error& error) {
     // Without a coordinator nothing is written or deleted, so the stored state stays intact.
     spdlog::critical("cannot start the coordinator: {}", error.what());
-    start_error_ = error;
+    refusal_ = error;
   }
 }
 
 void CoordinatorGateway::EndTerm() {
   coordinator_.reset();
-  start_error_.reset();
+  refusal_.reset();
+}
+
+void CoordinatorGateway::RefuseRequests(const Error& reason) {
+  coordinator_.reset();
+  refusal_ = reason;
 }
 
 Json CoordinatorGateway::Call(Request request, Duration wait) {
   return WaitForReply(
       [this, request = std::move(request)](Coordinator::Reply reply) {
         if (coordinator_) return request(*coordinator_, std::move(reply));
-        reply(start_error_.value_or(
-            Error(ErrorCode::kUnavailable, "{}", refusal_reason_.value_or(kFollowerError))));
+        reply(refusal_.value_or(Error(ErrorCode::kUnavailable, "{}", kFollowerError)));
       },
       wait);
 }

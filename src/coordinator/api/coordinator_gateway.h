@@ -19,8 +19,8 @@ class CoordinatorGateway {
   // On the loop. A term lasts from StartTerm to EndTerm.
   void StartTerm(const std::function<std::unique_ptr<Coordinator>()>& create_coordinator);
   void EndTerm();
-  // Until the next StartTerm, requests are answered with `reason` for not leading.
-  void RefuseTerm(std::string reason) { refusal_reason_ = std::move(reason); }
+  // Destroys the coordinator. Until the next of these calls, requests fail with `reason`.
+  void RefuseRequests(const Error& reason);
 
   // Runs `request` on the loop and blocks until its reply, which it may delay by `wait`. Throws the
   // reply's error, or kUnavailable if this node is not the leader or gets no reply in time. The
@@ -30,13 +30,18 @@ class CoordinatorGateway {
   // Returns the result of `compute`, which runs on the loop, whether or not this node leads.
   Json CallOnLoop(std::function<Json()> compute);
 
- private:
+  // Blocks as CallOnLoop does.
+  bool HasCoordinator() {
+    return CallOnLoop([this] { return coordinator_ != nullptr; });
+  }
+
+  // As Call, for a request that needs no coordinator.
   Json WaitForReply(std::function<void(Coordinator::Reply)> start, Duration wait);
 
+ private:
   EventLoop& loop_;
   std::unique_ptr<Coordinator> coordinator_;
-  std::optional<Error> start_error_;
-  std::optional<std::string> refusal_reason_;
+  std::optional<Error> refusal_;
   CallbackScope scope_;
 };
 

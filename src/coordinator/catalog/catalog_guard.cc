@@ -18,13 +18,11 @@ constexpr Duration kForeignNodeTimeout = std::chrono::seconds(12);
 }  // namespace
 
 CatalogGuard::CatalogGuard(EventLoop& loop, MetaStore& store, Membership& membership,
-                           CatalogIdentity identity, bool is_worker_count_known,
-                           CounterLister list_counters)
+                           CatalogIdentity identity, CounterLister list_counters)
     : loop_(loop),
       store_(store),
       membership_(membership),
       identity_(std::move(identity)),
-      is_worker_count_known_(is_worker_count_known),
       list_counters_(std::move(list_counters)) {
   membership_.SetAdmissionCheck(std::bind_front(&CatalogGuard::AdmitNode, this));
   membership_.SetCatalogState(CreateState({}));
@@ -58,22 +56,11 @@ void CatalogGuard::RequireExpectedCatalog() const {
   if (!warnings.empty() && list_counters_().at(kVersionCounterIndex) == 0) {
     throw Error(ErrorCode::kConflict, "{}", warnings.front());
   }
-  if (!identity_.id.empty() && (has_lost_writes_ || !HaveNodesReported())) {
+  const bool have_nodes_reported = is_history_confirmed_ || membership_.IsSettled();
+  if (!identity_.id.empty() && (has_lost_writes_ || !have_nodes_reported)) {
     throw Error(ErrorCode::kUnavailable,
                 "the new leader is still comparing its catalog with the workers");
   }
-}
-
-// An unused catalog knows no worker to which it could announce its leader. A worker with an empty
-// disk joins any catalog, so it waits for all configured ones, or for the timeout if their number
-// is unknown.
-bool CatalogGuard::HaveNodesReported() const {
-  const bool is_used = std::ranges::max(list_counters_()) > 0;
-  if (is_used) return is_history_confirmed_ || membership_.IsSettled();
-  const bool has_all_workers =
-      is_worker_count_known_ && membership_.GetUnregisteredWorkerCount() == 0;
-  return membership_.IsSettled() &&
-         (has_all_workers || loop_.GetTime() - start_time_ > kForeignNodeTimeout);
 }
 
 // A deposed leader also meets nodes that are ahead of it, but it cannot commit.

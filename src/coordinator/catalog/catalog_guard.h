@@ -20,7 +20,7 @@ class CatalogGuard {
   using CounterLister = std::function<std::vector<uint64_t>()>;
 
   CatalogGuard(EventLoop& loop, MetaStore& store, Membership& membership, CatalogIdentity identity,
-               bool is_worker_count_known, CounterLister list_counters);
+               CounterLister list_counters);
 
   // Sends the counters to the nodes, once the queued transactions have committed.
   void PublishCounters();
@@ -28,8 +28,8 @@ class CatalogGuard {
   // Names the nodes of another catalog that are asking for a session.
   std::vector<std::string> ListWarnings() const;
   // Throws kUnavailable until the running nodes have had time to report a newer state. Throws
-  // kConflict if there is a foreign node and this catalog has never had a version: then the meta
-  // nodes have probably started without their data, and any answer would be wrong.
+  // kConflict if there is a foreign node and this catalog has never had a version: then it has
+  // probably been created while the meta nodes lacked their data, and any answer would be wrong.
   void RequireExpectedCatalog() const;
 
  private:
@@ -39,7 +39,6 @@ class CatalogGuard {
   };
 
   bool AdmitNode(const proto::link::Heartbeat& heartbeat);
-  bool HaveNodesReported() const;
   bool IsNewerState(const proto::link::CatalogState& state) const;
   proto::link::CatalogState CreateState(const std::vector<uint64_t>& counters) const;
   void RunTick();
@@ -48,11 +47,9 @@ class CatalogGuard {
   MetaStore& store_;
   Membership& membership_;
   const CatalogIdentity identity_;
-  const bool is_worker_count_known_;
   const CounterLister list_counters_;
   std::vector<uint64_t> published_counters_;
   std::map<std::string, ForeignNode> foreign_nodes_;  // By name.
-  const TimePoint start_time_ = loop_.GetTime();
   bool has_lost_writes_ = false;
   bool is_history_confirmed_ = false;  // By a node that has run since an earlier term.
   CallbackScope scope_;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/error.h"
 #include "base/number_parser.h"
@@ -13,37 +14,48 @@
 namespace dsgd {
 namespace {
 
-constexpr const char* kIdentityKey = "catalog/identity";
 // More than etcd can commit, so a later rollback starts above all terms of an earlier one. Terms
 // stay below 2^53, and within the 16 digits of a transfer's attempt id.
 constexpr uint64_t kTermsPerMillisecond = 1000;
 
+bool IsCatalogRecord(const std::string& key) {
+  return key.starts_with("catalog/") && key != kRollbackPendingKey;
+}
+
 // Earlier releases wrote node records to any catalog, also to one that they had created by mistake.
 // Every blob has been written for a job or a transfer.
 bool HasJobOrTransferRecords(const KeyValueMap& snapshot) {
-  return std::ranges::any_of(snapshot, [](const auto& entry) {
-    const std::string& key = entry.first;
-    return key.starts_with("catalog/") && !key.starts_with("catalog/nodes/") &&
-           key != kRollbackPendingKey;
+  return std::ranges::any_of(snapshot | std::views::keys, [](const std::string& key) {
+    return IsCatalogRecord(key) && !key.starts_with("catalog/nodes/");
   });
 }
 
 std::string CreateCatalogId(const KeyValueMap& snapshot, const CatalogStart& start) {
   if (HasJobOrTransferRecords(snapshot)) return GetLegacyCatalogId(start.cluster_id);
   if (start.node_catalog_id.empty()) return GenerateToken().substr(0, 16);
-  throw Error(ErrorCode::kUnavailable, "{}",
+  throw Error(ErrorCode::kConflict, "{}",
               DescribeCatalogMismatch("the data directory of this meta node", start.node_catalog_id,
-                                      "an empty catalog under cluster_id " + start.cluster_id));
+                                      "no catalog under cluster_id " + start.cluster_id));
 }
 
 }  // namespace
 
 CatalogIdentity CatalogIdentity::Read(const KeyValueMap& snapshot) {
   CatalogIdentity identity;
-  LoadRecords(snapshot, kIdentityKey, [&](const Json& record) {
+  LoadRecords(snapshot, kCatalogIdentityKey, [&](const Json& record) {
     identity = {record.at("catalog_id"), record.at("rollback_time_ms"), record.at("term_offset")};
   });
   return identity;
+}
+
+MetaWrite CatalogIdentity::Encode() const {
+  return {kCatalogIdentityKey, EncodeRecord({{"catalog_id", id},
+                                             {"rollback_time_ms", rollback_time_ms},
+                                             {"term_offset", term_offset}})};
+}
+
+bool HasCatalog(const KeyValueMap& snapshot) {
+  return std::ranges::any_of(snapshot | std::views::keys, IsCatalogRecord);
 }
 
 std::string GetLegacyCatalogId(const std::string& cluster_id) { return "legacy-" + cluster_id; }
@@ -68,10 +80,9 @@ std::vector<MetaWrite> UpdateCatalogIdentity(KeyValueMap& snapshot, const Catalo
     spdlog::warn("the catalog may have lost writes, so version numbers and job ids continue at {}",
                  identity.rollback_time_ms + 1);
   }
-  snapshot[kIdentityKey] = EncodeRecord({{"catalog_id", identity.id},
-                                         {"rollback_time_ms", identity.rollback_time_ms},
-                                         {"term_offset", identity.term_offset}});
-  return {{kIdentityKey, snapshot[kIdentityKey]}, {kRollbackPendingKey}};
+  const MetaWrite write = identity.Encode();
+  snapshot[write.key] = write.value.value();
+  return {write, {kRollbackPendingKey}};
 }
 
 }  // namespace dsgd

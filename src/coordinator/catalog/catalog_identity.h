@@ -6,13 +6,17 @@
 #include <utility>
 #include <vector>
 
+#include "base/event_loop.h"
 #include "meta/meta_store.h"
 
 namespace dsgd {
 
+inline constexpr const char* kCatalogIdentityKey = "catalog/identity";
+
 struct CatalogIdentity {
   // Returns the default values if `snapshot` has no record.
   static CatalogIdentity Read(const KeyValueMap& snapshot);
+  MetaWrite Encode() const;
 
   std::string id;
   // The Unix time at which the catalog was last found to have lost writes, or 0. New version
@@ -42,12 +46,16 @@ struct CatalogStart {
   uint64_t time_ms = 0;
 };
 
+// Whether `snapshot` has a catalog. One of a release before 0.5.0 has records but no identity.
+bool HasCatalog(const KeyValueMap& snapshot);
+
 // Gives the catalog in `snapshot` an identity if it has none, and records a pending rollback.
-// Returns the writes that a leader commits before it starts its coordinator. Throws kUnavailable if
-// the catalog is empty although this node has been part of one.
+// Returns the writes that a leader commits before it starts its coordinator. Throws kConflict if
+// that would be a new catalog although this node has been part of one.
 std::vector<MetaWrite> UpdateCatalogIdentity(KeyValueMap& snapshot, const CatalogStart& start);
 
-// Adds CatalogIdentity::term_offset to the term of `store`, which goes back with etcd's data.
+// Adds CatalogIdentity::term_offset to the term of `store`, which goes back with etcd's data. Its
+// destruction drops the pending callbacks, as the end of the term does.
 class TermOffsetStore final : public MetaStore {
  public:
   TermOffsetStore(MetaStore& store, uint64_t term_offset)
@@ -55,16 +63,19 @@ class TermOffsetStore final : public MetaStore {
 
   uint64_t GetTerm() const override { return term_offset_ + store_.GetTerm(); }
   void Commit(std::vector<MetaWrite> writes, std::function<void()> on_committed) override {
-    store_.Commit(std::move(writes), std::move(on_committed));
+    store_.Commit(std::move(writes), scope_.Bind([on_committed = std::move(on_committed)] {
+      if (on_committed) on_committed();
+    }));
   }
   void ReadPrefix(std::string prefix, std::function<void(KeyValueMap)> on_read) override {
-    store_.ReadPrefix(std::move(prefix), std::move(on_read));
+    store_.ReadPrefix(std::move(prefix), scope_.Bind(std::move(on_read)));
   }
   void Resign() override { store_.Resign(); }
 
  private:
   MetaStore& store_;
   const uint64_t term_offset_;
+  CallbackScope scope_;
 };
 
 }  // namespace dsgd
