@@ -85,7 +85,9 @@ dsgd_add_module(io dsgd_model absl::strings absl::time ${CMAKE_DL_LIBS}
                 EXCLUDE "/src/io/(sources/|export/|arrow_library_impl)")
 include(cmake/arrow_library.cmake)
 
-dsgd_add_module(ingest dsgd_engine dsgd_io dsgd_net absl::flat_hash_map hwy::hwy_contrib)
+dsgd_add_module(gate dsgd_io dsgd_protocol)
+
+dsgd_add_module(ingest dsgd_engine dsgd_gate dsgd_net absl::flat_hash_map hwy::hwy_contrib)
 # Every program that may read or write a file links this module.
 add_dependencies(dsgd_ingest dsgd_arrow)
 

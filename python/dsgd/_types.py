@@ -72,6 +72,7 @@ class JobOptions(TrainingOptions, total=False):
     quality_threshold: float
     max_regression: float
     max_shrinkage: float
+    max_lost_pairs: float
     allow_empty_days: bool
     keep_versions: int
     publish: Location
@@ -95,6 +96,16 @@ class TransferStatus(TypedDict):
     error: str | None
 
 
+class GateCheck(TypedDict):
+    """One check of the quality gate. `value` is None if it was skipped or could not decide."""
+
+    name: str
+    value: float | None
+    threshold: float
+    outcome: Literal["passed", "failed", "skipped"]
+    message: NotRequired[str]
+
+
 class JobStatus(TypedDict):
     """What `dsgd job status --json` prints."""
 
@@ -116,6 +127,7 @@ class JobStatus(TypedDict):
     validation: dict[str, float]
     warnings: list[str]
     dataset: NotRequired[dict[str, Any]]
+    checks: NotRequired[list[GateCheck]]
     waiting_reason: NotRequired[str]
     skipped_ingest: NotRequired[bool]
     stored_segment_copies: NotRequired[int]

@@ -161,6 +161,13 @@ void AddSubmitCommand(CLI::App& app) {
                           "than this fraction; 1 turns it off (default: 0.5)",
                           request)
       ->check(CLI::Range(0.0, 1.0));
+  AddRequestField<double>(
+      job, "--max-lost-pairs", "/quality_gate/max_lost_pairs",
+      "With --max-regression, fail if the input lacks more than this fraction of "
+      "the newest version's pairs, on the days that both jobs read; 1 turns it "
+      "off (default: 0.05, or 1 with --max-shrinkage 1)",
+      request)
+      ->check(CLI::Range(0.0, 1.0));
   job.add_flag_callback(
       "--allow-empty-days", [&request] { request["quality_gate"]["allow_empty_days"] = true; },
       "Train although the time window lacks days that the newest version had");

@@ -155,6 +155,11 @@ bool PrintJobStatus(const Json& status, const Output& output) {
         "grid_size", "epochs_committed", "best_epoch", "validation", "comparison", "seconds"}) {
     add_line(key, status.value(key, Json()));
   }
+  for (const Json& check : status.value("checks", Json::array())) {
+    add_line("check", fmt::format("{} {}: {}, threshold {}", FormatValue(check.at("name")),
+                                  FormatValue(check.at("outcome")), FormatValue(check.at("value")),
+                                  FormatValue(check.at("threshold"))));
+  }
   add_line("columns", status.value("/dataset/columns"_json_pointer, Json()));
   for (const char* key : {"rows_per_day", "ratings_per_day"}) {
     constexpr int kMaxPrintedDayCount = 14;

@@ -14,7 +14,7 @@
 namespace dsgd {
 namespace {
 
-constexpr uint32_t kFormatVersion = 5;
+constexpr uint32_t kFormatVersion = 6;
 
 // Calls visit(buffer) for each buffer of `data`, in the order of the encoding.
 template <typename Data, typename Visitor>
@@ -31,8 +31,8 @@ void VisitBuffers(Data& data, const Visitor& visit) {
           &stripe.item_rating_counts, &stripe.training.offsets, &stripe.training.entries,
           &stripe.training.value_coding, &stripe.validation.offsets, &stripe.validation.entries,
           &stripe.validation.value_coding, &stripe.sampled_users, &stripe.sampled_pairs,
-          &stripe.initial_shard, &stripe.previous_shard, &stripe.expired_pairs,
-          &stripe.known_user_counts, &stripe.alignment_shard}) {
+          &stripe.initial_shard, &stripe.previous_shard, &stripe.previous_pairs,
+          &stripe.alignment_shard}) {
       visit(*buffer);
     }
   }

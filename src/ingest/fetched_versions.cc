@@ -23,12 +23,7 @@ FetchedVersions EstimateFetchedVersions(const TrainingOptions& options,
     outgoing_bytes += shard_sent_bytes - shard_sent_bytes / std::max(worker_count, 1U);
   };
   if (warm_start) add_version(*warm_start, MayContinueTraining(options));
-  if (baseline) {
-    add_version(*baseline, /*sends_users=*/false);
-    constexpr uint64_t kCountedIdBytes = 12;
-    versions.previous_user_bytes =
-        baseline->dataset.user_count * kCountedIdBytes + baseline->dataset.user_text_bytes;
-  }
+  if (baseline) add_version(*baseline, /*sends_users=*/false);
   versions.task_bytes = shard_bytes + outgoing_bytes;
   return versions;
 }

@@ -35,8 +35,7 @@ constexpr uint64_t kMaxUndeliveredBytes = uint64_t{32} << 20;
 // The checks during ingest know only a part of the job, so a refusal takes its amount from a
 // sample.
 void CheckSampledMemory(const IngestSpec& spec, size_t thread_count) {
-  JobSize size = GetJobSize(SampleInput(*spec.source, spec.expired_user_share), spec.options,
-                            spec.worker_count);
+  JobSize size = GetJobSize(SampleInput(*spec.source), spec.options, spec.worker_count);
   size.replicas_per_worker = spec.replicas_per_worker;
   size.thread_count = thread_count;
   size.is_warm_start = spec.initial_shard_count > 0;

@@ -63,7 +63,6 @@ struct IngestSpec {
   // With a checkpoint: the shards of the job's warm start, which are the last fetched ones.
   uint32_t alignment_shard_count = 0;
   FetchedVersions fetched_versions;
-  double expired_user_share = 1;  // As in InputOptions.
 };
 
 struct IngestResult {

@@ -9,7 +9,6 @@
 
 #include "base/hash.h"
 #include "ingest/grid_size.h"
-#include "ingest/shuffle/user_sample.h"
 #include "model/objectives/objective.h"
 
 namespace dsgd {
@@ -101,8 +100,7 @@ struct RowSample {
 
 class Sampler {
  public:
-  Sampler(const InputSource& source, double expired_user_share)
-      : source_(source), expired_user_share_(expired_user_share) {}
+  explicit Sampler(const InputSource& source) : source_(source) {}
 
   // Reads evenly spaced `splits`: at most `max_count`, and about as many chunks.
   void AddSplits(const std::vector<InputSplit>& splits, size_t max_count) {
@@ -159,12 +157,8 @@ class Sampler {
         row_count += batch.values.size();
         if (batch.is_neutral) return;
         const size_t role = split.is_validation || batch.is_validation ? 1 : 0;
-        const auto add_batch = [&](const RatingBatch& kept_rows) {
-          counts[role] += static_cast<double>(kept_rows.values.size());
-          samples_[role].AddBatch(kept_rows, chunk_);
-        };
-        if (!batch.is_expired) return add_batch(batch);
-        add_batch(shuffle::FilterExpiredRows(batch, expired_user_share_, /*seed=*/0));
+        counts[role] += static_cast<double>(batch.values.size());
+        samples_[role].AddBatch(batch, chunk_);
       });
     } catch (const LimitReached&) {
       for (double& count : counts) {
@@ -176,21 +170,20 @@ class Sampler {
   }
 
   const InputSource& source_;
-  const double expired_user_share_;
   std::array<RowSample, 2> samples_;  // Training, then validation.
   uint32_t chunk_ = 0;
 };
 
 }  // namespace
 
-InputEstimate SampleInput(const InputSource& source, double expired_user_share) {
+InputEstimate SampleInput(const InputSource& source) {
   std::vector<InputSplit> training_splits;
   std::vector<InputSplit> validation_splits;
   InputListing listing = source.ListSplits();
   for (InputSplit& split : listing.splits) {
     (split.is_validation ? validation_splits : training_splits).push_back(std::move(split));
   }
-  Sampler sampler(source, expired_user_share);
+  Sampler sampler(source);
   sampler.AddSplits(training_splits, kMaxSampledSplitCount);
   sampler.AddSplits(validation_splits, kMaxSampledValidationSplitCount);
   InputEstimate estimate = sampler.Extrapolate();

@@ -20,7 +20,7 @@ struct InputEstimate {
 
 // Reads at most about 20M rows, in bounded memory. The distinct counts are within about 1% if that
 // is the whole input. Otherwise they are extrapolated, and tend to be low for a long tail.
-InputEstimate SampleInput(const InputSource& source, double expired_user_share = 1);
+InputEstimate SampleInput(const InputSource& source);
 
 // Returns the size of a job on this input, with one replica per worker and no warm start.
 JobSize GetJobSize(const InputEstimate& input, const TrainingOptions& options,

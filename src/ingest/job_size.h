@@ -24,11 +24,8 @@ struct RowShape {
 
 // The stored versions whose rows ingest distributes: those of the warm start and of the comparison.
 struct FetchedVersions {
-  uint64_t sent_bytes = 0;  // The ids and rows that all workers send.
+  uint64_t sent_bytes = 0;  // The ids and rows that all workers send, except the sampled users'.
   uint64_t task_bytes = 0;  // The memory for sending those of one shard.
-  // All user ids of the compared version. Those in the sample's range of hashes are sent besides
-  // sent_bytes, and so are the rows of the sampled users.
-  uint64_t previous_user_bytes = 0;
 };
 
 struct JobSize {

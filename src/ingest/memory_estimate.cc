@@ -77,7 +77,6 @@ uint64_t EstimateSampleBytes(const JobSize& size) {
   if (size.ranks_users) {
     // The users with validation pairs may be the most active ones.
     pair_count = std::max(pair_count, std::min(size.rating_count, kMaxSampledPairCount));
-    if (size.previous_rank > 0) pair_count += std::min(pair_count, kMaxExpiredPairCount);
   }
   const uint64_t row_bytes = GetRowBytes({.rank = size.rank});
   const uint64_t previous_row_bytes =
@@ -191,8 +190,7 @@ uint64_t EstimateVersionShuffleBytes(const JobSize& size, double sampled_share) 
   const FetchedVersions& versions = size.fetched_versions;
   if (versions.task_bytes == 0) return 0;
   const uint64_t compared_user_count = size.previous_rank == 0 ? 0 : GetMaxSampledUserCount(size);
-  const uint64_t sampled_bytes = ScaleCount(versions.previous_user_bytes, sampled_share) +
-                                 compared_user_count * GetRowBytes({.rank = size.previous_rank});
+  const uint64_t sampled_bytes = compared_user_count * GetRowBytes({.rank = size.previous_rank});
   const uint64_t outgoing_bytes =
       ScaleCount(std::min(sampled_bytes, ScaleCount(versions.task_bytes, sampled_share)),
                  1 - 1.0 / size.worker_count);

@@ -33,9 +33,6 @@ void VisitFields(Options& options, Visitor visit) {
   visit("time_column", options.time_column);
   visit("time_format", options.time_format);
   visit("since", options.since);
-  visit("expired_since", options.expired_since);
-  visit("expired_until", options.expired_until);
-  visit("expired_user_share", options.expired_user_share);
   visit("until", options.until);
   visit("validation_after", options.validation_after);
   visit("half_life", options.half_life);

@@ -67,11 +67,6 @@ struct InputOptions {
   // The caller uses only the pairs, so a file needs no value column. It is not part of the JSON.
   bool is_value_optional = false;  // The values are not read either.
   RatingsInput ratings;
-  // Set by the coordinator for the quality gate: if expired_until is set, the rows between these
-  // times are read too, as RatingBatch::is_expired. Ingest keeps those of a share of the users.
-  std::optional<std::string> expired_since;
-  std::optional<std::string> expired_until;
-  std::optional<double> expired_user_share;
 
   bool HasValidationRows() const { return !validation_inputs.empty() || validation_after; }
 };

@@ -154,65 +154,6 @@ class CombinedSource : public InputSource {
   const SourceSpec ratings_spec_;  // Of InputOptions::ratings, as an input of its own.
 };
 
-// Adds the rows of InputOptions::expired_since. Malformed ones are skipped without being counted.
-// They are outside the job's window, so no error or change in their files fails it: the gate does
-// without them, as it does if they were deleted.
-class SourceWithExpiredRows final : public CombinedSource {
- public:
-  explicit SourceWithExpiredRows(const SourceSpec& spec)
-      : CombinedSource(spec), expired_source_(SelectExpiredRows(spec)) {}
-
-  InputListing ListSplits() const override {
-    InputListing listing = CombinedSource::ListSplits();
-    AppendSplits(ListExpiredSplits(), &SplitDescriptor::set_is_expired, listing);
-    return listing;
-  }
-
-  SplitSummary ReadSplit(const InputSplit& split,
-                         const std::function<void(const RatingBatch&)>& consume) const override {
-    if (!ParseProto<SplitDescriptor>(split.descriptor).is_expired()) {
-      return CombinedSource::ReadSplit(split, consume);
-    }
-    bool is_consuming = false;
-    try {
-      expired_source_.ReadSplit(split, [&](const RatingBatch& batch) {
-        is_consuming = true;
-        consume({.users = batch.users,
-                 .items = batch.items,
-                 .values = std::vector<float>(batch.values.size()),
-                 .is_expired = true});
-        is_consuming = false;
-      });
-    } catch (const Error&) {
-      if (is_consuming) throw;
-      return {.has_unread_expired_rows = true};
-    }
-    return {};
-  }
-
- private:
-  InputListing ListExpiredSplits() const {
-    try {
-      return expired_source_.ListSplits();
-    } catch (const Error&) {
-      return {};
-    }
-  }
-
-  static SourceSpec SelectExpiredRows(SourceSpec spec) {
-    InputOptions& options = spec.options;
-    if (!GetRatingsOptions(options).time_column) options.ratings = {};  // They never expire.
-    options.since = options.expired_since;
-    options.until = options.expired_until;
-    options.validation_after.reset();
-    options.validation_inputs.clear();
-    options.max_skipped_rows = UINT64_MAX;
-    return spec;
-  }
-
-  const CombinedSource expired_source_;
-};
-
 }  // namespace
 
 std::string InputListing::ComputeVersion() const {
@@ -233,7 +174,6 @@ std::shared_ptr<const InputSource> OpenInputSource(const InputOptions& options, 
   ValidateInputOptions(options);
   CheckInputObjective(options, objective);
   const SourceSpec spec{options, objective, roots};
-  if (options.expired_until) return std::make_shared<SourceWithExpiredRows>(spec);
   return std::make_shared<CombinedSource>(spec);
 }
 

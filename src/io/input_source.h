@@ -31,8 +31,6 @@ struct RatingBatch {
   // The rows have exactly the neutral rating. Their pairs are known, but neither trained nor
   // validated, so the batch has no times and its values are 0.
   bool is_neutral = false;
-  // The rows precede the time window (InputOptions::expired_since). Only their pairs are used.
-  bool is_expired = false;
 };
 
 // Returns the value of a pair from the sums of its two kinds of rows. They add up if they agree in
@@ -55,11 +53,11 @@ struct PairRules {
 };
 
 struct InputListing {
-  // Returns a digest of the fingerprint and of all splits, those of expired rows included.
+  // Returns a digest of the fingerprint and of all splits.
   std::string ComputeVersion() const;
 
   std::vector<InputSplit> splits;
-  // Changes if a file is added, removed or modified, unless it is listed only for expired rows.
+  // Changes if a file is added, removed or modified.
   std::string fingerprint;
   // Every file has a version (sources/file_version.h), so an equal result of ComputeVersion means
   // equal rows. Otherwise nothing that was computed from this listing may serve a later job.
@@ -84,8 +82,6 @@ struct SplitSummary {
   // 13.0 was read as 13 or NA as missing, which is right only if none of that side's ids is text.
   bool has_float_users = false;
   bool has_float_items = false;
-  // A split of RatingBatch::is_expired rows could not be read to its end.
-  bool has_unread_expired_rows = false;
 };
 
 // Thread-safe; the methods block, so call them from executor tasks. They throw kInvalidInput with

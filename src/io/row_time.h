@@ -22,6 +22,9 @@ struct TimeWindow {
   static TimeWindow FromOptions(const InputOptions& options);
 
   bool Contains(RowTime time) const { return time >= since && time < until; }
+  bool ContainsDay(RowTime start) const {
+    return Contains(start) && Contains(start + kMicrosecondsPerDay - 1);
+  }
   bool Overlaps(RowTime first, RowTime last) const { return last >= since && first < until; }
   bool IsValidation(RowTime time) const { return time >= validation_after; }
 

@@ -50,24 +50,13 @@ double ComputeStandardError(const schema::RatioSums& sums) {
          sums.weight();
 }
 
-IdCounts ToIdCounts(std::span<const int64_t> sums) {
-  IdCounts counts;
-  std::copy_n(sums.begin(), std::min(sums.size(), counts.sums.size()), counts.sums.begin());
-  return counts;
-}
-
 ModelComparison Summarize(const TrainingOptions& options, const schema::Comparison& state) {
   if (state.trained().user_count() == 0) return {};
   ModelComparison result{.user_count = state.trained().user_count(),
                          .value = GetRatio(state.trained()),
                          .previous_value = GetRatio(state.previous()),
                          .regression_standard_error = ComputeStandardError(state.difference()),
-                         .value_standard_error = ComputeStandardError(state.trained()),
-                         .known_pair_count = state.known_pair_count(),
-                         .users = ToIdCounts(state.known_user_counts()),
-                         .items = ToIdCounts(state.known_item_counts()),
-                         .expired_pair_count = state.expired_pair_count(),
-                         .training_fit_ratio = state.training_fit_ratio()};
+                         .known_pair_count = state.known_pair_count()};
   if (IsComparedByRanking(options)) {
     result.regression = result.previous_value - result.value;
     return result;
@@ -78,7 +67,6 @@ ModelComparison Summarize(const TrainingOptions& options, const schema::Comparis
   result.regression = result.value - result.previous_value;
   if (result.value > 0) {
     result.regression_standard_error /= result.value + result.previous_value;
-    result.value_standard_error /= 2 * result.value;
   }
   return result;
 }
@@ -88,9 +76,6 @@ void SetScoredUsers(const TrainingOptions& options, const DatasetSummary& summar
   const schema::Statistics& previous = statistics.previous_model();
   const RowLayout previous_layout(state.previous_rank());
   *state.mutable_slots() = previous.sampled_rows().slots();
-  *state.mutable_known_user_counts() = statistics.known_user_counts();
-  *state.mutable_known_item_counts() = statistics.known_item_counts();
-  state.set_expired_pair_count(statistics.expired_pair_count());
   if (IsComparedByRanking(options)) {
     *state.mutable_users() = PlanRanking(RowLayout(options.rank), summary, statistics);
     *state.mutable_previous_users() = PlanRanking(previous_layout, summary, previous);
@@ -98,20 +83,6 @@ void SetScoredUsers(const TrainingOptions& options, const DatasetSummary& summar
     *state.mutable_previous_users() = EncodeSampledUsers(previous_layout, summary, previous);
     *state.mutable_users() = EncodeSampledUsers(RowLayout(options.rank), summary, statistics);
   }
-}
-
-// Returns the effective number of training pairs with a high score, whatever the scores' scale.
-double CountFittedPairs(const schema::Statistics& statistics) {
-  const double sum = FromFixedPoint(statistics.training_score_sum());
-  const double squared_sum = FromFixedPoint(statistics.squared_training_score_sum());
-  return squared_sum > 0 ? sum * sum / squared_sum : 0;
-}
-
-void AddTrainingScore(double score, schema::Statistics& statistics) {
-  score = score > 0 ? std::min(score, 1.0) : 0;
-  statistics.set_training_score_sum(statistics.training_score_sum() + ToFixedPoint(score));
-  statistics.set_squared_training_score_sum(statistics.squared_training_score_sum() +
-                                            ToFixedPoint(score * score));
 }
 
 void AddScores(const TrainingOptions& options, const DatasetSummary& summary,
@@ -133,8 +104,6 @@ void AddScores(const TrainingOptions& options, const DatasetSummary& summary,
       add_user(values.at(user), previous_values.at(user),
                statistics.ranking().relevant_counts(user) > 0 ? 1 : 0);
     }
-    if (const double fitted_count = CountFittedPairs(statistics); fitted_count > 0)
-      state.set_training_fit_ratio(CountFittedPairs(previous) / fitted_count);
     return;
   }
   const double scale = GetDefinition(options.objective).GetValueScale(summary).value_scale;
@@ -156,11 +125,11 @@ std::vector<uint32_t> MatchItems(const StripeData& stripe, const Shard& previous
   return rows;
 }
 
-// Returns the sampled pairs, with the expired ones as further training pairs. The previous model
-// has trained on those, so they would fill its first ranks, and would be free hits if played again.
+// Returns the sampled pairs, with those that the previous model trained on as training pairs. They
+// would otherwise fill its first ranks, and be free hits where they are held out.
 std::vector<SampledPair> ListComparedPairs(const StripeData& stripe) {
   std::vector<SampledPair> pairs;
-  std::ranges::set_union(stripe.expired_pairs.AsSpan<SampledPair>(),
+  std::ranges::set_union(stripe.previous_pairs.AsSpan<SampledPair>(),
                          stripe.sampled_pairs.AsSpan<SampledPair>(), std::back_inserter(pairs), {},
                          &SampledPair::GetKey, &SampledPair::GetKey);
   return pairs;
@@ -241,10 +210,8 @@ class ComparisonPass final : public Pass {
     schema::Statistics result;
     if (state_.slots().empty()) {
       CollectUsers(stripe, rows, previous, result);
-      CountKnownIds(stripe, previous, result);
     } else if (IsComparedByRanking(options_)) {
       RankItems(stripe, rows, previous, result);
-      ScoreTrainingPairs(stripe, rows, previous, result);
     } else {
       SumErrors(stripe, rows, previous, result);
     }
@@ -275,20 +242,6 @@ class ComparisonPass final : public Pass {
                     previous_result);
     AddPopularItems(layout_, summary_.grid_size, summary_.sampled_user_count,
                     ReplaceSampledPairs(stripe, pairs), rows.items, result);
-    result.set_expired_pair_count(stripe.expired_pairs.AsSpan<SampledPair>().size());
-  }
-
-  static void CountKnownIds(const StripeData& stripe, const Shard& previous,
-                            schema::Statistics& result) {
-    for (const IdCounts& users : stripe.known_user_counts.AsSpan<IdCounts>()) {
-      result.mutable_known_user_counts()->Assign(users.sums.begin(), users.sums.end());
-    }
-    IdCounts items;
-    const std::vector<uint32_t> rows = MatchItems(stripe, previous);
-    for (size_t item = 0; item < rows.size(); ++item) {
-      items.AddId(stripe.item_rating_counts.AsSpan<uint64_t>()[item], rows[item] != kNoRow);
-    }
-    result.mutable_known_item_counts()->Assign(items.sums.begin(), items.sums.end());
   }
 
   // Returns the pairs of the scored users, with the user's index among those as their slot.
@@ -315,19 +268,6 @@ class ComparisonPass final : public Pass {
     // A validation item that the previous model lacks is one that it fails to recommend.
     std::ranges::fill(counts, 0);
     for (const SampledPair& pair : pairs) counts[static_cast<int>(pair.slot)] += pair.is_validation;
-  }
-
-  void ScoreTrainingPairs(const StripeData& stripe, const StripeRows& rows, const Shard& previous,
-                          schema::Statistics& result) const {
-    const std::vector<uint32_t> previous_items = MatchItems(stripe, previous);
-    RowScorer scorer(layout_, user_rows_, rows.items);
-    RowScorer previous_scorer(previous_layout_, previous_user_rows_, previous.items.rows);
-    for (const SampledPair& pair : ListScoredPairs(stripe.sampled_pairs.AsSpan<SampledPair>())) {
-      if (pair.is_validation || previous_items[pair.item] == kNoRow) continue;
-      AddTrainingScore(scorer.ComputeScore(pair.slot, pair.item), result);
-      AddTrainingScore(previous_scorer.ComputeScore(pair.slot, previous_items[pair.item]),
-                       *result.mutable_previous_model());
-    }
   }
 
   void SumErrors(const StripeData& stripe, const StripeRows& rows, const Shard& previous,

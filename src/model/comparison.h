@@ -14,7 +14,6 @@
 #include <string_view>
 
 #include "model/dataset.h"
-#include "model/id_overlap.h"
 #include "model/options.h"
 #include "model/pass.h"
 
@@ -27,15 +26,7 @@ struct ModelComparison {
   double previous_value = 0;
   double regression = 0;  // How much worse `value` is than `previous_value`; negative if better.
   double regression_standard_error = 0;
-  double value_standard_error = 0;
   uint64_t known_pair_count = 0;  // Scored pairs whose user and item the previous model has.
-  IdCounts users;
-  IdCounts items;
-  uint64_t expired_pair_count = 0;
-  // For plays: the previous model's (sum of scores)^2 / (sum of squared scores) on the job's
-  // training pairs whose ids it has, over the trained model's. Unlike `previous_value`, it hardly
-  // falls with the previous model's age.
-  double training_fit_ratio = 0;
 };
 
 // Returns the pass that replaces `gated_pass`: the final pass, or the first of a refit.

@@ -78,9 +78,7 @@ struct DatasetSummary {
   std::optional<int64_t> last_row_time;
   bool has_validation_time = false;  // InputOptions::validation_after is set.
   uint64_t clipped_validation_count = 0;
-  // See model/history_sample.h. Empty before release 0.5.0.
-  std::string user_histories;
-  std::string item_histories;
+  std::string pair_sample;  // See gate/pair_sample.h. Empty before release 0.6.0.
 };
 
 void to_json(Json& json, const DatasetSummary& summary);
@@ -136,10 +134,8 @@ struct StripeData {
   Buffer refit_item_rating_counts;
   // With SegmentData::keeps_known_items: the known pairs that `training` lacks, with the value 0.
   BlockTable untrained;
-  // Only with previous_shard. The first is like sampled_pairs, for the pairs that have left the
-  // time window. The second is one IdCounts (model/id_overlap.h), of a uniform sample of the users.
-  Buffer expired_pairs;
-  Buffer known_user_counts;
+  // Only with previous_shard: like sampled_pairs, for the pairs that its model trained on.
+  Buffer previous_pairs;
   // The items of a warm start's initial_shard. They stay until the end, also after a checkpoint.
   Buffer alignment_shard;
 

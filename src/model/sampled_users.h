@@ -21,8 +21,6 @@ class Statistics;
 // ends at this many pairs, unless it would have fewer than kMaxProgressUserCount users.
 inline constexpr uint64_t kMaxSampledPairCount = 4'000'000;
 inline constexpr uint32_t kMaxProgressUserCount = 2048;
-// If the sampled users have more expired pairs, the comparison does without them.
-inline constexpr uint64_t kMaxExpiredPairCount = kMaxSampledPairCount / 2;
 
 // Returns the most users that ingest samples from a dataset of that size. `is_ranked` is
 // IsValidatedByRanking.

@@ -66,9 +66,10 @@ void to_json(Json& json, const JobStatus& status) {
   }
   if (status.dataset) {
     json["dataset"] = *status.dataset;
-    for (const char* key : {"user_histories", "item_histories"}) json["dataset"].erase(key);
+    json["dataset"].erase("pair_sample");
   }
   if (status.comparison) json["comparison"] = *status.comparison;
+  if (status.submission) json["checks"] = status.checks;
   if (status.output) json["output"] = *status.output;
   if (const auto& attempt = status.attempt) {
     json.update({{"attempt", attempt->number},

@@ -10,6 +10,7 @@
 #include "base/json.h"
 #include "model/dataset.h"
 #include "model/metadata.h"
+#include "protocol/gate_check.h"
 
 namespace dsgd {
 
@@ -89,6 +90,7 @@ struct JobStatus {
   std::optional<JobSubmission> submission;      // Only on a cluster.
   std::optional<AttemptStatus> attempt;         // Only on a cluster.
   std::optional<VersionComparison> comparison;  // Only with max_regression.
+  std::vector<GateCheck> checks;                // Only on a cluster: those that have run so far.
   std::optional<std::string> output;            // Only in `dsgd train`: the model's location.
 };
 

@@ -85,8 +85,10 @@ def test_a_failover_adds_no_baseline_to_a_first_job(start_cluster, tmp_path):
     wait_until(lambda: has_trained(1), "the first attempt")
     cluster.run("model", "import", "m", tmp_path / "model")
     cluster.kill(cluster.get_leader(), "worker-0")
-    cluster.restart_node("worker-0")  # The next attempt applies max_shrinkage again.
+    cluster.restart_node("worker-0")
     wait_until(lambda: has_trained(2), "the second attempt")
+    checks = cluster.run_json("job", "status", job_id)["checks"]
+    assert {check["outcome"] for check in checks} == {"skipped"}
 
 
 def test_a_job_waits_for_workers_that_have_never_started(tmp_path):

@@ -46,6 +46,7 @@ def test_a_gated_job_with_a_much_shorter_window(start_cluster, tmp_path):
     cluster = start_cluster(3, "--meta-nodes=1", "--threads=1")
     cluster.run("submit", *job, "--validation-after=2026-03-27", "--until=2026-03-28", "--wait")
     job += ["--since=2026-03-26", "--validation-after=2026-03-28", "--max-regression=0.99"]
+    job.append("--max-lost-pairs=1")
     assert commit_within_named_limit(cluster, job, 300) == 300
 
 
@@ -55,30 +56,8 @@ def test_a_gated_job_needs_no_memory_for_expired_rows(start_cluster, tmp_path):
     cluster = start_cluster(1, "--meta-nodes=1", "--threads=3")
     cluster.run("submit", *job, "--validation-after=2026-03-27", "--until=2026-03-28", "--wait")
     job += ["--since=2026-03-27", "--validation-after=2026-03-28", "--max-regression=0.99"]
+    job.append("--max-lost-pairs=1")
     assert commit_within_named_limit(cluster, job, 200) == 200
-
-
-def test_a_gated_job_reads_only_the_expired_days_of_the_version(start_cluster, tmp_path):
-    rows = np.arange(30_000_000, dtype="int32")
-    users, days = rows % 10_000, rows // 1_071_429
-    cluster = start_cluster(1, "--meta-nodes=1", "--threads=3")
-    job = write_log(tmp_path / "log", users[days // 2 == 6], days[days // 2 == 6])
-    cluster.run("submit", *job, "--validation-after=2026-03-14", "--wait")
-    job = write_log(tmp_path / "log", users, days)
-    job += ["--since=2026-03-27", "--validation-after=2026-03-28", "--max-regression=0.99"]
-    assert commit_within_named_limit(cluster, job, 200) == 200
-
-
-def test_only_users_with_their_expired_rows_are_compared(start_cluster, tmp_path):
-    """The version has 3M expired pairs, of which the gate keeps half."""
-    rows = np.arange(3_600_000, dtype="int32")
-    job = write_log(tmp_path / "log", rows % 10_000, rows // 300_000)
-    cluster = start_cluster(2, "--meta-nodes=1")
-    cluster.run("submit", *job, "--validation-after=2026-03-11", "--until=2026-03-12", "--wait")
-    job += ["--since=2026-03-11", "--validation-after=2026-03-12", "--max-regression=0.99"]
-    status = cluster.run_json("submit", *job, "--wait")
-    assert status["dataset"]["sampled_user_count"] == 10_000
-    assert status["comparison"]["user_count"] == pytest.approx(5000, rel=0.05)
 
 
 def test_a_comparison_with_a_version_of_a_higher_rank(start_cluster):

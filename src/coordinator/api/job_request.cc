@@ -28,14 +28,17 @@ void RequireValidationRows(std::string_view feature, const JobRequest& request) 
 }
 
 QualityLimits ParseQualityGate(const Json& json, const JobRequest& request) {
-  const RequestFields fields(json, "quality_gate",
-                             {"threshold", "max_regression", "max_shrinkage", "allow_empty_days"});
+  const RequestFields fields(
+      json, "quality_gate",
+      {"threshold", "max_regression", "max_shrinkage", "max_lost_pairs", "allow_empty_days"});
   const std::optional<bool> allows_empty_days = fields.GetBool("allow_empty_days");
   const std::optional<double> max_shrinkage = fields.GetNumber("max_shrinkage", 0, 1);
-  const QualityLimits gate{fields.GetNumber("threshold", 0, 1e30),
-                           fields.GetNumber("max_regression", 0, 1e30),
-                           max_shrinkage.value_or(QualityLimits::kDefaultMaxShrinkage),
-                           allows_empty_days.value_or(false)};
+  const QualityLimits gate{
+      fields.GetNumber("threshold", 0, 1e30), fields.GetNumber("max_regression", 0, 1e30),
+      max_shrinkage.value_or(QualityLimits::kDefaultMaxShrinkage),
+      allows_empty_days.value_or(false), fields.GetNumber("max_lost_pairs", 0, 1)};
+  if (gate.max_lost_pairs && !gate.max_regression)
+    throw Error(ErrorCode::kInvalidArgument, "max_lost_pairs needs max_regression");
   if (!gate.NeedsValidation() && !max_shrinkage && !allows_empty_days) {
     throw Error(ErrorCode::kInvalidArgument,
                 "quality_gate needs threshold, max_regression, max_shrinkage or allow_empty_days");
@@ -63,10 +66,6 @@ JobRequest JobRequest::Parse(const Json& json) {
     if (const Json* options = fields.Find("options")) options->get_to(request.options);
   } catch (const Json::exception& error) {
     throw Error(ErrorCode::kInvalidArgument, "malformed input or options: {}", error.what());
-  }
-  for (const char* key : {"expired_since", "expired_until", "expired_user_share"}) {
-    if (Json(request.input).contains(key))
-      throw Error(ErrorCode::kInvalidArgument, "unknown input option {:?}", key);
   }
   ValidateInputOptions(request.input);  // It also keeps credentials out of the stored record.
   ValidateOptions(request.options);
@@ -128,6 +127,8 @@ Json JobRequest::ToJson() const {
   if (quality_gate.max_shrinkage != QualityLimits::kDefaultMaxShrinkage) {
     json["quality_gate"]["max_shrinkage"] = quality_gate.max_shrinkage;
   }
+  if (quality_gate.max_lost_pairs)
+    json["quality_gate"]["max_lost_pairs"] = *quality_gate.max_lost_pairs;
   if (quality_gate.allows_empty_days) json["quality_gate"]["allow_empty_days"] = true;
   return json;
 }

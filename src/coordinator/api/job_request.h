@@ -6,8 +6,8 @@
 #include <string>
 
 #include "base/json.h"
-#include "coordinator/run/quality_gate.h"
 #include "coordinator/transfer/transfer_request.h"
+#include "gate/quality_gate.h"
 #include "io/input_options.h"
 #include "model/options.h"
 #include "protocol/job_status.h"

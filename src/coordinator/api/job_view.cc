@@ -77,6 +77,7 @@ void from_json(const Json& json, JobView& job) {
     job.workers.push_back({worker.at("name"), worker.at("segments"), worker.at("progress"),
                            worker.at("waiting_seconds"), worker.value("is_slow", false)});
   }
+  job.checks = json.value("checks", std::vector<GateCheck>());
 }
 
 }  // namespace dsgd

@@ -57,6 +57,7 @@ struct JobView {
   uint64_t training_bytes_sent = 0;
   uint32_t attempt_number = 0;
   std::vector<WorkerProgress> workers;  // A summary has none.
+  std::vector<GateCheck> checks;        // Likewise.
   std::optional<PublicationView> publication;
 };
 

@@ -41,7 +41,7 @@ FinishedJob DecodeFinishedJob(const Json& record) {
 }  // namespace
 
 Json SummarizeStatus(Json status) {
-  for (const char* key : {"history", "workers", "dataset"}) status.erase(key);
+  for (const char* key : {"history", "workers", "dataset", "checks"}) status.erase(key);
   return status;
 }
 

@@ -8,6 +8,7 @@
 
 #include "coordinator/api/job_view.h"
 #include "coordinator/catalog/catalog_identity.h"
+#include "coordinator/catalog/recent_metrics.h"
 #include "coordinator/catalog/stored_record.h"
 #include "coordinator/catalog/unique_id.h"
 #include "coordinator/catalog/waiting_reason.h"
@@ -265,10 +266,13 @@ void JobQueue::StartNextJob() {
       return FailJob(job, fmt::format("cannot warm start: {}", error.what()));
     }
   }
+  const auto recent_metrics = ListRecentMetrics(versions_, job.request);
+  if (!recent_metrics) return;
   const ModelVersion* newest = versions_.FindNewest(job.request.model);
   if (newest != nullptr && job.request.quality_gate.max_regression)
     job.compared_version = newest->number;
   job.baseline = DescribeBaseline(job);
+  if (job.compared_version) job.baseline["recent_metrics"] = *recent_metrics;
   job.is_started = true;
   context_.store.Commit({EncodeJob(job)}, run_scope_.Bind([this] { CreateRun(""); }));
 }
@@ -300,10 +304,10 @@ void JobQueue::CreateRun(const std::string& stored_state) {
         spec.gate.previous->shards =
             versions_.GetVersion(job.request.model, job.compared_version).shards;
       }
+      spec.gate.recent_metrics = baseline.value("recent_metrics", std::vector<double>());
       spec.gate.window = TimeWindow::FromOptions(job.request.input);
       const InputOptions ratings = GetRatingsOptions(job.request.input);
       spec.gate.has_timed_ratings = !ratings.inputs.empty() && ratings.time_column;
-      spec.gate.RequestExpiredRows(spec.input);
     }
     run_ = std::make_unique<JobRun>(
         context_, std::move(spec), stored_state,

@@ -68,8 +68,6 @@ AttemptStep AttemptController::SelectStep(const RunState& state, bool are_replic
     return owners != nullptr ? PlaceStandbys(std::move(owners->state)) : *std::move(step);
   }
   if (state.timer() == RunState::INGEST) {
-    std::string violation = spec_.gate.CheckDataset(ParseSummary(state));
-    if (!violation.empty()) return JobFailure{std::move(violation)};
     if (AttemptStep step = AwaitIngest(state, now.time); step.index() > 0) return step;
   }
   return UpdatePlacement(state, are_replicas_needed, now);

@@ -159,10 +159,13 @@ class JobRun::State {
         FindWaitingReason(context_.membership, /*is_committing=*/false).empty()) {
       status.waiting_reason = is_publishing_top_k_() ? kTopKWaitingReason : kTransferWaitingReason;
     }
-    if (const auto& comparison = attempt_->verdict.comparison) {
+    if (const auto& comparison = attempt_->comparison) {
       status.comparison = {spec_->gate.previous->number, comparison->user_count, comparison->value,
                            comparison->previous_value, comparison->regression_standard_error};
     }
+    status.checks = attempt_->checks;
+    if (status.checks.empty() && status.dataset)
+      status.checks = spec_->gate.CheckDataset(*status.dataset);
     return status;
   }
 
@@ -189,7 +192,8 @@ class JobRun::State {
     AttemptController controller;
     PassSequencer passes;
     AttemptCounters counters;
-    GateVerdict verdict;                     // Set with the final pass.
+    std::vector<GateCheck> checks;  // Set with the first gated pass, like the next member.
+    std::optional<ModelComparison> comparison;
     std::optional<AttemptEnd> reported_end;  // Caused by a report of a worker.
     bool has_overlapped_transfer = false;
   };
@@ -542,8 +546,11 @@ class JobRun::State {
   void Apply(PassRelease step) {
     ScheduleAdvance();
     if (IsGatedPass(step.spec)) {
-      attempt_->verdict = EvaluateGate(spec_->gate, ParseSummary(state_), step.spec);
-      if (!attempt_->verdict.error.empty()) return Apply(JobFailure{attempt_->verdict.error});
+      attempt_->comparison = GetComparison(spec_->options, step.spec);
+      attempt_->checks = spec_->gate.CheckModel(
+          ParseSummary(state_), DescribeProgress(spec_->options, step.spec), attempt_->comparison);
+      if (const auto refusal = DescribeRefusal(attempt_->checks))
+        return Apply(JobFailure{*refusal});
     }
     checkpointer_.StartPass(state_, step.spec, step.encoded_spec,
                             attempt_->passes.IsUnstarted(step.spec), GetInstant());
@@ -595,7 +602,7 @@ class JobRun::State {
             .metadata = std::move(metadata),
             .known_item_blobs = std::move(step.known_item_blobs),
             .dataset_id = state_.dataset().id(),
-            .gate_warnings = attempt_->verdict.warnings});
+            .gate_warnings = spec_->gate.ListWarnings(attempt_->checks)});
   }
 
   // Stores `next` with `writes`, makes it the current state, and then calls `on_committed`.

@@ -152,11 +152,4 @@ void SetProgress(RunState& state, const TrainingOptions& options, const PassSpec
   state.set_progress_json(Json(DescribeProgress(options, pass)).dump());
 }
 
-GateVerdict EvaluateGate(QualityGate gate, const DatasetSummary& summary,
-                         const PassSpec& gated_pass) {
-  if (gated_pass.is_refit) gate.refit_options = GetPassOptions(gate.options, gated_pass);
-  return gate.CheckModel(summary, DescribeProgress(gate.options, gated_pass),
-                         GetComparison(gate.options, gated_pass));
-}
-
 }  // namespace dsgd

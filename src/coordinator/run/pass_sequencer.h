@@ -93,8 +93,4 @@ RunState CommitPass(RunState state, const TrainingOptions& options, const PassSp
 // Sets the stored progress to that at the start of `pass`.
 void SetProgress(RunState& state, const TrainingOptions& options, const PassSpec& pass);
 
-// Applies the gate's limits on the metric to the model of `gated_pass`.
-GateVerdict EvaluateGate(QualityGate gate, const DatasetSummary& summary,
-                         const PassSpec& gated_pass);
-
 }  // namespace dsgd

@@ -44,7 +44,6 @@ proto::job::RunDefinition DefineRun(const JobRunSpec& spec, const RunState& stat
   const FetchedVersions versions = EstimateFetchedVersions(spec, node_count);
   definition.set_fetched_sent_bytes(versions.sent_bytes);
   definition.set_fetched_task_bytes(versions.task_bytes);
-  definition.set_previous_user_bytes(versions.previous_user_bytes);
   if (spec.gate.NeedsComparison()) {
     for (const Digest& shard : spec.gate.previous->shards)
       definition.add_previous_shards(shard.ToHex());

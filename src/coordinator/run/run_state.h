@@ -12,8 +12,8 @@
 #include "base/event_loop.h"
 #include "base/hash.h"
 #include "base/release_handle.h"
-#include "coordinator/run/quality_gate.h"
 #include "coordinator/run/run_state.pb.h"
+#include "gate/quality_gate.h"
 #include "io/input_options.h"
 #include "model/metadata.h"
 

@@ -13,7 +13,7 @@ namespace dsgd::shuffle {
 namespace {
 
 // A piece is a sequence of rows, each preceded by a counted id whose count is
-// row_bytes * 8 + role * 2 + side. For an id without its row, row_bytes is 0.
+// row_bytes * 8 + role * 2 + side.
 constexpr std::array<Side, 2> kSides = {Side::kUsers, Side::kItems};
 
 constexpr size_t kMaxBufferedRowBytes = 8 << 20;
@@ -30,8 +30,6 @@ class RowMatcher {
   void AddRow(const IdView& id, std::string_view row) {
     if (const auto index = table_.Find(id, id.ComputeHash(hash_key_))) rows_[*index] = row.data();
   }
-
-  bool HasRow(size_t index) const { return rows_[index] != nullptr; }
 
   ShardTable BuildTable(size_t row_bytes) const {
     const size_t row_count = rows_.size() - std::ranges::count(rows_, nullptr);
@@ -76,7 +74,7 @@ IdColumn ListNeededUsers(const StripeData& stripe, ShardRole role) {
 
 void SendShardRows(const Shard& shard, ShardRole role, const RowDestinations& destinations,
                    const Outbox& outbox) {
-  const auto& [grid, stripes, columns, seed, is_user_needed, is_user_row_needed] = destinations;
+  const auto& [grid, stripes, columns, seed, is_user_needed] = destinations;
   const size_t row_bytes = shard.has_half_precision_rows ? RowLayout(shard.header.rank).row_bytes
                                                          : shard.header.row_bytes;
   std::vector<ByteWriter> streams(grid.size);
@@ -89,12 +87,10 @@ void SendShardRows(const Shard& shard, ShardRole role, const RowDestinations& de
       const IdView id = table.ids[index];
       if (side == Side::kUsers && is_user_needed && !is_user_needed(id)) continue;
       ByteWriter& stream = streams[partition.GetPart(id, id.ComputeHash(hash_key))];
-      const bool sends_row = side == Side::kItems || !is_user_row_needed || is_user_row_needed(id);
-      const size_t sent_row_bytes = sends_row ? row_bytes : 0;
       stream.AppendCountedId(
-          id, sent_row_bytes * 8 + static_cast<size_t>(role) * 2 + static_cast<size_t>(side));
-      if (sends_row) stream.AppendBytes(shard.ReadFixedPointRows(side, index, 1).AsText());
-      buffered_bytes += sizeof(uint64_t) + id.text.size() + sent_row_bytes;
+          id, row_bytes * 8 + static_cast<size_t>(role) * 2 + static_cast<size_t>(side));
+      stream.AppendBytes(shard.ReadFixedPointRows(side, index, 1).AsText());
+      buffered_bytes += sizeof(uint64_t) + id.text.size() + row_bytes;
       if (buffered_bytes < kMaxBufferedRowBytes) continue;
       SendStripeStreams(grid, streams, outbox);
       streams = std::vector<ByteWriter>(grid.size);
@@ -110,7 +106,6 @@ Shard CollectShardRows(const Pieces& pieces, ShardRole role, ShardHeader header,
       RowMatcher(ListNeededUsers(stripe, role), GetHashKey(seed, Side::kUsers)),
       RowMatcher(IdColumn::Decode(stripe.item_ids), GetHashKey(seed, Side::kItems))};
   VisitShardRows(pieces, role, [&](Side side, const IdView& id, std::string_view row) {
-    if (role == ShardRole::kPrevious && side == Side::kUsers && row.empty()) return;
     RequireValid(row.size() == header.row_bytes, kIngestSubject, "row size of an initial shard");
     sides[static_cast<size_t>(side)].AddRow(id, row);
   });
@@ -118,22 +113,6 @@ Shard CollectShardRows(const Pieces& pieces, ShardRole role, ShardHeader header,
   return {.header = header,
           .users = sides[0].BuildTable(header.row_bytes),
           .items = sides[1].BuildTable(header.row_bytes)};
-}
-
-IdCounts CountKnownUsers(const Pieces& pieces, const StripeData& stripe,
-                         const std::function<bool(const IdView&)>& is_counted, uint64_t seed) {
-  const IdColumn ids = IdColumn::Decode(stripe.user_ids);
-  RowMatcher users(ids, GetHashKey(seed, Side::kUsers));
-  VisitShardRows(pieces, ShardRole::kPrevious,
-                 [&](Side side, const IdView& id, std::string_view row) {
-                   if (side == Side::kUsers) users.AddRow(id, row);
-                 });
-  IdCounts counts;
-  for (size_t user = 0; user < ids.size(); ++user) {
-    if (is_counted(ids[user]))
-      counts.AddId(stripe.user_rating_counts.AsSpan<uint64_t>()[user], users.HasRow(user));
-  }
-  return counts;
 }
 
 }  // namespace dsgd::shuffle

@@ -8,7 +8,6 @@
 #include "ingest/shuffle/bundle.h"
 #include "ingest/shuffle/partitioner.h"
 #include "model/dataset.h"
-#include "model/id_overlap.h"
 #include "model/shard.h"
 
 namespace dsgd::shuffle {
@@ -22,8 +21,6 @@ struct RowDestinations {
   const Partition& columns;
   uint64_t seed = 0;
   std::function<bool(const IdView&)> is_user_needed;  // Empty if all are.
-  // Of a needed user that it rejects, only the id is sent. Empty if all rows are needed.
-  std::function<bool(const IdView&)> is_user_row_needed;
 };
 
 // Sends each row of `shard` to the stripe that has its id if the id is in the input.
@@ -34,9 +31,5 @@ void SendShardRows(const Shard& shard, ShardRole role, const RowDestinations& de
 // from shards whose rows do not match `header`.
 Shard CollectShardRows(const Pieces& pieces, ShardRole role, ShardHeader header,
                        const StripeData& stripe, uint64_t seed);
-
-// Counts the stripe's users that pass `is_counted`, and those of them that have a previous row.
-IdCounts CountKnownUsers(const Pieces& pieces, const StripeData& stripe,
-                         const std::function<bool(const IdView&)>& is_counted, uint64_t seed);
 
 }  // namespace dsgd::shuffle

@@ -41,8 +41,8 @@ Pipeline::Pipeline(IngestSpec spec, Executor& executor) : context_(std::move(spe
       {.run = &Pipeline::Run<WeighUsers>, .has_exchange = clips_outliers, .has_reduction = true},
       {.run = &Pipeline::Run<MoveUsers>, .has_exchange = true},
       {.run = &Pipeline::Run<ListItems>, .has_exchange = true},
-      {.run = &Pipeline::Run<WeighItems>, .has_exchange = true, .has_reduction = true},
-      {.run = &Pipeline::Run<RouteItems>, .has_exchange = true, .has_reduction = true},
+      {.run = &Pipeline::Run<WeighItems>, .has_reduction = true},
+      {.run = &Pipeline::Run<RouteItems>, .has_exchange = true},
       {.run = &Pipeline::Run<BuildStripes>, .has_reduction = true},
       {.run = &Pipeline::Run<SampleUsers>, .has_exchange = true},
       {&Pipeline::Run<CollectSample>, has_shards, has_shards, has_shards},
@@ -57,7 +57,8 @@ void Pipeline::RunRound(size_t round, RoundInput input, const Outbox& outbox) {
   context_.ReleaseFreeMemoryNearLimit();
   if (!rounds_[round].sends_shards) return;
   const auto& segment = std::get<SampledSegment>(result_);
-  context_.CheckVersionShuffleMemory(segment.facts, segment.max_sampled_hash);
+  context_.CheckVersionShuffleMemory(
+      segment.facts, segment.sampled_hashes.empty() ? 0 : segment.sampled_hashes.back());
 }
 
 void Pipeline::AcceptAssignment(const Assignment& assignment) {
@@ -141,7 +142,6 @@ void Pipeline::SumReadTotals(RoundInput& input, const Outbox& /*outbox*/) {
   for (const Buffer& encoded : input.bundles)
     MergeTotals(ParseProto<Totals>(encoded.AsText()), sum);
   read_digest_ = sum.content_digest();
-  expired_digest_ = sum.expired_digest();
   if (context_.spec.worker_index == 0) context_.AddTotals(sum);
 }
 
@@ -150,10 +150,6 @@ void Pipeline::GroupReceivedRatings(RoundInput& input, const Outbox& outbox) {
   if (read_digest_ && read_digest_ != input.totals.content_digest()) {
     throw Error(ErrorCode::kInvalidInput,
                 "the input has changed since the job started: its rows differ");
-  }
-  // The gate needs the expired pairs of all workers or of none, so ingest starts again.
-  if (read_digest_ && expired_digest_ != input.totals.expired_digest()) {
-    throw Error(ErrorCode::kConflict, "the rows before --since have changed during ingest");
   }
   auto& received = std::get<ReceivedRatings>(result_);
   received.item_table = std::move(inbox_->item_table);

@@ -89,7 +89,6 @@ class Pipeline {
   std::shared_ptr<Inbox> merged_inbox_;
   Totals read_totals_;
   std::optional<uint64_t> read_digest_;  // Of what this worker received, on some workers.
-  uint64_t expired_digest_ = 0;          // The same for the expired rows.
   std::variant<ReceivedRatings, GroupedRatings, CountedItems, PlacedUsers, ListedItems,
                WeighedItems, RoutedItems, BuiltSegment, SampledSegment, IngestResult>
       result_;

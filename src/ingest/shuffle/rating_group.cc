@@ -27,7 +27,6 @@ struct PairRoles {
   RoleSums validation;
   RoleSums moved_refit;
   RoleSums neutral;
-  RoleSums expired;
 };
 
 class GroupBuilder {
@@ -48,7 +47,6 @@ class GroupBuilder {
     decays_.clear();
     refit_.clear();
     added_.clear();
-    expired_.clear();
     refit_decays_.clear();
     has_refit_rows_ = rules_.is_refit && std::ranges::any_of(rows, [](const LoggedRow& row) {
                         return IsHeldOut(row.item) || (row.value_kind & kValidationSeries) != 0;
@@ -87,7 +85,6 @@ class GroupBuilder {
     std::ranges::copy(validation_, group_.validation.AddUser(user, validation_.size()).begin());
     std::ranges::copy(refit_, group_.refit.AddUser(user, refit_.size()).begin());
     std::ranges::copy(added_, group_.added.AddUser(user, added_.size()).begin());
-    std::ranges::copy(expired_, group_.expired.AddUser(user, expired_.size()).begin());
   }
 
  private:
@@ -118,7 +115,6 @@ class GroupBuilder {
     for (const PairSum& sum : sums) {
       RoleSums& role = sum.series == kRefitSeries              ? roles.moved_refit
                        : sum.series == kNeutralSeries          ? roles.neutral
-                       : sum.series == kExpiredSeries          ? roles.expired
                        : (sum.series & kValidationSeries) != 0 ? roles.validation
                                                                : roles.input;
       const double scale = ComputeScale(sum.series, pair_scale);
@@ -136,8 +132,7 @@ class GroupBuilder {
     // At the user's scale, both terms of a very old pair's mean would underflow.
     const EraScales::UserScale pair_scale =
         rules_.has_rating_weights ? rules_.era_scales->ComputeRelativeScale(sums) : user_scale_;
-    auto [input, validation, moved_refit, neutral, expired] = SumRoles(sums, pair_scale);
-    if (expired.has_rows && !input.has_rows && !IsHeldOut(item)) expired_.push_back({item / 2, 0});
+    auto [input, validation, moved_refit, neutral] = SumRoles(sums, pair_scale);
     if (moved_refit.has_rows) AddRefitPair(item, moved_refit, input.has_rows);
     if (!input.has_rows && !validation.has_rows) {
       if (neutral.has_rows) AddValidationPair(item, 0);
@@ -214,7 +209,6 @@ class GroupBuilder {
   std::vector<ItemValue> refit_;
   std::vector<double> refit_decays_;
   std::vector<ItemValue> added_;
-  std::vector<ItemValue> expired_;
 };
 
 }  // namespace

@@ -56,8 +56,6 @@ struct RatingGroup {
   // over all rows, and those of them that are not in `training`.
   UserRatings refit;
   UserRatings added;
-  UserRatings expired;  // The pairs of kExpiredSeries that are neither in `training` nor in the
-                        // held-out fraction.
   // Distinct pairs of the training inputs, held-out ones included.
   uint64_t input_pair_count = 0;
   uint64_t evaluated_pair_count = 0;  // The pairs of `validation` that pass IsEvaluatedValue.

@@ -6,10 +6,10 @@
 #include <optional>
 #include <utility>
 
+#include "gate/pair_sample.h"
 #include "ingest/memory_limit.h"
 #include "ingest/shuffle/row_decay.h"
 #include "ingest/shuffle/time_histogram.h"
-#include "ingest/shuffle/user_sample.h"
 #include "model/objectives/objective.h"
 
 namespace dsgd::shuffle {
@@ -73,7 +73,6 @@ class RatingSender::SplitReader {
     writer_.Flush();
     proto::ingest::Totals totals;
     totals.set_content_digest(content_digest_);
-    totals.set_expired_digest(expired_digest_);
     if (training_times_) training_times_->WriteBins(*totals.mutable_time_bins());
     return totals;
   }
@@ -95,7 +94,7 @@ class RatingSender::SplitReader {
         HashRows(input.users, input.items, input.values, first, end, value_kind);
       }
       if (decayed_term) WeighRows(std::span(input.times).subspan(first), *decayed_term);
-      DigestRows(value_kind == kExpiredSeries ? expired_digest_ : content_digest_);
+      DigestRows();
       DistributeRuns();
     }
   }
@@ -154,7 +153,7 @@ class RatingSender::SplitReader {
     }
   }
 
-  void DigestRows(uint64_t& digest_sum) {
+  void DigestRows() {
     const bool has_peers = sender_.local_store_ == nullptr;
     const uint64_t max_hash = has_peers ? sender_.read_pairs_.GetMaxHash() : 0;
     std::vector<uint64_t> sampled_hashes;
@@ -176,7 +175,7 @@ class RatingSender::SplitReader {
         }
       }
     }
-    digest_sum += digest;
+    content_digest_ += digest;
     if (has_peers) sender_.read_pairs_.AddRows(batch_.CountValueRows(), sampled_hashes);
   }
 
@@ -201,7 +200,6 @@ class RatingSender::SplitReader {
   std::vector<RowRun> unweighed_runs_;
   std::optional<TimeHistogram> training_times_;
   uint64_t content_digest_ = 0;
-  uint64_t expired_digest_ = 0;
 };
 
 proto::ingest::Totals RatingSender::ReadSplit(const proto::ingest::Assignment::Split& split,
@@ -211,21 +209,20 @@ proto::ingest::Totals RatingSender::ReadSplit(const proto::ingest::Assignment::S
   std::array<uint64_t, 2> row_counts{};  // By is_validation.
   TimeHistogram days(kMicrosecondsPerDay);
   TimeHistogram rating_days(kMicrosecondsPerDay);
+  PairSampler pair_sampler;
   RowTime first_validation_time = INT64_MAX;
   RowTime last_row_time = INT64_MIN;
   const SplitSummary summary = spec_.source->ReadSplit(
       {split.is_validation(), split.estimated_row_count(), split.source_descriptor()},
       [&](const RatingBatch& batch) {
         before_batch();
-        if (batch.is_expired) {
-          return reader.AddBatch(
-              FilterExpiredRows(batch, spec_.expired_user_share, spec_.options.seed),
-              kExpiredSeries);
-        }
         if (batch.is_neutral) return reader.AddBatch(batch, kNeutralSeries);
         const bool is_validation = split.is_validation() || batch.is_validation;
         row_counts[is_validation ? 1 : 0] += batch.values.size();
-        if (!split.is_validation()) (batch.is_rating ? rating_days : days).AddRows(batch.times);
+        if (!split.is_validation()) {
+          (batch.is_rating ? rating_days : days).AddRows(batch.times);
+          pair_sampler.AddRows(batch);
+        }
         if (is_validation && !batch.values.empty()) {
           first_validation_time =
               std::min(first_validation_time, FindExtremeTime(batch, std::less(), INT64_MIN));
@@ -243,13 +240,14 @@ proto::ingest::Totals RatingSender::ReadSplit(const proto::ingest::Assignment::S
   proto::ingest::Totals totals = reader.Finish();
   days.WriteBins(*totals.mutable_day_bins());
   rating_days.WriteBins(*totals.mutable_rating_day_bins());
+  const PairSample pair_sample = pair_sampler.TakeSample();
+  totals.mutable_pair_sample()->Assign(pair_sample.begin(), pair_sample.end());
   totals.set_first_validation_time(first_validation_time);
   totals.set_last_row_time(last_row_time);
   totals.set_skipped_row_count(summary.skipped_row_count);
   totals.set_skip_reason(summary.first_skip_reason);
   totals.set_has_float_users(summary.has_float_users);
   totals.set_has_float_items(summary.has_float_items);
-  totals.set_has_unread_expired_rows(summary.has_unread_expired_rows);
   totals.set_input_row_count(row_counts[0]);
   totals.set_validation_row_count(row_counts[1]);
   if (!split.is_validation()) {

@@ -34,7 +34,6 @@ struct InputFacts {
   Layout layout;
   DatasetSummary summary;
   std::string fingerprint;
-  bool has_unread_expired_rows = false;  // Of any split; see SplitSummary.
   PairRules pair_rules;
   Totals read_totals;
   uint64_t content_digest = 0;

@@ -120,14 +120,12 @@ struct BuiltSegment {
   std::unique_ptr<SharedIdTable> item_table;
   Array<uint32_t> stop_items;
   SegmentData segment;
-  std::vector<std::vector<ExpiredPair>> expired_pairs;  // By own stripe.
 };
 
 struct SampledSegment {
   InputFacts facts;
   Partitions partitions;
   SegmentData segment;
-  uint64_t max_sampled_hash = 0;
   std::vector<uint64_t> sampled_hashes;  // Of the sampled users of all segments, ascending.
 };
 

@@ -27,8 +27,6 @@ inline constexpr ValueKind kValidationSeries = 4;
 inline constexpr ValueKind kRefitSeries = 16;
 // The rows of RatingBatch::is_neutral.
 inline constexpr ValueKind kNeutralSeries = 32;
-// The rows of RatingBatch::is_expired.
-inline constexpr ValueKind kExpiredSeries = 64;
 // A flag of any series: its rows are those of RatingBatch::is_rating.
 inline constexpr ValueKind kRatingSeries = 1 << (kValueKindBits - 1);
 

@@ -7,7 +7,6 @@
 #include "ingest/shuffle/refit_statistics.h"
 #include "ingest/shuffle/rounds.h"
 #include "model/core/core_sample.h"
-#include "model/history_sample.h"
 #include "model/objectives/objective.h"
 
 namespace dsgd::shuffle {
@@ -44,20 +43,12 @@ std::vector<bool> FlagNewItems(const SegmentItems& items, const SegmentRoutes& r
   return is_new;
 }
 
-// The users that it accepts are a uniform sample, which includes all compared users.
-std::function<bool(const IdView&)> CreateSampleFilter(const SampledSegment& segment,
-                                                      const RoundContext& context) {
-  return [sample = context.GetSampleSpec(segment.facts), max_hash = segment.max_sampled_hash](
-             const IdView& id) { return sample.ComputeUserHash(id) <= max_hash; };
-}
-
 }  // namespace
 
 BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInput& input,
                           const Outbox& /*outbox*/) {
   BuiltSegment result{std::move(previous.facts),
                       {std::move(previous.users.partition), std::move(previous.item_partition)}};
-  result.facts.summary.item_histories = EncodeHistorySample(input.totals.history_keys());
   const InputFacts& facts = result.facts;
   if (facts.layout.stripe_count == 0) return result;
   SegmentRoutes routes = BuildRoutes(
@@ -98,7 +89,6 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
                     .item_hashes = Buffer::FromVector(std::move(item_hashes))};
   result.segment.SummarizeRoutes();
   result.segment.stripes.resize(facts.layout.stripe_count);
-  result.expired_pairs.resize(facts.layout.stripe_count);
   context.RunParallel(facts.layout.stripe_count, [&](size_t index) {
     BuiltStripe built = BuildStripe(static_cast<uint32_t>(facts.layout.first_stripe + index),
                                     std::move(previous.users.groups[index]), stripe_context);
@@ -117,11 +107,10 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
     *totals.add_stripes() = std::move(built.statistics);
     if (context.HasUserSample() && !built.data.validation.entries.empty()) {
       *totals.mutable_sample_candidates() =
-          ListSampleCandidates(built.data, context.GetSampleSpec(facts), built.expired_pairs);
+          ListSampleCandidates(built.data, context.GetSampleSpec(facts));
     }
     context.AddTotals(totals);
     result.segment.stripes[index] = std::move(built.data);
-    result.expired_pairs[index] = std::move(built.expired_pairs);
   });
   return result;
 }
@@ -136,20 +125,11 @@ SampledSegment SampleUsers(BuiltSegment previous, RoundContext& context, RoundIn
   const SampleCandidates sample = LimitSampledPairs(input.totals.sample_candidates());
   if (context.IsRanked()) facts.summary.sampled_user_count = static_cast<uint32_t>(sample.size());
   if (facts.summary.head_item_count > 0) SendCoreParts(result.segment, context, outbox);
-  if (!sample.empty()) result.max_sampled_hash = sample.rbegin()->hash();
   for (const auto& user : sample) result.sampled_hashes.push_back(user.hash());
-  // The comparison needs all expired pairs of its users, or none.
-  if (facts.read_totals.expired_digest() != 0 && !facts.has_unread_expired_rows &&
-      HasEnoughExpiredUsers(sample, context.spec.expired_user_share)) {
-    result.max_sampled_hash =
-        std::min(result.max_sampled_hash, GetMaxExpiredUserHash(context.spec.expired_user_share));
-  } else {
-    for (std::vector<ExpiredPair>& pairs : previous.expired_pairs) pairs.clear();
-  }
   if (!sample.empty() && facts.layout.stripe_count > 0) {
     SendSampledPairs(sample, context.GetSampleSpec(facts),
                      {*previous.item_table, previous.stop_items, *result.partitions.items},
-                     previous.expired_pairs, result.segment, context.executor, outbox);
+                     result.segment, context.executor, outbox);
   }
   return result;
 }
@@ -196,8 +176,7 @@ void SendShard(const SampledSegment& current, RoundContext& context, uint32_t in
   if (index - context.spec.previous_shards.first_index < context.spec.previous_shards.count) {
     if (index == context.spec.previous_shards.first_index)
       totals.set_empty_previous_shard(empty_shard);
-    destinations.is_user_needed = CreateSampleFilter(current, context);
-    destinations.is_user_row_needed = [&, sample = context.GetSampleSpec(facts)](const IdView& id) {
+    destinations.is_user_needed = [&, sample = context.GetSampleSpec(facts)](const IdView& id) {
       return std::ranges::binary_search(current.sampled_hashes, sample.ComputeUserHash(id));
     };
     SendShardRows(shard, ShardRole::kPrevious, destinations, outbox);
@@ -228,9 +207,6 @@ IngestResult FinishSegment(SampledSegment previous, RoundContext& context, Round
     if (context.spec.previous_shards.count > 0) {
       stripe.previous_shard =
           collect(ShardRole::kPrevious, input.totals.empty_previous_shard()).Encode();
-      stripe.known_user_counts = Buffer::FromVector(
-          std::vector{CountKnownUsers(pieces[index], stripe, CreateSampleFilter(previous, context),
-                                      context.spec.options.seed)});
     }
     if (context.spec.initial_shard_count == 0) return;
     const Shard initial = collect(ShardRole::kInitial, input.totals.empty_initial_shard());

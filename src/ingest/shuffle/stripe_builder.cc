@@ -201,11 +201,6 @@ BuiltStripe BuildStripe(uint32_t stripe, StripeGroups groups, const StripeContex
   DropUnevaluatedPairs(groups, context);
   if (context.clips_outliers)
     result.statistics.set_clipped_validation_count(ClipHeldOutValues(groups, summary));
-  for (uint32_t index = 0; const auto [group, user] : users) {
-    for (const ItemValue pair : groups[group].expired.GetRatings(user))
-      result.expired_pairs.push_back({index, pair.item});
-    ++index;
-  }
   if (context.is_refit) BuildRefitBlocks(groups, users, context, result.data);
   blocks = BuildBlocks(groups, users, &RatingGroup::validation, -FLT_MAX, FLT_MAX, context);
   result.data.validation = PackBlocks(blocks.table);

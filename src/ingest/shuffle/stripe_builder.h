@@ -29,7 +29,6 @@ struct StripeContext {
 struct BuiltStripe {
   StripeData data;  // Without the home column, the samples and the initial shard.
   proto::ingest::StripeStatistics statistics;
-  std::vector<ExpiredPair> expired_pairs;
 };
 
 // Throws kInvalidArgument if `user_count` does not fit into BlockEntry.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "gate/pair_sample.h"
 #include "ingest/shuffle/byte_stream.h"
 #include "ingest/shuffle/head_selector.h"
 #include "ingest/shuffle/outliers.h"
@@ -10,7 +11,6 @@
 #include "ingest/shuffle/refit_statistics.h"
 #include "ingest/shuffle/time_histogram.h"
 #include "ingest/shuffle/value_statistics.h"
-#include "model/history_sample.h"
 #include "model/refit.h"
 
 namespace dsgd::shuffle {
@@ -38,7 +38,6 @@ void MergeTotals(const Totals& totals, Totals& sum) {
   sum.set_has_string_items(sum.has_string_items() || totals.has_string_items());
   sum.set_has_float_users(sum.has_float_users() || totals.has_float_users());
   sum.set_has_float_items(sum.has_float_items() || totals.has_float_items());
-  if (totals.has_unread_expired_rows()) sum.set_has_unread_expired_rows(true);
   sum.set_rating_count(sum.rating_count() + totals.rating_count());
   sum.set_training_count(sum.training_count() + totals.training_count());
   sum.set_small_value_count(sum.small_value_count() + totals.small_value_count());
@@ -49,7 +48,6 @@ void MergeTotals(const Totals& totals, Totals& sum) {
   MergeTimeBins(totals.day_bins(), *sum.mutable_day_bins());
   MergeTimeBins(totals.rating_day_bins(), *sum.mutable_rating_day_bins());
   sum.set_content_digest(sum.content_digest() + totals.content_digest());
-  sum.set_expired_digest(sum.expired_digest() + totals.expired_digest());
   if (totals.has_weights()) MergeRowWeights(totals.weights(), *sum.mutable_weights());
   MergeValueBins(totals.value_bins(), *sum.mutable_value_bins());
   MergeConcentrations(totals.concentrations(), *sum.mutable_concentrations());
@@ -57,11 +55,9 @@ void MergeTotals(const Totals& totals, Totals& sum) {
   MergeCountHistograms(totals.item_count_histogram(), *sum.mutable_item_count_histogram());
   sum.set_head_item_count(std::max(sum.head_item_count(), totals.head_item_count()));
   sum.mutable_sample_candidates()->MergeFrom(totals.sample_candidates());
-  if (!totals.history_keys().empty()) {
-    auto& keys = *sum.mutable_history_keys();
-    keys.MergeFrom(totals.history_keys());
-    std::ranges::sort(keys);
-    keys.Truncate(std::min<int>(keys.size(), kHistorySampleSize));
+  if (!totals.pair_sample().empty()) {
+    const PairSample sample = MergePairSamples(sum.pair_sample(), totals.pair_sample());
+    sum.mutable_pair_sample()->Assign(sample.begin(), sample.end());
   }
   if (!totals.empty_previous_shard().empty()) {
     sum.set_empty_previous_shard(totals.empty_previous_shard());

@@ -3,6 +3,7 @@
 #include <mutex>
 #include <utility>
 
+#include "gate/pair_sample.h"
 #include "ingest/shuffle/rating_records.h"
 #include "ingest/shuffle/rounds.h"
 #include "ingest/shuffle/time_histogram.h"
@@ -18,7 +19,7 @@ struct LocalArrivals {
     const uint32_t index = group.active_users.emplace_back(group.users.size());
     group.users.Append(source.users[user]);
     for (const auto role : {&RatingGroup::training, &RatingGroup::validation, &RatingGroup::refit,
-                            &RatingGroup::added, &RatingGroup::expired}) {
+                            &RatingGroup::added}) {
       const std::span<const ItemValue> ratings = (source.*role).GetRatings(user);
       std::ranges::copy(ratings, (group.*role).AddUser(index, ratings.size()).begin());
     }
@@ -46,7 +47,6 @@ void MoveGroupUsers(const Layout& layout, const UserStripes& users, uint64_t has
     }
     writer.AppendUser(stripe, id, kTrainingSeries, group.training.GetRatings(user), get_item_id);
     writer.AppendUser(stripe, id, kRefitSeries, group.refit.GetRatings(user), get_item_id);
-    writer.AppendUser(stripe, id, kExpiredSeries, group.expired.GetRatings(user), get_item_id);
     // A pair may have an entry with the value 0 too, which must not be summed with the other.
     zero_pairs.clear();
     nonzero_pairs.clear();
@@ -82,13 +82,13 @@ GroupedRatings GroupRatings(ReceivedRatings previous, RoundContext& context, Rou
   context.CheckSkippedRows(input.totals);
   facts.summary.input_row_count = input.totals.input_row_count();
   facts.summary.skipped_row_count = input.totals.skipped_row_count();
-  facts.has_unread_expired_rows = input.totals.has_unread_expired_rows();
   facts.read_totals = input.totals;
   CheckRowCounts(input.totals, facts.summary.columns, facts.summary.has_validation_time);
   facts.content_digest = input.totals.content_digest();
   facts.summary.rows_per_day = SummarizeDays(input.totals.day_bins(), facts.pair_rules.has_until);
   facts.summary.ratings_per_day =
       SummarizeDays(input.totals.rating_day_bins(), facts.pair_rules.has_until);
+  facts.summary.pair_sample = EncodePairSample(input.totals.pair_sample());
   facts.summary.first_validation_time = ToKnownTime(input.totals.first_validation_time());
   facts.summary.last_row_time = ToKnownTime(input.totals.last_row_time());
   RatingReceiver& receiver = *previous.receiver;

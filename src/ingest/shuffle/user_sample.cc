@@ -12,12 +12,11 @@ namespace dsgd::shuffle {
 namespace {
 
 // A pair travels as its item's id, counted as slot * kPairRoleCount + role.
-enum PairRole : uint8_t { kTrainingPair, kValidationPair, kExpiredPair, kPairRoleCount };
+enum PairRole : uint8_t { kTrainingPair, kValidationPair, kPairRoleCount };
 
 // Returns the pairs of the stripe's sampled users, by column.
 std::vector<ByteWriter> WriteSampledPairs(const StripeData& stripe, const SampleSpec& spec,
                                           const SampledItems& items,
-                                          std::span<const ExpiredPair> expired_pairs,
                                           std::span<const uint64_t> column_offsets) {
   std::vector<ByteWriter> columns(spec.grid_size);
   if (stripe.sampled_users.empty()) return columns;
@@ -36,13 +35,6 @@ std::vector<ByteWriter> WriteSampledPairs(const StripeData& stripe, const Sample
         if (role == kValidationPair) columns[column].AppendUint32(std::bit_cast<uint32_t>(value));
       });
     }
-  }
-  const uint64_t hash_key = GetHashKey(spec.seed, Side::kItems);
-  for (const auto [user, item] : expired_pairs) {
-    if (slots[user] == kNoSlot) continue;
-    const IdView id = items.dictionary.GetId(item);
-    columns[items.columns.GetPart(id, id.ComputeHash(hash_key))].AppendCountedId(
-        id, slots[user] * kPairRoleCount + kExpiredPair);
   }
   return columns;
 }
@@ -67,31 +59,7 @@ uint64_t SampleSpec::ComputeUserHash(const IdView& id) const {
   return id.ComputeHash(MixBits(GetHashKey(seed, Side::kUsers)));
 }
 
-uint64_t GetMaxExpiredUserHash(double user_share) {
-  return user_share < 1 ? static_cast<uint64_t>(user_share * 0x1p64) : UINT64_MAX;
-}
-
-RatingBatch FilterExpiredRows(const RatingBatch& batch, double user_share, uint64_t seed) {
-  const SampleSpec spec = {.seed = seed};
-  const uint64_t max_hash = GetMaxExpiredUserHash(user_share);
-  RatingBatch result = {.is_expired = true};
-  for (size_t row = 0; row < batch.values.size(); ++row) {
-    if (spec.ComputeUserHash(batch.users[row]) > max_hash) continue;
-    result.users.Append(batch.users[row]);
-    result.items.Append(batch.items[row]);
-    result.values.push_back(batch.values[row]);
-  }
-  return result;
-}
-
-bool HasEnoughExpiredUsers(const SampleCandidates& sample, double user_share) {
-  constexpr int kMinUserCount = 100;
-  return !sample.empty() && sample[std::min(sample.size(), kMinUserCount) - 1].hash() <=
-                                GetMaxExpiredUserHash(user_share);
-}
-
-SampleCandidates ListSampleCandidates(const StripeData& stripe, const SampleSpec& spec,
-                                      std::span<const ExpiredPair> expired_pairs) {
+SampleCandidates ListSampleCandidates(const StripeData& stripe, const SampleSpec& spec) {
   std::vector<uint32_t> validation_counts(stripe.GetUserCount());
   stripe.validation.VisitAllRatings(
       [&](uint32_t, uint32_t user, float) { ++validation_counts[user]; });
@@ -115,8 +83,6 @@ SampleCandidates ListSampleCandidates(const StripeData& stripe, const SampleSpec
     if (!spec.includes_training_pairs) continue;
     candidate.set_pair_count(stripe.user_rating_counts.AsSpan<uint64_t>()[user] +
                              validation_counts[user]);
-    candidate.set_expired_pair_count(
-        std::ranges::equal_range(expired_pairs, user, {}, &ExpiredPair::user).size());
   }
   return candidates;
 }
@@ -143,18 +109,13 @@ SampleCandidates LimitSampledPairs(SampleCandidates sample) {
 }
 
 void SendSampledPairs(const SampleCandidates& sample, const SampleSpec& spec,
-                      const SampledItems& items,
-                      std::span<const std::vector<ExpiredPair>> expired_pairs, SegmentData& segment,
-                      Executor& executor, const Outbox& outbox) {
+                      const SampledItems& items, SegmentData& segment, Executor& executor,
+                      const Outbox& outbox) {
   AssignSlots(sample, segment);
-  uint64_t expired_count = 0;
-  for (const auto& user : sample) expired_count += user.expired_pair_count();
   const auto column_offsets = segment.routes.offsets.AsSpan<uint64_t>();
   RunParallelFor(executor, segment.stripes.size(), [&](size_t stripe) {
-    std::span<const ExpiredPair> expired;
-    if (expired_count <= kMaxExpiredPairCount) expired = expired_pairs[stripe];
     std::vector<ByteWriter> columns =
-        WriteSampledPairs(segment.stripes[stripe], spec, items, expired, column_offsets);
+        WriteSampledPairs(segment.stripes[stripe], spec, items, column_offsets);
     SendStripeStreams(segment.grid, columns, outbox);
   });
 }
@@ -164,26 +125,20 @@ void CollectSampledPairs(const Pieces& pieces, StripeData& stripe, uint64_t seed
   const uint64_t hash_key = GetHashKey(seed, Side::kItems);
   const IdTable items = IndexIds(IdColumn::Decode(stripe.item_ids), hash_key);
   std::vector<SampledPair> pairs;
-  std::vector<SampledPair> expired_pairs;
   for (const Buffer& piece : pieces) {
     for (ByteReader reader(piece.AsText()); !reader.IsAtEnd();) {
       const auto [id, slot_and_role] = reader.ReadCountedId();
       const auto item = items.Find(id, id.ComputeHash(hash_key));
       const auto slot = static_cast<uint32_t>(slot_and_role / kPairRoleCount);
       const auto role = static_cast<uint32_t>(slot_and_role % kPairRoleCount);
-      if (role == kExpiredPair) {
-        if (item) expired_pairs.push_back({slot, *item, 0});
-        continue;
-      }
       RequireValid(item.has_value(), kIngestSubject, "sampled item");
       const auto value =
           static_cast<uint32_t>(role == kValidationPair ? reader.ReadInteger(sizeof(float)) : 0);
       pairs.push_back({slot, *item, role, std::bit_cast<float>(value)});
     }
   }
-  for (auto* list : {&pairs, &expired_pairs}) std::ranges::sort(*list, {}, &SampledPair::GetKey);
+  std::ranges::sort(pairs, {}, &SampledPair::GetKey);
   stripe.sampled_pairs = Buffer::FromVector(std::move(pairs));
-  stripe.expired_pairs = Buffer::FromVector(std::move(expired_pairs));
 }
 
 }  // namespace dsgd::shuffle

@@ -8,7 +8,6 @@
 #include "engine/segment_data.h"
 #include "ingest/shuffle/item_routes.h"
 #include "ingest/shuffle/shuffle.pb.h"
-#include "io/input_source.h"
 
 namespace dsgd::shuffle {
 
@@ -25,20 +24,6 @@ struct SampleSpec {
   bool includes_training_pairs = true;
 };
 
-struct ExpiredPair {
-  uint32_t user;  // Index in the stripe.
-  uint32_t item;  // Dictionary index.
-};
-
-// Returns the largest ComputeUserHash of the users whose expired rows ingest keeps.
-uint64_t GetMaxExpiredUserHash(double user_share);
-
-// Returns the rows of the expired `batch` that belong to those users.
-RatingBatch FilterExpiredRows(const RatingBatch& batch, double user_share, uint64_t seed);
-
-// Returns whether enough users of the selected `sample` are among them for a comparison.
-bool HasEnoughExpiredUsers(const SampleCandidates& sample, double user_share);
-
 // What a segment needs to name and route the items of its pairs.
 struct SampledItems {
   const SharedIdTable& dictionary;
@@ -47,9 +32,7 @@ struct SampledItems {
 };
 
 // Returns the stripe's users that have validation pairs and may be in the sample.
-// `expired_pairs` are sorted by user.
-SampleCandidates ListSampleCandidates(const StripeData& stripe, const SampleSpec& spec,
-                                      std::span<const ExpiredPair> expired_pairs);
+SampleCandidates ListSampleCandidates(const StripeData& stripe, const SampleSpec& spec);
 
 // Sorts `candidates` and keeps those in the sample. A candidate's index is then its slot.
 void SelectSample(SampleCandidates& candidates, const SampleSpec& spec);
@@ -59,11 +42,10 @@ SampleCandidates LimitSampledPairs(SampleCandidates sample);
 
 // Sets the sampled users of each stripe, and sends their pairs to the items' home columns.
 void SendSampledPairs(const SampleCandidates& sample, const SampleSpec& spec,
-                      const SampledItems& items,
-                      std::span<const std::vector<ExpiredPair>> expired_pairs, SegmentData& segment,
-                      Executor& executor, const Outbox& outbox);
+                      const SampledItems& items, SegmentData& segment, Executor& executor,
+                      const Outbox& outbox);
 
-// Sets stripe.sampled_pairs and stripe.expired_pairs from the pieces sent to one home column.
+// Sets stripe.sampled_pairs from the pieces sent to one home column.
 void CollectSampledPairs(const Pieces& pieces, StripeData& stripe, uint64_t seed);
 
 }  // namespace dsgd::shuffle

@@ -56,12 +56,6 @@ void AddStatistics(const proto::model::Statistics& addend, proto::model::Statist
   if (addend.has_head()) *sum.mutable_head() = addend.head();
   AddSums(addend.user_errors(), *sum.mutable_user_errors());
   AddSums(addend.user_pair_counts(), *sum.mutable_user_pair_counts());
-  AddSums(addend.known_user_counts(), *sum.mutable_known_user_counts());
-  AddSums(addend.known_item_counts(), *sum.mutable_known_item_counts());
-  sum.set_expired_pair_count(sum.expired_pair_count() + addend.expired_pair_count());
-  sum.set_training_score_sum(sum.training_score_sum() + addend.training_score_sum());
-  sum.set_squared_training_score_sum(sum.squared_training_score_sum() +
-                                     addend.squared_training_score_sum());
   if (addend.has_previous_model())
     AddStatistics(addend.previous_model(), *sum.mutable_previous_model());
 }

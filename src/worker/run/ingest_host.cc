@@ -102,9 +102,7 @@ IngestSpec IngestHost::CreateSpec(uint32_t index) const {
           .keeps_known_items = definition.keeps_known_items(),
           .resumes_checkpoint = definition.restore().resumes_checkpoint(),
           .alignment_shard_count = alignment_count,
-          .fetched_versions = {definition.fetched_sent_bytes(), definition.fetched_task_bytes(),
-                               definition.previous_user_bytes()},
-          .expired_user_share = input.expired_user_share.value_or(1)};
+          .fetched_versions = {definition.fetched_sent_bytes(), definition.fetched_task_bytes()}};
 }
 
 void IngestHost::StartSlot(uint32_t index, const std::vector<uint32_t>& replacements) {

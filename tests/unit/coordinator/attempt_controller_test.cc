@@ -170,13 +170,6 @@ TEST_F(AttemptControllerTest, ARestartRefusesOtherRows) {
   EXPECT_THAT(std::get<JobFailure>(PlanStep()).reason, HasSubstr("the input has changed"));
 }
 
-TEST_F(AttemptControllerTest, AShrunkenInputFailsBeforeTraining) {
-  spec.gate.previous = {.metadata = {.dataset = {.user_count = 100}}};
-  StartAttempt();
-  FinishIngest();
-  EXPECT_THAT(std::get<JobFailure>(CommitPlacements()).reason, HasSubstr("max_shrinkage"));
-}
-
 TEST_F(AttemptControllerTest, OnlyTheLossOfAllReplicasOfANeededSegmentEndsTheAttempt) {
   StartTraining();
   SetHealth({0, 1}, NodeHealth::kGone);

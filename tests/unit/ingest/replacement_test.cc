@@ -25,14 +25,11 @@ class CountingSource : public MemoryInputSource {
     return MemoryInputSource::ReadSplit(split, [&](RatingBatch batch) {
       batch.values.front() += value_offset;
       consume(batch);
-      batch.is_expired = true;
-      if (has_expired_rows) consume(batch);
     });
   }
 
   mutable size_t read_count = 0;
   float value_offset = 0;
-  bool has_expired_rows = false;
 };
 
 class ReplacementTest : public testing::Test {
@@ -122,18 +119,6 @@ TEST_F(ReplacementTest, FailsIfASplitHasChanged) {
   ASSERT_TRUE(cluster.Replace(3));
   EXPECT_THAT([&] { cluster.Run(); },
               testing::ThrowsMessage<Error>(testing::HasSubstr("has changed")));
-}
-
-TEST_F(ReplacementTest, ReportsAConflictIfOnlyExpiredRowsAreGone) {
-  source->has_expired_rows = true;
-  SimulatedIngest cluster = StartIngest(4, 0);
-  cluster.Run();
-  ASSERT_TRUE(cluster.Replace(2));
-  cluster.Run();
-  source->has_expired_rows = false;
-  ASSERT_TRUE(cluster.Replace(3));
-  EXPECT_THAT([&] { cluster.Run(); },
-              testing::Throws<Error>(testing::Property(&Error::GetCode, ErrorCode::kConflict)));
 }
 
 TEST_F(ReplacementTest, IsImpossibleBeyondTheLimitOfRetainedBytes) {

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <nlohmann/json.hpp>
 #include <optional>
 #include <ranges>
 
@@ -123,6 +124,19 @@ std::string RenderJobMessages(const JobView& job) {
   return html;
 }
 
+std::string RenderChecks(const JobView& job) {
+  if (job.checks.empty()) return "";
+  std::vector<HtmlRow> rows;
+  rows.reserve(job.checks.size());
+  for (const GateCheck& check : job.checks) {
+    rows.push_back({std::to_string(rows.size()),
+                    {EscapeHtml(check.name), check.value ? fmt::format("{:.4g}", *check.value) : "",
+                     fmt::format("{:.4g}", check.threshold), RenderState(Json(check).at("outcome")),
+                     EscapeHtml(check.message)}});
+  }
+  return RenderTable("checks", {"Check", "Value", "Threshold", "Outcome", "Message"}, rows);
+}
+
 std::string RenderEpochCharts(const JobView& job) {
   ChartSeries series;
   const uint64_t best_epoch = job.progress.best_epoch.value_or(0);
@@ -171,7 +185,7 @@ std::string RenderJob(const JobView& job, const std::vector<JobView>& jobs) {
   if (job.version) heading += " as version " + EscapeHtml(job.version);
   return RenderSection("job", heading,
                        RenderJobMessages(job) + RenderProgress(job) + RenderJobFacts(job, jobs) +
-                           RenderEpochCharts(job));
+                           RenderChecks(job) + RenderEpochCharts(job));
 }
 
 std::string RenderWorkers(const JobView& job) {

@@ -1,4 +1,4 @@
-#include "coordinator/run/empty_days.h"
+#include "gate/empty_days.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>

@@ -1,4 +1,4 @@
-#include "coordinator/run/empty_days.h"
+#include "gate/empty_days.h"
 
 #include <absl/time/civil_time.h>
 
@@ -41,17 +41,23 @@ double GetTypicalDayCount(const CountsByDayStart& days) {
 
 }  // namespace
 
+std::optional<RowTime> FindFirstNormalDay(const DayCounts& days) {
+  const CountsByDayStart counts = ParseDayCounts(days);
+  if (counts.empty()) return std::nullopt;
+  const double min_count = kMinNormalDayShare * GetTypicalDayCount(counts);
+  return std::ranges::find_if(counts, [&](const auto& day) { return day.second >= min_count; })
+      ->first;
+}
+
 std::vector<std::string> FindEmptyDays(const DayCounts& current, const DayCounts& previous,
                                        TimeWindow window) {
   const CountsByDayStart counts = ParseDayCounts(current);
   const CountsByDayStart previous_counts = ParseDayCounts(previous);
   if (previous_counts.empty()) return {};
   if (window.since == INT64_MIN) {
-    if (counts.empty()) return {};
-    const double typical_count = GetTypicalDayCount(counts);
-    window.since = std::ranges::find_if(counts, [&](const auto& day) {
-                     return day.second >= kMinNormalDayShare * typical_count;
-                   })->first;
+    const std::optional<RowTime> first_day = FindFirstNormalDay(current);
+    if (!first_day) return {};
+    window.since = *first_day;
   }
   if (current.contains(kEarlierDaysKey))
     window.since = std::max(window.since, counts.begin()->first);
@@ -60,8 +66,8 @@ std::vector<std::string> FindEmptyDays(const DayCounts& current, const DayCounts
   std::vector<std::string> dates;
   for (const auto [start, previous_count] : previous_counts) {
     const double count = counts.contains(start) ? counts.at(start) : 0;
-    if (window.Contains(start) && window.Contains(start + kMicrosecondsPerDay - 1) &&
-        previous_count >= min_normal_count && count <= kMaxStrayRowShare * previous_count) {
+    if (window.ContainsDay(start) && previous_count >= min_normal_count &&
+        count <= kMaxStrayRowShare * previous_count) {
       dates.push_back(absl::FormatCivilTime(absl::CivilDay() + start / kMicrosecondsPerDay));
     }
   }

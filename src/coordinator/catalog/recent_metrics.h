@@ -1,0 +1,17 @@
+// Reads QualityGate::recent_metrics from the catalog.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "coordinator/api/job_request.h"
+#include "coordinator/catalog/version_catalog.h"
+
+namespace dsgd {
+
+// Returns the metrics of those of the model's newest kRecentVersionCount versions that were
+// validated as `request` will be. Returns nothing until the catalog has read their manifests.
+std::optional<std::vector<double>> ListRecentMetrics(const VersionCatalog& versions,
+                                                     const JobRequest& request);
+
+}  // namespace dsgd

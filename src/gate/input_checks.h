@@ -1,0 +1,13 @@
+// The checks that compare a job's input with the previous version's: counts, days and pairs.
+#pragma once
+
+#include <vector>
+
+#include "gate/quality_gate.h"
+
+namespace dsgd {
+
+void AddInputChecks(const QualityGate& gate, const DatasetSummary& dataset,
+                    std::vector<GateCheck>& checks);
+
+}  // namespace dsgd

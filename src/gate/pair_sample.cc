@@ -1,0 +1,101 @@
+#include "gate/pair_sample.h"
+
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+#include "base/hash.h"
+
+namespace dsgd {
+namespace {
+
+// An entry is a hash above kDayBits of days since 1970.
+constexpr int kDayBits = 16;
+constexpr int64_t kNoDay = (1 << kDayBits) - 1;
+constexpr size_t kEntryBytes = 6;
+constexpr uint64_t kUserHashKey = 0x8f3a61c5d2b7e049;
+
+uint32_t GetEntryHash(uint64_t entry) { return static_cast<uint32_t>(entry >> kDayBits); }
+
+// The bits of a float keep the order of the hashes, and 24 significant bits of the smallest ones.
+uint32_t HashSampledPair(const IdView& user, const IdView& item) {
+  const uint64_t hash = item.ComputeHash(user.ComputeHash(kUserHashKey));
+  return std::bit_cast<uint32_t>(static_cast<float>(static_cast<int64_t>(hash >> 1)));
+}
+
+// Sorts `entries`, and keeps the last day of each of the first kPairSampleSize hashes.
+void CompactEntries(PairSample& entries) {
+  std::ranges::sort(entries, std::greater());
+  entries.erase(std::ranges::unique(entries, {}, GetEntryHash).begin(), entries.end());
+  std::ranges::reverse(entries);
+  entries.resize(std::min(entries.size(), kPairSampleSize));
+}
+
+// Returns the hash up to which `sample` has every pair of its input.
+uint32_t GetMaxSampledHash(const PairSample& sample) {
+  return sample.size() < kPairSampleSize ? UINT32_MAX : GetEntryHash(sample.back());
+}
+
+}  // namespace
+
+void PairSampler::AddRows(const RatingBatch& batch) {
+  for (size_t row = 0; row < batch.values.size(); ++row) {
+    const uint32_t hash = HashSampledPair(batch.users[row], batch.items[row]);
+    if (hash > max_hash_) continue;
+    const int64_t day =
+        batch.times.empty()
+            ? kNoDay
+            : std::clamp<int64_t>(batch.times[row] / kMicrosecondsPerDay, 0, kNoDay - 1);
+    entries_.push_back(uint64_t{hash} << kDayBits | static_cast<uint64_t>(day));
+    if (entries_.size() < 2 * kPairSampleSize) continue;
+    CompactEntries(entries_);
+    max_hash_ = GetMaxSampledHash(entries_);
+  }
+}
+
+PairSample PairSampler::TakeSample() {
+  CompactEntries(entries_);
+  return std::move(entries_);
+}
+
+PairSample MergePairSamples(std::span<const uint64_t> left, std::span<const uint64_t> right) {
+  PairSample entries(left.begin(), left.end());
+  entries.insert(entries.end(), right.begin(), right.end());
+  CompactEntries(entries);
+  return entries;
+}
+
+std::string EncodePairSample(std::span<const uint64_t> sample) {
+  std::string bytes;
+  for (const uint64_t& entry : sample)
+    bytes.append(reinterpret_cast<const char*>(&entry), kEntryBytes);
+  return absl::Base64Escape(bytes);
+}
+
+PairSample DecodePairSample(std::string_view text) {
+  std::string bytes;
+  if (!absl::Base64Unescape(text, &bytes)) return {};
+  PairSample entries(bytes.size() / kEntryBytes);
+  for (size_t index = 0; index < entries.size(); ++index)
+    bytes.copy(reinterpret_cast<char*>(&entries[index]), kEntryBytes, index * kEntryBytes);
+  CompactEntries(entries);
+  return entries;
+}
+
+PairOverlap ComparePairSamples(const PairSample& previous, const PairSample& current,
+                               const TimeWindow& window) {
+  PairOverlap overlap;
+  for (const uint64_t entry : previous) {
+    if (GetEntryHash(entry) > GetMaxSampledHash(current)) break;
+    const auto day = static_cast<int64_t>(entry & kNoDay);
+    if (day != kNoDay && !window.ContainsDay(day * kMicrosecondsPerDay)) continue;
+    ++overlap.expected_count;
+    if (!std::ranges::binary_search(current, GetEntryHash(entry), {}, GetEntryHash))
+      ++overlap.lost_count;
+  }
+  return overlap;
+}
+
+}  // namespace dsgd
