@@ -67,15 +67,21 @@ StripePairs StripePairs::Decode(const Buffer& blob, uint32_t grid_size) {
 }
 
 uint32_t CountKnownItemBlobs(const SegmentData& data) {
-  return data.keeps_known_items ? static_cast<uint32_t>(data.stripes.size()) + 1 : 0;
+  return (data.keeps_known_items ? static_cast<uint32_t>(data.stripes.size()) + 1 : 0) +
+         (data.trained_pairs.empty() ? 0 : 1);
 }
 
 std::vector<Buffer> EncodeKnownItemBlobs(const SegmentData& data, size_t first_index,
                                          size_t max_count) {
   std::vector<Buffer> blobs(std::min(max_count, CountKnownItemBlobs(data) - first_index));
   for (size_t index = first_index; Buffer& blob : blobs) {
-    blob = index == 0 ? EncodeSections({data.routes.offsets, data.item_hashes})
-                      : EncodeStripePairs(data.stripes[index - 1]);
+    if (!data.keeps_known_items || index > data.stripes.size()) {
+      blob = data.trained_pairs;
+    } else if (index == 0) {
+      blob = EncodeSections({data.routes.offsets, data.item_hashes});
+    } else {
+      blob = EncodeStripePairs(data.stripes[index - 1]);
+    }
     ++index;
   }
   return blobs;

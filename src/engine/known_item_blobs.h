@@ -1,7 +1,8 @@
 // The blobs in which a version keeps its users' known items: the pairs of the job's segments.
 //
 // A segment has one blob of RouteItems and then one of StripePairs for each stripe. Blocks are
-// stored as they are, so saving them costs only a copy.
+// stored as they are, so saving them costs only a copy. Without keeps_known_items it has none of
+// those. Its last blob is SegmentData::trained_pairs, unless that is empty.
 #pragma once
 
 #include <cstddef>
@@ -35,7 +36,6 @@ struct StripePairs {
   BlockTable validation;  // StripeData::untrained. From release 0.4.0 it may repeat training pairs.
 };
 
-// Returns 0 unless data.keeps_known_items.
 uint32_t CountKnownItemBlobs(const SegmentData& data);
 
 // Returns at most `max_count` of the segment's blobs, from `first_index`.

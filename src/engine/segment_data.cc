@@ -39,6 +39,7 @@ void VisitBuffers(Data& data, const Visitor& visit) {
   visit(data.stripes.front().head_stops);
   visit(data.stripes.back().core);
   visit(data.item_hashes);
+  visit(data.trained_pairs);
   for (auto& stripe : data.stripes) {
     if (!data.keeps_known_items) break;
     auto& table = stripe.untrained;

@@ -71,6 +71,8 @@ struct SegmentData {
   // then uint64_t[]: for each row of `routes` that the segment has rated, its ComputeItemHash.
   bool keeps_known_items = false;
   Buffer item_hashes;
+  // On a cluster: a blob that the version keeps (ingest/shuffle/trained_pairs.h).
+  Buffer trained_pairs;
   // Bit h is set if a row of either set of routes has that hop.
   uint64_t previous_hop_mask = 0;
   uint64_t next_hop_mask = 0;

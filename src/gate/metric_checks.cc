@@ -35,7 +35,13 @@ GateCheck CheckRegression(const QualityGate& gate, const std::optional<ModelComp
   GateCheck check{.name = "regression", .threshold = limit};
   if (!gate.previous) return SkipCheck(check, kNoVersionReason);
   const uint64_t version = gate.previous->number;
-  if (!paired) return SkipCheck(check, fmt::format("version {} has another objective", version));
+  if (!paired) {
+    return SkipCheck(check,
+                     fmt::format("version {} has {}", version,
+                                 gate.previous->metadata.options.objective != gate.options.objective
+                                     ? "another objective"
+                                     : "no record of the pairs that it trained on"));
+  }
   if (paired->known_pair_count == 0) {
     return FailUndecidedCheck(
         check, fmt::format("version {} knows none of the validation rows, or has trained on them; "

@@ -10,8 +10,14 @@
 
 namespace dsgd {
 
+std::vector<Digest> PreviousVersion::ListBlobs() const {
+  std::vector<Digest> blobs = shards;
+  blobs.insert(blobs.end(), trained_pair_blobs.begin(), trained_pair_blobs.end());
+  return blobs;
+}
+
 bool QualityGate::NeedsComparison() const {
-  return limits.max_regression && previous &&
+  return limits.max_regression && previous && !previous->trained_pair_blobs.empty() &&
          previous->metadata.options.objective == options.objective;
 }
 

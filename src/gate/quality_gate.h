@@ -16,9 +16,14 @@ namespace dsgd {
 
 // The newest version of the job's model when the job started.
 struct PreviousVersion {
+  // Returns what a comparison fetches: the shards, and then the blobs of the pairs.
+  std::vector<Digest> ListBlobs() const;
+
   uint64_t number = 0;
   ModelMetadata metadata;
   std::vector<Digest> shards;
+  // Empty if it was imported or restored, or is of an earlier release.
+  std::vector<Digest> trained_pair_blobs;
 };
 
 struct QualityLimits {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/sampled_users.h"
 #include "model/schedule/warm_start.h"
 #include "model/stored_size.h"
 
@@ -23,7 +24,14 @@ FetchedVersions EstimateFetchedVersions(const TrainingOptions& options,
     outgoing_bytes += shard_sent_bytes - shard_sent_bytes / std::max(worker_count, 1U);
   };
   if (warm_start) add_version(*warm_start, MayContinueTraining(options));
-  if (baseline) add_version(*baseline, /*sends_users=*/false);
+  if (baseline) {
+    add_version(*baseline, /*sends_users=*/false);
+    const DatasetSummary& dataset = baseline->dataset;
+    const uint64_t pair_bytes = EstimateTrainedPairBytes(
+        dataset.rating_count, dataset.item_text_bytes / std::max<uint64_t>(dataset.item_count, 1));
+    versions.sent_bytes += 2 * pair_bytes;  // A sent pair also has its user's slot.
+    shard_bytes = std::max(shard_bytes, pair_bytes / std::max(worker_count, 1U));
+  }
   versions.task_bytes = shard_bytes + outgoing_bytes;
   return versions;
 }

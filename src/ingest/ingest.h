@@ -18,7 +18,8 @@
 
 namespace dsgd {
 
-// The model that the job is compared with. Its shards may be those of the warm start.
+// The version that the job is compared with: its shards, which may be those of the warm start, and
+// then the blobs of its trained pairs.
 struct PreviousShards {
   uint32_t first_index = 0;  // For IngestCallbacks::fetch_initial_shard.
   uint32_t count = 0;
@@ -63,6 +64,7 @@ struct IngestSpec {
   // With a checkpoint: the shards of the job's warm start, which are the last fetched ones.
   uint32_t alignment_shard_count = 0;
   FetchedVersions fetched_versions;
+  bool keeps_trained_pairs = false;  // Whether to set SegmentData::trained_pairs.
 };
 
 struct IngestResult {

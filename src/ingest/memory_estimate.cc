@@ -78,6 +78,7 @@ uint64_t EstimateSampleBytes(const JobSize& size) {
     // The users with validation pairs may be the most active ones.
     pair_count = std::max(pair_count, std::min(size.rating_count, kMaxSampledPairCount));
   }
+  if (size.previous_rank > 0) pair_count += std::min(size.rating_count, kMaxSampledPairCount);
   const uint64_t row_bytes = GetRowBytes({.rank = size.rank});
   const uint64_t previous_row_bytes =
       size.previous_rank == 0 ? 0 : GetRowBytes({.rank = size.previous_rank}) + kRowMetadataBytes;
@@ -180,6 +181,8 @@ uint64_t EstimateReplicaBytes(const JobSize& size) {
          stop_count * kRouteBytesPerStop * (size.has_evaluation_routes ? 2 : 1) +
          (size.keeps_known_items ? stop_count * sizeof(uint64_t) : 0) +
          EstimateTransitBytes(size, stop_count) + EstimateSampleBytes(size) +
+         GetShare(size, EstimateTrainedPairBytes(
+                            size.rating_count, static_cast<uint64_t>(size.rows.item_text_bytes))) +
          EstimateRefitBytes(size) + EstimateIdTextBytes(size);
 }
 

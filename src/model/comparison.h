@@ -4,8 +4,8 @@
 //
 // The first pass collects the rows of the sampled users, and the second scores them against the
 // home columns. So the previous model may have any rank and grid size. Users that it lacks are left
-// out, and for ratings so are items that it lacks. Both rankings leave out the training pairs of
-// both models.
+// out, and for ratings so are items that it lacks. A pair that either model trained on is neither
+// scored nor ranked.
 #pragma once
 
 #include <cstdint>

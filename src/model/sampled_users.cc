@@ -17,7 +17,21 @@ constexpr uint64_t kRankedUserCount = 32768;
 // That is true of far fewer for RMSE. Up to this many rows travel without rounding.
 constexpr uint32_t kExactUserCount = 8192;
 
+constexpr uint64_t kTrainedPairBytes = 5;  // With an item id of 32 bits.
+constexpr uint64_t kMaxTrainedPairBytes = 64 << 20;
+
 }  // namespace
+
+double GetTrainedPairShare(uint64_t pair_count, uint64_t item_text_bytes) {
+  const uint64_t max_count =
+      std::min(kMaxSampledPairCount, kMaxTrainedPairBytes / (kTrainedPairBytes + item_text_bytes));
+  return static_cast<double>(max_count) / static_cast<double>(std::max(pair_count, max_count));
+}
+
+uint64_t EstimateTrainedPairBytes(uint64_t pair_count, uint64_t item_text_bytes) {
+  return std::min(kMaxTrainedPairBytes, std::min(pair_count, kMaxSampledPairCount) *
+                                            (kTrainedPairBytes + item_text_bytes));
+}
 
 uint32_t GetMaxSampleSize(bool is_ranked, uint64_t user_count, uint64_t pair_count) {
   if (!is_ranked) return kExactUserCount;

@@ -22,6 +22,12 @@ class Statistics;
 inline constexpr uint64_t kMaxSampledPairCount = 4'000'000;
 inline constexpr uint32_t kMaxProgressUserCount = 2048;
 
+// Returns the share of its users whose trained pairs a version keeps
+// (ingest/shuffle/trained_pairs.h): about kMaxSampledPairCount pairs, or fewer if
+// `item_text_bytes`, the mean per id, is large.
+double GetTrainedPairShare(uint64_t pair_count, uint64_t item_text_bytes);
+uint64_t EstimateTrainedPairBytes(uint64_t pair_count, uint64_t item_text_bytes);
+
 // Returns the most users that ingest samples from a dataset of that size. `is_ranked` is
 // IsValidatedByRanking.
 uint32_t GetMaxSampleSize(bool is_ranked, uint64_t user_count, uint64_t pair_count);

@@ -14,10 +14,10 @@ def job(tmp_path):
 
 
 def test_a_gate_warning_is_not_part_of_the_model(shared_cluster, job, tmp_path):
-    job += ["--validation-fraction=0.2", "--refit", "--max-regression=0.05", "--model=m", "--wait"]
-    shared_cluster.run("submit", *job, "--publish", tmp_path / "1")
-    status = shared_cluster.run_json("submit", *job, "--publish", tmp_path / "2")
-    assert "version 1 recorded" in status["warnings"][0]
+    job += ["--validation-fraction=0.2", "--max-regression=0.05", "--model=m", "--wait"]
+    status = shared_cluster.run_json("submit", *job, "--publish", tmp_path / "1")
+    shared_cluster.run("submit", *job, "--publish", tmp_path / "2")
+    assert "the quality gate skipped" in status["warnings"][0]
     assert (tmp_path / "1/model.json").read_text() == (tmp_path / "2/model.json").read_text()
 
 

@@ -137,20 +137,6 @@ def test_a_refused_model_is_not_refitted(shared_cluster, tmp_path):
     assert (status["epochs_committed"], status["epochs_planned"]) == (4, 8)
 
 
-def test_the_gate_scores_a_refitted_version_only_on_later_rows(shared_cluster, tmp_path):
-    job = ["submit", write_rows(create_log("plays"), tmp_path / "log"), "--objective=plays"]
-    job += [*TIMED, "--refit", "--max-regression=0.02", "--model=nightly", "--wait"]
-    shared_cluster.run(*job, HOLD_OUT, "--until=2026-03-05")
-    second = shared_cluster.run_json(*job, "--validation-after=2026-03-05")
-    assert second["comparison"]["version"] == 1
-    assert not any("refitted" in warning for warning in second["warnings"])
-    repeated = shared_cluster.run_json(*job, "--validation-after=2026-03-05")
-    assert repeated["comparison"]["version_value"] == second["validation"]["ndcg_at_10"]
-    assert any("was refitted" in warning for warning in repeated["warnings"])
-    worse = [*job, "--validation-after=2026-03-05", "--epochs=1"]
-    assert "its own job measured" in shared_cluster.run_json(*worse, expected_exit_code=1)["error"]
-
-
 @pytest.mark.parametrize("fault", ["leader and worker", "all nodes and segments"])
 def test_a_refit_survives_the_loss_of(start_cluster, tmp_path, fault):
     cluster = start_cluster(4)

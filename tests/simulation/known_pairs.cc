@@ -22,6 +22,7 @@ struct JobPairs {
 
   std::set<Pair> training;
   std::set<Pair> validation;
+  std::set<Pair> disliked;
 };
 
 // Omits the pairs that ingest may drop: those with a dislike, and items below min_item_pairs.
@@ -32,20 +33,19 @@ JobPairs ReadPairs(const Scenario& scenario, const JobRequest& job) {
     return id.ComputeHash(shuffle::GetHashKey(job.options.seed, side));
   };
   JobPairs pairs;
-  std::set<Pair> disliked_pairs;
   for (const InputSplit& split : source.ListSplits().splits) {
     source.ReadSplit(split, [&](const RatingBatch& batch) {
       for (size_t row = 0; row < batch.values.size(); ++row) {
         const uint64_t hash = HashCounter(hash_id(batch.users[row], Side::kUsers),
                                           hash_id(batch.items[row], Side::kItems));
         const Pair pair(batch.users[row].ToText(), batch.items[row].ToText());
-        if (batch.values[row] < 0) disliked_pairs.insert(pair);
+        if (batch.values[row] < 0) pairs.disliked.insert(pair);
         (split.is_validation || hold_out.Contains(hash) ? pairs.validation : pairs.training)
             .insert(pair);
       }
     });
   }
-  for (const Pair& pair : disliked_pairs) {
+  for (const Pair& pair : pairs.disliked) {
     pairs.training.erase(pair);
     pairs.validation.erase(pair);
   }
@@ -64,7 +64,10 @@ bool HasKnownValidationPair(const Scenario& scenario, const JobRequest& job,
   const JobPairs pairs = ReadPairs(scenario, job);
   const JobPairs previous_pairs = ReadPairs(scenario, previous_job);
   return std::ranges::any_of(pairs.validation, [&](const Pair& pair) {
-    return !pairs.training.contains(pair) && pairs.HasTrainedIds(pair) &&
+    const bool was_trained =
+        previous_pairs.training.contains(pair) || previous_pairs.disliked.contains(pair) ||
+        (previous_job.options.refit && previous_pairs.validation.contains(pair));
+    return !was_trained && !pairs.training.contains(pair) && pairs.HasTrainedIds(pair) &&
            previous_pairs.HasTrainedIds(pair);
   });
 }

@@ -5,7 +5,8 @@
 
 namespace dsgd {
 
-// Returns whether `job` has a validation pair whose user and item both jobs have trained.
+// Returns whether `job` has a validation pair whose user and item both jobs have trained, and on
+// which neither has.
 bool HasKnownValidationPair(const Scenario& scenario, const JobRequest& job,
                             const JobRequest& previous_job);
 

@@ -4,7 +4,6 @@ import itertools
 
 import numpy as np
 import pandas as pd
-
 from support.ratings import create_ratings
 
 FRACTION_GATE = ["--validation-fraction=0.2", "--max-regression=0.02"]

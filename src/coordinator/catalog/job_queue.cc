@@ -301,8 +301,10 @@ void JobQueue::CreateRun(const std::string& stored_state) {
       spec.gate.previous = {baseline.at("version"),
                             ParseJsonText(baseline.at("metadata").get<std::string>())};
       if (job.compared_version) {
-        spec.gate.previous->shards =
-            versions_.GetVersion(job.request.model, job.compared_version).shards;
+        const ModelVersion& compared =
+            versions_.GetVersion(job.request.model, job.compared_version);
+        spec.gate.previous->shards = compared.shards;
+        spec.gate.previous->trained_pair_blobs = compared.known_items.trained_pair_blobs;
       }
       spec.gate.recent_metrics = baseline.value("recent_metrics", std::vector<double>());
       spec.gate.window = TimeWindow::FromOptions(job.request.input);
@@ -350,7 +352,7 @@ void JobQueue::CommitVersion(const JobRunResult& result, JobStatus status) {
   const Job& job = queue_.front();
   ModelMetadata metadata = result.metadata;
   metadata.input = DescribeTimeOptions(job.request.input);
-  const KnownItems known_items{result.known_item_blobs, /*includes_validation_pairs=*/true};
+  const auto known_items = KnownItems::FromSavedBlobs(result.known_item_blobs);
   std::vector<MetaWrite> writes;
   const ModelVersion& version = versions_.AddVersion({.model = job.request.model,
                                                       .digest = metadata.digest,

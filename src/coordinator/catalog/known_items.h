@@ -1,6 +1,7 @@
 // The blobs with the items that a version's users had in its job (engine/known_item_blobs.h).
 #pragma once
 
+#include <utility>
 #include <vector>
 
 #include "base/hash.h"
@@ -8,9 +9,21 @@
 namespace dsgd {
 
 struct KnownItems {
+  // `blobs` are those that each segment has saved.
+  static KnownItems FromSavedBlobs(std::vector<std::vector<Digest>> blobs) {
+    KnownItems result{.includes_validation_pairs = true};
+    for (std::vector<Digest>& segment : blobs) {
+      result.trained_pair_blobs.push_back(segment.back());
+      segment.pop_back();
+      if (!segment.empty()) result.segment_blobs.push_back(std::move(segment));
+    }
+    return result;
+  }
+
   std::vector<std::vector<Digest>> segment_blobs;  // Empty unless the job had publish_top_k.
   // Whether StripePairs::validation holds known pairs. Only release 0.4.0 stored others there.
   bool includes_validation_pairs = false;
+  std::vector<Digest> trained_pair_blobs;  // For the gate. Empty before release 0.6.0.
 };
 
 }  // namespace dsgd

@@ -20,7 +20,8 @@ void to_json(Json& json, const Digest& digest) { json = digest.ToHex(); }
 void from_json(const Json& json, Digest& digest) {
   digest = Digest::ParseHex(json.get_ref<const std::string&>());
 }
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KnownItems, segment_blobs, includes_validation_pairs)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(KnownItems, segment_blobs,
+                                                includes_validation_pairs, trained_pair_blobs)
 
 namespace {
 
@@ -117,6 +118,7 @@ ModelVersion DecodeManifest(const Json& record) {
 
 std::vector<Digest> ListBlobs(const ModelVersion& version) {
   std::vector<Digest> blobs = version.shards;
+  std::ranges::copy(version.known_items.trained_pair_blobs, std::back_inserter(blobs));
   for (const std::vector<Digest>& segment_blobs : version.known_items.segment_blobs) {
     blobs.insert(blobs.end(), segment_blobs.begin(), segment_blobs.end());
   }

@@ -153,7 +153,7 @@ bool OutagePolicy::AreWorkersReconnecting(const Placement& placement, TimePoint 
 }
 
 bool OutagePolicy::LacksPreviousShard() const {
-  return spec_.gate.NeedsComparison() && !blobs_.AreReadable(spec_.gate.previous->shards);
+  return spec_.gate.NeedsComparison() && !blobs_.AreReadable(spec_.gate.previous->ListBlobs());
 }
 
 AttemptStep OutagePolicy::AwaitShards(const RunState& state, TimePoint now) {

@@ -50,7 +50,7 @@ std::string ComputeDatasetKey(const JobRunSpec& spec) {
   if (!spec.warm_start_shards.empty() && !MayContinueTraining(spec.options)) text += "no users";
   if (spec.gate.NeedsComparison()) {
     text += "previous";
-    for (const Digest& shard : spec.gate.previous->shards) text += shard.ToHex();
+    for (const Digest& shard : spec.gate.previous->ListBlobs()) text += shard.ToHex();
   }
   if (spec.keeps_known_items) text += "known items";
   return Digest::Compute(text).ToHex();

@@ -45,7 +45,7 @@ proto::job::RunDefinition DefineRun(const JobRunSpec& spec, const RunState& stat
   definition.set_fetched_sent_bytes(versions.sent_bytes);
   definition.set_fetched_task_bytes(versions.task_bytes);
   if (spec.gate.NeedsComparison()) {
-    for (const Digest& shard : spec.gate.previous->shards)
+    for (const Digest& shard : spec.gate.previous->ListBlobs())
       definition.add_previous_shards(shard.ToHex());
     definition.set_previous_rank(spec.gate.previous->metadata.options.rank);
   }

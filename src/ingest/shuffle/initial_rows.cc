@@ -2,18 +2,20 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <utility>
 #include <vector>
 
 #include "ingest/shuffle/byte_stream.h"
 #include "ingest/shuffle/id_table.h"
-#include "model/rows/row.h"
+#include "ingest/shuffle/trained_pairs.h"
+#include "ingest/shuffle/user_sample.h"
 
 namespace dsgd::shuffle {
 namespace {
 
 // A piece is a sequence of rows, each preceded by a counted id whose count is
-// row_bytes * 8 + role * 2 + side.
+// row_bytes * 8 + role * 2 + side. The row of a kPreviousPair is the user's slot.
 constexpr std::array<Side, 2> kSides = {Side::kUsers, Side::kItems};
 
 constexpr size_t kMaxBufferedRowBytes = 8 << 20;
@@ -70,34 +72,56 @@ IdColumn ListNeededUsers(const StripeData& stripe, ShardRole role) {
   return sampled_ids;
 }
 
+// Writes one stream per stripe, and sends them whenever they have kMaxBufferedRowBytes.
+class RowSender {
+ public:
+  RowSender(ShardRole role, const RowDestinations& destinations, const Outbox& outbox)
+      : role_(role),
+        destinations_(destinations),
+        outbox_(outbox),
+        streams_(destinations.grid.size) {}
+
+  void AddRow(Side side, const IdView& id, std::string_view row) {
+    const Partition& partition =
+        side == Side::kUsers ? destinations_.stripes : destinations_.columns;
+    ByteWriter& stream =
+        streams_[partition.GetPart(id, id.ComputeHash(GetHashKey(destinations_.seed, side)))];
+    stream.AppendCountedId(
+        id, row.size() * 8 + static_cast<size_t>(role_) * 2 + static_cast<size_t>(side));
+    stream.AppendBytes(row);
+    buffered_bytes_ += sizeof(uint64_t) + id.text.size() + row.size();
+    if (buffered_bytes_ >= kMaxBufferedRowBytes) Flush();
+  }
+
+  void Flush() {
+    SendStripeStreams(destinations_.grid, streams_, outbox_);
+    streams_ = std::vector<ByteWriter>(destinations_.grid.size);
+    buffered_bytes_ = 0;
+  }
+
+ private:
+  const ShardRole role_;
+  const RowDestinations& destinations_;
+  const Outbox& outbox_;
+  std::vector<ByteWriter> streams_;
+  size_t buffered_bytes_ = 0;
+};
+
 }  // namespace
 
 void SendShardRows(const Shard& shard, ShardRole role, const RowDestinations& destinations,
                    const Outbox& outbox) {
-  const auto& [grid, stripes, columns, seed, is_user_needed] = destinations;
-  const size_t row_bytes = shard.has_half_precision_rows ? RowLayout(shard.header.rank).row_bytes
-                                                         : shard.header.row_bytes;
-  std::vector<ByteWriter> streams(grid.size);
-  size_t buffered_bytes = 0;
+  RowSender sender(role, destinations, outbox);
   for (const Side side : kSides) {
     const ShardTable& table = shard.GetTable(side);
-    const Partition& partition = side == Side::kUsers ? stripes : columns;
-    const uint64_t hash_key = GetHashKey(seed, side);
     for (size_t index = 0; index < table.ids.size(); ++index) {
       const IdView id = table.ids[index];
-      if (side == Side::kUsers && is_user_needed && !is_user_needed(id)) continue;
-      ByteWriter& stream = streams[partition.GetPart(id, id.ComputeHash(hash_key))];
-      stream.AppendCountedId(
-          id, row_bytes * 8 + static_cast<size_t>(role) * 2 + static_cast<size_t>(side));
-      stream.AppendBytes(shard.ReadFixedPointRows(side, index, 1).AsText());
-      buffered_bytes += sizeof(uint64_t) + id.text.size() + row_bytes;
-      if (buffered_bytes < kMaxBufferedRowBytes) continue;
-      SendStripeStreams(grid, streams, outbox);
-      streams = std::vector<ByteWriter>(grid.size);
-      buffered_bytes = 0;
+      if (side == Side::kUsers && destinations.is_user_needed && !destinations.is_user_needed(id))
+        continue;
+      sender.AddRow(side, id, shard.ReadFixedPointRows(side, index, 1).AsText());
     }
   }
-  SendStripeStreams(grid, streams, outbox);
+  sender.Flush();
 }
 
 Shard CollectShardRows(const Pieces& pieces, ShardRole role, ShardHeader header,
@@ -113,6 +137,47 @@ Shard CollectShardRows(const Pieces& pieces, ShardRole role, ShardHeader header,
   return {.header = header,
           .users = sides[0].BuildTable(header.row_bytes),
           .items = sides[1].BuildTable(header.row_bytes)};
+}
+
+uint64_t SendPreviousPairs(const Buffer& blob, std::span<const uint64_t> sampled_hashes,
+                           const RowDestinations& destinations, const Outbox& outbox) {
+  RowSender sender(ShardRole::kPreviousPair, destinations, outbox);
+  const uint64_t max_user_hash =
+      VisitTrainedPairs(blob, [&](uint64_t user_hash, const IdView& item) {
+        const auto user = std::ranges::lower_bound(sampled_hashes, user_hash);
+        if (user == sampled_hashes.end() || *user != user_hash) return;
+        const auto slot = static_cast<uint32_t>(user - sampled_hashes.begin());
+        sender.AddRow(Side::kItems, item, {reinterpret_cast<const char*>(&slot), sizeof(slot)});
+      });
+  sender.Flush();
+  return max_user_hash;
+}
+
+Buffer CollectPreviousPairs(const Pieces& pieces, const StripeData& stripe, uint64_t seed) {
+  const uint64_t hash_key = GetHashKey(seed, Side::kItems);
+  const IdTable items = IndexIds(IdColumn::Decode(stripe.item_ids), hash_key);
+  std::vector<SampledPair> pairs;
+  VisitShardRows(
+      pieces, ShardRole::kPreviousPair, [&](Side, const IdView& id, std::string_view row) {
+        uint32_t slot = 0;
+        RequireValid(row.size() == sizeof(slot), kIngestSubject, "slot of a previous pair");
+        std::memcpy(&slot, row.data(), sizeof(slot));
+        if (const auto item = items.Find(id, id.ComputeHash(hash_key)))
+          pairs.push_back({slot, *item, 0});
+      });
+  std::ranges::sort(pairs, {}, &SampledPair::GetKey);
+  pairs.shrink_to_fit();
+  return Buffer::FromVector(std::move(pairs));
+}
+
+// The users are by slot, so their hashes ascend.
+void KeepComparedUsers(uint64_t max_user_hash, Shard& previous_shard) {
+  ShardTable& users = previous_shard.users;
+  IdColumn ids;
+  while (ids.size() < users.ids.size() && ComputeSampleHash(users.ids[ids.size()]) <= max_user_hash)
+    ids.Append(users.ids[ids.size()]);
+  users.rows = users.rows.Slice(0, ids.size() * previous_shard.header.row_bytes);
+  users.ids = std::move(ids);
 }
 
 }  // namespace dsgd::shuffle

@@ -12,8 +12,9 @@
 
 namespace dsgd::shuffle {
 
-// The field of StripeData that the rows are for: initial_shard, previous_shard or alignment_shard.
-enum class ShardRole : uint8_t { kInitial, kPrevious, kAlignment };
+// The field of StripeData that the rows are for: initial_shard, previous_shard, alignment_shard or
+// previous_pairs.
+enum class ShardRole : uint8_t { kInitial, kPrevious, kAlignment, kPreviousPair };
 
 struct RowDestinations {
   Grid grid;
@@ -31,5 +32,16 @@ void SendShardRows(const Shard& shard, ShardRole role, const RowDestinations& de
 // from shards whose rows do not match `header`.
 Shard CollectShardRows(const Pieces& pieces, ShardRole role, ShardHeader header,
                        const StripeData& stripe, uint64_t seed);
+
+// Sends the pairs of the sampled users in `blob` (trained_pairs.h) to their items' home columns,
+// and returns its bound on the users' hashes. `sampled_hashes` are by slot, and so ascending.
+uint64_t SendPreviousPairs(const Buffer& blob, std::span<const uint64_t> sampled_hashes,
+                           const RowDestinations& destinations, const Outbox& outbox);
+
+// Returns StripeData::previous_pairs, without the items that the job lacks.
+Buffer CollectPreviousPairs(const Pieces& pieces, const StripeData& stripe, uint64_t seed);
+
+// Removes the users whose pairs the previous model's version has not kept.
+void KeepComparedUsers(uint64_t max_user_hash, Shard& previous_shard);
 
 }  // namespace dsgd::shuffle

@@ -6,6 +6,7 @@
 #include "ingest/shuffle/initial_rows.h"
 #include "ingest/shuffle/refit_statistics.h"
 #include "ingest/shuffle/rounds.h"
+#include "ingest/shuffle/trained_pairs.h"
 #include "model/core/core_sample.h"
 #include "model/objectives/objective.h"
 
@@ -43,6 +44,16 @@ std::vector<bool> FlagNewItems(const SegmentItems& items, const SegmentRoutes& r
   return is_new;
 }
 
+Buffer SampleTrainedPairs(const UserStripes& users, const DatasetSummary& summary,
+                          RoundContext& context) {
+  const uint64_t max_user_hash = GetMaxTrainedUserHash(summary);
+  std::vector<Buffer> parts(users.groups.size());
+  context.RunParallel(parts.size(), [&](size_t index) {
+    parts[index] = EncodeTrainedPairs(users.groups[index], *users.item_table, max_user_hash);
+  });
+  return JoinTrainedPairs(parts, max_user_hash);
+}
+
 }  // namespace
 
 BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInput& input,
@@ -72,6 +83,9 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
           ComputeItemHash(previous.users.item_table->GetId(item), context.spec.options.seed);
     });
   }
+  Buffer trained_pairs = context.spec.keeps_trained_pairs
+                             ? SampleTrainedPairs(previous.users, facts.summary, context)
+                             : Buffer();
   if (context.HasUserSample() && facts.held_out_count > 0) {
     result.item_table = std::move(previous.users.item_table);
     result.stop_items = Array<uint32_t>(stop_count);
@@ -87,6 +101,7 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
                     .evaluation_routes = routes.evaluation_routes,
                     .keeps_known_items = context.spec.keeps_known_items,
                     .item_hashes = Buffer::FromVector(std::move(item_hashes))};
+  result.segment.trained_pairs = std::move(trained_pairs);
   result.segment.SummarizeRoutes();
   result.segment.stripes.resize(facts.layout.stripe_count);
   context.RunParallel(facts.layout.stripe_count, [&](size_t index) {
@@ -152,6 +167,14 @@ void SendShard(const SampledSegment& current, RoundContext& context, uint32_t in
                const Buffer& encoded, const Outbox& outbox) {
   const InputFacts& facts = current.facts;
   context.ThrowIfCancelled();
+  RowDestinations destinations{facts.layout.grid, *current.partitions.users,
+                               *current.partitions.items, context.spec.options.seed};
+  Totals totals;
+  if (IsTrainedPairBlob(encoded)) {
+    totals.set_max_compared_user_hash(
+        SendPreviousPairs(encoded, current.sampled_hashes, destinations, outbox));
+    return context.AddTotals(totals);
+  }
   // The rows travel without their format version.
   const Shard shard = Shard::Decode(encoded);
   const std::string empty_shard(
@@ -159,9 +182,6 @@ void SendShard(const SampledSegment& current, RoundContext& context, uint32_t in
           .ConvertToFixedPoint()
           .Encode()
           .AsText());
-  RowDestinations destinations{facts.layout.grid, *current.partitions.users,
-                               *current.partitions.items, context.spec.options.seed};
-  Totals totals;
   if (index < context.spec.initial_shard_count) {
     if (shard.header.rank != context.spec.options.rank) {
       throw Error(ErrorCode::kInvalidArgument, "the initial model has rank {}, but the job has {}",
@@ -176,8 +196,8 @@ void SendShard(const SampledSegment& current, RoundContext& context, uint32_t in
   if (index - context.spec.previous_shards.first_index < context.spec.previous_shards.count) {
     if (index == context.spec.previous_shards.first_index)
       totals.set_empty_previous_shard(empty_shard);
-    destinations.is_user_needed = [&, sample = context.GetSampleSpec(facts)](const IdView& id) {
-      return std::ranges::binary_search(current.sampled_hashes, sample.ComputeUserHash(id));
+    destinations.is_user_needed = [&](const IdView& id) {
+      return std::ranges::binary_search(current.sampled_hashes, ComputeSampleHash(id));
     };
     SendShardRows(shard, ShardRole::kPrevious, destinations, outbox);
   }
@@ -205,8 +225,11 @@ IngestResult FinishSegment(SampledSegment previous, RoundContext& context, Round
                               context.spec.options.seed);
     };
     if (context.spec.previous_shards.count > 0) {
-      stripe.previous_shard =
-          collect(ShardRole::kPrevious, input.totals.empty_previous_shard()).Encode();
+      Shard shard = collect(ShardRole::kPrevious, input.totals.empty_previous_shard());
+      KeepComparedUsers(input.totals.max_compared_user_hash(), shard);
+      stripe.previous_shard = shard.Encode();
+      stripe.previous_pairs =
+          CollectPreviousPairs(pieces[index], stripe, context.spec.options.seed);
     }
     if (context.spec.initial_shard_count == 0) return;
     const Shard initial = collect(ShardRole::kInitial, input.totals.empty_initial_shard());

@@ -62,6 +62,8 @@ void MergeTotals(const Totals& totals, Totals& sum) {
   if (!totals.empty_previous_shard().empty()) {
     sum.set_empty_previous_shard(totals.empty_previous_shard());
   }
+  sum.set_max_compared_user_hash(
+      std::max(sum.max_compared_user_hash(), totals.max_compared_user_hash()));
   if (!totals.empty_alignment_shard().empty()) {
     sum.set_empty_alignment_shard(totals.empty_alignment_shard());
   }

@@ -55,8 +55,8 @@ void AssignSlots(const SampleCandidates& sample, SegmentData& segment) {
 
 }  // namespace
 
-uint64_t SampleSpec::ComputeUserHash(const IdView& id) const {
-  return id.ComputeHash(MixBits(GetHashKey(seed, Side::kUsers)));
+uint64_t ComputeSampleHash(const IdView& id) {
+  return id.ComputeHash(MixBits(GetHashKey(/*seed=*/0, Side::kUsers)));
 }
 
 SampleCandidates ListSampleCandidates(const StripeData& stripe, const SampleSpec& spec) {
@@ -66,7 +66,7 @@ SampleCandidates ListSampleCandidates(const StripeData& stripe, const SampleSpec
   const IdColumn ids = IdColumn::Decode(stripe.user_ids);
   std::vector<std::pair<uint64_t, uint32_t>> users;
   for (uint32_t user = 0; user < validation_counts.size(); ++user) {
-    if (validation_counts[user] > 0) users.emplace_back(spec.ComputeUserHash(ids[user]), user);
+    if (validation_counts[user] > 0) users.emplace_back(ComputeSampleHash(ids[user]), user);
   }
   // The first slots are exactly the smallest hashes. For the others, twice a stripe's share is
   // enough.

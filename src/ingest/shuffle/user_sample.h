@@ -13,11 +13,12 @@ namespace dsgd::shuffle {
 
 using SampleCandidates = google::protobuf::RepeatedPtrField<proto::ingest::SampleCandidate>;
 
+// Returns the hash by which users are ordered. It does not depend on the seed, so the samples of
+// consecutive jobs overlap. Versions store it (trained_pairs.h), so it must never change.
+uint64_t ComputeSampleHash(const IdView& id);
+
 // The sample is a function of these and the ratings.
 struct SampleSpec {
-  // Returns the hash by which users are ordered.
-  uint64_t ComputeUserHash(const IdView& id) const;
-
   uint32_t grid_size = 1;
   uint64_t seed = 0;
   uint32_t max_user_count = 0;

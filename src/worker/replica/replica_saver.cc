@@ -15,7 +15,7 @@ void ReplicaSaver::StartStep(const PassOrder& order, const std::shared_ptr<Segme
     is_busy_ = false;
     context_.request_poll();
   };
-  if (order.spec.is_final && data_.keeps_known_items && known_item_digests_.empty()) {
+  if (order.spec.is_final && CountKnownItemBlobs(data_) > 0 && known_item_digests_.empty()) {
     step.encode_shards = std::bind_front(EncodeKnownItemBlobs, data_);
     step.stripe_count = CountKnownItemBlobs(data_);
     step.queued_shard_count = std::make_shared<size_t>();

@@ -21,8 +21,9 @@ constexpr uint64_t kRetainedMemoryDivisor = 8;
 std::vector<std::string> ListFetchedShards(const proto::job::RunDefinition& definition) {
   std::vector shards(definition.initial_shards().begin(), definition.initial_shards().end());
   const auto& previous = definition.previous_shards();
-  if (!std::ranges::equal(shards, previous))
-    shards.insert(shards.end(), previous.begin(), previous.end());
+  // The shards of a version that is also the warm start are fetched once.
+  if (std::ranges::mismatch(shards, previous).in1 == shards.end()) shards.clear();
+  shards.insert(shards.end(), previous.begin(), previous.end());
   shards.insert(shards.end(), definition.alignment_shards().begin(),
                 definition.alignment_shards().end());
   return shards;
@@ -102,7 +103,8 @@ IngestSpec IngestHost::CreateSpec(uint32_t index) const {
           .keeps_known_items = definition.keeps_known_items(),
           .resumes_checkpoint = definition.restore().resumes_checkpoint(),
           .alignment_shard_count = alignment_count,
-          .fetched_versions = {definition.fetched_sent_bytes(), definition.fetched_task_bytes()}};
+          .fetched_versions = {definition.fetched_sent_bytes(), definition.fetched_task_bytes()},
+          .keeps_trained_pairs = true};
 }
 
 void IngestHost::StartSlot(uint32_t index, const std::vector<uint32_t>& replacements) {
