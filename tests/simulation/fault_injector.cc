@@ -107,6 +107,16 @@ void FaultInjector::CutOffMetaNodeFor(const std::string& meta_node, const Names&
   Partition({meta_node}, workers, simulator_.GetTime() + duration, /*may_be_one_way=*/false);
 }
 
+bool FaultInjector::PreemptFor(const std::string& worker, Duration downtime) {
+  has_injected_fault_ = true;
+  return preemptions_.Preempt(worker, downtime);
+}
+
+void FaultInjector::ReplaceWorker(const std::string& worker) {
+  CrashFor(worker, {});
+  cluster_.nodes.at(worker).disk.Erase();
+}
+
 void FaultInjector::AddWorker() {
   cluster_.StartProcess(cluster_.AddNode(NodeRole::kWorker));
   failures_.AddUnavailability(cluster_.worker_names.back(), simulator_.GetTime());
@@ -193,6 +203,8 @@ bool FaultInjector::Inject(FaultKind kind, const std::string& worker) {
       return IsolateLeader(worker);
     case FaultKind::kFailingLinks:
       return BreakLinksInSequence(worker);
+    case FaultKind::kPreemption:
+      return PreemptWorkers(worker);
   }
   return true;
 }
@@ -287,6 +299,17 @@ bool FaultInjector::Drain(const std::string& worker) {
     });
   });
   return true;
+}
+
+bool FaultInjector::PreemptWorkers(const std::string& worker) {
+  if (!CanFail({kHandoverFailure}) || !CanDamageDisk(kHandoverFailure)) return false;
+  const size_t worker_count = cluster_.worker_names.size();
+  const size_t count =
+      simulator_.DrawBool(0.7) ? (worker_count + 1) / 2 : 1 + simulator_.DrawInteger(worker_count);
+  bool has_preempted = false;
+  for (const std::string& name : DrawNeighbours(worker, count))
+    has_preempted |= PreemptFor(name, DrawEndTime() - simulator_.GetTime());
+  return has_preempted;
 }
 
 bool FaultInjector::StallDisk(const std::string& name) {

@@ -11,6 +11,7 @@
 #include "simulation/clients.h"
 #include "simulation/cluster.h"
 #include "simulation/failure_tracker.h"
+#include "simulation/preemptions.h"
 #include "simulation/store_history.h"
 
 namespace dsgd {
@@ -42,6 +43,11 @@ class FaultInjector {
   void CutOffMetaNodeFor(const std::string& meta_node, const std::vector<std::string>& workers,
                          Duration duration);
   void StallDiskFor(const std::string& name, Duration duration);
+  // As Preemptions::Preempt.
+  bool PreemptFor(const std::string& worker, Duration downtime);
+  const Preemptions& GetPreemptions() const { return preemptions_; }
+  // Kills the worker, and starts it at once with an empty disk.
+  void ReplaceWorker(const std::string& worker);
   void AddWorker();
   // Delays every packet that `worker` sends from now on.
   void DelayLinks(const std::string& worker, Duration delay);
@@ -70,6 +76,7 @@ class FaultInjector {
   bool BreakLinksInSequence(const std::string& worker);
   bool PartitionMinority(const std::string& worker);
   bool Drain(const std::string& worker);
+  bool PreemptWorkers(const std::string& worker);
   bool StallDisk(const std::string& name);
   bool CorruptDisk(const std::string& name);
   bool CanFail(const Names& workers) const;
@@ -93,6 +100,8 @@ class FaultInjector {
   FailureTracker& failures_;
   Clients& clients_;
   SimulationRecord& record_;
+  Preemptions preemptions_{cluster_, history_, failures_, record_,
+                           std::bind_front(&FaultInjector::ScheduleRecovery, this)};
   std::list<FaultPlan> pending_faults_;
   std::string last_target_;
   std::map<std::string, SimulatedDisk::Image> old_disks_;

@@ -122,6 +122,8 @@ void AddFaults(Simulator& simulator, uint64_t seed, Scenario& scenario) {
   for (const FaultKind kind : {FaultKind::kLeaderIsolation, FaultKind::kFailingLinks}) {
     if (seed >= kFirstLinkFaultSeed && mode >= 10 && simulator.DrawBool(0.6)) kinds.push_back(kind);
   }
+  if (seed >= kFirstPreemptionSeed && mode >= 10)
+    kinds.insert(kinds.end(), 2, FaultKind::kPreemption);
   for (uint64_t count = 1 + simulator.DrawInteger(20); count > 0; --count) {
     scenario.faults.push_back({DrawElement(simulator, kinds), DrawTrigger(simulator)});
   }

@@ -58,6 +58,8 @@ enum class FaultKind : uint8_t {
   // Only seeds from kFirstLinkFaultSeed on select these two. Each is one failure.
   kLeaderIsolation,  // The leader loses its links to some or all workers.
   kFailingLinks,     // One worker loses its links to the other workers, one after another.
+  // Only seeds from kFirstPreemptionSeed on select it. Up to all workers get a notice.
+  kPreemption,
 };
 inline constexpr std::array kFaultNames = {"leader crash",
                                            "leader pause",
@@ -79,9 +81,11 @@ inline constexpr std::array kFaultNames = {"leader crash",
                                            "control plane partition",
                                            "row bit flip",
                                            "leader isolation",
-                                           "failing links"};
+                                           "failing links",
+                                           "preemption"};
 
 inline constexpr uint64_t kFirstLinkFaultSeed = 100'000;
+inline constexpr uint64_t kFirstPreemptionSeed = 200'000;
 
 struct FaultPlan {
   FaultKind kind;

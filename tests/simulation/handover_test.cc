@@ -1,0 +1,236 @@
+// Workers get a notice or are replaced in turn. Copies are counted on the simulated disks.
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <map>
+
+#include "simulation/simulation.h"
+
+namespace dsgd {
+namespace {
+
+using namespace std::chrono_literals;
+using Names = std::vector<std::string>;
+
+constexpr Duration kDowntime = 20s;
+
+void UseLongJob(Scenario& scenario) {
+  scenario.worker_count = scenario.domain_count = 8;
+  scenario.jobs[0].request.options.grid_size = 16;
+  scenario.jobs[0].request.options.rank = 4;
+  scenario.jobs[0].request.options.epochs = 60;
+}
+
+bool IsReady(const Script& script, const std::string& name) {
+  const SimulatedCluster::Process* process = script.cluster.FindProcess(name);
+  return process != nullptr && process->link.HasLease() && process->link.HasRepairEnded();
+}
+
+size_t CountFewestCopies(const Script& script) {
+  size_t count = SIZE_MAX;
+  for (const Digest& blob : script.faults.GetPreemptions().ListNeededBlobs())
+    count = std::min(count, script.cluster.CountDurableCopies(blob));
+  EXPECT_NE(count, SIZE_MAX);
+  return count;
+}
+
+// Returns the holders of the first segment, and one more worker.
+Names SelectHalf(const Script& script) {
+  script.WaitForEpoch(1);
+  Names names = script.ListMembers(0);
+  for (const std::string& name : script.cluster.worker_names) {
+    if (names.size() < 4 && std::ranges::count(names, name) == 0) names.push_back(name);
+  }
+  return names;
+}
+
+void WaitForHandovers(const Script& script, const Names& names) {
+  for (const std::string& name : names)
+    script.WaitUntil([&] { return script.cluster.FindProcess(name) == nullptr; }, "an exit");
+  EXPECT_FALSE(script.record.path_counts.contains("exit without a handover"));
+}
+
+void Preempt(const Script& script, const Names& names, Duration interval = {}) {
+  for (const std::string& name : names) {
+    script.faults.PreemptFor(name, kDowntime);
+    script.RunFor(interval);
+  }
+  WaitForHandovers(script, names);
+}
+
+// Replaces each worker, without a notice, as soon as the previous replacement is ready.
+void ReplaceInTurn(const Script& script, bool keeps_names) {
+  for (const std::string& name : Names(script.cluster.worker_names)) {
+    if (keeps_names) {
+      script.faults.ReplaceWorker(name);
+    } else {
+      script.faults.DestroyWorker(name);
+      script.faults.AddWorker();
+    }
+    const std::string replacement = keeps_names ? name : script.cluster.worker_names.back();
+    script.WaitUntil([&] { return IsReady(script, replacement); }, "readiness");
+    ASSERT_GE(CountFewestCopies(script), 3) << "after " << name;
+  }
+}
+
+TEST(Handover, HalfOfTheWorkersHandOverAVersion) {
+  for (const Duration interval : {0ms, 150ms}) {
+    ExpectScriptToPass(
+        [&](Script& script) {
+          const Names names = SelectHalf(script);
+          script.WaitForJob();
+          Preempt(script, names, interval);
+          EXPECT_GE(CountFewestCopies(script), 2);
+        },
+        [](Scenario& scenario) { scenario.worker_count = 8; });
+  }
+}
+
+TEST(Handover, HalfOfTheWorkersHandOverSegmentsAndACheckpoint) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        const Names names = SelectHalf(script);
+        script.WaitUntil([&] { return script.history.state.has_checkpoint(); }, "a checkpoint");
+        Preempt(script, names);
+        ASSERT_FALSE(script.HasJobEnded());
+        EXPECT_GE(CountFewestCopies(script), 2);
+        EXPECT_EQ(script.WaitForJob().at("attempt"), 1);
+      },
+      [](Scenario& scenario) {
+        UseLongJob(scenario);
+        scenario.jobs[0].request.checkpoint_interval_seconds = 1;
+      });
+}
+
+TEST(Handover, TheOnlyReplicaOfASegmentIsHandedOver) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        script.WaitForEpoch(1);
+        Preempt(script, script.ListMembers(0));
+        EXPECT_EQ(script.WaitForJob().at("attempt"), 1);
+      },
+      [](Scenario& scenario) {
+        UseLongJob(scenario);
+        scenario.jobs[0].request.replica_count = 1;
+      });
+}
+
+TEST(Handover, ItContinuesUnderANewLeader) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        const Names names = SelectHalf(script);
+        for (const std::string& name : names) script.faults.PreemptFor(name, kDowntime);
+        script.RunFor(script.cluster.simulator.DrawDuration(300ms));
+        script.faults.CrashFor(script.cluster.GetLeaderName(), 10s);
+        WaitForHandovers(script, names);
+        EXPECT_EQ(script.WaitForJob().at("attempt"), 1);
+      },
+      UseLongJob);
+}
+
+TEST(Handover, EverySegmentGetsOneStayingReplicaBeforeAnyGetsASecond) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        const Names names = SelectHalf(script);
+        const auto count_staying = [&](int segment) {
+          return std::ranges::count_if(script.ListMembers(segment), [&](const std::string& name) {
+            return std::ranges::count(names, name) == 0;
+          });
+        };
+        for (const std::string& name : names) script.faults.PreemptFor(name, kDowntime);
+        script.WaitUntil([&] { return count_staying(0) > 0; }, "a new member");
+        EXPECT_EQ(count_staying(0), 1);
+        WaitForHandovers(script, names);
+        EXPECT_GE(count_staying(0), 2);
+      },
+      UseLongJob);
+}
+
+TEST(Handover, TheRestartOfOneWorkerCopiesNoShard) {
+  ExpectScriptToPass([](Script& script) {
+    script.WaitForJob();
+    script.RunFor(10s);
+    size_t packet_count = 0;
+    script.cluster.links.on_send = [&](const Address&, const Address&, Channel channel, Packet&) {
+      packet_count += channel == Channel::kBlobs ? 1 : 0;
+    };
+    CoordinatorLink& link = script.cluster.FindProcess("worker-0")->link;
+    link.AnnounceDeparture();
+    script.WaitUntil([&] { return link.MayExit(); }, "the end of the handover");
+    script.RunFor(5s);
+    script.faults.CrashFor("worker-0", 500ms);
+    script.RunFor(10s);
+    script.cluster.links.on_send = {};
+    EXPECT_EQ(packet_count, 0);
+    EXPECT_TRUE(IsReady(script, "worker-0"));
+  });
+}
+
+TEST(Handover, RandomPreemptionsAmongOtherFaultsKeepEveryPromise) {
+  std::map<std::string, uint64_t> path_counts;
+  for (uint64_t seed = kFirstPreemptionSeed; seed < kFirstPreemptionSeed + 30; ++seed) {
+    const SimulationRecord record = RunSimulation({.seed = seed});
+    EXPECT_THAT(record.violations, testing::IsEmpty()) << "seed " << seed;
+    for (const auto& [path, count] : record.path_counts) path_counts[path] += count;
+  }
+  EXPECT_GT(path_counts["exit after a handover"], 30);
+}
+
+class RollingReplacement : public testing::TestWithParam<bool> {};
+
+TEST_P(RollingReplacement, KeepsThreeCopiesOfAVersion) {
+  ExpectScriptToPass([](Script& script) {
+    script.WaitForJob();
+    ReplaceInTurn(script, GetParam());
+  });
+}
+
+TEST_P(RollingReplacement, KeepsAJobAndItsCheckpoint) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        script.WaitUntil([&] { return script.history.state.has_checkpoint(); }, "a checkpoint");
+        ReplaceInTurn(script, GetParam());
+        EXPECT_EQ(script.WaitForJob().at("attempt"), 1);
+      },
+      [](Scenario& scenario) {
+        UseLongJob(scenario);
+        scenario.jobs[0].request.checkpoint_interval_seconds = 1;
+      },
+      /*seed_count=*/3);
+}
+
+INSTANTIATE_TEST_SUITE_P(Names, RollingReplacement, testing::Bool(),
+                         [](const auto& parameter) { return parameter.param ? "Kept" : "New"; });
+
+TEST(Readiness, AWorkerThatIsCutOffFromTheHoldersWaitsOnlyForOtherTargets) {
+  for (const bool has_full_disks : {true, false}) {
+    ExpectScriptToPass(
+        [&](Script& script) {
+          script.WaitForJob();
+          script.faults.ReplaceWorker("worker-0");
+          for (const std::string& name : script.cluster.meta_names)
+            script.cluster.nodes.at(name).disk.SetFull(has_full_disks);
+          script.faults.CutOffFor({"worker-0"}, script.cluster.worker_names, 100s);
+          script.WaitUntil([&] { return IsReady(script, "worker-0"); }, "readiness");
+          EXPECT_EQ(CountFewestCopies(script), has_full_disks ? 2 : 3);
+          for (const std::string& name : script.cluster.meta_names)
+            script.cluster.nodes.at(name).disk.SetFull(false);
+        },
+        [](Scenario& scenario) { scenario.worker_count = 3; }, /*seed_count=*/2);
+  }
+}
+
+TEST(Readiness, AReadyWorkerStaysReadyDuringARepairAndAfterAnElection) {
+  ExpectScriptToPass([](Script& script) {
+    script.WaitForJob();
+    script.WaitUntil([&] { return IsReady(script, "worker-1"); }, "readiness");
+    script.faults.DestroyWorker("worker-0");
+    script.cluster.EndTerm({});
+    EXPECT_FALSE(
+        script.cluster.simulator.RunUntil([&] { return !IsReady(script, "worker-1"); }, 20s));
+    EXPECT_GE(CountFewestCopies(script), 3);
+  });
+}
+
+}  // namespace
+}  // namespace dsgd
