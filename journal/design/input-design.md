@@ -33,7 +33,7 @@ Without `--refit`, held-out rows keep their counts. A pair takes ingest memory f
 Above its allowed roots a node checks only that markers exist, so it refuses a streaming sink whose log is there. It sees
 markers only where it has permission, so let that cover a table's top directory. If it may not list a parent prefix on S3, it asks for the markers' fixed names instead. Iceberg's Java
 writers also mark each file, wherever the table's metadata is. PyIceberg's files under `write.data.path` have only field ids,
-which other writers set too, so those give a warning.
+so [those are refused](input-files.md).
 
 ## Changing input
 

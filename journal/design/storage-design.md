@@ -84,10 +84,10 @@ workers, and `--publish-top-k` in both jobs or in neither. One worker lists the 
 | File | Compared |
 |---|---|
 | Local | Path, size, modification time, inode and status change time, which no user can set back. A file that changed within 20 ms before the listing (3 s if its times are whole seconds) never matches |
-| S3 | Key, size and the server's modification time; within 10 s of a write, the ETag too |
+| S3 | Key, size, the server's modification time and the ETag |
+| Network mount | [Never matches](input-files.md#file-versions) |
 
-Pass `--force-ingest` if a file can change without any of these, as through a memory mapping that is still open or on
-a mount that caches attributes, and in a benchmark of ingest.
+Pass `--force-ingest` in a benchmark of ingest.
 
 The files stay after the job, so **the workers' disks hold copies of the ratings**. A worker keeps the segments of at
 most four ingests, and only the newest for the same input and options. It deletes the least recently used ones to stay

@@ -13,4 +13,4 @@ two paths may have different partition keys.
 
 **Cost.** A sink whose old partitions were deleted needs `--since`, or its remaining partitions as inputs.
 
-**Test.** `tests/cluster/test_input_ambiguity.py`.
+**Test.** `tests/cluster/test_input_files.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** One request for each file of those batches.
 
-**Test.** `tests/cluster/test_ordinary_inputs.py`.
+**Test.** `tests/cluster/test_input_files.py`.

@@ -8,4 +8,4 @@ Found by an independent tester (a language model).
 
 **Fix.** Without a month, a partition lasts its whole year.
 
-**Test.** `sink without year=2026/mon=12/day=2/a` in `tests/cluster/test_ordinary_inputs.py`.
+**Replaced** by [a rule without inferred dates](sink-with-unrelated-date.md).

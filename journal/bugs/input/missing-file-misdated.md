@@ -11,4 +11,4 @@
 **Cost.** A sink with retention needs a file list if it is undated, or if its first remaining partition starts after `--since`.
 A partition date is still assumed to describe the time column.
 
-**Test.** `tests/cluster/test_ordinary_inputs.py`.
+**Replaced** by [a rule without inferred dates](sink-with-unrelated-date.md).

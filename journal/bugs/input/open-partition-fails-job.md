@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/cluster/test_input_ambiguity.py`.
+**Test.** `tests/cluster/test_input_files.py`.

@@ -8,4 +8,4 @@ Found by an independent tester (a language model).
 
 **Fix.** A partition ends only at one that has the same keys.
 
-**Test.** `sink whose month key was renamed` in `tests/cluster/test_ordinary_inputs.py`, which failed before the fix.
+**Replaced** by [a rule without inferred dates](sink-with-unrelated-date.md).

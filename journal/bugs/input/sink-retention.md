@@ -10,4 +10,4 @@
 
 **Cost.** A sink with retention and undated partitions needs a file list.
 
-**Test.** `tests/cluster/test_ordinary_inputs.py`.
+**Replaced** by [a rule without inferred dates](sink-with-unrelated-date.md).

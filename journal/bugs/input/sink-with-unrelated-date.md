@@ -1,4 +1,4 @@
-# Open: a lost file under an unrelated date counts as expired
+# A lost file under an unrelated date counted as expired
 
 Found by a developer (a language model).
 
@@ -7,7 +7,9 @@ missing.
 
 **Cause.** A missing file has no rows to show its times, so its partition's date stands for them.
 
-**Fix.** Open. Refusing every missing file was tried, and [failed each sink with retention](sink-retention.md). Requiring that no older partition
-remains would fail a sink whose late rows expire after those of newer partitions.
+**Fix.** Only the key that `--time-column` names dates a file. This replaces the rules of [three](missing-file-misdated.md) [earlier](missing-file-dated-january.md)
+[fixes](renamed-month-key.md). Requiring that no older partition remains would fail a sink whose late rows expire after those of newer partitions.
 
-**Test.** `test_a_missing_file_under_an_unrelated_date_is_refused` in `tests/cluster/test_ordinary_inputs.py`, which is expected to fail.
+**Cost.** A [sink with retention](sink-retention.md) needs its partition key as `--time-column`, or its remaining partitions as inputs.
+
+**Test.** `sink without signup=2020-01-01/a` in `tests/cluster/test_input_files.py`.
