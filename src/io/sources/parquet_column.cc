@@ -227,7 +227,7 @@ inline void ParquetColumn::AppendText(std::string_view text) {
   if (text_size_ + kMaxIdBytes >= text_.size()) text_.resize(2 * (text_size_ + kMaxIdBytes));
   const size_t size = std::min<size_t>(text.size(), kMaxIdBytes + 1);
   slots_.emplace_back(static_cast<uint32_t>(text_size_), static_cast<uint32_t>(text.size()));
-  std::copy_n(text.data(), size, text_.data() + text_size_);
+  std::copy_n(text.begin(), size, text_.data() + text_size_);
   text_size_ += size;
 }
 
