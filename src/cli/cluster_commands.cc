@@ -48,6 +48,11 @@ void AddSettingsOptions(CLI::App& command, ClusterSettings& settings) {
                            settings.worker_memory_limit_bytes);
   command.add_flag("--encrypt-loopback", settings.encrypt_loopback,
                    "Encrypt traffic between nodes on one host too");
+  command
+      .add_option("--election-timeout-ms", settings.election_timeout_ms,
+                  "At least three syncs of the meta nodes' disks; failovers slow down in "
+                  "proportion (default: as before, or 500)")
+      ->check(CLI::Range(ElectionTimeout::kDefaultMilliseconds, ElectionTimeout::kMaxMilliseconds));
   AddEtcdBinaryOption(command, settings.etcd_binary);
 }
 

@@ -50,7 +50,7 @@ std::optional<ClusterOverview> ReadIfAvailable(const std::function<ClusterOvervi
 
 CoordinatorService::CoordinatorService(CoordinatorServiceContext context)
     : context_(std::move(context)),
-      gateway_(context_.loop),
+      gateway_(context_.loop, context_.election_timeout),
       leader_client_(context_.http_client_options) {}
 
 void CoordinatorService::StartTerm(MetaStore& store, KeyValueMap snapshot) {

@@ -32,7 +32,8 @@ struct CoordinatorServiceContext {
   std::string cluster_id;
   // Every configured meta node; only `name`, `address` and `http_address` are used.
   std::vector<NodeIdentity> meta_nodes;
-  size_t initial_worker_count = 0;        // As in NodeConfig.
+  size_t initial_worker_count = 0;  // As in NodeConfig.
+  ElectionTimeout election_timeout;
   AllowedRoots allowed_roots;             // A job with an input outside them is refused.
   HttpClientOptions http_client_options;  // For the status page's requests to the leader.
 };

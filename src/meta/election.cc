@@ -29,7 +29,7 @@ constexpr int64_t kMaxDoublingCount = 3;
 
 Election::Election(EventLoop& loop, TransactionClient& client, TermRenewer& renewer,
                    ClusterKeys keys, std::string node_name, LeadershipCallbacks callbacks,
-                   bool is_etcd_shared)
+                   bool is_etcd_shared, ElectionTimeout etcd_timeout)
     : loop_(loop),
       client_(client),
       renewer_(renewer),
@@ -37,7 +37,9 @@ Election::Election(EventLoop& loop, TransactionClient& client, TermRenewer& rene
       node_name_(std::move(node_name)),
       callbacks_(std::move(callbacks)),
       is_etcd_shared_(is_etcd_shared),
-      store_client_(loop, client, [this] { Resign("a read or commit in etcd timed out"); }) {
+      etcd_timeout_(etcd_timeout),
+      store_client_(
+          loop, client, [this] { Resign("a read or commit in etcd timed out"); }, etcd_timeout) {
   PollHeartbeat();
 }
 
@@ -60,8 +62,9 @@ void Election::HandlePoll(const Json& response, Duration latency) {
     heartbeat_time_ = now;
   }
   // Consecutive slow polls extend the grace period once, or a slow cluster would never campaign.
-  const bool is_slow = latency > kGracePeriod;
-  if (is_slow && !was_last_poll_slow_) earliest_campaign_time_ = now + kGracePeriod;
+  const Duration grace_period = etcd_timeout_.Scale(kGracePeriod);
+  const bool is_slow = latency > grace_period;
+  if (is_slow && !was_last_poll_slow_) earliest_campaign_time_ = now + grace_period;
   was_last_poll_slow_ = is_slow;
 
   const bool is_vacant = term_ == 0 || leader_name_ == node_name_;
@@ -151,10 +154,11 @@ void Election::RecordTerm(uint64_t term, std::string leader_name) {
 }
 
 Duration Election::GetElectionTimeout() const {
-  const TimePoint window_start = loop_.GetTime() - kChurnWindow;
+  const TimePoint window_start = loop_.GetTime() - etcd_timeout_.Scale(kChurnWindow);
   const int64_t term_count = std::ranges::count_if(
       recent_term_start_times_, [&](TimePoint time) { return time > window_start; });
-  return kElectionTimeout * (1 << std::max<int64_t>(0, term_count - kToleratedTermCount));
+  return etcd_timeout_.Scale(kElectionTimeout) *
+         (1 << std::max<int64_t>(0, term_count - kToleratedTermCount));
 }
 
 }  // namespace dsgd

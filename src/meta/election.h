@@ -19,7 +19,8 @@ class Election {
  public:
   // Unless `is_etcd_shared`, it starts no first term in an etcd with keys of another cluster_id.
   Election(EventLoop& loop, TransactionClient& client, TermRenewer& renewer, ClusterKeys keys,
-           std::string node_name, LeadershipCallbacks callbacks, bool is_etcd_shared = true);
+           std::string node_name, LeadershipCallbacks callbacks, bool is_etcd_shared = true,
+           ElectionTimeout etcd_timeout = {});
 
  private:
   void PollHeartbeat();
@@ -39,6 +40,7 @@ class Election {
   const std::string node_name_;
   const LeadershipCallbacks callbacks_;
   const bool is_etcd_shared_;
+  const ElectionTimeout etcd_timeout_;
 
   uint64_t term_ = 0;
   std::string leader_name_;

@@ -84,9 +84,12 @@ class EtcdClient::HedgedRequest {
 
  private:
   Duration GetHedgeDelay() const {
-    const Duration overdue = client_.loop_.GetTime() - start_time_ - kHedgeBackoffStart;
+    const ElectionTimeout timeout = client_.election_timeout_;
+    const Duration overdue =
+        client_.loop_.GetTime() - start_time_ - timeout.Scale(kHedgeBackoffStart);
     const Duration slow_latency = kHedgeDelayInLatencies * client_.typical_latency_;
-    return std::clamp(std::max(overdue / 4, slow_latency), kInitialHedgeDelay, kMaxHedgeDelay) +
+    return std::clamp(std::max(overdue / 4, slow_latency), timeout.Scale(kInitialHedgeDelay),
+                      timeout.Scale(kMaxHedgeDelay)) +
            kHedgeDelayPerRequestByte * static_cast<int64_t>(body_->size());
   }
 
@@ -119,7 +122,7 @@ class EtcdClient::HedgedRequest {
 
   void VerifyResponse(size_t endpoint_index, const Json& response) {
     if (on_unverified_) {
-      client_.loop_.PostAfter(kVerificationTimeout,
+      client_.loop_.PostAfter(client_.election_timeout_.Scale(kVerificationTimeout),
                               scope_.Bind(std::exchange(on_unverified_, nullptr)));
     }
     const size_t endpoint_count = client_.endpoints_.size();
@@ -200,9 +203,11 @@ class EtcdClient::HedgedRequest {
   CallbackScope scope_;
 };
 
-EtcdClient::EtcdClient(EventLoop& loop, std::vector<std::string> endpoints, TlsCredentials tls)
+EtcdClient::EtcdClient(EventLoop& loop, std::vector<std::string> endpoints, TlsCredentials tls,
+                       ElectionTimeout election_timeout)
     : loop_(loop),
       endpoints_(std::move(endpoints)),
+      election_timeout_(election_timeout),
       endpoint_order_(endpoints_.size()),
       http_client_({.tls = std::move(tls)}),
       thread_pool_(kThreadCount) {

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/election_timeout.h"
 #include "base/event_loop.h"
 #include "base/json.h"
 #include "base/release_handle.h"
@@ -49,7 +50,10 @@ class EtcdClient : public TransactionClient {
   using ResultCallback = std::function<void(const Json& response, const std::string& error)>;
 
   // `endpoints` are URLs, which are first tried in this order.
-  EtcdClient(EventLoop& loop, std::vector<std::string> endpoints, TlsCredentials tls);
+  EtcdClient(EventLoop& loop, std::vector<std::string> endpoints, TlsCredentials tls,
+             ElectionTimeout election_timeout = {});
+
+  ElectionTimeout GetElectionTimeout() const { return election_timeout_; }
 
   RequestHandle Execute(const Json& transaction,
                         std::function<void(const Json&)> on_response) override;
@@ -76,6 +80,7 @@ class EtcdClient : public TransactionClient {
 
   EventLoop& loop_;
   const std::vector<std::string> endpoints_;
+  const ElectionTimeout election_timeout_;
   std::vector<size_t> endpoint_order_;  // The indices in the order in which a request tries them.
   Duration typical_latency_{};          // A moving average over the calls that were answered first.
   HttpClient http_client_;

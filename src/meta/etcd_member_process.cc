@@ -18,8 +18,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint64_t kMaxLogBytes = 16 << 20;
-// etcd randomizes each timeout up to twice this value.
-constexpr std::chrono::milliseconds kRaftElectionTimeout(500);
+// etcd randomizes each election timeout up to twice its value.
 constexpr int kSuspensionInRaftElectionTimeouts = 5;
 
 std::string FormatUrl(const std::string& host, uint16_t port) {
@@ -112,7 +111,8 @@ void EtcdMemberProcess::CheckRunning() {
 void EtcdMemberProcess::SuspendForRaftElection() {
   if (!pid_) return;
   kill(*pid_, SIGSTOP);
-  std::this_thread::sleep_for(kSuspensionInRaftElectionTimeouts * kRaftElectionTimeout);
+  std::this_thread::sleep_for(kSuspensionInRaftElectionTimeouts *
+                              std::chrono::milliseconds(config_.election_timeout.milliseconds));
   kill(*pid_, SIGCONT);
 }
 
@@ -170,7 +170,7 @@ std::vector<std::string> EtcdMemberProcess::GetCommonArguments() const {
       // A peer's source address need not be the address in its certificate.
       "--experimental-peer-skip-client-san-verification",
       "--heartbeat-interval=50",
-      fmt::format("--election-timeout={}", kRaftElectionTimeout.count()),
+      fmt::format("--election-timeout={}", config_.election_timeout.milliseconds),
       "--pre-vote",
       // The check refuses to add a member while any other is down. PlanMembershipChange keeps the
       // quorum instead.

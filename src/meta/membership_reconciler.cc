@@ -90,7 +90,8 @@ NodeReports MembershipReconciler::GetEligibleReports(const EtcdMembers& members,
     const bool is_stopped = reports[index].phase() == NodeReport::STOPPED;
     if (const auto& member = members[index]; member && member->is_learner) {
       if (std::exchange(learner_id_, member->id) != member->id) learner_time_ = loop_.GetTime();
-      const Duration timeout = is_stopped ? kLearnerStartTimeout : kLearnerTimeout;
+      const Duration timeout =
+          is_stopped ? client_.GetElectionTimeout().Scale(kLearnerStartTimeout) : kLearnerTimeout;
       if (loop_.GetTime() - learner_time_ > timeout) reports[index].Clear();
     } else if (is_stopped && IsForeignDisk(reports[index].disk(), etcd_cluster_id)) {
       reports[index].Clear();
@@ -158,7 +159,8 @@ void MembershipReconciler::ApplyChange(MembershipChange change, const EtcdMember
 void MembershipReconciler::CallEndpoint(const std::string& method, const Json& request,
                                         std::function<void(const Json&)> on_response) {
   request_ = client_.CallOnce(
-      endpoint_ + "/v3/cluster/member/" + method, request, kCallTimeout,
+      endpoint_ + "/v3/cluster/member/" + method, request,
+      client_.GetElectionTimeout().Scale(kCallTimeout),
       [this, on_response = std::move(on_response)](const Json& response, const std::string& error) {
         if (!response.is_null()) return on_response(response);
         spdlog::info("retrying an etcd membership change: {}", error);

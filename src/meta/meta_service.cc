@@ -44,13 +44,14 @@ TlsCredentials ReadCredentials(const MetaServiceConfig& config) {
 struct MetaService::Components {
   Components(const MetaServiceConfig& config, EventLoop& loop, LeadershipCallbacks user_callbacks)
       : callbacks(std::move(user_callbacks)),
-        client(loop, ListEndpoints(config), ReadCredentials(config)),
-        renewal_client(renewal_loop, ListEndpoints(config), ReadCredentials(config)),
+        client(loop, ListEndpoints(config), ReadCredentials(config), config.election_timeout),
+        renewal_client(renewal_loop, ListEndpoints(config), ReadCredentials(config),
+                       config.election_timeout),
         renewer(loop, renewal_loop, renewal_client, ClusterKeys(config.cluster_id)),
         election(loop, client, renewer, ClusterKeys(config.cluster_id), config.node_name,
                  {std::bind_front(&Components::StartTerm, this),
                   std::bind_front(&Components::EndTerm, this)},
-                 /*is_etcd_shared=*/!config.external_endpoints.empty()) {}
+                 /*is_etcd_shared=*/!config.external_endpoints.empty(), config.election_timeout) {}
 
   ~Components() {
     renewal_loop.Stop();

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/election_timeout.h"
 #include "base/event_loop.h"
 #include "meta/meta_store.h"
 #include "net/credentials.h"
@@ -41,6 +42,7 @@ struct MetaServiceConfig {
   // it is off by default. See journal/design/metadata-design.md and
   // journal/design/etcd-supervisor.md.
   bool force_recovery = false;
+  ElectionTimeout election_timeout;
 };
 
 // Use it on the loop thread, or while the loop is not running.

@@ -87,6 +87,7 @@ Supervisor::Supervisor(const MetaServiceConfig& config, size_t node_index, Event
     : nodes_(config.nodes),
       node_index_(node_index),
       keys_(config.cluster_id),
+      election_timeout_(config.election_timeout),
       loop_(loop),
       network_(network),
       client_(client),
@@ -117,13 +118,14 @@ std::string Supervisor::DescribeState() const {
   if (!report_.has_raft_leader() || IsVoting()) return state_description_;
   return fmt::format(
       "stalled: no raft entry was applied for {:.0f} s; check the node's disk and MTU",
-      ToSeconds(kApplyTimeout));
+      ToSeconds(election_timeout_.Scale(kApplyTimeout)));
 }
 
 // A member whose disk is stalled keeps reporting its last raft leader. The stall can also block
 // MonitorMember, so the result expires without a new status.
 bool Supervisor::IsVoting() const {
-  return report_.has_raft_leader() && loop_.GetTime() - applied_index_time_ < kApplyTimeout;
+  return report_.has_raft_leader() &&
+         loop_.GetTime() - applied_index_time_ < election_timeout_.Scale(kApplyTimeout);
 }
 
 void Supervisor::Tick() {
@@ -353,7 +355,8 @@ void Supervisor::HandleStatus(const Json& status, bool is_voter) {
     raft_leader_time_ = now;
     SetStateDescription("waiting for a raft leader");
   }
-  if (ShouldStopMember(GetReports(), node_index_, now - raft_leader_time_)) return StopMember();
+  if (ShouldStopMember(GetReports(), node_index_, now - raft_leader_time_, election_timeout_))
+    return StopMember();
   if (was_voting) SetStateDescription("waiting for a raft leader");
   MonitorMemberAfter(kTickInterval);
 }
@@ -392,10 +395,11 @@ void Supervisor::CompareReplacement() {
 void Supervisor::UpdatePeerUrl(const Json& status) {
   const Json request = {{"ID", status.at("header").at("member_id")},
                         {"peerURLs", Json::array({GetEtcdPeerUrl(nodes_[node_index_])})}};
-  CallMember("cluster/member/update", request, kSeedWriteTimeout, [this](const Json& response) {
-    replacement_->must_update_peer_url = response.is_null();
-    MonitorMemberAfter(kTickInterval);
-  });
+  CallMember("cluster/member/update", request, election_timeout_.Scale(kSeedWriteTimeout),
+             [this](const Json& response) {
+               replacement_->must_update_peer_url = response.is_null();
+               MonitorMemberAfter(kTickInterval);
+             });
 }
 
 // Deleting the leader key ends a term that has read its snapshot already. The second transaction
@@ -404,14 +408,15 @@ void Supervisor::RecordRollback() {
   const std::string key = keys_.data_prefix + kRollbackPendingKey;
   const Json write =
       MakeTransaction({}, {MakePut(key, EncodeChunk(key, "0")), MakeDelete(keys_.leader)});
-  CallMember("kv/txn", write, kSeedWriteTimeout, [this](const Json& response) {
-    if (response.is_null()) return MonitorMemberAfter(kTickInterval);
-    CallMember("kv/txn", MakeTransaction({}, {}), kSeedWriteTimeout,
-               [this](const Json& barrier_response) {
-                 replacement_->must_record_rollback = barrier_response.is_null();
-                 MonitorMember();
-               });
-  });
+  CallMember(
+      "kv/txn", write, election_timeout_.Scale(kSeedWriteTimeout), [this](const Json& response) {
+        if (response.is_null()) return MonitorMemberAfter(kTickInterval);
+        CallMember("kv/txn", MakeTransaction({}, {}), election_timeout_.Scale(kSeedWriteTimeout),
+                   [this](const Json& barrier_response) {
+                     replacement_->must_record_rollback = barrier_response.is_null();
+                     MonitorMember();
+                   });
+      });
 }
 
 // A learner is promoted, and a seed is joined, only after its directory counts in restart rounds.
@@ -429,7 +434,8 @@ void Supervisor::CommitReplacement() {
 
 void Supervisor::MaintainVoter(const Json& status) {
   // Statuses are counted, since the clock also advances while the whole host is suspended.
-  if (nodes_.size() > 1 && stalled_leader_status_count_ >= kApplyTimeout / kTickInterval) {
+  if (nodes_.size() > 1 &&
+      stalled_leader_status_count_ >= election_timeout_.Scale(kApplyTimeout) / kTickInterval) {
     return YieldRaftLeadership();
   }
   CheckDatabaseIfSuspected();
@@ -453,7 +459,7 @@ void Supervisor::MaintainVoter(const Json& status) {
 void Supervisor::YieldRaftLeadership() {
   spdlog::warn(
       "etcd member {} is the raft leader, but applied no entry for {:.0f} s; suspending it",
-      nodes_[node_index_].name, ToSeconds(kApplyTimeout));
+      nodes_[node_index_].name, ToSeconds(election_timeout_.Scale(kApplyTimeout)));
   stalled_leader_status_count_ = 0;
   RunProcessTask([this] { process_.SuspendForRaftElection(); }, [this] { MonitorMember(); });
 }

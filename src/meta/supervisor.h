@@ -85,6 +85,7 @@ class Supervisor {
   const std::vector<MetaNodeAddress> nodes_;
   const size_t node_index_;
   const ClusterKeys keys_;
+  const ElectionTimeout election_timeout_;
   EventLoop& loop_;
   Network& network_;
   EtcdClient& client_;

@@ -346,7 +346,8 @@ bool IsRemovalRecorded(const NodeReports& reports, uint64_t member_id) {
   });
 }
 
-bool ShouldStopMember(const NodeReports& reports, size_t self, Duration leaderless_duration) {
+bool ShouldStopMember(const NodeReports& reports, size_t self, Duration leaderless_duration,
+                      ElectionTimeout election_timeout) {
   const size_t quorum_size = GetQuorumSize(reports.size());
   const auto voting_count = std::ranges::count_if(reports, &NodeReport::has_raft_leader);
   if (std::cmp_greater_equal(voting_count, quorum_size)) {
@@ -363,7 +364,8 @@ bool ShouldStopMember(const NodeReports& reports, size_t self, Duration leaderle
   // A minority with a raft leader is a new cluster, and this member may be its starting learner.
   const bool is_leaderless_minority =
       running_count < quorum_size && voting_count == 0 && !reports[self].is_provisional_seed();
-  const Duration timeout = is_leaderless_minority ? kMinorityTimeout : kRaftElectionTimeout;
+  const Duration timeout =
+      is_leaderless_minority ? kMinorityTimeout : election_timeout.Scale(kRaftElectionTimeout);
   const uint32_t failure_count =
       std::max(reports[self].failed_round_count(), reports[self].failed_join_count());
   return leaderless_duration > timeout * (1 << std::min(failure_count, kMaxRoundDoublingCount));

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/election_timeout.h"
 #include "base/event_loop.h"
 #include "meta/etcd_wal.h"
 #include "meta/supervisor.pb.h"
@@ -60,7 +61,8 @@ bool IsRemovalRecorded(const NodeReports& reports, uint64_t member_id);
 
 // Returns true if node `self` should stop its etcd member, which has known no raft leader for
 // `leaderless_duration`, to take part in a restart round or to be replaced.
-bool ShouldStopMember(const NodeReports& reports, size_t self, Duration leaderless_duration);
+bool ShouldStopMember(const NodeReports& reports, size_t self, Duration leaderless_duration,
+                      ElectionTimeout election_timeout = {});
 
 struct EtcdMember {
   uint64_t id = 0;

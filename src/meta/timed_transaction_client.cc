@@ -18,8 +18,12 @@ struct TimedRequest {
 }  // namespace
 
 TimedTransactionClient::TimedTransactionClient(EventLoop& loop, TransactionClient& client,
-                                               std::function<void()> on_timeout)
-    : loop_(loop), client_(client), on_timeout_(std::move(on_timeout)) {}
+                                               std::function<void()> on_timeout,
+                                               ElectionTimeout election_timeout)
+    : loop_(loop),
+      client_(client),
+      on_timeout_(std::move(on_timeout)),
+      initial_timeout_(election_timeout.Scale(kInitialTransactionTimeout)) {}
 
 RequestHandle TimedTransactionClient::Execute(const Json& transaction,
                                               ResponseCallback on_response) {
@@ -42,7 +46,7 @@ RequestHandle TimedTransactionClient::SendWithTimeout(
     const std::function<RequestHandle(ResponseCallback)>& send, ResponseCallback on_response) {
   if (loop_.GetTime() - last_timeout_time_ > kTimeoutResetInterval) timeout_count_ = 0;
   auto request = std::make_shared<TimedRequest>();
-  loop_.PostAfter(kInitialTransactionTimeout * (1 << timeout_count_),
+  loop_.PostAfter(initial_timeout_ * (1 << timeout_count_),
                   request->timer_scope.Bind([this] { HandleTimeout(); }));
   request->handle = send([&timer_scope = request->timer_scope,
                           on_response = std::move(on_response)](const Json& response) {

@@ -12,7 +12,7 @@ class TimedTransactionClient : public TransactionClient {
  public:
   // A request continues after `on_timeout` until its handle is destroyed.
   TimedTransactionClient(EventLoop& loop, TransactionClient& client,
-                         std::function<void()> on_timeout);
+                         std::function<void()> on_timeout, ElectionTimeout election_timeout = {});
 
   RequestHandle Execute(const Json& transaction,
                         std::function<void(const Json&)> on_response) override;
@@ -30,6 +30,7 @@ class TimedTransactionClient : public TransactionClient {
   EventLoop& loop_;
   TransactionClient& client_;
   const std::function<void()> on_timeout_;
+  const Duration initial_timeout_;
   int timeout_count_ = 0;
   TimePoint last_timeout_time_;
 };

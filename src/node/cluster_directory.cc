@@ -69,6 +69,7 @@ uint32_t CountNamedWorkers(const std::vector<NodePlan>& plans) {
 void ApplySettings(const ClusterSettings& settings, NodeConfig& config) {
   config.allowed_roots = settings.allowed_roots.value_or(config.allowed_roots);
   config.encrypt_loopback = settings.encrypt_loopback.value_or(config.encrypt_loopback);
+  config.election_timeout_ms = settings.election_timeout_ms.value_or(config.election_timeout_ms);
   if (config.role == NodeRole::kMeta) {
     config.etcd_binary = settings.etcd_binary.value_or(config.etcd_binary);
     return;

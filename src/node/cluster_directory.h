@@ -41,6 +41,7 @@ struct ClusterSettings {
   std::optional<uint32_t> worker_thread_count;
   std::optional<uint64_t> worker_memory_limit_bytes;
   std::optional<bool> encrypt_loopback;
+  std::optional<uint32_t> election_timeout_ms;
   std::optional<std::string> etcd_binary;  // For meta nodes.
 };
 

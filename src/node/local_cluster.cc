@@ -52,6 +52,7 @@ fs::path GetRunningConfigPath(const ClusterDirectory& directory, const std::stri
 Json DescribeStartOptions(const NodeConfig& node) {
   return {{"--allowed-root", node.allowed_roots},
           {"--encrypt-loopback", node.encrypt_loopback},
+          {"--election-timeout-ms", node.election_timeout_ms},
           {"--threads", node.thread_count},
           {"--memory-limit", node.memory_limit_bytes}};
 }

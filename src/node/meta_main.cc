@@ -29,7 +29,8 @@ MetaServiceConfig MakeMetaServiceConfig(const NodeConfig& config, bool force_rec
           .tls = has_etcd_credentials ? config.GetEtcdTlsFiles() : config.GetTlsFiles(),
           .etcd_binary = config.GetEtcdBinary(),
           .external_endpoints = config.etcd_endpoints,
-          .force_recovery = force_recovery};
+          .force_recovery = force_recovery,
+          .election_timeout = {config.election_timeout_ms}};
 }
 
 }  // namespace
@@ -46,6 +47,7 @@ void RunMetaNode(const NodeConfig& config, bool force_recovery) {
        .cluster_id = config.cluster_id,
        .meta_nodes = ListMetaIdentities(config),
        .initial_worker_count = config.initial_worker_count,
+       .election_timeout = {config.election_timeout_ms},
        .allowed_roots = config.allowed_roots,
        .http_client_options = {.tls = {.ca_pem = runtime.credentials.ca_pem},
                                .token = config.token}});

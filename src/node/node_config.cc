@@ -19,7 +19,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeConfig, name, role, cluster_id, token, fa
                                    meta_nodes, meta_http_addresses, etcd_endpoints, etcd_binary,
                                    allowed_roots, thread_count, memory_limit_bytes,
                                    host_worker_count, segment_cache_bytes, trace_file,
-                                   initial_worker_count, shutdown_grace_seconds)
+                                   initial_worker_count, shutdown_grace_seconds,
+                                   election_timeout_ms)
 
 namespace {
 
@@ -54,7 +55,8 @@ NodeConfig Decode(Json value) {
   const Json defaults = NodeConfig();
   for (const char* key :
        {"dial_addresses", "encrypt_loopback", "etcd_binary", "thread_count", "memory_limit_bytes",
-        "segment_cache_bytes", "trace_file", "initial_worker_count", "shutdown_grace_seconds"}) {
+        "segment_cache_bytes", "trace_file", "initial_worker_count", "shutdown_grace_seconds",
+        "election_timeout_ms"}) {
     complete.emplace(key, defaults[key]);
   }
   if (value.at("allowed_roots") == Json::array()) {
@@ -85,6 +87,12 @@ void Validate(const NodeConfig& config) {
   if (config.meta_nodes.empty() || config.meta_nodes.size() != config.meta_http_addresses.size()) {
     throw Error(ErrorCode::kInvalidArgument,
                 "meta_nodes and meta_http_addresses must have the same positive length");
+  }
+  if (config.election_timeout_ms < ElectionTimeout::kDefaultMilliseconds ||
+      config.election_timeout_ms > ElectionTimeout::kMaxMilliseconds) {
+    throw Error(ErrorCode::kInvalidArgument, "election_timeout_ms is {}; expected {} to {}",
+                config.election_timeout_ms, ElectionTimeout::kDefaultMilliseconds,
+                ElectionTimeout::kMaxMilliseconds);
   }
   if (config.host_worker_count == 0 || config.thread_count > kMaxThreadCount) {
     throw Error(ErrorCode::kInvalidArgument,

@@ -49,6 +49,7 @@ struct NodeConfig {
   std::vector<std::string> etcd_endpoints;       // Of an external etcd.
   std::string etcd_binary;  // Absolute, or relative to `directory`. Empty selects the bundled one.
   std::vector<std::string> allowed_roots;  // Empty, which is null in the file, allows any location.
+  uint32_t election_timeout_ms = ElectionTimeout::kDefaultMilliseconds;
   // The workers that the cluster was created with. A shared configuration counts as none.
   uint32_t initial_worker_count = 0;
 

@@ -99,7 +99,8 @@ NodeRuntime::NodeRuntime(const NodeConfig& config)
       data_files(config.GetDataDirectory()),
       catalog(loop, disk_pool, data_files, blob_files, config.GetDataDirectory(),
               config.cluster_id),
-      link(identity, ListMetaAddresses(config), loop, network, &catalog),
+      link(identity, ListMetaAddresses(config), loop, network, &catalog,
+           {config.election_timeout_ms}),
       blobs(loop, network, link, blob_disk, disk_pool),
       http_server({config.http_listen_address, credentials.identity, config.token}) {
   RegisterBlobRoutes(http_server, blobs);

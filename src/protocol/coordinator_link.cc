@@ -41,12 +41,14 @@ proto::link::Identity EncodeIdentity(const NodeIdentity& identity) {
 }  // namespace
 
 CoordinatorLink::CoordinatorLink(NodeIdentity identity, std::vector<Address> meta_addresses,
-                                 EventLoop& loop, Network& network, CatalogBinding* catalog)
+                                 EventLoop& loop, Network& network, CatalogBinding* catalog,
+                                 ElectionTimeout election_timeout)
     : identity_(std::move(identity)),
       meta_addresses_(std::move(meta_addresses)),
       loop_(loop),
       network_(network),
       catalog_(catalog),
+      lease_duration_(election_timeout.Scale(kLeaseDuration)),
       router_(loop, network),
       confirmed_at_(loop.GetTime()) {
   router_.Listen(Channel::kHeartbeatReply, std::bind_front(&CoordinatorLink::ReceiveReply, this));
@@ -68,7 +70,7 @@ void CoordinatorLink::Send(Topic topic, Packet packet, Urgency urgency) {
 }
 
 bool CoordinatorLink::HasLease() const {
-  return stream_ && loop_.GetTime() - confirmed_at_ < kLeaseDuration;
+  return stream_ && loop_.GetTime() - confirmed_at_ < lease_duration_;
 }
 
 bool CoordinatorLink::IsCoordinatorAbsent() const {

@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/election_timeout.h"
 #include "base/event_loop.h"
 #include "net/network.h"
 #include "protocol/catalog_binding.h"
@@ -35,7 +36,8 @@ class CoordinatorLink {
 
   // With a null `catalog`, the node's data is tied to no catalog.
   CoordinatorLink(NodeIdentity identity, std::vector<Address> meta_addresses, EventLoop& loop,
-                  Network& network, CatalogBinding* catalog = nullptr);
+                  Network& network, CatalogBinding* catalog = nullptr,
+                  ElectionTimeout election_timeout = {});
 
   const NodeIdentity& GetIdentity() const { return identity_; }
   // The peer address of the leader of the newest session; empty before the first.
@@ -95,6 +97,7 @@ class CoordinatorLink {
   EventLoop& loop_;
   Network& network_;
   CatalogBinding* const catalog_;
+  const Duration lease_duration_;
   LinkRouter router_;
   std::map<Topic, Handler> handlers_;
   std::string fault_;

@@ -3,8 +3,9 @@
 import contextlib
 
 import pytest
+from support.catalog_cluster import JOB
 from support.local_cluster import wait_until
-from support.meta_recovery import META_NODES, delay_log_syncs
+from support.meta_recovery import META_NODES, RecoveryCluster, delay_log_syncs
 
 
 @pytest.fixture
@@ -48,13 +49,15 @@ def test_a_node_rejoins_while_its_first_peer_is_stalled(cluster):
         cluster.wait_until_live(restarted, timeout=30)
 
 
-@pytest.mark.xfail(strict=True, reason="etcd's election timeout of 0.5 s is shorter than one sync")
-def test_three_meta_nodes_with_slow_syncs_accept_a_write(cluster):
-    raft_leader = wait_until(cluster.find_raft_leader)
-    with contextlib.ExitStack() as tracers:
+def test_three_slow_meta_disks_work_with_a_longer_election_timeout(tmp_path):
+    cluster = RecoveryCluster(tmp_path / "cluster")
+    cluster.configure("--election-timeout-ms", 5000)
+    with cluster, contextlib.ExitStack() as tracers:
+        raft_leader = wait_until(cluster.find_raft_leader)
+        term = cluster.get_status()["term"]
         for name in [name for name in META_NODES if name != raft_leader][:3]:
             tracers.enter_context(delay_log_syncs(cluster, name, 1.5))
-        # The write must not precede the end of the raft term, if the slow syncs end it.
-        with contextlib.suppress(AssertionError), cluster.connect_to_etcd(raft_leader) as call_etcd:
-            wait_until(lambda: "leader" not in call_etcd("maintenance/status"), timeout=20)
-        cluster.run("cluster", "drain", "worker-0", timeout=30)
+        # The job needs many writes in a row, so it outlasts every timeout that a sync could exceed.
+        job = cluster.run_json("submit", *JOB, "--model", "m", "--wait")
+        assert job["version"] == 1
+        assert cluster.get_status()["term"] == term

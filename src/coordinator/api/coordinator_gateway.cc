@@ -56,7 +56,7 @@ Json CoordinatorGateway::WaitForReply(std::function<void(Coordinator::Reply)> st
   loop_.Post(scope_.Bind([start = std::move(start), promise = std::move(promise)] {
     start([promise](CoordinatorResult result) { promise->set_value(std::move(result)); });
   }));
-  if (future.wait_for(wait + kReplyTimeout) != std::future_status::ready) {
+  if (future.wait_for(wait + election_timeout_.Scale(kReplyTimeout)) != std::future_status::ready) {
     throw Error(ErrorCode::kUnavailable, "the meta store did not answer in time");
   }
   try {

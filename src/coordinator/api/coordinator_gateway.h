@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/election_timeout.h"
 #include "base/event_loop.h"
 #include "coordinator/coordinator.h"
 
@@ -14,7 +15,8 @@ class CoordinatorGateway {
  public:
   using Request = std::function<void(Coordinator&, Coordinator::Reply)>;
 
-  explicit CoordinatorGateway(EventLoop& loop) : loop_(loop) {}
+  explicit CoordinatorGateway(EventLoop& loop, ElectionTimeout election_timeout = {})
+      : loop_(loop), election_timeout_(election_timeout) {}
 
   // On the loop. A term lasts from StartTerm to EndTerm.
   void StartTerm(const std::function<std::unique_ptr<Coordinator>()>& create_coordinator);
@@ -40,6 +42,7 @@ class CoordinatorGateway {
 
  private:
   EventLoop& loop_;
+  const ElectionTimeout election_timeout_;
   std::unique_ptr<Coordinator> coordinator_;
   std::optional<Error> refusal_;
   CallbackScope scope_;
