@@ -9,6 +9,8 @@
 #include <ostream>
 #include <set>
 
+#include "simulation/parallel_simulations.h"
+
 namespace dsgd {
 namespace {
 
@@ -131,11 +133,18 @@ class Paths : public testing::TestWithParam<PathCase> {};
 TEST_P(Paths, AreReachedAndKeepEveryPromise) {
   constexpr uint64_t kMinSeedCount = 20;
   constexpr uint64_t kMaxSeedCount = 2000;
+  constexpr uint64_t kProcessCount = 6;
   std::map<std::string, int> missing_counts;
   for (const std::string& path : GetParam().paths) missing_counts[path] = GetParam().required_count;
-  for (uint64_t seed = 0; seed < (missing_counts.empty() ? kMinSeedCount : kMaxSeedCount); ++seed) {
-    const SimulationRecord record =
-        RunSimulation({.seed = seed, .change_scenario = GetParam().change_scenario});
+  ParallelSimulations simulations;
+  const auto get_seed_count = [&] {
+    return missing_counts.empty() ? kMinSeedCount : kMaxSeedCount;
+  };
+  for (uint64_t seed = 0, next_seed = 0; seed < std::max(next_seed, get_seed_count()); ++seed) {
+    while (next_seed < std::min(seed + kProcessCount, get_seed_count())) {
+      simulations.Start({.seed = next_seed++, .change_scenario = GetParam().change_scenario});
+    }
+    const SimulationRecord record = simulations.WaitForOldest();
     ASSERT_THAT(record.violations, testing::IsEmpty()) << "seed " << seed;
     for (const auto& [path, count] : record.path_counts) {
       if (missing_counts.contains(path) && --missing_counts[path] == 0) missing_counts.erase(path);
