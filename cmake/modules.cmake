@@ -3,6 +3,13 @@ include(${CMAKE_CURRENT_LIST_DIR}/unity_build.cmake)
 add_custom_target(schemas)
 add_custom_target(tests)
 
+# Each of these tests runs up to five etcd members.
+set(meta_test_properties PROCESSORS 2)
+# The longest tests start first. Simulated time does not depend on the load, so they yield to the
+# tests with real timeouts.
+set(simulation_test_properties COST 1)
+set(simulation_test_launcher nice)
+
 # dsgd_add_module(NAME LIBRARY... [EXCLUDE REGEX]) builds every .cc and .proto file under src/NAME,
 # except those whose paths match REGEX, into the static library dsgd_NAME, and every .cc file in
 # tests/unit/NAME into the executable NAME_test.
@@ -41,7 +48,9 @@ function(dsgd_add_test target directory)
     target_include_directories(${target} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
     target_link_libraries(${target} PRIVATE ${ARGN} dsgd_test_libraries)
     target_precompile_headers(${target} REUSE_FROM dsgd_test_pch)
+    set_target_properties(${target} PROPERTIES TEST_LAUNCHER "${${target}_launcher}")
     add_dependencies(tests ${target})
-    gtest_discover_tests(${target} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES LABELS ${target})
+    gtest_discover_tests(${target} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                         PROPERTIES LABELS ${target} ${${target}_properties})
   endif()
 endfunction()
