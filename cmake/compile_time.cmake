@@ -1,11 +1,13 @@
 # Reduces the CPU time of a build; see journal/measurements/build-time.md.
 
-# For code that is on no hot path.
-set(DSGD_COLD_CODE_OPTIONS $<$<CONFIG:Release>:-O1>)
-if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU" AND CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
-  # -O2 implies these, and a precompiled header is valid only with equal target options.
-  list(APPEND DSGD_COLD_CODE_OPTIONS $<$<CONFIG:Release>:-munroll-only-small-loops>
-                                     $<$<CONFIG:Release>:-mvzeroupper>)
+# For code that is on no hot path. Clang's precompiled header is valid at only one level.
+if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
+  set(DSGD_COLD_CODE_OPTIONS $<$<CONFIG:Release>:-O1>)
+  if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+    # -O2 implies these, and a precompiled header is valid only with equal target options.
+    list(APPEND DSGD_COLD_CODE_OPTIONS $<$<CONFIG:Release>:-munroll-only-small-loops>
+                                       $<$<CONFIG:Release>:-mvzeroupper>)
+  endif()
 endif()
 
 add_library(dsgd_common_libraries INTERFACE)
