@@ -23,7 +23,7 @@ class RestorationTest : public testing::Test {
   explicit RestorationTest(uint32_t user_count = 200, uint32_t rank = 8) : rank_(rank) {
     DSGD_CHECK(mkdtemp(root_.data()) != nullptr);
     cluster_.cluster.on_progress = [](const std::string&, const ProgressEvent&) {};
-    std::vector<TestRating> ratings(std::max(user_count, 2000U));
+    std::vector<TestRating> ratings(std::max(3 * user_count, 2000U));
     for (size_t index = 0; index < ratings.size(); ++index) {
       ratings[index] = {std::to_string(index % user_count), std::to_string(index % 37),
                         static_cast<float>(1 + index % 7)};
@@ -42,6 +42,8 @@ class RestorationTest : public testing::Test {
     request.input.inputs = {"/ratings"};
     request.options = {.rank = rank_, .epochs = 2, .grid_size = 6};
     if (is_warm_start) request.warm_start = WarmStartSource{"m", 1};
+    request.options.validation_fraction = 0.1;
+    if (model == "m") request.quality_gate.max_regression = 1;
     return cluster_
         .Call([request](Coordinator& coordinator, const Coordinator::Reply& reply) {
           coordinator.SubmitJob(request, reply);
@@ -268,6 +270,12 @@ TEST_F(RestorationTest, AWarmStartGivesTheSameBitsWheneverTheLossOccurs) {
     EraseWorkers();
     EXPECT_EQ(WaitForJob(id), expected_digest);
   }
+}
+
+TEST_F(RestorationTest, TheGateDoesNotWaitForBlobsThatNoPublicationHas) {
+  const std::string expected_digest = WaitForJob(SubmitJob("clean", /*is_warm_start=*/true));
+  EraseWorkers();
+  EXPECT_EQ(WaitForJob(SubmitJob("m", /*is_warm_start=*/true)), expected_digest);
 }
 
 TEST_F(RestorationTest, AWarmStartSurvivesALeaderChange) {

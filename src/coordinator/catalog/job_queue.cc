@@ -326,17 +326,20 @@ void JobQueue::UpdateVersionShards() {
   if (!run_) return;
   const Job& job = queue_.front();
   VersionShards shards;
-  const auto request_shards = [&](const std::string& model, std::optional<uint64_t> number) {
+  const auto request_version = [&](const std::string& model, std::optional<uint64_t> number) {
     const ModelVersion& version = versions_.GetVersion(model, number);
     const Availability availability = transfers_.GetRestorer().RequestVersion(version);
     if (availability.state == Availability::kRestoring)
       shards.waiting_reason = fmt::format("{}@{}: {}", model, version.number, availability.reason);
-    return version.shards;
+    return &version;
   };
   if (const auto& source = job.request.warm_start)
-    shards.warm_start = request_shards(source->model, source->version);
-  if (job.compared_version)
-    shards.baseline = request_shards(job.request.model, job.compared_version);
+    shards.warm_start = request_version(source->model, source->version)->shards;
+  if (job.compared_version) {
+    const ModelVersion* baseline = request_version(job.request.model, job.compared_version);
+    shards.baseline = baseline->shards;
+    shards.baseline_trained_pairs = baseline->known_items.trained_pair_blobs;
+  }
   run_->SetVersionShards(std::move(shards));
 }
 

@@ -86,7 +86,7 @@ class JobRun::State {
   State(const CoordinatorContext& context, JobRunSpec spec, const std::string& stored_state,
         std::function<void(JobRunResult)> on_finished)
       : context_(context),
-        spec_(std::make_shared<JobRunSpec>(std::move(spec))),
+        spec_(std::make_unique<JobRunSpec>(std::move(spec))),
         on_finished_(std::move(on_finished)),
         state_(DecodeRunState(stored_state)),
         blobs_(context.blobs, context.membership),
@@ -130,7 +130,10 @@ class JobRun::State {
 
   void SetVersionShards(VersionShards shards) {
     spec_->warm_start_shards = std::move(shards.warm_start);
-    if (spec_->gate.previous) spec_->gate.previous->shards = std::move(shards.baseline);
+    if (auto& previous = spec_->gate.previous) {
+      previous->shards = std::move(shards.baseline);
+      previous->trained_pair_blobs = std::move(shards.baseline_trained_pairs);
+    }
     restoration_reason_ = std::move(shards.waiting_reason);
   }
 
@@ -203,7 +206,7 @@ class JobRun::State {
 
   std::string ComputeVersionShardsDigest() const {
     std::string text = ComputeModelDigest(spec_->warm_start_shards).ToHex();
-    if (spec_->gate.previous) text += ComputeModelDigest(spec_->gate.previous->shards).ToHex();
+    if (spec_->gate.previous) text += ComputeModelDigest(spec_->gate.previous->ListBlobs()).ToHex();
     return text;
   }
 
@@ -573,8 +576,8 @@ class JobRun::State {
     is_busy_ = true;
     RunInBackground(
         context_.executor, context_.loop,
-        [next, spec = spec_, summary = ParseSummary(state_), finished = std::move(step)] {
-          next->spec = PlanNextPass(*spec, summary, finished);
+        [next, spec = *spec_, summary = ParseSummary(state_), finished = std::move(step)] {
+          next->spec = PlanNextPass(spec, summary, finished);
           next->encoded_spec = next->spec.Encode();
         },
         scope_.Bind(commit));
@@ -651,7 +654,7 @@ class JobRun::State {
   void Broadcast(const Packet& packet) { context_.membership.SendToWorkers(Topic::kJob, packet); }
 
   const CoordinatorContext context_;
-  const std::shared_ptr<JobRunSpec> spec_;  // Background tasks read all but its shard lists.
+  const std::unique_ptr<JobRunSpec> spec_;
   const std::function<void(JobRunResult)> on_finished_;
   RunState state_;
   // They describe `state_`. All sessions share their bodies, so a relay receives one copy.

@@ -44,7 +44,8 @@ struct JobRunResult {
 struct VersionShards {
   std::vector<Digest> warm_start;
   std::vector<Digest> baseline;
-  std::string waiting_reason;  // Empty unless a version is being restored.
+  std::vector<Digest> baseline_trained_pairs;  // A restoration may delete them.
+  std::string waiting_reason;                  // Empty unless a version is being restored.
 };
 
 // At most one exists at a time. It owns the key GetRunKey(job_id), which the caller deletes in the
