@@ -74,15 +74,15 @@ void ReplaceWorkers(Script& script, uint64_t count) {
   for (; count > 0; --count) {
     const std::map<std::string, Names> racks = ListWorkersByRack(script.cluster);
     const Names& rack = DrawElement(script.cluster.simulator, racks).second;
-    if (rack.size() > 1 || racks.size() > 3)
-      script.faults.DestroyWorker(DrawElement(script.cluster.simulator, rack));
+    if (rack.size() == 1 && racks.size() == 3) continue;
+    script.faults.DestroyWorker(DrawElement(script.cluster.simulator, rack));
     script.faults.AddWorker();
     WaitForRepair(script);
   }
 }
 
 // The first job commits a version. The second runs during the faults.
-void LoseRackAfterReplacements(Script& script, uint64_t replacement_count) {
+void LoseRackAfter(Script& script, const std::function<void()>& change_workers) {
   const StoreHistory& history = script.history;
   script.WaitUntil(
       [&] {
@@ -90,7 +90,7 @@ void LoseRackAfterReplacements(Script& script, uint64_t replacement_count) {
                history.IsTraining() && history.state.epochs_committed() > 0;
       },
       "the second job's first epoch");
-  ReplaceWorkers(script, replacement_count);
+  change_workers();
   WaitForRepair(script);
   ASSERT_EQ(history.versions.size(), 1);
   EXPECT_GE(CountFewestShardRacks(script), 3);
@@ -133,7 +133,7 @@ std::vector<uint32_t> ListHostDomains(const std::vector<uint32_t>& rack_sizes) {
 TEST(RackLoss, TheLargestOfUnevenRacksIsOneFailure) {
   for (const std::vector<uint32_t>& sizes : {std::vector{5U, 1U, 1U, 1U, 1U}, {8U, 1U, 1U}}) {
     SCOPED_TRACE(testing::PrintToString(sizes));
-    ExpectScriptToPass([](Script& script) { LoseRackAfterReplacements(script, 0); },
+    ExpectScriptToPass([](Script& script) { LoseRackAfter(script, [] {}); },
                        [&](Scenario& scenario) {
                          scenario.host_domains = ListHostDomains(sizes);
                          scenario.worker_count = scenario.host_domains.size();
@@ -143,13 +143,33 @@ TEST(RackLoss, TheLargestOfUnevenRacksIsOneFailure) {
   }
 }
 
+TEST(RackLoss, ARackThatReplacesTwoNeighboursIsOneFailure) {
+  const auto replace_neighbours = [](Script& script) {
+    for (const char* name : {"worker-1", "worker-2"}) {
+      script.faults.DestroyWorker(name);
+      script.faults.AddWorker();
+      WaitForRepair(script);
+    }
+  };
+  ExpectScriptToPass(
+      [&](Script& script) { LoseRackAfter(script, [&] { replace_neighbours(script); }); },
+      [](Scenario& scenario) {
+        scenario.host_domains = {0, 1, 2, 3, 4, 0, 1, 2, 3, 4, 0, 0};
+        scenario.worker_count = 10;
+        UseTwoJobs(scenario, scenario.worker_count, /*replacement_count=*/2);
+      },
+      /*seed_count=*/1);
+}
+
 // The seed also draws the speeds, the workers per host, and whether there are spares.
 TEST(RackLoss, AnyRackIsOneFailureAfterReplacements) {
   const char* seed_count = std::getenv("DSGD_RACK_LOSS_SEED_COUNT");
   Simulator random(0);
   uint64_t replacement_count = 0;
   ExpectScriptToPass(
-      [&](Script& script) { LoseRackAfterReplacements(script, replacement_count); },
+      [&](Script& script) {
+        LoseRackAfter(script, [&] { ReplaceWorkers(script, replacement_count); });
+      },
       [&](Scenario& scenario) {
         std::vector<uint32_t> sizes(3 + random.DrawInteger(3));
         for (uint32_t& size : sizes) size = 1 + random.DrawInteger(random.DrawBool(0.3) ? 6 : 2);

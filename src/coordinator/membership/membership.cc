@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 #include <ranges>
 #include <utility>
 
@@ -33,6 +34,8 @@ constexpr size_t kMaxDirectAnnouncementsPerRound = 4;
 // The other meta nodes probe this many workers at a time, for this many rounds.
 constexpr size_t kMaxProbeTargetCount = 32;
 constexpr uint64_t kRoundsPerProbeSelection = 50;
+// Workers that have been silent for longer are probed only if there are few others.
+constexpr Duration kProbePriorityTime = 1min;
 // A worker that returns may answer a probe this long before it has a session.
 constexpr Duration kSessionStartTimeout = 1s;
 
@@ -90,7 +93,8 @@ bool Membership::HasLostMostWorkers() const {
   size_t worker_count = 0;
   size_t lost_count = 0;
   for (const auto& [name, node] : nodes_) {
-    if (node.identity.role != NodeRole::kWorker || node.is_draining) continue;
+    if (node.identity.role != NodeRole::kWorker || node.is_draining || !known_nodes_.contains(name))
+      continue;
     ++worker_count;
     lost_count += !node.is_live && node.session_ended_at < ended_before ? 1 : 0;
   }
@@ -166,6 +170,24 @@ void Membership::AddKnownNode(const NodeIdentity& identity) {
   are_relay_groups_stale_ = true;
 }
 
+void Membership::RemoveKnownNode(const std::string& name) {
+  known_nodes_.erase(name);
+  are_relay_groups_stale_ = true;
+}
+
+bool Membership::IsKnownDead(const std::string& name) const {
+  const auto node = nodes_.find(name);
+  if (node != nodes_.end()) return !node->second.is_live;
+  return is_settled_ || earlier_dead_names_.contains(name);
+}
+
+bool Membership::HasDied(const NodeIdentity& node) const {
+  const auto record = nodes_.find(node.name);
+  const TimePoint since = record != nodes_.end() ? record->second.session_ended_at : started_at_;
+  return is_settled_ && IsKnownDead(node.name) && loop_.GetTime() - since > kIsolationDelay &&
+         !lacks_most_meta_nodes_ && !probe_results_.IsResponding(node.address, loop_.GetTime());
+}
+
 void Membership::SetDraining(const std::string& name, bool is_draining) {
   if (is_draining) {
     draining_names_.insert(name);
@@ -221,7 +243,7 @@ std::vector<const NodeIdentity*> Membership::ListAwaitedNodes() const {
   if (is_settled_) return {};
   std::vector<const NodeIdentity*> awaited;
   for (const auto& [name, identity] : known_nodes_) {
-    if (!nodes_.contains(name)) awaited.push_back(&identity);
+    if (!nodes_.contains(name) && !IsKnownDead(name)) awaited.push_back(&identity);
   }
   return awaited;
 }
@@ -247,10 +269,8 @@ void Membership::StartRound() {
   if (std::exchange(are_relay_groups_stale_, false)) {
     std::vector<RelayGroups::Worker> workers;
     for (const auto& [name, identity] : known_nodes_) {
-      if (identity.role != NodeRole::kWorker) continue;
-      const auto node = nodes_.find(name);
-      workers.push_back(
-          {identity.address, node == nodes_.end() ? is_settled_ : !node->second.is_live});
+      if (identity.role == NodeRole::kWorker)
+        workers.push_back({identity.address, IsKnownDead(name)});
     }
     relay_groups_.SetWorkers(workers);
   }
@@ -276,15 +296,22 @@ void Membership::UpdateReadiness() {
 
 // Probes start after half of the failure timeout, so that their results precede a session's end.
 void Membership::SelectProbeTargets() {
-  std::vector<Address> addresses;
+  std::array<std::vector<Address>, 2> addresses;  // By priority.
   for (const auto& [name, identity] : known_nodes_) {
     const auto node = nodes_.find(name);
-    const TimePoint last_heard = node != nodes_.end() ? node->second.last_heard : started_at_;
-    if (identity.role == NodeRole::kWorker && last_tick_ - last_heard > failure_timeout_ / 2)
-      addresses.push_back(identity.address);
+    const Duration age =
+        last_tick_ - (node != nodes_.end() ? node->second.last_heard : started_at_);
+    if (identity.role != NodeRole::kWorker || age <= failure_timeout_ / 2) continue;
+    const bool is_long_dead =
+        age > kProbePriorityTime || (node == nodes_.end() && earlier_dead_names_.contains(name));
+    addresses.at(is_long_dead ? 1 : 0).push_back(identity.address);
   }
-  probe_targets_ =
-      SelectRoundRobin(addresses, kMaxProbeTargetCount, round_ / kRoundsPerProbeSelection);
+  probe_targets_.clear();
+  for (const std::vector<Address>& candidates : addresses) {
+    std::ranges::move(SelectRoundRobin(candidates, kMaxProbeTargetCount - probe_targets_.size(),
+                                       round_ / kRoundsPerProbeSelection),
+                      std::back_inserter(probe_targets_));
+  }
 }
 
 std::optional<LinkRoute> Membership::FindRelayedRoute(const NodeIdentity& node) const {

@@ -67,7 +67,13 @@ class Membership final : public MembershipView {
   // The term is announced to every known node without a session, and does not settle before each
   // has had the failure timeout to start one. A node that starts a session becomes known.
   void AddKnownNode(const NodeIdentity& identity);
-  void RemoveKnownNode(const std::string& name) { known_nodes_.erase(name); }
+  // An earlier leader found HasDied true for this known worker. Until it starts a session, the term
+  // neither waits for it nor prefers it as a relay.
+  void SetKnownDead(const std::string& name) { earlier_dead_names_.insert(name); }
+  void RemoveKnownNode(const std::string& name);
+  // Whether the known node has had no session for a while, and the other meta nodes do not reach it
+  // either. It is false until the term has settled.
+  bool HasDied(const NodeIdentity& node) const;
   // A node for which `is_recorded` returns false keeps looking for a newer leader.
   void SetRecordCheck(std::function<bool(const NodeIdentity&)> is_recorded) {
     is_recorded_ = std::move(is_recorded);
@@ -109,6 +115,7 @@ class Membership final : public MembershipView {
   std::vector<const NodeIdentity*> ListAwaitedNodes() const;
   bool IsExpectedWorker(const NodeIdentity& node) const;
   bool LacksMostMetaNodes() const;
+  bool IsKnownDead(const std::string& name) const;
   void StartRound();
   void SelectProbeTargets();
   // Returns no route if the node has no relays.
@@ -137,6 +144,7 @@ class Membership final : public MembershipView {
   std::map<std::string, NodeRecord> nodes_;
   std::map<Address, Session> sessions_;
   std::set<std::string> draining_names_;
+  std::set<std::string> earlier_dead_names_;
   std::map<std::string, Duration> earlier_silences_;
   std::map<Address, TimePoint> refusal_times_;  // Of the last refused announcement.
   std::set<Address> overdue_addresses_;  // Their last sessions ended with an overdue payload.

@@ -1,5 +1,7 @@
 #include "coordinator/membership/node_registry.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <set>
@@ -8,11 +10,14 @@
 #include "base/timestamp.h"
 #include "coordinator/catalog/stored_record.h"
 #include "coordinator/membership/ring_order.h"
+#include "coordinator/run/worker_view.h"
 
 namespace dsgd {
 namespace {
 
 constexpr Duration kTickInterval = std::chrono::milliseconds(250);
+// After an outage of the whole cluster, the workers may start this much later than the leader.
+constexpr Duration kMinTermAgeForExpiry = std::chrono::minutes(10);
 constexpr std::chrono::days kCertificateWarningPeriod(90);
 constexpr const char* kNodePrefix = "catalog/nodes/";
 constexpr const char* kWorkerRemovalKey = "catalog/worker_removal";  // Exists after the first one.
@@ -27,14 +32,6 @@ Json DescribeIdentity(const NodeIdentity& identity) {
           {"pid", identity.pid != 0 ? Json(identity.pid) : Json()},
           {"threads", identity.thread_count},
           {"memory_limit_bytes", has_memory_limit ? Json(identity.memory_limit_bytes) : Json()}};
-}
-
-MetaWrite EncodeNode(const NodeIdentity& identity, bool is_draining) {
-  Json record = DescribeIdentity(identity);
-  record["incarnation"] = identity.incarnation;
-  record["is_draining"] = is_draining;
-  record["certificate_expires_at_ms"] = identity.certificate_expires_at_ms;
-  return {kNodePrefix + identity.name, EncodeRecord(std::move(record))};
 }
 
 NodeIdentity DecodeIdentity(const Json& record) {
@@ -71,12 +68,26 @@ NodeRegistry::NodeRegistry(const CoordinatorContext& context, Address leader_add
     if (!node.address.empty()) context_.membership.AddKnownNode(node);
     context_.membership.SetDraining(node.name, record.at("is_draining"));
     committed_addresses_[node.name] = node.address;
+    if (record.contains("died_at_ms")) {
+      death_times_ms_[node.name] = record["died_at_ms"];
+      context_.membership.SetKnownDead(node.name);
+    }
   });
   context_.membership.SetRecordCheck([this](const NodeIdentity& node) {
     const auto entry = committed_addresses_.find(node.name);
     return entry != committed_addresses_.end() && entry->second == node.address;
   });
   Tick();
+}
+
+MetaWrite NodeRegistry::EncodeNode(const NodeIdentity& identity) const {
+  Json record = DescribeIdentity(identity);
+  record["incarnation"] = identity.incarnation;
+  record["is_draining"] = context_.membership.IsDraining(identity.name);
+  record["certificate_expires_at_ms"] = identity.certificate_expires_at_ms;
+  if (death_times_ms_.contains(identity.name))
+    record["died_at_ms"] = death_times_ms_.at(identity.name);
+  return {kNodePrefix + identity.name, EncodeRecord(std::move(record))};
 }
 
 const NodeIdentity& NodeRegistry::GetNode(const std::string& name) {
@@ -89,8 +100,9 @@ const NodeIdentity& NodeRegistry::GetNode(const std::string& name) {
 }
 
 void NodeRegistry::SetDraining(const std::string& name, bool is_draining) {
-  context_.store.Commit({EncodeNode(GetNode(name), is_draining)}, [] {});
+  const NodeIdentity& node = GetNode(name);
   context_.membership.SetDraining(name, is_draining);
+  context_.store.Commit({EncodeNode(node)}, [] {});
   UpdateClusterSize();
 }
 
@@ -102,14 +114,21 @@ void NodeRegistry::RemoveNode(const std::string& name) {
     throw Error(state == "unknown" ? ErrorCode::kUnavailable : ErrorCode::kConflict,
                 "only a dead worker can be removed, but {} is {}", name, state);
   }
-  nodes_.erase(name);
-  committed_addresses_.erase(name);
-  context_.membership.RemoveKnownNode(name);
+  RemoveWorkers({name});
+}
+
+void NodeRegistry::RemoveWorkers(const std::vector<std::string>& names) {
+  std::vector<MetaWrite> writes = {{kWorkerRemovalKey, EncodeRecord(Json::object())}};
+  for (const std::string& name : names) {
+    nodes_.erase(name);
+    committed_addresses_.erase(name);
+    death_times_ms_.erase(name);
+    context_.membership.RemoveKnownNode(name);
+    context_.membership.SetDraining(name, false);
+    writes.push_back({kNodePrefix + name, std::nullopt});
+  }
   initial_worker_count_ = 0;
-  context_.store.Commit(
-      {{kNodePrefix + name, std::nullopt}, {kWorkerRemovalKey, EncodeRecord(Json::object())}},
-      [] {});
-  context_.membership.SetDraining(name, false);
+  CommitInBatches(context_.store, writes);
   UpdateClusterSize();
 }
 
@@ -173,6 +192,7 @@ Json NodeRegistry::ListNodes(const JobRun* run) {
 
 void NodeRegistry::Tick() {
   RecordNewProcesses();
+  RecordDeaths();
   context_.loop.PostAfter(kTickInterval, scope_.Bind([this] { Tick(); }));
 }
 
@@ -182,10 +202,12 @@ void NodeRegistry::RecordNewProcesses() {
   for (const auto& [name, record] : context_.membership.GetNodes()) {
     if (!record.is_live && !nodes_.contains(name)) continue;  // It may have been removed.
     NodeIdentity& node = nodes_[name];
-    if (node.incarnation == record.identity.incarnation && node.address == record.identity.address)
+    const bool has_returned = record.is_live && death_times_ms_.erase(name) > 0;
+    if (!has_returned && node.incarnation == record.identity.incarnation &&
+        node.address == record.identity.address)
       continue;
     node = record.identity;
-    writes.push_back(EncodeNode(node, context_.membership.IsDraining(name)));
+    writes.push_back(EncodeNode(node));
     addresses[name] = node.address;
   }
   CommitInBatches(context_.store, writes);
@@ -195,6 +217,27 @@ void NodeRegistry::RecordNewProcesses() {
     }));
   }
   UpdateClusterSize();
+}
+
+void NodeRegistry::RecordDeaths() {
+  const int64_t now_ms = context_.loop.GetUnixMilliseconds();
+  const bool may_expire = context_.loop.GetTime() - started_at_ > kMinTermAgeForExpiry;
+  std::vector<MetaWrite> writes;
+  std::vector<std::string> expired_names;
+  for (const auto& [name, node] : nodes_) {
+    if (node.role != NodeRole::kWorker || !context_.membership.HasDied(node)) continue;
+    const auto [death, is_new] = death_times_ms_.try_emplace(name, now_ms);
+    if (is_new) writes.push_back(EncodeNode(node));
+    // The record of a draining worker keeps it out of service when it returns from maintenance.
+    if (may_expire && std::chrono::milliseconds(now_ms - death->second) > kDeadWorkerLifetime &&
+        !context_.membership.IsDraining(name)) {
+      spdlog::info("worker {} is removed, since it has been dead for {:.0f} s", name,
+                   ToSeconds(kDeadWorkerLifetime));
+      expired_names.push_back(name);
+    }
+  }
+  CommitInBatches(context_.store, writes);
+  if (!expired_names.empty()) RemoveWorkers(expired_names);
 }
 
 void NodeRegistry::UpdateClusterSize() {

@@ -1,5 +1,5 @@
-// Every node that the cluster has known, dead ones too, and whether it is draining. It is stored,
-// so it survives a change of leader.
+// The cluster's nodes, dead ones too, and whether each is draining. It is stored, so it survives a
+// change of leader. A worker that is not draining is removed after kDeadWorkerLifetime.
 #pragma once
 
 #include <map>
@@ -13,7 +13,7 @@ namespace dsgd {
 
 class NodeRegistry {
  public:
-  // It expects `initial_worker_count` workers to register, until an operator removes one.
+  // It expects `initial_worker_count` workers to register, until one is removed.
   NodeRegistry(const CoordinatorContext& context, Address leader_address,
                const KeyValueMap& snapshot, const std::vector<std::string>& meta_names,
                size_t initial_worker_count);
@@ -38,6 +38,9 @@ class NodeRegistry {
   const NodeIdentity& GetNode(const std::string& name);
   void Tick();
   void RecordNewProcesses();
+  void RecordDeaths();
+  void RemoveWorkers(const std::vector<std::string>& names);
+  MetaWrite EncodeNode(const NodeIdentity& identity) const;
   void UpdateClusterSize();
   std::string GetState(const std::string& name, const JobRun* run) const;
   std::vector<std::string> ListRing(const JobRun* run) const;
@@ -47,6 +50,8 @@ class NodeRegistry {
   size_t initial_worker_count_;
   std::map<std::string, NodeIdentity> nodes_;
   std::map<std::string, Address> committed_addresses_;  // By name.
+  std::map<std::string, int64_t> death_times_ms_;       // Unix times, by name.
+  const TimePoint started_at_ = context_.loop.GetTime();
   CallbackScope scope_;
 };
 

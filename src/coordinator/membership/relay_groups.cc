@@ -22,7 +22,7 @@ size_t RelayGroups::GetGroupIndex(const Address& worker) const {
 }
 
 void RelayGroups::SetWorkers(const std::vector<Worker>& workers) {
-  for (Group& group : groups_) group.relays.clear();
+  for (Group& group : groups_) group = {.delivery_round = group.delivery_round};
   if (workers.size() <= kMaxDirectWorkersPerGroup * groups_.size()) return;
   // For each group, by preference.
   std::vector<std::map<std::pair<bool, uint64_t>, const Worker*>> members(groups_.size());
@@ -32,6 +32,7 @@ void RelayGroups::SetWorkers(const std::vector<Worker>& workers) {
   for (size_t index = 0; index < groups_.size(); ++index) {
     if (members[index].size() < 2) continue;
     const auto candidates = std::views::values(members[index]);
+    groups_[index].expects_deliveries = !(*std::next(candidates.begin()))->is_dead;
     for (const Worker* worker : candidates | std::views::take(kRelaysPerGroup)) {
       if (worker->is_dead == candidates.front()->is_dead)
         groups_[index].relays.push_back(worker->address);
@@ -50,7 +51,7 @@ void RelayGroups::RecordRelayedPacket(const Address& worker, uint64_t round) {
 
 bool RelayGroups::HasLostRelays(const Address& worker, uint64_t round) const {
   const auto is_late = [&](const Group& group) {
-    return !group.relays.empty() && group.delivery_round < round;
+    return group.expects_deliveries && group.delivery_round < round;
   };
   // If many groups are late, the cause is at the leader, and more connections would add to it.
   return is_late(groups_[GetGroupIndex(worker)]) &&
@@ -58,8 +59,9 @@ bool RelayGroups::HasLostRelays(const Address& worker, uint64_t round) const {
 }
 
 bool RelayGroups::HasUnreachedGroup() const {
-  return std::ranges::any_of(
-      groups_, [](const Group& group) { return !group.relays.empty() && !group.delivery_round; });
+  return std::ranges::any_of(groups_, [](const Group& group) {
+    return group.expects_deliveries && !group.delivery_round;
+  });
 }
 
 }  // namespace dsgd

@@ -37,12 +37,13 @@ class RelayGroups {
 
   // Whether the relays of `worker` have delivered nothing since `round`, unlike most others.
   bool HasLostRelays(const Address& worker, uint64_t round) const;
-  // Whether the relays of some worker have never delivered a packet.
+  // Whether the relays of some worker that is not dead have never delivered a packet.
   bool HasUnreachedGroup() const;
 
  private:
   struct Group {
     std::vector<Address> relays;
+    bool expects_deliveries = false;  // It has two workers that are not dead.
     std::optional<uint64_t> delivery_round;
   };
 

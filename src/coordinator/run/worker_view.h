@@ -10,6 +10,9 @@
 
 namespace dsgd {
 
+// A worker that has been dead for this long is not expected to return, nor are its copies.
+inline constexpr Duration kDeadWorkerLifetime = std::chrono::hours(1);
+
 class WorkerView {
  public:
   using Node = proto::job::Node;
