@@ -7,7 +7,6 @@
 
 #include "base/event_loop.h"
 #include "base/release_handle.h"
-#include "blob/blob_directory.h"
 #include "blob/blob_index.h"
 #include "blob/blob_orders.h"
 #include "blob/blob_repair.h"

@@ -49,6 +49,14 @@ class BlobDirectory::State {
         }));
   }
 
+  ReleaseHandle AddVersionReference(std::vector<Digest> digests, int64_t committed_at_ms) {
+    for (const Digest& digest : digests) {
+      BlobEntry& blob = index_.GetOrAddBlob(digest);
+      blob.committed_at_ms = std::max(blob.committed_at_ms, committed_at_ms);
+    }
+    return AddReference(std::move(digests), ReferenceKind::kVersion);
+  }
+
   ReleaseHandle DeferSettling() {
     ++deferral_count_;
     return MakeReleaseHandle(scope_.Bind([this] { --deferral_count_; }));
@@ -112,6 +120,8 @@ class BlobDirectory::State {
     return !is_settled_ || index_.HasQueuedReviews() ||
            !index_.GetInventory(node_name).is_complete || repair_.IsHandingOver(node_name);
   }
+
+  bool HasPendingFirstCopies() const { return repair_.HasPendingFirstCopies(); }
 
   size_t CountCopies(const std::string& node_name) {
     return index_.GetInventory(node_name).digests->size();
@@ -315,8 +325,9 @@ ReleaseHandle BlobDirectory::AddReference(std::vector<Digest> digests, bool is_u
                               is_urgent ? ReferenceKind::kUrgent : ReferenceKind::kRoutine);
 }
 
-ReleaseHandle BlobDirectory::AddVersionReference(std::vector<Digest> digests) {
-  return state_->AddReference(std::move(digests), ReferenceKind::kVersion);
+ReleaseHandle BlobDirectory::AddVersionReference(std::vector<Digest> digests,
+                                                 int64_t committed_at_ms) {
+  return state_->AddVersionReference(std::move(digests), committed_at_ms);
 }
 
 ReleaseHandle BlobDirectory::AddCheckpointReference(std::vector<Digest> digests) {
@@ -373,6 +384,8 @@ bool BlobDirectory::IsRepairing(NodeRole role) const { return state_->IsRepairin
 bool BlobDirectory::IsHandingOver(const std::string& node_name) const {
   return state_->IsHandingOver(node_name);
 }
+
+bool BlobDirectory::HasPendingFirstCopies() const { return state_->HasPendingFirstCopies(); }
 
 size_t BlobDirectory::CountCopies(const std::string& node_name) const {
   return state_->CountCopies(node_name);

@@ -15,10 +15,6 @@
 
 namespace dsgd {
 
-// Calls `on_confirmed` once the catalog's pending writes have committed and this node is known to
-// have been the leader after the call; otherwise never.
-using ConfirmLeadership = std::function<void(std::function<void()> on_confirmed)>;
-
 // One instance per leadership term, on the event loop. Before control returns to the loop, its
 // owner references all stored versions or calls DeferSettling.
 class BlobDirectory {
@@ -38,8 +34,9 @@ class BlobDirectory {
   bool HaveExtraCopies(const std::vector<Digest>& digests) const;
 
   // For the shards of a committed version, which are located and repaired as the inventories
-  // arrive.
-  [[nodiscard]] ReleaseHandle AddVersionReference(std::vector<Digest> digests);
+  // arrive. `committed_at_ms` orders the versions in a handover.
+  [[nodiscard]] ReleaseHandle AddVersionReference(std::vector<Digest> digests,
+                                                  int64_t committed_at_ms = 0);
 
   // The directory is not settled, and so deletes nothing, until the returned handle is released.
   [[nodiscard]] ReleaseHandle DeferSettling();
@@ -87,6 +84,8 @@ class BlobDirectory {
   // Whether the leaving node may hold a blob that has fewer than kHandoverCopyCount copies on
   // staying nodes, and that another node could receive.
   bool IsHandingOver(const std::string& node_name) const;
+  // Whether such a blob belongs to a version, and has no copy on a staying node.
+  bool HasPendingFirstCopies() const;
 
   // Returns the number of copies on a live node.
   size_t CountCopies(const std::string& node_name) const;

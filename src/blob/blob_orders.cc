@@ -27,17 +27,20 @@ void BlobOrders::AddReplication(const std::string& node, const Digest& digest, u
                                 ReplicationPriority priority) {
   Target& target = ScheduleFlush(node);
   if (target.active_sizes.contains(digest)) return;
-  const auto [entry, is_new] = target.queued.try_emplace(digest, size, priority);
-  if (!is_new && entry->second.priority <= priority) return;
-  entry->second.priority = priority;
-  std::deque<Digest>& queue = target.queues[static_cast<size_t>(priority)];
+  const auto [entry, is_new] = target.queued.try_emplace(digest);
+  if (!is_new && std::get<0>(entry->second.key) <= priority.level) return;
+  if (!is_new) target.queue.erase(entry->second.key);
+  int64_t position = ++replication_count_;
   // A commit does not wait for the urgent repairs that were queued before it.
-  queue.insert(priority == ReplicationPriority::kUrgent ? queue.begin() : queue.end(), digest);
+  if (priority.level == ReplicationPriority::kUrgent) position = -position;
+  if (priority.level == ReplicationPriority::kFirstCopy) position = -priority.committed_at_ms;
+  entry->second = {size, {priority.level, position, digest}};
+  target.queue.insert(entry->second.key);
 }
 
 void BlobOrders::RemoveReplication(const std::string& node, const Digest& digest) {
   Target& target = ScheduleFlush(node);
-  target.queued.erase(digest);
+  if (const auto queued = target.queued.extract(digest)) target.queue.erase(queued.mapped().key);
   if (const auto active = target.active_sizes.extract(digest)) {
     target.active_bytes -= active.mapped();
     target.received_bytes.erase(digest);
@@ -115,16 +118,13 @@ void BlobOrders::StartReplications(const std::string& node, Target& target) {
       std::min(kMaxActiveBytes,
                GetBlobTransferBudget(membership_.GetNodes().at(node).identity.memory_limit_bytes));
   if (target.active_sizes.empty()) target.last_progress = loop_.GetTime();
-  for (std::deque<Digest>& queue : target.queues) {
-    while (!queue.empty() && target.active_sizes.size() < kMaxActiveReplications &&
-           target.active_bytes < max_bytes) {
-      const auto queued = target.queued.extract(queue.front());
-      queue.pop_front();
-      if (!queued) continue;
-      EncodeBlobKey(queued.key(), target.pending_orders.add_replicate());
-      target.active_bytes += queued.mapped().size;
-      target.active_sizes.emplace(queued.key(), queued.mapped().size);
-    }
+  while (!target.queue.empty() && target.active_sizes.size() < kMaxActiveReplications &&
+         target.active_bytes < max_bytes) {
+    const auto queued = target.queued.extract(std::get<Digest>(*target.queue.begin()));
+    target.queue.erase(target.queue.begin());
+    EncodeBlobKey(queued.key(), target.pending_orders.add_replicate());
+    target.active_bytes += queued.mapped().size;
+    target.active_sizes.emplace(queued.key(), queued.mapped().size);
   }
 }
 

@@ -2,12 +2,11 @@
 // replications that are in flight to each node.
 #pragma once
 
-#include <array>
 #include <cstdint>
-#include <deque>
 #include <map>
 #include <set>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "base/event_loop.h"
@@ -17,11 +16,17 @@
 
 namespace dsgd {
 
-// In the order in which a node starts its queued replications.
-enum class ReplicationPriority : uint8_t {
-  kFirstCopy,  // Every holder is leaving.
-  kUrgent,     // One holder is staying, or a commit is waiting.
-  kRoutine,
+struct ReplicationPriority {
+  // In the order in which a node starts its queued replications.
+  enum Level : uint8_t {
+    kFirstCopy,  // Every holder is leaving.
+    kUrgent,     // One holder is staying, or a commit is waiting.
+    kRoutine,
+  };
+
+  Level level = kRoutine;
+  // Among first copies the newest version's go first, since a part of each version saves none.
+  int64_t committed_at_ms = 0;
 };
 
 class BlobOrders {
@@ -31,7 +36,7 @@ class BlobOrders {
   // Returns the node's next message, which is sent when control returns to the loop.
   proto::blob::Orders& GetPendingOrders(const std::string& node);
 
-  // For a replication that exists, it only raises the priority.
+  // For a replication that exists, it only raises the level.
   void AddReplication(const std::string& node, const Digest& digest, uint64_t size,
                       ReplicationPriority priority);
   // Ends a replication, whether queued, in flight or complete.
@@ -52,15 +57,16 @@ class BlobOrders {
   void RemoveNode(const std::string& node) { targets_.erase(node); }
 
  private:
+  using QueueKey = std::tuple<ReplicationPriority::Level, int64_t, Digest>;
+
   struct QueuedReplication {
     uint64_t size = 0;
-    ReplicationPriority priority = ReplicationPriority::kRoutine;
+    QueueKey key;
   };
 
   struct Target {
     proto::blob::Orders pending_orders;
-    // By priority. They may also hold digests that are no longer in `queued`.
-    std::array<std::deque<Digest>, 3> queues;
+    std::set<QueueKey> queue;  // The keys of `queued`.
     std::map<Digest, QueuedReplication> queued;
     std::map<Digest, uint64_t> active_sizes;
     uint64_t active_bytes = 0;
@@ -79,6 +85,7 @@ class BlobOrders {
   MembershipView& membership_;
   std::map<std::string, Target> targets_;
   std::set<std::string> unflushed_nodes_;
+  int64_t replication_count_ = 0;
   CallbackScope scope_;
 };
 

@@ -10,6 +10,14 @@ namespace {
 
 constexpr Duration kReplicationDelay = std::chrono::seconds(1);
 
+void SetMembership(DigestSet& digests, const Digest& digest, bool is_member) {
+  if (is_member) {
+    digests.insert(digest);
+  } else {
+    digests.erase(digest);
+  }
+}
+
 bool MeetsPlacement(const BlobEntry& blob, const BlobPlacement& placement) {
   NodeList holders = blob.ListHolders();
   // Another handler may ask before the directory has heard of a node's death.
@@ -44,9 +52,9 @@ size_t GetCopyLimit(const BlobEntry& blob) {
 ReplicationPriority GetPriority(const BlobEntry& blob) {
   const size_t remaining_count = std::ranges::count_if(
       blob.copies, [](const ReportedCopy& copy) { return !copy.node->is_leaving; });
-  if (remaining_count == 0) return ReplicationPriority::kFirstCopy;
-  return remaining_count == 1 || blob.urgent_reference_count > 0 ? ReplicationPriority::kUrgent
-                                                                 : ReplicationPriority::kRoutine;
+  if (remaining_count == 0) return {ReplicationPriority::kFirstCopy, blob.committed_at_ms};
+  const bool is_urgent = remaining_count == 1 || blob.urgent_reference_count > 0;
+  return {is_urgent ? ReplicationPriority::kUrgent : ReplicationPriority::kRoutine};
 }
 
 }  // namespace
@@ -86,11 +94,7 @@ bool BlobRepair::UpdatePlacements(ClusterSize size) {
 }
 
 void BlobRepair::UpdateCheckpointBlob(const Digest& digest, const BlobEntry& blob) {
-  if (blob.checkpoint_reference_count > 0) {
-    checkpoint_blobs_.insert(digest);
-  } else {
-    checkpoint_blobs_.erase(digest);
-  }
+  SetMembership(checkpoint_blobs_, digest, blob.checkpoint_reference_count > 0);
 }
 
 const BlobPlacement& BlobRepair::GetPlacement(const BlobEntry& blob) const {
@@ -196,11 +200,11 @@ void BlobRepair::OrderReplications(const Digest& digest, BlobEntry& blob) {
 }
 
 void BlobRepair::RecordPendingWork(const Digest& digest, BlobEntry& blob) {
-  if (!blob.targets.empty() && NeedsHandover(blob)) {
-    handover_blobs_.insert(digest);
-  } else {
-    handover_blobs_.erase(digest);
-  }
+  const bool is_handed_over = !blob.targets.empty() && NeedsHandover(blob);
+  SetMembership(handover_blobs_, digest, is_handed_over);
+  SetMembership(first_copy_shards_, digest,
+                is_handed_over && blob.version_reference_count > 0 &&
+                    GetPriority(blob).level == ReplicationPriority::kFirstCopy);
   const auto is_readable = [](const ReportedCopy& copy) {
     return copy.node->fault.empty() || HasFullDisk(copy.node);
   };

@@ -38,6 +38,8 @@ class BlobRepair {
   bool IsRepairing() const { return repairing_count_ > 0; }
   // Whether the leaving node holds a blob that lacks copies on staying nodes, and has a target.
   bool IsHandingOver(const std::string& node_name) const;
+  // Whether such a blob belongs to a version, and has no copy on a staying node.
+  bool HasPendingFirstCopies() const { return !first_copy_shards_.empty(); }
 
   // For a referenced blob whose copies on `keepers` do not meet its placement.
   void ScheduleReplications(const Digest& digest, BlobEntry& blob, const NodeList& keepers);
@@ -88,6 +90,7 @@ class BlobRepair {
   TimePoint space_expected_until_;
   DigestSet blobs_without_target_;  // They wait for a node to become eligible.
   DigestSet handover_blobs_;
+  DigestSet first_copy_shards_;
   size_t repairing_count_ = 0;  // Of BlobEntry::is_being_repaired.
 };
 

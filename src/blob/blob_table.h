@@ -37,6 +37,7 @@ struct BlobEntry {
   bool HasJobReference() const { return reference_count > version_reference_count; }
 
   uint64_t size = 0;
+  int64_t committed_at_ms = 0;  // Of the newest version that has referenced it.
   uint32_t reference_count = 0;
   uint32_t urgent_reference_count = 0;
   uint32_t version_reference_count = 0;

@@ -64,10 +64,12 @@ class Coordinator::State {
              (node.role == NodeRole::kWorker && jobs.GetRun() != nullptr &&
               jobs.GetRun()->IsRebuildingReplicas());
     });
-    membership.SetHandoverCheck([this](const std::string& name) {
-      return blobs.IsHandingOver(name) ||
-             (jobs.GetRun() != nullptr && jobs.GetRun()->IsHandingOver(name));
-    });
+    membership.SetHandoverCheck(
+        [this](const std::string& name) {
+          return blobs.IsHandingOver(name) ||
+                 (jobs.GetRun() != nullptr && jobs.GetRun()->IsHandingOver(name));
+        },
+        [&store](auto on_confirmed) { store.Commit({}, std::move(on_confirmed)); });
   }
 
   void Respond(Reply reply, const std::function<Json()>& compute) {

@@ -29,6 +29,10 @@ struct NodeRecord {
   Duration peak_heartbeat_age{};  // The highest age that a heartbeat has ended. It decays.
 };
 
+// Calls `on_confirmed` once the catalog's pending writes have committed and this node is known to
+// have been the leader after the call; otherwise never.
+using ConfirmLeadership = std::function<void(std::function<void()> on_confirmed)>;
+
 // Valid for one leadership term, on the event loop.
 class MembershipView {
  public:

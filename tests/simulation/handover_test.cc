@@ -128,22 +128,16 @@ TEST(Handover, ItContinuesUnderANewLeader) {
       UseLongJob);
 }
 
-TEST(Handover, EverySegmentGetsOneStayingReplicaBeforeAnyGetsASecond) {
-  ExpectScriptToPass(
-      [](Script& script) {
-        const Names names = SelectHalf(script);
-        const auto count_staying = [&](int segment) {
-          return std::ranges::count_if(script.ListMembers(segment), [&](const std::string& name) {
-            return std::ranges::count(names, name) == 0;
-          });
-        };
-        for (const std::string& name : names) script.faults.PreemptFor(name, kDowntime);
-        script.WaitUntil([&] { return count_staying(0) > 0; }, "a new member");
-        EXPECT_EQ(count_staying(0), 1);
-        WaitForHandovers(script, names);
-        EXPECT_GE(count_staying(0), 2);
-      },
-      UseLongJob);
+TEST(Handover, ALeaderThatCannotCommitLetsNoWorkerExit) {
+  ExpectScriptToPass([](Script& script) {
+    script.WaitForJob();
+    script.cluster.FindProcess(script.cluster.GetLeaderName())->leader->store.CutOff();
+    script.faults.PreemptFor("worker-0", kDowntime);
+    script.RunFor(3s);
+    EXPECT_TRUE(script.cluster.IsRunning("worker-0"));
+    script.cluster.EndTerm({});
+    WaitForHandovers(script, {"worker-0"});
+  });
 }
 
 TEST(Handover, TheRestartOfOneWorkerCopiesNoShard) {

@@ -547,7 +547,7 @@ const ModelVersion& VersionCatalog::InsertVersion(ModelVersion version) {
   }
   last_numbers_[version.model] = std::max(last_numbers_[version.model], version.number);
   Entry& entry = versions[version.number];
-  entry.reference = blobs_.AddVersionReference(ListBlobs(version));
+  entry.reference = blobs_.AddVersionReference(ListBlobs(version), version.committed_at_ms);
   entry.version = std::move(version);
   return entry.version;
 }

@@ -276,7 +276,10 @@ void Membership::StartRound() {
   }
   lacks_most_meta_nodes_ = LacksMostMetaNodes();
   SelectProbeTargets();
-  if (is_settled_) UpdateReadiness();
+  if (is_settled_) {
+    UpdateReadiness();
+    ConfirmHandovers();
+  }
   RequestHeartbeats();
   AnnounceTerm();
 }
@@ -292,6 +295,27 @@ void Membership::UpdateReadiness() {
     if (session.is_live && !session.has_repair_ended && session.started_at < all_heard_at)
       session.has_repair_ended = !is_repairing_(session.identity);
   }
+}
+
+void Membership::ConfirmHandovers() {
+  if (is_confirming_handovers_) return;
+  std::vector<std::pair<Address, uint64_t>> finished;  // With the sessions' numbers.
+  for (const auto& [name, node] : nodes_) {
+    if (!node.is_live || !node.is_leaving) continue;
+    const Session& session = sessions_.at(node.identity.address);
+    if (!session.may_exit && !is_handing_over_(name))
+      finished.emplace_back(node.identity.address, session.number);
+  }
+  if (finished.empty()) return;
+  is_confirming_handovers_ = true;
+  confirm_leadership_(scope_.Bind([this, finished] {
+    is_confirming_handovers_ = false;
+    for (const auto& [address, number] : finished) {
+      const auto session = sessions_.find(address);
+      if (session != sessions_.end() && session->second.number == number)
+        session->second.may_exit = true;
+    }
+  }));
 }
 
 // Probes start after half of the failure timeout, so that their results precede a session's end.
@@ -375,9 +399,7 @@ void Membership::SendReply(const Session& session, const LinkRoute& route) {
   reply.set_relay(session.stream.GetRelay());
   reply.set_is_unrecorded(is_recorded_ && !is_recorded_(session.identity));
   reply.set_has_repair_ended(session.has_repair_ended);
-  reply.set_may_exit(session.is_live && is_settled_ &&
-                     nodes_.at(session.identity.name).is_leaving &&
-                     !is_handing_over_(session.identity.name));
+  reply.set_may_exit(session.may_exit);
   *reply.mutable_catalog() = catalog_state_;
   if (session.identity.role == NodeRole::kMeta && route.peer != network_.GetLocalAddress())
     reply.mutable_probe_targets()->Assign(probe_targets_.begin(), probe_targets_.end());

@@ -82,9 +82,12 @@ class Membership final : public MembershipView {
   void SetRepairCheck(std::function<bool(const NodeIdentity&)> is_repairing) {
     is_repairing_ = std::move(is_repairing);
   }
-  // A leaving node does not exit while `is_handing_over` returns true for its name.
-  void SetHandoverCheck(std::function<bool(const std::string&)> is_handing_over) {
+  // A leaving node does not exit while `is_handing_over` returns true for its name, nor before the
+  // writes on which that result rests have committed.
+  void SetHandoverCheck(std::function<bool(const std::string&)> is_handing_over,
+                        ConfirmLeadership confirm_leadership) {
     is_handing_over_ = std::move(is_handing_over);
+    confirm_leadership_ = std::move(confirm_leadership);
   }
   // Whether the host at `address` refuses the term's announcement, since the node's process has
   // ended. A firewall refuses too, so it is false if another meta node may reach the node.
@@ -105,8 +108,10 @@ class Membership final : public MembershipView {
     int64_t node_time = 0;                  // Of the newest heartbeat.
     std::optional<uint64_t> relayed_round;  // When a heartbeat last came through a relay.
     TimePoint started_at;
-    bool is_leaving = false;        // As of its hello.
-    bool has_repair_ended = false;  // As in HeartbeatReply.
+    bool is_leaving = false;  // As of its hello.
+    // These two are as in HeartbeatReply.
+    bool has_repair_ended = false;
+    bool may_exit = false;
   };
 
   void RunTick();
@@ -121,6 +126,7 @@ class Membership final : public MembershipView {
   // Returns no route if the node has no relays.
   std::optional<LinkRoute> FindRelayedRoute(const NodeIdentity& node) const;
   void UpdateReadiness();
+  void ConfirmHandovers();
   void RequestHeartbeats();
   void AnnounceTerm();
   void SendReply(const Session& session, const LinkRoute& route);
@@ -161,7 +167,9 @@ class Membership final : public MembershipView {
   TimePoint last_session_change_ = started_at_;
   std::function<bool(const NodeIdentity&)> is_recorded_;
   std::function<bool(const NodeIdentity&)> is_repairing_ = [](const auto&) { return false; };
-  std::function<bool(const std::string&)> is_handing_over_ = [](const auto&) { return false; };
+  std::function<bool(const std::string&)> is_handing_over_ = [](const auto&) { return true; };
+  ConfirmLeadership confirm_leadership_;
+  bool is_confirming_handovers_ = false;
   bool is_settled_ = false;
   Duration own_delay_{};  // The longest time for which this process did not run, decaying.
   Duration failure_timeout_;

@@ -201,7 +201,7 @@ AttemptStep AttemptController::UpdatePlacement(const RunState& state, bool are_r
   } else if (!plan.retaining_segments.empty()) {
     plan = PlanNextPlacement(next);
   }
-  handover_workers_ = PlanSegmentHandover(state.placement(), workers_, plan);
+  handover_workers_ = PlanSegmentHandover(state.placement(), workers_, blobs_, plan);
   plan.is_changed |= is_reassigned;
   plan.removes_failed_member |= is_reassigned;
   const bool has_unreachable_segment = !plan.unreachable_segments.empty();

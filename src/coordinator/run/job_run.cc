@@ -64,6 +64,7 @@ class DirectoryView final : public BlobView {
     return blobs_.AddReference(std::move(digests), is_urgent);
   }
   ReleaseHandle SuspendDeletion() override { return blobs_.ProtectNewBlobs(); }
+  bool HasPendingFirstCopies() const override { return blobs_.HasPendingFirstCopies(); }
   bool HaveExtraCopies(const std::vector<Digest>& digests) const override {
     return blobs_.HaveExtraCopies(digests);
   }

@@ -88,6 +88,7 @@ class BlobView {
   virtual ReleaseHandle AddReference(std::vector<Digest> digests, bool is_urgent) = 0;
   virtual ReleaseHandle SuspendDeletion() = 0;  // As ProtectNewBlobs.
   virtual ReleaseHandle AddCheckpointReference(std::vector<Digest> digests) = 0;
+  virtual bool HasPendingFirstCopies() const = 0;
   virtual bool HaveExtraCopies(const std::vector<Digest>& digests) const = 0;
 };
 

@@ -8,7 +8,7 @@
 namespace dsgd {
 
 std::set<std::string> PlanSegmentHandover(const Placement& current, const WorkerView& workers,
-                                          PlacementPlan& plan) {
+                                          const BlobView& blobs, PlacementPlan& plan) {
   const auto is_leaving = [&](const Member& member) {
     return workers.IsLeaving(GetNode(plan.next, member.node()));
   };
@@ -18,7 +18,7 @@ std::set<std::string> PlanSegmentHandover(const Placement& current, const Worker
   };
   std::set<std::string> awaited_workers;
   std::vector<int> affected_segments;
-  size_t max_staying_count = kHandoverCopyCount;
+  size_t max_staying_count = blobs.HasPendingFirstCopies() ? 0 : kHandoverCopyCount;
   for (int segment = 0; segment < current.segments_size(); ++segment) {
     const auto& members = current.segments(segment).members();
     if (std::ranges::none_of(members, is_leaving)) continue;

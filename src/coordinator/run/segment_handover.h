@@ -5,6 +5,7 @@
 #include <string>
 
 #include "coordinator/run/placement_policy.h"
+#include "coordinator/run/run_state.h"
 #include "coordinator/run/worker_view.h"
 
 namespace dsgd {
@@ -14,8 +15,9 @@ namespace dsgd {
 //
 // It also removes from `plan` the new members that would compete with those. A segment with a
 // leaving member gets its second staying replica after all have their first, and its third after
-// that member has left.
+// that member has left. A segment can be recomputed, so it gets none while a version's shard awaits
+// its first staying copy.
 std::set<std::string> PlanSegmentHandover(const Placement& current, const WorkerView& workers,
-                                          PlacementPlan& plan);
+                                          const BlobView& blobs, PlacementPlan& plan);
 
 }  // namespace dsgd

@@ -21,6 +21,7 @@ class FakeWorkers final : public WorkerView {
     Node node;
     NodeHealth health = NodeHealth::kHealthy;
     Status status;
+    bool is_leaving = false;
     bool is_slow = false;
     bool is_refusing = false;
     uint64_t memory_limit_bytes = UINT64_MAX;
@@ -61,7 +62,9 @@ class FakeWorkers final : public WorkerView {
     return processes[node.incarnation()].is_refusing;
   }
   Duration GetEarlierSilence(const Node& /*node*/) const override { return {}; }
-  bool IsLeaving(const Node& /*node*/) const override { return false; }
+  bool IsLeaving(const Node& node) const override {
+    return processes[node.incarnation()].is_leaving;
+  }
   bool IsSlow(const Node& node) const override { return processes[node.incarnation()].is_slow; }
   size_t CountSlowWorkers() const override {
     return std::ranges::count_if(processes, &Worker::is_slow);
@@ -93,6 +96,7 @@ class FakeWorkers final : public WorkerView {
 class FakeBlobs final : public BlobView {
  public:
   bool AreReadable(const std::vector<Digest>& /*digests*/) const override { return are_readable; }
+  bool HasPendingFirstCopies() const override { return has_pending_first_copies; }
   bool AreDurable(const std::vector<Digest>& /*digests*/) const override { return are_durable; }
   std::map<std::string, size_t> CountCopiesByNode(
       const std::vector<Digest>& /*digests*/) const override {
@@ -115,6 +119,7 @@ class FakeBlobs final : public BlobView {
   }
 
   bool are_readable = true;
+  bool has_pending_first_copies = false;
   bool are_durable = false;
   size_t reference_count = 0;
   size_t suspension_count = 0;

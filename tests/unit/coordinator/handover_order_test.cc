@@ -1,0 +1,134 @@
+// The order in which leaving workers hand over shards and segments.
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+#include "coordinator/run/segment_handover.h"
+#include "unit/coordinator/fake_run_views.h"
+#include "unit/coordinator/storage_cluster.h"
+
+namespace dsgd {
+namespace {
+
+using namespace std::chrono_literals;
+using Names = std::vector<std::string>;
+using Digests = std::vector<Digest>;
+
+const Names kLeavingWorkers = {"worker-0", "worker-1", "worker-2"};
+constexpr size_t kShardCount = 400;  // Many more than the active replications of three targets.
+
+class ShardHandoverTest : public testing::Test {
+ protected:
+  Digests AddVersion(const Names& holders, int64_t committed_at_ms) {
+    Digests shards;
+    while (shards.size() < kShardCount) {
+      std::string content = fmt::format("{}/{}", committed_at_ms, shards.size());
+      content.resize(1000);
+      shards.push_back(cluster_.Store(content, holders));
+    }
+    cluster_.simulator.RunFor(1s);
+    references_.push_back(cluster_.leader->blobs.AddVersionReference(shards, committed_at_ms));
+    return shards;
+  }
+
+  void AnnounceDepartures() {
+    for (const std::string& name : kLeavingWorkers) {
+      cluster_.links.blob_send_rates[name] = 10'000;
+      cluster_.processes.at(name).link.AnnounceDeparture();
+    }
+  }
+
+  // Returns how many of `shards` are on the disks of at least `copy_count` staying workers.
+  size_t CountShards(const Digests& shards, int copy_count) {
+    return std::ranges::count_if(shards, [&](const Digest& shard) {
+      const auto has_copy = [&](const char* name) {
+        return !cluster_.disks.at(name).ReadDurableContent(shard.ToHex() + ".blob").empty();
+      };
+      return std::ranges::count_if(std::array{"worker-3", "worker-4", "worker-5"}, has_copy) >=
+             copy_count;
+    });
+  }
+
+  bool RunUntil(const std::function<bool()>& is_done) {
+    for (int step = 0; step < 1000 && !is_done(); ++step) cluster_.simulator.RunFor(100ms);
+    return is_done();
+  }
+
+  StorageCluster cluster_{6, 6};
+  std::vector<ReleaseHandle> references_;
+};
+
+TEST_F(ShardHandoverTest, FirstCopiesPrecedeSecondOnesAndThirdOnesWait) {
+  const Digests scarce = AddVersion(kLeavingWorkers, 1);
+  const Digests newer = AddVersion({"worker-0", "worker-1", "worker-3"}, 2);
+  cluster_.links.blob_send_rates["worker-3"] = 10'000;
+  AnnounceDepartures();
+  const BlobDirectory& blobs = cluster_.leader->blobs;
+  ASSERT_TRUE(RunUntil([&] { return blobs.HasPendingFirstCopies(); }));
+  ASSERT_TRUE(RunUntil([&] { return !blobs.HasPendingFirstCopies(); }));
+  EXPECT_EQ(CountShards(scarce, 1), kShardCount);
+  EXPECT_LT(CountShards(scarce, 2) + CountShards(newer, 2), kShardCount);
+
+  ASSERT_TRUE(RunUntil([&] { return !blobs.IsHandingOver("worker-0"); }));
+  EXPECT_EQ(CountShards(scarce, 2) + CountShards(newer, 2), 2 * kShardCount);
+  cluster_.simulator.RunFor(10s);
+  EXPECT_EQ(CountShards(scarce, 3) + CountShards(newer, 3), 0);
+}
+
+TEST_F(ShardHandoverTest, TheNewestVersionGoesFirst) {
+  const Digests oldest = AddVersion(kLeavingWorkers, 1);
+  const Digests newest = AddVersion(kLeavingWorkers, 3);
+  const Digests older = AddVersion(kLeavingWorkers, 2);
+  AnnounceDepartures();
+  ASSERT_TRUE(RunUntil([&] { return CountShards(newest, 1) == kShardCount; }));
+  EXPECT_LT(CountShards(oldest, 1) + CountShards(older, 1), kShardCount);
+}
+
+// Workers 0 to 2 are leaving and hold one segment, to which the plan adds workers 3 to 5.
+class SegmentHandoverTest : public testing::Test {
+ protected:
+  // Returns the workers of the segment in the next placement.
+  std::vector<uint32_t> PlanMembers(uint32_t in_sync_count) {
+    Placement current;
+    for (FakeWorkers::Worker& worker : workers_.processes) {
+      *current.add_nodes() = worker.node;
+      worker.is_leaving = worker.node.incarnation() < 3;
+      worker.health = worker.is_leaving ? NodeHealth::kRetiring : NodeHealth::kHealthy;
+    }
+    current.add_segments();
+    PlacementPlan plan{.next = current, .is_changed = true};
+    for (uint32_t node = 0; node < 6; ++node) {
+      Member& member = *plan.next.mutable_segments(0)->add_members();
+      member.set_node(node);
+      if (node >= 3 + in_sync_count) continue;
+      member.set_stage(Member::IN_SYNC);
+      *current.mutable_segments(0)->add_members() = member;
+    }
+    awaited_workers_ = PlanSegmentHandover(current, workers_, blobs_, plan);
+    std::vector<uint32_t> nodes;
+    for (const Member& member : plan.next.segments(0).members()) nodes.push_back(member.node());
+    EXPECT_EQ(plan.is_changed, nodes.size() > 3 + in_sync_count);
+    return nodes;
+  }
+
+  FakeWorkers workers_{6};
+  FakeBlobs blobs_;
+  std::set<std::string> awaited_workers_;
+};
+
+TEST_F(SegmentHandoverTest, ASegmentGetsOneReplicaAtATimeUpToTwo) {
+  EXPECT_THAT(PlanMembers(0), testing::ElementsAre(0, 1, 2, 3));
+  EXPECT_THAT(PlanMembers(1), testing::ElementsAre(0, 1, 2, 3, 4));
+  EXPECT_THAT(awaited_workers_, testing::ElementsAreArray(kLeavingWorkers));
+  EXPECT_THAT(PlanMembers(2), testing::ElementsAre(0, 1, 2, 3, 4));
+  EXPECT_THAT(awaited_workers_, testing::IsEmpty());
+}
+
+TEST_F(SegmentHandoverTest, ASegmentWaitsForTheFirstCopiesOfVersions) {
+  blobs_.has_pending_first_copies = true;
+  EXPECT_THAT(PlanMembers(0), testing::ElementsAre(0, 1, 2));
+  EXPECT_THAT(awaited_workers_, testing::ElementsAreArray(kLeavingWorkers));
+}
+
+}  // namespace
+}  // namespace dsgd
