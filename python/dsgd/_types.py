@@ -22,6 +22,7 @@ class ColumnOptions(TypedDict, total=False):
     separator: str
     quoting: Literal["standard", "none", "backslash"]
     header: bool
+    literal_ids: bool
     max_skipped_rows: int
 
 

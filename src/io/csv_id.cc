@@ -18,7 +18,7 @@ std::string_view RemoveZeroFraction(std::string_view text) {
 bool IsNullMarker(std::string_view text) {
   constexpr std::array<std::string_view, 10> kMarkers = {"NA",  "N/A",  "#N/A", "<NA>", "NaN",
                                                          "nan", "null", "NULL", "None", "\\N"};
-  return std::ranges::count(kMarkers, text) > 0;
+  return text.size() <= 4 && std::ranges::count(kMarkers, text) > 0;
 }
 
 bool IsRoundedFloat(std::string_view text) {

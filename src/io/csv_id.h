@@ -20,7 +20,7 @@ bool IsNullMarker(std::string_view text);
 bool IsRoundedFloat(std::string_view text);
 
 // Converts the fields of one column. In a column of whole numbers, the unquoted field 13.0 is the
-// id 13, as pandas writes it if the column ever had a missing value, and NA is a missing id.
+// id 13, as pandas writes it if the column ever had a missing value.
 class CsvIdParser {
  public:
   explicit CsvIdParser(bool is_numeric) : is_numeric_(is_numeric) {}
@@ -30,14 +30,8 @@ class CsvIdParser {
     if (id.kind != IdKind::kText || !is_numeric_ || field.is_quoted) return id;
     const IdView integer = IdView::FromText(RemoveZeroFraction(field.text));
     if (integer.kind == IdKind::kText || IsRoundedFloat(field.text)) return id;
-    has_assumed_numbers_ = true;
+    has_removed_fraction_ = true;
     return integer;
-  }
-
-  bool DetectNull(const CsvField& field) {
-    const bool is_null = is_numeric_ && !field.is_quoted && IsNullMarker(field.text);
-    has_assumed_numbers_ |= is_null;
-    return is_null;
   }
 
   bool DetectRoundedFloat(const CsvField& field) const {
@@ -45,11 +39,11 @@ class CsvIdParser {
   }
 
   // Whether a result so far would differ in a column of text.
-  bool HasAssumedNumbers() const { return has_assumed_numbers_; }
+  bool HasRemovedFraction() const { return has_removed_fraction_; }
 
  private:
   bool is_numeric_;
-  bool has_assumed_numbers_ = false;
+  bool has_removed_fraction_ = false;
 };
 
 // Returns the id that `text` is as one field of a CSV column, or `text` if it is no valid field.

@@ -41,6 +41,7 @@ void VisitFields(Options& options, Visitor visit) {
   visit("separator", options.separator);
   visit("quoting", options.quoting);
   visit("header", options.has_header);
+  visit("literal_ids", options.has_literal_ids);
   visit("max_skipped_rows", options.max_skipped_rows);
   visit("with_ratings", options.ratings.inputs);
   visit("neutral_rating", options.ratings.neutral_rating);
@@ -122,7 +123,7 @@ void ValidateInputOptions(const InputOptions& options) {
     RefuseDependentOptions(options, "--time-column",
                            {"time_format", "since", "until", "validation_after", "half_life"});
   }
-  const TimeParser validated_parser(options.time_format, "");
+  const TimeParser validated_parser(options.time_format);
   TimeWindow::FromOptions(options);
   ParseHalfLife(options);
   if (options.separator) ValidateSeparator(GetSeparator(options));
@@ -139,6 +140,7 @@ InputOptions GetRatingsOptions(const InputOptions& options) {
                          .separator = ratings.separator,
                          .quoting = ratings.quoting,
                          .has_header = ratings.has_header,
+                         .has_literal_ids = options.has_literal_ids,
                          .max_skipped_rows = options.max_skipped_rows};
   if (ratings.time_column == "none") return result;
   result.time_column = ratings.time_column;
@@ -207,6 +209,7 @@ void to_json(Json& json, const InputOptions& options) {
   // A request that predates these options keeps its digest, so it can be repeated after an upgrade.
   if (options.min_user_pairs == 0) json.erase("min_user_pairs");
   if (options.min_item_pairs == 0) json.erase("min_item_pairs");
+  if (!options.has_literal_ids) json.erase("literal_ids");
   if (options.ratings.inputs.empty()) json.erase("with_ratings");
 }
 

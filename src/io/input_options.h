@@ -62,6 +62,8 @@ struct InputOptions {
   std::optional<Quoting> quoting;
   // Whether every CSV file has a header, or none has. By default it is inferred for each file.
   std::optional<bool> has_header;
+  // Unquoted CSV ids are text as written: NA is not missing, 7.0 is not 7, and no row is a trailer.
+  bool has_literal_ids = false;
   // The number of malformed rows that may be skipped before the job fails.
   uint64_t max_skipped_rows = 0;
   // The caller uses only the pairs, so a file needs no value column. It is not part of the JSON.

@@ -79,9 +79,10 @@ struct SplitSummary {
   // numeric.
   bool has_string_users = false;
   bool has_string_items = false;
-  // 13.0 was read as 13 or NA as missing, which is right only if none of that side's ids is text.
+  // 13.0 was read as 13, which is right only if none of that side's ids is text.
   bool has_float_users = false;
   bool has_float_items = false;
+  std::string content_evidence;  // Encoded; see content_evidence.h.
 };
 
 // Thread-safe; the methods block, so call them from executor tasks. They throw kInvalidInput with

@@ -1,6 +1,7 @@
 #include "io/query_input.h"
 
 #include "base/error.h"
+#include "base/proto.h"
 
 namespace dsgd {
 
@@ -8,15 +9,22 @@ QueryInput::QueryInput(const InputOptions& options, Objective objective)
     : source_(OpenInputSource(options, objective, {})),
       max_skipped_rows_(options.max_skipped_rows) {}
 
+InputListing QueryInput::ListSplits() const {
+  InputListing listing = source_->ListSplits();
+  const std::lock_guard lock(mutex_);
+  for (const InputSplit& split : listing.splits) listed_descriptors_.insert(split.descriptor);
+  return listing;
+}
+
 SplitSummary QueryInput::ReadSplit(const InputSplit& split,
                                    const std::function<void(const RatingBatch&)>& consume) const {
   SplitSummary summary = source_->ReadSplit(split, consume);
   const std::lock_guard lock(mutex_);
-  if (summary.skipped_row_count == 0 || !counted_descriptors_.insert(split.descriptor).second) {
-    return summary;
-  }
+  if (!counted_descriptors_.insert(split.descriptor).second) return summary;
+  MergeContentEvidence(ParseProto<ContentEvidence>(summary.content_evidence), evidence_);
+  if (counted_descriptors_.size() == listed_descriptors_.size()) CheckTimeFormats(evidence_);
   skipped_row_count_ += summary.skipped_row_count;
-  if (skipped_row_count_ <= max_skipped_rows_) return summary;
+  if (summary.skipped_row_count == 0 || skipped_row_count_ <= max_skipped_rows_) return summary;
   throw Error(ErrorCode::kInvalidInput, "{} (more than max_skipped_rows={} rows are malformed)",
               summary.first_skip_reason, max_skipped_rows_);
 }

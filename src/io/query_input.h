@@ -4,16 +4,18 @@
 #include <mutex>
 #include <set>
 
+#include "io/content_evidence.h"
 #include "io/input_source.h"
 
 namespace dsgd {
 
-// ReadSplit throws kInvalidInput once all splits together exceed max_skipped_rows.
+// ReadSplit throws kInvalidInput once all splits together exceed max_skipped_rows, or once
+// all have been read and their times have no single format.
 class QueryInput : public InputSource {
  public:
   QueryInput(const InputOptions& options, Objective objective);
 
-  InputListing ListSplits() const override { return source_->ListSplits(); }
+  InputListing ListSplits() const override;
   SplitSummary ReadSplit(const InputSplit& split,
                          const std::function<void(const RatingBatch&)>& consume) const override;
 
@@ -27,6 +29,8 @@ class QueryInput : public InputSource {
   const uint64_t max_skipped_rows_;
   mutable std::mutex mutex_;
   mutable std::set<std::string> counted_descriptors_;
+  mutable std::set<std::string> listed_descriptors_;
+  mutable ContentEvidence evidence_;
   mutable uint64_t skipped_row_count_ = 0;
 };
 

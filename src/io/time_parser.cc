@@ -7,17 +7,19 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <chrono>
 #include <cmath>
-#include <set>
-#include <tuple>
-#include <vector>
+#include <functional>
 
 #include "base/error.h"
 #include "base/number_parser.h"
+#include "io/content_evidence.pb.h"
 
 namespace dsgd {
 namespace {
+
+using proto::input::TimeEvidence;
 
 // One unit is multiplier / divisor microseconds.
 struct TimeUnit {
@@ -38,59 +40,48 @@ constexpr std::array<TimeUnit, 6> kTimeUnits = {{
     {"excel", kMicrosecondsPerDay, 1, 1000, -25'569 * kMicrosecondsPerDay},
 }};
 
-// Returns the index of the first unit in which `number` is before the year 5138. That is the right
-// one for all times from March 1973 on.
-size_t ChooseUnixUnit(int64_t number) {
-  const int64_t magnitude = std::abs(number);
-  if (magnitude < 100'000'000'000) return 0;
-  if (magnitude < 100'000'000'000'000) return 1;
-  return magnitude < 100'000'000'000'000'000 ? 2 : 3;
+constexpr RowTime GetYearStart(int year) {
+  return std::chrono::sys_days(std::chrono::year(year) / 1 / 1).time_since_epoch().count() *
+         kMicrosecondsPerDay;
 }
 
-// Returns whether `number` is a Unix time from 1980 to 2049.
-bool IsPlausibleUnixTime(int64_t number) {
-  for (size_t unit = ChooseUnixUnit(number); unit > 0; --unit) number /= 1000;
-  return number >= 315'532'800 && number < 2'524'608'000;
-}
-
-// .NET's ticks of 2000 to 2049 would be nanoseconds of the first half of 1990.
-bool IsDotNetTime(int64_t number) {
-  return number >= 630'822'816'000'000'000 && number < 646'602'048'000'000'000;
-}
-
-// Returns the date in the first 8 digits of `number`, if they are one from 1990 to 2059.
-std::optional<RowTime> FindLeadingDate(int64_t number) {
-  while (number >= 100'000'000) number /= 10;
-  if (number < 1990'00'00 || number >= 2060'00'00) return std::nullopt;
-  const auto digits = static_cast<int>(number);
-  const auto date = std::chrono::year(digits / 10'000) / (digits / 100 % 100) / (digits % 100);
-  if (!date.ok()) return std::nullopt;
-  return std::chrono::sys_days(date).time_since_epoch().count() * kMicrosecondsPerDay;
-}
-
-// Among Unix times, this many consecutive numbers of an uncertain format are a change of format.
-constexpr size_t kMaxAmbiguousRunLength = 40;
-
-struct InferredFormat {
+struct ListedFormat {
   std::string_view name;
-  int64_t min_number;
-  int64_t end_number;
-  bool is_uncertain = false;
+  RowTime plausible_end = GetYearStart(2060);
+  RowTime plausible_start = GetYearStart(1991);  // .NET's ticks would be nanoseconds of 1990.
 };
 
-// In order of preference. As Unix times, all of these numbers are before 1977 or after 2032.
-constexpr std::array<InferredFormat, 10> kInferredFormats = {{
-    {"%Y", 1970, 2100, true},
-    {"days", 7305, 32'874, true},     // 1990 to 2059.
-    {"excel", 32'874, 73'051, true},  // 1990 to 2099.
-    {"%Y%m", 1970'00, 2100'00, true},
-    {"%Y%m%d", 1900'00'00, 2200'00'00},
-    {"%Y%m%d%H", 1990'00'00'00, 2100'00'00'00},
-    {"%Y%m%d%H%M", 1970'00'00'00'00, 2100'00'00'00'00},
-    {"%Y%m%d%H%M%S", 1970'00'00'00'00'00, 2100'00'00'00'00'00},
-    {"%Y%m%d%H%M%S%f", 1970'00'00'00'00'00'000, 2100'00'00'00'00'00'000},
-    {kSmallUnixTimes, 0, kSmallUnixTimeLimit, true},
+// Later Unix seconds would be %Y%m%d%H.
+constexpr RowTime kPlausibleUnixEnd = GetYearStart(2033);
+
+// Within their plausible years, no number fits two of the first kInferredFormatCount formats. So a
+// split converts its rows without knowing the others. The rest are look-alikes of those: they are
+// never read without the option, and only make an input ambiguous.
+constexpr size_t kInferredFormatCount = 13;
+constexpr std::array<ListedFormat, 19> kListedFormats = {{
+    {"s", kPlausibleUnixEnd},
+    {"ms", kPlausibleUnixEnd},
+    {"us", kPlausibleUnixEnd},
+    {"ns", kPlausibleUnixEnd},
+    {"days"},
+    {"excel"},
+    {"%Y"},
+    {"%Y%m"},
+    {"%Y%m%d"},
+    {"%Y%m%d%H"},
+    {"%Y%m%d%H%M"},
+    {"%Y%m%d%H%M%S"},
+    {"%Y%m%d%H%M%S%f"},
+    {.name = "%y%m%d", .plausible_start = GetYearStart(2010)},  // Day counts have 5 digits.
+    {"%y%m%d%H"},
+    {"%y%m%d%H%M"},
+    {"%y%m%d%H%M%S"},
+    {"%d%m%Y%H%M%S"},
+    {"%m%d%Y%H%M%S"},
 }};
+// The format of ParseCalendarTime.
+constexpr size_t kTextFormat = kListedFormats.size();
+constexpr uint32_t kLookAlikeFormats = (1U << kTextFormat) - (1U << kInferredFormatCount);
 
 // Abseil's %Y takes any number of digits, and it has no %f.
 std::string TranslatePattern(std::string_view pattern) {
@@ -107,20 +98,26 @@ std::optional<RowTime> MatchPattern(const std::string& pattern, std::string_view
   return absl::ToUnixMicros(time);
 }
 
+constexpr absl::CivilSecond kProbeTime(2027, 11, 23, 17, 48, 39);
+
+std::string FormatProbeTime(const std::string& pattern) {
+  const absl::TimeZone utc = absl::UTCTimeZone();
+  return absl::FormatTime(pattern, absl::FromCivil(kProbeTime, utc), utc);
+}
+
 // A pattern must give a time from its year down to some field. Abseil parses but ignores a zone's
 // name, the day of the year and the ISO week.
 bool IsSupportedPattern(const std::string& pattern) {
   const auto has_field = [&](const char* field) { return pattern.find(field) != pattern.npos; };
   if (has_field("%Z") && !has_field("%Ez")) return false;
   const absl::TimeZone utc = absl::UTCTimeZone();
-  const absl::CivilSecond probe(2027, 11, 23, 17, 48, 39);
-  const std::string text = absl::FormatTime(pattern, absl::FromCivil(probe, utc), utc);
+  const std::string text = FormatProbeTime(pattern);
   const std::optional<RowTime> match = MatchPattern(pattern, text);
   if (!match) return false;
   const absl::Time time = absl::FromUnixMicros(*match);
   const std::array<absl::CivilSecond, 6> truncations = {
-      absl::CivilYear(probe), absl::CivilMonth(probe),  absl::CivilDay(probe),
-      absl::CivilHour(probe), absl::CivilMinute(probe), probe};
+      absl::CivilYear(kProbeTime), absl::CivilMonth(kProbeTime),  absl::CivilDay(kProbeTime),
+      absl::CivilHour(kProbeTime), absl::CivilMinute(kProbeTime), kProbeTime};
   return absl::FormatTime(pattern, time, utc) == text &&
          std::ranges::count(truncations, absl::ToCivilSecond(time, utc)) > 0;
 }
@@ -143,171 +140,118 @@ std::vector<std::string> ListCalendarPatterns() {
   return patterns;
 }
 
-// Returns whether `numbers` are all valid as %y%m%d%H%M, and not by chance. A few seconds of Unix
-// time often are, so before 2030 the numbers must differ in more than their minutes.
-bool MayHaveTwoDigitYears(std::span<const double> numbers) {
-  constexpr size_t kMinHourCount = 10;
-  std::set<int64_t> hours;
-  for (const double number : numbers) {
-    const std::string text = fmt::format("{}", number);
-    if (text.size() != 10 || !MatchPattern("%E4Y%m%d%H%M", "20" + text)) return false;
-    hours.insert(static_cast<int64_t>(number) / 100);
-  }
-  return !hours.empty() && (*hours.begin() >= 19'00'00'00 || hours.size() >= kMinHourCount);
+std::optional<RowTime> ParseIsoTime(std::string_view text) {
+  RowTime time = 0;
+  return arrow::internal::ParseTimestampISO8601(text.data(), text.size(), arrow::TimeUnit::MICRO,
+                                                &time)
+             ? std::optional(time)
+             : std::nullopt;
 }
 
-// 0 and -1 often stand for a missing time.
-std::vector<double> ListPositiveNumbers(std::span<const std::string> sample) {
-  std::vector<double> numbers;
-  for (const std::string& text : sample) {
-    if (double number = 0; ParseWholeText(text, number) && number > 0) numbers.push_back(number);
-  }
-  return numbers;
+bool IsPlausible(std::optional<RowTime> time, size_t format_index) {
+  const ListedFormat& format = kListedFormats[format_index];
+  return time && *time >= format.plausible_start && *time < format.plausible_end;
 }
 
-// Returns whether `number` is centuries after `unix_time`, in the unit of that time.
-bool ExceedsAnyClock(double number, double unix_time) { return number > 5 * unix_time; }
+const std::vector<TimeFormat>& GetListedFormats() {
+  static const std::vector<TimeFormat> formats = [] {
+    std::vector<TimeFormat> result;
+    result.reserve(kListedFormats.size());
+    for (const ListedFormat& format : kListedFormats) result.emplace_back(format.name);
+    return result;
+  }();
+  return formats;
+}
+
+std::optional<std::string_view> FindFittingFormat(double number) {
+  if (!(std::abs(number) < 0x1p63)) return std::nullopt;
+  for (size_t index = 0; index < kListedFormats.size(); ++index) {
+    TimeFormat format = GetListedFormats()[index];
+    if (IsPlausible(format.ConvertNumber(static_cast<int64_t>(number), 0), index)) {
+      return kListedFormats[index].name;
+    }
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
-std::string InferTimeFormat(std::span<const std::string> sample) {
-  const std::vector<double> numbers = ListPositiveNumbers(sample);
-  for (const InferredFormat& format : kInferredFormats) {
-    TimeParser parser(std::nullopt, format.name);
-    const auto is_valid = [&](double number) {
-      return number < static_cast<double>(format.end_number) && parser.ConvertFloat(number);
-    };
-    if (2 * std::ranges::count_if(numbers, is_valid) > std::ssize(numbers)) {
-      return std::string(format.name);
-    }
+std::optional<RowTime> ParseCalendarTime(std::string_view text) {
+  if (const auto time = ParseIsoTime(text)) return time;
+  if (double number = 0; ParseWholeText(text, number)) return std::nullopt;
+  static const std::vector<std::string> patterns = ListCalendarPatterns();
+  thread_local size_t last_index = 0;  // Consecutive rows usually have the same form.
+  for (size_t attempt = 0; attempt < patterns.size(); ++attempt) {
+    if (const auto match = MatchPattern(patterns[last_index], text)) return match;
+    last_index = (last_index + 1) % patterns.size();
   }
-  const auto is_unix_time = [](double number) {
-    return TimeParser().ConvertFloat(number).has_value();
+  return std::nullopt;
+}
+
+bool FitsTimeFormat(double number) { return FindFittingFormat(number).has_value(); }
+
+void CheckTimeFormat(const TimeEvidence& evidence) {
+  const auto& uses = evidence.uses_by_format();
+  std::vector<uint32_t> formats;  // Those of numbers, the most frequent first.
+  for (uint32_t format = 0; format < kInferredFormatCount; ++format) {
+    if (uses.contains(format)) formats.push_back(format);
+  }
+  std::ranges::stable_sort(formats, std::greater(),
+                           [&](uint32_t format) { return uses.at(format).row_count(); });
+  const uint32_t look_alikes = kLookAlikeFormats & ~evidence.excluded_formats();
+  if (formats.empty() || (uses.size() == 1 && look_alikes == 0)) return;
+  const auto describe_use = [&](uint32_t format) {
+    return fmt::format("{} fits {}", uses.at(format).min_number(), kListedFormats[format].name);
   };
-  if (2 * std::ranges::count_if(numbers, is_unix_time) <= std::ssize(numbers)) return "";
-  return std::string(MayHaveTwoDigitYears(numbers) ? kAmbiguousTimes : kUnixTimes);
+  const std::string subject = fmt::format("{}: the times of this input", evidence.location());
+  const std::string_view name = kListedFormats[formats[0]].name;
+  if (uses.size() == 1) {
+    throw Error(ErrorCode::kInvalidInput, "{0} all fit two formats; set {1} {2} or {1} {3}",
+                subject, evidence.option_name(), name,
+                kListedFormats[std::countr_zero(look_alikes)].name);
+  }
+  throw Error(ErrorCode::kInvalidInput,
+              "{} have several formats: {}, but {}; give each format as a separate input, or set "
+              "{} {} to read all numbers in that one",
+              subject, describe_use(formats[0]),
+              formats.size() > 1 ? describe_use(formats[1]) : "others are text",
+              evidence.option_name(), name);
 }
 
-std::string InferFileTimeFormat(
-    std::span<const std::string> sample,
-    const std::function<std::vector<std::string>()>& read_later_sample) {
-  std::string format = InferTimeFormat(sample);
-  size_t small_count = 0;
-  size_t large_count = 0;
-  for (const std::string& text : sample) {
-    if (double number = 0; ParseWholeText(text, number)) {
-      ++(number < kSmallUnixTimeLimit ? small_count : large_count);
-    }
-  }
-  if (format.empty() && 2 * large_count > sample.size()) format = kUnknownTimes;
-  const bool may_have_wrong_clocks =
-      format == kUnknownTimes || ((format.empty() || format == kSmallUnixTimes) && small_count > 0);
-  if (!may_have_wrong_clocks) return format;
-  const std::vector<std::string> later_sample = read_later_sample();
-  if (InferTimeFormat(later_sample) != kUnixTimes) return format;
-  std::vector<double> later_numbers = ListPositiveNumbers(later_sample);
-  std::ranges::sort(later_numbers);
-  std::set<double> excessive_numbers;
-  for (const double number : ListPositiveNumbers(sample)) {
-    if (ExceedsAnyClock(number, later_numbers[later_numbers.size() / 2]))
-      excessive_numbers.insert(number);
-  }
-  if (excessive_numbers.size() <= 1) format = kUnixTimes;  // One may be a placeholder.
-  return format;
-}
-
-bool IsUncertainTimeFormat(std::string_view format) {
-  const auto inferred = std::ranges::find(kInferredFormats, format, &InferredFormat::name);
-  return inferred != kInferredFormats.end() && inferred->is_uncertain;
-}
-
-TimeParser::TimeParser(const std::optional<std::string>& option, std::string_view inferred_format,
-                       const TimeWindow& window)
-    : window_(window) {
-  if (!option) {
-    if (inferred_format == kAmbiguousTimes) end_number_ = min_number_;
-    allows_wrong_clocks_ = inferred_format == kUnixTimes;
-    has_small_times_ = inferred_format == kSmallUnixTimes;
-    const auto format = std::ranges::find(kInferredFormats, inferred_format, &InferredFormat::name);
-    if (format == kInferredFormats.end() || has_small_times_) return;
-    is_inferred_ = true;
-    min_number_ = format->min_number;
-    end_number_ = format->end_number;
-  }
-  format_ = option.value_or(std::string(inferred_format));
-  if (const auto unit = std::ranges::find(kTimeUnits, format_, &TimeUnit::name);
+TimeFormat::TimeFormat(std::string_view name) {
+  if (const auto unit = std::ranges::find(kTimeUnits, name, &TimeUnit::name);
       unit != kTimeUnits.end()) {
     unit_index_ = unit - kTimeUnits.begin();
     return;
   }
-  pattern_ = TranslatePattern(format_);
+  pattern_ = TranslatePattern(name);
   if (!IsSupportedPattern(pattern_)) {
     throw Error(ErrorCode::kInvalidArgument,
                 "--time-format is {:?}; expected s, ms, us, ns, days, excel, or a strptime pattern "
                 "such as %d/%m/%Y that has every field from the year down to its smallest, no %j "
                 "or %V, %I only beside %p, and %Z only beside %z",
-                format_);
+                name);
   }
+  const std::string text = FormatProbeTime(pattern_);
+  if (text.find_first_not_of("0123456789") == text.npos) digit_count_ = text.size();
 }
 
-std::optional<RowTime> TimeParser::ParseText(std::string_view text) {
-  if (text.empty()) return std::nullopt;
-  if (!pattern_.empty() && !is_inferred_) return ApplyPattern(text);
-  if (int64_t number = 0; ParseWholeText(text, number)) {
-    // 01122026180000 would pass for a Unix time in 2005. No day or month is 00, so that is padding.
-    const bool may_start_with_day = number > 0 && text[0] == '0' && text[1] != '0';
-    return format_.empty() && may_start_with_day ? std::nullopt : ConvertInteger(number);
-  }
-  RowTime time = 0;
-  if (arrow::internal::ParseTimestampISO8601(text.data(), text.size(), arrow::TimeUnit::MICRO,
-                                             &time)) {
-    return time;
-  }
-  if (double number = 0; ParseWholeText(text, number)) return ConvertFloat(number);
-  static const std::vector<std::string> patterns = ListCalendarPatterns();
-  for (size_t attempt = 0; attempt < patterns.size(); ++attempt) {
-    if (const auto match = MatchPattern(patterns[last_pattern_index_], text)) return match;
-    last_pattern_index_ = (last_pattern_index_ + 1) % patterns.size();
-  }
-  return std::nullopt;
+std::optional<RowTime> TimeFormat::ApplyPattern(std::string_view text) {
+  if (text == last_text_) return last_time_;
+  last_text_ = text;
+  // A number loses the leading zero of its first field. Abseil would take one digit for any field.
+  const bool lacks_zero = text.size() + 1 == digit_count_ && !pattern_.starts_with("%E4Y");
+  const std::string padded = lacks_zero ? '0' + last_text_ : last_text_;
+  last_time_ = padded.size() < digit_count_ ? std::nullopt : MatchPattern(pattern_, padded);
+  return last_time_;
 }
 
-std::optional<RowTime> ParseCalendarTime(std::string_view text) {
-  if (double number = 0; ParseWholeText(text, number)) return std::nullopt;
-  return TimeParser().ParseText(text);
-}
-
-std::optional<RowTime> TimeParser::ConvertFloat(double number) {
-  if (!(std::abs(number) < 0x1p63)) return std::nullopt;
-  const double whole = std::floor(number);
-  return ConvertParts(static_cast<int64_t>(whole), number - whole);
-}
-
-bool TimeParser::IsMonotonic(int64_t first, int64_t last) const {
-  if (format_.empty()) {
-    return (has_small_times_ ? first >= 0
-                             : IsPlausibleUnixTime(first) && !FindLeadingDate(first) &&
-                                   !FindLeadingDate(last)) &&
-           ChooseUnixUnit(first) == ChooseUnixUnit(last);
+std::optional<RowTime> TimeFormat::ConvertNumber(int64_t whole, double fraction) {
+  if (!unit_index_) {
+    return fraction == 0 && whole >= 0 ? ApplyPattern(std::to_string(whole)) : std::nullopt;
   }
-  return is_inferred_ || pattern_.empty();
-}
-
-std::string TimeParser::DescribeMismatch() const {
-  if (format_.empty()) {
-    return "is not a Unix time or an unambiguous date, or could be either; set --time-format to s, "
-           "ms, us, ns, days, excel, or a strptime pattern such as %d/%m/%Y";
-  }
-  if (!is_inferred_) return fmt::format("does not match --time-format {:?}", format_);
-  return fmt::format("does not have the format {:?} of the input's first times; set --time-format",
-                     format_);
-}
-
-std::optional<RowTime> TimeParser::ConvertParts(int64_t whole, double fraction) {
-  if (whole < min_number_ || whole >= end_number_) return std::nullopt;
-  if (format_.empty() && !AcceptUnixTime(whole)) return std::nullopt;
-  if (!pattern_.empty()) return fraction == 0 ? ApplyPattern(std::to_string(whole)) : std::nullopt;
-  const TimeUnit& unit = kTimeUnits[unit_index_ ? *unit_index_ : ChooseUnixUnit(whole)];
+  if (whole == INT64_MIN) return std::nullopt;  // pandas writes a missing time so.
+  const TimeUnit& unit = kTimeUnits[*unit_index_];
   if (unit.divisor > 1) return whole / unit.divisor - (whole % unit.divisor < 0 ? 1 : 0);
   RowTime offset = unit.epoch;
   if (fraction != 0) {
@@ -324,107 +268,97 @@ std::optional<RowTime> TimeParser::ConvertParts(int64_t whole, double fraction) 
   return time + offset;
 }
 
-bool TimeParser::AcceptUnixTime(int64_t number) {
-  if (number <= 0 || has_small_times_) return true;
-  if (const std::optional<RowTime> date = FindLeadingDate(number)) {
-    // The two readings give the same result if the window excludes both.
-    const TimeUnit& unit = kTimeUnits[ChooseUnixUnit(number)];
-    return allows_wrong_clocks_ &&
-           !window_.Overlaps(*date - kMicrosecondsPerDay, *date + 2 * kMicrosecondsPerDay) &&
-           !window_.Contains(number / unit.divisor * unit.multiplier);
+TimeParser::TimeParser(const std::optional<std::string>& option)
+    : option_(option),
+      formats_(option ? std::vector{TimeFormat(*option)} : GetListedFormats()),
+      uses_(kTextFormat + 1),
+      fitting_look_alikes_(kLookAlikeFormats) {}
+
+std::optional<RowTime> TimeParser::ParseText(std::string_view text) {
+  if (text.empty()) return std::nullopt;
+  if (option_ && !formats_[0].IsUnit()) {
+    const std::optional<RowTime> time = formats_[0].ApplyPattern(text);
+    if (time || !formats_[0].IsNumeric()) return time;
   }
-  if (IsDotNetTime(number)) return false;
-  if (IsPlausibleUnixTime(number)) {
-    last_unix_time_ = number;
-    if (run_.length > 0) run_ = {};
-    return true;
+  if (int64_t number = 0; ParseWholeText(text, number)) return ConvertInteger(number);
+  if (const auto time = ParseCalendarTime(text)) {
+    ++uses_[kTextFormat].row_count;
+    return time;
   }
-  if (!allows_wrong_clocks_) return false;
-  ExtendRun(number);
-  return run_.length < kMaxAmbiguousRunLength || !run_.IsAmbiguous();
+  double number = 0;
+  return ParseWholeText(text, number) ? ConvertFloat(number) : std::nullopt;
 }
 
-bool TimeParser::NumberRun::IsAmbiguous() const {
-  if (has_distinct_numbers && 2 * excessive_number_count > length) return true;
-  return std::ranges::any_of(matches_by_format, [&](const auto& entry) {
-    return entry.second.has_adjacent_days && 2 * entry.second.count > length;
-  });
+std::optional<RowTime> TimeParser::ConvertFloat(double number) {
+  if (!(std::abs(number) < 0x1p63)) return std::nullopt;
+  const double whole = std::floor(number);
+  return ConvertParts(static_cast<int64_t>(whole), number - whole);
 }
 
-void TimeParser::ExtendRun(int64_t number) {
-  ++run_.length;
-  if (last_unix_time_ &&
-      ExceedsAnyClock(static_cast<double>(number), static_cast<double>(*last_unix_time_))) {
-    if (++run_.excessive_number_count == 1) run_.first_number = number;
-    run_.has_distinct_numbers |= number != run_.first_number;
-  }
-  // An open side of the window ends a year from the log's own times.
-  constexpr RowTime kYear = 366 * kMicrosecondsPerDay;
-  TimeWindow window = window_;
-  if (last_unix_time_) {
-    const RowTime log_time = std::clamp(TimeParser().ConvertInteger(*last_unix_time_).value_or(0),
-                                        window.since, window.until);
-    if (window.since == INT64_MIN) window.since = log_time - kYear;
-    if (window.until == INT64_MAX) window.until = log_time + kYear;
-  }
-  const auto add_match = [&](std::string_view format, std::optional<RowTime> time,
-                             RowTime duration = 0) {
-    if (!time) return;
-    NumberRun::FormatMatches& matches = run_.matches_by_format[format];
-    ++matches.count;
-    if (!window.Overlaps(*time - kMicrosecondsPerDay, *time + duration + kMicrosecondsPerDay))
-      return;
-    const int64_t day = *time / kMicrosecondsPerDay;
-    const auto other_day = matches.days_in_window.lower_bound(day - 1);
-    matches.has_adjacent_days |= other_day != matches.days_in_window.end() && *other_day <= day + 1;
-    matches.days_in_window.insert(day);
-  };
-  const auto convert_number = [](std::string_view format, int64_t value) {
-    return TimeParser(std::nullopt, format).ConvertInteger(value);
-  };
-  if (number >= 10'00'00'00'00'00 && number < 100'00'00'00'00'00) {
-    add_match("%y%m%d%H%M%S", convert_number("%Y%m%d%H%M%S", number + 2000'00'00'00'00'00));
-  }
-  // Of a date such as 31012027, with or without a time of day, only the year is certain.
-  for (const auto& [format, divisor] :
-       {std::pair("%d%m%Y", 1), {"%d%m%Y%H%M", 1'00'00}, {"%d%m%Y%H%M%S", 1'00'00'00}}) {
-    if (const int64_t date = number / divisor; date >= 1'01'0000 && date < kSmallUnixTimeLimit) {
-      add_match(format, convert_number("%Y", date % 10'000), kYear);
-    }
-  }
-  if (number >= kSmallUnixTimeLimit) return;
-  for (const InferredFormat& format : kInferredFormats) {
-    if (format.name != kSmallUnixTimes && number >= format.min_number &&
-        number < format.end_number) {
-      add_match(format.name, convert_number(format.name, number));
-    }
-  }
-  // Every number is a valid count of these units, so it matches only near the window.
-  for (const auto& [unit, count_per_day] : {std::pair("hours", 24), std::pair("minutes", 1440)}) {
-    const RowTime time = number * (kMicrosecondsPerDay / count_per_day);
-    if (IsPlausibleUnixTime(time / 1'000'000) && window.Overlaps(time - kYear, time + kYear)) {
-      add_match(unit, time);
-    }
-  }
-  // A year that is followed by the number of a day or a week.
-  for (const auto& [format, base, day_count] : {std::tuple("%Y%j", 1000, 1), {"%G%V", 100, 7}}) {
-    const RowTime duration = day_count * kMicrosecondsPerDay;
-    const RowTime offset = (number % base - 1) * duration;
-    if (const auto year = convert_number("%Y", number / base); year && offset < kYear) {
-      add_match(format, *year + offset - duration / 2, 2 * duration);
-    }
-  }
-  if (number >= 10'00'00 && number < 1'01'0000) {
-    add_match("%y%m%d", convert_number("%Y%m%d", number + 2000'00'00));
-  }
+std::optional<RowTime> TimeParser::ConvertListed(size_t index, int64_t whole, double fraction) {
+  const std::optional<RowTime> time = formats_[index].ConvertNumber(whole, fraction);
+  return IsPlausible(time, index) ? time : std::nullopt;
 }
 
-std::optional<RowTime> TimeParser::ApplyPattern(std::string_view text) {
-  if (text != last_text_) {
-    last_text_ = text;
-    last_time_ = MatchPattern(pattern_, text);
+std::optional<RowTime> TimeParser::InferTime(int64_t whole, double fraction) {
+  if (const auto time = ConvertListed(last_index_, whole, fraction)) return time;
+  for (size_t index = 0; index < kInferredFormatCount; ++index) {
+    if (const auto time = ConvertListed(index, whole, fraction)) {
+      last_index_ = index;
+      return time;
+    }
   }
-  return last_time_;
+  return std::nullopt;
+}
+
+std::optional<RowTime> TimeParser::ConvertParts(int64_t whole, double fraction) {
+  if (option_) return formats_[0].ConvertNumber(whole, fraction);
+  const std::optional<RowTime> time = InferTime(whole, fraction);
+  if (!time) return std::nullopt;
+  FormatUse& use = uses_[last_index_];
+  ++use.row_count;
+  use.min_number = std::min(use.min_number, whole);
+  for (uint32_t rest = fitting_look_alikes_; rest != 0; rest &= rest - 1) {
+    const int index = std::countr_zero(rest);
+    if (!ConvertListed(index, whole, fraction)) fitting_look_alikes_ &= ~(1U << index);
+  }
+  return time;
+}
+
+bool TimeParser::IsMonotonic(int64_t first, int64_t last) {
+  if (option_) return formats_[0].IsUnit();
+  return InferTime(first, 0) && ConvertListed(last_index_, last, 0);
+}
+
+std::string TimeParser::DescribeMismatch(std::string_view text) const {
+  if (option_) return fmt::format("does not match --time-format {:?}", *option_);
+  double number = 0;
+  if (!ParseWholeText(text, number)) {
+    return "is not a date with the year first or the month's name; set --time-format to a strptime "
+           "pattern such as %d/%m/%Y";
+  }
+  const auto use = std::ranges::max_element(uses_.begin(), uses_.begin() + kInferredFormatCount, {},
+                                            &FormatUse::row_count);
+  const std::optional<std::string_view> format =
+      use->row_count > 0 ? kListedFormats[use - uses_.begin()].name : FindFittingFormat(number);
+  return fmt::format(
+      "is no Unix time from 1991 to 2032, nor a day count or date from 1991 to 2059; set "
+      "--time-format {}",
+      format.value_or("to s, ms, us, ns, days, excel, or a strptime pattern such as %d%m%Y"));
+}
+
+TimeEvidence TimeParser::GetEvidence(const std::string& location, bool is_rating) const {
+  TimeEvidence evidence;
+  evidence.set_location(location);
+  evidence.set_option_name(is_rating ? "--ratings-time-format" : "--time-format");
+  for (uint32_t format = 0; format < uses_.size(); ++format) {
+    if (uses_[format].row_count == 0) continue;
+    TimeEvidence::FormatUse& use = (*evidence.mutable_uses_by_format())[format];
+    use.set_row_count(uses_[format].row_count);
+    use.set_min_number(uses_[format].min_number);
+  }
+  evidence.set_excluded_formats(kLookAlikeFormats & ~fitting_look_alikes_);
+  return evidence;
 }
 
 }  // namespace dsgd

@@ -78,19 +78,7 @@ def test_exclude_rated_needs_no_values(model, tmp_path, text):
     assert summary["excluded_rated_count"] == 1
 
 
-@pytest.mark.parametrize("marker", ["NA", "\\N", "nan"])
-@pytest.mark.parametrize("is_first", [True, False])
-def test_null_marker_among_numbers_is_a_missing_id(tmp_path, marker, is_first):
-    nulls = f"{marker},501,1\n" * 50
-    rows = nulls + FLOAT_ROWS if is_first else FLOAT_ROWS * 3 + nulls
-    command = write_training_command(tmp_path, rows)
-    assert f"user id is the null marker {marker}" in run_dsgd(*command, expected_exit_code=1).stderr
-    dataset = run_dsgd_json(*command, "--max-skipped-rows=50")["dataset"]
-    assert (dataset["user_count"], dataset["user_id_type"]) == (3, "int64")
-
-
-def test_null_marker_is_not_skipped_in_a_column_of_text(tmp_path):
-    command = write_training_command(tmp_path, "NA,1,1\nDE,1,2\n")
-    assert run_dsgd_json(*command)["dataset"]["user_count"] == 2
-    command = write_training_command(tmp_path, "NA,1,1\n" * 50 + "DE,1,2\n")
-    assert "ambiguous" in run_dsgd(*command, "--max-skipped-rows=50", expected_exit_code=1).stderr
+def test_a_list_of_ids_in_utf_16_is_refused(model, tmp_path):
+    (tmp_path / "ids.txt").write_text("501\n502\n", encoding="utf-16")
+    query = ("recommend", model, "--user=1", "--exclude-file", tmp_path / "ids.txt")
+    assert "save it as UTF-8" in run_dsgd(*query, expected_exit_code=2).stderr

@@ -1,20 +1,18 @@
-"""Files in the layouts that users bring give the clean file's model, or an error with the cause."""
+"""The options of an input's layout, and how it is reported, beyond one file of `dsgd train`."""
 
-import decimal
 import json
 import subprocess
 import sys
 import uuid
 
+import dsgd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from support.local_cluster import DSGD_BINARY, run_dsgd, run_dsgd_json
 
 ROWS = [(21, 7, 5), (21, 8, 1), (22, 7, 3), (22, 9, 4), (23, 8, 2), (23, 6, 5), (24, 9, 3)]
-HEADER = "user_id,item_id,value\n"
 PLAYS = ["--objective", "plays"]
-BY_INDEX = ["--user-column", 0, "--item-column", 1, "--value-column", 2]
 
 
 def format_rows(pattern, rows=ROWS):
@@ -25,13 +23,8 @@ def format_rows(pattern, rows=ROWS):
 
 
 def write_input(directory, content):
-    """Write one file, or a directory of them if `content` maps names to contents."""
     path = directory / "input"
-    if isinstance(content, dict):
-        path.mkdir()
-        for name, text in content.items():
-            (path / name).write_text(text)
-    elif isinstance(content, pa.Table):
+    if isinstance(content, pa.Table):
         pq.write_table(content, path)
     else:
         path.write_text(content)
@@ -53,159 +46,28 @@ def read_ids(path, side):
     return sorted(pq.read_table(path.parent / f"model/{side}.parquet")["id"].to_pylist())
 
 
-def create_table(users=None, **columns):
-    user_ids, item_ids, values = zip(*ROWS, strict=True)
-    users = user_ids if users is None else users
-    return pa.table({"user_id": users, "item_id": item_ids} | (columns or {"value": values}))
+def create_table(users):
+    _, item_ids, values = zip(*ROWS, strict=True)
+    return pa.table({"user_id": users, "item_id": item_ids, "value": values})
 
 
 CLEAN_ROWS = format_rows("{user},{item},{value}")
 ITEM_FIRST_HEADER = "movieId,userId,rating\n"
-EQUIVALENT_INPUTS = {
-    "double colon": (format_rows("{user}::{item}::{value}::{time}"), BY_INDEX),
-    "custom separator": (format_rows("{user}~|~{item}~|~{value}"), ["--separator", "~|~"]),
-    "escaped tab": (format_rows("{user}\t{item}\t{value}"), ["--separator", r"\t"]),
-    "aligned with spaces": (format_rows("{user:6}{item:4}{value:4}"), []),
-    "padded": ("user \titem\trating\n" + format_rows("{user:<5}\t{item:<4}\t{value}"), []),
-    "header of column numbers": ("0,1,2\n" + CLEAN_ROWS, ["--header"]),
-    "declared header below a title": ("Ratings\n" + HEADER + CLEAN_ROWS, ["--header=True"]),
-    "declared absence of a header": (CLEAN_ROWS, ["--header=False"]),
-    "recbole": (
-        "user_id:token\titem_id:token\trating:float\ttimestamp:float\n"
-        + format_rows("{user}\t{item}\t{value}\t{time}"),
-        [],
-    ),
-    "float ids in one part": (
-        {
-            "part-0.csv": HEADER + format_rows("{user},{item},{value}", ROWS[:3]),
-            "part-1.csv": HEADER + format_rows("{user}.0,{item}.0,{value}", ROWS[3:]),
-        },
-        [],
-    ),
-    **{
-        f"header only in {first}": (
-            {
-                first: ITEM_FIRST_HEADER + format_rows("{item},{user},{value}", ROWS[:2]),
-                second: format_rows("{item},{user},{value}", ROWS[2:]),
-            },
-            [],
-        )
-        for first, second in [("xaa", "xab"), ("xab", "xaa")]
-    },
-    "parts with another column order": (
-        {
-            "a.csv": HEADER + format_rows("{user},{item},{value}", ROWS[:3]),
-            "b.csv": "Value;Item ID;User ID\n" + format_rows("{value};{item};{user}", ROWS[3:]),
-        },
-        [],
-    ),
-    "decimal ids": (
-        create_table(pa.array([decimal.Decimal(row[0]) for row in ROWS], pa.decimal128(9, 2))),
-        [],
-    ),
-    "float32 ids": (create_table(pa.array([row[0] for row in ROWS], pa.float32())), []),
-}
-
-
-@pytest.fixture(scope="module")
-def clean_digest(tmp_path_factory):
-    return train(write_input(tmp_path_factory.mktemp("clean"), HEADER + CLEAN_ROWS))["digest"]
-
-
-@pytest.mark.parametrize(("content", "options"), EQUIVALENT_INPUTS.values(), ids=EQUIVALENT_INPUTS)
-def test_gives_the_clean_model(tmp_path, clean_digest, content, options):
-    assert train(write_input(tmp_path, content), *options)["digest"] == clean_digest
-
-
-STRAY_QUOTES = 'a\t1\tDawn\na\t2\t"Intro\nb\t1\tDawn\nb\t3\tDub 7"\nc\t1\tDawn\n'
 LEADING_QUOTE = 'u1\t"lucky" lane\t4\nu1\tharbour\t2\nu2\t"lucky" lane\t6\n'
-BACKSLASHES = HEADER + '1,"Take \\"5\\", live",4\n2,AC\\DC,3\n2,"C:\\\\",2\n'
-NO_VALUE = ["--value-column", "none"]
-# The content, the options, the cause, the options that resolve it, and the resulting item ids.
-AMBIGUOUS_INPUTS = {
-    "stray quotes": (
-        STRAY_QUOTES,
-        [*PLAYS, "--user-column=0", "--item-column=1", *NO_VALUE, "--max-skipped-rows=9"],
-        "row 2: a quote opened in this row spans 3 lines",
-        ["--quoting", "none"],
-        [1, 2, 3],
-    ),
-    "leading quote": (
-        LEADING_QUOTE,
-        PLAYS,
-        "row 1: text follows a closing quote",
-        ["--quoting", "none"],
-        ['"lucky" lane', "harbour"],
-    ),
-    "backslash escapes": (
-        BACKSLASHES,
-        [],
-        "escaped with a backslash",
-        ["--quoting", "backslash"],
-        ["AC\\DC", "C:\\", 'Take "5", live'],
-    ),
-    "timestamps without a header": (
-        format_rows("{user}\t{item}\t{time}"),
-        PLAYS,
-        "column 2 looks like Unix timestamps",
-        NO_VALUE,
-        [6, 7, 8, 9],
-    ),
-    "unknown item name": (
-        "user_id,event,clip\n" + format_rows("{user},view,{item}"),
-        PLAYS,
-        "the item column is ambiguous",
-        ["--item-column", "clip"],
-        [6, 7, 8, 9],
-    ),
-    "unknown user and value names": (
-        "grade,critic,asin\n" + format_rows("{value},{user},{item}"),
-        [],
-        "the user and value columns are ambiguous",
-        ["--user-column", "critic", "--value-column", "grade"],
-        [6, 7, 8, 9],
-    ),
-    "artist beside a track": (
-        "user_id,artist,track_name,plays\n" + format_rows("{user},Band,{item},{value}"),
-        PLAYS,
-        'both "artist" and "track_name" could be the item',
-        ["--item-column", "track_name"],
-        [6, 7, 8, 9],
-    ),
-    "flag as the only number": (
-        create_table(is_organic=[0, 1, 1, 0, 1, 0, 0]),
-        [],
-        'whether "is_organic" holds ratings',
-        ["--value-column", "is_organic"],
-        [6, 7, 8, 9],
-    ),
-}
 
 
-@pytest.mark.parametrize(
-    ("content", "options", "cause", "resolution", "item_ids"),
-    AMBIGUOUS_INPUTS.values(),
-    ids=AMBIGUOUS_INPUTS,
-)
-def test_names_the_cause_and_the_option(tmp_path, content, options, cause, resolution, item_ids):
-    path = write_input(tmp_path, content)
-    error = get_error(path, *options)
-    assert cause in error and resolution[0] in error
-    assert train(path, *options, *resolution)["dataset"]["skipped_row_count"] == 0
-    assert read_ids(path, "items") == item_ids
+@pytest.mark.parametrize("option", ["--validation", "--with-ratings"])
+def test_the_files_of_a_glob_after_an_option_are_not_trained(tmp_path, option):
+    path = write_input(tmp_path, CLEAN_ROWS)
+    arguments = ("train", path, "--output", tmp_path / "model", *PLAYS, option, path, path)
+    assert f"belongs to {option}" in run_dsgd(*arguments, expected_exit_code=2).stderr
 
 
-def test_no_header_reads_a_first_row_of_known_names_as_data(tmp_path):
-    path = write_input(tmp_path, "ann,abba\nbob,queen\n")
-    assert "--header or --no-header" in get_error(path, *PLAYS)
-    path.write_text("listener,song\nbob,queen\n")
-    train(path, *PLAYS, "--no-header")
-    assert read_ids(path, "items") == ["queen", "song"]
-
-
-def test_a_declared_header_of_another_width_does_not_consume_a_data_row(tmp_path):
-    path = write_input(tmp_path, "a,b\n" + CLEAN_ROWS)
-    assert "row 1: --header is set" in get_error(path, "--header", *BY_INDEX)
+def test_the_only_input_may_follow_an_option(tmp_path):
+    path = write_input(tmp_path, CLEAN_ROWS)
+    options = ["--output", tmp_path / "model", "--rank=4", *PLAYS]
+    status = run_dsgd_json("train", "--with-ratings", path, path, *options)
+    assert status["digest"] == train(path, *PLAYS, "--with-ratings", path)["digest"]
 
 
 def test_ratings_have_their_own_header_option(tmp_path):
@@ -216,41 +78,6 @@ def test_ratings_have_their_own_header_option(tmp_path):
     expected = train(path, *options)["digest"]
     ratings_path.write_text("0,1,2\n24,7,5\n")
     assert train(path, *options, "--ratings-header")["digest"] == expected
-
-
-def test_an_empty_time_is_not_reported_as_another_format(tmp_path):
-    path = write_input(tmp_path, "user,item,value,day\n1,2,3,2026-01-01\n1,3,4,\n")
-    assert "row 3: the time is empty" in get_error(path, "--time-column=day")
-
-
-REFUSED_INPUTS = {
-    "matrix market": (
-        "%%MatrixMarket matrix coordinate real general\n%\n30 9 7\n"
-        + format_rows("{user} {item} {value}"),
-        "the file is Matrix Market",
-    ),
-    "json lines": (
-        format_rows('{{"user": {user}, "item": {item}, "rating": {value}}}'),
-        "the file is JSON or JSON Lines",
-    ),
-    "parts with other columns": (
-        {"a.csv": "user,song,rating\n" + CLEAN_ROWS, "b.csv": "user,artist,rating\n" + CLEAN_ROWS},
-        "have different column layouts",
-    ),
-    "float ids beside text ids": (
-        HEADER + "1.0,2,3\n4,5,1\n" * 50 + "guest,5,4\n",
-        "the user ids include both numbers such as 13.0 and text",
-    ),
-    "rounded float32 ids": (
-        create_table(pa.array([2.0**24 + row[0] for row in ROWS], pa.float32())),
-        "a float32 column rounds different ids from 2^24 on",
-    ),
-}
-
-
-@pytest.mark.parametrize(("content", "cause"), REFUSED_INPUTS.values(), ids=REFUSED_INPUTS)
-def test_names_the_cause(tmp_path, content, cause):
-    assert cause in get_error(write_input(tmp_path, content), "--max-skipped-rows=2")
 
 
 def test_separate_inputs_do_not_swap_columns(tmp_path):
@@ -336,3 +163,52 @@ def test_dialect_in_submit_evaluate_and_the_http_api(shared_cluster, tmp_path):
     reply = shared_cluster.request(shared_cluster.get_leader(), "/v1/jobs", request)
     job_id = json.loads(reply[1])["job_id"]
     assert shared_cluster.run_json("job", "wait", job_id)["digest"] == status["digest"]
+
+
+def test_literal_ids_in_python_and_the_http_api(shared_cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("DSGD_BINARY", str(DSGD_BINARY))
+    path = write_input(tmp_path, "NA,7,1\n" + CLEAN_ROWS)
+    status = dsgd.train(path, tmp_path / "model", rank=4, literal_ids=True, progress=False)
+    assert "NA" in read_ids(path, "users")
+    options = {"inputs": [str(path)], "literal_ids": True}
+    request = {"model": "literal", "input": options, "options": {"rank": 4}}
+    reply = shared_cluster.request(shared_cluster.get_leader(), "/v1/jobs", request)
+    job_id = json.loads(reply[1])["job_id"]
+    assert shared_cluster.run_json("job", "wait", job_id)["digest"] == status["digest"]
+
+
+def test_the_rows_of_all_workers_decide(shared_cluster, tmp_path):
+    """Each part but the last fits both Unix seconds and %y%m%d%H%M."""
+    path = tmp_path / "input"
+    path.mkdir()
+
+    def write_part(index, time):
+        rows = format_rows(f"{{user}},{{item}},{{value}},{time}")
+        (path / f"{index}.csv").write_text("user,item,value,time\n" + rows)
+
+    for index in range(12):
+        write_part(index, 1512301800)
+    options = ["--time-column=time", "--rank=4"]
+    submit = ["submit", path, *options, "--model=all-rows", "--wait"]
+    for last_time, cause in [(1512301859, "all fit two formats"), (20788, "several formats")]:
+        write_part(12, last_time)
+        error = get_error(path, "--time-column=time").partition("error: ")[2].strip()
+        assert cause in error and error in shared_cluster.run(*submit, expected_exit_code=1).stderr
+    write_part(12, 1512301899)
+    assert shared_cluster.run_json(*submit)["digest"] == train(path, options[0])["digest"]
+    write_part(12, 20788)
+    query = ["recommend", "all-rows", "--user=21", "--exclude-rated", path, options[0]]
+    assert "several formats" in shared_cluster.run(*query, expected_exit_code=1).stderr
+
+
+def test_each_input_has_its_own_time_format(tmp_path):
+    path, other_path = tmp_path / "plays", tmp_path / "other"
+    path.write_text("user,item,value,time\n" + format_rows("{user},{item},{value},{time}"))
+    other_path.write_text("user,item,value,time\n30,7,1,20788\n")
+    status = run_dsgd_json(
+        "train", path, other_path, "--time-column=time", "--output", tmp_path / "m"
+    )
+    assert status["dataset"]["input_row_count"] == 8
+    other_path.write_text("user,item,value,time\n30,7,1,1512301800\n")
+    options = [*PLAYS, "--time-column=time", "--since=2001-01-01", "--with-ratings", other_path]
+    assert "set --ratings-time-format s or" in get_error(path, *options)

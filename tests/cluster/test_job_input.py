@@ -118,3 +118,11 @@ def test_restart_rejects_changed_values_with_the_same_size_and_time(start_cluste
     cluster.restart_node("worker-0")
     status = cluster.run_json("job", "wait", job_id, expected_exit_code=1)
     assert "the input has changed" in status["error"]
+
+
+def test_a_missing_input_is_not_reported_as_an_outage(start_cluster, tmp_path):
+    cluster = start_cluster(3, "--meta-nodes", 1)
+    result = cluster.run(
+        "submit", tmp_path / "missing", "--model=m", "--wait", expected_exit_code=1
+    )
+    assert "not found" in result.stderr and "no worker" not in result.stderr.splitlines()[-1]

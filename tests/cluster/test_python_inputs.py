@@ -55,7 +55,7 @@ def test_a_column_that_parquet_cannot_store_is_a_usage_error(train_digest):
 def test_a_mixed_column_is_not_coerced_to_its_first_type(train_digest):
     frame = ROWS.to_pandas().astype({"user_id": str})
     first, second = frame[:57], frame[57:]
-    window = {"time_column": "hour", "since": "2026-01-02"}
+    window = {"time_column": "hour", "since": "2026-01-02", "time_format": "s"}
     for columns in [
         {"hour": second.hour.map(lambda time: int(time.timestamp()))},
         {"user_id": (second.user_id + ".00").map(Decimal)},
@@ -72,7 +72,7 @@ def test_a_mixed_column_is_not_coerced_to_its_first_type(train_digest):
 def test_mixed_categories_are_not_coerced_to_their_first_type(train_digest):
     frame = ROWS.to_pandas()
     times = [*frame.hour[:57], *(int(time.timestamp()) for time in frame.hour[57:])]
-    window = {"time_column": "hour", "since": "2026-01-02"}
+    window = {"time_column": "hour", "since": "2026-01-02", "time_format": "s"}
     mixed_frame = frame.assign(hour=pd.Series(times, dtype=object).astype("category"))
     assert train_digest(mixed_frame, **window) == train_digest(frame, **window)
 
@@ -115,7 +115,7 @@ def test_column_indexes_count_the_partition_columns_of_a_table(train_digest, tmp
 def test_another_column_does_not_replace_a_partition_column(train_digest, tmp_path):
     rows = RATINGS.append_column("artist_id", ROWS["value"])
     write_deltalake(tmp_path / "table", rows, partition_by=["item_id"])
-    with pytest.raises(dsgd.DsgdError, match='"item_id" is a partition key'):
+    with pytest.raises(dsgd.DsgdError, match='both the partition key "item_id" and'):
         train_digest(DeltaTable(tmp_path / "table"))
 
 

@@ -84,8 +84,7 @@ def test_time_column(events, reference, tmp_path, encode, layout):
     status = train(tmp_path / "events", *SPLIT)
     assert_same_job(status, reference[1])
     assert status["dataset"]["columns"]["time"] == "played"
-    is_uncertain = encode in (ENCODINGS["epoch days"], ENCODINGS["spreadsheet dates"])
-    assert any("--time-format" in warning for warning in status["warnings"]) == is_uncertain
+    assert status["warnings"] == []
 
 
 @pytest.mark.parametrize(
@@ -118,23 +117,13 @@ def test_time_format_pattern(events, reference, tmp_path, pattern):
         assert_same_job(train(tmp_path / name, *SPLIT, "--time-format", pattern), reference[1])
 
 
-@pytest.mark.parametrize(("time", "time_format"), [(46_085, "excel"), (20_516, "days"), (9, "s")])
-def test_warns_about_an_uncertain_format_unless_it_is_given(tmp_path, time, time_format):
-    path = tmp_path / "events.csv"
-    path.write_text(f"user_id,item_id,value,t\n1,2,3,{time}\n4,5,1,{time}\n")
-    [warning] = train(path, "--time-column=t")["warnings"]
-    assert f"--time-format {time_format}," in warning
-    assert train(path, "--time-column=t", "--time-format", time_format)["warnings"] == []
-
-
 @pytest.mark.parametrize(
     ("times", "options"),
     [
-        ([1_700_000_000, 1_772_582_400, 1_700_000_000_000], []),
         ([11_01_2026, 12_04_2026, 13_01_2026], ["--time-format=%d%m%Y"]),
-        ([1_700_000_000, 1_772_582_400, 46_085, 0], []),
+        ([1_700_000_000, 1_772_582_400, 0], ["--max-skipped-rows=1"]),
     ],
-    ids=["mixed units", "day first", "reset clocks"],
+    ids=["day first", "reset clock"],
 )
 def test_extreme_numbers_do_not_decide_for_a_row_group(tmp_path, times, options):
     rows = pd.DataFrame({"user_id": range(len(times)), "item_id": 1, "value": 1, "t": times})
@@ -181,7 +170,17 @@ def test_partition_key(events, reference, tmp_path, pattern):
 def test_partition_key_that_is_a_part_of_a_date(events, tmp_path):
     events.assign(day=events.played.dt.day).to_parquet(tmp_path / "events", partition_cols=["day"])
     arguments = ["train", tmp_path / "events", "--output", tmp_path / "model", "--time-column=day"]
-    assert "is not a whole date" in run_dsgd(*arguments, expected_exit_code=1).stderr
+    assert "of its partition is no" in run_dsgd(*arguments, expected_exit_code=1).stderr
+
+
+def test_a_parquet_file_without_a_footer_matters_only_before_until(events, reference, tmp_path):
+    for day in (SINCE, UNTIL):
+        (tmp_path / f"events/played={day}").mkdir(parents=True)
+    events.to_parquet(tmp_path / f"events/played={SINCE}/a.parquet")
+    (tmp_path / f"events/played={UNTIL}/a.parquet").write_text("PAR1" + "\0" * 9999)
+    assert_same_job(train(tmp_path / "events", *SPLIT), reference[1])
+    arguments = ["train", tmp_path / "events", "--output", tmp_path / "model", WINDOW[0]]
+    assert f"played={UNTIL}/a.parquet" in run_dsgd(*arguments, expected_exit_code=1).stderr
 
 
 def test_submit_and_evaluate(shared_cluster, events, reference, tmp_path):
@@ -334,6 +333,7 @@ def test_memory_check_counts_only_the_rows_in_the_window(tmp_path):
     columns = {"user_id": rows % 97, "item_id": rows % 89, "value": rows % 5, "t": rows // 1000}
     pq.write_table(pa.table(columns), tmp_path / "events")
     options = ["--memory-limit=64MiB", "--time-column=t", "--until=1970-01-01T00:00:02"]
+    options.append("--time-format=s")
     assert train(tmp_path / "events", *options)["dataset"]["input_row_count"] == 2000
 
 
@@ -359,6 +359,10 @@ def test_memory_check_counts_only_the_rows_in_the_window(tmp_path):
         ("2026-03-04", ["--time-format=ms"], 2, "--time-format needs --time-column"),
         ("2026-03-04", ["--time-column=t", "--time-format=millis"], 2, "expected s, ms"),
         ("2026-03-04", ["--time-column=t", "--time-format=%Y %Z"], 2, "expected s, ms"),
+        *(
+            ("2026-03-04", ["--time-column=t", f"--time-format={pattern}"], 2, "every field from")
+            for pattern in ("%Y-W%V-%u", "%Y-%M-%d", "%Y-%d", "%Y-%m-%d %I:%M")
+        ),
     ],
 )
 def test_names_the_cause(tmp_path, time, options, exit_code, cause):

@@ -6,6 +6,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/proto.h"
 #include "gate/pair_sample.h"
 #include "ingest/memory_limit.h"
 #include "ingest/shuffle/row_decay.h"
@@ -248,6 +249,9 @@ proto::ingest::Totals RatingSender::ReadSplit(const proto::ingest::Assignment::S
   totals.set_skip_reason(summary.first_skip_reason);
   totals.set_has_float_users(summary.has_float_users);
   totals.set_has_float_items(summary.has_float_items);
+  *totals.mutable_content_evidence() =
+      ParseProto<proto::input::ContentEvidence>(summary.content_evidence);
+  if (split.is_validation()) totals.mutable_content_evidence()->clear_unnamed_user_location();
   totals.set_input_row_count(row_counts[0]);
   totals.set_validation_row_count(row_counts[1]);
   if (!split.is_validation()) {

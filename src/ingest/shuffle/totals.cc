@@ -11,6 +11,7 @@
 #include "ingest/shuffle/refit_statistics.h"
 #include "ingest/shuffle/time_histogram.h"
 #include "ingest/shuffle/value_statistics.h"
+#include "io/content_evidence.h"
 #include "model/refit.h"
 
 namespace dsgd::shuffle {
@@ -38,6 +39,9 @@ void MergeTotals(const Totals& totals, Totals& sum) {
   sum.set_has_string_items(sum.has_string_items() || totals.has_string_items());
   sum.set_has_float_users(sum.has_float_users() || totals.has_float_users());
   sum.set_has_float_items(sum.has_float_items() || totals.has_float_items());
+  if (totals.has_content_evidence()) {
+    MergeContentEvidence(totals.content_evidence(), *sum.mutable_content_evidence());
+  }
   sum.set_rating_count(sum.rating_count() + totals.rating_count());
   sum.set_training_count(sum.training_count() + totals.training_count());
   sum.set_small_value_count(sum.small_value_count() + totals.small_value_count());
@@ -90,9 +94,8 @@ IdType ChooseIdType(Side side, const RowWeights& weights, const Totals& input_to
   if (weights.has_text_id() &&
       (is_users ? input_totals.has_float_users() : input_totals.has_float_items())) {
     throw Error(ErrorCode::kInvalidInput,
-                "the {} ids include both numbers such as 13.0 and text, or null markers such as NA "
-                "and text, so it is ambiguous whether those are text; quote them if they are, or "
-                "else remove the fractions and markers",
+                "the {} ids include both numbers such as 13.0 and text, so it is ambiguous whether "
+                "13.0 is 13; remove the fractions, or set --literal-ids if they are text",
                 is_users ? "user" : "item");
   }
   const bool is_declared_as_string =

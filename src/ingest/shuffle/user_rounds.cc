@@ -7,6 +7,7 @@
 #include "ingest/shuffle/rating_records.h"
 #include "ingest/shuffle/rounds.h"
 #include "ingest/shuffle/time_histogram.h"
+#include "io/content_evidence.h"
 #include "model/objectives/objective.h"
 
 namespace dsgd::shuffle {
@@ -83,6 +84,8 @@ GroupedRatings GroupRatings(ReceivedRatings previous, RoundContext& context, Rou
   facts.summary.input_row_count = input.totals.input_row_count();
   facts.summary.skipped_row_count = input.totals.skipped_row_count();
   facts.read_totals = input.totals;
+  CheckTimeFormats(input.totals.content_evidence());
+  CheckTrailers(input.totals.content_evidence());
   CheckRowCounts(input.totals, facts.summary.columns, facts.summary.has_validation_time);
   facts.content_digest = input.totals.content_digest();
   facts.summary.rows_per_day = SummarizeDays(input.totals.day_bins(), facts.pair_rules.has_until);
@@ -183,6 +186,10 @@ PlacedUsers MoveUsers(GroupedRatings previous, RoundContext& context, RoundInput
   facts.summary.user_count = weights.row_count();
   facts.summary.user_text_bytes = weights.text_bytes();
   facts.summary.user_id_type = ChooseIdType(Side::kUsers, weights, facts.read_totals);
+  if (weights.max_rating_count() == 1 &&
+      facts.summary.rating_count >= facts.summary.input_row_count) {
+    CheckUniqueUsers(facts.read_totals.content_evidence(), facts.summary.input_row_count);
+  }
   users.max_rating_count = weights.max_rating_count();
   CheckStripeUserCount(facts.summary.user_count / facts.layout.grid.size);
   context.CheckMemory(facts);

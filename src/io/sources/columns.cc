@@ -13,6 +13,8 @@
 
 #include "base/error.h"
 #include "base/number_parser.h"
+#include "io/sources/column_sample.h"
+#include "io/sources/row_collector.h"
 #include "model/objectives/objective.h"
 
 namespace dsgd {
@@ -22,24 +24,28 @@ namespace {
 struct Role {
   std::string_view name;
   std::optional<std::string> InputOptions::* option;
-  std::string_view default_name;
   std::string_view known_names;
 };
 
 constexpr std::array<Role, kRoleCount> kRoles = {{
-    {"user", &InputOptions::user_column, "userid",
-     " userid user uid username customer customerid listener listenerid memberid visitorid "},
-    {"item", &InputOptions::item_column, "itemid",
+    {"user", &InputOptions::user_column,
+     " userid user uid username customer customerid listener listenerid memberid visitorid account "
+     "accountid "},
+    {"item", &InputOptions::item_column,
      " itemid item iid movie movieid track trackid song songid artist artistid product productid "
-     "book bookid isbn asin "},
-    {"value", &InputOptions::value_column, "value",
+     "book bookid isbn asin sku "},
+    {"value", &InputOptions::value_column,
      " value rating ratings plays playcount count weight score stars "},
-    {"time", &InputOptions::time_column, "", ""},
+    {"time", &InputOptions::time_column, ""},
 }};
+// Beside a column with one of these names, a text column is an attribute of that id.
+constexpr std::string_view kExactIdNames = " userid user itemid item ";
+// Any numeric column may be the value instead of one with these names.
+constexpr std::string_view kGenericValueNames = " count weight score ";
 constexpr std::string_view kTimeNames =
     " timestamp ts time date datetime eventtime createdat updatedat ";
-// Numeric columns that do not hold play counts: row indexes.
-constexpr std::string_view kIgnoredNames = " index indexlevel0 unnamed0 ";
+constexpr std::string_view kCalendarFieldNames = " year month week day hour minute ";
+constexpr std::string_view kRowIndexNames = " index indexlevel0 unnamed0 ";
 // Beside a column whose name contains one of these, the artist may be an attribute of the item.
 constexpr std::array<std::string_view, 8> kItemNameParts = {
     "track", "song", "title", "album", "release", "video", "recording", "item"};
@@ -74,8 +80,19 @@ bool IsIndex(const std::string& option) {
 class ColumnSelector {
  public:
   ColumnSelector(std::span<const ColumnDescription> columns, const LayoutRequest& request)
-      : columns_(columns), request_(request) {
+      : columns_(columns), request_(request), candidates_(columns.begin(), columns.end()) {
     selected_.fill(kNoColumn);
+    // Spark moves a partition column out of the files and into directories named KEY=VALUE.
+    for (const auto& [key, value] : ListPartitionKeys(request)) {
+      const auto has_key = [&](auto& column) {
+        return NormalizeName(column.name) == NormalizeName(key);
+      };
+      if (std::ranges::any_of(candidates_, has_key) ||
+          NormalizeName(key) == NormalizeName(request.options.time_column.value_or(""))) {
+        continue;
+      }
+      candidates_.push_back({std::string(key), [value] { return std::vector{value}; }});
+    }
   }
 
   InputLayout Select() {
@@ -95,15 +112,19 @@ class ColumnSelector {
     layout.set_has_names(std::ranges::any_of(columns_, [&](const ColumnDescription& column) {
       return column.name != std::to_string(&column - columns_.data());
     }));
+    const bool needs_value =
+        std::ranges::count(missing_roles, kValueRole) > 0 && !options.is_value_optional;
     // An index is no known name, so this selects nothing in a file without a header.
-    for (const ColumnRole role : missing_roles) SelectByName(role);
-    for (const ColumnRole role : missing_roles) RejectPartitionKey(role);
+    for (const ColumnRole role : missing_roles) {
+      if (role != kValueRole || needs_value) SelectByName(role);
+    }
     std::erase_if(missing_roles, [&](ColumnRole role) { return selected_[role] != kNoColumn; });
     if (layout.has_names()) {
       CheckMissingNames(missing_roles);
     } else if (!missing_roles.empty()) {
       SelectByPosition(missing_roles);
     }
+    if (needs_value) CheckOtherNumbers();
     if (options.is_value_optional) selected_[kValueRole] = kNoColumn;
     for (const int index : selected_) {
       layout.add_column_indexes(index);
@@ -112,19 +133,30 @@ class ColumnSelector {
     if (options.time_column && selected_[kTimeRole] == kNoColumn) {
       layout.set_column_names(kTimeRole, *options.time_column);
     }
+    CheckValuesAreNotTimes(layout, columns_, request_);
     return layout;
   }
 
  private:
-  [[noreturn]] void Fail(ColumnRole role, const std::string& cause) const {
+  // `suggested_index` is that of a candidate.
+  [[noreturn]] void Fail(ColumnRole role, const std::string& cause,
+                         int suggested_index = kNoColumn) const {
     const auto names = columns_ | std::views::take(32) | std::views::transform([](auto& column) {
                          return column.name.substr(0, 64);
                        });
+    const bool is_column = suggested_index != kNoColumn && !IsPartitionKey(suggested_index);
     throw Error(
         ErrorCode::kInvalidInput,
-        "{}: {}; the columns are {}. Set --{}-column to a name or a 0-based index{}",
+        "{}: {}; the columns are {}. Set --{}-column to a name or a 0-based index{}{}",
         request_.location, cause, names, kRoles[role].name,
+        is_column ? fmt::format(", such as {}", QuoteText(columns_[suggested_index].name)) : "",
         role == kValueRole ? ", or with --objective plays to \"none\" to count each row as 1" : "");
+  }
+
+  bool IsPartitionKey(int index) const { return index >= std::ssize(columns_); }
+
+  std::string DescribeCandidate(int index) const {
+    return (IsPartitionKey(index) ? "the partition key " : "") + QuoteText(candidates_[index].name);
   }
 
   bool IsOptional(ColumnRole role) const {
@@ -151,11 +183,18 @@ class ColumnSelector {
     return indexes;
   }
 
+  // Calls matches(index) for the unused columns and partition keys.
   template <typename Predicate>
-  std::vector<int> FindUnusedColumns(Predicate matches) const {
-    std::vector<int> indexes = FindColumns(matches);
-    std::erase_if(indexes, [&](int index) { return IsSelected(index); });
+  std::vector<int> FindCandidates(Predicate matches) const {
+    std::vector<int> indexes;
+    for (int index = 0; index < std::ssize(candidates_); ++index) {
+      if (!IsSelected(index) && matches(index)) indexes.push_back(index);
+    }
     return indexes;
+  }
+
+  bool HasName(int index, std::string_view names) const {
+    return ContainsName(names, candidates_[index].name);
   }
 
   void SelectByOption(ColumnRole role, const std::string& option) {
@@ -189,96 +228,84 @@ class ColumnSelector {
   }
 
   void SelectByName(ColumnRole role) {
-    auto matches = FindUnusedColumns(
-        [&](auto& column) { return NormalizeName(column.name) == kRoles[role].default_name; });
-    if (matches.empty()) {
-      matches = FindUnusedColumns(
-          [&](auto& column) { return ContainsName(kRoles[role].known_names, column.name); });
-    }
-    if (matches.size() == 1 && NormalizeName(columns_[matches[0]].name).starts_with("artist")) {
+    auto matches =
+        FindCandidates([&](int index) { return HasName(index, kRoles[role].known_names); });
+    if (matches.empty()) return;
+    const auto is_exact = [&](int index) { return HasName(index, kExactIdNames); };
+    if (std::ranges::any_of(matches, is_exact)) {
+      std::erase_if(matches, [&](int index) {
+        return !is_exact(index) && !AreNumbers(candidates_[index].read_sample());
+      });
+      std::ranges::stable_partition(matches, is_exact);
+    } else if (NormalizeName(candidates_[matches[0]].name).starts_with("artist")) {
       std::ranges::copy(
-          FindUnusedColumns([](auto& column) { return IsItemColumnName(column.name); }),
+          FindCandidates([&](int index) { return IsItemColumnName(candidates_[index].name); }),
           std::back_inserter(matches));
     }
-    if (matches.size() > 1) {
-      Fail(role, fmt::format("both {:?} and {:?} could be the {} column", columns_[matches[0]].name,
-                             columns_[matches[1]].name, kRoles[role].name));
-    }
-    if (!matches.empty()) selected_[role] = matches[0];
-  }
-
-  void CheckMissingNames(std::vector<ColumnRole> roles) const {
-    if (roles.size() > 1 && IsOptional(roles.back())) roles.pop_back();
-    if (roles.size() == 1) return CheckMissingName(roles[0]);
-    if (roles.empty()) return;
-    const auto names = roles | std::views::transform([](auto role) { return kRoles[role].name; });
-    Fail(roles[0], fmt::format("the {} columns are ambiguous or missing: no column has a known "
-                               "name, so each needs its option",
-                               fmt::join(names, " and ")));
-  }
-
-  // Play counts that are used may be absent only if no other column could hold them.
-  void CheckMissingName(ColumnRole role) const {
-    if (role == kValueRole && request_.options.is_value_optional) return;
-    const auto candidates = FindUnusedColumns([&](const ColumnDescription& column) {
-      const auto is_known = [&](auto& other) {
-        return ContainsName(other.known_names, column.name);
-      };
-      if (ContainsName(kIgnoredNames, column.name) || std::ranges::any_of(kRoles, is_known))
-        return false;
-      // pandas' count() keeps the name of the column that it counts.
-      if (ContainsName(kTimeNames, column.name)) {
-        return IsOptional(role) && column.is_numeric && column.may_have_counts &&
-               column.may_have_counts();
-      }
-      // pandas leaves its index, the first column, unnamed.
-      if (&column == columns_.data() && NormalizeName(column.name).empty()) return false;
-      return role != kValueRole || column.is_numeric ||
-             (column.has_numeric_text && column.has_numeric_text());
-    });
-    if (candidates.empty()) {
-      if (IsOptional(role)) return;
-      Fail(role, fmt::format("the {} column is missing", kRoles[role].name));
-    }
-    if (role != kValueRole) {
-      Fail(role, fmt::format("the {} column is ambiguous: no column has a known name for it",
-                             kRoles[role].name));
-    }
-    Fail(role,
-         fmt::format("the value column is ambiguous: it is unknown whether {:?} holds {}",
-                     columns_[candidates[0]].name, IsOptional(role) ? "play counts" : "ratings"));
-  }
-
-  // Returns whether SelectByName would choose differently if the partition key `key` were a column.
-  // A KEY=VALUE directory above the input need not be a partition, so beside a column with a known
-  // name, only the default name counts there.
-  bool CompetesForRole(std::string_view key, ColumnRole role) const {
-    const bool is_known = ContainsName(kRoles[role].known_names, key);
-    if (selected_[role] == kNoColumn) return is_known;
-    const std::string selected_name = NormalizeName(columns_[selected_[role]].name);
-    const std::string key_name = NormalizeName(key);
-    if (selected_name == kRoles[role].default_name || selected_name == key_name) return false;
-    if (key_name == kRoles[role].default_name) return true;
-    if (selected_name == kRoles[role].name) return false;
-    const bool is_in_input = request_.list_entry != nullptr ||
-                             request_.relative_path.find(fmt::format("/{}=", key)) != key.npos;
-    return is_in_input &&
-           (is_known || (selected_name.starts_with("artist") && IsItemColumnName(key)));
-  }
-
-  // Spark moves a partition column out of the files and into directories named KEY=VALUE.
-  void RejectPartitionKey(ColumnRole role) const {
-    for (const auto& [key, value] : ListPartitionKeys(request_)) {
-      if (!CompetesForRole(key, role)) continue;
+    if (matches.size() > 1) FailWithTwoCandidates(role, matches[0], matches[1]);
+    if (IsPartitionKey(matches[0])) {
       Fail(role, fmt::format("the {} column {:?} is a partition key, which is not read; "
                              "partition by another column",
-                             kRoles[role].name, key));
+                             kRoles[role].name, candidates_[matches[0]].name));
     }
+    selected_[role] = matches[0];
+  }
+
+  [[noreturn]] void FailWithTwoCandidates(ColumnRole role, int first, int second) const {
+    Fail(role,
+         fmt::format("both {} and {} could be the {} column", DescribeCandidate(first),
+                     DescribeCandidate(second), kRoles[role].name),
+         first);
+  }
+
+  // A missing value is left to CheckOtherNumbers, unless an id is missing too.
+  void CheckMissingNames(std::vector<ColumnRole> roles) const {
+    if (roles.empty() || roles[0] == kValueRole) return;
+    if (IsOptional(roles.back())) roles.pop_back();
+    const auto names = roles | std::views::transform([](auto role) { return kRoles[role].name; });
+    Fail(roles[0],
+         fmt::format("no column has a known name for the {}", fmt::join(names, " and the ")),
+         GetFirstIndex(FindCandidates([&](int index) { return !IsRowIndex(index); })));
+  }
+
+  static int GetFirstIndex(const std::vector<int>& indexes) {
+    return indexes.empty() ? kNoColumn : indexes[0];
+  }
+
+  // pandas leaves its index, the first column, unnamed.
+  bool IsRowIndex(int index) const {
+    return HasName(index, kRowIndexNames) ||
+           (index == 0 && NormalizeName(columns_[0].name).empty());
+  }
+
+  bool MayHoldValues(int index) const {
+    if (IsRowIndex(index) || HasName(index, kCalendarFieldNames)) return false;
+    const std::vector<std::string> fields = candidates_[index].read_sample();
+    // pandas' count() keeps the name of the column that it counts.
+    if (HasName(index, kTimeNames)) return std::ranges::count(fields, 1.0, ParseValue) > 1;
+    return AreNumbers(fields) && !AreNumericTimes(fields, /*includes_day_counts=*/false);
+  }
+
+  // An unused number competes with a value column of a generic name, and with counting rows as 1.
+  void CheckOtherNumbers() const {
+    const int selected = selected_[kValueRole];
+    if (selected != kNoColumn && !HasName(selected, kGenericValueNames)) return;
+    const int other =
+        GetFirstIndex(FindCandidates([&](int index) { return MayHoldValues(index); }));
+    if (other == kNoColumn) {
+      if (selected != kNoColumn || IsOptional(kValueRole)) return;
+      Fail(kValueRole, "the value column is missing");
+    }
+    if (selected != kNoColumn) FailWithTwoCandidates(kValueRole, selected, other);
+    Fail(kValueRole,
+         fmt::format("the value column is ambiguous: it is unknown whether {} holds {}",
+                     DescribeCandidate(other), IsOptional(kValueRole) ? "play counts" : "ratings"),
+         other);
   }
 
   // The remaining columns take the remaining roles in order, if their numbers are equal.
   void SelectByPosition(std::vector<ColumnRole> roles) {
-    auto candidates = FindUnusedColumns([](auto&) { return true; });
+    auto candidates = FindCandidates([&](int index) { return !IsPartitionKey(index); });
     // With "none", the column in the value's position is left unread.
     if (request_.options.value_column && selected_[kValueRole] == kNoColumn && roles.size() == 2 &&
         candidates.size() == 3) {
@@ -289,7 +316,8 @@ class ColumnSelector {
       Fail(roles.back(), fmt::format("the {} column is missing", kRoles[roles.back()].name));
     }
     if (candidates.size() > roles.size()) {
-      Fail(roles.front(), fmt::format("the {} column is ambiguous", kRoles[roles.front()].name));
+      Fail(roles.front(), fmt::format("the {} column is ambiguous", kRoles[roles.front()].name),
+           candidates[0]);
     }
     for (size_t index = 0; index < roles.size(); ++index) {
       selected_[roles[index]] = candidates[index];
@@ -298,6 +326,7 @@ class ColumnSelector {
 
   std::span<const ColumnDescription> columns_;
   const LayoutRequest& request_;
+  std::vector<ColumnDescription> candidates_;  // The columns, and then the partition keys.
   std::array<int, kRoleCount> selected_{};
 };
 
@@ -324,6 +353,23 @@ std::string NormalizeName(std::string_view name) {
 InputLayout SelectColumns(std::span<const ColumnDescription> columns,
                           const LayoutRequest& request) {
   return ColumnSelector(columns, request).Select();
+}
+
+void CheckValuesAreNotTimes(const InputLayout& layout, std::span<const ColumnDescription> columns,
+                            const LayoutRequest& request) {
+  const int index = layout.column_indexes(kValueRole);
+  if (layout.has_names() || request.options.value_column || index == kNoColumn ||
+      index >= std::ssize(columns)) {
+    return;
+  }
+  const std::vector<std::string> fields = columns[index].read_sample();
+  // A few counts may be in the range of years or day counts by chance, but not a whole sample.
+  if (!AreNumericTimes(fields, /*includes_day_counts=*/fields.size() + 1 >= kSampleRowCount))
+    return;
+  throw Error(ErrorCode::kInvalidInput,
+              "{0}: column {1} looks like times; set --value-column to {1} if it holds values, or "
+              "with --objective plays to \"none\" to count each row as 1",
+              request.location, index);
 }
 
 void CheckSameColumns(const InputLayout& first, const InputLayout& second) {

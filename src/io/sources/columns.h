@@ -1,4 +1,5 @@
-// Chooses the columns of a file from its column names and the options.
+// Chooses the columns of a file from its column names and the options. Values can only cause an
+// error (journal/design/input-layout.md).
 #pragma once
 
 #include <bitset>
@@ -26,10 +27,8 @@ inline constexpr int kNoColumn = -1;
 
 struct ColumnDescription {
   std::string name;  // In a file without a header, the index.
-  bool is_numeric = false;
-  // Optional. They read a sample, so they are called only if the column could be the missing value.
-  std::function<bool()> has_numeric_text = nullptr;
-  std::function<bool()> may_have_counts = nullptr;
+  // Returns the first fields, or none if the type rules out numbers.
+  std::function<std::vector<std::string>()> read_sample;
 };
 
 // What the choice of a file's layout depends on, besides its content.
@@ -38,13 +37,16 @@ struct LayoutRequest {
   const InputOptions& options;
   Objective objective;
   const FileListEntry* list_entry = nullptr;  // Null unless the input is a file list.
-  // The part of `location` below the input's directory. Only the listing knows it.
-  std::string_view relative_path = {};
 };
 
 // Returns a layout with the location and the columns. A column with a name is never chosen by its
 // position. Throws kInvalidInput, naming the option to use, if a column is missing or ambiguous.
 InputLayout SelectColumns(std::span<const ColumnDescription> columns, const LayoutRequest& request);
+
+// For a file without names, which is read by position. Throws kInvalidInput if the value column of
+// `layout` holds times.
+void CheckValuesAreNotTimes(const InputLayout& layout, std::span<const ColumnDescription> columns,
+                            const LayoutRequest& request);
 
 // Throws kInvalidInput unless the two files give their columns the same roles: by name if both have
 // names, and otherwise by index.

@@ -8,10 +8,10 @@
 
 #include "io/csv_id.h"
 #include "io/csv_tokenizer.h"
+#include "io/sources/column_sample.h"
 #include "io/sources/file_system.h"
 #include "io/sources/input_file.h"
 #include "io/sources/row_collector.h"
-#include "io/sources/unnamed_values.h"
 
 namespace dsgd {
 namespace {
@@ -20,13 +20,13 @@ namespace {
 constexpr std::array<std::string_view, 7> kSeparators = {"\x01", "\t", ";", "|", "::", ",", " "};
 
 CsvSample ParseSample(std::string_view head, std::string_view separator,
-                      const InputOptions& options, size_t max_row_count = kSampleRowCount) {
+                      const InputOptions& options) {
   const std::string_view text = RemovePartialLine(head);
   CsvSample sample{.separator = std::string(separator)};
   CsvTokenizer tokenizer(sample.separator, options.quoting.value_or(Quoting::kStandard));
   CsvTokenizer line_tokenizer(sample.separator, Quoting::kNone);
   std::map<size_t, size_t> frequencies;
-  for (size_t offset = 0, number = 1; offset < text.size() && sample.rows.size() < max_row_count;
+  for (size_t offset = 0, number = 1; offset < text.size() && sample.rows.size() < kSampleRowCount;
        ++number) {
     CsvRow row = tokenizer.ParseRow(text.substr(offset));
     // The reader reports a stray quote, with its row.
@@ -47,35 +47,24 @@ CsvSample ParseSample(std::string_view head, std::string_view separator,
 
 bool IsNumber(const std::string& field) { return ParseValue(field).has_value(); }
 
-// Returns whether `other` is a second reading of the rows that `best` divides. Ids such as
-// auth0|5f7c hold '|' or '::', so more columns are no evidence for those two.
+// Returns whether `other` is a second reading of the rows that `best` divides.
 bool IsAlternativeReading(const CsvSample& other, const CsvSample& best) {
-  if (other.separator == best.separator || other.matching_row_count < best.matching_row_count) {
+  if (other.separator == best.separator || other.matching_row_count < best.matching_row_count ||
+      best.column_count == 0) {
     return false;
   }
-  if (other.rows.empty() || best.rows.empty()) return false;
-  // Ctrl-A also joins the lists in a field. One space may be that of a timestamp.
-  if (best.separator == "\x01" && (other.separator != " " || other.column_count > 2)) return true;
-  // Hadoop writes "user,item<TAB>count", and uniq -c writes "count user,item".
-  if (best.column_count == 2 && other.column_count == 2) {
-    if (other.separator == ",") return true;
-    if (other.separator == " " && other.IsNumericColumn(0, 0) && !best.IsNumericColumn(0, 0))
-      return true;
-  }
-  // No id holds a tab, or is the '|' of "1 | 2".
-  const auto is_no_id = [&](auto& field) {
-    return field.find('\t') != field.npos || field == best.separator;
-  };
-  if (std::ranges::any_of(other.rows.back().fields, is_no_id)) return false;
-  // The comma of 1|2|3,5 is a decimal comma.
-  if (other.separator == "," && other.column_count < best.column_count &&
-      std::ranges::all_of(best.rows.back().fields, IsNumber)) {
-    return false;
-  }
-  const bool is_space = other.separator == " ";
-  const bool is_as_wide = other.column_count >= best.column_count;
-  return best.separator == "|" || best.separator == "::" ? is_as_wide || !is_space
-                                                         : is_as_wide && !is_space;
+  const std::vector<std::string>& fields = best.rows.back().fields;
+  // Spaces also occur in text and timestamps, but no id is a number and a space.
+  if (other.separator == " ") return IsNumber(other.rows.back().fields[0]) && !IsNumber(fields[0]);
+  // No id holds a tab, but Hadoop writes "user,item<TAB>count".
+  if (best.separator == "\t" && other.separator != ",") return false;
+  // Ids such as auth0|5f7c hold '|' or '::'.
+  const bool has_decimal_comma =
+      other.separator == "," && other.column_count < best.column_count &&
+      (best.separator == "\t" || best.separator == ";" || std::ranges::all_of(fields, IsNumber));
+  return !has_decimal_comma && std::ranges::any_of(fields, [&](const std::string& field) {
+    return field.find(other.separator) != field.npos;
+  });
 }
 
 // The candidate under which the most rows have one width wins, and then the one with more columns.
@@ -101,6 +90,8 @@ CsvSample ChooseSeparator(std::string_view head, const LayoutRequest& request) {
 
 bool IsMissingValue(const std::string& field) { return field.empty() || IsNullMarker(field); }
 
+bool HasDigit(std::string_view field) { return field.find_first_of("0123456789") != field.npos; }
+
 // Returns whether `fields` are 0,1,2 or V1,V2 or _c0,_c1, as tools name columns by default.
 bool AreNumberedNames(std::span<const std::string> fields) {
   if (fields.front().empty()) fields = fields.subspan(1);  // pandas leaves its index unnamed.
@@ -112,92 +103,72 @@ bool AreNumberedNames(std::span<const std::string> fields) {
   });
 }
 
-// The table's first row, and which of its two interpretations fit the rows below it.
-struct TableStart {
-  size_t row = 0;
-  bool may_be_header = false;
-  bool may_be_data = false;
-};
-
-// A name is not a number, is not missing and does not recur in its column. Data has no text in a
-// numeric column. A row that fits neither is malformed data, and one that fits both is data if it
-// has a digit.
-TableStart ClassifyRow(const CsvSample& sample, size_t row) {
-  const std::vector<std::string>& fields = sample.rows[row].fields;
-  bool fits_columns = true;
-  for (size_t column = 0; column < fields.size(); ++column) {
-    const std::string& field = fields[column];
-    const bool recurs = std::ranges::count(sample.ListFields(column, row + 1), field) > 0;
-    if (column == 0 && field.empty() && !recurs) continue;  // pandas leaves its index unnamed.
-    if (IsNumber(field) || IsMissingValue(field) || recurs)
-      return {.row = row, .may_be_data = true};
-    fits_columns = fits_columns && !sample.IsNumericColumn(column, row + 1);
-  }
-  return {row, !fits_columns || std::ranges::none_of(fields, HasDigit), fits_columns};
-}
-
 // Spreadsheets pad a title to the table's width with empty fields.
 bool FillsColumns(const CsvSample& sample, const std::vector<std::string>& fields) {
-  return fields.size() == sample.column_count &&
+  return fields.size() >= sample.column_count &&
          fields.size() - std::ranges::count(fields, "") >= 2;
 }
 
-// Returns whether the row has names for the user and the item that no other kind of row repeats.
-bool NamesBothIds(const CsvSample& sample, size_t row, const InputOptions& options) {
+// Returns the fields of `row` that could be names: text that no other kind of row has in its
+// column.
+std::vector<std::string> ListPossibleNames(const CsvSample& sample, size_t row) {
   const std::vector<std::string>& fields = sample.rows[row].fields;
-  return std::ranges::all_of(std::array{kUserRole, kItemRole}, [&](ColumnRole role) {
-    const auto name =
-        std::ranges::find_if(fields, [&](auto& field) { return IsRoleName(field, role, options); });
-    return name != fields.end() &&
-           std::ranges::count(sample.ListFields(name - fields.begin(), 0), *name) ==
-               std::ranges::count(sample.rows, fields, &CsvSample::Row::fields);
-  });
-}
-
-// Throws if a row above `header_row` could be data: it fills the columns, and has no text in a
-// column of numbers.
-void CheckTitleRows(const CsvSample& sample, size_t header_row, const std::string& location) {
-  for (const CsvSample::Row& row : sample.rows | std::views::take(header_row)) {
-    const auto fits_column = [&](size_t column) {
-      const std::string& field = row.fields[column];
-      return IsNumber(field) || IsMissingValue(field) ||
-             !sample.IsNumericColumn(column, header_row + 1);
-    };
-    if (FillsColumns(sample, row.fields) &&
-        std::ranges::all_of(std::views::iota(size_t{0}, sample.column_count), fits_column)) {
-      throw Error(
-          kInvalid,
-          "{0}, row {1}: it is ambiguous whether the row is data or a title above the header "
-          "in row {2}; set --header to ignore the rows above row {2}, or --no-header if that row "
-          "is data",
-          location, row.number, sample.rows[header_row].number);
+  const auto repeat_count = std::ranges::count(sample.rows, fields, &CsvSample::Row::fields);
+  std::vector<std::string> names;
+  for (size_t column = 0; column < fields.size(); ++column) {
+    const std::string& field = fields[column];
+    if (!IsNumber(field) && !IsMissingValue(field) &&
+        std::ranges::count(sample.ListFields(column, 0), field) == repeat_count) {
+      names.push_back(field);
     }
   }
+  return names;
 }
 
-// The table starts at a row of known names above all data, or else at a row that names both ids, or
-// else at the first row that fills the columns.
-std::optional<TableStart> FindTableStart(const CsvSample& sample, const LayoutRequest& request) {
-  const InputOptions& options = request.options;
-  std::optional<size_t> start;
-  for (size_t row = 0; row < sample.rows.size() && sample.column_count > 0; ++row) {
+// Returns the first row with known names, of which at least one does not recur as data.
+std::optional<size_t> FindNamedHeader(const CsvSample& sample, const InputOptions& options) {
+  for (size_t row = 0; row < sample.rows.size(); ++row) {
     const std::vector<std::string>& fields = sample.rows[row].fields;
-    if (fields.size() < sample.column_count) continue;
-    const bool has_number = std::ranges::any_of(fields, IsNumber);
-    if (!has_number && HasKnownColumnNames(fields, options)) {
-      return TableStart{.row = row, .may_be_header = true};
+    const auto is_role_name = [&](const std::string& name) {
+      return std::ranges::any_of(std::array{kUserRole, kItemRole, kValueRole, kTimeRole},
+                                 [&](ColumnRole role) { return IsRoleName(name, role, options); });
+    };
+    if (FillsColumns(sample, fields) && HasKnownColumnNames(fields, options) &&
+        std::ranges::any_of(ListPossibleNames(sample, row), is_role_name)) {
+      return row;
     }
-    if (!FillsColumns(sample, fields)) continue;
-    start = start.value_or(row);
-    if (has_number || sample.column_count == 2) break;  // Two ids are data without a value.
   }
-  for (size_t row = 0; row < sample.rows.size() && options.has_header != false; ++row) {
-    if (!FillsColumns(sample, sample.rows[row].fields) || !NamesBothIds(sample, row, options))
-      continue;
-    if (!options.has_header.has_value()) CheckTitleRows(sample, row, request.location);
-    return TableStart{.row = row, .may_be_header = true};
-  }
-  return start ? std::optional(ClassifyRow(sample, *start)) : std::nullopt;
+  return std::nullopt;
+}
+
+// Returns whether `row` has no text in a column whose fields from `first_data_row` on are numbers.
+bool MayBeData(const CsvSample& sample, size_t row, size_t first_data_row) {
+  const std::vector<std::string>& fields = sample.rows[row].fields;
+  return fields.size() == sample.column_count && FillsColumns(sample, fields) &&
+         std::ranges::all_of(std::views::iota(size_t{0}, fields.size()), [&](size_t column) {
+           return IsNumber(fields[column]) || IsMissingValue(fields[column]) ||
+                  !AreNumbers(sample.ListFields(column, first_data_row));
+         });
+}
+
+// Returns whether all fields of `row` could be names, except for pandas' unnamed index.
+bool HasOnlyNames(const CsvSample& sample, size_t row) {
+  const std::vector<std::string>& fields = sample.rows[row].fields;
+  return ListPossibleNames(sample, row).size() + (fields[0].empty() ? 1 : 0) == fields.size();
+}
+
+// Returns whether the first of `fields` is less like a number than all others are.
+bool StartsWithName(std::vector<std::string> fields) {
+  const auto get_rank = [](const std::string& field) {
+    if (IsNumber(field) || HasDigit(field.substr(0, 1))) return 0;
+    return HasDigit(field) ? 1 : 2;
+  };
+  if (fields.empty() || IsMissingValue(fields[0])) return false;
+  if (fields.size() > 3) fields.erase(fields.begin() + 1);  // Below a title, it may be the header.
+  std::erase_if(fields, IsMissingValue);
+  return fields.size() > 2 && std::ranges::all_of(fields | std::views::drop(1), [&](auto& field) {
+           return get_rank(field) < get_rank(fields[0]);
+         });
 }
 
 bool HasOnlyWholeNumbers(std::span<const CsvSample::Row> rows, const InputLayout& layout,
@@ -220,41 +191,58 @@ std::vector<std::string> CsvSample::ListFields(size_t column, size_t first_row) 
   return fields;
 }
 
-bool CsvSample::IsNumericColumn(size_t column, size_t first_row) const {
-  const size_t count = std::ranges::count_if(ListFields(column, first_row), IsNumber);
-  return count > 0 && 2 * count >= rows.size() - first_row;
-}
-
 CsvLayoutDetector::CsvLayoutDetector(std::string_view head, const LayoutRequest& request)
     : head_(head), request_(request), sample_(ChooseSeparator(head, request)) {
-  const InputOptions& options = request.options;
-  const std::optional<TableStart> start = FindTableStart(sample_, request);
-  if (!start) return;
-  if (options.has_header.value_or(!start->may_be_data)) first_data_row_ = start->row + 1;
-  is_ambiguous_ = start->may_be_header && start->may_be_data && !options.has_header.has_value();
+  const std::optional<bool> has_header = request.options.has_header;
+  if (sample_.column_count == 0 || has_header == false) return;
+  if (const std::optional<size_t> header = FindNamedHeader(sample_, request.options)) {
+    first_data_row_ = *header + 1;
+    has_known_names_ = true;
+    for (size_t row = 0; row < *header && !has_header; ++row) {
+      if (!MayBeData(sample_, row, first_data_row_)) continue;
+      throw Error(
+          kInvalid,
+          "{0}, row {1}: it is ambiguous whether the row is data or a title above the header "
+          "in row {2}; set --header to ignore the rows above row {2}, or --no-header if that row "
+          "is data",
+          request.location, sample_.rows[row].number, sample_.rows[*header].number);
+    }
+    return;
+  }
+  const size_t row = std::ranges::find_if(sample_.rows,
+                                          [&](const CsvSample::Row& other) {
+                                            return FillsColumns(sample_, other.fields);
+                                          }) -
+                     sample_.rows.begin();
+  if (row == sample_.rows.size()) return;
+  const bool has_only_names = HasOnlyNames(sample_, row);
+  if (has_header || (has_only_names && !MayBeData(sample_, row, row + 1)))
+    first_data_row_ = row + 1;
   // Above a row of data, the supposed title may be a header of another width.
-  if (first_data_row_ > 1 && !start->may_be_header) {
+  if (first_data_row_ > 1 && !has_only_names) {
     throw Error(kInvalid,
                 "{}, row {}: --header is set, but the row does not name the {} columns; correct "
                 "it, or remove it if it is a title",
-                request.location, sample_.rows[start->row - 1].number, sample_.column_count);
+                request.location, sample_.rows[row - 1].number, sample_.column_count);
   }
 }
 
-InputLayout CsvLayoutDetector::SelectCsvColumns() const {
+std::vector<ColumnDescription> CsvLayoutDetector::DescribeColumns() const {
   const auto* names = HasHeader() ? &sample_.rows[first_data_row_ - 1].fields : nullptr;
-  const size_t column_count = names ? names->size() : sample_.column_count;
-  std::vector<ColumnDescription> columns(column_count);
-  for (size_t column = 0; column < column_count; ++column) {
-    columns[column] = {
-        names ? (*names)[column] : std::to_string(column),
-        sample_.IsNumericColumn(column, first_data_row_),
-        [&, column] { return AreMostlyNumbers(sample_.ListFields(column, first_data_row_)); },
-        [&, column] { return MayBeCounts(sample_.ListFields(column, first_data_row_)); }};
+  std::vector<ColumnDescription> columns(names ? names->size() : sample_.column_count);
+  for (size_t column = 0; column < columns.size(); ++column) {
+    columns[column] = {names ? (*names)[column] : std::to_string(column),
+                       [this, column] { return sample_.ListFields(column, first_data_row_); }};
   }
+  return columns;
+}
+
+InputLayout CsvLayoutDetector::SelectCsvColumns() const {
+  std::vector<ColumnDescription> columns = DescribeColumns();
+  const size_t column_count = columns.size();
   // A separator at the end of every row adds no column to choose from.
-  if (!names && column_count > 3 &&
-      std::ranges::all_of(sample_.ListFields(column_count - 1, 0), &std::string::empty)) {
+  if (!HasHeader() && column_count > 3 &&
+      std::ranges::all_of(columns.back().read_sample(), &std::string::empty)) {
     columns.pop_back();
   }
   InputLayout layout = SelectColumns(columns, request_);
@@ -263,75 +251,59 @@ InputLayout CsvLayoutDetector::SelectCsvColumns() const {
   return layout;
 }
 
-void CsvLayoutDetector::ThrowAmbiguousHeader(const CsvSample::Row& row) const {
+void CsvLayoutDetector::ThrowAmbiguousHeader(size_t row) const {
   throw Error(kInvalid,
               "{}, row {}: it is ambiguous whether the row that starts with {} is a header; set "
               "--header or --no-header, or remove the row if it is a title",
-              request_.location, row.number, QuoteText(row.fields[0]));
+              request_.location, sample_.rows[row].number, QuoteText(sample_.rows[row].fields[0]));
 }
 
-// A header or a title may hold a number too, so the row's ids must resemble those below them.
 void CsvLayoutDetector::CheckFirstRowIsData(const InputLayout& layout) const {
-  if (request_.options.has_header.has_value() || sample_.rows.size() < first_data_row_ + 2) return;
-  const CsvSample::Row& row = sample_.rows[first_data_row_];
-  if (row.fields.size() != layout.column_count()) return;
-  const auto may_be_name = [&](ColumnRole role) {
-    const std::string& id = row.fields[layout.column_indexes(role)];
-    std::vector<std::string> others =
-        sample_.ListFields(layout.column_indexes(role), first_data_row_ + 1);
-    if (IsMissingValue(id) || std::ranges::count(others, id) > 0) return false;
-    if (others.size() > 2) others.erase(others.begin());  // Below a title, it may be the header.
-    std::erase_if(others, IsMissingValue);
-    return IsRoleName(id, role, request_.options) ||
-           (others.size() > 1 && ((!IsNumber(id) && !HasDigit(id.substr(0, 1)) &&
-                                   std::ranges::all_of(others, IsNumber)) ||
-                                  (!HasDigit(id) && std::ranges::all_of(others, HasDigit))));
-  };
+  if (request_.options.has_header.has_value() || !HasDataRows()) return;
+  const std::vector<std::string>& fields = sample_.rows[first_data_row_].fields;
+  if (fields.size() != layout.column_count()) return;
+  const auto name_count = std::ranges::count_if(std::array{kUserRole, kItemRole}, [&](auto role) {
+    return StartsWithName(sample_.ListFields(layout.column_indexes(role), first_data_row_));
+  });
   if (HasHeader()) {
-    if (row.fields == sample_.rows[first_data_row_ - 1].fields || !may_be_name(kUserRole) ||
-        !may_be_name(kItemRole))
-      return;
+    if (name_count < 2 || fields == sample_.rows[first_data_row_ - 1].fields) return;
     throw Error(kInvalid,
                 "{}, row {}: the row looks like a second header line; remove it, or set --header "
                 "if it is data",
-                request_.location, row.number);
+                request_.location, sample_.rows[first_data_row_].number);
   }
   // A part starts at an arbitrary row, and there may be many, so one unusual id is a sign only in
   // the file that gave the layout.
-  const int min_name_count = layout.location() == request_.location ? 1 : 2;
-  if (AreNumberedNames(row.fields) ||
-      std::ranges::count_if(std::array{kUserRole, kItemRole}, may_be_name) >= min_name_count) {
-    ThrowAmbiguousHeader(row);
+  const bool has_given_layout = layout.location() == request_.location;
+  const bool has_only_words = HasOnlyNames(sample_, 0) && std::ranges::none_of(fields, HasDigit);
+  if (AreNumberedNames(fields) || name_count == 2 ||
+      (has_given_layout && (name_count == 1 || has_only_words))) {
+    ThrowAmbiguousHeader(0);
   }
 }
 
-void CsvLayoutDetector::CheckValuesAreNotTimes(const InputLayout& layout) const {
-  RefuseTimesAsValues(layout, request_, sample_.rows.size() == kSampleRowCount,
-                      [&](int column) { return sample_.ListFields(column, first_data_row_); });
-}
-
-void CsvLayoutDetector::SetTimeFormat(InputLayout& layout) const {
-  if (const int column = layout.column_indexes(kTimeRole); column != kNoColumn) {
-    const auto read_later_sample = [&] {
-      const CsvSample sample =
-          ParseSample(head_, sample_.separator, request_.options, kMaxTimeSampleRowCount);
-      return sample.ListFields(column,
-                               std::max(sample.rows.size(), kSampleRowCount) - kSampleRowCount);
-    };
-    layout.set_inferred_time_format(
-        InferFileTimeFormat(sample_.ListFields(column, first_data_row_), read_later_sample));
+void CsvLayoutDetector::CheckRowsWithoutHeader(const InputLayout& layout) const {
+  CheckFirstRowIsData(layout);
+  CheckValuesAreNotTimes(layout, DescribeColumns(), request_);
+  if (layout.has_names() || request_.options.user_column || !HasDataRows()) return;
+  // The index starts again in each part, so the check of all rows would find repeated users.
+  size_t index = 0;
+  const auto is_index = [&](auto& row) { return row.fields[0] == std::to_string(index++); };
+  if (sample_.rows.size() == kSampleRowCount && std::ranges::all_of(sample_.rows, is_index)) {
+    throw Error(kInvalid,
+                "{}: the file has no header, and column 0 may be a row index; set --user-column 1 "
+                "--item-column 2 if it is, or else --user-column 0",
+                request_.location);
   }
-}
-
-bool CsvLayoutDetector::HasWordIds(const InputLayout& layout) const {
-  return std::ranges::any_of(sample_.rows | std::views::drop(first_data_row_), [&](auto& row) {
-    const auto is_word = [&](ColumnRole role) {
-      const std::string& id = row.fields[layout.column_indexes(role)];
-      return !HasDigit(id) && !IsMissingValue(id) && !IsRoleName(id, kUserRole, request_.options) &&
-             !IsRoleName(id, kItemRole, request_.options);
-    };
-    return row.fields.size() == layout.column_count() && is_word(kUserRole) && is_word(kItemRole);
-  });
+  // uniq -c aligns its count to 7 characters.
+  const std::string& first = sample_.rows[0].fields[0];
+  if (sample_.separator == " " && first.size() < 7 && IsNumber(first) &&
+      head_.starts_with(fmt::format("{:>7} ", first))) {
+    throw Error(kInvalid,
+                "{}: column 0 may be the count of uniq -c; set --user-column 1 --item-column 2 if "
+                "it is, or else --user-column 0",
+                request_.location);
+  }
 }
 
 InputLayout CsvLayoutDetector::DetectLayout() const {
@@ -348,7 +320,6 @@ InputLayout CsvLayoutDetector::DetectLayout() const {
                 "use one separator between all fields",
                 request_.location, sample_.separator, sample_.alternative_separator);
   }
-  if (is_ambiguous_) ThrowAmbiguousHeader(sample_.rows[0]);
   const auto is_tuple = [](const CsvSample::Row& row) {
     const std::string& first = row.fields.front();
     const std::string& last = row.fields.back();
@@ -356,18 +327,17 @@ InputLayout CsvLayoutDetector::DetectLayout() const {
            ((first.starts_with('(') && last.ends_with(')')) ||
             (first.starts_with('[') && last.ends_with(']')));
   };
-  if (!request_.options.separator && !sample_.rows.empty() &&
-      std::ranges::all_of(sample_.rows, is_tuple)) {
+  if (!options.separator && std::ranges::all_of(sample_.rows, is_tuple)) {
     throw Error(kInvalid,
                 "{}: each row is enclosed in brackets, as a tuple is; write CSV, or set "
                 "--separator if they are part of the ids",
                 request_.location);
   }
   InputLayout layout = SelectCsvColumns();
+  if (options.has_literal_ids) return layout;
   const auto rows = std::span(sample_.rows).subspan(first_data_row_);
   layout.set_has_numeric_users(HasOnlyWholeNumbers(rows, layout, kUserRole));
   layout.set_has_numeric_items(HasOnlyWholeNumbers(rows, layout, kItemRole));
-  SetTimeFormat(layout);
   return layout;
 }
 
@@ -386,24 +356,20 @@ CsvLayout CsvLayoutDetector::ApplyLayout(const InputLayout& input_layout) const 
                  head_, {request_.location, options, request_.objective, request_.list_entry})
           .ApplyLayout(input_layout);
     }
-    CheckFirstRowIsData(input_layout);
-    CheckValuesAreNotTimes(input_layout);
-    CsvLayout layout{.input = input_layout, .has_word_ids = HasWordIds(input_layout)};
-    SetTimeFormat(layout.input);
-    return layout;
+    CheckRowsWithoutHeader(input_layout);
+    return {.input = input_layout};
   }
   const CsvSample::Row& header = sample_.rows[first_data_row_ - 1];
   CsvLayout layout{SelectCsvColumns(), header.end_offset, header.number};
   CheckSameColumns(input_layout, layout.input);
   std::ranges::transform(header.fields, std::back_inserter(layout.header_names), NormalizeName);
-  // With a value or a time, a line of dashes or type names is a malformed row.
+  // With a value or a time, a row of names is malformed as data.
   if (layout.input.column_indexes(kValueRole) == kNoColumn &&
       layout.input.column_indexes(kTimeRole) == kNoColumn) {
+    if (!has_known_names_ && !request_.options.has_header)
+      ThrowAmbiguousHeader(first_data_row_ - 1);
     CheckFirstRowIsData(layout.input);
   }
-  layout.has_word_ids = HasWordIds(layout.input);
-  if (!layout.input.has_names()) CheckValuesAreNotTimes(layout.input);
-  SetTimeFormat(layout.input);
   layout.input.set_has_numeric_users(input_layout.has_numeric_users());
   layout.input.set_has_numeric_items(input_layout.has_numeric_items());
   return layout;

@@ -1,8 +1,7 @@
-// Infers a CSV file's separator, header and columns from its first rows
+// Finds a CSV file's separator, header and columns, and checks them against its first rows
 // (journal/design/input-layout.md).
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -19,8 +18,6 @@ struct CsvLayout {
   uint64_t data_offset = 0;
   uint64_t header_row_count = 0;          // The rows before data_offset.
   std::vector<std::string> header_names;  // Of all columns, normalized.
-  // The user and the item of a sampled row have no digit, so an id may equal a column's name.
-  bool has_word_ids = false;
 };
 
 // The first rows that are not blank, as one separator divides them.
@@ -33,8 +30,6 @@ struct CsvSample {
 
   // Returns the fields of `column` in rows[first_row] and the rows below it.
   std::vector<std::string> ListFields(size_t column, size_t first_row) const;
-  // Returns whether at least half of those rows have a number there.
-  bool IsNumericColumn(size_t column, size_t first_row) const;
 
   std::string separator;
   std::vector<Row> rows;
@@ -59,26 +54,20 @@ class CsvLayoutDetector {
   CsvLayout ApplyLayout(const InputLayout& input_layout) const;
 
  private:
+  std::vector<ColumnDescription> DescribeColumns() const;
   InputLayout SelectCsvColumns() const;
-  // Both are for a file without a header, and throw if `layout` is not its only reading.
+  // These throw if `layout` is not the only reading of the sample.
   void CheckFirstRowIsData(const InputLayout& layout) const;
-  void CheckValuesAreNotTimes(const InputLayout& layout) const;
-  [[noreturn]] void ThrowAmbiguousHeader(const CsvSample::Row& row) const;
-  void SetTimeFormat(InputLayout& layout) const;
-  bool HasWordIds(const InputLayout& layout) const;
+  void CheckRowsWithoutHeader(const InputLayout& layout) const;
+  [[noreturn]] void ThrowAmbiguousHeader(size_t row) const;
 
   const std::string head_;
   const LayoutRequest request_;
   const CsvSample sample_;
   // In sample_.rows. The row above it is the header, and any rows above that are a title.
   size_t first_data_row_ = 0;
-  bool is_ambiguous_ = false;  // The first row could as well be a header.
+  bool has_known_names_ = false;  // The header is known by its names.
 };
-
-inline bool HasDigit(std::string_view field) {
-  return std::ranges::any_of(field,
-                             [](char character) { return character >= '0' && character <= '9'; });
-}
 
 // Returns whether `head` has only blank rows.
 bool IsBlankText(std::string_view head);

@@ -30,6 +30,19 @@ bool MayHaveThousandsPoint(std::string_view text) {
   return text.size() >= 5 && text.size() <= 7 && text[text.size() - 4] == '.' && text[0] != '0';
 }
 
+// Of one column, in the rows of the time window.
+struct IdKinds {
+  void AddId(const IdView& id) {
+    is_last_text = id.kind == IdKind::kText;
+    text_count += is_last_text ? 1 : 0;
+    ++count;
+  }
+
+  uint64_t count = 0;
+  uint64_t text_count = 0;
+  bool is_last_text = false;
+};
+
 class CsvRangeReader {
  public:
   CsvRangeReader(const InputFile& file, CsvLayout layout, const ReadRequest& request)
@@ -64,13 +77,13 @@ class CsvRangeReader {
           kNoQuotingAdvice,
           is_last ? "" : "; if it has long quoted fields with line breaks, gzip the file"));
     }
-    SplitSummary summary = collector_.Finish();
+    SplitSummary summary = collector_.Finish(CollectEvidence(is_last));
     if (request_.split.begin() == 0 && is_last && !request_.split.may_be_empty() &&
         !collector_.HasSeenRows()) {
       throw Error(kInvalid, "{}: the file is empty: it has no data rows", request_.location);
     }
-    summary.has_float_users = users_.HasAssumedNumbers();
-    summary.has_float_items = items_.HasAssumedNumbers();
+    summary.has_float_users = users_.HasRemovedFraction();
+    summary.has_float_items = items_.HasRemovedFraction();
     return summary;
   }
 
@@ -188,50 +201,33 @@ class CsvRangeReader {
     return QuoteText(row.text.substr(0, row.text.find_last_not_of("\r\n") + 1));
   }
 
-  // Returns whether `row` has the layout's names of both ids in any columns, or well-known names of
-  // ids in the id columns. Where ids are words, a row with a number or date is data unless it
-  // moves a name.
+  // Returns whether `row` names both ids, has a name in an id column, and has no number or date
+  // but those of the header. pandas names an unnamed column 0.
   bool IsHeader(const CsvRow& row) const {
     const auto may_name_user = [&](auto& field) { return user_name_filter_.MayMatch(field.text); };
     if (std::ranges::none_of(row.fields, may_name_user)) return false;
-    const InputLayout& input = layout_.input;
-    const auto may_be_name = [&](ColumnRole role) {
-      if (columns_[role] == kNoColumn) return true;
-      const std::string_view text = row.fields[columns_[role]].text;
-      // pandas names an unnamed column 0.
-      return !HasDigit(text) || text == "0" || HasDigit(normalized_names_[role]) ||
-             (role == kValueRole && text[0] > '9') ||
-             std::ranges::count(input.column_names(), text) > 0;
-    };
-    if (!std::ranges::all_of(std::array{kValueRole, kUserRole, kItemRole}, may_be_name))
-      return false;
-    const auto has_name = [&](ColumnRole role) {
-      return !normalized_names_[role].empty() && std::ranges::any_of(row.fields, [&](auto& field) {
-        return NormalizeName(field.text) == normalized_names_[role];
-      });
-    };
-    const auto names_role = [&](ColumnRole column_role, ColumnRole role) {
-      return IsRoleName(row.fields[columns_[column_role]].text, role, request_.options);
+    const auto is_name_of = [&](const CsvField& field, ColumnRole role) {
+      return IsRoleName(field.text, role, request_.options) ||
+             (!normalized_names_[role].empty() &&
+              NormalizeName(field.text) == normalized_names_[role]);
     };
     const auto is_in_header = [&](const CsvField& field) {
       return std::ranges::count(layout_.header_names, NormalizeName(field.text)) > 0;
     };
-    const auto is_data_field = [&](size_t index) {
-      const CsvField& field = row.fields[index];
-      const auto& names = layout_.header_names;
-      return HasDigit(field.text.substr(0, 1)) && field.text != "0" && !is_in_header(field) &&
-             (index >= names.size() || !HasDigit(names[index].substr(0, 1)));
+    const auto has_name_as_id = [&](ColumnRole role) {
+      const CsvField& field = row.fields[columns_[role]];
+      return is_in_header(field) || is_name_of(field, kUserRole) || is_name_of(field, kItemRole);
     };
-    const bool has_data_field =
-        std::ranges::any_of(std::views::iota(size_t{0}, row.fields.size()), is_data_field);
-    const bool has_names = has_name(kUserRole) && has_name(kItemRole);
-    const bool is_ordered = names_role(kUserRole, kUserRole) && names_role(kItemRole, kItemRole);
-    const bool is_swapped = names_role(kUserRole, kItemRole) && names_role(kItemRole, kUserRole);
-    const bool has_name_as_id = is_in_header(row.fields[columns_[kUserRole]]) ||
-                                is_in_header(row.fields[columns_[kItemRole]]);
-    if (is_swapped) return true;
-    if (is_ordered) return !layout_.has_word_ids || !has_data_field;
-    return has_names && (has_name_as_id || (!layout_.has_word_ids && !has_data_field));
+    const auto has_name = [&](ColumnRole role) {
+      return std::ranges::any_of(row.fields, [&](auto& field) { return is_name_of(field, role); });
+    };
+    const auto is_data = [&](const CsvField& field) {
+      return field.text != "0" && !is_in_header(field) &&
+             (ParseValue(field.text) || ParseCalendarTime(field.text));
+    };
+    return has_name(kUserRole) && has_name(kItemRole) &&
+           (has_name_as_id(kUserRole) || has_name_as_id(kItemRole)) &&
+           std::ranges::none_of(row.fields, is_data);
   }
 
   // Concatenated files repeat their header. Throws if it gives any selected column another name.
@@ -256,24 +252,35 @@ class CsvRangeReader {
     return true;
   }
 
-  // Returns whether it rejected the row.
-  bool RejectNullId(CsvIdParser& parser, const CsvField& field, std::string_view role) {
-    if (!parser.DetectNull(field)) return RejectFloatId(parser, field, role);
+  // Returns whether it rejected the row, whose id in `role` is text.
+  bool RejectTextId(const CsvRow& row, ColumnRole role) {
+    const CsvField& field = row.fields[columns_[role]];
+    if (field.is_quoted || request_.options.has_literal_ids) return false;
+    const bool is_null = IsNullMarker(field.text);
+    if (!is_null && !(role == kUserRole ? users_ : items_).DetectRoundedFloat(field)) return false;
     collector_.RejectRow(
         row_index_,
-        fmt::format(
-            "the {} id is the null marker {} in a column of numbers; quote it if it is an id", role,
-            field.text));
+        fmt::format("the {} id {:.64} is {}; set --literal-ids if it is text, or {}",
+                    role == kUserRole ? "user" : "item", field.text,
+                    is_null ? "a null marker" : "a float that may have lost digits",
+                    is_null ? "--max-skipped-rows N to skip such rows" : "write ids as integers"));
     return true;
   }
 
-  bool RejectFloatId(const CsvIdParser& parser, const CsvField& field, std::string_view role) {
-    if (!parser.DetectRoundedFloat(field)) return false;
-    collector_.RejectRow(row_index_,
-                         fmt::format("the {} id {:.64} is a float that may have lost digits; "
-                                     "write ids as integers, or quote it if it is text",
-                                     role, field.text));
-    return true;
+  ContentEvidence CollectEvidence(bool is_last) const {
+    ContentEvidence evidence;
+    if (!layout_.input.has_names() && !request_.options.user_column) {
+      evidence.set_unnamed_user_location(request_.location);
+    }
+    for (const ColumnRole role : {kUserRole, kItemRole}) {
+      const IdKinds& kinds = id_kinds_[role];
+      auto& ids = role == kUserRole ? *evidence.mutable_users() : *evidence.mutable_items();
+      const bool has_trailer = is_last && kinds.is_last_text && !request_.options.has_literal_ids;
+      if (has_trailer) ids.set_last_row(fmt::format("{}: the last row", request_.location));
+      ids.set_has_other_text_id(kinds.text_count > (is_last && kinds.is_last_text ? 1 : 0));
+      ids.set_has_integer_id(kinds.text_count < kinds.count);
+    }
+    return evidence;
   }
 
   void ReadRow(const CsvRow& row) {
@@ -293,17 +300,17 @@ class CsvRangeReader {
         (row.IsBlank() || IsRepeatedHeader(row))) {
       return;
     }
-    if (columns_[kTimeRole] == kNoColumn
-            ? !collector_.SelectRow(row_index_)
-            : !collector_.SelectRowByText(row_index_, row.fields[columns_[kTimeRole]].text)) {
+    const bool is_selected =
+        columns_[kTimeRole] == kNoColumn
+            ? collector_.SelectRow(row_index_)
+            : collector_.SelectRowByText(row_index_, row.fields[columns_[kTimeRole]].text);
+    if (!is_selected || (user.kind == IdKind::kText && RejectTextId(row, kUserRole)) ||
+        (item.kind == IdKind::kText && RejectTextId(row, kItemRole))) {
+      for (IdKinds& kinds : id_kinds_) kinds.is_last_text = false;
       return;
     }
-    if ((user.kind == IdKind::kText &&
-         RejectNullId(users_, row.fields[columns_[kUserRole]], "user")) ||
-        (item.kind == IdKind::kText &&
-         RejectNullId(items_, row.fields[columns_[kItemRole]], "item"))) {
-      return;
-    }
+    id_kinds_[kUserRole].AddId(user);
+    id_kinds_[kItemRole].AddId(item);
     if (columns_[kValueRole] == kNoColumn) return collector_.AppendRow(row_index_, user, item, 1.0);
     const std::string_view value = row.fields[columns_[kValueRole]].text;
     if (may_group_digits_ && MayHaveThousandsPoint(value)) {
@@ -326,6 +333,7 @@ class CsvRangeReader {
   CsvTokenizer tokenizer_;  // Each scan has its own copy.
   CsvIdParser users_;
   CsvIdParser items_;
+  std::array<IdKinds, 2> id_kinds_;  // By role.
   // Spreadsheets separate by semicolons in the locales that write 1200 as 1.200.
   bool may_group_digits_ = layout_.input.separator() == ";" &&
                            GetTraits(request_.objective).repeated_pairs == RepeatedPairs::kSum;

@@ -30,23 +30,8 @@ std::optional<std::string> GetReportedName(const InputLayout& layout, ColumnRole
                                                                                  : QuoteText(name);
 }
 
-// The warnings name no file, so that a glob of many files gives each once.
-void AddLayoutWarnings(const InputLayout& layout, std::vector<std::string>& warnings) {
-  const auto add_warning = [&](const std::string& warning) {
-    if (std::ranges::count(warnings, warning) == 0) warnings.push_back(warning);
-  };
-  if (IsUncertainTimeFormat(layout.inferred_time_format())) {
-    add_warning(
-        fmt::format("as Unix seconds, the first times of {} are before 1974; they were read as "
-                    "with --time-format {}, so set that option to confirm or change it",
-                    QuoteText(layout.column_names(kTimeRole)), layout.inferred_time_format()));
-  }
-}
-
 LayoutRequest CreateRequest(const InputFiles& input, const FileInfo& file, const SourceSpec& spec) {
-  return {file.path(), spec.options, spec.objective, input.FindListEntry(file.path()),
-          input.directory.empty() ? std::string_view()
-                                  : std::string_view(file.path()).substr(input.directory.size())};
+  return {file.path(), spec.options, spec.objective, input.FindListEntry(file.path())};
 }
 
 InputLayout ChooseInputLayout(const InputFiles& input, std::span<const FileInfo> files,
@@ -79,26 +64,6 @@ InputLayout ChooseInputLayout(const InputFiles& input, std::span<const FileInfo>
         .DetectLayout();
   }
   return IsBlankText(head) ? InputLayout() : detector.DetectLayout();
-}
-
-// Small numbers may be Unix seconds, day numbers or dates such as 261201. Only a bound of the
-// window that is as small shows that they are seconds.
-void ResolveSmallTimes(const InputOptions& options, InputLayout& layout) {
-  const std::array bounds = {options.since, options.until, options.validation_after};
-  const bool has_small_bound = std::ranges::any_of(bounds, [](const auto& bound) {
-    const RowTime time = ParseCalendarTime(bound.value_or("")).value_or(0);
-    return time > 0 && time / 1'000'000 < kSmallUnixTimeLimit;
-  });
-  if (has_small_bound) {
-    const std::string& format = layout.inferred_time_format();
-    if (format.empty() || format == kUnknownTimes) layout.set_inferred_time_format(kUnixTimes);
-  } else if (layout.inferred_time_format() == kSmallUnixTimes &&
-             (options.since || options.until || options.validation_after || options.half_life)) {
-    throw Error(kInvalid,
-                "{}: the format of the times in {} is ambiguous: as Unix seconds, the first are "
-                "before 1974; set --time-format to s, days or a strptime pattern such as %y%m%d",
-                layout.location(), QuoteText(layout.column_names(kTimeRole)));
-  }
 }
 
 void RefuseIncompleteFiles(const InputFiles& input, const AllowedRoots& roots) {
@@ -190,8 +155,7 @@ InputLayout PlanInput(InputFiles& input, const SourceSpec& spec) {
     const LayoutRequest request = CreateRequest(input, file, spec);
     keys.push_back(FindPartitionValue(request, *options.time_column).value_or(""));
   }
-  const std::string key_format = InferTimeFormat(keys);
-  TimeParser key_parser(options.time_format, key_format);
+  TimeParser key_parser(options.time_format);
   std::vector<FileInfo> selected_files;
   for (size_t index = 0; index < files.size(); ++index) {
     const auto time = key_parser.ParseText(keys[index]);
@@ -201,13 +165,7 @@ InputLayout PlanInput(InputFiles& input, const SourceSpec& spec) {
       ChooseInputLayout(input, selected_files.empty() ? files : selected_files, spec);
   // A column takes precedence over a partition key of the same name.
   if (!layout.location().empty() && layout.column_indexes(kTimeRole) == kNoColumn) {
-    if (!options.time_format && key_format == kSmallUnixTimes) {
-      throw Error(kInvalid,
-                  "{}: the partition key {:?} is not a whole date; choose another --time-column, "
-                  "or set --time-format",
-                  layout.location(), *options.time_column);
-    }
-    layout.set_inferred_time_format(key_format);
+    CheckTimeFormat(key_parser.GetEvidence(layout.location(), /*is_rating=*/false));
     CheckExcludedHeaders(input, selected_files, layout, spec);
     files = std::move(selected_files);
     EraseIncompleteFiles(input, spec, window, key_parser);
@@ -217,17 +175,11 @@ InputLayout PlanInput(InputFiles& input, const SourceSpec& spec) {
     EraseOpenParquetFiles(files, keys, spec, window, key_parser);
   }
   RefuseIncompleteFiles(input, spec.roots);
-  if (options.time_format) {
-    layout.clear_inferred_time_format();
-  } else if (!layout.location().empty()) {
-    ResolveSmallTimes(options, layout);
-  }
   return layout;
 }
 
 void AddInputLayout(const InputLayout& layout, bool is_validation, InputListing& listing) {
   if (layout.location().empty()) return;
-  AddLayoutWarnings(layout, listing.warnings);
   if (!is_validation && !listing.columns.user) {
     listing.columns = {GetReportedName(layout, kUserRole), GetReportedName(layout, kItemRole),
                        GetReportedName(layout, kValueRole), GetReportedName(layout, kTimeRole)};

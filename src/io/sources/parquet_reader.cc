@@ -10,10 +10,10 @@
 #include <array>
 #include <ranges>
 
+#include "io/sources/column_sample.h"
 #include "io/sources/file_readers.h"
 #include "io/sources/file_system.h"
 #include "io/sources/parquet_column.h"
-#include "io/sources/unnamed_values.h"
 
 namespace dsgd {
 namespace {
@@ -121,12 +121,11 @@ ParquetFields ListFields(const parquet::arrow::FileReader& reader, const InputOp
 // Returns the first fields of a column, or none if its type is a timestamp or a date.
 std::vector<std::string> SampleFields(parquet::arrow::FileReader& reader,
                                       const parquet::arrow::SchemaField& field,
-                                      const std::string& location,
-                                      size_t max_row_count = kSampleRowCount) {
+                                      const std::string& location) {
   ParquetColumn column(reader, field, /*is_time=*/true, location);
   std::vector<std::string> fields;
   if (column.HoldsTimes()) return fields;
-  auto remaining_count = static_cast<int64_t>(max_row_count);
+  auto remaining_count = static_cast<int64_t>(kSampleRowCount);
   for (int group = 0; group < reader.num_row_groups() && remaining_count > 0; ++group) {
     column.OpenRowGroup(group, remaining_count);
     const int64_t row_count = column.ReadBatch();
@@ -138,26 +137,17 @@ std::vector<std::string> SampleFields(parquet::arrow::FileReader& reader,
   return fields;
 }
 
-// Returns whether the normalized `name` is that of an id, a code or a field of a date.
-bool IsLabelName(std::string_view name) {
-  constexpr std::array<std::string_view, 3> kSuffixes = {"id", "code", "version"};
-  constexpr std::array<std::string_view, 9> kNames = {"year",   "month", "week", "day", "hour",
-                                                      "minute", "zip",   "upc",  "ean"};
-  return std::ranges::count(kNames, name) > 0 ||
-         std::ranges::any_of(kSuffixes, [&](auto suffix) { return name.ends_with(suffix); });
-}
-
-// Returns whether a string column starts with numbers that are neither ids nor times.
-bool HasCountsAsText(parquet::arrow::FileReader& reader, const parquet::arrow::SchemaField& field,
-                     const std::string& location) {
-  if (!field.is_leaf() ||
-      !reader.manifest().descr->Column(field.column_index)->logical_type()->is_string() ||
-      IsLabelName(NormalizeName(field.field->name()))) {
-    return false;
-  }
-  const std::vector<std::string> fields = SampleFields(reader, field, location);
-  const std::string time_format = InferTimeFormat(fields);
-  return AreMostlyNumbers(fields) && (time_format.empty() || IsUncertainTimeFormat(time_format));
+// Returns whether the column has numbers, or strings that may be counts and are not named as an id
+// or a code.
+bool MayHoldNumbers(const parquet::arrow::FileReader& reader,
+                    const parquet::arrow::SchemaField& field) {
+  constexpr std::array<std::string_view, 6> kLabelSuffixes = {"id",  "code", "version",
+                                                              "zip", "upc",  "ean"};
+  if (IsNumericField(field)) return true;
+  const std::string name = NormalizeName(field.field->name());
+  return field.is_leaf() &&
+         reader.manifest().descr->Column(field.column_index)->logical_type()->is_string() &&
+         std::ranges::none_of(kLabelSuffixes, [&](auto suffix) { return name.ends_with(suffix); });
 }
 
 // TableInspector cannot find a table whose metadata is stored apart from its data. Such a table
@@ -188,38 +178,13 @@ InputLayout SelectFields(parquet::arrow::FileReader& reader, const LayoutRequest
   const ParquetFields schema_fields = ListFields(reader, request.options);
   std::vector<ColumnDescription> columns;
   for (const auto& [name, field] : schema_fields) {
-    const auto has_numeric_text = [&, field] {
-      return HasCountsAsText(reader, *field, request.location);
+    const auto read_sample = [&, field] {
+      return MayHoldNumbers(reader, *field) ? SampleFields(reader, *field, request.location)
+                                            : std::vector<std::string>();
     };
-    const auto may_have_counts = [&, field] {
-      return MayBeCounts(SampleFields(reader, *field, request.location));
-    };
-    columns.push_back({name, IsNumericField(*field), has_numeric_text, may_have_counts});
+    columns.push_back({name, read_sample});
   }
-  InputLayout layout = SelectColumns(columns, request);
-  if (!layout.has_names()) {
-    const bool is_sample_full =
-        std::cmp_greater_equal(reader.parquet_reader()->metadata()->num_rows(), kSampleRowCount);
-    RefuseTimesAsValues(layout, request, is_sample_full, [&](int index) {
-      const bool is_boolean =
-          reader.manifest().schema_fields[index].field->type()->id() == arrow::Type::BOOL;
-      return is_boolean ? std::vector<std::string>()
-                        : SampleFields(reader, *schema_fields[index].second, request.location);
-    });
-  }
-  if (const int index = layout.column_indexes(kTimeRole);
-      index != kNoColumn && !request.options.time_format) {
-    const auto read_later_sample = [&] {
-      auto fields = SampleFields(reader, *schema_fields[index].second, request.location,
-                                 kMaxTimeSampleRowCount);
-      if (fields.size() > kSampleRowCount)
-        fields.erase(fields.begin(), fields.end() - kSampleRowCount);
-      return fields;
-    };
-    layout.set_inferred_time_format(InferFileTimeFormat(
-        SampleFields(reader, *schema_fields[index].second, request.location), read_later_sample));
-  }
-  return layout;
+  return SelectColumns(columns, request);
 }
 
 // Passes the rows of the selected columns to a collector.
@@ -266,7 +231,10 @@ class RowGroupReader {
   }
 
   SplitSummary Finish() {
-    SplitSummary summary = collector_.Finish();
+    ContentEvidence evidence;
+    evidence.mutable_users()->set_has_other_text_id(columns_[kUserRole]->IsDeclaredAsText());
+    evidence.mutable_items()->set_has_other_text_id(columns_[kItemRole]->IsDeclaredAsText());
+    SplitSummary summary = collector_.Finish(std::move(evidence));
     summary.has_string_users = columns_[kUserRole]->IsDeclaredAsText();
     summary.has_string_items = columns_[kItemRole]->IsDeclaredAsText();
     return summary;

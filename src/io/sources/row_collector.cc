@@ -19,24 +19,6 @@ std::string_view TrimSpaces(std::string_view text) {
   return text;
 }
 
-// Returns the inferred format of the numbers in the time column of the file with `layout`. If the
-// input's format is no Unix time, TimeParser itself rejects each number of another format.
-std::string_view ChooseTimeFormat(const ReadRequest& request, const InputLayout& layout) {
-  const std::string& input_format = request.split.layout().inferred_time_format();
-  const std::string& file_format = layout.inferred_time_format();
-  if (request.options.time_format || file_format.empty() || file_format == input_format) {
-    return input_format;
-  }
-  if (input_format.empty() && !IsUncertainTimeFormat(file_format)) return file_format;
-  if (input_format.empty() || input_format == kUnixTimes) {
-    throw Error(ErrorCode::kInvalidInput,
-                "{}: the first times seem to have the format {:?}, unlike those of {}; set "
-                "--time-format, or give the files as separate inputs",
-                request.location, file_format, request.split.layout().location());
-  }
-  return input_format;
-}
-
 }  // namespace
 
 std::optional<double> ParseValue(std::string_view text) {
@@ -66,7 +48,7 @@ RowCollector::RowCollector(const ReadRequest& request, const InputLayout& layout
     : request_(request),
       format_row_(std::move(format_row)),
       window_(TimeWindow::FromOptions(request.options)),
-      time_parser_(request.options.time_format, ChooseTimeFormat(request, layout), window_) {
+      time_parser_(request.options.time_format) {
   arrow::util::InitializeUTF8();
   if (request.options.time_column && layout.column_indexes(kTimeRole) == kNoColumn) {
     partition_value_ = FindPartitionValue(request, *request.options.time_column).value_or("");
@@ -82,7 +64,7 @@ bool RowCollector::SelectPartitionRow(uint64_t row) {
   }
   RejectRow(row,
             fmt::format("the time {} of its partition {}", QuoteText(partition_value_.value_or("")),
-                        time_parser_.DescribeMismatch()));
+                        time_parser_.DescribeMismatch(partition_value_.value_or(""))));
   return false;
 }
 
@@ -100,7 +82,8 @@ bool RowCollector::SelectRowByText(uint64_t row, std::string_view text) {
 
 void RowCollector::RejectTime(uint64_t row, std::string_view text) {
   if (TrimSpaces(text).empty()) return RejectRow(row, "the time is empty");
-  RejectRow(row, fmt::format("the time {} {}", QuoteText(text), time_parser_.DescribeMismatch()));
+  RejectRow(row,
+            fmt::format("the time {} {}", QuoteText(text), time_parser_.DescribeMismatch(text)));
 }
 
 void RowCollector::AppendRow(uint64_t row, const IdView& user, const IdView& item,
@@ -151,8 +134,16 @@ void RowCollector::RejectRow(uint64_t row, std::string_view cause) {
   }
 }
 
-SplitSummary RowCollector::Finish() {
+SplitSummary RowCollector::Finish(ContentEvidence evidence) {
   Flush();
+  // The listing has checked the partition keys.
+  if (request_.options.time_column && !request_.options.time_format && !partition_value_) {
+    const proto::input::TimeEvidence times =
+        time_parser_.GetEvidence(request_.split.layout().location(), request_.split.is_rating());
+    const std::string key = times.option_name() + times.location();
+    (*evidence.mutable_times_by_input())[HashBytes(key.data(), key.size(), 0)] = times;
+  }
+  summary_.content_evidence = evidence.SerializeAsString();
   return summary_;
 }
 

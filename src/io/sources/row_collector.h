@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "io/content_evidence.h"
 #include "io/input_source.h"
 #include "io/sources/columns.h"
 #include "io/split.pb.h"
@@ -23,11 +24,6 @@ struct ReadRequest : LayoutRequest {
   const proto::input::SplitDescriptor& split;
   const std::function<void(const RatingBatch&)>& consume;
 };
-
-// A layout is inferred from this many rows at the start of a file.
-inline constexpr size_t kSampleRowCount = 40;
-// The later sample of InferFileTimeFormat is the last kSampleRowCount of up to this many rows.
-inline constexpr size_t kMaxTimeSampleRowCount = 4000;
 
 // Parses a decimal number with optional surrounding spaces. A decimal comma is accepted unless it
 // could be a thousands separator.
@@ -85,8 +81,8 @@ class RowCollector {
   // The same for a row whose time GetTimeParser() does not convert.
   void RejectTime(uint64_t row, std::string_view text);
 
-  // Passes on the last batch.
-  SplitSummary Finish();
+  // Passes on the last batch. The result has `evidence`, and that of the times.
+  SplitSummary Finish(ContentEvidence evidence);
 
   bool HasSeenRows() const { return has_flushed_ || time_ || summary_.skipped_row_count > 0; }
 

@@ -54,7 +54,7 @@ TEST_F(CsvReaderTest, ReadsVariantsLikeTheCleanFile) {
            "sep=;\nuser_id;item_id;value\n1;10;3.5\n2;20;4\n",
            "user_id,item_id,value\n1,10,3.5\nuser_id,item_id,value\n2,20,4\n",
            "rating,timestamp,movieId,userId\n3.5,99,10,1\n4,99,20,2\n",
-           ",user_id,item_id,value,rating\n0,1,10,3.5,9\n1,2,20,4,9\n",
+           ",user_id,item_id,value,votes\n0,1,10,3.5,9\n1,2,20,4,9\n",
            "user,item,rating,timestamp\n1,10,3.5,2027-01-08 10:00\n2,20,4,2027-01-08 11:00\n",
            "user_id,note,item_id,value\n1,\"a, \"\"b\"\"\nc\",10,3.5\n2,,20,4\n",
        }) {
@@ -63,7 +63,8 @@ TEST_F(CsvReaderTest, ReadsVariantsLikeTheCleanFile) {
   }
 }
 
-TEST_F(CsvReaderTest, KeepsIdsUnchanged) {
+TEST_F(CsvReaderTest, KeepsLiteralIdsUnchanged) {
+  options.has_literal_ids = true;
   EXPECT_THAT(ReadText("user_id,item_id,value\n007,7,1\nNA,null,1\n18446744073709551615,-5,1\n"
                        "18446744073709551616,1.0,1\n\"a,b\",\"é \",1\n"),
               ElementsAre("007|7|1", "NA|null|1", "18446744073709551615|-5|1",
@@ -126,7 +127,7 @@ TEST_F(CsvReaderTest, SelectsColumnsByNameOrIndex) {
   EXPECT_THAT(GetTextError("user_id,item_id,timestamp\n1,2,3\n"),
               HasSubstr("value column is missing"));
   EXPECT_THAT(GetTextError("who,what,grade\n1,2,3\n"),
-              HasSubstr("the user and item and value columns are ambiguous"));
+              HasSubstr("no column has a known name for the user and the item and the value"));
   options = {.user_column = "3", .item_column = "0", .value_column = "1"};
   EXPECT_THAT(ReadText("1,2,3,4\n"), ElementsAre("4|1|2"));
   EXPECT_THAT(ReadText("a,b,c,d\n1,2,3,4\n"), ElementsAre("4|1|2"));
@@ -172,6 +173,29 @@ TEST_F(CsvReaderTest, RejectsAConcatenatedFileWithAnotherColumnOrder) {
   options.max_skipped_rows = 1;
   EXPECT_THAT(GetTextError("user,item,value\n1,2,3\nitem,user,value\n2,1,3\n"),
               HasSubstr("row 3: the header \"item,user,value\" has another column order"));
+}
+
+// Only the last row excludes %y%m%d%H%M, or has the only text id.
+TEST_F(CsvReaderTest, VerdictDoesNotDependOnTheRanges) {
+  options.time_column = "time";
+  std::string text = "user_id,item_id,value,time\n";
+  for (int row = 0; row < 2000; ++row) text += "1,2,3,1512301800\n";
+  const auto check_rows = [&](const std::string& last_row, int range_count) {
+    evidence.Clear();
+    ReadRanges(WriteFile("input.csv", text + last_row), range_count);
+    CheckTimeFormats(evidence);
+    CheckTrailers(evidence);
+  };
+  for (const int range_count : {1, 2, 13}) {
+    check_rows("1,2,3,1512301899\n", range_count);
+    check_rows("guest,2,3,1512301899\n1,2,3,1512301899\n", range_count);
+    for (const auto& [row, cause] : std::vector<std::pair<std::string, std::string>>{
+             {"1,2,3,1512301859\n", "set --time-format s or --time-format %y%m%d%H%M"},
+             {"1,2,3,20788\n", "1512301800 fits s, but 20788 fits days"},
+             {"Total,2,3,1512301899\n", "the last row has the only user id that is text"}}) {
+      EXPECT_THAT(CatchError([&] { check_rows(row, range_count); }), HasSubstr(cause));
+    }
+  }
 }
 
 // The quoted notes hold lines that look like rows.

@@ -11,6 +11,8 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/proto.h"
+#include "io/content_evidence.h"
 #include "io/input_source.h"
 #include "io/split.pb.h"
 
@@ -46,6 +48,7 @@ class InputTest : public testing::Test {
                                    batch.values[row]));
       }
     });
+    MergeContentEvidence(ParseProto<ContentEvidence>(summary.content_evidence), evidence);
   }
 
   TextRows ReadRows(const std::string& input) {
@@ -90,7 +93,8 @@ class InputTest : public testing::Test {
   InputOptions options;
   Objective objective = Objective::kRatings;
   AllowedRoots roots;
-  SplitSummary summary;  // Of the last split that was read.
+  SplitSummary summary;      // Of the last split that was read.
+  ContentEvidence evidence;  // Of all splits that were read.
 };
 
 }  // namespace dsgd

@@ -1,0 +1,27 @@
+// The checks of an input that need all of its rows. Each split reports what its rows show, and the
+// sum decides, so no verdict depends on how the rows are divided among splits and workers.
+// Each check throws kInvalidInput, naming the option to set.
+#pragma once
+
+#include <cstdint>
+
+#include "io/content_evidence.pb.h"
+
+namespace dsgd {
+
+using proto::input::ContentEvidence;
+
+// The order of calls does not affect `sum`.
+void MergeContentEvidence(const ContentEvidence& evidence, ContentEvidence& sum);
+
+// Requires that exactly one format fits all times of each input.
+void CheckTimeFormats(const ContentEvidence& sum);
+
+// Requires that no column of integer ids has text only in the last rows of files.
+void CheckTrailers(const ContentEvidence& sum);
+
+// For a training input in whose `row_count` rows no user repeats. Requires that they are few, or
+// that a name or an option has selected the user column.
+void CheckUniqueUsers(const ContentEvidence& sum, uint64_t row_count);
+
+}  // namespace dsgd
