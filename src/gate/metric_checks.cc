@@ -18,19 +18,39 @@ double ComputeMetricMedian(std::vector<double> values) {
   return (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
 }
 
-// Returns the allowed share by which a metric of `sample_size` users may be worse than `reference`,
-// which was measured on other held-out rows. The variance of an NDCG is at most that of a coin.
-double ComputeMaxDrop(const QualityGate& gate, double reference, uint64_t sample_size) {
-  const double relative_variance = IsValidatedByRanking(gate.options.objective)
-                                       ? 1 / std::max(reference, kMinReferenceMetric) - 1
-                                       : 1;
-  const double standard_error =
-      std::sqrt(relative_variance / static_cast<double>(std::max<uint64_t>(sample_size, 1)));
-  return std::max(
-      {kMaxMetricDrop, *gate.limits.max_regression, kSignificantStandardErrors * standard_error});
+// Returns the share by which the metric of `user_count` users can differ from `reference` by
+// chance. An NDCG has at most the variance of a Bernoulli variable with the same mean.
+double BoundMetricNoise(Objective objective, double reference, uint64_t user_count) {
+  const double relative_variance =
+      IsValidatedByRanking(objective) ? 1 / std::max(reference, kMinReferenceMetric) - 1 : 1;
+  return kSignificantStandardErrors *
+         std::sqrt(relative_variance / static_cast<double>(std::max<uint64_t>(user_count, 1)));
 }
 
-GateCheck CheckRegression(const QualityGate& gate, const std::optional<ModelComparison>& paired) {
+double GetMaxDrop(const QualityGate& gate, double noise) {
+  return std::max({kMaxMetricDrop, *gate.limits.max_regression, noise});
+}
+
+// Returns the share of its NDCG that the compared model may lack only because it has not had its
+// refit, while the version has. NDCG grows at most with the square root of the pairs. A job that
+// sets other hyperparameters gets no such allowance, since they are then the likelier cause.
+double ComputeRefitAllowance(const QualityGate& gate, const DatasetSummary& dataset) {
+  const ModelMetadata& version = gate.previous->metadata;
+  const TrainingOptions& job = gate.options;
+  const TrainingOptions& previous = version.options_before_refit.value_or(version.options);
+  const auto is_same = [&](auto field) { return !(job.*field) || job.*field == previous.*field; };
+  if (!IsValidatedByRanking(job.objective) || !dataset.refit || job.rank != previous.rank ||
+      !is_same(&TrainingOptions::epochs) || !is_same(&TrainingOptions::learning_rate) ||
+      !is_same(&TrainingOptions::regularization)) {
+    return 0;
+  }
+  const uint64_t count = std::min(dataset.refit->training_count, version.dataset.training_count);
+  return std::max(
+      0.0, 1 - std::sqrt(static_cast<double>(dataset.training_count) / static_cast<double>(count)));
+}
+
+GateCheck CheckRegression(const QualityGate& gate, const DatasetSummary& dataset,
+                          const std::optional<ModelComparison>& paired) {
   const double limit = *gate.limits.max_regression;
   GateCheck check{.name = "regression", .threshold = limit};
   if (!gate.previous) return SkipCheck(check, kNoVersionReason);
@@ -51,7 +71,8 @@ GateCheck CheckRegression(const QualityGate& gate, const std::optional<ModelComp
   const Objective objective = gate.options.objective;
   const double noise = kSignificantStandardErrors * paired->regression_standard_error /
                        std::max(paired->previous_value, kMinReferenceMetric);
-  check.threshold = std::max(limit, noise);
+  const double allowance = ComputeRefitAllowance(gate, dataset);
+  check.threshold = std::max(limit, std::min(noise, kMaxMetricDrop)) + allowance;
   const std::string message = fmt::format(
       "{} {:.6g} is more than {:.6g}% worse than the current version's {:.6g} (version {}, on the "
       "same validation rows of {} users)",
@@ -59,21 +80,29 @@ GateCheck CheckRegression(const QualityGate& gate, const std::optional<ModelComp
       paired->user_count);
   check = DecideCheck(check, ComputeRelativeLoss(objective, paired->value, paired->previous_value),
                       message);
-  if (check.outcome == CheckOutcome::kPassed && check.value > limit)
+  if (check.outcome == CheckOutcome::kPassed && check.value > limit + allowance)
     check.message = message + ", but that is within noise; hold out more rows";
   return check;
 }
 
-GateCheck CheckMetricDrop(const QualityGate& gate, const DatasetSummary& dataset, double value) {
+GateCheck CheckMetricDrop(const QualityGate& gate, double value, uint64_t user_count) {
   GateCheck check{.name = "metric_drop", .threshold = kMaxMetricDrop};
   if (!gate.previous) return SkipCheck(check, kNoVersionReason);
   if (gate.recent_metrics.empty())
     return SkipCheck(check, "no recent version has this job's validation method");
   const Objective objective = gate.options.objective;
   const double median = ComputeMetricMedian(gate.recent_metrics);
-  check.threshold = ComputeMaxDrop(
-      gate, median,
-      IsValidatedByRanking(objective) ? dataset.sampled_user_count : dataset.validation_count);
+  const double noise = BoundMetricNoise(objective, median, user_count);
+  if (IsValidatedByRanking(objective) && noise >= 1) {  // Not even an NDCG of 0 would fail.
+    const std::string reason = fmt::format("only {} users have usable validation rows", user_count);
+    const uint64_t previous_count = gate.previous->metadata.dataset.sampled_user_count;
+    if (BoundMetricNoise(objective, median, previous_count) > 2 * kMaxMetricDrop)
+      return SkipCheck(check, reason);
+    return FailUndecidedCheck(
+        check, fmt::format("{}, where version {} had {}; check the newest rows of the input",
+                           reason, gate.previous->number, previous_count));
+  }
+  check.threshold = GetMaxDrop(gate, noise);
   return DecideCheck(
       check, ComputeRelativeLoss(objective, value, median),
       fmt::format("{} {:.6g} is more than {:.3g}% worse than the median {:.6g} of {} recent "
@@ -92,7 +121,8 @@ GateCheck CheckRatingScale(const QualityGate& gate, const ModelComparison& paire
   const double expected = std::max(paired.value, record != previous.metrics.validation.end()
                                                      ? record->second
                                                      : previous.dataset.value_stddev);
-  check.threshold = ComputeMaxDrop(gate, expected, paired.user_count);
+  check.threshold =
+      GetMaxDrop(gate, BoundMetricNoise(gate.options.objective, expected, paired.user_count));
   return DecideCheck(
       check, ComputeRelativeLoss(gate.options.objective, paired.previous_value, expected),
       fmt::format("version {} has rmse {:.6g} on this job's validation rows instead of about "
@@ -150,11 +180,16 @@ void AddMetricChecks(const QualityGate& gate, const DatasetSummary& dataset,
   }
   const double value = progress.validation.at(name);
   if (gate.limits.max_regression) {
-    checks.push_back(CheckRegression(gate, comparison));
-    checks.push_back(CheckMetricDrop(gate, dataset, value));
-    if (comparison && comparison->known_pair_count > 0 &&
-        !IsValidatedByRanking(gate.options.objective))
+    checks.push_back(CheckRegression(gate, dataset, comparison));
+    if (IsValidatedByRanking(gate.options.objective)) {
+      checks.push_back(CheckMetricDrop(gate, value, dataset.sampled_user_count));
+    } else if (comparison && comparison->user_count > 0) {
+      checks.push_back(CheckMetricDrop(gate, value, comparison->user_count));
       checks.push_back(CheckRatingScale(gate, *comparison));
+    } else {  // Only a comparison counts the users with held-out ratings.
+      checks.push_back(
+          CheckMetricDrop(gate, value, std::min(dataset.validation_count, dataset.user_count)));
+    }
   }
   if (gate.limits.threshold) checks.push_back(CheckThreshold(gate, value));
 }

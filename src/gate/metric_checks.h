@@ -17,7 +17,8 @@ namespace dsgd {
 inline constexpr size_t kRecentVersionCount = 7;
 // Two models of equal quality differ by more than this in 0.6% of all samples.
 inline constexpr double kSignificantStandardErrors = 2.5;
-// The share of the recent metric that an ordinary change of the held-out rows may cost.
+// The share of the recent metric that an ordinary change of the held-out rows may cost. It is also
+// the largest regression that noise excuses.
 inline constexpr double kMaxMetricDrop = 0.2;
 
 // Jobs whose methods are equal record comparable metrics.

@@ -145,7 +145,7 @@ def test_a_new_market_commits_and_a_replaced_one_is_refused(model):
     model.commit(add_market(10**6), *PLAYS)
     model.expect_refusal("lost_pairs", add_market(2 * 10**6), *PLAYS)
     grown = pd.concat([add_market(10**6), add_market(2 * 10**6)])
-    assert get_check(model.commit(grown, *PLAYS), "lost_pairs")["value"] == 0
+    assert get_check(model.commit(grown, *PLAYS[:1], *PLAYS[2:]), "lost_pairs")["value"] == 0
 
 
 @pytest.mark.parametrize("option", ["--max-lost-pairs=0.3", "--max-shrinkage=1"])

@@ -149,7 +149,8 @@ def test_a_core_start_with_too_much_regularization_is_refused(model):
     rows = create_genre_log(3000, 2000, 30_000, 29)
     options = ["--epochs=3", "--regularization=2"]
     model.commit(rows, *options, *list_nightly_options(27, 27), rank=32)
-    options += ["--initialization=core", *list_nightly_options(28, 28)]
+    model.commit(rows, *options, *list_nightly_options(28, 28), "--warm-start", model.name, rank=32)
+    options += ["--initialization=core", *list_nightly_options(29, 29)]
     model.expect_refusal("regression", rows, *options, rank=32)
 
 
@@ -257,11 +258,14 @@ def test_short_lived_items_commit(model, rank):
     assert comparison["version_value"] < 0.75 * comparison["value"]
 
 
-@pytest.mark.parametrize("rank", [32, 33])
-def test_an_equal_model_commits_with_a_refitted_window_of_a_week(model, rank):
+def test_the_day_that_a_refit_adds_excuses_only_unchanged_hyperparameters(model):
+    """With three pairs per user, a seventh day is worth 7% of the NDCG."""
     rows = create_genre_log(8000, 4000, 25_000, 8)
     model.commit(rows, *list_nightly_options(7, 7), rank=32)
-    assert model.commit(rows, *list_nightly_options(8, 7), rank=rank)["version"] == 2
+    options = list_nightly_options(8, 7)
+    model.expect_refusal("regression", rows, *options, "--regularization=0.1", rank=32)
+    check = get_check(model.commit(rows, *options, rank=32), "regression")
+    assert 0.05 < check["value"] < check["threshold"] < 0.15
 
 
 def test_a_version_of_another_objective_is_not_compared(model):

@@ -99,6 +99,16 @@ def test_a_committed_job_shows_its_curves_dates_and_a_full_bar(shared_cluster, b
     assert browser.map_elements("[src]", "element.getAttribute('src')") == ["/status.js"]
 
 
+def test_a_refused_job_shows_its_checks(shared_cluster, browser):
+    commit_version(shared_cluster, "checked")
+    job = ["submit", *SMALL_JOB, "--model=checked", "--quality-threshold=0.01", "--wait"]
+    status = shared_cluster.run_json(*job, expected_exit_code=1)
+    browser.open_page(shared_cluster, "meta-0", f"/?job={status['job_id']}")
+    assert browser.map_elements("#checks td:nth-child(4)") == ["passed", "passed", "failed"]
+    cells = ["quality_threshold", f"{status['validation']['rmse']:.4g}", "0.01"]
+    assert browser.map_elements("#checks tr:last-child td")[:3] == cells
+
+
 def test_a_running_job_has_a_finish_time_and_a_queued_one_no_duration(shared_cluster, browser):
     running_id, queued_id = start_long_job(shared_cluster), start_long_job(shared_cluster)
     try:

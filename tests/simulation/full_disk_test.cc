@@ -122,6 +122,7 @@ TEST_F(FullDiskTest, TheWarmStartOfARunningJobCannotBeDeleted) {
 TEST_F(FullDiskTest, TheBaselineOfARunningQualityGateCannotBeDeleted) {
   JobRequest request = CreateRequest(2);
   request.options.validation_fraction = 0.1;
+  request.options.objective = Objective::kPlays;  // The version has trained on all held-out pairs.
   request.quality_gate = {.max_regression = 10};
   EXPECT_EQ(RunJobFor(request, 30s)["state"], "committing");
   EXPECT_THAT([&] { DeleteFirstVersion(); }, ThrowsMessage<Error>(HasSubstr("baseline of job-")));
@@ -156,7 +157,8 @@ TEST_F(FullDiskTest, DeletingAVersionUnblocksTheKnownItems) {
     return file.name.ends_with(".blob") &&
            std::ranges::count(remaining, file.name, &FileEntry::name) == 0;
   };
-  EXPECT_EQ(std::ranges::count_if(files, is_deleted_blob), 6);
+  EXPECT_EQ(std::ranges::count_if(files, is_deleted_blob),
+            9);  // 6 shards and 3 blobs of trained pairs.
 }
 
 }  // namespace

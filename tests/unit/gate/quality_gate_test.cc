@@ -1,0 +1,145 @@
+#include "gate/quality_gate.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "gate/metric_checks.h"
+
+namespace dsgd {
+namespace {
+
+using enum CheckOutcome;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Optional;
+using testing::StartsWith;
+
+class QualityGateTest : public testing::Test {
+ protected:
+  std::vector<GateCheck> RunChecks(double value, double previous_value,
+                                   double standard_error = 0.001) const {
+    return gate.CheckModel(dataset,
+                           {.validation = {{GetGatedMetricName(gate.options.objective), value}}},
+                           ModelComparison{.user_count = 8000,
+                                           .value = value,
+                                           .previous_value = previous_value,
+                                           .regression_standard_error = standard_error,
+                                           .known_pair_count = 9000});
+  }
+
+  static GateCheck FindCheck(const std::vector<GateCheck>& checks, const std::string& name) {
+    return checks.at(std::ranges::find(checks, name, &GateCheck::name) - checks.begin());
+  }
+
+  DatasetSummary dataset = {.rating_count = 1'000'000,
+                            .training_count = 990'000,
+                            .validation_count = 10'000,
+                            .user_count = 20'000,
+                            .item_count = 1000,
+                            .sampled_user_count = 8000};
+  const TrainingOptions options{.objective = Objective::kPlays, .validation_fraction = 0.01};
+  QualityGate gate{.limits = {.max_regression = 0.02, .max_lost_pairs = 1},
+                   .options = options,
+                   .previous = PreviousVersion{7, {.options = options, .dataset = dataset}},
+                   .recent_metrics = {0.1}};
+};
+
+TEST_F(QualityGateTest, ShrinkageLimitsUsersAndItemsSeparately) {
+  const auto describe_refusal = [&](uint64_t user_count, uint64_t item_count) {
+    return DescribeRefusal(gate.CheckDataset({.user_count = user_count, .item_count = item_count}));
+  };
+  EXPECT_FALSE(describe_refusal(10'000, 500));
+  EXPECT_THAT(describe_refusal(9999, 5000), Optional(HasSubstr("9999 users")));
+  EXPECT_THAT(describe_refusal(90'000, 499), Optional(HasSubstr("499 items")));
+  gate.limits.max_shrinkage = 1;
+  EXPECT_FALSE(describe_refusal(1, 1));
+}
+
+TEST_F(QualityGateTest, ALimitOnTheMetricNeedsValidationRows) {
+  dataset.validation_count = 0;
+  EXPECT_THAT(DescribeRefusal(gate.CheckModel(dataset, {}, {})),
+              Optional(HasSubstr("gave no ndcg_at_10")));
+}
+
+TEST_F(QualityGateTest, TheThresholdFollowsTheDirectionOfTheMetric) {
+  gate.limits = {.threshold = 0.5};
+  EXPECT_FALSE(DescribeRefusal(RunChecks(0.5, 0)));
+  EXPECT_TRUE(DescribeRefusal(RunChecks(0.49, 0)));
+  gate.options.objective = Objective::kRatings;
+  EXPECT_FALSE(DescribeRefusal(RunChecks(0.5, 0)));
+  EXPECT_TRUE(DescribeRefusal(RunChecks(0.51, 0)));
+}
+
+TEST_F(QualityGateTest, ARegressionFailsIfItExceedsTheLimitAndTheNoise) {
+  EXPECT_THAT(gate.ListWarnings(RunChecks(0.197, 0.2)), IsEmpty());
+  EXPECT_FALSE(DescribeRefusal(RunChecks(0.197, 0.2)));
+  EXPECT_THAT(DescribeRefusal(RunChecks(0.19, 0.2)),
+              Optional(StartsWith("quality gate failed: ndcg_at_10 0.19 is more than 2%")));
+  EXPECT_FALSE(DescribeRefusal(RunChecks(0.19, 0.2, 0.01)));
+  EXPECT_THAT(gate.ListWarnings(RunChecks(0.19, 0.2, 0.01)),
+              ElementsAre(HasSubstr("within noise")));
+}
+
+TEST_F(QualityGateTest, NoiseExcusesNoLargeRegression) {
+  EXPECT_EQ(FindCheck(RunChecks(0.12, 0.2, 0.04), "regression").outcome, kFailed);
+}
+
+TEST_F(QualityGateTest, OnlyAnUnchangedJobGetsTheAllowanceForItsRefit) {
+  dataset.training_count = 600'000;
+  dataset.refit = {.training_count = 700'000};
+  const auto get_threshold = [&] { return FindCheck(RunChecks(0.2, 0.2), "regression").threshold; };
+  EXPECT_NEAR(get_threshold(), 0.02 + 1 - std::sqrt(6.0 / 7), 1e-9);
+  gate.options.regularization = 0.1;
+  EXPECT_EQ(get_threshold(), 0.02);
+  gate.options = options;
+  gate.previous->metadata.dataset.training_count = 600'000;  // The window grows.
+  EXPECT_EQ(get_threshold(), 0.02);
+}
+
+TEST_F(QualityGateTest, RowsThatDefeatBothModelsFailAgainstTheMedian) {
+  gate.recent_metrics = {0.3, 0.01, 0.1};
+  EXPECT_FALSE(DescribeRefusal(RunChecks(0.081, 0.081)));
+  for (const double value : {0.079, 0.002, std::nan("")})
+    EXPECT_EQ(FindCheck(RunChecks(value, value), "metric_drop").outcome, kFailed);
+}
+
+TEST_F(QualityGateTest, TooFewUsersAreSkippedOnlyIfTheVersionHadFewToo) {
+  dataset.sampled_user_count = 20;
+  EXPECT_EQ(FindCheck(RunChecks(0.1, 0.1), "metric_drop").outcome, kFailed);
+  gate.previous->metadata.dataset.sampled_user_count = 30;
+  EXPECT_EQ(FindCheck(RunChecks(0.1, 0.1), "metric_drop").outcome, kSkipped);
+}
+
+TEST_F(QualityGateTest, AComparisonWithoutPairsFails) {
+  const GateCheck check =
+      FindCheck(gate.CheckModel(dataset, {.validation = {{"ndcg_at_10", 0.1}}}, ModelComparison()),
+                "regression");
+  EXPECT_EQ(check.outcome, kFailed);
+  EXPECT_FALSE(check.value);
+}
+
+TEST_F(QualityGateTest, AVersionWithoutBaselineDataSkipsChecksWithAWarning) {
+  gate.limits.max_lost_pairs.reset();
+  EXPECT_FALSE(gate.NeedsComparison());
+  const auto checks = gate.CheckModel(dataset, {.validation = {{"ndcg_at_10", 0.1}}}, {});
+  EXPECT_FALSE(DescribeRefusal(checks));
+  EXPECT_THAT(gate.ListWarnings(checks),
+              ElementsAre(HasSubstr("skipped regression"), HasSubstr("skipped lost_pairs")));
+}
+
+TEST(ValidationMethodTest, DependsOnTheLengthOfTheHeldOutPeriodButNotItsDate) {
+  const auto get_method = [](const char* validation_after, const char* until) {
+    return ValidationMethod::FromOptions(
+        {}, {{"validation_after", validation_after}, {"until", until}});
+  };
+  EXPECT_EQ(get_method("2027-03-01", "2027-03-02"),
+            get_method("2027-03-27T00:00:00+01:00", "2027-03-28T00:00:00+02:00"));
+  EXPECT_NE(get_method("2027-03-01", "2027-03-02"), get_method("2027-03-01", "2027-03-08"));
+}
+
+}  // namespace
+}  // namespace dsgd
