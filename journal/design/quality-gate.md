@@ -92,3 +92,69 @@ With 128 groups that took 0.23 s. Merging the sampled rows as one array, and not
 | Release 0.3.0, with 2,048 users | 1.45, 1.63, 1.47 |
 | Exact bounds | 1.99, 2.04, 1.92 |
 | Both changes, with 128 groups | 1.41, 1.36, 1.36 |
+
+## A list of checks
+
+This replaces the rules of "One rule" and "What the same rows do not fix" above.
+
+**Problem.** The gate of 0.5.0 had eight tuned constants and 24 bug entries, and still published a log that had lost 17% of its users. A refusal discarded the
+model, so each false alarm became an exception: five rules on bias, three diagnoses of changed ids, MinHashes of histories, and a second read of expired rows.
+
+### Finding damaged input
+
+| Option | Result |
+|---|---|
+| MinHashes of 512 users' and items' histories (0.5.0) | Blind to lost users. Needed 40% of exchanged ids in a window of 7 days, and rules for weekly episodes |
+| A lower default of `--max-shrinkage` | Not built: growth elsewhere hides a lost market, and wrong ids keep the counts |
+| 4,096 hashes of (user, item, day) | Not built: 32 KB in every revision of the run's state, and a shifted time zone would look like lost rows |
+| **The 1,024 pairs with the smallest hashes, each with its last day** | 8 KB. Exactly 0 on all 165 clean nights, so it needs no allowance for noise. Refuses 4 to 8% of damage |
+
+The sample has no values, so ratings on a reversed scale keep it, and the new model's RMSE too. `rating_scale` finds those by the version's RMSE. The same check
+for plays was rejected: with short-lived items a version loses over a quarter of its NDCG in a day.
+
+### Knowing what the version trained on
+
+| Option | Result |
+|---|---|
+| Read the expired days again (0.5.0) | 38 files, partitions had to be kept, and leaks by seed, fraction or refit still needed a fallback to the recorded metric |
+| Ignore the expired pairs | [Passed a model that was 8% worse](../bugs/gate/gate-sliding-window.md) |
+| All known items, as for `--publish-top-k` | Not built: 50 to 100 GB per version at 25B pairs (calculated), fetched every night |
+| **The pairs of the users with the smallest hashes, up to 4M pairs or 64 MiB** | Exact for windows, seeds, fractions and refits. Above 4M pairs, only those users are compared |
+
+The hash that orders users lost its seed for this; with another seed, the two samples of a large job would not overlap.
+
+### False alarms
+
+`bench/quality_gate.py LOG --rank=32 [--objective=plays] [--window-days=7] [--damage]`, with `--max-regression 0.05` and `--refit`. The generated logs have drifting
+tastes and daily releases, and `--half-life=14d`. "By time" cuts ml-latest-small into days of equal row counts; the other real logs have random days.
+
+| Log | Window | Compared users | Nights | Refused | Without the allowance for the refit | If noise excused nothing |
+|---|---|---|---|---|---|---|
+| Generated plays | 28 | 5,000 | 21 | 0 | 0 | 0 |
+| Generated plays | 7 | 5,200 | 15 | 0 | 0 | 0 |
+| Last.fm 2k | 28 | 1,200 | 15 | 0 | 0 | 0 |
+| Last.fm 2k | 7 | 1,700 | 10 | 0 | 7 | 0 |
+| MovieLens ratings | 28 | 470 | 15 | 0 | 0 | 0 |
+| MovieLens ratings by time | 28 | 6 to 21 | 21 | 0 | 0 | 0 |
+| The same as plays | 28 | 6 to 21 | 21 | 0 | 0 | 3 |
+| Another generated log, with warm starts | 28 | 3,400 | 15 | 0 | 0 | 0 |
+| MovieLens ratings by time | 7 | 9 to 23 | 16 | 0 | 0 | 0 |
+| The same as plays | 7 | 9 to 23 | 16 | 0 | 0 | 2 |
+
+The last three were run only after the rules were final. The last two columns are calculated from the recorded checks.
+
+- **Wrong guess: no rule on bias is needed.** The version has trained on 7 days and the scored model on 6. On a log with three pairs per user that cost 7%. One
+  allowance remains, 1 - sqrt(pairs before the refit / pairs after it). It tends to 0 when a job holds out the last day of only a sample of users, although those
+  users' rows then still lack a day, so measure again with that change. Granting it to changed hyperparameters too would pass the model that is 8% worse. So an
+  equally good model of another rank can be refused in a window of a week, on the night of that change.
+- **Wrong guess: an RMSE's noise follows the number of rows.** That refused 2 of 21 nights of MovieLens by time, whose rows come from about 14 users.
+- **A regression within noise** passes with a warning, since refusing it costs the last column. Noise excuses at most 20%.
+- **`metric_drop`** uses the median of 7 versions, so that one bad or unusual night does not move it. Clean nights with over 1,000 users dropped by at most 16%.
+  With about 14 users the noise exceeds the NDCG itself, so it is skipped, unless the version had many users and the day is therefore damaged.
+
+### One verdict
+
+The input's checks are in the status from the end of ingest, but the job fails only after training. A refused job must have a model to keep, and an operator who
+wants the workers back can cancel it.
+
+**Not checked.** The model after a refit is not scored until the next night's comparison. Exchanged items on the newest day of ratings raise the RMSE by under 20%.

@@ -57,5 +57,4 @@ another seed, 150,000 users and 90,000 tracks. 30Music is tested from 2015-01-14
 
 ## The next gate
 
-A refitted version records the time of its newest row, and every job that of its oldest validation row. Unless the second is later,
-the version's score on those rows is discarded, and the metric that it recorded before its refit decides.
+A refitted version has trained on its held-out pairs, so the next job compares only pairs that are new to it ([the gate](quality-gate.md)).
