@@ -38,6 +38,11 @@ ReleaseHandle BlobDeletion::ProtectNewBlobs() {
       scope_.Bind([this, suspension = SuspendDeletion()] { --writer_suspension_count_; }));
 }
 
+ReleaseHandle BlobDeletion::KeepCopies(const Digest& digest) {
+  return MakeReleaseHandle(
+      scope_.Bind([this, entry = kept_blobs_.insert(digest)] { kept_blobs_.erase(entry); }));
+}
+
 void BlobDeletion::ScheduleDeletion(const Digest& digest, BlobEntry& blob) {
   deletions_.Add(digest, blob, loop_.GetTime());
 }
@@ -98,7 +103,7 @@ NodeList BlobDeletion::SortByUsage(NodeList holders) const {
 void BlobDeletion::DeleteSurplusCopies(const Digest& digest, uint64_t last_report_number) {
   BlobEntry* found = index_.FindBlob(digest);
   // A blob that is scheduled again has changed since leadership was confirmed.
-  if (found == nullptr || found->deletion_due) return;
+  if (found == nullptr || found->deletion_due || kept_blobs_.contains(digest)) return;
   BlobEntry& blob = *found;
   NodeList keepers;
   if (blob.reference_count > 0) {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <set>
 #include <vector>
 
 #include "base/event_loop.h"
@@ -23,6 +24,9 @@ class BlobDeletion {
   // As the methods of BlobDirectory.
   [[nodiscard]] ReleaseHandle SuspendDeletion();
   [[nodiscard]] ReleaseHandle ProtectNewBlobs();
+
+  // The blob keeps its surplus copies until the returned handle is released.
+  [[nodiscard]] ReleaseHandle KeepCopies(const Digest& digest);
 
   // For a blob that has more copies than it needs.
   void ScheduleDeletion(const Digest& digest, BlobEntry& blob);
@@ -49,6 +53,7 @@ class BlobDeletion {
   const InventoryCollector& collector_;
   const ConfirmLeadership confirm_leadership_;
   BlobSchedule deletions_;
+  std::multiset<Digest> kept_blobs_;
   size_t suspension_count_ = 0;
   size_t writer_suspension_count_ = 0;     // Those of them that ProtectNewBlobs made.
   uint64_t suspension_report_number_ = 0;  // Of the last copy before the current suspensions.

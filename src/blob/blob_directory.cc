@@ -57,6 +57,19 @@ class BlobDirectory::State {
     return AddReference(std::move(digests), ReferenceKind::kVersion);
   }
 
+  ReleaseHandle AddMetaNodeCopy(const Digest& digest) {
+    std::vector<std::string> names;
+    for (const auto& [name, node] : membership_.GetNodes()) {
+      if (node.identity.role == NodeRole::kMeta && node.IsEligible()) names.push_back(name);
+    }
+    if (names.empty()) return nullptr;
+    const std::string& name = names[digest.low % names.size()];
+    EncodeBlobKey(digest, orders_.GetPendingOrders(name).add_replicate());
+    return MakeReleaseHandle(scope_.Bind([this, digest, name, pin = deletion_.KeepCopies(digest)] {
+      EncodeBlobKey(digest, orders_.GetPendingOrders(name).add_cancel_replication());
+    }));
+  }
+
   ReleaseHandle DeferSettling() {
     ++deferral_count_;
     return MakeReleaseHandle(scope_.Bind([this] { --deferral_count_; }));
@@ -340,6 +353,10 @@ bool BlobDirectory::HaveExtraCopies(const std::vector<Digest>& digests) const {
 }
 
 ReleaseHandle BlobDirectory::ProtectNewBlobs() { return state_->GetDeletion().ProtectNewBlobs(); }
+
+ReleaseHandle BlobDirectory::AddMetaNodeCopy(const Digest& digest) {
+  return state_->AddMetaNodeCopy(digest);
+}
 
 ReleaseHandle BlobDirectory::DeferSettling() { return state_->DeferSettling(); }
 

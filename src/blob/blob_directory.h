@@ -48,6 +48,11 @@ class BlobDirectory {
   // caller's writes may be waiting for their space.
   [[nodiscard]] ReleaseHandle ProtectNewBlobs();
 
+  // A meta node fetches a further copy of a referenced blob, for readers that do not reach its
+  // holders, and keeps it until the returned handle is released. Returns null if none is in
+  // service.
+  [[nodiscard]] ReleaseHandle AddMetaNodeCopy(const Digest& digest);
+
   // Whether each blob is fsynced on three staying nodes, in as many failure domains and hosts as
   // the nodes that can receive a copy allow. A cluster with fewer than three nodes in total needs a
   // copy on each.

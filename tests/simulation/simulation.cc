@@ -56,8 +56,12 @@ class Simulation {
       Script script{cluster_, history_, faults_, record_};
       run_script(script);
     }
-    const bool have_jobs_finished =
-        WaitUntil([&] { return clients_.HaveJobsFinished(); }, kJobTimeout);
+    const bool have_jobs_finished = WaitUntil(
+        [&] {
+          if (failures_.MayHaveLostVersions()) RemoveLostWorkers();
+          return clients_.HaveJobsFinished();
+        },
+        kJobTimeout);
     record_.Require(have_jobs_finished, "P1: {} has no final state; its run is at pass {}, {}",
                     history_.running_job_id, history_.state.next_pass(),
                     DescribePlacement(history_.state.placement()));
@@ -83,6 +87,19 @@ class Simulation {
       simulator_.RunUntil(has_violation, 250ms);
     }
     return true;
+  }
+
+  // As an operator does when a job waits for the dead holders of a version.
+  void RemoveLostWorkers() {
+    for (const std::string& name : cluster_.worker_names) {
+      if (cluster_.FindProcess(name) != nullptr || simulator_.GetTime() < faults_.GetRecoveryTime())
+        continue;
+      clients_.Call(
+          [name](Coordinator& coordinator, const Coordinator::Reply& reply) {
+            coordinator.RemoveNode(name, reply);
+          },
+          [](const CoordinatorResult&) {});
+    }
   }
 
   void AddToTrace(const std::string& bytes) {

@@ -1,6 +1,5 @@
 // Workers restart while one of them has little memory, is late or reaches no other host.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 #include <climits>
@@ -134,14 +133,12 @@ TEST(WorkerRestart, AFaultOfAllLinksDuringIngestLeavesSeveralSegments) {
   EXPECT_GE(CountSegmentsAfterLinkFault(/*worker_count=*/6), 3);
 }
 
-// journal/bugs/training/link-fault-leaves-one-segment.md
 TEST(WorkerRestart, AFaultOfAllLinksOfFourWorkersLeavesSeveralSegments) {
   const int segment_count = CountSegmentsAfterLinkFault(/*worker_count=*/4);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(segment_count, 1), "segment_count");
+  EXPECT_GT(segment_count, 1);
 }
 
-// journal/bugs/training/isolated-holders-block-warm-start.md
-TEST(WorkerRestart, AWarmStartEndsWithThreeIsolatedHolders) {
+TEST(WorkerRestart, AWarmStartCommitsWithThreeIsolatedHolders) {
   bool has_ended = false;
   ExpectScriptToPass(
       [&](Script& script) {
@@ -160,7 +157,7 @@ TEST(WorkerRestart, AWarmStartEndsWithThreeIsolatedHolders) {
         scenario.jobs.push_back(std::move(job));
       },
       /*seed_count=*/1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_ended), "has_ended");
+  EXPECT_TRUE(has_ended);
 }
 
 // They have the only copies of a shard of the checkpoint.

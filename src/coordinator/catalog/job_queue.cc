@@ -31,6 +31,14 @@ std::string AppendWaitingReason(const std::string& error, const JobStatus& statu
   return reason.empty() ? error : fmt::format("{}; {}", error, reason);
 }
 
+// Whether one job commits a version of a model that the other reads or commits.
+bool DependOnOrder(const JobRequest& left, const JobRequest& right) {
+  const auto uses_model = [](const JobRequest& request, const std::string& model) {
+    return request.model == model || (request.warm_start && request.warm_start->model == model);
+  };
+  return uses_model(left, right.model) || uses_model(right, left.model);
+}
+
 }  // namespace
 
 JobQueue::JobQueue(const CoordinatorContext& context, VersionCatalog& versions,
@@ -60,6 +68,7 @@ JobQueue::JobQueue(const CoordinatorContext& context, VersionCatalog& versions,
     const std::string error = job.sequence <= rollback_time_ms ? kLostOutcomeError : job.load_error;
     if (!error.empty()) FailJob(job, error.substr(0, kMaxErrorBytes));
   }
+  std::ranges::stable_partition(queue_, &Job::is_started);
   if (!queue_.empty() && queue_.front().is_started) {
     const auto stored_state = snapshot.find(GetRunKey(queue_.front().id));
     CreateRun(stored_state == snapshot.end() ? "" : stored_state->second);
@@ -277,6 +286,29 @@ void JobQueue::StartNextJob() {
   context_.store.Commit({EncodeJob(job)}, run_scope_.Bind([this] { CreateRun(""); }));
 }
 
+// The running job returns to the queue. Only a later job passes it, so two cannot alternate.
+void JobQueue::YieldToIndependentJob() {
+  if (!run_ || !run_->CanYield()) return;
+  const auto next = std::ranges::find_if(queue_, [this](const Job& job) {
+    return job.sequence > queue_.front().sequence &&
+           std::ranges::none_of(queue_, [&](const Job& other) {
+             return other.sequence < job.sequence && DependOnOrder(job.request, other.request);
+           });
+  });
+  if (next == queue_.end()) return;
+  Job& job = queue_.front();
+  spdlog::info("{} yields to {}, since a version that it reads has no copy", job.id, next->id);
+  run_scope_.CancelAll();
+  run_.reset();
+  job.is_started = false;
+  job.compared_version.reset();
+  context_.store.Commit({EncodeJob(job), {GetRunKey(job.id)}},
+                        scope_.Bind([this] { ReleaseWorkers(context_); }));
+  std::ranges::sort(queue_, {}, [first_sequence = next->sequence](const Job& other) {
+    return std::pair(other.sequence != first_sequence, other.sequence);
+  });
+}
+
 // The versions that the job reads stay referenced: no other job commits and applies retention
 // before this one has finished, and CheckVersionsUnused refuses their deletion.
 void JobQueue::CreateRun(const std::string& stored_state) {
@@ -425,6 +457,7 @@ void JobQueue::EnforceDeadlines() {
 
 void JobQueue::RunTick() {
   EnforceDeadlines();
+  YieldToIndependentJob();
   UpdateVersionShards();
   StartNextJob();  // It may have waited for a manifest.
   context_.loop.PostAfter(kJobTickInterval, scope_.Bind([this] { RunTick(); }));

@@ -1,4 +1,5 @@
-// Jobs from submission to their final state. They run one at a time, in order of submission.
+// Jobs from submission to their final state. They run one at a time, in order of submission, except
+// that a job whose version has no readable copy yields to those of other models.
 #pragma once
 
 #include <cstdint>
@@ -81,6 +82,7 @@ class JobQueue {
 
   Json DescribeBaseline(const Job& job) const;
   void StartNextJob();
+  void YieldToIndependentJob();
   void CreateRun(const std::string& stored_state);
   void UpdateVersionShards();
   void HandleRunResult(const JobRunResult& result);

@@ -116,6 +116,21 @@ size_t WorkerMonitor::CountExpectedWorkers() const {
          });
 }
 
+size_t WorkerMonitor::CountAbsentWorkers() const {
+  return membership_.CountExpectedWorkers() -
+         std::ranges::count_if(membership_.GetNodes(), [this](const auto& entry) {
+           return entry.second.is_live && entry.second.identity.role == NodeRole::kWorker &&
+                  !membership_.IsDraining(entry.first);
+         });
+}
+
+size_t WorkerMonitor::CountExcludedWorkers() const {
+  return std::ranges::count_if(
+      std::views::values(membership_.GetNodes()), [this](const auto& node) {
+        return node.IsEligible() && GetHealth(DescribeNode(node)) == NodeHealth::kUnreachable;
+      });
+}
+
 bool WorkerMonitor::MayGainWorkers() const {
   return ListHealthyRecords().size() < CountExpectedWorkers() ||
          membership_.CountExpectedWorkers() > initial_worker_count_;

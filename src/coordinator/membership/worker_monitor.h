@@ -64,6 +64,8 @@ class WorkerMonitor final : public WorkerView {
   uint64_t GetMemoryLimit(const Node& node) const override;
   uint64_t GetMinMemoryBytes() const override;
   size_t CountExpectedWorkers() const override;
+  size_t CountAbsentWorkers() const override;
+  size_t CountExcludedWorkers() const override;
   bool MayGainWorkers() const override;
   TimePoint GetLastSessionChange() const override { return membership_.GetLastSessionChange(); }
   // Makes slow workers, and those in a backoff period, healthy again.

@@ -34,8 +34,11 @@ constexpr Duration kTickInterval = 100ms;
 constexpr Duration kAdvanceDelayPer100Nodes = 2ms;
 // Without an event, only a timeout can change the placement.
 constexpr Duration kReplanningIntervalPerNode = 500us;
-// Without progress, while a shard of the checkpoint is only on excluded workers.
+// Both count without progress, while a blob that the attempt fetches is only on excluded workers.
+constexpr Duration kBlobRelayDelay = 10s;
 constexpr Duration kMinCheckpointFetchTimeout = 90s;
+// The workers of a cluster that starts arrive within this time, so its jobs keep their order.
+constexpr Duration kYieldDelay = 1min;
 constexpr size_t kMaxFailedWorkerCount = 2;
 
 class DirectoryView final : public BlobView {
@@ -173,6 +176,11 @@ class JobRun::State {
     return status;
   }
 
+  bool CanYield() const {
+    return !is_finished_ && AwaitsShard() && !state_.elapsed_ms().contains(RunState::TRAIN) &&
+           GetTime() - attempt_->controller.GetShardOutageStart().value_or(GetTime()) > kYieldDelay;
+  }
+
   bool IsRebuildingReplicas() const {
     return state_.phase() == RunState::TRAINING && state_.timer() != RunState::INGEST &&
            !checkpointer_.IsModelStored() && !checkpointer_.IsCommitStalled(GetTime()) &&
@@ -200,6 +208,7 @@ class JobRun::State {
     std::optional<ModelComparison> comparison;
     std::optional<AttemptEnd> reported_end;  // Caused by a report of a worker.
     bool has_overlapped_transfer = false;
+    std::map<Digest, ReleaseHandle> relayed_blobs;
   };
 
   TimePoint GetTime() const { return context_.loop.GetTime(); }
@@ -235,20 +244,41 @@ class JobRun::State {
            (is_publishing_top_k_() || (state_.awaits_transfers() && GetActiveTransferBytes() > 0));
   }
 
-  // Returns whether the attempt has yet to train, and only excluded workers have some blob of its
-  // checkpoint. The blob counts as readable, since their links may work again.
-  bool IsCheckpointIsolated() const {
-    if (!HoldsMemory() || state_.timer() != RunState::INGEST || !state_.has_resumed_checkpoint())
-      return false;
+  // Returns those of `digests` that only excluded workers have. They count as readable, since their
+  // links may work again.
+  std::vector<Digest> SelectIsolatedBlobs(std::vector<Digest> digests) const {
     const auto is_excluded = [this](const NodeRecord* node) {
       return monitor_.GetHealth(DescribeNode(*node)) >= NodeHealth::kUnreachable;
     };
-    return std::ranges::any_of(
-        ListCheckpointBlobs(state_.resumed_checkpoint(), /*includes_pass=*/true),
-        [&](const Digest& digest) {
-          const auto holders = context_.blobs.ListHolders(digest);
-          return !holders.empty() && std::ranges::all_of(holders, is_excluded);
-        });
+    std::erase_if(digests, [&](const Digest& digest) {
+      const auto holders = context_.blobs.ListHolders(digest);
+      return holders.empty() || !std::ranges::all_of(holders, is_excluded);
+    });
+    return digests;
+  }
+
+  // It is false once the attempt trains.
+  bool IsCheckpointIsolated() const {
+    return HoldsMemory() && state_.timer() == RunState::INGEST && state_.has_resumed_checkpoint() &&
+           !SelectIsolatedBlobs(
+                ListCheckpointBlobs(state_.resumed_checkpoint(), /*includes_pass=*/true))
+                .empty();
+  }
+
+  // The holders have a session with the leader, so a meta node can pass a version's blobs on.
+  void RelayIsolatedBlobs() {
+    if (!attempt_->controller.IsIngesting()) return;
+    std::vector<Digest> digests;
+    if (spec_->gate.NeedsComparison()) digests = spec_->gate.previous->ListBlobs();
+    std::ranges::copy(spec_->warm_start_shards, std::back_inserter(digests));
+    for (const Digest& digest : SelectIsolatedBlobs(std::move(digests))) {
+      ReleaseHandle& copy = attempt_->relayed_blobs[digest];
+      if (!copy) copy = context_.blobs.AddMetaNodeCopy(digest);
+    }
+  }
+
+  bool AwaitsShard() const {
+    return attempt_->controller.IsIngesting() && attempt_->controller.GetShardOutageStart();
   }
 
   void CreateAttempt(std::optional<TimePoint> shard_missing_since = {}) {
@@ -277,10 +307,7 @@ class JobRun::State {
     if (state_.phase() != RunState::WAITING) {
       monitor_.DetectBrokenLinks(state_.placement());
       // No other worker could fetch a shard that has no readable copy.
-      if ((attempt_->controller.IsIngesting() && attempt_->controller.GetShardOutageStart()) ||
-          IsCheckpointIsolated()) {
-        monitor_.ForgetBlockedWorkers();
-      }
+      if (AwaitsShard() || IsCheckpointIsolated()) monitor_.ForgetBlockedWorkers();
       monitor_.DetectBlockedWorkers();
       monitor_.DetectStragglers(state_.placement(), EstimateProgress());
     }
@@ -424,8 +451,8 @@ class JobRun::State {
       if (ApplyStep(attempt_->controller.PlanStep(state_, are_replicas_needed, GetInstant())))
         return;
     }
-    const Duration stalled_time =
-        GetTime() - std::max(monitor_.GetProgressTime(), publication_awaited_at_);
+    if (AwaitsShard()) delayed_at_ = GetTime();
+    const Duration stalled_time = GetTime() - std::max(monitor_.GetProgressTime(), delayed_at_);
     const Duration fetch_timeout =
         std::clamp<Duration>(std::chrono::milliseconds(state_.resumed_checkpoint().training_ms()),
                              kMinCheckpointFetchTimeout, kProgressTimeout);
@@ -433,6 +460,7 @@ class JobRun::State {
       return Apply(AttemptEnd{.reason = "only excluded workers have a shard of the checkpoint",
                               .discards_checkpoint = true});
     }
+    if (stalled_time > kBlobRelayDelay) RelayIsolatedBlobs();
     if ((state_.phase() == RunState::INGESTING || attempt_->controller.IsIngesting()) &&
         stalled_time > kProgressTimeout) {
       return Apply(AttemptEnd{
@@ -469,7 +497,7 @@ class JobRun::State {
 
   void Apply(NewAttempt step) {
     if (AwaitsPublication() || !restoration_reason_.empty()) {
-      publication_awaited_at_ = GetTime();
+      delayed_at_ = GetTime();
       return;
     }
     step.state.mutable_run()->set_term(context_.store.GetTerm());
@@ -536,6 +564,7 @@ class JobRun::State {
   void Apply(TrainingStart step) {
     CommitState(std::move(step.state), {}, [this] {
       checkpointer_.ResetToState(state_);
+      attempt_->relayed_blobs.clear();
       Broadcast(MakeCommand(state_, Command::END_INGEST));
     });
   }
@@ -669,8 +698,8 @@ class JobRun::State {
   std::string last_exclusion_;         // The worker and the error of the last ExcludeWorker.
   std::function<bool()> is_publishing_top_k_ = [] { return false; };
   std::function<uint64_t()> get_transfer_bytes_ = [] { return uint64_t{0}; };
-  std::string restoration_reason_;    // As VersionShards::waiting_reason.
-  TimePoint publication_awaited_at_;  // When a publication last delayed a step.
+  std::string restoration_reason_;  // As VersionShards::waiting_reason.
+  TimePoint delayed_at_;            // Last by a publication or a missing shard, which is no stall.
   TimePoint replanning_due_at_;
   bool is_placement_stale_ = true;
   bool has_unplanned_node_change_ = true;
@@ -709,6 +738,8 @@ void JobRun::HandleTransferEnd() { state_->HandleTransferEnd(); }
 uint64_t JobRun::GetTransferBytes() const {
   return IsAllocating() ? state_->GetTransferBudget(state_->GetState()) : UINT64_MAX;
 }
+
+bool JobRun::CanYield() const { return state_->CanYield(); }
 
 bool JobRun::HoldsMemory() const { return state_->HoldsMemory(); }
 

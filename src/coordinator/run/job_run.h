@@ -78,6 +78,8 @@ class JobRun {
   // Returns the most memory per worker with which a transfer may start tasks now.
   uint64_t GetTransferBytes() const;
   bool HoldsMemory() const;
+  // Whether it has long waited for a version's shard, and has trained nothing that it could lose.
+  bool CanYield() const;
 
   // Returns the id under which workers store the segments; empty during ingest.
   const std::string& GetDatasetId() const;

@@ -22,6 +22,7 @@ constexpr Duration kRecoveryTimeout = 10s;
 // A restart that discards committed epochs waits at least this long for replicas that may be alive.
 // It depends on the input being unchanged, so it is not worth a few seconds.
 constexpr Duration kMinOutageTimeout = 90s;
+// For a version's shard that no worker has, although none is absent.
 constexpr Duration kVersionShardTimeout = 2min;
 // The time within which the workers behind a partition reconnect after the first of them has.
 constexpr Duration kReconnectionTimeout = 3s;
@@ -105,17 +106,20 @@ std::optional<AttemptStep> OutagePolicy::AwaitWorkers(const RunState& state, siz
 }
 
 // After a power cut or a partition the workers return at different times. A job that has lacked
-// most of them waits for all, for kRecoveryTimeout from the moment at which it could start.
+// most of them waits for all, for kRecoveryTimeout from the moment at which it could start. If most
+// are excluded, the cause was not theirs, so it waits longer for the exclusions to end.
 bool OutagePolicy::AwaitArrivals(const RunState& state, size_t worker_count, bool can_start,
                                  TimePoint now) {
   const size_t expected_count = workers_.CountExpectedWorkers();
   const size_t previous_count = CountWorkerNames(state.placement());
-  has_lacked_workers_ |= !can_start ||
+  const bool are_most_excluded = worker_count < workers_.CountExcludedWorkers();
+  has_lacked_workers_ |= !can_start || are_most_excluded ||
                          (2 * worker_count < previous_count && worker_count + 2 < previous_count) ||
                          (2 * worker_count < expected_count &&
                           now - workers_.GetLastSessionChange() < kRecoveryTimeout);
   if (!can_start || !has_lacked_workers_ || worker_count >= expected_count) return false;
-  return MeasureBlockedTime(true, now, startable_since_) < kRecoveryTimeout;
+  return MeasureBlockedTime(true, now, startable_since_) <
+         (are_most_excluded ? kMinOutageTimeout : kRecoveryTimeout);
 }
 
 std::optional<AttemptWait> OutagePolicy::AwaitReplacements(const PlacementPlan& plan,
@@ -170,9 +174,19 @@ AttemptStep OutagePolicy::AwaitShards(const RunState& state, TimePoint now) {
       fmt::format("a shard of the {} has no readable copy",
                   lacks_warm_start_shard ? "warm start's version"
                                          : "version that max_regression compares with");
-  if (blocked_time > kVersionShardTimeout) return JobFailure{reason};
-  return AttemptWait{
-      fmt::format("{}; after {:.0f} s the job fails", reason, ToSeconds(kVersionShardTimeout))};
+  // A worker reports its blobs only some time after its session has started.
+  const size_t absent_count = workers_.CountAbsentWorkers();
+  const Duration searched_time =
+      absent_count > 0 ? Duration() : std::min(blocked_time, now - workers_.GetLastSessionChange());
+  if (blocked_time > kDeadWorkerLifetime || searched_time > kVersionShardTimeout)
+    return JobFailure{reason};
+  if (absent_count == 0) {
+    return AttemptWait{
+        fmt::format("{}; after {:.0f} s the job fails", reason, ToSeconds(kVersionShardTimeout))};
+  }
+  return AttemptWait{fmt::format(
+      "{}; the job waits up to {:.0f} s for {} dead workers, unless `cluster remove` forgets them",
+      reason, ToSeconds(kDeadWorkerLifetime), absent_count)};
 }
 
 // An outage is expected to last about as long again as it has lasted. So a restart is expected to

@@ -49,6 +49,10 @@ class WorkerView {
   virtual std::vector<Node> ListRetiringWorkers() const = 0;
   // Returns how many healthy workers there would be if every worker of the cluster had recovered.
   virtual size_t CountExpectedWorkers() const = 0;
+  // These two count expected workers: those that have registered and have no session now, and those
+  // that have one but are excluded for a time.
+  virtual size_t CountAbsentWorkers() const = 0;
+  virtual size_t CountExcludedWorkers() const = 0;
   // Whether an expected worker is not healthy, or the cluster has been growing during the job.
   virtual bool MayGainWorkers() const = 0;
   // As Membership::GetLastSessionChange.

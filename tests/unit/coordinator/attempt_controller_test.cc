@@ -1,7 +1,6 @@
 #include "coordinator/run/attempt_controller.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <nlohmann/json.hpp>
 
@@ -143,9 +142,9 @@ TEST_F(AttemptControllerTest, AnIngestWaitsForTheWorkersWithItsWarmStart) {
   StartAttempt();
   blobs.are_readable = false;
   EXPECT_THAT(std::get<AttemptWait>(PlanStep()).reason, HasSubstr("warm start's version"));
-  // An expected failure: journal/bugs/training/late-workers-fail-warm-start.md.
-  const bool is_waiting = IsWaiting(PlanStepAfter(210s));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_waiting), "is_waiting");
+  EXPECT_TRUE(IsWaiting(PlanStepAfter(210s)));
+  EXPECT_TRUE(IsWaiting(PlanStepAfter(kDeadWorkerLifetime - 211s)));
+  EXPECT_TRUE(std::holds_alternative<JobFailure>(PlanStepAfter(2s)));
 }
 
 TEST_F(AttemptControllerTest, ASpareOfAnotherHostNeedsMemoryToTakeARingPosition) {

@@ -54,6 +54,10 @@ class FakeWorkers final : public WorkerView {
   size_t CountExpectedWorkers() const override {
     return processes.size() - std::ranges::count(processes, NodeHealth::kGone, &Worker::health);
   }
+  size_t CountAbsentWorkers() const override {
+    return ListWorkers(NodeHealth::kUnreachable).size();
+  }
+  size_t CountExcludedWorkers() const override { return 0; }
   bool MayGainWorkers() const override {
     return ListHealthyWorkers().size() < CountExpectedWorkers();
   }
