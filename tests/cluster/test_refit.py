@@ -129,12 +129,12 @@ def test_published_top_k_excludes_the_refitted_pairs(shared_cluster, tmp_path):
     assert table.merge(rows, left_on=["id", "items"], right_on=PAIR).empty
 
 
-def test_a_refused_model_is_not_refitted(shared_cluster, tmp_path):
+def test_a_refused_model_is_refitted_as_a_candidate(shared_cluster, tmp_path):
     job = ["submit", write_rows(create_log("plays"), tmp_path / "log"), "--objective=plays"]
     job += [*TIMED, HOLD_OUT, "--refit", "--epochs=4", "--quality-threshold=1"]
     status = shared_cluster.run_json(*job, "--model=refused", "--wait", expected_exit_code=1)
     assert "quality gate failed" in status["error"]
-    assert (status["epochs_committed"], status["epochs_planned"]) == (4, 8)
+    assert (status["epochs_committed"], status["epochs_planned"]) == (8, 8)
 
 
 @pytest.mark.parametrize("fault", ["leader and worker", "all nodes and segments"])

@@ -104,11 +104,8 @@ size_t FailureTracker::GetExpectedReplicaCount() const {
 }
 
 bool FailureTracker::AreVersionsReplicated() const {
-  return std::ranges::all_of(history_.versions, [&](const auto& entry) {
-    return entry.second.is_deleted ||
-           std::ranges::all_of(entry.second.shards, [&](const Digest& shard) {
-             return cluster_.CountDurableCopies(shard) >= 3;
-           });
+  return std::ranges::all_of(history_.ListLiveShards(), [&](const Digest& shard) {
+    return cluster_.CountDurableCopies(shard) >= 3;
   });
 }
 

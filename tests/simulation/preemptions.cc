@@ -55,10 +55,7 @@ std::vector<Digest> Preemptions::ListNeededBlobs() const {
   std::vector<Digest> blobs;
   if (history_.state.has_checkpoint())
     blobs = ListCheckpointBlobs(history_.state.checkpoint(), /*includes_pass=*/true);
-  for (const auto& [id, version] : history_.versions) {
-    if (!version.is_deleted)
-      blobs.insert(blobs.end(), version.shards.begin(), version.shards.end());
-  }
+  std::ranges::copy(history_.ListLiveShards(), std::back_inserter(blobs));
   return blobs;
 }
 

@@ -55,7 +55,98 @@ void ApplyRunState(StoreHistory& history, const MetaWrite& write, StoreChange& c
                  "P3: generation {} was committed twice", placement.generation());
 }
 
-void ApplyVersion(StoreHistory& history, const MetaWrite& write, StoreChange& change,
+// What one transaction did to the versions and candidates. It changes at most one model.
+struct ModelWrites {
+  std::optional<VersionId> added_version;
+  StoredCandidate* added_candidate = nullptr;
+  StoredCandidate* removed_candidate = nullptr;
+  Json updated_status;  // Of a job that had finished before.
+};
+
+StoredVersion DecodeManifest(const Json& manifest) {
+  StoredVersion version{manifest.at("job_id"), manifest.at("digest")};
+  for (const Json& shard : manifest.at("shards")) {
+    version.shards.push_back(Digest::ParseHex(shard.get<std::string>()));
+  }
+  return version;
+}
+
+StoredCandidate* FindLiveCandidate(StoreHistory& history, const std::string& model) {
+  for (auto& [job_id, candidate] : history.candidates) {
+    if (candidate.model == model && !candidate.content.is_deleted) return &candidate;
+  }
+  return nullptr;
+}
+
+// Returns the warm start of the job that runs, if it has one.
+std::optional<VersionId> FindWarmStart(const StoreHistory& history) {
+  if (history.running_job_id.empty()) return std::nullopt;
+  const Json source = history.jobs.at(history.running_job_id).request.value("warm_start", Json());
+  if (source.is_null()) return std::nullopt;
+  return VersionId(source.at("model").get<std::string>(), source.at("version").get<uint64_t>());
+}
+
+void ApplyCandidate(StoreHistory& history, const MetaWrite& write, ModelWrites& models) {
+  const std::string model = write.key.substr(write.key.rfind('/') + 1);
+  models.removed_candidate = FindLiveCandidate(history, model);
+  if (models.removed_candidate != nullptr) models.removed_candidate->content.is_deleted = true;
+  if (!write.value) return;
+  const StoredVersion content = DecodeManifest(Json::parse(*write.value).at("manifest"));
+  models.added_candidate = &(history.candidates[content.job_id] = {model, content});
+}
+
+void CheckPromotion(StoreHistory& history, const ModelWrites& models, SimulationRecord& record) {
+  const VersionId& id = models.added_version.value();
+  const StoredVersion& version = history.versions.at(id);
+  StoredCandidate* candidate = models.removed_candidate;
+  record.Require(candidate != nullptr && candidate->content.job_id == version.job_id &&
+                     candidate->content.digest == version.digest &&
+                     candidate->content.shards == version.shards,
+                 "P2: version {} of {} is neither a job's result nor the model's candidate",
+                 id.second, id.first);
+  if (candidate != nullptr) candidate->promoted_number = id.second;
+  Json expected_status = history.jobs.at(version.job_id).final_status;
+  expected_status["candidate"] = {
+      {"state", "promoted"}, {"digest", version.digest}, {"version", id.second}};
+  record.Require(models.updated_status == expected_status,
+                 "P1: the promotion of {} does not change just the candidate in its status",
+                 version.job_id);
+  record.CountPath("candidate promoted");
+  const std::optional<VersionId> warm_start = FindWarmStart(history);
+  if (warm_start && warm_start->first == id.first &&
+      !history.jobs.at(version.job_id).request.at("keep_versions").is_null())
+    record.CountPath("candidate retires the warm start of a running job");
+}
+
+void CheckModelWrites(StoreHistory& history, const ModelWrites& models, StoreChange& change,
+                      SimulationRecord& record) {
+  const StoredVersion* version =
+      models.added_version ? &history.versions.at(*models.added_version) : nullptr;
+  if (version != nullptr) {
+    record.Require(FindLiveCandidate(history, models.added_version->first) == nullptr,
+                   "P2: a candidate outlives a later version of its model");
+  } else if (models.removed_candidate != nullptr && models.added_candidate == nullptr) {
+    models.removed_candidate->was_deleted_by_request = true;
+  }
+  if (version != nullptr && change.finished_job_id.empty()) {
+    change.promoted_version = version;
+    return CheckPromotion(history, models, record);
+  }
+  record.Require(models.updated_status.is_null(), "P1: a job has two final states");
+  const Json status = change.finished_job_id.empty()
+                          ? Json::object()
+                          : history.jobs.at(change.finished_job_id).final_status;
+  const bool is_refused = status.value("state", "") == "failed" &&
+                          status.at("error").get<std::string>().starts_with("quality gate failed");
+  record.Require((status.value("state", "") == "committed") == (version != nullptr) &&
+                     is_refused == (models.added_candidate != nullptr),
+                 "P2: a model and the end of its job are in different transactions");
+  change.version = models.added_candidate != nullptr ? &models.added_candidate->content : version;
+  if (change.version != nullptr && models.removed_candidate != nullptr)
+    record.CountPath(is_refused ? "candidate replaced" : "candidate outdated by a version");
+}
+
+void ApplyVersion(StoreHistory& history, const MetaWrite& write, ModelWrites& models,
                   SimulationRecord& record) {
   const size_t number_start = write.key.rfind('/') + 1;
   const size_t model_start = write.key.rfind('/', number_start - 2) + 1;
@@ -65,29 +156,29 @@ void ApplyVersion(StoreHistory& history, const MetaWrite& write, StoreChange& ch
   const bool has_later = later != history.versions.end() && later->first.first == id.first;
   if (!write.value) {
     record.Require(has_later, "P2: the newest version of {} was deleted", id.first);
+    record.Require(FindWarmStart(history) != id, "P2: the warm start of a running job was deleted");
     record.CountPath("version retired");
     history.versions.at(id).is_deleted = true;
     return;
   }
   record.Require(!has_later && !history.versions.contains(id),
                  "P2: version {} of {} is not higher than all earlier ones", id.second, id.first);
-  const Json json = Json::parse(*write.value);
-  StoredVersion& version = history.versions[id] = {json.at("job_id"), json.at("digest")};
-  for (const Json& shard : json.at("shards")) {
-    version.shards.push_back(Digest::ParseHex(shard.get<std::string>()));
-  }
-  change.version = &version;
+  history.versions[id] = DecodeManifest(Json::parse(*write.value));
+  models.added_version = id;
 }
 
 }  // namespace
 
 StoreChange StoreHistory::Apply(const std::vector<MetaWrite>& writes, SimulationRecord& record) {
   StoreChange change;
+  ModelWrites models;
   for (const MetaWrite& write : writes) {
     if (write.key.starts_with(GetRunKey(""))) {
       ApplyRunState(*this, write, change, record);
     } else if (write.key.starts_with("catalog/versions/")) {
-      ApplyVersion(*this, write, change, record);
+      ApplyVersion(*this, write, models, record);
+    } else if (write.key.starts_with("catalog/candidates/")) {
+      ApplyCandidate(*this, write, models);
     } else if (write.value && write.key.starts_with("archive/ledgers/")) {
       change.epoch = ParseProto<proto::run::EpochRecord>(*write.value);
     } else if (write.value && write.key.starts_with("catalog/queue/")) {
@@ -95,16 +186,28 @@ StoreChange StoreHistory::Apply(const std::vector<MetaWrite>& writes, Simulation
       jobs[json.at("job_id")].request = json.at("request");
     } else if (write.value && write.key.starts_with("catalog/finished/")) {
       const Json status = Json::parse(*write.value).at("status");
-      change.finished_job_id = status.at("job_id");
-      record.Require(std::exchange(jobs[change.finished_job_id].final_status, status).is_null(),
-                     "P1: {} has two final states", change.finished_job_id);
+      Json& final_status = jobs[status.at("job_id")].final_status;
+      if (final_status.is_null()) {
+        change.finished_job_id = status.at("job_id");
+        final_status = status;
+      } else {
+        models.updated_status = status;
+      }
     }
   }
-  const bool has_committed_job = !change.finished_job_id.empty() &&
-                                 jobs[change.finished_job_id].final_status["state"] == "committed";
-  record.Require(has_committed_job == (change.version != nullptr),
-                 "P2: a version and the end of its job are in different transactions");
+  CheckModelWrites(*this, models, change, record);
   return change;
+}
+
+std::vector<Digest> StoreHistory::ListLiveShards() const {
+  std::vector<Digest> shards;
+  const auto add_shards = [&](const StoredVersion& version) {
+    if (!version.is_deleted)
+      shards.insert(shards.end(), version.shards.begin(), version.shards.end());
+  };
+  for (const auto& [id, version] : versions) add_shards(version);
+  for (const auto& [job_id, candidate] : candidates) add_shards(candidate.content);
+  return shards;
 }
 
 const Placement* StoreHistory::FindPlacement(const RunOrder& run, uint64_t generation) const {

@@ -28,6 +28,13 @@ struct StoredVersion {
   bool is_deleted = false;
 };
 
+struct StoredCandidate {
+  std::string model;
+  StoredVersion content;  // It is deleted once the candidate is promoted or has expired.
+  std::optional<uint64_t> promoted_number;
+  bool was_deleted_by_request = false;  // Neither a version nor a candidate has replaced it.
+};
+
 struct StoredJob {
   Json request;
   Json final_status;  // Null until the job has finished.
@@ -38,7 +45,8 @@ struct StoredJob {
 struct StoreChange {
   std::optional<proto::run::RunState> previous_state;  // Set if the run's state was written.
   std::optional<proto::run::EpochRecord> epoch;
-  const StoredVersion* version = nullptr;
+  const StoredVersion* version = nullptr;  // The version or the candidate of the finished job.
+  const StoredVersion* promoted_version = nullptr;
   std::string finished_job_id;
 };
 
@@ -46,6 +54,8 @@ struct StoreHistory {
   StoreChange Apply(const std::vector<MetaWrite>& writes, SimulationRecord& record);
   // Returns null if no such placement was committed.
   const Placement* FindPlacement(const RunOrder& run, uint64_t generation) const;
+  // Returns the shards of the versions and candidates that are not deleted.
+  std::vector<Digest> ListLiveShards() const;
   bool IsTraining() const { return state.phase() == proto::run::RunState::TRAINING; }
 
   std::string running_job_id;
@@ -53,6 +63,7 @@ struct StoreHistory {
   std::map<std::pair<RunOrder, uint64_t>, Placement> placements;
   std::map<std::string, StoredJob> jobs;
   std::map<VersionId, StoredVersion> versions;
+  std::map<std::string, StoredCandidate> candidates;  // By job id.
 };
 
 }  // namespace dsgd

@@ -35,7 +35,16 @@ FinishedJob DecodeFinishedJob(const Json& record) {
           .sequence = record.at("sequence"),
           .request_id = record.at("request_id"),
           .request_digest = record.at("request_digest"),
-          .status = UpgradeStatus(status)};
+          .status = UpgradeStatus(status),
+          .finish_index = record.at("finish_index")};
+}
+
+MetaWrite EncodeFinishedJob(const FinishedJob& job) {
+  return {GetSummaryKey(job.finish_index), EncodeRecord({{"finish_index", job.finish_index},
+                                                         {"sequence", job.sequence},
+                                                         {"request_id", job.request_id},
+                                                         {"request_digest", job.request_digest},
+                                                         {"status", job.status}})};
 }
 
 }  // namespace
@@ -48,9 +57,9 @@ Json SummarizeStatus(Json status) {
 JobHistory::JobHistory(MetaStore& store, const KeyValueMap& snapshot) : store_(store) {
   LoadRecords(snapshot, kSummaryPrefix, [this](const Json& record) {
     FinishedJob job = DecodeFinishedJob(record);
+    finished_count_ = job.finish_index + 1;
     finish_order_.push_back(job.id);
     jobs_[finish_order_.back()] = std::move(job);
-    finished_count_ = record.at("finish_index").get<uint64_t>() + 1;
   });
   for (size_t index = 0; index + kArchivedJobCount < finish_order_.size(); ++index) {
     jobs_.at(finish_order_[index]).is_archived = false;
@@ -62,13 +71,8 @@ void JobHistory::AddJob(FinishedJob job, std::vector<MetaWrite>& writes) {
   writes.push_back({GetArchivedStatusKey(job_id), EncodeRecord(job.status)});
   newest_status_ = job.status;
   job.status = SummarizeStatus(std::move(job.status));
-  writes.push_back(
-      {GetSummaryKey(finished_count_), EncodeRecord({{"finish_index", finished_count_},
-                                                     {"sequence", job.sequence},
-                                                     {"request_id", job.request_id},
-                                                     {"request_digest", job.request_digest},
-                                                     {"status", job.status}})});
-  ++finished_count_;
+  job.finish_index = finished_count_++;
+  writes.push_back(EncodeFinishedJob(job));
   jobs_[job_id] = std::move(job);
   finish_order_.push_back(job_id);
 
@@ -83,6 +87,13 @@ void JobHistory::AddJob(FinishedJob job, std::vector<MetaWrite>& writes) {
     jobs_.erase(finish_order_.front());
     finish_order_.pop_front();
   }
+}
+
+void JobHistory::UpdateSummary(const std::string& job_id, const Json& fields,
+                               std::vector<MetaWrite>& writes) {
+  FinishedJob& job = jobs_.at(job_id);
+  job.status.update(fields);
+  writes.push_back(EncodeFinishedJob(job));
 }
 
 void JobHistory::ReadStatus(const std::string& job_id, std::function<void(Json)> on_read) const {

@@ -26,6 +26,7 @@ struct FinishedJob {
   std::string request_digest;
   Json status;  // As the release that finished the job encoded its JobStatus.
   bool is_archived = true;
+  uint64_t finish_index = 0;  // JobHistory sets it.
 };
 
 // Returns a job status without the fields that grow with the epochs or the workers.
@@ -41,6 +42,9 @@ class JobHistory {
   // Appends the job's writes, and those that forget older jobs, to `writes`, which the caller
   // commits before it returns to the loop.
   void AddJob(FinishedJob job, std::vector<MetaWrite>& writes);
+
+  // Replaces the `fields` of the job's summary, and appends that write to `writes` likewise.
+  void UpdateSummary(const std::string& job_id, const Json& fields, std::vector<MetaWrite>& writes);
 
   // Calls `on_read` with all that is kept of the job's status, after every queued transaction.
   void ReadStatus(const std::string& job_id, std::function<void(Json)> on_read) const;

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "coordinator/api/job_view.h"
+#include "coordinator/api/request_fields.h"
 #include "coordinator/catalog/catalog_identity.h"
 #include "coordinator/catalog/recent_metrics.h"
 #include "coordinator/catalog/stored_record.h"
@@ -37,6 +38,10 @@ bool DependOnOrder(const JobRequest& left, const JobRequest& right) {
     return request.model == model || (request.warm_start && request.warm_start->model == model);
   };
   return uses_model(left, right.model) || uses_model(right, left.model);
+}
+
+Json DescribePromotion(const ModelVersion& version) {
+  return {{"state", "promoted"}, {"digest", version.digest}, {"version", version.number}};
 }
 
 }  // namespace
@@ -71,6 +76,7 @@ JobQueue::JobQueue(const CoordinatorContext& context, VersionCatalog& versions,
   std::ranges::stable_partition(queue_, &Job::is_started);
   if (!queue_.empty() && queue_.front().is_started) {
     const auto stored_state = snapshot.find(GetRunKey(queue_.front().id));
+    PinVersions(queue_.front());
     CreateRun(stored_state == snapshot.end() ? "" : stored_state->second);
   }
   context_.loop.Post(scope_.Bind([this] { RunTick(); }));
@@ -129,6 +135,33 @@ void JobQueue::Cancel(const std::string& job_id) {
   }
 }
 
+// The version, its publication, the candidate's end and the job's record are one transaction.
+Json JobQueue::PromoteCandidate(const std::string& model, const std::string& job_id,
+                                bool has_heard_all_workers) {
+  ValidateName("model", model);
+  if (const Candidate* candidate = versions_.GetCandidates().FindCandidate(model, job_id)) {
+    const std::optional<TransferRequest> publication = candidate->publication;
+    std::vector<MetaWrite> writes;
+    const ModelVersion& version =
+        versions_.PromoteCandidate(*candidate, has_heard_all_workers, writes);
+    if (publication) transfers_.AddJobPublication(version, *publication, writes);
+    if (history_.GetJobs().contains(job_id))
+      history_.UpdateSummary(job_id, {{"candidate", DescribePromotion(version)}}, writes);
+    context_.store.Commit(std::move(writes), [job_id, model, number = version.number] {
+      spdlog::info("promoted the candidate of {} to model {} version {}", job_id, model, number);
+    });
+  }
+  const Json promotion = FindPromotion(model, job_id);
+  if (promotion.is_null()) throw DescribeMissingCandidate(model, job_id);
+  transfers_.RetryTransfer(job_id);
+  Json reply = {{"model", model},
+                {"job_id", job_id},
+                {"version", promotion.at("version")},
+                {"digest", promotion.at("digest")}};
+  if (transfers_.FindRevision(job_id)) reply["publication"] = transfers_.DescribeTransfer(job_id);
+  return reply;
+}
+
 void JobQueue::CheckVersionsUnused(const VersionRange& range) const {
   for (const Job& job : queue_) {
     const auto check_version = [&](const std::string& model, uint64_t number, const char* use) {
@@ -154,17 +187,19 @@ Json JobQueue::DescribeJob(const std::string& job_id) const {
     throw Error(ErrorCode::kNotFound, "there is no job {:?}", job_id.substr(0, 128));
   }
   Json status = finished->second.status;
-  if (transfers_.FindRevision(job_id)) {
-    status.update(
-        {{"publication", transfers_.DescribeTransfer(job_id)}, {"revision", FindRevision(job_id)}});
-  }
+  status["revision"] = FindRevision(job_id);
+  if (status.contains("candidate")) status["candidate"] = DescribeCandidate(finished->second);
+  if (transfers_.FindRevision(job_id)) status["publication"] = transfers_.DescribeTransfer(job_id);
   return status;
 }
 
 std::optional<uint64_t> JobQueue::FindRevision(const std::string& job_id) const {
   if (const Job* job = FindUnfinished(job_id)) return GetStatus(*job).ComputeRevision();
   if (!history_.GetJobs().contains(job_id)) return std::nullopt;
-  return history_.GetJobs().at(job_id).revision + transfers_.FindRevision(job_id).value_or(0);
+  const FinishedJob& job = history_.GetJobs().at(job_id);
+  const bool has_candidate_ended =
+      job.status.contains("candidate") && DescribeCandidate(job).at("state") != "available";
+  return job.revision + (has_candidate_ended ? 1 : 0) + transfers_.FindRevision(job_id).value_or(0);
 }
 
 Json JobQueue::ListJobs() const {
@@ -248,6 +283,44 @@ JobStatus JobQueue::GetStatus(const Job& job) const {
   return status;
 }
 
+// The job has had a candidate. Its expiry is not stored, since that is the absence of its record.
+Json JobQueue::DescribeCandidate(const FinishedJob& job) const {
+  Json candidate = job.status.at("candidate");
+  if (candidate.at("state") == "available" &&
+      versions_.GetCandidates().FindCandidate(job.status.at("model"), job.id) == nullptr)
+    candidate["state"] = "expired";
+  return candidate;
+}
+
+// Returns the result of DescribePromotion, or null. The job or the version may be forgotten.
+Json JobQueue::FindPromotion(const std::string& model, const std::string& job_id) const {
+  if (const ModelVersion* version = versions_.FindPromotedVersion(model, job_id))
+    return DescribePromotion(*version);
+  const auto job = history_.GetJobs().find(job_id);
+  if (job == history_.GetJobs().end() || job->second.status.at("model") != model) return nullptr;
+  const Json candidate = job->second.status.value("candidate", Json::object());
+  return candidate.contains("version") ? candidate : Json();
+}
+
+Error JobQueue::DescribeMissingCandidate(const std::string& model,
+                                         const std::string& job_id) const {
+  const Json status = DescribeJob(job_id);
+  const JobView job = status;
+  std::string reason = "it has failed without a candidate";
+  if (job.model != model) {
+    reason = "it is a job of model " + job.model;
+  } else if (status.contains("candidate")) {
+    reason =
+        "its candidate has expired; a model keeps only its newest candidate, until a later "
+        "version is committed or the candidate is deleted";
+  } else if (job.version) {
+    reason = fmt::format("it has committed version {} itself", *job.version);
+  } else if (!job.HasEnded()) {
+    reason = fmt::format("it is still {}", GetJobStateName(job.state));
+  }
+  return {ErrorCode::kConflict, "cannot promote {} in model {}: {}", job_id, model, reason};
+}
+
 Json JobQueue::DescribeBaseline(const Job& job) const {
   if (versions_.FindNewest(job.request.model) == nullptr ||
       (job.request.quality_gate.max_regression && !job.compared_version)) {
@@ -283,6 +356,7 @@ void JobQueue::StartNextJob() {
   job.baseline = DescribeBaseline(job);
   if (job.compared_version) job.baseline["recent_metrics"] = *recent_metrics;
   job.is_started = true;
+  PinVersions(job);
   context_.store.Commit({EncodeJob(job)}, run_scope_.Bind([this] { CreateRun(""); }));
 }
 
@@ -300,6 +374,7 @@ void JobQueue::YieldToIndependentJob() {
   spdlog::info("{} yields to {}, since a version that it reads has no copy", job.id, next->id);
   run_scope_.CancelAll();
   run_.reset();
+  version_pins_.clear();
   job.is_started = false;
   job.compared_version.reset();
   context_.store.Commit({EncodeJob(job), {GetRunKey(job.id)}},
@@ -309,8 +384,20 @@ void JobQueue::YieldToIndependentJob() {
   });
 }
 
-// The versions that the job reads stay referenced: no other job commits and applies retention
-// before this one has finished, and CheckVersionsUnused refuses their deletion.
+void JobQueue::PinVersions(const Job& job) {
+  if (const auto& source = job.request.warm_start)
+    version_pins_.push_back(versions_.PinVersion(source->model, source->version.value()));
+  if (job.compared_version)
+    version_pins_.push_back(versions_.PinVersion(job.request.model, *job.compared_version));
+}
+
+// Throws kNotFound if the version was deleted before it was pinned.
+const ModelVersion& JobQueue::GetPinnedVersion(const std::string& model,
+                                               std::optional<uint64_t> number) const {
+  const ModelVersion* version = versions_.FindPinnedVersion(model, number.value());
+  return version != nullptr ? *version : versions_.GetVersion(model, number);
+}
+
 void JobQueue::CreateRun(const std::string& stored_state) {
   finished_run_.reset();
   const Job& job = queue_.front();
@@ -324,7 +411,7 @@ void JobQueue::CreateRun(const std::string& stored_state) {
                   .keeps_known_items = job.request.publish_top_k > 0};
   try {
     if (const auto& warm_start = job.request.warm_start) {
-      const ModelVersion& source = versions_.GetVersion(warm_start->model, warm_start->version);
+      const ModelVersion& source = GetPinnedVersion(warm_start->model, warm_start->version);
       spec.warm_start_shards = source.shards;
       spec.warm_start_metadata = source.ParseMetadata();
     }
@@ -333,8 +420,7 @@ void JobQueue::CreateRun(const std::string& stored_state) {
       spec.gate.previous = {baseline.at("version"),
                             ParseJsonText(baseline.at("metadata").get<std::string>())};
       if (job.compared_version) {
-        const ModelVersion& compared =
-            versions_.GetVersion(job.request.model, job.compared_version);
+        const ModelVersion& compared = GetPinnedVersion(job.request.model, job.compared_version);
         spec.gate.previous->shards = compared.shards;
         spec.gate.previous->trained_pair_blobs = compared.known_items.trained_pair_blobs;
       }
@@ -359,7 +445,7 @@ void JobQueue::UpdateVersionShards() {
   const Job& job = queue_.front();
   VersionShards shards;
   const auto request_version = [&](const std::string& model, std::optional<uint64_t> number) {
-    const ModelVersion& version = versions_.GetVersion(model, number);
+    const ModelVersion& version = GetPinnedVersion(model, number);
     const Availability availability = transfers_.GetRestorer().RequestVersion(version);
     if (availability.state == Availability::kRestoring)
       shards.waiting_reason = fmt::format("{}@{}: {}", model, version.number, availability.reason);
@@ -378,31 +464,41 @@ void JobQueue::UpdateVersionShards() {
 void JobQueue::HandleRunResult(const JobRunResult& result) {
   JobStatus status = GetStatus(queue_.front());
   finished_run_ = std::move(run_);
-  if (result.error.empty()) return CommitVersion(result, std::move(status));
+  if (result.error.empty()) return StoreModel(result, std::move(status));
   status.SetFailed(AppendWaitingReason(result.error.substr(0, kMaxErrorBytes), status));
   FinishJob(queue_.front(), status, {});
 }
 
-void JobQueue::CommitVersion(const JobRunResult& result, JobStatus status) {
+// Commits the model as a version, or keeps it as a candidate if the gate has refused it.
+void JobQueue::StoreModel(const JobRunResult& result, JobStatus status) {
   const Job& job = queue_.front();
   ModelMetadata metadata = result.metadata;
   metadata.input = DescribeTimeOptions(job.request.input);
-  const auto known_items = KnownItems::FromSavedBlobs(result.known_item_blobs);
+  Candidate candidate{
+      .version = {.model = job.request.model,
+                  .digest = metadata.digest,
+                  .job_id = job.id,
+                  .validation = metadata.metrics.validation,
+                  .metadata_text = Json(metadata).dump(),
+                  .shards = result.shards,
+                  .committed_at_ms = context_.loop.GetUnixMilliseconds(),
+                  .known_items = KnownItems::FromSavedBlobs(result.known_item_blobs),
+                  .dataset_id = result.dataset_id},
+      .keep_versions = job.request.keep_versions};
+  if (job.request.publish) candidate.publication = job.request.CreatePublicationRequest();
+  std::ranges::copy(result.gate_warnings, std::back_inserter(metadata.metrics.warnings));
   std::vector<MetaWrite> writes;
-  const ModelVersion& version = versions_.AddVersion({.model = job.request.model,
-                                                      .digest = metadata.digest,
-                                                      .job_id = job.id,
-                                                      .validation = metadata.metrics.validation,
-                                                      .metadata_text = Json(metadata).dump(),
-                                                      .shards = result.shards,
-                                                      .known_items = known_items,
-                                                      .dataset_id = result.dataset_id},
-                                                     job.request.keep_versions, writes);
-  if (job.request.publish) {
-    transfers_.AddJobPublication(version, job.request.CreatePublicationRequest(), writes);
+  if (result.gate_refusal) {
+    versions_.GetCandidates().AddCandidate(std::move(candidate), writes);
+    status.SetFailed(result.gate_refusal->substr(0, kMaxErrorBytes));
+    status.progress = metadata.metrics;
+    return FinishJob(job, status, std::move(writes),
+                     {{"state", "available"}, {"digest", metadata.digest}});
   }
+  const ModelVersion& version =
+      versions_.AddVersion(std::move(candidate.version), candidate.keep_versions, writes);
+  if (candidate.publication) transfers_.AddJobPublication(version, *candidate.publication, writes);
   status.SetCommitted(metadata);
-  std::ranges::copy(result.gate_warnings, std::back_inserter(status.progress.warnings));
   status.version = version.number;
   FinishJob(job, status, std::move(writes));
 }
@@ -414,8 +510,10 @@ void JobQueue::FailJob(const Job& job, const std::string& error) {
 }
 
 // The job leaves the queue in the same transaction as `writes`, so it has exactly one final state.
-void JobQueue::FinishJob(const Job& job, const JobStatus& status, std::vector<MetaWrite> writes) {
+void JobQueue::FinishJob(const Job& job, const JobStatus& status, std::vector<MetaWrite> writes,
+                         const Json& candidate) {
   if (job.is_started) {
+    version_pins_.clear();
     run_scope_.CancelAll();
     run_.reset();
   }
@@ -424,8 +522,10 @@ void JobQueue::FinishJob(const Job& job, const JobStatus& status, std::vector<Me
                                                          job.request.model, status.version.value());
   writes.push_back({GetQueueKey(job.sequence)});
   writes.push_back({GetRunKey(job.id)});
+  Json encoded_status = status;
+  if (!candidate.is_null()) encoded_status["candidate"] = candidate;
   history_.AddJob({job.id, status.ComputeRevision(), job.sequence, job.request.request_id,
-                   job.request_digest, status},
+                   job.request_digest, std::move(encoded_status)},
                   writes);
   context_.store.Commit(std::move(writes), scope_.Bind([this, message, has_run = job.is_started] {
     spdlog::info("{}", message);

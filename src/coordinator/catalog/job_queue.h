@@ -41,6 +41,12 @@ class JobQueue {
   // Throws kConflict if the job has committed. Cancelling a failed job does nothing.
   void Cancel(const std::string& job_id);
 
+  // Commits the job's candidate as the job would have, and returns the reply in docs/http-api.md. A
+  // repeated call returns the same version, and retries its failed publication. Throws kConflict if
+  // the job has no candidate of `model`, and as VersionCatalog::PromoteCandidate does.
+  Json PromoteCandidate(const std::string& model, const std::string& job_id,
+                        bool has_heard_all_workers);
+
   // Throws kConflict if an unfinished job reads one of the versions.
   void CheckVersionsUnused(const VersionRange& range) const;
 
@@ -79,16 +85,23 @@ class JobQueue {
   const Job* FindUnfinished(const std::string& job_id) const;
   std::optional<std::string> FindRepeatedRequest(const Job& job) const;
   JobStatus GetStatus(const Job& job) const;
+  Json DescribeCandidate(const FinishedJob& job) const;
+  Json FindPromotion(const std::string& model, const std::string& job_id) const;
+  Error DescribeMissingCandidate(const std::string& model, const std::string& job_id) const;
 
   Json DescribeBaseline(const Job& job) const;
   void StartNextJob();
   void YieldToIndependentJob();
+  void PinVersions(const Job& job);
+  const ModelVersion& GetPinnedVersion(const std::string& model,
+                                       std::optional<uint64_t> number) const;
   void CreateRun(const std::string& stored_state);
   void UpdateVersionShards();
   void HandleRunResult(const JobRunResult& result);
-  void CommitVersion(const JobRunResult& result, JobStatus status);
+  void StoreModel(const JobRunResult& result, JobStatus status);
   void FailJob(const Job& job, const std::string& error);
-  void FinishJob(const Job& job, const JobStatus& status, std::vector<MetaWrite> writes);
+  void FinishJob(const Job& job, const JobStatus& status, std::vector<MetaWrite> writes,
+                 const Json& candidate = {});
   void EnforceDeadlines();
   void RunTick();
 
@@ -99,6 +112,8 @@ class JobQueue {
   std::function<void()> on_job_finished_;
   std::deque<Job> queue_;
   uint64_t last_sequence_ = 0;
+  // Of the versions that the first job reads, since a promotion may apply retention while it runs.
+  std::vector<ReleaseHandle> version_pins_;
   std::unique_ptr<JobRun> run_;  // That of the first job of the queue.
   // A run that has reported its result. It cannot be destroyed inside that callback.
   std::unique_ptr<JobRun> finished_run_;

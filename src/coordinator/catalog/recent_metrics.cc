@@ -16,6 +16,7 @@ std::optional<std::vector<double>> ListRecentMetrics(const VersionCatalog& versi
   const char* name = GetGatedMetricName(method.objective);
   for (const Json& entry : versions.ListKnownVersions(request.model, kRecentVersionCount)) {
     const uint64_t number = entry.at("version");
+    if (entry.value("is_promoted", false)) metrics.clear();
     if (!versions.RequestManifest(request.model, number)) return std::nullopt;
     try {
       const ModelMetadata metadata = versions.GetVersion(request.model, number).ParseMetadata();

@@ -10,7 +10,8 @@
 namespace dsgd {
 
 // Returns the metrics of those of the model's newest kRecentVersionCount versions that were
-// validated as `request` will be. Returns nothing until the catalog has read their manifests.
+// validated as `request` will be. A promotion accepts its metric as the new level, so the versions
+// before it do not count. Returns nothing until the catalog has read their manifests.
 std::optional<std::vector<double>> ListRecentMetrics(const VersionCatalog& versions,
                                                      const JobRequest& request);
 

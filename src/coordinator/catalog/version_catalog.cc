@@ -7,7 +7,6 @@
 #include <cstring>
 #include <ranges>
 
-#include "base/timestamp.h"
 #include "coordinator/api/request_fields.h"
 #include "coordinator/catalog/catalog_identity.h"
 #include "coordinator/catalog/stored_record.h"
@@ -15,13 +14,6 @@
 #include "model/shard.h"
 
 namespace dsgd {
-
-void to_json(Json& json, const Digest& digest) { json = digest.ToHex(); }
-void from_json(const Json& json, Digest& digest) {
-  digest = Digest::ParseHex(json.get_ref<const std::string&>());
-}
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(KnownItems, segment_blobs,
-                                                includes_validation_pairs, trained_pair_blobs)
 
 namespace {
 
@@ -66,79 +58,15 @@ std::string GetLeaseKey(const std::string& model, uint64_t number, const std::st
   return fmt::format("{}{}/{}/{}", kLeasePrefix, model, number, lease_id);
 }
 
-// A summary is a manifest without its large fields.
-Json SummarizeVersion(const ModelVersion& version) {
-  return {{"model", version.model},
-          {"version", version.number},
-          {"digest", version.digest},
-          {"job_id", version.job_id},
-          {"validation", version.validation},
-          {"imported_shard_digest", version.imported_shard_digest},
-          {"dataset_id", version.dataset_id},
-          {"committed_at_ms", version.committed_at_ms},
-          {"first_retained_version", version.first_retained_number},
-          {"rolled_back_to", version.rolled_back_to},
-          {"request_id", version.request_id}};
-}
-
 MetaWrite EncodeSummary(const ModelVersion& version) {
-  return {GetVersionSummaryKey(version.model, version.number),
-          EncodeRecord(SummarizeVersion(version))};
+  return {GetVersionSummaryKey(version.model, version.number), EncodeRecord(version.ToSummary())};
 }
 
 MetaWrite EncodeManifest(const ModelVersion& version) {
-  Json record = SummarizeVersion(version);
-  record.update({{"metadata", version.metadata_text},
-                 {"known_items", version.known_items},
-                 {"shards", version.shards}});
-  return {GetVersionKey(version.model, version.number), EncodeRecord(std::move(record))};
-}
-
-ModelVersion DecodeSummary(const Json& record) {
-  return {.model = record.at("model"),
-          .number = record.at("version"),
-          .digest = record.at("digest"),
-          .job_id = record.at("job_id"),
-          .validation = record.at("validation"),
-          .imported_shard_digest = ReadNullable<std::string>(record, "imported_shard_digest"),
-          .committed_at_ms = record.at("committed_at_ms"),
-          .first_retained_number = record.at("first_retained_version"),
-          .rolled_back_to = ReadNullable<uint64_t>(record, "rolled_back_to"),
-          .request_id = record.at("request_id"),
-          .dataset_id = record.value("dataset_id", "")};
-}
-
-ModelVersion DecodeManifest(const Json& record) {
-  ModelVersion version = DecodeSummary(record);
-  version.metadata_text = record.at("metadata");
-  version.known_items = record.value("known_items", KnownItems());
-  record.at("shards").get_to(version.shards);
-  return version;
-}
-
-std::vector<Digest> ListBlobs(const ModelVersion& version) {
-  std::vector<Digest> blobs = version.shards;
-  std::ranges::copy(version.known_items.trained_pair_blobs, std::back_inserter(blobs));
-  for (const std::vector<Digest>& segment_blobs : version.known_items.segment_blobs) {
-    blobs.insert(blobs.end(), segment_blobs.begin(), segment_blobs.end());
-  }
-  return blobs;
+  return {GetVersionKey(version.model, version.number), EncodeRecord(version.ToManifest())};
 }
 
 }  // namespace
-
-ModelMetadata ModelVersion::ParseMetadata() const { return ParseJsonText(metadata_text); }
-
-Json ModelVersion::Describe() const {
-  Json description = {{"version", number},
-                      {"digest", digest},
-                      {"job_id", job_id},
-                      {"committed_at", FormatTimestamp(committed_at_ms)},
-                      {"committed_at_ms", committed_at_ms},
-                      {"validation", validation}};
-  if (rolled_back_to) description["rolled_back_to"] = *rolled_back_to;
-  return description;
-}
 
 // A model's highest manifest says which versions are retained, and FindNewest returns the highest
 // one that is not deleted.
@@ -170,7 +98,8 @@ VersionCatalog::VersionCatalog(EventLoop& loop, MetaStore& store, BlobDirectory&
       store_(store),
       blobs_(blobs),
       rollback_time_ms_(CatalogIdentity::Read(snapshot).rollback_time_ms),
-      deleted_rollbacks_(snapshot) {
+      deleted_rollbacks_(snapshot),
+      candidates_(store, blobs, snapshot) {
   for (const std::string& key : ListRequiredKeys(snapshot, {})) {
     if (!snapshot.contains(key)) throw MakeMissingRecordError(key);
   }
@@ -178,7 +107,7 @@ VersionCatalog::VersionCatalog(EventLoop& loop, MetaStore& store, BlobDirectory&
     last_numbers_[model] = number;
     models_[model][number].version = {.model = model, .number = number};
     LoadRecords(snapshot, GetVersionSummaryKey(model, number), [&](const Json& record) {
-      models_[model][number] = {.version = DecodeSummary(record), .has_summary = true};
+      models_[model][number] = {.version = ModelVersion::FromSummary(record), .has_summary = true};
     });
     if (const std::string key = GetVersionKey(model, number);
         !snapshot.contains(key) || snapshot.at(key).empty()) {
@@ -269,7 +198,7 @@ bool VersionCatalog::RequestManifest(const std::string& model, uint64_t number) 
 void VersionCatalog::LocateBlobs(const ModelVersion& version) {
   if (blobs_.IsSettled()) return;
   ReleaseHandle& query = location_queries_[{version.model, version.number}];
-  if (!query) query = blobs_.AddReference(ListBlobs(version), /*is_urgent=*/false);
+  if (!query) query = blobs_.AddReference(version.ListBlobs(), /*is_urgent=*/false);
 }
 
 const ModelVersion& VersionCatalog::AddVersion(ModelVersion version,
@@ -287,7 +216,28 @@ const ModelVersion& VersionCatalog::AddVersion(ModelVersion version,
   writes.push_back(EncodeManifest(version));
   writes.push_back(EncodeSummary(version));
   models_[version.model][version.number].has_summary = true;
-  return InsertVersion(std::move(version));
+  const ModelVersion& added = InsertVersion(std::move(version));
+  candidates_.ExpireCandidate(added.model, writes);
+  return added;
+}
+
+const ModelVersion& VersionCatalog::PromoteCandidate(const Candidate& candidate,
+                                                     bool has_heard_all_workers,
+                                                     std::vector<MetaWrite>& writes) {
+  ModelVersion version = candidate.version;
+  RequireDurableBlobs(version.ListBlobs(), "promote the candidate of " + version.job_id,
+                      has_heard_all_workers);
+  version.is_promoted = true;
+  return AddVersion(std::move(version), candidate.keep_versions, writes);
+}
+
+const ModelVersion* VersionCatalog::FindPromotedVersion(const std::string& model,
+                                                        const std::string& job_id) const {
+  for (const uint64_t number : ListNumbers(model)) {
+    const ModelVersion& version = models_.at(model).at(number).version;
+    if (version.is_promoted && version.job_id == job_id) return &version;
+  }
+  return nullptr;
 }
 
 void VersionCatalog::ReplaceShards(const VersionId& id, std::vector<Digest> shards) {
@@ -295,7 +245,7 @@ void VersionCatalog::ReplaceShards(const VersionId& id, std::vector<Digest> shar
   version.imported_shard_digest = ComputeModelDigest(shards).ToHex();
   version.shards = std::move(shards);
   const auto has_no_copy = [this](const Digest& blob) { return blobs_.ListHolders(blob).empty(); };
-  if (std::ranges::any_of(ListBlobs(version), has_no_copy)) version.known_items = {};
+  if (std::ranges::any_of(version.ListBlobs(), has_no_copy)) version.known_items = {};
   store_.Commit({EncodeManifest(version), EncodeSummary(version)},
                 [id] { spdlog::info("restored model {} version {}", id.first, id.second); });
   InsertVersion(std::move(version));
@@ -315,7 +265,10 @@ Json VersionCatalog::RollBack(const std::string& model, uint64_t number,
                 request_id, reply.at("rolled_back_to").dump());
   }
   ModelVersion copy = GetVersion(model, number);
-  RequireDurableShards(copy, has_heard_all_workers);
+  LocateBlobs(copy);
+  RequireDurableBlobs(copy.shards, fmt::format("roll back to {}@{}", model, number),
+                      has_heard_all_workers);
+  copy.is_promoted = false;
   copy.rolled_back_to = number;
   copy.request_id = request_id;
   std::vector<MetaWrite> writes;
@@ -337,23 +290,19 @@ Json VersionCatalog::FindRollback(const std::string& model, const std::string& r
   return deleted_rollbacks_.FindReply(model, request_id);
 }
 
-void VersionCatalog::RequireDurableShards(const ModelVersion& version, bool has_heard_all_workers) {
-  LocateBlobs(version);
-  if (blobs_.AreStored(version.shards)) return;
-  const auto has_no_copy = [this](const Digest& shard) {
-    return blobs_.ListHolders(shard).empty();
-  };
-  if (blobs_.IsSettled() && std::ranges::any_of(version.shards, has_no_copy)) {
+void VersionCatalog::RequireDurableBlobs(const std::vector<Digest>& digests,
+                                         const std::string& action,
+                                         bool has_heard_all_workers) const {
+  if (blobs_.AreStored(digests)) return;
+  const auto has_no_copy = [this](const Digest& blob) { return blobs_.ListHolders(blob).empty(); };
+  if (blobs_.IsSettled() && std::ranges::any_of(digests, has_no_copy)) {
     throw Error(has_heard_all_workers ? ErrorCode::kConflict : ErrorCode::kUnavailable,
-                "cannot roll back to {}@{}: one of its shards has no copy on {}", version.model,
-                version.number,
+                "cannot {}: one of its shards has no copy on {}", action,
                 has_heard_all_workers
                     ? "a running node"
                     : "the nodes that the leader has heard; start or remove the missing workers");
   }
-  throw Error(ErrorCode::kUnavailable,
-              "cannot roll back to {}@{} while its shards are short of copies", version.model,
-              version.number);
+  throw Error(ErrorCode::kUnavailable, "cannot {} while its shards are short of copies", action);
 }
 
 // The record lists the versions that retention has retired too, since the manifest that retired
@@ -406,7 +355,7 @@ const ModelVersion& VersionCatalog::LeaseVersion(const std::string& model,
 }
 
 std::set<std::string> VersionCatalog::ListDatasetIds() const {
-  std::set<std::string> ids;
+  std::set<std::string> ids = candidates_.ListDatasetIds();
   for (const auto& [model, versions] : models_) {
     for (const uint64_t number : ListNumbers(model))
       ids.insert(versions.at(number).version.dataset_id);
@@ -525,7 +474,7 @@ void VersionCatalog::LoadDeletions(const Json& record) {
 
 // A damaged shard list leaves intact shards unreferenced, and they cannot be told from garbage.
 void VersionCatalog::LoadVersion(const Json& record) {
-  const ModelVersion& version = InsertVersion(DecodeManifest(record));
+  const ModelVersion& version = InsertVersion(ModelVersion::FromManifest(record));
   if (!models_.at(version.model).at(version.number).has_summary)
     missing_summaries_.push_back(EncodeSummary(version));
   if (ComputeModelDigest(version.shards).ToHex() ==
@@ -547,7 +496,7 @@ const ModelVersion& VersionCatalog::InsertVersion(ModelVersion version) {
   }
   last_numbers_[version.model] = std::max(last_numbers_[version.model], version.number);
   Entry& entry = versions[version.number];
-  entry.reference = blobs_.AddVersionReference(ListBlobs(version), version.committed_at_ms);
+  entry.reference = blobs_.AddVersionReference(version.ListBlobs(), version.committed_at_ms);
   entry.version = std::move(version);
   return entry.version;
 }
@@ -576,7 +525,7 @@ void VersionCatalog::DeleteExpiredRecords() {
     }
     writes.push_back({GetVersionSummaryKey(version.first, version.second)});
     writes.push_back({GetVersionKey(version.first, version.second)});
-    deleted_blob_count += ListBlobs(deleted).size();
+    deleted_blob_count += deleted.ListBlobs().size();
     manifest_errors_.erase(version);
     models_.at(version.first).erase(version.second);
     return true;

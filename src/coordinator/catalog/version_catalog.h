@@ -1,4 +1,4 @@
-// The committed versions of all models, their readers' leases, and retention.
+// The committed versions of all models, their candidates, their readers' leases, and retention.
 #pragma once
 
 #include <cstdint>
@@ -16,37 +16,14 @@
 #include "base/json.h"
 #include "base/release_handle.h"
 #include "blob/blob_directory.h"
-#include "coordinator/catalog/known_items.h"
+#include "coordinator/catalog/candidate_store.h"
+#include "coordinator/catalog/model_version.h"
 #include "coordinator/catalog/rollback_history.h"
 #include "meta/meta_store.h"
-#include "model/metadata.h"
 
 namespace dsgd {
 
 using VersionId = std::pair<std::string, uint64_t>;  // A model and a number.
-
-struct ModelVersion {
-  // Returns the entry of `dsgd model versions`.
-  Json Describe() const;
-  ModelMetadata ParseMetadata() const;
-
-  std::string model;
-  uint64_t number = 0;
-  std::string digest;
-  std::string job_id;
-  Metrics validation;
-  std::string metadata_text;  // model.json, as the release that committed the version wrote it.
-  std::vector<Digest> shards;
-  // After an import or ReplaceShards: ComputeModelDigest(shards), which otherwise is `digest`.
-  std::optional<std::string> imported_shard_digest;
-  int64_t committed_at_ms = 0;
-  // Lower versions are retired from this one's commit on: only existing leases can read them.
-  uint64_t first_retained_number = 1;
-  std::optional<uint64_t> rolled_back_to;
-  std::string request_id;  // Of the rollback.
-  KnownItems known_items;
-  std::string dataset_id;  // Of its job's stored segments.
-};
 
 // The versions of one model from `first_number` to `last_number`, both included.
 struct VersionRange {
@@ -106,9 +83,17 @@ class VersionCatalog {
   const ModelVersion* FindPinnedVersion(const std::string& model, uint64_t number) const;
 
   // Gives `version` the next number, and appends its write to `writes`, which the caller commits
-  // before it returns to the loop.
+  // before it returns to the loop. The model's candidate expires in the same transaction.
   const ModelVersion& AddVersion(ModelVersion version, std::optional<uint64_t> keep_versions,
                                  std::vector<MetaWrite>& writes);
+
+  CandidateStore& GetCandidates() { return candidates_; }
+  // As AddVersion, which destroys `candidate`. Throws as RollBack does if its blobs lack copies.
+  const ModelVersion& PromoteCandidate(const Candidate& candidate, bool has_heard_all_workers,
+                                       std::vector<MetaWrite>& writes);
+  // Returns the version that was the candidate of `job_id`, or null if it is deleted or never was.
+  const ModelVersion* FindPromotedVersion(const std::string& model,
+                                          const std::string& job_id) const;
 
   // Stores `shards`, which are durable and hold the same factors, in place of the version's. If a
   // blob of its known items has no copy, the version loses them all.
@@ -132,7 +117,8 @@ class VersionCatalog {
   const ModelVersion& LeaseVersion(const std::string& model, std::optional<uint64_t> number,
                                    const std::string& lease_id);
 
-  // Returns the dataset_id of each version that is not retired. It needs AreManifestsRead.
+  // Returns the dataset_id of each candidate, and of each version that is not retired. It needs
+  // AreManifestsRead.
   std::set<std::string> ListDatasetIds() const;
 
   // It includes the retired ones. A version whose manifest is unread has no shards.
@@ -162,7 +148,8 @@ class VersionCatalog {
   void RequireManifest(const VersionId& version) const;
   void RequireDescriptions(const std::string& model) const;
   Json FindRollback(const std::string& model, const std::string& request_id) const;
-  void RequireDurableShards(const ModelVersion& version, bool has_heard_all_workers);
+  void RequireDurableBlobs(const std::vector<Digest>& digests, const std::string& action,
+                           bool has_heard_all_workers) const;
   void ReadNextManifest();
   void LoadDeletions(const Json& record);
   void LoadVersion(const Json& record);
@@ -177,6 +164,7 @@ class VersionCatalog {
   std::map<std::string, uint64_t> last_numbers_;  // By model: the highest number ever given.
   std::set<VersionId> retired_versions_;          // They are deleted without a lease or pin.
   RollbackHistory deleted_rollbacks_;
+  CandidateStore candidates_;
   std::multiset<VersionId> pinned_versions_;
   std::map<LeaseId, TimePoint> lease_expiries_;
   std::set<VersionId> unread_versions_;

@@ -582,8 +582,6 @@ class JobRun::State {
       attempt_->comparison = GetComparison(spec_->options, step.spec);
       attempt_->checks = spec_->gate.CheckModel(
           ParseSummary(state_), DescribeProgress(spec_->options, step.spec), attempt_->comparison);
-      if (const auto refusal = DescribeRefusal(attempt_->checks))
-        return Apply(JobFailure{*refusal});
     }
     checkpointer_.StartPass(state_, step.spec, step.encoded_spec,
                             attempt_->passes.IsUnstarted(step.spec), GetInstant());
@@ -635,7 +633,8 @@ class JobRun::State {
             .metadata = std::move(metadata),
             .known_item_blobs = std::move(step.known_item_blobs),
             .dataset_id = state_.dataset().id(),
-            .gate_warnings = spec_->gate.ListWarnings(attempt_->checks)});
+            .gate_warnings = spec_->gate.ListWarnings(attempt_->checks),
+            .gate_refusal = DescribeRefusal(attempt_->checks)});
   }
 
   // Stores `next` with `writes`, makes it the current state, and then calls `on_committed`.

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -37,7 +38,8 @@ struct JobRunResult {
   ModelMetadata metadata;
   std::vector<std::vector<Digest>> known_item_blobs;  // By segment; as durable as the shards.
   std::string dataset_id;
-  std::vector<std::string> gate_warnings;  // They describe the job, so `metadata` omits them.
+  std::vector<std::string> gate_warnings;   // They describe the job, so `metadata` omits them.
+  std::optional<std::string> gate_refusal;  // If set, the model is only a candidate.
 };
 
 // The current shards of the versions that a job reads. Restoring a version replaces some.

@@ -78,7 +78,7 @@ class PassSequencer {
   TimePoint progressed_at_;
 };
 
-// Returns whether `spec` may start only if the validated model passes the quality gate.
+// Returns whether `spec` follows the validation, so that the quality gate can decide.
 inline bool IsGatedPass(const PassSpec& spec) { return spec.is_final || spec.is_refit; }
 
 // Returns the pass after `finished`. The gate's comparison comes before the first gated

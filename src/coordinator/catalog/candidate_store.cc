@@ -1,0 +1,112 @@
+#include "coordinator/catalog/candidate_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <utility>
+
+#include "base/timestamp.h"
+#include "coordinator/catalog/stored_record.h"
+
+namespace dsgd {
+namespace {
+
+constexpr const char* kCandidatePrefix = "catalog/candidates/";
+
+MetaWrite EncodeCandidate(const Candidate& candidate) {
+  Json record = {{"manifest", candidate.version.ToManifest()},
+                 {"keep_versions", candidate.keep_versions}};
+  if (const auto& publication = candidate.publication)
+    record["publication"] = {{"location", publication->location}, {"top_k", publication->top_k}};
+  return {kCandidatePrefix + candidate.version.model, EncodeRecord(std::move(record))};
+}
+
+Candidate DecodeCandidate(const Json& record) {
+  Candidate candidate{.version = ModelVersion::FromManifest(record.at("manifest")),
+                      .keep_versions = ReadNullable<uint64_t>(record, "keep_versions")};
+  if (const auto publication = ReadNullable<Json>(record, "publication")) {
+    candidate.publication = {.model = candidate.version.model,
+                             .location = publication->at("location"),
+                             .top_k = publication->at("top_k"),
+                             .keep_versions = candidate.keep_versions.value_or(0)};
+  }
+  return candidate;
+}
+
+}  // namespace
+
+CandidateStore::CandidateStore(MetaStore& store, BlobDirectory& blobs, const KeyValueMap& snapshot)
+    : store_(store), blobs_(blobs) {
+  LoadRecords(snapshot, kCandidatePrefix,
+              [this](const Json& record) { InsertCandidate(DecodeCandidate(record)); });
+}
+
+const Candidate* CandidateStore::FindCandidate(const std::string& model,
+                                               const std::string& job_id) const {
+  const auto entry = entries_.find(model);
+  if (entry == entries_.end() || entry->second.candidate.version.job_id != job_id) return nullptr;
+  return &entry->second.candidate;
+}
+
+void CandidateStore::AddCandidate(Candidate candidate, std::vector<MetaWrite>& writes) {
+  writes.push_back(EncodeCandidate(candidate));
+  InsertCandidate(std::move(candidate));
+}
+
+// The directory deletes a released blob only after the queued transactions have committed.
+void CandidateStore::ExpireCandidate(const std::string& model, std::vector<MetaWrite>& writes) {
+  if (entries_.erase(model) > 0) writes.push_back({kCandidatePrefix + model});
+}
+
+bool CandidateStore::DeleteCandidate(const std::string& model, const std::string& job_id) {
+  if (FindCandidate(model, job_id) == nullptr) return false;
+  std::vector<MetaWrite> writes;
+  ExpireCandidate(model, writes);
+  store_.Commit(std::move(writes),
+                [job_id] { spdlog::info("deleted the candidate of {}", job_id); });
+  return true;
+}
+
+Json CandidateStore::ListCandidates() const {
+  Json candidates = Json::array();
+  for (const auto& [model, entry] : entries_) {
+    const ModelVersion& version = entry.candidate.version;
+    candidates.push_back({{"model", model},
+                          {"job_id", version.job_id},
+                          {"digest", version.digest},
+                          {"created_at", FormatTimestamp(version.committed_at_ms)},
+                          {"validation", version.validation}});
+  }
+  return candidates;
+}
+
+std::set<std::string> CandidateStore::ListDatasetIds() const {
+  std::set<std::string> ids;
+  for (const auto& [model, entry] : entries_) ids.insert(entry.candidate.version.dataset_id);
+  return ids;
+}
+
+std::vector<std::string> CandidateStore::ListWarnings() const {
+  if (blobs_.CountUnderReplicatedVersionShards() == 0) return {};
+  const auto has_no_copy = [this](const Digest& blob) { return blobs_.ListHolders(blob).empty(); };
+  std::vector<std::string> warnings;
+  for (const auto& [model, entry] : entries_) {
+    const ModelVersion& version = entry.candidate.version;
+    if (std::ranges::none_of(version.ListBlobs(), has_no_copy)) continue;
+    warnings.push_back(fmt::format(
+        "the candidate of {0} has a shard without a copy on a running node; start its holders, or "
+        "run `dsgd model delete {1} --job {0}`",
+        version.job_id, model));
+  }
+  return warnings;
+}
+
+void CandidateStore::InsertCandidate(Candidate candidate) {
+  Entry& entry = entries_[candidate.version.model];
+  entry.reference =
+      blobs_.AddVersionReference(candidate.version.ListBlobs(), candidate.version.committed_at_ms);
+  entry.candidate = std::move(candidate);
+}
+
+}  // namespace dsgd
