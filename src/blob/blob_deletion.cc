@@ -129,6 +129,8 @@ void BlobDeletion::DeleteSurplusCopies(const Digest& digest, uint64_t last_repor
     EncodeBlobKey(digest, removal->mutable_key());
     removal->set_id(copy.id);
     removal->set_is_unknown(!blob.was_referenced);
+    if (blob.was_referenced)
+      index_.GetInventory(copy.node->identity.name).adopted_digests.erase(digest);
     index_.RemoveCopy(*copy.node, digest);
   }
 }

@@ -149,11 +149,13 @@ class BlobDirectory::State {
   }
 
   bool HasRetainedCopies(const std::string& node_name) {
-    return std::ranges::any_of(index_.GetInventory(node_name).retained_digests,
-                               [this](const Digest& digest) {
-                                 const BlobEntry* blob = index_.FindBlob(digest);
-                                 return blob == nullptr || blob->reference_count == 0;
-                               });
+    const auto is_unreferenced = [this](const Digest& digest) {
+      const BlobEntry* blob = index_.FindBlob(digest);
+      return blob == nullptr || blob->reference_count == 0;
+    };
+    const BlobIndex::Inventory& inventory = index_.GetInventory(node_name);
+    return std::ranges::any_of(inventory.retained_digests, is_unreferenced) ||
+           std::ranges::any_of(inventory.adopted_digests, is_unreferenced);
   }
 
  private:

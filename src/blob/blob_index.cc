@@ -65,6 +65,7 @@ BlobEntry& BlobIndex::AddCopy(const NodeRecord& node, const proto::blob::Copy& a
   Inventory& inventory = GetInventory(node.identity.name);
   inventory.digests->insert(digest);
   if (added.is_retained()) inventory.retained_digests.insert(digest);
+  if (added.is_adopted()) inventory.adopted_digests.insert(digest);
   return blob;
 }
 

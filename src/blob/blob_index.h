@@ -23,6 +23,7 @@ class BlobIndex {
     uint64_t first_report_number = 0;  // Copies with a lower one are of an earlier session.
     bool is_complete = false;
     DigestSet retained_digests;
+    DigestSet adopted_digests;  // Without those whose removal the node will obey.
   };
 
   // `review` schedules whatever a blob needs after a change. It may call EraseBlob.

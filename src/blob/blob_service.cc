@@ -108,7 +108,9 @@ class BlobService::State {
   proto::blob::Report CreateInventoryReport(const std::vector<BlobCopy>& copies) const {
     proto::blob::Report report = CreateReport(copies);
     for (proto::blob::Copy& copy : *report.mutable_added()) {
-      copy.set_is_retained(!link_.MayDeleteBlob(DecodeBlobKey(copy.key())));
+      const Digest digest = DecodeBlobKey(copy.key());
+      copy.set_is_retained(!link_.MayDeleteBlob(digest));
+      copy.set_is_adopted(link_.IsAdoptedBlob(digest));
     }
     return report;
   }

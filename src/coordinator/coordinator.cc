@@ -154,7 +154,8 @@ class Coordinator::State {
       if (!node.is_draining || !blobs.IsSettled() || !blobs.HasRetainedCopies(name)) continue;
       warnings.push_back(fmt::format(
           "{} keeps draining, since it holds shards of versions that the catalog may have lost. To "
-          "give them up, delete retained_blobs in its data directory and restart it",
+          "give them up, delete retained_blobs and adopted_blobs in its data directory and restart "
+          "it",
           name));
     }
     std::ranges::copy(nodes.ListWarnings(), std::back_inserter(warnings));

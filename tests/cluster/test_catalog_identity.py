@@ -158,12 +158,46 @@ def test_an_upgrade_with_an_old_backup_deletes_only_known_shards(create_cluster,
         assert cluster.export_digest("m@2") == lost_job["digest"]
 
 
-@pytest.mark.xfail(strict=True, reason="workers of releases before 0.5.0 stored no counters")
-def test_an_upgrade_with_an_old_backup_reuses_no_number(create_cluster, tmp_path):
+def test_a_restore_advances_the_numbers_of_an_upgraded_old_backup(create_cluster, tmp_path):
+    """Workers of releases before 0.5.0 stored no counters, so only the operator knows it is old."""
     cluster = create_cluster()
     _, lost_job = prepare_upgrade_with_old_backup(cluster, tmp_path)
+    cluster.start_nodes("meta-0")
+    cluster.run("cluster", "backup", "--output", tmp_path / "catalog", "--cluster-timeout", 60)
+    cluster.run("cluster", "restore", tmp_path / "catalog")
+    cluster.start_nodes(*cluster.list_nodes("worker"))
+    job = cluster.run_job(3)
+    assert job["version"] > lost_job["version"] and job["job_id"] > lost_job["job_id"]
+
+
+def test_an_upgraded_worker_with_unknown_shards_keeps_draining(create_cluster, tmp_path):
+    def get_state():
+        nodes = cluster.get_status()["nodes"]
+        return next(node["state"] for node in nodes if node["name"] == "worker-0")
+
+    def is_drained_or_blocked():
+        return get_state() == "drained" or "adopted_blobs" in str(cluster.get_status()["warnings"])
+
+    cluster = create_cluster()
+    first_blobs, _ = prepare_upgrade_with_old_backup(cluster, tmp_path)
+    cluster.worker_count = 4
     with cluster:
-        assert cluster.run_job(3)["version"] > lost_job["version"]
+        cluster.run("cluster", "drain", "worker-0")
+        wait_until(is_drained_or_blocked)
+        assert get_state() == "draining"
+
+        # The deletion of shards that the catalog knows does not block the drain.
+        cluster.run("cluster", "drain", "worker-0", "--undo")
+        cluster.kill("worker-0")
+        worker_directory = cluster.get_data_directory("worker-0")
+        for path in set(worker_directory.glob("blobs/*.blob")) - first_blobs:
+            path.unlink()
+        cluster.start_nodes("worker-0")
+        cluster.wait_until_live("worker-0")
+        cluster.run("cluster", "drain", "worker-0")
+        cluster.run("model", "delete", "m", "--all")
+        wait_until(lambda: first_blobs.isdisjoint(cluster.list_worker_blobs()), "the deletion")
+        wait_until(lambda: get_state() == "drained")
 
 
 def test_a_late_volume_shows_that_a_backup_is_old(create_cluster, tmp_path):
