@@ -128,6 +128,16 @@ TEST_F(HttpTest, RefusesAnOversizedRequest) {
   EXPECT_EQ(client_.Send(call).status, 413);
 }
 
+TEST_F(HttpTest, AnUploadMayExceedTheLimitOfOtherRequests) {
+  server_.AddUploadRoute("/upload", [](const HttpRequest& request) {
+    return HttpResponse::FromJson(request.body.size());
+  });
+  server_.Start();
+  HttpCall call = MakeCall("POST", "/upload");
+  call.body.assign(options_.max_request_bytes + 1, 'x');
+  EXPECT_EQ(client_.Send(call).ParseJson(), call.body.size());
+}
+
 TEST_F(HttpTest, RejectsAServerOfAnotherAuthority) {
   server_.Start();
   HttpClient client({{GenerateCertificateAuthority().certificate_pem}, options_.token, 60s});
