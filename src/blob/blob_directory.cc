@@ -1,5 +1,7 @@
 #include "blob/blob_directory.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <map>
 #include <utility>
@@ -39,6 +41,7 @@ class BlobDirectory::State {
   }
 
   BlobDeletion& GetDeletion() { return deletion_; }
+  BlobSpace& GetSpace() { return repair_.GetSpace(); }
 
   ReleaseHandle AddReference(std::vector<Digest> digests, ReferenceKind kind) {
     ChangeReferenceCounts(digests, kind, +1);
@@ -216,6 +219,9 @@ class BlobDirectory::State {
       has_stall_ended |= repair_.RecordCopy(node, digest, blob);
       Review(digest, blob);
     }
+    if (report.has_capacity_bytes())
+      index_.GetInventory(node.identity.name).capacity_bytes = report.capacity_bytes();
+    repair_.GetSpace().UpdateRoom(node);
     if (has_stall_ended) UpdatePlacement();
     deletion_.RemoveUnneededCopies(node, {report.unusable().begin(), report.unusable().end()},
                                    /*are_references_known=*/is_settled_);
@@ -280,6 +286,10 @@ class BlobDirectory::State {
     loop_.PostAfter(kTickInterval, scope_.Bind([this] { Tick(); }));
     for (const auto& [name, advanced_digests] : orders_.TakeStalledNodes()) {
       repair_.RecordStall(membership_.GetNodes().at(name), advanced_digests);
+      UpdatePlacement();
+      index_.ContinueReviews();
+    }
+    if (repair_.UpdateSpace()) {
       UpdatePlacement();
       index_.ContinueReviews();
     }
@@ -358,6 +368,16 @@ ReleaseHandle BlobDirectory::ProtectNewBlobs() { return state_->GetDeletion().Pr
 
 ReleaseHandle BlobDirectory::AddMetaNodeCopy(const Digest& digest) {
   return state_->AddMetaNodeCopy(digest);
+}
+
+std::vector<std::string> BlobDirectory::ListWarnings() const {
+  const NodeList& workers = state_->GetSpace().ListFilledWorkers();
+  if (workers.empty()) return {};
+  return {fmt::format(
+      "shards fill {}% of the disk space of {}{}. Further copies go to other workers, if necessary "
+      "in fewer racks: add disk space, or delete versions",
+      kMaxRepairFillPercent, workers.front()->identity.name,
+      workers.size() > 1 ? fmt::format(" and of {} more", workers.size() - 1) : "")};
 }
 
 ReleaseHandle BlobDirectory::DeferSettling() { return state_->DeferSettling(); }

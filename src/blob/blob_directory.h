@@ -92,6 +92,9 @@ class BlobDirectory {
   // Whether such a blob belongs to a version, and has no copy on a staying node.
   bool HasPendingFirstCopies() const;
 
+  // Names the workers that have no room for further copies.
+  std::vector<std::string> ListWarnings() const;
+
   // Returns the number of copies on a live node.
   size_t CountCopies(const std::string& node_name) const;
   // It is also true until the node has reported its whole inventory.

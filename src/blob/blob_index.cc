@@ -10,7 +10,6 @@ namespace {
 
 constexpr size_t kMaxBlobsPerTick = 8192;
 constexpr size_t kMaxReviewsPerTurn = 4096;
-constexpr size_t kUsualCopyCount = 3;
 
 // Destroys one element per turn of the loop.
 template <typename Value>
@@ -59,11 +58,12 @@ BlobEntry& BlobIndex::AddCopy(const NodeRecord& node, const proto::blob::Copy& a
   const Digest digest = DecodeBlobKey(added.key());
   BlobEntry& blob = GetOrAddBlob(digest);
   std::erase_if(blob.copies, [&](const ReportedCopy& copy) { return copy.node == &node; });
-  blob.copies.reserve(kUsualCopyCount);
+  blob.copies.reserve(kBlobCopyCount);
   blob.size = std::max(blob.size, added.size());
   blob.copies.push_back({&node, added.id(), ++report_count_});
   Inventory& inventory = GetInventory(node.identity.name);
-  inventory.digests->insert(digest);
+  if (inventory.digests->insert(digest).second) inventory.byte_count += blob.size;
+  max_blob_size_ = std::max(max_blob_size_, blob.size);
   if (added.is_retained()) inventory.retained_digests.insert(digest);
   if (added.is_adopted()) inventory.adopted_digests.insert(digest);
   return blob;
@@ -73,7 +73,9 @@ void BlobIndex::RemoveCopy(const NodeRecord& node, const Digest& digest) {
   BlobEntry* blob = FindBlob(digest);
   if (blob == nullptr) return;
   std::erase_if(blob->copies, [&](const ReportedCopy& copy) { return copy.node == &node; });
-  GetInventory(node.identity.name).digests->erase(digest);
+  Inventory& inventory = GetInventory(node.identity.name);
+  if (inventory.digests->erase(digest) > 0)
+    inventory.byte_count -= std::min(inventory.byte_count, blob->size);
 }
 
 void BlobIndex::ClearInventory(const std::string& node_name) {

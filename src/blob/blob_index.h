@@ -22,6 +22,8 @@ class BlobIndex {
     std::shared_ptr<DigestSet> digests = std::make_shared<DigestSet>();
     uint64_t first_report_number = 0;  // Copies with a lower one are of an earlier session.
     bool is_complete = false;
+    uint64_t byte_count = 0;               // Of `digests`.
+    uint64_t capacity_bytes = UINT64_MAX;  // As in proto::blob::Report.
     DigestSet retained_digests;
     DigestSet adopted_digests;  // Without those whose removal the node will obey.
   };
@@ -47,6 +49,8 @@ class BlobIndex {
   Inventory& GetInventory(const std::string& node_name) { return inventories_[node_name]; }
   // Returns the ReportedCopy::report_number of the newest copy.
   uint64_t GetReportCount() const { return report_count_; }
+  // Of all copies that have been reported, even if they have been deleted.
+  uint64_t GetMaxBlobSize() const { return max_blob_size_; }
 
   void Review(const Digest& digest);
   // These two queue reviews, which ContinueReviews starts.
@@ -74,6 +78,7 @@ class BlobIndex {
   BlobTable blobs_;
   std::map<std::string, Inventory> inventories_;
   uint64_t report_count_ = 0;
+  uint64_t max_blob_size_ = 0;
   std::deque<Sweep> sweeps_;
   size_t unreviewed_partition_count_ = 0;  // Of the full review.
   bool is_review_scheduled_ = false;

@@ -59,6 +59,12 @@ std::vector<Digest> BlobOrders::ListReplications(const std::string& node) const 
   return digests;
 }
 
+void BlobOrders::SetRoom(const std::string& node, uint64_t byte_count) {
+  Target& target = targets_[node];
+  if (std::exchange(target.room_bytes, byte_count) < byte_count && !target.queue.empty())
+    ScheduleFlush(node);
+}
+
 void BlobOrders::CompleteReplication(const std::string& node, const Digest& digest) {
   Target& target = ScheduleFlush(node);
   // Commits wait for the node again, so it keeps only the timeout that this replication needed.
@@ -120,6 +126,8 @@ void BlobOrders::StartReplications(const std::string& node, Target& target) {
   if (target.active_sizes.empty()) target.last_progress = loop_.GetTime();
   while (!target.queue.empty() && target.active_sizes.size() < kMaxActiveReplications &&
          target.active_bytes < max_bytes) {
+    const uint64_t next_bytes = target.queued.at(std::get<Digest>(*target.queue.begin())).size;
+    if (target.active_bytes + next_bytes > target.room_bytes) break;
     const auto queued = target.queued.extract(std::get<Digest>(*target.queue.begin()));
     target.queue.erase(target.queue.begin());
     EncodeBlobKey(queued.key(), target.pending_orders.add_replicate());

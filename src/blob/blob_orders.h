@@ -43,6 +43,9 @@ class BlobOrders {
   void RemoveReplication(const std::string& node, const Digest& digest);
   std::vector<Digest> ListReplications(const std::string& node) const;
 
+  // A replication stays queued if it and those in flight would exceed `byte_count`.
+  void SetRoom(const std::string& node, uint64_t byte_count);
+
   // RemoveReplication for one that has succeeded.
   void CompleteReplication(const std::string& node, const Digest& digest);
 
@@ -70,6 +73,7 @@ class BlobOrders {
     std::map<Digest, QueuedReplication> queued;
     std::map<Digest, uint64_t> active_sizes;
     uint64_t active_bytes = 0;
+    uint64_t room_bytes = UINT64_MAX;
     std::map<Digest, uint64_t> received_bytes;  // The maximum that an active replication reported.
     std::set<Digest> advanced_digests;  // Their `received_bytes` grew since the last timeout.
     bool is_stalled = false;            // It has completed no replication since its last timeout.

@@ -5,8 +5,6 @@
 namespace dsgd {
 namespace {
 
-constexpr size_t kCopyCount = 3;
-
 bool IsWorker(const NodeRecord* node) { return node->identity.role == NodeRole::kWorker; }
 
 CopyLocation GetLocation(const NodeRecord* node) {
@@ -24,14 +22,14 @@ void BlobPlacement::SetNodes(const std::map<std::string, NodeRecord>& nodes,
     candidates_.push_back(&node);
     eligible_worker_count += node.IsEligible() && IsWorker(&node);
   }
-  rule_.copy_count = std::clamp<size_t>(cluster_size.node_count, 1, kCopyCount);
-  rule_.uses_meta_nodes = eligible_worker_count < kCopyCount;
+  rule_.copy_count = std::clamp<size_t>(cluster_size.node_count, 1, kBlobCopyCount);
+  rule_.uses_meta_nodes = eligible_worker_count < kBlobCopyCount;
   rule_.uses_draining_nodes =
       cluster_size.node_count < rule_.copy_count + cluster_size.draining_count;
   std::erase_if(candidates_, [this](const NodeRecord* node) { return !IsCandidate(*node); });
   rule_.spread =
       MeasureCopySpread(SelectSpreadNodes(candidates_, rule_.copy_count, GetLocation), GetLocation);
-  if (has_extra_copy_ && eligible_worker_count > kCopyCount) ++rule_.copy_count;
+  if (has_extra_copy_ && eligible_worker_count > kBlobCopyCount) ++rule_.copy_count;
 }
 
 bool BlobPlacement::IsSufficient(const NodeList& nodes) const {

@@ -10,6 +10,8 @@
 
 namespace dsgd {
 
+inline constexpr size_t kBlobCopyCount = 3;
+
 using NodeList = std::vector<const NodeRecord*>;
 
 // What the cluster's current nodes allow.

@@ -83,10 +83,12 @@ bool BlobRepair::UpdatePlacements(ClusterSize size) {
   const std::pair previous(placement_.GetRule(), reachable_placement_.GetRule());
   const PlacementRule previous_checkpoint_rule = checkpoint_placement_.GetRule();
   const auto& nodes = membership_.GetNodes();
-  placement_.SetNodes(nodes, size);
-  reachable_placement_.SetNodes(nodes, size, stalled_nodes_);
-  checkpoint_placement_.SetNodes(nodes, size);
-  reachable_checkpoint_placement_.SetNodes(nodes, size, stalled_nodes_);
+  NodeList excluded_nodes = space_.ListFilledWorkers();
+  placement_.SetNodes(nodes, size, excluded_nodes);
+  checkpoint_placement_.SetNodes(nodes, size, excluded_nodes);
+  std::ranges::copy(stalled_nodes_, std::back_inserter(excluded_nodes));
+  reachable_placement_.SetNodes(nodes, size, excluded_nodes);
+  reachable_checkpoint_placement_.SetNodes(nodes, size, excluded_nodes);
   if (checkpoint_placement_.GetRule() != previous_checkpoint_rule) {
     for (const Digest& digest : checkpoint_blobs_) index_.Review(digest);
   }
@@ -166,7 +168,15 @@ bool BlobRepair::RecordCopy(const NodeRecord& node, const Digest& digest, BlobEn
   return false;
 }
 
+bool BlobRepair::UpdateSpace() {
+  if (!space_.Update(membership_.GetNodes())) return false;
+  for (const NodeRecord* worker : space_.ListFilledWorkers()) CancelReplicationsTo(*worker, {});
+  index_.AppendSweep(std::make_shared<DigestSet>(std::exchange(blobs_without_target_, {})));
+  return true;
+}
+
 void BlobRepair::UpdateNode(const NodeRecord& node) {
+  if (!space_.ListFilledWorkers().empty()) UpdateSpace();  // They may be needed now.
   if (!node.IsEligible()) CancelReplicationsTo(node, {});
   if (!node.is_live) {
     orders_.RemoveNode(node.identity.name);

@@ -8,6 +8,7 @@
 #include "blob/blob_index.h"
 #include "blob/blob_orders.h"
 #include "blob/blob_placement.h"
+#include "blob/blob_space.h"
 
 namespace dsgd {
 
@@ -54,7 +55,10 @@ class BlobRepair {
   // Full workers have surplus copies, and are expected to have space by `time`.
   void ExpectSpaceAt(TimePoint time) { space_expected_until_ = time; }
 
-  // After these two, the caller updates the placements and continues the reviews.
+  BlobSpace& GetSpace() { return space_; }
+
+  // After these three, the caller updates the placements and continues the reviews.
+  bool UpdateSpace();  // That is needed only if it returns true.
   void UpdateNode(const NodeRecord& node);
   // A leading replication of `advanced_digests` continues beside its replacement, since the slow
   // side may be the holders.
@@ -71,6 +75,7 @@ class BlobRepair {
   const MembershipView& membership_;
   BlobIndex& index_;
   BlobOrders& orders_;
+  BlobSpace space_{index_, orders_};
   BlobPlacement placement_;
   // They have completed no replication since their last timeout, as when cut off from the holders.
   NodeList stalled_nodes_;

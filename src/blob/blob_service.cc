@@ -46,7 +46,8 @@ class BlobService::State {
              .accept_found =
                  [&link](const auto& digests) { return link.AcceptFoundBlobs(digests); },
              .on_found = [this](const auto& copies) { SendReport(CreateInventoryReport(copies)); },
-             .get_owner = [&link] { return link.GetBlobOwner(); }}),
+             .get_owner = [&link] { return link.GetBlobOwner(); },
+             .on_capacity_changed = [this] { ReportCapacity(); }}),
         exchange_(
             loop, network, executor, store_, link.GetIdentity().memory_limit_bytes,
             [this](const std::vector<Digest>& digests) { RequestLocations(digests); },
@@ -102,6 +103,7 @@ class BlobService::State {
     }
     proto::blob::Report report = CreateInventoryReport(copies);
     report.set_remaining_copy_count(remaining_copy_count_);
+    report.set_capacity_bytes(store_.GetCapacity());
     SendReport(report);
   }
 
@@ -169,6 +171,12 @@ class BlobService::State {
       pending_verifications_.erase(digest);
       VerifyNextBlob();
     });
+  }
+
+  void ReportCapacity() {
+    proto::blob::Report report;
+    report.set_capacity_bytes(store_.GetCapacity());
+    SendReport(report);
   }
 
   void ReportLost(const Digest& digest) {

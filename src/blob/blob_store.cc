@@ -15,6 +15,7 @@ namespace {
 constexpr Duration kStoreTickInterval = std::chrono::seconds(1);
 constexpr uint64_t kProbeIntervalSeconds = 10;
 constexpr uint64_t kListingIntervalSeconds = 10;
+constexpr uint64_t kCapacityToleranceDivisor = 32;
 // The disk is stalled if no task ends for this long, plus the time that the unfinished tasks take
 // at the slowest acceptable rate.
 constexpr uint64_t kStallTimeoutSeconds = 15;
@@ -253,7 +254,8 @@ void BlobStore::RunDiskTask(Activity& activity, uint64_t byte_count, std::functi
 
 void BlobStore::LoadInventory() {
   auto found = std::make_shared<std::map<Digest, uint64_t>>();
-  auto list_blobs = [&disk = disk_, found] {
+  auto free_bytes = std::make_shared<uint64_t>();
+  auto list_blobs = [&disk = disk_, found, free_bytes] {
     const std::vector<FileEntry> files = disk.ListFiles();
     for (const FileEntry& file : files) {
       if (file.name.ends_with(kTemporarySuffix)) disk.RemoveFile(file.name);
@@ -261,11 +263,13 @@ void BlobStore::LoadInventory() {
     *found = GetBlobSizes(files);
     RemoveOwnerMarkers(disk, [&](const Digest& digest) { return !found->contains(digest); });
     disk.SyncDirectory();  // The previous process may have ended between a rename and its sync.
+    *free_bytes = disk.GetFreeBytes();
   };
-  RunDiskTask(writes_, 0, list_blobs, [this, found](const std::optional<Error>& error) {
+  RunDiskTask(writes_, 0, list_blobs, [this, found, free_bytes](const std::optional<Error>& error) {
     if (error) return RecordWriteError(*error);
     is_loaded_ = true;
     for (const auto& [digest, size] : *found) AddCopy(digest, size);
+    UpdateCapacity(*free_bytes);
     handler_.on_loaded();
     for (const auto& [digest, write] : pending_writes_) WriteTemporaryFile(digest);
   });
@@ -392,15 +396,27 @@ void BlobStore::PostWriteCallbacks(const Digest& digest) {
 }
 
 void BlobStore::ProbeDisk() {
-  auto write_probe = [&disk = disk_] {
+  auto free_bytes = std::make_shared<uint64_t>();
+  auto write_probe = [&disk = disk_, free_bytes] {
     WriteSyncedFile(disk, kProbeFileName, Buffer::CopyFrom(std::string(4096, 'p')));
     disk.RemoveFile(kProbeFileName);
+    *free_bytes = disk.GetFreeBytes();
   };
-  RunDiskTask(writes_, 0, write_probe, [this](const std::optional<Error>& error) {
+  RunDiskTask(writes_, 0, write_probe, [this, free_bytes](const std::optional<Error>& error) {
     if (error) return RecordWriteError(*error);
+    if (UpdateCapacity(*free_bytes)) handler_.on_capacity_changed();
     if (pending_writes_.empty()) write_error_.clear();
     UpdateFault();
   });
+}
+
+bool BlobStore::UpdateCapacity(uint64_t free_bytes) {
+  uint64_t capacity = free_bytes;
+  for (const auto& [digest, copy] : copies_) capacity += std::min(copy.size, UINT64_MAX - capacity);
+  const auto [low, high] = std::minmax(capacity, capacity_bytes_);
+  if (high - low <= high / kCapacityToleranceDivisor) return false;
+  capacity_bytes_ = capacity;
+  return true;
 }
 
 BlobCopy BlobStore::AddCopy(const Digest& digest, uint64_t size) {

@@ -63,6 +63,8 @@ class BlobStore {
     std::function<void(const std::vector<BlobCopy>&)> on_found = [](const auto&) {};
     // Returns the owner that new copies are marked with (blob_names.h), or "" for no marker.
     std::function<std::string()> get_owner = [] { return std::string(); };
+    // GetCapacity has changed since on_loaded or the last call.
+    std::function<void()> on_capacity_changed = [] {};
   };
 
   BlobStore(EventLoop& loop, Disk& disk, Executor& executor, Handler handler);
@@ -101,6 +103,8 @@ class BlobStore {
   // Returns up to `limit` readable copies, in the order of their digests, from `first` on.
   std::vector<BlobCopy> ListCopies(const Digest& first, size_t limit) const;
   size_t CountCopies() const { return copies_.size(); }
+  // Returns the sizes of the copies plus the free space, to within a few percent.
+  uint64_t GetCapacity() const { return capacity_bytes_; }
 
   // Blocks, and may be called from any thread. Throws kCorruption or the disk's error.
   static Buffer ReadVerifiedFile(Disk& disk, const Digest& digest);
@@ -150,6 +154,8 @@ class BlobStore {
   void UpdateDirectory();
   void PostWriteCallbacks(const Digest& digest);
   void ProbeDisk();
+  // Returns whether GetCapacity has changed.
+  bool UpdateCapacity(uint64_t free_bytes);
   BlobCopy AddCopy(const Digest& digest, uint64_t size);
   void RecordReadOutcome(const Digest& digest, uint64_t copy_id, uint64_t size,
                          const std::optional<Error>& error);
@@ -167,6 +173,7 @@ class BlobStore {
   bool is_loaded_ = false;
   std::map<Digest, StoredCopy> copies_;
   uint64_t next_copy_id_ = 1;
+  uint64_t capacity_bytes_ = 0;
   std::vector<BlobCopy> unusable_copies_;  // Since the last tick.
 
   std::map<Digest, PendingWrite> pending_writes_;

@@ -159,6 +159,7 @@ class Coordinator::State {
           name));
     }
     std::ranges::copy(nodes.ListWarnings(), std::back_inserter(warnings));
+    std::ranges::copy(blobs.ListWarnings(), std::back_inserter(warnings));
     std::ranges::copy(transfers.GetRestorer().ListWarnings(), std::back_inserter(warnings));
     return {
         {"nodes", nodes.ListNodes(jobs.GetRun())},

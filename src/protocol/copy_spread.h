@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <ranges>
 #include <vector>
 
@@ -58,14 +59,15 @@ template <typename Node>
 std::vector<Node> SelectSpreadNodes(const std::vector<Node>& nodes, size_t count,
                                     const auto& get_location) {
   std::vector<Node> selected;
-  selected.reserve(count);
+  std::vector<CopyLocation> locations;
   for (const CopyOverlap limit : {CopyOverlap::kNone, CopyOverlap::kDomain, CopyOverlap::kHost}) {
     for (const Node& node : nodes) {
       if (selected.size() == count) return selected;
-      if (std::ranges::count(selected, node) == 0 &&
-          GetCopyOverlap(selected, node, get_location) <= limit) {
-        selected.push_back(node);
-      }
+      if (std::ranges::count(selected, node) > 0) continue;
+      const CopyLocation location = get_location(node);
+      if (GetCopyOverlap(locations, location, std::identity()) > limit) continue;
+      selected.push_back(node);
+      locations.push_back(location);
     }
   }
   return selected;

@@ -36,6 +36,17 @@ void CacheEvictingDisk::SyncFile(const std::string& name) {
   }
 }
 
+uint64_t CacheEvictingDisk::GetFreeBytes() {
+  uint64_t byte_count = primary_.GetFreeBytes();
+  try {
+    for (const FileEntry& file : cache_.ListFiles())
+      byte_count += std::min(file.size, UINT64_MAX - byte_count);
+  } catch (const Error&) {
+    return byte_count;  // A cache that cannot be listed cannot be evicted, but is no fault.
+  }
+  return byte_count;
+}
+
 void CacheEvictingDisk::WriteCacheFile(const std::string& name, const Buffer& content,
                                        uint64_t eviction_count) {
   const std::lock_guard lock(cache_write_mutex_);

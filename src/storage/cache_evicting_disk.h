@@ -34,7 +34,7 @@ class CacheEvictingDisk final : public Disk {
   FileRangeReader OpenReader(const std::string& name) override { return primary_.OpenReader(name); }
   void DropCachedContent(const std::string& name) override { primary_.DropCachedContent(name); }
   std::vector<FileEntry> ListFiles() override { return primary_.ListFiles(); }
-  uint64_t GetFreeBytes() override { return primary_.GetFreeBytes(); }
+  uint64_t GetFreeBytes() override;  // It includes the cache's files.
 
   // The cache writes with WriteCacheFile, and not while IsPrimaryWriting.
   Disk& GetCache() { return cache_; }

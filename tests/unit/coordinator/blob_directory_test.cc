@@ -1,7 +1,6 @@
 #include "blob/blob_directory.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "unit/coordinator/storage_cluster.h"
 
@@ -332,7 +331,6 @@ TEST(BlobDirectoryTest, DisksThatARepairHasFilledAreFreedWhenTheWorkerReturns) {
   }
 }
 
-// An expected failure: the placement does not know the capacity of a disk.
 TEST(BlobDirectoryTest, ASmallDiskThatIsAloneInItsDomainIsNotRefilled) {
   StorageCluster cluster(5, 3);
   cluster.disks.at("worker-2").SetCapacity(55'000);
@@ -346,7 +344,22 @@ TEST(BlobDirectoryTest, ASmallDiskThatIsAloneInItsDomainIsNotRefilled) {
   const NodeRecord& node = cluster.leader->membership.GetNodes().at("worker-2");
   const bool has_changed = cluster.simulator.RunUntil(
       [&, was_eligible = node.IsEligible()] { return node.IsEligible() != was_eligible; }, 60s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_changed), "has_changed");
+  EXPECT_FALSE(has_changed);
+  EXPECT_TRUE(node.IsEligible());
+  BlobDirectory& blobs = cluster.leader->blobs;
+  EXPECT_TRUE(blobs.AreDurable(digests));
+  const auto count_files = [&] { return cluster.disks.at("worker-2").ListFiles().size(); };
+  EXPECT_EQ(count_files(), 4);
+  EXPECT_THAT(blobs.ListWarnings(), testing::ElementsAre(testing::HasSubstr("worker-2")));
+
+  cluster.ElectLeader("meta-1");
+  const auto next_reference = cluster.leader->blobs.AddVersionReference(digests);
+  cluster.simulator.RunFor(20s);
+  EXPECT_EQ(count_files(), 4);
+  cluster.disks.at("worker-2").SetCapacity(200'000);
+  cluster.simulator.RunFor(20s);
+  EXPECT_EQ(count_files(), digests.size());
+  EXPECT_THAT(cluster.leader->blobs.ListWarnings(), IsEmpty());
 }
 
 TEST(BlobDirectoryTest, VersionShardsMoveFromFullWorkersToMetaNodes) {
