@@ -10,7 +10,7 @@ One job runs at a time, and the others queue.
    consecutive stripes. Up to min(workers, d) segments form a ring, with sizes that follow the
    [workers' speeds](fault-tolerance-design.md#slow-workers); further workers are spares.
 2. **Replication.** Each segment's ratings are copied to two **standbys**, its two predecessors in
-   the ring. Neighbours are in different failure domains where possible, and the
+   the ring. Neighbours are in different [failure domains](failure-domains.md) where possible, and the
    [workers of one host](shared-hosts.md) take every third position.
 3. **Passes.** An epoch is one pass; validation may add passes that train nothing. A [core start](../../docs/model.md#core-start)
    adds two without a rotation: the last segment's replicas train the core, and the next pass carries its item rows to every worker. Inside a pass

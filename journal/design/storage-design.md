@@ -7,7 +7,7 @@ reports its files to each new leader.
 ## Copies
 
 A blob is **durable** when it is fsynced on three live nodes, in as many failure domains as the nodes in
-service allow. A version commits only when all its shards are durable.
+service and [their space](failure-domains.md#a-rack-without-space) allow. A version commits only when all its shards are durable.
 
 | Situation | What happens |
 |---|---|

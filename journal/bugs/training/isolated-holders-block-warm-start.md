@@ -1,4 +1,4 @@
-# Isolated holders of a shard block a warm start (open)
+# Isolated holders of a shard block a warm start
 
 Found by an independent tester (a language model).
 
@@ -7,7 +7,7 @@ and restarted every 10 minutes. By the code it fails after about 40 minutes; the
 
 **Cause.** `DirectoryView::AreReadable` counts excluded holders, and `IsCheckpointIsolated` covers only checkpoints.
 
-**Fix.** None has been tried. Counting such a shard as unreadable is unsafe: exclusions last for the whole ingest, so after a brief link fault an ingest that takes
-over 2 minutes would fail although it had fetched the shard. A fix must also require that the ingest makes no progress, as for a checkpoint.
+**Fix.** [A meta node relays the shard](../../design/dead-workers.md#the-holders-of-a-jobs-version). Counting it as unreadable is unsafe: exclusions last for the whole ingest, so after a brief
+link fault an ingest that takes over 2 minutes would fail although it had fetched the shard.
 
-**Test.** `WorkerRestart.AWarmStartEndsWithThreeIsolatedHolders` is expected to fail.
+**Test.** `WorkerRestart.AWarmStartCommitsWithThreeIsolatedHolders`.

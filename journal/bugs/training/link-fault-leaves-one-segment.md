@@ -12,5 +12,5 @@ Found by an independent tester (a language model). It was a regression of [an ea
 
 **Test.** `WorkerRestart.AFaultOfAllLinksDuringIngestLeavesSeveralSegments`.
 
-**Still open.** Another tester (a language model) found that four workers can still be left with one segment. `AwaitArrivals` waits 10 s, but a second exclusion
-lasts 20 s. It costs only speed, and no fix has been tried. `WorkerRestart.AFaultOfAllLinksOfFourWorkersLeavesSeveralSegments` is expected to fail.
+**Four workers.** Another tester (a language model) found that they could still be left with one segment: `AwaitArrivals` waited 10 s, but a second exclusion
+lasts 20 s. It now waits up to 90 s while most workers are excluded (`WorkerRestart.AFaultOfAllLinksOfFourWorkersLeavesSeveralSegments`).
