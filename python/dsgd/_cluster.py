@@ -79,6 +79,7 @@ class Cluster:
         *,
         validation: Ratings | None = None,
         with_ratings: Ratings | None = None,
+        user_groups: Ratings | None = None,
         request_id: str | None = None,
         **options: Unpack[JobOptions],
     ) -> Job:
@@ -96,6 +97,7 @@ class Cluster:
                 model=model,
                 validation=staged.add_input(validation),
                 with_ratings=staged.add_input(with_ratings),
+                user_groups=staged.add_input(user_groups),
                 request_id=request_id,
                 **options,
             )

@@ -13,6 +13,7 @@ def train(
     *,
     validation: Ratings | None = None,
     with_ratings: Ratings | None = None,
+    user_groups: Ratings | None = None,
     threads: int | None = None,
     memory_limit: int | str | None = None,
     progress: bool = True,
@@ -25,6 +26,7 @@ def train(
             "output": output,
             "validation": staged.add_input(validation),
             "with_ratings": staged.add_input(with_ratings),
+            "user_groups": staged.add_input(user_groups),
             "threads": threads,
             "memory_limit": memory_limit,
         }

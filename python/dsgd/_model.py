@@ -20,8 +20,9 @@ MAX_CHUNK_ID_COUNT = 2**21 - 1
 
 
 class TableOptions(ColumnOptions, total=False):
-    """How to read `exclude_rated`, and the number of threads."""
+    """How to read `exclude_rated`, the table of the users' groups, and the number of threads."""
 
+    user_groups: Ratings
     threads: int
 
 
@@ -72,15 +73,21 @@ class Model:
         exclude: Iterable[Id] = (),
         *,
         exclude_rated: Ratings | None = None,
+        user_groups: Ratings | None = None,
         **options: Unpack[ColumnOptions],
     ) -> RankedItems:
         """Return the best items for one `user`, without that user's items in `exclude_rated`."""
         if not isinstance(user, str | bytes) and np.ndim(user) > 0:
             raise TypeError("recommend takes one id; for several, call recommend_for_users")
         with StagedInputs() as staged:
-            rated = staged.add_input(exclude_rated)
             return self._rank_items(
-                "recommend", top_k, exclude, user=format_id(user), exclude_rated=rated, **options
+                "recommend",
+                top_k,
+                exclude,
+                user=format_id(user),
+                exclude_rated=staged.add_input(exclude_rated),
+                user_groups=staged.add_input(user_groups),
+                **options,
             )
 
     def recommend_for_new_user(
@@ -156,6 +163,7 @@ class Model:
         sample_users: int | None = None,
         *,
         with_ratings: Ratings | None = None,
+        user_groups: Ratings | None = None,
         **options: Unpack[SplitOptions],
     ) -> dict[str, Any]:
         """Return RMSE, recall@k and NDCG@k on `test`, and the popularity baseline's metrics.
@@ -169,6 +177,7 @@ class Model:
                 train=None if train is None else staged.add_input(train),
                 test=staged.add_input(test),
                 with_ratings=staged.add_input(with_ratings),
+                user_groups=staged.add_input(user_groups),
                 top_k=list(top_k),
                 sample_users=sample_users,
                 **options,
@@ -201,10 +210,11 @@ class Model:
         top_k: int,
         exclude: Iterable[Id],
         exclude_rated: Ratings | None,
-        options: Mapping[str, object],
+        options: Mapping[str, Any],
     ) -> dict[str, Any]:
         # An interrupted table on S3 is completed only with inputs of the same names.
         with tempfile.TemporaryDirectory() as directory, StagedInputs(directory, "table") as staged:
+            options = {**options, "user_groups": staged.add_input(options.get("user_groups"))}
             summary: dict[str, Any] = self._run_query(
                 "recommend" if side == "user" else "similar",
                 output=output,

@@ -107,6 +107,24 @@ class GateCheck(TypedDict):
     message: NotRequired[str]
 
 
+class SliceMetrics(TypedDict):
+    """The metrics of some of the validation pairs."""
+
+    user_count: int
+    validation: dict[str, float]
+
+
+class GroupStatus(SliceMetrics):
+    """The counts and metrics of one group of `user_groups`."""
+
+    name: str
+    training_count: int
+    newest_user_count: int
+    validation_user_count: NotRequired[int]
+    standard_error: NotRequired[float]
+    recent_popularity: NotRequired[dict[str, float]]
+
+
 class JobStatus(TypedDict):
     """What `dsgd job status --json` prints."""
 
@@ -127,6 +145,12 @@ class JobStatus(TypedDict):
     training_bytes_sent: int
     validation: dict[str, float]
     warnings: list[str]
+    groups: NotRequired[list[GroupStatus]]
+    recent_popularity: NotRequired[dict[str, float]]
+    light_users: NotRequired[SliceMetrics]
+    max_light_user_pairs: NotRequired[int]
+    new_items: NotRequired[SliceMetrics]
+    catalog_coverage: NotRequired[float]
     dataset: NotRequired[dict[str, Any]]
     checks: NotRequired[list[GateCheck]]
     waiting_reason: NotRequired[str]
@@ -147,4 +171,5 @@ class RankedItems(TypedDict):
 
     items: list[ScoredItem]
     fallback: bool
+    group: NotRequired[str | None]
     digest: str

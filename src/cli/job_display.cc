@@ -10,6 +10,7 @@
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
+#include "cli/report_display.h"
 #include "cli/text_format.h"
 #include "io/versioned_location.h"
 
@@ -150,9 +151,9 @@ bool PrintJobStatus(const Json& status, const Output& output) {
   const auto add_line = [&](std::string_view label, const Json& value) {
     if (!value.empty()) text += fmt::format("{:17} {}\n", label, FormatValue(value));
   };
-  for (const char* key :
-       {"job_id", "state", "waiting_reason", "model", "version", "output", "digest", "rating_count",
-        "grid_size", "epochs_committed", "best_epoch", "validation", "comparison", "seconds"}) {
+  for (const char* key : {"job_id", "state", "waiting_reason", "model", "version", "output",
+                          "digest", "rating_count", "grid_size", "epochs_committed", "best_epoch",
+                          "validation", "catalog_coverage", "comparison", "seconds"}) {
     add_line(key, status.value(key, Json()));
   }
   for (const Json& check : status.value("checks", Json::array())) {
@@ -181,7 +182,8 @@ bool PrintJobStatus(const Json& status, const Output& output) {
     text += fmt::format("{:18}{}, to {}\n", "publication", FormatValue(publication.at("state")),
                         FormatPublishedLocation(publication));
   }
-  output.Print(status, text);
+  if (text.ends_with('\n')) text.pop_back();
+  output.Print(status, text + FormatReport(status));
   PrintWarnings(status);
   PrintWarnings(publication);
   if (publication.value("state", "") == "failed") {

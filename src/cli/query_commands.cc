@@ -9,6 +9,7 @@
 #include "base/thread_pool.h"
 #include "cli/api_command.h"
 #include "cli/commands.h"
+#include "cli/report_display.h"
 #include "cli/shared_options.h"
 #include "cli/text_format.h"
 #include "client/cluster_model.h"
@@ -17,6 +18,7 @@
 #include "client/query_ids.h"
 #include "io/csv_tokenizer.h"
 #include "io/model_layout.h"
+#include "ranking/id_index.h"
 #include "ranking/ranking_table.h"
 #include "ranking/recommend.h"
 
@@ -81,6 +83,7 @@ class Query {
 
   void PrintRecommendations(const std::string& user_text) {
     const std::string user_id = ResolveQueryIds(*model_, Side::kUsers, {user_text}, pool_)[0];
+    if (!arguments_.rated_input.user_groups.empty()) result_["group"] = FindUserGroup(user_id);
     if (!arguments_.rated_input.inputs.empty()) {
       std::vector<std::string> warnings;
       const auto rated_ids =
@@ -124,9 +127,12 @@ class Query {
         if (id != text) result_["resolved_ids"].push_back(Json::array({text, id}));
       }
     }
-    const auto [row_count, rated_count, warnings] = WriteRankingTable(*model_, options, pool_);
+    const auto [row_count, rated_count, warnings, groups] =
+        WriteRankingTable(*model_, options, pool_);
     result_.update({{"output", location}, {"row_count", row_count}});
     if (rated_count) result_["excluded_rated_count"] = *rated_count;
+    for (size_t index = 0; const std::string& name : groups.names)
+      result_["groups"].push_back({{"name", name}, {"user_count", groups.user_counts[index++]}});
     for (const std::string& warning : warnings) AddWarning(warning);
     output_.Print(result_, fmt::format("wrote the best items of {} {} to {}", row_count,
                                        GetSideName(side), location));
@@ -136,19 +142,30 @@ class Query {
     const Json metrics = EvaluateModel(*model_, arguments_.evaluation, pool_);
     Json rows = Json::array();
     for (const auto& [name, value] : metrics.items()) {
-      if (name.starts_with("popularity_")) continue;
+      if (name.starts_with("popularity_") || value.is_structured()) continue;
       rows.push_back({{"metric", name},
                       {"model", value},
                       {"popularity", metrics.value("popularity_" + name, Json())}});
     }
     result_.update(metrics);
-    output_.Print(result_, FormatTable(rows, {"metric", "model", "popularity"}));
+    output_.Print(result_,
+                  FormatTable(rows, {"metric", "model", "popularity"}) + FormatReport(metrics));
   }
 
  private:
   void AddWarning(const std::string& message) {
     fmt::print(stderr, "warning: {}\n", message);
     result_["warnings"].push_back(message);
+  }
+
+  // Returns null for a user without a group.
+  Json FindUserGroup(const std::string& user_id) {
+    IdColumn users;
+    users.Append(IdView::FromText(user_id));
+    const IdIndex index(users);
+    const GroupTable table = GroupTable::Read(arguments_.rated_input, 1,
+                                              std::bind_front(&IdIndex::FindRows, &index), pool_);
+    return table.HasOnlyEmptyGroups() ? Json() : Json(table.names.at(table.groups[0]));
   }
 
   void ExcludeItems(const std::vector<std::string>& ids) {
@@ -298,6 +315,8 @@ void AddRecommendOptions(CLI::App& command, QueryArguments& arguments) {
                                           "Leave out the items that each user has in this input");
   for (CLI::Option* option : {fold_in, fold_in_file}) option->excludes(user)->excludes(rated);
   AddColumnOptions(command, arguments.rated_input);
+  CLI::Option* groups = AddUserGroupsOption(command, arguments.rated_input);
+  for (CLI::Option* option : {fold_in, fold_in_file}) option->excludes(groups);
 }
 
 void AddEvaluateOptions(CLI::App& command, EvaluationOptions& options) {
@@ -316,6 +335,7 @@ void AddEvaluateOptions(CLI::App& command, EvaluationOptions& options) {
                      "Rows from this ISO 8601 time on are test rows, earlier ones training rows");
   AddColumnOptions(command, options.input);
   AddSignalOptions(command, options.input);
+  AddUserGroupsOption(command, options.input);
 }
 
 }  // namespace

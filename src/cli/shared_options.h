@@ -12,6 +12,7 @@ void AddColumnOptions(CLI::App& command, InputOptions& input);
 
 // Adds the options that weigh and filter the training pairs, and those of --with-ratings.
 void AddSignalOptions(CLI::App& command, InputOptions& input);
+CLI::Option* AddUserGroupsOption(CLI::App& command, InputOptions& input);
 void AddTrainingOptions(CLI::App& command, InputOptions& input, TrainingOptions& options);
 // Sets `thread_count` to the number of available CPUs as the default.
 void AddThreadsOption(CLI::App& command, size_t& thread_count);

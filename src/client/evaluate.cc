@@ -4,8 +4,10 @@
 #include <cmath>
 #include <mutex>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "base/error.h"
+#include "client/chart_counter.h"
 #include "client/test_set.h"
 #include "client/test_times.h"
 #include "io/query_input.h"
@@ -14,6 +16,7 @@
 #include "scoring/item_index.h"
 #include "scoring/metrics.h"
 #include "scoring/tasks.h"
+#include "scoring/validation_report.h"
 
 namespace dsgd {
 namespace {
@@ -25,12 +28,10 @@ enum class RowKind : uint8_t { kTraining, kTest };
 
 struct RankedUser {
   uint32_t row = 0;
+  bool is_uniform_sample = true;
   std::vector<uint32_t> training_items;  // Both are sorted and distinct once all rows are read.
   std::vector<uint32_t> test_items;
 };
-
-// Sums over users, by metric name.
-using MetricSums = std::map<std::string, double>;
 
 // Sorts `values`, so that the sum does not depend on their order.
 double SumInAscendingOrder(std::vector<double>& values) {
@@ -42,6 +43,21 @@ double SumInAscendingOrder(std::vector<double>& values) {
 void SortDistinct(std::vector<uint32_t>& values) {
   std::ranges::sort(values);
   values.erase(std::ranges::unique(values).begin(), values.end());
+}
+
+RankingHits FindHits(std::span<const uint32_t> ranking, std::span<const uint32_t> test_items) {
+  RankingHits hits{.relevant_count = test_items.size()};
+  for (size_t position = 0; position < ranking.size(); ++position) {
+    if (std::ranges::binary_search(test_items, ranking[position]))
+      hits.positions.push_back(position);
+  }
+  return hits;
+}
+
+std::vector<uint32_t> ListRows(const std::vector<ScoredRow>& ranking) {
+  std::vector<uint32_t> rows(ranking.size());
+  std::ranges::transform(ranking, rows.begin(), &ScoredRow::row);
+  return rows;
 }
 
 // A source needs `inputs`, so without training rows the test rows stand in.
@@ -70,10 +86,15 @@ class Evaluation {
         info_(model.GetInfo()),
         metadata_(model.GetMetadata().get<ModelMetadata>()),
         source_(OpenRows(options.input, info_.objective)),
-        splits_(source_->ListSplits().splits),
+        listing_(source_->ListSplits()),
         users_(model, Side::kUsers, executor),
         items_(model, Side::kItems, executor),
-        max_cutoff_(std::ranges::max(options.cutoffs)) {}
+        max_cutoff_(std::ranges::max(options.cutoffs)),
+        groups_(GroupTable::Read(options.input, users_.size(),
+                                 std::bind_front(&FactorTable::FindRows, &users_), executor)),
+        chart_counter_(users_, items_, groups_, info_.seed) {
+    if (groups_.HasOnlyEmptyGroups()) RefuseGroupsWithoutUsers();
+  }
 
   Json Run() {
     Json result;
@@ -87,8 +108,11 @@ class Evaluation {
       AddRankingMetrics(item_row_counts, result);
     }
     AddRmse(test_set, result);
+    result.update(report_);
+    for (size_t group = 0; group < groups_.names.size(); ++group)
+      result["groups"][group]["user_count"] = groups_.user_counts[group];
     if (options_.input.max_skipped_rows > 0) {
-      result["malformed_row_count"] = source_->GetSkippedRowCount();
+      result["malformed_row_count"] = source_->GetSkippedRowCount() + groups_.skipped_row_count;
     }
     return result;
   }
@@ -98,6 +122,8 @@ class Evaluation {
     return !options_.input.inputs.empty() || options_.input.validation_after;
   }
 
+  bool IsRanked() const { return IsValidatedByRanking(info_.objective); }
+
   // Calls visit(row) for each test or training row of `split` whose ids the model has, and
   // returns the number of those with other ids.
   template <typename Visitor>
@@ -106,6 +132,7 @@ class Evaluation {
     const bool needs_test_rows = kind == RowKind::kTest;
     if (!is_split_by_time && HasTrainingRows() && split.is_validation != needs_test_rows) return 0;
     uint64_t unknown_count = 0;
+    const RowTime recent_since = listing_.pair_rules.recent_since.value_or(INT64_MAX);
     source_->ReadSplit(split, [&](const RatingBatch& batch) {
       if (batch.is_neutral || (is_split_by_time && batch.is_validation != needs_test_rows)) return;
       needs_test_rows ? times_.AddTestRows(batch.times) : times_.AddTrainingRows(batch.times);
@@ -113,7 +140,8 @@ class Evaluation {
       const std::vector<uint32_t> items = items_.FindRows(batch.items);
       for (size_t row = 0; row < batch.values.size(); ++row) {
         if (users[row] != FactorTable::kNoRow && items[row] != FactorTable::kNoRow) {
-          visit(TestRow{users[row], items[row], batch.values[row], batch.is_rating});
+          const bool is_recent = !batch.times.empty() && batch.times[row] >= recent_since;
+          visit(TestRow{users[row], items[row], batch.values[row], batch.is_rating, is_recent});
         } else {
           ++unknown_count;
         }
@@ -144,9 +172,10 @@ class Evaluation {
     return {std::move(rows), users_.size(), info_.objective};
   }
 
-  void AddRmse(const TestSet& test_set, Json& result) const {
+  void AddRmse(const TestSet& test_set, Json& result) {
     // Errors are added in ascending order, because the order of the model's rows varies.
     std::vector<double> user_errors(users_.size());
+    std::vector<double> user_fourth_powers(users_.size());
     std::vector<uint64_t> user_row_counts(users_.size());
     RunInTasks(&executor_, users_.size(), kBlockUserCount, [&](size_t user) {
       const QueryScorer scorer(Similarity::kPrediction, users_.GetFeatures(user),
@@ -161,6 +190,7 @@ class Evaluation {
       }
       user_errors[user] = SumInAscendingOrder(errors);
       user_row_counts[user] = errors.size();
+      for (const double square : errors) user_fourth_powers[user] += square * square;
     });
     const uint64_t row_count = std::reduce(user_row_counts.begin(), user_row_counts.end());
     if (row_count == 0) {
@@ -169,22 +199,55 @@ class Evaluation {
                   "others have no plays, a dislike or an id that the model lacks",
                   test_set.CountTrainingPairs());
     }
+    if (!IsRanked()) AddGroupErrors(user_errors, user_fourth_powers, user_row_counts);
     result["rmse"] = std::sqrt(SumInAscendingOrder(user_errors) / static_cast<double>(row_count));
     result["test_row_count"] = row_count;
   }
 
+  // The arguments are by user.
+  void AddGroupErrors(std::span<const double> second_powers, std::span<const double> fourth_powers,
+                      std::span<const uint64_t> row_counts) {
+    struct Terms {
+      std::vector<double> second_powers;
+      std::vector<double> fourth_powers;
+      uint64_t row_count = 0;
+    };
+    std::vector<Terms> groups(groups_.names.size());
+    for (size_t user = 0; user < users_.size(); ++user) {
+      if (groups_.groups[user] == groups.size() || row_counts[user] == 0) continue;
+      Terms& terms = groups[groups_.groups[user]];
+      terms.second_powers.push_back(second_powers[user]);
+      terms.fourth_powers.push_back(fourth_powers[user]);
+      terms.row_count += row_counts[user];
+    }
+    for (Terms& terms : groups) {
+      const ErrorSums sums = {terms.second_powers.size(), terms.row_count,
+                              SumInAscendingOrder(terms.second_powers),
+                              SumInAscendingOrder(terms.fourth_powers)};
+      report_.groups.push_back(SummarizeErrors(groups_.names[report_.groups.size()], sums, 1));
+    }
+  }
+
+  // The uniform sample comes first. The others are the next users of the groups that need more.
   void SelectUsers(const TestSet& test_set) {
     std::vector<std::pair<uint64_t, uint32_t>> order;
     for (size_t row = 0; row < users_.size(); ++row) {
       if (test_set.GetRows(row).empty()) continue;
       order.emplace_back(users_.GetId(row).ComputeHash(HashCounter(options_.seed, 0)), row);
     }
-    ranked_users_.resize(std::min(order.size(), options_.max_ranked_user_count));
-    std::ranges::partial_sort(order, order.begin() + std::ssize(ranked_users_));
+    std::ranges::sort(order);
+    const uint64_t uniform_count = options_.max_ranked_user_count;
+    const size_t group_count = IsRanked() ? groups_.names.size() : 0;
+    const uint32_t group_user_count = GetGroupSampleSize(uniform_count, group_count);
+    std::vector<uint64_t> user_counts(groups_.user_counts.size());
     ranked_indices_.assign(users_.size(), kNotRanked);
-    for (size_t index = 0; index < ranked_users_.size(); ++index) {
-      ranked_users_[index].row = order[index].second;
-      ranked_indices_[order[index].second] = index;
+    for (const auto& [hash, row] : order) {
+      const GroupIndex group = groups_.groups[row];
+      const bool is_needed = group < group_count && user_counts[group]++ < group_user_count;
+      const bool is_uniform = ranked_users_.size() < uniform_count;
+      if (!is_uniform && !is_needed) continue;
+      ranked_indices_[row] = ranked_users_.size();
+      ranked_users_.push_back({row, is_uniform});
     }
   }
 
@@ -209,7 +272,9 @@ class Evaluation {
       std::vector<std::pair<uint32_t, uint32_t>> ranked_pairs;
       std::vector<uint64_t> thread_counts(items_.size());  // Hit items would contend otherwise.
       for (size_t split = next_split++; split < splits_.size(); split = next_split++) {
+        std::vector<uint64_t> chart_pairs;
         VisitKnownRows(splits_[split], RowKind::kTraining, [&](const TestRow& row) {
+          if (IsRanked()) chart_counter_.AddRow(row, chart_pairs);
           if (!has_known_row) has_known_row = true;
           if (!has_dislikes || row.value >= 0) ++thread_counts[row.item];
           test_set.MarkTrainingPair(row.user, row.item);
@@ -217,6 +282,7 @@ class Evaluation {
             ranked_pairs.emplace_back(row.user, row.item);
           }
         });
+        chart_counter_.AddPairs(std::move(chart_pairs));
       }
       const std::lock_guard lock(mutex);
       std::ranges::transform(row_counts, thread_counts, row_counts.begin(), std::plus());
@@ -235,38 +301,60 @@ class Evaluation {
     const RankingOrder order{info_.dataset.item_id_type, &items_.GetIds()};
     const ItemIndex item_index(Similarity::kPrediction, items_.GetRows(), order, &executor_);
     const PopularityRanking popularity(item_row_counts, order);
-    std::vector<MetricSums> sums(CountGroups(ranked_users_.size(), kBlockUserCount));
-    RunParallelFor(executor_, sums.size(), [&](size_t block) {
-      const auto rest = std::span(ranked_users_).subspan(block * kBlockUserCount);
-      sums[block] =
-          EvaluateUsers(rest.first(std::min(rest.size(), kBlockUserCount)), item_index, popularity);
-    });
-    MetricSums totals;
-    for (const MetricSums& block_sums : sums) {
-      for (const auto& [name, sum] : block_sums) totals[name] += sum;
-    }
-    for (const auto& [name, total] : totals) {
-      result[name] = total / static_cast<double>(ranked_users_.size());
-    }
-    result["ranked_user_count"] = ranked_users_.size();
-  }
-
-  void AddMetrics(const RankedUser& user, const std::vector<ScoredRow>& ranking,
-                  std::string_view prefix, MetricSums& sums) const {
-    RankingHits hits{.relevant_count = user.test_items.size()};
-    for (size_t position = 0; position < ranking.size(); ++position) {
-      if (std::ranges::binary_search(user.test_items, ranking[position].row)) {
-        hits.positions.push_back(position);
+    charts_ = chart_counter_.TakeCharts();
+    std::vector<UserHits> hits(ranked_users_.size());
+    std::vector<uint8_t> is_recommended(items_.size());
+    RunParallelFor(executor_, CountGroups(hits.size(), kBlockUserCount), [&](size_t block) {
+      const size_t first = block * kBlockUserCount;
+      const auto users =
+          std::span(ranked_users_).subspan(first, std::min(hits.size() - first, kBlockUserCount));
+      const auto rankings = RankItems(users, item_index);
+      for (size_t index = 0; index < users.size(); ++index) {
+        const std::vector<uint32_t> ranking = ListRows(rankings[index]);
+        hits[first + index] = FindUserHits(users[index], ranking, popularity);
+        if (!users[index].is_uniform_sample) continue;
+        for (const uint32_t item : ranking | std::views::take(options_.cutoffs.front()))
+          std::atomic_ref(is_recommended[item]).store(1, std::memory_order_relaxed);
       }
+    });
+    std::vector<const UserHits*> uniform_users;
+    for (const UserHits& user : hits) {
+      if (user.is_uniform_sample) uniform_users.push_back(&user);
     }
-    for (const size_t cutoff : std::set(options_.cutoffs.begin(), options_.cutoffs.end())) {
-      sums[fmt::format("{}ndcg_at_{}", prefix, cutoff)] += hits.ComputeNdcg(cutoff);
-      sums[fmt::format("{}recall_at_{}", prefix, cutoff)] += hits.ComputeRecall(cutoff);
-    }
+    const RankingCutoffs cutoffs = {options_.cutoffs, options_.cutoffs};
+    for (const auto& [name, value] : AverageRankings(uniform_users, &UserHits::model, cutoffs))
+      result[name] = value;
+    for (const auto& [name, value] : AverageRankings(uniform_users, &UserHits::popularity, cutoffs))
+      result["popularity_" + name] = value;
+    result["ranked_user_count"] = uniform_users.size();
+    if (!IsRanked() || uniform_users.empty()) return;
+    report_ = SummarizeRankings(hits, cutoffs, groups_.names);
+    report_.ranking->catalog_coverage = static_cast<double>(std::ranges::count(is_recommended, 1)) /
+                                        static_cast<double>(items_.size());
   }
 
-  MetricSums EvaluateUsers(std::span<RankedUser> users, const ItemIndex& item_index,
-                           const PopularityRanking& popularity) const {
+  UserHits FindUserHits(const RankedUser& user, std::span<const uint32_t> ranking,
+                        const PopularityRanking& popularity) const {
+    const GroupIndex group = groups_.groups[user.row];
+    std::vector<uint32_t> chart;
+    for (const uint32_t item : charts_[group]) {
+      if (chart.size() == max_cutoff_) break;
+      if (!std::ranges::binary_search(user.training_items, item)) chart.push_back(item);
+    }
+    std::vector<uint32_t> new_items = user.test_items;
+    std::erase_if(new_items, [&](uint32_t item) { return !chart_counter_.IsNewItem(item); });
+    return {group,
+            user.is_uniform_sample,
+            user.training_items.size(),
+            FindHits(ranking, user.test_items),
+            FindHits(ranking, new_items),
+            FindHits(chart, user.test_items),
+            FindHits(ListRows(popularity.SelectRows(max_cutoff_, user.training_items)),
+                     user.test_items)};
+  }
+
+  std::vector<std::vector<ScoredRow>> RankItems(std::span<RankedUser> users,
+                                                const ItemIndex& item_index) const {
     std::vector<float> features;
     std::vector<float> biases;
     std::vector<ItemFilter> filters;
@@ -279,15 +367,7 @@ class Evaluation {
     }
     const QueryBatch queries(Similarity::kPrediction, {info_.rank, features, biases},
                              info_.global_bias);
-    const auto rankings = item_index.Search(queries, max_cutoff_, filters);
-    MetricSums sums;
-    for (size_t index = 0; index < users.size(); ++index) {
-      const RankedUser& user = users[index];
-      AddMetrics(user, rankings[index], "", sums);
-      AddMetrics(user, popularity.SelectRows(max_cutoff_, user.training_items), "popularity_",
-                 sums);
-    }
-    return sums;
+    return item_index.Search(queries, max_cutoff_, filters);
   }
 
   const EvaluationOptions& options_;
@@ -295,10 +375,15 @@ class Evaluation {
   const ModelInfo info_;
   const ModelMetadata metadata_;
   const std::shared_ptr<const QueryInput> source_;
-  const std::vector<InputSplit> splits_;
+  const InputListing listing_;
+  const std::vector<InputSplit>& splits_ = listing_.splits;
   const FactorTable users_;
   const FactorTable items_;
   const size_t max_cutoff_;
+  const GroupTable groups_;
+  ChartCounter chart_counter_;  // Only for plays.
+  std::vector<std::vector<uint32_t>> charts_;
+  ValidationReport report_;
   TestTimes times_;
   std::vector<RankedUser> ranked_users_;
   std::vector<uint32_t> ranked_indices_;  // By user row: the index in ranked_users_.

@@ -15,6 +15,7 @@ struct TestRow {
   uint32_t item = 0;
   float value = 0;
   bool is_rating = false;  // As in RatingBatch.
+  bool is_recent = false;  // The row is from PairRules::recent_since on.
   bool is_training_pair = false;
 };
 

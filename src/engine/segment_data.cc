@@ -14,7 +14,7 @@
 namespace dsgd {
 namespace {
 
-constexpr uint32_t kFormatVersion = 6;
+constexpr uint32_t kFormatVersion = 7;
 
 // Calls visit(buffer) for each buffer of `data`, in the order of the encoding.
 template <typename Data, typename Visitor>
@@ -32,7 +32,7 @@ void VisitBuffers(Data& data, const Visitor& visit) {
           &stripe.training.value_coding, &stripe.validation.offsets, &stripe.validation.entries,
           &stripe.validation.value_coding, &stripe.sampled_users, &stripe.sampled_pairs,
           &stripe.initial_shard, &stripe.previous_shard, &stripe.previous_pairs,
-          &stripe.alignment_shard}) {
+          &stripe.alignment_shard, &stripe.ranked_users, &stripe.new_items, &stripe.user_groups}) {
       visit(*buffer);
     }
   }
@@ -82,6 +82,9 @@ void ValidateLayout(const SegmentData& data) {
   for (const StripeData& stripe : data.stripes) {
     RequireValid(routes.GetRowCount(stripe.index) == stripe.GetItemCount(), kSegmentSubject,
                  "home column size");
+    RequireValid(stripe.user_groups.size() ==
+                     (data.summary.groups.empty() ? 0 : stripe.GetUserCount() * sizeof(GroupIndex)),
+                 kSegmentSubject, "number of user groups");
     stripe.training.ValidateLayout(data.grid.size);
     stripe.validation.ValidateLayout(data.grid.size);
     stripe.refit.ValidateLayout(data.grid.size);

@@ -155,7 +155,7 @@ class Sampler {
         if (row_count >= max_row_count) throw LimitReached();
         chunk_ = first_chunk + static_cast<uint32_t>(row_count / kRowsPerChunk);
         row_count += batch.values.size();
-        if (batch.is_neutral) return;
+        if (batch.is_neutral || batch.is_group) return;
         const size_t role = split.is_validation || batch.is_validation ? 1 : 0;
         counts[role] += static_cast<double>(batch.values.size());
         samples_[role].AddBatch(batch, chunk_);

@@ -43,6 +43,7 @@ void VisitFields(Options& options, Visitor visit) {
   visit("header", options.has_header);
   visit("literal_ids", options.has_literal_ids);
   visit("max_skipped_rows", options.max_skipped_rows);
+  visit("user_groups", options.user_groups);
   visit("with_ratings", options.ratings.inputs);
   visit("neutral_rating", options.ratings.neutral_rating);
   visit("ratings_user_column", options.ratings.user_column);
@@ -128,6 +129,7 @@ void ValidateInputOptions(const InputOptions& options) {
   ParseHalfLife(options);
   if (options.separator) ValidateSeparator(GetSeparator(options));
   ValidateRatingsInput(options);
+  for (const std::string& input : options.user_groups) ValidateLocation(input);
 }
 
 InputOptions GetRatingsOptions(const InputOptions& options) {
@@ -152,6 +154,24 @@ InputOptions GetRatingsOptions(const InputOptions& options) {
   result.until = options.until;
   result.validation_after = options.validation_after;
   return result;
+}
+
+InputOptions GetUserGroupOptions(const InputOptions& options) {
+  return {.inputs = options.user_groups,
+          .item_column = "group",
+          .max_skipped_rows = options.max_skipped_rows,
+          .is_value_optional = true};
+}
+
+void RunWithGroupErrors(const std::function<void()>& function) {
+  try {
+    function();
+  } catch (const Error& error) {
+    const std::string_view message = error.what();
+    if (error.GetCode() != ErrorCode::kInvalidInput || message.starts_with("--user-groups")) throw;
+    throw Error(error.GetCode(), "--user-groups needs the columns user_id and group: {}",
+                message.substr(0, message.find(". Set --")));
+  }
 }
 
 std::string RenameToRatingsOptions(const std::string& message) {
@@ -192,7 +212,8 @@ std::map<std::string, std::string> DescribeTimeOptions(const InputOptions& optio
 
 void MakeInputPathsAbsolute(InputOptions& options) {
   ValidateInputOptions(options);
-  for (auto* inputs : {&options.inputs, &options.validation_inputs, &options.ratings.inputs}) {
+  for (auto* inputs : {&options.inputs, &options.validation_inputs, &options.ratings.inputs,
+                       &options.user_groups}) {
     for (std::string& input : *inputs) {
       if (!IsSyntheticInput(input) && !IsS3Location(input)) {
         input = std::filesystem::absolute(input);
@@ -211,6 +232,7 @@ void to_json(Json& json, const InputOptions& options) {
   if (options.min_item_pairs == 0) json.erase("min_item_pairs");
   if (!options.has_literal_ids) json.erase("literal_ids");
   if (options.ratings.inputs.empty()) json.erase("with_ratings");
+  if (options.user_groups.empty()) json.erase("user_groups");
 }
 
 void from_json(const Json& json, InputOptions& options) {

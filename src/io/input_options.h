@@ -69,6 +69,8 @@ struct InputOptions {
   // The caller uses only the pairs, so a file needs no value column. It is not part of the JSON.
   bool is_value_optional = false;  // The values are not read either.
   RatingsInput ratings;
+  // Tables with the columns user_id and group (model/user_groups.h).
+  std::vector<std::string> user_groups;
 
   bool HasValidationRows() const { return !validation_inputs.empty() || validation_after; }
 };
@@ -78,6 +80,12 @@ void ValidateInputOptions(const InputOptions& options);
 
 // Returns the options with which options.ratings is read, as an input of its own.
 InputOptions GetRatingsOptions(const InputOptions& options);
+
+// The same for options.user_groups. Its items are the names of the groups.
+InputOptions GetUserGroupOptions(const InputOptions& options);
+// Calls `function`, and replaces the advice in its errors, whose options do not apply to that
+// table.
+void RunWithGroupErrors(const std::function<void()>& function);
 
 // Returns `message` with its column options renamed to those of InputOptions::ratings.
 std::string RenameToRatingsOptions(const std::string& message);

@@ -8,6 +8,7 @@
 #include "io/arrow_library.h"
 #include "io/synthetic/synthetic_dataset.h"
 #include "model/objectives/objective.h"
+#include "model/recent_popularity.h"
 
 namespace dsgd {
 namespace {
@@ -85,11 +86,29 @@ void SubtractNeutralRating(const RatingBatch& batch, float neutral_rating,
 void AppendSplits(const InputListing& other, void (SplitDescriptor::*set_flag)(bool),
                   InputListing& listing) {
   listing.has_file_versions &= other.has_file_versions;
+  listing.fingerprint = Digest::Compute(listing.fingerprint + other.fingerprint).ToHex();
+  listing.changed_at_ms = std::max(listing.changed_at_ms, other.changed_at_ms);
   for (const InputSplit& split : other.splits) {
     auto descriptor = ParseProto<SplitDescriptor>(split.descriptor);
     (descriptor.*set_flag)(true);
     listing.splits.emplace_back(split).descriptor = descriptor.SerializeAsString();
   }
+}
+
+PairRules GetPairRules(const SourceSpec& spec) {
+  const InputOptions& options = spec.options;
+  PairRules rules = {ParseHalfLife(options), options.min_user_pairs, options.until.has_value()};
+  if (!options.until && !options.validation_after) return rules;
+  const TimeWindow window = TimeWindow::FromOptions(options);
+  if (IsValidatedByRanking(spec.objective)) {
+    rules.recent_since =
+        std::min(window.until, window.validation_after) - kRecentDayCount * kMicrosecondsPerDay;
+  }
+  if (!options.user_groups.empty()) {
+    rules.newest_since =
+        options.until ? window.until - kMicrosecondsPerDay : window.validation_after;
+  }
+  return rules;
 }
 
 class CombinedSource : public InputSource {
@@ -100,24 +119,26 @@ class CombinedSource : public InputSource {
         ratings_spec_{
             GetRatingsOptions(spec.options),
             spec.options.ratings.value_column == "none" ? spec.objective : Objective::kRatings,
-            spec.roots} {}
+            spec.roots},
+        groups_spec_{GetUserGroupOptions(spec.options), Objective::kPlays, spec.roots} {}
 
   InputListing ListSplits() const override {
     const InputOptions& options = spec_.options;
     InputListing listing = ListInputs(spec_);
-    listing.pair_rules = {ParseHalfLife(options), options.min_user_pairs,
-                          options.until.has_value()};
+    listing.pair_rules = GetPairRules(spec_);
     listing.has_validation_time = options.validation_after.has_value();
     listing.has_distinct_pairs = options.min_user_pairs == 0 && options.min_item_pairs == 0 &&
                                  options.inputs.size() == 1 && options.ratings.inputs.empty() &&
                                  IsSynthetic();
     if (!options.ratings.inputs.empty()) AddRatingSplits(listing);
+    if (!options.user_groups.empty()) AddGroupSplits(listing);
     return listing;
   }
 
   SplitSummary ReadSplit(const InputSplit& split,
                          const std::function<void(const RatingBatch&)>& consume) const override {
     const auto descriptor = ParseProto<SplitDescriptor>(split.descriptor);
+    if (descriptor.is_group()) return ReadGroupSplit(descriptor, consume);
     if (!descriptor.is_rating()) return ReadInputSplit(descriptor, spec_, consume);
     const auto neutral = static_cast<float>(spec_.options.ratings.neutral_rating.value_or(0));
     SplitSummary summary;
@@ -137,21 +158,42 @@ class CombinedSource : public InputSource {
   bool IsSynthetic() const {
     return std::ranges::all_of(spec_.options.inputs, IsSyntheticInput) &&
            std::ranges::all_of(spec_.options.validation_inputs, IsSyntheticInput) &&
-           std::ranges::all_of(spec_.options.ratings.inputs, IsSyntheticInput);
+           std::ranges::all_of(spec_.options.ratings.inputs, IsSyntheticInput) &&
+           spec_.options.user_groups.empty();
   }
 
   void AddRatingSplits(InputListing& listing) const {
     InputListing ratings;
     RunWithRatingsOptionNames([&] { ratings = ListInputs(ratings_spec_); });
     AppendSplits(ratings, &SplitDescriptor::set_is_rating, listing);
-    listing.fingerprint = Digest::Compute(listing.fingerprint + ratings.fingerprint).ToHex();
-    listing.changed_at_ms = std::max(listing.changed_at_ms, ratings.changed_at_ms);
     std::ranges::transform(ratings.warnings, std::back_inserter(listing.warnings),
                            RenameToRatingsOptions);
   }
 
+  void AddGroupSplits(InputListing& listing) const {
+    InputListing groups;
+    RunWithGroupErrors([&] { groups = ListInputs(groups_spec_); });
+    for (InputSplit& split : groups.splits) split.is_validation = true;
+    AppendSplits(groups, &SplitDescriptor::set_is_group, listing);
+  }
+
+  SplitSummary ReadGroupSplit(const SplitDescriptor& split,
+                              const std::function<void(const RatingBatch&)>& consume) const {
+    SplitSummary summary;
+    RunWithGroupErrors([&] {
+      summary = ReadInputSplit(split, groups_spec_, [&](RatingBatch batch) {
+        batch.is_group = true;
+        consume(batch);
+      });
+    });
+    // The table must not change the type of the model's ids.
+    return {.skipped_row_count = summary.skipped_row_count,
+            .first_skip_reason = summary.first_skip_reason};
+  }
+
   const SourceSpec spec_;
   const SourceSpec ratings_spec_;  // Of InputOptions::ratings, as an input of its own.
+  const SourceSpec groups_spec_;
 };
 
 }  // namespace

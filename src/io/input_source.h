@@ -31,6 +31,9 @@ struct RatingBatch {
   // The rows have exactly the neutral rating. Their pairs are known, but neither trained nor
   // validated, so the batch has no times and its values are 0.
   bool is_neutral = false;
+  // The rows are from InputOptions::user_groups: each item is the name of its user's group. Their
+  // split has is_validation, since they are not trained.
+  bool is_group = false;
 };
 
 // Returns the value of a pair from the sums of its two kinds of rows. They add up if they agree in
@@ -50,6 +53,10 @@ struct PairRules {
   std::optional<RowTime> half_life;
   uint64_t min_user_pairs = 0;
   bool has_until = false;
+  // For plays: the last kRecentDayCount days of the training rows start here, if their end is set.
+  std::optional<RowTime> recent_since;
+  // With groups: the start of the last day before `until`, or else of the validation rows.
+  std::optional<RowTime> newest_since;
 };
 
 struct InputListing {

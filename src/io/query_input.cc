@@ -5,9 +5,11 @@
 
 namespace dsgd {
 
-QueryInput::QueryInput(const InputOptions& options, Objective objective)
-    : source_(OpenInputSource(options, objective, {})),
-      max_skipped_rows_(options.max_skipped_rows) {}
+QueryInput::QueryInput(InputOptions options, Objective objective)
+    : max_skipped_rows_(options.max_skipped_rows) {
+  options.user_groups.clear();
+  source_ = OpenInputSource(options, objective, {});
+}
 
 InputListing QueryInput::ListSplits() const {
   InputListing listing = source_->ListSplits();

@@ -13,7 +13,8 @@ namespace dsgd {
 // all have been read and their times have no single format.
 class QueryInput : public InputSource {
  public:
-  QueryInput(const InputOptions& options, Objective objective);
+  // It ignores options.user_groups.
+  QueryInput(InputOptions options, Objective objective);
 
   InputListing ListSplits() const override;
   SplitSummary ReadSplit(const InputSplit& split,
@@ -25,7 +26,7 @@ class QueryInput : public InputSource {
   void AddSkippedRowWarning(std::string_view option, std::vector<std::string>& warnings) const;
 
  private:
-  const std::shared_ptr<const InputSource> source_;
+  std::shared_ptr<const InputSource> source_;
   const uint64_t max_skipped_rows_;
   mutable std::mutex mutex_;
   mutable std::set<std::string> counted_descriptors_;

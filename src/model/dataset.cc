@@ -31,6 +31,8 @@ void to_json(Json& json, const DatasetSummary& summary) {
 #define DSGD_WRITE_FIELD(field) json[#field] = summary.field;
   NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(DSGD_WRITE_FIELD, DSGD_SUMMARY_FIELDS))
   NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(DSGD_WRITE_FIELD, DSGD_OPTIONAL_SUMMARY_FIELDS))
+  if (!summary.groups.empty())
+    json.update({{"groups", summary.groups}, {"group_sample_count", summary.group_sample_count}});
 #define DSGD_WRITE_IF_SET(field) \
   if (summary.field) json[#field] = *summary.field;
   NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(DSGD_WRITE_IF_SET, DSGD_NULLABLE_SUMMARY_FIELDS))
@@ -41,6 +43,8 @@ void from_json(const Json& json, DatasetSummary& summary) {
   NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(DSGD_READ_FIELD, DSGD_SUMMARY_FIELDS))
 #define DSGD_READ_OPTIONAL_FIELD(field) summary.field = json.value(#field, summary.field);
   NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(DSGD_READ_OPTIONAL_FIELD, DSGD_OPTIONAL_SUMMARY_FIELDS))
+  DSGD_READ_OPTIONAL_FIELD(groups)
+  DSGD_READ_OPTIONAL_FIELD(group_sample_count)
 #define DSGD_READ_IF_SET(field) \
   if (json.contains(#field)) json[#field].get_to(summary.field.emplace());
   NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(DSGD_READ_IF_SET, DSGD_NULLABLE_SUMMARY_FIELDS))

@@ -14,6 +14,7 @@
 #include "model/blocks/block_table.h"
 #include "model/input_columns.h"
 #include "model/options.h"
+#include "model/user_groups.h"
 
 namespace dsgd {
 
@@ -78,6 +79,9 @@ struct DatasetSummary {
   std::optional<int64_t> last_row_time;
   bool has_validation_time = false;  // InputOptions::validation_after is set.
   uint64_t clipped_validation_count = 0;
+  std::vector<GroupCounts> groups;  // By GroupIndex. Empty without InputOptions::user_groups.
+  // The further ranked users of small groups. Their slots follow those of sampled_user_count.
+  uint32_t group_sample_count = 0;
   std::string pair_sample;  // See gate/pair_sample.h. Empty before release 0.6.0.
 };
 
@@ -88,6 +92,15 @@ void from_json(const Json& json, DatasetSummary& summary);
 struct SampledUser {
   uint32_t slot;
   uint32_t user;  // Index in the stripe.
+};
+
+// What the report of a ranking needs to know about a sampled user.
+struct RankedUser {
+  uint32_t slot;
+  uint32_t group;  // A GroupIndex.
+  uint32_t training_count;
+  // Bit p is set if the user's ranking by recent popularity has a validation item at position p.
+  uint32_t chart_hit_mask;
 };
 
 // A training or validation pair of a sampled user.
@@ -119,6 +132,9 @@ struct StripeData {
   BlockTable validation;
   Buffer sampled_users;  // SampledUser[], by slot.
   Buffer sampled_pairs;  // SampledPair[] whose item is in the home column, by (slot, item).
+  Buffer ranked_users;   // RankedUser[], like sampled_users. Only for plays.
+  Buffer new_items;      // uint32_t[]: the home column's new items (model/recent_popularity.h).
+  Buffer user_groups;    // GroupIndex[], by user index. Empty if the job has no groups.
   // The rows of a warm start or checkpoint, as a shard (model/shard.h) whose ids are a subsequence
   // of this stripe's user ids and item ids. Empty if training starts from random rows.
   Buffer initial_shard;

@@ -36,6 +36,7 @@ void to_json(Json& json, const TrainingProgress& progress) {
   WriteOptional(json, "best_epoch", progress.best_epoch);
   WriteOptional(json, "epochs_before_refit", progress.epochs_before_refit);
   WriteOptional(json, "popularity", progress.popularity);
+  json.update(progress.report);
 }
 
 void from_json(const Json& json, TrainingProgress& progress) {
@@ -50,6 +51,7 @@ void from_json(const Json& json, TrainingProgress& progress) {
   ReadOptional(json, "best_epoch", progress.best_epoch);
   ReadOptional(json, "epochs_before_refit", progress.epochs_before_refit);
   ReadOptional(json, "popularity", progress.popularity);
+  json.get_to(progress.report);
 }
 
 void to_json(Json& json, const ModelMetadata& metadata) {

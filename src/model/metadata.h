@@ -10,11 +10,9 @@
 #include "base/json.h"
 #include "model/dataset.h"
 #include "model/options.h"
+#include "scoring/validation_report.h"
 
 namespace dsgd {
-
-// Validation metrics by name, such as "rmse" or "ndcg_at_10". Empty without validation data.
-using Metrics = std::map<std::string, double>;
 
 struct EpochMetrics {
   uint32_t epoch = 0;  // From 1.
@@ -33,6 +31,7 @@ struct TrainingProgress {
   std::vector<EpochMetrics> history;
   std::vector<std::string> warnings;
   std::optional<uint32_t> epochs_before_refit;  // Set once a refit has started.
+  ValidationReport report;  // Of the last epoch whose model the job may keep. Its keys are inlined.
 };
 
 struct ModelMetadata {

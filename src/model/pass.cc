@@ -12,6 +12,7 @@
 #include "model/ranking.h"
 #include "model/ranking_bounds.h"
 #include "model/refit.h"
+#include "model/report_statistics.h"
 #include "model/rows/initial_rows.h"
 #include "model/rows/row_math.h"
 #include "model/rows/row_rounding.h"
@@ -37,19 +38,27 @@ constexpr uint32_t kPassFormatVersion = 2;
 // A stripe's statistics until FinishStripe. Its blocks run in a fixed order, so these sums are
 // reproducible without fixed point.
 struct StripeErrors {
-  static StripeErrors Read(const std::string& statistics) {
-    StripeErrors errors;
+  static StripeErrors Read(const std::string& statistics, size_t group_count) {
+    StripeErrors errors{.groups = std::vector<ErrorPowers>(group_count)};
     if (statistics.empty()) return errors;
-    DSGD_CHECK(statistics.size() == sizeof(errors));
-    std::memcpy(&errors, statistics.data(), sizeof(errors));
+    const auto group_bytes = std::as_writable_bytes(std::span(errors.groups));
+    DSGD_CHECK(statistics.size() == sizeof(Sums) + group_bytes.size());
+    std::memcpy(&errors.sums, statistics.data(), sizeof(Sums));
+    std::ranges::copy(std::as_bytes(std::span(statistics)).subspan(sizeof(Sums)),
+                      group_bytes.begin());
     return errors;
   }
   void Write(std::string& statistics) const {
-    statistics.assign(reinterpret_cast<const char*>(this), sizeof(*this));
+    statistics.assign(reinterpret_cast<const char*>(&sums), sizeof(Sums));
+    statistics.append(reinterpret_cast<const char*>(groups.data()), std::span(groups).size_bytes());
   }
 
-  double training = 0;
-  double validation = 0;
+  struct Sums {
+    double training = 0;
+    double validation = 0;
+  };
+  Sums sums;
+  std::vector<ErrorPowers> groups;
 };
 
 void CopyToBestRows(StripeRows& rows) {
@@ -115,7 +124,7 @@ class ScheduledPass final : public Pass {
                     Executor& executor) const override {
     const KernelParameters parameters = epoch_.GetSubEpochParameters(
         (stripe.index + summary_.grid_size - column) % summary_.grid_size);
-    StripeErrors errors = StripeErrors::Read(statistics);
+    StripeErrors errors = StripeErrors::Read(statistics, CountErrorGroups());
     BlockLoss loss;
     if (IsTraining()) {
       const auto train_block = [&](std::span<const BlockEntry> block) {
@@ -124,11 +133,14 @@ class ScheduledPass final : public Pass {
       };
       loss = IsRefit() ? train_block(MergeRefitBlock(stripe, column))
                        : train_block(stripe.training.DecodeBlock(column));
-      errors.training += loss.squared_error;
+      errors.sums.training += loss.squared_error;
     }
     if (!IsRanked() && !IsRefit() && stripe.validation.GetRatingCount(column) > 0) {
       const auto block = stripe.validation.DecodeBlock(column);
-      errors.validation += EvaluateBlock(parameters, block, user_rows, item_rows).squared_error;
+      errors.sums.validation +=
+          EvaluateBlock(parameters, block, user_rows, item_rows).squared_error;
+      if (!errors.groups.empty())
+        AddGroupErrors(parameters, stripe, block, user_rows, item_rows, errors.groups);
     }
     errors.Write(statistics);
     return loss.rating_count;
@@ -137,10 +149,10 @@ class ScheduledPass final : public Pass {
   void FinishStripe(const StripeData& data, const StripeRows& rows,
                     std::string& statistics) const override {
     const StripeData stripe = IsRefit() ? CreateRefitStripe(data) : data;
-    const StripeErrors errors = StripeErrors::Read(statistics);
+    const StripeErrors errors = StripeErrors::Read(statistics, CountErrorGroups());
     schema::Statistics result;
-    result.set_training_error(ToFixedPoint(errors.training));
-    result.set_validation_error(ToFixedPoint(errors.validation));
+    result.set_training_error(ToFixedPoint(errors.sums.training));
+    result.set_validation_error(ToFixedPoint(errors.sums.validation));
     result.set_diverged_row_count(
         CountDivergedRows(layout_, rows.users.data(), stripe.GetUserCount()) +
         CountDivergedRows(layout_, rows.items.data(), stripe.GetItemCount()));
@@ -160,6 +172,7 @@ class ScheduledPass final : public Pass {
     if (!IsRanked() && schedule_.kind() == schema::PASS_KIND_EVALUATE) {
       result.set_mean_validation_error(ToFixedPoint(SumSquaredValidationValues(stripe)));
     }
+    if (!errors.groups.empty()) WriteGroupErrors(stripe, errors.groups, result);
     if (IsRanked() && !IsRefit()) AddRankingStatistics(stripe, rows, result);
     statistics = result.SerializeAsString();
   }
@@ -199,6 +212,12 @@ class ScheduledPass final : public Pass {
   bool IsRefit() const { return dsgd::IsRefit(schedule_); }
   bool IsPreparingRefit() const { return schedule_.kind() == schema::PASS_KIND_PREPARE_REFIT; }
   bool IsRanked() const { return IsValidatedByRanking(options_.objective); }
+
+  // Returns for how many groups this pass sums errors. The users without a group count as one.
+  size_t CountErrorGroups() const {
+    const bool is_evaluating = !IsRanked() && schedule_.kind() == schema::PASS_KIND_EVALUATE;
+    return is_evaluating && !summary_.groups.empty() ? summary_.groups.size() + 1 : 0;
+  }
 
   // Whether an epoch may follow whose basis depends on the rows at the end of this pass.
   bool NeedsGramians() const {
@@ -266,6 +285,7 @@ class ScheduledPass final : public Pass {
       AddPopularItems(layout_, summary_.grid_size, user_count, stripe, rows.items, result);
     } else if (schedule_.kind() == schema::PASS_KIND_EVALUATE) {
       *result.mutable_ranking() = ranker_.RankColumn(stripe, rows.items);
+      if (MayEndTraining()) result.set_ranked_users(stripe.ranked_users.AsText());
       // The baseline changes only with the sample.
       if (schedule_.ranked_user_count() != user_count) {
         *result.mutable_popularity() =

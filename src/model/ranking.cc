@@ -2,27 +2,27 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 #include <utility>
 
 #include "base/error.h"
 #include "model/sampled_users.h"
 #include "scoring/item_index.h"
-#include "scoring/metrics.h"
 
 namespace dsgd {
 namespace {
 
 using proto::model::Ranking;
 
-constexpr size_t kNdcgCutoff = 10;
 // A column is searched in pieces of this many factors, which bounds the memory of a thread.
 constexpr size_t kPieceFactorCount = size_t{1} << 19;
 
 struct Candidate {
   double score;
   uint32_t row;  // In the ids of its ranking.
-  uint32_t slot : 31;
-  uint32_t is_relevant : 1;
+  uint32_t slot : 30;
+  uint32_t is_relevant : 1 = 0;
+  uint32_t is_relevant_and_new : 1 = 0;
 };
 
 std::vector<Candidate> ReadCandidates(const Ranking& ranking) {
@@ -112,32 +112,29 @@ Ranking CreateRanking(const StripeData& stripe, size_t slot_count, RankingOrder 
   Ranking ranking;
   auto& relevant_counts = *ranking.mutable_relevant_counts();
   relevant_counts.resize(static_cast<int>(slot_count), 0);
+  auto& new_item_counts = *ranking.mutable_new_item_counts();
+  new_item_counts.resize(relevant_counts.size(), 0);
   const auto get_slot = [](const Candidate& candidate) -> uint32_t { return candidate.slot; };
   for (const SampledPair& pair : stripe.sampled_pairs.AsSpan<SampledPair>()) {
     if (pair.slot >= slot_count) break;
     if (!pair.is_validation) continue;
     ++relevant_counts[static_cast<int>(pair.slot)];
+    const bool is_new = std::ranges::binary_search(stripe.new_items.AsSpan<uint32_t>(), pair.item);
+    new_item_counts[static_cast<int>(pair.slot)] += is_new ? 1 : 0;
     for (Candidate& candidate : std::ranges::equal_range(best, pair.slot, {}, get_slot)) {
-      if (candidate.row == pair.item) candidate.is_relevant = 1;
+      if (candidate.row != pair.item) continue;
+      candidate.is_relevant = 1;
+      candidate.is_relevant_and_new = is_new;
     }
   }
   WriteCandidates(std::move(best), order, ranking);
   return ranking;
 }
 
-std::vector<RankingHits> ListHits(const Ranking& ranking) {
-  std::vector<RankingHits> slots;
-  const std::vector<Candidate> candidates = ReadCandidates(ranking);
-  auto candidate = candidates.begin();
-  for (const uint64_t relevant_count : ranking.relevant_counts()) {
-    RankingHits hits{.relevant_count = relevant_count};
-    for (size_t position = 0; candidate != candidates.end() && candidate->slot == slots.size();
-         ++position, ++candidate) {
-      if (candidate->is_relevant) hits.positions.push_back(position);
-    }
-    slots.push_back(std::move(hits));
-  }
-  return slots;
+void AddCounts(const google::protobuf::RepeatedField<uint64_t>& added,
+               google::protobuf::RepeatedField<uint64_t>& counts) {
+  counts.resize(std::max(counts.size(), added.size()), 0);
+  for (int slot = 0; slot < added.size(); ++slot) counts[slot] += added[slot];
 }
 
 }  // namespace
@@ -175,7 +172,7 @@ Ranking ScoreRanker::RankColumn(const StripeData& stripe, const Buffer& item_row
     const auto rankings = index.Search(queries_, kRecallCutoff, filters);
     std::vector<Candidate> added;
     for (uint32_t slot = 0; slot < filters.size(); ++slot) {
-      for (const auto [score, row] : rankings[slot]) added.push_back({score, first + row, slot, 0});
+      for (const auto [score, row] : rankings[slot]) added.push_back({score, first + row, slot});
     }
     best = MergeCandidates(best, added, order);
     lock.lock();
@@ -200,7 +197,7 @@ Ranking RankByPopularity(const StripeData& stripe, const proto::model::SampledUs
   for (uint32_t slot = 0; slot < users.user_count(); ++slot) {
     for (const auto [score, row] :
          popularity.SelectRows(kRecallCutoff, training.GetRows(slot), min_counts[slot])) {
-      best.push_back({score, row, slot, 0});
+      best.push_back({score, row, slot});
     }
   }
   return CreateRanking(stripe, users.user_count(), order, std::move(best));
@@ -214,26 +211,54 @@ void MergeRanking(const Ranking& addend, Ranking& sum) {
   const RankingOrder order{static_cast<IdType>(std::max(sum.item_id_type(), addend.item_id_type())),
                            &ids};
   WriteCandidates(MergeCandidates(previous, added, order), order, sum);
-  auto& counts = *sum.mutable_relevant_counts();
-  counts.resize(std::max(counts.size(), addend.relevant_counts_size()), 0);
-  for (int slot = 0; slot < addend.relevant_counts_size(); ++slot) {
-    counts[slot] += addend.relevant_counts(slot);
+  AddCounts(addend.relevant_counts(), *sum.mutable_relevant_counts());
+  AddCounts(addend.new_item_counts(), *sum.mutable_new_item_counts());
+}
+
+std::vector<RankingHits> ListHits(const Ranking& ranking, Relevance relevance) {
+  const bool needs_new_items = relevance == Relevance::kNewItems;
+  std::vector<RankingHits> slots;
+  const std::vector<Candidate> candidates = ReadCandidates(ranking);
+  auto candidate = candidates.begin();
+  for (const uint64_t relevant_count :
+       needs_new_items ? ranking.new_item_counts() : ranking.relevant_counts()) {
+    RankingHits hits{.relevant_count = relevant_count};
+    for (size_t position = 0; candidate != candidates.end() && candidate->slot == slots.size();
+         ++position, ++candidate) {
+      if (needs_new_items ? candidate->is_relevant_and_new : candidate->is_relevant)
+        hits.positions.push_back(position);
+    }
+    slots.push_back(std::move(hits));
   }
+  return slots;
+}
+
+size_t CountRecommendedItems(const Ranking& ranking, uint32_t user_count) {
+  const std::vector<Candidate> candidates = ReadCandidates(ranking);
+  std::vector<bool> is_recommended(candidates.size());  // Every stored id is in use.
+  for (size_t index = 0; index < candidates.size() && candidates[index].slot < user_count;
+       ++index) {
+    if (index < kNdcgCutoff || candidates[index - kNdcgCutoff].slot != candidates[index].slot)
+      is_recommended.at(candidates[index].row) = true;
+  }
+  return std::ranges::count(is_recommended, true);
 }
 
 std::vector<float> ComputeUserNdcgs(const Ranking& ranking) {
   std::vector<float> ndcgs;
-  for (const RankingHits& hits : ListHits(ranking)) {
+  for (const RankingHits& hits : ListHits(ranking, Relevance::kAllItems)) {
     ndcgs.push_back(static_cast<float>(hits.ComputeNdcg(kNdcgCutoff)));
   }
   return ndcgs;
 }
 
-proto::model::RankingMetrics ComputeRankingMetrics(const Ranking& ranking) {
+proto::model::RankingMetrics ComputeRankingMetrics(const Ranking& ranking,
+                                                   uint32_t max_user_count) {
+  const std::vector<RankingHits> slots = ListHits(ranking, Relevance::kAllItems);
   double ndcg_sum = 0;
   double recall_sum = 0;
   double user_count = 0;
-  for (const RankingHits& hits : ListHits(ranking)) {
+  for (const RankingHits& hits : slots | std::views::take(max_user_count)) {
     ndcg_sum += hits.ComputeNdcg(kNdcgCutoff);
     recall_sum += hits.ComputeRecall(kRecallCutoff);
     user_count += hits.relevant_count > 0 ? 1 : 0;

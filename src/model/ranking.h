@@ -10,10 +10,12 @@
 #include "model/dataset.h"
 #include "model/rows/unpacked_rows.h"
 #include "model/training.pb.h"
+#include "scoring/metrics.h"
 #include "scoring/query_batch.h"
 
 namespace dsgd {
 
+inline constexpr size_t kNdcgCutoff = 10;
 inline constexpr size_t kRecallCutoff = 20;  // The size of a complete ranking.
 
 // Ranks columns for each of `users`. Thread-safe.
@@ -45,10 +47,19 @@ proto::model::Ranking RankByPopularity(const StripeData& stripe,
 
 void MergeRanking(const proto::model::Ranking& addend, proto::model::Ranking& sum);
 
+enum class Relevance : uint8_t { kAllItems, kNewItems };
+
+// Returns by slot where the ranking has the user's validation items, or only the new ones.
+std::vector<RankingHits> ListHits(const proto::model::Ranking& ranking, Relevance relevance);
+
+// Returns the number of distinct items among the first kNdcgCutoff of the first `user_count` slots.
+size_t CountRecommendedItems(const proto::model::Ranking& ranking, uint32_t user_count);
+
 // Returns NDCG@10 by slot. It is 0 for a user without a validation pair.
 std::vector<float> ComputeUserNdcgs(const proto::model::Ranking& ranking);
 
-// Averages over the users that have a validation pair.
-proto::model::RankingMetrics ComputeRankingMetrics(const proto::model::Ranking& ranking);
+// Averages over those of the first `max_user_count` slots that have a validation pair.
+proto::model::RankingMetrics ComputeRankingMetrics(const proto::model::Ranking& ranking,
+                                                   uint32_t max_user_count = UINT32_MAX);
 
 }  // namespace dsgd

@@ -47,7 +47,7 @@ uint32_t GetProgressSampleSize(uint32_t grid_size) {
 
 uint32_t CountRankedUsers(const DatasetSummary& summary, bool may_be_kept) {
   return may_be_kept
-             ? summary.sampled_user_count
+             ? summary.sampled_user_count + summary.group_sample_count
              : std::min(summary.sampled_user_count, GetProgressSampleSize(summary.grid_size));
 }
 

@@ -66,6 +66,12 @@ void to_json(Json& json, const JobStatus& status) {
   }
   if (status.dataset) {
     json["dataset"] = *status.dataset;
+    json["dataset"].erase("groups");
+    for (size_t index = 0; const GroupCounts& counts : status.dataset->groups) {
+      Json& group = json["groups"][index++];
+      group.emplace("validation", Json::object());
+      group.update(counts);
+    }
     json["dataset"].erase("pair_sample");
   }
   if (status.comparison) json["comparison"] = *status.comparison;

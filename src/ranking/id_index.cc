@@ -6,6 +6,15 @@
 
 namespace dsgd {
 
+IdColumn ConcatenateIds(std::vector<IdColumn> columns) {
+  IdColumn result;
+  for (IdColumn& column : columns) {
+    const IdColumn ids = std::move(column);
+    for (size_t row = 0; row < ids.size(); ++row) result.Append(ids[row]);
+  }
+  return result;
+}
+
 IdIndex::IdIndex(const IdColumn& ids) {
   if (ids.size() >= kNoRow) {
     throw Error(ErrorCode::kResourceExhausted, "cannot index {} ids; the limit is {}", ids.size(),

@@ -10,6 +10,9 @@
 
 namespace dsgd {
 
+// Frees each of `columns` once it is copied.
+IdColumn ConcatenateIds(std::vector<IdColumn> columns);
+
 class IdIndex {
  public:
   static constexpr uint32_t kNoRow = UINT32_MAX;

@@ -38,6 +38,7 @@ class TableWriter {
   // `rated_source` may be null.
   RankingTableSummary Write(const QueryInput* rated_source, ModelOutput& output) {
     RankingTableSummary summary;
+    if (!options_.rated_input.user_groups.empty()) ReadGroups(summary);
     if (rated_source != nullptr) {
       ReadRatedItems(*rated_source);
       CheckRatedItems(summary);
@@ -80,15 +81,27 @@ class TableWriter {
     });
   }
 
-  void ReadRatedItems(const InputSource& source) {
+  std::vector<IdColumn> ListPartUsers() const {
     std::vector<IdColumn> part_users(model_.GetPartCount());
     RunParallelFor(executor_, part_users.size(), [&](size_t part) {
       VisitSelectedRows(static_cast<uint32_t>(part), [&](const FactorBatch& batch, size_t row) {
         part_users[part].Append(batch.GetId(row));
       });
     });
-    rated_items_.emplace(source, std::move(part_users), items_,
-                         ViewIds(options_.query.excluded_ids), executor_);
+    return part_users;
+  }
+
+  void ReadGroups(RankingTableSummary& summary) const {
+    const IdColumn users = ConcatenateIds(ListPartUsers());
+    const IdIndex index(users);
+    summary.groups = GroupTable::Read(options_.rated_input, users.size(),
+                                      std::bind_front(&IdIndex::FindRows, &index), executor_);
+    if (!options_.selected_ids && summary.groups.HasOnlyEmptyGroups()) RefuseGroupsWithoutUsers();
+  }
+
+  void ReadRatedItems(const InputSource& source) {
+    rated_items_.emplace(source, ListPartUsers(), items_, ViewIds(options_.query.excluded_ids),
+                         executor_);
   }
 
   void CheckRatedItems(RankingTableSummary& summary) const {
@@ -168,6 +181,7 @@ RankingTableSummary WriteRankingTable(const FactorSource& model, const RankingTa
   // The Python package names a temporary input after its content, in a new directory for each call.
   const std::regex temporary_path(".*/(dsgd-[0-9a-f]{32}[^/]*)");
   InputOptions rated_input = options.rated_input;
+  rated_input.user_groups.clear();
   for (std::string& input : rated_input.inputs)
     input = std::regex_replace(input, temporary_path, "$1");
   const std::string query = fmt::format(

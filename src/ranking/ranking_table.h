@@ -9,6 +9,7 @@
 #include "base/executor.h"
 #include "io/factor_source.h"
 #include "io/input_source.h"
+#include "ranking/group_table.h"
 #include "ranking/recommend.h"
 
 namespace dsgd {
@@ -18,14 +19,16 @@ struct RankingTableOptions {
   Side side = Side::kUsers;
   std::optional<std::vector<std::string>> selected_ids;  // Of `side`. If not set, all rows.
   ItemQuery query;
-  InputOptions rated_input;  // If it has inputs, each user's items there are left out.
-  std::string output;        // A directory or an s3:// prefix.
+  // If it has inputs, each user's items there are left out. Its user_groups apply either way.
+  InputOptions rated_input;
+  std::string output;  // A directory or an s3:// prefix.
 };
 
 struct RankingTableSummary {
   uint64_t row_count = 0;
   std::optional<uint64_t> excluded_rated_count;  // Rows of rated_input that excluded an item.
   std::vector<std::string> warnings;
+  GroupTable groups;  // Of the rows, in the order of the parts.
 };
 
 // Each row equals the result of RecommendForUser or FindSimilarItems, and the bytes of the table do

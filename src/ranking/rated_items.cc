@@ -16,12 +16,8 @@ RatedItems::RatedItems(const InputSource& source, std::vector<IdColumn> part_use
                        const FactorTable& items, const std::set<IdView>& excluded_items,
                        Executor& executor)
     : first_users_{0}, extents_(part_users.size()) {
-  IdColumn user_ids;
-  for (IdColumn& part : part_users) {
-    const IdColumn ids = std::exchange(part, {});
-    for (size_t row = 0; row < ids.size(); ++row) user_ids.Append(ids[row]);
-    first_users_.push_back(user_ids.size());
-  }
+  for (const IdColumn& part : part_users) first_users_.push_back(first_users_.back() + part.size());
+  const IdColumn user_ids = ConcatenateIds(std::move(part_users));
   const IdIndex user_index(user_ids);
   const std::vector<InputSplit> splits = source.ListSplits().splits;
   RunParallelFor(executor, splits.size(), [&](size_t split) {

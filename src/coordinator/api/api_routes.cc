@@ -78,6 +78,7 @@ void RegisterJobRoutes(HttpServer& server, CoordinatorGateway& gateway,
     CheckRoots(job.input.inputs, allowed_roots);
     CheckRoots(job.input.validation_inputs, allowed_roots);
     CheckRoots(job.input.ratings.inputs, allowed_roots);
+    CheckRoots(job.input.user_groups, allowed_roots);
     if (job.publish) CheckOutputLocation(*job.publish, allowed_roots);
     return CallMethod(gateway, &Coordinator::SubmitJob, job);
   });

@@ -64,6 +64,7 @@ void from_json(const Json& json, JobView& job) {
          .submitted_at_ms = ParseTimestamp(json.at("submitted_at")),
          .rating_count = json.at("rating_count"),
          .progress = ReadTrainingProgress(json),
+         .groups = json.value("groups", std::vector<GroupCounts>()),
          .seconds = {seconds.at("ingest"), seconds.at("train"), seconds.at("commit"),
                      seconds.at("total")},
          .retained_train_seconds =

@@ -50,6 +50,7 @@ struct JobView {
   uint64_t rating_count = 0;
   // A summary has no history. A null metric is NaN in `history`, and absent from `validation`.
   TrainingProgress progress;
+  std::vector<GroupCounts> groups;
   PhaseSeconds seconds;
   double retained_train_seconds = 0;
   double initialization_seconds = 0;

@@ -50,7 +50,7 @@ MetaWrite EncodeFinishedJob(const FinishedJob& job) {
 }  // namespace
 
 Json SummarizeStatus(Json status) {
-  for (const char* key : {"history", "workers", "dataset", "checks"}) status.erase(key);
+  for (const char* key : {"history", "workers", "dataset", "checks", "groups"}) status.erase(key);
   return status;
 }
 

@@ -50,12 +50,12 @@ RunState DecodeRunState(const std::string& encoded) {
 }
 
 // Every pass rewrites the stored state, and etcd keeps each revision for minutes, so a long history
-// could fill its quota. A new leader restores the history from the PassSpec.
+// or many groups could fill its quota. A new leader restores them from the PassSpec.
 std::string EncodeRunState(RunState state) {
   constexpr size_t kMaxProgressBytes = 8 << 10;
   if (state.progress_json().size() > kMaxProgressBytes) {
     Json progress = ParseJsonText(state.progress_json());
-    progress.erase("history");
+    for (const char* key : {"history", "groups"}) progress.erase(key);
     state.set_progress_json(progress.dump());
   }
   return state.SerializeAsString();

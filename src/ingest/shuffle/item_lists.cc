@@ -10,15 +10,16 @@
 namespace dsgd::shuffle {
 namespace {
 
-// A listed count is twice the training count, plus 1 if there is a validation rating.
+// A listed count is training_count << 2 | is_old << 1 | has_validation.
 constexpr uint64_t kPackedCountLimit = UINT64_MAX / kPackedIdLimit + 1;
-constexpr uint32_t kCountOrder = 2;
+constexpr uint32_t kCountOrder = 3;
 constexpr size_t kMaxPackedItemBytes = 17;
 
 }  // namespace
 
-void ItemListWriter::AppendItem(const IdView& id, uint64_t training_count, bool has_validation) {
-  const uint64_t count = training_count * 2 + (has_validation ? 1 : 0);
+void ItemListWriter::AppendItem(const IdView& id, uint64_t training_count, bool has_validation,
+                                bool is_old) {
+  const uint64_t count = training_count * 4 + (is_old ? 2 : 0) + (has_validation ? 1 : 0);
   if (id.kind == IdKind::kUnsigned && id.bits < kPackedIdLimit && count < kPackedCountLimit) {
     packed_items_.push_back(id.bits * kPackedCountLimit + count);
   } else {
@@ -42,12 +43,12 @@ void ItemListWriter::WriteList(ByteWriter& list) {
 
 MergedItems MergeItemLists(const std::vector<std::string_view>& lists, uint64_t hash_key) {
   IdTable table;
-  std::vector<uint64_t> counts;
+  std::vector<uint64_t> counts;  // training_count << 1 | is_old
   MergedItems merged = {.list_offsets = {0}};
   const auto add_item = [&](const CountedId& item) __attribute__((always_inline)) {
     const uint32_t index = table.Insert(item.id, item.id.ComputeHash(hash_key));
     if (index == counts.size()) counts.push_back(0);
-    counts[index] += item.count / 2;
+    counts[index] = (counts[index] + item.count / 4 * 2) | (item.count / 2 % 2);
     merged.has_validation.push_back(item.count % 2 != 0);
     merged.indices.push_back(index);
   };
@@ -82,7 +83,8 @@ MergedItems MergeItemLists(const std::vector<std::string_view>& lists, uint64_t 
   for (const uint32_t index : SortIds(ids, hash_key)) {
     ranks[index] = merged.ids.size();
     merged.ids.Append(ids[index]);
-    merged.counts.push_back(counts[index]);
+    merged.counts.push_back(counts[index] / 2);
+    merged.is_old.push_back(counts[index] % 2 != 0);
     if (!added_counts.empty()) merged.added_counts.push_back(added_counts[index]);
   }
   for (uint32_t& index : merged.indices) index = ranks[index];

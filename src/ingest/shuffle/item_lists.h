@@ -17,8 +17,9 @@ namespace dsgd::shuffle {
 // item whose id or count is too large for that.
 class ItemListWriter {
  public:
-  // `has_validation` is whether the list's owner has a validation rating.
-  void AppendItem(const IdView& id, uint64_t training_count, bool has_validation);
+  // The flags are whether the list's owner has a validation rating, and a training rating that is
+  // not recent.
+  void AppendItem(const IdView& id, uint64_t training_count, bool has_validation, bool is_old);
   // Counts pairs of RatingGroup::added, for an item that is also appended.
   void AppendAddedPairs(const IdView& id, uint64_t count) {
     added_items_.AppendCountedId(id, count);
@@ -40,6 +41,7 @@ struct MergedItems {
   IdColumn ids;  // In (hash, id) order.
   std::vector<uint64_t> counts;
   std::vector<uint64_t> added_counts;  // Empty if all are 0.
+  std::vector<bool> is_old;            // In any list.
   // For each record of the input lists, in order, its index in `ids`.
   std::vector<uint32_t> indices;
   std::vector<bool> has_validation;  // By record, like `indices`.

@@ -12,7 +12,7 @@ namespace {
 
 // A reply is a 32-bit count, that many stops, as many EvaluationHops if the job has evaluation
 // routes, a 32-bit count, that many columns, and for each stop in a home column a counted id and
-// the 32-bit count of its added pairs.
+// the 32-bit count of its added pairs. The id's count is training_count << 1 | is_old.
 struct RouteStop {
   // The column is the reply's next one. Otherwise it has the bucket's index, as most do.
   uint16_t has_other_column : 1;
@@ -303,9 +303,10 @@ class RouteBuilder {
     column.ids.reserve(items.size());
     column.rating_counts.reserve(items.size());
     for (const auto& [item, added_count] : items) {
+      if (item.count % 2 == 0) column.new_items.push_back(column.ids.size());
       column.ids.Append(item.id);
-      column.rating_counts.push_back(item.count);
-      column.refit_rating_counts.push_back(item.count + added_count);
+      column.rating_counts.push_back(item.count / 2);
+      column.refit_rating_counts.push_back(item.count / 2 + added_count);
     }
   }
 
@@ -379,7 +380,8 @@ void SendStops(const ItemBucket& items, uint32_t bucket, const Grid& grid, const
     const uint64_t hash = id.ComputeHash(hash_key);
     const uint32_t column = columns.GetPart(id, hash);
     const uint32_t home = grid.GetSegment(column);
-    replies[home].home_items.AppendCountedId(id, training_count);
+    replies[home].home_items.AppendCountedId(
+        id, training_count * 2 + (items.items.is_old[item] ? 1 : 0));
     replies[home].home_items.AppendUint32(items.items.CountPairs(item) - training_count);
     const uint32_t column_code = column + (training_count == 0 ? kNewItemFlag : 0);
     PlanRoute(listing.GetListings(item), home, grid.segment_count, max_hop, route);

@@ -40,6 +40,7 @@ struct HomeColumn {
   IdColumn ids;
   std::vector<uint64_t> rating_counts;
   std::vector<uint64_t> refit_rating_counts;
+  std::vector<uint32_t> new_items;  // As in StripeData.
 };
 
 struct SegmentRoutes {

@@ -44,7 +44,7 @@ bool PairMerger::AreDistinctTrainingRows(std::span<const LoggedRow> rows) {
   const uint32_t base = base_;
   uint32_t position = base;
   for (const LoggedRow& row : rows) {
-    if (row.value_kind != (kTrainingSeries | kWholeRow)) return false;
+    if (row.value_kind != kWholeRow && row.value_kind != kRecentRow) return false;
     size_t slot = GetHomeSlot(row.item, 0, bit_count);
     for (; slots[slot] >= base; slot = (slot + 1) & mask) {
       if (rows[slots[slot] - base].item == row.item) return false;
@@ -70,6 +70,7 @@ std::span<PairSum> PairMerger::SumRows(std::span<const LoggedRow> rows) {
   for (const LoggedRow& row : rows) {
     const ValueKind term = row.value_kind & kTermMask;
     PairSum& sum = find_sum(row.item, row.value_kind - term);
+    sum.is_recent &= term == kRecentRow;
     if (term != kWeightSum) sum.value.Add(row.value);
     if (needs_weights_ && term != kValueSum) sum.weight.Add(term == kWholeRow ? 1 : row.value);
   }
@@ -97,7 +98,8 @@ void PairMerger::CompactRows(std::span<const LoggedRow> rows, const RunConsumer&
 }
 
 void PairMerger::AppendTerms(PairSum& sum) {
-  if (!needs_weights_) return AppendParts(sum.item, sum.value, terms_[kWholeRow]);
+  if (!needs_weights_)
+    return AppendParts(sum.item, sum.value, terms_[sum.is_recent ? kRecentRow : kWholeRow]);
   terms_[kWholeRow].push_back({sum.item, sum.value.ExtractLeadingPart()});
   sum.weight.Add(-1);
   if (sum.value.GetValue() != 0) AppendParts(sum.item, sum.value, terms_[kValueSum]);

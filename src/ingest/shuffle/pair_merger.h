@@ -19,7 +19,8 @@ struct PairSum {
   uint32_t item;  // As in a log.
   ValueKind series;
   ExactSum value;
-  ExactSum weight;  // 0 unless the objective averages.
+  ExactSum weight;        // 0 unless the objective averages.
+  bool is_recent = true;  // All rows are of kRecentRow.
 };
 
 class PairMerger {
@@ -48,7 +49,7 @@ class PairMerger {
   uint32_t next_base_ = 1;
   GuardedVector<PairSum> sums_;
   bool has_several_series_ = false;
-  std::array<GuardedVector<ItemValue>, kWeightSum + 1> terms_;  // By Term.
+  std::array<GuardedVector<ItemValue>, kTermMask + 1> terms_;  // By Term.
 };
 
 }  // namespace dsgd::shuffle

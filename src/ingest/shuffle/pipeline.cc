@@ -26,6 +26,7 @@ void Pipeline::Run(RoundInput& input, const Outbox& outbox) {
 Pipeline::Pipeline(IngestSpec spec, Executor& executor) : context_(std::move(spec), executor) {
   const bool has_shards = context_.spec.GetFetchedShardCount() > 0;
   const bool clips_outliers = GetTraits(context_.spec.options.objective).clips_outliers;
+  const bool is_ranked = context_.IsRanked();
   rounds_ = {
       {.run = nullptr, .has_exchange = true},  // kReadRound
       {.run = &Pipeline::SumReadTotals, .has_reduction = true},
@@ -38,8 +39,10 @@ Pipeline::Pipeline(IngestSpec spec, Executor& executor) : context_(std::move(spe
   };
   if (context_.FiltersItems()) rounds_.insert(rounds_.end(), filter_rounds);
   const std::initializer_list<Round> later_rounds = {
-      {.run = &Pipeline::Run<WeighUsers>, .has_exchange = clips_outliers, .has_reduction = true},
-      {.run = &Pipeline::Run<MoveUsers>, .has_exchange = true},
+      {.run = &Pipeline::Run<WeighUsers>,
+       .has_exchange = clips_outliers || is_ranked,
+       .has_reduction = true},
+      {.run = &Pipeline::Run<MoveUsers>, .has_exchange = true, .has_reduction = is_ranked},
       {.run = &Pipeline::Run<ListItems>, .has_exchange = true},
       {.run = &Pipeline::Run<WeighItems>, .has_reduction = true},
       {.run = &Pipeline::Run<RouteItems>, .has_exchange = true},
@@ -71,12 +74,14 @@ void Pipeline::AcceptAssignment(const Assignment& assignment) {
   facts.summary.input_warnings.assign(assignment.warnings().begin(), assignment.warnings().end());
   facts.pair_rules.min_user_pairs = assignment.min_user_pairs();
   facts.pair_rules.has_until = assignment.has_until();
+  if (assignment.has_recent_since()) facts.pair_rules.recent_since = assignment.recent_since();
+  if (assignment.has_newest_since()) facts.pair_rules.newest_since = assignment.newest_since();
   if (assignment.has_half_life()) {
     RequireValid(assignment.half_life() > 0, kIngestSubject, "half-life");
     facts.pair_rules.half_life = assignment.half_life();
   }
   inbox_ = merged_inbox_ = CreateInbox();
-  sender_.emplace(context_.spec, facts.layout.grid, facts.pair_rules.half_life,
+  sender_.emplace(context_.spec, facts.layout.grid, facts.pair_rules,
                   context_.spec.worker_count == 1 ? &inbox_->receiver->GetStore() : nullptr,
                   context_.executor);
   if (!assignment.has_distinct_pairs()) return;

@@ -10,6 +10,7 @@
 #include "ingest/shuffle/pair_merger.h"
 #include "ingest/shuffle/rating_weights.h"
 #include "model/objectives/objective.h"
+#include "model/user_groups.h"
 
 namespace dsgd::shuffle {
 namespace {
@@ -20,6 +21,7 @@ struct RoleSums {
   double value = 0;
   double rating = 0;  // Of kRatingSeries.
   double weight = 0;
+  bool is_recent = true;
 };
 
 struct PairRoles {
@@ -41,6 +43,7 @@ class GroupBuilder {
 
   void AddUser(uint32_t user, std::span<const LoggedRow> rows) {
     user_ = user;
+    rows = ReadTraits(rows);
     if (training_.size() < rows.size()) training_.resize(rows.size());
     training_end_ = training_.data();
     validation_.clear();
@@ -52,7 +55,8 @@ class GroupBuilder {
                         return IsHeldOut(row.item) || (row.value_kind & kValidationSeries) != 0;
                       });
     if (!has_refit_rows_ && merger_.AreDistinctTrainingRows(rows)) {
-      for (const LoggedRow& row : rows) AddInputPair(row.item, row.value);
+      for (const LoggedRow& row : rows)
+        AddInputPair(row.item, row.value, row.value_kind == kRecentRow);
       group_.input_pair_count += rows.size();
     } else {
       std::span<const PairSum> sums = merger_.SumRows(rows);
@@ -73,6 +77,7 @@ class GroupBuilder {
       refit_.clear();
       added_.clear();
       training_end_ = training_.data();
+      group_.traits.back().recent_count = 0;
     }
     const std::span training(training_.data(), training_end_);
     if (rules_.has_rating_weights) {
@@ -90,6 +95,29 @@ class GroupBuilder {
  private:
   static bool IsHeldOut(uint32_t logged_item) { return logged_item % 2 != 0; }
 
+  // Appends the user's traits, and returns the other rows.
+  std::span<const LoggedRow> ReadTraits(std::span<const LoggedRow> rows) {
+    UserTraits& traits = group_.traits.emplace_back();
+    const auto is_trait = [](const LoggedRow& row) {
+      const ValueKind series = row.value_kind & ~kTermMask;
+      return series == kGroupSeries || series == kNewestSeries;
+    };
+    if (std::ranges::none_of(rows, is_trait)) return rows;
+    pair_rows_.clear();
+    for (const LoggedRow& row : rows) {
+      if (!is_trait(row)) {
+        pair_rows_.push_back(row);
+      } else if ((row.value_kind & kNewestSeries) != 0) {
+        traits.has_newest_row = 1;
+      } else if (const uint32_t previous = std::exchange(traits.group, row.item / 2);
+                 previous != UserTraits::kNoGroup && previous != traits.group) {
+        RefuseUserInTwoGroups(group_.users[user_].ToText(), items_.GetId(previous).ToText(),
+                              items_.GetId(traits.group).ToText());
+      }
+    }
+    return pair_rows_;
+  }
+
   // Held-out rows must not lift a user above the floor of the decay before they are trained.
   EraScales::UserScale ComputeTrainingScale(std::span<const PairSum> sums) {
     if (!has_refit_rows_ || rules_.has_rating_weights) return user_scale_;
@@ -98,11 +126,12 @@ class GroupBuilder {
     });
   }
 
-  void AddInputPair(uint32_t logged_item, float value) {
+  void AddInputPair(uint32_t logged_item, float value, bool is_recent) {
     if (IsHeldOut(logged_item)) [[unlikely]] {
       return AddValidationPair(logged_item, value);
     }
     *training_end_++ = {logged_item / 2, value};
+    if (is_recent) std::swap(training_[group_.traits.back().recent_count++], training_end_[-1]);
   }
 
   void AddValidationPair(uint32_t logged_item, float value) {
@@ -119,6 +148,7 @@ class GroupBuilder {
                                                                : roles.input;
       const double scale = ComputeScale(sum.series, pair_scale);
       role.has_rows = true;
+      role.is_recent &= sum.is_recent;
       ((sum.series & kRatingSeries) != 0 ? role.rating : role.value) +=
           sum.value.GetValue() * scale;
       role.weight += sum.weight.GetValue() * scale;
@@ -157,7 +187,7 @@ class GroupBuilder {
       return AddValidationPair(item, value);
     }
     if (is_rescaled && !IsHeldOut(item)) input = SumRoles(sums, training_scale_).input;
-    AddInputPair(item, MergeSums(item, input));
+    AddInputPair(item, MergeSums(item, input), input.is_recent);
     group_.overlapping_validation_pair_count += validation.has_rows ? 1 : 0;
     if (rules_.has_rating_weights && !IsHeldOut(item))
       decays_.push_back(SumDecays(sums, kValidationSeries));
@@ -199,6 +229,7 @@ class GroupBuilder {
   PairMerger merger_;
   // The current user and its ratings.
   uint32_t user_ = 0;
+  GuardedVector<LoggedRow> pair_rows_;
   EraScales::UserScale user_scale_;
   EraScales::UserScale training_scale_;  // For the pairs that are trained before a refit.
   GuardedVector<ItemValue> training_;
@@ -216,6 +247,7 @@ class GroupBuilder {
 RatingGroup BuildRatingGroup(IdColumn users, const SortedRows& rows, const SharedIdTable& items,
                              Objective objective, const GroupRules& rules) {
   RatingGroup group = {.users = std::move(users)};
+  group.traits.reserve(rows.GetUserCount());
   GroupBuilder builder(items, objective, rules, group);
   for (uint32_t user = 0; user < rows.GetUserCount(); ++user) {
     builder.AddUser(user, rows.GetRows(user));

@@ -16,7 +16,7 @@
 
 namespace dsgd::shuffle {
 
-// Ratings by user, in no defined order within a user.
+// Ratings by user. Within a user, only UserTraits::recent_count says anything about their order.
 class UserRatings {
  public:
   // Returns the ratings to fill in. Users are added in ascending order, and may be skipped.
@@ -48,8 +48,18 @@ class UserRatings {
   size_t removed_count_ = 0;
 };
 
+struct UserTraits {
+  static constexpr uint32_t kNoGroup = UINT32_MAX;
+
+  uint32_t group = kNoGroup;  // The index of the group's name in the dictionary of items.
+  // The user's first training ratings are the recent ones (model/recent_popularity.h).
+  uint32_t recent_count : 31 = 0;
+  uint32_t has_newest_row : 1 = 0;  // See PairRules::newest_since. A move clears it.
+};
+
 struct RatingGroup {
   IdColumn users;
+  std::vector<UserTraits> traits;  // Like `users`.
   UserRatings training;
   UserRatings validation;  // With those that fail IsEvaluatedValue, and the neutral pairs as 0.
   // With GroupRules::is_refit: the pairs whose values the held-out rows change, with their values
@@ -83,7 +93,7 @@ struct GroupRules : PairRules {
 // Gives each pair its final value and role. Neither changes for ratings that come from another
 // group. A held-out pair that is also in a validation input takes its value from there. Validation
 // pairs that are also training pairs are dropped.
-// Throws kInvalidInput if a merged value is not finite.
+// Throws kInvalidInput if a merged value is not finite, or a user is in two groups.
 RatingGroup BuildRatingGroup(IdColumn users, const SortedRows& rows, const SharedIdTable& items,
                              Objective objective, const GroupRules& rules);
 

@@ -111,7 +111,7 @@ void ReadRun(ByteReader& piece_reader, uint32_t stripe, HashKeys keys, RowBatch&
   auto row_count = static_cast<uint16_t>(tag >> kRowCountShift);
   const bool is_packed = row_count == kPackedRowsCode;
   if (row_count == 0 || is_packed) row_count = static_cast<uint16_t>(reader.ReadInteger(1));
-  RequireValid(row_count > 0 && (value_kind & kTermMask) <= kWeightSum, kIngestSubject, "run");
+  RequireValid(row_count > 0, kIngestSubject, "run");
   batch.runs.push_back({HashedId::Create(user, user.ComputeHash(keys.user), value_kind),
                         static_cast<uint32_t>(batch.rows.size()), row_count,
                         static_cast<uint16_t>(stripe)});

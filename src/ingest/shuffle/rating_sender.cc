@@ -33,6 +33,20 @@ RowTime FindExtremeTime(const RatingBatch& batch, auto precedes, RowTime fallbac
   return batch.times.empty() ? fallback : std::ranges::min(batch.times, precedes);
 }
 
+// Returns a row of kNewestSeries for each run of one user's rows from `newest_since` on.
+RatingBatch ListNewestUsers(const RatingBatch& batch, RowTime newest_since) {
+  RatingBatch result;
+  for (size_t row = 0; row < batch.times.size(); ++row) {
+    const size_t count = result.values.size();
+    if (batch.times[row] < newest_since) continue;
+    if (count > 0 && result.users[count - 1] == batch.users[row]) continue;
+    result.users.Append(batch.users[row]);
+    result.items.Append({});
+    result.values.push_back(0);
+  }
+  return result;
+}
+
 }  // namespace
 
 struct RatingSender::Combiner {
@@ -53,9 +67,9 @@ class RatingSender::SplitReader {
         keys_(GetHashKeys(sender.spec_.options.seed)),
         hold_out_(sender.spec_.options.validation_fraction),
         writer_(sender.grid_, outbox) {
-    if (!sender.half_life_) return;
-    decay_.emplace(*sender.half_life_);
-    training_times_.emplace(*sender.half_life_);
+    if (!sender.rules_.half_life) return;
+    decay_.emplace(*sender.rules_.half_life);
+    training_times_.emplace(*sender.rules_.half_life);
   }
 
   void AddBatch(const RatingBatch& input, ValueKind value_kind) {
@@ -95,6 +109,8 @@ class RatingSender::SplitReader {
         HashRows(input.users, input.items, input.values, first, end, value_kind);
       }
       if (decayed_term) WeighRows(std::span(input.times).subspan(first), *decayed_term);
+      if (sender_.rules_.recent_since && !input.times.empty())
+        MarkRecentRows(std::span(input.times).subspan(first), *sender_.rules_.recent_since);
       DigestRows();
       DistributeRuns();
     }
@@ -131,20 +147,13 @@ class RatingSender::SplitReader {
            AreEqualTexts(left.text, right.text);
   }
 
-  // Applies the half-life to the rows that will be trained, and splits runs between series.
-  void WeighRows(std::span<const RowTime> times, Term term) {
-    std::swap(batch_.runs, unweighed_runs_);
+  // Adds get_flags(run, index) to the value kind of each row, and splits runs between kinds.
+  void RefineValueKinds(const auto& get_flags) {
+    std::swap(batch_.runs, previous_runs_);
     batch_.runs.clear();
-    for (const RowRun& run : unweighed_runs_) {
+    for (const RowRun& run : previous_runs_) {
       for (uint32_t index = run.first_row; index < run.first_row + run.row_count; ++index) {
-        HashedId& row = batch_.rows[index];
-        RowDecay::WeighedRow weighed = {kTrainingSeries, term == kWeightSum ? 1 : GetRowValue(row)};
-        if (IsRefit() || !hold_out_.Contains(HashPair(run, row))) {
-          weighed = decay_->WeighRow(times[index], weighed.value);
-          if (term != kWeightSum) training_times_->AddRow(times[index]);
-        }
-        const ValueKind value_kind = run.user.payload | weighed.series | term;
-        row.payload = std::bit_cast<uint32_t>(weighed.value);
+        const ValueKind value_kind = run.user.payload | get_flags(run, index);
         if (index == run.first_row || batch_.runs.back().user.payload != value_kind) {
           batch_.runs.push_back({run.user, index, 0, run.stripe});
           batch_.runs.back().user.payload = value_kind;
@@ -152,6 +161,27 @@ class RatingSender::SplitReader {
         ++batch_.runs.back().row_count;
       }
     }
+  }
+
+  // Applies the half-life to the rows that will be trained.
+  void WeighRows(std::span<const RowTime> times, Term term) {
+    RefineValueKinds([&](const RowRun& run, uint32_t index) {
+      HashedId& row = batch_.rows[index];
+      RowDecay::WeighedRow weighed = {kTrainingSeries, term == kWeightSum ? 1 : GetRowValue(row)};
+      if (IsRefit() || !hold_out_.Contains(HashPair(run, row))) {
+        weighed = decay_->WeighRow(times[index], weighed.value);
+        if (term != kWeightSum) training_times_->AddRow(times[index]);
+      }
+      row.payload = std::bit_cast<uint32_t>(weighed.value);
+      return weighed.series | term;
+    });
+  }
+
+  void MarkRecentRows(std::span<const RowTime> times, RowTime recent_since) {
+    RefineValueKinds([&](const RowRun& run, uint32_t index) {
+      const bool is_training = (run.user.payload & kValidationSeries) == 0;
+      return is_training && times[index] >= recent_since ? kRecentRow : kWholeRow;
+    });
   }
 
   void DigestRows() {
@@ -198,7 +228,7 @@ class RatingSender::SplitReader {
   RecordWriter writer_;
   RowBatch batch_;
   std::optional<RowDecay> decay_;
-  std::vector<RowRun> unweighed_runs_;
+  std::vector<RowRun> previous_runs_;
   std::optional<TimeHistogram> training_times_;
   uint64_t content_digest_ = 0;
 };
@@ -217,6 +247,7 @@ proto::ingest::Totals RatingSender::ReadSplit(const proto::ingest::Assignment::S
       {split.is_validation(), split.estimated_row_count(), split.source_descriptor()},
       [&](const RatingBatch& batch) {
         before_batch();
+        if (batch.is_group) return reader.AddBatch(batch, kGroupSeries);
         if (batch.is_neutral) return reader.AddBatch(batch, kNeutralSeries);
         const bool is_validation = split.is_validation() || batch.is_validation;
         row_counts[is_validation ? 1 : 0] += batch.values.size();
@@ -224,6 +255,8 @@ proto::ingest::Totals RatingSender::ReadSplit(const proto::ingest::Assignment::S
           (batch.is_rating ? rating_days : days).AddRows(batch.times);
           pair_sampler.AddRows(batch);
         }
+        if (rules_.newest_since)
+          reader.AddBatch(ListNewestUsers(batch, *rules_.newest_since), kNewestSeries);
         if (is_validation && !batch.values.empty()) {
           first_validation_time =
               std::min(first_validation_time, FindExtremeTime(batch, std::less(), INT64_MIN));

@@ -23,13 +23,9 @@ class RatingSender {
 
   // All rows go straight into `local_store` unless it is null. It and the references must outlive
   // the last call.
-  RatingSender(const IngestSpec& spec, const Grid& grid, std::optional<RowTime> half_life,
+  RatingSender(const IngestSpec& spec, const Grid& grid, const PairRules& rules,
                PairStore* local_store, Executor& executor)
-      : spec_(spec),
-        grid_(grid),
-        half_life_(half_life),
-        local_store_(local_store),
-        executor_(executor) {}
+      : spec_(spec), grid_(grid), rules_(rules), local_store_(local_store), executor_(executor) {}
 
   // Returns the row counts and the content digest of `split`.
   proto::ingest::Totals ReadSplit(const proto::ingest::Assignment::Split& split,
@@ -46,7 +42,7 @@ class RatingSender {
 
   const IngestSpec& spec_;
   const Grid grid_;
-  const std::optional<RowTime> half_life_;
+  const PairRules rules_;
   PairStore* const local_store_;
   Executor& executor_;
   PairCounter read_pairs_;

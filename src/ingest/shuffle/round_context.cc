@@ -129,9 +129,15 @@ bool RoundContext::ClipsOutliers() const {
 }
 
 SampleSpec RoundContext::GetSampleSpec(const InputFacts& facts) const {
-  return {facts.layout.grid.size, spec.options.seed,
-          GetMaxSampleSize(IsRanked(), facts.summary.user_count, facts.summary.training_count),
-          IsRanked()};
+  const DatasetSummary& summary = facts.summary;
+  const uint32_t user_count =
+      GetMaxSampleSize(IsRanked(), summary.user_count, summary.training_count);
+  return {facts.layout.grid.size,
+          spec.options.seed,
+          user_count,
+          IsRanked(),
+          static_cast<uint32_t>(summary.groups.size()),
+          IsRanked() ? GetGroupSampleSize(user_count, summary.groups.size()) : 0};
 }
 
 }  // namespace dsgd::shuffle

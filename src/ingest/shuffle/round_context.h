@@ -11,6 +11,7 @@
 #include "ingest/ingest.h"
 #include "ingest/memory_estimate.h"
 #include "ingest/shuffle/bundle.h"
+#include "ingest/shuffle/charts.h"
 #include "ingest/shuffle/outliers.h"
 #include "ingest/shuffle/rating_receiver.h"
 #include "ingest/shuffle/totals.h"
@@ -39,6 +40,7 @@ struct InputFacts {
   uint64_t content_digest = 0;
   uint64_t held_out_count = 0;
   bool moves_all_users = false;
+  Charts charts;
   ValueBins value_bins;
   ValueClusters value_clusters;
   Concentrations user_concentrations;
@@ -90,6 +92,7 @@ class RoundContext {
   bool ClipsOutliers() const;
   bool HasUserSample() const { return IsRanked() || spec.previous_shards.count > 0; }
   SampleSpec GetSampleSpec(const InputFacts& facts) const;
+  bool HasCharts(const InputFacts& facts) const { return IsRanked() && facts.held_out_count > 0; }
   // A ranking is evaluated without a rotation.
   bool HasEvaluationRoutes(const InputFacts& facts) const {
     return !IsRanked() && facts.held_out_count > 0;

@@ -48,7 +48,7 @@ struct PlacedUsers {
 };
 
 // Adds the totals that WeighUsers needs, once the pairs of `group` are final.
-void AddGroupTotals(const RatingGroup& group, const InputFacts& facts, RoundContext& context);
+void AddGroupTotals(const RatingGroup& group, const GroupedRatings& ratings, RoundContext& context);
 
 GroupedRatings GroupRatings(ReceivedRatings previous, RoundContext& context, RoundInput& input,
                             const Outbox& outbox);

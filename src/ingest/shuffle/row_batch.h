@@ -19,6 +19,7 @@ enum Term : uint8_t {
   kWholeRow,   // Adds the value to the pair's sum, and 1 to its weight.
   kValueSum,   // Adds only to the sum.
   kWeightSum,  // Adds only to the weight, which divides the sum if the objective averages.
+  kRecentRow,  // As kWholeRow, for a training row of plays from PairRules::recent_since on.
 };
 inline constexpr ValueKind kTermMask = 3;
 inline constexpr ValueKind kTrainingSeries = 0;
@@ -27,6 +28,9 @@ inline constexpr ValueKind kValidationSeries = 4;
 inline constexpr ValueKind kRefitSeries = 16;
 // The rows of RatingBatch::is_neutral.
 inline constexpr ValueKind kNeutralSeries = 32;
+// These two set UserTraits and are no pairs. The item of the first is the name of a group.
+inline constexpr ValueKind kGroupSeries = 128;
+inline constexpr ValueKind kNewestSeries = 256;
 // A flag of any series: its rows are those of RatingBatch::is_rating.
 inline constexpr ValueKind kRatingSeries = 1 << (kValueKindBits - 1);
 

@@ -18,6 +18,44 @@ void AddAtomically(uint32_t& counter, uint32_t count) {
   std::atomic_ref(counter).fetch_add(count, std::memory_order_relaxed);
 }
 
+// One task's additions to counts that all tasks share.
+class ItemCounter {
+ public:
+  explicit ItemCounter(Array<uint32_t>& shared_counts)
+      : shared_counts_(shared_counts),
+        counts_(Array<uint32_t>::CreateZeroed(std::min(kPrivateCountLimit, shared_counts.size()))) {
+  }
+
+  void AddRatings(std::span<const ItemValue> ratings) {
+    for (const ItemValue rating : ratings) {
+      if (rating.item < kPrivateCountLimit) {
+        ++counts_[rating.item];
+      } else {
+        __builtin_prefetch(&shared_counts_[rating.item], 1);
+        pending_items_.push_back(rating.item);
+      }
+    }
+    if (pending_items_.size() >= 4 * kCountPrefetchDistance) CountPendingItems();
+  }
+
+  void Finish() {
+    CountPendingItems();
+    for (size_t item = 0; item < counts_.size(); ++item) {
+      if (counts_[item] > 0) AddAtomically(shared_counts_[item], counts_[item]);
+    }
+  }
+
+ private:
+  void CountPendingItems() {
+    for (const uint32_t item : pending_items_) AddAtomically(shared_counts_[item], 1);
+    pending_items_.clear();
+  }
+
+  Array<uint32_t>& shared_counts_;
+  Array<uint32_t> counts_;
+  std::vector<uint32_t> pending_items_;  // Their shared counters are being prefetched.
+};
+
 }  // namespace
 
 SegmentItems::SegmentItems(const SharedIdTable& dictionary, std::span<const StripeGroups> stripes,
@@ -30,6 +68,12 @@ SegmentItems::SegmentItems(const SharedIdTable& dictionary, std::span<const Stri
       })) {
     added_counts_ = Array<uint32_t>::CreateZeroed(GetIndexLimit());
   }
+  if (std::ranges::any_of(stripes | std::views::join, [](const RatingGroup& group) {
+        return std::ranges::any_of(group.traits,
+                                   [](UserTraits traits) { return traits.recent_count > 0; });
+      })) {
+    recent_counts_ = Array<uint32_t>::CreateZeroed(GetIndexLimit());
+  }
   const size_t task_count = std::min(stripes.size(), executor.GetThreadCount());
   RunParallelFor(executor, task_count,
                  [&](size_t task) { CountRatings(stripes, task, task_count); });
@@ -38,25 +82,13 @@ SegmentItems::SegmentItems(const SharedIdTable& dictionary, std::span<const Stri
 
 void SegmentItems::CountRatings(std::span<const StripeGroups> stripes, size_t task,
                                 size_t task_count) {
-  auto counts = Array<uint32_t>::CreateZeroed(std::min(kPrivateCountLimit, GetIndexLimit()));
-  // Shared counters are prefetched, and incremented a while later.
-  std::vector<uint32_t> pending_items;
-  const auto count_pending_items = [&] {
-    for (const uint32_t item : pending_items) AddAtomically(training_counts_[item], 1);
-    pending_items.clear();
-  };
+  ItemCounter training(training_counts_);
+  ItemCounter recent(recent_counts_);
   for (size_t stripe = task; stripe < stripes.size(); stripe += task_count) {
     for (const RatingGroup& group : stripes[stripe]) {
       for (const uint32_t user : group.active_users) {
-        for (const ItemValue rating : group.training.GetRatings(user)) {
-          if (rating.item < kPrivateCountLimit) {
-            ++counts[rating.item];
-          } else {
-            __builtin_prefetch(&training_counts_[rating.item], 1);
-            pending_items.push_back(rating.item);
-          }
-        }
-        if (pending_items.size() >= 4 * kCountPrefetchDistance) count_pending_items();
+        training.AddRatings(group.training.GetRatings(user));
+        recent.AddRatings(group.training.GetRatings(user).first(group.traits[user].recent_count));
         for (const ItemValue rating : group.added.GetRatings(user)) {
           AddAtomically(added_counts_[rating.item], 1);
         }
@@ -67,10 +99,8 @@ void SegmentItems::CountRatings(std::span<const StripeGroups> stripes, size_t ta
       }
     }
   }
-  count_pending_items();
-  for (size_t item = 0; item < counts.size(); ++item) {
-    if (counts[item] > 0) AddAtomically(training_counts_[item], counts[item]);
-  }
+  training.Finish();
+  recent.Finish();
 }
 
 // A counting sort by bucket, with a task for each range of indices, and then a sort of each bucket.
@@ -117,7 +147,9 @@ void SegmentItems::WriteList(uint32_t bucket, ByteWriter& list) const {
       __builtin_prefetch(&has_validation_[items[index + kCountPrefetchDistance]]);
     }
     const uint32_t item = items[index];
-    writer.AppendItem(ids[index], training_counts_[item], has_validation_[item] != 0);
+    const uint32_t recent_count = item < recent_counts_.size() ? recent_counts_[item] : 0;
+    writer.AppendItem(ids[index], training_counts_[item], has_validation_[item] != 0,
+                      recent_count < training_counts_[item]);
     if (GetAddedCount(item) > 0) writer.AppendAddedPairs(ids[index], GetAddedCount(item));
   }
   writer.WriteList(list);

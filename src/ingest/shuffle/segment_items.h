@@ -39,7 +39,8 @@ class SegmentItems {
   // By dictionary index.
   Array<uint32_t> training_counts_;
   Array<uint8_t> has_validation_;
-  Array<uint32_t> added_counts_;  // Empty if all are 0.
+  Array<uint32_t> recent_counts_;  // Empty if all are 0.
+  Array<uint32_t> added_counts_;   // Empty if all are 0.
   Array<uint32_t> order_;
   std::vector<size_t> bucket_offsets_;
 };

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "engine/known_item_blobs.h"
+#include "ingest/shuffle/group_counts.h"
 #include "ingest/shuffle/initial_rows.h"
 #include "ingest/shuffle/refit_statistics.h"
 #include "ingest/shuffle/rounds.h"
@@ -54,6 +55,16 @@ Buffer SampleTrainedPairs(const UserStripes& users, const DatasetSummary& summar
   return JoinTrainedPairs(parts, max_user_hash);
 }
 
+// Replaces each UserTraits::group by its GroupIndex, which needs no dictionary.
+void IndexUserGroups(UserStripes& users, const DatasetSummary& summary, RoundContext& context) {
+  context.RunParallel(users.groups.size(), [&](size_t stripe) {
+    GroupIndexer indexer(summary.groups, *users.item_table);
+    for (RatingGroup& group : users.groups[stripe]) {
+      for (UserTraits& traits : group.traits) traits.group = indexer.FindIndex(traits.group);
+    }
+  });
+}
+
 }  // namespace
 
 BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInput& input,
@@ -86,6 +97,7 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
   Buffer trained_pairs = context.spec.keeps_trained_pairs
                              ? SampleTrainedPairs(previous.users, facts.summary, context)
                              : Buffer();
+  IndexUserGroups(previous.users, facts.summary, context);
   if (context.HasUserSample() && facts.held_out_count > 0) {
     result.item_table = std::move(previous.users.item_table);
     result.stop_items = Array<uint32_t>(stop_count);
@@ -110,6 +122,7 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
     HomeColumn home = std::move(routes.home_columns[index]);
     built.data.item_ids = home.ids.Encode();
     built.data.head_stops = routes.head_stops;
+    built.data.new_items = Buffer::FromVector(std::move(home.new_items));
     built.data.item_rating_counts = Buffer::FromVector(std::move(home.rating_counts));
     SumCountPowers(built.data.user_rating_counts, built.data.item_rating_counts, built.statistics);
     if (stripe_context.is_refit) {
@@ -137,13 +150,20 @@ SampledSegment SampleUsers(BuiltSegment previous, RoundContext& context, RoundIn
   InputFacts& facts = result.facts;
   SummarizeStripes(input.totals, facts.summary);
   facts.summary.unknown_validation_count -= facts.summary.validation_count;
-  const SampleCandidates sample = LimitSampledPairs(input.totals.sample_candidates());
-  if (context.IsRanked()) facts.summary.sampled_user_count = static_cast<uint32_t>(sample.size());
+  const SampleCandidates sample =
+      FinishSample(input.totals.sample_candidates(), context.GetSampleSpec(facts));
+  for (const auto& user : sample) {
+    if (!user.is_for_group()) result.sampled_hashes.push_back(user.hash());
+  }
+  if (context.IsRanked()) {
+    facts.summary.sampled_user_count = static_cast<uint32_t>(result.sampled_hashes.size());
+    facts.summary.group_sample_count = sample.size() - facts.summary.sampled_user_count;
+  }
   if (facts.summary.head_item_count > 0) SendCoreParts(result.segment, context, outbox);
-  for (const auto& user : sample) result.sampled_hashes.push_back(user.hash());
   if (!sample.empty() && facts.layout.stripe_count > 0) {
     SendSampledPairs(sample, context.GetSampleSpec(facts),
-                     {*previous.item_table, previous.stop_items, *result.partitions.items},
+                     {*previous.item_table, previous.stop_items, *result.partitions.items,
+                      ChartIndex(facts.charts)},
                      result.segment, context.executor, outbox);
   }
   return result;

@@ -40,6 +40,8 @@ Assignment CreateListing(const IngestSpec& spec) {
   if (const auto half_life = listing.pair_rules.half_life) common.set_half_life(*half_life);
   common.set_min_user_pairs(listing.pair_rules.min_user_pairs);
   common.set_has_until(listing.pair_rules.has_until);
+  if (const auto time = listing.pair_rules.recent_since) common.set_recent_since(*time);
+  if (const auto time = listing.pair_rules.newest_since) common.set_newest_since(*time);
   common.set_has_validation_time(listing.has_validation_time);
   common.mutable_warnings()->Assign(listing.warnings.begin(), listing.warnings.end());
   for (const InputSplit& split : listing.splits) {

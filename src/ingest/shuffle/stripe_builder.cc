@@ -191,6 +191,12 @@ BuiltStripe BuildStripe(uint32_t stripe, StripeGroups groups, const StripeContex
   BuiltStripe result = {.data = {.index = stripe}};
   const DatasetSummary& summary = context.summary;
   const auto users = IndexUsers(groups, context.user_hash_key, result.data);
+  if (!summary.groups.empty()) {
+    std::vector<GroupIndex> user_groups;
+    user_groups.reserve(users.size());
+    for (const auto [group, user] : users) user_groups.push_back(groups[group].traits[user].group);
+    result.data.user_groups = Buffer::FromVector(std::move(user_groups));
+  }
   SortedBlocks blocks = BuildBlocks(groups, users, &RatingGroup::training, summary.min_value,
                                     summary.max_value, context);
   result.data.training = PackTrainedBlocks(blocks, summary);

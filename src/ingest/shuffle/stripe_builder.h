@@ -34,6 +34,7 @@ struct BuiltStripe {
 // Throws kInvalidArgument if `user_count` does not fit into BlockEntry.
 void CheckStripeUserCount(uint64_t user_count);
 
+// Each UserTraits::group of `groups` must be a GroupIndex.
 // Users are indexed in (hash, id) order. Validation ratings of users and items without a training
 // rating are dropped. Values are converted, and outliers are clipped.
 BuiltStripe BuildStripe(uint32_t stripe, StripeGroups groups, const StripeContext& context);

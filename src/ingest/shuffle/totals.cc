@@ -5,6 +5,8 @@
 
 #include "gate/pair_sample.h"
 #include "ingest/shuffle/byte_stream.h"
+#include "ingest/shuffle/charts.h"
+#include "ingest/shuffle/group_counts.h"
 #include "ingest/shuffle/head_selector.h"
 #include "ingest/shuffle/outliers.h"
 #include "ingest/shuffle/partitioner.h"
@@ -56,6 +58,8 @@ void MergeTotals(const Totals& totals, Totals& sum) {
   MergeValueBins(totals.value_bins(), *sum.mutable_value_bins());
   MergeConcentrations(totals.concentrations(), *sum.mutable_concentrations());
   sum.mutable_stripes()->MergeFrom(totals.stripes());
+  MergeGroupCounts(totals, sum);
+  MergeCharts(totals.charts(), *sum.mutable_charts());
   MergeCountHistograms(totals.item_count_histogram(), *sum.mutable_item_count_histogram());
   sum.set_head_item_count(std::max(sum.head_item_count(), totals.head_item_count()));
   sum.mutable_sample_candidates()->MergeFrom(totals.sample_candidates());

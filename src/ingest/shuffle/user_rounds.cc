@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "gate/pair_sample.h"
+#include "ingest/shuffle/group_counts.h"
 #include "ingest/shuffle/rating_records.h"
 #include "ingest/shuffle/rounds.h"
 #include "ingest/shuffle/time_histogram.h"
@@ -19,6 +20,7 @@ struct LocalArrivals {
     const std::lock_guard lock(mutex);
     const uint32_t index = group.active_users.emplace_back(group.users.size());
     group.users.Append(source.users[user]);
+    group.traits.push_back(source.traits[user]);
     for (const auto role : {&RatingGroup::training, &RatingGroup::validation, &RatingGroup::refit,
                             &RatingGroup::added}) {
       const std::span<const ItemValue> ratings = (source.*role).GetRatings(user);
@@ -46,7 +48,12 @@ void MoveGroupUsers(const Layout& layout, const UserStripes& users, uint64_t has
       arrivals[index].AddUser(group, user);
       return true;
     }
-    writer.AppendUser(stripe, id, kTrainingSeries, group.training.GetRatings(user), get_item_id);
+    const UserTraits traits = group.traits[user];
+    const std::span<ItemValue> training = group.training.GetRatings(user);
+    writer.AppendUser(stripe, id, kRecentRow, training.first(traits.recent_count), get_item_id);
+    writer.AppendUser(stripe, id, kWholeRow, training.subspan(traits.recent_count), get_item_id);
+    if (const ItemValue name = {traits.group, 0}; traits.group != UserTraits::kNoGroup)
+      writer.AppendUser(stripe, id, kGroupSeries, std::span(&name, 1), get_item_id);
     writer.AppendUser(stripe, id, kRefitSeries, group.refit.GetRatings(user), get_item_id);
     // A pair may have an entry with the value 0 too, which must not be summed with the other.
     zero_pairs.clear();
@@ -66,9 +73,11 @@ std::optional<RowTime> ToKnownTime(RowTime time) {
 
 }  // namespace
 
-void AddGroupTotals(const RatingGroup& group, const InputFacts& facts, RoundContext& context) {
+void AddGroupTotals(const RatingGroup& group, const GroupedRatings& ratings,
+                    RoundContext& context) {
   Totals totals =
-      CountValues(context.spec.options.objective, facts.summary.has_rating_weights, group);
+      CountValues(context.spec.options.objective, ratings.facts.summary.has_rating_weights, group);
+  CountGroupUsers(group, *ratings.item_table, totals);
   totals.set_rating_count(group.input_pair_count);
   totals.set_training_count(group.training.GetRatingCount());
   totals.set_held_out_count(group.evaluated_pair_count);
@@ -115,7 +124,7 @@ GroupedRatings GroupRatings(ReceivedRatings previous, RoundContext& context, Rou
   result.groups.resize(facts.layout.stripe_count);
   context.RunParallel(facts.layout.stripe_count, [&](size_t index) {
     result.groups[index] = receiver.GetStore().TakeGroup(index, rules);
-    if (!context.FiltersItems()) AddGroupTotals(result.groups[index], facts, context);
+    if (!context.FiltersItems()) AddGroupTotals(result.groups[index], result, context);
   });
   facts.local_item_text_bytes = result.item_table->ComputeMeanTextBytes();
   return result;
@@ -147,6 +156,7 @@ GroupedRatings WeighUsers(GroupedRatings previous, RoundContext& context, RoundI
                 "validation_fraction {} holds out all {} ratings and leaves none for training",
                 context.spec.options.validation_fraction, facts.summary.rating_count);
   }
+  facts.summary.groups = SummarizeGroups(input.totals);
   const uint32_t predicted_grid_size = facts.layout.grid.size;
   facts.layout = Layout::Choose(context.spec, facts.summary.rating_count);
   facts.summary.grid_size = facts.layout.grid.size;
@@ -166,6 +176,12 @@ GroupedRatings WeighUsers(GroupedRatings previous, RoundContext& context, RoundI
     }
     Totals totals;
     *totals.mutable_weights() = weigher.Finish();
+    if (context.HasCharts(facts)) {
+      SendChartScores(group, *result.item_table,
+                      {facts.layout.grid, facts.summary.groups, input.totals.ungrouped_user_count(),
+                       context.spec.options.seed},
+                      outbox);
+    }
     *totals.mutable_concentrations() = MeasureUserConcentrations(
         group, facts.summary.has_rating_weights, facts.value_clusters, *result.item_table,
         context.GetKey(Side::kItems), facts.layout.grid, outbox);
@@ -181,6 +197,14 @@ PlacedUsers MoveUsers(GroupedRatings previous, RoundContext& context, RoundInput
   UserStripes& users = result.users;
   users.item_table = std::move(previous.item_table);
   users.distant_values = input.TakePieces(facts.layout);
+  if (context.HasCharts(facts)) {
+    context.RunParallel(facts.layout.stripe_count, [&](size_t index) {
+      Totals totals;
+      *totals.mutable_charts() = SelectChartItems(std::exchange(users.distant_values[index], {}),
+                                                  facts.summary.groups.size());
+      context.AddTotals(totals);
+    });
+  }
   facts.user_concentrations = input.totals.concentrations();
   const RowWeights& weights = input.totals.weights();
   facts.summary.user_count = weights.row_count();

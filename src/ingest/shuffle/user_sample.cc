@@ -14,30 +14,75 @@ namespace {
 // A pair travels as its item's id, counted as slot * kPairRoleCount + role.
 enum PairRole : uint8_t { kTrainingPair, kValidationPair, kPairRoleCount };
 
-// Returns the pairs of the stripe's sampled users, by column.
-std::vector<ByteWriter> WriteSampledPairs(const StripeData& stripe, const SampleSpec& spec,
+GroupIndex GetUserGroup(const StripeData& stripe, uint32_t user) {
+  return stripe.user_groups.empty() ? 0 : stripe.user_groups.AsSpan<GroupIndex>()[user];
+}
+
+// `positions` are like stripe.sampled_users.
+Buffer ListRankedUsers(const StripeData& stripe, std::span<const ChartPositions> positions) {
+  std::vector<RankedUser> users;
+  for (const auto [slot, user] : stripe.sampled_users.AsSpan<SampledUser>()) {
+    users.push_back({slot, GetUserGroup(stripe, user),
+                     static_cast<uint32_t>(stripe.user_rating_counts.AsSpan<uint64_t>()[user]),
+                     positions[users.size()].ComputeHitMask()});
+  }
+  return Buffer::FromVector(std::move(users));
+}
+
+// Returns the pairs of the stripe's sampled users, by column, and sets stripe.ranked_users.
+std::vector<ByteWriter> WriteSampledPairs(StripeData& stripe, const SampleSpec& spec,
                                           const SampledItems& items,
                                           std::span<const uint64_t> column_offsets) {
   std::vector<ByteWriter> columns(spec.grid_size);
-  if (stripe.sampled_users.empty()) return columns;
-  constexpr uint32_t kNoSlot = UINT32_MAX;
-  std::vector<uint32_t> slots(stripe.GetUserCount(), kNoSlot);
-  for (const auto [slot, user] : stripe.sampled_users.AsSpan<SampledUser>()) slots[user] = slot;
+  const auto sampled_users = stripe.sampled_users.AsSpan<SampledUser>();
+  if (sampled_users.empty()) return columns;
+  constexpr uint32_t kNotSampled = UINT32_MAX;
+  std::vector<uint32_t> indices(stripe.GetUserCount(), kNotSampled);
+  for (uint32_t index = 0; const SampledUser& user : sampled_users) indices[user.user] = index++;
+  std::vector<ChartPositions> positions(sampled_users.size());
   for (const PairRole role : {kTrainingPair, kValidationPair}) {
     if (role == kTrainingPair && !spec.includes_training_pairs) continue;
     const BlockTable& table = role == kValidationPair ? stripe.validation : stripe.training;
+    const auto role_positions =
+        role == kValidationPair ? &ChartPositions::validation : &ChartPositions::training;
     for (uint32_t column = 0; column < spec.grid_size; ++column) {
       VisitRatings(table.DecodeBlock(column), [&](uint32_t item, uint32_t user, float value) {
-        if (slots[user] == kNoSlot) return;
-        columns[column].AppendCountedId(
-            items.dictionary.GetId(items.stop_items[column_offsets[column] + item]),
-            slots[user] * kPairRoleCount + role);
+        const uint32_t index = indices[user];
+        if (index == kNotSampled) return;
+        const IdView id = items.dictionary.GetId(items.stop_items[column_offsets[column] + item]);
+        columns[column].AppendCountedId(id, sampled_users[index].slot * kPairRoleCount + role);
         if (role == kValidationPair) columns[column].AppendUint32(std::bit_cast<uint32_t>(value));
+        if (const auto position = items.charts.FindPosition(GetUserGroup(stripe, user), id))
+          (positions[index].*role_positions).push_back(*position);
       });
     }
   }
+  if (spec.includes_training_pairs) stripe.ranked_users = ListRankedUsers(stripe, positions);
   return columns;
 }
+
+// Decides about users in ascending order of hash.
+class SampleFilter {
+ public:
+  SampleFilter(size_t uniform_count, size_t group_count, size_t group_user_count)
+      : uniform_count_(uniform_count), group_counts_(group_count, group_user_count) {}
+
+  // Returns whether `candidate` is in the sample, and updates its is_for_group.
+  bool SelectCandidate(proto::ingest::SampleCandidate& candidate) {
+    const uint32_t group = candidate.group();
+    const bool is_needed = group < group_counts_.size() && group_counts_[group] > 0;
+    if (is_needed) --group_counts_[group];
+    if (uniform_count_ == 0) candidate.set_is_for_group(true);
+    if (candidate.is_for_group()) return is_needed;
+    --uniform_count_;
+    return true;
+  }
+
+ private:
+  // The numbers of users that are still needed.
+  size_t uniform_count_;
+  std::vector<size_t> group_counts_;
+};
 
 void AssignSlots(const SampleCandidates& sample, SegmentData& segment) {
   std::vector<std::vector<SampledUser>> users(segment.stripes.size());
@@ -73,16 +118,24 @@ SampleCandidates ListSampleCandidates(const StripeData& stripe, const SampleSpec
   const size_t count = std::min<size_t>(
       users.size(),
       std::max(GetProgressSampleSize(spec.grid_size), 2 * spec.max_user_count / spec.grid_size));
-  std::ranges::nth_element(users, users.begin() + static_cast<ptrdiff_t>(count));
+  constexpr size_t kMinGroupShare = 16;
+  SampleFilter filter(
+      count, spec.group_count,
+      spec.group_user_count == 0 ? 0 : 2 * spec.group_user_count / spec.grid_size + kMinGroupShare);
+  std::ranges::sort(users);
   SampleCandidates candidates;
-  for (const auto& [hash, user] : std::span(users).first(count)) {
-    auto& candidate = *candidates.Add();
+  for (const auto& [hash, user] : users) {
+    proto::ingest::SampleCandidate candidate;
+    candidate.set_group(GetUserGroup(stripe, user));
+    if (!filter.SelectCandidate(candidate)) continue;
     candidate.set_hash(hash);
     candidate.set_stripe(stripe.index);
     candidate.set_user(user);
-    if (!spec.includes_training_pairs) continue;
-    candidate.set_pair_count(stripe.user_rating_counts.AsSpan<uint64_t>()[user] +
-                             validation_counts[user]);
+    if (spec.includes_training_pairs) {
+      candidate.set_pair_count(stripe.user_rating_counts.AsSpan<uint64_t>()[user] +
+                               validation_counts[user]);
+    }
+    candidates.Add(std::move(candidate));
   }
   return candidates;
 }
@@ -93,19 +146,26 @@ void SelectSample(SampleCandidates& candidates, const SampleSpec& spec) {
               return std::tuple(left->hash(), left->stripe(), left->user()) <
                      std::tuple(right->hash(), right->stripe(), right->user());
             });
-  const int count = std::min(candidates.size(), static_cast<int>(spec.max_user_count));
+  SampleFilter filter(spec.max_user_count, spec.group_count, spec.group_user_count);
+  int count = 0;
+  for (int index = 0; index < candidates.size(); ++index) {
+    if (filter.SelectCandidate(candidates[index])) candidates.SwapElements(count++, index);
+  }
   candidates.DeleteSubrange(count, candidates.size() - count);
 }
 
-SampleCandidates LimitSampledPairs(SampleCandidates sample) {
-  int count = 0;
-  for (uint64_t pair_count = 0; count < sample.size(); ++count) {
-    pair_count += sample[count].pair_count();
-    if (pair_count > kMaxSampledPairCount && std::cmp_greater_equal(count, kMaxProgressUserCount))
-      break;
+SampleCandidates FinishSample(SampleCandidates candidates, SampleSpec spec) {
+  spec.max_user_count = 0;
+  for (uint64_t pair_count = 0; const auto& candidate : candidates) {
+    if (candidate.is_for_group()) continue;
+    pair_count += candidate.pair_count();
+    if (pair_count > kMaxSampledPairCount && spec.max_user_count >= kMaxProgressUserCount) break;
+    ++spec.max_user_count;
   }
-  sample.DeleteSubrange(count, sample.size() - count);
-  return sample;
+  SelectSample(candidates, spec);
+  std::stable_partition(candidates.pointer_begin(), candidates.pointer_end(),
+                        [](const auto* candidate) { return !candidate->is_for_group(); });
+  return candidates;
 }
 
 void SendSampledPairs(const SampleCandidates& sample, const SampleSpec& spec,

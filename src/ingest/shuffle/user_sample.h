@@ -1,4 +1,6 @@
 // The users whose ranking is evaluated: those with validation pairs that have the smallest hashes.
+// The first slots are a uniform sample, which does not depend on the groups. The others add the
+// next users of each group that has too few there.
 #pragma once
 
 #include <cstdint>
@@ -6,6 +8,7 @@
 
 #include "base/executor.h"
 #include "engine/segment_data.h"
+#include "ingest/shuffle/charts.h"
 #include "ingest/shuffle/item_routes.h"
 #include "ingest/shuffle/shuffle.pb.h"
 
@@ -23,6 +26,8 @@ struct SampleSpec {
   uint64_t seed = 0;
   uint32_t max_user_count = 0;
   bool includes_training_pairs = true;
+  uint32_t group_count = 0;
+  uint32_t group_user_count = 0;  // The least for each group.
 };
 
 // What a segment needs to name and route the items of its pairs.
@@ -30,18 +35,21 @@ struct SampledItems {
   const SharedIdTable& dictionary;
   const Array<uint32_t>& stop_items;  // The dictionary index of each rated stop.
   const Partition& columns;
+  ChartIndex charts;
 };
 
 // Returns the stripe's users that have validation pairs and may be in the sample.
 SampleCandidates ListSampleCandidates(const StripeData& stripe, const SampleSpec& spec);
 
-// Sorts `candidates` and keeps those in the sample. A candidate's index is then its slot.
+// Sorts `candidates` and keeps those that may be in the sample.
 void SelectSample(SampleCandidates& candidates, const SampleSpec& spec);
 
-// Returns the first users of the selected `sample` that kMaxSampledPairCount allows.
-SampleCandidates LimitSampledPairs(SampleCandidates sample);
+// Returns the sample by slot, from the selected `candidates` of all stripes. The uniform sample
+// ends at kMaxSampledPairCount.
+SampleCandidates FinishSample(SampleCandidates candidates, SampleSpec spec);
 
-// Sets the sampled users of each stripe, and sends their pairs to the items' home columns.
+// Sets the sampled and ranked users of each stripe, and sends their pairs to the items' home
+// columns.
 void SendSampledPairs(const SampleCandidates& sample, const SampleSpec& spec,
                       const SampledItems& items, SegmentData& segment, Executor& executor,
                       const Outbox& outbox);

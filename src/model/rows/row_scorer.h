@@ -14,9 +14,11 @@ namespace dsgd {
 class RowScorer {
  public:
   RowScorer(const RowLayout& layout, const Buffer& users, const Buffer& items)
+      : RowScorer(layout, users.data(), items.data()) {}
+  RowScorer(const RowLayout& layout, const std::byte* users, const std::byte* items)
       : layout_(layout),
-        users_(users.data()),
-        items_(items.data()),
+        users_(users),
+        items_(items),
         user_factors_(layout.padded_rank),
         item_factors_(layout.padded_rank) {}
 

@@ -13,6 +13,7 @@
 #include "model/ranking.h"
 #include "model/ranking_bounds.h"
 #include "model/refit.h"
+#include "model/report_statistics.h"
 #include "model/schedule/early_stopping.h"
 #include "model/schedule/hyperparameters.h"
 #include "model/schedule/mean_item.h"
@@ -222,12 +223,16 @@ void RecordMetrics(const TrainingOptions& options, const DatasetSummary& summary
     }
   }
   if (statistics.has_ranking()) {
-    *record.mutable_ranking() = ComputeRankingMetrics(statistics.ranking());
+    *record.mutable_ranking() =
+        ComputeRankingMetrics(statistics.ranking(), summary.sampled_user_count);
     schedule.set_ranked_user_count(statistics.ranking().relevant_counts_size());
   }
   if (statistics.has_popularity()) {
-    *schedule.mutable_popularity() = ComputeRankingMetrics(statistics.popularity());
+    *schedule.mutable_popularity() =
+        ComputeRankingMetrics(statistics.popularity(), summary.sampled_user_count);
   }
+  if (const auto report = SummarizeValidation(summary, statistics, schedule.value_scale()))
+    schedule.set_report_json(Json(*report).dump());
 }
 
 bool HasNextEpoch(const TrainingOptions& options, const schema::Schedule& schedule) {
@@ -251,6 +256,7 @@ schema::Schedule StartRefit(const TrainingOptions& options, const DatasetSummary
   refit.set_best_epoch_before_refit(validated.best_epoch());
   refit.set_had_core_start_before_refit(validated.has_core_start());
   *refit.mutable_warnings() = validated.warnings();
+  refit.set_report_json(validated.report_json());
   if (validated.has_popularity()) *refit.mutable_popularity() = validated.popularity();
   return refit;
 }
@@ -419,6 +425,7 @@ TrainingProgress DescribeProgress(const TrainingOptions& options, const PassSpec
   if (progress.best_epoch)
     progress.validation = progress.history.at(*progress.best_epoch - 1).validation;
   if (schedule.has_popularity()) progress.popularity = DescribeRanking(schedule.popularity());
+  if (!schedule.report_json().empty()) Json::parse(schedule.report_json()).get_to(progress.report);
   return progress;
 }
 

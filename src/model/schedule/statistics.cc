@@ -5,6 +5,7 @@
 #include "base/proto.h"
 #include "model/pass.h"
 #include "model/ranking.h"
+#include "model/report_statistics.h"
 #include "model/sampled_users.h"
 #include "model/schedule/bias_sums.h"
 #include "model/training.pb.h"
@@ -50,6 +51,8 @@ void AddStatistics(const proto::model::Statistics& addend, proto::model::Statist
   AddSums(addend.item_gramian(), *sum.mutable_item_gramian());
   AddSums(addend.mean_item_sums(), *sum.mutable_mean_item_sums());
   MergeSampledRows(addend, sum);
+  MergeRankedUsers(addend, sum);
+  AddSums(addend.group_errors(), *sum.mutable_group_errors());
   sum.mutable_popular_items()->MergeFrom(addend.popular_items());
   if (addend.has_ranking()) MergeRanking(addend.ranking(), *sum.mutable_ranking());
   if (addend.has_popularity()) MergeRanking(addend.popularity(), *sum.mutable_popularity());

@@ -268,10 +268,10 @@ TEST(SplitDispatcherTest, GivesMostSplitsToTheWorkersThatAsk) {
 TEST(ItemListTest, SumsCountsBeyond32Bits) {
   ByteWriter list;
   ItemListWriter writer;
-  writer.AppendItem(IdView::FromUnsigned(5), 3'000'000'000, false);
-  writer.AppendItem(IdView::FromText("hit"), 25'000'000'000, true);
-  writer.AppendItem(IdView::FromUnsigned(kPackedIdLimit - 1), 32767, true);
-  writer.AppendItem(IdView::FromUnsigned(0), 0, true);
+  writer.AppendItem(IdView::FromUnsigned(5), 3'000'000'000, false, true);
+  writer.AppendItem(IdView::FromText("hit"), 25'000'000'000, true, false);
+  writer.AppendItem(IdView::FromUnsigned(kPackedIdLimit - 1), 32767, true, true);
+  writer.AppendItem(IdView::FromUnsigned(0), 0, true, false);
   writer.WriteList(list);
   EXPECT_THAT(MergeItemLists({list.GetBytes(), list.GetBytes()}, 1).counts,
               testing::UnorderedElementsAre(6'000'000'000, 50'000'000'000, 65534, 0));

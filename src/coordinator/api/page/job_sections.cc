@@ -185,7 +185,8 @@ std::string RenderJob(const JobView& job, const std::vector<JobView>& jobs) {
   if (job.version) heading += " as version " + EscapeHtml(job.version);
   return RenderSection("job", heading,
                        RenderJobMessages(job) + RenderProgress(job) + RenderJobFacts(job, jobs) +
-                           RenderChecks(job) + RenderEpochCharts(job));
+                           RenderChecks(job) + RenderEpochCharts(job) +
+                           RenderValidationReport(job));
 }
 
 std::string RenderWorkers(const JobView& job) {

@@ -28,6 +28,10 @@ std::string RenderWorkers(const JobView& job);
 // Lists the jobs of `model`, or of all models if it is empty, newest first. `page` counts from 0.
 std::string RenderJobs(const std::vector<JobView>& jobs, const std::string& model, size_t page);
 
+// report_section.cc
+
+std::string RenderValidationReport(const JobView& job);
+
 // model_sections.cc
 
 // Names the models whose last job or newest publication has failed.

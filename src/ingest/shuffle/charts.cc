@@ -1,0 +1,142 @@
+#include "ingest/shuffle/charts.h"
+
+#include <hwy/contrib/sort/vqsort.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "ingest/shuffle/group_counts.h"
+#include "ingest/shuffle/id_table.h"
+#include "ingest/shuffle/partitioner.h"
+#include "model/ranking.h"
+#include "model/recent_popularity.h"
+#include "scoring/top_k.h"
+
+namespace dsgd::shuffle {
+namespace {
+
+using proto::ingest::Chart;
+
+// A score travels as its item's id, counted as score << kGroupBits | group.
+constexpr int kGroupBits = 9;
+static_assert(kMaxGroupCount < 1 << kGroupBits);
+
+// Returns group << 33 | item << 1 | is_recent for each counted pair, in ascending order.
+std::vector<uint64_t> ListChartPairs(const RatingGroup& users, const SharedIdTable& item_table,
+                                     const ChartSpec& spec) {
+  GroupIndexer indexer(spec.groups, item_table);
+  std::vector<uint64_t> keys;
+  for (const uint32_t user : users.active_users) {
+    const UserTraits traits = users.traits[user];
+    const uint64_t group = indexer.FindIndex(traits.group);
+    const uint64_t user_count =
+        group < spec.groups.size() ? spec.groups[group].user_count : spec.ungrouped_user_count;
+    if (!IsChartUser(users.users[user], user_count, spec.seed)) continue;
+    for (uint32_t index = 0; const ItemValue pair : users.training.GetRatings(user)) {
+      const uint64_t is_recent = index++ < traits.recent_count ? 1 : 0;
+      if (pair.value >= 0) keys.push_back(group << 33 | uint64_t{pair.item} << 1 | is_recent);
+    }
+  }
+  hwy::VQSort(keys.data(), keys.size(), hwy::SortAscending());
+  return keys;
+}
+
+Chart CreateChart(IdTable& items, std::span<const uint64_t> scores) {
+  const IdColumn ids = items.TakeIds();
+  TopEntries<ScoredRow> best(kChartLength, {IdType::kString, &ids});
+  for (uint32_t row = 0; row < scores.size(); ++row)
+    best.Add({static_cast<double>(scores[row]), row});
+  Chart chart;
+  for (const ScoredRow& entry : std::move(best).TakeSorted()) {
+    chart.add_ids(ids[entry.row].ToText());
+    chart.add_scores(scores[entry.row]);
+  }
+  return chart;
+}
+
+void MergeChart(const Chart& added, Chart& sum) {
+  const Chart previous = std::exchange(sum, {});
+  int previous_index = 0;
+  int added_index = 0;
+  const auto is_added_next = [&] {
+    if (previous_index == previous.ids_size()) return true;
+    return added_index < added.ids_size() &&
+           std::pair(previous.scores(previous_index), std::string_view(added.ids(added_index))) <
+               std::pair(added.scores(added_index), std::string_view(previous.ids(previous_index)));
+  };
+  while (sum.ids_size() < std::min<int>(kChartLength, previous.ids_size() + added.ids_size())) {
+    const bool is_added = is_added_next();
+    const Chart& source = is_added ? added : previous;
+    const int index = is_added ? added_index++ : previous_index++;
+    sum.add_ids(source.ids(index));
+    sum.add_scores(source.scores(index));
+  }
+}
+
+}  // namespace
+
+void SendChartScores(const RatingGroup& users, const SharedIdTable& item_table,
+                     const ChartSpec& spec, const Outbox& outbox) {
+  const std::vector<uint64_t> keys = ListChartPairs(users, item_table, spec);
+  const uint64_t hash_key = GetHashKey(spec.seed, Side::kItems);
+  std::vector<ByteWriter> buckets(spec.grid.size);
+  uint64_t score = 0;
+  for (size_t index = 0; index < keys.size(); ++index) {
+    const uint64_t key = keys[index];
+    score += GetChartScore(key % 2 != 0);
+    if (index + 1 < keys.size() && keys[index + 1] >> 1 == key >> 1) continue;
+    const IdView id = item_table.GetId(static_cast<uint32_t>(key >> 1));
+    buckets[ReduceToRange(id.ComputeHash(hash_key), spec.grid.size)].AppendCountedId(
+        id, std::exchange(score, 0) << kGroupBits | key >> 33);
+  }
+  SendStripeStreams(spec.grid, buckets, outbox);
+}
+
+Charts SelectChartItems(const Pieces& pieces, size_t group_count) {
+  std::vector<IdTable> items(group_count + 1);
+  std::vector<std::vector<uint64_t>> scores(items.size());
+  for (const Buffer& piece : pieces) {
+    for (ByteReader reader(piece.AsText()); !reader.IsAtEnd();) {
+      const auto [id, count] = reader.ReadCountedId();
+      const size_t group = count % (1 << kGroupBits);
+      RequireValid(group < items.size(), kIngestSubject, "group of a chart");
+      const uint32_t index = items[group].Insert(id, id.ComputeHash(MixBits(1)));
+      scores[group].resize(items[group].size());
+      scores[group][index] += count >> kGroupBits;
+    }
+  }
+  Charts charts;
+  for (size_t group = 0; group < items.size(); ++group)
+    charts.Add(CreateChart(items[group], scores[group]));
+  return charts;
+}
+
+void MergeCharts(const Charts& charts, Charts& sum) {
+  for (int group = 0; group < charts.size(); ++group)
+    MergeChart(charts[group], group < sum.size() ? sum[group] : *sum.Add());
+}
+
+ChartIndex::ChartIndex(const Charts& charts) {
+  for (int group = 0; group < charts.size(); ++group) {
+    for (uint32_t position = 0; const std::string& id : charts[group].ids())
+      positions_[{static_cast<GroupIndex>(group), IdView::FromText(id)}] = position++;
+  }
+}
+
+std::optional<uint32_t> ChartIndex::FindPosition(GroupIndex group, IdView item) const {
+  const auto entry = positions_.find({group, item});
+  return entry == positions_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+uint32_t ChartPositions::ComputeHitMask() const {
+  static_assert(kRecallCutoff <= 32);
+  uint32_t mask = 0;
+  for (const uint32_t position : validation) {
+    const size_t rank = position - std::ranges::count_if(
+                                       training, [&](uint32_t other) { return other < position; });
+    if (rank < kRecallCutoff) mask |= 1U << rank;
+  }
+  return mask;
+}
+
+}  // namespace dsgd::shuffle

@@ -1,0 +1,64 @@
+// Finds the chart of each group (model/recent_popularity.h), and its hits for the sampled users.
+//
+// Each stripe sends its users' scores to the items' buckets. Each bucket adds its best items to the
+// totals, whose sum is the charts.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <utility>
+
+#include "ingest/shuffle/bundle.h"
+#include "ingest/shuffle/rating_group.h"
+#include "ingest/shuffle/shuffle.pb.h"
+#include "model/user_groups.h"
+
+namespace dsgd::shuffle {
+
+using Charts = google::protobuf::RepeatedPtrField<proto::ingest::Chart>;  // By GroupIndex.
+
+struct ChartSpec {
+  const Grid& grid;
+  std::span<const GroupCounts> groups;
+  uint64_t ungrouped_user_count = 0;
+  uint64_t seed = 0;
+};
+
+void SendChartScores(const RatingGroup& users, const SharedIdTable& item_table,
+                     const ChartSpec& spec, const Outbox& outbox);
+
+// Returns the charts of the items of one bucket. Throws kCorruption.
+Charts SelectChartItems(const Pieces& pieces, size_t group_count);
+
+// The charts have different items.
+void MergeCharts(const Charts& charts, Charts& sum);
+
+class ChartIndex {
+ public:
+  // It borrows the ids of `charts`.
+  explicit ChartIndex(const Charts& charts);
+
+  std::optional<uint32_t> FindPosition(GroupIndex group, IdView item) const;
+
+ private:
+  using Key = std::pair<GroupIndex, IdView>;
+  struct KeyHash {
+    size_t operator()(const Key& key) const { return key.second.ComputeHash(MixBits(key.first)); }
+  };
+
+  absl::flat_hash_map<Key, uint32_t, KeyHash> positions_;
+};
+
+// The positions of one user's pairs in the chart.
+struct ChartPositions {
+  // Returns RankedUser::chart_hit_mask.
+  uint32_t ComputeHitMask() const;
+
+  std::vector<uint32_t> training;
+  std::vector<uint32_t> validation;
+};
+
+}  // namespace dsgd::shuffle

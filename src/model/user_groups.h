@@ -1,0 +1,41 @@
+// The groups of --user-groups, such as countries. They change what is reported and checked, and
+// never the model (journal/design/user-groups.md).
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/json.h"
+
+namespace dsgd {
+
+// A group's position among all groups, by ascending name. Users without a group have the number of
+// groups as their index.
+using GroupIndex = uint16_t;
+
+// Both bound the size of a job's status, which every pass rewrites in etcd.
+inline constexpr size_t kMaxGroupCount = 256;
+inline constexpr size_t kMaxGroupNameBytes = 64;
+
+struct GroupCounts {
+  std::string name;
+  uint64_t user_count = 0;
+  uint64_t training_count = 0;
+  uint64_t newest_user_count = 0;  // The users with a row from PairRules::newest_since on.
+};
+
+void to_json(Json& json, const GroupCounts& counts);
+void from_json(const Json& json, GroupCounts& counts);
+
+// Returns how many users of each group are ranked, if it has that many with validation pairs.
+// `uniform_user_count` limits the sample of all users, to which the groups add at most twice that.
+uint32_t GetGroupSampleSize(uint64_t uniform_user_count, size_t group_count);
+
+// These throw kInvalidInput for a table that exceeds a limit above or breaks a rule.
+void CheckGroupLimits(size_t group_count, std::string_view name);
+[[noreturn]] void RefuseUserInTwoGroups(std::string_view user, std::string_view first_group,
+                                        std::string_view second_group);
+[[noreturn]] void RefuseGroupsWithoutUsers();
+
+}  // namespace dsgd
