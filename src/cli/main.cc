@@ -2,6 +2,7 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "cli/candidate_commands.h"
 #include "cli/commands.h"
 #include "io/arrow_library.h"
 #include "net/tls_environment.h"
@@ -23,6 +24,7 @@ int main(int argc, char** argv) {
   dsgd::AddTrainCommand(app);
   dsgd::AddJobCommands(app);
   dsgd::AddModelCommands(app);
+  dsgd::AddCandidateCommands(*app.get_subcommand("model"));
   dsgd::AddQueryCommands(app);
   dsgd::AddClusterCommands(app);
   dsgd::AddNodeCommands(app);

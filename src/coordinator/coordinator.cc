@@ -148,6 +148,16 @@ class Coordinator::State {
     return descriptions;
   }
 
+  // A silent worker may still run, since this leader may be the one that is cut off.
+  bool HasHeardAllWorkers() const {
+    const size_t heard_count = std::ranges::count_if(membership.GetNodes(), [&](const auto& entry) {
+      const NodeRecord& node = entry.second;
+      return node.identity.role == NodeRole::kWorker &&
+             (node.is_live || membership.IsAnnouncementRefused(node.identity.address));
+    });
+    return heard_count >= membership.CountKnownNodes(NodeRole::kWorker);
+  }
+
   Json DescribeCluster() {
     std::vector<std::string> warnings = guard.ListWarnings();
     for (const auto& [name, node] : membership.GetNodes()) {
@@ -159,6 +169,7 @@ class Coordinator::State {
           name));
     }
     std::ranges::copy(nodes.ListWarnings(), std::back_inserter(warnings));
+    std::ranges::copy(versions.GetCandidates().ListWarnings(), std::back_inserter(warnings));
     std::ranges::copy(blobs.ListWarnings(), std::back_inserter(warnings));
     std::ranges::copy(transfers.GetRestorer().ListWarnings(), std::back_inserter(warnings));
     return {
@@ -330,15 +341,7 @@ void Coordinator::RollBackModel(const std::string& model, uint64_t version,
                     availability.reason);
       }
     }
-    const Membership& membership = state_->membership;
-    // A silent worker may still run, since this leader may be the one that is cut off.
-    const size_t heard_count = std::ranges::count_if(membership.GetNodes(), [&](const auto& entry) {
-      const NodeRecord& node = entry.second;
-      return node.identity.role == NodeRole::kWorker &&
-             (node.is_live || membership.IsAnnouncementRefused(node.identity.address));
-    });
-    return state_->versions.RollBack(model, version, request_id,
-                                     heard_count >= membership.CountKnownNodes(NodeRole::kWorker));
+    return state_->versions.RollBack(model, version, request_id, state_->HasHeardAllWorkers());
   });
 }
 
@@ -350,6 +353,34 @@ void Coordinator::DeleteVersions(const std::string& model, uint64_t first_versio
     const std::vector<uint64_t> numbers = state_->versions.DeleteVersions(range);
     state_->datasets.NotifyAllWorkers();
     return Json{{"model", model}, {"deleted_versions", numbers}};
+  });
+}
+
+void Coordinator::ListCandidates(Reply reply) {
+  state_->RespondFromCatalog(std::move(reply),
+                             [&] { return state_->versions.GetCandidates().ListCandidates(); });
+}
+
+void Coordinator::PromoteCandidate(const std::string& model, const std::string& job_id,
+                                   Reply reply) {
+  state_->RespondFromCatalog(std::move(reply), [&] {
+    Json result = state_->jobs.PromoteCandidate(model, job_id, state_->HasHeardAllWorkers());
+    state_->datasets.NotifyAllWorkers();
+    return result;
+  });
+}
+
+void Coordinator::DeleteCandidate(const std::string& model, const std::string& job_id,
+                                  Reply reply) {
+  state_->RespondFromCatalog(std::move(reply), [&] {
+    Json result = {{"model", model}, {"deleted_versions", Json::array()}};
+    if (state_->versions.GetCandidates().DeleteCandidate(model, job_id)) {
+      result["deleted_candidate"] = job_id;
+    } else {
+      state_->jobs.DescribeJob(job_id);  // Throws for a mistyped id.
+    }
+    state_->datasets.NotifyAllWorkers();
+    return result;
   });
 }
 

@@ -60,6 +60,10 @@ class Coordinator {
   void DeleteVersions(const std::string& model, uint64_t first_version, uint64_t last_version,
                       Reply reply);
 
+  void ListCandidates(Reply reply);
+  void PromoteCandidate(const std::string& model, const std::string& job_id, Reply reply);
+  void DeleteCandidate(const std::string& model, const std::string& job_id, Reply reply);
+
   void SubmitTransfer(const TransferRequest& request, Reply reply);
   void GetTransfer(const std::string& transfer_id, Reply reply);
 

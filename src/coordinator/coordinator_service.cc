@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "coordinator/api/api_routes.h"
+#include "coordinator/api/candidate_routes.h"
 #include "coordinator/api/catalog_routes.h"
 #include "coordinator/api/coordinator_gateway.h"
 #include "coordinator/api/metrics.h"
@@ -126,6 +127,7 @@ LeadershipCallbacks CoordinatorService::GetLeadershipCallbacks() {
 
 void CoordinatorService::RegisterRoutes(HttpServer& server) {
   RegisterApiRoutes(server, gateway_, context_.allowed_roots);
+  RegisterCandidateRoutes(server, gateway_);
   RegisterCatalogRoutes(server, gateway_, term_);
   server.AddStatusRoute("/metrics", [this](const HttpRequest&) { return ServeMetrics(); });
   server.AddStatusRoute(kOverviewPath, [this](const HttpRequest& request) {

@@ -110,7 +110,8 @@ void Clients::CheckStatus(const Json& status) {
   const auto job = history_.jobs.find(job_id);
   record_.Require(job != history_.jobs.end(), "P1: {} was acknowledged but not stored", job_id);
   if (status.at("state") != "committed" && status.at("state") != "failed") return;
-  finished_ids_.insert(job_id);
+  if (finished_ids_.insert(job_id).second && status.contains("candidate"))
+    ScheduleCandidateRequests(status);
   for (const char* key : {"state", "error", "version", "digest"}) {
     const Json& stored = history_.jobs.at(job_id).final_status;
     record_.Require(!stored.is_null() && stored.at(key) == status.at(key),
@@ -119,6 +120,73 @@ void Clients::CheckStatus(const Json& status) {
   if (status.at("state") != "committed") return;
   uint64_t& version = reported_versions_[status.at("model")];
   version = std::max<uint64_t>(version, status.at("version"));
+}
+
+void Clients::ScheduleCandidateRequests(const Json& status) {
+  const std::string model = status.at("model");
+  const std::string job_id = status.at("job_id");
+  const JobPlan& job = *std::ranges::find_if(cluster_.scenario.jobs, [&](const JobPlan& plan) {
+    return plan.request.request_id == status.at("request_id").get<std::string>();
+  });
+  for (uint32_t index = 0; job.promotion_delay && index < job.submitter_count; ++index) {
+    ++candidate_request_count_;
+    simulator_.Schedule(simulator_.GetTime() + *job.promotion_delay + simulator_.DrawDuration(20ms),
+                        [=, this] { Promote(model, job_id, /*is_repeated=*/false); });
+  }
+  if (!job.candidate_deletion_delay) return;
+  ++candidate_request_count_;
+  simulator_.Schedule(simulator_.GetTime() + *job.candidate_deletion_delay,
+                      [=, this] { DeleteCandidate(model, job_id); });
+}
+
+void Clients::Promote(const std::string& model, const std::string& job_id, bool is_repeated) {
+  Call([=](Coordinator& coordinator,
+           const Coordinator::Reply& reply) { coordinator.PromoteCandidate(model, job_id, reply); },
+       [=, this](const CoordinatorResult& result) {
+         CheckPromotion(job_id, result);
+         if (is_repeated) {
+           --candidate_request_count_;
+         } else {
+           simulator_.Schedule(simulator_.GetTime() + simulator_.DrawDuration(5s),
+                               [=, this] { Promote(model, job_id, /*is_repeated=*/true); });
+         }
+       });
+}
+
+void Clients::CheckPromotion(const std::string& job_id, const CoordinatorResult& result) {
+  const StoredCandidate& candidate = history_.candidates.at(job_id);
+  if (const Error* error = std::get_if<Error>(&result)) {
+    const std::string_view message = error->what();
+    if (message.find("has no copy") != std::string_view::npos) {
+      has_lost_candidate_ = true;
+      return;
+    }
+    record_.CountPath("promotion of an expired candidate");
+    return record_.Require(message.find("has expired") != std::string_view::npos &&
+                               candidate.content.is_deleted && !candidate.promoted_number,
+                           "P2: the promotion of {} fails with {:?}", job_id, message);
+  }
+  const uint64_t number = std::get<Json>(result).at("version");
+  record_.Require(number == candidate.promoted_number &&
+                      std::get<Json>(result).at("digest") == candidate.content.digest,
+                  "P2: the promotion of {} reports version {}, which is not the stored one", job_id,
+                  number);
+  if (candidate.promoted_number &&
+      history_.versions.at({candidate.model, *candidate.promoted_number}).is_deleted)
+    record_.CountPath("promotion repeated after its version is deleted");
+  reported_versions_[candidate.model] = std::max(reported_versions_[candidate.model], number);
+}
+
+void Clients::DeleteCandidate(const std::string& model, const std::string& job_id) {
+  deleted_candidate_ids_.insert(job_id);
+  Call([=](Coordinator& coordinator,
+           const Coordinator::Reply& reply) { coordinator.DeleteCandidate(model, job_id, reply); },
+       [=, this](const CoordinatorResult& result) {
+         --candidate_request_count_;
+         record_.Require(std::holds_alternative<Json>(result) &&
+                             history_.candidates.at(job_id).content.is_deleted,
+                         "P2: the candidate of {} remains after its deletion", job_id);
+       });
 }
 
 void Clients::ReadModel(const std::string& model) {
@@ -169,12 +237,10 @@ bool Clients::ReadCopy(const std::string& name, const Digest& shard) {
 }
 
 void Clients::ReadAllCopies() {
-  for (const auto& [id, version] : history_.versions) {
-    for (const Digest& shard : version.shards) {
-      const std::string file_name = shard.ToHex() + ".blob";
-      for (const auto& [name, node] : cluster_.nodes) {
-        if (!node.disk.ReadDurableContent(file_name).empty()) ReadCopy(name, shard);
-      }
+  for (const Digest& shard : history_.ListLiveShards()) {
+    const std::string file_name = shard.ToHex() + ".blob";
+    for (const auto& [name, node] : cluster_.nodes) {
+      if (!node.disk.ReadDurableContent(file_name).empty()) ReadCopy(name, shard);
     }
   }
 }

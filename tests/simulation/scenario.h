@@ -97,6 +97,9 @@ struct JobPlan {
   Duration submit_delay{};
   uint32_t submitter_count = 1;          // They share the request id.
   std::optional<Duration> cancel_delay;  // From the first acknowledgement.
+  // Both count from the report that the job has a candidate. Each submitter promotes it twice.
+  std::optional<Duration> promotion_delay;
+  std::optional<Duration> candidate_deletion_delay;
 };
 
 struct Scenario {

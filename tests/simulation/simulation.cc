@@ -113,8 +113,9 @@ class Simulation {
     for (const MetaWrite& write : writes) AddToTrace(write.key);
     const StoreChange change = history_.Apply(writes, record_);
     trace_.ObserveChange(change);
-    if (change.version != nullptr) {
-      for (const Digest& shard : change.version->shards) {
+    for (const StoredVersion* version : {change.version, change.promoted_version}) {
+      if (version == nullptr) continue;
+      for (const Digest& shard : version->shards) {
         const size_t copy_count = cluster_.CountDurableCopies(shard);
         record_.Require(copy_count + failures_.CountDiskFailures() >= 3,
                         "P2: a version commits with {} durable copies of a shard", copy_count);
@@ -151,9 +152,43 @@ class Simulation {
     };
     record_.Require(WaitUntil(are_versions_replicated, kCleanupTimeout),
                     "P4: a shard of a committed version has fewer than three copies");
+    record_.Require(WaitUntil([&] { return AreExpiredCandidatesErased(); }, kCleanupTimeout),
+                    "cleanup: a shard of an expired candidate remains on a disk");
+    record_.Require(!clients_.HasLostCandidate() || failures_.MayHaveLostVersions(),
+                    "P4: a candidate cannot be promoted, since a shard has no copy");
     const bool is_released =
         WaitUntil([&] { return trace_.DescribeRetainedState().empty(); }, kCleanupTimeout);
     record_.Require(is_released, "cleanup: {}", trace_.DescribeRetainedState());
+  }
+
+  // A removal is not synced, so this lists the files instead of counting the durable copies.
+  bool AreExpiredCandidatesErased() {
+    std::set<std::string> file_names;
+    for (const auto& [job_id, candidate] : history_.candidates) {
+      for (const Digest& shard : candidate.content.shards)
+        file_names.insert(shard.ToHex() + ".blob");
+    }
+    for (const Digest& shard : history_.ListLiveShards()) file_names.erase(shard.ToHex() + ".blob");
+    const auto is_expired = [&](const FileEntry& file) { return file_names.contains(file.name); };
+    return file_names.empty() || std::ranges::none_of(cluster_.nodes, [&](auto& entry) {
+             return std::ranges::any_of(entry.second.disk.ListFiles(), is_expired);
+           });
+  }
+
+  static bool HasModel(const StoredVersion& version, const ReferenceModel& reference) {
+    const auto compute_digest = [](const Buffer& shard) { return Digest::Compute(shard.AsText()); };
+    return version.digest == reference.digest &&
+           std::ranges::equal(version.shards, reference.shards, {}, {}, compute_digest);
+  }
+
+  void CheckCandidate(const std::string& job_id, const StoredCandidate& candidate) {
+    record_.Require(HasModel(candidate.content, TrainReference(job_id)),
+                    "P6: the candidate of {} differs from a fault-free run without a gate", job_id);
+    record_.Require(!candidate.was_deleted_by_request || clients_.WasCandidateDeleted(job_id),
+                    "P2: the candidate of {} was deleted without a request", job_id);
+    if (candidate.was_deleted_by_request) record_.CountPath("candidate deleted");
+    if (JobRequest::Parse(history_.jobs.at(job_id).request).options.refit)
+      record_.CountPath("candidate of a refit");
   }
 
   ReferenceModel TrainReference(const std::string& job_id) const {
@@ -169,6 +204,8 @@ class Simulation {
 
   void CheckJob(const std::string& job_id, const StoredJob& job) {
     const Json& status = job.final_status;
+    if (history_.candidates.contains(job_id))
+      CheckCandidate(job_id, history_.candidates.at(job_id));
     if (status.at("state") == "failed") return CheckFailure(job_id, job);
     record_.CountPath(job.request.contains("warm_start") ? "committed warm start"
                                                          : "committed job");
@@ -187,11 +224,8 @@ class Simulation {
     if (JobRequest::Parse(job.request).input.min_item_pairs > 0)
       record_.CountPath("committed job with min_item_pairs");
     const StoredVersion& version = history_.versions.at({status.at("model"), status.at("version")});
-    const auto compute_digest = [](const Buffer& shard) { return Digest::Compute(shard.AsText()); };
-    record_.Require(
-        status.at("digest") == reference.digest && version.digest == reference.digest &&
-            std::ranges::equal(version.shards, reference.shards, {}, {}, compute_digest),
-        "P6: the model of {} differs from a fault-free run", job_id);
+    record_.Require(status.at("digest") == reference.digest && HasModel(version, reference),
+                    "P6: the model of {} differs from a fault-free run", job_id);
     const RepeatBounds bounds = trace_.GetRepeatBounds(job_id);
     const uint64_t repeat_count = status.at("max_sub_epochs_repeated");
     record_.Require(repeat_count >= bounds.min && repeat_count <= bounds.max,
@@ -232,6 +266,10 @@ class Simulation {
               .metadata;
       record_.Require(metadata.dataset.validation_count == 0, "P1: {} failed: {}", job_id, error);
       return record_.CountPath("gated job without validation rows");
+    }
+    if (error.find("is worse than the threshold") != std::string::npos &&
+        JobRequest::Parse(job.request).quality_gate.threshold) {
+      return record_.CountPath("job refused by its threshold");
     }
     // The jobs of a scenario draw their ids independently.
     if (error.find("knows none of the validation rows") != std::string::npos) {
