@@ -78,6 +78,9 @@ void from_json(const Json& json, JobView& job) {
     job.workers.push_back({worker.at("name"), worker.at("segments"), worker.at("progress"),
                            worker.at("waiting_seconds"), worker.value("is_slow", false)});
   }
+  const Json candidate = json.value("candidate", Json::object());
+  job.candidate_state = candidate.value("state", "");
+  job.promoted_version = ReadNullable<uint64_t>(candidate, "version");
   job.checks = json.value("checks", std::vector<GateCheck>());
 }
 

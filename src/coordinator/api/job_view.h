@@ -32,6 +32,7 @@ std::vector<PublicationView> ListPublications(const Json& model);
 
 struct JobView {
   bool HasEnded() const { return state == JobState::kCommitted || state == JobState::kFailed; }
+  bool HasUnresolvedFailure() const { return state == JobState::kFailed && !promoted_version; }
   int64_t GetEndTimeMs() const {
     return submitted_at_ms + static_cast<int64_t>(seconds.total * 1000);
   }
@@ -60,6 +61,8 @@ struct JobView {
   std::vector<WorkerProgress> workers;  // A summary has none.
   std::vector<GateCheck> checks;        // Likewise.
   std::optional<PublicationView> publication;
+  std::string candidate_state;  // Empty unless the quality gate has refused the job's model.
+  std::optional<uint64_t> promoted_version;
 };
 
 // Reads a status or a summary of any release.

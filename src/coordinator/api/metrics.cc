@@ -80,8 +80,9 @@ void AddJobCounts(Registry& registry, const std::vector<JobView>& jobs) {
         .Set(static_cast<double>(std::ranges::count(jobs, state, &JobView::state)));
   }
   for (const auto& [model, job] : FindLastEndedJobs(jobs)) {
-    AddGauge(registry, "model_last_job_failed", "1 if the model's last finished job has failed.",
-             {{"model", model}}, job->state == JobState::kFailed ? 1 : 0);
+    AddGauge(registry, "model_last_job_failed",
+             "1 if the model's last finished job has failed and is not promoted.",
+             {{"model", model}}, job->HasUnresolvedFailure() ? 1 : 0);
   }
 }
 

@@ -76,6 +76,11 @@ std::string RenderProgress(const JobView& job) {
   return fmt::format(R"(<p id="progress">{}</p>)", RenderBar(fraction, label));
 }
 
+std::string RenderCandidate(const JobView& job) {
+  return job.promoted_version ? fmt::format("promoted to version {}", *job.promoted_version)
+                              : EscapeHtml(job.candidate_state);
+}
+
 std::string RenderJobFacts(const JobView& job, const std::vector<JobView>& jobs) {
   std::string html;
   const auto add_fact = [&](std::string_view id, std::string_view name, const std::string& value) {
@@ -100,6 +105,7 @@ std::string RenderJobFacts(const JobView& job, const std::vector<JobView>& jobs)
     add_fact("ratings", "Ratings", FormatCount(static_cast<double>(job.rating_count)));
   if (job.progress.best_epoch)
     add_fact("best-epoch", "Best epoch", EscapeHtml(job.progress.best_epoch));
+  if (!job.candidate_state.empty()) add_fact("candidate", "Candidate", RenderCandidate(job));
   if (job.publication) add_fact("publication", "Publication", RenderPublication(job.publication));
   if (job.attempt_number > 1) add_fact("attempt", "Attempt", EscapeHtml(job.attempt_number));
   return fmt::format("<dl>{}</dl>", html);
@@ -159,13 +165,15 @@ std::string RenderJobResult(const JobView& job) {
 }
 
 HtmlRow CreateJobRow(const JobView& job) {
-  return {EscapeHtml(job.job_id),
-          {RenderQueryLink("job", job.job_id), RenderQueryLink("model", job.model),
-           RenderState(GetJobStateName(job.state)), EscapeHtml(job.version),
-           RenderTimeAfterSubmission(job, 0),
-           job.HasEnded() ? RenderTimeAfterSubmission(job, job.seconds.total) : "",
-           FormatDuration(GetQueueSeconds(job)), FormatDuration(job.GetRunSeconds()),
-           RenderJobResult(job)}};
+  return {
+      EscapeHtml(job.job_id),
+      {RenderQueryLink("job", job.job_id), RenderQueryLink("model", job.model),
+       RenderState(GetJobStateName(job.state)),
+       job.candidate_state.empty() ? EscapeHtml(job.version) : "candidate " + RenderCandidate(job),
+       RenderTimeAfterSubmission(job, 0),
+       job.HasEnded() ? RenderTimeAfterSubmission(job, job.seconds.total) : "",
+       FormatDuration(GetQueueSeconds(job)), FormatDuration(job.GetRunSeconds()),
+       RenderJobResult(job)}};
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include "coordinator/api/page/chart.h"
 #include "coordinator/api/page/html.h"
 #include "coordinator/api/page/sections.h"
+#include "protocol/promote_command.h"
 
 namespace dsgd {
 namespace {
@@ -24,6 +25,7 @@ struct VersionRecord {
   Json validation;
   std::optional<double> run_seconds;
   std::string rollback_text;
+  bool is_promoted = false;
   bool is_deleted = true;
   std::string availability = "readable";
 };
@@ -34,11 +36,13 @@ VersionHistory CollectVersions(const ClusterOverview& overview, const std::vecto
                                const std::string& model) {
   VersionHistory history;
   for (const JobView& job : jobs) {
-    if (job.model != model || job.state != JobState::kCommitted) continue;
-    history[job.version.value()] = {.committed_at_ms = job.GetEndTimeMs(),
-                                    .job_id = job.job_id,
-                                    .validation = job.progress.validation,
-                                    .run_seconds = job.GetRunSeconds()};
+    const std::optional<uint64_t> number = job.version ? job.version : job.promoted_version;
+    if (job.model != model || !number) continue;
+    history[*number] = {.committed_at_ms = job.GetEndTimeMs(),
+                        .job_id = job.job_id,
+                        .validation = job.progress.validation,
+                        .run_seconds = job.GetRunSeconds(),
+                        .is_promoted = job.promoted_version.has_value()};
   }
   const Json versions = overview.versions.value(model, Json::array());
   // An older version may still exist, so it must not appear as deleted.
@@ -83,7 +87,8 @@ std::string RenderOrigin(const VersionRecord& record) {
   if (!record.rollback_text.empty()) {
     return fmt::format(R"(<span class="warning">{}</span>)", record.rollback_text);
   }
-  return record.job_id.is_null() ? "" : RenderQueryLink("job", record.job_id);
+  if (record.job_id.is_null()) return "";
+  return (record.is_promoted ? "promoted from " : "") + RenderQueryLink("job", record.job_id);
 }
 
 // Returns the cells of a version from its number to its metrics.
@@ -100,11 +105,19 @@ std::vector<std::string> RenderVersionCells(uint64_t number, const VersionRecord
 std::string RenderModelAlerts(const ClusterOverview& overview, const std::vector<JobView>& jobs) {
   std::string html;
   for (const auto& [model, job] : FindLastEndedJobs(jobs)) {
-    if (job->state != JobState::kFailed) continue;
+    if (!job->HasUnresolvedFailure()) continue;
     html += RenderParagraph(
         "alert",
         fmt::format("The last job of model {}, {}, failed: {}", RenderQueryLink("model", model),
                     RenderQueryLink("job", job->job_id), EscapeHtml(job->error)));
+  }
+  for (const JobView& job : jobs) {
+    if (job.candidate_state != "available") continue;
+    html += RenderParagraph(
+        "warning",
+        fmt::format("Model {} has a candidate from {}. To commit it, run <code>{}</code>",
+                    RenderQueryLink("model", job.model), RenderQueryLink("job", job.job_id),
+                    EscapeHtml(FormatPromoteCommand(job.model, job.job_id))));
   }
   for (const Json& model : overview.models) {
     for (const PublicationView& publication : ListPublications(model)) {

@@ -34,7 +34,7 @@ std::string RenderValidationReport(const JobView& job);
 
 // model_sections.cc
 
-// Names the models whose last job or newest publication has failed.
+// Names the models whose last job or newest publication has failed, or that have a candidate.
 std::string RenderModelAlerts(const ClusterOverview& overview, const std::vector<JobView>& jobs);
 std::string RenderModels(const ClusterOverview& overview, const std::vector<JobView>& jobs);
 std::string RenderModel(const ClusterOverview& overview, const std::vector<JobView>& jobs,
