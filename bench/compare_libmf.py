@@ -125,7 +125,16 @@ class Dsgd:
         """Save a model, and return the seconds of training and in all."""
         start_time = time.monotonic()
         status = run_json(
-            *(self.dsgd, "train", *self.job, "--epochs", epoch_count, "--output", self.model),
+            *(
+                self.dsgd,
+                "train",
+                *self.job,
+                "--epochs",
+                epoch_count,
+                "--output",
+                self.model,
+                "--overwrite",
+            ),
             *("--threads", self.thread_count, "--progress", "none"),
         )
         return status["seconds"]["train"], time.monotonic() - start_time
@@ -175,7 +184,7 @@ class DsgdCluster(Dsgd):
         with start_cluster(self.dsgd, directory, *options) as cluster:
             start_time = time.monotonic()
             status = cluster.train_model("model", *self.job, "--epochs", epoch_count)
-            cluster.run_json("model", "export", "model", "--output", self.model)
+            cluster.run_json("model", "export", "model", "--output", self.model, "--overwrite")
             total_seconds = time.monotonic() - start_time
         shutil.rmtree(directory)
         return status["seconds"]["train"], total_seconds

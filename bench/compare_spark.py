@@ -115,7 +115,7 @@ class Comparison:
             start_time = time.monotonic()
             cluster.train_model("model", *self.job, "--epochs", epoch_count)
             commit_seconds = time.monotonic() - start_time
-            cluster.run_json("model", "export", "model", "--output", model)
+            cluster.run_json("model", "export", "model", "--output", model, "--overwrite")
             return time.monotonic() - start_time, commit_seconds
 
     def measure_run(self, program: str, epoch_count: int) -> Measurement:

@@ -72,7 +72,13 @@ class Comparison:
     def run_dsgd(self, *options: object) -> float:
         """Return the seconds that the command took."""
         command = "recommend" if self.side == "user" else "similar"
-        options += ("--top-k", self.arguments.top_k, "--output", self.directory / "table")
+        options += (
+            "--top-k",
+            self.arguments.top_k,
+            "--output",
+            self.directory / "table",
+            "--overwrite",
+        )
         start_time = time.monotonic()
         run_json(self.arguments.dsgd, command, self.arguments.model, *options)
         return time.monotonic() - start_time

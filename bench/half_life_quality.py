@@ -73,7 +73,15 @@ def main() -> None:
 
         def measure_variant(label: str, rows: pd.DataFrame, options: list[str]) -> None:
             rows.to_parquet(train_path, index=False)
-            command = ["train", train_path, "--output", model_path, "--objective=plays", *options]
+            command = [
+                "train",
+                train_path,
+                "--output",
+                model_path,
+                "--overwrite",
+                "--objective=plays",
+                *options,
+            ]
             command += ["--rank", arguments.rank, "--seed", arguments.seed, "--progress=none"]
             run_json(arguments.dsgd, *command)
             for name in tests:

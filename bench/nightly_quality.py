@@ -47,7 +47,15 @@ def measure_split(arguments: argparse.Namespace, split: Path, directory: Path) -
     def train_model(name: str, *options: object) -> Any:
         return run_json(
             *(arguments.dsgd, "train", inputs, "--objective", arguments.objective, *options),
-            *("--threads", arguments.threads, "--progress", "none", "--output", directory / name),
+            *(
+                "--threads",
+                arguments.threads,
+                "--progress",
+                "none",
+                "--output",
+                directory / name,
+                "--overwrite",
+            ),
         )
 
     statuses = []

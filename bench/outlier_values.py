@@ -5,6 +5,7 @@ from __future__ import annotations
 
 import argparse
 import json
+import shutil
 import subprocess
 import tempfile
 from pathlib import Path
@@ -61,6 +62,7 @@ def main() -> None:
             print(f"{case}: item means {(errors**2).mean() ** 0.5:.3f}")
             for index, executable in enumerate(executables):
                 options = f"--validation test.parquet --rank 16 --output model-{index}"
+                shutil.rmtree(f"{directory}/model-{index}", ignore_errors=True)
                 status = run_dsgd(executable, f"train train.parquet {options}")
                 if status["error"]:
                     print(f"  {executable}: {status['error']}")

@@ -22,7 +22,9 @@ def measure_publication(cluster: Cluster, target: Path, top_k: int) -> None:
     for worker in workers:
         (worker / "clear_refs").write_text("5")  # Resets VmHWM.
     start_time = time.monotonic()
-    cluster.run_json("model", "publish", "m", target, *(["--top-k", top_k] if top_k else []))
+    cluster.run_json(
+        "model", "publish", "m", target, "--overwrite", *(["--top-k", top_k] if top_k else [])
+    )
     seconds = time.monotonic() - start_time
     statuses = "".join((worker / "status").read_text() for worker in workers)
     peak_kibibytes = max(map(int, re.findall(r"VmHWM:\s+(\d+)", statuses)))

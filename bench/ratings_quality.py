@@ -43,7 +43,7 @@ def measure_split(arguments: argparse.Namespace, split: Path, directory: Path) -
         return run_json(
             *(arguments.dsgd, "train", split / "train.parquet", "--rank", arguments.rank, *options),
             *("--validation", split / "test.parquet", "--threads", arguments.threads),
-            *("--progress", "none", "--output", directory / "model"),
+            *("--progress", "none", "--output", directory / "model", "--overwrite"),
         )
 
     default = train_model()

@@ -20,7 +20,9 @@ def measure_model(arguments: argparse.Namespace, options: list[str]) -> float:
     with tempfile.TemporaryDirectory() as directory:
         model = Path(directory) / "model"
         training = [arguments.input, time_column, "--until", arguments.test_after, *options]
-        run_json(arguments.dsgd, "train", *training, "--output", model, "--progress=none")
+        run_json(
+            arguments.dsgd, "train", *training, "--output", model, "--overwrite", "--progress=none"
+        )
         window = ["--validation-after", arguments.test_after, "--until", arguments.test_until]
         test = ["--test", arguments.input, time_column, *window]
         metrics = run_json(arguments.dsgd, "evaluate", model, *test)

@@ -48,7 +48,7 @@ def measure_with_ratings(arguments: argparse.Namespace, directory: Path) -> None
     marked = [write_rows(marks, directory / "marks")]
     all_pairs = [known, "--value-column=none"]
     model = directory / "model"
-    training = ["train", "--output", model, "--objective=plays", "--progress=none"]
+    training = ["train", "--output", model, "--overwrite", "--objective=plays", "--progress=none"]
     variants: dict[str, list[object]] = {
         "marks": [*marked],
         "marks + likes": [*marked, *likes, "--neutral-rating=3"],
@@ -74,7 +74,7 @@ def measure_half_life(arguments: argparse.Namespace, directory: Path) -> None:
     early_test = test[test.timestamp < test.timestamp.min() + 30 * 86_400]
     tests = [write_rows(test, directory / "all"), write_rows(early_test, directory / "30-days")]
     model = directory / "model"
-    training = ["train", write_rows(train, directory / "train"), "--output", model]
+    training = ["train", write_rows(train, directory / "train"), "--output", model, "--overwrite"]
     training += ["--time-column=timestamp", "--progress=none", "--rank", arguments.rank]
     for half_life in arguments.half_lives:
         options = [] if half_life == "none" else ["--half-life", half_life]

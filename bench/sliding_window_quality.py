@@ -37,7 +37,7 @@ def measure_nights(dsgd: Path, days: list[Path], options: list[str], directory: 
         run_json(
             dsgd,
             *("train", window, "--objective", "plays", "--progress", "none", *options),
-            *("--output", directory / str(name), *warm_start),
+            *("--output", directory / str(name), "--overwrite", *warm_start),
         )
 
     for night in range(NIGHT_COUNT + 1):

@@ -38,7 +38,7 @@ def list_initial_jobs(rows: pd.DataFrame) -> Iterator[tuple[str, pd.DataFrame, l
 
 def measure_split(dsgd: Path, split: Path, directory: Path) -> None:
     model = directory / "model"
-    output = ("--output", model, "--progress", "none")
+    output = ("--output", model, "--overwrite", "--progress", "none")
 
     def print_result(name: str, *options: object) -> None:
         inputs = (split / "train.parquet", "--validation", split / "test.parquet")

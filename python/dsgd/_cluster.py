@@ -134,10 +134,24 @@ class Cluster:
         return list(self._run("model", "delete", name, all=True)["deleted_versions"])
 
     def export(
-        self, name: str, output: Location, version: int | None = None, shard: str | None = None
+        self,
+        name: str,
+        output: Location,
+        version: int | None = None,
+        shard: str | None = None,
+        *,
+        overwrite: bool = False,
     ) -> int:
         """Write a version, or its shard "I/N", to a directory or s3://, and return its number."""
-        result = self._run("model", "export", name, output=output, version=version, shard=shard)
+        result = self._run(
+            "model",
+            "export",
+            name,
+            output=output,
+            version=version,
+            shard=shard,
+            overwrite=overwrite,
+        )
         return int(result["version"])
 
     def publish(
@@ -148,6 +162,7 @@ class Cluster:
         top_k: int | None = None,
         *,
         keep_versions: int | None = None,
+        overwrite: bool = False,
         request_id: str | None = None,
     ) -> int:
         """Write a version from the workers to a shared directory or s3://; return its number."""
@@ -159,13 +174,28 @@ class Cluster:
             version=version,
             top_k=top_k,
             keep_versions=keep_versions,
+            overwrite=overwrite,
             request_id=request_id,
         )
         return int(result["version"])
 
-    def import_model(self, name: str, location: Location, request_id: str | None = None) -> int:
+    def import_model(
+        self,
+        name: str,
+        location: Location,
+        request_id: str | None = None,
+        *,
+        allow_unverified: bool = False,
+    ) -> int:
         """Commit the model directory at `location` as the next version, and return its number."""
-        result = self._run("model", "import", name, str(location), request_id=request_id)
+        result = self._run(
+            "model",
+            "import",
+            name,
+            str(location),
+            request_id=request_id,
+            allow_unverified=allow_unverified,
+        )
         return int(result["version"])
 
     def load_factors(self, name: str, version: int | None = None) -> Factors:

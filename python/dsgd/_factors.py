@@ -138,7 +138,7 @@ def load_table(directory: Any, table: str, metadata: dict[str, Any]) -> FactorTa
     return FactorTable(ids.to_numpy()[order], features, biases)
 
 
-def load_model(file_system: Any) -> Factors:
+def load_model(file_system: Any, allow_unverified: bool) -> Factors:
     """Load and verify the model in the root of `file_system`, or the one that latest.json names."""
     latest = None
     with contextlib.suppress(OSError):  # The read of model.json reports a real failure.
@@ -146,6 +146,11 @@ def load_model(file_system: Any) -> Factors:
         file_system = pyarrow.fs.SubTreeFileSystem(latest["path"].rpartition("/")[2], file_system)
     text = read_file(file_system, "model.json")
     metadata = json.loads(text)
+    if "checksum" not in metadata and not allow_unverified:
+        raise DsgdError(
+            "the model has no checksums, as before release 0.4.0, so damage can go undetected; "
+            "export the version again, or pass allow_unverified=True"
+        )
     if "checksum" in metadata and metadata["checksum"] != compute_metadata_checksum(text):
         raise DsgdError("model.json does not match its checksum")
     if latest and latest["digest"] != metadata["digest"]:
@@ -157,15 +162,15 @@ def load_model(file_system: Any) -> Factors:
     return Factors(users, items, metadata["global_bias"], metadata)
 
 
-def load_factors(directory: Location) -> Factors:
+def load_factors(directory: Location, *, allow_unverified: bool = False) -> Factors:
     """Load a model directory, local or on S3, or one shard of an export.
 
     The root of a publication to ROOT/{version} gives its newest version. A file that does not match
-    its checksum raises DsgdError.
+    its checksum raises DsgdError, and so does a model without checksums unless `allow_unverified`.
     """
     file_system = open_directory(re.sub(r"/[^/]*\{version\}[^/]*/?$", "", os.fspath(directory)))
     # PyArrow does not retry an incomplete reply of S3, which then looks like a damaged file.
     for _ in range(S3_RETRY_COUNT if os.fspath(directory).startswith("s3://") else 0):
         with contextlib.suppress(DsgdError, OSError, ValueError, KeyError, pa.ArrowException):
-            return load_model(file_system)
-    return load_model(file_system)
+            return load_model(file_system, allow_unverified)
+    return load_model(file_system, allow_unverified)

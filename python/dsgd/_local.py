@@ -11,6 +11,8 @@ def train(
     ratings: Ratings,
     output: Location,
     *,
+    overwrite: bool = False,
+    allow_unverified: bool = False,
     validation: Ratings | None = None,
     with_ratings: Ratings | None = None,
     user_groups: Ratings | None = None,
@@ -19,11 +21,16 @@ def train(
     progress: bool = True,
     **options: Unpack[TrainingOptions],
 ) -> JobStatus:
-    """Write a model to the directory `output`, with the same bits that a cluster would give."""
+    """Write a model to the directory `output`, with the same bits that a cluster would give.
+
+    `overwrite` replaces a model there. `allow_unverified` accepts a warm start without checksums.
+    """
     with StagedInputs() as staged:
         arguments = ["train", *staged.add_input(ratings)]
         local_options = {
             "output": output,
+            "overwrite": overwrite,
+            "allow_unverified": allow_unverified,
             "validation": staged.add_input(validation),
             "with_ratings": staged.add_input(with_ratings),
             "user_groups": staged.add_input(user_groups),

@@ -58,13 +58,18 @@ class Model:
     """The model in a directory or, with `cluster_options`, NAME or NAME@VERSION on a cluster.
 
     Each query scans the model once. For many users or items, ask for a table.
+    `allow_unverified` accepts a directory without checksums.
     """
 
     def __init__(
-        self, location: Location, cluster_options: Mapping[str, object] | None = None
+        self,
+        location: Location,
+        cluster_options: Mapping[str, object] | None = None,
+        *,
+        allow_unverified: bool = False,
     ) -> None:
         self._location = format_location(location) if cluster_options is None else str(location)
-        self._cluster_options = cluster_options or {}
+        self._options = {**(cluster_options or {}), "allow_unverified": allow_unverified}
 
     def recommend(
         self,
@@ -139,10 +144,12 @@ class Model:
         exclude: Iterable[Id] = (),
         *,
         exclude_rated: Ratings | None = None,
+        overwrite: bool = False,
         **options: Unpack[TableOptions],
     ) -> dict[str, Any]:
         """Write the table of every user to a directory or s3://, without holding it in memory."""
-        return self._write_table("user", None, output, top_k, exclude, exclude_rated, options)
+        table_options = {**options, "overwrite": overwrite}
+        return self._write_table("user", None, output, top_k, exclude, exclude_rated, table_options)
 
     def write_similar_items(
         self,
@@ -150,10 +157,12 @@ class Model:
         top_k: int = 10,
         exclude: Iterable[Id] = (),
         *,
+        overwrite: bool = False,
         threads: int | None = None,
     ) -> dict[str, Any]:
         """Write the table of every item to a directory or s3://, without holding it in memory."""
-        return self._write_table("item", None, output, top_k, exclude, None, {"threads": threads})
+        options = {"threads": threads, "overwrite": overwrite}
+        return self._write_table("item", None, output, top_k, exclude, None, options)
 
     def evaluate(
         self,
@@ -234,4 +243,4 @@ class Model:
             return cast(RankedItems, self._run_query(command, top_k=top_k, **options))
 
     def _run_query(self, command: str, **options: object) -> Any:
-        return run_command([command, self._location], {**self._cluster_options, **options})
+        return run_command([command, self._location], {**self._options, **options})

@@ -78,6 +78,7 @@ class JobOptions(TrainingOptions, total=False):
     keep_versions: int
     publish: Location
     publish_top_k: int
+    overwrite: bool
 
 
 class TransferStatus(TypedDict):
@@ -92,6 +93,7 @@ class TransferStatus(TypedDict):
     location: str
     top_k: int
     keep_versions: NotRequired[int]
+    overwrite: NotRequired[bool]
     is_superseded: NotRequired[bool]
     warnings: list[str]
     error: str | None

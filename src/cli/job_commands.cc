@@ -4,6 +4,7 @@
 #include "cli/api_command.h"
 #include "cli/commands.h"
 #include "cli/job_display.h"
+#include "cli/model_directory_options.h"
 #include "cli/shared_options.h"
 #include "cli/text_format.h"
 #include "client/cluster_model.h"
@@ -180,6 +181,8 @@ void AddSubmitCommand(CLI::App& app) {
       "After the commit, the workers write the version to this shared directory or s3:// prefix; "
       "DIR/{version} gives each version its own",
       request);
+  job.add_flag_callback(
+      "--overwrite", [&request] { request["overwrite"] = true; }, kOverwritePublicationHelp);
   AddRequestField<uint32_t>(
       job, "--publish-top-k", "/publish_top_k",
       "Also publish this many recommendations per user, without the user's items in the input",

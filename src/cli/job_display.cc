@@ -83,6 +83,7 @@ std::string FormatPublishArguments(const Json& publication) {
   if (const uint64_t count = publication.value("keep_versions", uint64_t{0})) {
     text += fmt::format(" --keep-versions {}", count);
   }
+  if (publication.value("overwrite", false)) text += " --overwrite";
   return text;
 }
 

@@ -7,6 +7,7 @@
 #include "cli/api_command.h"
 #include "cli/commands.h"
 #include "cli/job_display.h"
+#include "cli/model_directory_options.h"
 #include "cli/shared_options.h"
 #include "cli/text_format.h"
 #include "client/cluster_model.h"
@@ -25,6 +26,8 @@ struct ModelArguments {
   std::string location;
   std::optional<uint32_t> top_k;
   std::optional<uint32_t> keep_versions;
+  bool overwrites = false;
+  bool allows_unverified = false;
   std::string shard = "0/1";
   size_t thread_count = 0;
 };
@@ -74,8 +77,9 @@ void ExportModel(const ModelArguments& arguments, ApiClient& client, const Outpu
   const auto selection = ExportShard::Parse(arguments.shard);
   const auto reference = ModelReference::Parse(arguments.name, arguments.version);
   const ClusterModel model(client, reference);
-  const auto model_output =
-      ModelOutput::Open(arguments.location, {model.GetInfo().digest, selection});
+  const auto model_output = ModelOutput::Open(
+      arguments.location,
+      {.digest = model.GetInfo().digest, .shard = selection, .overwrites = arguments.overwrites});
   ThreadPool pool(arguments.thread_count);
   const auto fetch_shard = [&](uint32_t stripe) { return model.FetchShard(stripe); };
   WriteModel(model.GetMetadata(), model.GetPartCount(), fetch_shard, selection, pool,
@@ -93,6 +97,8 @@ Json RunTransfer(const std::string& path, const ModelArguments& arguments, ApiCl
   const Json request = {{"location", MakeAbsoluteLocation(arguments.location)},
                         {"top_k", arguments.top_k},
                         {"keep_versions", arguments.keep_versions},
+                        {"overwrite", arguments.overwrites},
+                        {"allow_unverified", arguments.allows_unverified},
                         {"request_id", arguments.request_id}};
   Json status =
       WaitForTransfer(client, client.Post(path, request), kWaitTimeoutFactor * client.GetTimeout());
@@ -150,6 +156,7 @@ void AddModelCommands(CLI::App& app) {
       ->required();
   export_command.add_option("--shard", arguments->shard,
                             "I/N writes only the I-th of N disjoint sets of rows, from 0");
+  AddOverwriteFlag(export_command, arguments->overwrites);
   AddThreadsOption(export_command, arguments->thread_count);
 
   CLI::App& publish = add_command(
@@ -159,8 +166,10 @@ void AddModelCommands(CLI::App& app) {
                      "As --publish-top-k, for a version whose job had that option");
   publish.add_option("--keep-versions", arguments->keep_versions,
                      "Delete all but this many versions from a LOCATION with {version}");
+  publish.add_flag("--overwrite", arguments->overwrites, kOverwritePublicationHelp);
   CLI::App& import_command =
       add_command("import", "Commit a model directory as the next version", ImportModel);
+  AddAllowUnverifiedFlag(import_command, arguments->allows_unverified);
   for (CLI::App* command : {&publish, &import_command}) {
     command
         ->add_option("LOCATION", arguments->location,

@@ -9,6 +9,7 @@
 #include "base/thread_pool.h"
 #include "cli/api_command.h"
 #include "cli/commands.h"
+#include "cli/model_directory_options.h"
 #include "cli/report_display.h"
 #include "cli/shared_options.h"
 #include "cli/text_format.h"
@@ -28,6 +29,7 @@ namespace {
 struct QueryArguments {
   std::string model;
   std::optional<uint64_t> version;
+  bool allows_unverified = false;
   ClusterArguments cluster;
   size_t thread_count = 0;
 
@@ -38,6 +40,7 @@ struct QueryArguments {
   EvaluationOptions evaluation;
 
   std::optional<std::string> table_output;
+  bool overwrites = false;
   bool selects_all = false;
   std::vector<std::string> selected_ids;
 };
@@ -68,7 +71,7 @@ class Query {
   Query(const QueryArguments& arguments, const Output& output)
       : arguments_(arguments), output_(output), pool_(arguments.thread_count) {
     if (IsDirectoryQuery(arguments)) {
-      model_ = OpenModelDirectory(arguments.model);
+      model_ = OpenVerifiedModelDirectory(arguments.model, arguments.allows_unverified);
     } else {
       const auto reference = ModelReference::Parse(arguments.model, arguments.version);
       client_ = arguments.cluster.Connect();
@@ -117,8 +120,11 @@ class Query {
   }
 
   void WriteTable(Side side, const std::string& location) {
-    RankingTableOptions options{
-        .side = side, .query = query_, .rated_input = arguments_.rated_input, .output = location};
+    RankingTableOptions options{.side = side,
+                                .query = query_,
+                                .rated_input = arguments_.rated_input,
+                                .output = location,
+                                .overwrites = arguments_.overwrites};
     if (!arguments_.selects_all) {
       options.selected_ids = ResolveQueryIds(*model_, side, arguments_.selected_ids, pool_);
       for (size_t index = 0; index < arguments_.selected_ids.size(); ++index) {
@@ -291,6 +297,7 @@ void AddTableOptions(CLI::App& command, const std::string& row_name,
                         "The same for the ids in this file, one per line", arguments.selected_ids);
   CLI::Option* output = command.add_option("--output", arguments.table_output,
                                            "A directory or s3:// prefix for the Parquet table");
+  AddOverwriteFlag(command, arguments.overwrites)->needs(output);
   all->needs(output)->excludes(file);
   file->needs(output);
   output->each([all, file](const std::string&) {
@@ -351,6 +358,7 @@ void AddQueryCommands(CLI::App& app) {
     command.add_option("--version", arguments->version, "The version (default: the newest)");
     arguments->cluster.AddOptions(command);
     AddThreadsOption(command, arguments->thread_count);
+    AddAllowUnverifiedFlag(command, arguments->allows_unverified);
     return command;
   };
   AddRecommendOptions(add_command("recommend", "List a user's best items", RunRecommend),

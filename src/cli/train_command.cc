@@ -6,6 +6,7 @@
 #include "base/thread_pool.h"
 #include "cli/commands.h"
 #include "cli/job_display.h"
+#include "cli/model_directory_options.h"
 #include "cli/shared_options.h"
 #include "ingest/memory_guard.h"
 #include "ingest/memory_limit.h"
@@ -23,7 +24,9 @@ using Clock = std::chrono::steady_clock;
 struct TrainArguments {
   LocalTrainingSpec spec;
   std::string output_location;
+  bool overwrites = false;
   std::string warm_start_location;
+  bool allows_unverified = false;
   size_t thread_count = 0;
   ProgressFormat progress_format = ProgressFormat::kAuto;
 };
@@ -31,14 +34,16 @@ struct TrainArguments {
 void TrainModel(const TrainArguments& arguments, JobStatus& status) {
   const ReleaseHandle heap_reservation = ReserveHeapInLargeSteps();
   SetProcessMemoryLimit(arguments.spec.memory_limit_bytes);
-  const auto model_output = ModelOutput::Open(arguments.output_location);
+  const auto model_output =
+      ModelOutput::Open(arguments.output_location, {.overwrites = arguments.overwrites});
   ThreadPool pool(arguments.thread_count);
   ProgressDisplay display(arguments.progress_format);
   display.Update(status);
 
   LocalTrainingSpec spec = arguments.spec;
   if (!arguments.warm_start_location.empty()) {
-    const auto warm_start = OpenModelDirectory(arguments.warm_start_location);
+    const auto warm_start =
+        OpenVerifiedModelDirectory(arguments.warm_start_location, arguments.allows_unverified);
     spec.warm_start_metadata = warm_start->GetMetadata().get<ModelMetadata>();
     const ModelMetadata& metadata = *spec.warm_start_metadata;
     CheckMemoryLimit(
@@ -85,8 +90,10 @@ void AddTrainCommand(CLI::App& app) {
   AddTrainingOptions(command, arguments->spec.input, arguments->spec.options);
   command.add_option("--output", arguments->output_location, "Model directory or s3:// prefix")
       ->required();
+  AddOverwriteFlag(command, arguments->overwrites);
   command.add_option("--warm-start", arguments->warm_start_location,
                      "Align with this model directory; ratings also start from its rows");
+  AddAllowUnverifiedFlag(command, arguments->allows_unverified);
   command
       .add_option("--memory-limit", arguments->spec.memory_limit_bytes,
                   "Fail if training needs more memory than this, such as 16GiB")

@@ -80,6 +80,14 @@ void FactorSource::SetMetadata(const Json& metadata) {
   info_ = ModelInfo::Parse(metadata);
 }
 
+std::unique_ptr<FactorSource> OpenVerifiedModelDirectory(const std::string& location,
+                                                         bool allows_unverified) {
+  std::unique_ptr<FactorSource> source = OpenModelDirectory(location);
+  if (!allows_unverified && !HasChecksum(source->GetMetadata()))
+    throw MakeUnverifiedError(location);
+  return source;
+}
+
 std::map<IdView, FactorRow> FindRows(const FactorSource& source, Side side,
                                      const std::set<IdView>& ids, Executor& executor) {
   std::mutex mutex;

@@ -109,6 +109,11 @@ std::string FindModelDirectory(const std::string& location,
 std::unique_ptr<FactorSource> OpenModelDirectory(const std::string& location,
                                                  const std::vector<std::string>& roots = {});
 
+// As OpenModelDirectory, but throws MakeUnverifiedError for a directory without checksums unless
+// `allows_unverified`.
+std::unique_ptr<FactorSource> OpenVerifiedModelDirectory(const std::string& location,
+                                                         bool allows_unverified);
+
 // The result borrows the strings of `texts`.
 template <typename Texts>
 std::set<IdView> ViewIds(const Texts& texts) {

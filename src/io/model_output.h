@@ -38,6 +38,7 @@ struct ExportIdentity {
   OutputKind kind = OutputKind::kModel;
   size_t top_k = 0;   // Of a ranking table.
   std::string query;  // The model and all other options that determine the rows of a ranking table.
+  bool overwrites = false;  // Whether it may replace a local directory that has other content.
 };
 
 struct RankingTableSchema {
@@ -62,8 +63,9 @@ using RankingProducer = std::function<void(const RankingConsumer&)>;
 class ModelOutput {
  public:
   // Fails at once, with kConflict or kIo, if `location` is not writable or holds anything but a
-  // model. A local model is replaced on commit. S3 has no atomic rename, so a model there is
-  // refused unless it has `identity`, in which case only its missing parts are written.
+  // model. A local model is replaced on commit if `identity.overwrites`, and otherwise must have
+  // the same bytes. S3 has no atomic rename, so a model there is refused unless it has `identity`,
+  // in which case only its missing parts are written.
   static std::unique_ptr<ModelOutput> Open(const std::string& location,
                                            const ExportIdentity& identity = {});
 

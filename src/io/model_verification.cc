@@ -52,6 +52,13 @@ bool HasWrongChecksum(const Json& metadata) {
   return HasChecksum(metadata) && metadata[kChecksumKey] != ComputeMetadataChecksum(metadata);
 }
 
+Error MakeUnverifiedError(const std::string& location) {
+  return {ErrorCode::kInvalidInput,
+          "{} has no checksums, as before release 0.4.0, so damage can go undetected; export "
+          "the version again, or pass --allow-unverified",
+          location};
+}
+
 void VerifyMetadataChecksum(const Json& metadata) {
   if (HasWrongChecksum(metadata)) {
     throw Error(ErrorCode::kCorruption, "model.json does not match its checksum");

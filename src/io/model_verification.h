@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 
+#include "base/error.h"
 #include "base/json.h"
 #include "io/factor_source.h"
 
@@ -28,6 +29,9 @@ std::string FindPartPath(const Json& metadata, Side side, uint32_t stripe);
 
 // Returns the footer's checksum of a part whose rows have `summary`.
 std::string FormatPartChecksum(const PartSummary& summary, Side side, uint32_t stripe);
+
+// Returns the error for a directory without checksums, which needs --allow-unverified.
+Error MakeUnverifiedError(const std::string& location);
 
 // These throw kCorruption.
 void VerifyMetadataChecksum(const Json& metadata);

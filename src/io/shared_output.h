@@ -27,6 +27,9 @@ struct Publication {
   uint64_t version = 0;
   uint64_t last_version = 0;   // The highest number that the cluster has given to `model`.
   uint64_t keep_versions = 0;  // Under a versioned location; 0 keeps all.
+  // Allows what can mislead a reader: replacing a directory, deleting the version that latest.json
+  // has just named, and writing latest.json on an S3 server without conditional copies.
+  bool overwrites = false;
   std::string catalog_id;
   std::function<void()> report_progress = [] {
   };  // Commit calls it for each version that it deletes.

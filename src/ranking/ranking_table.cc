@@ -189,9 +189,10 @@ RankingTableSummary WriteRankingTable(const FactorSource& model, const RankingTa
       options.selected_ids.value_or(std::vector<std::string>()), options.query.excluded_ids,
       Json{model.GetInfo().global_bias, rated_input}.dump(-1, ' ', false,
                                                           Json::error_handler_t::replace));
-  const auto output = ModelOutput::Open(
-      options.output,
-      {.kind = OutputKind::kRankingTable, .top_k = options.query.top_k, .query = query});
+  const auto output = ModelOutput::Open(options.output, {.kind = OutputKind::kRankingTable,
+                                                         .top_k = options.query.top_k,
+                                                         .query = query,
+                                                         .overwrites = options.overwrites});
   const auto rated_source =
       options.rated_input.inputs.empty()
           ? nullptr

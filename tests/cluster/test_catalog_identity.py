@@ -267,7 +267,7 @@ def test_shards_that_are_merged_into_a_stopped_node_are_kept(create_cluster, pat
 def test_a_restored_backup_repeats_no_job_and_abandons_no_shard(create_cluster, tmp_path):
     cluster = create_cluster(meta_count=1, worker_count=4)
     meta_directory = cluster.get_data_directory("meta-0")
-    publication = ("--publish", tmp_path / "root/{version}", "--keep-versions", 1)
+    publication = ("--publish", tmp_path / "root/{version}", "--keep-versions", 1, "--overwrite")
     with cluster:
         cluster.run_job(1, model="other")
         cluster.kill(*cluster.list_nodes("worker"))

@@ -19,9 +19,6 @@ try:
 except OSError:
     print("error")
 """
-OPEN_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="PyArrow skips files that vanish while it lists"
-)
 
 
 @pytest.fixture(scope="module")
@@ -85,17 +82,57 @@ def test_a_repeated_publication_repairs_only_damaged_parts(shared_cluster, tmp_p
     assert intact.stat().st_ino == inode
 
 
-@OPEN_BUG
-@pytest.mark.parametrize("kind", ["exchanged", "expired"])
-def test_a_reader_of_a_removed_model_gets_a_whole_table_or_an_error(
+@pytest.mark.parametrize("kind", ["submit", "publish", "export", "train", "recommend", "expired"])
+def test_only_overwrite_removes_a_table_that_a_reader_may_be_listing(
     shared_cluster, read_during, tmp_path, kind
 ):
-    location = tmp_path / ("{version}" if kind == "expired" else "1")
-    job = ["submit", *JOB, "--model", kind, "--publish", location, "--keep-versions", 1]
+    model, output = f"removed-{kind}", tmp_path / "1"
+
+    def write_output(seed, *options, **run_options):
+        job = [*JOB[:-1], "--seed", seed]
+        submission = ["submit", *job, "--wait", "--model", model]
+        if kind in ("publish", "export", "recommend"):
+            shared_cluster.run(*submission)
+        command = {
+            "submit": [*submission, "--publish", output],
+            "publish": ["model", "publish", model, output],
+            "export": ["model", "export", model, "--output", output],
+            "train": ["train", *job, "--output", output],
+            "recommend": ["recommend", model, "--all-users", "--output", output],
+            "expired": [*submission, "--publish", tmp_path / "{version}", "--keep-versions"],
+        }[kind]
+        if kind == "expired":
+            command.append(2 if seed == 1 else 1)
+        return shared_cluster.run(*command, *options, **run_options)
+
+    def expect_refusal():
+        assert "pass --overwrite" in write_output(2, expected_exit_code=1).stderr
+
+    write_output(1)
+    files = read_tree(tmp_path)
+    table = output if kind == "recommend" else output / "users.parquet"
+    assert read_during(table, expect_refusal) == len(pq.read_table(table)) > 0
+    assert read_tree(tmp_path) == files
+    write_output(2, "--overwrite")
+    assert not files.keys() <= read_tree(tmp_path).keys()
+
+
+def test_retention_keeps_the_version_that_a_reader_has_just_resolved(
+    shared_cluster, read_during, tmp_path
+):
+    job = ["submit", *JOB, "--model", "kept", "--publish", tmp_path / "{version}"]
+    job += ["--keep-versions", 2]
     shared_cluster.run(*job)
     table = tmp_path / "1/users.parquet"
-    expected_count = len(pq.read_table(table))
-    assert read_during(table, lambda: shared_cluster.run(*job, "--seed", 9)) in (
-        expected_count,
-        None,
-    )
+    row_count = read_during(table, lambda: shared_cluster.run(*job, "--seed", 9))
+    assert row_count == len(pq.read_table(table)) > 0
+
+
+def test_another_top_k_needs_overwrite(shared_cluster, tmp_path):
+    shared_cluster.run("submit", *JOB, "--model", "k", "--publish", tmp_path, "--publish-top-k", 3)
+    files = read_tree(tmp_path)
+    command = ["model", "publish", "k", tmp_path, "--request-id", "other-top-k", "--top-k"]
+    assert "pass --overwrite" in shared_cluster.run(*command, 4, expected_exit_code=1).stderr
+    assert read_tree(tmp_path) == files
+    shared_cluster.run(*command, 4, "--overwrite")
+    assert len(pq.read_table(tmp_path / "recommendations.parquet")["items"][0]) == 4

@@ -8,7 +8,7 @@ import tarfile
 import dsgd
 import pyarrow.parquet as pq
 import pytest
-from support.local_cluster import REPOSITORY, run_dsgd
+from support.local_cluster import DSGD_BINARY, REPOSITORY, run_dsgd
 
 OPTIONS = ["--rank", 4, "--epochs", 1, "--grid-size", 2]
 JOB = ["synthetic:ratings=20000", *OPTIONS]
@@ -47,7 +47,7 @@ def test_every_reader_refuses_a_damaged_model(shared_cluster, intact_root, tmp_p
     if damage == "model.json":
         update_json(root / "1/model.json", global_bias=1.5)
     elif damage == "latest.json":
-        run_dsgd("train", *JOB, "--seed", 9, "--output", root / "1")
+        run_dsgd("train", *JOB, "--seed", 9, "--output", root / "1", "--overwrite")
         expected_error = "holds another model"
     else:
         user_id = flip_bit(root / "1", damage, 31)
@@ -89,26 +89,40 @@ def extract_models(archive_name, output_directory):
 @pytest.mark.parametrize("name", ["ratings", "plays"])
 def test_half_precision_factors_are_imported_exactly(shared_cluster, tmp_path, name):
     model, backup = extract_models("format-1", tmp_path) / name, tmp_path / "backup"
-    digest = shared_cluster.run_json("model", "import", name, model)["digest"]
+    digest = shared_cluster.run_json("model", "import", name, model, "--allow-unverified")["digest"]
     shared_cluster.run("model", "publish", name, backup)
     assert shared_cluster.run_json("model", "import", name, backup)["digest"] == digest
     shared_cluster.run("model", "export", name, "--output", tmp_path / "restored")
     for table in ("users.parquet", "items.parquet"):
         assert pq.read_table(tmp_path / "restored" / table).equals(pq.read_table(model / table))
     flip_bit(model, "features", 0)
-    result = shared_cluster.run("model", "import", name, model, expected_exit_code=1)
+    result = shared_cluster.run(
+        "model", "import", name, model, "--allow-unverified", expected_exit_code=1
+    )
     assert "is damaged" in result.stderr
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="releases before 0.4.0 wrote nothing that covers a sign bit",
-)
-def test_a_flipped_sign_in_a_directory_without_checksums_is_refused(shared_cluster, tmp_path):
+def test_a_directory_without_checksums_is_read_only_on_request(
+    shared_cluster, tmp_path, monkeypatch
+):
+    monkeypatch.setenv("DSGD_BINARY", str(DSGD_BINARY))
     model = extract_models("format-3", tmp_path) / "ratings"
-    flip_bit(model, "features", 31)
-    shared_cluster.run("model", "import", "flipped", model, expected_exit_code=1)
+    user_id = flip_bit(model, "features", 31)
+    rank = json.loads((model / "model.json").read_text())["options"]["rank"]
+    for command in (
+        ["model", "import", "flipped", model, "--request-id", "flipped"],
+        ["recommend", model, "--user", user_id],
+        ["train", JOB[0], "--rank", rank, "--warm-start", model, "--output", tmp_path / "warm"],
+    ):
+        assert (
+            "pass --allow-unverified" in shared_cluster.run(*command, expected_exit_code=1).stderr
+        )
+        shared_cluster.run(*command, "--allow-unverified")
+    assert len(shared_cluster.run_json("model", "versions", "flipped")) == 1
+    with pytest.raises(dsgd.DsgdError, match="allow_unverified=True"):
+        dsgd.load_factors(model)
+    assert user_id in dsgd.load_factors(model, allow_unverified=True).users.ids
+    assert dsgd.Model(model, allow_unverified=True).recommend(user_id)
 
 
 def test_python_refuses_a_shard_whose_count_is_damaged(shared_cluster, tmp_path):

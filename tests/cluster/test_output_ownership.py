@@ -68,7 +68,7 @@ def submit_job(cluster, model, *options, **run_options):
 
 
 def publish_version(cluster, version, root, **run_options):
-    arguments = [f"m@{version}", root + "/{version}", "--keep-versions", 1]
+    arguments = [f"m@{version}", root + "/{version}", "--keep-versions", 1, "--overwrite"]
     return cluster.run("model", "publish", *arguments, **run_options)
 
 
@@ -198,26 +198,10 @@ def test_delayed_requests_do_not_change_a_complete_export(
     assert server.read_objects(prefix) == read_tree(tmp_path / "expected")
 
 
-@pytest.mark.parametrize(
-    "honors_preconditions",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="only the server can fence a copy that it has begun",
-            ),
-        ),
-    ],
-)
-def test_a_slow_copy_does_not_move_latest_back(
-    cluster, server, proxy, monkeypatch, honors_preconditions
-):
+def test_a_slow_copy_does_not_move_latest_back(cluster, server, proxy, monkeypatch):
     """The proxy acts as a server that reads the source at once, and writes the target late."""
     delayed_writes = []
-    prefix = f"slow-{honors_preconditions}"
+    prefix = "slow"
 
     def delay_copy(request, forward):
         if delayed_writes or request.command != "PUT" or not request.path.endswith("latest.json"):
@@ -232,7 +216,7 @@ def test_a_slow_copy_does_not_move_latest_back(
     for version in (1, 2):
         publish_version(cluster, version, root)
     ((headers, content),) = delayed_writes
-    if not honors_preconditions or headers["If-None-Match"] != "*":
+    if headers["If-None-Match"] != "*":
         server.put_object(f"{prefix}/latest.json", content)
     assert json.loads(server.read_objects(prefix)["latest.json"])["version"] == 2
 
@@ -241,6 +225,30 @@ def test_a_slow_copy_does_not_move_latest_back(
         entity_tag = file.metadata()["ETag"].decode()
     publish_version(cluster, 2, root)
     assert delayed_writes[0][0]["If-Match"] == entity_tag
+
+
+@pytest.mark.parametrize("behavior", ["ignores", "rejects"])
+def test_a_server_without_conditional_copies_needs_overwrite(
+    cluster, server, proxy, monkeypatch, behavior
+):
+    def answer_conditional_copy(request, forward):
+        if request.command != "PUT" or not request.headers["If-Match"]:
+            return forward()
+        if behavior == "rejects":
+            return b"HTTP/1.0 501 Refused\r\n\r\n" + make_error_reply(501, "NotImplemented")[1]
+        # The header is signed, so the proxy cannot remove it and answers by itself.
+        return b'HTTP/1.0 200 OK\r\n\r\n<CopyObjectResult><ETag>"0"</ETag></CopyObjectResult>'
+
+    location = f"s3://{server.bucket}/{behavior}/{{version}}"
+    monkeypatch.setattr(proxy, "relay", answer_conditional_copy)
+    for result in (
+        cluster.run("model", "publish", "m@1", location, expected_exit_code=1),
+        submit_job(cluster, behavior, "--publish", location, expected_exit_code=1),
+    ):
+        assert "does not honor If-Match" in result.stderr
+    assert server.read_objects(behavior) == {}
+    cluster.run("model", "publish", "m@1", location, "--overwrite")
+    assert json.loads(server.read_objects(behavior)["latest.json"])["version"] == 1
 
 
 @pytest.mark.parametrize(("status", "code"), [(412, "PreconditionFailed"), (501, "NotImplemented")])
@@ -353,7 +361,7 @@ def test_retention_deletes_a_publication_that_failed_at_latest(cluster, server, 
     with deny_writes(proxy, "/latest.json"):
         cluster.run("model", "publish", "m@1", location, expected_exit_code=1)
     assert "1/model.json" in server.read_objects("unserved")
-    cluster.run("model", "publish", "m@2", location, "--keep-versions", 1)
+    cluster.run("model", "publish", "m@2", location, "--keep-versions", 1, "--overwrite")
     assert {path.split("/")[0] for path in server.read_objects("unserved")} == {"2", "latest.json"}
 
 

@@ -12,7 +12,7 @@ JOB = ("submit", "--model", "m", "--rank", 4, "--epochs", 1, "--wait")
 def test_a_new_catalog_does_not_take_over_the_root_of_a_lost_one(start_cluster, tmp_path):
     cluster = start_cluster(1, "--meta-nodes", 1)
     job = (*JOB, "synthetic:ratings=5000")
-    publication = ("--publish", tmp_path / "root/{version}", "--keep-versions", 1)
+    publication = ("--publish", tmp_path / "root/{version}", "--keep-versions", 1, "--overwrite")
     cluster.run(*job, *publication)
     cluster.kill(*cluster.list_nodes(), wipe=True)
     cluster.start()
@@ -29,7 +29,9 @@ def test_different_recommendations_have_different_part_names(start_cluster, tmp_
         rows = (f"{index % 31},{index % 17},{index % 4 + offset}\n" for index in range(256))
         path = tmp_path / f"{offset}.csv"
         path.write_text("user_id,item_id,value\n" + "".join(rows))
-        cluster.run(*JOB, path, "--publish", tmp_path / "model", "--publish-top-k", 3)
+        cluster.run(
+            *JOB, path, "--publish", tmp_path / "model", "--publish-top-k", 3, "--overwrite"
+        )
         names.append(set(os.listdir(tmp_path / "model/recommendations.parquet")))
     assert names[0] & names[1] == (names[0] | names[1]) & names[2] == {"_SUCCESS"}
     assert len(names[0]) == len(names[2]) > 1
@@ -54,7 +56,7 @@ def test_different_ranking_tables_have_different_part_names(tmp_path):
     first, second, _ = pq.read_table(tmp_path / "table")["items"][0].as_py()
     names = [set(os.listdir(tmp_path / "table"))]
     for excluded_id in (first, second, second):
-        run_dsgd(*query, "--exclude", excluded_id)
+        run_dsgd(*query, "--exclude", excluded_id, "--overwrite")
         names.append(set(os.listdir(tmp_path / "table")))
     assert names[0] & names[1] == (names[0] | names[1]) & names[2] == {"_SUCCESS"}
     assert names[2] == names[3] and len(names[3]) == len(names[0])
@@ -67,7 +69,7 @@ def test_publishing_a_version_again_keeps_its_recommendations(start_cluster, tmp
     paths = set(location.rglob("*"))
     cluster.run("model", "publish", "m@1", location)
     assert set(location.rglob("*")) == paths
-    cluster.run(*JOB, "synthetic:ratings=6000", "--publish", location)
+    cluster.run(*JOB, "synthetic:ratings=6000", "--publish", location, "--overwrite")
     assert not (location / "recommendations.parquet").exists()
 
 
@@ -77,7 +79,7 @@ def test_repairing_the_metadata_does_not_delete_the_recommendations(start_cluste
     cluster.run(*JOB, "synthetic:ratings=5000", "--publish", location, "--publish-top-k", 3)
     paths, text = set(location.rglob("*")), (location / "model.json").read_text()
     (location / "model.json").write_text(json.dumps(json.loads(text) | {"global_bias": 9}))
-    result = cluster.run("model", "publish", "m@1", location, expected_exit_code=1)
+    result = cluster.run("model", "publish", "m@1", location, "--overwrite", expected_exit_code=1)
     assert "pass --top-k" in result.stderr and set(location.rglob("*")) == paths
-    cluster.run("model", "publish", "m@1", location, "--top-k", 3)
+    cluster.run("model", "publish", "m@1", location, "--top-k", 3, "--overwrite")
     assert (location / "model.json").read_text() == text and set(location.rglob("*")) == paths

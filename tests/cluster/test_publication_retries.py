@@ -12,7 +12,7 @@ from test_publishing import JOB, fail_publication, run_job
 def fail_nightly_job(cluster, model, target, night):
     """Returns the command that repeats the job, and the digest of its version."""
     job = ["submit", *JOB, "--model", model, "--seed", night, "--publish", target]
-    job += ["--request-id", f"{model}-{night}"]
+    job += ["--request-id", f"{model}-{night}", "--overwrite"]
     digest = json.loads(fail_publication(cluster, target, *job).stdout)["digest"]
     (target / "notes.txt").unlink()
     return [*job, "--wait"], digest
@@ -61,7 +61,7 @@ def test_no_repair_command_is_printed_once_a_later_job_has_published(shared_clus
 
 def test_the_printed_repair_command_repeats_the_whole_request(shared_cluster, tmp_path):
     root = tmp_path / "the team's root"
-    options = ["--publish", root / "{version}", "--keep-versions", 1]
+    options = ["--publish", root / "{version}", "--keep-versions", 1, "--overwrite"]
     run_job(shared_cluster, "kept", *options)
     job = ["submit", *JOB, "--model", "kept", *options]
     message = fail_publication(shared_cluster, root / "2", *job).stderr
@@ -115,7 +115,9 @@ def test_an_import_that_the_catalog_cannot_store_fails(start_cluster, tmp_path, 
     LARGE_METADATA[name](metadata)
     path.write_text(json.dumps(metadata).replace('"NESTED_ARRAYS"', "[" * 10**6 + "]" * 10**6))
     options = {"expected_exit_code": 1, "timeout": 60}
-    message = cluster.run("model", "import", "m", path.parent, **options).stderr
+    message = cluster.run(
+        "model", "import", "m", path.parent, "--allow-unverified", **options
+    ).stderr
     assert ("nested deeper" if name == "deep-nesting" else "model.json") in message
     assert cluster.run_json("model", "list") == []
     assert run_job(cluster, "m")["version"] == 1

@@ -21,9 +21,19 @@ def has_alert(cluster, model):
 
 def test_the_page_names_the_version_that_each_location_serves(shared_cluster, tmp_path):
     for version in (1, 2):
-        run_job(shared_cluster, "served", "--seed", version, "--publish", tmp_path / "fixed")
+        run_job(
+            shared_cluster,
+            "served",
+            "--seed",
+            version,
+            "--publish",
+            tmp_path / "fixed",
+            "--overwrite",
+        )
     for reference, location in [("2", "root/{version}"), ("1", "root/{version}"), ("1", "fixed")]:
-        shared_cluster.run("model", "publish", f"served@{reference}", tmp_path / location)
+        shared_cluster.run(
+            "model", "publish", f"served@{reference}", tmp_path / location, "--overwrite"
+        )
     row = read_model_row(shared_cluster, "served")
     assert f"succeeded, version 1 to {tmp_path}/fixed" in row
     assert f"succeeded, version 2 to {tmp_path}/root/2" in row

@@ -29,7 +29,7 @@ def server(s3_server):  # noqa: F811
 
 
 def export_files(cluster, reference, output_directory):
-    cluster.run("model", "export", reference, "--output", output_directory)
+    cluster.run("model", "export", reference, "--output", output_directory, "--overwrite")
     return read_files(output_directory)
 
 
@@ -53,7 +53,18 @@ def fail_publication(cluster, target, *job):
 def test_a_publication_equals_the_export_and_replaces_the_previous_one(shared_cluster, tmp_path):
     target = tmp_path / "published" / "model"
     for version, grid_size in ((1, 16), (2, 4)):
-        job = [INPUT, "--rank", 8, "--epochs", 1, "--grid-size", grid_size, "--keep-versions", 1]
+        job = [
+            INPUT,
+            "--rank",
+            8,
+            "--epochs",
+            1,
+            "--grid-size",
+            grid_size,
+            "--keep-versions",
+            1,
+            "--overwrite",
+        ]
         status = shared_cluster.run_json(
             "submit", *job, "--model", "a", "--wait", "--publish", "published/model", cwd=tmp_path
         )
@@ -168,7 +179,7 @@ def test_versions_get_their_own_directories(server, start_cluster, tmp_path, is_
         status = run_job(cluster, "m", "--seed", 9, "--publish", location, "--keep-versions", 2)
         assert_versions(3, 4)
         assert read_files(f"{path}/4", file_system) == export_files(cluster, "m", tmp_path / "out")
-        dsgd.Cluster(cluster.cluster_file).publish("m", location, keep_versions=1)
+        dsgd.Cluster(cluster.cluster_file).publish("m", location, keep_versions=1, overwrite=True)
         result = cluster.run("model", "publish", "m@3", location, expected_exit_code=1)
         assert "retains only the versions from 4 on" in result.stderr
         assert_versions(4)
@@ -338,7 +349,7 @@ def test_a_directory_is_replaced_whole_after_two_crashes_and_a_new_leader(start_
     leader = cluster.get_leader()
     # The paused worker still counts as live, so the publication waits for its stripes.
     cluster.pause("worker-3")
-    request = {"location": str(target), "request_id": "second"}
+    request = {"location": str(target), "request_id": "second", "overwrite": True}
     assert cluster.request(leader, "/v1/models/m/versions/2/publish", request)[0] == 200
     wait_until(lambda: len(os.listdir(target.parent)) > 1 or read_files(target) != previous_files)
     cluster.kill("worker-2", "worker-3", leader)
@@ -394,11 +405,13 @@ def flip_factor_bit(directory, bit):
     part.write_bytes(content)
 
 
-def assert_damage_is_refused(cluster, model, tmp_path, damages):
+def assert_damage_is_refused(cluster, model, tmp_path, damages, *options):
     for index, (expected_error, damage_directory) in enumerate(damages):
         directory = shutil.copytree(model, tmp_path / f"damaged-{index}")
         damage_directory(directory)
-        result = cluster.run("model", "import", "damaged", directory, expected_exit_code=1)
+        result = cluster.run(
+            "model", "import", "damaged", directory, *options, expected_exit_code=1
+        )
         assert expected_error in result.stderr
     assert "damaged" not in [model["name"] for model in cluster.run_json("model", "list")]
 
@@ -433,8 +446,12 @@ def test_a_directory_without_checksums_never_keeps_its_digest(
         members = [member for member in archive if "models/" in member.name]
         archive.extractall(tmp_path, members, filter="data")
     for model in (tmp_path / "models/plays", tmp_path / "models/ratings"):
-        status = shared_cluster.run_json("model", "import", archive_name, model)
-        assert status["digest"] != dsgd.load_factors(model).metadata["digest"]
+        status = shared_cluster.run_json(
+            "model", "import", archive_name, model, "--allow-unverified"
+        )
+        assert (
+            status["digest"] != dsgd.load_factors(model, allow_unverified=True).metadata["digest"]
+        )
         assert "no checksums" in status["warnings"][0]
     damages = [
         ("hold the same rows", lambda path: shutil.copy(*list_parts(path)[:2])),
@@ -442,7 +459,7 @@ def test_a_directory_without_checksums_never_keeps_its_digest(
     ]
     if archive_name != "format-1":
         damages.append(("is damaged", lambda path: flip_factor_bit(path, 0)))
-    assert_damage_is_refused(shared_cluster, model, tmp_path, damages)
+    assert_damage_is_refused(shared_cluster, model, tmp_path, damages, "--allow-unverified")
 
 
 def test_the_repeated_publication_has_the_recommendations(shared_cluster, tmp_path):

@@ -131,7 +131,7 @@ def test_a_bad_reply_to_each_request_changes_no_result(server, injector, cluster
     injector.fault = None
     job = [f"s3://{server.bucket}/input", *OPTIONS]
     prefix = f"s3://{server.bucket}/{name}"
-    publication = ["--publish", prefix + "/root/{version}", "--keep-versions", 1]
+    publication = ["--publish", prefix + "/root/{version}", "--keep-versions", 1, "--overwrite"]
     submission = ["submit", *job, "--model", name, "--wait", *publication]
     digest = run_dsgd_json("train", *job, "--output", tmp_path / "model")["digest"]
     expected_files = read_tree(tmp_path / "model")

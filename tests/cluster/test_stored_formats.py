@@ -95,7 +95,9 @@ def test_versions_export_the_same_tables(cluster, model, tmp_path):
 
 def test_a_version_and_its_export_warm_start_the_same_model(cluster, model, tmp_path):
     job = get_job_arguments(model)
-    run_dsgd("train", *job, "--warm-start", model, "--output", tmp_path / "model")
+    run_dsgd(
+        "train", *job, "--warm-start", model, "--allow-unverified", "--output", tmp_path / "model"
+    )
     metadata = json.loads((tmp_path / "model/model.json").read_text())
     assert metadata["is_warm_start"]
     options = ("--warm-start", f"{model.name}@1", "--model", "warm", "--wait")

@@ -110,7 +110,8 @@ class PublicationFaultTest
     return RunTransfer({.model = "m",
                         .version = version,
                         .location = root_ + (is_versioned_ ? "/{version}" : "/model"),
-                        .keep_versions = is_versioned_ ? 1U : 0U})
+                        .keep_versions = is_versioned_ ? 1U : 0U,
+                        .overwrites = true})
         .at("error");
   }
 
@@ -192,6 +193,43 @@ INSTANTIATE_TEST_SUITE_P(, PublicationFaultTest,
                                           testing::Bool(), testing::ValuesIn(kAllFaults)),
                          GetParameterName);
 
+TEST_F(TransferTest, AFaultInTheProbeOfConditionalCopiesLeavesNoObject) {
+  for (const TransferFault fault :
+       {TransferFault::kPause, TransferFault::kCrash, TransferFault::kLostReply}) {
+    for (size_t index = 0; index < 30; ++index) {
+      SCOPED_TRACE(index);
+      cluster_.s3.objects.clear();
+      cluster_.ScheduleFault(fault, index);
+      EXPECT_EQ(RunTransfer({.model = "m", .location = "s3://bucket/{version}"}).at("error"),
+                nullptr);
+      ASSERT_TRUE(cluster_.StopFault());
+      cluster_.EndFault();
+      EXPECT_EQ(RunTransfer({.model = "m", .location = "s3://bucket/{version}"}).at("error"),
+                nullptr);
+      EXPECT_EQ(ReadVersion("s3://bucket/3"), kVersionCount);
+      for (const auto& [key, content] : cluster_.s3.objects) {
+        EXPECT_THAT(key, testing::Not(testing::HasSubstr("probe")));
+      }
+    }
+  }
+}
+
+TEST_F(TransferTest, APublicationOfAnEarlierReleaseKeepsItsPermissionToOverwrite) {
+  const std::string location = directory_ / "out";
+  RunTransfer({.model = "m", .version = 1, .location = location});
+  for (const std::string& name : cluster_.cluster.worker_names) cluster_.StopWorker(name);
+  const Json status = cluster_.SubmitTransfer({.model = "m", .version = 2, .location = location});
+  std::string& text =
+      cluster_.cluster.etcd.values.at("catalog/transfers/" + status.value("transfer_id", ""));
+  Json record = ParseJsonText(text);
+  ASSERT_EQ(record.erase("overwrite"), 1);
+  text = record.dump();
+  cluster_.cluster.EndTerm({});
+  for (const std::string& name : cluster_.cluster.worker_names) cluster_.StartWorker(name);
+  EXPECT_EQ(cluster_.WaitForTransfer(status).at("error"), nullptr);
+  EXPECT_EQ(ReadVersion(location), 2);
+}
+
 TEST_F(TransferTest, AnImportAddsExactlyOneWholeVersionOrFails) {
   uint64_t last_version = kVersionCount;
   for (const TransferFault fault : kAllFaults) {
@@ -203,7 +241,8 @@ TEST_F(TransferTest, AnImportAddsExactlyOneWholeVersionOrFails) {
       cluster_.EndFault();
       ASSERT_EQ(status.at("error").is_null(), fault != TransferFault::kPersistentError);
       if (status.at("error").is_null()) ++last_version;
-      EXPECT_EQ(RunTransfer({.model = "m", .location = directory_ / "out"}).at("version"),
+      EXPECT_EQ(RunTransfer({.model = "m", .location = directory_ / "out", .overwrites = true})
+                    .at("version"),
                 last_version);
       EXPECT_EQ(ReadVersion(directory_ / "out"), (last_version - 1) % kVersionCount + 1);
     }
@@ -250,8 +289,11 @@ TEST_F(TransferTest, AFailedPublicationReservesItsS3Prefix) {
 }
 
 TEST_F(TransferTest, ARetryKeepsALaterPublicationThatIsForgotten) {
-  const TransferRequest request{
-      .model = "m", .version = 1, .location = directory_ / "out", .request_id = "first"};
+  const TransferRequest request{.model = "m",
+                                .version = 1,
+                                .location = directory_ / "out",
+                                .request_id = "first",
+                                .overwrites = true};
   // Without a worker, the location is not checked at the submission.
   for (const std::string& name : cluster_.cluster.worker_names) {
     cluster_.cluster.FindProcess(name)->loop.Pause();
@@ -311,8 +353,11 @@ TEST_P(HungWriteTest, APublicationContinuesWithoutALiveWorkerWhoseWriteHangs) {
 }
 
 TEST_F(TransferTest, ARetryKeepsALaterRepairOfANewerVersion) {
-  const TransferRequest request{
-      .model = "m", .version = 1, .location = directory_ / "out", .request_id = "fallback"};
+  const TransferRequest request{.model = "m",
+                                .version = 1,
+                                .location = directory_ / "out",
+                                .request_id = "fallback",
+                                .overwrites = true};
   cluster_.ScheduleFault(TransferFault::kPersistentError, 0);
   const Json failure = RunTransfer(request);
   ASSERT_EQ(failure.at("state"), "failed");

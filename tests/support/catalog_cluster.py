@@ -21,7 +21,7 @@ class CatalogCluster(RecoveryCluster):
         return self.run_json("submit", *JOB, "--model", model, "--seed", seed, "--wait", *options)
 
     def export_digest(self, reference):
-        self.run("model", "export", reference, "--output", self.directory / "export")
+        self.run("model", "export", reference, "--output", self.directory / "export", "--overwrite")
         return json.loads((self.directory / "export/model.json").read_text())["digest"]
 
     def wait_for_garbage_collection(self):

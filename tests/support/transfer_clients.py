@@ -73,7 +73,7 @@ class TransferClients:
         for index in self._iterate_numbers():
             version = self.published_version - index % 2
             command = ("model", "publish", f"published@{version}", self.replaced_directory)
-            command += ("--top-k", TOP_K, "--request-id", f"replaced-{index}")
+            command += ("--top-k", TOP_K, "--overwrite", "--request-id", f"replaced-{index}")
             status = self._run_command(*command, expected_exit_codes=(0, 1))
             if status["error"] is None:
                 assert hash_files(self.replaced_directory) == self._get_reference(version).files

@@ -146,8 +146,9 @@ void RegisterModelRoutes(HttpServer& server, CoordinatorGateway& gateway) {
 HttpResponse SubmitTransfer(CoordinatorGateway& gateway, const AllowedRoots& roots,
                             const HttpRequest& request, bool is_import) {
   const Json body = ParseRequestBody(request.body.AsText());
-  const RequestFields fields(body, "the transfer request",
-                             {"location", "request_id", "top_k", "keep_versions"});
+  const RequestFields fields(
+      body, "the transfer request",
+      {"location", "request_id", "top_k", "keep_versions", "overwrite", "allow_unverified"});
   const TransferRequest transfer{
       .is_import = is_import,
       .model = request.path_parameters.at("model"),
@@ -155,7 +156,9 @@ HttpResponse SubmitTransfer(CoordinatorGateway& gateway, const AllowedRoots& roo
       .location = fields.GetString("location").value_or(""),
       .request_id = fields.GetString("request_id").value_or(""),
       .top_k = static_cast<uint32_t>(fields.GetInteger("top_k", 1, kMaxPublishedTopK).value_or(0)),
-      .keep_versions = fields.GetInteger("keep_versions", 1, UINT32_MAX).value_or(0)};
+      .keep_versions = fields.GetInteger("keep_versions", 1, UINT32_MAX).value_or(0),
+      .overwrites = fields.GetBool("overwrite").value_or(false),
+      .allows_unverified = fields.GetBool("allow_unverified").value_or(false)};
   if (is_import && transfer.top_k > 0) {
     throw Error(ErrorCode::kInvalidArgument, "an import has no top_k");
   }

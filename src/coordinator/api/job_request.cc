@@ -54,7 +54,7 @@ JobRequest JobRequest::Parse(const Json& json) {
       json, "the job request",
       {"model", "request_id", "input", "options", "replicas", "checkpoint_interval_seconds",
        "force_ingest", "deadline_seconds", "warm_start", "quality_gate", "keep_versions", "publish",
-       "publish_top_k"});
+       "publish_top_k", "overwrite"});
   JobRequest request;
   request.model = fields.GetString("model").value_or("");
   ValidateName("model", request.model);
@@ -85,6 +85,7 @@ JobRequest JobRequest::Parse(const Json& json) {
   if (request.publish) ValidateModelLocation("publish", *request.publish);
   request.publish_top_k =
       static_cast<uint32_t>(fields.GetInteger("publish_top_k", 1, kMaxPublishedTopK).value_or(0));
+  request.overwrites = fields.GetBool("overwrite").value_or(false);
   if (request.publish_top_k > 0 && !request.publish) {
     throw Error(ErrorCode::kInvalidArgument, "publish_top_k needs publish");
   }
@@ -101,7 +102,8 @@ TransferRequest JobRequest::CreatePublicationRequest() const {
   return {.model = model,
           .location = publish.value(),
           .top_k = publish_top_k,
-          .keep_versions = keep_versions.value_or(0)};
+          .keep_versions = keep_versions.value_or(0),
+          .overwrites = overwrites};
 }
 
 Json JobRequest::ToJson() const {
@@ -115,6 +117,7 @@ Json JobRequest::ToJson() const {
                {"keep_versions", keep_versions}};
   if (publish) json["publish"] = *publish;
   if (publish_top_k > 0) json["publish_top_k"] = publish_top_k;
+  if (overwrites) json["overwrite"] = true;
   if (warm_start) {
     json["warm_start"] = {{"model", warm_start->model}, {"version", warm_start->version}};
   }

@@ -99,6 +99,7 @@ std::string JobQueue::Submit(const JobRequest& request, const std::optional<Erro
   // A request that names the default objective repeats one that does not.
   JobRequest canonical_request = request;
   canonical_request.options.is_objective_explicit = true;
+  canonical_request.overwrites = false;  // A repeated request may add it.
   // Stored digests of requests without an interval hold the default of format versions 1 and 2.
   if (request.checkpoint_interval_seconds == JobRequest().checkpoint_interval_seconds) {
     canonical_request.checkpoint_interval_seconds = 60;
@@ -109,7 +110,7 @@ std::string JobQueue::Submit(const JobRequest& request, const std::optional<Erro
                 .request_digest = Digest::Compute(EncodeRecord(canonical_request.ToJson())).ToHex(),
                 .submitted_at_ms = context_.loop.GetUnixMilliseconds()};
   if (const std::optional<std::string> job_id = FindRepeatedRequest(job)) {
-    transfers_.RetryTransfer(*job_id);
+    transfers_.RetryTransfer(*job_id, request.overwrites);
     return *job_id;
   }
   if (refusal) throw Error(*refusal);
@@ -220,6 +221,7 @@ MetaWrite JobQueue::EncodeJob(const Job& job) {
                                                    {"request_digest", job.request_digest},
                                                    {"submitted_at_ms", job.submitted_at_ms},
                                                    {"is_started", job.is_started},
+                                                   {"overwrite", job.request.overwrites},
                                                    {"compared_version", job.compared_version},
                                                    {"baseline", job.baseline}})};
 }
@@ -236,6 +238,7 @@ JobQueue::Job JobQueue::DecodeJob(const Json& record) {
           record.value("baseline", Json())};
   try {
     job.request = JobRequest::Parse(request);
+    job.request.overwrites = record.value("overwrite", true);  // Release 0.5.0 always did.
   } catch (const Error& error) {
     job.load_error = fmt::format("this release refuses the job's request: {}", error.what());
   }

@@ -54,6 +54,7 @@ proto::transfer::Task TransferModel::CreateTask(proto::transfer::Task::Kind kind
   task.set_version(version);
   task.set_last_version(last_version);
   task.set_keep_versions(keep_versions);
+  task.set_overwrites(overwrites);
   task.set_top_k(top_k);
   return task;
 }
@@ -197,6 +198,8 @@ void TransferAttempt::RecordInspection(const proto::transfer::Result& result,
     outcome_ = {"it holds another model"};
   } else if (restored_digest_ && !HasChecksum(content)) {
     outcome_ = {"it has no checksums"};
+  } else if (!allows_unverified_ && !HasChecksum(content)) {
+    outcome_ = {MakeUnverifiedError(location_).what()};
   }
   model_.shards.resize(grid_size);
   imported_stripes_.resize(grid_size);

@@ -31,10 +31,11 @@ struct TransferModel {
   proto::transfer::Task CreateTask(proto::transfer::Task::Kind kind, const std::string& attempt_id,
                                    const std::string& location) const;
 
-  std::string name;  // These four are as in Publication.
+  std::string name;  // These five are as in Publication.
   uint64_t version = 0;
   uint64_t last_version = 0;
   uint64_t keep_versions = 0;
+  bool overwrites = false;
   std::string metadata_text;
   std::vector<Digest> shards;
   uint32_t top_k = 0;
@@ -69,8 +70,11 @@ class TransferAttempt {
                   std::set<std::string> excluded_workers, Duration stall_timeout);
 
   // Makes an import rebuild only those of `shards` that have no copy, and fail unless the directory
-  // has `digest` and checksums. Call it before Advance.
+  // has `digest`. Call it before Advance.
   void RestoreVersion(std::string digest, std::vector<Digest> shards);
+
+  // Lets an import read a directory without checksums.
+  void AllowUnverified() { allows_unverified_ = true; }
 
   // Assigns tasks, and returns the outcome once there is one. Call it after each event, and
   // periodically. A successful import's shards are durable.
@@ -133,6 +137,7 @@ class TransferAttempt {
   std::string location_;
   std::string resolved_location_;
   const bool is_import_;
+  bool allows_unverified_ = false;
   std::optional<std::string> restored_digest_;
   TransferModel model_;
   const std::set<std::string> excluded_workers_;

@@ -50,6 +50,9 @@ TransferQueue::TransferQueue(EventLoop& loop, MetaStore& store, Membership& memb
                 .digest = ReadNullable<std::string>(record, "digest"),
                 .error = ReadNullable<std::string>(record, "error"),
                 .is_finished = record.at("state") != "running"};
+    // Up to release 0.5.0, every request had both permissions.
+    transfer.request.overwrites = record.value("overwrite", !transfer.request.is_import);
+    transfer.request.allows_unverified = record.value("allow_unverified", true);
     transfer.warnings = record.value("warnings", transfer.warnings);
     transfer.retry_count = record.value("retry_count", uint64_t{0});
     transfer.request_sequence = record.value("request_sequence", transfer.sequence);
@@ -110,13 +113,14 @@ void TransferQueue::CheckLocation(const TransferRequest& request, bool is_for_jo
 
 std::string TransferQueue::Submit(const TransferRequest& request,
                                   const std::optional<Error>& refusal) {
-  for (const auto& [id, other] : transfers_) {
+  for (auto& [id, other] : transfers_) {
     if (request.request_id.empty() || other.request.request_id != request.request_id) continue;
-    if (other.request != request) {
+    if (!request.Repeats(other.request)) {
       throw Error(ErrorCode::kConflict, "request_id {:?} was used by {} for a different request",
                   request.request_id, id);
     }
-    RetryTransfer(id);
+    if (other.error) other.request.allows_unverified |= request.allows_unverified;
+    RetryTransfer(id, request.overwrites);
     return id;
   }
   if (refusal) throw Error(*refusal);
@@ -139,13 +143,14 @@ std::string TransferQueue::Submit(const TransferRequest& request,
   return ids_by_sequence_.rbegin()->second;
 }
 
-void TransferQueue::RetryTransfer(const std::string& id) {
+void TransferQueue::RetryTransfer(const std::string& id, bool overwrites) {
   const auto entry = transfers_.find(id);
   if (entry == transfers_.end() || !entry->second.error) return;
   Transfer& transfer = entry->second;
   const TransferRequest& request = transfer.request;
   if (!request.is_import && versions_.FindVersion(request.model, transfer.version) == nullptr)
     return;
+  transfer.request.overwrites |= overwrites;
   transfer.error.reset();
   transfer.is_finished = transfer.is_superseded = false;
   ++transfer.retry_count;
@@ -190,6 +195,7 @@ Json TransferQueue::DescribeTransfer(const Transfer& transfer) {
                  {"warnings", transfer.warnings},
                  {"error", transfer.error}};
   if (transfer.request.keep_versions > 0) status["keep_versions"] = transfer.request.keep_versions;
+  if (transfer.request.overwrites) status["overwrite"] = true;
   if (transfer.error && transfer.is_superseded) status["is_superseded"] = true;
   return status;
 }
@@ -200,6 +206,8 @@ MetaWrite TransferQueue::EncodeTransfer(const Transfer& transfer) {
                  {"retry_count", transfer.retry_count},
                  {"request_sequence", transfer.request_sequence},
                  {"is_repair", transfer.is_repair},
+                 {"overwrite", transfer.request.overwrites},
+                 {"allow_unverified", transfer.request.allows_unverified},
                  {"resolved_location", transfer.resolved_location},
                  {"requested_version", transfer.request.version},
                  {"request_id", transfer.request.request_id}});
@@ -287,6 +295,7 @@ TransferModel TransferQueue::CreateModel(const TransferRequest& request,
           .version = version != nullptr ? version->number : last_version + 1,
           .last_version = last_version,
           .keep_versions = request.keep_versions,
+          .overwrites = request.overwrites,
           .metadata_text = version != nullptr ? version->metadata_text : Json().dump(),
           .top_k = request.top_k};
 }
@@ -360,6 +369,7 @@ void TransferQueue::StartAttempt() {
       loop_, membership_, blobs_,
       fmt::format("{:016}-{:010}", store_.GetTerm(), ++started_attempt_count_),
       transfer.request.location, std::move(model), excluded_workers_, stall_timeout);
+  if (transfer.request.allows_unverified) attempt_->AllowUnverified();
   ConfirmAttempt();
 }
 

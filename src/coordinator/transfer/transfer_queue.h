@@ -41,7 +41,8 @@ class TransferQueue {
 
   // Queues the transfer again if it has failed, unless its version is deleted. It fails again if
   // it would replace a publication that was requested later. An unknown `id` is no error.
-  void RetryTransfer(const std::string& id);
+  // `overwrites` adds that permission to its request.
+  void RetryTransfer(const std::string& id, bool overwrites = false);
 
   // Queues the publication of a job's version, with the job's id. It appends its write to `writes`,
   // which the caller commits before it returns to the loop.

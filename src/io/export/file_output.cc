@@ -76,9 +76,15 @@ class LocalOutput : public FileOutput {
   LocalOutput(fs::path target, const ExportIdentity& identity)
       : FileOutput(identity),
         target_(std::move(target)),
+        overwrites_(identity.overwrites),
         staging_prefix_(fmt::format(".{}.dsgd-partial-", target_.filename().string())),
         staging_(store_, target_.parent_path() / (staging_prefix_ + writer_id_)) {
     layout_.RequireReplaceableTarget(store_, target_);
+    // Commit decides for a model with the same digest, so that a repeated export succeeds.
+    if (!overwrites_ && store_.HasFile(target_ / layout_.commit_file) &&
+        !HasDigest(identity.digest)) {
+      throw MakeOverwriteError(target_);
+    }
     std::error_code error;
     fs::create_directories(staging_.GetPath(), error);
     if (error) {
@@ -109,10 +115,15 @@ class LocalOutput : public FileOutput {
     if (IsAlreadyAtTarget()) return;
     if (suffix)
       ReplaceRankingSuffix(*suffix, "-" + Digest::Compute(writer_id_).ToHex().substr(0, 8));
-    staging_.ReplaceTarget(target_);
+    staging_.ReplaceTarget(target_, overwrites_);
   }
 
  private:
+  bool HasDigest(const std::string& digest) const {
+    return !digest.empty() &&
+           ParseJsonText(store_.ReadFile(target_ / layout_.metadata_file)).at("digest") == digest;
+  }
+
   std::vector<std::string> ListRankingStems(const fs::path& directory) const {
     std::vector<std::string> stems;
     for (const auto& [path, size] : layout_.ListFiles(store_, directory)) {
@@ -169,6 +180,7 @@ class LocalOutput : public FileOutput {
   DirectoryStore& store_ = DirectoryStore::GetDefault();
   const std::string writer_id_ = std::to_string(std::random_device()());
   const fs::path target_;
+  const bool overwrites_;
   const std::string staging_prefix_;
   const StagingDirectory staging_;
   std::optional<DirectoryLock> lock_;

@@ -38,6 +38,13 @@ Error MakeUnrecordedFileError(const std::string& location, const std::string& pa
           location, path};
 }
 
+Error MakeOverwriteError(const std::string& location) {
+  return {ErrorCode::kConflict,
+          "the output {} already exists, and a program that reads it while it is replaced can get "
+          "an incomplete table; choose a new location, or pass --overwrite if nothing reads it",
+          location};
+}
+
 bool HasSameMetadata(FileStore& store, const std::string& location, const Json& metadata) {
   return ParseJsonText(store.ReadFile(location + "/" + kMetadataFileName),
                        /*allow_exceptions=*/false) == ParseJsonText(FormatMetadataFile(metadata));

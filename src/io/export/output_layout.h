@@ -24,6 +24,9 @@ std::string FormatClaimPrefix(std::string_view content_id, size_t top_k);
 // Returns the error for a file that has the name of a part, but that no record attributes to dsgd.
 Error MakeUnrecordedFileError(const std::string& location, const std::string& path);
 
+// Returns the error for a local output that only --overwrite may replace.
+Error MakeOverwriteError(const std::string& location);
+
 // The Require methods throw kConflict.
 struct OutputLayout {
   // Throws unless the local `target` is missing, is empty or holds an output of this layout.

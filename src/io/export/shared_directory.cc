@@ -28,6 +28,11 @@ class SharedDirectory : public SharedFileOutput {
   void Check() override {
     store_.RequireWritable(parent_);
     layout_.RequireReplaceableTarget(store_, target_);
+    if (!root_ && !publication_.overwrites &&
+        store_.HasFile(fs::path(target_) / kMetadataFileName) &&
+        (identity_.digest.empty() || !HasPublishedModel())) {
+      throw MakeOverwriteError(target_);
+    }
     if (!root_) return RequireNoLostRanking();
     root_->RequireAcceptance();
     if (store_.HasFile(fs::path(target_) / kMetadataFileName)) {
@@ -71,7 +76,8 @@ class SharedDirectory : public SharedFileOutput {
     if (!has_other_ranking && HasPublishedModel() && ListForeignPaths(published_files).empty()) {
       staging_.CompleteTarget(target_);
     } else {
-      staging_.ReplaceTarget(target_);
+      // Under a root, Check has shown that the target has this model with a damaged model.json.
+      staging_.ReplaceTarget(target_, publication_.overwrites || root_);
     }
     if (root_) UpdateLatest();
     std::vector<std::string> warnings;

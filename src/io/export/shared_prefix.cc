@@ -14,6 +14,7 @@ namespace dsgd {
 namespace {
 
 constexpr const char* kStagedLatestPrefix = ".dsgd-latest-";
+constexpr const char* kWrongEntityTag = R"("00000000000000000000000000000000")";
 
 class SharedPrefix : public SharedFileOutput {
  public:
@@ -23,13 +24,16 @@ class SharedPrefix : public SharedFileOutput {
   void Check() override {
     store_.RequireWritable(target_);
     ListOwnFiles();
-    if (root_) root_->RequireAcceptance();
+    if (!root_) return;
+    root_->RequireAcceptance();
+    RequireConditionalCopy();
   }
 
   void Prepare() override {
     if (root_) {
       Discard();
       root_->RequireAcceptance();
+      RequireConditionalCopy();
     }
     if (!ListOwnFiles().contains(kMetadataFileName)) ClaimPrefix();
     if (root_) StageLatest();
@@ -146,6 +150,23 @@ class SharedPrefix : public SharedFileOutput {
     } else {
       WriteFile(kMetadataFileName, MakeTextWriter(FormatMetadataFile(publication_.metadata)));
     }
+  }
+
+  // The probe's names sort before every staged object, so any Discard removes what it leaves.
+  void RequireConditionalCopy() {
+    if (publication_.overwrites) return;
+    const std::string source = fmt::format("{}/{}-probe-{}", root_->GetDirectory(),
+                                           kStagedLatestPrefix, publication_.attempt_id);
+    const std::string target = source + "-target";
+    for (const std::string& path : {source, target})
+      store_.WriteFile(path, MakeTextWriter("probe"));
+    const bool is_copied = store_.CopyObject(source, target, kWrongEntityTag);
+    for (const std::string& path : {source, target}) RemoveObject(path);
+    if (!is_copied) return;
+    throw Error(ErrorCode::kConflict,
+                "the S3 server does not honor If-Match on a copy, so a request that it delays can "
+                "set {} back; use another server, or pass --overwrite to accept that",
+                root_->GetLatestPath());
   }
 
   void StageLatest() {

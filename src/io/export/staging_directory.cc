@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "io/export/output_layout.h"
 
 namespace dsgd {
 namespace {
@@ -13,13 +14,15 @@ constexpr std::string_view kRetiredPrefix = "retired-";
 
 }  // namespace
 
-void StagingDirectory::ReplaceTarget(const std::filesystem::path& target) const {
+void StagingDirectory::ReplaceTarget(const std::filesystem::path& target, bool overwrites) const {
   const std::filesystem::path output = GetOutputPath();
   for (const StoredEntry& entry : store_.ListEntries(output, /*is_recursive=*/false)) {
     if (entry.is_directory) store_.SyncDirectory(output / entry.relative_path);
   }
   store_.SyncDirectory(output);
-  if (!store_.RenameEntry(output, target) && !store_.ExchangeEntries(output, target)) {
+  const bool is_renamed = store_.RenameEntry(output, target);
+  if (!is_renamed && !overwrites) throw MakeOverwriteError(target);
+  if (!is_renamed && !store_.ExchangeEntries(output, target)) {
     store_.RenameEntry(target, (path_ / kPreviousPrefix) += target.filename());
     if (!store_.RenameEntry(output, target)) {
       throw Error(ErrorCode::kIo, "another process has written {}", target.string());

@@ -23,8 +23,9 @@ class StagingDirectory {
   // The subdirectory that ReplaceTarget publishes.
   std::filesystem::path GetOutputPath() const { return path_ / "output"; }
 
-  // Syncs the output and renames it to `target`. Call it once.
-  void ReplaceTarget(const std::filesystem::path& target) const;
+  // Syncs the output and renames it to `target`. Call it once. Throws MakeOverwriteError if
+  // `target` has entries, unless `overwrites`.
+  void ReplaceTarget(const std::filesystem::path& target, bool overwrites) const;
   // Like ReplaceTarget, for a `target` with the same model, which readers may be listing. It
   // renames only the entries that `target` lacks and the files that have a difference marker.
   void CompleteTarget(const std::filesystem::path& target) const;

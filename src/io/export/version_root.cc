@@ -23,6 +23,13 @@ std::string VersionRoot::GetClaimSuffix() const {
 }
 
 void VersionRoot::RequireAcceptance() const {
+  if (publication_.keep_versions == 1 && !publication_.overwrites) {
+    throw Error(ErrorCode::kConflict,
+                "--keep-versions 1 deletes the directory that {} has just named, and a program "
+                "that is reading it can get an incomplete table; keep at least 2, or pass "
+                "--overwrite if nothing reads it",
+                GetLatestPath());
+  }
   if (store_.HasFile(location_.root + "/" + kMetadataFileName)) {
     throw Error(ErrorCode::kConflict,
                 "{} is a model directory, so it cannot hold versions; choose a new location",

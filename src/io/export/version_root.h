@@ -25,7 +25,7 @@ class VersionRoot {
   std::string GetClaimSuffix() const;
 
   // Throws kConflict if the root is that of another model, cluster or name pattern, or has deleted
-  // the version.
+  // the version, or if keep_versions needs Publication::overwrites.
   void RequireAcceptance() const;
   // Returns the content that latest.json takes once the publication's version is complete.
   std::string FormatNextLatest() const;

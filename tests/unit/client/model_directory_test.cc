@@ -33,7 +33,7 @@ class ModelDirectoryTest : public ::testing::Test {
   void Write(const TestModel& model, ExportShard selection = {}) {
     const auto load_shard = [&](uint32_t stripe) { return model.shards[stripe]; };
     WriteModel(model.metadata, model.shards.size(), load_shard, selection, pool_,
-               *ModelOutput::Open(directory_));
+               *ModelOutput::Open(directory_, {.overwrites = true}));
   }
 
   void ExpectModel(const TestModel& model) {
@@ -77,9 +77,17 @@ TEST_F(ModelDirectoryTest, FailedWriteKeepsThePreviousModel) {
   EXPECT_THAT(ListRoot(), ElementsAre("model"));
 }
 
+TEST_F(ModelDirectoryTest, KeepsAModelThatAppearsDuringTraining) {
+  const auto output = ModelOutput::Open(directory_);
+  const TestModel model(4, 1, 10);
+  Write(model);
+  EXPECT_THAT([&] { output->Commit("{}"); }, ThrowsMessage<Error>(HasSubstr("--overwrite")));
+  ExpectModel(model);
+}
+
 TEST_F(ModelDirectoryTest, KeepsAFileThatAppearsDuringTraining) {
   Write(TestModel(4, 1, 10));
-  const auto output = ModelOutput::Open(directory_);
+  const auto output = ModelOutput::Open(directory_, {.overwrites = true});
   std::ofstream(directory_ / "notes.txt") << "text";
   EXPECT_THAT([&] { output->Commit("{}"); }, ThrowsMessage<Error>(HasSubstr("notes.txt")));
   EXPECT_TRUE(fs::exists(directory_ / "notes.txt"));
@@ -88,7 +96,7 @@ TEST_F(ModelDirectoryTest, KeepsAFileThatAppearsDuringTraining) {
 TEST_F(ModelDirectoryTest, RemovesAbandonedStagingButNotThatOfARunningWriter) {
   const fs::path abandoned = root_ / ".model.dsgd-partial-1";
   fs::create_directories(abandoned / "users.parquet");
-  const auto running = ModelOutput::Open(directory_);
+  const auto running = ModelOutput::Open(directory_, {.overwrites = true});
   const TestModel model(4, 2, 10);
   Write(TestModel(4, 2, 11));
   EXPECT_FALSE(fs::exists(abandoned));
