@@ -129,7 +129,8 @@ void EtcdMetaStore::ReadSnapshot(std::function<void(KeyValueMap)> on_read) {
   auto check_digest = [this, on_read = std::move(on_read)](KeyValueMap snapshot) {
     if (key_digest_.HasMismatch()) {
       spdlog::error("etcd's database is damaged: a record of the catalog is missing or outdated");
-      snapshot.try_emplace(kRollbackPendingKey, "0");
+      std::string& pending = snapshot[kRollbackPendingKey];
+      if (pending.empty() || pending == kUnprovenRecoveryValue) pending = "0";
     }
     on_read(std::move(snapshot));
   };

@@ -57,6 +57,9 @@ inline constexpr const char* kArchivePrefix = "archive/";
 inline constexpr const char* kManifestPrefix = "catalog/versions/";
 // Exists from when the store may have lost acknowledged writes until a leader has handled that.
 inline constexpr const char* kRollbackPendingKey = "catalog/rollback_pending";
+// Its value if the store lost writes only in case one of its disks was an old copy, which looks
+// valid.
+inline constexpr const char* kUnprovenRecoveryValue = "unproven";
 
 // Both run on the event loop, alternately. `store` is valid until on_deposed returns.
 struct LeadershipCallbacks {

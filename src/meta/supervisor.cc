@@ -265,7 +265,8 @@ void Supervisor::ExecutePlan(const RestartPlan& plan) {
     const bool is_database_suspect = start_failure_count_ > 0 || report_.disk().is_damaged();
     replacement_ =
         Replacement{.generation = generation,
-                    .must_record_rollback = plan.may_lose_writes,
+                    .must_record_rollback = plan.may_lose_writes || plan.has_absent_node,
+                    .may_lose_writes = plan.may_lose_writes,
                     .must_update_peer_url = true,
                     .must_verify_key_digest = !plan.is_only_copy || !is_database_suspect};
     report_.set_is_provisional_seed(true);
@@ -406,8 +407,13 @@ void Supervisor::UpdatePeerUrl(const Json& status) {
 // makes the first durable; see EtcdClient::Execute.
 void Supervisor::RecordRollback() {
   const std::string key = keys_.data_prefix + kRollbackPendingKey;
+  const Json end_term = MakeDelete(keys_.leader);
   const Json write =
-      MakeTransaction({}, {MakePut(key, EncodeChunk(key, "0")), MakeDelete(keys_.leader)});
+      replacement_->may_lose_writes
+          ? MakeTransaction({}, {MakePut(key, EncodeChunk(key, "0")), end_term})
+          : MakeTransaction({MakeRevisionComparison(key, 0)},
+                            {MakePut(key, EncodeChunk(key, kUnprovenRecoveryValue)), end_term},
+                            {end_term});
   CallMember(
       "kv/txn", write, election_timeout_.Scale(kSeedWriteTimeout), [this](const Json& response) {
         if (response.is_null()) return MonitorMemberAfter(kTickInterval);

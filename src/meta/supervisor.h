@@ -40,6 +40,7 @@ class Supervisor {
     uint64_t generation = 0;
     uint64_t learner_id = 0;  // 0 for a seed.
     bool must_record_rollback = false;
+    bool may_lose_writes = false;
     bool must_update_peer_url = false;
     bool must_verify_key_digest = false;
   };

@@ -236,6 +236,7 @@ RestartPlan PlanFromDisks(const NodeReports& reports, std::vector<size_t> candid
             .node_indices = {SelectSeed(reports, candidates, failed_round_count)},
             .generation = new_generation,
             .may_lose_writes = may_lose_writes,
+            .has_absent_node = !is_complete,
             .is_only_copy = is_only_copy,
             .skipped_position = skipped_position};
   }

@@ -46,6 +46,7 @@ struct RestartPlan {
   uint64_t generation = 0;
   std::string wait_reason;
   bool may_lose_writes = false;  // A quorum of disks is absent or lost.
+  bool has_absent_node = false;  // Its disk may have a write that an old copy of a disk lacks.
   bool is_only_copy = false;     // No disk of the round but the seed's has any history.
   LogPosition skipped_position;  // The last one of the seed's generation, even on a damaged disk.
   proto::meta::RestartHistory restart_history;  // For kRestart; includes this round.

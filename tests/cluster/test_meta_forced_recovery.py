@@ -4,6 +4,7 @@ import re
 import shutil
 
 import pytest
+from support.catalog_cluster import JOB
 from support.local_cluster import wait_until
 from support.meta_recovery import (
     META_NODES,
@@ -88,6 +89,32 @@ def test_forced_recovery_from_one_disk(cluster):
     cluster.wait_until_live(*cluster.processes)
     cluster.train_version()
     cluster.check_versions()
+
+
+def test_forced_recovery_from_an_old_disk_reuses_no_number_without_the_workers(cluster, tmp_path):
+    """The three disks look valid, and no running node has seen the lost version."""
+    cluster.kill("meta-2")
+    shutil.copytree(cluster.get_data_directory("meta-2"), tmp_path / "old")
+    cluster.start_nodes("meta-2")
+    cluster.wait_until_live(*META_NODES)
+    commit_on_last_three_nodes(cluster)
+    cluster.kill("meta-2", *cluster.list_nodes("worker"), wipe=True)
+    (tmp_path / "old").rename(cluster.get_data_directory("meta-2"))
+    cluster.force_recovery("meta-0", "meta-1", "meta-2")
+    cluster.start_nodes(*cluster.list_nodes("worker"))
+    cluster.wait_until_live(*cluster.processes)
+    assert [entry["version"] for entry in cluster.run_json("model", "versions", "m")] == [1]
+    cluster.train_version()  # It asserts that the number is new.
+
+
+def test_forced_recovery_from_intact_disks_keeps_a_queued_job(cluster):
+    cluster.kill(*cluster.list_nodes("worker"))
+    job_id = cluster.run_json("submit", *JOB, "--model", "m")["job_id"]
+    cluster.kill(*META_NODES)
+    cluster.force_recovery("meta-0", "meta-1", "meta-2")
+    cluster.start_nodes(*cluster.list_nodes("worker"))
+    cluster.wait_until_live(*cluster.processes)
+    assert cluster.run_json("job", "wait", job_id)["version"] > 1
 
 
 def test_forced_recovery_copies_no_database_that_lacks_a_record(cluster):

@@ -44,6 +44,8 @@ CatalogIdentity CatalogIdentity::Read(const KeyValueMap& snapshot) {
   CatalogIdentity identity;
   LoadRecords(snapshot, kCatalogIdentityKey, [&](const Json& record) {
     identity = {record.at("catalog_id"), record.at("rollback_time_ms"), record.at("term_offset")};
+    identity.version_floor =
+        std::max(identity.rollback_time_ms, record.value("version_floor", uint64_t{0}));
   });
   return identity;
 }
@@ -51,7 +53,8 @@ CatalogIdentity CatalogIdentity::Read(const KeyValueMap& snapshot) {
 MetaWrite CatalogIdentity::Encode() const {
   return {kCatalogIdentityKey, EncodeRecord({{"catalog_id", id},
                                              {"rollback_time_ms", rollback_time_ms},
-                                             {"term_offset", term_offset}})};
+                                             {"term_offset", term_offset},
+                                             {"version_floor", version_floor}})};
 }
 
 bool HasCatalog(const KeyValueMap& snapshot) {
@@ -70,11 +73,15 @@ std::vector<MetaWrite> UpdateCatalogIdentity(KeyValueMap& snapshot, const Catalo
   const auto pending_rollback = snapshot.find(kRollbackPendingKey);
   if (!identity.id.empty() && pending_rollback == snapshot.end()) return {};
   if (identity.id.empty()) identity.id = CreateCatalogId(snapshot, start);
-  if (pending_rollback != snapshot.end()) {
+  if (pending_rollback != snapshot.end() && pending_rollback->second == kUnprovenRecoveryValue) {
+    identity.version_floor = std::max(identity.version_floor, start.time_ms);
+    spdlog::warn("after the forced recovery, version numbers continue at {}",
+                 identity.version_floor + 1);
+  } else if (pending_rollback != snapshot.end()) {
     uint64_t min_time_ms = 0;
     if (!ParseWholeText(pending_rollback->second, min_time_ms)) min_time_ms = 0;
     identity.rollback_time_ms =
-        std::max({start.time_ms, min_time_ms,
+        std::max({start.time_ms, min_time_ms, identity.version_floor,
                   (identity.term_offset + start.store_term) / kTermsPerMillisecond + 1});
     identity.term_offset = identity.rollback_time_ms * kTermsPerMillisecond - start.store_term;
     spdlog::warn("the catalog may have lost writes, so version numbers and job ids continue at {}",

@@ -23,6 +23,9 @@ struct CatalogIdentity {
   // numbers, job ids and transfer ids are higher, so that none of the lost ones is used again.
   uint64_t rollback_time_ms = 0;
   uint64_t term_offset = 0;  // Likewise for terms.
+  // New version numbers are higher. It is at least `rollback_time_ms`, and also advances at a
+  // forced recovery that has probably lost nothing, after which jobs continue.
+  uint64_t version_floor = 0;
 };
 
 // The error of a job or transfer that was unfinished at a rollback. Running it again could put its

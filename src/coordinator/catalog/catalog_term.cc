@@ -168,9 +168,8 @@ void CatalogTerm::ReplaceRecords(const CatalogBackup& backup, const KeyValueMap&
     if (is_replaced(key) && !is_current) store_.Commit({{key, value}}, [] {});
   }
   identity.term_offset = stored_identity.term_offset;
-  const uint64_t min_time_ms =
-      std::max({identity.rollback_time_ms, stored_identity.rollback_time_ms,
-                static_cast<uint64_t>(backup.created_at_ms)});
+  const uint64_t min_time_ms = std::max({identity.version_floor, stored_identity.version_floor,
+                                         static_cast<uint64_t>(backup.created_at_ms)});
   identity.rollback_time_ms = min_time_ms;
   store_.Commit({identity.Encode(), EncodePendingRollback(min_time_ms, 0)}, [] {});
 }

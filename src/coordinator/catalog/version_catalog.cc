@@ -97,7 +97,7 @@ VersionCatalog::VersionCatalog(EventLoop& loop, MetaStore& store, BlobDirectory&
     : loop_(loop),
       store_(store),
       blobs_(blobs),
-      rollback_time_ms_(CatalogIdentity::Read(snapshot).rollback_time_ms),
+      version_floor_(CatalogIdentity::Read(snapshot).version_floor),
       deleted_rollbacks_(snapshot),
       candidates_(store, blobs, snapshot) {
   for (const std::string& key : ListRequiredKeys(snapshot, {})) {
@@ -167,7 +167,7 @@ uint64_t VersionCatalog::GetLastNumber(const std::string& model) const {
 }
 
 uint64_t VersionCatalog::GetNextNumber(const std::string& model) const {
-  return std::max(GetLastNumber(model), rollback_time_ms_) + 1;
+  return std::max(GetLastNumber(model), version_floor_) + 1;
 }
 
 uint64_t VersionCatalog::SumLastNumbers() const {

@@ -159,7 +159,7 @@ class VersionCatalog {
   EventLoop& loop_;
   MetaStore& store_;
   BlobDirectory& blobs_;
-  const uint64_t rollback_time_ms_;  // As in CatalogIdentity.
+  const uint64_t version_floor_;  // As in CatalogIdentity.
   std::map<std::string, std::map<uint64_t, Entry>> models_;
   std::map<std::string, uint64_t> last_numbers_;  // By model: the highest number ever given.
   std::set<VersionId> retired_versions_;          // They are deleted without a lease or pin.
