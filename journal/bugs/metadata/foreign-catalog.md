@@ -19,6 +19,6 @@ The first design treated a damaged file as a missing one, so one flipped bit wou
 that it had. A directory without blobs joins any catalog after a restart, or a spare worker would stay tied to the accidental one.
 
 **Cost.** One more transaction at a cluster's first start, and one small file read per node and second. To start a new cluster, all data directories
-must be emptied, not only those of the meta nodes. Until the first node with data contacts it, an empty catalog cannot be told from a new cluster.
+must be emptied, not only those of the meta nodes.
 
 **Test.** `tests/cluster/test_catalog_identity.py`. Where the testers' scripts expect the cluster to start with the wrong catalog, it now refuses.

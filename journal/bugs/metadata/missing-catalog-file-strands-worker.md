@@ -1,4 +1,4 @@
-# A worker without its catalog file is refused (open)
+# A worker without its catalog file is refused
 
 Found by an independent tester (a language model).
 
@@ -6,6 +6,7 @@ Found by an independent tester (a language model).
 
 **Cause.** Shards without that file are taken for those of a release before 0.5.0, although they have owner markers.
 
-**Fix.** None was attempted: the bug was found too late to test a change to the code that protects stored shards.
+**Fix.** Beside an owner marker, a missing file counts as a damaged one: the worker joins and retains its shards. So does one whose first start after an
+upgrade ended between the markers and the file.
 
-**Test.** `test_a_worker_without_its_catalog_file_rejoins` is an expected failure.
+**Test.** `test_a_worker_without_its_catalog_file_rejoins`.

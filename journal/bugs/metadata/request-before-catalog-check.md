@@ -8,9 +8,9 @@ refusal of readers.
 **Cause.** The leader answered before the first worker's hello, and any job made its catalog count as used.
 
 **Fix.** It answers requests about jobs and models only once its term has settled, or a node that has run since an earlier term agrees with it, as after a
-failover. An unused catalog also waits for its configured workers, for at most 12 s. The refusal lasts until the catalog has a version.
+failover. The refusal lasts until the catalog has a version.
 
-**Cost.** About 0.6 s after a start of the whole cluster. While every worker with shards is down, an empty catalog [can still accept a job](accidental-catalog-accepts-job.md).
+**Cost.** About 0.6 s after a start of the whole cluster. Empty disks needed [a further fix](accidental-catalog-accepts-job.md).
 
-**Test.** `test_no_request_is_answered_before_the_workers_are_heard` in `tests/cluster/test_catalog_identity.py`, and
+**Test.** `test_no_request_is_answered_from_an_empty_disk` in `tests/cluster/test_catalog_identity.py`, and
 `CoordinatorTest.ANewLeaderAcceptsNoJobBeforeItHasHeardTheNodes`.

@@ -1,4 +1,4 @@
-# Three slow meta disks block the cluster (open)
+# Three slow meta disks block the cluster
 
 Found by an independent tester (a language model). With each sync delayed by 1.5 s on three of five meta nodes, no job is
 accepted. Nothing is lost. One slow disk [on the raft leader](slow-raft-leader.md) slows every write.
@@ -19,5 +19,7 @@ the raft leader outlast the workers' lease of 3 s. etcd reads it only at its sta
 round. If one of the failing disks then dies, an outage that would have ended by itself needs a forced recovery. Neither was adopted, since both harm
 the cases with at most two failed nodes.
 
-**Test.** `test_three_meta_nodes_with_slow_syncs_accept_a_write` is expected to fail. Its fault ends with the etcd process, so it cannot verify a fix that
-restarts etcd.
+**Fix.** `election_timeout_ms` leaves the choice to the operator. It scales every timeout that waits for etcd: the attempts above failed because the
+coordinator's lease and the request timeouts had stayed. A killed leader's successor answered after 1.0 to 1.1 s at 500, and 9.9 to 10.1 s at 5000 (three runs each).
+
+**Test.** `test_three_slow_meta_disks_work_with_a_longer_election_timeout` commits a job in one term at 5000, with three nodes' syncs delayed by 1.5 s.

@@ -1,4 +1,5 @@
-// The file of `dsgd cluster backup`: the records of a catalog at one moment (docs/formats.md).
+// The file of `dsgd cluster backup`: the records of a catalog at one moment, as JSON with
+// base64 values and a checksum.
 #pragma once
 
 #include <cstdint>
