@@ -65,12 +65,13 @@ class ApiClient::Race {
   bool HasEnded() const { return running_count_ == 0; }
 
  private:
-  void RunContender(size_t index, const HttpCall& request, Milliseconds delay) {
+  void RunContender(size_t index, HttpCall request, Milliseconds delay) {
     std::unique_lock lock(mutex_);
     for (; !changed_.wait_for(lock, delay, [&] { return is_decided_.load(); });
          delay = kRetryInterval) {
       lock.unlock();
       bool has_replied = false;
+      const auto send_time = std::chrono::steady_clock::now();
       try {
         HttpResponse response = http_.Send(request);
         has_replied = true;
@@ -79,6 +80,9 @@ class ApiClient::Race {
         if (!is_decided_.exchange(true)) winner_ = Winner{index, std::move(response)};
       } catch (...) {
         const Error error = GetCurrentError();
+        // A leader with slow disks may need longer for every reply.
+        if (std::chrono::steady_clock::now() - send_time >= request.stall_timeout)
+          request.stall_timeout *= 2;
         lock.lock();
         last_failure_ = error.what();
         refusals_.erase(index);

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <atomic>
+#include <thread>
 
 #include "client/cluster_model.h"
 #include "net/http_server.h"
@@ -81,6 +82,14 @@ class ApiClientTest : public ::testing::Test {
   std::atomic<size_t> request_count_ = 0;
   std::vector<std::unique_ptr<HttpServer>> servers_;
 };
+
+TEST_F(ApiClientTest, WaitsLongerForALeaderWhoseEveryReplyExceedsTheStallTimeout) {
+  StartMeta([](const HttpRequest&) {
+    std::this_thread::sleep_for(7s);
+    return HttpResponse::FromJson("slow");
+  });
+  EXPECT_EQ(ApiClient(config_, 120s).Get("/v1/jobs/a"), "slow");
+}
 
 TEST_F(ApiClientTest, ReportsTheLeadersRefusalAlthoughAFollowerRepliesLast) {
   StartMeta(ReplyAsFollower);
