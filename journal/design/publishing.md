@@ -37,6 +37,9 @@ copy whose source the server has already read does not outlast the whole publica
 `first_retained_version` only increases and lower versions are refused. What remains: a delayed writer can leave a claim, or a
 part without `model.json` in an expired version. The next publication removes the latter.
 
+The copy also has `If-Match`, which fences one that the server has begun. Some servers ignore that header, so the submission and each `Prepare` copy a probe with a wrong ETag, and refuse the root if
+that succeeds. Only `If-Match` is probed; the first publication of a root relies on `If-None-Match`.
+
 `tests/simulation/transfer_test.cc` injects seven kinds of fault at every file operation of a publication. It fails with each of these
 changes: recreating the staging directory before its sync, not restoring the previous model, writing `latest.json` in place, and ignoring claims.
 
@@ -59,6 +62,9 @@ the old directory's names, looks each up by its path, which now leads to the new
 An old name is either missing from the new table or one of its files, so no layout turns that lookup into an error. A symbolic link is resolved again for
 each lookup too. Only a path that is never replaced is safe for such readers, which is what `{version}` gives.
 
+So replacing a directory needs `--overwrite`, and the final rename enforces that. Retention has the same race, since PyArrow treats every error that a removed path can give as absence.
+It is safe for a reader that finishes within one publication, unless only one version is kept, so that needs the flag too. Always keeping two would have changed what the option means.
+
 ## Imports
 
 Shards also hold the optimizer's accumulators, which an export omits and a warm start ignores, so the digest cannot be recomputed
@@ -67,4 +73,4 @@ Parquet's page CRCs were the alternative; they miss a part that was copied over 
 checksums match and the rebuilt factors are equal bit for bit. The manifest has the shards' own in `shard_list_digest`.
 
 Directories of 0.1.0 to 0.3.0 have nothing that could reveal a flipped sign bit. Their import checks what is redundant in them, which is the row
-counts, the grid size, distinct parts and the fixed-point grid of each row, and gives the version a new digest.
+counts, the grid size, distinct parts and the fixed-point grid of each row, and gives the version a new digest. Since damage can pass, every reader of them needs `--allow-unverified`.

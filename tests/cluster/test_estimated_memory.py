@@ -59,6 +59,12 @@ def write_half_precision_model(directory, user_count, rank):
 
 def test_a_warm_start_from_half_precision_rows_fits_the_named_limit(start_cluster, tmp_path):
     cluster = start_cluster(1, "--meta-nodes=1", "--threads=1")
-    cluster.run("model", "import", "old", write_half_precision_model(tmp_path, 1_000_000, 128))
+    cluster.run(
+        "model",
+        "import",
+        "old",
+        write_half_precision_model(tmp_path, 1_000_000, 128),
+        "--allow-unverified",
+    )
     job = ["submit", *SMALL_JOB, "--model=warm", "--warm-start=old", "--rank=128", "--wait"]
     run_within_named_limit(cluster, job)

@@ -145,7 +145,7 @@ def test_a_reader_that_listed_a_replaced_model_gets_an_error(shared_cluster, tmp
     assert [len(pl.read_parquet(table)) for table in tables] == [
         dataset.count_rows() for dataset in datasets
     ]
-    run_job(shared_cluster, "listed", *options, "--seed", 9)
+    run_job(shared_cluster, "listed", *options, "--seed", 9, "--overwrite")
     for dataset in datasets:
         with pytest.raises(FileNotFoundError):
             dataset.to_table()

@@ -134,7 +134,9 @@ def test_unfinished_jobs_give_the_model_of_a_clean_run(cluster, stored_directory
             expected["unfinished_job_id"]: (*get_job_arguments(model), "--warm-start", model),
         }
     for job_id, arguments in jobs.items():
-        clean_run = run_dsgd_json("train", *arguments, "--output", stored_directory / job_id)
+        clean_run = run_dsgd_json(
+            "train", *arguments, "--allow-unverified", "--output", stored_directory / job_id
+        )
         assert cluster.run_json("job", "wait", job_id)["digest"] == clean_run["digest"]
     assert cluster.run_json("job", "status", expected["unfinished_job_id"])["version"] == 2
 
