@@ -56,13 +56,15 @@ def test_export_shards_partition_the_model(shared_cluster, workspace, tmp_path):
     for index in range(3):
         output = tmp_path / str(index)
         shared_cluster.run(
-            "model", "export", "sharded", "--output", output, "--shard", f"{index}/3"
+            "model", "export", "sharded", "--output", output, "--overwrite", "--shard", f"{index}/3"
         )
         parts += [file for file in read_files(output).items() if file[0] != "model.json"]
     expected = read_files(workspace / "local")
     del expected["model.json"]
     assert sorted(parts) == sorted(expected.items())
-    shared_cluster.run("model", "export", "sharded", "--output", output, "--shard", "999/1000")
+    shared_cluster.run(
+        "model", "export", "sharded", "--output", output, "--overwrite", "--shard", "999/1000"
+    )
     assert pq.read_table(output / "users.parquet").num_rows == 0
 
 

@@ -22,7 +22,15 @@ def log(tmp_path):
 
 
 def train(directory, *options):
-    run_dsgd("train", *options, "--objective=plays", "--rank=4", "--output", directory / "model")
+    run_dsgd(
+        "train",
+        *options,
+        "--objective=plays",
+        "--rank=4",
+        "--output",
+        directory / "model",
+        "--overwrite",
+    )
     return ["evaluate", directory / "model"]
 
 

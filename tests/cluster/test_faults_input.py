@@ -28,7 +28,7 @@ def check_job_without(cluster, name, path):
     """Return the job's progress output."""
     result = cluster.run("submit", path, "--model=m", "--wait", "--json")
     status = json.loads(result.stdout)
-    expected = run_dsgd_json("train", path, "--output", path.parent / "expected")
+    expected = run_dsgd_json("train", path, "--output", path.parent / "expected", "--overwrite")
     assert status["digest"] == expected["digest"]
     assert f"worker {name} is excluded" in cluster.read_log(cluster.get_leader())
     return result.stderr

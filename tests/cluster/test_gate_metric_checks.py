@@ -67,12 +67,16 @@ def test_both_scores_are_those_of_evaluate(shared_cluster, model, data, objectiv
     comparison = status["comparison"]
     assert comparison["user_count"] > 2048
     for version, field in ((1, "version_value"), (2, "value")):
-        shared_cluster.run("model", "export", f"{model.name}@{version}", "--output", output)
+        shared_cluster.run(
+            "model", "export", f"{model.name}@{version}", "--output", output, "--overwrite"
+        )
         metrics = run_dsgd_json(
             "evaluate", output, "--train", data / "train", "--test", data / "test"
         )
         assert comparison[field] == pytest.approx(metrics[METRICS[objective]], rel=1e-4)
-    ungated = run_dsgd_json("train", data / "train", "--rank=16", *options, "--output", output)
+    ungated = run_dsgd_json(
+        "train", data / "train", "--rank=16", *options, "--output", output, "--overwrite"
+    )
     assert (status["digest"], status["history"]) == (ungated["digest"], ungated["history"])
 
 
@@ -168,7 +172,9 @@ def test_rankings_leave_out_the_pairs_of_both_windows(shared_cluster, model, tmp
     split = ["--test", tmp_path / "all", "--time-column=time", "--validation-after=2026-03-06"]
     output = tmp_path / "model"
     for version, field in ((1, "version_value"), (2, "value")):
-        shared_cluster.run("model", "export", f"{model.name}@{version}", "--output", output)
+        shared_cluster.run(
+            "model", "export", f"{model.name}@{version}", "--output", output, "--overwrite"
+        )
         expected = run_dsgd_json("evaluate", output, *split)["ndcg_at_10"]
         assert status["comparison"][field] == pytest.approx(expected, rel=1e-4)
     run_dsgd_json("train", model.path, "--rank=16", *options, "--output", tmp_path / "local")

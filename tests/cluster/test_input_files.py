@@ -272,7 +272,7 @@ def write_files(directory, files):
 
 
 def create_command(path, tmp_path, *options):
-    output_options = ["--rank=4", "--epochs=1", "--output", tmp_path / "model"]
+    output_options = ["--rank=4", "--epochs=1", "--output", tmp_path / "model", "--overwrite"]
     return ["train", path, "--objective=plays", *output_options, *options]
 
 
@@ -338,7 +338,9 @@ def test_too_many_inputs_are_refused_with_advice(shared_cluster):
 
 
 def test_a_frame_with_field_ids_is_no_iceberg_file(tmp_path):
-    status = dsgd.train(add_field_ids(TABLE), output=tmp_path / "model", rank=4, epochs=1)
+    status = dsgd.train(
+        add_field_ids(TABLE), output=tmp_path / "model", overwrite=True, rank=4, epochs=1
+    )
     assert status["rating_count"] == len(USERS)
 
 

@@ -12,7 +12,14 @@ FLOAT_ROWS = "".join(
 
 def write_training_command(directory, rows):
     (directory / "rows.csv").write_text(HEADER + rows)
-    return ["train", directory / "rows.csv", "--output", directory / "model", "--rank=2"]
+    return [
+        "train",
+        directory / "rows.csv",
+        "--output",
+        directory / "model",
+        "--overwrite",
+        "--rank=2",
+    ]
 
 
 def list_item_ids(result):

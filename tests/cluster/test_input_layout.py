@@ -32,7 +32,9 @@ def write_input(directory, content):
 
 
 def train(path, *options):
-    return run_dsgd_json("train", path, "--output", path.parent / "model", "--rank=4", *options)
+    return run_dsgd_json(
+        "train", path, "--output", path.parent / "model", "--overwrite", "--rank=4", *options
+    )
 
 
 def get_error(path, *options):
@@ -168,7 +170,9 @@ def test_dialect_in_submit_evaluate_and_the_http_api(shared_cluster, tmp_path):
 def test_literal_ids_in_python_and_the_http_api(shared_cluster, tmp_path, monkeypatch):
     monkeypatch.setenv("DSGD_BINARY", str(DSGD_BINARY))
     path = write_input(tmp_path, "NA,7,1\n" + CLEAN_ROWS)
-    status = dsgd.train(path, tmp_path / "model", rank=4, literal_ids=True, progress=False)
+    status = dsgd.train(
+        path, tmp_path / "model", overwrite=True, rank=4, literal_ids=True, progress=False
+    )
     assert "NA" in read_ids(path, "users")
     options = {"inputs": [str(path)], "literal_ids": True}
     request = {"model": "literal", "input": options, "options": {"rank": 4}}

@@ -27,7 +27,7 @@ def get_job_error(cluster, *arguments):
 def train_and_export(cluster, path, *options):
     options = (*options, "--max-shrinkage", 1)  # Inputs of all sizes share the model.
     status = cluster.run_json("submit", path, *options, "--model", "good", "--wait")
-    cluster.run("model", "export", "good", "--output", path.parent / "model")
+    cluster.run("model", "export", "good", "--output", path.parent / "model", "--overwrite")
     return status, *(pq.read_table(path.parent / f"model/{side}.parquet") for side in SIDES)
 
 

@@ -17,7 +17,15 @@ SELECTIONS = {
 
 def train(rows, directory, *options, expected_exit_code=0):
     rows.to_parquet(directory / "rows", index=False)
-    job = ["train", directory / "rows", "--rank=8", "--output", directory / "model", *options]
+    job = [
+        "train",
+        directory / "rows",
+        "--rank=8",
+        "--output",
+        directory / "model",
+        "--overwrite",
+        *options,
+    ]
     return run_dsgd_json(*job, expected_exit_code=expected_exit_code)
 
 

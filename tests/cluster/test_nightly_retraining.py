@@ -16,7 +16,7 @@ def get_loss(validation):
 
 
 def load_features(cluster, model, side, directory):
-    cluster.run("model", "export", model, "--output", directory)
+    cluster.run("model", "export", model, "--output", directory, "--overwrite")
     return pd.read_parquet(directory / f"{side}.parquet").set_index("id").features
 
 

@@ -12,7 +12,14 @@ def train_plays(tmp_path_factory):
         source = f"synthetic:{keys}"
         return run_dsgd_json(
             *("train", source, "--validation", f"{source},split=test", "--objective", "plays"),
-            *("--threads", 2, "--output", tmp_path_factory.mktemp("plays") / "model", *options),
+            *(
+                "--threads",
+                2,
+                "--output",
+                tmp_path_factory.mktemp("plays") / "model",
+                "--overwrite",
+                *options,
+            ),
         )
 
     return train

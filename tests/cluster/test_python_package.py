@@ -33,9 +33,17 @@ def test_every_input_type_gives_the_same_model(tmp_path):
     matrix = scipy.sparse.csr_array((TRAIN.value, (TRAIN.user_id, TRAIN.item_id)))
     categorical = TRAIN.astype({"user_id": "category"})
     inputs = [tmp_path / "train.csv", [tmp_path / "train.csv"], TRAIN, categorical, matrix]
-    assert len({dsgd.train(ratings, tmp_path / "model")["digest"] for ratings in inputs}) == 1
+    assert (
+        len(
+            {
+                dsgd.train(ratings, tmp_path / "model", overwrite=True)["digest"]
+                for ratings in inputs
+            }
+        )
+        == 1
+    )
     with pytest.raises(TypeError, match="ndarray"):
-        dsgd.train(np.ones((3, 3)), tmp_path / "model")
+        dsgd.train(np.ones((3, 3)), tmp_path / "model", overwrite=True)
 
 
 def test_factors_and_queries(tmp_path, capsys):
@@ -71,23 +79,29 @@ def test_named_index_levels_are_columns(tmp_path):
         TRAIN.groupby(["user_id", "item_id"]).sum(),
         TRAIN.groupby(["user_id", "item_id"]).value.sum(),
     ]
-    digests = {dsgd.train(frame, tmp_path / "model", rank=4)["digest"] for frame in frames}
+    digests = {
+        dsgd.train(frame, tmp_path / "model", overwrite=True, rank=4)["digest"] for frame in frames
+    }
     columns = {"user_column": 0, "item_column": 1, "value_column": 2}
-    digests.add(dsgd.train(numbered.set_index(0), tmp_path / "model", rank=4, **columns)["digest"])
+    digests.add(
+        dsgd.train(numbered.set_index(0), tmp_path / "model", overwrite=True, rank=4, **columns)[
+            "digest"
+        ]
+    )
     assert len(digests) == 1
 
 
 def test_a_column_does_not_hide_an_index_level_with_other_values(tmp_path):
     counts = TRAIN.groupby(["user_id", "item_id"]).item_id.count()
     with pytest.raises(dsgd.JobFailedError, match="could be the item column"):
-        dsgd.train(counts, tmp_path / "model", objective="plays", rank=4)
+        dsgd.train(counts, tmp_path / "model", overwrite=True, objective="plays", rank=4)
 
 
 @pytest.mark.parametrize("time", [1_796_169_600, 2026_12_01])
 def test_unnamed_times_are_not_values(tmp_path, time):
     frame = TRAIN.assign(value=time).set_axis([0, 1, 2], axis="columns")
     with pytest.raises(dsgd.JobFailedError, match="column 2 looks like"):
-        dsgd.train(frame, tmp_path / "model", objective="plays", rank=4)
+        dsgd.train(frame, tmp_path / "model", overwrite=True, objective="plays", rank=4)
 
 
 @pytest.mark.parametrize("value_type", ["bool", "uint8", "float16", "float32", "str"])
@@ -95,7 +109,8 @@ def test_unnamed_values_may_have_any_type(tmp_path, value_type):
     named = TRAIN.assign(value=1).astype({"value": value_type})
     frames = named, named.set_axis([0, 1, 2], axis="columns")
     statuses = [
-        dsgd.train(frame, tmp_path / "model", objective="plays", rank=4) for frame in frames
+        dsgd.train(frame, tmp_path / "model", overwrite=True, objective="plays", rank=4)
+        for frame in frames
     ]
     assert statuses[0]["digest"] == statuses[1]["digest"]
 

@@ -187,7 +187,9 @@ def test_validation_leaves_out_training_pairs_and_zero_plays(tmp_path):
     (tmp_path / "test.csv").write_text("1,a,4\n2,c,3\n2,c,1\n3,a,2\n1,d,0\n")
     command = ["train", tmp_path / "train.csv", "--validation", tmp_path / "test.csv"]
     for objective, expected_count in (("ratings", 2), ("plays", 1)):
-        status = run_dsgd_json(*command, "--objective", objective, "--output", tmp_path / "model")
+        status = run_dsgd_json(
+            *command, "--objective", objective, "--output", tmp_path / "model", "--overwrite"
+        )
         assert status["dataset"]["overlapping_validation_pair_count"] == 2
         assert status["dataset"]["validation_count"] == expected_count
 

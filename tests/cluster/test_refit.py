@@ -32,7 +32,7 @@ def write_rows(rows, path):
 
 
 def train(path, *options):
-    return run_dsgd_json("train", path, "--output", path.parent / "model", *options)
+    return run_dsgd_json("train", path, "--output", path.parent / "model", "--overwrite", *options)
 
 
 def read_metadata(directory):
@@ -99,7 +99,9 @@ def test_new_rows_are_trained_but_not_validated(tmp_path, monkeypatch):
     validated = train(path, *TIMED, "--objective=plays", HOLD_OUT)
     dataset, validated_scores = read_metadata(tmp_path)["dataset"], compute_scores(tmp_path)
     options = {"time_column": "time", "validation_after": "2026-03-04", "refit": True}
-    status = dsgd.train(path, tmp_path / "model", objective="plays", rank=8, **options)
+    status = dsgd.train(
+        path, tmp_path / "model", overwrite=True, objective="plays", rank=8, **options
+    )
     assert status["epochs_committed"] == 2 * validated["epochs_committed"]
     assert status["validation"] == pytest.approx(validated["validation"], rel=0.1)
     for key in ("validation_count", "unknown_validation_count", "sampled_user_count"):

@@ -39,7 +39,15 @@ def jobs(tmp_path_factory):
 @pytest.mark.parametrize("layout", ["parquet", "tsv"])
 def test_many_threads(jobs, layout, tmp_path):
     for directory, options in jobs.values():
-        run_dsgd_json("train", directory / layout, *options, "--threads=7", "--output", tmp_path)
+        run_dsgd_json(
+            "train",
+            directory / layout,
+            *options,
+            "--threads=7",
+            "--output",
+            tmp_path,
+            "--overwrite",
+        )
         assert read_files(tmp_path) == read_files(directory / "expected")
 
 
@@ -49,7 +57,9 @@ def test_clusters(jobs, worker_count, tmp_path):
         for objective, (directory, options) in jobs.items():
             for layout in ("one.csv", "parquet", "tsv"):
                 cluster.run("submit", directory / layout, *options, "--model", objective, "--wait")
-                cluster.run("model", "export", objective, "--output", tmp_path / "model")
+                cluster.run(
+                    "model", "export", objective, "--output", tmp_path / "model", "--overwrite"
+                )
                 assert read_files(tmp_path / "model") == read_files(directory / "expected"), layout
 
 

@@ -30,7 +30,7 @@ def run_with_environment(environment, *arguments):
 def run_training(environment, location, output_directory):
     options = ["--rank", 8, "--epochs", 1, "--threads", 2]
     return run_with_environment(
-        environment, "train", location, "--output", output_directory, *options
+        environment, "train", location, "--output", output_directory, "--overwrite", *options
     )
 
 

@@ -18,7 +18,9 @@ def write_rows(rows, path):
 
 
 def train(path, *options):
-    return run_dsgd_json("train", path, "--output", path.parent / "model", "--rank=8", *options)
+    return run_dsgd_json(
+        "train", path, "--output", path.parent / "model", "--overwrite", "--rank=8", *options
+    )
 
 
 def submit(cluster, path, model, *options, **run_options):
@@ -140,7 +142,7 @@ def test_times_divide_both_signals_in_python(shared_cluster, tmp_path, signals, 
         for start, end in [("2026-03-02", "2026-03-07"), ("2026-03-07", "2026-04-01")]
     )
     job = {"objective": "plays", "rank": 8}
-    expected = dsgd.train(training, tmp_path / "model", validation=test, **job)
+    expected = dsgd.train(training, tmp_path / "model", overwrite=True, validation=test, **job)
     new_pairs = test[~test.set_index(PAIR).index.isin(training.set_index(PAIR).index)]
     assert expected["dataset"]["validation_count"] == (new_pairs.value > 0).sum() < len(new_pairs)
 
@@ -148,7 +150,7 @@ def test_times_divide_both_signals_in_python(shared_cluster, tmp_path, signals, 
     options |= {"since": "2026-03-02", "validation_after": "2026-03-07"}
     cluster = dsgd.Cluster(shared_cluster.cluster_file, staging_directory=tmp_path)
     for status in (
-        dsgd.train(plays, tmp_path / "model", **job, **options),
+        dsgd.train(plays, tmp_path / "model", overwrite=True, **job, **options),
         cluster.submit(plays, "python", **job, **options).wait(),
     ):
         assert status["digest"] == expected["digest"]

@@ -10,7 +10,9 @@ JOB = ("synthetic:ratings=1000000", "--grid-size", 64)
 
 
 def check_digest(status, tmp_path, *options):
-    expected = run_dsgd_json("train", *JOB, *options, "--output", tmp_path / "expected")
+    expected = run_dsgd_json(
+        "train", *JOB, *options, "--output", tmp_path / "expected", "--overwrite"
+    )
     assert status["digest"] == expected["digest"]
 
 

@@ -82,7 +82,9 @@ def get_job_arguments(model):
 def test_versions_and_exports_recommend_the_same_items(cluster, model, expected):
     user_id = read_first_users(model.parent)[model.name]
     stored_result = expected["recommendations"][model.name]
-    assert run_dsgd_json("recommend", model, "--user", user_id) == stored_result
+    assert (
+        run_dsgd_json("recommend", model, "--user", user_id, "--allow-unverified") == stored_result
+    )
     version_result = cluster.run_json("recommend", f"{model.name}@1", "--user", user_id)
     assert stored_result.items() <= version_result.items()
 

@@ -38,7 +38,9 @@ def reference(events, tmp_path_factory):
 
 
 def train(path, *options):
-    return run_dsgd_json("train", path, "--output", path.parent / "model", *TRAINING, *options)
+    return run_dsgd_json(
+        "train", path, "--output", path.parent / "model", "--overwrite", *TRAINING, *options
+    )
 
 
 def assert_same_job(status, expected):
@@ -138,7 +140,9 @@ def test_time_format_in_python_and_http(shared_cluster, events, reference, tmp_p
     events.assign(played=events.played.dt.strftime("%d.%m.%Y")).to_parquet(path)
     options = {"time_column": "played", "time_format": "%d.%m.%Y", "since": SINCE, "until": UNTIL}
     options["validation_after"] = VALIDATION_AFTER
-    status = dsgd.train(path, tmp_path / "model", rank=4, epochs=2, progress=False, **options)
+    status = dsgd.train(
+        path, tmp_path / "model", overwrite=True, rank=4, epochs=2, progress=False, **options
+    )
     assert_same_job(status, reference[1])
     request = {
         "model": "formatted",
@@ -322,7 +326,9 @@ def test_python(events, reference, tmp_path, monkeypatch):
         "until": pd.Timestamp(UNTIL, tz="UTC").tz_convert("Asia/Kolkata"),
         "validation_after": VALIDATION_AFTER,
     }
-    status = dsgd.train(events, tmp_path / "model", rank=4, epochs=2, progress=False, **options)
+    status = dsgd.train(
+        events, tmp_path / "model", overwrite=True, rank=4, epochs=2, progress=False, **options
+    )
     assert_same_job(status, reference[1])
     metrics = dsgd.Model(tmp_path / "model").evaluate(None, events, **options)
     assert metrics["test_row_count"] == status["dataset"]["validation_count"]

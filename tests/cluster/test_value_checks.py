@@ -64,7 +64,15 @@ def train_on_values(data_directory, tmp_path, compute_values):
     train, test = (rows.assign(value=compute_values(rows)) for rows in parts)
     train.to_parquet(tmp_path / "train.parquet")
     test.to_parquet(tmp_path / "test.parquet")
-    options = ["--rank", 16, "--validation", tmp_path / "test.parquet", "--output", tmp_path / "m"]
+    options = [
+        "--rank",
+        16,
+        "--validation",
+        tmp_path / "test.parquet",
+        "--output",
+        tmp_path / "m",
+        "--overwrite",
+    ]
     errors = test.value - test.item_id.map(train.groupby("item_id").value.mean())
     return run_dsgd_json("train", tmp_path / "train.parquet", *options), (errors**2).mean() ** 0.5
 
