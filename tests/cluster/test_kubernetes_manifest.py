@@ -1,0 +1,88 @@
+"""Runs the commands of deploy/kubernetes.yaml as local processes, on loopback addresses."""
+
+import contextlib
+import json
+import os
+import re
+import shutil
+import subprocess
+
+from support.local_cluster import DSGD_BINARY, REPOSITORY, run_dsgd, run_dsgd_json, wait_until
+from test_deployment import choose_base_port
+
+MANIFEST = (REPOSITORY / "deploy/kubernetes.yaml").read_text()
+
+
+class Pod:
+    """Its volumes are under `root`."""
+
+    def __init__(self, kind, root, **variables):
+        document = next(text for text in MANIFEST.split("\n---\n") if f"kind: {kind}\n" in text)
+        document = re.sub(r"/etc/dsgd|/var/lib/dsgd", lambda path: f"{root}{path[0]}", document)
+        commands = [json.loads(text) for text in re.findall("command: (.*)", document)]
+        *self.init_commands, self.command, self.liveness_probe, self.readiness_probe = commands
+        self.root = root
+        self.environment = {"PATH": f"{DSGD_BINARY.parent}:{os.defpath}", **variables}
+        for name, value in re.findall(r'name: (\w+), value: "(.*)"', document):
+            self.environment[name] = re.sub(r"\$\((\w+)\)", lambda key: variables[key[1]], value)
+        for path in ("etc/dsgd", "etc/dsgd-secret", "var/lib/dsgd"):
+            (root / path).mkdir(parents=True)
+
+    def mount_secret(self, path, files):
+        """Links the files as the kubelet does."""
+        (self.root / path / "..data").mkdir()
+        for file in files:
+            shutil.copy(file, self.root / path / "..data")
+            (self.root / path / "..data" / file.name).chmod(0o440)
+            (self.root / path / file.name).symlink_to(f"..data/{file.name}")
+
+    def start(self, cleanup):
+        for command in self.init_commands:
+            assert self.run_command(command)
+        self.process = cleanup.enter_context(subprocess.Popen(self.command, env=self.environment))
+        cleanup.callback(self.process.kill)
+
+    def run_command(self, command):
+        return subprocess.run(command, env=self.environment, capture_output=True).returncode == 0
+
+    def wait_until_ready(self):
+        wait_until(lambda: self.run_command(self.readiness_probe), "readiness")
+        assert self.run_command(self.liveness_probe)
+
+
+def test_a_rollout_of_the_workers_keeps_a_version(tmp_path):
+    admin = tmp_path / "admin"
+    run_dsgd(
+        *("cluster", "init", "--directory", admin, "--shared-worker", "--meta", "127.0.0.2"),
+        *("--base-port", choose_base_port(tmp_path / "ports"), "--allowed-root", tmp_path),
+        *("--threads", 1),
+    )
+    subprocess.run(
+        ["tar", "-C", admin / "config", "-cf", tmp_path / "meta.tar", "meta-0"], check=True
+    )
+    cluster = ["--cluster", admin / "cluster.json"]
+    with contextlib.ExitStack() as cleanup:
+
+        def start_worker(index):
+            variables = {"POD_IP": f"127.0.0.{index + 3}", "NODE_NAME": f"node-{index % 4}"}
+            pod = Pod("Deployment", tmp_path / f"worker-{index}", **variables)
+            pod.mount_secret("etc/dsgd", (admin / "config/worker-shared").iterdir())
+            pod.start(cleanup)
+            return pod
+
+        meta = Pod("StatefulSet", tmp_path / "meta", POD_NAME="meta-0")
+        meta.mount_secret("etc/dsgd-secret", [tmp_path / "meta.tar"])
+        meta.start(cleanup)
+        workers = [start_worker(index) for index in range(4)]
+        run_dsgd("cluster", "create", "--cluster", "/dev/stdin", input=cluster[1].read_text())
+        for pod in meta, *workers:
+            pod.wait_until_ready()
+        job = run_dsgd_json("submit", "synthetic:ratings=20000", "--model", "m", "--wait", *cluster)
+        for index, pod in enumerate(workers):
+            pod.process.terminate()
+            replacement = start_worker(len(workers) + index)
+            assert pod.process.wait() == 0
+            shutil.rmtree(pod.root)
+            replacement.wait_until_ready()
+        export = run_dsgd_json("model", "export", "m", "--output", tmp_path / "model", *cluster)
+        assert export["digest"] == job["digest"]
