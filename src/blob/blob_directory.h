@@ -89,7 +89,8 @@ class BlobDirectory {
   // Whether the leaving node may hold a blob that has fewer than kHandoverCopyCount copies on
   // staying nodes, and that another node could receive.
   bool IsHandingOver(const std::string& node_name) const;
-  // Whether such a blob belongs to a version, and has no copy on a staying node.
+  // Whether such a blob belongs to a version, and has no copy on a staying node. All other copying
+  // should wait then. It is false while a target has stalled, since the holders may be cut off.
   bool HasPendingFirstCopies() const;
 
   // Names the workers that have no room for further copies.

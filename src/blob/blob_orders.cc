@@ -38,6 +38,11 @@ void BlobOrders::AddReplication(const std::string& node, const Digest& digest, u
   target.queue.insert(entry->second.key);
 }
 
+void BlobOrders::SetFirstCopiesOnly(bool is_first_copies_only) {
+  if (!std::exchange(is_first_copies_only_, is_first_copies_only) || is_first_copies_only) return;
+  for (const auto& [node, target] : targets_) ScheduleFlush(node);
+}
+
 void BlobOrders::RemoveReplication(const std::string& node, const Digest& digest) {
   Target& target = ScheduleFlush(node);
   if (const auto queued = target.queued.extract(digest)) target.queue.erase(queued.mapped().key);
@@ -128,7 +133,9 @@ void BlobOrders::StartReplications(const std::string& node, Target& target) {
          target.active_bytes < max_bytes) {
     const uint64_t next_bytes = target.queued.at(std::get<Digest>(*target.queue.begin())).size;
     if (target.active_bytes + next_bytes > target.room_bytes) break;
-    const auto queued = target.queued.extract(std::get<Digest>(*target.queue.begin()));
+    const auto& [level, position, digest] = *target.queue.begin();
+    if (is_first_copies_only_ && level != ReplicationPriority::kFirstCopy) return;
+    const auto queued = target.queued.extract(digest);
     target.queue.erase(target.queue.begin());
     EncodeBlobKey(queued.key(), target.pending_orders.add_replicate());
     target.active_bytes += queued.mapped().size;

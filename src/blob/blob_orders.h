@@ -39,6 +39,9 @@ class BlobOrders {
   // For a replication that exists, it only raises the level.
   void AddReplication(const std::string& node, const Digest& digest, uint64_t size,
                       ReplicationPriority priority);
+  // While it is true, no node starts a replication of another level, since they share the holders'
+  // links.
+  void SetFirstCopiesOnly(bool is_first_copies_only);
   // Ends a replication, whether queued, in flight or complete.
   void RemoveReplication(const std::string& node, const Digest& digest);
   std::vector<Digest> ListReplications(const std::string& node) const;
@@ -90,6 +93,7 @@ class BlobOrders {
   std::map<std::string, Target> targets_;
   std::set<std::string> unflushed_nodes_;
   int64_t replication_count_ = 0;
+  bool is_first_copies_only_ = false;
   CallbackScope scope_;
 };
 

@@ -215,6 +215,7 @@ void BlobRepair::RecordPendingWork(const Digest& digest, BlobEntry& blob) {
   SetMembership(first_copy_shards_, digest,
                 is_handed_over && blob.version_reference_count > 0 &&
                     GetPriority(blob).level == ReplicationPriority::kFirstCopy);
+  orders_.SetFirstCopiesOnly(HasPendingFirstCopies());
   const auto is_readable = [](const ReportedCopy& copy) {
     return copy.node->fault.empty() || HasFullDisk(copy.node);
   };

@@ -39,8 +39,10 @@ class BlobRepair {
   bool IsRepairing() const { return repairing_count_ > 0; }
   // Whether the leaving node holds a blob that lacks copies on staying nodes, and has a target.
   bool IsHandingOver(const std::string& node_name) const;
-  // Whether such a blob belongs to a version, and has no copy on a staying node.
-  bool HasPendingFirstCopies() const { return !first_copy_shards_.empty(); }
+  // As BlobDirectory::HasPendingFirstCopies.
+  bool HasPendingFirstCopies() const {
+    return !first_copy_shards_.empty() && stalled_nodes_.empty();
+  }
 
   // For a referenced blob whose copies on `keepers` do not meet its placement.
   void ScheduleReplications(const Digest& digest, BlobEntry& blob, const NodeList& keepers);

@@ -75,6 +75,32 @@ TEST_F(ShardHandoverTest, FirstCopiesPrecedeSecondOnesAndThirdOnesWait) {
   EXPECT_EQ(CountShards(scarce, 3) + CountShards(newer, 3), 0);
 }
 
+TEST_F(ShardHandoverTest, NoSecondCopyCompetesWithTheLastFirstCopy) {
+  const Digest large = cluster_.Store(std::string(150'000, 'x'), kLeavingWorkers);
+  const Digests small = AddVersion(kLeavingWorkers, 1);
+  references_.push_back(cluster_.leader->blobs.AddVersionReference({large}, 1));
+  AnnounceDepartures();
+  size_t second_copy_count = 0;
+  ASSERT_TRUE(RunUntil([&] {
+    if (CountShards({large}, 1) == 1) return true;
+    second_copy_count = CountShards(small, 2);
+    return false;
+  }));
+  EXPECT_EQ(second_copy_count, 0);
+}
+
+TEST_F(ShardHandoverTest, AFirstCopyThatStallsDoesNotBlockOtherRepairs) {
+  const Digest isolated = cluster_.Store("isolated", {"worker-0"});
+  const Digest other = cluster_.Store("other", {"worker-3"});
+  cluster_.simulator.RunFor(1s);
+  for (int index = 1; index < 6; ++index)
+    cluster_.links.blocked.emplace("worker-0", fmt::format("worker-{}", index));
+  cluster_.processes.at("worker-0").link.AnnounceDeparture();
+  references_.push_back(cluster_.leader->blobs.AddVersionReference({isolated, other}, 1));
+  cluster_.simulator.RunFor(15s);
+  EXPECT_THAT(cluster_.ListIntactCopies(other), testing::SizeIs(3));
+}
+
 TEST_F(ShardHandoverTest, TheNewestVersionGoesFirst) {
   const Digests oldest = AddVersion(kLeavingWorkers, 1);
   const Digests newest = AddVersion(kLeavingWorkers, 3);
