@@ -5,6 +5,7 @@
 #include <set>
 
 #include "simulation/script.h"
+#include "simulation/simulation.h"
 
 namespace dsgd {
 namespace {
@@ -12,7 +13,10 @@ namespace {
 using namespace std::chrono_literals;
 using Names = std::vector<std::string>;
 
-constexpr uint64_t kDefaultSeedCount = 6;
+uint64_t GetSeedCount(uint64_t default_count) {
+  const char* count = std::getenv("DSGD_RACK_LOSS_SEED_COUNT");
+  return count != nullptr ? std::stoull(count) : default_count;
+}
 
 std::map<std::string, Names> ListWorkersByRack(const SimulatedCluster& cluster) {
   std::map<std::string, Names> racks;
@@ -163,7 +167,6 @@ TEST(RackLoss, ARackThatReplacesTwoNeighboursIsOneFailure) {
 
 // The seed also draws the speeds, the workers per host, and whether there are spares.
 TEST(RackLoss, AnyRackIsOneFailureAfterReplacements) {
-  const char* seed_count = std::getenv("DSGD_RACK_LOSS_SEED_COUNT");
   Simulator random(0);
   uint64_t replacement_count = 0;
   ExpectScriptToPass(
@@ -184,7 +187,21 @@ TEST(RackLoss, AnyRackIsOneFailureAfterReplacements) {
         UseTwoJobs(scenario, scenario.worker_count / 2 + 2 + random.DrawInteger(10),
                    replacement_count);
       },
-      seed_count != nullptr ? std::stoull(seed_count) : kDefaultSeedCount);
+      GetSeedCount(6));
+}
+
+TEST(RackLoss, RandomFaultsOnUnevenRacksBreakNoPromise) {
+  for (uint64_t seed = 0; seed < GetSeedCount(20); ++seed) {
+    const auto change_scenario = [=](Scenario& scenario) {
+      Simulator random(seed);
+      scenario.host_domains.resize(scenario.worker_count + 5);
+      for (uint32_t& domain : scenario.host_domains)
+        domain = random.DrawBool(0.5) ? 0 : random.DrawInteger(4);
+    };
+    EXPECT_THAT(RunSimulation({.seed = seed, .change_scenario = change_scenario}).violations,
+                testing::IsEmpty())
+        << "seed " << seed;
+  }
 }
 
 }  // namespace
