@@ -124,13 +124,28 @@ class Cluster:
         """Commit `version` again, and return its new version number."""
         return int(self._run("model", "rollback", name, version=version)["version"])
 
+    def list_candidates(self) -> list[dict[str, Any]]:
+        """Return the models that the quality gate has refused and that can be promoted."""
+        return cast(list[dict[str, Any]], self._run("model", "candidates"))
+
+    def promote(self, name: str, job_id: str) -> int:
+        """Commit and publish the candidate of a job that the gate failed; return its version.
+
+        Repeating it returns the same version, and retries after a PublishFailedError.
+        """
+        return int(self._run("model", "promote", name, job=job_id)["version"])
+
+    def delete_candidate(self, name: str, job_id: str) -> bool:
+        """Delete the candidate of a job, and return False if it has none."""
+        return "deleted_candidate" in self._run("model", "delete", name, job=job_id)
+
     def delete_version(self, name: str, version: int, *, include_older: bool = False) -> list[int]:
         """Delete `version` of model `name`, and return the version numbers that were deleted."""
         options = {"up_to_version" if include_older else "version": version}
         return list(self._run("model", "delete", name, **options)["deleted_versions"])
 
     def delete_model(self, name: str) -> list[int]:
-        """Delete every version of model `name`, and return their numbers."""
+        """Delete the versions and the candidate of model `name`; return the version numbers."""
         return list(self._run("model", "delete", name, all=True)["deleted_versions"])
 
     def export(

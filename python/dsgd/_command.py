@@ -39,7 +39,7 @@ class ClusterUnavailableError(DsgdError):
 
 
 class JobFailedError(DsgdError):
-    """Training ended without a model. `status` is the job's final status."""
+    """A job ended without a version. `status` is the job's final status."""
 
     def __init__(self, status: JobStatus) -> None:
         super().__init__(status)

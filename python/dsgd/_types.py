@@ -127,6 +127,14 @@ class GroupStatus(SliceMetrics):
     recent_popularity: NotRequired[dict[str, float]]
 
 
+class Candidate(TypedDict):
+    """The model of a job that the quality gate failed. It has a `version` once it is promoted."""
+
+    state: Literal["available", "promoted", "expired"]
+    digest: str
+    version: NotRequired[int]
+
+
 class JobStatus(TypedDict):
     """What `dsgd job status --json` prints."""
 
@@ -155,6 +163,7 @@ class JobStatus(TypedDict):
     catalog_coverage: NotRequired[float]
     dataset: NotRequired[dict[str, Any]]
     checks: NotRequired[list[GateCheck]]
+    candidate: NotRequired[Candidate]
     waiting_reason: NotRequired[str]
     skipped_ingest: NotRequired[bool]
     stored_segment_copies: NotRequired[int]

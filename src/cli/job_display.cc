@@ -13,6 +13,7 @@
 #include "cli/report_display.h"
 #include "cli/text_format.h"
 #include "io/versioned_location.h"
+#include "protocol/promote_command.h"
 
 namespace dsgd {
 namespace {
@@ -178,6 +179,9 @@ bool PrintJobStatus(const Json& status, const Output& output) {
       text += fmt::format("{:17} {:.0f}\n", key, count);
     }
   }
+  add_line("candidate", status.value("candidate", Json()));
+  if (status.value("/candidate/state"_json_pointer, "") == "available")
+    add_line("to commit it", FormatPromoteCommand(status.at("model"), status.at("job_id")));
   const Json publication = status.value("publication", Json::object());
   if (!publication.empty()) {
     text += fmt::format("{:18}{}, to {}\n", "publication", FormatValue(publication.at("state")),
@@ -189,7 +193,7 @@ bool PrintJobStatus(const Json& status, const Output& output) {
   PrintWarnings(publication);
   if (publication.value("state", "") == "failed") {
     const std::string reference =
-        FormatValue(status.at("model")) + "@" + FormatValue(status.at("version"));
+        FormatValue(status.at("model")) + "@" + FormatValue(publication.at("version"));
     const std::string advice = publication.value("is_superseded", false)
                                    ? "publishing it now could replace a newer model"
                                    : fmt::format("repeat that with `dsgd model publish {} {}`",

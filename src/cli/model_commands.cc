@@ -5,6 +5,7 @@
 
 #include "base/thread_pool.h"
 #include "cli/api_command.h"
+#include "cli/candidate_commands.h"
 #include "cli/commands.h"
 #include "cli/job_display.h"
 #include "cli/model_directory_options.h"
@@ -13,6 +14,7 @@
 #include "client/cluster_model.h"
 #include "io/location.h"
 #include "io/model_writer.h"
+#include "protocol/promote_command.h"
 
 namespace dsgd {
 namespace {
@@ -21,6 +23,7 @@ struct ModelArguments {
   std::string name;
   std::optional<uint64_t> version;
   std::optional<uint64_t> up_to_version;
+  std::optional<std::string> job_id;
   bool deletes_all_versions = false;
   std::string request_id = GenerateRequestId();
   std::string location;
@@ -39,8 +42,13 @@ void ListModels(ApiClient& client, const Output& output) {
 
 void ListVersions(const ModelArguments& arguments, ApiClient& client, const Output& output) {
   const Json versions = client.Get(GetModelPath(arguments.name) + "/versions");
-  output.Print(versions, FormatTable(versions, {"version", "digest", "job_id", "committed_at",
-                                                "availability", "rolled_back_to", "validation"}));
+  std::string text =
+      FormatTable(versions, {"version", "digest", "job_id", "committed_at", "availability",
+                             "rolled_back_to", "is_promoted", "validation"});
+  if (const auto job_id = FindCandidateJob(client, arguments.name))
+    text +=
+        "\n\nIt has a candidate; to commit it: " + FormatPromoteCommand(arguments.name, *job_id);
+  output.Print(versions, text);
 }
 
 void RollBackModel(const ModelArguments& arguments, ApiClient& client, const Output& output) {
@@ -51,26 +59,49 @@ void RollBackModel(const ModelArguments& arguments, ApiClient& client, const Out
                                     FormatValue(version.at("version")), *arguments.version));
 }
 
+// Each request names what it deletes, so a repeated one spares what was added meanwhile.
+Json DeleteModel(const std::string& name, ApiClient& client) {
+  const std::string path = GetModelPath(name);
+  Json result;
+  const std::optional<std::string> job_id = FindCandidateJob(client, name);
+  try {
+    const Json last_version = client.Get(path + "/versions").back().at("version");
+    result = client.Post(path + "/delete", {{"up_to_version", last_version}});
+  } catch (const Error& error) {
+    if (error.GetCode() != ErrorCode::kNotFound || !job_id) throw;
+  }
+  if (!job_id) return result;
+  Json candidate_result = DeleteCandidate(client, name, *job_id);
+  if (!result.is_null()) candidate_result.update(result);
+  return candidate_result;
+}
+
 void DeleteVersions(const ModelArguments& arguments, ApiClient& client, const Output& output) {
   const auto reference = ModelReference::Parse(arguments.name);
   const std::array selectors = {reference.version.has_value(), arguments.version.has_value(),
-                                arguments.up_to_version.has_value(),
+                                arguments.up_to_version.has_value(), arguments.job_id.has_value(),
                                 arguments.deletes_all_versions};
   if (std::ranges::count(selectors, true) != 1) {
     throw Error(ErrorCode::kInvalidArgument,
-                "give exactly one of NAME@VERSION, --version, --up-to-version and --all");
+                "give exactly one of NAME@VERSION, --version, --up-to-version, --job and --all");
   }
-  const std::string path = GetModelPath(reference.name);
-  Json request = {{"version", reference.version ? reference.version : arguments.version},
-                  {"up_to_version", arguments.up_to_version}};
+  const Json request = {{"version", reference.version ? reference.version : arguments.version},
+                        {"up_to_version", arguments.up_to_version}};
+  Json result;
   if (arguments.deletes_all_versions) {
-    request["up_to_version"] = client.Get(path + "/versions").back().at("version");
+    result = DeleteModel(reference.name, client);
+  } else if (arguments.job_id) {
+    result = DeleteCandidate(client, reference.name, *arguments.job_id);
+  } else {
+    result = client.Post(GetModelPath(reference.name) + "/delete", request);
   }
-  const Json result = client.Post(path + "/delete", request);
-  const std::vector<uint64_t> numbers = result.at("deleted_versions");
-  output.Print(result, numbers.empty()
-                           ? "already deleted"
-                           : fmt::format("deleted {}@{}", reference.name, fmt::join(numbers, ",")));
+  std::vector<std::string> names;
+  if (const std::vector<uint64_t> numbers = result.at("deleted_versions"); !numbers.empty())
+    names.push_back(fmt::format("{}@{}", reference.name, fmt::join(numbers, ",")));
+  if (result.contains("deleted_candidate"))
+    names.push_back("the candidate of " + FormatValue(result.at("deleted_candidate")));
+  output.Print(result, names.empty() ? "already deleted"
+                                     : fmt::format("deleted {}", fmt::join(names, " and ")));
 }
 
 void ExportModel(const ModelArguments& arguments, ApiClient& client, const Output& output) {
@@ -128,7 +159,8 @@ void ImportModel(const ModelArguments& arguments, ApiClient& client, const Outpu
 
 void AddModelCommands(CLI::App& app) {
   CLI::App& group = AddCommandGroup(
-      app, "model", "Inspect, export, publish, import, roll back and delete model versions");
+      app, "model",
+      "Inspect, export, publish, import, promote, roll back and delete model versions");
   AddApiCommand(group, "list", "List each model's newest version", ListModels);
 
   auto arguments = std::make_shared<ModelArguments>();  // Only one command runs.
@@ -148,7 +180,9 @@ void AddModelCommands(CLI::App& app) {
   delete_command.add_option("--version", arguments->version, "Delete this version");
   delete_command.add_option("--up-to-version", arguments->up_to_version,
                             "Delete this version and all older ones");
-  delete_command.add_flag("--all", arguments->deletes_all_versions, "Delete the whole model");
+  delete_command.add_option("--job", arguments->job_id, "Delete this job's candidate");
+  delete_command.add_flag("--all", arguments->deletes_all_versions,
+                          "Delete all versions and the candidate");
 
   CLI::App& export_command = add_command("export", "Write a version as Parquet", ExportModel);
   export_command.add_option("--version", arguments->version, "The version (default: the newest)");

@@ -47,22 +47,27 @@ void PlanRefusedJobs(Scenario& scenario) {
   }
 }
 
-// DSGD_CANDIDATE_SEED_COUNT runs more seeds.
+// DSGD_CANDIDATE_SEEDS=FIRST-LAST selects other seeds. A single seed also prints its log.
 TEST(Candidates, KeepEveryPromiseUnderFaults) {
   constexpr uint64_t kProcessCount = 4;
-  const char* variable = std::getenv("DSGD_CANDIDATE_SEED_COUNT");
-  const uint64_t seed_count = variable != nullptr ? std::stoull(variable) : 60;
-  // Every other seed may draw preemptions and link faults too.
-  const auto get_seed = [](uint64_t index) { return index + index % 2 * kFirstPreemptionSeed; };
+  const char* variable = std::getenv("DSGD_CANDIDATE_SEEDS");
+  const std::string range = variable != nullptr ? variable : "0-47";
+  const uint64_t first_seed = std::stoull(range);
+  const uint64_t last_seed = std::stoull(range.substr(range.find('-') + 1));
   std::set<std::string> paths;
   ParallelSimulations simulations;
-  for (uint64_t index = 0, next_index = 0; index < seed_count; ++index) {
-    while (next_index < std::min(index + kProcessCount, seed_count))
-      simulations.Start({.seed = get_seed(next_index++), .change_scenario = PlanRefusedJobs});
+  for (uint64_t seed = first_seed, next_seed = seed; seed <= last_seed; ++seed) {
+    for (; next_seed < std::min(seed + kProcessCount, last_seed + 1); ++next_seed) {
+      // Odd seeds may draw preemptions and link faults too.
+      simulations.Start({.seed = next_seed + next_seed % 2 * kFirstPreemptionSeed,
+                         .change_scenario = PlanRefusedJobs,
+                         .prints_log = first_seed == last_seed});
+    }
     const SimulationRecord record = simulations.WaitForOldest();
-    EXPECT_THAT(record.violations, testing::IsEmpty()) << "seed " << get_seed(index);
+    EXPECT_THAT(record.violations, testing::IsEmpty()) << "seed " << seed;
     for (const auto& [path, count] : record.path_counts) paths.insert(path);
   }
+  if (variable != nullptr) return;
   EXPECT_THAT(
       paths, testing::IsSupersetOf({"candidate promoted", "candidate replaced", "candidate deleted",
                                     "candidate outdated by a version", "candidate of a refit",

@@ -18,7 +18,9 @@ MetaWrite EncodeCandidate(const Candidate& candidate) {
   Json record = {{"manifest", candidate.version.ToManifest()},
                  {"keep_versions", candidate.keep_versions}};
   if (const auto& publication = candidate.publication)
-    record["publication"] = {{"location", publication->location}, {"top_k", publication->top_k}};
+    record["publication"] = {{"location", publication->location},
+                             {"top_k", publication->top_k},
+                             {"overwrite", publication->overwrites}};
   return {kCandidatePrefix + candidate.version.model, EncodeRecord(std::move(record))};
 }
 
@@ -29,7 +31,8 @@ Candidate DecodeCandidate(const Json& record) {
     candidate.publication = {.model = candidate.version.model,
                              .location = publication->at("location"),
                              .top_k = publication->at("top_k"),
-                             .keep_versions = candidate.keep_versions.value_or(0)};
+                             .keep_versions = candidate.keep_versions.value_or(0),
+                             .overwrites = publication->at("overwrite")};
   }
   return candidate;
 }
