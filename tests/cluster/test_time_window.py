@@ -183,7 +183,7 @@ def test_a_parquet_file_without_a_footer_matters_only_before_until(events, refer
     events.to_parquet(tmp_path / f"events/played={SINCE}/a.parquet")
     (tmp_path / f"events/played={UNTIL}/a.parquet").write_text("PAR1" + "\0" * 9999)
     assert_same_job(train(tmp_path / "events", *SPLIT), reference[1])
-    arguments = ["train", tmp_path / "events", "--output", tmp_path / "model", WINDOW[0]]
+    arguments = ["train", tmp_path / "events", "--output", tmp_path / "other", WINDOW[0]]
     assert f"played={UNTIL}/a.parquet" in run_dsgd(*arguments, expected_exit_code=1).stderr
 
 

@@ -59,7 +59,7 @@ def test_progress_is_a_bar_on_a_terminal(ratings_path, tmp_path):
 def test_files_do_not_depend_on_threads_and_replace_a_model(ratings_path, tmp_path):
     run_dsgd("train", ratings_path, "--output", tmp_path / "a", "--threads", 1)
     run_dsgd("train", ratings_path, "--output", tmp_path / "b", "--grid-size", 40)
-    run_dsgd("train", ratings_path, "--output", f"{tmp_path}/b/", "--threads", 5)
+    run_dsgd("train", ratings_path, "--output", f"{tmp_path}/b/", "--overwrite", "--threads", 5)
     assert read_files(tmp_path / "a") == read_files(tmp_path / "b")
 
 
@@ -133,7 +133,7 @@ def test_long_ids_stay_within_the_memory_limit(column, tmp_path):
 
 def test_warm_start_stays_within_the_memory_limit(tmp_path):
     command = ["train", "synthetic:ratings=4000000,ratings_per_user=5", "--epochs=1", "--threads=2"]
-    command += ["--output", tmp_path / "model"]
+    command += ["--output", tmp_path / "model", "--overwrite"]
     run_dsgd(*command)
     command += ["--warm-start", tmp_path / "model"]
     error = run_dsgd_json(*command, "--memory-limit=300MiB", expected_exit_code=1)["error"]
@@ -159,7 +159,7 @@ def test_warm_start_in_place_beats_a_cold_start(objective, tmp_path):
     test.to_csv(tmp_path / "test.csv", index=False)
     options = ["--objective", objective, "--rank", 8, "--validation", tmp_path / "test.csv"]
     run_dsgd("train", tmp_path / "yesterday.csv", *options, "--output", tmp_path / "model")
-    today = ["train", tmp_path / "today.csv", *options, "--epochs", 1, "--output"]
+    today = ["train", tmp_path / "today.csv", *options, "--epochs", 1, "--overwrite", "--output"]
     cold = run_dsgd_json(*today, tmp_path / "cold")["validation"]
     warm = run_dsgd_json(*today, tmp_path / "model", "--warm-start", tmp_path / "model")[
         "validation"

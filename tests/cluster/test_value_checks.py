@@ -50,6 +50,7 @@ def test_smaller_outliers_do_not_hide_larger_ones(data_directory, tmp_path, sign
         return values
 
     options = ["--rank", 16, "--validation", data_directory / "test", "--output", tmp_path / "a"]
+    options.append("--overwrite")
     clean = run_dsgd_json("train", data_directory / "train", *options)
     path = write_values(data_directory, tmp_path / "input.parquet", add_outliers)
     status = run_dsgd_json("train", path, *options)
