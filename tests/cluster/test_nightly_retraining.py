@@ -69,7 +69,7 @@ def test_early_stopping_reports_the_metric_of_the_model_that_it_keeps(tmp_path, 
     run_dsgd("generate", "--ratings", 30_000, "--kind", objective, "--output", tmp_path / "data")
     train, test, model = tmp_path / "data/train", tmp_path / "data/test", tmp_path / "model"
     job = ["--objective", objective, "--rank", 32, "--epochs", 200, "--regularization", 0.05]
-    job += ["--validation", test, "--early-stopping", 4, "--output", model]
+    job += ["--validation", test, "--early-stopping", 4, "--overwrite", "--output", model]
     status = run_dsgd_json("train", train, *job)
     metrics = run_dsgd_json("evaluate", model, "--train", train, "--test", test)
     measured = get_loss({name: metrics[name] for name in status["validation"]})

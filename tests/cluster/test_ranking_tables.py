@@ -93,7 +93,7 @@ def test_bytes_depend_on_neither_threads_nor_location(trained, shared_cluster, t
 
 
 def test_output_replaces_only_a_ranking_table(trained, tmp_path):
-    command = ["recommend", trained.model, "--all-users", "--output"]
+    command = ["recommend", trained.model, "--all-users", "--overwrite", "--output"]
     for top_k in (2, 3):
         run_dsgd(*command, tmp_path / "table", "--top-k", top_k)
     assert set(pl.read_parquet(tmp_path / "table")["items"].list.len()) == {3}

@@ -34,7 +34,7 @@ def test_validation_on_training_pairs_gives_a_warning(job, tmp_path):
 
 def test_an_overflowing_rmse_is_not_reported(job, tmp_path):
     create_ratings()[1].assign(value=1e7).to_parquet(tmp_path / "test", index=False)
-    job += ["--validation", tmp_path / "test", "--output", tmp_path / "m"]
+    job += ["--validation", tmp_path / "test", "--overwrite", "--output", tmp_path / "m"]
     assert run_dsgd_json("train", *job)["validation"]["rmse"] < 5
     status = run_dsgd_json("train", *job, "--outliers=keep", expected_exit_code=1)
     assert "overflows" in status["error"]

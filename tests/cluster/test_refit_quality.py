@@ -19,7 +19,7 @@ def test_a_market_that_opens_on_the_held_out_day_is_trained(tmp_path, objective,
     new, test = create_ratings(objective, user_count=2000)
     old = new.assign(user_id=new.user_id + 10**6, item_id=new.item_id + 10**6)
     job = write_log(pd.concat([old, new]), np.arange(2 * len(old)) // len(old), tmp_path / "log")
-    job += [f"--objective={objective}", "--rank=16", "--output", tmp_path / "model"]
+    job += [f"--objective={objective}", "--rank=16", "--overwrite", "--output", tmp_path / "model"]
     test.to_parquet(tmp_path / "test")
 
     def compute_metric(*options):
@@ -36,7 +36,13 @@ def test_a_held_out_period_of_many_half_lives_gives_a_sound_metric(tmp_path, hal
     rows = create_ratings("plays", user_count=5000, item_count=2000)[0]
     days = np.random.default_rng(0).random(len(rows)) * 60
     job = [*write_log(rows.assign(value=1), days, tmp_path / "log"), "--objective=plays"]
-    job += [f"--half-life={half_life}", "--validation-after=2026-04-23", "--output", tmp_path / "m"]
+    job += [
+        f"--half-life={half_life}",
+        "--validation-after=2026-04-23",
+        "--overwrite",
+        "--output",
+        tmp_path / "m",
+    ]
     expected = run_dsgd_json("train", *job)["validation"]["ndcg_at_10"]
     assert run_dsgd_json("train", *job, "--refit")["validation"]["ndcg_at_10"] > 0.8 * expected
 
@@ -58,7 +64,7 @@ def test_a_warm_start_continues_only_without_the_validation_rows(
     rows = create_ratings()[0]
     job = ["train", *write_log(rows, rows.index % 10, tmp_path / "log"), "--rank=8"]
     run_dsgd_json(*job, *initial_options, "--output", tmp_path / "initial")
-    job += [*options, "--output", tmp_path / "model"]
+    job += [*options, "--overwrite", "--output", tmp_path / "model"]
     cold, warm = run_dsgd_json(*job), run_dsgd_json(*job, "--warm-start", tmp_path / "initial")
     assert (warm["epochs_committed"] < cold["epochs_committed"]) == is_continued
     assert len(warm["warnings"]) == (0 if is_continued else 1)
@@ -120,7 +126,13 @@ def test_a_refit_is_as_good_as_the_validated_model(tmp_path, objective, initial_
             *job, *initial_options, "--until=2026-03-09", "--output", tmp_path / "initial"
         )
         job += ["--warm-start", tmp_path / "initial"]
-    job += [*options, "--validation-after=2026-03-10", "--output", tmp_path / "model"]
+    job += [
+        *options,
+        "--validation-after=2026-03-10",
+        "--overwrite",
+        "--output",
+        tmp_path / "model",
+    ]
 
     def compute_loss(*refit_options):
         run_dsgd_json(*job, *refit_options)

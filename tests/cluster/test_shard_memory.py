@@ -74,7 +74,7 @@ def test_each_use_of_large_shards_fits_the_named_limit(
     small_job = ["submit", "synthetic:ratings=20000", "--epochs=1", "--wait"]
     for command in (
         ["model", "import", "copy", tmp_path / "m"],
-        ["model", "publish", "m", tmp_path / "m", "--top-k=1"],
+        ["model", "publish", "m", tmp_path / "m", "--top-k=1", "--overwrite"],
         [*small_job, "--model=warm", "--warm-start=m"],
         [
             *small_job,

@@ -37,7 +37,7 @@ def test_figures_depend_on_neither_workers_nor_files(
     shared_cluster, directory, tmp_path, objective
 ):
     job = [*JOB, f"--objective={objective}", "--refit", "--early-stopping=1", "--grid-size=12"]
-    local = ["train", directory / "log", *job, "--output", tmp_path / "model"]
+    local = ["train", directory / "log", *job, "--overwrite", "--output", tmp_path / "model"]
     plain = run_dsgd_json(*local)
     expected = run_dsgd_json(*local, "--user-groups", directory / "groups")
     assert (expected["digest"], expected["validation"]) == (plain["digest"], plain["validation"])
@@ -77,7 +77,7 @@ def test_a_small_group_gets_all_its_validation_users(tmp_path):
     create_groups({"large": 66_000, "medium": 3700, "small": 300}).to_parquet(tmp_path / "groups")
     groups = ["--user-groups", tmp_path / "groups"]
     job = ["train", tmp_path / "train", "--validation", tmp_path / "test", "--objective=plays"]
-    job += ["--rank=4", "--epochs=2", "--output", tmp_path / "model"]
+    job += ["--rank=4", "--epochs=2", "--overwrite", "--output", tmp_path / "model"]
     evaluate = ["evaluate", tmp_path / "model", "--train", tmp_path / "train"]
     evaluate += ["--test", tmp_path / "test", "--sample-users=5000"]
     for command in (job, evaluate):

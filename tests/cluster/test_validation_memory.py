@@ -76,7 +76,7 @@ def test_a_top_k_of_long_item_ids(start_cluster, tmp_path, short_id_count):
     rare_rows = pd.DataFrame({"user_id": 5000 + rows // 1000, "item_id": rows.astype(str)})
     pd.concat([log, rare_rows[:short_id_count]], ignore_index=True).to_parquet(tmp_path / "log")
     job = [tmp_path / "log", *OPTIONS, "--rank=8", "--grid-size=3"]
-    job += ["--publish", tmp_path / "model", "--publish-top-k=150"]
+    job += ["--overwrite", "--publish", tmp_path / "model", "--publish-top-k=150"]
     commit_within_named_limit(start_cluster(3, "--meta-nodes=1", "--threads=1"), job, 300)
     assert (tmp_path / "model/recommendations.parquet").is_dir()
 

@@ -155,7 +155,7 @@ def test_a_model_worse_than_the_mean_gets_a_warning(data_directory, tmp_path):
 
 def test_a_model_worse_than_popularity_gets_a_warning(tmp_path):
     job = ["train", "synthetic:ratings=100000", "--objective", "plays", "--rank", 16]
-    job += ["--validation-fraction", 0.1, "--output", tmp_path / "model"]
+    job += ["--validation-fraction", 0.1, "--overwrite", "--output", tmp_path / "model"]
     assert run_dsgd_json(*job)["warnings"] == []
     (warning,) = run_dsgd_json(*job, "--epochs", 1, "--learning-rate", 1e-6)["warnings"]
     assert "popularity; try the default epochs and learning_rate" in warning
