@@ -8,6 +8,8 @@ up to 20 faults, most of them fired by a protocol event.
     DSGD_SIMULATION_SEEDS=0-9999 ctest --test-dir build/release -j8 -R SeedRange
     DSGD_SIMULATION_SEEDS=1345 build/release/simulation_test --gtest_filter='Parts/*/0'   # with its log
 
+Seeds from 100,000 on add link faults, and those from 200,000 on also [preemptions](handover.md#tests).
+
 ## How the checks avoid trusting the product
 
 - They read transactions, packets, progress events and disks. A job's own status is only compared with them.

@@ -15,6 +15,7 @@ service and [their space](failure-domains.md#a-rack-without-space) allow. A vers
 | The cluster has fewer than three nodes in all | Each node needs a copy. Dead nodes count unless they are drained, so a commit waits for them |
 | A node dies, or a copy is corrupt or missing | After 1 s other nodes copy the blob, at most 32 blobs or about 128 MiB at a time per receiver. Last copies go first |
 | A node is draining | Its copies move to other nodes; then its state is `drained` |
+| A worker gets SIGTERM | It [hands over](handover.md) the blobs with fewer than two copies on staying nodes |
 | A node returns with an old or empty disk | It reports what it has. Surplus and obsolete copies are deleted |
 | A write fails, or the disk is full | The node is `faulty`, with the reason, and its copies are replaced. It retries every second, and returns once its pending writes succeed |
 | No disk operation ends for 15 s, plus 1 s per 10 MiB outstanding | The same, until one ends. An idle node probes its disk every 10 s |
