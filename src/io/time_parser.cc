@@ -51,12 +51,16 @@ struct ListedFormat {
   RowTime plausible_start = GetYearStart(1991);  // .NET's ticks would be nanoseconds of 1990.
 };
 
-// Later Unix seconds would be %Y%m%d%H.
-constexpr RowTime kPlausibleUnixEnd = GetYearStart(2033);
+// The %y%m%d%H%M of 2026 on would be later Unix seconds.
+constexpr RowTime kPlausibleUnixEnd = GetYearStart(2050);
+// Some Unix times between these are also calendar digits, such as 2027013118. They count as those.
+constexpr RowTime kCalendarOverlapStart = GetYearStart(2033);
+constexpr RowTime kCalendarOverlapEnd = GetYearStart(2036);
 
 // Within their plausible years, no number fits two of the first kInferredFormatCount formats. So a
 // split converts its rows without knowing the others. The rest are look-alikes of those: they are
 // never read without the option, and only make an input ambiguous.
+constexpr size_t kUnixFormatCount = 4;  // They are in the order of kTimeUnits.
 constexpr size_t kInferredFormatCount = 13;
 constexpr std::array<ListedFormat, 19> kListedFormats = {{
     {"s", kPlausibleUnixEnd},
@@ -167,7 +171,7 @@ std::optional<std::string_view> FindFittingFormat(double number) {
   if (!(std::abs(number) < 0x1p63)) return std::nullopt;
   for (size_t index = 0; index < kListedFormats.size(); ++index) {
     TimeFormat format = GetListedFormats()[index];
-    if (IsPlausible(format.ConvertNumber(static_cast<int64_t>(number), 0), index)) {
+    if (IsPlausible(format.ConvertNumber(static_cast<int64_t>(number), 0.0), index)) {
       return kListedFormats[index].name;
     }
   }
@@ -297,7 +301,13 @@ std::optional<RowTime> TimeParser::ConvertFloat(double number) {
 
 std::optional<RowTime> TimeParser::ConvertListed(size_t index, int64_t whole, double fraction) {
   const std::optional<RowTime> time = formats_[index].ConvertNumber(whole, fraction);
-  return IsPlausible(time, index) ? time : std::nullopt;
+  if (!IsPlausible(time, index)) return std::nullopt;
+  if (index < kUnixFormatCount && time >= kCalendarOverlapStart && time < kCalendarOverlapEnd) {
+    for (size_t other = kUnixFormatCount; other < kInferredFormatCount; ++other) {
+      if (IsPlausible(formats_[other].ConvertNumber(whole, fraction), other)) return std::nullopt;
+    }
+  }
+  return time;
 }
 
 std::optional<RowTime> TimeParser::InferTime(int64_t whole, double fraction) {
@@ -315,19 +325,23 @@ std::optional<RowTime> TimeParser::ConvertParts(int64_t whole, double fraction) 
   if (option_) return formats_[0].ConvertNumber(whole, fraction);
   const std::optional<RowTime> time = InferTime(whole, fraction);
   if (!time) return std::nullopt;
-  FormatUse& use = uses_[last_index_];
-  ++use.row_count;
-  use.min_number = std::min(use.min_number, whole);
+  uses_[last_index_].AddNumber(whole);
   for (uint32_t rest = fitting_look_alikes_; rest != 0; rest &= rest - 1) {
     const int index = std::countr_zero(rest);
     if (!ConvertListed(index, whole, fraction)) fitting_look_alikes_ &= ~(1U << index);
+  }
+  if (fitting_look_alikes_ == 0 && usual_.multiplier == 0 && last_index_ < kUnixFormatCount &&
+      kTimeUnits[last_index_].divisor == 1) {
+    const int64_t multiplier = kTimeUnits[last_index_].multiplier;
+    usual_ = {kListedFormats[last_index_].plausible_start / multiplier,
+              kCalendarOverlapStart / multiplier, multiplier, last_index_};
   }
   return time;
 }
 
 bool TimeParser::IsMonotonic(int64_t first, int64_t last) {
   if (option_) return formats_[0].IsUnit();
-  return InferTime(first, 0) && ConvertListed(last_index_, last, 0);
+  return InferTime(first, 0.0) && ConvertListed(last_index_, last, 0.0);
 }
 
 std::string TimeParser::DescribeMismatch(std::string_view text) const {
@@ -342,7 +356,7 @@ std::string TimeParser::DescribeMismatch(std::string_view text) const {
   const std::optional<std::string_view> format =
       use->row_count > 0 ? kListedFormats[use - uses_.begin()].name : FindFittingFormat(number);
   return fmt::format(
-      "is no Unix time from 1991 to 2032, nor a day count or date from 1991 to 2059; set "
+      "is no Unix time from 1991 to 2049, nor a day count or date from 1991 to 2059; set "
       "--time-format {}",
       format.value_or("to s, ms, us, ns, days, excel, or a strptime pattern such as %d%m%Y"));
 }

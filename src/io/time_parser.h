@@ -2,6 +2,7 @@
 // (journal/design/time-formats.md).
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -57,7 +58,11 @@ class TimeParser {
 
   // `text` may be a number.
   std::optional<RowTime> ParseText(std::string_view text);
-  std::optional<RowTime> ConvertInteger(int64_t number) { return ConvertParts(number, 0); }
+  std::optional<RowTime> ConvertInteger(int64_t number) {
+    if (number < usual_.min_number || number >= usual_.end_number) return ConvertParts(number, 0.0);
+    uses_[usual_.format_index].AddNumber(number);
+    return number * usual_.multiplier;
+  }
   std::optional<RowTime> ConvertFloat(double number);
 
   // Returns whether each number between two valid ones has a time between theirs.
@@ -72,8 +77,21 @@ class TimeParser {
 
  private:
   struct FormatUse {
+    void AddNumber(int64_t number) {
+      ++row_count;
+      min_number = std::min(min_number, number);
+    }
+
     uint64_t row_count = 0;
     int64_t min_number = INT64_MAX;
+  };
+
+  // Unix times that need only a multiplication, once no look-alike is left.
+  struct UsualRange {
+    int64_t min_number = 0;
+    int64_t end_number = 0;
+    int64_t multiplier = 0;
+    size_t format_index = 0;
   };
 
   std::optional<RowTime> ConvertParts(int64_t whole, double fraction);
@@ -86,6 +104,7 @@ class TimeParser {
   std::vector<FormatUse> uses_;      // By listed format; the last is that of text.
   uint32_t fitting_look_alikes_;     // A bit for each that fits all numbers so far.
   size_t last_index_ = 0;
+  UsualRange usual_;
 };
 
 }  // namespace dsgd

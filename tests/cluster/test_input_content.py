@@ -438,6 +438,10 @@ ID_CASES = {
         TABLE.set_column(0, "user", pa.array([2.0**24] * len(ROWS), pa.float32())),
         cause="a float32 column rounds different ids from 2^24 on",
     ),
+    "control characters after binary ids that are text": Case(
+        pa.table({"user": [b"ann"] * 300 + [b"\0\1"] * 900, "item": [7] * 1200}),
+        cause="row 301: the user id is binary",
+    ),
     "ISBNs without a header": create_id_case([("100", "12345678X"), *NUMBERS], ""),
     "ISBNs at the end": create_id_case([*NUMBERS, ("100", "1234X"), ("100", "1235X")]),
     **{
@@ -566,11 +570,17 @@ TIME_CASES = {
         options=WINDOW,
         cause="have several formats",
     ),
+    "Unix times of 2034 and 2049": Case(
+        UNIX_LOG + format_times([2027_99_00_00, 2_500_000_000]), LOG, WINDOW
+    ),
+    "Unix time of 2034 that is also an hour": Case(
+        UNIX_LOG + format_times([2027_01_31_18]), LOG, WINDOW, "several formats", "--time-format=s"
+    ),
     "wrong clocks": Case(
         UNIX_LOG + format_times([0, 77, 20_789, 253_402_300_799]),
         LOG,
         WINDOW,
-        'the time "0" is no Unix time from 1991 to 2032',
+        'the time "0" is no Unix time from 1991 to 2049',
         "--time-format=s",
     ),
     "skipped wrong clocks": Case(

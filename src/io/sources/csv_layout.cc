@@ -90,8 +90,6 @@ CsvSample ChooseSeparator(std::string_view head, const LayoutRequest& request) {
 
 bool IsMissingValue(const std::string& field) { return field.empty() || IsNullMarker(field); }
 
-bool HasDigit(std::string_view field) { return field.find_first_of("0123456789") != field.npos; }
-
 // Returns whether `fields` are 0,1,2 or V1,V2 or _c0,_c1, as tools name columns by default.
 bool AreNumberedNames(std::span<const std::string> fields) {
   if (fields.front().empty()) fields = fields.subspan(1);  // pandas leaves its index unnamed.

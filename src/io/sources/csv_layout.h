@@ -2,6 +2,9 @@
 // (journal/design/input-layout.md).
 #pragma once
 
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -68,6 +71,10 @@ class CsvLayoutDetector {
   size_t first_data_row_ = 0;
   bool has_known_names_ = false;  // The header is known by its names.
 };
+
+inline bool HasDigit(std::string_view field) {
+  return std::ranges::any_of(field, absl::ascii_isdigit);
+}
 
 // Returns whether `head` has only blank rows.
 bool IsBlankText(std::string_view head);

@@ -31,16 +31,9 @@ bool MayHaveThousandsPoint(std::string_view text) {
 }
 
 // Of one column, in the rows of the time window.
-struct IdKinds {
-  void AddId(const IdView& id) {
-    is_last_text = id.kind == IdKind::kText;
-    text_count += is_last_text ? 1 : 0;
-    ++count;
-  }
-
+struct TextIds {
   uint64_t count = 0;
-  uint64_t text_count = 0;
-  bool is_last_text = false;
+  uint64_t last_row = UINT64_MAX;
 };
 
 class CsvRangeReader {
@@ -206,6 +199,16 @@ class CsvRangeReader {
   bool IsHeader(const CsvRow& row) const {
     const auto may_name_user = [&](auto& field) { return user_name_filter_.MayMatch(field.text); };
     if (std::ranges::none_of(row.fields, may_name_user)) return false;
+    // Most ids that pass the filter, such as user-17, have a digit, or a value beside them.
+    const auto has_new_digit = [&](ColumnRole role, size_t length = std::string_view::npos) {
+      if (columns_[role] == kNoColumn || HasDigit(normalized_names_[role])) return false;
+      const std::string_view text = row.fields[columns_[role]].text;
+      return text != "0" && HasDigit(text.substr(0, length));
+    };
+    if (has_new_digit(kValueRole, 1) || has_new_digit(kTimeRole, 1) ||
+        (has_new_digit(kUserRole) && has_new_digit(kItemRole))) {
+      return false;
+    }
     const auto is_name_of = [&](const CsvField& field, ColumnRole role) {
       return IsRoleName(field.text, role, request_.options) ||
              (!normalized_names_[role].empty() &&
@@ -252,19 +255,23 @@ class CsvRangeReader {
     return true;
   }
 
-  // Returns whether it rejected the row, whose id in `role` is text.
-  bool RejectTextId(const CsvRow& row, ColumnRole role) {
+  // Counts the id in `role`, which is text, or rejects the row.
+  bool AcceptTextId(const CsvRow& row, ColumnRole role) {
     const CsvField& field = row.fields[columns_[role]];
-    if (field.is_quoted || request_.options.has_literal_ids) return false;
-    const bool is_null = IsNullMarker(field.text);
-    if (!is_null && !(role == kUserRole ? users_ : items_).DetectRoundedFloat(field)) return false;
+    const bool is_literal = field.is_quoted || request_.options.has_literal_ids;
+    const bool is_null = !is_literal && IsNullMarker(field.text);
+    if (!is_null && !(role == kUserRole ? users_ : items_).DetectRoundedFloat(field)) {
+      ++text_ids_[role].count;
+      text_ids_[role].last_row = row_index_;
+      return true;
+    }
     collector_.RejectRow(
         row_index_,
         fmt::format("the {} id {:.64} is {}; set --literal-ids if it is text, or {}",
                     role == kUserRole ? "user" : "item", field.text,
                     is_null ? "a null marker" : "a float that may have lost digits",
                     is_null ? "--max-skipped-rows N to skip such rows" : "write ids as integers"));
-    return true;
+    return false;
   }
 
   ContentEvidence CollectEvidence(bool is_last) const {
@@ -273,12 +280,13 @@ class CsvRangeReader {
       evidence.set_unnamed_user_location(request_.location);
     }
     for (const ColumnRole role : {kUserRole, kItemRole}) {
-      const IdKinds& kinds = id_kinds_[role];
+      const TextIds& texts = text_ids_[role];
       auto& ids = role == kUserRole ? *evidence.mutable_users() : *evidence.mutable_items();
-      const bool has_trailer = is_last && kinds.is_last_text && !request_.options.has_literal_ids;
+      const bool has_trailer =
+          is_last && texts.last_row == last_row_ && !request_.options.has_literal_ids;
       if (has_trailer) ids.set_last_row(fmt::format("{}: the last row", request_.location));
-      ids.set_has_other_text_id(kinds.text_count > (is_last && kinds.is_last_text ? 1 : 0));
-      ids.set_has_integer_id(kinds.text_count < kinds.count);
+      ids.set_has_other_text_id(texts.count > (has_trailer ? 1 : 0));
+      ids.set_has_integer_id(texts.count < selected_row_count_);
     }
     return evidence;
   }
@@ -304,13 +312,13 @@ class CsvRangeReader {
         columns_[kTimeRole] == kNoColumn
             ? collector_.SelectRow(row_index_)
             : collector_.SelectRowByText(row_index_, row.fields[columns_[kTimeRole]].text);
-    if (!is_selected || (user.kind == IdKind::kText && RejectTextId(row, kUserRole)) ||
-        (item.kind == IdKind::kText && RejectTextId(row, kItemRole))) {
-      for (IdKinds& kinds : id_kinds_) kinds.is_last_text = false;
+    last_row_ = row_index_;
+    if (!is_selected) return;
+    ++selected_row_count_;
+    if ((user.kind == IdKind::kText && !AcceptTextId(row, kUserRole)) ||
+        (item.kind == IdKind::kText && !AcceptTextId(row, kItemRole))) {
       return;
     }
-    id_kinds_[kUserRole].AddId(user);
-    id_kinds_[kItemRole].AddId(item);
     if (columns_[kValueRole] == kNoColumn) return collector_.AppendRow(row_index_, user, item, 1.0);
     const std::string_view value = row.fields[columns_[kValueRole]].text;
     if (may_group_digits_ && MayHaveThousandsPoint(value)) {
@@ -333,7 +341,9 @@ class CsvRangeReader {
   CsvTokenizer tokenizer_;  // Each scan has its own copy.
   CsvIdParser users_;
   CsvIdParser items_;
-  std::array<IdKinds, 2> id_kinds_;  // By role.
+  std::array<TextIds, 2> text_ids_;  // By role.
+  uint64_t selected_row_count_ = 0;
+  uint64_t last_row_ = 0;  // The last one with ids.
   // Spreadsheets separate by semicolons in the locales that write 1200 as 1.200.
   bool may_group_digits_ = layout_.input.separator() == ";" &&
                            GetTraits(request_.objective).repeated_pairs == RepeatedPairs::kSum;

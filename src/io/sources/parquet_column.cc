@@ -102,6 +102,10 @@ bool ParquetColumn::HasUntypedBytes() const {
   return kind_ == Kind::kBytes && descriptor_->logical_type()->is_none();
 }
 
+bool ParquetColumn::ContradictsText(std::string_view bytes) const {
+  return !is_hexadecimal_ && HasUntypedBytes() && std::ranges::any_of(bytes, absl::ascii_iscntrl);
+}
+
 bool ParquetColumn::DetectBinaryValues() {
   if (!HasUntypedBytes()) return false;
   arrow::util::InitializeUTF8();
@@ -291,7 +295,8 @@ std::string ParquetColumn::FormatField(int64_t index) const {
 }
 
 bool ParquetColumn::IsValidId(int64_t index) const {
-  if (kind_ == Kind::kBytes) return slots_[index].size <= kMaxIdBytes;
+  if (kind_ == Kind::kBytes)
+    return slots_[index].size <= kMaxIdBytes && !ContradictsText(GetText(index));
   if (IsNull(index)) return false;
   if (kind_ != Kind::kFloat) return true;
   // pandas stores an integer column as floating point if it ever had a missing value. Beyond the
@@ -313,7 +318,11 @@ IdView ParquetColumn::GetId(int64_t index) const {
 
 std::string ParquetColumn::DescribeInvalidId(int64_t index, std::string_view role) const {
   if (IsNull(index)) return fmt::format("the {} id is null", role);
-  if (kind_ == Kind::kBytes) return DescribeLongId(role, slots_[index].size);
+  if (kind_ == Kind::kBytes) {
+    if (slots_[index].size > kMaxIdBytes) return DescribeLongId(role, slots_[index].size);
+    return fmt::format("the {} id is binary, but the first ids are text; write the ids as strings",
+                       role);
+  }
   const double number = GetNumber(index);
   if (number != std::trunc(number)) {
     return fmt::format("the {} id {} is not an exact integer", role, number);
@@ -334,6 +343,7 @@ std::optional<IdColumn> ParquetColumn::TryGetTextIds() const {
     sizes[index] = size;
   }
   const std::string_view text(text_.data(), text_size_);
+  if (ContradictsText(text)) return std::nullopt;
   const auto starts_within_character = [&](TextSlot slot) {
     return (text[slot.offset] & 0xc0) == 0x80;
   };

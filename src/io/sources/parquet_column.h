@@ -80,6 +80,8 @@ class ParquetColumn {
   };
 
   bool HasUntypedBytes() const;
+  // Whether `bytes` would have made the ids hexadecimal, had they been in the sample.
+  bool ContradictsText(std::string_view bytes) const;
   std::optional<IdColumn> TryGetTextIds() const;
   void SetBatch(const arrow::Array& array);
   template <typename Reader>

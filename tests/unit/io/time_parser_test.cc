@@ -12,7 +12,7 @@ namespace {
 // A split would otherwise read a number in the format of the rows before it.
 TEST(TimeParserTest, ReadsANumberAlikeAfterAnyOther) {
   std::vector<std::pair<std::string, RowTime>> cases;
-  for (int year = 1991; year <= 2032; ++year) {
+  for (int year = 1991; year <= 2049; ++year) {
     const absl::Time time = absl::FromCivil(absl::CivilYear(year), absl::UTCTimeZone());
     const RowTime expected = absl::ToUnixMicros(time);
     for (const char* pattern : {"%s", "%s000", "%s000000", "%s000000000", "%Y", "%Y%m", "%Y%m%d",
