@@ -2,6 +2,36 @@
 
 The exact rules behind [the input reference](../../docs/input.md).
 
+## One reading
+
+**Problem.** Release 0.5.0 chose among readings by precedence and by samples. Each misread added a detector, and new ones were easy to find: `value` beat
+`rating`, a `Total` row became a user, and pandas' index became the users.
+
+| Option | Why not |
+|---|---|
+| More detectors | Valid inputs have the same bytes, so each one refused ordinary files or missed a variant |
+| Require a header, and an option for all numeric times and unused columns | MovieLens, ISBNs and most event logs would need options |
+| Names, options and conventions decide; values confirm or cause an error (kept) | |
+
+| Check | Evidence | Option |
+|---|---|---|
+| Two candidates for a role, or a number that may be the count | Names, and whether the first 40 fields are numbers | The column options |
+| Header, separator | The first 40 rows | `--header`, `--separator` |
+| Null marker, rounded float | The row | `--literal-ids` |
+| Trailer; `7.0` beside text | All rows of the job | `--literal-ids` |
+| Row index | All training rows. The index restarts in each part, so also a file that starts 0, 1, 2 up to 39 | `--user-column` |
+| [Time format](time-formats.md) | All rows of the INPUT | `--time-format` |
+
+A sample only chooses between a result and an error, never between two results. Null markers are errors among text ids too, although `NA` and `None` can
+be ids: no value shows which is meant. Quoting was the only remedy, which a TSV file lacks, hence `--literal-ids`. A numeric `artist_id` beside `item_id`
+is an error, because pandas' `count()` writes counts under such names.
+
+The rules did not make the code shorter. About 950 lines of detectors went, and about as many came: the evidence of all rows, its messages, and
+the checks for files without a header, which stay readable without options.
+
+The first check for repeated headers normalized the fields of each row whose id starts like a known name, and read `listener-17` four times slower.
+A digit in both ids, or at the start of the value, now ends it early.
+
 ## Layout
 
 **All files of one INPUT share one layout.** Files with names must have the same user, item and value names,

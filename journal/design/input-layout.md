@@ -41,12 +41,11 @@ an allocation that no chunk in the footer can need. The same file now fails in 0
 
 ## Candidates for the separator and the header
 
-`csv_layout.cc` parses the sample with each separator and takes the one that gives the most rows of one width. It then tests the table's first row as a
-header and as data, and fails if both fit. On 40,000 random files with irregular first rows and options, this gave the same rows (10,383 files) or the
-same message (29,617) as the six ranks of evidence that it replaced.
+`csv_layout.cc` parses the sample with each separator and takes the one that gives the most rows of one width. Without a header, a second one that
+fits as well is an error. A header has known names, or text above the values; any other first row that differs from those below is an error.
 
 The plain rule, "fail unless all candidates that parse agree", would be shorter, but refuses ordinary files: `1;10;3,5` also parses with commas, and a
-timestamp with spaces. Each remaining preference was removed in turn, on the same files:
+timestamp with spaces. In 0.5.0, each preference was removed in turn, on 40,000 random files with irregular first rows and options, of which 10,383 were readable:
 
 | Without | Readable files that fail | That give other rows |
 |---|---|---|

@@ -9,4 +9,4 @@ Found by an independent tester (a language model).
 **Fix.** An INPUT directly after such a value has two readings and is refused, unless it is the only INPUT. Letting the options take several values
 was rejected: `--validation v a b` would then hold out `a` without an error.
 
-**Test.** `test_the_files_of_a_glob_after_an_option_are_not_trained` in `tests/cluster/test_input_ambiguity.py`, which failed before.
+**Test.** `test_the_files_of_a_glob_after_an_option_are_not_trained` in `tests/cluster/test_input_layout.py`, which failed before.

@@ -11,4 +11,4 @@ Found by an independent tester (a language model).
 **Open.** Counts under the name of an id, such as `artist`, are also valid ids, so no rule can tell them apart (`count_with_the_name_of_an_id`, an expected failure).
 The tester also reported that an unused Boolean column, such as `clicked`, filters no rows. That is the documented behavior: it holds no counts.
 
-**Test.** The cases "counts of a time column" of `test_names_the_cause` in `tests/cluster/test_tool_outputs.py`, which failed before.
+**Test.** `tests/cluster/test_input_content.py`.

@@ -16,4 +16,4 @@ first name. A column index no longer implies that there is no header.
 The first version normalized every field without a digit, which made a small job on such ids four times slower. A filter on
 the first two bytes now precedes that.
 
-**Test.** `tests/cluster/test_input_ambiguity.py`.
+**Test.** `tests/cluster/test_input_content.py`.

@@ -11,4 +11,4 @@ than the semicolon, so it is no tie. For `|` and `::`, which occur in ids, more 
 
 **Cost.** `u1|10|3,5` without a header needs `--separator` if every sampled value has a comma.
 
-**Test.** `tests/cluster/test_input_ambiguity.py`.
+**Test.** `tests/cluster/test_input_content.py`.

@@ -11,4 +11,4 @@ since a leave-one-out test file looks the same.
 
 **Cost.** Values that all lie in the range of years or day counts need `--value-column`.
 
-**Test.** `tests/cluster/test_input_ambiguity.py`.
+**Test.** `tests/cluster/test_input_content.py`.

@@ -8,4 +8,4 @@ Found by an independent tester (a language model).
 
 **Fix.** Numbers with thousands separators count too, so the job fails and names `--value-column`.
 
-**Test.** The `thousands separators` cases in `tests/cluster/test_tool_outputs.py`, which failed before.
+**Test.** `tests/cluster/test_input_content.py`.

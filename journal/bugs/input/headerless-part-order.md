@@ -11,4 +11,4 @@ does that alone.
 
 **Cost.** One more read of 128 KB for each such part.
 
-**Test.** `tests/cluster/test_input_ambiguity.py`.
+**Test.** `tests/cluster/test_input_content.py`.

@@ -11,4 +11,4 @@ header is not adopted, since the writer may have changed since.
 
 **Cost.** The listing of CSV without a header opens up to 32 more files.
 
-**Test.** `tests/cluster/test_ordinary_inputs.py`.
+**Test.** `tests/cluster/test_input_content.py`.

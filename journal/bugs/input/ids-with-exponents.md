@@ -12,4 +12,4 @@ and a spreadsheet's `1.23457E+11`.
 
 A second tester noticed that Python writes floats from 2^53 to 1e16 in full, and a third wrote larger ones with `%.1f`. So every id from 2^53 on with a zero fraction is refused.
 
-**Test.** The cases `id ... after N whole numbers` in `tests/cluster/test_ordinary_inputs.py`, which failed before the fix.
+**Test.** `tests/cluster/test_input_content.py`.

@@ -8,4 +8,4 @@ Found by an independent tester (a language model).
 
 **Fix.** It is set only while the job waits.
 
-**Test.** `test_a_missing_input_is_not_reported_as_an_outage` in `tests/cluster/test_tool_outputs.py`.
+**Test.** `test_a_missing_input_is_not_reported_as_an_outage` in `tests/cluster/test_job_input.py`.

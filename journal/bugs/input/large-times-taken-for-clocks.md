@@ -17,4 +17,6 @@ The first version also refused one placeholder at a file's start or after an uns
 
 Allowing placeholders then let [one repeated date](repeated-date-taken-for-placeholder.md) pass.
 
-**Test.** The cases of `LARGE_TIMES` in `tests/cluster/test_ordinary_inputs.py`, which failed before.
+**Since then,** [one format for all rows](../../design/time-formats.md) has replaced this fix.
+
+**Test.** `tests/cluster/test_input_content.py`.

@@ -9,4 +9,6 @@ Found by an independent tester (a language model).
 **Fix.** A count of hours or minutes matches only if it gives a time from 1980 to 2049. A leading run of uptimes from one to eight days still has that
 second reading, and needs `--time-format s`.
 
-**Test.** `unset clock before the first Unix time, without a window` in `tests/cluster/test_ordinary_inputs.py`, which failed before the fix.
+**Since then,** [one format for all rows](../../design/time-formats.md) has replaced this fix.
+
+**Test.** `tests/cluster/test_input_content.py`.

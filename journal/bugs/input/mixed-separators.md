@@ -11,4 +11,4 @@ instead of 199.
 
 A second tester's tab-separated file had a list joined by Ctrl-A, and was split there. It is now ambiguous, as is a third tester's file with spaces.
 
-**Test.** The first cases of `tests/cluster/test_tool_outputs.py`, which failed before.
+**Test.** `tests/cluster/test_input_content.py`.

@@ -8,4 +8,4 @@ Found by an independent tester (a language model).
 
 **Fix.** They are also compared if a Parquet file has no names.
 
-**Test.** `numbered Parquet part` in `tests/cluster/test_tool_outputs.py`, which failed before.
+**Test.** `tests/cluster/test_input_content.py`.

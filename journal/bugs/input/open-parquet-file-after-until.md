@@ -9,4 +9,4 @@ Found by an independent tester (a language model).
 **Fix.** A Parquet file without a footer is left out if the key of its partition is the newest and is from `--until` on. That costs a read per file of
 that partition. If the key has another name than the time column, nothing shows that they are related, and the error names the file.
 
-**Test.** `test_a_parquet_file_without_a_footer_matters_only_before_until` in `tests/cluster/test_tool_outputs.py`, which failed before.
+**Test.** `test_a_parquet_file_without_a_footer_matters_only_before_until` in `tests/cluster/test_time_window.py`, which failed before.

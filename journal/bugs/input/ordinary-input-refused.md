@@ -11,4 +11,4 @@
 
 **Cost.** A title with a number in a later part without a header may be read as a row.
 
-**Test.** `tests/cluster/test_ordinary_inputs.py`.
+**Test.** `tests/cluster/test_input_content.py`.

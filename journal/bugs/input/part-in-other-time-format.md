@@ -10,4 +10,6 @@
 
 **Cost.** A part of unset clocks needs `--time-format s`. Inside a file of Unix times, a run in an unlisted format still passes for unset clocks.
 
-**Test.** `tests/cluster/test_ordinary_inputs.py`.
+**Since then,** [one format for all rows](../../design/time-formats.md) has replaced this fix.
+
+**Test.** `tests/cluster/test_input_content.py`.

@@ -9,4 +9,6 @@ Found by an independent tester (a language model).
 **Fix.** Such a part has a format of its own, and is refused. So is a run of `yyMMddHHmmss` inside a file.
 .NET ticks passed for nanoseconds of 1990, which now need `--time-format ns`.
 
-**Test.** `Windows file times` and `two-digit years with seconds` in `tests/cluster/test_ordinary_inputs.py`, which failed before the fix.
+**Since then,** [one format for all rows](../../design/time-formats.md) has replaced this fix.
+
+**Test.** `tests/cluster/test_input_content.py`.

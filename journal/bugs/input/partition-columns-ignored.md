@@ -12,4 +12,4 @@ table's columns, and indexes count those.
 
 **Cost.** A file list that 0.4.0 wrote has no column names, so it must be written again for use with indexes.
 
-**Test.** `tests/cluster/test_input_ambiguity.py` and `tests/cluster/test_python_inputs.py`.
+**Test.** `tests/cluster/test_input_content.py` and `tests/cluster/test_python_inputs.py`.

@@ -11,4 +11,4 @@ every pair as one play.
 
 **Cost.** Plays with other numbers in a string column need `--value-column none`.
 
-**Test.** `tests/cluster/test_input_ambiguity.py`.
+**Test.** `tests/cluster/test_input_content.py`.

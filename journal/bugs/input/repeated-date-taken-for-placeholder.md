@@ -11,4 +11,6 @@ Found by an independent tester (a language model).
 **Open.** Without its leading zero, a date can equal a plausible Unix time: `2122026000000` is also milliseconds in 2037, and no rule can tell the two apart
 (`unpadded_date_as_milliseconds`, an expected failure).
 
-**Test.** The cases "one date" of `test_names_the_cause` in `tests/cluster/test_ordinary_inputs.py`; four of the six failed before.
+**Since then,** [one format for all rows](../../design/time-formats.md) has replaced this fix.
+
+**Test.** `tests/cluster/test_input_content.py`.

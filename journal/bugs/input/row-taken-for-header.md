@@ -10,4 +10,4 @@
 
 **Cost.** Without such a field, `Listener,Song` is refused; see `second-header-among-words.md`.
 
-**Test.** `tests/cluster/test_ordinary_inputs.py`.
+**Test.** `tests/cluster/test_input_content.py`.

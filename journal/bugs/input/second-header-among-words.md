@@ -10,4 +10,4 @@
 
 **Cost.** The row `Listener,Song` without a number or date needs a file without a header, and `--no-header`.
 
-**Test.** `tests/cluster/test_ordinary_inputs.py`.
+**Test.** `tests/cluster/test_input_content.py`.

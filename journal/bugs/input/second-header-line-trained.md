@@ -12,4 +12,4 @@ name the option that accepts the file.
 
 **Open.** Between spaces, the trailer `(160 rows)` is a valid row with two text ids (`trailer_with_two_words`, an expected failure).
 
-**Test.** The cases "below the header" and "Spark's" of `test_names_the_cause` in `tests/cluster/test_tool_outputs.py`, which failed before.
+**Test.** `tests/cluster/test_input_content.py`.

@@ -16,4 +16,6 @@ consecutive day counts inside a file of Unix times cannot be told from those.
 **Cost.** Some Unix times in 2033 to 2035, and small numbers with a half-life need `--time-format s`.
 Each Parquet split with numeric or text times also reads its file's first page of times.
 
-**Test.** `tests/cluster/test_input_ambiguity.py`.
+**Since then,** [one format for all rows](../../design/time-formats.md) has replaced this fix.
+
+**Test.** `tests/cluster/test_input_content.py`.

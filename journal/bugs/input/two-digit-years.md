@@ -11,4 +11,6 @@ so digits before 2019 count only if they span 10 different hours.
 
 **Cost.** Some Unix times from 2030 on need `--time-format s`. A dense log of such digits from 2010 to 2018 is still misread.
 
-**Test.** `tests/cluster/test_ordinary_inputs.py`.
+**Since then,** [one format for all rows](../../design/time-formats.md) has replaced this fix.
+
+**Test.** `tests/cluster/test_input_content.py`.

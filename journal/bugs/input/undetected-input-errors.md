@@ -8,8 +8,8 @@ a partition key with an unknown name, short runs of day counts among Unix times,
 **Cause.** A valid input, which earlier releases read correctly, has the same bytes: consecutive user ids, a key such as `bucket=3`, unset clocks, or
 real Unix times.
 
-**Fix.** None is possible, since a reader cannot give two results for the same bytes and options. Stricter checks of times were tried, and [refused
-ordinary logs](wrong-clocks-fail-job.md). Long runs of `yyyyddd` or `yyyyww` among Unix times were on this list, and are now refused as those of
-other formats are.
+**Fix.** Release 0.5.0 held that none was possible, since a reader cannot give two results for the same bytes. That was wrong: it can refuse both, and
+name the option that selects one ([the rules](../../design/input-design.md)). The same holds for two columns of one role, a `Total` row, and `\N` among
+text ids.
 
-**Test.** `tests/cluster/test_undetected_input_errors.py`, which is expected to fail. The long runs are in `test_ordinary_inputs.py`.
+**Test.** `tests/cluster/test_input_content.py`.

@@ -8,4 +8,6 @@ Found by an independent tester (a language model).
 
 **Fix.** It is refused only if the window includes one of its two readings.
 
-**Test.** `test_an_uptime_that_starts_with_a_date_matters_only_at_the_window` in `tests/cluster/test_tool_outputs.py`, which failed before.
+**Since then,** [one format for all rows](../../design/time-formats.md) has replaced this fix.
+
+**Test.** `tests/cluster/test_input_content.py`.

@@ -10,4 +10,6 @@ days.
 **Fix.** A run is ambiguous only if its other reading puts two rows on equal or adjacent days of the window. The first fix required equal days, and a second
 tester showed that it dropped a log with one row per user and day.
 
-**Test.** `uptimes that pass through the window as day counts` in `tests/cluster/test_ordinary_inputs.py`, which failed before the fix.
+**Since then,** [one format for all rows](../../design/time-formats.md) has replaced this fix.
+
+**Test.** `tests/cluster/test_input_content.py`.

@@ -8,4 +8,6 @@ Found by an independent tester (a language model).
 
 **Fix.** A number counts as hours or minutes only within a year of the window.
 
-**Test.** `a week of one device's uptime` in `tests/cluster/test_ordinary_inputs.py`.
+**Since then,** [one format for all rows](../../design/time-formats.md) has replaced this fix.
+
+**Test.** `tests/cluster/test_input_content.py`.

@@ -11,4 +11,6 @@ window ends a year from the preceding Unix time. A file that starts with small t
 
 **Cost.** A part that has only such times needs `--time-format s`; see `part-in-other-time-format.md`.
 
-**Test.** `tests/cluster/test_ordinary_inputs.py`.
+**Since then,** [one format for all rows](../../design/time-formats.md) has replaced this fix.
+
+**Test.** `tests/cluster/test_input_content.py`.

@@ -8,4 +8,4 @@ Found by an independent tester (a language model).
 
 **Fix.** All of its text is checked.
 
-**Test.** `block of zeros in an unused column` in `tests/cluster/test_tool_outputs.py`, which failed before.
+**Test.** `tests/cluster/test_input_content.py`.
