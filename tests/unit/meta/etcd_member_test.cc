@@ -105,7 +105,8 @@ TEST(EtcdMemberTest, OnlyASeedWithoutAQuorumOfDisksRecordsARollback) {
     cluster.Start(1);
     cluster.WaitForWrite();
     const std::string key = ClusterKeys("default").data_prefix + kRollbackPendingKey;
-    EXPECT_EQ(ReadEtcdEntry(cluster, 0, key).revision != 0, is_disk_lost);
+    EXPECT_EQ(GetChunkPayload(ReadEtcdEntry(cluster, 0, key)),
+              is_disk_lost ? "0" : kUnprovenRecoveryValue);
   }
 }
 
