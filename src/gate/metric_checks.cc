@@ -13,11 +13,6 @@ namespace {
 
 constexpr double kMinReferenceMetric = 1e-9;  // It keeps the shares of a metric of 0 finite.
 
-double ComputeMetricMedian(std::vector<double> values) {
-  std::ranges::sort(values);
-  return (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
-}
-
 // Returns the share by which the metric of `user_count` users can differ from `reference` by
 // chance. An NDCG has at most the variance of a Bernoulli variable with the same mean.
 double BoundMetricNoise(Objective objective, double reference, uint64_t user_count) {
@@ -155,6 +150,11 @@ ValidationMethod ValidationMethod::FromOptions(
         (window.until - window.validation_after + kMicrosecondsPerDay / 2) / kMicrosecondsPerDay;
   }
   return method;
+}
+
+double ComputeMetricMedian(std::vector<double> values) {
+  std::ranges::sort(values);
+  return (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
 }
 
 const char* GetGatedMetricName(Objective objective) {

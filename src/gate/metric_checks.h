@@ -35,6 +35,8 @@ struct ValidationMethod {
   int64_t held_out_day_count = 0;  // Rounded. It is 0 without `until`.
 };
 
+double ComputeMetricMedian(std::vector<double> values);  // `values` is not empty.
+
 // Returns "rmse" or "ndcg_at_10".
 const char* GetGatedMetricName(Objective objective);
 

@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "gate/group_checks.h"
 #include "gate/input_checks.h"
 #include "gate/metric_checks.h"
 
@@ -24,6 +25,7 @@ bool QualityGate::NeedsComparison() const {
 std::vector<GateCheck> QualityGate::CheckDataset(const DatasetSummary& dataset) const {
   std::vector<GateCheck> checks;
   AddInputChecks(*this, dataset, checks);
+  AddGroupCountChecks(*this, dataset, checks);
   return checks;
 }
 
@@ -32,14 +34,15 @@ std::vector<GateCheck> QualityGate::CheckModel(
     const std::optional<ModelComparison>& comparison) const {
   std::vector<GateCheck> checks = CheckDataset(dataset);
   AddMetricChecks(*this, dataset, progress, comparison, checks);
+  AddGroupMetricChecks(*this, progress, checks);
   return checks;
 }
 
 std::vector<std::string> QualityGate::ListWarnings(const std::vector<GateCheck>& checks) const {
-  if (!limits.max_regression) return {};
   std::vector<std::string> warnings;
   std::map<std::string, std::vector<std::string>> skipped_names_by_reason;
   for (const GateCheck& check : checks) {
+    if (!limits.max_regression && check.message != kSmallGroupReason) continue;
     if (check.outcome == CheckOutcome::kSkipped) {
       skipped_names_by_reason[check.message].push_back(check.name);
     } else if (check.outcome == CheckOutcome::kPassed && !check.message.empty()) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "gate/group_baseline.h"
 #include "io/row_time.h"
 #include "model/comparison.h"
 #include "model/metadata.h"
@@ -56,7 +57,8 @@ struct QualityGate {
   std::vector<GateCheck> CheckModel(const DatasetSummary& dataset, const TrainingProgress& progress,
                                     const std::optional<ModelComparison>& comparison) const;
 
-  // Returns the messages of the checks that did not fail, if the job has max_regression.
+  // Returns the messages of the checks that did not fail. Without max_regression, it returns only
+  // those of small groups.
   std::vector<std::string> ListWarnings(const std::vector<GateCheck>& checks) const;
 
   QualityLimits limits;
@@ -64,6 +66,7 @@ struct QualityGate {
   std::optional<PreviousVersion> previous;
   // With max_regression: the metrics of the newest versions that have the job's ValidationMethod.
   std::vector<double> recent_metrics;
+  GroupBaselines group_baselines;  // Of the same versions.
   TimeWindow window;               // The job's.
   bool has_timed_ratings = false;  // The job reads InputOptions::ratings with a time column.
 };

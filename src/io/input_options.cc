@@ -159,6 +159,7 @@ InputOptions GetRatingsOptions(const InputOptions& options) {
 InputOptions GetUserGroupOptions(const InputOptions& options) {
   return {.inputs = options.user_groups,
           .item_column = "group",
+          .has_literal_ids = true,  // NA is a country.
           .max_skipped_rows = options.max_skipped_rows,
           .is_value_optional = true};
 }
@@ -169,7 +170,7 @@ void RunWithGroupErrors(const std::function<void()>& function) {
   } catch (const Error& error) {
     const std::string_view message = error.what();
     if (error.GetCode() != ErrorCode::kInvalidInput || message.starts_with("--user-groups")) throw;
-    throw Error(error.GetCode(), "--user-groups needs the columns user_id and group: {}",
+    throw Error(error.GetCode(), "--user-groups, a table with the columns user_id and group: {}",
                 message.substr(0, message.find(". Set --")));
   }
 }

@@ -89,7 +89,7 @@ def test_a_small_group_gets_all_its_validation_users(tmp_path):
 
 def test_stored_segments_serve_only_the_same_table(shared_cluster, directory, tmp_path):
     def submit():
-        inputs = [directory / "log", "--user-groups", tmp_path / "groups"]
+        inputs = [directory / "log", "--user-groups", tmp_path / "groups", "--max-shrinkage=1"]
         return shared_cluster.run_json("submit", *inputs, *JOB, "--model=regrouped", "--wait")
 
     GROUPS.to_parquet(tmp_path / "groups")
@@ -107,7 +107,7 @@ BAD_TABLES = {
     "more than 256 groups": GROUPS.assign(group=GROUPS.user_id),
     "at most 64 bytes": GROUPS.assign(group="x" * 65),
     "no user of --user-groups": GROUPS.assign(user_id=GROUPS.user_id + 5000),
-    "needs the columns user_id and group": GROUPS.rename(columns={"group": "country"}),
+    "with the columns user_id and group": GROUPS.rename(columns={"group": "country"}),
 }
 
 

@@ -357,7 +357,8 @@ void JobQueue::StartNextJob() {
   if (newest != nullptr && job.request.quality_gate.max_regression)
     job.compared_version = newest->number;
   job.baseline = DescribeBaseline(job);
-  if (job.compared_version) job.baseline["recent_metrics"] = *recent_metrics;
+  if (job.compared_version) job.baseline["recent_metrics"] = recent_metrics->overall;
+  if (!recent_metrics->groups.empty()) job.baseline["group_baselines"] = recent_metrics->groups;
   job.is_started = true;
   PinVersions(job);
   context_.store.Commit({EncodeJob(job)}, run_scope_.Bind([this] { CreateRun(""); }));
@@ -428,6 +429,7 @@ void JobQueue::CreateRun(const std::string& stored_state) {
         spec.gate.previous->trained_pair_blobs = compared.known_items.trained_pair_blobs;
       }
       spec.gate.recent_metrics = baseline.value("recent_metrics", std::vector<double>());
+      spec.gate.group_baselines = baseline.value("group_baselines", GroupBaselines());
       spec.gate.window = TimeWindow::FromOptions(job.request.input);
       const InputOptions ratings = GetRatingsOptions(job.request.input);
       spec.gate.has_timed_ratings = !ratings.inputs.empty() && ratings.time_column;

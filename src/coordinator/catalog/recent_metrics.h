@@ -6,13 +6,19 @@
 
 #include "coordinator/api/job_request.h"
 #include "coordinator/catalog/version_catalog.h"
+#include "gate/group_baseline.h"
 
 namespace dsgd {
+
+struct RecentMetrics {
+  std::vector<double> overall;
+  GroupBaselines groups;
+};
 
 // Returns the metrics of those of the model's newest kRecentVersionCount versions that were
 // validated as `request` will be. A promotion accepts its metric as the new level, so the versions
 // before it do not count. Returns nothing until the catalog has read their manifests.
-std::optional<std::vector<double>> ListRecentMetrics(const VersionCatalog& versions,
-                                                     const JobRequest& request);
+std::optional<RecentMetrics> ListRecentMetrics(const VersionCatalog& versions,
+                                               const JobRequest& request);
 
 }  // namespace dsgd
