@@ -37,7 +37,9 @@ void PlanRefusedJobs(Scenario& scenario) {
     if (simulator.DrawBool(0.7)) SetUnreachableThreshold(request);
     job.submit_delay = simulator.DrawDuration(4s);
     job.cancel_delay.reset();
-    if (simulator.DrawBool(0.8)) job.promotion_delay = simulator.DrawDuration(1500ms);
+    // The short delay overlaps the next job. The long one outlasts the deletion of unused blobs.
+    const Duration max_delay = simulator.DrawBool(0.6) ? 1500ms : 20s;
+    if (simulator.DrawBool(0.8)) job.promotion_delay = simulator.DrawDuration(max_delay);
     if (simulator.DrawBool(0.2)) job.candidate_deletion_delay = simulator.DrawDuration(1s);
   }
   // The trigger kCommit includes the transaction of a promotion.
