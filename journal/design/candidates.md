@@ -27,3 +27,8 @@ Only the last was built.
 - **A running job pins its warm start and baseline.** It relied on no other job applying retention meanwhile, which a promotion with `--keep-versions` breaks. Refusing the promotion until the job ends
   would block it for hours, and postponing the retention would differ from what the job would have done.
 - **A promotion does not restart a running job,** which keeps the baseline that it started with, as after a rollback. A queued job takes the promoted version.
+
+## A wrong guess
+
+The first simulation promoted within 1.5 s and counted the durable copies of each shard. It passed although a planted bug referenced no shard of a candidate: unreferenced blobs are deleted
+after 3 s, and a removal is not synced, so the count did not fall. With promotions after up to 20 s, 8 of 48 seeds find that bug. Without the pins, 4 of 16 seeds failed.

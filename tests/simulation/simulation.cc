@@ -285,8 +285,11 @@ class Simulation {
       TrainReference(job_id);
       record_.Require(false, "P1: {} failed: {}", job_id, error);
     } catch (const Error& expected) {
-      record_.Require(error == expected.what(), "P1: {} failed with {:?} instead of {:?}", job_id,
-                      error, expected.what());
+      // The queue appends the job's waiting reason to any error of its run.
+      const std::string error_in_outage =
+          std::string(expected.what()) + "; no worker is in service";
+      record_.Require(error == expected.what() || error == error_in_outage,
+                      "P1: {} failed with {:?} instead of {:?}", job_id, error, expected.what());
       record_.CountPath("job that also fails without faults");
     }
   }
