@@ -139,7 +139,7 @@ def test_exit_codes(shared_cluster):
     [
         (["train", "ratings.csv"], "--output is required; see `dsgd train --help`"),
         (["submit", "ratings.csv", "--model", "main", "--replicas", 4], "--replicas"),
-        (["model", "purge", "main"], 'rollback, delete, export, publish, import, got "purge"'),
+        (["model", "purge", "main"], 'publish, import, candidates, promote, got "purge"'),
     ],
 )
 def test_a_command_line_that_does_not_parse_gives_a_json_error(arguments, message):
