@@ -28,7 +28,9 @@ def train_digest(tmp_path, monkeypatch):
     monkeypatch.setenv("DSGD_BINARY", str(DSGD_BINARY))
 
     def compute_digest(ratings, **options):
-        status = dsgd.train(ratings, tmp_path / "model", rank=4, progress=False, **options)
+        status = dsgd.train(
+            ratings, tmp_path / "model", rank=4, overwrite=True, progress=False, **options
+        )
         assert not any("Iceberg" in warning for warning in status["warnings"])
         return status["digest"]
 
