@@ -91,7 +91,10 @@ void Preemptions::RemoveWorker(const std::string& name, Duration downtime) {
 bool Preemptions::HasRecipient(const Digest& digest) const {
   return std::ranges::any_of(cluster_.nodes, [&](const auto& entry) {
     const auto& [name, node] = entry;
-    return cluster_.IsRunning(name) && failures_.IsAvailable(name) && !HasFile(node, digest);
+    // FailureTracker does not know of the meta nodes in a cut-off minority.
+    const std::string& leader = cluster_.GetLeaderName();
+    return cluster_.links.IsOpen(leader, name) && cluster_.links.IsOpen(name, leader) &&
+           cluster_.IsRunning(name) && failures_.IsAvailable(name) && !HasFile(node, digest);
   });
 }
 
