@@ -15,6 +15,8 @@ def test_a_new_catalog_does_not_take_over_the_root_of_a_lost_one(start_cluster, 
     publication = ("--publish", tmp_path / "root/{version}", "--keep-versions", 1, "--overwrite")
     cluster.run(*job, *publication)
     cluster.kill(*cluster.list_nodes(), wipe=True)
+    run_dsgd("cluster", "start", "--directory", cluster.directory, expected_exit_code=None)
+    cluster.run("cluster", "create")
     cluster.start()
     cluster.run(*job)
     assert "new location" in cluster.run(*job, *publication, expected_exit_code=1).stderr

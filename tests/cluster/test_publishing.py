@@ -188,7 +188,7 @@ def test_versions_get_their_own_directories(server, start_cluster, tmp_path, is_
         assert dsgd.Model(location).find_similar_items(1)["digest"] == status["digest"]
         assert dsgd.load_factors(root).metadata["digest"] == status["digest"]
         assert cluster.run_json("model", "import", "copy", root)["digest"] == status["digest"]
-        run_dsgd_json("train", *JOB, "--warm-start", root, "--output", tmp_path / "out")
+        run_dsgd_json("train", *JOB, "--warm-start", root, "--output", tmp_path / "warm")
 
 
 def test_the_metadata_has_the_time_window_and_half_life(shared_cluster, tmp_path):

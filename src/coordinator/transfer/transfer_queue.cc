@@ -195,7 +195,7 @@ Json TransferQueue::DescribeTransfer(const Transfer& transfer) {
                  {"warnings", transfer.warnings},
                  {"error", transfer.error}};
   if (transfer.request.keep_versions > 0) status["keep_versions"] = transfer.request.keep_versions;
-  if (transfer.request.overwrites) status["overwrite"] = true;
+  if (transfer.error && transfer.request.overwrites) status["overwrite"] = true;
   if (transfer.error && transfer.is_superseded) status["is_superseded"] = true;
   return status;
 }
