@@ -57,14 +57,10 @@ ModelComparison Summarize(const TrainingOptions& options, const schema::Comparis
                          .previous_value = GetRatio(state.previous()),
                          .regression_standard_error = ComputeStandardError(state.difference()),
                          .known_pair_count = state.known_pair_count()};
-  if (IsComparedByRanking(options)) {
-    result.regression = result.previous_value - result.value;
-    return result;
-  }
+  if (IsComparedByRanking(options)) return result;
   // From mean squared errors to their roots.
   result.value = std::sqrt(result.value);
   result.previous_value = std::sqrt(result.previous_value);
-  result.regression = result.value - result.previous_value;
   if (result.value > 0) {
     result.regression_standard_error /= result.value + result.previous_value;
   }

@@ -24,9 +24,8 @@ struct ModelComparison {
   uint64_t user_count = 0;
   double value = 0;
   double previous_value = 0;
-  double regression = 0;  // How much worse `value` is than `previous_value`; negative if better.
-  double regression_standard_error = 0;
-  uint64_t known_pair_count = 0;  // Scored pairs whose user and item the previous model has.
+  double regression_standard_error = 0;  // Of their difference.
+  uint64_t known_pair_count = 0;         // Scored pairs whose user and item the previous model has.
 };
 
 // Returns the pass that replaces `gated_pass`: the final pass, or the first of a refit.

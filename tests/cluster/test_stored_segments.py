@@ -58,7 +58,7 @@ def test_a_job_survives_a_restart_of_every_node_without_its_input(
 ):
     cluster = start_cluster(5, "--meta-nodes", 1)
     path = write_input(tmp_path)
-    submit(cluster, path, "--rank=8", "--epochs=2")
+    submit(cluster, path, "--rank=8", "--epochs=2", "--validation-fraction=0.05")
     cluster.run("model", "export", "m", "--output", tmp_path / "warm")
     expected = train_locally(path, *LONG_JOB, "--warm-start", tmp_path / "warm")
     options = ["--warm-start=m", "--max-regression=100", "--checkpoint-interval"]
