@@ -8,8 +8,8 @@
 
 #include "base/error.h"
 #include "client/chart_counter.h"
+#include "client/test_leaks.h"
 #include "client/test_set.h"
-#include "client/test_times.h"
 #include "io/query_input.h"
 #include "model/objectives/objective.h"
 #include "ranking/factor_table.h"
@@ -107,6 +107,9 @@ class Evaluation {
       result["overlapping_test_pair_count"] = test_set.CountTrainingPairs();
       AddRankingMetrics(item_row_counts, result);
     }
+    // Otherwise no rows are declared or expected to be held out, as for a training error.
+    if (HasTrainingRows() || metadata_.options.refit)
+      RefuseTrainedPairs(metadata_, test_set, users_, items_);
     AddRmse(test_set, result);
     result.update(report_);
     for (size_t group = 0; group < groups_.names.size(); ++group)

@@ -24,7 +24,7 @@ struct EvaluationOptions {
 
 // Holds the model, the test rows and the ranked users' training rows in memory. Test rows with an
 // id that the model lacks, and test pairs that are also training pairs, are skipped and counted.
-// The result does not depend on the thread count. Throws as TestTimes::RefuseTrainedRows.
+// The result does not depend on the thread count. Throws for leaks (client/test_leaks.h).
 Json EvaluateModel(const FactorSource& model, const EvaluationOptions& options, Executor& executor);
 
 }  // namespace dsgd

@@ -51,6 +51,7 @@ struct JobSize {
   uint64_t refit_pair_count = 0;                // The held-out pairs, if the job refits.
   uint64_t thread_count = 1;  // Of one worker. Only ingest's memory depends on it.
   FetchedVersions fetched_versions;
+  size_t group_count = 0;
 };
 
 // Returns the size of a job on one worker with one replica, without a warm start or a comparison.

@@ -72,7 +72,12 @@ uint64_t GetMaxSampledUserCount(const JobSize& size) {
 // Returns the bytes of the user sample and of the previous model's rows in one replica.
 uint64_t EstimateSampleBytes(const JobSize& size) {
   if ((size.previous_rank == 0 && !size.ranks_users) || size.user_count == 0) return 0;
-  const uint64_t user_count = GetMaxSampledUserCount(size);
+  uint64_t user_count = GetMaxSampledUserCount(size);
+  if (size.ranks_users) {
+    user_count =
+        std::min(size.user_count,
+                 user_count + size.group_count * GetGroupSampleSize(user_count, size.group_count));
+  }
   uint64_t pair_count = size.rating_count / size.user_count * user_count;
   if (size.ranks_users) {
     // The users with validation pairs may be the most active ones.

@@ -49,6 +49,19 @@ def test_trained_days_are_refused(log, tmp_path, kind):
         assert f"has trained on the test rows from {LAST_DAY}" in error
 
 
+@pytest.mark.parametrize("options", [[], ["--validation-fraction=0.2", "--refit"]])
+def test_trained_pairs_are_refused_without_times(log, tmp_path, options):
+    evaluate = train(tmp_path, tmp_path / "log", *options)
+    inputs = ["--train", tmp_path / "earlier", "--test", tmp_path / "later"]
+    assert "sampled test pairs" in run_dsgd(*evaluate, *inputs, expected_exit_code=1).stderr
+
+
+def test_held_out_pairs_are_accepted_without_times(log, tmp_path):
+    evaluate = train(tmp_path, tmp_path / "log", *SPLIT)
+    inputs = ["--train", tmp_path / "earlier", "--test", tmp_path / "later"]
+    assert run_dsgd_json(*evaluate, *inputs)["ndcg_at_10"] > 0
+
+
 def test_a_random_split_is_accepted(log, tmp_path):
     log[::3].to_parquet(tmp_path / "test", index=False)
     log.drop(log.index[::3]).to_parquet(tmp_path / "train", index=False)

@@ -27,7 +27,10 @@ DecodedStripe DecodeTables(const StripeData& data) {
                           .items = ToTexts(IdColumn::Decode(data.item_ids)),
                           .user_rating_counts = ToVector<uint64_t>(data.user_rating_counts),
                           .item_rating_counts = ToVector<uint64_t>(data.item_rating_counts),
-                          .initial_shard = std::string(data.initial_shard.AsText())};
+                          .initial_shard = std::string(data.initial_shard.AsText()),
+                          .ranked_users = ToVector<uint32_t>(data.ranked_users),
+                          .new_items = ToVector<uint32_t>(data.new_items),
+                          .user_groups = ToVector<GroupIndex>(data.user_groups)};
   for (const auto [slot, user] : data.sampled_users.AsSpan<SampledUser>()) {
     stripe.sampled_users.emplace_back(slot, user);
   }

@@ -25,6 +25,9 @@ struct DecodedStripe {
   std::vector<std::pair<uint32_t, uint32_t>> sampled_users;             // Slot and user index.
   std::vector<std::tuple<uint32_t, uint32_t, uint32_t>> sampled_pairs;  // As in SampledPair.
   std::string initial_shard;
+  std::vector<uint32_t> ranked_users;  // The fields of each RankedUser.
+  std::vector<uint32_t> new_items;
+  std::vector<GroupIndex> user_groups;
 };
 
 struct DecodedDataset {

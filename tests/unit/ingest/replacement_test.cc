@@ -32,6 +32,28 @@ class CountingSource : public MemoryInputSource {
   float value_offset = 0;
 };
 
+// Its validation rows are a table of groups. The time of another row is its item's last digit.
+class GroupedSource : public CountingSource {
+ public:
+  using CountingSource::CountingSource;
+
+  InputListing ListSplits() const override {
+    InputListing listing = CountingSource::ListSplits();
+    listing.pair_rules = {.recent_since = '7', .newest_since = '9'};
+    return listing;
+  }
+
+  SplitSummary ReadSplit(const InputSplit& split,
+                         const std::function<void(const RatingBatch&)>& consume) const override {
+    return CountingSource::ReadSplit(split, [&](RatingBatch batch) {
+      batch.is_group = split.is_validation;
+      for (size_t row = 0; !batch.is_group && row < batch.values.size(); ++row)
+        batch.times.push_back(batch.items[row].text.back());
+      consume(batch);
+    });
+  }
+};
+
 class ReplacementTest : public testing::Test {
  protected:
   static std::vector<TestRating> CreateRatings() {
@@ -86,7 +108,7 @@ class ReplacementTest : public testing::Test {
   }
 
   uint64_t min_item_pairs = 0;
-  const std::shared_ptr<CountingSource> source =
+  std::shared_ptr<CountingSource> source =
       std::make_shared<CountingSource>(CreateRatings(), std::vector<TestRating>(), kSplitRowCount);
 };
 
@@ -100,6 +122,21 @@ TEST_F(ReplacementTest, DropsTheSameRareItems) {
   const DecodedDataset unfiltered = DecodeDataset(StartIngest(1, 0).Run());
   min_item_pairs = 17;
   ASSERT_FALSE(DecodeDataset(StartIngest(1, 0).Run()).stripes == unfiltered.stripes);
+  for (const uint32_t worker_count : {2, 14}) ReplaceRandomWorkers(worker_count, 30);
+  ReplaceRandomWorkers(90, 2);
+}
+
+TEST_F(ReplacementTest, GivesTheSameGroupsAndCharts) {
+  std::vector<TestRating> table;
+  for (int user = 20; user < 400; ++user)
+    table.push_back({std::to_string(user), "group-" + std::to_string(user % 3)});
+  source = std::make_shared<GroupedSource>(CreateRatings(), table, kSplitRowCount);
+  const DecodedDataset dataset = DecodeDataset(StartIngest(1, 0).Run());
+  ASSERT_EQ(dataset.summary.groups.size(), 3);
+  EXPECT_GT(dataset.summary.groups[0].newest_user_count, 0);
+  size_t new_item_count = 0;
+  for (const DecodedStripe& stripe : dataset.stripes) new_item_count += stripe.new_items.size();
+  EXPECT_EQ(new_item_count, 27);
   for (const uint32_t worker_count : {2, 14}) ReplaceRandomWorkers(worker_count, 30);
   ReplaceRandomWorkers(90, 2);
 }

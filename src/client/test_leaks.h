@@ -1,4 +1,4 @@
-// Finds test rows that a model has trained on, from their times.
+// Finds test rows that a model has trained on, from their times or their pairs.
 #pragma once
 
 #include <cstdint>
@@ -6,8 +6,10 @@
 #include <mutex>
 #include <span>
 
+#include "client/test_set.h"
 #include "io/row_time.h"
 #include "model/metadata.h"
+#include "ranking/factor_table.h"
 
 namespace dsgd {
 
@@ -26,5 +28,10 @@ class TestTimes {
   std::map<int64_t, RowTime> first_test_times_;  // By day since 1970.
   RowTime last_training_time_ = INT64_MIN;
 };
+
+// Throws kInvalidInput if the sample of the model's pairs shows that it has trained on most of the
+// test pairs that are not marked as training pairs.
+void RefuseTrainedPairs(const ModelMetadata& model, const TestSet& test_set,
+                        const FactorTable& users, const FactorTable& items);
 
 }  // namespace dsgd

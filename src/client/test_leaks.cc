@@ -1,10 +1,12 @@
-#include "client/test_times.h"
+#include "client/test_leaks.h"
 
 #include <absl/time/time.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/error.h"
+#include "gate/pair_sample.h"
 
 namespace dsgd {
 namespace {
@@ -19,6 +21,24 @@ bool HasTrainedOnTime(const ModelMetadata& model, RowTime time) {
   // One wrong clock raises last_row_time, and rows_per_day omits the validation inputs.
   return dataset.rows_per_day.contains(FormatTime("%Y-%m-%d", time)) ||
          (model.options.refit && time >= dataset.first_validation_time.value_or(INT64_MAX));
+}
+
+PairSample SampleTestPairs(const TestSet& test_set, const FactorTable& users,
+                           const FactorTable& items) {
+  constexpr size_t kBatchRowCount = 65536;
+  PairSampler sampler;
+  RatingBatch batch;
+  for (size_t user = 0; user < users.size(); ++user) {
+    for (const TestRow& row : test_set.GetRows(user)) {
+      if (row.is_training_pair) continue;
+      batch.users.Append(users.GetId(row.user));
+      batch.items.Append(items.GetId(row.item));
+      batch.values.push_back(row.value);
+    }
+    if (batch.values.size() >= kBatchRowCount) sampler.AddRows(std::exchange(batch, {}));
+  }
+  sampler.AddRows(batch);
+  return sampler.TakeSample();
 }
 
 }  // namespace
@@ -50,6 +70,25 @@ void TestTimes::RefuseTrainedRows(const ModelMetadata& model) const {
                 FormatTime(kFormat, time), FormatTime(kFormat, *model.dataset.last_row_time),
                 model.options.refit ? " with --refit" : "");
   }
+}
+
+void RefuseTrainedPairs(const ModelMetadata& model, const TestSet& test_set,
+                        const FactorTable& users, const FactorTable& items) {
+  // Users repeat some pairs in later rows, so a few matches prove nothing.
+  constexpr size_t kMinTrainedCount = 8;
+  const PairSample trained = DecodePairSample(model.dataset.pair_sample);
+  // The sample includes the held-out pairs.
+  const bool has_held_out_pairs =
+      model.options.validation_fraction > 0 || model.dataset.has_validation_time;
+  if (trained.empty() || (has_held_out_pairs && !model.options.refit)) return;
+  const auto [sampled_count, untrained_count] =
+      ComparePairSamples(SampleTestPairs(test_set, users, items), trained, {});
+  const size_t trained_count = sampled_count - untrained_count;
+  if (trained_count < kMinTrainedCount || trained_count <= untrained_count) return;
+  throw Error(ErrorCode::kInvalidInput,
+              "the model has trained on {} of {} sampled test pairs; test it on other rows, and "
+              "pass all rows that it trained on as --train",
+              trained_count, sampled_count);
 }
 
 }  // namespace dsgd
