@@ -28,7 +28,8 @@ def wait_for_distinct_change_time(path):
 
 
 def train_locally(path, *options):
-    return run_dsgd_json("train", path, *options, "--output", path.parent / "expected")["digest"]
+    output_options = ["--output", path.parent / "expected", "--overwrite"]
+    return run_dsgd_json("train", path, *options, *output_options)["digest"]
 
 
 def submit(cluster, path, *options):
