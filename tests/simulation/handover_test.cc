@@ -128,6 +128,26 @@ TEST(Handover, ItContinuesUnderANewLeader) {
       UseLongJob);
 }
 
+// Until the commit, only the leader's memory lists the final shards. Its successor needs a replica.
+TEST(Handover, SegmentsAreHandedOverUntilTheCommit) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        script.WaitForTimer(proto::run::RunState::COMMIT);
+        const Names names = script.ListMembers(0);
+        // The commit waits for this worker's copies, while the others store theirs.
+        script.faults.StallDiskFor(script.ListMembers(3).front(), 10s);
+        script.RunFor(1s);
+        ASSERT_FALSE(script.HasJobEnded());
+        Preempt(script, names);
+        script.faults.CrashFor(script.cluster.GetLeaderName(), 10s);
+        EXPECT_EQ(script.WaitForJob().at("attempt"), 1);
+      },
+      [](Scenario& scenario) {
+        scenario.domain_count = scenario.worker_count;
+        scenario.max_etcd_latency = 200ms;  // It delays the copy of a segment, not of a shard.
+      });
+}
+
 TEST(Handover, ALeaderThatCannotCommitLetsNoWorkerExit) {
   ExpectScriptToPass([](Script& script) {
     script.WaitForJob();

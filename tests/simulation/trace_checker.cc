@@ -409,7 +409,8 @@ void TraceChecker::DeliverProgress(const std::string& receiver,
                              std::ranges::count(progress.caught_up_nodes(), node) > 0;
     if (!replica.has_caught_up) continue;
     replica.was_behind[position] |= runs_[order].CountLead(position, replica.position) > 0;
-    if (is_deferred) continue;
+    // The worker may have installed a newer generation without showing it, and then ignores this.
+    if (is_deferred || !is_newest) continue;
     std::erase_if(replica.was_behind, [&](const auto& entry) { return entry.first != position; });
   }
 }

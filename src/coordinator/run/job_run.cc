@@ -187,8 +187,9 @@ class JobRun::State {
            (has_unplanned_node_change_ || attempt_->controller.IsRebuildingReplicas());
   }
 
+  // Stored final shards do not end it, since only a replica can name them to the next leader.
   bool IsHandingOver(const std::string& name) const {
-    return state_.phase() == RunState::TRAINING && !checkpointer_.IsModelStored() &&
+    return state_.phase() == RunState::TRAINING &&
            (has_unplanned_node_change_ || attempt_->controller.IsHandingOver(name));
   }
 
