@@ -3,8 +3,8 @@
 import contextlib
 import json
 
+from support.catalog_cluster import CatalogCluster
 from support.local_cluster import wait_until
-from test_catalog_identity import CatalogCluster
 
 
 def test_the_lost_shards_of_an_old_version_always_count(tmp_path):

@@ -23,7 +23,7 @@ def test_no_level_of_a_scale_is_clipped(tmp_path, levels, stray_values):
     values = np.array(levels, float)[rows.item_id % len(levels)]
     values[: len(stray_values)] = stray_values
     rows.assign(value=values).to_parquet(tmp_path / "rows", index=False)
-    job = ["train", tmp_path / "rows", "--rank=8", "--output", tmp_path / "model"]
+    job = ["train", tmp_path / "rows", "--rank=8", "--overwrite", "--output", tmp_path / "model"]
     status = run_dsgd_json(*job)
     assert status["warnings"] == []
     assert status["digest"] == run_dsgd_json(*job, "--outliers=keep")["digest"]

@@ -97,6 +97,7 @@ def test_a_job_waits_for_workers_that_have_never_started(tmp_path):
         cluster.configure("--meta-nodes=1", "--memory-limit=1MiB")
         for name in ("meta-0", "worker-0"):
             cluster.restart_node(name)
+        cluster.run("cluster", "create")
         wait_until(cluster.list_workers, "the first worker")
         job_id = cluster.run_json("submit", *describe_job(1), "--model=m")["job_id"]
 

@@ -9,7 +9,6 @@ from support.s3_server import s3_server  # noqa: F401
 from support.stored_catalog import rewrite_values
 
 # Fields of RunState. In protobuf, the last occurrence of a field applies.
-FORMAT_5 = b"\x08\x05\x10"  # With the tag of the next field.
 FORMAT_4 = b"\x08\x04"
 OTHER_CONTENT_DIGEST = b"\xf1\x01" + b"12345678"
 OTHER_FINGERPRINT = b"\x5a\x05other"
@@ -83,7 +82,7 @@ def test_only_a_changed_input_fails_an_upgraded_job(
     rewrite_values(
         cluster.get_data_directory("meta-0") / "meta/etcd",
         b"runs/",
-        lambda value: value[value.index(FORMAT_5) :] + FORMAT_4 + fields.get(change, timers),
+        lambda value: value + FORMAT_4 + fields.get(change, timers),
     )
     if change.startswith("delete"):
         parts[1].unlink()

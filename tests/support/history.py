@@ -119,6 +119,12 @@ def _check_jobs(requests, replies, jobs):
         assert operation.reply["version"] in (None, final["version"]), f"P2: {operation}"
 
 
+def _drop_availability(versions):
+    """Returns the committed fields. The others say whether a version's holders are running."""
+    live_keys = ("availability", "availability_reason")
+    return [{key: entry[key] for key in entry if key not in live_keys} for entry in versions]
+
+
 def _check_versions(requests, replies, jobs, versions):
     numbers = [version["version"] for version in versions]
     assert numbers == sorted(set(numbers)), "P2: version numbers must increase"
@@ -129,7 +135,8 @@ def _check_versions(requests, replies, jobs, versions):
     }, "P2: versions and committed jobs differ"
     for operation in replies:
         if operation.kind == "versions":
-            assert operation.reply == versions[: len(operation.reply)], f"P2: {operation}"
+            listed = _drop_availability(operation.reply)
+            assert listed == _drop_availability(versions)[: len(listed)], f"P2: {operation}"
         elif operation.kind == "export":
             job = jobs_by_version[operation.reply["version"]]
             reference = train_reference(requests[job["request_id"]])
