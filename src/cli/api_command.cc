@@ -3,16 +3,21 @@
 #include <CLI/CLI.hpp>
 
 namespace dsgd {
+namespace {
+
+constexpr std::chrono::seconds kDefaultClusterTimeout(15);
+
+}  // namespace
 
 void ClusterArguments::AddOptions(CLI::App& command) {
   command.add_option("--cluster", config_path, "The cluster's cluster.json")
       ->envname("DSGD_CLUSTER");
   command
       .add_option("--cluster-timeout", timeout_seconds,
-                  "Seconds without a leader after which the command exits with code 3")
+                  "Seconds without a leader after which the command exits with code 3 (default: "
+                  "15, or 30 election timeouts)")
       ->envname("DSGD_CLUSTER_TIMEOUT")
-      ->check(CLI::Range(0.01, 1e6))
-      ->capture_default_str();
+      ->check(CLI::Range(0.01, 1e6));
 }
 
 std::unique_ptr<ApiClient> ClusterArguments::Connect() const {
@@ -20,8 +25,10 @@ std::unique_ptr<ApiClient> ClusterArguments::Connect() const {
     throw Error(ErrorCode::kInvalidArgument,
                 "no cluster was given; pass --cluster FILE or set DSGD_CLUSTER");
   }
-  return std::make_unique<ApiClient>(ClusterConfig::Read(config_path),
-                                     Milliseconds(static_cast<int64_t>(timeout_seconds * 1000)));
+  const ClusterConfig config = ClusterConfig::Read(config_path);
+  const double seconds =
+      timeout_seconds.value_or(ToSeconds(config.election_timeout.Scale(kDefaultClusterTimeout)));
+  return std::make_unique<ApiClient>(config, Milliseconds(static_cast<int64_t>(seconds * 1000)));
 }
 
 CLI::App& AddApiCommand(CLI::App& parent, const std::string& name, const std::string& description,

@@ -17,7 +17,7 @@ struct ClusterArguments {
   std::unique_ptr<ApiClient> Connect() const;
 
   std::string config_path;
-  double timeout_seconds = 15;
+  std::optional<double> timeout_seconds;
 };
 
 // As AddCommand, for a command that always needs a cluster.

@@ -32,14 +32,14 @@ class ApiClient::Race {
   };
 
   Race(HttpClient& http, const std::vector<std::string>& addresses, std::optional<size_t> leader,
-       const ApiCall& call)
+       const ApiCall& call, Milliseconds stall_timeout)
       : http_(http), running_count_(addresses.size()) {
     for (size_t index = 0; index < addresses.size(); ++index) {
       HttpCall request{.method = call.method,
                        .url = "https://" + addresses[index] + call.path,
                        .body = call.body,
                        .timeout = 0ms,
-                       .stall_timeout = call.long_poll + kStallTimeout,
+                       .stall_timeout = call.long_poll + stall_timeout,
                        .is_cancelled = [this] { return is_decided_.load(); }};
       const Milliseconds delay = leader && leader != index ? kHedgeDelay : 0ms;
       threads_.emplace_back([=, this] { RunContender(index, request, delay); });
@@ -65,13 +65,12 @@ class ApiClient::Race {
   bool HasEnded() const { return running_count_ == 0; }
 
  private:
-  void RunContender(size_t index, HttpCall request, Milliseconds delay) {
+  void RunContender(size_t index, const HttpCall& request, Milliseconds delay) {
     std::unique_lock lock(mutex_);
     for (; !changed_.wait_for(lock, delay, [&] { return is_decided_.load(); });
          delay = kRetryInterval) {
       lock.unlock();
       bool has_replied = false;
-      const auto send_time = std::chrono::steady_clock::now();
       try {
         HttpResponse response = http_.Send(request);
         has_replied = true;
@@ -80,9 +79,6 @@ class ApiClient::Race {
         if (!is_decided_.exchange(true)) winner_ = Winner{index, std::move(response)};
       } catch (...) {
         const Error error = GetCurrentError();
-        // A leader with slow disks may need longer for every reply.
-        if (std::chrono::steady_clock::now() - send_time >= request.stall_timeout)
-          request.stall_timeout *= 2;
         lock.lock();
         last_failure_ = error.what();
         refusals_.erase(index);
@@ -113,6 +109,7 @@ class ApiClient::Race {
 ApiClient::ApiClient(const ClusterConfig& config, Milliseconds timeout)
     : addresses_(config.meta_http_addresses),
       timeout_(timeout),
+      stall_timeout_(std::chrono::ceil<Milliseconds>(config.election_timeout.Scale(kStallTimeout))),
       http_(config.MakeClientOptions()) {}
 
 ApiClient::~ApiClient() = default;
@@ -120,7 +117,7 @@ ApiClient::~ApiClient() = default;
 Json ApiClient::Send(const ApiCall& call) {
   std::unique_lock lock(mutex_);
   std::erase_if(races_, [](const auto& race) { return race->HasEnded(); });
-  auto race = std::make_unique<Race>(http_, addresses_, leader_index_, call);
+  auto race = std::make_unique<Race>(http_, addresses_, leader_index_, call, stall_timeout_);
   lock.unlock();
   const Race::Winner winner = race->WaitForWinner(call.long_poll + call.timeout.value_or(timeout_));
   lock.lock();

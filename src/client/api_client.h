@@ -49,6 +49,7 @@ class ApiClient {
 
   const std::vector<std::string> addresses_;
   const Milliseconds timeout_;
+  const Milliseconds stall_timeout_;
   HttpClient http_;
   std::mutex mutex_;
   std::optional<size_t> leader_index_;

@@ -24,8 +24,11 @@ ClusterConfig ClusterConfig::Read(const std::string& path) {
                   kClusterFileFormatVersion);
     }
     const bool is_read_only = !value.contains("token") && value.contains("read_token");
-    ClusterConfig config{value.at("meta_http_addresses"), value.at("ca_pem"),
-                         value.at(is_read_only ? "read_token" : "token")};
+    ClusterConfig config{
+        value.at("meta_http_addresses"),
+        value.at("ca_pem"),
+        value.at(is_read_only ? "read_token" : "token"),
+        {value.value("election_timeout_ms", ElectionTimeout::kDefaultMilliseconds)}};
     if (config.meta_http_addresses.empty()) {
       throw Error(ErrorCode::kInvalidArgument, "{}: meta_http_addresses is empty", path);
     }
@@ -43,7 +46,8 @@ void ClusterConfig::Write(const std::string& path) const {
                       {"meta_http_addresses", meta_http_addresses},
                       {"ca_pem", ca_pem},
                       {"token", token},
-                      {"read_token", DeriveReadToken(token)}};
+                      {"read_token", DeriveReadToken(token)},
+                      {"election_timeout_ms", election_timeout.milliseconds}};
   WritePrivateFile(path, value.dump(2) + "\n");
 }
 

@@ -4,12 +4,14 @@
 #include <string>
 #include <vector>
 
+#include "base/election_timeout.h"
 #include "net/http_client.h"
 
 namespace dsgd {
 
 // Stored as {"format_version": 1, "meta_http_addresses": [...], "ca_pem": "...", "token": "...",
-// "read_token": "..."}. A file without "token" gives a client that presents the read token.
+// "read_token": "...", "election_timeout_ms": 500}. A file without "token" gives a client that
+// presents the read token.
 struct ClusterConfig {
   // Throws kInvalidArgument if the file is missing or malformed.
   static ClusterConfig Read(const std::string& path);
@@ -25,6 +27,7 @@ struct ClusterConfig {
   std::vector<std::string> meta_http_addresses;  // "host:port"
   std::string ca_pem;
   std::string token;
+  ElectionTimeout election_timeout;  // The nodes', to which a client scales its timeouts.
 };
 
 }  // namespace dsgd

@@ -150,8 +150,11 @@ void ClusterDirectory::ReplaceCredentials() {
   const std::string token = GenerateToken();
   for (NodeConfig& node : nodes_) node.token = token;
   WriteNodes(authority, 0, {});
-  ClusterConfig{nodes_.front().meta_http_addresses, authority.certificate_pem, token}.Write(
-      GetClusterFile());
+  ClusterConfig{nodes_.front().meta_http_addresses,
+                authority.certificate_pem,
+                token,
+                {nodes_.front().election_timeout_ms}}
+      .Write(GetClusterFile());
   for (const char* name : {"authority", "config", "."}) SyncPath(path_ / name);
 }
 
@@ -165,8 +168,10 @@ void ClusterDirectory::Update(const std::vector<NodePlan>& worker_plans,
     for (NodeConfig& node : nodes_) node.initial_worker_count = worker_count;
   }
   WriteNodes(worker_plans.empty() ? CertifiedKey() : ReadAuthority(), first_new_index, settings);
-  const ClusterConfig cluster = ClusterConfig::Read(GetClusterFile());
-  if (!ParseJsonText(ReadConfigFile(GetClusterFile())).contains("read_token"))
+  ClusterConfig cluster = ClusterConfig::Read(GetClusterFile());
+  cluster.election_timeout = {nodes_.front().election_timeout_ms};
+  if (settings.election_timeout_ms ||
+      !ParseJsonText(ReadConfigFile(GetClusterFile())).contains("read_token"))
     cluster.Write(GetClusterFile());
 }
 

@@ -22,7 +22,8 @@ the cases with at most two failed nodes.
 **Fix.** `election_timeout_ms` leaves the choice to the operator. It scales every timeout that waits for etcd: the attempts above failed because the
 coordinator's lease and the request timeouts had stayed. A killed leader's successor answered after 1.0 to 1.1 s at 500, and 9.9 to 10.1 s at 5000 (three runs each).
 
-With all five nodes' syncs delayed by 1.7 s, a write took 5 s, and no submission succeeded: the client abandoned each request after 5 s. That timeout now doubles when it expires.
-A small job then took 91 s. After the leader was killed, its successor's term settled after 80 s, of which 55 s were its sequential reads and writes (one run).
+With all five nodes' syncs delayed by 1.7 s, a write took 5 s, and no submission succeeded: the client abandoned each request after 5 s. Doubling that timeout when it expired let
+a small job commit in 91 s, but a submission could still exceed the command's 15 s. So `cluster.json` now has the setting too, and scales both timeouts.
+After the leader was killed, its successor's term settled after 80 s, of which 55 s were its sequential reads and writes (one run).
 
 **Test.** `test_three_slow_meta_disks_work_with_a_longer_election_timeout` commits a job in one term at 5000, with three nodes' syncs delayed by 1.5 s.

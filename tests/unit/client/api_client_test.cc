@@ -83,11 +83,12 @@ class ApiClientTest : public ::testing::Test {
   std::vector<std::unique_ptr<HttpServer>> servers_;
 };
 
-TEST_F(ApiClientTest, WaitsLongerForALeaderWhoseEveryReplyExceedsTheStallTimeout) {
+TEST_F(ApiClientTest, WaitsForASlowLeaderInProportionToTheElectionTimeout) {
   StartMeta([](const HttpRequest&) {
     std::this_thread::sleep_for(7s);
     return HttpResponse::FromJson("slow");
   });
+  config_.election_timeout = {5000};
   EXPECT_EQ(ApiClient(config_, 120s).Get("/v1/jobs/a"), "slow");
 }
 
