@@ -22,7 +22,8 @@ inline uint64_t GetChartScore(bool is_recent) { return (is_recent ? uint64_t{1} 
 inline bool IsChartUser(IdView user, uint64_t group_user_count, uint64_t seed) {
   constexpr uint64_t kMeanSampleSize = 32768;
   constexpr uint64_t kKeyIndex = 0x6368617274;
-  return user.ComputeHash(HashCounter(seed, kKeyIndex)) % group_user_count < kMeanSampleSize;
+  return group_user_count <= kMeanSampleSize ||
+         user.ComputeHash(HashCounter(seed, kKeyIndex)) % group_user_count < kMeanSampleSize;
 }
 
 }  // namespace dsgd
