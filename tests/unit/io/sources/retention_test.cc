@@ -27,6 +27,7 @@ class RetentionTest : public testing::Test, public DirectoryStore {
                                     .version = version,
                                     .last_version = version,
                                     .keep_versions = keep_versions,
+                                    .overwrites = true,
                                     .report_progress = [this] { ++progress_count_; }});
     output->Prepare();
     return output->Commit();
