@@ -161,6 +161,7 @@ SampledSegment SampleUsers(BuiltSegment previous, RoundContext& context, RoundIn
   }
   if (facts.summary.head_item_count > 0) SendCoreParts(result.segment, context, outbox);
   if (!sample.empty() && facts.layout.stripe_count > 0) {
+    RequireValid(previous.item_table != nullptr, kIngestSubject, "sample without held-out rows");
     SendSampledPairs(sample, context.GetSampleSpec(facts),
                      {*previous.item_table, previous.stop_items, *result.partitions.items,
                       ChartIndex(facts.charts)},
