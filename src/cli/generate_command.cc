@@ -30,22 +30,41 @@ SyntheticSpec MakeSpec(const GenerateArguments& arguments) {
   return ParseSyntheticSpec(input, Objective::kRatings);
 }
 
-void RunGenerate(const GenerateArguments& arguments, const Output& output) {
+// Returns the row count.
+uint64_t WriteSplit(const GenerateArguments& arguments, const SyntheticSpec& spec,
+                    const char* name) {
   const auto shard = ExportShard::Parse(arguments.shard);
+  ThreadPool threads(arguments.thread_count);
+  const SyntheticOutput files{std::filesystem::path(arguments.output_directory) / name,
+                              arguments.format == "csv", shard.index, shard.count,
+                              arguments.events};
+  return GetArrowLibrary().write_synthetic_shard(spec, files, threads);
+}
+
+void WriteDailyLog(const GenerateArguments& arguments, const SyntheticSpec& spec,
+                   const Output& output) {
+  SyntheticSpec group_spec = spec;
+  group_spec.is_group_split = true;
+  // The groups come first, because their directory detects another log even if its days differ.
+  const uint64_t group_row_count = WriteSplit(arguments, group_spec, "groups");
+  const uint64_t play_count = WriteSplit(arguments, spec, "train");
+  output.Print(
+      {{"source", FormatSyntheticSpec(spec)},
+       {"train_rating_count", play_count},
+       {"group_row_count", group_row_count},
+       {"user_count", spec.user_count}},
+      fmt::format("Wrote {} plays of {} day(s) and the markets of {} users to {}", play_count,
+                  spec.day_count, group_row_count, arguments.output_directory));
+}
+
+void RunGenerate(const GenerateArguments& arguments, const Output& output) {
   ValidateLocation(arguments.output_directory);
   const SyntheticSpec spec = MakeSpec(arguments);
-  ThreadPool threads(arguments.thread_count);
-  const auto write_split = [&](bool is_test) {
-    SyntheticSpec split_spec = spec;
-    split_spec.is_test_split = is_test;
-    const auto directory =
-        std::filesystem::path(arguments.output_directory) / (is_test ? "test" : "train");
-    const SyntheticOutput files{directory, arguments.format == "csv", shard.index, shard.count,
-                                arguments.events};
-    return GetArrowLibrary().write_synthetic_shard(split_spec, files, threads);
-  };
-  const uint64_t training_count = write_split(false);
-  const uint64_t test_count = write_split(true);
+  if (spec.HasDays()) return WriteDailyLog(arguments, spec, output);
+  SyntheticSpec test_spec = spec;
+  test_spec.is_test_split = true;
+  const uint64_t training_count = WriteSplit(arguments, spec, "train");
+  const uint64_t test_count = WriteSplit(arguments, test_spec, "test");
 
   const SyntheticDataset dataset(spec);
   const bool has_noise_floor = !spec.HasPlayCounts();
@@ -75,7 +94,7 @@ void AddGenerateCommand(CLI::App& app) {
     std::ranges::replace(flag, '_', '-');
     return command.add_option(flag, arguments->parameters[key], help)->type_name(type);
   };
-  add_parameter("ratings", "N", "Number of training pairs")->required();
+  add_parameter("ratings", "N", "Number of training pairs; with --days, of plays in 28 days");
   command.add_option("--output", arguments->output_directory, "Directory or s3:// prefix")
       ->type_name("DIR")
       ->required();
@@ -102,6 +121,16 @@ void AddGenerateCommand(CLI::App& app) {
   add_parameter(
       "shape", "clusters|spectrum",
       "Planted structure; spectrum is harder and closer to real data (default: clusters)");
+  add_parameter("days", "N",
+                "Write an event log of N days to DIR/train/day=DATE, and the users' markets to "
+                "DIR/groups")
+      ->excludes("--repeats");
+  add_parameter("first_day", "DATE", "First day of the event log (default: 2027-01-01)");
+  add_parameter("users", "N", "Users of the event log, instead of --ratings");
+  add_parameter("items", "N",
+                "Approximate items in 28 days of the event log (default: users / 7.5)");
+  add_parameter("plays_per_day", "X", "Mean plays per user and day of the event log (default: 6)");
+  add_parameter("markets", "N", "Markets of the event log (default: 16)");
 }
 
 }  // namespace dsgd

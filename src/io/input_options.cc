@@ -11,7 +11,7 @@
 #include "base/json_fields.h"
 #include "io/location.h"
 #include "io/row_time.h"
-#include "io/synthetic/synthetic_spec.h"
+#include "io/synthetic/synthetic_source.h"
 #include "io/time_parser.h"
 
 namespace dsgd {
@@ -105,11 +105,7 @@ void ValidateInputOptions(const InputOptions& options) {
   for (const auto* inputs : {&options.inputs, &options.validation_inputs}) {
     for (const std::string& input : *inputs) {
       if (IsSyntheticInput(input)) {
-        ParseSyntheticSpec(input, Objective::kRatings);
-        if (options.time_column) {
-          throw Error(ErrorCode::kInvalidArgument, "--time-column is set, but {} has no times",
-                      input);
-        }
+        ValidateSyntheticInput(input, options);
       } else {
         ValidateLocation(input);
       }
@@ -129,7 +125,13 @@ void ValidateInputOptions(const InputOptions& options) {
   ParseHalfLife(options);
   if (options.separator) ValidateSeparator(GetSeparator(options));
   ValidateRatingsInput(options);
-  for (const std::string& input : options.user_groups) ValidateLocation(input);
+  for (const std::string& input : options.user_groups) {
+    if (IsSyntheticInput(input)) {
+      ValidateSyntheticInput(input, GetUserGroupOptions(options));
+    } else {
+      ValidateLocation(input);
+    }
+  }
 }
 
 InputOptions GetRatingsOptions(const InputOptions& options) {

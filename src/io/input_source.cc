@@ -6,7 +6,7 @@
 #include "base/error.h"
 #include "base/proto.h"
 #include "io/arrow_library.h"
-#include "io/synthetic/synthetic_dataset.h"
+#include "io/synthetic/synthetic_source.h"
 #include "model/objectives/objective.h"
 #include "model/recent_popularity.h"
 
@@ -15,26 +15,6 @@ namespace {
 
 using proto::input::SplitDescriptor;
 
-// A synthetic source has about this many splits, of at most kMaxChunksPerSplit chunks each.
-constexpr uint64_t kSyntheticSplitCount = 1024;
-constexpr uint64_t kMaxChunksPerSplit = 16;
-
-void ListSyntheticSplits(const SyntheticSpec& spec, bool is_validation, InputListing& listing) {
-  const SyntheticDataset dataset(spec);
-  const uint64_t chunk_count = dataset.GetChunkCount();
-  const uint64_t step =
-      std::clamp<uint64_t>(chunk_count / kSyntheticSplitCount, 1, kMaxChunksPerSplit);
-  SplitDescriptor descriptor;
-  descriptor.set_location(FormatSyntheticSpec(spec));
-  for (uint64_t begin = 0; begin < chunk_count; begin += step) {
-    descriptor.set_begin(begin);
-    descriptor.set_end(std::min(begin + step, chunk_count));
-    listing.splits.push_back({is_validation, dataset.EstimateRowCount(begin, descriptor.end()),
-                              descriptor.SerializeAsString()});
-  }
-  listing.fingerprint += descriptor.location();
-}
-
 InputListing ListInputs(const SourceSpec& spec) {
   InputListing listing;
   for (const bool is_validation : {false, true}) {
@@ -42,7 +22,7 @@ InputListing ListInputs(const SourceSpec& spec) {
     std::vector<std::string> files;
     for (const auto& input : is_validation ? spec.options.validation_inputs : spec.options.inputs) {
       if (IsSyntheticInput(input)) {
-        ListSyntheticSplits(ParseSyntheticSpec(input, spec.objective), is_validation, listing);
+        ListSyntheticSplits(input, is_validation, spec, listing);
       } else {
         files.push_back(input);
       }
@@ -55,14 +35,8 @@ InputListing ListInputs(const SourceSpec& spec) {
 
 SplitSummary ReadInputSplit(const SplitDescriptor& split, const SourceSpec& spec,
                             const std::function<void(const RatingBatch&)>& consume) {
-  if (!IsSyntheticInput(split.location())) {
-    return GetArrowLibrary().read_file_split(split, spec, consume);
-  }
-  const SyntheticDataset dataset(ParseSyntheticSpec(split.location(), spec.objective));
-  for (uint64_t chunk = split.begin(); chunk < split.end(); ++chunk) {
-    consume(dataset.GenerateChunk(chunk));
-  }
-  return {};
+  if (IsSyntheticInput(split.location())) return ReadSyntheticSplit(split, spec, consume);
+  return GetArrowLibrary().read_file_split(split, spec, consume);
 }
 
 // Passes on the likes and dislikes, and then the rows with exactly `neutral_rating`.
@@ -128,8 +102,9 @@ class CombinedSource : public InputSource {
     listing.pair_rules = GetPairRules(spec_);
     listing.has_validation_time = options.validation_after.has_value();
     listing.has_distinct_pairs = options.min_user_pairs == 0 && options.min_item_pairs == 0 &&
-                                 options.inputs.size() == 1 && options.ratings.inputs.empty() &&
-                                 IsSynthetic();
+                                 options.inputs.size() == 1 && options.user_groups.empty() &&
+                                 options.ratings.inputs.empty() && IsSynthetic() &&
+                                 !ParseSyntheticSpec(options.inputs[0], spec_.objective).HasDays();
     if (!options.ratings.inputs.empty()) AddRatingSplits(listing);
     if (!options.user_groups.empty()) AddGroupSplits(listing);
     return listing;
@@ -159,7 +134,7 @@ class CombinedSource : public InputSource {
     return std::ranges::all_of(spec_.options.inputs, IsSyntheticInput) &&
            std::ranges::all_of(spec_.options.validation_inputs, IsSyntheticInput) &&
            std::ranges::all_of(spec_.options.ratings.inputs, IsSyntheticInput) &&
-           spec_.options.user_groups.empty();
+           std::ranges::all_of(spec_.options.user_groups, IsSyntheticInput);
   }
 
   void AddRatingSplits(InputListing& listing) const {

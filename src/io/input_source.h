@@ -70,7 +70,7 @@ struct InputListing {
   // equal rows. Otherwise nothing that was computed from this listing may serve a later job.
   bool has_file_versions = true;
   int64_t changed_at_ms = 0;  // The latest time at which the fingerprint can have changed.
-  InputColumns columns;       // Of the first training input that is not synthetic.
+  InputColumns columns;       // Of the first training input that has columns.
   // No pair repeats and no row is filtered out, so the estimated row counts are those of pairs.
   bool has_distinct_pairs = false;
   bool has_validation_time = false;  // InputOptions::validation_after is set.

@@ -8,74 +8,92 @@
 
 #include "io/arrow_library.h"
 #include "io/sources/file_system.h"
+#include "io/synthetic/daily_log.h"
 #include "io/synthetic/event_log.h"
 
 namespace dsgd {
 namespace {
 
-// A shard has about kFileCount files, unless they would be smaller than a row group (1M rows) or
-// larger than 16M rows.
+// A shard of a table has about kFileCount files, unless they would be smaller than a row group (1M
+// rows) or larger than kMaxRowGroupsPerFile of them.
 constexpr uint64_t kFileCount = 128;
-constexpr uint64_t kChunksPerRowGroup = 16;
-constexpr uint64_t kMaxChunksPerFile = 256;
+constexpr uint64_t kMaxRowGroupsPerFile = 16;
 
+// The rows of one directory.
+struct GeneratedTable {
+  std::string directory;
+  std::string identity;  // Tables with different identities cannot share a directory.
+  std::string item_column = "item_id";
+  bool has_text_ids = false;
+  bool has_values = false;
+  bool has_times = false;
+  uint64_t chunk_count = 0;
+  uint64_t chunks_per_row_group = 0;
+  std::function<RatingBatch(uint64_t begin_chunk, uint64_t end_chunk)> generate_rows;
+};
+
+// The rows of one file.
 struct ChunkRange {
   // Passes on the rows of each row group, and returns their count.
   template <typename Consumer>
   uint64_t GenerateRowGroups(const Consumer& consume) const {
     uint64_t row_count = 0;
-    for (uint64_t first = begin; first < end; first += kChunksPerRowGroup) {
-      const RatingBatch batch = log.GenerateRows(first, std::min(end, first + kChunksPerRowGroup));
-      consume(batch);
+    for (uint64_t first = begin; first < end; first += table.chunks_per_row_group) {
+      const RatingBatch batch =
+          table.generate_rows(first, std::min(end, first + table.chunks_per_row_group));
+      if (!batch.values.empty()) consume(batch);
       row_count += batch.values.size();
     }
     return row_count;
   }
 
-  const EventLog& log;
+  const GeneratedTable& table;
   uint64_t begin;
   uint64_t end;
+  std::string location;
 };
 
 // Times are Unix seconds.
-uint64_t WriteCsv(const ChunkRange& chunks, arrow::io::OutputStream& stream,
-                  const std::string& path) {
-  const EventLogOptions& options = chunks.log.GetOptions();
+uint64_t WriteCsv(const ChunkRange& chunks, arrow::io::OutputStream& stream) {
+  const GeneratedTable& table = chunks.table;
+  const std::string header =
+      fmt::format("user_id,{}{}{}\n", table.item_column, table.has_values ? ",value" : "",
+                  table.has_times ? ",time" : "");
+  ThrowIfFailed(stream.Write(header), chunks.location);
   fmt::memory_buffer text;
   const fmt::appender output(text);
-  fmt::format_to(output, "user_id,item_id,value{}\n", options.repeat_count ? ",time" : "");
   return chunks.GenerateRowGroups([&](const RatingBatch& batch) {
     for (size_t row = 0; row < batch.values.size(); ++row) {
       const IdView user = batch.users[row];
       const IdView item = batch.items[row];
-      if (options.has_text_ids) {
-        fmt::format_to(output, FMT_COMPILE("{},{},{}"), user.text, item.text, batch.values[row]);
+      if (table.has_text_ids) {
+        fmt::format_to(output, FMT_COMPILE("{},{}"), user.text, item.text);
       } else {
-        fmt::format_to(output, FMT_COMPILE("{},{},{}"), user.bits, item.bits, batch.values[row]);
+        fmt::format_to(output, FMT_COMPILE("{},{}"), user.bits, item.bits);
       }
-      if (options.repeat_count)
-        fmt::format_to(output, FMT_COMPILE(",{}"), batch.times[row] / 1'000'000);
+      if (table.has_values) fmt::format_to(output, FMT_COMPILE(",{}"), batch.values[row]);
+      if (table.has_times) fmt::format_to(output, FMT_COMPILE(",{}"), batch.times[row] / 1'000'000);
       text.push_back('\n');
     }
-    ThrowIfFailed(stream.Write(std::string_view(text.data(), text.size())), path);
+    ThrowIfFailed(stream.Write(std::string_view(text.data(), text.size())), chunks.location);
     text.clear();
   });
 }
 
 // Integer ids are int64, which Spark reads without conversion.
-std::shared_ptr<parquet::schema::GroupNode> CreateSchema(const EventLogOptions& options) {
+std::shared_ptr<parquet::schema::GroupNode> CreateSchema(const GeneratedTable& table) {
   using parquet::LogicalType;
   using parquet::schema::PrimitiveNode;
   constexpr auto kRequired = parquet::Repetition::REQUIRED;
   parquet::schema::NodeVector fields;
-  for (const char* name : {"user_id", "item_id"}) {
+  for (const char* name : {"user_id", table.item_column.c_str()}) {
     fields.push_back(
-        options.has_text_ids
+        table.has_text_ids
             ? PrimitiveNode::Make(name, kRequired, LogicalType::String(), parquet::Type::BYTE_ARRAY)
             : parquet::schema::Int64(name, kRequired));
   }
-  fields.push_back(parquet::schema::Float("value", kRequired));
-  if (options.repeat_count) {
+  if (table.has_values) fields.push_back(parquet::schema::Float("value", kRequired));
+  if (table.has_times) {
     const auto type =
         LogicalType::Timestamp(/*is_adjusted_to_utc=*/true, LogicalType::TimeUnit::MICROS);
     fields.push_back(PrimitiveNode::Make("time", kRequired, type, parquet::Type::INT64));
@@ -109,13 +127,15 @@ uint64_t WriteParquet(const ChunkRange& chunks,
                               ->enable_page_checksum()
                               ->build();
   const auto writer =
-      parquet::ParquetFileWriter::Open(stream, CreateSchema(chunks.log.GetOptions()), properties);
+      parquet::ParquetFileWriter::Open(stream, CreateSchema(chunks.table), properties);
   const uint64_t row_count = chunks.GenerateRowGroups([&](const RatingBatch& batch) {
     parquet::RowGroupWriter& group = *writer->AppendRowGroup();
     WriteNextIdColumn(group, batch.users);
     WriteNextIdColumn(group, batch.items);
-    WriteNextColumn<parquet::FloatWriter>(group, batch.values.data(), batch.values.size());
-    if (batch.times.empty()) return;
+    if (chunks.table.has_values) {
+      WriteNextColumn<parquet::FloatWriter>(group, batch.values.data(), batch.values.size());
+    }
+    if (!chunks.table.has_times) return;
     WriteNextColumn<parquet::Int64Writer>(group, batch.times.data(), batch.times.size());
   });
   writer->Close();
@@ -136,33 +156,93 @@ void PrepareDirectory(const FileSystemPath& directory, const std::string& suffix
   }
 }
 
-}  // namespace
-
-uint64_t plugin::WriteSyntheticShard(const SyntheticSpec& spec, const SyntheticOutput& output,
-                                     Executor& executor) {
+GeneratedTable DescribePairs(const SyntheticSpec& spec, const SyntheticOutput& output) {
   std::string identity = fmt::format("{}/{}", FormatSyntheticSpec(spec), output.shard_count);
   if (output.events.repeat_count)
     identity += fmt::format(",repeats={}", *output.events.repeat_count);
   if (output.events.has_text_ids) identity += ",text_ids";
-  const std::string suffix = fmt::format("-{}.{}", Digest::Compute(identity).ToHex().substr(0, 8),
-                                         output.is_csv ? "csv" : "parquet");
-  const FileSystemPath directory = OpenFileSystem(output.directory);
-  PrepareDirectory(directory, suffix);
-
   const EventLog log(spec, output.events);
-  const uint64_t begin = log.GetChunkCount() * output.shard_index / output.shard_count;
-  const uint64_t end = log.GetChunkCount() * (output.shard_index + 1) / output.shard_count;
+  return {.directory = output.directory,
+          .identity = identity,
+          .has_text_ids = output.events.has_text_ids,
+          .has_values = true,
+          .has_times = output.events.repeat_count.has_value(),
+          .chunk_count = log.GetChunkCount(),
+          .chunks_per_row_group = 16,
+          .generate_rows = std::bind_front(&EventLog::GenerateRows, log)};
+}
+
+// Returns the table of groups, or one table per day. Their identity does not include the days, so
+// later days can be added to a directory.
+std::vector<GeneratedTable> DescribeDailyLog(const SyntheticSpec& spec,
+                                             const SyntheticOutput& output) {
+  const auto log = std::make_shared<const DailyLog>(spec);
+  const auto describe_table = [&](const std::string& directory, const auto& generate_chunk) {
+    return GeneratedTable{.directory = directory,
+                          .identity = fmt::format("{}/{}", FormatSyntheticSpec(spec.SelectDay(0)),
+                                                  output.shard_count),
+                          .item_column = spec.is_group_split ? "group" : "item_id",
+                          .has_text_ids = true,
+                          .chunk_count = log->GetChunkCount(),
+                          .chunks_per_row_group = 256,
+                          .generate_rows = [generate_chunk](uint64_t begin, uint64_t end) {
+                            RatingBatch rows;
+                            for (uint64_t chunk = begin; chunk < end; ++chunk) {
+                              const RatingBatch batch = generate_chunk(chunk);
+                              for (size_t row = 0; row < batch.values.size(); ++row) {
+                                rows.users.Append(batch.users[row]);
+                                rows.items.Append(batch.items[row]);
+                                rows.values.push_back(batch.values[row]);
+                              }
+                            }
+                            return rows;
+                          }};
+  };
+  if (spec.is_group_split) {
+    return {describe_table(output.directory, std::bind_front(&DailyLog::GenerateGroups, log))};
+  }
+  std::vector<GeneratedTable> tables;
+  for (int64_t day = spec.first_day; day < spec.first_day + spec.day_count; ++day) {
+    tables.push_back(describe_table(
+        fmt::format("{}/{}={}", output.directory, kSyntheticDayColumn, FormatDay(day)),
+        std::bind_front(&DailyLog::GeneratePlays, log, day)));
+  }
+  return tables;
+}
+
+// Prepares the table's directory, and appends the files of the shard.
+void PlanFiles(const GeneratedTable& table, const SyntheticOutput& output,
+               std::vector<ChunkRange>& files) {
+  const std::string suffix =
+      fmt::format("-{}.{}", Digest::Compute(table.identity).ToHex().substr(0, 8),
+                  output.is_csv ? "csv" : "parquet");
+  const FileSystemPath directory = OpenFileSystem(table.directory);
+  PrepareDirectory(directory, suffix);
+  const uint64_t begin = table.chunk_count * output.shard_index / output.shard_count;
+  const uint64_t end = table.chunk_count * (output.shard_index + 1) / output.shard_count;
   const uint64_t step =
-      std::clamp((end - begin) / kFileCount / kChunksPerRowGroup * kChunksPerRowGroup,
-                 kChunksPerRowGroup, kMaxChunksPerFile);
+      table.chunks_per_row_group *
+      std::clamp<uint64_t>((end - begin) / kFileCount / table.chunks_per_row_group, 1,
+                           kMaxRowGroupsPerFile);
+  for (uint64_t first = begin; first < end; first += step) {
+    files.push_back({table, first, std::min(first + step, end),
+                     fmt::format("{}/part-{:08}{}", directory.location, first, suffix)});
+  }
+}
+
+}  // namespace
+
+uint64_t plugin::WriteSyntheticShard(const SyntheticSpec& spec, const SyntheticOutput& output,
+                                     Executor& executor) {
+  const std::vector<GeneratedTable> tables =
+      spec.HasDays() ? DescribeDailyLog(spec, output) : std::vector{DescribePairs(spec, output)};
+  std::vector<ChunkRange> files;
+  for (const GeneratedTable& table : tables) PlanFiles(table, output, files);
   std::atomic<uint64_t> row_count = 0;
-  RunParallelFor(executor, (end - begin + step - 1) / step, [&](size_t index) {
-    const uint64_t first = begin + index * step;
-    const ChunkRange chunks{log, first, std::min(first + step, end)};
-    const std::string location = fmt::format("{}/part-{:08}{}", directory.location, first, suffix);
-    WriteAtomically(location, [&](const auto& stream) {
-      row_count +=
-          output.is_csv ? WriteCsv(chunks, *stream, location) : WriteParquet(chunks, stream);
+  RunParallelFor(executor, files.size(), [&](size_t index) {
+    const ChunkRange& file = files[index];
+    WriteAtomically(file.location, [&](const auto& stream) {
+      row_count += output.is_csv ? WriteCsv(file, *stream) : WriteParquet(file, stream);
     });
   });
   return row_count;

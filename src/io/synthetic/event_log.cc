@@ -1,10 +1,10 @@
 #include "io/synthetic/event_log.h"
 
 #include <algorithm>
-#include <array>
-#include <string_view>
 #include <utility>
 #include <vector>
+
+#include "io/synthetic/text_ids.h"
 
 namespace dsgd {
 namespace {
@@ -12,27 +12,6 @@ namespace {
 constexpr int64_t kMicrosecondsPerSecond = 1'000'000;
 constexpr uint64_t kSecondsPerDay = 86'400;
 constexpr uint64_t kFirstSecond = 1'704'067'200;  // 2024-01-01T00:00:00Z.
-
-// Each 'x' takes one digit. The first 64 bits are a bijection of the id, so texts are distinct.
-struct IdPattern {
-  std::string_view text;
-  int digit_bits;
-};
-constexpr IdPattern kUserPattern = {"xxxxxxxx-xxxx-xxxx-xxxx-xxxxxxxxxxxx", 4};
-constexpr IdPattern kItemPattern = {"txxxxxxxxxxxxxxxxxxxxx", 5};
-
-void AppendTextId(uint64_t id, const IdPattern& pattern, IdColumn& ids) {
-  constexpr std::string_view kDigits = "0123456789abcdefghijklmnopqrstuv";
-  auto bits = static_cast<unsigned __int128>(HashCounter(id, 0)) << 64 | MixBits(id);
-  std::array<char, kUserPattern.text.size()> text{};
-  for (size_t index = 0; index < pattern.text.size(); ++index) {
-    text[index] = pattern.text[index];
-    if (text[index] != 'x') continue;
-    text[index] = kDigits[static_cast<size_t>(bits) & ((1U << pattern.digit_bits) - 1)];
-    bits >>= pattern.digit_bits;
-  }
-  ids.Append({IdKind::kText, 0, {text.data(), pattern.text.size()}});
-}
 
 struct Event {
   uint64_t user;
@@ -75,8 +54,11 @@ RatingBatch EventLog::GenerateRows(uint64_t begin, uint64_t end) const {
   }
   for (const Event& event : events) {
     if (options_.has_text_ids) {
-      AppendTextId(event.user, kUserPattern, batch.users);
-      AppendTextId(event.item, kItemPattern, batch.items);
+      const UserIdText user = FormatUserId(event.user);
+      ItemIdText item;
+      WriteItemId(event.item, item.data());
+      batch.users.Append({IdKind::kText, 0, {user.data(), user.size()}});
+      batch.items.Append({IdKind::kText, 0, {item.data(), item.size()}});
     } else {
       batch.users.Append(IdView::FromUnsigned(event.user));
       batch.items.Append(IdView::FromUnsigned(event.item));

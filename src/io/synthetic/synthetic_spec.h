@@ -15,9 +15,15 @@ enum class SyntheticShape : uint8_t {
   kSpectrum,  // 128 dimensions whose strength decays slowly, in the pairs and in the values.
 };
 
+inline constexpr std::string_view kSyntheticDayColumn = "day";
+
 struct SyntheticSpec {
   // Whether the values are counts rather than ratings.
   bool HasPlayCounts() const { return GetTraits(kind).repeated_pairs == RepeatedPairs::kSum; }
+  // Whether it is an event log (daily_log.h) rather than a set of pairs (synthetic_dataset.h).
+  bool HasDays() const { return day_count > 0; }
+  // Returns the spec of only one day of this event log.
+  SyntheticSpec SelectDay(int64_t day) const;
 
   uint64_t rating_count = 0;  // The exact number of training rows.
   uint64_t seed = 0;
@@ -32,7 +38,19 @@ struct SyntheticSpec {
   // If positive, one extra item takes this share of the training rows.
   double hit_share = 0;
   SyntheticShape shape = SyntheticShape::kClusters;
+
+  // An event log uses only these and the seed.
+  int64_t day_count = 0;
+  int64_t first_day = 20'819;  // Since 1970-01-01; the default is 2027-01-01.
+  uint64_t user_count = 0;
+  uint64_t item_count = 0;   // About as many occur in 28 days.
+  double plays_per_day = 6;  // The mean per user.
+  uint64_t market_count = 16;
+  bool is_group_split = false;  // The rows are the users' markets.
 };
+
+// Returns YYYY-MM-DD for a number of days since 1970-01-01.
+std::string FormatDay(int64_t day);
 
 bool IsSyntheticInput(std::string_view input);
 
