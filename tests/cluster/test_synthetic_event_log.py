@@ -62,6 +62,21 @@ def test_window_without_days_is_an_error(tmp_path):
     assert "--since" in result.stderr
 
 
+@pytest.fixture(scope="module")
+def target_estimate(shared_cluster):
+    log = "synthetic:users=750000000,days=28"
+    return shared_cluster.run_json("submit", log, *PLAYS, "--model", "large", "--dry-run")
+
+
+def test_dry_run_estimates_the_users_of_a_large_log(target_estimate):
+    assert target_estimate["user_count"] == pytest.approx(750e6, rel=0.25)
+
+
+@pytest.mark.xfail(strict=True, reason="the sample's estimate of unseen pairs is a lower bound")
+def test_dry_run_estimates_the_pairs_of_a_large_log(target_estimate):
+    assert target_estimate["rating_count"] == pytest.approx(52e9, rel=0.25)
+
+
 def test_three_gated_nights(shared_cluster):
     for night in range(1, 4):
         log = f"synthetic:users=5000,markets=4,days=14,first_day=2027-01-0{night}"

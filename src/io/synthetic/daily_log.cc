@@ -120,6 +120,22 @@ uint64_t DailyLog::CountUsers(uint64_t begin_chunk, uint64_t end_chunk) const {
   return std::min(user_count_, end_chunk * users_per_chunk_) - begin_chunk * users_per_chunk_;
 }
 
+// Each day has its own affine permutation of the users. Otherwise splits at the same position of
+// different days would have the same users, and a sample of splits would miss most users.
+std::vector<uint64_t> DailyLog::ListUsers(uint64_t day, uint64_t chunk) const {
+  const uint64_t order_bits = GetRandomBits(key_, RandomStream::kUserOrder, day);
+  uint64_t stride = ReduceToRange(order_bits, user_count_);
+  while (std::gcd(stride, user_count_) != 1) ++stride;
+  const auto position = static_cast<unsigned __int128>(chunk) * users_per_chunk_;
+  auto user = static_cast<uint64_t>((position * stride + MixBits(order_bits)) % user_count_);
+  std::vector<uint64_t> users(CountUsers(chunk, chunk + 1));
+  for (uint64_t& entry : users) {
+    entry = user;
+    user += stride - SelectValue(user + stride >= user_count_, user_count_, 0);
+  }
+  return users;
+}
+
 uint64_t DailyLog::FindMarket(uint64_t user) const {
   const double position = ToUniform(GetRandomBits(key_, RandomStream::kCluster, user));
   uint64_t market = 0;
@@ -167,18 +183,18 @@ inline void DailyLog::AppendUserPlays(uint64_t user, uint64_t day,
 }
 
 RatingBatch DailyLog::GeneratePlays(int64_t day, uint64_t chunk) const {
-  const uint64_t first_user = chunk * users_per_chunk_;
+  const std::vector<uint64_t> users = ListUsers(day, chunk);
   std::vector<uint64_t> items;
   items.reserve(2 * static_cast<size_t>(kPlaysPerChunk));
-  std::vector<size_t> end_rows(CountUsers(chunk, chunk + 1));
+  std::vector<size_t> end_rows(users.size());
   for (size_t index = 0; index < end_rows.size(); ++index) {
-    AppendUserPlays(first_user + index, day, items);
+    AppendUserPlays(users[index], day, items);
     end_rows[index] = items.size();
   }
   std::string user_text(items.size() * sizeof(UserIdText), '\0');
   std::string item_text(items.size() * sizeof(ItemIdText), '\0');
   for (size_t index = 0, row = 0; index < end_rows.size(); ++index) {
-    const UserIdText user_id = FormatUserId(first_user + index);
+    const UserIdText user_id = FormatUserId(users[index]);
     for (; row < end_rows[index]; ++row) {
       std::memcpy(&user_text[row * sizeof(UserIdText)], user_id.data(), user_id.size());
     }

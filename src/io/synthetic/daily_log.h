@@ -11,9 +11,9 @@
 
 namespace dsgd {
 
-// A chunk is a range of users. Its rows are a pure function of the spec without its days, the day
-// and the chunk index, with the same bits on every machine. Memory depends only on the number of
-// markets. Thread-safe.
+// A chunk has the plays of some users on one day. Its rows are a pure function of the spec without
+// its days, the day and the chunk index, with the same bits on every machine. Memory depends only
+// on the number of markets. Thread-safe.
 class DailyLog {
  public:
   // Requires spec.HasDays().
@@ -23,7 +23,7 @@ class DailyLog {
   uint64_t GetChunkCount() const;
   uint64_t CountUsers(uint64_t begin_chunk, uint64_t end_chunk) const;
 
-  // Returns one row of value 1 per play, ordered by user and without times. `day` counts from
+  // Returns one row of value 1 per play, grouped by user and without times. `day` counts from
   // 1970-01-01.
   RatingBatch GeneratePlays(int64_t day, uint64_t chunk) const;
   // Returns one row of value 1 per user, whose item is the name of the user's market.
@@ -53,6 +53,7 @@ class DailyLog {
   using Catalog = std::array<std::array<Genre, kDepthChoiceCount>, 2>;
 
   static Catalog CreateCatalog(double item_count);
+  std::vector<uint64_t> ListUsers(uint64_t day, uint64_t chunk) const;
   uint64_t FindMarket(uint64_t user) const;
   // Returns the number of an item that exists on `day`. Each byte of `genres` is a leaf.
   uint64_t DrawItem(uint64_t random_bits, uint64_t day, uint64_t market, uint64_t genres) const;

@@ -19,6 +19,7 @@ enum class RandomStream : uint8_t {
   kItem,
   kCentroid,
   kLeaves,
+  kUserOrder,
 };
 
 inline uint64_t GetRandomBits(uint64_t key, RandomStream stream, uint64_t counter) {

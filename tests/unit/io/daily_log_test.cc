@@ -16,16 +16,14 @@ using testing::HasSubstr;
 
 class DailyLogTest : public InputTest {
  protected:
-  static constexpr uint64_t kChunkCount = 4;
-
   DailyLogTest() { objective = Objective::kPlays; }
 
-  // Calls visit(day index, user, item) for the plays of the first kChunkCount chunks of users.
+  // Calls visit(day index, user, item) for each play.
   static void VisitPlays(std::string_view input, const auto& visit) {
     const SyntheticSpec spec = ParseSyntheticSpec(input, Objective::kPlays);
     const DailyLog log(spec);
     for (int day = 0; day < spec.day_count; ++day) {
-      for (uint64_t chunk = 0; chunk < std::min(kChunkCount, log.GetChunkCount()); ++chunk) {
+      for (uint64_t chunk = 0; chunk < log.GetChunkCount(); ++chunk) {
         const RatingBatch batch = log.GeneratePlays(spec.first_day + day, chunk);
         for (size_t row = 0; row < batch.values.size(); ++row) {
           visit(day, batch.users[row].ComputeHash(0), batch.items[row].ComputeHash(0));
@@ -39,7 +37,7 @@ class DailyLogTest : public InputTest {
 TEST_F(DailyLogTest, ProducesFixedRows) {
   const TextRows rows = ReadRows("synthetic:users=5000,days=2,first_day=2027-03-01,seed=1");
   EXPECT_EQ(Digest::Compute(fmt::format("{}", fmt::join(rows, "\n"))).ToHex(),
-            "4a870e84840859f6819d28bdc3a21261");
+            "6de94d879aa5f9f8801668ea72cb97b1");
 }
 
 TEST_F(DailyLogTest, RowsOfADayDoNotDependOnTheOtherDays) {
@@ -76,11 +74,12 @@ TEST_F(DailyLogTest, HasTheTargetSharesOfDistinctAndNewPairs) {
   std::unordered_map<uint64_t, uint32_t> day_masks;  // By pair.
   std::map<uint64_t, int> play_counts;               // By user.
   double play_count = 0;
-  VisitPlays("synthetic:users=750000000,days=29", [&](int day, uint64_t user, uint64_t item) {
-    day_masks[HashCounter(user, item)] |= 1U << day;
-    ++play_counts[user];
-    play_count += day > 0 ? 1 : 0;
-  });
+  VisitPlays("synthetic:users=2730,items=100000000,days=29",
+             [&](int day, uint64_t user, uint64_t item) {
+               day_masks[HashCounter(user, item)] |= 1U << day;
+               ++play_counts[user];
+               play_count += day > 0 ? 1 : 0;
+             });
   double pair_count = 0;
   double new_pair_count = 0;
   for (const auto& [pair, mask] : day_masks) {
