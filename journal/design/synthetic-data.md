@@ -1,6 +1,6 @@
 # Synthetic data
 
-The distributions behind [`dsgd generate`](../../docs/input.md#synthetic-data).
+The distributions behind [`dsgd generate`](../../docs/input.md#synthetic-data). The [event log](synthetic-event-log.md) has its own.
 
 - **Pairs** never repeat without `--repeats`, and are ordered by user. Ids have random gaps.
 - **User activity** is log-logistic: the median is 30 ratings and the limit 10,000. Users with the lowest
