@@ -42,8 +42,8 @@ TEST_F(FileDecoderTest, ModelMetadata) { MutateModelFile(kMetadataFileName); }
 
 TEST_F(FileDecoderTest, Csv) {
   const std::string valid =
-      "\xEF\xBB\xBFRatings\r\n\"User_Id\";item_id;value\r\n1;\"a;b\";3.5\r\n\r\n-7;007;1e0\r\n8;NA;"
-      "2";
+      "\xEF\xBB\xBFRatings\r\n\"User_Id\";item_id;value\r\n1;\"a;b\";3.5\r\n\r\n-7;007;1e0\r\n8;"
+      "\"NA\";2";
   RunMutations(3000, [&](Mutator& mutator) {
     const std::string path = WriteFile("input.csv", std::string(mutator.Mutate(valid).AsText()));
     ReadRanges(path, 1 + mutator.DrawIndex(3));
