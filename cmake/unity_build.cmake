@@ -2,6 +2,12 @@
 # CPU time of a full build, but an edit recompiles its whole group; see journal/measurements/build-time.md.
 option(DSGD_UNITY_BUILD "Compile source files in groups" OFF)
 set(DSGD_MAX_UNITY_GROUP_SIZE 32)
+set(DSGD_MAX_HIGHWAY_GROUP_SIZE 32)
+if(DSGD_SANITIZERS)
+  # A full group of instrumented code takes minutes, for which all tests would wait.
+  set(DSGD_MAX_UNITY_GROUP_SIZE 8)
+  set(DSGD_MAX_HIGHWAY_GROUP_SIZE 1)
+endif()
 
 # Sets OUTPUT to the names that the anonymous namespaces of TEXT declare. It relies on clang-format,
 # which starts each declaration in the first column.
@@ -57,10 +63,12 @@ function(dsgd_group_sources target)
     # An option, a macro, or Highway's choice of a CPU target would reach the other files of a group.
     if(NOT options AND text MATCHES "\n#include <hwy/foreach_target.h>")
       set(kind highway)
+      set(max_group_size ${DSGD_MAX_HIGHWAY_GROUP_SIZE})
     elseif(options OR text MATCHES "\n#(define |include <hwy/highway.h>)")
       continue()
     else()
       set(kind group)
+      set(max_group_size ${DSGD_MAX_UNITY_GROUP_SIZE})
     endif()
     dsgd_list_private_names("${text}" names)
     if(text MATCHES "-inl\\.h\"")  # These headers share the namespace of the CPU target.
@@ -85,7 +93,7 @@ function(dsgd_group_sources target)
       list(TRANSFORM repeated_aliases REPLACE "\nusing | = .*" "")
       list(REMOVE_ITEM conflicts ${repeated_aliases} "")
       list(LENGTH ${group}_sources group_size)
-      if(NOT conflicts AND group_size LESS DSGD_MAX_UNITY_GROUP_SIZE)
+      if(NOT conflicts AND group_size LESS max_group_size)
         break()
       endif()
     endforeach()
