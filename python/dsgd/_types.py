@@ -147,6 +147,7 @@ class JobStatus(TypedDict):
     rating_count: int
     grid_size: int
     epochs_before_refit: NotRequired[int]
+    refit_validation: NotRequired[dict[str, float]]
     initialization_passes_planned: NotRequired[int]
     initialization_passes_committed: NotRequired[int]
     epochs_committed: int

@@ -125,6 +125,20 @@ GateCheck CheckRatingScale(const QualityGate& gate, const ModelComparison& paire
                   gate.previous->number, paired.previous_value, expected));
 }
 
+// The other checks score the model before its refit. The refitted one is committed, and has trained
+// on the held-out pairs, so it should score at least as well on them.
+GateCheck CheckRefit(const QualityGate& gate, double validated_value, double value,
+                     uint64_t user_count) {
+  const Objective objective = gate.options.objective;
+  const double noise = BoundMetricNoise(objective, validated_value, user_count);
+  return DecideCheck(
+      {.name = "refit", .threshold = std::max(gate.limits.max_regression.value_or(0), noise)},
+      ComputeRelativeLoss(objective, value, validated_value),
+      fmt::format("the refitted model has {} {:.6g} on the held-out pairs, which it trained on, "
+                  "and the model before it had {:.6g}; check the newest rows of the input",
+                  GetGatedMetricName(objective), value, validated_value));
+}
+
 GateCheck CheckThreshold(const QualityGate& gate, double value) {
   const Objective objective = gate.options.objective;
   GateCheck check{.name = "quality_threshold", .value = value, .threshold = *gate.limits.threshold};
@@ -179,19 +193,20 @@ void AddMetricChecks(const QualityGate& gate, const DatasetSummary& dataset,
     return;
   }
   const double value = progress.validation.at(name);
+  const bool is_ranked = IsValidatedByRanking(gate.options.objective);
+  // Only a comparison counts the users with held-out ratings.
+  const bool has_compared_ratings = !is_ranked && comparison && comparison->user_count > 0;
+  uint64_t user_count = std::min(dataset.validation_count, dataset.user_count);
+  if (is_ranked) user_count = dataset.sampled_user_count;
+  if (has_compared_ratings) user_count = comparison->user_count;
   if (gate.limits.max_regression) {
     checks.push_back(CheckRegression(gate, dataset, comparison));
-    if (IsValidatedByRanking(gate.options.objective)) {
-      checks.push_back(CheckMetricDrop(gate, value, dataset.sampled_user_count));
-    } else if (comparison && comparison->user_count > 0) {
-      checks.push_back(CheckMetricDrop(gate, value, comparison->user_count));
-      checks.push_back(CheckRatingScale(gate, *comparison));
-    } else {  // Only a comparison counts the users with held-out ratings.
-      checks.push_back(
-          CheckMetricDrop(gate, value, std::min(dataset.validation_count, dataset.user_count)));
-    }
+    checks.push_back(CheckMetricDrop(gate, value, user_count));
+    if (has_compared_ratings) checks.push_back(CheckRatingScale(gate, *comparison));
   }
   if (gate.limits.threshold) checks.push_back(CheckThreshold(gate, value));
+  if (progress.refit_validation)
+    checks.push_back(CheckRefit(gate, value, progress.refit_validation->at(name), user_count));
 }
 
 }  // namespace dsgd

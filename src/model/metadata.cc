@@ -35,6 +35,7 @@ void to_json(Json& json, const TrainingProgress& progress) {
   }
   WriteOptional(json, "best_epoch", progress.best_epoch);
   WriteOptional(json, "epochs_before_refit", progress.epochs_before_refit);
+  WriteOptional(json, "refit_validation", progress.refit_validation);
   WriteOptional(json, "popularity", progress.popularity);
   json.update(progress.report);
 }
@@ -50,6 +51,7 @@ void from_json(const Json& json, TrainingProgress& progress) {
   progress.warnings = json.value("warnings", std::vector<std::string>());
   ReadOptional(json, "best_epoch", progress.best_epoch);
   ReadOptional(json, "epochs_before_refit", progress.epochs_before_refit);
+  ReadOptional(json, "refit_validation", progress.refit_validation);
   ReadOptional(json, "popularity", progress.popularity);
   json.get_to(progress.report);
 }

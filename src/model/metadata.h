@@ -31,6 +31,8 @@ struct TrainingProgress {
   std::vector<EpochMetrics> history;
   std::vector<std::string> warnings;
   std::optional<uint32_t> epochs_before_refit;  // Set once a refit has started.
+  // Of the refitted model, on the same held-out pairs as `validation`. It has trained on them.
+  std::optional<Metrics> refit_validation;
   ValidationReport report;  // Of the last epoch whose model the job may keep. Its keys are inlined.
 };
 

@@ -135,7 +135,8 @@ class ScheduledPass final : public Pass {
                        : train_block(stripe.training.DecodeBlock(column));
       errors.sums.training += loss.squared_error;
     }
-    if (!IsRanked() && !IsRefit() && stripe.validation.GetRatingCount(column) > 0) {
+    if (!IsRanked() && !(IsRefit() && IsTraining()) &&
+        stripe.validation.GetRatingCount(column) > 0) {
       const auto block = stripe.validation.DecodeBlock(column);
       errors.sums.validation +=
           EvaluateBlock(parameters, block, user_rows, item_rows).squared_error;
@@ -173,7 +174,7 @@ class ScheduledPass final : public Pass {
       result.set_mean_validation_error(ToFixedPoint(SumSquaredValidationValues(stripe)));
     }
     if (!errors.groups.empty()) WriteGroupErrors(stripe, errors.groups, result);
-    if (IsRanked() && !IsRefit()) AddRankingStatistics(stripe, rows, result);
+    if (IsRanked() && (!IsRefit() || MayEndTraining())) AddRankingStatistics(data, rows, result);
     statistics = result.SerializeAsString();
   }
 
@@ -216,7 +217,7 @@ class ScheduledPass final : public Pass {
   // Returns for how many groups this pass sums errors. The users without a group count as one.
   size_t CountErrorGroups() const {
     const bool is_evaluating = !IsRanked() && schedule_.kind() == schema::PASS_KIND_EVALUATE;
-    return is_evaluating && !summary_.groups.empty() ? summary_.groups.size() + 1 : 0;
+    return is_evaluating && !IsRefit() && !summary_.groups.empty() ? summary_.groups.size() + 1 : 0;
   }
 
   // Whether an epoch may follow whose basis depends on the rows at the end of this pass.
@@ -283,6 +284,10 @@ class ScheduledPass final : public Pass {
                       result);
       }
       AddPopularItems(layout_, summary_.grid_size, user_count, stripe, rows.items, result);
+    } else if (schedule_.kind() == schema::PASS_KIND_EVALUATE && IsRefit()) {
+      // Pairs with new items are not validated, so those items must not displace the others.
+      *result.mutable_ranking() =
+          ranker_.RankColumn(stripe, rows.items, stripe.item_rating_counts.AsSpan<uint64_t>());
     } else if (schedule_.kind() == schema::PASS_KIND_EVALUATE) {
       *result.mutable_ranking() = ranker_.RankColumn(stripe, rows.items);
       if (MayEndTraining()) result.set_ranked_users(stripe.ranked_users.AsText());

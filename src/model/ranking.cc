@@ -149,7 +149,8 @@ ScoreRanker::ScoreRanker(const RowLayout& layout, const proto::model::SampledUse
   thresholds_.resize(queries_.size(), kLowestScore);
 }
 
-Ranking ScoreRanker::RankColumn(const StripeData& stripe, const Buffer& item_rows) {
+Ranking ScoreRanker::RankColumn(const StripeData& stripe, const Buffer& item_rows,
+                                std::span<const uint64_t> rating_counts) {
   const IdColumn ids = IdColumn::Decode(stripe.item_ids);
   const RankingOrder order{item_id_type_, &ids};
   std::vector<Candidate> best;
@@ -159,9 +160,13 @@ Ranking ScoreRanker::RankColumn(const StripeData& stripe, const Buffer& item_row
     const size_t end = std::min<size_t>(first + piece_size, ids.size());
     IdColumn piece_ids;
     for (size_t row = first; row < end; ++row) piece_ids.Append(ids[row]);
-    const UnpackedRows items =
+    UnpackedRows items =
         UnpackRows(layout_, item_rows.AsSpan<std::byte>().subspan(
                                 first * layout_.row_bytes, (end - first) * layout_.row_bytes));
+    for (size_t row = first; row < std::min(end, rating_counts.size()); ++row) {
+      if (rating_counts[row] == 0)
+        std::fill_n(&items.features[(row - first) * items.rank], items.rank, 0.0F);
+    }
     const TrainingRows training(stripe, filters.size(), first, end);
     std::unique_lock lock(mutex_);
     for (size_t slot = 0; slot < filters.size(); ++slot) {

@@ -26,8 +26,10 @@ class ScoreRanker {
 
   // Ranks the stripe's home column, without the training items. It omits items that cannot be among
   // the best after a merge with the earlier results. So one result depends on the order of the
-  // calls, but the merge of all results does not.
-  proto::model::Ranking RankColumn(const StripeData& stripe, const Buffer& item_rows);
+  // calls, but the merge of all results does not. If `rating_counts` is not empty, the factors of
+  // the items whose entry is 0 count as zeros.
+  proto::model::Ranking RankColumn(const StripeData& stripe, const Buffer& item_rows,
+                                   std::span<const uint64_t> rating_counts = {});
 
  private:
   const RowLayout layout_;

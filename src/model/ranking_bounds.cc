@@ -151,6 +151,7 @@ void AddPopularItems(const RowLayout& layout, uint32_t grid_size, uint32_t user_
                                  std::greater(), get_rank, get_rank);
   std::vector<PopularItem*> added_items(counts.size());
   for (const uint32_t item : items) {
+    if (counts[item] == 0) break;  // Only a refit trains it, and its ranking ignores the row.
     PopularItem* const added = added_items[item] = statistics.add_popular_items();
     added->set_key(uint64_t{stripe.index} << 32 | item);
     added->set_row(item_rows.Slice(item * layout.row_bytes, layout.row_bytes).AsText());

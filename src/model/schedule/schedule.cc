@@ -201,12 +201,11 @@ void RecordMetrics(const TrainingOptions& options, const DatasetSummary& summary
         ComputeMean(statistics.training_error(), summary.training_count));
     CheckLoss(options, summary, schedule, kMaxTrainingLoss);
   }
-  if (schedule.kind() != schema::PASS_KIND_TRAIN && schedule.kind() != schema::PASS_KIND_EVALUATE) {
-    return;
-  }
-  schema::EpochRecord& record = *schedule.mutable_history()->rbegin();
-  if (!IsValidatedByRanking(options.objective) && HasValidation(options, summary) &&
-      !IsRefit(schedule)) {
+  const bool is_validated_epoch = schedule.kind() == schema::PASS_KIND_TRAIN && !IsRefit(schedule);
+  if (!is_validated_epoch && schedule.kind() != schema::PASS_KIND_EVALUATE) return;
+  schema::EpochRecord& record = IsRefit(schedule) ? *schedule.mutable_refit_validation()
+                                                  : *schedule.mutable_history()->rbegin();
+  if (!IsValidatedByRanking(options.objective) && HasValidation(options, summary)) {
     const auto to_rmse = [&](uint64_t error) {
       return std::sqrt(ComputeMean(error, summary.validation_count)) * schedule.value_scale();
     };
@@ -266,7 +265,7 @@ schema::PassKind PlanNextPass(const TrainingOptions& options, const DatasetSumma
                               const schema::Statistics& statistics, schema::Schedule& schedule) {
   const RowLayout layout(options.rank);
   const schema::PassKind finished = schedule.kind();
-  const bool stops_early = options.early_stopping_epochs > 0;
+  const bool stops_early = options.early_stopping_epochs > 0 && !IsRefit(schedule);
   PlanBasisChange(layout, statistics, schedule);
   RecordMeanItem(statistics, schedule);
   if (statistics.has_user_biases()) {
@@ -293,9 +292,10 @@ schema::PassKind PlanNextPass(const TrainingOptions& options, const DatasetSumma
   if (stops_early && finished == schema::PASS_KIND_EVALUATE) UpdateBestEpoch(schedule);
   const bool has_next_epoch = HasNextEpoch(options, schedule);
   // The RMSE of a training pass lags the rows at its end, so it cannot select the best epoch.
+  const bool evaluates_each_epoch =
+      stops_early || (IsValidatedByRanking(options.objective) && !IsRefit(schedule));
   if (finished == schema::PASS_KIND_TRAIN && HasValidation(options, summary) &&
-      !IsRefit(schedule) &&
-      (IsValidatedByRanking(options.objective) || stops_early || !has_next_epoch)) {
+      (evaluates_each_epoch || !has_next_epoch)) {
     *schedule.mutable_sampled_users() = PlanRanking(layout, summary, statistics);
     return schema::PASS_KIND_EVALUATE;
   }
@@ -424,6 +424,8 @@ TrainingProgress DescribeProgress(const TrainingOptions& options, const PassSpec
   }
   if (progress.best_epoch)
     progress.validation = progress.history.at(*progress.best_epoch - 1).validation;
+  if (schedule.has_refit_validation())
+    progress.refit_validation = DescribeValidation(schedule.refit_validation());
   if (schedule.has_popularity()) progress.popularity = DescribeRanking(schedule.popularity());
   if (!schedule.report_json().empty()) Json::parse(schedule.report_json()).get_to(progress.report);
   return progress;
