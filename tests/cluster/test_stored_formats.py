@@ -112,18 +112,9 @@ def test_a_repeated_request_returns_the_stored_job(cluster, model, expected):
     assert status["job_id"] in [job["job_id"] for job in expected["jobs"]]
 
 
-def has_fields(value, stored_value):
-    """Whether the values are equal, except for fields that later releases add to an object."""
-    if not (isinstance(value, dict) and isinstance(stored_value, dict)):
-        return value == stored_value
-    return all(
-        key in value and has_fields(value[key], field) for key, field in stored_value.items()
-    )
-
-
 def test_finished_jobs_keep_their_status_and_ledger(cluster, expected):
     for job in expected["jobs"]:
-        assert has_fields(cluster.run_json("job", "status", job["job_id"]), job)
+        assert job.items() <= cluster.run_json("job", "status", job["job_id"]).items()
     assert cluster.run_json("job", "ledger", expected["jobs"][0]["job_id"]) == expected["ledger"]
 
 
