@@ -103,7 +103,9 @@ bool SimulatedCluster::IsRunning(const std::string& name) const {
 size_t SimulatedCluster::CountDurableCopies(const Digest& digest) const {
   const std::string file_name = digest.ToHex() + ".blob";
   return std::ranges::count_if(nodes, [&](const auto& entry) {
-    return Digest::Compute(entry.second.disk.ReadDurableContent(file_name).AsText()) == digest;
+    const SimulatedDisk& disk = entry.second.disk;
+    return disk.HasFile(file_name) &&
+           Digest::Compute(disk.ReadDurableContent(file_name).AsText()) == digest;
   });
 }
 

@@ -62,7 +62,8 @@ class SimulatedCluster {
   // Returns null if the node is down.
   Process* FindProcess(const std::string& name) const { return nodes.at(name).process.get(); }
   bool IsRunning(const std::string& name) const;
-  // Returns the number of nodes on which an intact copy would survive a loss of power.
+  // Returns the number of nodes that have an intact copy which would survive a loss of power. A
+  // removal counts at once, although it is not synced.
   size_t CountDurableCopies(const Digest& digest) const;
 
   // The node of the newest term; empty during an election.

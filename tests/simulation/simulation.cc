@@ -202,6 +202,15 @@ class Simulation {
                                  request.input.min_item_pairs, initial ? &*initial : nullptr);
   }
 
+  bool MissesThreshold(const std::string& job_id, const ReferenceModel& reference) const {
+    const JobRequest request = JobRequest::Parse(history_.jobs.at(job_id).request);
+    const std::optional<double> threshold = request.quality_gate.threshold;
+    if (!threshold) return false;
+    const Metrics metrics = reference.metadata.get<ModelMetadata>().metrics.validation;
+    if (metrics.contains("rmse")) return metrics.at("rmse") > *threshold;
+    return !metrics.contains("ndcg_at_10") || metrics.at("ndcg_at_10") < *threshold;
+  }
+
   void CheckJob(const std::string& job_id, const StoredJob& job) {
     const Json& status = job.final_status;
     if (history_.candidates.contains(job_id))
@@ -220,6 +229,8 @@ class Simulation {
       record_.CountPath("comparison with the previous version");
     }
     const ReferenceModel reference = TrainReference(job_id);
+    record_.Require(!MissesThreshold(job_id, reference), "gate: {} commits despite its threshold",
+                    job_id);
     if (reference.dislike_count > 0) record_.CountPath("committed job with dislikes");
     if (JobRequest::Parse(job.request).input.min_item_pairs > 0)
       record_.CountPath("committed job with min_item_pairs");
@@ -267,8 +278,9 @@ class Simulation {
       record_.Require(metadata.dataset.validation_count == 0, "P1: {} failed: {}", job_id, error);
       return record_.CountPath("gated job without validation rows");
     }
-    if (error.find("is worse than the threshold") != std::string::npos &&
-        JobRequest::Parse(job.request).quality_gate.threshold) {
+    if (error.find("is worse than the threshold") != std::string::npos) {
+      record_.Require(MissesThreshold(job_id, TrainReference(job_id)), "P1: {} failed: {}", job_id,
+                      error);
       return record_.CountPath("job refused by its threshold");
     }
     // The jobs of a scenario draw their ids independently.

@@ -84,6 +84,8 @@ class SimulatedDisk : public Disk {
     return file == synced_files_.end() ? Buffer() : file->second->synced_content;
   }
 
+  bool HasFile(const std::string& name) const { return files_.contains(name); }
+
   // The files that a loss of power would leave.
   using Image = std::map<std::string, Buffer>;
   Image GetDurableImage() const {
