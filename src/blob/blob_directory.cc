@@ -392,6 +392,11 @@ bool BlobDirectory::AreStored(const std::vector<Digest>& digests) const {
   return std::ranges::all_of(digests, [&](const Digest& blob) { return state_->IsStored(blob); });
 }
 
+bool BlobDirectory::AreReadable(const std::vector<Digest>& digests) const {
+  return std::ranges::none_of(digests,
+                              [&](const Digest& blob) { return ListHolders(blob).empty(); });
+}
+
 std::vector<const NodeRecord*> BlobDirectory::ListHolders(const Digest& digest) const {
   return state_->ListHolders(digest);
 }

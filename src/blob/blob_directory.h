@@ -60,6 +60,9 @@ class BlobDirectory {
   // The same, but the copies of workers whose disks are full count too.
   bool AreStored(const std::vector<Digest>& digests) const;
 
+  // Whether a live node holds each blob.
+  bool AreReadable(const std::vector<Digest>& digests) const;
+
   // Returns the live nodes that hold the blob, those with a disk fault last.
   std::vector<const NodeRecord*> ListHolders(const Digest& digest) const;
 

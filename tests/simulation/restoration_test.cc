@@ -17,6 +17,8 @@ using testing::HasSubstr;
 
 using Rows = std::map<std::pair<Side, std::string>, std::vector<float>>;  // Factors, then the bias.
 
+constexpr const char* kFirstManifestKey = "catalog/versions/m/00000000000000000001";
+
 // Has version 1 of the model m, which is published to ROOT/1.
 class RestorationTest : public testing::Test {
  protected:
@@ -37,18 +39,26 @@ class RestorationTest : public testing::Test {
   }
   ~RestorationTest() override { fs::remove_all(root_); }
 
-  std::string SubmitJob(const std::string& model, bool is_warm_start) {
+  std::string SubmitJob(const std::string& model, bool is_warm_start,
+                        const std::function<void(JobRequest&)>& change_request = {}) {
     JobRequest request{.model = model, .request_id = fmt::format("job-{}", ++job_count_)};
     request.input.inputs = {"/ratings"};
     request.options = {.rank = rank_, .epochs = 2, .grid_size = 6};
     if (is_warm_start) request.warm_start = WarmStartSource{"m", 1};
     request.options.validation_fraction = 0.1;
     if (model == "m") request.quality_gate.max_regression = 1;
+    if (change_request) change_request(request);
     return cluster_
         .Call([request](Coordinator& coordinator, const Coordinator::Reply& reply) {
           coordinator.SubmitJob(request, reply);
         })
         .at("job_id");
+  }
+
+  Json GetJobStatus(const std::string& id) {
+    return cluster_.Call([id](Coordinator& coordinator, const Coordinator::Reply& reply) {
+      coordinator.GetJob(id, reply);
+    });
   }
 
   // Returns the digest.
@@ -57,9 +67,7 @@ class RestorationTest : public testing::Test {
     // It is shorter than kProgressTimeout, after which any stalled ingest restarts.
     for (Duration time{}; time < 100s && status["digest"].is_null(); time += 1s) {
       cluster_.simulator.RunFor(1s);
-      status = cluster_.Call([id](Coordinator& coordinator, const Coordinator::Reply& reply) {
-        coordinator.GetJob(id, reply);
-      });
+      status = GetJobStatus(id);
     }
     EXPECT_EQ(status.at("state"), "committed") << status;
     return status.at("digest").dump();
@@ -125,6 +133,38 @@ class RestorationTest : public testing::Test {
       cluster_.cluster.nodes.at(name).disk.Erase();
     }
     StartWorkers();
+  }
+
+  // Leaves the shards of version 1. Returns the disks' previous content.
+  std::map<std::string, SimulatedDisk::Image> EraseTrainedPairs() {
+    const Json record = Json::parse(cluster_.cluster.etcd.values.at(kFirstManifestKey));
+    const std::string digest = record.at("known_items").at("trained_pair_blobs").at(0);
+    std::map<std::string, SimulatedDisk::Image> images;
+    StopWorkers();
+    for (const std::string& name : cluster_.cluster.worker_names) {
+      SimulatedDisk& disk = cluster_.cluster.nodes.at(name).disk;
+      images[name] = disk.GetDurableImage();
+      disk.RemoveFile(digest + ".blob");
+      disk.SyncDirectory();
+    }
+    StartWorkers();
+    return images;
+  }
+
+  std::string GetRegressionOutcome(const std::string& id) {
+    const Json checks = GetJobStatus(id).at("checks");
+    const auto is_regression = [](const Json& check) { return check.at("name") == "regression"; };
+    const auto check = std::ranges::find_if(checks, is_regression);
+    return check == checks.end() ? "" : check->at("outcome").get<std::string>();
+  }
+
+  std::string GetClusterWarnings() {
+    return cluster_
+        .Call([](Coordinator& coordinator, const Coordinator::Reply& reply) {
+          coordinator.DescribeCluster(reply);
+        })
+        .at("warnings")
+        .dump();
   }
 
   void ExpectRestoredVersion(Duration duration = 40s) {
@@ -276,6 +316,55 @@ TEST_F(RestorationTest, TheGateDoesNotWaitForBlobsThatNoPublicationHas) {
   const std::string expected_digest = WaitForJob(SubmitJob("clean", /*is_warm_start=*/true));
   EraseWorkers();
   EXPECT_EQ(WaitForJob(SubmitJob("m", /*is_warm_start=*/true)), expected_digest);
+}
+
+TEST_F(RestorationTest, TheGateSkipsItsComparisonIfOnlyTheTrainedPairsAreLost) {
+  const auto set_epochs = [](JobRequest& request) { request.options.epochs = 100; };
+  const std::string expected_digest =
+      WaitForJob(SubmitJob("clean", /*is_warm_start=*/true, set_epochs));
+  EraseTrainedPairs();
+  const std::string id = SubmitJob("m", /*is_warm_start=*/true, set_epochs);
+  for (Duration time{}; time < 100s && GetJobStatus(id).at("epochs_committed") == 0; time += 50ms)
+    cluster_.simulator.RunFor(50ms);
+  ASSERT_EQ(GetJobStatus(id).at("state"), "training");
+  EXPECT_THAT(GetClusterWarnings(), HasSubstr("m@1 can be read, but"));
+  cluster_.cluster.EndTerm({});
+  EXPECT_EQ(WaitForJob(id), expected_digest);
+  EXPECT_EQ(GetRegressionOutcome(id), "skipped");
+}
+
+TEST_F(RestorationTest, TheGateUsesTrainedPairsThatReturnSoon) {
+  const auto images = EraseTrainedPairs();
+  const std::string id = SubmitJob("m", /*is_warm_start=*/true);
+  cluster_.simulator.RunFor(45s);
+  StopWorkers();
+  for (const auto& [name, image] : images) cluster_.cluster.nodes.at(name).disk.RestoreImage(image);
+  StartWorkers();
+  WaitForJob(id);
+  EXPECT_EQ(GetRegressionOutcome(id), "passed");
+  EXPECT_EQ(GetClusterWarnings(), "[]");
+}
+
+TEST_F(RestorationTest, AJobThatHasYieldedStartsFromTheVersionThatIsThenTheNewest) {
+  WaitForJob(SubmitJob("m", /*is_warm_start=*/true));  // Version 2 has no publication.
+  EraseWorkers();
+  const std::string id = SubmitJob("m", /*is_warm_start=*/true,
+                                   [](JobRequest& request) { request.warm_start->version = {}; });
+  const std::string other_id = SubmitJob(
+      "other", /*is_warm_start=*/false, [](JobRequest& request) { request.options.epochs = 9999; });
+  cluster_.simulator.RunFor(30s);
+  cluster_.cluster.EndTerm({});
+  for (Duration time{}; time < 100s && GetJobStatus(other_id).at("state") == "queued"; time += 1s)
+    cluster_.simulator.RunFor(1s);
+  ASSERT_EQ(GetJobStatus(id).at("state"), "queued");
+  cluster_.Call([](Coordinator& coordinator, const Coordinator::Reply& reply) {
+    coordinator.RollBackModel("m", 1, "", reply);
+  });
+  cluster_.Call([&](Coordinator& coordinator, const Coordinator::Reply& reply) {
+    coordinator.CancelJob(other_id, reply);
+  });
+  WaitForJob(id);
+  EXPECT_EQ(GetJobStatus(id).at("warm_start").at("version"), 3);
 }
 
 TEST_F(RestorationTest, AWarmStartSurvivesALeaderChange) {

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
 #include <nlohmann/json.hpp>
 #include <utility>
 
@@ -92,11 +91,10 @@ std::set<std::string> CandidateStore::ListDatasetIds() const {
 
 std::vector<std::string> CandidateStore::ListWarnings() const {
   if (blobs_.CountUnderReplicatedVersionShards() == 0) return {};
-  const auto has_no_copy = [this](const Digest& blob) { return blobs_.ListHolders(blob).empty(); };
   std::vector<std::string> warnings;
   for (const auto& [model, entry] : entries_) {
     const ModelVersion& version = entry.candidate.version;
-    if (std::ranges::none_of(version.ListBlobs(), has_no_copy)) continue;
+    if (blobs_.AreReadable(version.ListBlobs())) continue;
     warnings.push_back(fmt::format(
         "the candidate of {0} has a shard without a copy on a running node; start its holders, or "
         "run `dsgd model delete {1} --job {0}`",

@@ -19,6 +19,9 @@ namespace dsgd {
 namespace {
 
 constexpr Duration kJobTickInterval = std::chrono::milliseconds(200);
+// The time for the holders of a baseline's trained pairs to restart.
+constexpr Duration kTrainedPairTimeout = std::chrono::minutes(1);
+constexpr const char* kLacksTrainedPairsField = "lacks_trained_pairs";  // Of Job::baseline.
 constexpr size_t kMaxErrorBytes = 4096;
 constexpr const char* kQueuePrefix = "catalog/queue/";
 constexpr const char* kSequenceKey = "catalog/job_sequence";
@@ -215,15 +218,17 @@ Json JobQueue::ListJobs() const {
 }
 
 MetaWrite JobQueue::EncodeJob(const Job& job) {
-  return {GetQueueKey(job.sequence), EncodeRecord({{"job_id", job.id},
-                                                   {"sequence", job.sequence},
-                                                   {"request", job.request.ToJson()},
-                                                   {"request_digest", job.request_digest},
-                                                   {"submitted_at_ms", job.submitted_at_ms},
-                                                   {"is_started", job.is_started},
-                                                   {"overwrite", job.request.overwrites},
-                                                   {"compared_version", job.compared_version},
-                                                   {"baseline", job.baseline}})};
+  return {GetQueueKey(job.sequence),
+          EncodeRecord({{"job_id", job.id},
+                        {"sequence", job.sequence},
+                        {"request", job.request.ToJson()},
+                        {"request_digest", job.request_digest},
+                        {"submitted_at_ms", job.submitted_at_ms},
+                        {"is_started", job.is_started},
+                        {"overwrite", job.request.overwrites},
+                        {"compared_version", job.compared_version},
+                        {"baseline", job.baseline},
+                        {"has_selected_warm_start", job.has_selected_warm_start}})};
 }
 
 JobQueue::Job JobQueue::DecodeJob(const Json& record) {
@@ -235,7 +240,8 @@ JobQueue::Job JobQueue::DecodeJob(const Json& record) {
           record.at("submitted_at_ms"),
           record.at("is_started"),
           ReadNullable<uint64_t>(record, "compared_version"),
-          record.value("baseline", Json())};
+          record.value("baseline", Json()),
+          record.value("has_selected_warm_start", false)};
   try {
     job.request = JobRequest::Parse(request);
     job.request.overwrites = record.value("overwrite", true);  // Release 0.5.0 always did.
@@ -345,6 +351,7 @@ void JobQueue::StartNextJob() {
   }
   if (warm_start) {
     if (!versions_.RequestManifest(warm_start->model, warm_start->version.value_or(0))) return;
+    job.has_selected_warm_start |= !warm_start->version;
     try {
       warm_start->version = versions_.GetVersion(warm_start->model, warm_start->version).number;
     } catch (const Error& error) {
@@ -364,9 +371,30 @@ void JobQueue::StartNextJob() {
   context_.store.Commit({EncodeJob(job)}, run_scope_.Bind([this] { CreateRun(""); }));
 }
 
+// No publication has the trained pairs, so they cannot be restored. The gate then skips its
+// comparison, as for a restored version. The decision is stored, since the job's segments lack
+// them.
+void JobQueue::SkipLostTrainedPairs() {
+  const auto since = std::exchange(trained_pairs_missing_since_, std::nullopt);
+  if (!run_ || !run_->AwaitsShard() || !queue_.front().compared_version) return;
+  Job& job = queue_.front();
+  if (!context_.blobs.AreReadable(
+          GetPinnedVersion(job.request.model, job.compared_version).shards) ||
+      context_.blobs.AreReadable(ListTrainedPairBlobs(job))) {
+    return;
+  }
+  const TimePoint now = context_.loop.GetTime();
+  trained_pairs_missing_since_ = since.value_or(now);
+  if (now - since.value_or(now) < kTrainedPairTimeout) return;
+  spdlog::warn("{} continues without the trained pairs of version {}, which have no copy", job.id,
+               *job.compared_version);
+  job.baseline[kLacksTrainedPairsField] = true;
+  context_.store.Commit({EncodeJob(job)}, [] {});
+}
+
 // The running job returns to the queue. Only a later job passes it, so two cannot alternate.
 void JobQueue::YieldToIndependentJob() {
-  if (!run_ || !run_->CanYield()) return;
+  if (!run_ || !run_->CanYield() || trained_pairs_missing_since_) return;
   const auto next = std::ranges::find_if(queue_, [this](const Job& job) {
     return job.sequence > queue_.front().sequence &&
            std::ranges::none_of(queue_, [&](const Job& other) {
@@ -381,6 +409,7 @@ void JobQueue::YieldToIndependentJob() {
   version_pins_.clear();
   job.is_started = false;
   job.compared_version.reset();
+  if (job.has_selected_warm_start) job.request.warm_start.value().version.reset();
   context_.store.Commit({EncodeJob(job), {GetRunKey(job.id)}},
                         scope_.Bind([this] { ReleaseWorkers(context_); }));
   std::ranges::sort(queue_, {}, [first_sequence = next->sequence](const Job& other) {
@@ -400,6 +429,12 @@ const ModelVersion& JobQueue::GetPinnedVersion(const std::string& model,
                                                std::optional<uint64_t> number) const {
   const ModelVersion* version = versions_.FindPinnedVersion(model, number.value());
   return version != nullptr ? *version : versions_.GetVersion(model, number);
+}
+
+// Returns those of the version that the job is compared with.
+std::vector<Digest> JobQueue::ListTrainedPairBlobs(const Job& job) const {
+  if (job.baseline.contains(kLacksTrainedPairsField)) return {};
+  return GetPinnedVersion(job.request.model, job.compared_version).known_items.trained_pair_blobs;
 }
 
 void JobQueue::CreateRun(const std::string& stored_state) {
@@ -424,9 +459,9 @@ void JobQueue::CreateRun(const std::string& stored_state) {
       spec.gate.previous = {baseline.at("version"),
                             ParseJsonText(baseline.at("metadata").get<std::string>())};
       if (job.compared_version) {
-        const ModelVersion& compared = GetPinnedVersion(job.request.model, job.compared_version);
-        spec.gate.previous->shards = compared.shards;
-        spec.gate.previous->trained_pair_blobs = compared.known_items.trained_pair_blobs;
+        spec.gate.previous->shards =
+            GetPinnedVersion(job.request.model, job.compared_version).shards;
+        spec.gate.previous->trained_pair_blobs = ListTrainedPairBlobs(job);
       }
       spec.gate.recent_metrics = baseline.value("recent_metrics", std::vector<double>());
       spec.gate.group_baselines = baseline.value("group_baselines", GroupBaselines());
@@ -459,9 +494,8 @@ void JobQueue::UpdateVersionShards() {
   if (const auto& source = job.request.warm_start)
     shards.warm_start = request_version(source->model, source->version)->shards;
   if (job.compared_version) {
-    const ModelVersion* baseline = request_version(job.request.model, job.compared_version);
-    shards.baseline = baseline->shards;
-    shards.baseline_trained_pairs = baseline->known_items.trained_pair_blobs;
+    shards.baseline = request_version(job.request.model, job.compared_version)->shards;
+    shards.baseline_trained_pairs = ListTrainedPairBlobs(job);
   }
   run_->SetVersionShards(std::move(shards));
 }
@@ -562,6 +596,7 @@ void JobQueue::EnforceDeadlines() {
 
 void JobQueue::RunTick() {
   EnforceDeadlines();
+  SkipLostTrainedPairs();
   YieldToIndependentJob();
   UpdateVersionShards();
   StartNextJob();  // It may have waited for a manifest.

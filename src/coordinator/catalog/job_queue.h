@@ -77,6 +77,8 @@ class JobQueue {
     // That version with any gate, as {"version", "metadata"}, since it may be deleted meanwhile. An
     // empty object if there was none, and null if the job has not started or did so before 0.5.0.
     Json baseline;
+    // The request names no version for the warm start, and the start has selected the newest.
+    bool has_selected_warm_start = false;
     std::string load_error;  // Why a stored job cannot continue.
   };
 
@@ -91,10 +93,12 @@ class JobQueue {
 
   Json DescribeBaseline(const Job& job) const;
   void StartNextJob();
+  void SkipLostTrainedPairs();
   void YieldToIndependentJob();
   void PinVersions(const Job& job);
   const ModelVersion& GetPinnedVersion(const std::string& model,
                                        std::optional<uint64_t> number) const;
+  std::vector<Digest> ListTrainedPairBlobs(const Job& job) const;
   void CreateRun(const std::string& stored_state);
   void UpdateVersionShards();
   void HandleRunResult(const JobRunResult& result);
@@ -115,6 +119,9 @@ class JobQueue {
   // Of the versions that the first job reads, since a promotion may apply retention while it runs.
   std::vector<ReleaseHandle> version_pins_;
   std::unique_ptr<JobRun> run_;  // That of the first job of the queue.
+  // Set while the run waits for its baseline's trained pairs, and for none of that version's
+  // shards.
+  std::optional<TimePoint> trained_pairs_missing_since_;
   // A run that has reported its result. It cannot be destroyed inside that callback.
   std::unique_ptr<JobRun> finished_run_;
   CallbackScope run_scope_;  // Cancelled when the first job finishes.

@@ -244,8 +244,7 @@ void VersionCatalog::ReplaceShards(const VersionId& id, std::vector<Digest> shar
   ModelVersion version = *FindPinnedVersion(id.first, id.second);
   version.imported_shard_digest = ComputeModelDigest(shards).ToHex();
   version.shards = std::move(shards);
-  const auto has_no_copy = [this](const Digest& blob) { return blobs_.ListHolders(blob).empty(); };
-  if (std::ranges::any_of(version.ListBlobs(), has_no_copy)) version.known_items = {};
+  if (!blobs_.AreReadable(version.ListBlobs())) version.known_items = {};
   store_.Commit({EncodeManifest(version), EncodeSummary(version)},
                 [id] { spdlog::info("restored model {} version {}", id.first, id.second); });
   InsertVersion(std::move(version));
@@ -294,8 +293,7 @@ void VersionCatalog::RequireDurableBlobs(const std::vector<Digest>& digests,
                                          const std::string& action,
                                          bool has_heard_all_workers) const {
   if (blobs_.AreStored(digests)) return;
-  const auto has_no_copy = [this](const Digest& blob) { return blobs_.ListHolders(blob).empty(); };
-  if (blobs_.IsSettled() && std::ranges::any_of(digests, has_no_copy)) {
+  if (blobs_.IsSettled() && !blobs_.AreReadable(digests)) {
     throw Error(has_heard_all_workers ? ErrorCode::kConflict : ErrorCode::kUnavailable,
                 "cannot {}: one of its shards has no copy on {}", action,
                 has_heard_all_workers

@@ -47,8 +47,7 @@ class DirectoryView final : public BlobView {
       : blobs_(blobs), membership_(membership) {}
 
   bool AreReadable(const std::vector<Digest>& digests) const override {
-    return std::ranges::none_of(
-        digests, [&](const Digest& digest) { return blobs_.ListHolders(digest).empty(); });
+    return blobs_.AreReadable(digests);
   }
   bool AreDurable(const std::vector<Digest>& digests) const override {
     return blobs_.AreDurable(digests);
@@ -176,6 +175,10 @@ class JobRun::State {
     return status;
   }
 
+  bool AwaitsShard() const {
+    return attempt_->controller.IsIngesting() && attempt_->controller.GetShardOutageStart();
+  }
+
   bool CanYield() const {
     return !is_finished_ && AwaitsShard() && !state_.elapsed_ms().contains(RunState::TRAIN) &&
            GetTime() - attempt_->controller.GetShardOutageStart().value_or(GetTime()) > kYieldDelay;
@@ -276,10 +279,6 @@ class JobRun::State {
       ReleaseHandle& copy = attempt_->relayed_blobs[digest];
       if (!copy) copy = context_.blobs.AddMetaNodeCopy(digest);
     }
-  }
-
-  bool AwaitsShard() const {
-    return attempt_->controller.IsIngesting() && attempt_->controller.GetShardOutageStart();
   }
 
   void CreateAttempt(std::optional<TimePoint> shard_missing_since = {}) {
@@ -444,7 +443,7 @@ class JobRun::State {
     if (failure_) return Apply(*failure_);
     if (attempt_->reported_end) return Apply(*attempt_->reported_end);
     if (IngestsRestoredVersion())
-      return Apply(AttemptEnd{"a version that it reads is restored from its publication"});
+      return Apply(AttemptEnd{"a version that it reads has lost a blob"});
     // Until the term has settled, a node without a session may not have found this leader yet.
     if (context_.membership.IsSettled() && std::exchange(is_placement_stale_, false)) {
       has_unplanned_node_change_ = false;
@@ -738,6 +737,8 @@ void JobRun::HandleTransferEnd() { state_->HandleTransferEnd(); }
 uint64_t JobRun::GetTransferBytes() const {
   return IsAllocating() ? state_->GetTransferBudget(state_->GetState()) : UINT64_MAX;
 }
+
+bool JobRun::AwaitsShard() const { return state_->AwaitsShard(); }
 
 bool JobRun::CanYield() const { return state_->CanYield(); }
 

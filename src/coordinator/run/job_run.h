@@ -80,6 +80,8 @@ class JobRun {
   // Returns the most memory per worker with which a transfer may start tasks now.
   uint64_t GetTransferBytes() const;
   bool HoldsMemory() const;
+  // Whether its ingest waits for a blob that has no readable copy.
+  bool AwaitsShard() const;
   // Whether it has long waited for a version's shard, and has trained nothing that it could lose.
   bool CanYield() const;
 

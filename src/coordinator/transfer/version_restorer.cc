@@ -46,7 +46,8 @@ void VersionRestorer::AddCopy(const std::string& digest, const std::string& loca
 
 void VersionRestorer::DetectLosses() {
   copies_.CommitChanges(store_, versions_);
-  if (losses_.empty() && blobs_.CountUnderReplicatedVersionShards() == 0) return;
+  if (losses_.empty() && blobs_.CountUnderReplicatedVersionShards() == 0)
+    return versions_without_known_items_.clear();
   const std::vector<const ModelVersion*> versions = versions_.ListAllVersions();
   std::erase_if(losses_, [this](const auto& entry) {
     return versions_.FindPinnedVersion(entry.first.first, entry.first.second) == nullptr;
@@ -54,7 +55,12 @@ void VersionRestorer::DetectLosses() {
   size_t shard_count = 0;
   for (size_t count = 0; count < versions.size() && shard_count < kMaxExaminedShardCount; ++count) {
     const ModelVersion& version = *versions[next_examined_index_++ % versions.size()];
-    shard_count += UpdateLoss(version) ? 1 : version.shards.size();
+    const std::vector<Digest> blobs =
+        UpdateLoss(version) ? std::vector<Digest>() : version.ListBlobs();
+    shard_count += std::max<size_t>(blobs.size(), 1);
+    versions_without_known_items_.erase({version.model, version.number});
+    if (blobs_.IsSettled() && !blobs_.AreReadable(blobs))
+      versions_without_known_items_.emplace(version.model, version.number);
   }
   has_workers_ = !ListEligibleWorkers(membership_).empty();
   if (has_workers_) return;
@@ -153,13 +159,23 @@ std::vector<std::string> VersionRestorer::ListWarnings() const {
         total_count > 1 ? fmt::format("; version {}", numbers.front()) : "",
         GetAvailability({key.first, numbers.front()}).reason));
   }
+  std::vector<std::string> names;
+  for (const auto& [model, number] : versions_without_known_items_) {
+    if (names.size() < kMaxWarnedVersionCount && versions_.HasVersion(model, number))
+      names.push_back(fmt::format("{}@{}", model, number));
+  }
+  if (names.empty()) return warnings;
+  warnings.push_back(
+      fmt::format("{} can be read, but some of the pairs that are kept for --max-regression and "
+                  "--top-k have no "
+                  "copy on a running node; start their holders, or delete such a version once a "
+                  "later one exists",
+                  fmt::join(names, ", ")));
   return warnings;
 }
 
 bool VersionRestorer::LacksShard(const ModelVersion& version) const {
-  return blobs_.IsSettled() && std::ranges::any_of(version.shards, [this](const Digest& shard) {
-           return blobs_.ListHolders(shard).empty();
-         });
+  return blobs_.IsSettled() && !blobs_.AreReadable(version.shards);
 }
 
 bool VersionRestorer::UpdateLoss(const ModelVersion& version) {

@@ -55,7 +55,8 @@ class VersionRestorer {
   Availability GetAvailability(const VersionId& id) const;
   // Returns the versions that are neither deleted nor readable.
   std::vector<VersionId> ListLostVersions() const;
-  // Returns one line for each model and Availability::State of those.
+  // Returns one line for each model and Availability::State of those, and one for the readable
+  // versions that lack a blob of their KnownItems.
   std::vector<std::string> ListWarnings() const;
 
  private:
@@ -86,6 +87,7 @@ class VersionRestorer {
   const std::function<void()> on_attempt_end_;
   CopyLocations copies_;
   std::map<VersionId, Loss> losses_;
+  std::set<VersionId> versions_without_known_items_;
   size_t next_examined_index_ = 0;  // In VersionCatalog::ListAllVersions.
   bool has_workers_ = true;
   std::unique_ptr<TransferAttempt> attempt_;
