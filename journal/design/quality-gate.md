@@ -157,4 +157,4 @@ The last three were run only after the rules were final. The last two columns ar
 The input's checks are in the status from the end of ingest, but the job fails only after training. A refused job must have a model to keep, and an operator who
 wants the workers back can cancel it.
 
-**Not checked.** The model after a refit is not scored until the next night's comparison. Exchanged items on the newest day of ratings raise the RMSE by under 20%.
+**Not checked.** The model after a refit is scored [only on pairs that it trained on](../bugs/gate/refit-never-scored.md), until the next night's comparison. Exchanged items on the newest day of ratings raise the RMSE by under 20%.
