@@ -60,7 +60,8 @@ def test_gives_the_same_model_as_the_synthetic_source(server, tmp_path, file_for
 def test_reads_every_listing_page_and_only_data_under_the_prefix(server, tmp_path):
     object_count = 1100  # A listing page holds at most 1000 keys.
     objects = {
-        f"pages/day={index % 3}/part-{index}.csv": f"{index % 999},{index % 7},1\n".encode()
+        f"pages/day={index % 3}/part-{index}.csv": b"%d,%d,%d\n"
+        % (index // 2, index % 7, index % 5)
         for index in range(object_count)
     }
     objects |= {"pages/_SUCCESS": b"", "pages/day=0/.part-0.csv.crc": b"x", "pages2/a": b"x"}
@@ -102,7 +103,7 @@ def test_lists_thousands_of_pages(server, tmp_path):
     ],
 )
 def test_outlasts_slow_down(server, tmp_path, throttled_request, row_count, rejection_count):
-    rows = "".join(f"{index % 999},{index % 7},1\n" for index in range(row_count))
+    rows = "".join(f"{index},{index % 7},{index % 5}\n" for index in range(row_count))
     server.put_object("throttled/a.csv", f"user_id,item_id,value\n{rows}".encode())
     request_counter = itertools.count()
 
