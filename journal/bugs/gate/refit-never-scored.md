@@ -25,3 +25,6 @@ So the check has no false alarms there, but finds only a large loss. A refit tha
 The memory estimates are unchanged, at 558 and 1,845 MiB, so the smaller job now exceeds its estimate by up to 20%. Why a second ranking raises the peak was not examined. A smaller sample of users would be enough for this check.
 
 **Test.** `tests/cluster/test_gate_refit.py`.
+
+**Memory.** `dsgd train` of 20M plays on six threads now peaks at 588 to 690 MiB instead of 552 to 586, against an estimate of 558. With `MALLOC_ARENA_MAX=1` it
+peaks at 459 MiB, so the excess is free memory in the threads' arenas. A `malloc_trim` before each pass of the refit did not lower it (596 to 644 MiB), and was removed.
