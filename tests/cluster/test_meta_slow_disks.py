@@ -57,6 +57,7 @@ def test_three_slow_meta_disks_work_with_a_longer_election_timeout(tmp_path):
         term = cluster.get_status()["term"]
         for name in [name for name in META_NODES if name != raft_leader][:3]:
             tracers.enter_context(delay_log_syncs(cluster, name, 1.5))
+        cluster.run("cluster", "drain", "worker-0", timeout=30)
         # The job needs many writes in a row, so it outlasts every timeout that a sync could exceed.
         job = cluster.run_json("submit", *JOB, "--model", "m", "--wait")
         assert job["version"] == 1

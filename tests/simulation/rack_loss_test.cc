@@ -78,8 +78,11 @@ void ReplaceWorkers(Script& script, uint64_t count) {
   for (; count > 0; --count) {
     const std::map<std::string, Names> racks = ListWorkersByRack(script.cluster);
     const Names& rack = DrawElement(script.cluster.simulator, racks).second;
-    if (rack.size() == 1 && racks.size() == 3) continue;
-    script.faults.DestroyWorker(DrawElement(script.cluster.simulator, rack));
+    if (rack.size() > 1 || racks.size() > 3) {
+      script.faults.DestroyWorker(DrawElement(script.cluster.simulator, rack));
+    } else if (!script.faults.HasInjectedFault()) {
+      continue;  // The check of P7 lets ratings move only after a fault.
+    }
     script.faults.AddWorker();
     WaitForRepair(script);
   }

@@ -58,7 +58,7 @@ class Simulation {
     }
     const bool have_jobs_finished = WaitUntil(
         [&] {
-          if (failures_.MayHaveLostVersions()) RemoveLostWorkers();
+          if (failures_.MayHaveLostVersions() && HasJobThatReadsAVersion()) RemoveLostWorkers();
           return clients_.HaveJobsFinished();
         },
         kJobTimeout);
@@ -87,6 +87,14 @@ class Simulation {
       simulator_.RunUntil(has_violation, 250ms);
     }
     return true;
+  }
+
+  bool HasJobThatReadsAVersion() const {
+    return std::ranges::any_of(std::views::values(history_.jobs), [](const auto& job) {
+      if (!job.final_status.is_null()) return false;
+      const JobRequest request = JobRequest::Parse(job.request);
+      return request.warm_start || request.quality_gate.max_regression;
+    });
   }
 
   // As an operator does when a job waits for the dead holders of a version.
