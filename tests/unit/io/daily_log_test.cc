@@ -89,6 +89,7 @@ TEST_F(DailyLogTest, HasTheTargetSharesOfDistinctAndNewPairs) {
   EXPECT_NEAR(pair_count / play_count, 52.0 / 126, 0.015);
   EXPECT_NEAR(new_pair_count / pair_count, 0.03, 0.004);
   std::vector<int> counts;
+  counts.reserve(play_counts.size());
   for (const auto& [user, count] : play_counts) counts.push_back(count);
   std::ranges::sort(counts);
   EXPECT_GT(counts[counts.size() * 99 / 100], 40 * counts[counts.size() / 10]);
