@@ -78,6 +78,8 @@ export TSAN_OPTIONS := allow_addr2line=1:halt_on_error=1:suppressions=$(CURDIR)/
 
 test-sanitizers: test-address test-thread
 
+# Its tests take longest, so its build does not yield.
+test-address: LOW_PRIORITY :=
 test-address: environment
 	$(call build_instrumented,build/address,$(ADDRESS_SANITIZERS),tests)
 	$(CTEST) --test-dir build/address
