@@ -17,7 +17,7 @@ CTEST := ctest --parallel $(JOBS) --output-on-failure --no-tests=error --tests-r
 # `make --jobs` runs any of the targets side by side. Compilers and linters then yield to the tests,
 # whose clusters have timeouts.
 .PHONY: build build-all bundle demo environment configure test test-cpp test-python test-etcd test-iceberg
-.PHONY: test-sanitizers test-address test-thread fuzz lint format
+.PHONY: build-address build-thread build-fuzz test-sanitizers test-address test-thread fuzz lint format
 LOW_PRIORITY := nice --adjustment 19
 
 build: configure
@@ -43,6 +43,10 @@ build-all: build
 	ctest --test-dir $(BUILD_DIRECTORY) --show-only >/dev/null
 
 test: test-cpp test-python
+
+# A target that must end before any C++ test or fuzzer starts. Their builds do not wait for it.
+CPP_TESTS_AFTER ?=
+test-cpp test-etcd test-address test-thread fuzz: | $(CPP_TESTS_AFTER)
 
 test-cpp: build-all
 	$(CTEST) --test-dir $(BUILD_DIRECTORY)
@@ -78,22 +82,26 @@ export TSAN_OPTIONS := allow_addr2line=1:halt_on_error=1:suppressions=$(CURDIR)/
 
 test-sanitizers: test-address test-thread
 
-# Its tests take longest, so its build does not yield.
-test-address: LOW_PRIORITY :=
-test-address: environment
+build-address: environment
 	$(call build_instrumented,build/address,$(ADDRESS_SANITIZERS),tests)
+
+test-address: build-address
 	$(CTEST) --test-dir build/address
 
-# The simulation and the decoder tests run on one thread.
-test-thread: environment
+build-thread: environment
 	$(call build_instrumented,build/thread,thread,tests)
+
+# The simulation and the decoder tests run on one thread.
+test-thread: build-thread
 	$(CTEST) --test-dir build/thread --label-exclude '^(simulation|fuzz)_test$$'
 
 # libFuzzer's options for each test of tests/fuzz. Corpora accumulate in build/fuzz/corpus.
 FUZZ_OPTIONS ?= -max_total_time=300
 FUZZ_SANITIZERS := $(ADDRESS_SANITIZERS),fuzzer-no-link
-fuzz: environment
+build-fuzz: environment
 	$(call build_instrumented,build/fuzz,$(FUZZ_SANITIZERS),fuzz_test)
+
+fuzz: build-fuzz
 	mkdir -p build/fuzz/tmp
 	DSGD_FUZZ_OPTIONS='$(FUZZ_OPTIONS)' TEST_TMPDIR=$(CURDIR)/build/fuzz/tmp \
 	  $(CTEST) --test-dir build/fuzz --label-regex '^fuzz_test$$'

@@ -1,5 +1,6 @@
 import contextlib
 import itertools
+import os
 import shutil
 
 import pytest
@@ -10,6 +11,13 @@ from support.catalog_cluster import CatalogCluster  # noqa: E402
 from support.fault_scenario import FaultScenario  # noqa: E402
 from support.local_cluster import LocalCluster, build_preload_library  # noqa: E402
 from support.meta_recovery import RecoveryCluster  # noqa: E402
+
+
+def pytest_configure(config):
+    # Linux divides the CPUs among sessions, and each node has its own. In one shared session, the
+    # parallel tests would inject their faults seconds late.
+    if hasattr(config, "workerinput"):
+        os.setsid()
 
 
 @pytest.fixture

@@ -17,7 +17,7 @@ Release 0.5.0, one run of each stage on a virtual machine that other builds shar
 
 | Option | Result | Used |
 |---|---|---|
-| All stages at once through `make --jobs`, compilers and linters under `nice` | The cores are 100% busy from the second minute on | yes |
+| Stages side by side through `make --jobs`, compilers and linters under `nice` | The cores are 100% busy from the second minute on | yes |
 | 20 Python tests at once | 9.4 minutes beside the other stages | yes |
 | The seeds of the longest simulation tests in six child processes | The longest takes 17 s in a release build, and took 117 s on a busier machine | yes |
 | Five frames per allocation in ASan instead of 30 | Two frames took 23 s instead of 32 for one test. Only reports get shorter | yes |
@@ -25,7 +25,8 @@ Release 0.5.0, one run of each stage on a virtual machine that other builds shar
 | Clang's precompiled headers for clang-tidy | 5.5, 4.6 and 2.2 s instead of 8.1, 7.3 and 3.9 for three files | yes |
 | Instrumented builds in groups of 32 files | The model's Highway group compiled for over six CPU minutes, and all tests waited for it | no |
 | Groups of 8, and each Highway file alone | No unit is that long | yes |
-| ASan's build under `nice` too | It ended last, after 14.5 minutes, with 80 CPU minutes of tests still to run | no |
+| ASan's build at normal priority, since it ended last, after 14.5 minutes | Its tests got hardly any CPU time before the Python tests had ended, and one of those killed its node 1.4 s late and failed | no |
+| A session for each pytest process, and the C++ tests after the Python tests | Linux divides the CPUs among sessions, and each node has its own, so all drivers and C++ tests had shared the weight of one node | yes |
 | A lower `GOMAXPROCS` for etcd | A wrong guess: the supervisor already sets 4 | no |
 
 More tests at once exposed a race in the tests' choice of ports, which now stay reserved.
