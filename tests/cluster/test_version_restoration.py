@@ -95,3 +95,18 @@ def test_every_interface_names_the_versions_that_cannot_be_read(
         cluster.run("model", "delete", f"m@{version}")
     assert cluster.get_status()["unreadable_version_count"] == 0
     wait_until(lambda: cluster.get_status()["under_replicated"] == 0, "the deletion")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a restoration forgets the blobs of absent workers"
+)
+def test_a_version_keeps_its_known_items_if_their_holders_return_late(start_cluster, tmp_path):
+    cluster = start_cluster(6, "--meta-nodes", 3)
+    job = ["synthetic:ratings=200000", "--rank", 16, "--epochs", 2, "--grid-size", 12, "--wait"]
+    cluster.run("submit", *job, "--model=m", "--publish", tmp_path / "model", "--publish-top-k", 3)
+    cluster.kill(*cluster.list_nodes("worker"))
+    cluster.restart_node("worker-0")
+    leader = cluster.get_leader()
+    wait_until(lambda: "restored model" in cluster.read_log(leader), "the restoration")
+    cluster.start()
+    cluster.run("model", "publish", "m@1", tmp_path / "ranked", "--top-k", 3)
