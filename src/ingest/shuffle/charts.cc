@@ -55,6 +55,8 @@ Chart CreateChart(IdTable& items, std::span<const uint64_t> scores) {
 }
 
 void MergeChart(const Chart& added, Chart& sum) {
+  RequireValid(added.ids_size() == added.scores_size() && sum.ids_size() == sum.scores_size(),
+               kIngestSubject, "number of a chart's scores");
   const Chart previous = std::exchange(sum, {});
   int previous_index = 0;
   int added_index = 0;
