@@ -18,8 +18,8 @@ None of the first three was built.
 
 - **Only shards without a holder are rebuilt.** Each part's footer has the model's digest, and a checksum of its rows, side and stripe, so it is verified alone. The manifest changes
   only once the new shards are durable.
-- **No holder is ever declared gone for good.** A restoration starts after 10 s with a worker in service, and ends if the holders return. A needless one costs a read of the directory, and
-  the version's known items, which no directory has. Keeping their digests would leave `under_replicated` above 0 until the version is deleted.
+- **No holder is ever declared gone for good.** A restoration starts after 10 s with a worker in service, and ends if the holders return. A needless one costs a read of the directory.
+  The version's known items, which no directory has, are [forgotten only once no worker is absent](../bugs/storage/restoration-forgets-known-items.md).
 - **Locations have their own records, by digest.** The records of transfers are forgotten after 4,000. The digest also covers rollbacks, and makes an import of a moved directory restore the version.
 - **It is not a transfer.** A stored request would need cancellation and retention, while a new leader finds the loss again in the inventories. A failed round is repeated after 10 s, doubling to 320 s.
 - **A job ends its ingest, and waits without memory.** An ingest excludes large transfer tasks, so each would otherwise wait for the other. The run's state has a digest of the shards that its ingest

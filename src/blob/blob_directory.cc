@@ -119,6 +119,7 @@ class BlobDirectory::State {
   }
 
   bool IsSettled() const { return is_settled_; }
+  bool HasAllInventories() const { return is_settled_ && collector_.IsComplete(); }
   bool AreReferencesLocated() const {
     return is_membership_settled_ && collector_.AreQueriesAnswered();
   }
@@ -412,6 +413,8 @@ ReleaseHandle BlobDirectory::AddListener(std::function<void()> listener) {
 void BlobDirectory::SetClusterSize(ClusterSize size) { state_->SetClusterSize(size); }
 
 bool BlobDirectory::IsSettled() const { return state_->IsSettled(); }
+
+bool BlobDirectory::HasAllInventories() const { return state_->HasAllInventories(); }
 
 bool BlobDirectory::AreReferencesLocated() const { return state_->AreReferencesLocated(); }
 

@@ -77,7 +77,9 @@ class BlobDirectory {
 
   // Whether the nodes that were running when the term began have reported their copies.
   bool IsSettled() const;
-  // The same, but only for the blobs of AddReference. That takes one round trip.
+  // The same, and so has every live node.
+  bool HasAllInventories() const;
+  // As IsSettled, but only for the blobs of AddReference. That takes one round trip.
   bool AreReferencesLocated() const;
 
   // Returns the number of referenced blobs that are not durable.

@@ -87,6 +87,7 @@ def test_every_interface_names_the_versions_that_cannot_be_read(
     assert result.returncode != 0
     assert "cannot be restored" in result.stderr
 
+    wait_until(lambda: "version 1 has lost its known items" in cluster.read_log(leader))
     options = [tmp_path / "ranked", "--top-k", 3]
     result = cluster.run("model", "publish", "m@1", *options, expected_exit_code=1)
     assert "no record of its users' known items" in result.stderr
@@ -97,9 +98,6 @@ def test_every_interface_names_the_versions_that_cannot_be_read(
     wait_until(lambda: cluster.get_status()["under_replicated"] == 0, "the deletion")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a restoration forgets the blobs of absent workers"
-)
 def test_a_version_keeps_its_known_items_if_their_holders_return_late(start_cluster, tmp_path):
     cluster = start_cluster(6, "--meta-nodes", 3)
     job = ["synthetic:ratings=200000", "--rank", 16, "--epochs", 2, "--grid-size", 12, "--wait"]

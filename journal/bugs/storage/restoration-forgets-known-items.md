@@ -1,17 +1,15 @@
-# A restoration forgets the known items of absent workers (open)
+# A restoration forgot the known items of absent workers
 
 Found by an independent tester (a language model). All workers stop with intact disks. One starts, and the others follow 18 s later. The version is restored from
 its publication meanwhile, and loses its known items and trained pairs, although their holders return. `model publish --top-k` then fails, and the next gated job
 skips `regression` with a warning: it committed a model that it had refused before. After 3 s instead of 18, nothing is lost.
 
-**Cause.** `VersionCatalog::ReplaceShards` takes a blob without a running holder for a lost one, 10 s after the first worker has started.
-
-**Options.** None is built yet.
+**Cause.** `VersionCatalog::ReplaceShards` took a blob without a running holder for a lost one, 10 s after the first worker has started.
 
 | Option | Cost |
 |---|---|
 | Delay a restoration that no reader has requested | A job or an export at that time still loses the blobs |
 | Keep the digests | After a real loss, `under_replicated` stays above 0, and the next gated job waits a minute |
-| Keep them while a worker is absent, and forget them once each has reported its blobs or been removed | The same costs, for up to an hour. This is the most promising |
+| **Keep them while a worker is absent, and forget them once each has reported its blobs or been removed** | The same costs, until the absent workers' records expire or are removed |
 
-**Test.** `test_a_version_keeps_its_known_items_if_their_holders_return_late` is expected to fail.
+**Test.** `test_a_version_keeps_its_known_items_if_their_holders_return_late`.

@@ -244,9 +244,17 @@ void VersionCatalog::ReplaceShards(const VersionId& id, std::vector<Digest> shar
   ModelVersion version = *FindPinnedVersion(id.first, id.second);
   version.imported_shard_digest = ComputeModelDigest(shards).ToHex();
   version.shards = std::move(shards);
-  if (!blobs_.AreReadable(version.ListBlobs())) version.known_items = {};
   store_.Commit({EncodeManifest(version), EncodeSummary(version)},
                 [id] { spdlog::info("restored model {} version {}", id.first, id.second); });
+  InsertVersion(std::move(version));
+}
+
+void VersionCatalog::ForgetKnownItems(const VersionId& id) {
+  ModelVersion version = *FindPinnedVersion(id.first, id.second);
+  version.known_items = {};
+  store_.Commit({EncodeManifest(version), EncodeSummary(version)}, [id] {
+    spdlog::warn("model {} version {} has lost its known items", id.first, id.second);
+  });
   InsertVersion(std::move(version));
 }
 

@@ -95,9 +95,10 @@ class VersionCatalog {
   const ModelVersion* FindPromotedVersion(const std::string& model,
                                           const std::string& job_id) const;
 
-  // Stores `shards`, which are durable and hold the same factors, in place of the version's. If a
-  // blob of its known items has no copy, the version loses them all.
+  // Stores `shards`, which are durable and hold the same factors, in place of the version's.
   void ReplaceShards(const VersionId& id, std::vector<Digest> shards);
+  // Removes the version's KnownItems, which no publication can restore.
+  void ForgetKnownItems(const VersionId& id);
 
   // Returns the size of the writes of AddVersion, except for the digits of the numbers that it
   // sets.

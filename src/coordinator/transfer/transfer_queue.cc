@@ -328,7 +328,7 @@ void TransferQueue::RecordCopy(const Transfer& transfer) {
 
 void TransferQueue::RunRestorerTick() {
   loop_.PostAfter(kRestorerTickInterval, scope_.Bind([this] { RunRestorerTick(); }));
-  restorer_.DetectLosses();
+  restorer_.DetectLosses(membership_.CountKnownNodes(NodeRole::kWorker));
   if (!attempt_) restorer_.ScheduleAttempt(/*has_waiting_transfer=*/!queue_.empty());
   restorer_.AdvanceAttempt(get_job_memory_());
 }

@@ -44,7 +44,7 @@ void VersionRestorer::AddCopy(const std::string& digest, const std::string& loca
   }
 }
 
-void VersionRestorer::DetectLosses() {
+void VersionRestorer::DetectLosses(size_t known_worker_count) {
   copies_.CommitChanges(store_, versions_);
   if (losses_.empty() && blobs_.CountUnderReplicatedVersionShards() == 0)
     return versions_without_known_items_.clear();
@@ -52,6 +52,12 @@ void VersionRestorer::DetectLosses() {
   std::erase_if(losses_, [this](const auto& entry) {
     return versions_.FindPinnedVersion(entry.first.first, entry.first.second) == nullptr;
   });
+  const size_t live_worker_count =
+      std::ranges::count_if(std::views::values(membership_.GetNodes()), [](const NodeRecord& node) {
+        return node.is_live && node.identity.role == NodeRole::kWorker;
+      });
+  const bool are_losses_final =
+      live_worker_count >= known_worker_count && blobs_.HasAllInventories();
   size_t shard_count = 0;
   for (size_t count = 0; count < versions.size() && shard_count < kMaxExaminedShardCount; ++count) {
     const ModelVersion& version = *versions[next_examined_index_++ % versions.size()];
@@ -59,8 +65,12 @@ void VersionRestorer::DetectLosses() {
         UpdateLoss(version) ? std::vector<Digest>() : version.ListBlobs();
     shard_count += std::max<size_t>(blobs.size(), 1);
     versions_without_known_items_.erase({version.model, version.number});
-    if (blobs_.IsSettled() && !blobs_.AreReadable(blobs))
-      versions_without_known_items_.emplace(version.model, version.number);
+    if (!blobs_.IsSettled() || blobs_.AreReadable(blobs)) continue;
+    if (are_losses_final && version.imported_shard_digest) {
+      versions_.ForgetKnownItems({version.model, version.number});
+      break;  // That has invalidated `versions`.
+    }
+    versions_without_known_items_.emplace(version.model, version.number);
   }
   has_workers_ = !ListEligibleWorkers(membership_).empty();
   if (has_workers_) return;

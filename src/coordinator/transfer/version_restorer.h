@@ -41,8 +41,10 @@ class VersionRestorer {
 
   void AddCopy(const std::string& digest, const std::string& location);
 
-  // Call it periodically. Each call examines a bounded number of shards.
-  void DetectLosses();
+  // Call it periodically. Each call examines a bounded number of shards. A restored version forgets
+  // KnownItems that lack a blob, but only once all `known_worker_count` workers have reported
+  // theirs.
+  void DetectLosses(size_t known_worker_count);
   // Starts an attempt if one is due. A version that no reader has requested yields to those that
   // one has, and to the owner if it `has_waiting_transfer`.
   void ScheduleAttempt(bool has_waiting_transfer);
