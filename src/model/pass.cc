@@ -1,11 +1,12 @@
 #include "model/pass.h"
 
-#include <cstring>
 #include <utility>
 
 #include "base/proto.h"
 #include "model/comparison.h"
 #include "model/core/head_fitter.h"
+#include "model/epochs/item_epoch.h"
+#include "model/epochs/user_epoch.h"
 #include "model/kernel/kernel.h"
 #include "model/linalg/alignment.h"
 #include "model/linalg/basis.h"
@@ -26,6 +27,7 @@
 #include "model/schedule/statistics.h"
 #include "model/schedule/warm_start.h"
 #include "model/shard.h"
+#include "model/stripe_errors.h"
 #include "model/training.pb.h"
 
 namespace dsgd {
@@ -34,32 +36,6 @@ namespace {
 namespace schema = proto::model;
 
 constexpr uint32_t kPassFormatVersion = 2;
-
-// A stripe's statistics until FinishStripe. Its blocks run in a fixed order, so these sums are
-// reproducible without fixed point.
-struct StripeErrors {
-  static StripeErrors Read(const std::string& statistics, size_t group_count) {
-    StripeErrors errors{.groups = std::vector<ErrorPowers>(group_count)};
-    if (statistics.empty()) return errors;
-    const auto group_bytes = std::as_writable_bytes(std::span(errors.groups));
-    DSGD_CHECK(statistics.size() == sizeof(Sums) + group_bytes.size());
-    std::memcpy(&errors.sums, statistics.data(), sizeof(Sums));
-    std::ranges::copy(std::as_bytes(std::span(statistics)).subspan(sizeof(Sums)),
-                      group_bytes.begin());
-    return errors;
-  }
-  void Write(std::string& statistics) const {
-    statistics.assign(reinterpret_cast<const char*>(&sums), sizeof(Sums));
-    statistics.append(reinterpret_cast<const char*>(groups.data()), std::span(groups).size_bytes());
-  }
-
-  struct Sums {
-    double training = 0;
-    double validation = 0;
-  };
-  Sums sums;
-  std::vector<ErrorPowers> groups;
-};
 
 void CopyToBestRows(StripeRows& rows) {
   // The assignments free the previous copies before the new ones are allocated.
@@ -84,7 +60,16 @@ class ScheduledPass final : public Pass {
         epoch_(options_, summary, schedule_),
         ranker_(layout_, schedule_.sampled_users(), summary.item_id_type) {
     if (schedule_.has_head()) head_fitter_.emplace(options, summary, schedule_.head());
+    if (!IsTraining() || !GetSolver()) return;
+    if (GetSolver()->side == Side::kUsers) {
+      user_epoch_.emplace(*GetSolver(), IsRefit());
+    } else {
+      item_epoch_.emplace(*GetSolver(), IsRefit());
+    }
   }
+
+  const UserEpoch* GetUserEpoch() const override { return user_epoch_ ? &*user_epoch_ : nullptr; }
+  const ItemEpoch* GetItemEpoch() const override { return item_epoch_ ? &*item_epoch_ : nullptr; }
 
   void BeginStripe(const StripeData& stripe, StripeRows& rows) const override {
     if (schedule_.kind() == schema::PASS_KIND_RESTORE_BEST) return RestoreBestRows(rows);
@@ -122,14 +107,17 @@ class ScheduledPass final : public Pass {
   uint64_t RunBlock(const StripeData& stripe, uint32_t column, std::byte* user_rows,
                     std::byte* item_rows, std::string& statistics,
                     Executor& executor) const override {
+    if (user_epoch_)
+      return user_epoch_->RunBlock(stripe, column, user_rows, item_rows, statistics, executor);
+    if (item_epoch_)
+      return item_epoch_->RunBlock(stripe, column, user_rows, item_rows, statistics, executor);
     const KernelParameters parameters = epoch_.GetSubEpochParameters(
         (stripe.index + summary_.grid_size - column) % summary_.grid_size);
     StripeErrors errors = StripeErrors::Read(statistics, CountErrorGroups());
     BlockLoss loss;
     if (IsTraining()) {
       const auto train_block = [&](std::span<const BlockEntry> block) {
-        return GetSolver() ? SolveBlock(*GetSolver(), block, user_rows, item_rows, executor)
-                           : TrainBlock(parameters, block, user_rows, item_rows, executor);
+        return TrainBlock(parameters, block, user_rows, item_rows, executor);
       };
       loss = IsRefit() ? train_block(MergeRefitBlock(stripe, column))
                        : train_block(stripe.training.DecodeBlock(column));
@@ -152,7 +140,8 @@ class ScheduledPass final : public Pass {
     const StripeData stripe = IsRefit() ? CreateRefitStripe(data) : data;
     const StripeErrors errors = StripeErrors::Read(statistics, CountErrorGroups());
     schema::Statistics result;
-    result.set_training_error(ToFixedPoint(errors.sums.training));
+    result.set_training_error(
+        AddFixedPoint(ToFixedPoint(errors.sums.training), errors.sums.fixed_point_training));
     result.set_validation_error(ToFixedPoint(errors.sums.validation));
     result.set_diverged_row_count(
         CountDivergedRows(layout_, rows.users.data(), stripe.GetUserCount()) +
@@ -307,6 +296,8 @@ class ScheduledPass final : public Pass {
   const EpochParameters epoch_;
   mutable ScoreRanker ranker_;
   std::optional<HeadFitter> head_fitter_;
+  std::optional<UserEpoch> user_epoch_;
+  std::optional<ItemEpoch> item_epoch_;
 };
 
 }  // namespace

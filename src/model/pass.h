@@ -19,6 +19,9 @@
 
 namespace dsgd {
 
+class ItemEpoch;
+class UserEpoch;
+
 // The input of one pass, identical on every node. It also carries all state of the training
 // schedule, so a pass and the rows at its start are enough to continue training.
 struct PassSpec {
@@ -72,6 +75,11 @@ class Pass {
   virtual uint64_t RunBlock(const StripeData& stripe, uint32_t column, std::byte* user_rows,
                             std::byte* item_rows, std::string& statistics,
                             Executor& executor) const = 0;
+
+  // One of these is not null in an epoch that solves one side (model/epochs/). It runs many blocks
+  // at once, with the result of RunBlock.
+  virtual const UserEpoch* GetUserEpoch() const { return nullptr; }
+  virtual const ItemEpoch* GetItemEpoch() const { return nullptr; }
 
   // Returns whether RunBlock writes no item row, and reads only their factors and squared bounds.
   virtual bool ReadsOnlyItemFactors() const { return false; }

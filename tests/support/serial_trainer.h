@@ -72,8 +72,11 @@ inline std::string RunPass(const TrainingOptions& options, const DatasetSummary&
     for (size_t stripe = 0; stripe < size; ++stripe) {
       const size_t column = (stripe + size - step) % size;
       if (const auto& solver = epoch.GetPlan().solver) {
-        training_errors[stripe] += BlockSolver(*solver, rows[stripe], rows[column])
-                                       .Solve(stripes[stripe].training.DecodeBlock(column));
+        const double error = BlockSolver(*solver, rows[stripe], rows[column])
+                                 .Solve(stripes[stripe].training.DecodeBlock(column));
+        // The blocks of an item epoch are summed by column, in fixed point.
+        training_errors[stripe] +=
+            solver->side == Side::kItems ? FromFixedPoint(ToFixedPoint(error)) : error;
         continue;
       }
       const KernelParameters parameters = epoch.GetSubEpochParameters(step);

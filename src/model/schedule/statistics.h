@@ -16,6 +16,12 @@ inline int64_t ToFixedPoint(double value) {
   return scaled > -0x1p63 && scaled < 0x1p63 ? static_cast<int64_t>(scaled) : kMaxFixedPoint;
 }
 
+// Returns kMaxFixedPoint if the sum is out of range.
+inline int64_t AddFixedPoint(int64_t left, int64_t right) {
+  int64_t sum = 0;
+  return __builtin_add_overflow(left, right, &sum) ? kMaxFixedPoint : sum;
+}
+
 inline double FromFixedPoint(int64_t value) {
   return static_cast<double>(value) / kFixedPointScale;
 }

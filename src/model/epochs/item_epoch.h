@@ -1,0 +1,60 @@
+// An epoch that solves the items. It only reads the user rows, so the columns are independent, and
+// a visit trains one column on several consecutive stripes. No result depends on where the visits
+// end, or on the threads.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string>
+
+#include "base/buffer.h"
+#include "base/executor.h"
+#include "model/dataset.h"
+#include "model/kernel/solver.h"
+
+namespace dsgd {
+
+// One block of a visit.
+struct VisitedStripe {
+  const StripeData* data = nullptr;
+  const std::byte* user_rows = nullptr;  // As Pass::BeginStripe left them.
+  // For each item index of the block, its index in the whole column. Empty if the two are equal.
+  std::span<const uint32_t> item_indices;
+};
+
+struct VisitResult {
+  Buffer packed;
+  uint64_t rating_count = 0;
+};
+
+// All methods are thread-safe.
+class ItemEpoch {
+ public:
+  // With `is_refit`, the blocks are those of MergeRefitBlock.
+  ItemEpoch(SolverParameters parameters, bool is_refit);
+
+  // Returns a home column's `item_rows`, as Pass::BeginStripe left them, in the form that travels.
+  // That has the whole state of the column, with its sum of errors.
+  Buffer PackColumn(const Buffer& item_rows) const;
+
+  // Trains `column` on `stripes`, which are its next ones. `packed` does not change, and the bytes
+  // of the result depend only on the column and the last stripe. Throws kCorruption.
+  VisitResult RunVisit(uint32_t column, const Buffer& packed,
+                       std::span<const VisitedStripe> stripes, Executor& executor) const;
+
+  // Writes a column that has visited every stripe to the `item_rows` that it was packed from, and
+  // adds to its home stripe's `statistics`. Throws kCorruption.
+  void UnpackColumn(const Buffer& packed, Buffer& item_rows, std::string& statistics) const;
+
+  // As Pass::RunBlock, with the rows and the total error of a visit to one stripe.
+  uint64_t RunBlock(const StripeData& stripe, uint32_t column, std::byte* user_rows,
+                    std::byte* item_rows, std::string& statistics, Executor& executor) const;
+
+ private:
+  const SolverParameters parameters_;
+  const RowLayout layout_;
+  const bool is_refit_;
+};
+
+}  // namespace dsgd

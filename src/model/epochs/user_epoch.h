@@ -1,0 +1,56 @@
+// An epoch that solves the users. It only reads the item rows, so a stripe may take a wave of
+// consecutive sub-epochs at once. No result depends on where the waves end, or on the threads.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "base/buffer.h"
+#include "base/executor.h"
+#include "model/dataset.h"
+#include "model/kernel/solver.h"
+
+namespace dsgd {
+
+// One sub-epoch of a stripe.
+struct WaveColumn {
+  uint32_t column = 0;
+  const std::byte* table = nullptr;  // From UserEpoch::UnpackRows.
+  // For each item index of the stripe's blocks, its row in `table`. Empty if the two are equal.
+  std::span<const uint32_t> row_indices;
+};
+
+// All methods are thread-safe for distinct users.
+class UserEpoch {
+ public:
+  // With `is_refit`, the blocks are those of MergeRefitBlock.
+  UserEpoch(SolverParameters parameters, bool is_refit);
+
+  // Returns a home column's `item_rows`, as Pass::BeginStripe left them, in the form that travels.
+  Buffer PackColumn(const Buffer& item_rows) const;
+  // Returns the rows of a packed column that have the ascending `item_indices`, in the same form.
+  // Throws kCorruption if an index is out of range.
+  Buffer SelectRows(const Buffer& packed, std::span<const uint32_t> item_indices) const;
+
+  size_t GetTableRowBytes() const;
+  // Writes the rows of `packed` to `table`, which is aligned to 64 bytes, in the form that the
+  // kernel reads. Throws kCorruption unless there are exactly `row_count`.
+  void UnpackRows(const Buffer& packed, size_t row_count, std::byte* table) const;
+
+  // Runs the stripe's blocks of `columns`, which are its next sub-epochs, and adds to `statistics`
+  // as Pass::RunBlock does. Returns the number of ratings that it trained.
+  uint64_t RunWave(const StripeData& stripe, std::span<const WaveColumn> columns,
+                   std::byte* user_rows, std::string& statistics, Executor& executor) const;
+
+  // As Pass::RunBlock, with the result of a wave of one column.
+  uint64_t RunBlock(const StripeData& stripe, uint32_t column, std::byte* user_rows,
+                    std::byte* item_rows, std::string& statistics, Executor& executor) const;
+
+ private:
+  const SolverParameters parameters_;
+  const RowLayout layout_;
+  const bool is_refit_;
+};
+
+}  // namespace dsgd
