@@ -1,11 +1,13 @@
 #include "model/epochs/item_epoch.h"
 
-#include <algorithm>
 #include <cstring>
+#include <numeric>
 #include <utility>
+#include <vector>
 
 #include "base/error.h"
 #include "model/epochs/solved_block.h"
+#include "model/rows/row_codec.h"
 #include "model/schedule/statistics.h"
 #include "model/stripe_errors.h"
 
@@ -13,23 +15,41 @@ namespace dsgd {
 
 namespace {
 
-// A packed column has its rows, and then this sum.
-using ErrorSum = int64_t;
+// A packed column has this header, and then its encoded rows.
+struct ColumnHeader {
+  int64_t error = 0;
+  uint64_t row_count = 0;
+};
 
-Buffer JoinColumn(const Buffer& rows, ErrorSum error) {
-  Buffer packed = Buffer::Allocate(rows.size() + sizeof(error));
-  std::memcpy(std::copy_n(rows.data(), rows.size(), packed.mutable_data()), &error, sizeof(error));
-  return packed;
+std::vector<uint32_t> ListIndices(size_t count) {
+  std::vector<uint32_t> indices(count);
+  std::iota(indices.begin(), indices.end(), 0);
+  return indices;
 }
 
-std::pair<Buffer, ErrorSum> SplitColumn(const Buffer& packed) {
-  Buffer rows = packed.Slice(0, packed.size() - sizeof(ErrorSum));
-  ErrorSum error = 0;
-  std::memcpy(&error, packed.data() + rows.size(), sizeof(error));
-  return {std::move(rows), error};
+Buffer JoinColumn(const RowLayout& layout, const Buffer& rows, int64_t error) {
+  const ColumnHeader header{error, rows.size() / layout.row_bytes};
+  Buffer packed = Buffer::Allocate(sizeof(header) + GetMaxEncodedBytes(layout, header.row_count));
+  std::memcpy(packed.mutable_data(), &header, sizeof(header));
+  const size_t size = EncodeRows(layout, rows.data(), ListIndices(header.row_count),
+                                 packed.mutable_data() + sizeof(header));
+  return Buffer::CopyFrom(packed.data(), sizeof(header) + size);
 }
 
-void AddError(ErrorSum error, std::string& statistics) {
+std::pair<Buffer, int64_t> SplitColumn(const RowLayout& layout, const Buffer& packed) {
+  ColumnHeader header;
+  std::memcpy(&header, packed.Slice(0, sizeof(header)).data(), sizeof(header));
+  if (header.row_count > packed.size()) {
+    throw Error(ErrorCode::kCorruption, "{} bytes are not {} item rows", packed.size(),
+                header.row_count);
+  }
+  Buffer rows = Buffer::Allocate(header.row_count * layout.row_bytes);
+  DecodeRows(layout, packed.AsSpan<std::byte>().subspan(sizeof(header)),
+             ListIndices(header.row_count), rows.mutable_data());
+  return {std::move(rows), header.error};
+}
+
+void AddError(int64_t error, std::string& statistics) {
   StripeErrors errors = StripeErrors::Read(statistics, 0);
   errors.sums.fixed_point_training = AddFixedPoint(errors.sums.fixed_point_training, error);
   errors.Write(statistics);
@@ -40,12 +60,13 @@ void AddError(ErrorSum error, std::string& statistics) {
 ItemEpoch::ItemEpoch(SolverParameters parameters, bool is_refit)
     : parameters_(std::move(parameters)), layout_(parameters_.rank), is_refit_(is_refit) {}
 
-Buffer ItemEpoch::PackColumn(const Buffer& item_rows) const { return JoinColumn(item_rows, 0); }
+Buffer ItemEpoch::PackColumn(const Buffer& item_rows) const {
+  return JoinColumn(layout_, item_rows, 0);
+}
 
 VisitResult ItemEpoch::RunVisit(uint32_t column, const Buffer& packed,
                                 std::span<const VisitedStripe> stripes, Executor& executor) const {
-  auto [rows, error] = SplitColumn(packed);
-  rows.MakeUnique();
+  auto [rows, error] = SplitColumn(layout_, packed);
   uint64_t rating_count = 0;
   for (const auto& [stripe, user_rows, item_indices] : stripes) {
     const BlockLoss loss =
@@ -54,17 +75,17 @@ VisitResult ItemEpoch::RunVisit(uint32_t column, const Buffer& packed,
     error = AddFixedPoint(error, ToFixedPoint(loss.squared_error));
     rating_count += loss.rating_count;
   }
-  return {JoinColumn(rows, error), rating_count};
+  return {JoinColumn(layout_, rows, error), rating_count};
 }
 
 void ItemEpoch::UnpackColumn(const Buffer& packed, Buffer& item_rows,
                              std::string& statistics) const {
-  const auto [rows, error] = SplitColumn(packed);
+  auto [rows, error] = SplitColumn(layout_, packed);
   if (rows.size() != item_rows.size()) {
     throw Error(ErrorCode::kCorruption, "a column has {} bytes of rows, expected {}", rows.size(),
                 item_rows.size());
   }
-  item_rows = Buffer::CopyFrom(rows.data(), rows.size());
+  item_rows = std::move(rows);
   AddError(error, statistics);
 }
 
