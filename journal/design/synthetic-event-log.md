@@ -56,7 +56,7 @@ Each day now has its own affine permutation:
 | The same order | 0.69M | 45M | 14M |
 | A daily order | 787M | 26B | 29M |
 
-The remaining error is the estimator's, which is a lower bound for heavy tails. Day partitions that are all sorted by user probably get the first row's error.
+The remaining error was [the estimator's](../bugs/input/dry-run-pairs.md).
 
 ## Quality
 

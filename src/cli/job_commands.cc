@@ -52,12 +52,13 @@ std::string FormatEstimate(const Json& estimate) {
   const Json& limit = estimate.at("memory_limit_bytes");
   const Json& seconds = estimate.at("seconds");
   return fmt::format(
-      "input    about {} ratings, assuming {} users and {} items\n"
+      "input    about {} ratings ({} to {}), assuming {} users and {} items\n"
       "plan     {} epochs, grid size {}, {} workers, {} replicas\n"
       "memory   {} per worker (limit: {}){}\n"
       "traffic  {} during training\n"
       "time     {} (ingest {}, train {}, commit {})",
-      FormatCount(estimate.at("rating_count")), FormatCount(estimate.at("user_count")),
+      FormatCount(estimate.at("rating_count")), FormatCount(estimate.at("min_rating_count")),
+      FormatCount(estimate.at("max_rating_count")), FormatCount(estimate.at("user_count")),
       FormatCount(estimate.at("item_count")), FormatValue(estimate.at("epochs")),
       FormatValue(estimate.at("grid_size")), FormatValue(estimate.at("worker_count")),
       FormatValue(estimate.at("replicas")), FormatBytes(estimate.at("memory_bytes_per_worker")),
@@ -112,6 +113,8 @@ void AddDryRunOptions(CLI::App& command, SubmitArguments& arguments) {
   CLI::Option* dry_run = group.add_flag("--dry-run", arguments.is_dry_run,
                                         "Estimate memory, traffic and time; submit nothing");
   DryRunAssumptions& assumptions = arguments.assumptions;
+  group.add_option("--expected-pairs", assumptions.pair_count, "Default: estimated from a sample")
+      ->needs(dry_run);
   group.add_option("--expected-users", assumptions.user_count, "Default: estimated from a sample")
       ->needs(dry_run);
   group.add_option("--expected-items", assumptions.item_count, "Default: estimated from a sample")

@@ -11,7 +11,8 @@
 namespace dsgd {
 
 struct DryRunAssumptions {
-  std::optional<uint64_t> user_count;  // Both replace the estimate from the sample.
+  std::optional<uint64_t> pair_count;  // These three replace the estimates from the sample.
+  std::optional<uint64_t> user_count;
   std::optional<uint64_t> item_count;
   double link_gbit_per_second = 10;
 };

@@ -35,19 +35,24 @@ class DistinctCounter {
     std::erase_if(keys_, [this](const auto& entry) { return entry.first > max_hash_; });
   }
 
-  // Returns the keys of an input that is `growth` times as large as the sample, by Chao's estimate
-  // of the unseen keys from those in exactly one and two chunks.
-  uint64_t EstimateCount(double growth) const {
+  // Bounds the keys of an input that is `growth` times as large as the sample, from those in
+  // exactly one and two chunks. They are fewest if the unseen keys are equally frequent (Chao's
+  // estimate), and most if further chunks bring new keys at the present rate.
+  CountBounds EstimateBounds(double growth) const {
     double single_count = 0;
     double double_count = 0;
     for (const auto& [hash, occurrence] : keys_) {
       single_count += occurrence.chunk_count == 1 ? 1 : 0;
       double_count += occurrence.chunk_count == 2 ? 1 : 0;
     }
+    const auto add_seen_keys = [this](double new_count) -> uint64_t {
+      return std::llround((static_cast<double>(keys_.size()) + new_count) * 0x1p64 /
+                          static_cast<double>(max_hash_));
+    };
+    const double max_new_count = (growth - 1) * single_count;
     const double unseen_count = (single_count * single_count + 1) / (2 * (double_count + 1));
-    const double new_count = -unseen_count * std::expm1((1 - growth) * single_count / unseen_count);
-    return std::llround((static_cast<double>(keys_.size()) + new_count) * 0x1p64 /
-                        static_cast<double>(max_hash_));
+    return {add_seen_keys(-unseen_count * std::expm1(-max_new_count / unseen_count)),
+            add_seen_keys(max_new_count)};
   }
 
   double ComputeMeanTextBytes() const {
@@ -83,10 +88,18 @@ struct RowSample {
     }
   }
 
-  uint64_t EstimateCount(const DistinctCounter& counter) const {
-    if (row_count == 0) return 0;
-    return std::min(static_cast<uint64_t>(std::llround(input_row_count)),
-                    counter.EstimateCount(std::max(1.0, input_row_count / row_count)));
+  CountBounds EstimateBounds(const DistinctCounter& counter) const {
+    if (row_count == 0) return {};
+    const auto limit = static_cast<uint64_t>(std::llround(input_row_count));
+    const CountBounds bounds = counter.EstimateBounds(std::max(1.0, input_row_count / row_count));
+    return {std::min(bounds.lower, limit), std::min(bounds.upper, limit)};
+  }
+
+  // A log has favorites beside pairs that never repeat, and no sample shows their shares. The
+  // geometric mean of the bounds has the smallest worst ratio to the true count.
+  uint64_t EstimatePairCount() const {
+    const auto [lower, upper] = EstimateBounds(pairs);
+    return std::llround(std::sqrt(static_cast<double>(lower) * static_cast<double>(upper)));
   }
 
   DistinctCounter users;
@@ -102,13 +115,16 @@ class Sampler {
  public:
   explicit Sampler(const InputSource& source) : source_(source) {}
 
-  // Reads evenly spaced `splits`: at most `max_count`, and about as many chunks.
+  // Reads a random split of each of `max_count` equal ranges, and about as many chunks. Evenly
+  // spaced ones could hold the same users of partitions that are sorted by user.
   void AddSplits(const std::vector<InputSplit>& splits, size_t max_count) {
     const size_t count = std::min(splits.size(), max_count);
     double listed_row_count = 0;
     RowCounts row_counts{};
     for (size_t index = 0; index < count; ++index) {
-      const InputSplit& split = splits[index * splits.size() / count];
+      const size_t first = index * splits.size() / count;
+      const size_t range_size = (index + 1) * splits.size() / count - first;
+      const InputSplit& split = splits[first + HashCounter(kHashKey, index) % range_size];
       listed_row_count += static_cast<double>(split.estimated_row_count);
       const RowCounts split_counts = AddSplit(split, kRowsPerChunk * max_count / count);
       std::ranges::transform(row_counts, split_counts, row_counts.begin(), std::plus());
@@ -125,14 +141,15 @@ class Sampler {
 
   InputEstimate Extrapolate() const {
     const auto& [training, validation] = samples_;
-    const uint64_t pair_count = training.EstimateCount(training.pairs);
+    const uint64_t pair_count = training.EstimatePairCount();
     const double rows_per_pair =
         training.input_row_count / std::max(1.0, static_cast<double>(pair_count));
     return {.row_count = static_cast<uint64_t>(std::llround(training.input_row_count)),
-            .validation_pair_count = validation.EstimateCount(validation.pairs),
+            .validation_pair_count = validation.EstimatePairCount(),
             .pair_count = pair_count,
-            .user_count = training.EstimateCount(training.users),
-            .item_count = training.EstimateCount(training.items),
+            .pair_bounds = training.EstimateBounds(training.pairs),
+            .user_count = training.EstimateBounds(training.users).lower,
+            .item_count = training.EstimateBounds(training.items).lower,
             .rows = {.rows_per_pair = std::max(1.0, rows_per_pair),
                      .rows_per_run = (training.row_count + 1) / (training.run_count + 1),
                      .user_text_bytes = training.users.ComputeMeanTextBytes(),

@@ -9,17 +9,24 @@
 namespace dsgd {
 
 // Of the training rows, except where it says so.
+struct CountBounds {
+  uint64_t lower = 0;
+  uint64_t upper = 0;
+};
+
 struct InputEstimate {
   uint64_t row_count = 0;
   uint64_t validation_pair_count = 0;  // Of validation inputs and rows from validation_after on.
   uint64_t pair_count = 0;
+  CountBounds pair_bounds;  // The counts of pairs that agree with the sample.
   uint64_t user_count = 0;
   uint64_t item_count = 0;
   RowShape rows;
 };
 
 // Reads at most about 20M rows, in bounded memory. The distinct counts are within about 1% if that
-// is the whole input. Otherwise they are extrapolated, and tend to be low for a long tail.
+// is the whole input. Otherwise they are extrapolated, and the users and items tend to be low for a
+// long tail.
 InputEstimate SampleInput(const InputSource& source);
 
 // Returns the size of a job on this input, with one replica per worker and no warm start.

@@ -72,9 +72,15 @@ def test_dry_run_estimates_the_users_of_a_large_log(target_estimate):
     assert target_estimate["user_count"] == pytest.approx(750e6, rel=0.25)
 
 
-@pytest.mark.xfail(strict=True, reason="the sample's estimate of unseen pairs is a lower bound")
 def test_dry_run_estimates_the_pairs_of_a_large_log(target_estimate):
     assert target_estimate["rating_count"] == pytest.approx(52e9, rel=0.25)
+    assert target_estimate["min_rating_count"] < 52e9 < target_estimate["max_rating_count"]
+
+
+def test_dry_run_takes_the_expected_pairs(shared_cluster):
+    job = ["submit", "synthetic:users=1000,days=28", *PLAYS, "--model", "small", "--dry-run"]
+    estimate = shared_cluster.run_json(*job, "--expected-pairs", 12345)
+    assert estimate["rating_count"] == estimate["max_rating_count"] == 12345
 
 
 def test_three_gated_nights(shared_cluster):
@@ -92,3 +98,13 @@ def test_three_gated_nights(shared_cluster):
         if night > 1:
             assert outcomes["regression"] == outcomes["lost_pairs"] == "passed"
             assert outcomes["newest_users:market-004"] == "passed"
+
+
+def test_dry_run_counts_the_users_of_sorted_partitions(shared_cluster, tmp_path):
+    for day in range(32):
+        for part in range(8):
+            users = range(1000 * part, 1000 * (part + 1))
+            rows = "".join(f"{user},{user % 50 + day}\n" for user in users)
+            (tmp_path / f"{day:02}-{part}.csv").write_text("user_id,item_id\n" + rows)
+    job = ["submit", tmp_path, "--objective", "plays", "--model", "sorted", "--dry-run"]
+    assert 8000 / 2 < shared_cluster.run_json(*job)["user_count"] < 8000 * 2  # From 16 files.
