@@ -133,7 +133,8 @@ foreach(source ${benchmark_sources})
   add_executable(${target} ${source})
   target_precompile_headers(${target} REUSE_FROM dsgd_pch)
   target_include_directories(${target} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_link_libraries(${target} PRIVATE dsgd_client dsgd_coordinator dsgd_local dsgd_cli11 benchmark::benchmark)
+  target_link_libraries(${target} PRIVATE dsgd_client dsgd_coordinator dsgd_worker dsgd_local dsgd_cli11
+                                          benchmark::benchmark)
 endforeach()
 
 find_program(ETCD_PROGRAM etcd REQUIRED)

@@ -4,13 +4,17 @@
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
 
+#include "base/proto.h"
 #include "base/thread_pool.h"
 #include "ingest/ingest.h"
+#include "ingest/shuffle/shuffle.pb.h"
 #include "net/asio_event_loop.h"
+#include "worker/replica/segment_fetcher.h"
 
 namespace dsgd {
 namespace {
@@ -20,13 +24,24 @@ struct BenchmarkOptions {
   TrainingOptions training;
   uint32_t worker_count = 1;
   size_t thread_count = GetAvailableCpuCount();
+  bool keeps_known_items = false;
 };
 
 struct Measurement {
   std::vector<IngestResult> results;
   uint64_t sent_bytes = 0;
+  std::map<uint32_t, uint64_t> round_bytes;  // Without the packets' headers.
   double seconds = 0;
 };
+
+void CountPacket(const Packet& packet, Measurement& measurement) {
+  measurement.sent_bytes += packet.header.size();
+  const auto header = ParseProto<proto::ingest::PacketHeader>(packet.header);
+  for (int index = 0; const Buffer& bytes : packet.attachments) {
+    measurement.sent_bytes += bytes.size();
+    measurement.round_bytes[header.entries(index++).round()] += bytes.size();
+  }
+}
 
 Measurement RunIngest(const BenchmarkOptions& options) {
   AsioEventLoop loop;
@@ -39,8 +54,7 @@ Measurement RunIngest(const BenchmarkOptions& options) {
   for (uint32_t index = 0; index < options.worker_count; ++index) {
     IngestCallbacks callbacks;
     callbacks.send = [&, index](uint32_t peer, Packet packet, std::function<void()> on_delivered) {
-      measurement.sent_bytes += packet.header.size();
-      for (const Buffer& bytes : packet.attachments) measurement.sent_bytes += bytes.size();
+      CountPacket(packet, measurement);
       workers[peer]->Receive(index, std::move(packet));
       loop.Post(std::move(on_delivered));
     };
@@ -52,11 +66,13 @@ Measurement RunIngest(const BenchmarkOptions& options) {
       failure = error;
       loop.Stop();
     };
-    workers.push_back(std::make_unique<Ingest>(IngestSpec{.options = options.training,
-                                                          .source = source,
-                                                          .worker_count = options.worker_count,
-                                                          .worker_index = index},
-                                               loop, pool, std::move(callbacks)));
+    IngestSpec spec = {.options = options.training,
+                       .source = source,
+                       .min_item_pairs = options.input.min_item_pairs,
+                       .worker_count = options.worker_count,
+                       .worker_index = index,
+                       .keeps_known_items = options.keeps_known_items};
+    workers.push_back(std::make_unique<Ingest>(std::move(spec), loop, pool, std::move(callbacks)));
   }
   const TimePoint start = loop.GetTime();
   loop.Run();
@@ -81,26 +97,35 @@ uint64_t ComputeChecksum(const std::vector<IngestResult>& results) {
   return checksum;
 }
 
-// Prints what a standby fetches.
+// Prints what a standby holds and fetches.
 void PrintSegmentBytes(const std::vector<IngestResult>& results) {
-  size_t total_bytes = 0;
-  size_t block_bytes = 0;
-  size_t route_bytes = 0;
+  std::map<std::string, size_t> sizes;
   for (const IngestResult& result : results) {
     if (!result.segment) continue;
-    for (const Buffer& buffer : result.segment->Encode()) total_bytes += buffer.size();
-    for (const Routes* routes : {&result.segment->routes, &result.segment->evaluation_routes}) {
-      route_bytes += routes->previous_hops.size() + routes->next_hops.size();
+    const std::vector<Buffer> buffers = result.segment->Encode();
+    for (const Buffer& buffer : buffers) sizes["all"] += buffer.size();
+    for (uint32_t index = 0;; ++index) {
+      const RatingsPart part = RatingsPart::Slice(buffers, index);
+      if (part.slices.empty()) break;
+      for (const Buffer& slice : part.slices) sizes["fetched"] += slice.size();
     }
+    for (const Routes* routes : {&result.segment->routes, &result.segment->evaluation_routes}) {
+      sizes["routes"] += routes->previous_hops.size() + routes->next_hops.size();
+    }
+    sizes["item hashes"] += result.segment->item_hashes.size();
     for (const StripeData& stripe : result.segment->stripes) {
-      block_bytes += stripe.training.entries.size() + stripe.validation.entries.size();
+      sizes["training"] += stripe.training.entries.size();
+      sizes["held out"] += stripe.validation.entries.size() + stripe.refit.entries.size() +
+                           stripe.untrained.entries.size();
+      sizes["ids"] += stripe.user_ids.size() + stripe.item_ids.size();
     }
   }
-  const auto per_rating = [&](size_t bytes) {
-    return static_cast<double>(bytes) / static_cast<double>(results[0].summary.rating_count);
-  };
-  fmt::print("segment bytes per rating: {:.2f}, of which blocks {:.2f} and routes {:.2f}\n",
-             per_rating(total_bytes), per_rating(block_bytes), per_rating(route_bytes));
+  fmt::print("segment bytes per rating:");
+  for (const auto& [name, size] : sizes) {
+    fmt::print(" {} {:.2f};", name,
+               static_cast<double>(size) / static_cast<double>(results[0].summary.rating_count));
+  }
+  fmt::print("\n");
 }
 
 double ConvertToSeconds(const timeval& time) {
@@ -121,7 +146,10 @@ void PrintReport(const Measurement& measurement) {
   fmt::print("largest block {}, forced {}\n", summary.largest_block_ratings,
              summary.forced_block_ratings);
   PrintSegmentBytes(measurement.results);
-  fmt::print("bytes per row: {:.1f} peak resident, {:.1f} sent\n",
+  fmt::print("MB sent by round:");
+  for (const auto [round, size] : measurement.round_bytes)
+    fmt::print(" {}: {:.1f};", round, static_cast<double>(size) / 1e6);
+  fmt::print("\nbytes per row: {:.1f} peak resident, {:.1f} sent\n",
              static_cast<double>(usage.ru_maxrss) * 1024 / row_count,
              static_cast<double>(measurement.sent_bytes) / row_count);
   fmt::print("{:.3f} s, {:.2f} s user, {:.2f} s system, {:.1f}M rows per CPU second\n",
@@ -140,6 +168,12 @@ int main(int argc, char** argv) {
   app.add_option("--threads", options.thread_count, "Shared by all workers");
   app.add_option("--grid-size", options.training.grid_size);
   app.add_option("--validation-fraction", options.training.validation_fraction);
+  app.add_option("--time-column", options.input.time_column);
+  app.add_option("--half-life", options.input.half_life);
+  app.add_option("--validation-after", options.input.validation_after);
+  app.add_option("--min-item-pairs", options.input.min_item_pairs);
+  app.add_flag("--refit", options.training.refit);
+  app.add_flag("--known-items", options.keeps_known_items, "As a job with --publish-top-k");
   app.add_flag_callback("--plays", [&] { options.training.objective = dsgd::Objective::kPlays; });
   app.add_flag_callback("--equal-width",
                         [&] { options.training.partitioning = dsgd::Partitioning::kEqualWidth; });
