@@ -14,7 +14,7 @@
 namespace dsgd {
 namespace {
 
-constexpr uint32_t kFormatVersion = 7;
+constexpr uint32_t kFormatVersion = 8;
 
 // Calls visit(buffer) for each buffer of `data`, in the order of the encoding.
 template <typename Data, typename Visitor>
@@ -25,6 +25,9 @@ void VisitBuffers(Data& data, const Visitor& visit) {
     visit(routes->next_hops);
     visit(routes->arrival_counts);
   }
+  visit(data.column_items.sizes);
+  visit(data.column_items.word_offsets);
+  visit(data.column_items.words);
   for (auto& stripe : data.stripes) {
     for (auto* buffer :
          {&stripe.user_ids, &stripe.user_rating_counts, &stripe.item_ids,
@@ -79,9 +82,11 @@ void ValidateLayout(const SegmentData& data) {
     RequireValid(data.GetRoutes(is_training).arrival_counts.size() == count_bytes, kSegmentSubject,
                  "number of arrival counts");
   }
+  if (data.grid.segment_count > 1) data.column_items.ValidateLayout(data.grid.size);
   for (const StripeData& stripe : data.stripes) {
-    RequireValid(routes.GetRowCount(stripe.index) == stripe.GetItemCount(), kSegmentSubject,
-                 "home column size");
+    RequireValid(routes.GetRowCount(stripe.index) == stripe.GetItemCount() &&
+                     data.GetColumnSize(stripe.index) == stripe.GetItemCount(),
+                 kSegmentSubject, "home column size");
     RequireValid(stripe.user_groups.size() ==
                      (data.summary.groups.empty() ? 0 : stripe.GetUserCount() * sizeof(GroupIndex)),
                  kSegmentSubject, "number of user groups");
@@ -123,6 +128,20 @@ void SegmentData::SummarizeRoutes() {
     for (const uint8_t hop : source->next_hops.AsSpan<uint8_t>()) mask |= uint64_t{1} << hop % 64;
     next_hop_mask |= mask;
   }
+}
+
+uint32_t SegmentData::GetColumnSize(uint32_t column) const {
+  return grid.segment_count == 1 ? stripes[column].GetItemCount()
+                                 : column_items.sizes.AsSpan<uint32_t>()[column];
+}
+
+std::vector<uint32_t> SegmentData::ListColumnItems(uint32_t column) const {
+  if (grid.segment_count == 1 || routes.GetRowCount(column) == GetColumnSize(column)) return {};
+  std::vector<uint32_t> items = ListBitmapItems(column_items.GetBitmap(column));
+  RequireValid(items.size() == routes.GetRowCount(column) &&
+                   (items.empty() || items.back() < GetColumnSize(column)),
+               kSegmentSubject, "item bitmap");
+  return items;
 }
 
 std::vector<Buffer> SegmentData::Encode() const {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "engine/column_items.h"
 #include "engine/grid.h"
 #include "model/dataset.h"
 
@@ -58,6 +59,12 @@ struct SegmentData {
     return is_training || evaluation_routes.offsets.empty() ? routes : evaluation_routes;
   }
 
+  // Returns the number of items of the whole column.
+  uint32_t GetColumnSize(uint32_t column) const;
+  // Returns, for each item index of the blocks of `column`, its index in the whole column. The
+  // result is empty if the two are equal. Throws kCorruption.
+  std::vector<uint32_t> ListColumnItems(uint32_t column) const;
+
   Grid grid;
   uint32_t segment = 0;
   DatasetSummary summary;
@@ -76,6 +83,7 @@ struct SegmentData {
   // Bit h is set if a row of either set of routes has that hop.
   uint64_t previous_hop_mask = 0;
   uint64_t next_hop_mask = 0;
+  ColumnItems column_items;  // The rows of `routes`. Unused if the grid has one segment.
 };
 
 }  // namespace dsgd

@@ -312,6 +312,7 @@ Buffer PassSpec::Encode() const {
   message.set_parameters(parameters);
   message.set_is_resumable(is_resumable);
   message.set_is_refit(is_refit);
+  if (solved_side) message.set_solves_users(solved_side == Side::kUsers);
   message.set_comparison(comparison);
   message.set_initialization_pass(initialization_pass);
   return Buffer::CopyFrom(message.SerializeAsString());
@@ -331,7 +332,10 @@ PassSpec PassSpec::Decode(const Buffer& encoded) {
           message.is_resumable(),
           std::move(*message.mutable_comparison()),
           message.initialization_pass(),
-          message.is_refit()};
+          message.is_refit(),
+          message.has_solves_users()
+              ? std::optional(message.solves_users() ? Side::kUsers : Side::kItems)
+              : std::nullopt};
 }
 
 size_t GetRowBytes(const TrainingOptions& options) { return RowLayout(options.rank).row_bytes; }

@@ -7,6 +7,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -16,6 +17,7 @@
 #include "base/executor.h"
 #include "model/dataset.h"
 #include "model/options.h"
+#include "model/rows/row.h"
 
 namespace dsgd {
 
@@ -42,6 +44,8 @@ struct PassSpec {
   std::string comparison;            // Private to model/comparison.h.
   uint32_t initialization_pass = 0;  // From 1 in the passes of a core start, and otherwise 0.
   bool is_refit = false;             // The pass follows the quality gate in a job that refits.
+  // Set in an epoch that writes the rows of only this side (Pass::GetUserEpoch, GetItemEpoch).
+  std::optional<Side> solved_side;
 };
 
 // Returns the bytes of a row: the factors, the bias and the adaptive step state. Rows hold no

@@ -7,11 +7,14 @@
 #include <span>
 #include <utility>
 
+#include "ingest/shuffle/bucket_bitmaps.h"
+
 namespace dsgd::shuffle {
 namespace {
 
 // A reply is a 32-bit count, that many stops, as many EvaluationHops if the job has evaluation
-// routes, a 32-bit count, that many columns, and for each stop in a home column a counted id and
+// routes, a 32-bit count, that many columns, a 32-bit count, that many bytes from
+// BucketBitmapWriter, and for each stop in a home column a counted id and
 // the 32-bit count of its added pairs. The id's count is training_count << 1 | is_old.
 struct RouteStop {
   // The column is the reply's next one. Otherwise it has the bucket's index, as most do.
@@ -145,13 +148,15 @@ std::span<const T> ReadArray(ByteReader& reader, size_t count) {
 
 // The reply to one segment, while it is written.
 struct ReplyWriter {
-  ByteWriter Encode() const {
+  ByteWriter Encode(std::string_view bitmap) const {
     ByteWriter bytes;
     bytes.AppendUint32(stops.size());
     bytes.AppendBytes(ViewBytes(stops));
     bytes.AppendBytes(ViewBytes(evaluation_hops));
     bytes.AppendUint32(other_columns.size());
     bytes.AppendBytes(ViewBytes(other_columns));
+    bytes.AppendUint32(bitmap.size());
+    bytes.AppendBytes(bitmap);
     bytes.AppendBytes(home_items.GetBytes());
     return bytes;
   }
@@ -172,6 +177,7 @@ struct Reply {
     if (has_evaluation_routes) evaluation_hops = ReadArray<EvaluationHops>(home_items, count);
     const size_t column_count = home_items.ReadUint32();
     other_columns = ReadArray<uint16_t>(home_items, column_count);
+    bitmap = home_items.ReadBytes(home_items.ReadUint32());
   }
 
   // Call it once for each stop, in order.
@@ -185,6 +191,7 @@ struct Reply {
   std::span<const RouteStop> stops;
   std::span<const EvaluationHops> evaluation_hops;
   std::span<const uint16_t> other_columns;
+  std::string_view bitmap;
   ByteReader home_items{{}};
 };
 
@@ -212,6 +219,7 @@ class RouteBuilder {
     RunParallelFor(executor, positions_.size(), [&](size_t range) { WriteStops(range); });
     RunParallelFor(executor, home_count_, [&](size_t index) { CopyHomeColumn(index); });
     ListHeadStops();
+    JoinBitmaps();
     result_.routes = {Buffer::FromVector(std::move(offsets_)), previous_hops_.GetBuffer(),
                       next_hops_.GetBuffer()};
     if (has_evaluation_routes_) {
@@ -295,6 +303,13 @@ class RouteBuilder {
     result_.head_stops = Buffer::FromVector(std::move(stops));
   }
 
+  void JoinBitmaps() {
+    std::vector<std::string_view> parts;
+    for (const Pieces& pieces : replies_)
+      parts.push_back(Reply(pieces, has_evaluation_routes_).bitmap);
+    result_.column_items = JoinBucketBitmaps(parts, grid_.size);
+  }
+
   void CopyHomeColumn(size_t index) {
     const uint64_t* bounds = &offsets_[first_home_ + index];
     const std::span items(home_items_.data() + (bounds[0] - offsets_[first_home_]),
@@ -367,8 +382,16 @@ void SendStops(const ItemBucket& items, uint32_t bucket, const Grid& grid, const
     replies[segment].stops.push_back(stop);
     if (has_evaluation_routes) replies[segment].evaluation_hops.push_back(hops);
   };
-  std::vector<Visit> route;
+  std::vector<uint64_t> row_hashes;
+  std::vector<uint16_t> row_columns;
   for (size_t item = 0; item < items.items.counts.size(); ++item) {
+    if (items.items.CountPairs(item) == 0) continue;
+    const IdView id = items.items.ids[item];
+    row_columns.push_back(columns.GetPart(id, row_hashes.emplace_back(id.ComputeHash(hash_key))));
+  }
+  BucketBitmapWriter bitmaps(row_columns, grid);
+  std::vector<Visit> route;
+  for (size_t item = 0, row = 0; item < items.items.counts.size(); ++item) {
     const uint64_t training_count = items.items.counts[item];
     if (items.items.CountPairs(item) == 0) {
       for (const Listing entry : listing.GetListings(item)) {
@@ -377,8 +400,7 @@ void SendStops(const ItemBucket& items, uint32_t bucket, const Grid& grid, const
       continue;
     }
     const IdView id = items.items.ids[item];
-    const uint64_t hash = id.ComputeHash(hash_key);
-    const uint32_t column = columns.GetPart(id, hash);
+    const uint32_t column = row_columns[row];
     const uint32_t home = grid.GetSegment(column);
     replies[home].home_items.AppendCountedId(
         id, training_count * 2 + (items.items.is_old[item] ? 1 : 0));
@@ -386,7 +408,7 @@ void SendStops(const ItemBucket& items, uint32_t bucket, const Grid& grid, const
     const uint32_t column_code = column + (training_count == 0 ? kNewItemFlag : 0);
     PlanRoute(listing.GetListings(item), home, grid.segment_count, max_hop, route);
     if (has_evaluation_routes) PlanEvaluationRoute(grid.segment_count, max_hop, route);
-    const bool is_head = training_count > 0 && head.IsHeadItem(training_count, hash);
+    const bool is_head = training_count > 0 && head.IsHeadItem(training_count, row_hashes[row]);
     uint16_t previous_hop = GetHop(route.back().segment, home, grid.segment_count);
     for (size_t index = 0; index < route.size(); ++index) {
       const Visit& visit = route[index];
@@ -399,14 +421,16 @@ void SendStops(const ItemBucket& items, uint32_t bucket, const Grid& grid, const
       for (uint32_t hop = 1; is_head && hop < next_hop; ++hop) {
         add_stop((visit.segment + hop) % grid.segment_count, {.is_head = true}, {});
       }
+      bitmaps.AddStop(row, visit.segment);
       previous_hop = next_hop;
     }
+    ++row;
   }
   std::vector<ByteWriter> encoded(grid.segment_count);
   std::vector<OutgoingPiece> pieces;
   for (uint32_t segment = 0; segment < grid.segment_count; ++segment) {
-    if (replies[segment].stops.empty()) continue;
-    encoded[segment] = std::exchange(replies[segment], {}).Encode();
+    if (replies[segment].stops.empty() && row_columns.empty()) continue;
+    encoded[segment] = std::exchange(replies[segment], {}).Encode(bitmaps.Encode(segment));
     pieces.push_back({segment, bucket, encoded[segment].GetBytes()});
   }
   SendPieces(pieces, outbox);

@@ -46,6 +46,7 @@ struct HomeColumn {
 struct SegmentRoutes {
   Routes routes;
   Routes evaluation_routes;
+  ColumnItems column_items;
   std::vector<HomeColumn> home_columns;  // From the segment's first stripe.
   // For each bucket and each item of the segment's list, its index in the arrays of `routes`.
   std::vector<std::vector<uint32_t>> stops;

@@ -114,6 +114,7 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
                     .keeps_known_items = context.spec.keeps_known_items,
                     .item_hashes = Buffer::FromVector(std::move(item_hashes))};
   result.segment.trained_pairs = std::move(trained_pairs);
+  result.segment.column_items = std::move(routes.column_items);
   result.segment.SummarizeRoutes();
   result.segment.stripes.resize(facts.layout.stripe_count);
   context.RunParallel(facts.layout.stripe_count, [&](size_t index) {

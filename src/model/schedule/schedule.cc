@@ -50,11 +50,11 @@ uint32_t GetInitializationPass(schema::PassKind kind) {
              : static_cast<uint32_t>(position - kCorePassKinds.begin()) + 1;
 }
 
-PassSpec CreatePass(const TrainingOptions& options, uint32_t index, schema::PassKind kind,
-                    schema::Schedule& schedule) {
+PassSpec CreatePass(const TrainingOptions& options, const DatasetSummary& summary, uint32_t index,
+                    schema::PassKind kind, schema::Schedule& schedule) {
   schedule.set_kind(kind);
   const bool is_training = kind == schema::PASS_KIND_TRAIN;
-  return {
+  PassSpec spec{
       .index = index,
       .trained_epoch = is_training ? static_cast<uint32_t>(CountFinishedEpochs(schedule)) + 1 : 0,
       .rotates = is_training ||
@@ -64,6 +64,11 @@ PassSpec CreatePass(const TrainingOptions& options, uint32_t index, schema::Pass
       .is_resumable = is_training && CountEpochsSinceBest(schedule) == 0,
       .initialization_pass = GetInitializationPass(kind),
       .is_refit = IsRefit(schedule)};
+  if (!is_training) return spec;
+  const EpochParameters epoch(GetScheduleOptions(options, schedule), GetPassSummary(summary, spec),
+                              schedule);
+  if (const auto& solver = epoch.GetPlan().solver) spec.solved_side = solver->side;
+  return spec;
 }
 
 // Returns the start, epochs and learning rate of a refit. It repeats the `validated` schedule up to
@@ -375,7 +380,7 @@ PassSpec CreateFirstPass(const TrainingOptions& options, const DatasetSummary& s
     ReadWarmStart(options, summary, *warm_start_metadata, schedule);
   }
   schedule.set_value_scale(GetDefinition(options.objective).GetValueScale(summary).value_scale);
-  return CreatePass(options, 0, StartSchedule(options, summary, schedule), schedule);
+  return CreatePass(options, summary, 0, StartSchedule(options, summary, schedule), schedule);
 }
 
 PassSpec CreateNextPass(const TrainingOptions& options, const DatasetSummary& summary,
@@ -391,7 +396,7 @@ PassSpec CreateNextPass(const TrainingOptions& options, const DatasetSummary& su
     if (!IsRefit(schedule)) CheckBaseline(options, schedule);
   }
   if (kind == schema::PASS_KIND_PREPARE_REFIT) schedule = StartRefit(options, summary, schedule);
-  return CreatePass(options, finished.index + 1, kind, schedule);
+  return CreatePass(options, summary, finished.index + 1, kind, schedule);
 }
 
 TrainingProgress DescribeProgress(const TrainingOptions& options, const PassSpec& spec) {

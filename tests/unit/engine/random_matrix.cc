@@ -148,6 +148,14 @@ std::vector<std::shared_ptr<const SegmentData>> RandomMatrix::BuildSegments(
       data.stripes.push_back(
           BuildStripe(grid.GetFirstStripe(data.segment) + index, list.items_by_column));
     }
+    std::vector<uint32_t> column_sizes;
+    for (const auto& counts : item_rating_counts_) column_sizes.push_back(counts.size());
+    data.column_items = ColumnItems::Allocate(std::move(column_sizes));
+    for (uint32_t column = 0; column < grid.size; ++column) {
+      for (const uint32_t item : list.items_by_column[column]) {
+        data.column_items.GetMutableBitmap(column)[item / 64] |= uint64_t{1} << item % 64;
+      }
+    }
     data.SummarizeRoutes();
     segments.push_back(std::make_shared<SegmentData>(std::move(data)));
   }

@@ -72,6 +72,11 @@ std::vector<std::vector<uint32_t>> TraceRows(const Segments& segments, uint32_t 
   }
   Require(rows[home].size() == item_count, "every row stops at home");
   for (const auto& [ends, link] : links) Require(link.empty(), "each sent row is awaited");
+  for (const SegmentData* data : segments) {
+    Require(data->GetColumnSize(column) == item_count &&
+                ListBitmapItems(data->column_items.GetBitmap(column)) == rows[data->segment],
+            "the bitmap has the rows that stop at the segment");
+  }
   return rows;
 }
 

@@ -18,6 +18,7 @@ constexpr uint64_t kSegmentBytes = 5 << 20;  // Enough for several parts.
 SegmentData CreateSegment(uint32_t segment) {
   SegmentData data{.grid = {.size = 3, .segment_count = 3}, .segment = segment};
   data.routes.offsets = Buffer::FromVector(std::vector<uint64_t>(4));
+  data.column_items = ColumnItems::Allocate({0, 0, 0});
   data.SummarizeRoutes();
   data.stripes.push_back({.index = segment,
                           .user_ids = Buffer::CopyFrom("ids"),
