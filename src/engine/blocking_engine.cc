@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "engine/local_epochs.h"
 #include "model/core/core_training.h"
 
 namespace dsgd {
@@ -12,9 +13,12 @@ BlockingEngine::BlockingEngine(const TrainingOptions& options,
                                Executor& executor)
     : grid_size_(segment->grid.size),
       uses_barriers_(options.scheduling == Scheduling::kBarrier),
+      parent_executor_(executor),
       executor_(std::make_shared<BlockingExecutor>(executor)),
       engine_(options, segment, *executor_, [waiter = executor_.get()] { waiter->NotifyWaiter(); },
-              {.blocks_per_update = uses_barriers_ ? 1U : 0U}) {}
+              {.blocks_per_update = uses_barriers_ ? 1U : 0U,
+               .runs_waves = !uses_barriers_,
+               .runs_visits = !uses_barriers_}) {}
 
 std::string BlockingEngine::RunPass(const PassSpec& pass) {
   engine_.StartPass(pass);
@@ -25,6 +29,15 @@ std::string BlockingEngine::RunPass(const PassSpec& pass) {
     executor_->WaitForNotification();
     EngineUpdate update = engine_.TakeUpdate();
     if (update.error) throw *update.error;
+    if (update.lent && pass.solved_side == Side::kUsers) {
+      engine_.AddWave(BuildWholeWave(*update.lent, parent_executor_));
+    } else if (update.lent) {
+      std::vector<SolvedColumn> columns = RunWholeVisits(*update.lent, parent_executor_);
+      update.lent.reset();  // Otherwise the engine would copy the rows that it changes.
+      for (uint32_t index = 0; index < grid_size_; ++index) {
+        engine_.ReturnColumn(index, std::move(columns[index]));
+      }
+    }
     if (update.report) return std::move(update.report->statistics);
     common_steps = std::ranges::min(update.finished_sub_epochs);
   }

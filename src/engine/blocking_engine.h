@@ -24,6 +24,7 @@ class BlockingEngine {
  private:
   const uint32_t grid_size_;
   const bool uses_barriers_;
+  Executor& parent_executor_;
   const std::shared_ptr<BlockingExecutor> executor_;
   SegmentEngine engine_;
 };

@@ -25,9 +25,6 @@ void VisitBuffers(Data& data, const Visitor& visit) {
     visit(routes->next_hops);
     visit(routes->arrival_counts);
   }
-  visit(data.column_items.sizes);
-  visit(data.column_items.word_offsets);
-  visit(data.column_items.words);
   for (auto& stripe : data.stripes) {
     for (auto* buffer :
          {&stripe.user_ids, &stripe.user_rating_counts, &stripe.item_ids,
@@ -41,6 +38,9 @@ void VisitBuffers(Data& data, const Visitor& visit) {
   }
   visit(data.stripes.front().head_stops);
   visit(data.stripes.back().core);
+  visit(data.column_items.sizes);
+  visit(data.column_items.word_offsets);
+  visit(data.column_items.words);
   visit(data.item_hashes);
   visit(data.trained_pairs);
   for (auto& stripe : data.stripes) {

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 #include <atomic>
+#include <deque>
+#include <map>
 #include <mutex>
 #include <utility>
 
@@ -26,6 +28,8 @@ struct Batch {
   uint32_t index = 0;
   uint32_t sub_epoch_bound = 0;
   uint64_t limit_version = 0;
+  std::shared_ptr<const Wave> wave;
+  std::optional<SolvedColumn> column;
 
   uint64_t work_bytes = 0;
   std::vector<Parcel> parcels;
@@ -60,7 +64,7 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
         executor_(executor),
         on_update_(std::move(on_update)),
         engine_options_(std::move(engine_options)),
-        segment_(options, std::move(data), executor, engine_options_.create_pass),
+        segment_(options, std::move(data), executor, engine_options_),
         queue_(grid_, data_->segment, executor.GetThreadCount()) {}
 
   void Stop() {
@@ -71,7 +75,8 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
   void StartPass(const PassSpec& spec) {
     Lock lock(mutex_);
     if (update_.error) return;
-    DSGD_CHECK(unfinished_count_ == 0, "pass {} starts before the previous one ended", spec.index);
+    DSGD_CHECK(unfinished_count_ == 0 && pass_status_ == PassStatus::kCreated,
+               "pass {} starts before the previous one ended", spec.index);
     segment_.StartPass(spec);
     LoadPassProgress();
     SubmitTasksAndUnlock(lock);
@@ -92,6 +97,25 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
     if (update_.error) return;
     segment_.AddParcel(std::move(parcel));
     queue_.SetCompleteSubEpochCount(segment_.GetCompleteSubEpochCount());
+    SubmitTasksAndUnlock(lock);
+  }
+
+  void AddWave(std::shared_ptr<const Wave> wave) {
+    Lock lock(mutex_);
+    DSGD_CHECK(is_lent_ && segment_.GetSchedule() == PassSchedule::kWaves &&
+               wave->end_sub_epochs.size() == stripe_count_);
+    for (uint32_t index = 0; index < stripe_count_; ++index) {
+      queue_.SetSuppliedSubEpochCount(index, wave->end_sub_epochs[index]);
+    }
+    waves_.push_back(std::move(wave));
+    SubmitTasksAndUnlock(lock);
+  }
+
+  void ReturnColumn(uint32_t index, SolvedColumn column) {
+    Lock lock(mutex_);
+    DSGD_CHECK(is_lent_ && segment_.GetSchedule() == PassSchedule::kVisits);
+    if (!queue_.SetSuppliedSubEpochCount(index, grid_.size)) return;
+    returned_columns_[index] = std::move(column);
     SubmitTasksAndUnlock(lock);
   }
 
@@ -142,13 +166,32 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
   // The methods from here to RunBatch are called with mutex_ held.
 
   void LoadPassProgress() {
-    queue_.StartPass(segment_.IsRotating());
+    queue_.StartPass(segment_.GetSchedule());
+    is_lent_ = false;
+    waves_.clear();
     queue_.SetCompleteSubEpochCount(segment_.GetCompleteSubEpochCount());
     for (uint32_t index = 0; index < stripe_count_; ++index) {
       queue_.Release(index, segment_.GetPhase(index), segment_.GetFinishedSubEpochs(index));
+      queue_.SetSuppliedSubEpochCount(index, segment_.GetFinishedSubEpochs(index));
       if (segment_.GetPhase(index) != StripePhase::kFinished) ++unfinished_count_;
     }
-    if (unfinished_count_ > 0) pass_status_ = PassStatus::kNeeded;
+    if (unfinished_count_ > 0 || LendsSegment(segment_.GetSchedule())) {
+      pass_status_ = PassStatus::kNeeded;
+    }
+  }
+
+  // No stripe can be running then, because its further work depends on the runner.
+  void LendSegmentIfBegun() {
+    if (is_lent_ || !LendsSegment(segment_.GetSchedule()) || !queue_.HaveAllBegun()) return;
+    update_.lent = segment_.LendSegment();
+    is_lent_ = has_update_ = true;
+  }
+
+  bool IsWaveFinished(const Wave& wave) const {
+    for (uint32_t index = 0; index < stripe_count_; ++index) {
+      if (queue_.GetFinishedSubEpochs(index) < wave.end_sub_epochs[index]) return false;
+    }
+    return true;
   }
 
   EngineUpdate TakeUpdateLocked() {
@@ -223,7 +266,7 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
 
   void CreatePass(Lock& lock) {
     pass_status_ = PassStatus::kCreating;
-    RunUnlocked(lock, [&] { segment_.CreatePass(); });
+    if (RunUnlocked(lock, [&] { segment_.CreatePass(); })) LendSegmentIfBegun();
     pass_status_ = PassStatus::kCreated;
   }
 
@@ -249,12 +292,22 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
       has_update_ = true;
     }
     queue_.Release(batch.index, phase, finished_sub_epochs);
+    LendSegmentIfBegun();
+    while (!waves_.empty() && IsWaveFinished(*waves_.front())) {
+      waves_.pop_front();
+      has_update_ |= engine_options_.blocks_per_update > 0;  // The runner waits for its memory.
+    }
     if (IsProgressDue()) has_update_ = true;
   }
 
   // Returns the work that it did, in bytes.
   uint64_t AdvanceStripe(Lock& lock, uint32_t index) {
     Batch batch{index, queue_.GetSubEpochBound(index), limit_version_};
+    const auto wave = std::ranges::find_if(waves_, [&](const auto& candidate) {
+      return candidate->end_sub_epochs[index] > queue_.GetFinishedSubEpochs(index);
+    });
+    if (wave != waves_.end()) batch.wave = *wave;
+    if (auto entry = returned_columns_.extract(index)) batch.column = std::move(entry.mapped());
     if (RunUnlocked(lock, [&] { RunBatch(batch); })) {
       PublishBatch(batch, segment_.GetPhase(index), segment_.GetFinishedSubEpochs(index));
     }
@@ -270,7 +323,13 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
     } else if (segment_.IsRotating() && segment_.GetFinishedSubEpochs(batch.index) < grid_.size) {
       RunBlocks(batch);
       return;
+    } else if (batch.wave) {
+      batch.work_bytes =
+          kBlockOverheadBytes +
+          row_bytes_ * segment_.RunWave(batch.index, *batch.wave, batch.sub_epoch_bound);
+      return;
     } else {
+      if (batch.column) segment_.UnpackColumn(batch.index, *std::move(batch.column));
       segment_.FinishStripe(batch.index);
     }
     batch.work_bytes = (stripe.GetUserCount() + stripe.GetItemCount()) * row_bytes_;
@@ -340,6 +399,9 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
   uint32_t unfinished_count_ = 0;        // Stripes that have not finished the current pass.
   uint32_t unreported_block_count_ = 0;  // Finished since the previous TakeUpdate.
   PassStatus pass_status_ = PassStatus::kCreated;
+  std::deque<std::shared_ptr<const Wave>> waves_;
+  std::map<uint32_t, SolvedColumn> returned_columns_;  // By stripe, until a task takes it.
+  bool is_lent_ = false;
   bool is_taking_snapshot_ = false;
   bool is_destroyed_ = false;
   bool has_update_ = false;
@@ -365,6 +427,12 @@ void SegmentEngine::SetSubEpochLimits(const std::vector<uint32_t>& limits) {
 }
 
 void SegmentEngine::AddParcel(Parcel parcel) { state_->AddParcel(std::move(parcel)); }
+
+void SegmentEngine::AddWave(std::shared_ptr<const Wave> wave) { state_->AddWave(std::move(wave)); }
+
+void SegmentEngine::ReturnColumn(uint32_t index, SolvedColumn column) {
+  state_->ReturnColumn(index, std::move(column));
+}
 
 uint32_t SegmentEngine::GetCompleteSubEpochCount() const {
   return state_->GetCompleteSubEpochCount();

@@ -12,6 +12,7 @@
 #include "base/error.h"
 #include "base/event_loop.h"
 #include "base/executor.h"
+#include "engine/lent_segment.h"
 #include "engine/segment_data.h"
 #include "model/options.h"
 #include "model/pass.h"
@@ -52,6 +53,8 @@ struct EngineUpdate {
   // In sub-epoch order for each destination, and complete for the last stripe's
   // finished_sub_epochs.
   std::vector<Parcel> parcels;
+  // Set once per pass if LendsSegment, when every stripe has begun or a snapshot is installed.
+  std::shared_ptr<const LentSegment> lent;
   std::optional<PassReport> report;  // Set once per pass, when it ends.
   std::optional<Error> error;        // The engine has stopped.
 };
@@ -60,9 +63,18 @@ using PassFactory = std::function<decltype(Pass::Create)>;
 
 struct EngineOptions {
   // Finished blocks and their parcels are an update once there are this many, or the engine is
-  // idle. With 0, only parcels, a report and an error are updates.
+  // idle. With 0, only parcels, a lent segment, a report and an error are updates.
   uint32_t blocks_per_update = 1;
   PassFactory create_pass = Pass::Create;
+  // Otherwise the ring runs such an epoch, with the same result.
+  bool runs_waves = false;
+  bool runs_visits = false;
+
+  PassSchedule GetSchedule(const PassSpec& spec) const {
+    if (runs_waves && spec.solved_side == Side::kUsers) return PassSchedule::kWaves;
+    if (runs_visits && spec.solved_side == Side::kItems) return PassSchedule::kVisits;
+    return spec.rotates ? PassSchedule::kRing : PassSchedule::kNone;
+  }
 };
 
 // Thread-safe. Work runs in `executor` tasks, which pick further ready blocks themselves. A block
@@ -99,6 +111,12 @@ class SegmentEngine {
   // Every parcel has arrived for the first stripe's sub-epochs below the result.
   uint32_t GetCompleteSubEpochCount() const;
 
+  // These two follow EngineUpdate::lent. Each wave continues where the previous one ends, and the
+  // engine drops it when every stripe has run it.
+  void AddWave(std::shared_ptr<const Wave> wave);
+  // Lets the segment's stripe `index` finish. Ignores a column that was returned before.
+  void ReturnColumn(uint32_t index, SolvedColumn column);
+
   // Returns whether there has been an update since the previous TakeUpdate.
   bool HasUpdate() const;
   EngineUpdate TakeUpdate();
@@ -113,7 +131,8 @@ class SegmentEngine {
   std::vector<StripeRows> TakeRows();
 
   // Stops starting work, waits for running work, and calls `done` from a task with a copy of all
-  // mutable state: the current pass, rows, unconsumed parcels and partial ledger entries. Then work
+  // mutable state: the current pass, rows, unconsumed parcels and partial ledger entries, but no
+  // waves and no returned column whose stripe is unfinished. Then work
   // continues. `update` is what TakeUpdate would have returned at that instant: the copy includes
   // its effects, and TakeUpdate will not return its parcels or report. The caller does not call
   // TakeUpdate or StartPass until `done` has run. If update.error is set, the snapshot is empty.

@@ -10,8 +10,8 @@
 namespace dsgd {
 namespace {
 
-constexpr uint32_t kSnapshotFormatVersion = 2;
-constexpr size_t kBuffersPerStripe = 4;
+constexpr uint32_t kSnapshotFormatVersion = 3;
+constexpr size_t kBuffersPerStripe = 5;
 
 constexpr std::string_view kSnapshotSubject = "the snapshot";
 
@@ -54,13 +54,16 @@ std::vector<Buffer> SegmentState::EncodeSnapshot(
     progress.set_phase(static_cast<uint32_t>(stripe.phase));
     progress.set_finished_sub_epochs(stripe.finished_sub_epochs);
     progress.set_block_count(stripe.summary.block_count);
+    progress.set_distinct_column_count(stripe.summary.distinct_column_count);
     progress.set_rating_count(stripe.summary.rating_count);
     progress.set_digest(stripe.summary.digest);
     progress.mutable_visited_columns()->Add(stripe.visited_columns.begin(),
                                             stripe.visited_columns.end());
     progress.set_statistics(stripe.statistics);
     const StripeRows& rows = stripe.rows;
-    buffers.insert(buffers.end(), {rows.users, rows.items, rows.best_users, rows.best_items});
+    buffers.insert(buffers.end(),
+                   {rows.users, rows.items, rows.best_users, rows.best_items,
+                    stripe.phase == StripePhase::kNotBegun ? Buffer() : stripe.packed_column});
   }
   for (uint32_t column = 0; column < visiting_columns_.size(); ++column) {
     if (visiting_columns_[column].empty()) continue;
@@ -91,6 +94,8 @@ void SegmentState::InstallSnapshot(std::vector<Buffer> snapshot) {
     InstallStripe(index, header.stripes(static_cast<int>(index)),
                   {AlignRows(std::move(next[0])), AlignRows(std::move(next[1])),
                    AlignRows(std::move(next[2])), AlignRows(std::move(next[3]))});
+    RequireValid(next[4].empty() || LendsSegment(GetSchedule()), kSnapshotSubject, "packed column");
+    stripes_[index].packed_column = AlignRows(std::move(next[4]));
   }
   for (const uint32_t column : header.visiting_columns()) {
     RequireValid(column < data_->grid.size && !IsHomeColumn(column) &&
@@ -131,6 +136,7 @@ void SegmentState::InstallStripe(uint32_t index, const proto::engine::StripeProg
                kSnapshotSubject, "number of best rows");
   stripe.finished_sub_epochs = progress.finished_sub_epochs();
   stripe.summary = {.block_count = progress.block_count(),
+                    .distinct_column_count = progress.distinct_column_count(),
                     .rating_count = progress.rating_count(),
                     .digest = progress.digest()};
   stripe.visited_columns.assign(progress.visited_columns().begin(),

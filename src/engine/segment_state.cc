@@ -12,6 +12,7 @@
 #include "engine/blocking_engine.h"
 #include "engine/buffer_limits.h"
 #include "model/core/core_training.h"
+#include "model/epochs/item_epoch.h"
 
 namespace dsgd {
 namespace {
@@ -23,11 +24,11 @@ void AddToDigest(const Buffer& rows, uint64_t& digest) {
 }  // namespace
 
 SegmentState::SegmentState(const TrainingOptions& options, std::shared_ptr<const SegmentData> data,
-                           Executor& executor, PassFactory create_pass)
+                           Executor& executor, EngineOptions engine_options)
     : options_(options),
       data_(std::move(data)),
       executor_(executor),
-      create_pass_(std::move(create_pass)),
+      engine_options_(std::move(engine_options)),
       first_stripe_(data_->grid.GetFirstStripe(data_->segment)),
       router_(*data_, options),
       stripes_(data_->stripes.size()),
@@ -41,10 +42,12 @@ void SegmentState::StartPass(const PassSpec& spec) {
     stripe.finished_sub_epochs = 0;
     stripe.summary = {};
   }
-  if (spec.rotates) router_.StartPass(GetRoutes(), 0);
+  if (IsRotating()) router_.StartPass(GetRoutes(), 0);
 }
 
-void SegmentState::CreatePass() { pass_ = create_pass_(options_, data_->summary, *spec_); }
+void SegmentState::CreatePass() {
+  pass_ = engine_options_.create_pass(options_, data_->summary, *spec_);
+}
 
 void SegmentState::AddParcel(Parcel parcel) {
   if (!HasPass() || !IsRotating()) {
@@ -58,9 +61,15 @@ void SegmentState::AddParcel(Parcel parcel) {
 void SegmentState::BeginStripe(uint32_t index) {
   Stripe& stripe = stripes_[index];
   if (restores_rows_) stripe.rows = pass_->RestoreStripe(data_->stripes[index]);
+  stripe.packed_column = {};
   stripe.rows.users.MakeUnique();
   stripe.rows.items.MakeUnique();
   pass_->BeginStripe(data_->stripes[index], stripe.rows);
+  if (GetSchedule() == PassSchedule::kWaves) {
+    stripe.packed_column = pass_->GetUserEpoch()->PackColumn(stripe.rows.items);
+  } else if (GetSchedule() == PassSchedule::kVisits) {
+    stripe.packed_column = pass_->GetItemEpoch()->PackColumn(stripe.rows.items);
+  }
   stripe.visited_columns.assign((data_->grid.size + 63) / 64, 0);
   stripe.phase = StripePhase::kRunning;
 }
@@ -75,10 +84,55 @@ void SegmentState::RunBlock(uint32_t index, std::vector<Parcel>& parcels) {
   stripe.summary.rating_count +=
       pass_->RunBlock(data_->stripes[index], column, stripe.rows.users.mutable_data(),
                       GetColumnRows(column).mutable_data(), stripe.statistics, executor_);
+  if (index + 1 == stripes_.size()) SendColumn(sub_epoch, parcels);
+  RecordBlock(index, column);
+}
+
+uint64_t SegmentState::RunWave(uint32_t index, const Wave& wave, uint32_t sub_epoch_bound) {
+  Stripe& stripe = stripes_[index];
+  const Grid& grid = data_->grid;
+  const uint32_t next_column = grid.GetColumn(first_stripe_ + index, stripe.finished_sub_epochs);
+  const size_t offset = (wave.columns.front().column + grid.size - next_column) % grid.size;
+  const size_t count =
+      std::min(wave.end_sub_epochs[index], sub_epoch_bound) - stripe.finished_sub_epochs;
+  DSGD_CHECK(offset + count <= wave.columns.size(), "the wave lacks column {}", next_column);
+  const auto columns = std::span(wave.columns).subspan(offset, count);
+  stripe.rows.users.MakeUnique();
+  const uint64_t rating_count = pass_->GetUserEpoch()->RunWave(data_->stripes[index], columns,
+                                                               stripe.rows.users.mutable_data(),
+                                                               stripe.statistics, executor_);
+  stripe.summary.rating_count += rating_count;
+  for (const WaveColumn& column : columns) RecordBlock(index, column.column);
+  return rating_count;
+}
+
+void SegmentState::RecordBlock(uint32_t index, uint32_t column) {
+  Stripe& stripe = stripes_[index];
   ++stripe.summary.block_count;
   stripe.visited_columns[column / 64] |= uint64_t{1} << (column % 64);
-  if (index + 1 == stripes_.size()) SendColumn(sub_epoch, parcels);
-  stripe.finished_sub_epochs = sub_epoch + 1;
+  ++stripe.finished_sub_epochs;
+}
+
+void SegmentState::UnpackColumn(uint32_t index, SolvedColumn column) {
+  Stripe& stripe = stripes_[index];
+  stripe.rows.items.MakeUnique();
+  pass_->GetItemEpoch()->UnpackColumn(column.packed, stripe.rows.items, stripe.statistics);
+  stripe.packed_column = std::move(column.packed);
+  stripe.summary.block_count = column.block_count;
+  stripe.summary.distinct_column_count = column.distinct_stripe_count;
+  stripe.summary.rating_count = column.rating_count;
+}
+
+std::shared_ptr<const LentSegment> SegmentState::LendSegment() const {
+  auto lent = std::make_shared<LentSegment>(LentSegment{spec_->index, pass_, data_});
+  const bool is_item_epoch = GetSchedule() == PassSchedule::kVisits;
+  for (const Stripe& stripe : stripes_) {
+    lent->stripes.push_back({.user_rows = is_item_epoch ? stripe.rows.users : Buffer(),
+                             .packed_column = stripe.packed_column,
+                             .finished_sub_epochs = stripe.finished_sub_epochs,
+                             .is_solved = is_item_epoch && stripe.phase == StripePhase::kFinished});
+  }
+  return lent;
 }
 
 void SegmentState::FinishStripe(uint32_t index) {
@@ -111,7 +165,7 @@ PassReport SegmentState::TakeReport() {
 
 std::vector<Buffer> SegmentState::EncodeShards(const PassSpec& next, size_t first_index,
                                                size_t max_count) {
-  const std::unique_ptr<Pass> pass = create_pass_(options_, data_->summary, next);
+  const std::unique_ptr<Pass> pass = engine_options_.create_pass(options_, data_->summary, next);
   ReleaseUnusedBuffers();  // This makes room for the shards.
   std::vector<Buffer> shards(std::min(max_count, stripes_.size() - first_index));
   // The memory estimate has room for the copies of one batch, whatever the thread count.
@@ -121,6 +175,7 @@ std::vector<Buffer> SegmentState::EncodeShards(const PassSpec& next, size_t firs
       const size_t index = start + offset;
       const StripeData& data = data_->stripes[first_index + index];
       StripeRows& rows = stripes_[first_index + index].rows;
+      if (next.is_final) stripes_[first_index + index].packed_column = {};
       shards[index] = pass->EncodeShard(data, HasPass() ? rows : pass->RestoreStripe(data));
       if (next.is_final) pass->ShareRowsWithShard(shards[index], rows);
     });

@@ -29,7 +29,7 @@ class StripeProgress;
 class SegmentState {
  public:
   SegmentState(const TrainingOptions& options, std::shared_ptr<const SegmentData> data,
-               Executor& executor, PassFactory create_pass);
+               Executor& executor, EngineOptions engine_options);
 
   void StartPass(const PassSpec& spec);
   // The expensive part of starting a pass. It precedes every operation on a stripe.
@@ -37,7 +37,8 @@ class SegmentState {
   void AddParcel(Parcel parcel);
 
   bool HasPass() const { return spec_.has_value(); }
-  bool IsRotating() const { return spec_->rotates; }
+  PassSchedule GetSchedule() const { return engine_options_.GetSchedule(*spec_); }
+  bool IsRotating() const { return GetSchedule() == PassSchedule::kRing; }
   StripePhase GetPhase(uint32_t index) const { return stripes_[index].phase; }
   uint32_t GetFinishedSubEpochs(uint32_t index) const {
     return stripes_[index].finished_sub_epochs;
@@ -47,7 +48,14 @@ class SegmentState {
   void BeginStripe(uint32_t index);
   // Runs the stripe's next block, and appends the rows that leave the segment to `parcels`.
   void RunBlock(uint32_t index, std::vector<Parcel>& parcels);
+  // Runs the stripe's blocks of `wave` below `sub_epoch_bound`. Returns the ratings that it
+  // trained.
+  uint64_t RunWave(uint32_t index, const Wave& wave, uint32_t sub_epoch_bound);
+  void UnpackColumn(uint32_t index, SolvedColumn column);
   void FinishStripe(uint32_t index);
+
+  // Call it when every stripe has begun, and none is running.
+  std::shared_ptr<const LentSegment> LendSegment() const;
 
   // Call it once per pass, after every stripe has finished.
   PassReport TakeReport();
@@ -69,6 +77,7 @@ class SegmentState {
     StripeSummary summary;
     std::vector<uint64_t> visited_columns;  // A bit set.
     std::string statistics;
+    Buffer packed_column;         // As in LentStripe.
     alignas(64) StripeRows rows;  // Other stripes read rows.items, so it has its own cache line.
   };
 
@@ -77,6 +86,7 @@ class SegmentState {
   Buffer& GetColumnRows(uint32_t column);
   void ReceiveColumn(uint32_t sub_epoch);
   void SendColumn(uint32_t sub_epoch, std::vector<Parcel>& parcels);
+  void RecordBlock(uint32_t index, uint32_t column);
   void AddStatistics(std::string statistics);
   std::string SumStatistics() const;
   void InstallStripe(uint32_t index, const proto::engine::StripeProgress& progress,
@@ -85,12 +95,12 @@ class SegmentState {
   const TrainingOptions options_;
   const std::shared_ptr<const SegmentData> data_;
   Executor& executor_;
-  const PassFactory create_pass_;
+  const EngineOptions engine_options_;
   const uint32_t first_stripe_;
   ParcelRouter router_;
 
   std::optional<PassSpec> spec_;
-  std::unique_ptr<Pass> pass_;
+  std::shared_ptr<const Pass> pass_;
   bool restores_rows_ = false;  // This pass resumes a job from a checkpoint.
   std::vector<Stripe> stripes_;
   std::vector<Buffer> visiting_columns_;  // By column; empty unless it is inside the segment.

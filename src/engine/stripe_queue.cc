@@ -1,6 +1,7 @@
 #include "engine/stripe_queue.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "model/options.h"
 
@@ -26,8 +27,8 @@ StripeQueue::StripeQueue(const Grid& grid, uint32_t segment, size_t thread_count
       slots_(grid.GetStripeCount(segment)),
       keys_(slots_.size(), kNotReady) {}
 
-void StripeQueue::StartPass(bool rotates) {
-  rotates_ = rotates;
+void StripeQueue::StartPass(PassSchedule schedule) {
+  schedule_ = schedule;
   std::ranges::fill(slots_, Slot());
 }
 
@@ -45,15 +46,30 @@ void StripeQueue::SetCompleteSubEpochCount(uint32_t sub_epoch_count) {
   UpdateKey(0);
 }
 
+bool StripeQueue::SetSuppliedSubEpochCount(uint32_t index, uint32_t sub_epoch_count) {
+  if (sub_epoch_count <= slots_[index].supplied_sub_epochs) return false;
+  slots_[index].supplied_sub_epochs = sub_epoch_count;
+  UpdateKey(index);
+  return true;
+}
+
+bool StripeQueue::HaveAllBegun() const {
+  return !std::ranges::any_of(slots_ | std::views::reverse, [](const Slot& slot) {
+    return slot.phase == StripePhase::kNotBegun;
+  });
+}
+
 uint32_t StripeQueue::GetSubEpochBound(uint32_t index) const {
   return std::min<uint32_t>(slots_[index].sub_epoch_limit, GetInputSubEpochCount(index));
 }
 
 bool StripeQueue::CanContinueTile(uint32_t index) const {
-  return IsReady(index) && GetColumnPosition(index) % tile_column_count_ != 0;
+  return !LendsSegment(schedule_) && IsReady(index) &&
+         GetColumnPosition(index) % tile_column_count_ != 0;
 }
 
 uint32_t StripeQueue::GetPreferredSuccessor(uint32_t index) const {
+  if (LendsSegment(schedule_)) return kNoStripe;
   if (grid_.segment_count == 1 || CanContinueTile(index)) return index;
   return index + 1 < slots_.size() ? index + 1 : kNoStripe;
 }
@@ -78,6 +94,7 @@ void StripeQueue::Release(uint32_t index, StripePhase phase, uint32_t finished_s
 
 // The stripe has the item rows of the sub-epochs below the result.
 uint32_t StripeQueue::GetInputSubEpochCount(uint32_t index) const {
+  if (LendsSegment(schedule_)) return slots_[index].supplied_sub_epochs;
   if (index > 0) return slots_[index - 1].finished_sub_epochs + 1;
   // The parcels of a home column can arrive before the column has left this replica, because they
   // may derive from the output of a faster replica.
@@ -88,7 +105,9 @@ uint32_t StripeQueue::GetInputSubEpochCount(uint32_t index) const {
 bool StripeQueue::IsReady(uint32_t index) const {
   const Slot& slot = slots_[index];
   if (slot.is_claimed || slot.phase == StripePhase::kFinished) return false;
-  if (slot.phase == StripePhase::kNotBegun || !rotates_) return true;
+  if (slot.phase == StripePhase::kNotBegun || schedule_ == PassSchedule::kNone) return true;
+  if (schedule_ == PassSchedule::kVisits) return slot.supplied_sub_epochs == grid_.size;
+  if (schedule_ == PassSchedule::kWaves && slot.finished_sub_epochs == grid_.size) return true;
   // After its last block, a stripe waits for its home column as the input of sub-epoch grid.size.
   const uint32_t sub_epoch = slot.finished_sub_epochs;
   return sub_epoch <
@@ -101,6 +120,8 @@ uint32_t StripeQueue::GetColumnPosition(uint32_t index) const {
 }
 
 uint32_t StripeQueue::ComputeRank(uint32_t index) const {
+  // The oldest wave holds memory that the next one needs.
+  if (LendsSegment(schedule_)) return GetColumnPosition(index);
   // A single segment runs the lower triangle of the grid stripe by stripe and then the upper one,
   // so user rows are loaded into a cache twice per pass.
   if (grid_.segment_count == 1) return slots_[index].finished_sub_epochs > index ? 1 : 0;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "engine/grid.h"
+#include "engine/lent_segment.h"
 
 namespace dsgd {
 
@@ -24,13 +25,18 @@ class StripeQueue {
   StripeQueue(const Grid& grid, uint32_t segment, size_t thread_count);
 
   // Sets every sub-epoch limit to 0. Each stripe counts as claimed until its first Release.
-  void StartPass(bool rotates);
+  void StartPass(PassSchedule schedule);
 
   // Returns whether the limit has decreased.
   bool SetSubEpochLimit(uint32_t index, uint32_t limit);
   // The first stripe has the parcels of its sub-epochs below `sub_epoch_count`.
   void SetCompleteSubEpochCount(uint32_t sub_epoch_count);
 
+  // Outside the ring, the stripe has the input of its sub-epochs below `sub_epoch_count`. Returns
+  // whether that is more than before.
+  bool SetSuppliedSubEpochCount(uint32_t index, uint32_t sub_epoch_count);
+
+  bool HaveAllBegun() const;
   uint32_t GetReadyCount() const { return ready_count_; }
   uint32_t GetFinishedSubEpochs(uint32_t index) const { return slots_[index].finished_sub_epochs; }
 
@@ -51,6 +57,7 @@ class StripeQueue {
   struct Slot {
     uint16_t finished_sub_epochs = 0;
     uint16_t sub_epoch_limit = 0;
+    uint16_t supplied_sub_epochs = 0;
     StripePhase phase = StripePhase::kNotBegun;
     bool is_claimed = true;
   };
@@ -64,7 +71,7 @@ class StripeQueue {
   const Grid grid_;
   const uint32_t return_sub_epoch_gap_;
   const uint32_t tile_column_count_;
-  bool rotates_ = false;
+  PassSchedule schedule_ = PassSchedule::kNone;
   uint32_t complete_sub_epoch_count_ = 0;
   uint32_t ready_count_ = 0;
   std::vector<Slot> slots_;

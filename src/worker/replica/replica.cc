@@ -31,13 +31,14 @@ Replica::Replica(const ReplicaContext& context, std::shared_ptr<SegmentData> dat
     : context_(context),
       data_(std::move(data)),
       spare_memory_(EstimateSpareMemory(context, *data_, *placement)),
+      // Each update costs packets and wake-ups on other nodes
+      // (journal/measurements/cluster-epoch.md).
+      engine_options_{.blocks_per_update = GetColumnsPerUpdate(data_->grid) *
+                                           static_cast<uint32_t>(data_->stripes.size())},
       engine_(std::make_shared<SegmentEngine>(
           context.options, data_, context.executor,
           [&loop = context.loop, poll = context.request_poll] { loop.Post(poll); },
-          // Each update costs packets and wake-ups on other nodes
-          // (journal/measurements/cluster-epoch.md).
-          EngineOptions{.blocks_per_update = GetColumnsPerUpdate(data_->grid) *
-                                             static_cast<uint32_t>(data_->stripes.size())})),
+          engine_options_)),
       sender_(*data_, GetRowBytes(context.options), context.local_node, spare_memory_.parcel_bytes),
       requester_(data_->grid, data_->segment, ListSourceSegments(*data_), sender_.GetWindow(),
                  context.local_node, context.get_peer_load),
@@ -58,7 +59,7 @@ Replica::Replica(const ReplicaContext& context, std::shared_ptr<SegmentData> dat
 Replica::~Replica() {
   engine_->Stop();
   saver_.reset();
-  ReleaseInBackground(context_.executor, std::move(engine_));
+  ReleaseInBackground(context_.executor, std::pair(std::move(engine_), std::move(lent_)));
 }
 
 void Replica::SetPlacement(std::shared_ptr<const Placement> placement) {
@@ -189,6 +190,7 @@ void Replica::ApplyUpdate(EngineUpdate update) {
   for (Parcel& parcel : update.parcels) sender_.AddParcel(std::move(parcel));
   UpdateFinishedSubEpochs(
       std::exchange(computed_sub_epochs_, std::move(update.finished_sub_epochs)));
+  if (update.lent) lent_ = std::move(update.lent);
   if (!update.report) return;
   statistics_ = Buffer::CopyFrom(update.report->statistics);
   for (size_t index = 0; index < ledger_.size(); ++index) {
@@ -244,6 +246,8 @@ void Replica::TraceProgress(const std::vector<uint32_t>& previous_sub_epochs) co
 void Replica::FollowOrder(const PassOrder& order) {
   const uint32_t index = order.spec.index;
   if (pass_ && (!statistics_ || index != *pass_ + 1)) return;
+  // After the snapshot of a finished pass, the engine is still creating it.
+  if (LendsSegment(schedule_) && !lent_) return;
   if (pass_) ReleaseUnneededData(order.spec);
   if ((order.is_checkpoint || order.spec.is_final) && pass_ && !saver_->HasSaved(index)) {
     saver_->StartStep(order, engine_);
@@ -254,7 +258,8 @@ void Replica::FollowOrder(const PassOrder& order) {
 
 void Replica::StartPass(const PassOrder& order) {
   pass_ = order.spec.index;
-  rotates_ = order.spec.rotates;
+  schedule_ = engine_options_.GetSchedule(order.spec);
+  rotates_ = schedule_ == PassSchedule::kRing;
   encoded_spec_ = order.encoded_spec;
   std::ranges::fill(computed_sub_epochs_, 0);
   finished_sub_epochs_ = computed_sub_epochs_;
@@ -277,6 +282,8 @@ void Replica::StartPass(const PassOrder& order) {
 // Every active replica has finished the previous pass, and later ones start from their snapshots.
 void Replica::ReleaseUnneededData(const PassSpec& next) {
   sender_.StartPass(*pass_);
+  schedule_ = PassSchedule::kNone;
+  lent_.reset();
   std::vector<Buffer> buffers;
   for (StripeData& stripe : data_->stripes) {
     if (!stripe.initial_shard.empty()) buffers.push_back(std::exchange(stripe.initial_shard, {}));
@@ -287,7 +294,14 @@ void Replica::ReleaseUnneededData(const PassSpec& next) {
   if (!buffers.empty()) ReleaseInBackground(context_.executor, std::move(buffers));
 }
 
+void Replica::ReturnColumn(uint32_t index, Buffer packed, const proto::job::StripeEntry& entry) {
+  *ledger_[index].mutable_owners() = entry.owners();
+  engine_->ReturnColumn(index, {std::move(packed), entry.block_count(),
+                                entry.distinct_column_count(), entry.rating_count()});
+}
+
 void Replica::RecordOwner() {
+  if (schedule_ == PassSchedule::kVisits) return;
   const uint32_t owner = GetOwner(*placement_, data_->segment);
   for (size_t index = 0; pass_ && index < ledger_.size(); ++index) {
     auto& spans = *ledger_[index].mutable_owners();
@@ -305,9 +319,10 @@ void Replica::RecordOwner() {
 void Replica::UpdateSubEpochLimits(bool has_lease) {
   if (!pass_ || statistics_) return;
   // Flow control also limits the first stripe, or else columns would accumulate in the segment.
-  std::vector<uint32_t> limits(finished_sub_epochs_.size(),
-                               has_lease ? sender_.GetSubEpochLimit() : 0);
-  for (uint32_t index = 0; IsOwner() && index < limits.size(); ++index) {
+  const uint32_t limit = LendsSegment(schedule_) ? data_->grid.size : sender_.GetSubEpochLimit();
+  std::vector<uint32_t> limits(finished_sub_epochs_.size(), has_lease ? limit : 0);
+  for (uint32_t index = 0; !LendsSegment(schedule_) && IsOwner() && index < limits.size();
+       ++index) {
     limits[index] = std::min(limits[index], lag_rule_.GetLimit(*pass_, index));
     // After a pause, the engine's threads may run before the loop finds the lease expired.
     if (lag_rule_.HasStandbys()) {

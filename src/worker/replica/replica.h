@@ -54,6 +54,13 @@ class Replica {
   void SendAcknowledgements(PeerBatches& batches);
   void FillBatches(PeerBatches& batches) { sender_.FillBatches(batches); }
 
+  // In a pass that lends the segment, it is set from when every stripe has begun until the next
+  // pass is ordered. The two calls below are as in SegmentEngine.
+  const std::shared_ptr<const LentSegment>& GetLentSegment() const { return lent_; }
+  void AddWave(std::shared_ptr<const Wave> wave) { engine_->AddWave(std::move(wave)); }
+  // `entry` has the counts of SolvedColumn, and the workers that trained the column.
+  void ReturnColumn(uint32_t index, Buffer packed, const proto::job::StripeEntry& entry);
+
   // It is false from the installation of a snapshot until the lag rule holds for this replica.
   bool IsCaughtUp() const { return is_caught_up_; }
   // Returns the sub-epochs of `pass` that every stripe has finished.
@@ -92,6 +99,7 @@ class Replica {
   const ReplicaContext& context_;
   const std::shared_ptr<SegmentData> data_;
   const SpareMemory spare_memory_;
+  const EngineOptions engine_options_;
   std::shared_ptr<SegmentEngine> engine_;
   std::shared_ptr<const Placement> placement_;
   ParcelSender sender_;
@@ -102,7 +110,9 @@ class Replica {
 
   // The current pass.
   std::optional<uint32_t> pass_;
-  bool rotates_ = false;
+  bool rotates_ = false;                         // It runs in the ring.
+  PassSchedule schedule_ = PassSchedule::kNone;  // Until the next pass is ordered.
+  std::shared_ptr<const LentSegment> lent_;
   Buffer encoded_spec_;
   std::vector<uint32_t> computed_sub_epochs_;
   // What this replica reports. A standby that is promoted while it is ahead reports its computed

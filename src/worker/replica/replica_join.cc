@@ -94,7 +94,9 @@ std::optional<PassOrder> Replica::InstallSnapshot(const proto::job::Snapshot& sn
   attachments.erase(attachments.begin(), attachment + 2);
   engine_->InstallSnapshot(std::move(attachments));
   if (context_.on_progress) TraceProgress(computed_sub_epochs_);
-  return PassOrder{PassSpec::Decode(encoded_spec_), encoded_spec_};
+  PassOrder order{PassSpec::Decode(encoded_spec_), encoded_spec_};
+  schedule_ = engine_options_.GetSchedule(order.spec);
+  return order;
 }
 
 void Replica::ConfirmJoiners() {

@@ -14,7 +14,7 @@ std::vector<uint32_t> ListClaimedStripes(size_t thread_count, uint32_t column_co
   const Grid grid{.size = 32, .segment_count = 8};
   constexpr uint32_t kFirstSubEpoch = 5;
   StripeQueue queue(grid, 0, thread_count);
-  queue.StartPass(/*rotates=*/true);
+  queue.StartPass(PassSchedule::kRing);
   for (uint32_t index = 0; index < 4; ++index) {
     queue.SetSubEpochLimit(index, grid.size);
     queue.Release(index, StripePhase::kRunning, kFirstSubEpoch + index);
