@@ -180,15 +180,14 @@ TEST_F(EngineDecoderTest, Snapshot) {
 }
 
 // A run may also stall, if a mutation moves a message to another round.
-TEST(WireDecoderTest, IngestPackets) {
-  IngestSpec spec = CreateIngestSpec();
+void MutateIngestPackets(IngestSpec spec, size_t mutation_count) {
   spec.memory_limit_bytes = uint64_t{1} << 30;
   const std::vector<Buffer> initial_shards = TestModel(kOptions.rank, 2, 10).shards;
   size_t packet_count = 0;
   SimulatedIngest clean(spec, 0, initial_shards);
   clean.on_send = [&](Packet&) { ++packet_count; };
   clean.Run();
-  RunMutations(12000, [&](Mutator& mutator) {
+  RunMutations(mutation_count, [&](Mutator& mutator) {
     SimulatedIngest ingest(spec, 0, initial_shards);
     ingest.on_send = [&, countdown = mutator.DrawIndex(packet_count)](Packet& packet) mutable {
       if (countdown-- != 0) return;
@@ -201,6 +200,19 @@ TEST(WireDecoderTest, IngestPackets) {
     ingest.simulator.RunFor(std::chrono::minutes(1));
     if (ingest.failure) throw *ingest.failure;
   });
+}
+
+TEST(WireDecoderTest, IngestPackets) { MutateIngestPackets(CreateIngestSpec(), 9000); }
+
+TEST(WireDecoderTest, IngestPacketsWithOfferedIdsAndRareItems) {
+  std::vector<TestRating> ratings(100);
+  for (uint64_t index = 0; index < ratings.size(); ++index) {
+    ratings[index] = {CreateId(index % 9), fmt::format("{:x>100}", MixBits(index) % 40), 1};
+  }
+  IngestSpec spec = CreateIngestSpec();
+  spec.source = std::make_shared<MemoryInputSource>(ratings, std::vector<TestRating>(), 50);
+  spec.min_item_pairs = 2;
+  MutateIngestPackets(spec, 4000);
 }
 
 }  // namespace

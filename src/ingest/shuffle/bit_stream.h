@@ -4,6 +4,7 @@
 #include <bit>
 #include <cstdint>
 #include <cstring>
+#include <span>
 #include <string_view>
 #include <utility>
 
@@ -14,6 +15,14 @@ namespace dsgd::shuffle {
 inline constexpr uint32_t kMaxFieldBits = 56;
 // Unsigned ids below this limit can be sent as the gaps of an ascending sequence.
 inline constexpr uint64_t kPackedIdLimit = uint64_t{1} << 48;
+
+// Calls visit(index) for each bit of `bitmap` that is set, in ascending order.
+void VisitSetBits(std::span<const uint64_t> bitmap, const auto& visit) {
+  for (uint32_t index = 0; index < bitmap.size(); ++index) {
+    for (uint64_t word = bitmap[index]; word != 0; word &= word - 1)
+      visit(index * 64 + std::countr_zero(word));
+  }
+}
 
 // It overwrites up to 8 bytes past the last field.
 class BitWriter {

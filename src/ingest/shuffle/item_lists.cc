@@ -10,29 +10,133 @@
 namespace dsgd::shuffle {
 namespace {
 
-// A listed count is training_count << 2 | is_old << 1 | has_validation.
 constexpr uint64_t kPackedCountLimit = UINT64_MAX / kPackedIdLimit + 1;
 constexpr uint32_t kCountOrder = 3;
 constexpr size_t kMaxPackedItemBytes = 17;
 
+class ListMerger {
+ public:
+  ListMerger(const SharedIds& shared, uint64_t hash_key)
+      : shared_(shared),
+        hash_key_(hash_key),
+        table_(IndexIds(shared.ids, hash_key)),
+        sums_(shared.ids.size()) {
+    RequireValid(table_.size() == sums_.size(), kIngestSubject, "list of shared ids");
+  }
+
+  void AddList(uint32_t source, std::string_view list) {
+    ByteReader reader(list);
+    ReadSharedItems(source, reader);
+    ByteReader added_items(reader.ReadBytes(reader.ReadUint32()));
+    const uint32_t packed_count = reader.ReadUint32();
+    BitReader bits(reader.GetRemainingBytes());
+    GapCoder ids;
+    for (uint32_t item = 0; item < packed_count; ++item) {
+      AddItem({IdView::FromUnsigned(ids.ReadNext(bits)), bits.ReadNumber(kCountOrder)});
+    }
+    reader.ReadBytes(bits.GetReadByteCount());
+    while (!reader.IsAtEnd()) AddItem(reader.ReadCountedId());
+    while (!added_items.IsAtEnd()) {
+      const CountedId item = added_items.ReadCountedId();
+      const auto index = table_.Find(item.id, item.id.ComputeHash(hash_key_));
+      RequireValid(index.has_value(), kIngestSubject, "added item");
+      sums_[*index].added_count += item.count;
+    }
+    merged_.list_offsets.push_back(merged_.indices.size());
+  }
+
+  MergedItems Finish() {
+    const IdColumn ids = table_.TakeIds();
+    std::vector<uint32_t> ranks(ids.size());
+    merged_.ids.reserve(ids.size());
+    merged_.counts.reserve(ids.size());
+    merged_.added_counts.reserve(ids.size());
+    for (const uint32_t index : SortIds(ids, hash_key_)) {
+      ranks[index] = merged_.ids.size();
+      merged_.ids.Append(ids[index]);
+      merged_.counts.push_back(sums_[index].training_code / ListedCounts::kTrainingUnit);
+      merged_.is_old.push_back((sums_[index].training_code & ListedCounts::kOldFlag) != 0);
+      merged_.added_counts.push_back(sums_[index].added_count);
+    }
+    for (uint32_t& index : merged_.indices) index = ranks[index];
+    return std::move(merged_);
+  }
+
+ private:
+  void ReadSharedItems(uint32_t source, ByteReader& reader) {
+    uint32_t remaining_count = reader.ReadUint32();
+    if (remaining_count == 0) return;
+    const auto bitmap = shared_.bitmaps.find(source);
+    RequireValid(bitmap != shared_.bitmaps.end(), kIngestSubject, "source of shared items");
+    BitReader bits(reader.GetRemainingBytes());
+    VisitSetBits(bitmap->second, [&](uint32_t index) {
+      --remaining_count;
+      const uint64_t code = bits.ReadNumber(kCountOrder + 1);
+      if (code % 2 != 0) sums_[index].added_count += bits.ReadNumber(0);
+      if (code != 0) AddRecord(index, code / 2);
+    });
+    RequireValid(remaining_count == 0, kIngestSubject, "number of shared items");
+    reader.ReadBytes(bits.GetReadByteCount());
+  }
+
+  [[gnu::always_inline]] void AddItem(const CountedId& item) {
+    const uint32_t index = table_.Insert(item.id, item.id.ComputeHash(hash_key_));
+    if (index == sums_.size()) sums_.emplace_back();
+    AddRecord(index, item.count);
+  }
+
+  [[gnu::always_inline]] void AddRecord(uint32_t index, uint64_t training_code) {
+    const uint64_t flags = training_code % ListedCounts::kTrainingUnit;
+    sums_[index].training_code = (sums_[index].training_code + training_code - flags) | flags;
+    merged_.has_validation.push_back(flags & ListedCounts::kValidationFlag);
+    merged_.indices.push_back(index);
+  }
+
+  const SharedIds& shared_;
+  const uint64_t hash_key_;
+  IdTable table_;
+  std::vector<ListedCounts> sums_;  // By index in table_.
+  MergedItems merged_ = {.list_offsets = {0}};
+};
+
 }  // namespace
 
-void ItemListWriter::AppendItem(const IdView& id, uint64_t training_count, bool has_validation,
-                                bool is_old) {
-  const uint64_t count = training_count * 4 + (is_old ? 2 : 0) + (has_validation ? 1 : 0);
-  if (id.kind == IdKind::kUnsigned && id.bits < kPackedIdLimit && count < kPackedCountLimit) {
-    packed_items_.push_back(id.bits * kPackedCountLimit + count);
-  } else {
-    other_items_.AppendCountedId(id, count);
+std::map<uint32_t, std::string_view> IndexPiecesBySource(const Pieces& pieces,
+                                                         uint32_t source_count) {
+  std::map<uint32_t, std::string_view> contents;
+  for (const Buffer& piece : pieces) {
+    ByteReader reader(piece.AsText());
+    const uint32_t source = reader.ReadUint32();
+    RequireValid(
+        source < source_count && contents.emplace(source, reader.GetRemainingBytes()).second,
+        kIngestSubject, "source of a list");
   }
+  return contents;
+}
+
+void ItemListWriter::AppendItem(const IdView& id, ListedCounts counts) {
+  const uint64_t code = counts.training_code;
+  if (id.kind == IdKind::kUnsigned && id.bits < kPackedIdLimit && code < kPackedCountLimit) {
+    packed_items_.push_back(id.bits * kPackedCountLimit + code);
+  } else {
+    other_items_.AppendCountedId(id, code);
+  }
+  if (counts.added_count > 0) added_items_.AppendCountedId(id, counts.added_count);
 }
 
 void ItemListWriter::WriteList(ByteWriter& list) {
+  list.AppendUint32(shared_items_.size());
+  BitWriter bits(list.Reserve(shared_items_.size() * 2 * kMaxPackedItemBytes));
+  for (const auto [training_code, added_count] : shared_items_) {
+    bits.WriteNumber(2 * training_code + (added_count > 0 ? 1 : 0), kCountOrder + 1);
+    if (added_count > 0) bits.WriteNumber(added_count, 0);
+  }
+  list.Commit(bits.GetEnd());
   hwy::VQSort(packed_items_.data(), packed_items_.size(), hwy::SortAscending());
   list.AppendUint32(added_items_.size());
   list.AppendBytes(added_items_.GetBytes());
   list.AppendUint32(packed_items_.size());
-  BitWriter bits(list.Reserve(packed_items_.size() * kMaxPackedItemBytes + other_items_.size()));
+  bits = BitWriter(list.Reserve(packed_items_.size() * kMaxPackedItemBytes + other_items_.size()));
   GapCoder ids;
   for (const uint64_t item : packed_items_) {
     ids.WriteNext(item / kPackedCountLimit, bits);
@@ -41,54 +145,16 @@ void ItemListWriter::WriteList(ByteWriter& list) {
   list.Commit(std::ranges::copy(other_items_.GetBytes(), bits.GetEnd()).out);
 }
 
-MergedItems MergeItemLists(const std::vector<std::string_view>& lists, uint64_t hash_key) {
-  IdTable table;
-  std::vector<uint64_t> counts;  // training_count << 1 | is_old
-  MergedItems merged = {.list_offsets = {0}};
-  const auto add_item = [&](const CountedId& item) __attribute__((always_inline)) {
-    const uint32_t index = table.Insert(item.id, item.id.ComputeHash(hash_key));
-    if (index == counts.size()) counts.push_back(0);
-    counts[index] = (counts[index] + item.count / 4 * 2) | (item.count / 2 % 2);
-    merged.has_validation.push_back(item.count % 2 != 0);
-    merged.indices.push_back(index);
-  };
-  std::vector<std::string_view> added_lists;
-  for (const std::string_view list : lists) {
-    ByteReader reader(list);
-    if (const uint32_t size = reader.ReadUint32(); size > 0)
-      added_lists.push_back(reader.ReadBytes(size));
-    const uint32_t packed_count = reader.ReadUint32();
-    BitReader bits(reader.GetRemainingBytes());
-    GapCoder ids;
-    for (uint32_t item = 0; item < packed_count; ++item) {
-      add_item({IdView::FromUnsigned(ids.ReadNext(bits)), bits.ReadNumber(kCountOrder)});
-    }
-    reader.ReadBytes(bits.GetReadByteCount());
-    while (!reader.IsAtEnd()) add_item(reader.ReadCountedId());
-    merged.list_offsets.push_back(merged.indices.size());
+ItemBucket MergeItemLists(const std::map<uint32_t, std::string_view>& lists,
+                          const SharedIds& shared, uint64_t hash_key) {
+  ListMerger merger(shared, hash_key);
+  ItemBucket bucket;
+  for (const auto [source, list] : lists) {
+    bucket.segments.push_back(source);
+    merger.AddList(source, list);
   }
-  std::vector<uint64_t> added_counts(added_lists.empty() ? 0 : counts.size());
-  for (const std::string_view list : added_lists) {
-    for (ByteReader reader(list); !reader.IsAtEnd();) {
-      const CountedId item = reader.ReadCountedId();
-      const auto index = table.Find(item.id, item.id.ComputeHash(hash_key));
-      RequireValid(index.has_value(), kIngestSubject, "added item");
-      added_counts[*index] += item.count;
-    }
-  }
-  const IdColumn ids = table.TakeIds();
-  std::vector<uint32_t> ranks(ids.size());
-  merged.ids.reserve(ids.size());
-  merged.counts.reserve(ids.size());
-  for (const uint32_t index : SortIds(ids, hash_key)) {
-    ranks[index] = merged.ids.size();
-    merged.ids.Append(ids[index]);
-    merged.counts.push_back(counts[index] / 2);
-    merged.is_old.push_back(counts[index] % 2 != 0);
-    if (!added_counts.empty()) merged.added_counts.push_back(added_counts[index]);
-  }
-  for (uint32_t& index : merged.indices) index = ranks[index];
-  return merged;
+  bucket.items = merger.Finish();
+  return bucket;
 }
 
 }  // namespace dsgd::shuffle

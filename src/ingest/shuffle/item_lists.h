@@ -1,32 +1,61 @@
 // Distributed counting of items. Items are divided into grid.size buckets by hash. A list holds
-// the items of one bucket with their training counts. The lists of all segments are merged on the
+// one worker's items of one bucket with their counts. The lists of all workers are merged on the
 // worker of the stripe that has the bucket's index.
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string_view>
 #include <vector>
 
 #include "base/id.h"
+#include "ingest/shuffle/bundle.h"
 #include "ingest/shuffle/byte_stream.h"
 
 namespace dsgd::shuffle {
 
-// Encodes one list, in any order: a 32-bit size, that many bytes of counted ids for the added
-// pairs, a 32-bit count, that many items as gaps and bit-coded counts, and a counted id for each
-// item whose id or count is too large for that.
+// Returns what ReduceToRange(hash, bucket_count) discards. Within a bucket it ascends with `hash`.
+inline uint64_t GetHashInBucket(uint64_t hash, uint32_t bucket_count) {
+  return hash * bucket_count;
+}
+
+// Returns the content of each piece by its source, the 32-bit worker index that it starts with.
+// Throws kCorruption unless the sources are distinct and below `source_count`.
+std::map<uint32_t, std::string_view> IndexPiecesBySource(const Pieces& pieces,
+                                                         uint32_t source_count);
+
+// One worker's pairs of an item.
+struct ListedCounts {
+  static constexpr uint32_t kValidationFlag = 1;  // It has a validation rating.
+  static constexpr uint32_t kOldFlag = 2;         // It has a training rating that is not recent.
+  static constexpr uint32_t kTrainingUnit = 4;
+
+  uint64_t training_code = 0;  // The training ratings times kTrainingUnit, plus the flags.
+  uint64_t added_count = 0;    // Pairs of RatingGroup::added.
+};
+
+// The ids of a bucket that its worker knows before the lists arrive (item_id_exchange.h).
+struct SharedIds {
+  IdColumn ids;  // In (hash, id) order.
+  // By source: a bitmap over `ids` of the items whose ids its lists may omit.
+  std::map<uint32_t, std::vector<uint64_t>> bitmaps;
+};
+
+// Encodes one list: a 32-bit count and that many shared items as bit-coded counts, a 32-bit size
+// and that many bytes of counted ids for the other items' added pairs, a 32-bit count and that many
+// items as gaps and bit-coded counts, and a counted id for each item whose id or count is too large
+// for that.
 class ItemListWriter {
  public:
-  // The flags are whether the list's owner has a validation rating, and a training rating that is
-  // not recent.
-  void AppendItem(const IdView& id, uint64_t training_count, bool has_validation, bool is_old);
-  // Counts pairs of RatingGroup::added, for an item that is also appended.
-  void AppendAddedPairs(const IdView& id, uint64_t count) {
-    added_items_.AppendCountedId(id, count);
-  }
+  // Call it for none or all of the items in the source's bitmap of SharedIds, in that order. An
+  // item whose counts are 0 is not listed.
+  void AppendSharedItem(ListedCounts counts) { shared_items_.push_back(counts); }
+  // Appends any other item, in any order.
+  void AppendItem(const IdView& id, ListedCounts counts);
   void WriteList(ByteWriter& list);
 
  private:
+  std::vector<ListedCounts> shared_items_;
   std::vector<uint64_t> packed_items_;
   ByteWriter other_items_;
   ByteWriter added_items_;
@@ -34,21 +63,26 @@ class ItemListWriter {
 
 struct MergedItems {
   // Returns the number of the item's pairs in the final model.
-  uint64_t CountPairs(size_t item) const {
-    return counts[item] + (added_counts.empty() ? 0 : added_counts[item]);
-  }
+  uint64_t CountPairs(size_t item) const { return counts[item] + added_counts[item]; }
 
-  IdColumn ids;  // In (hash, id) order.
+  IdColumn ids;  // In (hash, id) order. A shared id may be in no list.
   std::vector<uint64_t> counts;
-  std::vector<uint64_t> added_counts;  // Empty if all are 0.
-  std::vector<bool> is_old;            // In any list.
+  std::vector<uint64_t> added_counts;
+  std::vector<bool> is_old;  // In any list.
   // For each record of the input lists, in order, its index in `ids`.
   std::vector<uint32_t> indices;
-  std::vector<bool> has_validation;  // By record, like `indices`.
-  std::vector<size_t> list_offsets;  // Each input list's range in `indices`.
+  std::vector<uint8_t> has_validation;  // By record, like `indices`.
+  std::vector<size_t> list_offsets;     // Each input list's range in `indices`.
 };
 
-// Throws kCorruption if a list is malformed.
-MergedItems MergeItemLists(const std::vector<std::string_view>& lists, uint64_t hash_key);
+// All items of one bucket. List i of `items` came from the worker segments[i], which ascend.
+struct ItemBucket {
+  MergedItems items;
+  std::vector<uint32_t> segments;
+};
+
+// `lists` are by source. Throws kCorruption if one is malformed.
+ItemBucket MergeItemLists(const std::map<uint32_t, std::string_view>& lists,
+                          const SharedIds& shared, uint64_t hash_key);
 
 }  // namespace dsgd::shuffle

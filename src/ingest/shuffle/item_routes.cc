@@ -343,34 +343,6 @@ class RouteBuilder {
 
 }  // namespace
 
-void SendItemList(const SegmentItems& items, uint32_t bucket, const Grid& grid, uint32_t segment,
-                  const Outbox& outbox) {
-  if (items.GetBucket(bucket).empty()) return;
-  ByteWriter list;
-  list.AppendUint32(segment);
-  items.WriteList(bucket, list);
-  SendPieces({{grid.GetSegment(bucket), bucket, list.GetBytes()}}, outbox);
-}
-
-ItemBucket MergeItemBucket(const Pieces& pieces, const Grid& grid, uint64_t hash_key) {
-  std::vector<std::string_view> lists_by_segment(grid.segment_count);
-  for (const Buffer& piece : pieces) {
-    const uint32_t segment = ByteReader(piece.AsText()).ReadUint32();
-    RequireValid(segment < grid.segment_count && lists_by_segment[segment].empty(), kIngestSubject,
-                 "segment");
-    lists_by_segment[segment] = piece.AsText().substr(sizeof(segment));
-  }
-  ItemBucket bucket;
-  std::vector<std::string_view> lists;
-  for (uint32_t segment = 0; segment < grid.segment_count; ++segment) {
-    if (lists_by_segment[segment].empty()) continue;
-    bucket.segments.push_back(segment);
-    lists.push_back(lists_by_segment[segment]);
-  }
-  bucket.items = MergeItemLists(lists, hash_key);
-  return bucket;
-}
-
 void SendStops(const ItemBucket& items, uint32_t bucket, const Grid& grid, const Partition& columns,
                const HeadSelector& head, const TrainingOptions& options, bool has_evaluation_routes,
                const Outbox& outbox) {

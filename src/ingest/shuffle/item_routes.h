@@ -16,19 +16,6 @@
 
 namespace dsgd::shuffle {
 
-// All items of one bucket. List i of `items` came from segments[i], which ascend.
-struct ItemBucket {
-  MergedItems items;
-  std::vector<uint32_t> segments;
-};
-
-// Sends a segment's list of `bucket` to the bucket's worker.
-void SendItemList(const SegmentItems& items, uint32_t bucket, const Grid& grid, uint32_t segment,
-                  const Outbox& outbox);
-
-// Merges the pieces that SendItemList sent for one bucket. Throws kCorruption.
-ItemBucket MergeItemBucket(const Pieces& pieces, const Grid& grid, uint64_t hash_key);
-
 void SendStops(const ItemBucket& items, uint32_t bucket, const Grid& grid, const Partition& columns,
                const HeadSelector& head, const TrainingOptions& options, bool has_evaluation_routes,
                const Outbox& outbox);

@@ -31,6 +31,10 @@ Pipeline::Pipeline(IngestSpec spec, Executor& executor) : context_(std::move(spe
       {.run = nullptr, .has_exchange = true},  // kReadRound
       {.run = &Pipeline::SumReadTotals, .has_reduction = true},
       {.run = &Pipeline::GroupReceivedRatings, .has_reduction = true},
+      {.run = &Pipeline::Run<OfferItemIds>, .has_exchange = true},
+      {.run = &Pipeline::Run<RequestItemIds>, .has_exchange = true},
+      {.run = &Pipeline::Run<SendItemIds>, .has_exchange = true},
+      {.run = &Pipeline::Run<VerifyItemIds>, .has_reduction = true},
   };
   const std::initializer_list<Round> filter_rounds = {
       {.run = &Pipeline::Run<CountItemPairs>, .has_exchange = true},

@@ -89,8 +89,8 @@ class Pipeline {
   std::shared_ptr<Inbox> merged_inbox_;
   Totals read_totals_;
   std::optional<uint64_t> read_digest_;  // Of what this worker received, on some workers.
-  std::variant<ReceivedRatings, GroupedRatings, CountedItems, PlacedUsers, ListedItems,
-               WeighedItems, RoutedItems, BuiltSegment, SampledSegment, IngestResult>
+  std::variant<ReceivedRatings, GroupedRatings, PlacedUsers, ListedItems, WeighedItems, RoutedItems,
+               BuiltSegment, SampledSegment, IngestResult>
       result_;
 };
 

@@ -34,6 +34,28 @@ class UserRatings {
   }
   size_t GetRatingCount() const { return entries_.size() - removed_count_; }
 
+  // Returns the ratings of `users`, by their position in it. Changes to either object's ratings of
+  // those users may affect the other.
+  UserRatings SelectUsers(std::span<const uint32_t> users) {
+    size_t rating_count = 0;
+    for (const uint32_t user : users) rating_count += GetRatings(user).size();
+    UserRatings result;
+    if (rating_count == 0) return result;
+    // Shared storage lasts as long as either object, which a small part does not justify.
+    if (rating_count < entries_.size() / 8) {
+      for (uint32_t index = 0; index < users.size(); ++index) {
+        const std::span<const ItemValue> ratings = GetRatings(users[index]);
+        std::ranges::copy(ratings, result.AddUser(index, ratings.size()).begin());
+      }
+      return result;
+    }
+    result.ratings_.reserve(users.size());
+    for (const uint32_t user : users) result.ratings_.push_back(GetRatings(user));
+    result.entries_ = entries_.Share();
+    result.removed_count_ = entries_.size() - rating_count;
+    return result;
+  }
+
   template <typename Predicate>
   void RemoveRatingsIf(uint32_t user, Predicate should_remove) {
     const size_t count = std::ranges::remove_if(GetRatings(user), should_remove).size();
@@ -80,7 +102,7 @@ struct RatingGroup {
   }
 };
 
-// The users that stayed after the first shuffle, and those that moved in.
+// The users of one stripe.
 using StripeGroups = std::vector<RatingGroup>;
 
 // The defaults leave the ratings of moved users unchanged.

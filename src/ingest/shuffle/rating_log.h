@@ -42,6 +42,13 @@ class ChunkList {
     return {chunks_[index].entries.data(), chunks_[index].size};
   }
 
+  // Returns a list that keeps the same chunks alive, and allocates from new ones.
+  ChunkList Share() const {
+    ChunkList list = *this;
+    list.chunks_.emplace_back();
+    return list;
+  }
+
   // Takes over the chunks of `other`, in no defined order.
   void Splice(ChunkList other);
 

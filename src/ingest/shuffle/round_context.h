@@ -31,7 +31,7 @@ struct Layout {
 // What the rounds so far have found out. All but the stripes of `layout` and the last member are
 // equal on every worker.
 struct InputFacts {
-  // Chosen from the estimated row count at first, and from the rating count in WeighUsers.
+  // Chosen from the estimated row count at first, and from the rating count in OfferItemIds.
   Layout layout;
   DatasetSummary summary;
   std::string fingerprint;

@@ -7,10 +7,13 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
 
+#include "ingest/shuffle/item_id_exchange.h"
 #include "ingest/shuffle/item_routes.h"
 #include "ingest/shuffle/partitioner.h"
 #include "ingest/shuffle/rating_receiver.h"
@@ -25,12 +28,28 @@ struct ReceivedRatings {
   std::unique_ptr<RatingReceiver> receiver;
 };
 
+// The state of item_id_exchange.h.
+struct ItemExchange {
+  // Returns the dictionary indices of the items whose ids the bucket's worker has been offered.
+  std::span<const uint32_t> GetSharedItems(uint32_t bucket) const {
+    return !is_shared.empty() && is_shared[bucket] != 0 ? order.GetBucket(bucket)
+                                                        : std::span<const uint32_t>();
+  }
+
+  ItemOrder order;
+  std::vector<uint8_t> is_shared;    // By bucket. Empty if none is.
+  std::vector<OfferedItems> offers;  // By own bucket, until they are verified.
+  std::vector<SharedIds> buckets;    // By own bucket, from then on.
+};
+
 // user_rounds.cc
 
 struct GroupedRatings {
   InputFacts facts;
   std::unique_ptr<SharedIdTable> item_table;
-  std::vector<RatingGroup> groups;  // By own stripe of the predicted grid.
+  std::vector<RatingGroup> groups;    // Any division of this worker's users.
+  std::optional<SegmentItems> items;  // Of `groups`, while a round needs them.
+  ItemExchange exchange;
 };
 
 // A partition is empty on a worker that does not need it.
@@ -40,6 +59,7 @@ struct UserStripes {
   std::vector<StripeGroups> groups;    // By own stripe.
   uint64_t max_rating_count = 0;       // Of any user of the input.
   std::vector<Pieces> distant_values;  // By own item bucket, for MeasureItemConcentrations.
+  ItemExchange exchange;
 };
 
 struct PlacedUsers {
@@ -57,18 +77,41 @@ GroupedRatings WeighUsers(GroupedRatings previous, RoundContext& context, RoundI
 PlacedUsers MoveUsers(GroupedRatings previous, RoundContext& context, RoundInput& input,
                       const Outbox& outbox);
 
-// filter_rounds.cc. With min_item_pairs, these run between GroupRatings and WeighUsers.
+// item_id_rounds.cc. These run after GroupRatings.
 
-struct CountedItems {
-  GroupedRatings ratings;
-  std::optional<SegmentItems> items;  // Empty beyond the last segment.
-};
+// Adds the total that OfferItemIds needs.
+void AddPairCount(const RatingGroup& group, RoundContext& context);
+// Sets `ratings.items` if it is empty.
+void CountGroupedItems(GroupedRatings& ratings, RoundContext& context);
+// The round after VerifyItemIds calls it with that round's totals.
+void DropUnsharedBuckets(const Totals& totals, ItemExchange& exchange);
 
-CountedItems CountItemPairs(GroupedRatings previous, RoundContext& context, RoundInput& input,
+// Calls `write` in parallel for each bucket, with a piece that holds this worker's index. If it
+// returns true, the piece goes to the bucket's worker.
+void SendBucketPieces(const Layout& layout, RoundContext& context, const Outbox& outbox,
+                      const std::function<bool(uint32_t bucket, ByteWriter& piece)>& write);
+// Sends ascending indices to each worker in `lists`, with `bucket` as the key.
+void SendIndexLists(const std::map<uint32_t, std::vector<uint32_t>>& lists, uint32_t bucket,
+                    const Outbox& outbox);
+// Returns the `items` at the indices that SendIndexLists has sent in `pieces`, if any.
+std::vector<uint32_t> SelectListedItems(const Pieces& pieces, std::span<const uint32_t> items);
+
+GroupedRatings OfferItemIds(GroupedRatings previous, RoundContext& context, RoundInput& input,
                             const Outbox& outbox);
-CountedItems FindRareItems(CountedItems previous, RoundContext& context, RoundInput& input,
+GroupedRatings RequestItemIds(GroupedRatings previous, RoundContext& context, RoundInput& input,
+                              const Outbox& outbox);
+GroupedRatings SendItemIds(GroupedRatings previous, RoundContext& context, RoundInput& input,
                            const Outbox& outbox);
-GroupedRatings DropRarePairs(CountedItems previous, RoundContext& context, RoundInput& input,
+GroupedRatings VerifyItemIds(GroupedRatings previous, RoundContext& context, RoundInput& input,
+                             const Outbox& outbox);
+
+// filter_rounds.cc. With min_item_pairs, these run between VerifyItemIds and WeighUsers.
+
+GroupedRatings CountItemPairs(GroupedRatings previous, RoundContext& context, RoundInput& input,
+                              const Outbox& outbox);
+GroupedRatings FindRareItems(GroupedRatings previous, RoundContext& context, RoundInput& input,
+                             const Outbox& outbox);
+GroupedRatings DropRarePairs(GroupedRatings previous, RoundContext& context, RoundInput& input,
                              const Outbox& outbox);
 
 // item_rounds.cc
@@ -93,10 +136,9 @@ struct RoutedItems {
   std::optional<Partition> item_partition;
 };
 
-// Counts the items of `stripes`, and sends the list of each bucket to its worker.
-SegmentItems ListSegmentItems(const SharedIdTable& item_table,
-                              std::span<const StripeGroups> stripes, const Layout& layout,
-                              RoundContext& context, const Outbox& outbox);
+// Sends the list of each bucket to its worker.
+void SendItemLists(const SegmentItems& items, const ItemExchange& exchange, const Layout& layout,
+                   RoundContext& context, const Outbox& outbox);
 
 ListedItems ListItems(PlacedUsers previous, RoundContext& context, RoundInput& input,
                       const Outbox& outbox);

@@ -1,157 +1,155 @@
 #include "ingest/shuffle/segment_items.h"
 
+#include <hwy/contrib/sort/vqsort.h>
+
 #include <algorithm>
 #include <atomic>
 #include <ranges>
 #include <utility>
 
-#include "ingest/shuffle/item_lists.h"
-
 namespace dsgd::shuffle {
 namespace {
 
-// Each task counts the items below this index, which include the popular ones, in its own array.
-constexpr size_t kPrivateCountLimit = 2 << 20;
-constexpr size_t kCountPrefetchDistance = 16;
+constexpr size_t kPrefetchDistance = 32;
+constexpr uint32_t kFlagMask = ListedCounts::kValidationFlag | ListedCounts::kOldFlag;
+// A sort key has the dictionary index in these bits, and above them the hash within its bucket.
+constexpr uint64_t kIndexMask = (uint64_t{1} << 30) - 1;
 
 void AddAtomically(uint32_t& counter, uint32_t count) {
   std::atomic_ref(counter).fetch_add(count, std::memory_order_relaxed);
 }
 
-// One task's additions to counts that all tasks share.
-class ItemCounter {
- public:
-  explicit ItemCounter(Array<uint32_t>& shared_counts)
-      : shared_counts_(shared_counts),
-        counts_(Array<uint32_t>::CreateZeroed(std::min(kPrivateCountLimit, shared_counts.size()))) {
-  }
-
-  void AddRatings(std::span<const ItemValue> ratings) {
-    for (const ItemValue rating : ratings) {
-      if (rating.item < kPrivateCountLimit) {
-        ++counts_[rating.item];
-      } else {
-        __builtin_prefetch(&shared_counts_[rating.item], 1);
-        pending_items_.push_back(rating.item);
-      }
-    }
-    if (pending_items_.size() >= 4 * kCountPrefetchDistance) CountPendingItems();
-  }
-
-  void Finish() {
-    CountPendingItems();
-    for (size_t item = 0; item < counts_.size(); ++item) {
-      if (counts_[item] > 0) AddAtomically(shared_counts_[item], counts_[item]);
-    }
-  }
-
- private:
-  void CountPendingItems() {
-    for (const uint32_t item : pending_items_) AddAtomically(shared_counts_[item], 1);
-    pending_items_.clear();
-  }
-
-  Array<uint32_t>& shared_counts_;
-  Array<uint32_t> counts_;
-  std::vector<uint32_t> pending_items_;  // Their shared counters are being prefetched.
-};
+// Calls visit(task, first, end) in parallel, for one range of [0, count) per thread.
+void VisitRanges(Executor& executor, size_t count, const auto& visit) {
+  const size_t task_count = executor.GetThreadCount();
+  RunParallelFor(executor, task_count, [&](size_t task) {
+    visit(task, count * task / task_count, count * (task + 1) / task_count);
+  });
+}
 
 }  // namespace
 
-SegmentItems::SegmentItems(const SharedIdTable& dictionary, std::span<const StripeGroups> stripes,
-                           uint32_t bucket_count, uint64_t hash_key, Executor& executor)
-    : dictionary_(&dictionary),
-      training_counts_(Array<uint32_t>::CreateZeroed(dictionary.GetIndexLimit())),
-      has_validation_(Array<uint8_t>::CreateZeroed(training_counts_.size())) {
-  if (std::ranges::any_of(stripes | std::views::join, [](const RatingGroup& group) {
-        return group.added.GetRatingCount() > 0;
-      })) {
-    added_counts_ = Array<uint32_t>::CreateZeroed(GetIndexLimit());
-  }
-  if (std::ranges::any_of(stripes | std::views::join, [](const RatingGroup& group) {
-        return std::ranges::any_of(group.traits,
-                                   [](UserTraits traits) { return traits.recent_count > 0; });
-      })) {
-    recent_counts_ = Array<uint32_t>::CreateZeroed(GetIndexLimit());
-  }
-  const size_t task_count = std::min(stripes.size(), executor.GetThreadCount());
-  RunParallelFor(executor, task_count,
-                 [&](size_t task) { CountRatings(stripes, task, task_count); });
+SegmentItems::SegmentItems(const SharedIdTable& dictionary,
+                           std::span<const RatingGroup* const> groups, uint32_t bucket_count,
+                           uint64_t hash_key, Executor& executor)
+    : dictionary_(&dictionary), counts_(dictionary.GetIndexLimit()) {
+  CountRatings(groups, executor);
   SortItems(bucket_count, hash_key, executor);
 }
 
-void SegmentItems::CountRatings(std::span<const StripeGroups> stripes, size_t task,
-                                size_t task_count) {
-  ItemCounter training(training_counts_);
-  ItemCounter recent(recent_counts_);
-  for (size_t stripe = task; stripe < stripes.size(); stripe += task_count) {
-    for (const RatingGroup& group : stripes[stripe]) {
+// Each task counts in a byte per item of its own: the low byte of the training code. Only carries
+// go to the shared counts, so few cache lines move between cores.
+void SegmentItems::CountRatings(std::span<const RatingGroup* const> groups, Executor& executor) {
+  VisitRanges(executor, counts_.size(), [&](size_t, size_t first, size_t end) {
+    std::fill(counts_.data() + first, counts_.data() + end, Counts{});
+  });
+  size_t pair_count = 0;
+  for (const RatingGroup* group : groups) pair_count += group->training.GetRatingCount();
+  // The tasks' bytes are at most one per pair.
+  std::vector<Array<uint8_t>> task_codes(
+      std::min({groups.size(), executor.GetThreadCount(), pair_count / (counts_.size() + 1) + 1}));
+  std::atomic<size_t> next_group = 0;
+  RunParallelFor(executor, task_codes.size(), [&](size_t task) {
+    uint8_t* const codes = (task_codes[task] = Array<uint8_t>::CreateZeroed(counts_.size())).data();
+    Counts* const counts = counts_.data();
+    const auto count_pairs = [=](std::span<const ItemValue> pairs, uint32_t flag) {
+      for (const ItemValue pair : pairs) {
+        const uint32_t code = (codes[pair.item] | flag) + ListedCounts::kTrainingUnit;
+        codes[pair.item] = static_cast<uint8_t>(code);
+        if (code > UINT8_MAX) AddAtomically(counts[pair.item].training_code, UINT8_MAX + 1);
+      }
+    };
+    for (size_t index = next_group++; index < groups.size(); index = next_group++) {
+      const RatingGroup& group = *groups[index];
       for (const uint32_t user : group.active_users) {
-        training.AddRatings(group.training.GetRatings(user));
-        recent.AddRatings(group.training.GetRatings(user).first(group.traits[user].recent_count));
-        for (const ItemValue rating : group.added.GetRatings(user)) {
-          AddAtomically(added_counts_[rating.item], 1);
-        }
-        for (const ItemValue rating : group.validation.GetRatings(user)) {
-          const std::atomic_ref flag(has_validation_[rating.item]);
-          if (flag.load(std::memory_order_relaxed) == 0) flag.store(1, std::memory_order_relaxed);
-        }
+        const std::span<const ItemValue> added = group.added.GetRatings(user);
+        for (const ItemValue pair : added) __builtin_prefetch(&counts[pair.item], 1);
+        const std::span<const ItemValue> training = group.training.GetRatings(user);
+        count_pairs(training.first(group.traits[user].recent_count), 0);
+        count_pairs(training.subspan(group.traits[user].recent_count), ListedCounts::kOldFlag);
+        for (const ItemValue pair : group.validation.GetRatings(user))
+          codes[pair.item] |= ListedCounts::kValidationFlag;
+        for (const ItemValue pair : added) AddAtomically(counts[pair.item].added_count, 1);
       }
     }
-  }
-  training.Finish();
-  recent.Finish();
+  });
+  VisitRanges(executor, counts_.size(), [&](size_t, size_t first, size_t end) {
+    for (size_t item = first; item < end; ++item) {
+      uint32_t sum = counts_[item].training_code;
+      for (const Array<uint8_t>& codes : task_codes)
+        sum = (sum + (codes[item] & ~kFlagMask)) | (codes[item] & kFlagMask);
+      counts_[item].training_code = sum;
+    }
+  });
 }
 
 // A counting sort by bucket, with a task for each range of indices, and then a sort of each bucket.
 void SegmentItems::SortItems(uint32_t bucket_count, uint64_t hash_key, Executor& executor) {
-  const size_t task_count = executor.GetThreadCount();
-  const auto visit_rated_items = [&](size_t task, const auto& visit) {
-    const auto end = static_cast<uint32_t>(GetIndexLimit() * (task + 1) / task_count);
-    for (auto item = static_cast<uint32_t>(GetIndexLimit() * task / task_count); item < end;
-         ++item) {
-      if (training_counts_[item] == 0 && has_validation_[item] == 0 && GetAddedCount(item) == 0)
-        continue;
-      visit(item, ReduceToRange(dictionary_->GetId(item).ComputeHash(hash_key), bucket_count));
-    }
+  std::vector positions(executor.GetThreadCount(), std::vector<size_t>(bucket_count));
+  const auto visit_rated_items = [&](const auto& visit) {
+    VisitRanges(executor, counts_.size(), [&](size_t task, size_t first, size_t end) {
+      for (auto item = static_cast<uint32_t>(first); item < end; ++item) {
+        if (!counts_[item].IsRated()) continue;
+        const uint64_t hash = dictionary_->GetId(item).ComputeHash(hash_key);
+        visit(positions[task][ReduceToRange(hash, bucket_count)],
+              (GetHashInBucket(hash, bucket_count) & ~kIndexMask) | item);
+      }
+    });
   };
-  std::vector positions(task_count, std::vector<size_t>(bucket_count));
-  RunParallelFor(executor, task_count, [&](size_t task) {
-    visit_rated_items(task, [&](uint32_t, size_t bucket) { ++positions[task][bucket]; });
-  });
-  bucket_offsets_ = {0};
+  visit_rated_items([](size_t& count, uint64_t /*key*/) { ++count; });
+  order_.offsets = {0};
   for (size_t bucket = 0, position = 0; bucket < bucket_count; ++bucket) {
     for (std::vector<size_t>& counts : positions)
       position += std::exchange(counts[bucket], position);
-    bucket_offsets_.push_back(position);
+    order_.offsets.push_back(position);
   }
-  order_ = Array<uint32_t>(bucket_offsets_.back());
-  RunParallelFor(executor, task_count, [&](size_t task) {
-    visit_rated_items(
-        task, [&](uint32_t item, size_t bucket) { order_[positions[task][bucket]++] = item; });
-  });
+  Array<uint64_t> keys(order_.offsets.back());
+  visit_rated_items([&](size_t& position, uint64_t key) { keys[position++] = key; });
+  order_.indices = Array<uint32_t>(keys.size());
+  uint32_t* const items = order_.indices.data();
   RunParallelFor(executor, bucket_count, [&](size_t bucket) {
-    std::vector<uint32_t> sorted = SortIds(CopyIds(bucket), hash_key);
-    for (uint32_t& item : sorted) item = GetBucket(bucket)[item];
-    std::ranges::copy(sorted, order_.data() + bucket_offsets_[bucket]);
+    const size_t bucket_end = order_.offsets[bucket + 1];
+    size_t first = order_.offsets[bucket];
+    hwy::VQSort(keys.data() + first, bucket_end - first, hwy::SortAscending());
+    for (size_t end = first; first < bucket_end; first = end) {
+      for (; end < bucket_end && (keys[end] ^ keys[first]) <= kIndexMask; ++end)
+        items[end] = keys[end] & kIndexMask;
+      if (end - first == 1) continue;
+      std::ranges::sort(items + first, items + end, {}, [&](uint32_t item) {
+        return std::pair(dictionary_->GetId(item).ComputeHash(hash_key), dictionary_->GetId(item));
+      });
+    }
   });
 }
 
-void SegmentItems::WriteList(uint32_t bucket, ByteWriter& list) const {
-  const std::span<const uint32_t> items = GetBucket(bucket);
-  const IdColumn ids = CopyIds(bucket);
-  ItemListWriter writer;
+std::vector<SegmentItems::Counts> SegmentItems::GatherCounts(
+    std::span<const uint32_t> items) const {
+  std::vector<Counts> counts(items.size());
   for (size_t index = 0; index < items.size(); ++index) {
-    if (index + kCountPrefetchDistance < items.size()) {
-      __builtin_prefetch(&training_counts_[items[index + kCountPrefetchDistance]]);
-      __builtin_prefetch(&has_validation_[items[index + kCountPrefetchDistance]]);
-    }
-    const uint32_t item = items[index];
-    const uint32_t recent_count = item < recent_counts_.size() ? recent_counts_[item] : 0;
-    writer.AppendItem(ids[index], training_counts_[item], has_validation_[item] != 0,
-                      recent_count < training_counts_[item]);
-    if (GetAddedCount(item) > 0) writer.AppendAddedPairs(ids[index], GetAddedCount(item));
+    __builtin_prefetch(&counts_[items[std::min(index + kPrefetchDistance, items.size() - 1)]]);
+    counts[index] = counts_[items[index]];
   }
+  return counts;
+}
+
+void SegmentItems::WriteList(uint32_t bucket, std::span<const uint32_t> shared_items,
+                             ByteWriter& list) const {
+  ItemListWriter writer;
+  std::vector<uint32_t> other_items;
+  const std::span<const uint32_t> items = GetBucket(bucket);
+  auto next_item = items.begin();
+  for (auto shared_item = shared_items.begin(); const Counts counts : GatherCounts(shared_items)) {
+    writer.AppendSharedItem({counts.training_code, counts.added_count});
+    if (counts.IsRated()) {
+      for (; *next_item != *shared_item; ++next_item) other_items.push_back(*next_item);
+      ++next_item;
+    }
+    ++shared_item;
+  }
+  other_items.insert(other_items.end(), next_item, items.end());
+  const IdColumn ids = dictionary_->CopyIds(other_items);
+  for (size_t index = 0; const Counts counts : GatherCounts(other_items))
+    writer.AppendItem(ids[index++], {counts.training_code, counts.added_count});
   writer.WriteList(list);
 }
 

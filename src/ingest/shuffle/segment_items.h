@@ -1,4 +1,4 @@
-// The items that the stripes of one worker have rated, with their counts.
+// The items that the users of one worker have rated, with their counts.
 #pragma once
 
 #include <cstdint>
@@ -7,42 +7,55 @@
 
 #include "base/executor.h"
 #include "ingest/shuffle/byte_stream.h"
+#include "ingest/shuffle/item_lists.h"
 #include "ingest/shuffle/rating_group.h"
 #include "ingest/shuffle/shared_id_table.h"
 
 namespace dsgd::shuffle {
 
+// Dictionary indices by bucket, each bucket in (hash, id) order. Copies share the indices.
+struct ItemOrder {
+  // All buckets of a default order are empty.
+  std::span<const uint32_t> GetBucket(size_t bucket) const {
+    if (offsets.empty()) return {};
+    return {indices.data() + offsets[bucket], indices.data() + offsets[bucket + 1]};
+  }
+
+  Array<uint32_t> indices;
+  std::vector<size_t> offsets;
+};
+
 class SegmentItems {
  public:
-  // Counts the ratings of the active users of `stripes`. `dictionary` must outlive this object.
-  SegmentItems(const SharedIdTable& dictionary, std::span<const StripeGroups> stripes,
+  // Counts the ratings of the active users of `groups`. `dictionary` must outlive this object.
+  SegmentItems(const SharedIdTable& dictionary, std::span<const RatingGroup* const> groups,
                uint32_t bucket_count, uint64_t hash_key, Executor& executor);
 
-  // Returns the dictionary indices of the bucket's rated items, in (hash, id) order.
-  std::span<const uint32_t> GetBucket(size_t bucket) const {
-    return {order_.data() + bucket_offsets_[bucket], order_.data() + bucket_offsets_[bucket + 1]};
-  }
-  size_t GetIndexLimit() const { return training_counts_.size(); }
+  // These have the rated items.
+  const ItemOrder& GetOrder() const { return order_; }
+  std::span<const uint32_t> GetBucket(size_t bucket) const { return order_.GetBucket(bucket); }
+  size_t GetIndexLimit() const { return counts_.size(); }
 
-  // Appends those items to `list` with an ItemListWriter.
-  void WriteList(uint32_t bucket, ByteWriter& list) const;
-  IdColumn CopyIds(size_t bucket) const { return dictionary_->CopyIds(GetBucket(bucket)); }
+  // Appends the bucket's items to `list` with an ItemListWriter. The receiver knows the ids of
+  // `shared_items`, which are in (hash, id) order and need not be rated.
+  void WriteList(uint32_t bucket, std::span<const uint32_t> shared_items, ByteWriter& list) const;
 
  private:
-  uint32_t GetAddedCount(uint32_t item) const {
-    return item < added_counts_.size() ? added_counts_[item] : 0;
-  }
-  void CountRatings(std::span<const StripeGroups> stripes, size_t task, size_t task_count);
+  // A worker has below 2^30 users, so the counts fit.
+  struct Counts {
+    bool IsRated() const { return training_code != 0 || added_count != 0; }
+
+    uint32_t training_code;  // As in ListedCounts.
+    uint32_t added_count;
+  };
+
+  void CountRatings(std::span<const RatingGroup* const> groups, Executor& executor);
   void SortItems(uint32_t bucket_count, uint64_t hash_key, Executor& executor);
+  std::vector<Counts> GatherCounts(std::span<const uint32_t> items) const;
 
   const SharedIdTable* dictionary_;
-  // By dictionary index.
-  Array<uint32_t> training_counts_;
-  Array<uint8_t> has_validation_;
-  Array<uint32_t> recent_counts_;  // Empty if all are 0.
-  Array<uint32_t> added_counts_;   // Empty if all are 0.
-  Array<uint32_t> order_;
-  std::vector<size_t> bucket_offsets_;
+  Array<Counts> counts_;  // By dictionary index.
+  ItemOrder order_;
 };
 
 }  // namespace dsgd::shuffle

@@ -83,6 +83,7 @@ class SharedIdTable {
   uint64_t GetMinTextByteCount() const { return filled_text_bytes_; }
 
   // The following must not run concurrently with InsertAll.
+  bool HasText() const { return text_bytes_ > 0; }
   uint32_t GetIndexLimit() const { return index_limit_; }
   bool IsUsed(uint32_t index) const { return entries_[index].is_used; }
   IdView GetId(uint32_t index) const {

@@ -58,6 +58,7 @@ void MergeTotals(const Totals& totals, Totals& sum) {
   MergeValueBins(totals.value_bins(), *sum.mutable_value_bins());
   MergeConcentrations(totals.concentrations(), *sum.mutable_concentrations());
   sum.mutable_stripes()->MergeFrom(totals.stripes());
+  sum.mutable_unshared_buckets()->MergeFrom(totals.unshared_buckets());
   MergeGroupCounts(totals, sum);
   MergeCharts(totals.charts(), *sum.mutable_charts());
   MergeCountHistograms(totals.item_count_histogram(), *sum.mutable_item_count_histogram());

@@ -1,6 +1,7 @@
 // The rounds that bring each user's merged ratings to its stripe.
 #include <algorithm>
-#include <mutex>
+#include <map>
+#include <ranges>
 #include <utility>
 
 #include "gate/pair_sample.h"
@@ -14,57 +15,71 @@
 namespace dsgd::shuffle {
 namespace {
 
-// The users that come to a stripe from other stripes of its worker, and keep their item indices.
-struct LocalArrivals {
-  void AddUser(const RatingGroup& source, uint32_t user) {
-    const std::lock_guard lock(mutex);
-    const uint32_t index = group.active_users.emplace_back(group.users.size());
-    group.users.Append(source.users[user]);
-    group.traits.push_back(source.traits[user]);
-    for (const auto role : {&RatingGroup::training, &RatingGroup::validation, &RatingGroup::refit,
-                            &RatingGroup::added}) {
-      const std::span<const ItemValue> ratings = (source.*role).GetRatings(user);
-      std::ranges::copy(ratings, (group.*role).AddUser(index, ratings.size()).begin());
-    }
-  }
-
-  std::mutex mutex;
-  RatingGroup group;
-};
-
-// Moves the users that do not belong to `own_stripe`, and removes them from the active users.
-void MoveGroupUsers(const Layout& layout, const UserStripes& users, uint64_t hash_key,
-                    RatingGroup& group, std::optional<size_t> own_stripe,
-                    std::span<LocalArrivals> arrivals, const Outbox& outbox) {
-  RecordWriter writer(layout.grid, outbox);
+void WriteUser(const RatingGroup& group, uint32_t user, uint32_t stripe,
+               const SharedIdTable& item_table, RecordWriter& writer) {
+  const auto append_pairs = [&](ValueKind value_kind, std::span<const ItemValue> pairs) {
+    writer.AppendUser(stripe, group.users[user], value_kind, pairs,
+                      [&](uint32_t item) { return item_table.GetId(item); });
+  };
+  const UserTraits traits = group.traits[user];
+  const std::span<const ItemValue> training = group.training.GetRatings(user);
+  append_pairs(kRecentRow, training.first(traits.recent_count));
+  append_pairs(kWholeRow, training.subspan(traits.recent_count));
+  if (const ItemValue name = {traits.group, 0}; traits.group != UserTraits::kNoGroup)
+    append_pairs(kGroupSeries, std::span(&name, 1));
+  append_pairs(kRefitSeries, group.refit.GetRatings(user));
+  // A pair may have an entry with the value 0 too, which must not be summed with the other.
   std::vector<ItemValue> zero_pairs;
   std::vector<ItemValue> nonzero_pairs;
-  const auto get_item_id = [&](uint32_t item) { return users.item_table->GetId(item); };
-  std::erase_if(group.active_users, [&](uint32_t user) {
+  for (const ItemValue pair : group.validation.GetRatings(user))
+    (pair.value == 0 ? zero_pairs : nonzero_pairs).push_back(pair);
+  append_pairs(kNeutralSeries, zero_pairs);
+  append_pairs(kValidationSeries, nonzero_pairs);
+}
+
+// Returns a group of `users`, with their item indices.
+RatingGroup ExtractUsers(RatingGroup& source, std::span<const uint32_t> users) {
+  RatingGroup group;
+  for (const uint32_t user : users) {
+    group.active_users.push_back(group.users.size());
+    group.users.Append(source.users[user]);
+    group.traits.push_back(source.traits[user]);
+  }
+  for (const auto role : {&RatingGroup::training, &RatingGroup::validation, &RatingGroup::refit,
+                          &RatingGroup::added}) {
+    group.*role = (source.*role).SelectUsers(users);
+  }
+  return group;
+}
+
+// Sends the users of `group` whose stripes are on other workers. Returns the others by own stripe.
+std::map<uint32_t, RatingGroup> DivideGroup(RatingGroup group, const Layout& layout,
+                                            const UserStripes& users, uint64_t hash_key,
+                                            const Outbox& outbox) {
+  RecordWriter writer(layout.grid, outbox);
+  std::map<uint32_t, std::vector<uint32_t>> stripe_users;
+  for (const uint32_t user : group.active_users) {
     const IdView id = group.users[user];
     const uint32_t stripe = users.partition->GetPart(id, id.ComputeHash(hash_key));
-    if (stripe == own_stripe) return false;
     if (const uint32_t index = stripe - layout.first_stripe; index < layout.stripe_count) {
-      arrivals[index].AddUser(group, user);
-      return true;
+      stripe_users[index].push_back(user);
+    } else {
+      WriteUser(group, user, stripe, *users.item_table, writer);
     }
-    const UserTraits traits = group.traits[user];
-    const std::span<ItemValue> training = group.training.GetRatings(user);
-    writer.AppendUser(stripe, id, kRecentRow, training.first(traits.recent_count), get_item_id);
-    writer.AppendUser(stripe, id, kWholeRow, training.subspan(traits.recent_count), get_item_id);
-    if (const ItemValue name = {traits.group, 0}; traits.group != UserTraits::kNoGroup)
-      writer.AppendUser(stripe, id, kGroupSeries, std::span(&name, 1), get_item_id);
-    writer.AppendUser(stripe, id, kRefitSeries, group.refit.GetRatings(user), get_item_id);
-    // A pair may have an entry with the value 0 too, which must not be summed with the other.
-    zero_pairs.clear();
-    nonzero_pairs.clear();
-    for (const ItemValue pair : group.validation.GetRatings(user))
-      (pair.value == 0 ? zero_pairs : nonzero_pairs).push_back(pair);
-    writer.AppendUser(stripe, id, kNeutralSeries, std::span(zero_pairs), get_item_id);
-    writer.AppendUser(stripe, id, kValidationSeries, std::span(nonzero_pairs), get_item_id);
-    return true;
-  });
+  }
   writer.Flush();
+  // A stripe that has most of the users takes the group itself.
+  const auto main_stripe = std::ranges::find_if(stripe_users, [&](const auto& entry) {
+    return 2 * entry.second.size() > group.active_users.size();
+  });
+  std::map<uint32_t, RatingGroup> parts;
+  for (auto entry = stripe_users.begin(); entry != stripe_users.end(); ++entry) {
+    if (entry != main_stripe) parts[entry->first] = ExtractUsers(group, entry->second);
+  }
+  if (main_stripe == stripe_users.end()) return parts;
+  group.active_users = std::move(main_stripe->second);
+  parts[main_stripe->first] = std::move(group);
+  return parts;
 }
 
 std::optional<RowTime> ToKnownTime(RowTime time) {
@@ -78,7 +93,6 @@ void AddGroupTotals(const RatingGroup& group, const GroupedRatings& ratings,
   Totals totals =
       CountValues(context.spec.options.objective, ratings.facts.summary.has_rating_weights, group);
   CountGroupUsers(group, *ratings.item_table, totals);
-  totals.set_rating_count(group.input_pair_count);
   totals.set_training_count(group.training.GetRatingCount());
   totals.set_held_out_count(group.evaluated_pair_count);
   totals.set_overlapping_validation_pair_count(group.overlapping_validation_pair_count);
@@ -124,7 +138,7 @@ GroupedRatings GroupRatings(ReceivedRatings previous, RoundContext& context, Rou
   result.groups.resize(facts.layout.stripe_count);
   context.RunParallel(facts.layout.stripe_count, [&](size_t index) {
     result.groups[index] = receiver.GetStore().TakeGroup(index, rules);
-    if (!context.FiltersItems()) AddGroupTotals(result.groups[index], result, context);
+    AddPairCount(result.groups[index], context);
   });
   facts.local_item_text_bytes = result.item_table->ComputeMeanTextBytes();
   return result;
@@ -134,8 +148,7 @@ GroupedRatings WeighUsers(GroupedRatings previous, RoundContext& context, RoundI
                           const Outbox& outbox) {
   GroupedRatings result = std::move(previous);
   InputFacts& facts = result.facts;
-  facts.summary.rating_count = input.totals.rating_count();
-  facts.summary.duplicate_count = facts.summary.input_row_count - facts.summary.rating_count;
+  DropUnsharedBuckets(input.totals, result.exchange);
   facts.summary.training_count = input.totals.training_count();
   // Every held-out pair counts as unknown until the stripes are built.
   facts.held_out_count = facts.summary.unknown_validation_count = input.totals.held_out_count();
@@ -157,10 +170,6 @@ GroupedRatings WeighUsers(GroupedRatings previous, RoundContext& context, RoundI
                 context.spec.options.validation_fraction, facts.summary.rating_count);
   }
   facts.summary.groups = SummarizeGroups(input.totals);
-  const uint32_t predicted_grid_size = facts.layout.grid.size;
-  facts.layout = Layout::Choose(context.spec, facts.summary.rating_count);
-  facts.summary.grid_size = facts.layout.grid.size;
-  facts.moves_all_users = facts.layout.grid.size != predicted_grid_size;
   facts.value_bins = input.totals.value_bins();
   facts.summary.small_value_count = input.totals.small_value_count();
   if (context.ClipsOutliers()) {
@@ -196,6 +205,7 @@ PlacedUsers MoveUsers(GroupedRatings previous, RoundContext& context, RoundInput
   InputFacts& facts = result.facts;
   UserStripes& users = result.users;
   users.item_table = std::move(previous.item_table);
+  users.exchange = std::move(previous.exchange);
   users.distant_values = input.TakePieces(facts.layout);
   if (context.HasCharts(facts)) {
     context.RunParallel(facts.layout.stripe_count, [&](size_t index) {
@@ -221,19 +231,13 @@ PlacedUsers MoveUsers(GroupedRatings previous, RoundContext& context, RoundInput
   users.partition.emplace(weights, facts.layout.grid.size, context.GetKey(Side::kUsers),
                           context.spec.options.partitioning);
   users.groups.resize(facts.layout.stripe_count);
-  std::vector<LocalArrivals> arrivals(facts.layout.stripe_count);
-  context.RunParallel(previous.groups.size(), [&](size_t index) {
-    RatingGroup group = std::move(previous.groups[index]);
-    MoveGroupUsers(facts.layout, users, context.GetKey(Side::kUsers), group,
-                   !facts.moves_all_users ? std::optional<size_t>(facts.layout.first_stripe + index)
-                                          : std::nullopt,
-                   arrivals, outbox);
-    if (!group.active_users.empty()) users.groups[index].push_back(std::move(group));
+  std::vector<std::map<uint32_t, RatingGroup>> parts(previous.groups.size());
+  context.RunParallel(parts.size(), [&](size_t index) {
+    parts[index] = DivideGroup(std::move(previous.groups[index]), facts.layout, users,
+                               context.GetKey(Side::kUsers), outbox);
   });
-  for (size_t index = 0; index < arrivals.size(); ++index) {
-    RatingGroup& group = arrivals[index].group;
-    if (!group.active_users.empty()) users.groups[index].push_back(std::move(group));
-  }
+  for (auto& [index, group] : parts | std::views::join)
+    users.groups[index].push_back(std::move(group));
   return result;
 }
 

@@ -268,12 +268,13 @@ TEST(SplitDispatcherTest, GivesMostSplitsToTheWorkersThatAsk) {
 TEST(ItemListTest, SumsCountsBeyond32Bits) {
   ByteWriter list;
   ItemListWriter writer;
-  writer.AppendItem(IdView::FromUnsigned(5), 3'000'000'000, false, true);
-  writer.AppendItem(IdView::FromText("hit"), 25'000'000'000, true, false);
-  writer.AppendItem(IdView::FromUnsigned(kPackedIdLimit - 1), 32767, true, true);
-  writer.AppendItem(IdView::FromUnsigned(0), 0, true, false);
+  constexpr uint64_t kUnit = ListedCounts::kTrainingUnit;
+  writer.AppendItem(IdView::FromUnsigned(5), {3'000'000'000 * kUnit + ListedCounts::kOldFlag});
+  writer.AppendItem(IdView::FromText("hit"), {25'000'000'000 * kUnit});
+  writer.AppendItem(IdView::FromUnsigned(kPackedIdLimit - 1), {32768 * kUnit - 1});
+  writer.AppendItem(IdView::FromUnsigned(0), {ListedCounts::kValidationFlag});
   writer.WriteList(list);
-  EXPECT_THAT(MergeItemLists({list.GetBytes(), list.GetBytes()}, 1).counts,
+  EXPECT_THAT(MergeItemLists({{0, list.GetBytes()}, {1, list.GetBytes()}}, {}, 1).items.counts,
               testing::UnorderedElementsAre(6'000'000'000, 50'000'000'000, 65534, 0));
 }
 
