@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/error.h"
+#include "base/hash.h"
 #include "io/time_parser.h"
 
 namespace dsgd {
@@ -35,6 +36,11 @@ void MergeTimeEvidence(const TimeEvidence& evidence, TimeEvidence& sum) {
 }
 
 }  // namespace
+
+void AddTimeEvidence(const TimeEvidence& times, ContentEvidence& evidence) {
+  const std::string key = times.option_name() + times.location();
+  (*evidence.mutable_times_by_input())[HashBytes(key.data(), key.size(), 0)] = times;
+}
 
 void MergeContentEvidence(const ContentEvidence& evidence, ContentEvidence& sum) {
   for (const auto& [key, times] : evidence.times_by_input()) {

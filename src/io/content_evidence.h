@@ -11,6 +11,9 @@ namespace dsgd {
 
 using proto::input::ContentEvidence;
 
+// `evidence` has no times of the same input yet.
+void AddTimeEvidence(const proto::input::TimeEvidence& times, ContentEvidence& evidence);
+
 // The order of calls does not affect `sum`.
 void MergeContentEvidence(const ContentEvidence& evidence, ContentEvidence& sum);
 

@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "base/proto.h"
 #include "io/arrow_library.h"
+#include "io/input_partitions.h"
 #include "io/synthetic/synthetic_source.h"
 #include "model/objectives/objective.h"
 #include "model/recent_popularity.h"
@@ -72,8 +73,8 @@ void AppendSplits(const InputListing& other, void (SplitDescriptor::*set_flag)(b
 PairRules GetPairRules(const SourceSpec& spec) {
   const InputOptions& options = spec.options;
   PairRules rules = {ParseHalfLife(options), options.min_user_pairs, options.until.has_value()};
+  const TimeWindow window = rules.window = TimeWindow::FromOptions(options);
   if (!options.until && !options.validation_after) return rules;
-  const TimeWindow window = TimeWindow::FromOptions(options);
   if (IsValidatedByRanking(spec.objective)) {
     rules.recent_since =
         std::min(window.until, window.validation_after) - kRecentDayCount * kMicrosecondsPerDay;
@@ -107,6 +108,7 @@ class CombinedSource : public InputSource {
                                  !ParseSyntheticSpec(options.inputs[0], spec_.objective).HasDays();
     if (!options.ratings.inputs.empty()) AddRatingSplits(listing);
     if (!options.user_groups.empty()) AddGroupSplits(listing);
+    AssignPartitions(options, spec_.objective, listing);
     return listing;
   }
 
@@ -163,7 +165,8 @@ class CombinedSource : public InputSource {
     });
     // The table must not change the type of the model's ids.
     return {.skipped_row_count = summary.skipped_row_count,
-            .first_skip_reason = summary.first_skip_reason};
+            .first_skip_reason = summary.first_skip_reason,
+            .depends_on_other_files = summary.depends_on_other_files};
   }
 
   const SourceSpec spec_;

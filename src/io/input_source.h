@@ -44,8 +44,19 @@ inline double CombinePlaysAndRatings(double play_sum, double rating_sum) {
 
 struct InputSplit {
   bool is_validation = false;
-  uint64_t estimated_row_count = 0;  // For balancing and early memory checks only.
-  std::string descriptor;            // Private to the source; valid on every node.
+  uint64_t estimated_row_count = 0;   // For balancing and early memory checks only.
+  std::string descriptor;             // Private to the source; valid on every node.
+  std::optional<uint32_t> partition;  // An index in InputListing::partitions.
+};
+
+// Splits whose rows are cached together (input_partitions.h).
+struct InputPartition {
+  // Equal keys mean equal rows and summaries, as far as SplitSummary::window_range permits.
+  std::string key;
+  std::string layout_location;  // As in the times of the content evidence. It is not in the key.
+  bool is_validation = false;
+  bool is_rating = false;
+  bool is_group = false;
 };
 
 // The InputOptions that ingest applies, because they depend on the rows of all splits.
@@ -57,6 +68,7 @@ struct PairRules {
   std::optional<RowTime> recent_since;
   // With groups: the start of the last day before `until`, or else of the validation rows.
   std::optional<RowTime> newest_since;
+  TimeWindow window;  // The source applies it to the rows that it reads.
 };
 
 struct InputListing {
@@ -64,6 +76,7 @@ struct InputListing {
   std::string ComputeVersion() const;
 
   std::vector<InputSplit> splits;
+  std::vector<InputPartition> partitions;  // The newest first, as far as their names show.
   // Changes if a file is added, removed or modified.
   std::string fingerprint;
   // Every file has a version (sources/file_version.h), so an equal result of ComputeVersion means
@@ -90,6 +103,8 @@ struct SplitSummary {
   bool has_float_users = false;
   bool has_float_items = false;
   std::string content_evidence;  // Encoded; see content_evidence.h.
+  WindowRange window_range;
+  bool depends_on_other_files = false;  // As a CSV part does that has no header of its own.
 };
 
 // Thread-safe; the methods block, so call them from executor tasks. They throw kInvalidInput with

@@ -1,6 +1,7 @@
 // The times of input rows, and the window that selects rows by them.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
@@ -31,6 +32,30 @@ struct TimeWindow {
   RowTime since = INT64_MIN;
   RowTime until = INT64_MAX;
   RowTime validation_after = INT64_MAX;
+};
+
+// Time windows that select the same rows of a split as the one with which it was read.
+struct WindowRange {
+  // Adds rows from `first` to `last` that `window` selects, or that are all outside it.
+  void AddRows(const TimeWindow& window, RowTime first, RowTime last) {
+    if (last < window.since) {
+      min_since = window.since;
+    } else if (first >= window.until) {
+      max_until = window.until;
+    } else {
+      first_time = std::min(first_time, first);
+      last_time = std::max(last_time, last);
+    }
+  }
+  bool Contains(const TimeWindow& window) const {
+    return window.since >= min_since && window.since <= first_time && window.until > last_time &&
+           window.until <= max_until;
+  }
+
+  RowTime min_since = INT64_MIN;
+  RowTime max_until = INT64_MAX;
+  RowTime first_time = INT64_MAX;  // Of the selected rows, malformed ones included.
+  RowTime last_time = INT64_MIN;
 };
 
 }  // namespace dsgd

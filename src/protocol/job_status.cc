@@ -73,6 +73,7 @@ void to_json(Json& json, const JobStatus& status) {
       group.update(counts);
     }
     json["dataset"].erase("pair_sample");
+    json["dataset"]["reused_partition_count"] = status.reused_partition_count;
   }
   if (status.comparison) json["comparison"] = *status.comparison;
   if (status.submission) json["checks"] = status.checks;

@@ -441,6 +441,7 @@ void JobQueue::CreateRun(const std::string& stored_state) {
   finished_run_.reset();
   const Job& job = queue_.front();
   JobRunSpec spec{.job_id = job.id,
+                  .model = job.request.model,
                   .options = job.request.options,
                   .input = job.request.input,
                   .replica_count = job.request.replica_count,

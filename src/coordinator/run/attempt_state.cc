@@ -52,6 +52,7 @@ RunState RecordIngestResult(const JobRunSpec& spec, const RunState& state,
   next.set_summary_json(first_status.summary_json());
   next.set_fingerprint(first_status.fingerprint());
   next.set_content_digest(first_status.content_digest());
+  next.set_reused_partition_count(first_status.reused_partition_count());
   Placement& placement = *next.mutable_placement();
   const std::vector<SlotHost> hosts = ListSlotHosts(placement);
   placement.set_slot_count(static_cast<uint32_t>(hosts.size()));
@@ -61,6 +62,7 @@ RunState RecordIngestResult(const JobRunSpec& spec, const RunState& state,
     AddFirstOwner(placement, hosts[slot].node);
   }
   RecordDataset(workers, next);
+  next.mutable_dataset()->set_partition_count(first_status.partition_count());
   next.mutable_dataset()->set_max_stripe_count(grid.GetMaxStripeCount());
   return next;
 }

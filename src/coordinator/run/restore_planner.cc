@@ -290,6 +290,8 @@ class RestorePlanner {
   // as after a failure.
   NewPlacement PlaceSegments() const {
     RunState next = state_;
+    if (MayLoadOtherJobsSegments(spec_, state_))
+      next.set_reused_partition_count(next.dataset().partition_count());
     next.set_summary_json(next.dataset().summary_json());
     next.set_fingerprint(next.dataset().fingerprint());
     next.set_content_digest(next.dataset().content_digest());

@@ -30,6 +30,8 @@ proto::job::RunDefinition DefineRun(const JobRunSpec& spec, const RunState& stat
   if (state.timer() != RunState::INGEST || ListSlotHosts(placement).empty()) return definition;
   if (placement.generation() == 0) *definition.mutable_restore() = state.restore();
   definition.set_input_json(Json(spec.input).dump());
+  definition.set_model(spec.model);
+  definition.set_reuses_partitions(spec.reuses_segments);
   definition.mutable_ingest_nodes()->Assign(placement.nodes().begin(),
                                             placement.nodes().begin() + node_count);
   definition.set_expected_fingerprint(state.fingerprint());

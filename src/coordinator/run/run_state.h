@@ -28,6 +28,7 @@ inline constexpr Duration kProgressTimeout = std::chrono::minutes(10);
 // Identical for every leader that runs the job.
 struct JobRunSpec {
   std::string job_id;
+  std::string model;
   TrainingOptions options;
   InputOptions input;
   uint32_t replica_count = 3;

@@ -84,6 +84,7 @@ JobStatus DescribeRun(const RunState& state, const WorkerView& workers,
   JobStatus status{.state = kStatesByTimer.at(state.timer())};
   const DatasetSummary summary = ParseSummary(state);
   if (!state.summary_json().empty()) status.dataset = summary;
+  status.reused_partition_count = state.reused_partition_count();
   if (!state.progress_json().empty()) ParseJsonText(state.progress_json()).get_to(status.progress);
   status.progress.epochs_committed = state.epochs_committed();
   status.max_sub_epochs_repeated = counters.GetMaxRepeatedSubEpochs(state);

@@ -408,7 +408,10 @@ SplitSummary ReadCsvRange(const InputFile& file, const ReadRequest& request,
   }
   const CsvLayoutDetector detector(head, request);
   if (!detector.HasHeader()) CheckPreviousHeader(request, roots);
-  return CsvRangeReader(file, detector.ApplyLayout(request.split.layout()), request).Read();
+  SplitSummary summary =
+      CsvRangeReader(file, detector.ApplyLayout(request.split.layout()), request).Read();
+  summary.depends_on_other_files = !detector.HasHeader() && request.split.layout().has_names();
+  return summary;
 }
 
 }  // namespace dsgd

@@ -179,6 +179,15 @@ void plugin::ListFileSplits(const std::vector<std::string>& inputs, bool is_vali
         *descriptor.mutable_list_entry() = *entry;
       }
       *descriptor.mutable_layout() = layout;
+      descriptor.set_input_directory_size(input.directory.empty() && !input.is_dataset
+                                              ? file.path().size()
+                                              : input.directory.size());
+      if (const auto& key = spec.options.time_column;
+          key && !layout.location().empty() && layout.column_indexes(kTimeRole) == kNoColumn) {
+        const LayoutRequest request = {file.path(), spec.options, spec.objective,
+                                       input.FindListEntry(file.path())};
+        descriptor.set_time_key(FindPartitionValue(request, *key).value_or(""));
+      }
       if (!layout.separator().empty() && layout.has_names()) {
         descriptor.mutable_previous_locations()->Assign(previous_locations.begin(),
                                                         previous_locations.end());

@@ -384,15 +384,15 @@ std::optional<std::vector<RowTime>> ParquetColumn::TryGetTimes(TimeParser& parse
   return times;
 }
 
-bool ParquetColumn::IsRowGroupOutside(int group_index, const TimeWindow& window,
-                                      TimeParser& parser) {
-  if (kind_ != Kind::kTime && kind_ != Kind::kSigned) return false;
+std::optional<std::array<RowTime, 2>> ParquetColumn::FindTimeBounds(int group_index,
+                                                                    TimeParser& parser) {
+  if (kind_ != Kind::kTime && kind_ != Kind::kSigned) return std::nullopt;
   const auto group = reader_.parquet_reader()->metadata()->RowGroup(group_index);
   const auto statistics = group->ColumnChunk(column_index_)->statistics();
   std::array<std::shared_ptr<arrow::Scalar>, 2> bounds;
   if (!statistics || !statistics->HasMinMax() || statistics->null_count() > 0 ||
       !parquet::arrow::StatisticsAsScalars(*statistics, &bounds[0], &bounds[1]).ok()) {
-    return false;
+    return std::nullopt;
   }
   std::array<RowTime, 2> times{};
   std::array<int64_t, 2> numbers{};
@@ -400,12 +400,12 @@ bool ParquetColumn::IsRowGroupOutside(int group_index, const TimeWindow& window,
     SetBatch(*GetValueOrThrow(
         arrow::MakeArrayFromScalar(*bounds[index], 1, arrow::system_memory_pool()), location_));
     const auto time = GetTime(0, parser);
-    if (!time) return false;
+    if (!time) return std::nullopt;
     times[index] = *time;
     numbers[index] = static_cast<int64_t>(numbers_[0]);
   }
-  return (HoldsTimes() || parser.IsMonotonic(numbers[0], numbers[1])) &&
-         !window.Overlaps(times[0], times[1]);
+  if (!HoldsTimes() && !parser.IsMonotonic(numbers[0], numbers[1])) return std::nullopt;
+  return times;
 }
 
 }  // namespace dsgd

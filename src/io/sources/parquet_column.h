@@ -5,6 +5,7 @@
 #include <parquet/arrow/reader.h>
 #include <parquet/arrow/schema.h>
 
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -67,9 +68,9 @@ class ParquetColumn {
   std::optional<std::vector<float>> TryGetValues() const;
   std::optional<std::vector<RowTime>> TryGetTimes(TimeParser& parser) const;
 
-  // Returns whether the row group's statistics put all of its times outside `window`. It replaces
+  // Returns the first and the last time of the row group, if its statistics have them. It replaces
   // the last batch.
-  bool IsRowGroupOutside(int group_index, const TimeWindow& window, TimeParser& parser);
+  std::optional<std::array<RowTime, 2>> FindTimeBounds(int group_index, TimeParser& parser);
 
  private:
   enum class Kind : uint8_t { kSigned, kUnsigned, kFloat, kDecimal, kBytes, kTime };

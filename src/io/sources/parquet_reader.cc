@@ -207,10 +207,9 @@ class RowGroupReader {
   }
 
   void ReadRowGroup(int group_index, uint64_t first_row, int64_t row_count) {
-    if (columns_[kTimeRole] &&
-        columns_[kTimeRole]->IsRowGroupOutside(group_index, collector_.GetTimeWindow(),
-                                               collector_.GetTimeParser())) {
-      return;
+    if (const auto& times = columns_[kTimeRole]) {
+      const auto bounds = times->FindTimeBounds(group_index, collector_.GetTimeParser());
+      if (bounds && collector_.TrySkipRows(bounds->front(), bounds->back())) return;
     }
     for (const auto& column : columns_) {
       if (column) column->OpenRowGroup(group_index, max_batch_size_);

@@ -70,6 +70,7 @@ bool RowCollector::SelectPartitionRow(uint64_t row) {
 
 bool RowCollector::SelectRowByTime(RowTime time) {
   time_ = time;
+  summary_.window_range.AddRows(window_, time, time);
   is_validation_ = window_.IsValidation(time);
   return window_.Contains(time);
 }
@@ -98,6 +99,12 @@ void RowCollector::AppendRow(uint64_t row, const IdView& user, const IdView& ite
                                  : "; use a decimal point and no thousands separator"));
 }
 
+bool RowCollector::TrySkipRows(RowTime first, RowTime last) {
+  if (window_.Overlaps(first, last)) return false;
+  summary_.window_range.AddRows(window_, first, last);
+  return true;
+}
+
 bool RowCollector::TryAppendBatch(RatingBatch batch) {
   if (partition_value_) {
     if (!partition_time_) return false;
@@ -105,12 +112,13 @@ bool RowCollector::TryAppendBatch(RatingBatch batch) {
   }
   if (!batch.times.empty()) {
     const auto [first, last] = std::ranges::minmax(batch.times);
-    if (!window_.Overlaps(first, last)) return true;
+    if (TrySkipRows(first, last)) return true;
     batch.is_validation = window_.IsValidation(last);
     if (!window_.Contains(first) || !window_.Contains(last) ||
         window_.IsValidation(first) != batch.is_validation) {
       return false;
     }
+    summary_.window_range.AddRows(window_, first, last);
   }
   if (!std::ranges::all_of(batch.values, [](float value) { return IsValidValue(value); }))
     return false;
@@ -138,10 +146,9 @@ SplitSummary RowCollector::Finish(ContentEvidence evidence) {
   Flush();
   // The listing has checked the partition keys.
   if (request_.options.time_column && !request_.options.time_format && !partition_value_) {
-    const proto::input::TimeEvidence times =
-        time_parser_.GetEvidence(request_.split.layout().location(), request_.split.is_rating());
-    const std::string key = times.option_name() + times.location();
-    (*evidence.mutable_times_by_input())[HashBytes(key.data(), key.size(), 0)] = times;
+    AddTimeEvidence(
+        time_parser_.GetEvidence(request_.split.layout().location(), request_.split.is_rating()),
+        evidence);
   }
   summary_.content_evidence = evidence.SerializeAsString();
   return summary_;

@@ -46,7 +46,6 @@ class RowCollector {
   // `layout` is that of the file.
   RowCollector(const ReadRequest& request, const InputLayout& layout, RowFormatter format_row);
 
-  const TimeWindow& GetTimeWindow() const { return window_; }
   TimeParser& GetTimeParser() { return time_parser_; }
 
   // One of these precedes each AppendRow. Each sets the row's time, and returns false if the row is
@@ -71,6 +70,9 @@ class RowCollector {
   }
 
   void AppendRow(uint64_t row, const IdView& user, const IdView& item, std::string_view value_text);
+
+  // Returns whether rows with times from `first` to `last` are all outside the time window.
+  bool TrySkipRows(RowTime first, RowTime last);
 
   // Passes on or drops `batch` as a whole, unless one of its values is invalid or a bound of the
   // time window divides it. Its ids must be valid, and it has times if the file has that column.
