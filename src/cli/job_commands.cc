@@ -145,6 +145,9 @@ void AddSubmitCommand(CLI::App& app) {
   AddRequestField<uint32_t>(job, "--replicas", "/replicas",
                             "Copies of each segment during training (default: 3)", request)
       ->check(CLI::Range(1, 3));
+  AddRequestField<double>(job, "--audit-fraction", "/audit_fraction",
+                          "Share of an item epoch's blocks that a second replica repeats", request)
+      ->check(CLI::Range(0.0, 1.0));
   job.add_option("--warm-start", arguments->warm_start,
                  "Align with NAME or NAME@VERSION; ratings also start from its rows");
   AddRequestField<double>(job, "--deadline", "/deadline_seconds",

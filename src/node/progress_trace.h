@@ -4,6 +4,7 @@
 
 #include "node/node_config.h"
 #include "worker/progress_event.h"
+#include "worker/visit_event.h"
 
 namespace dsgd {
 
@@ -11,5 +12,7 @@ namespace dsgd {
 // one if that is not set. journal/design/fault-tolerance-design.md describes the fields. Throws kIo
 // if it cannot be opened.
 std::function<void(const ProgressEvent&)> OpenProgressTrace(const NodeConfig& config);
+// The same for item epochs, in `config.trace_file` with the suffix ".visits".
+std::function<void(const VisitEvent&)> OpenVisitTrace(const NodeConfig& config);
 
 }  // namespace dsgd

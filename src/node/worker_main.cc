@@ -33,6 +33,7 @@ void RunWorkerNode(const NodeConfig& config) {
        .segments = segments,
        .allowed_roots = config.allowed_roots,
        .on_progress = OpenProgressTrace(config),
+       .on_visit = OpenVisitTrace(config),
        .get_cpu_time = [&runtime] { return runtime.compute_pool.GetCpuTime(); },
        .get_loop_time = GetThreadCpuTime,
        .replace_busy_threads = [&runtime] { runtime.compute_pool.ReplaceBusyThreads(); },

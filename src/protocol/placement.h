@@ -84,6 +84,17 @@ inline auto ListActiveNodes(const Placement& placement, uint32_t segment) {
          std::views::transform(&Member::node);
 }
 
+// Returns the nodes that are active in any segment, in ascending order.
+inline std::vector<uint32_t> ListParticipants(const Placement& placement) {
+  std::vector<uint32_t> nodes;
+  for (uint32_t segment = 0; std::cmp_less(segment, placement.segments_size()); ++segment) {
+    for (const uint32_t node : ListActiveNodes(placement, segment)) nodes.push_back(node);
+  }
+  std::ranges::sort(nodes);
+  nodes.erase(std::ranges::unique(nodes).begin(), nodes.end());
+  return nodes;
+}
+
 // Returns the nodes that may deliver the rows of `source` to a replica on `receiver`. A replica on
 // the same node is preferred to all others, and then those on the same host.
 inline std::vector<uint32_t> ListFeeders(const Placement& placement, uint32_t source,

@@ -15,6 +15,7 @@
 #include "worker/metered_executor.h"
 #include "worker/progress_event.h"
 #include "worker/store/segment_store.h"
+#include "worker/visit_event.h"
 
 namespace dsgd {
 
@@ -34,6 +35,7 @@ struct WorkerContext {
   SegmentStore& segments;
   AllowedRoots allowed_roots;
   std::function<void(const ProgressEvent&)> on_progress;  // May be empty.
+  std::function<void(const VisitEvent&)> on_visit;        // May be empty.
   std::function<decltype(OpenInputSource)> open_input = OpenInputSource;
   // The CPU time of the executor and of the loop.
   std::function<Duration()> get_cpu_time = Duration::zero;

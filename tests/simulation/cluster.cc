@@ -45,6 +45,10 @@ SimulatedCluster::Process::Process(SimulatedCluster& cluster, const NodeIdentity
       .segments = *segments,
       .on_progress = [&cluster, name = identity.name](
                          const ProgressEvent& event) { cluster.on_progress(name, event); },
+      .on_visit =
+          [&cluster, name = identity.name](const VisitEvent& event) {
+            if (cluster.on_visit) cluster.on_visit(name, event);
+          },
       .open_input =
           [&cluster](const InputOptions& input, Objective, const AllowedRoots&) {
             return cluster.scenario.inputs.at(input.inputs[0]);

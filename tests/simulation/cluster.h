@@ -76,6 +76,7 @@ class SimulatedCluster {
   SimulatedLinks links{simulator};
   SimulatedEtcd etcd{simulator};
   std::function<void(const std::string& name, const ProgressEvent&)> on_progress;
+  std::function<void(const std::string& name, const VisitEvent&)> on_visit;  // May be empty.
   std::function<void(const std::string& name)> on_elected;
   std::vector<std::string> meta_names;
   std::vector<std::string> worker_names;

@@ -36,7 +36,7 @@ uint32_t DrawGridSize(Simulator& simulator, uint32_t worker_count) {
   return worker_count + simulator.DrawInteger(16);
 }
 
-void AddJob(Simulator& simulator, Scenario& scenario) {
+void AddJob(Simulator& simulator, uint64_t seed, Scenario& scenario) {
   const size_t index = scenario.jobs.size();
   JobPlan& job = scenario.jobs.emplace_back();
   JobRequest& request = job.request;
@@ -49,7 +49,8 @@ void AddJob(Simulator& simulator, Scenario& scenario) {
     if (simulator.DrawBool(0.2)) request.keep_versions = 1;
   } else {
     request.model = fmt::format("model-{}", index);
-    options.objective = simulator.DrawBool(0.3) ? Objective::kPlays : Objective::kRatings;
+    options.objective = simulator.DrawBool(seed >= kFirstPlaysSeed ? 1 : 0.3) ? Objective::kPlays
+                                                                              : Objective::kRatings;
     options.rank = DrawElement(simulator, std::array{1, 4, 8, 17});
   }
   options.seed = simulator.DrawInteger(1000);
@@ -60,6 +61,7 @@ void AddJob(Simulator& simulator, Scenario& scenario) {
   options.rotation = simulator.DrawBool(0.1) ? Rotation::kWholeColumn : Rotation::kSparse;
   if (simulator.DrawBool(0.5)) options.item_precision = ItemPrecision::kCompact;
   request.replica_count = simulator.DrawBool(0.85) ? 3 : 1 + simulator.DrawInteger(2);
+  request.audit_fraction = std::array{0.0, 0.01, 0.2, 0.2, 1.0}[options.seed / 7 % 5];
   request.checkpoint_interval_seconds = DrawElement(simulator, std::array{0.0, 0.0, 0.2, 60.0});
 
   const uint64_t rating_count = DrawElement(simulator, std::array{60, 300, 1000});
@@ -144,6 +146,7 @@ Scenario Scenario::Draw(Simulator& simulator, uint64_t seed) {
   scenario.meta_count = simulator.DrawBool(0.5) ? 5 : 3;
   scenario.worker_count =
       simulator.DrawBool(0.01) ? kRelayWorkerCount : 1 + simulator.DrawInteger(12);
+  if (seed >= kFirstPlaysSeed && simulator.DrawBool(0.2)) scenario.worker_count += 12;
   scenario.domain_count = 1 + simulator.DrawInteger(scenario.worker_count);
   scenario.thread_count = 1 + simulator.DrawInteger(3);
   scenario.max_link_delay = DrawElement(simulator, std::array<Duration, 4>{100us, 1ms, 3ms, 8ms});
@@ -153,7 +156,7 @@ Scenario Scenario::Draw(Simulator& simulator, uint64_t seed) {
   scenario.max_etcd_latency = DrawElement(simulator, std::array<Duration, 3>{1ms, 5ms, 50ms});
   const uint64_t max_job_count = scenario.worker_count == kRelayWorkerCount ? 1 : 3;
   for (uint64_t count = 1 + simulator.DrawInteger(max_job_count); count > 0; --count) {
-    AddJob(simulator, scenario);
+    AddJob(simulator, seed, scenario);
   }
   AddFaults(simulator, seed, scenario);
   const uint64_t job_seed = scenario.jobs.front().request.options.seed;

@@ -86,6 +86,8 @@ inline constexpr std::array kFaultNames = {"leader crash",
 
 inline constexpr uint64_t kFirstLinkFaultSeed = 100'000;
 inline constexpr uint64_t kFirstPreemptionSeed = 200'000;
+// From this seed on, every job trains plays, and some clusters are larger.
+inline constexpr uint64_t kFirstPlaysSeed = 300'000;
 
 struct FaultPlan {
   FaultKind kind;

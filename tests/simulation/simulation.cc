@@ -38,6 +38,9 @@ class Simulation {
     cluster_.on_progress = [this](const std::string& name, const ProgressEvent& event) {
       trace_.ObserveProgress(name, event);
     };
+    cluster_.on_visit = [this](const std::string& name, const VisitEvent& event) {
+      trace_.ObserveVisit(name, event);
+    };
     cluster_.on_elected = [this](const std::string& name) {
       if (history_.state.timer() == proto::run::RunState::COMMIT)
         record_.CountPath("new leader during a commit");

@@ -1,7 +1,6 @@
 #include "simulation/trace_checker.h"
 
 #include <algorithm>
-#include <cstring>
 
 #include "base/proto.h"
 #include "engine/grid.h"
@@ -181,13 +180,7 @@ void TraceChecker::ObserveProgress(const std::string& name, const ProgressEvent&
         std::max(run.started_sub_epochs, (pass.trained_epoch - 1) * grid_size +
                                              std::ranges::max(event.finished_sub_epochs));
   }
-  const Duration heartbeat_age =
-      cluster_.simulator.GetTime() -
-      std::max(heartbeat_reply_times_[name], faults_.GetResumeTime(name) - kLeaseDuration);
-  record_.Require(!has_new_blocks || heartbeat_age < kLeaseDuration + kLeaseTolerance,
-                  "P5: {} trains {:.2f} s after it last heard a leader", name,
-                  ToSeconds(heartbeat_age));
-  if (heartbeat_age > kLeaseDuration * 9 / 10) record_.CountPath("training at the end of a lease");
+  if (has_new_blocks) CheckLease(name);
   if (const Placement* placement = history_.FindPlacement(order, event.generation);
       placement != nullptr && event.is_owner) {
     CheckOwnerPosition(
@@ -195,6 +188,35 @@ void TraceChecker::ObserveProgress(const std::string& name, const ProgressEvent&
         {event.pass, {event.finished_sub_epochs.begin(), event.finished_sub_epochs.end()}});
   }
   faults_.Signal(Trigger::kMidPass, name);
+}
+
+void TraceChecker::CheckLease(const std::string& name) {
+  const Duration heartbeat_age =
+      cluster_.simulator.GetTime() -
+      std::max(heartbeat_reply_times_[name], faults_.GetResumeTime(name) - kLeaseDuration);
+  record_.Require(heartbeat_age < kLeaseDuration + kLeaseTolerance,
+                  "P5: {} trains {:.2f} s after it last heard a leader", name,
+                  ToSeconds(heartbeat_age));
+  if (heartbeat_age > kLeaseDuration * 9 / 10) record_.CountPath("training at the end of a lease");
+}
+
+void TraceChecker::ObserveVisit(const std::string& name, const VisitEvent& event) {
+  const RunOrder order(event.run_term, event.run_sequence);
+  InstallGeneration(name, order, event.generation);
+  visits_.ObserveEvent(name, event);
+  if (!event.is_visit) return;
+  Run& run = runs_[order];
+  run.started_sub_epochs = std::max<uint64_t>(
+      run.started_sub_epochs,
+      (run.passes.at(event.pass).trained_epoch - 1) * event.grid.size + event.end_position);
+  CheckLease(name);
+  faults_.Signal(Trigger::kMidPass, name);
+}
+
+RepeatBounds TraceChecker::GetRepeatBounds(const std::string& job_id) {
+  RepeatBounds bounds = repeat_bounds_[job_id];
+  bounds.max = std::max(bounds.max, visits_.CountLostSubEpochs(job_id));
+  return bounds;
 }
 
 void TraceChecker::CheckSupersededOwner(const std::string& name, Run& run,
@@ -270,8 +292,14 @@ void TraceChecker::ObserveSend(const Address& sender, const Address& receiver, C
 void TraceChecker::ObserveCommand(const Packet& packet) {
   const auto command = ParseProto<proto::job::Command>(packet.header);
   if (command.kind() == proto::job::Command::SAVE_AGAIN) record_.CountPath("shards saved again");
+  if (command.kind() == proto::job::Command::SET_CUT) {
+    visits_.ObserveCut(GetRunOrder(command.run()), ParseProto<proto::visit::ColumnInventory>(
+                                                       packet.attachments.at(0).AsText()));
+  }
   if (command.kind() != proto::job::Command::START_PASS) return;
-  const PassSpec pass = PassSpec::Decode(packet.attachments.at(0));
+  PassSpec pass = PassSpec::Decode(packet.attachments.at(0));
+  const Json& request = history_.jobs.at(runs_[GetRunOrder(command.run())].job_id).request;
+  if (pass.solved_side == Side::kItems && request.contains("audit_fraction")) pass.rotates = false;
   auto& passes = runs_[GetRunOrder(command.run())].passes;
   const auto entry = passes.try_emplace(pass.index, pass).first;
   if (pass.index < passes.rbegin()->first) record_.CountPath("older pass released again");
@@ -288,6 +316,8 @@ void TraceChecker::ObserveReport(const std::string& sender, const Packet& packet
     InstallGeneration(sender, order, report.pass_report().generation());
     faults_.Signal(Trigger::kBarrier, sender);
   }
+  if (report.has_column_inventory())
+    visits_.ObserveInventory(sender, order, report.column_inventory());
   if (report.has_pass_spec()) record_.CountPath("pass definition fetched from a worker");
   if (!report.has_saved_shards()) return;
   const bool is_final = runs_[order].passes.at(report.saved_shards().pass()).is_final;
@@ -376,12 +406,17 @@ void TraceChecker::DeliverTraining(const std::string& receiver, Packet& packet) 
   if (message.generation() < worker.generation) {
     if (message.snapshot().progress().has_pass())
       record_.CountPath("snapshot of an older generation");
-    if (message.parcels().empty()) return;
+    if (message.parcels().empty() && message.visits().states().empty()) return;
     record_.CountPath("rows of an older generation");
-    for (Buffer& rows : packet.attachments) std::memset(rows.mutable_data(), 0x11, rows.size());
+    for (Buffer& rows : packet.attachments)
+      std::fill_n(rows.mutable_data(), rows.size(), std::byte{0x11});
     return;
   }
   if (!message.parcels().empty()) faults_.CorruptRows(packet.attachments.front());
+  if (const auto& states = message.visits().states();
+      !states.empty() && states[0].is_for_trainer() && !packet.attachments.front().empty()) {
+    faults_.CorruptRows(packet.attachments.front());
+  }
   if (message.generation() > worker.generation)
     return record_.CountPath("packet of a newer generation");
   if (const auto& progress = message.snapshot().progress(); progress.has_pass()) {
@@ -515,6 +550,16 @@ void TraceChecker::CheckEpoch(const proto::run::EpochRecord& epoch, uint32_t pas
                   "P3: epoch {} is not that of pass {}", epoch.epoch(), pass);
   record_.Require(runs_[order].passes.at(pass).initialization_pass == epoch.initialization_pass(),
                   "P3: initialization pass {} is not pass {}", epoch.initialization_pass(), pass);
+  const bool has_visits = visits_.HasEpoch(order, pass);
+  if (has_visits) {
+    visits_.CheckLedger(order, pass, epoch);
+    for (const uint32_t node : ListParticipants(placement)) {
+      uint32_t& count =
+          runs_[order].workers[GetNode(placement, node).incarnation()].known_repeated_sub_epochs;
+      count =
+          std::max<uint64_t>(count, visits_.CountKnownLostSubEpochs(order, placement.generation()));
+    }
+  }
   for (const proto::job::StripeEntry& entry : epoch.stripes()) {
     const uint32_t segment = grid.GetSegment(entry.stripe());
     const size_t index = entry.stripe() - grid.GetFirstStripe(segment);
@@ -525,6 +570,7 @@ void TraceChecker::CheckEpoch(const proto::run::EpochRecord& epoch, uint32_t pas
                       "P3: epoch {} commits before {} has finished it", epoch.epoch(),
                       GetNode(placement, node).name());
     }
+    if (has_visits) continue;
     if (entry.owners_size() > 1) record_.CountPath("ledger entry with several owners");
     uint64_t generation = 0;
     for (const proto::job::OwnerSpan& span : entry.owners()) {

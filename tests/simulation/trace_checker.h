@@ -13,6 +13,7 @@
 #include "simulation/cluster.h"
 #include "simulation/fault_injector.h"
 #include "simulation/store_history.h"
+#include "simulation/visit_checker.h"
 
 namespace dsgd {
 
@@ -33,12 +34,13 @@ class TraceChecker {
   void ObserveDelivery(const Address& sender, const Address& receiver, Channel channel,
                        Packet& packet);
   void ObserveProgress(const std::string& name, const ProgressEvent& event);
+  void ObserveVisit(const std::string& name, const VisitEvent& event);
   void ObserveChange(const StoreChange& change);
 
   // Returns the newest generation of `run` that the node is known to have installed.
   uint64_t GetGeneration(const std::string& name, const RunOrder& run);
   bool IsFromOwner(const proto::job::PeerMessage& message, uint32_t segment) const;
-  RepeatBounds GetRepeatBounds(const std::string& job_id) { return repeat_bounds_[job_id]; }
+  RepeatBounds GetRepeatBounds(const std::string& job_id);
   // Returns what workers still hold or do that belongs to a job; empty if nothing.
   std::string DescribeRetainedState() const;
 
@@ -84,8 +86,8 @@ class TraceChecker {
     Position GetOwnerPosition(uint32_t segment, uint64_t end_generation);
 
     std::string job_id;
-    Grid grid;  // Set by the first progress event.
-    std::map<uint32_t, PassSpec> passes;
+    Grid grid;                            // Set by the first progress event.
+    std::map<uint32_t, PassSpec> passes;  // `rotates` is set only if the ring runs the pass.
     // Of the last snapshot that was sent and not yet installed, by segment and receiver.
     std::map<std::pair<uint32_t, std::string>, uint64_t> snapshot_generations;
     std::map<uint64_t, Worker> workers;                                // By incarnation.
@@ -105,6 +107,7 @@ class TraceChecker {
                           const Placement& placement, uint32_t segment, const Position& position);
   void CheckSupersededOwner(const std::string& name, Run& run, const ProgressEvent& event,
                             const Position& previous);
+  void CheckLease(const std::string& name);
   void CheckColumnOrder(const std::string& name, Run& run, uint32_t segment,
                         const Position& position);
   void ObserveCommand(const Packet& packet);
@@ -122,6 +125,7 @@ class TraceChecker {
   FailureTracker& failures_;
   FaultInjector& faults_;
   SimulationRecord& record_;
+  VisitChecker visits_{cluster_, history_, failures_, record_};
   std::map<RunOrder, Run> runs_;
   std::map<std::string, RepeatBounds> repeat_bounds_;
   proto::run::RunState last_training_state_;

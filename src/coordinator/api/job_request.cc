@@ -52,9 +52,9 @@ QualityLimits ParseQualityGate(const Json& json, const JobRequest& request) {
 JobRequest JobRequest::Parse(const Json& json) {
   const RequestFields fields(
       json, "the job request",
-      {"model", "request_id", "input", "options", "replicas", "checkpoint_interval_seconds",
-       "force_ingest", "deadline_seconds", "warm_start", "quality_gate", "keep_versions", "publish",
-       "publish_top_k", "overwrite"});
+      {"model", "request_id", "input", "options", "replicas", "audit_fraction",
+       "checkpoint_interval_seconds", "force_ingest", "deadline_seconds", "warm_start",
+       "quality_gate", "keep_versions", "publish", "publish_top_k", "overwrite"});
   JobRequest request;
   request.model = fields.GetString("model").value_or("");
   ValidateName("model", request.model);
@@ -74,6 +74,7 @@ JobRequest JobRequest::Parse(const Json& json) {
 
   request.replica_count =
       fields.GetInteger("replicas", 1, kMaxReplicaCount).value_or(request.replica_count);
+  request.audit_fraction = fields.GetNumber("audit_fraction", 0, 1);
   request.checkpoint_interval_seconds =
       fields.GetNumber("checkpoint_interval_seconds", 0, kMaxSeconds)
           .value_or(request.checkpoint_interval_seconds);
@@ -115,6 +116,7 @@ Json JobRequest::ToJson() const {
                {"checkpoint_interval_seconds", checkpoint_interval_seconds},
                {"deadline_seconds", deadline_seconds},
                {"keep_versions", keep_versions}};
+  if (audit_fraction) json["audit_fraction"] = *audit_fraction;
   if (publish) json["publish"] = *publish;
   if (publish_top_k > 0) json["publish_top_k"] = publish_top_k;
   if (overwrites) json["overwrite"] = true;

@@ -27,6 +27,9 @@ struct JobRequest {
   InputOptions input;
   TrainingOptions options;
   uint32_t replica_count = 3;
+  // The share of an item epoch's blocks that a second replica repeats. Without it, the ring runs
+  // item epochs (journal/design/visits.md).
+  std::optional<double> audit_fraction;
   double checkpoint_interval_seconds = 300;
   bool reuses_segments = true;          // Those that an earlier job stored for the same input.
   double deadline_seconds = 24 * 3600;  // From submission, so it includes the time in the queue.

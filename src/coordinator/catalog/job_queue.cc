@@ -445,6 +445,7 @@ void JobQueue::CreateRun(const std::string& stored_state) {
                   .options = job.request.options,
                   .input = job.request.input,
                   .replica_count = job.request.replica_count,
+                  .audit_fraction = job.request.audit_fraction,
                   .checkpoint_interval_seconds = job.request.checkpoint_interval_seconds,
                   .reuses_segments = job.request.reuses_segments,
                   .gate = {job.request.quality_gate, job.request.options},

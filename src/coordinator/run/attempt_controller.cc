@@ -9,6 +9,7 @@
 #include "coordinator/run/restore_planner.h"
 #include "coordinator/run/segment_handover.h"
 #include "coordinator/run/slot_planner.h"
+#include "coordinator/run/visit_handover.h"
 #include "coordinator/run/worker_selection.h"
 
 namespace dsgd {
@@ -202,6 +203,10 @@ AttemptStep AttemptController::UpdatePlacement(const RunState& state, bool are_r
     plan = PlanNextPlacement(next);
   }
   handover_workers_ = PlanSegmentHandover(state.placement(), workers_, blobs_, plan);
+  if (spec_.audit_fraction && spec_.options.objective == Objective::kPlays &&
+      state.timer() != RunState::INGEST) {
+    handover_workers_.merge(PlanVisitHandover(state.placement(), workers_, plan));
+  }
   plan.is_changed |= is_reassigned;
   plan.removes_failed_member |= is_reassigned;
   const bool has_unreachable_segment = !plan.unreachable_segments.empty();

@@ -15,6 +15,7 @@
 #include "coordinator/run/attempt_controller.h"
 #include "coordinator/run/attempt_state.h"
 #include "coordinator/run/checkpointer.h"
+#include "coordinator/run/cut_collector.h"
 #include "coordinator/run/pass_sequencer.h"
 #include "coordinator/run/run_commands.h"
 #include "coordinator/run/run_status.h"
@@ -213,6 +214,7 @@ class JobRun::State {
     std::optional<AttemptEnd> reported_end;  // Caused by a report of a worker.
     bool has_overlapped_transfer = false;
     std::map<Digest, ReleaseHandle> relayed_blobs;
+    CutCollector cuts;
   };
 
   TimePoint GetTime() const { return context_.loop.GetTime(); }
@@ -347,6 +349,11 @@ class JobRun::State {
     if (report.has_status()) return RecordStatus(node, std::move(*report.mutable_status()));
     if (report.has_slot_generation() && !HasSlotSince(node, report.slot_generation())) return;
     const std::string& name = node.identity.name;
+    if (report.has_column_inventory()) {
+      if (attempt_->cuts.AddInventory(state_.placement(), name, report.column_inventory()))
+        Broadcast(MakeCutCommand());
+      return;
+    }
     const Buffer attachment = packet.attachments.empty() ? Buffer() : packet.attachments.front();
     if (report.has_pass_report()) {
       attempt_->passes.GetBarrier().AddReport(state_.placement(), name,
@@ -597,9 +604,16 @@ class JobRun::State {
     const auto commit = [this, next,
                          writes = std::move(step.writes)](const std::optional<Error>& error) {
       if (error) return Apply(JobFailure{error->what()});
+      const bool is_new = next->spec.index > state_.next_pass();
       CommitState(CommitPass(state_, spec_->options, attempt_->passes.GetPass()->spec, next->spec,
                              GetInstant().unix_ms),
-                  writes, [this, next] { Apply(std::move(*next)); });
+                  writes, [this, next, is_new] {
+                    if (is_new && next->spec.solved_side == Side::kItems) {
+                      attempt_->cuts.StartPass(state_.placement(), next->spec.index);
+                      Broadcast(MakeCutCommand());
+                    }
+                    Apply(std::move(*next));
+                  });
     };
     is_busy_ = true;
     RunInBackground(
@@ -671,11 +685,16 @@ class JobRun::State {
     return MakeCommand(state_, Command::START_PASS, pass.encoded_spec, std::move(command));
   }
 
+  Packet MakeCutCommand() const {
+    return MakeCommand(state_, Command::SET_CUT, attempt_->cuts.GetCut());
+  }
+
   // Returns everything that a worker with a new session needs.
   std::vector<Packet> MakeRunCommands() {
     if (state_.phase() == RunState::WAITING) return {};
     if (state_commands_.empty()) state_commands_ = MakeStateCommands(*spec_, state_);
     std::vector<Packet> commands = state_commands_;
+    if (!attempt_->cuts.GetCut().empty()) commands.push_back(MakeCutCommand());
     if (attempt_->passes.GetPass()) commands.push_back(MakePassCommand());
     return commands;
   }

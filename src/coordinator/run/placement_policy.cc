@@ -26,13 +26,7 @@ std::vector<Member> AdvanceMembers(const PlacementInput& input, uint32_t segment
   for (Member member : current) {
     const NodeHealth health = input.health[member.node()];
     const ReplicaContent content = input.get_content(segment, member);
-    const ReplicaContent required_content =
-        IsMemberInSync(member) ? ReplicaContent::kRows : ReplicaContent::kRatings;
-    if (health == NodeHealth::kGone ||
-        (member.stage() != Member::COPYING && content != ReplicaContent::kUnknown &&
-         content < required_content)) {
-      continue;
-    }
+    if (health == NodeHealth::kGone || IsContentLost(member, content)) continue;
     if (health == NodeHealth::kUnreachable) {
       if (IsMemberInSync(member)) unreachable.push_back(std::move(member));
       continue;
@@ -83,6 +77,20 @@ void ApplyTargets(const PlacementInput& input, const std::vector<uint32_t>& targ
 }
 
 }  // namespace
+
+bool IsContentLost(const Member& member, ReplicaContent content) {
+  const ReplicaContent required_content =
+      IsMemberInSync(member) ? ReplicaContent::kRows : ReplicaContent::kRatings;
+  return member.stage() != Member::COPYING && content != ReplicaContent::kUnknown &&
+         content < required_content;
+}
+
+bool HasSameMembers(const Placement& left, const Placement& right) {
+  return std::ranges::equal(left.segments(), right.segments(),
+                            [](const auto& one, const auto& other) {
+                              return std::ranges::equal(one.members(), other.members(), IsEqual);
+                            });
+}
 
 uint32_t FindOrAddNode(Placement& placement, const proto::job::Node& node) {
   const auto& nodes = placement.nodes();

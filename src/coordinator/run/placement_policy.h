@@ -49,6 +49,10 @@ struct PlacementPlan {
   bool has_lost_segment = false;               // None of its in-sync replicas exists any more.
 };
 
+// Whether `member` has reported less than its stage requires.
+bool IsContentLost(const Member& member, ReplicaContent content);
+bool HasSameMembers(const Placement& left, const Placement& right);
+
 // Returns the index of this process in placement.nodes().
 uint32_t FindOrAddNode(Placement& placement, const proto::job::Node& node);
 

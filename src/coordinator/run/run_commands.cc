@@ -19,6 +19,7 @@ proto::job::RunDefinition DefineRun(const JobRunSpec& spec, const RunState& stat
   definition.set_options_json(Json(spec.options).dump());
   definition.set_transfer_bytes(state.transfer_bytes());
   definition.set_replica_count(spec.replica_count);
+  if (spec.audit_fraction) definition.set_audit_fraction(*spec.audit_fraction);
   definition.set_keeps_known_items(spec.keeps_known_items);
   const Placement& placement = state.placement();
   const int node_count = placement.slot_count() > 0 ? static_cast<int>(placement.slot_count())

@@ -32,6 +32,7 @@ struct JobRunSpec {
   TrainingOptions options;
   InputOptions input;
   uint32_t replica_count = 3;
+  std::optional<double> audit_fraction;  // As in JobRequest.
   double checkpoint_interval_seconds = 300;
   bool reuses_segments = true;
   // The version to start from, which the caller keeps referenced; both empty for a cold start.

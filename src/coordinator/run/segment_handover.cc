@@ -47,9 +47,7 @@ std::set<std::string> PlanSegmentHandover(const Placement& current, const Worker
       --staying_count;
     }
   }
-  const auto encode = [](const auto& segment) { return segment.SerializeAsString(); };
-  plan.is_changed =
-      !std::ranges::equal(current.segments(), plan.next.segments(), {}, encode, encode);
+  plan.is_changed = !HasSameMembers(current, plan.next);
   return awaited_workers;
 }
 

@@ -34,7 +34,8 @@ Replica::Replica(const ReplicaContext& context, std::shared_ptr<SegmentData> dat
       // Each update costs packets and wake-ups on other nodes
       // (journal/measurements/cluster-epoch.md).
       engine_options_{.blocks_per_update = GetColumnsPerUpdate(data_->grid) *
-                                           static_cast<uint32_t>(data_->stripes.size())},
+                                           static_cast<uint32_t>(data_->stripes.size()),
+                      .runs_visits = context.audit_fraction.has_value()},
       engine_(std::make_shared<SegmentEngine>(
           context.options, data_, context.executor,
           [&loop = context.loop, poll = context.request_poll] { loop.Post(poll); },

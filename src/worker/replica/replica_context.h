@@ -3,11 +3,13 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 
 #include "model/pass.h"
 #include "worker/progress_event.h"
 #include "worker/replica/parcel_requester.h"
 #include "worker/run/shard_saver.h"
+#include "worker/visit_event.h"
 
 namespace dsgd {
 
@@ -26,6 +28,8 @@ struct ReplicaContext {
   uint32_t local_node = 0;
   uint32_t replicas_per_worker = 1;  // Those that memory_limit_bytes must have room for.
   uint64_t memory_limit_bytes = UINT64_MAX;
+  uint32_t replica_count = 1;
+  std::optional<double> audit_fraction;  // As in JobRequest.
   std::function<void()> request_poll;
   StoreBlob store_blob;
   std::function<void(proto::job::Report, std::vector<Buffer>)> send_report;
@@ -33,6 +37,7 @@ struct ReplicaContext {
   GetPeerLoad get_peer_load;
   std::function<void(const Error&)> on_failed;
   std::function<void(ProgressEvent)> on_progress;  // May be empty.
+  std::function<void(VisitEvent)> on_visit;        // May be empty.
 };
 
 }  // namespace dsgd

@@ -12,6 +12,7 @@ ReplicaHost::ReplicaHost(ReplicaHostContext context,
                          const std::vector<std::shared_ptr<SegmentData>>& ingested)
     : context_(std::move(context)),
       loads_(context_.replica.loop, context_.get_busy_time),
+      visits_(context_.replica, context_.network, std::bind_front(&ReplicaHost::Send, this)),
       placement_(std::make_shared<Placement>()) {
   for (const std::shared_ptr<SegmentData>& data : ingested) ingested_[data->segment] = data;
   context_.replica.request_poll = scope_.Bind([this] { RequestPoll(); });
@@ -191,6 +192,8 @@ void ReplicaHost::Receive(PeerBatch batch) {
     return;  // Fencing.
   } else if (message.has_statistics()) {
     ReceiveStatistics(batch);
+  } else if (message.has_visits()) {
+    visits_.Receive(std::move(batch));
   } else {
     ReceiveTraining(std::move(batch));
   }
@@ -357,7 +360,20 @@ std::vector<Replica*> ReplicaHost::ListReplicas() {
   return replicas;
 }
 
+const Grid* ReplicaHost::FindGrid() const {
+  for (const auto& [segment, slot] : slots_) {
+    if (slot.data) return &slot.data->grid;
+  }
+  return nullptr;
+}
+
+void ReplicaHost::ReceiveCut(proto::visit::ColumnInventory cut) {
+  visits_.ReceiveCut(std::move(cut));
+  RequestPoll();
+}
+
 void ReplicaHost::ResendReports() {
+  visits_.ResendReports();
   for (Replica* replica : ListReplicas()) replica->ResendReports();
   RequestPoll();
 }
@@ -384,6 +400,7 @@ void ReplicaHost::Poll() {
   const bool has_lease = context_.has_lease();
   const std::vector<Replica*> replicas = ListReplicas();
   for (Replica* replica : replicas) replica->Poll(order_, has_lease, batches);
+  visits_.Poll(placement_, order_, FindGrid(), replicas, has_lease);
   const bool acknowledges = std::ranges::any_of(replicas, &Replica::IsAcknowledgementDue);
   for (Replica* replica : replicas) {
     if (acknowledges) replica->SendAcknowledgements(batches);
@@ -439,6 +456,7 @@ void ReplicaHost::DescribeReplicas(proto::job::WorkerStatus& status) const {
     status.set_sub_epoch_index(order_->spec.index * grid_size + status.finished_sub_epochs());
   }
   status.set_repeated_sub_epochs(repeated_sub_epochs_);
+  visits_.DescribeStatus(status);
 }
 
 }  // namespace dsgd

@@ -16,6 +16,7 @@
 #include "worker/replica/replica.h"
 #include "worker/replica/segment_cache.h"
 #include "worker/replica/segment_fetcher.h"
+#include "worker/visits/visit_runner.h"
 
 namespace dsgd {
 
@@ -49,6 +50,8 @@ class ReplicaHost {
   // Takes a message of this attempt from any channel but Channel::kIngest. One from a newer
   // generation waits until that generation is installed. Throws kCorruption.
   void Receive(PeerBatch batch);
+
+  void ReceiveCut(proto::visit::ColumnInventory cut);
 
   void ResendReports();
   // Makes the replicas repeat their saving of the final shards.
@@ -91,12 +94,14 @@ class ReplicaHost {
   void InstallSnapshot(PeerBatch& batch);
   Replica* FindReplica(uint32_t segment);
   std::vector<Replica*> ListReplicas();
+  const Grid* FindGrid() const;
   void Poll();
   void Send(uint32_t node, Channel channel, PeerBatch batch);
   void Disconnect(uint32_t node);
 
   ReplicaHostContext context_;
   LoadTable loads_;
+  VisitRunner visits_;
   std::map<uint32_t, std::shared_ptr<SegmentData>> ingested_;  // By segment.
   std::shared_ptr<const Placement> placement_;
   std::optional<PassOrder> order_;

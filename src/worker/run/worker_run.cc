@@ -112,6 +112,8 @@ void WorkerRun::ReceiveCommand(const proto::job::Command& command, const Buffer&
     SendPass(command.pass_digest());
   } else if (command.kind() == proto::job::Command::SAVE_AGAIN && host_) {
     host_->SaveShardsAgain();
+  } else if (command.kind() == proto::job::Command::SET_CUT && host_) {
+    host_->ReceiveCut(ParseProto<proto::visit::ColumnInventory>(body.AsText()));
   }
 }
 
@@ -151,20 +153,24 @@ void WorkerRun::CreateHost(uint32_t local_node,
       .options = options_,
       .local_node = local_node,
       .replicas_per_worker = definition_.replicas_per_worker(),
-      .memory_limit_bytes = context_.GetJobMemoryLimit(definition_.transfer_bytes())};
+      .memory_limit_bytes = context_.GetJobMemoryLimit(definition_.transfer_bytes()),
+      .replica_count = definition_.replica_count()};
+  if (definition_.has_audit_fraction()) replica.audit_fraction = definition_.audit_fraction();
   replica.store_blob = std::bind_front(&BlobService::Store, &context_.blobs);
   replica.send_report = [this](proto::job::Report report, std::vector<Buffer> attachments) {
     if (report.has_saved_shards()) SendStatus();  // The job's final counters.
     SendReport(std::move(report), std::move(attachments));
   };
   replica.on_failed = [this](const Error& error) { Fail(error); };
-  if (context_.on_progress) {
-    replica.on_progress = [this](ProgressEvent event) {
+  const auto add_run = [this](const auto& trace) {
+    return [this, &trace](auto event) {
       event.job_id = definition_.job_id();
       std::tie(event.run_term, event.run_sequence) = GetRunOrder(id_);
-      context_.on_progress(event);
+      trace(event);
     };
-  }
+  };
+  if (context_.on_progress) replica.on_progress = add_run(context_.on_progress);
+  if (context_.on_visit) replica.on_visit = add_run(context_.on_visit);
   host_ = std::make_unique<ReplicaHost>(
       ReplicaHostContext{
           .replica = std::move(replica),
@@ -227,8 +233,8 @@ void WorkerRun::SendStatus(Urgency urgency) {
   status.set_has_stalled_read(has_stalled_read_);
   *status.mutable_restore() = restorer_->GetStatus();
   status.set_generation(placement_->generation());
-  if (host_) host_->DescribeReplicas(status);
   if (GetPass()) status.set_pass(GetPass()->spec.index);
+  if (host_) host_->DescribeReplicas(status);
   AddStalledNodes(status);
   AddLinkUsage(status);
   const TimePoint now = context_.loop.GetTime();

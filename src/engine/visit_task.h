@@ -1,0 +1,55 @@
+// One visit of an item epoch: a worker trains a column on its next stripes. The column's position
+// is the number of stripes that have trained it, so its next one is (column + position) mod d.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/executor.h"
+#include "engine/lent_segment.h"
+
+namespace dsgd {
+
+// A column at one position. All correct states of a position are equal, but for their ledgers.
+struct ColumnState {
+  uint32_t position = 0;
+  Buffer packed;        // Empty at position 0, which the replicas of its home have.
+  uint64_t digest = 0;  // Of `packed`.
+  uint64_t rating_count = 0;
+  std::vector<uint32_t> visits;  // As in proto::visit::ColumnState.
+};
+
+// What another worker has computed for the stripes before `end_position`.
+struct VisitAudit {
+  uint32_t end_position = 0;
+  uint64_t digest = 0;
+};
+
+struct Visit {
+  uint32_t column = 0;
+  ColumnState input;
+  std::optional<VisitAudit> expected;  // It ends at or before end_position.
+  uint32_t end_position = 0;
+  // The stripes from end_position to here are computed only for the next trainer's audit.
+  uint32_t audit_end_position = 0;
+};
+
+struct VisitOutput {
+  ColumnState state;  // With the ledger of the input.
+  std::optional<VisitAudit> audit;
+};
+
+using LentSegments = std::map<uint32_t, std::shared_ptr<const LentSegment>>;  // By segment.
+
+// Throws kCorruption unless `state` matches its digest.
+void VerifyColumn(uint32_t column, const ColumnState& state);
+
+// `segments` have all stripes of `visit`. Throws kCorruption if the input or the audit does not
+// match its digest.
+VisitOutput RunVisit(const Visit& visit, const LentSegments& segments, Executor& executor);
+
+}  // namespace dsgd

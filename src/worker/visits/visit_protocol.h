@@ -1,0 +1,128 @@
+// One worker's part in an item epoch, as a state machine without I/O (journal/design/visits.md).
+//
+// Each column has one trainer at a time, which visits it and sends the result to the next. A worker
+// keeps its latest state of a column until enough workers (CopyRule) have later ones. A visit is
+// finished once enough have its result or a later state: two hops later, or after witness copies.
+// The blocks of a worker's unfinished visits fit into a window, which bounds what a failure
+// repeats.
+//
+// A generation starts with each participant's inventory. Their union, the cut, names the latest
+// state of every column. That state gets its copies again, and the column continues from it.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "protocol/visit.pb.h"
+#include "worker/visits/visit_planner.h"
+
+namespace dsgd {
+
+struct VisitBatch {
+  proto::visit::VisitMessage message;
+  std::vector<Buffer> attachments;  // One per state.
+};
+
+class VisitProtocol {
+ public:
+  // `on_stored` is called for each state that this worker keeps.
+  VisitProtocol(VisitParameters parameters,
+                std::function<void(uint32_t column, const ColumnState&)> on_stored);
+
+  // Stops starting visits until SetCut. This worker must be a participant of `placement`.
+  void SetPlacement(std::shared_ptr<const Placement> placement);
+  // Returns null while a visit of an earlier generation runs, and then one value per generation.
+  const proto::visit::ColumnInventory* GetInventory();
+  // Call it once per generation, after GetInventory has returned a value. Throws kCorruption.
+  void SetCut(const proto::visit::ColumnInventory& cut);
+  bool HasCut() const { return has_cut_; }
+
+  // Takes a message of the current generation, in any order, after SetCut. Throws kCorruption.
+  void Receive(uint32_t sender, VisitBatch batch);
+  // Columns and copies avoid these nodes.
+  void SetStalledNodes(std::set<uint32_t> nodes);
+
+  // Returns the next visit to run, if there is one and the window has room for it. Call it only
+  // while this worker has a lease, and the rows of all its in-sync replicas.
+  std::optional<Visit> StartVisit();
+  void FinishVisit(uint32_t column, VisitOutput output);
+
+  // Returns the messages to send, by receiver.
+  std::map<uint32_t, VisitBatch> TakeMessages();
+
+  // Returns this worker's latest state of `column`, which is at position 0 if it has none.
+  const ColumnState& GetState(uint32_t column) const { return columns_[column].state; }
+  // Returns the blocks that had started, as far as the participants knew, and that the cut lacks.
+  uint64_t GetRepeatedBlockCount() const { return repeated_block_count_; }
+  // Whether work could be lost if this worker left, although it is retiring.
+  bool HasUnfinishedWork() const { return !has_cut_ || !unfinished_.empty(); }
+  bool HasUndeliveredStates() const;
+
+ private:
+  struct Column {
+    ColumnState state;
+    ColumnHolders holders;  // Those at finished_position or later.
+    ColumnHolders sent;     // Its own copies of this generation, delivered or not.
+    uint32_t finished_position = 0;
+    uint32_t started_position = 0;
+    bool is_active = false;  // On its home's owner: it has left and not yet returned.
+  };
+
+  // A column of which this worker is the trainer.
+  struct QueuedColumn {
+    uint32_t column = 0;
+    uint32_t sender = 0;
+    std::optional<VisitAudit> audit;
+  };
+
+  struct UnfinishedVisit {
+    uint32_t column = 0;
+    uint32_t end_position = 0;
+    uint32_t block_count = 0;
+  };
+
+  // The columns of a segment that this worker owns.
+  struct Home {
+    std::deque<uint32_t> waiting_columns;
+    uint32_t active_count = 0;
+  };
+
+  void ResumeColumn(uint32_t index);
+  void AdmitColumns(uint32_t segment);
+  void RouteColumn(uint32_t index, const std::optional<VisitAudit>& audit);
+  proto::visit::ColumnState& SendState(uint32_t node, uint32_t index);
+  void SendWitnessCopies(uint32_t index);
+  void MakeRoom(uint32_t block_count);
+  void ReceiveState(uint32_t sender, const proto::visit::ColumnState& message, Buffer packed);
+  void StoreState(uint32_t index, ColumnState state);
+  // Returns the column's index.
+  uint32_t MergeHolders(const proto::visit::ColumnHolders& message);
+  void UpdateFinishedPosition(uint32_t index);
+  void DescribeHolders(uint32_t index, proto::visit::ColumnHolders& message) const;
+  void NotifyNode(uint32_t node, uint32_t index);
+
+  const VisitParameters parameters_;
+  const std::function<void(uint32_t, const ColumnState&)> on_stored_;
+  std::vector<Column> columns_;
+  std::map<uint32_t, uint64_t> running_;     // By column: the generation of its visit.
+  std::vector<UnfinishedVisit> unfinished_;  // Of all generations, the oldest first.
+  uint32_t unfinished_block_count_ = 0;
+
+  // The current generation.
+  std::optional<VisitPlanner> planner_;
+  std::optional<proto::visit::ColumnInventory> inventory_;
+  bool has_cut_ = false;
+  uint64_t repeated_block_count_ = 0;
+  std::deque<QueuedColumn> queue_;
+  std::map<uint32_t, Home> homes_;  // By segment.
+  PeerLoads loads_;
+  std::map<uint32_t, VisitBatch> messages_;
+};
+
+}  // namespace dsgd

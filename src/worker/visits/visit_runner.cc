@@ -1,0 +1,222 @@
+#include "worker/visits/visit_runner.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/column_ledger.h"
+
+namespace dsgd {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A peer that acknowledges nothing for this long is bypassed. A mistake costs only a few copies.
+constexpr Duration kBypassTimeout = 150ms;
+
+}  // namespace
+
+VisitRunner::VisitRunner(const ReplicaContext& context, const Network& network, Send send)
+    : context_(context), network_(network), send_(std::move(send)) {}
+
+void VisitRunner::ReceiveCut(proto::visit::ColumnInventory cut) {
+  if (std::pair(cut.pass(), cut.generation()) > std::pair(cut_.pass(), cut_.generation())) {
+    cut_ = std::move(cut);
+  }
+}
+
+void VisitRunner::Poll(const std::shared_ptr<const Placement>& placement,
+                       const std::optional<PassOrder>& order, const Grid* grid,
+                       std::span<Replica* const> replicas, bool has_lease) {
+  if (placement != placement_) FollowPlacement(placement);
+  const std::optional<uint32_t> pass = order ? std::optional(order->spec.index) : std::nullopt;
+  if (epoch_ && epoch_->pass != pass) epoch_.reset();
+  if (!epoch_ && context_.audit_fraction && order && order->spec.solved_side == Side::kItems &&
+      grid != nullptr && !active_segments_.empty()) {
+    StartEpoch(*pass, *grid);
+  }
+  if (epoch_) ExchangeInventory();
+  DeliverMessages(pass);
+  if (!epoch_) return;
+
+  LentSegments segments;
+  for (Replica* replica : replicas) {
+    const std::shared_ptr<const LentSegment>& lent = replica->GetLentSegment();
+    if (!lent || lent->pass_index != pass) continue;
+    segments[lent->data->segment] = lent;
+    ReturnColumns(*replica);
+  }
+  const auto is_lent = [&](uint32_t segment) { return segments.contains(segment); };
+  if (has_lease && std::ranges::all_of(in_sync_segments_, is_lent)) {
+    while (std::optional<Visit> visit = epoch_->protocol->StartVisit()) {
+      StartVisit(*std::move(visit), segments);
+    }
+  }
+  SendMessages();
+  WatchStalledPeers();
+}
+
+void VisitRunner::FollowPlacement(const std::shared_ptr<const Placement>& placement) {
+  placement_ = placement;
+  in_sync_segments_.clear();
+  active_segments_.clear();
+  for (uint32_t segment = 0; std::cmp_less(segment, placement_->segments_size()); ++segment) {
+    const Member* member = FindMember(*placement_, segment, context_.local_node);
+    if (member == nullptr || member->stage() == Member::COPYING) continue;
+    active_segments_.push_back(segment);
+    if (member->stage() == Member::IN_SYNC) in_sync_segments_.push_back(segment);
+  }
+  is_inventory_sent_ = false;
+  if (active_segments_.empty()) epoch_.reset();
+  if (epoch_) epoch_->protocol->SetPlacement(placement_);
+}
+
+void VisitRunner::StartEpoch(uint32_t pass, const Grid& grid) {
+  Epoch& epoch = epoch_.emplace();
+  epoch.pass = pass;
+  epoch.grid = grid;
+  const auto on_stored = [this](uint32_t column, const ColumnState& state) {
+    Trace({.column = column, .position = state.position});
+    if (state.position == epoch_->grid.size) epoch_->final_columns.push_back(column);
+  };
+  epoch.protocol.emplace(VisitParameters{.grid = grid,
+                                         .pass = pass,
+                                         .local_node = context_.local_node,
+                                         .copy_count = context_.replica_count,
+                                         .thread_count = context_.executor.GetThreadCount(),
+                                         .audit_fraction = context_.audit_fraction.value_or(0),
+                                         .seed = context_.options.seed},
+                         on_stored);
+  epoch.protocol->SetPlacement(placement_);
+  is_inventory_sent_ = false;
+}
+
+void VisitRunner::ExchangeInventory() {
+  VisitProtocol& protocol = *epoch_->protocol;
+  const proto::visit::ColumnInventory* inventory = protocol.GetInventory();
+  if (inventory == nullptr) return;
+  if (!protocol.HasCut() && cut_.pass() == inventory->pass() &&
+      cut_.generation() == inventory->generation()) {
+    protocol.SetCut(cut_);
+    const uint32_t grid_size = epoch_->grid.size;
+    repeated_sub_epochs_ = std::max<uint64_t>(
+        repeated_sub_epochs_, (protocol.GetRepeatedBlockCount() + grid_size - 1) / grid_size);
+  }
+  // A new leader may need it for other workers, although this one has the cut.
+  if (std::exchange(is_inventory_sent_, true)) return;
+  proto::job::Report report;
+  *report.mutable_column_inventory() = *inventory;
+  context_.send_report(std::move(report), {});
+}
+
+void VisitRunner::DeliverMessages(std::optional<uint32_t> pass) {
+  for (PeerBatch& batch : std::exchange(inbox_, {})) {
+    proto::job::PeerMessage& message = batch.message;
+    if (message.generation() < placement_->generation() || message.visits().pass() < pass) continue;
+    if (epoch_ && message.visits().pass() == pass && epoch_->protocol->HasCut()) {
+      epoch_->protocol->Receive(
+          message.sender(), {std::move(*message.mutable_visits()), std::move(batch.attachments)});
+    } else {
+      inbox_.push_back(std::move(batch));
+    }
+  }
+}
+
+void VisitRunner::StartVisit(Visit visit, const LentSegments& segments) {
+  const uint32_t column = visit.column;
+  Trace({.column = column,
+         .is_visit = true,
+         .position = visit.input.position,
+         .end_position = visit.end_position,
+         .audit_end_position = visit.audit_end_position});
+  const auto output = std::make_shared<VisitOutput>();
+  // The task drops the rows before it ends, since the next pass would otherwise copy them.
+  auto run = [output, visit = std::move(visit), segments = segments,
+              &executor = context_.executor]() mutable {
+    *output = RunVisit(visit, std::exchange(segments, {}), executor);
+  };
+  const auto finish = [this, column, output](const std::optional<Error>& error) {
+    if (error) return context_.on_failed(*error);
+    epoch_->protocol->FinishVisit(column, std::move(*output));
+    context_.request_poll();
+  };
+  RunInBackground(context_.executor, context_.loop, std::move(run), epoch_->scope.Bind(finish));
+}
+
+void VisitRunner::ReturnColumns(Replica& replica) {
+  const std::shared_ptr<const LentSegment>& lent = replica.GetLentSegment();
+  const uint32_t segment = lent->data->segment;
+  auto& [previous_lent, offered_count] = epoch_->offered_counts[segment];
+  if (std::exchange(previous_lent, lent).lock() != lent) offered_count = 0;
+  for (; offered_count < epoch_->final_columns.size(); ++offered_count) {
+    const uint32_t column = epoch_->final_columns[offered_count];
+    const uint32_t index = column - epoch_->grid.GetFirstStripe(segment);
+    if (index >= lent->stripes.size() || lent->stripes[index].is_solved) continue;
+    const ColumnState& state = epoch_->protocol->GetState(column);
+    VerifyColumn(column, state);
+    proto::job::StripeEntry entry = DescribeColumnLedger(state.visits);
+    entry.set_rating_count(state.rating_count);
+    replica.ReturnColumn(index, state.packed, entry);
+  }
+}
+
+void VisitRunner::SendMessages() {
+  for (auto& [node, batch] : epoch_->protocol->TakeMessages()) {
+    // Windows wait for notices, so those do not queue behind columns.
+    PeerBatch states{.attachments = std::move(batch.attachments)};
+    states.message.mutable_visits()->set_pass(epoch_->pass);
+    states.message.mutable_visits()->mutable_states()->Swap(batch.message.mutable_states());
+    if (!batch.message.notices().empty() || batch.message.received_state_count() > 0) {
+      PeerBatch notices;
+      *notices.message.mutable_visits() = std::move(batch.message);
+      send_(node, Channel::kProgress, std::move(notices));
+    }
+    if (!states.attachments.empty()) send_(node, Channel::kTraining, std::move(states));
+  }
+}
+
+void VisitRunner::WatchStalledPeers() {
+  if (!epoch_->protocol->HasUndeliveredStates() || std::exchange(is_watching_peers_, true)) return;
+  context_.loop.PostAfter(kBypassTimeout / 3, scope_.Bind([this] {
+    is_watching_peers_ = false;
+    if (!epoch_) return;
+    std::set<uint32_t> nodes;
+    for (const Address& address : network_.ListStalledPeers(Channel::kTraining, kBypassTimeout)) {
+      for (uint32_t node = 0; std::cmp_less(node, placement_->nodes_size()); ++node) {
+        if (GetNode(*placement_, node).address() == address) nodes.insert(node);
+      }
+    }
+    epoch_->protocol->SetStalledNodes(std::move(nodes));
+    context_.request_poll();
+  }));
+}
+
+void VisitRunner::Trace(VisitEvent event) const {
+  if (!context_.on_visit) return;
+  event.generation = placement_->generation();
+  event.pass = epoch_->pass;
+  event.grid = epoch_->grid;
+  context_.on_visit(event);
+}
+
+void VisitRunner::DescribeStatus(proto::job::WorkerStatus& status) const {
+  status.set_repeated_sub_epochs(std::max(status.repeated_sub_epochs(), repeated_sub_epochs_));
+  if (!epoch_) return;
+  status.set_has_unfinished_visits(status.generation() != placement_->generation() ||
+                                   epoch_->protocol->HasUnfinishedWork());
+  // Columns finish one after another, so their share stands for the finished sub-epochs.
+  const Grid& grid = epoch_->grid;
+  uint64_t column_count = 0;
+  uint64_t final_count = 0;
+  for (const uint32_t segment : active_segments_) {
+    for (uint32_t column = grid.GetFirstStripe(segment); column < grid.GetFirstStripe(segment + 1);
+         ++column) {
+      ++column_count;
+      final_count += epoch_->protocol->GetState(column).position == grid.size ? 1 : 0;
+    }
+  }
+  if (status.pass() == epoch_->pass) {
+    status.set_finished_sub_epochs(final_count * grid.size / column_count);
+  }
+}
+
+}  // namespace dsgd

@@ -1,0 +1,80 @@
+// Runs VisitProtocol on a worker: its visits on the executor, its messages on the network, and its
+// finished columns into the replicas.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "base/event_loop.h"
+#include "net/network.h"
+#include "worker/replica/replica.h"
+#include "worker/visits/visit_protocol.h"
+
+namespace dsgd {
+
+// The methods that receive input only record it; Poll acts on it.
+class VisitRunner {
+ public:
+  using Send = std::function<void(uint32_t node, Channel, PeerBatch)>;
+
+  // `context` and `network` outlive the runner. `send` adds the generation and the sender.
+  VisitRunner(const ReplicaContext& context, const Network& network, Send send);
+
+  // Takes a message with `visits`, of any pass.
+  void Receive(PeerBatch batch) { inbox_.push_back(std::move(batch)); }
+  void ReceiveCut(proto::visit::ColumnInventory cut);
+  void ResendReports() { is_inventory_sent_ = false; }
+
+  // `order` is the newest pass, if any, and `grid` is null until the worker has a segment's
+  // ratings. No visit starts without `has_lease`. Throws kCorruption.
+  void Poll(const std::shared_ptr<const Placement>& placement,
+            const std::optional<PassOrder>& order, const Grid* grid,
+            std::span<Replica* const> replicas, bool has_lease);
+
+  // Adds to what the replicas have described.
+  void DescribeStatus(proto::job::WorkerStatus& status) const;
+
+ private:
+  // This worker's part in one pass.
+  struct Epoch {
+    uint32_t pass = 0;
+    Grid grid;
+    std::optional<VisitProtocol> protocol;
+    std::vector<uint32_t> final_columns;  // In the order of their arrival.
+    // By segment: a replica's hand-off, and how many of final_columns it has been offered.
+    std::map<uint32_t, std::pair<std::weak_ptr<const LentSegment>, size_t>> offered_counts;
+    CallbackScope scope;
+  };
+
+  void StartEpoch(uint32_t pass, const Grid& grid);
+  void FollowPlacement(const std::shared_ptr<const Placement>& placement);
+  void ExchangeInventory();
+  void DeliverMessages(std::optional<uint32_t> pass);
+  void StartVisit(Visit visit, const LentSegments& segments);
+  void ReturnColumns(Replica& replica);
+  void SendMessages();
+  void WatchStalledPeers();
+  void Trace(VisitEvent event) const;
+
+  const ReplicaContext& context_;
+  const Network& network_;
+  const Send send_;
+  std::shared_ptr<const Placement> placement_;
+  std::vector<uint32_t> in_sync_segments_;
+  std::vector<uint32_t> active_segments_;
+  std::optional<Epoch> epoch_;
+  std::vector<PeerBatch> inbox_;
+  proto::visit::ColumnInventory cut_;  // The newest.
+  bool is_inventory_sent_ = false;
+  bool is_watching_peers_ = false;
+  uint32_t repeated_sub_epochs_ = 0;
+  CallbackScope scope_;
+};
+
+}  // namespace dsgd

@@ -1,0 +1,241 @@
+#include "simulation/visit_checker.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "protocol/column_ledger.h"
+
+namespace dsgd {
+namespace {
+
+bool IsParticipant(const Placement& placement, uint32_t node) {
+  return std::ranges::count(ListParticipants(placement), node) > 0;
+}
+
+uint64_t CountSubEpochs(uint64_t block_count, uint32_t grid_size) {
+  return block_count == 0 ? 0 : (block_count + grid_size - 1) / grid_size;
+}
+
+}  // namespace
+
+VisitChecker::VisitChecker(const SimulatedCluster& cluster, const StoreHistory& history,
+                           const FailureTracker& failures, SimulationRecord& record)
+    : cluster_(cluster), history_(history), failures_(failures), record_(record) {}
+
+uint32_t VisitChecker::GetNodeIndex(const Placement& placement, const std::string& name) const {
+  return std::ranges::find(placement.nodes(), cluster_.nodes.at(name).identity.incarnation,
+                           &proto::job::Node::incarnation) -
+         placement.nodes().begin();
+}
+
+size_t VisitChecker::GetReplicaCount(const Epoch& epoch) const {
+  return history_.jobs.at(epoch.job_id).request.at("replicas");
+}
+
+void VisitChecker::ObserveEvent(const std::string& name, const VisitEvent& event) {
+  const Grid& grid = event.grid;
+  const RunOrder run(event.run_term, event.run_sequence);
+  const Placement& placement = *history_.FindPlacement(run, event.generation);
+  const uint32_t node = GetNodeIndex(placement, name);
+  Epoch& epoch = epochs_[{run, event.pass}];
+  epoch.job_id = event.job_id;
+  epoch.grid_size = grid.size;
+  if (!event.is_visit) {
+    epoch.stored_states.insert({node, event.column, event.position});
+    return RecordCopy(epoch, placement, node, event.column, event.position);
+  }
+  Generation& generation = epoch.generations[event.generation];
+  record_.Require(generation.has_cut, "P3: {} trains in generation {} before its cut", name,
+                  event.generation);
+  const uint32_t frontier = std::exchange(generation.frontiers[event.column], event.end_position);
+  record_.Require(event.position == frontier,
+                  "P3: {} trains column {} from sub-epoch {}, but its next one is {}", name,
+                  event.column, event.position, frontier);
+  record_.Require(
+      event.position == 0 || epoch.stored_states.contains({node, event.column, event.position}),
+      "P3: {} trains column {} without its state", name, event.column);
+  for (uint32_t position = event.position; position < event.audit_end_position; ++position) {
+    const uint32_t segment = grid.GetSegment((event.column + position) % grid.size);
+    record_.Require(IsInSync(placement, segment, node), "P3: {} trains segment {} without its rows",
+                    name, segment);
+  }
+  const Visit& visit =
+      epoch.visits.emplace_back(Visit{node, event.generation, event.column, event.position,
+                                      event.end_position, event.audit_end_position});
+  if (visit.audit_end_position > visit.end_position) record_.CountPath("audited visit");
+  CheckWindow(run, epoch, placement, node);
+  for (auto later = epoch.generations.upper_bound(event.generation);
+       later != epoch.generations.end(); ++later) {
+    if (!later->second.has_cut) continue;
+    record_.CountPath("visit of a superseded trainer");
+    return CountLoss(epoch, visit, later->first);
+  }
+}
+
+// Copies count together only if their workers have them in one generation.
+void VisitChecker::RecordCopy(Epoch& epoch, const Placement& placement, uint32_t node,
+                              uint32_t column, uint32_t position) {
+  auto& holders = epoch.generations[placement.generation()].positions[column];
+  holders[node] = std::max(holders[node], position);
+  const size_t copy_count = std::min(GetReplicaCount(epoch), ListParticipants(placement).size());
+  if (holders.size() < copy_count) return;
+  const auto values = std::views::values(holders);
+  std::vector<uint32_t> positions(values.begin(), values.end());
+  std::ranges::sort(positions, std::greater());
+  uint32_t& finished_position = epoch.finished_positions[column];
+  finished_position = std::max(finished_position, positions[copy_count - 1]);
+}
+
+void VisitChecker::CheckWindow(const RunOrder& run, Epoch& epoch, const Placement& placement,
+                               uint32_t node) {
+  const size_t replica_count = GetReplicaCount(epoch);
+  if (replica_count == 1 || ListParticipants(placement).size() == 1) return;
+  // The visits from before a worker was left out have counted as lost.
+  uint64_t first_generation = placement.generation();
+  while (first_generation > epoch.generations.begin()->first &&
+         IsParticipant(*history_.FindPlacement(run, first_generation - 1), node)) {
+    --first_generation;
+  }
+  uint32_t block_count = 0;
+  for (const Visit& visit : epoch.visits) {
+    if (visit.node == node && visit.generation >= first_generation &&
+        visit.end_position > epoch.finished_positions[visit.column]) {
+      block_count += visit.end_position - visit.position;
+    }
+  }
+  record_.Require(block_count <= std::max<size_t>(1, epoch.grid_size / (replica_count - 1)),
+                  "P4: {} has {} unfinished blocks, with a grid size of {}",
+                  GetNode(placement, node).name(), block_count, epoch.grid_size);
+}
+
+void VisitChecker::ObserveInventory(const std::string& name, const RunOrder& run,
+                                    const proto::visit::ColumnInventory& inventory) {
+  const Placement& placement = *history_.FindPlacement(run, inventory.generation());
+  const uint32_t node = GetNodeIndex(placement, name);
+  for (const proto::visit::ColumnHolders& entry : inventory.columns()) {
+    Epoch& epoch = epochs_[{run, inventory.pass()}];
+    for (const uint32_t position : entry.positions()) {
+      record_.Require(epoch.stored_states.contains({node, entry.column(), position}),
+                      "P4: {} reports a state of column {} that it never had", name,
+                      entry.column());
+      RecordCopy(epoch, placement, node, entry.column(), position);
+    }
+  }
+}
+
+void VisitChecker::ObserveCut(const RunOrder& run, const proto::visit::ColumnInventory& cut) {
+  Epoch& epoch = epochs_[{run, cut.pass()}];
+  std::map<uint32_t, uint32_t> positions;
+  uint64_t known_lost_block_count = 0;
+  for (const proto::visit::ColumnHolders& entry : cut.columns()) {
+    const uint32_t position = entry.positions().empty() ? 0 : std::ranges::max(entry.positions());
+    if (position > 0) positions[entry.column()] = position;
+    known_lost_block_count += std::max(entry.started_position(), position) - position;
+  }
+  Generation& generation = epoch.generations[cut.generation()];
+  if (std::exchange(generation.has_cut, true)) {
+    return record_.Require(positions == generation.cut, "P3: generation {} has two cuts",
+                           cut.generation());
+  }
+  generation.cut = generation.frontiers = positions;
+  generation.known_lost_block_count = known_lost_block_count;
+  if (epoch.visits.empty()) return;
+  record_.CountPath("cut in the middle of an item epoch");
+  // A deposed leader may find a cut after the job has moved on.
+  const bool is_current =
+      history_.IsTraining() && GetRunOrder(history_.state.run()) == run &&
+      epoch.generations.upper_bound(cut.generation()) == epoch.generations.end();
+  const size_t failure_count = failures_.CountWorkerFailures() + failures_.CountExcludedPeers();
+  generation.is_tolerated = is_current && failure_count < failures_.GetExpectedReplicaCount();
+  for (auto& [column, finished_position] : epoch.finished_positions) {
+    const uint32_t position = positions[column];
+    if (!is_current || position >= finished_position) continue;
+    record_.CountPath("finished visit lost beyond the tolerated failures");
+    record_.Require(!generation.is_tolerated,
+                    "P4: {} failures lose the finished sub-epochs {} to {} of column {}",
+                    failure_count, position, finished_position - 1, column);
+    finished_position = position;
+  }
+  uint64_t previous_cut_generation = 0;
+  for (const auto& [number, other] : epoch.generations) {
+    if (other.has_cut && number < cut.generation()) previous_cut_generation = number;
+  }
+  for (const Visit& visit : epoch.visits) {
+    // An earlier visit has been charged to an earlier cut, unless that cut had it.
+    const auto& previous = epoch.generations[previous_cut_generation].cut;
+    const auto kept = previous.find(visit.column);
+    if (visit.generation < cut.generation() &&
+        (visit.generation >= previous_cut_generation ||
+         (kept != previous.end() && visit.end_position <= kept->second))) {
+      CountLoss(epoch, visit, cut.generation());
+    }
+  }
+}
+
+void VisitChecker::CountLoss(Epoch& epoch, const Visit& visit, uint64_t cut_generation) {
+  Generation& generation = epoch.generations.at(cut_generation);
+  const auto entry = generation.cut.find(visit.column);
+  const uint32_t position =
+      std::max(visit.position, entry == generation.cut.end() ? 0 : entry->second);
+  if (visit.end_position <= position) return;
+  record_.CountPath("lost visit");
+  generation.lost_block_count += visit.end_position - position;
+  record_.Require(!generation.is_tolerated || generation.lost_block_count <= epoch.grid_size,
+                  "P4: generation {} repeats {} blocks, with a grid size of {}", cut_generation,
+                  generation.lost_block_count, epoch.grid_size);
+}
+
+bool VisitChecker::HasEpoch(const RunOrder& run, uint32_t pass) const {
+  const auto epoch = epochs_.find({run, pass});
+  return epoch != epochs_.end() && !epoch->second.visits.empty();
+}
+
+void VisitChecker::CheckLedger(const RunOrder& run, uint32_t pass,
+                               const proto::run::EpochRecord& record) {
+  const Epoch& epoch = epochs_.at({run, pass});
+  std::set<std::tuple<uint32_t, uint32_t, uint32_t, uint32_t, uint64_t>> visits;
+  for (const Visit& visit : epoch.visits) {
+    visits.insert({visit.column, visit.position, visit.end_position, visit.node, visit.generation});
+  }
+  for (const proto::job::StripeEntry& entry : record.stripes()) {
+    const auto& spans = entry.owners();
+    record_.Require(!spans.empty() && spans[0].first_sub_epoch() == 0,
+                    "P3: the ledger lacks the first trainer of column {}", entry.stripe());
+    for (int index = 0; index < spans.size(); ++index) {
+      const uint32_t end_position =
+          index + 1 < spans.size() ? spans[index + 1].first_sub_epoch() : epoch.grid_size;
+      record_.Require(visits.contains({entry.stripe(), spans[index].first_sub_epoch(), end_position,
+                                       spans[index].node(), spans[index].generation()}),
+                      "P3: the ledger names a visit of column {} that never ran", entry.stripe());
+    }
+    if (!spans.empty() && spans.begin()->generation() != spans.rbegin()->generation())
+      record_.CountPath("column trained in several generations");
+  }
+  record_.CountPath("item epoch with visits");
+}
+
+uint64_t VisitChecker::CountLostSubEpochs(const std::string& job_id) const {
+  uint64_t count = 0;
+  for (const auto& [key, epoch] : epochs_) {
+    if (epoch.job_id != job_id) continue;
+    // A cut that no worker installs leaves its losses to the next one.
+    uint64_t block_count = 0;
+    for (const auto& [number, generation] : epoch.generations) {
+      block_count += generation.lost_block_count;
+    }
+    count = std::max(count, CountSubEpochs(block_count, epoch.grid_size));
+  }
+  return count;
+}
+
+uint64_t VisitChecker::CountKnownLostSubEpochs(const RunOrder& run, uint64_t generation) const {
+  uint64_t count = 0;
+  for (const auto& [key, epoch] : epochs_) {
+    const auto entry = epoch.generations.find(generation);
+    if (key.first != run || entry == epoch.generations.end()) continue;
+    count = std::max(count, CountSubEpochs(entry->second.known_lost_block_count, epoch.grid_size));
+  }
+  return count;
+}
+
+}  // namespace dsgd
