@@ -13,6 +13,7 @@
 
 #include "base/executor.h"
 #include "io/factor_source.h"
+#include "io/footer_cache.h"
 #include "io/input_source.h"
 #include "io/model_output.h"
 #include "io/shared_output.h"
@@ -34,6 +35,7 @@ struct SourceSpec {
   InputOptions options;
   Objective objective;
   AllowedRoots roots;
+  std::shared_ptr<FooterCache> footers = std::make_shared<FooterCache>();
 };
 
 // Only the library defines these; other code calls them through ArrowLibrary. They are thread-safe,

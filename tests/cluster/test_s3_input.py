@@ -372,3 +372,32 @@ def test_retention_spares_the_version_of_a_long_read(server, shared_cluster):
             is_released.set()
         assert parse_status(reader.result())["version"] == 1
     assert [entry["version"] for entry in cluster.run_json("model", "versions", "m")] == [3]
+
+
+def test_a_file_list_looks_up_only_its_window_and_concurrently(server, tmp_path):
+    window_file_count = 32  # More than the 25 connections that Arrow opens by default.
+    files = []
+    for index in range(window_file_count + 100):
+        key = f"scattered/{index}/part.csv"
+        is_selected = index < window_file_count
+        if is_selected:
+            server.put_object(key, RATINGS)
+        day = "2027-01-02" if is_selected else "2027-01-01"
+        files.append({"path": f"s3://{server.bucket}/{key}", "partition_values": {"day": day}})
+    file_list = tmp_path / "plays.files.json"
+    file_list.write_text(json.dumps({"files": files}))
+    barrier = threading.Barrier(window_file_count, timeout=20)
+    listed_prefixes = set()
+
+    def wait_for_all_listings(method, path):
+        prefix = get_listed_prefix(path)
+        if prefix and prefix not in listed_prefixes:
+            listed_prefixes.add(prefix)
+            barrier.wait()
+
+    options = ["--time-column", "day", "--since", "2027-01-02", "--output", tmp_path / "model"]
+    with run_proxy(server, wait_for_all_listings) as environment:
+        result = run_with_environment(environment, "train", file_list, *options, "--rank", 8)
+    assert parse_status(result)["dataset"]["input_row_count"] == 3 * window_file_count
+    assert not barrier.broken
+    assert listed_prefixes == {f"scattered/{index}/" for index in range(window_file_count)}

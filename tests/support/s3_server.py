@@ -119,6 +119,7 @@ def run_proxy(server, intercept, tls_context=None, relay=lambda request, forward
         do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = forward_request  # noqa: N815
 
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as proxy:
+        proxy.socket.listen(128)  # Planning opens 64 connections at once.
         environment = server.make_environment(proxy.server_port)
         if tls_context:
             proxy.socket = tls_context.wrap_socket(proxy.socket, server_side=True)

@@ -6,6 +6,7 @@
 #include <array>
 #include <filesystem>
 #include <map>
+#include <mutex>
 #include <ranges>
 #include <set>
 
@@ -216,35 +217,28 @@ void RequireLiveFile(const std::string& location, TableInspector& inspector) {
   inspector.RefuseUnfinishedWriteAbove(location);
 }
 
-// On S3, one listing of a directory replaces a request for each of its files.
 InputFiles ExpandFileList(const std::string& location, const AllowedRoots& roots) {
   TableSnapshot snapshot = ReadFileList(location, roots);
   InputFiles input{.is_dataset = true,
                    .file_list = std::move(snapshot.files),
                    .table_columns = std::move(snapshot.columns)};
-  std::set<std::string> listed_directories;
-  std::map<std::string, FileInfo> objects;
   for (const std::string& file : input.file_list | std::views::keys) {
-    if (!IsS3Location(file)) {
-      input.files.push_back(GetValueOrThrow(OpenFileSystem(file, roots).GetInfo(), file));
-      continue;
-    }
-    const std::string directory = file.substr(0, file.rfind('/'));
-    if (listed_directories.insert(directory).second) {
-      DirectoryEntries listing = ListS3Entries(directory, roots, /*is_recursive=*/false);
-      input.entity_tags.merge(listing.entity_tags);
-      for (const FileInfo& object : listing.entries) objects.emplace(object.path(), object);
-    }
-    input.files.push_back(objects.try_emplace(file, file, FileType::NotFound).first->second);
+    input.files.push_back(IsS3Location(file)
+                              ? FileInfo(file, FileType::Unknown)
+                              : GetValueOrThrow(OpenFileSystem(file, roots).GetInfo(), file));
   }
   return input;
 }
 
-InputFiles ListInput(const std::string& input, const AllowedRoots& roots,
-                     TableInspector& inspector) {
+bool IsUnlocated(const FileInfo& file) {
+  return file.type() == FileType::Unknown && IsS3Location(file.path());
+}
+
+// `result` is the information about the input's own location, unless it is a file list.
+InputFiles ListInput(const std::string& input, const arrow::Result<FileInfo>& result,
+                     const AllowedRoots& roots, TableInspector& inspector) {
   const std::string location = ResolveLocation(input, roots);
   if (IsFileList(input)) return ExpandFileList(location, roots);
-  const auto result = OpenFileSystem(location, roots).GetInfo();
   // Credentials that are limited to PREFIX/* may not ask whether PREFIX itself is an object.
   if (IsS3Location(location) && IsAccessDenied(result.status())) {
     try {
@@ -271,15 +265,43 @@ InputFiles ListInput(const std::string& input, const AllowedRoots& roots,
 
 }  // namespace
 
+// One listing of a directory replaces a request for each of its files.
+void InputFiles::LocateFiles(std::span<FileInfo> selected_files, const AllowedRoots& roots) {
+  std::map<std::string, std::vector<FileInfo*>> files_by_directory;
+  for (FileInfo& file : selected_files | std::views::filter(IsUnlocated)) {
+    files_by_directory[file.path().substr(0, file.path().rfind('/'))].push_back(&file);
+  }
+  const std::vector<std::pair<std::string, std::vector<FileInfo*>>> directories(
+      files_by_directory.begin(), files_by_directory.end());
+  std::mutex tag_mutex;
+  RunRequestsInParallel(directories.size(), [&](size_t index) {
+    const auto& [parent, children] = directories[index];
+    DirectoryEntries listing = ListS3Entries(parent, roots, /*is_recursive=*/false);
+    std::ranges::sort(listing.entries, FileInfo::ByPath());
+    for (FileInfo* file : children) {
+      const auto entry = std::ranges::lower_bound(listing.entries, *file, FileInfo::ByPath());
+      const bool exists = entry != listing.entries.end() && entry->path() == file->path();
+      *file = exists ? *entry : FileInfo(file->path(), FileType::NotFound);
+      CheckDataFile(*file);
+    }
+    const std::lock_guard lock(tag_mutex);
+    entity_tags.merge(listing.entity_tags);
+  });
+}
+
 std::vector<InputFiles> ListInputFiles(const std::vector<std::string>& inputs,
                                        const AllowedRoots& roots) {
   TableInspector inspector(roots);
   std::map<std::string, std::string> locations_by_identity;
   std::vector<InputFiles> results;
-  for (const std::string& input : inputs) {
-    results.push_back(ListInput(input, roots, inspector));
+  std::vector<arrow::Result<FileInfo>> infos(inputs.size());
+  RunRequestsInParallel(inputs.size(), [&](size_t index) {
+    if (!IsFileList(inputs[index])) infos[index] = OpenFileSystem(inputs[index], roots).GetInfo();
+  });
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    results.push_back(ListInput(inputs[index], infos[index], roots, inspector));
     for (const FileInfo& file : results.back().files) {
-      CheckDataFile(file);
+      if (!IsUnlocated(file)) CheckDataFile(file);
       const auto [known, is_new] =
           locations_by_identity.emplace(GetFileIdentity(file), file.path());
       if (is_new) continue;

@@ -4,6 +4,7 @@
 #include <arrow/filesystem/filesystem.h>
 
 #include <map>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,7 @@ struct InputFiles {
   std::string directory;    // Empty unless the input is a directory or an S3 name prefix.
   std::vector<std::string> subdirectories;  // Of `directory`, at any depth.
   // At least one, in order of path. The paths are resolved locations, and no file has 0 bytes.
+  // The S3 objects of a file list have only their paths until LocateFiles.
   std::vector<arrow::fs::FileInfo> files;
   std::map<std::string, std::string> entity_tags;  // By location, as far as S3 has listed them.
   std::vector<std::string> side_files;             // The locations of skipped files, in order.
@@ -26,6 +28,10 @@ struct InputFiles {
   // By location: files of a directory that are missing or still being written, and are not in
   // `files`. Each is an error unless its partition is outside the time window.
   std::map<std::string, Error> incomplete_files;
+
+  // Completes `selected_files`, which are some of `files` or copies of them, and adds their entity
+  // tags. Throws as ListInputFiles does.
+  void LocateFiles(std::span<arrow::fs::FileInfo> selected_files, const AllowedRoots& roots);
 
   const proto::input::FileListEntry* FindListEntry(const std::string& location) const {
     return file_list.empty() ? nullptr : &file_list.at(location);

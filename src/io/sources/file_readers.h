@@ -1,6 +1,7 @@
 // Reads ratings from CSV and Parquet files. Errors in their content are kInvalidInput.
 #pragma once
 
+#include "io/footer_cache.h"
 #include "io/sources/input_file.h"
 #include "io/sources/row_collector.h"
 
@@ -25,6 +26,7 @@ SplitSummary ReadCsvRange(const InputFile& file, const ReadRequest& request,
                           const AllowedRoots& roots);
 
 // The byte range owns the row groups whose midpoints it holds.
-SplitSummary ReadParquetRange(const InputFile& file, const ReadRequest& request);
+SplitSummary ReadParquetRange(const InputFile& file, const ReadRequest& request,
+                              FooterCache& footers);
 
 }  // namespace dsgd

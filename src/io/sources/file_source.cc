@@ -72,6 +72,33 @@ SplitDescriptor DescribeFile(const FileInfo& file, const InputFiles& input,
   return descriptor;
 }
 
+struct PlannedInput {
+  InputLayout layout;
+  std::map<std::string, SplitDescriptor> descriptors;  // By location.
+  std::map<std::string, FileSample> samples;           // By extension.
+};
+
+PlannedInput PlanAndSampleInput(InputFiles& input, const SourceSpec& spec) {
+  const std::vector<std::string> names = ResolveColumnIndexes(input.table_columns, spec.options);
+  for (auto& [location, entry] : input.file_list) {
+    entry.mutable_indexed_column_names()->Assign(names.begin(), names.end());
+  }
+  PlannedInput plan;
+  // The states are recorded first, so that a change after the layout was chosen is noticed.
+  plan.layout = PlanInput(input, spec, [&](std::span<const FileInfo> files) {
+    std::vector<std::pair<const FileInfo*, SplitDescriptor*>> new_files;
+    for (const FileInfo& file : files) {
+      const auto [entry, is_new] = plan.descriptors.try_emplace(file.path());
+      if (is_new) new_files.emplace_back(&file, &entry->second);
+    }
+    RunRequestsInParallel(new_files.size(), [&](size_t index) {
+      *new_files[index].second = DescribeFile(*new_files[index].first, input, spec.roots);
+    });
+  });
+  plan.samples = SampleFiles(input.files, spec.roots);
+  return plan;
+}
+
 // Returns a Unix time. The deletion of a local file changes its directory; S3 keeps no such time.
 int64_t FindLastChangeMs(const std::string& location, const InputFiles& input) {
   // S3 keeps no time of a deletion, so it cannot rule out a change.
@@ -149,29 +176,23 @@ int64_t CheckUnchanged(const FileSystemPath& path, const SplitDescriptor& split,
 
 void plugin::ListFileSplits(const std::vector<std::string>& inputs, bool is_validation,
                             const SourceSpec& spec, InputListing& listing) {
-  size_t input_index = 0;
-  for (InputFiles& input : ListInputFiles(inputs, spec.roots)) {
-    const std::vector<FileInfo>& files = input.files;
-    // The states are recorded first, so that a change after the layout was chosen is noticed.
-    std::map<std::string, SplitDescriptor> descriptors;
-    for (const FileInfo& file : files) {
-      descriptors[file.path()] = DescribeFile(file, input, spec.roots);
-    }
-    const std::vector<std::string> names = ResolveColumnIndexes(input.table_columns, spec.options);
-    for (auto& [location, entry] : input.file_list) {
-      entry.mutable_indexed_column_names()->Assign(names.begin(), names.end());
-    }
-    const InputLayout layout = PlanInput(input, spec);
+  std::vector<InputFiles> listed_inputs = ListInputFiles(inputs, spec.roots);
+  std::vector<PlannedInput> plans(inputs.size());
+  RunRequestsInParallel(inputs.size(), [&](size_t index) {
+    plans[index] = PlanAndSampleInput(listed_inputs[index], spec);
+  });
+  for (size_t input_index = 0; input_index < inputs.size(); ++input_index) {
+    const InputFiles& input = listed_inputs[input_index];
+    auto& [layout, descriptors, samples] = plans[input_index];
     AddInputLayout(layout, is_validation, listing);
     if (!input.side_files.empty()) {
       listing.warnings.push_back(fmt::format("skipped {} side file(s) without rows, such as {:?}",
                                              input.side_files.size(), input.side_files.front()));
     }
     listing.changed_at_ms =
-        std::max(listing.changed_at_ms, FindLastChangeMs(inputs[input_index++], input));
-    const auto samples = SampleFiles(files, spec.roots);
+        std::max(listing.changed_at_ms, FindLastChangeMs(inputs[input_index], input));
     std::vector<std::string> previous_locations;
-    for (const FileInfo& file : files) {
+    for (const FileInfo& file : input.files) {
       SplitDescriptor descriptor = std::move(descriptors.at(file.path()));
       listing.has_file_versions &= !descriptor.file_version().empty();
       descriptor.set_may_be_empty(input.is_dataset);
@@ -217,7 +238,7 @@ SplitSummary plugin::ReadFileSplit(const SplitDescriptor& split, const SourceSpe
   SplitSummary summary;
   try {
     const InputFile file = InputFile::Open(split.location(), spec.roots);
-    summary = file.format == FileFormat::kParquet ? ReadParquetRange(file, request)
+    summary = file.format == FileFormat::kParquet ? ReadParquetRange(file, request, *spec.footers)
                                                   : ReadCsvRange(file, request, spec.roots);
   } catch (const Error&) {
     // A concurrent write is the real cause of any malformed row or refused range that it produced.

@@ -14,6 +14,7 @@
 #include <deque>
 #include <mutex>
 
+#include "base/thread_pool.h"
 #include "io/pinned_path.h"
 #include "io/sources/s3_http_client.h"
 #include "io/sources/s3_retry_strategy.h"
@@ -23,6 +24,8 @@ namespace {
 
 constexpr double kS3ConnectTimeoutSeconds = 5;
 constexpr double kS3StallTimeoutSeconds = 30;
+constexpr int kMaxS3ConnectionCount = 1024;
+constexpr size_t kConcurrentRequestCount = 64;
 
 thread_local std::atomic<uint64_t>* thread_call_count = nullptr;
 
@@ -31,7 +34,8 @@ thread_local std::atomic<uint64_t>* thread_call_count = nullptr;
 // next, so the stack would otherwise grow with the listing. A task must not wait for one it spawns.
 class InlineExecutor : public arrow::internal::Executor {
  public:
-  int GetCapacity() override { return 1; }
+  // Arrow limits the S3 connections to this, and opens them on demand. Every caller needs one.
+  int GetCapacity() override { return kMaxS3ConnectionCount; }
 
  private:
   arrow::Status SpawnReal(arrow::internal::TaskHints, arrow::internal::FnOnce<void()> task,
@@ -205,6 +209,21 @@ void CountArrowCall() {
 ReleaseHandle SetArrowCallCounter(std::atomic<uint64_t>& call_count) {
   thread_call_count = &call_count;
   return MakeReleaseHandle([] { thread_call_count = nullptr; });
+}
+
+void RunRequestsInParallel(size_t count, const std::function<void(size_t)>& request) {
+  thread_local bool is_nested = false;
+  if (count <= 1 || is_nested) {
+    for (size_t index = 0; index < count; ++index) request(index);
+    return;
+  }
+  ThreadPool pool(std::min(count, kConcurrentRequestCount));
+  RunParallelFor(pool, count, [&request, call_count = thread_call_count](size_t index) {
+    thread_call_count = call_count;
+    is_nested = true;
+    const ReleaseHandle nesting = MakeReleaseHandle([] { is_nested = false; });
+    request(index);
+  });
 }
 
 void ThrowIfFailed(const arrow::Status& status, std::string_view context, ErrorCode code) {

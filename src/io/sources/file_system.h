@@ -68,6 +68,10 @@ bool IsAccessDenied(const arrow::Status& status);
 void CountArrowCall();
 ReleaseHandle SetArrowCallCounter(std::atomic<uint64_t>& call_count);
 
+// As RunParallelFor, for calls that mostly wait for storage. They count as the caller's Arrow
+// calls.
+void RunRequestsInParallel(size_t count, const std::function<void(size_t)>& request);
+
 // Throws MakeArrowError unless `status` is OK.
 void ThrowIfFailed(const arrow::Status& status, std::string_view context,
                    ErrorCode code = ErrorCode::kIo);

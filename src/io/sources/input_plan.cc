@@ -4,8 +4,8 @@
 #include <arrow/util/utf8.h>
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
-#include <set>
 #include <span>
 
 #include "base/proto.h"
@@ -98,20 +98,22 @@ void EraseOpenParquetFiles(std::vector<FileInfo>& files, std::span<const std::st
   for (const std::string& key : keys)
     newest_time = std::max(newest_time, key_parser.ParseText(key));
   if (newest_time < window.until) return;
-  std::set<std::string> open_paths;
+  std::vector<FileInfo*> newest_files;
   for (size_t index = 0; index < files.size(); ++index) {
-    const FileInfo& info = files[index];
-    if (key_parser.ParseText(keys[index]) != newest_time) continue;
+    if (key_parser.ParseText(keys[index]) == newest_time) newest_files.push_back(&files[index]);
+  }
+  RunRequestsInParallel(newest_files.size(), [&](size_t index) {
+    FileInfo& info = *newest_files[index];
     const InputFile file = InputFile::Open(info.path(), spec.roots);
-    if (file.format != FileFormat::kParquet) continue;
+    if (file.format != FileFormat::kParquet) return;
     const int64_t offset = info.size() - std::ssize(kParquetEnd);
     if (offset <= 0 ||
         GetValueOrThrow(file.content->ReadAt(offset, std::ssize(kParquetEnd)), info.path())
                 ->ToString() != kParquetEnd) {
-      open_paths.insert(info.path());
+      info.set_type(arrow::fs::FileType::NotFound);
     }
-  }
-  std::erase_if(files, [&](const FileInfo& info) { return open_paths.contains(info.path()); });
+  });
+  std::erase_if(files, std::not_fn(&FileInfo::IsFile));
 }
 
 // Files without a header are read in the default order. Throws if a header in the partitions
@@ -141,12 +143,17 @@ void CheckExcludedHeaders(const InputFiles& input, std::span<const FileInfo> sel
 
 }  // namespace
 
-InputLayout PlanInput(InputFiles& input, const SourceSpec& spec) {
+InputLayout PlanInput(InputFiles& input, const SourceSpec& spec, const FileRecorder& record_files) {
+  const auto prepare_files = [&](std::span<FileInfo> files) {
+    input.LocateFiles(files, spec.roots);
+    record_files(files);
+    return files;
+  };
   const InputOptions& options = spec.options;
   std::vector<FileInfo>& files = input.files;
   if (!options.time_column) {
     RefuseIncompleteFiles(input, spec.roots);
-    return ChooseInputLayout(input, files, spec);
+    return ChooseInputLayout(input, prepare_files(files), spec);
   }
   const TimeWindow window = TimeWindow::FromOptions(options);
   std::vector<std::string> keys;
@@ -161,8 +168,8 @@ InputLayout PlanInput(InputFiles& input, const SourceSpec& spec) {
     const auto time = key_parser.ParseText(keys[index]);
     if (!time || window.Contains(*time)) selected_files.push_back(files[index]);
   }
-  InputLayout layout =
-      ChooseInputLayout(input, selected_files.empty() ? files : selected_files, spec);
+  InputLayout layout = ChooseInputLayout(
+      input, prepare_files(selected_files.empty() ? files : selected_files), spec);
   // A column takes precedence over a partition key of the same name.
   if (!layout.location().empty() && layout.column_indexes(kTimeRole) == kNoColumn) {
     CheckTimeFormat(key_parser.GetEvidence(layout.location(), /*is_rating=*/false));
@@ -172,6 +179,7 @@ InputLayout PlanInput(InputFiles& input, const SourceSpec& spec) {
   } else {
     // The key is the start of a partition, whose rows may be later.
     EraseIncompleteFiles(input, spec, {.until = window.until}, key_parser);
+    prepare_files(files);
     EraseOpenParquetFiles(files, keys, spec, window, key_parser);
   }
   RefuseIncompleteFiles(input, spec.roots);

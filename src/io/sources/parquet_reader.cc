@@ -16,6 +16,18 @@
 #include "io/sources/parquet_column.h"
 
 namespace dsgd {
+
+struct ParquetFooter {
+  struct RowGroup {
+    uint64_t midpoint = 0;  // An offset in the file.
+    int64_t row_count = 0;
+  };
+
+  std::shared_ptr<parquet::FileMetaData> metadata;
+  std::vector<RowGroup> row_groups;
+  int64_t max_chunk_size = 0;  // The most bytes or values of a column chunk.
+};
+
 namespace {
 
 // Decoded columns of this many rows stay in the L2 cache. A text column holds up to 1 KB per row.
@@ -23,23 +35,15 @@ constexpr int64_t kNumberBatchRows = 32768;
 constexpr int64_t kTextBatchRows = 2048;
 // Per column. It bounds memory for any row group size, and is the size of an S3 request.
 constexpr int64_t kReadBufferBytes = int64_t{4} << 20;
+constexpr int64_t kSampleBufferBytes = int64_t{64} << 10;  // A larger page is still read at once.
 
 // Arrow allocates the size in a page header, up to 2 GiB, before it compares it with the column
 // chunk. This pool refuses an allocation that no chunk in the footer can need.
 class PageMemoryPool : public arrow::ProxyMemoryPool {
  public:
-  PageMemoryPool() : ProxyMemoryPool(arrow::system_memory_pool()) {}
-
-  void AllowChunks(const parquet::FileMetaData& footer) {
-    for (int group_index = 0; group_index < footer.num_row_groups(); ++group_index) {
-      const auto group = footer.RowGroup(group_index);
-      for (int column = 0; column < group->num_columns(); ++column) {
-        const auto chunk = group->ColumnChunk(column);
-        max_chunk_size_ =
-            std::max({max_chunk_size_, chunk->total_uncompressed_size(), chunk->num_values()});
-      }
-    }
-  }
+  explicit PageMemoryPool(const ParquetFooter& footer)
+      : ProxyMemoryPool(arrow::system_memory_pool()),
+        max_chunk_size_(std::max(footer.max_chunk_size, kMinChunkSize)) {}
 
   arrow::Status Allocate(int64_t size, int64_t alignment, uint8_t** data) override {
     ARROW_RETURN_NOT_OK(CheckSize(size));
@@ -61,32 +65,63 @@ class PageMemoryPool : public arrow::ProxyMemoryPool {
                                   " bytes, which exceeds its column chunk; the file is corrupt");
   }
 
-  int64_t max_chunk_size_ = int64_t{32} << 20;  // The minimum covers the reader's other buffers.
+  static constexpr int64_t kMinChunkSize = int64_t{32}
+                                           << 20;  // It covers the reader's other buffers.
+
+  const int64_t max_chunk_size_;
 };
 
-// Returns read(parquet::arrow::FileReader&), and converts the Parquet library's exceptions to
-// Error.
-template <typename Reader>
-auto RunWithReader(const InputFile& file, const Reader& read) {
-  PageMemoryPool pool;
-  parquet::ReaderProperties properties(&pool);
-  properties.enable_buffered_stream();
-  properties.set_buffer_size(kReadBufferBytes);
-  properties.set_page_checksum_verification(true);
-  parquet::ArrowReaderProperties arrow_properties(/*use_threads=*/false);
-  arrow_properties.set_coerce_int96_timestamp_unit(arrow::TimeUnit::MICRO);
-  arrow_properties.set_pre_buffer(false);
-  parquet::arrow::FileReaderBuilder builder;
+// Returns call(), and converts the Parquet library's exceptions to Error.
+auto ConvertExceptions(const InputFile& file, const auto& call) {
   try {
-    ThrowIfFailed(builder.Open(file.content, properties), file.location, kInvalid);
-    pool.AllowChunks(*builder.raw_reader()->metadata());
-    builder.memory_pool(arrow::system_memory_pool())->properties(arrow_properties);
-    return read(*GetValueOrThrow(builder.Build(), file.location, kInvalid));
+    return call();
   } catch (const parquet::ParquetStatusException& error) {
     throw MakeArrowError(error.status(), file.location, kInvalid);
   } catch (const parquet::ParquetException& error) {
     throw Error(kInvalid, "{}: {}", file.location, error.what());
   }
+}
+
+ParquetFooter ReadFooter(const InputFile& file) {
+  return ConvertExceptions(file, [&] {
+    const parquet::ReaderProperties properties(arrow::system_memory_pool());
+    ParquetFooter footer{parquet::ParquetFileReader::Open(file.content, properties)->metadata()};
+    CountArrowCall();
+    for (int index = 0; index < footer.metadata->num_row_groups(); ++index) {
+      const auto group = footer.metadata->RowGroup(index);
+      uint64_t byte_count = 0;
+      for (int column = 0; column < group->num_columns(); ++column) {
+        const auto chunk = group->ColumnChunk(column);
+        byte_count += chunk->total_compressed_size();
+        footer.max_chunk_size = std::max(
+            {footer.max_chunk_size, chunk->total_uncompressed_size(), chunk->num_values()});
+      }
+      const uint64_t offset =
+          group->num_columns() > 0 ? group->ColumnChunk(0)->data_page_offset() : 0;
+      footer.row_groups.push_back(
+          {std::min(offset + byte_count / 2, file.size - 1), group->num_rows()});
+    }
+    return footer;
+  });
+}
+
+// Returns read(parquet::arrow::FileReader&). Each column is read in parts of `buffer_bytes`.
+auto RunWithReader(const InputFile& file, const ParquetFooter& footer, int64_t buffer_bytes,
+                   const auto& read) {
+  PageMemoryPool pool(footer);
+  parquet::ReaderProperties properties(&pool);
+  properties.enable_buffered_stream();
+  properties.set_buffer_size(buffer_bytes);
+  properties.set_page_checksum_verification(true);
+  parquet::ArrowReaderProperties arrow_properties(/*use_threads=*/false);
+  arrow_properties.set_coerce_int96_timestamp_unit(arrow::TimeUnit::MICRO);
+  arrow_properties.set_pre_buffer(false);
+  return ConvertExceptions(file, [&] {
+    parquet::arrow::FileReaderBuilder builder;
+    ThrowIfFailed(builder.Open(file.content, properties, footer.metadata), file.location, kInvalid);
+    builder.memory_pool(arrow::system_memory_pool())->properties(arrow_properties);
+    return read(*GetValueOrThrow(builder.Build(), file.location, kInvalid));
+  });
 }
 
 using ParquetFields = std::vector<std::pair<std::string, const parquet::arrow::SchemaField*>>;
@@ -171,7 +206,9 @@ void RefuseIcebergFile(const parquet::FileMetaData& metadata, const std::string&
       has_key("iceberg.schema") ? "its footer has iceberg.schema" : "judging by its field ids");
 }
 
-InputLayout SelectFields(parquet::arrow::FileReader& reader, const LayoutRequest& request) {
+// A sample of the values can only cause an error, so one check of a file is enough.
+InputLayout SelectFields(parquet::arrow::FileReader& reader, const LayoutRequest& request,
+                         bool checks_values) {
   if (request.list_entry == nullptr) {
     RefuseIcebergFile(*reader.parquet_reader()->metadata(), request.location);
   }
@@ -179,8 +216,9 @@ InputLayout SelectFields(parquet::arrow::FileReader& reader, const LayoutRequest
   std::vector<ColumnDescription> columns;
   for (const auto& [name, field] : schema_fields) {
     const auto read_sample = [&, field] {
-      return MayHoldNumbers(reader, *field) ? SampleFields(reader, *field, request.location)
-                                            : std::vector<std::string>();
+      return checks_values && MayHoldNumbers(reader, *field)
+                 ? SampleFields(reader, *field, request.location)
+                 : std::vector<std::string>();
     };
     columns.push_back({name, read_sample});
   }
@@ -293,29 +331,19 @@ class RowGroupReader {
   std::array<std::unique_ptr<ParquetColumn>, kRoleCount> columns_;  // Null for an absent role.
 };
 
-uint64_t GetMidpoint(const parquet::RowGroupMetaData& group, int64_t file_size) {
-  int64_t byte_count = 0;
-  for (int column = 0; column < group.num_columns(); ++column) {
-    byte_count += group.ColumnChunk(column)->total_compressed_size();
-  }
-  return std::clamp<int64_t>(group.ColumnChunk(0)->data_page_offset() + byte_count / 2, 0,
-                             file_size - 1);
-}
-
 }  // namespace
 
 FileSample SampleParquetFile(const InputFile& file) {
-  return RunWithReader(file, [&](const parquet::arrow::FileReader& reader) -> FileSample {
-    const auto row_count = static_cast<double>(reader.parquet_reader()->metadata()->num_rows());
-    return {row_count / static_cast<double>(file.size),
-            file.size / std::max(1, reader.num_row_groups())};
-  });
+  const ParquetFooter footer = ReadFooter(file);
+  return {static_cast<double>(footer.metadata->num_rows()) / static_cast<double>(file.size),
+          file.size / std::max<size_t>(1, footer.row_groups.size())};
 }
 
 InputLayout DetectParquetLayout(const InputFile& file, const LayoutRequest& request) {
-  return RunWithReader(file, [&](parquet::arrow::FileReader& reader) -> InputLayout {
-    if (reader.parquet_reader()->metadata()->num_rows() == 0) return {};
-    InputLayout layout = SelectFields(reader, request);
+  const ParquetFooter footer = ReadFooter(file);
+  if (footer.metadata->num_rows() == 0) return {};
+  return RunWithReader(file, footer, kSampleBufferBytes, [&](parquet::arrow::FileReader& reader) {
+    InputLayout layout = SelectFields(reader, request, /*checks_values=*/true);
     const ParquetFields fields = ListFields(reader, request.options);
     const auto has_binary_ids = [&](ColumnRole role) {
       return ParquetColumn(reader, *fields[layout.column_indexes(role)].second, /*is_time=*/false,
@@ -328,24 +356,31 @@ InputLayout DetectParquetLayout(const InputFile& file, const LayoutRequest& requ
   });
 }
 
-SplitSummary ReadParquetRange(const InputFile& file, const ReadRequest& request) {
-  return RunWithReader(file, [&](parquet::arrow::FileReader& reader) -> SplitSummary {
-    const auto metadata = reader.parquet_reader()->metadata();
-    if (metadata->num_rows() == 0) {
-      if (request.split.may_be_empty()) return {};
-      throw Error(kInvalid, "{}: the file is empty: it has no rows", file.location);
-    }
-    const InputLayout layout = SelectFields(reader, request);
-    CheckSameColumns(request.split.layout(), layout);
+SplitSummary ReadParquetRange(const InputFile& file, const ReadRequest& request,
+                              FooterCache& footers) {
+  const proto::input::SplitDescriptor& split = request.split;
+  const auto footer = footers.GetFooter(
+      fmt::format("{:?} {} {} {} {}", file.location, file.size, split.modified_at_ns(),
+                  split.entity_tag(), split.file_version()),
+      [&] { return std::make_shared<const ParquetFooter>(ReadFooter(file)); });
+  if (footer->metadata->num_rows() == 0) {
+    if (split.may_be_empty()) return {};
+    throw Error(kInvalid, "{}: the file is empty: it has no rows", file.location);
+  }
+  const InputLayout layout =
+      RunWithReader(file, *footer, kSampleBufferBytes, [&](parquet::arrow::FileReader& reader) {
+        return SelectFields(reader, request, /*checks_values=*/split.begin() == 0);
+      });
+  CheckSameColumns(split.layout(), layout);
+  return RunWithReader(file, *footer, kReadBufferBytes, [&](parquet::arrow::FileReader& reader) {
     RowGroupReader group_reader(reader, layout, request);
     uint64_t first_row = 1;
-    for (int group_index = 0; group_index < metadata->num_row_groups(); ++group_index) {
-      const auto group = metadata->RowGroup(group_index);
-      const uint64_t midpoint = GetMidpoint(*group, static_cast<int64_t>(file.size));
-      if (midpoint >= request.split.begin() && midpoint < request.split.end()) {
-        group_reader.ReadRowGroup(group_index, first_row, group->num_rows());
+    for (int group_index = 0; const auto [midpoint, row_count] : footer->row_groups) {
+      if (midpoint >= split.begin() && midpoint < split.end()) {
+        group_reader.ReadRowGroup(group_index, first_row, row_count);
       }
-      first_row += group->num_rows();
+      first_row += row_count;
+      ++group_index;
     }
     return group_reader.Finish();
   });
