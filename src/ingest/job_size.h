@@ -1,6 +1,8 @@
 // The counts and options from which a job's memory and time are estimated.
 #pragma once
 
+#include <algorithm>
+#include <cmath>
 #include <cstdint>
 #include <optional>
 
@@ -10,7 +12,10 @@
 namespace dsgd {
 
 // Returns whether `value` is a multiple of 0.5 up to 16, as stars and most play counts are.
-bool IsSmallValue(float value);
+inline bool IsSmallValue(float value) {
+  constexpr float kRounder = 0x1.8p22;  // A sum with it is a multiple of 0.5.
+  return std::min(std::abs(value), 16.0F) + kRounder - kRounder == std::abs(value);
+}
 
 // The default is for integer ids, in files that are sorted by user and have no repeated pair.
 struct RowShape {

@@ -1,76 +1,106 @@
 #include "ingest/shuffle/block_sorter.h"
 
+#include <hwy/contrib/sort/vqsort.h>
+
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <numeric>
 #include <utility>
 #include <vector>
 
+#include "model/blocks/block_packer.h"
+
 namespace dsgd::shuffle {
 namespace {
 
-constexpr size_t kUserPrefetchDistance = 3;
+constexpr size_t kUserPrefetchDistance = 4;
 constexpr size_t kRatingsPerCacheLine = 8;
 
-// Users are in hash order, so each one's ratings start with a cache miss.
-void PrefetchRatings(std::span<const std::span<ItemValue>> ratings, size_t user) {
-  if (user >= ratings.size()) return;
-  const size_t count = std::min(ratings[user].size(), 16 * kRatingsPerCacheLine);
-  for (size_t index = 0; index < count; index += kRatingsPerCacheLine) {
-    __builtin_prefetch(&ratings[user][index]);
-  }
-}
+// Consecutive ratings, in arrays that stay in the L1 cache.
+struct RatingChunk {
+  static constexpr size_t kCapacity = 1024;
 
-// Replaces each item by its position. Returns the rating count of column c at index c + 2.
-std::vector<uint32_t> CountColumns(std::span<const std::span<ItemValue>> ratings,
-                                   const ItemPositions& items) {
-  std::vector<uint32_t> counts(items.column_count + 3);
-  const uint32_t* const positions = items.positions.data();
-  const uint32_t index_bits = items.index_bits;
-  for (size_t user = 0; user < ratings.size(); ++user) {
-    PrefetchRatings(ratings, user + kUserPrefetchDistance);
-    // Two loops, since a counter whose address waits for memory would delay the later loads.
-    for (ItemValue& rating : ratings[user]) rating.item = positions[rating.item];
-    for (const ItemValue rating : ratings[user]) ++counts[(rating.item >> index_bits) + 2];
-  }
-  return counts;
-}
+  std::span<float> GetValues() { return {values.data(), size}; }
 
-// A stable radix sort by item. A block fits in the cache and usually takes one pass.
-class ItemSorter {
- public:
-  explicit ItemSorter(uint32_t index_bits) : index_bits_(index_bits) {}
-
-  // The result is in `block` or valid until the next call.
-  std::span<const BlockRating> SortBlock(std::span<BlockRating> block) {
-    if (block.size() < 2 || index_bits_ == 0) return block;
-    if (spare_.size() < block.size()) {
-      spare_ = {};
-      spare_ = Array<BlockRating>(block.size() + block.size() / 8, block.size());
-    }
-    std::span<BlockRating> output(spare_.data(), block.size());
-    const uint32_t max_digit_bits = static_cast<uint32_t>(std::bit_width(block.size())) + 2;
-    const uint32_t pass_count = (index_bits_ + max_digit_bits - 1) / max_digit_bits;
-    const uint32_t digit_bits = (index_bits_ + pass_count - 1) / pass_count;
-    const uint32_t mask = (1U << digit_bits) - 1;
-    for (uint32_t shift = 0; shift < index_bits_; shift += digit_bits) {
-      offsets_.assign(size_t{mask} + 1, 0);
-      uint32_t* const offsets = offsets_.data();
-      for (const BlockRating& rating : block) ++offsets[rating.item >> shift & mask];
-      std::exclusive_scan(offsets_.begin(), offsets_.end(), offsets_.begin(), 0U);
-      for (const BlockRating& rating : block) {
-        output[offsets[rating.item >> shift & mask]++] = rating;
-      }
-      std::swap(block, output);
-    }
-    return block;
-  }
-
- private:
-  const uint32_t index_bits_;
-  std::vector<uint32_t> offsets_;
-  Array<BlockRating> spare_;
+  size_t size = 0;
+  std::array<ItemValue*, kCapacity> ratings;
+  std::array<uint32_t, kCapacity> users;
+  std::array<uint32_t, kCapacity> items;
+  std::array<float, kCapacity> values;
 };
+
+// Calls visit(chunk) for all ratings in order, and before that prefetch_item(item) for each.
+void VisitChunks(std::span<const std::span<ItemValue>> ratings, const auto& prefetch_item,
+                 const auto& visit) {
+  RatingChunk chunk;
+  size_t size = 0;
+  for (uint32_t user = 0; user < ratings.size(); ++user) {
+    // Users are in hash order, so each one's ratings start with a cache miss.
+    const std::span<ItemValue> later =
+        ratings[std::min(user + kUserPrefetchDistance, ratings.size() - 1)];
+    for (size_t index = 0; index < std::min(later.size(), 16 * kRatingsPerCacheLine);
+         index += kRatingsPerCacheLine) {
+      __builtin_prefetch(&later[index]);
+    }
+    for (ItemValue& rating : ratings[user]) {
+      prefetch_item(rating.item);
+      chunk.ratings[size] = &rating;
+      chunk.users[size] = user;
+      chunk.items[size] = rating.item;
+      chunk.values[size] = rating.value;
+      if (++size < RatingChunk::kCapacity) continue;
+      chunk.size = std::exchange(size, 0);
+      visit(chunk);
+    }
+  }
+  chunk.size = size;
+  visit(chunk);
+}
+
+void SortRecords(std::span<uint64_t> records) {
+  hwy::VQSort(records.data(), records.size(), hwy::SortAscending());
+}
+
+void SortRecords(std::span<WideRecord> records) {
+  hwy::VQSort(reinterpret_cast<hwy::uint128_t*>(records.data()), records.size(),
+              hwy::SortAscending());
+}
+
+// `ratings` have positions and final values. offsets[c + 1] is the start of column c.
+template <typename Record>
+SortedBlocks PackRatings(std::span<const std::span<ItemValue>> ratings, uint32_t column_count,
+                         std::vector<uint32_t> offsets, const RecordLayout layout,
+                         const ValueCoder& coder) {
+  Array<Record> records(offsets.back() + kRatingsPerCacheLine);
+  uint32_t* const cursors = offsets.data() + 1;
+  const auto index_mask = static_cast<uint32_t>((uint64_t{1} << layout.item_bits) - 1);
+  VisitChunks(
+      ratings, [](uint32_t /*position*/) {},
+      [&, first_record = records.data()](RatingChunk& chunk) {
+        std::array<uint32_t, RatingChunk::kCapacity> codes;
+        coder.ComputeCodes(chunk.GetValues(), codes.data());
+        for (size_t index = 0, size = chunk.size; index < size; ++index) {
+          const uint32_t position = chunk.items[index];
+          Record* const output = first_record + cursors[position >> layout.item_bits]++;
+          // The hardware does not prefetch this many streams.
+          __builtin_prefetch(output + kRatingsPerCacheLine, 1);
+          *output =
+              layout.CreateRecord<Record>(position & index_mask, chunk.users[index], codes[index]);
+        }
+      });
+  SortedBlocks result = {.rating_count = offsets[column_count]};
+  BlockTableWriter writer(layout, result.rating_count, column_count);
+  for (uint32_t column = 0; column < column_count; ++column) {
+    const std::span block(records.data() + offsets[column], records.data() + offsets[column + 1]);
+    SortRecords(block);
+    writer.AppendBlock(block);
+    result.largest_block_ratings = std::max<uint64_t>(result.largest_block_ratings, block.size());
+  }
+  records = {};
+  result.table = std::move(writer).Finish(coder);
+  return result;
+}
 
 }  // namespace
 
@@ -109,28 +139,33 @@ ItemPositions LocateItems(const SegmentItems& items, const SegmentRoutes& routes
   return result;
 }
 
-void SortBlocks(std::span<const std::span<ItemValue>> ratings, const ItemPositions& items,
-                BlockRating* scratch,
-                const std::function<void(std::span<const BlockRating>)>& consume) {
-  // While the ratings are distributed, offsets[column + 1] is the column's write position.
-  std::vector<uint32_t> offsets = CountColumns(ratings, items);
-  std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
-  uint32_t* const cursors = offsets.data() + 1;
+SortedBlocks SortBlocks(std::span<const std::span<ItemValue>> ratings, const ItemPositions& items,
+                        const std::function<void(std::span<float>)>& convert_values,
+                        float value_spacing) {
+  const uint32_t* const positions = items.positions.data();
   const uint32_t index_bits = items.index_bits;
-  const uint32_t index_mask = (1U << index_bits) - 1;
-  for (uint32_t user = 0; user < ratings.size(); ++user) {
-    PrefetchRatings(ratings, user + kUserPrefetchDistance);
-    for (const ItemValue rating : ratings[user]) {
-      BlockRating* const output = scratch + cursors[rating.item >> index_bits]++;
-      // The hardware does not prefetch this many streams.
-      __builtin_prefetch(output + kRatingsPerCacheLine, 1);
-      *output = {rating.item & index_mask, user, rating.value};
-    }
-  }
-  ItemSorter sorter(index_bits);
-  for (uint32_t column = 0; column < items.column_count; ++column) {
-    consume(sorter.SortBlock({scratch + offsets[column], scratch + offsets[column + 1]}));
-  }
+  std::vector<uint32_t> offsets(items.column_count + 3);
+  ValueCoder coder;
+  VisitChunks(
+      ratings, [=](uint32_t item) { __builtin_prefetch(positions + item, 0, 2); },
+      [&, counts = offsets.data() + 2](RatingChunk& chunk) {
+        convert_values(chunk.GetValues());
+        coder.CountValues(chunk.GetValues());
+        const size_t size = chunk.size;
+        // Two loops, since a counter whose address waits for memory would delay the later loads.
+        for (size_t index = 0; index < size; ++index) {
+          chunk.items[index] = positions[chunk.items[index]];
+          *chunk.ratings[index] = {chunk.items[index], chunk.values[index]};
+        }
+        for (size_t index = 0; index < size; ++index) ++counts[chunk.items[index] >> index_bits];
+      });
+  std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
+  coder.ChooseCoding(value_spacing);
+  const RecordLayout layout = {
+      index_bits, static_cast<uint32_t>(std::bit_width(ratings.size() - 1)), coder.GetCodeBits()};
+  return (layout.IsWide() ? PackRatings<WideRecord>
+                          : PackRatings<uint64_t>)(ratings, items.column_count, std::move(offsets),
+                                                   layout, coder);
 }
 
 }  // namespace dsgd::shuffle

@@ -8,6 +8,7 @@
 #include "base/executor.h"
 #include "ingest/shuffle/item_routes.h"
 #include "ingest/shuffle/segment_items.h"
+#include "model/blocks/block_table.h"
 
 namespace dsgd::shuffle {
 
@@ -23,17 +24,17 @@ struct ItemPositions {
 ItemPositions LocateItems(const SegmentItems& items, const SegmentRoutes& routes,
                           Executor& executor);
 
-struct BlockRating {
-  uint32_t item;  // The index among the column's stops.
-  uint32_t user;
-  float value;
+struct SortedBlocks {
+  BlockTable table;
+  uint64_t rating_count = 0;
+  uint64_t largest_block_ratings = 0;
 };
 
-// Calls `consume` for each column in order, with its ratings in (item, user) order. It drops the
-// ratings of items without a row. `ratings`, which are by user index, are overwritten. `scratch`
-// has room for all of them; `consume` may overwrite it up to the rating that it has reached.
-void SortBlocks(std::span<const std::span<ItemValue>> ratings, const ItemPositions& items,
-                BlockRating* scratch,
-                const std::function<void(std::span<const BlockRating>)>& consume);
+// Packs `ratings`, which are by user index and are overwritten, with the values that
+// `convert_values` makes of theirs. It drops the ratings of items without a row. `value_spacing` is
+// as in ValueCoder.
+SortedBlocks SortBlocks(std::span<const std::span<ItemValue>> ratings, const ItemPositions& items,
+                        const std::function<void(std::span<float>)>& convert_values,
+                        float value_spacing);
 
 }  // namespace dsgd::shuffle

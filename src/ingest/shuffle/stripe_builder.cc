@@ -13,8 +13,6 @@
 namespace dsgd::shuffle {
 namespace {
 
-constexpr size_t kMinGapCount = 128;
-
 struct GroupUser {
   uint32_t group;
   uint32_t user;
@@ -47,12 +45,6 @@ std::vector<GroupUser> IndexUsers(const StripeGroups& groups, uint64_t hash_key,
   return sorted_users;
 }
 
-struct SortedBlocks {
-  UnpackedBlockTable table;
-  uint64_t rating_count = 0;
-  uint64_t largest_block_ratings = 0;
-};
-
 // Sorts the `role` ratings of `users`, and limits their values to [min_value, max_value].
 SortedBlocks BuildBlocks(StripeGroups& groups, const std::vector<GroupUser>& users,
                          UserRatings RatingGroup::* role, float min_value, float max_value,
@@ -65,40 +57,26 @@ SortedBlocks BuildBlocks(StripeGroups& groups, const std::vector<GroupUser>& use
   }
   if (rating_count == 0) return {};
   CheckStripeRatingCount(rating_count);
-  const ItemPositions& items = context.items;
-  const uint64_t max_jump_count =
-      std::min(rating_count, (uint64_t{items.column_count} << items.index_bits) /
-                                 (BlockEntry::kMaxItemDelta + 1));
-  // The entries overwrite the larger sorted ratings. The gap keeps them behind the unread ones.
-  const size_t gap_count = max_jump_count + kMinGapCount;
-  Array<BlockEntry> entries(gap_count +
-                            (rating_count + 1) * sizeof(BlockRating) / sizeof(BlockEntry));
-  auto* const scratch = reinterpret_cast<BlockRating*>(entries.data() + gap_count);
-  SortedBlocks result = {.table = {.offsets = {0}, .entries = entries.GetBuffer()}};
-  const bool has_weights = context.summary.has_rating_weights && role != &RatingGroup::validation;
-  const auto clip_value = [=](float value) {
-    return std::min(std::max(value, min_value), max_value);
-  };
-  SortBlocks(ratings, items, scratch, [&](std::span<const BlockRating> block) {
-    BlockWriter writer(entries.data() + result.table.offsets.back());
-    for (const BlockRating& rating : block) {
-      writer.Append(rating.item, rating.user,
-                    has_weights ? AttachRatingWeight(clip_value(RemoveRatingWeight(rating.value)),
-                                                     GetRatingWeight(rating.value))
-                                : clip_value(context.converter.ConvertValue(rating.value)));
+  const DatasetSummary& summary = context.summary;
+  const bool is_trained = role != &RatingGroup::validation;
+  const bool has_weights = summary.has_rating_weights && is_trained;
+  const auto convert_values = [&](std::span<float> values) {
+    const auto clip_value = [=](float value) {
+      return std::min(std::max(value, min_value), max_value);
+    };
+    if (has_weights) {
+      for (float& value : values)
+        value = AttachRatingWeight(clip_value(RemoveRatingWeight(value)), GetRatingWeight(value));
+      return;
     }
-    result.table.offsets.push_back(static_cast<uint64_t>(writer.GetEnd() - entries.data()));
-    result.rating_count += block.size();
-    result.largest_block_ratings = std::max<uint64_t>(result.largest_block_ratings, block.size());
-  });
+    GetDefinition(context.objective).ToStoredValues(values);
+    for (float& value : values) value = clip_value(value);
+  };
+  // Rounding would erase the weights.
+  const float spacing = is_trained && !has_weights ? GetValueSpacing(summary.value_stddev) : 0;
+  SortedBlocks result = SortBlocks(ratings, context.items, convert_values, spacing);
   for (RatingGroup& group : groups) group.*role = {};
   return result;
-}
-
-// Rounding would erase the weights.
-BlockTable PackTrainedBlocks(const SortedBlocks& blocks, const DatasetSummary& summary) {
-  return PackBlocks(blocks.table,
-                    summary.has_rating_weights ? 0 : GetValueSpacing(summary.value_stddev));
 }
 
 // Returns StripeData::untrained.
@@ -118,7 +96,7 @@ BlockTable BuildUntrainedBlocks(const StripeGroups& groups, const std::vector<Gr
                              [](uint32_t item) { return ItemValue{item, 0}; });
     }
   }
-  return PackBlocks(BuildBlocks(untrained, users, &RatingGroup::validation, 0, 0, context).table);
+  return BuildBlocks(untrained, users, &RatingGroup::validation, 0, 0, context).table;
 }
 
 void DropUnevaluatedPairs(StripeGroups& groups, const StripeContext& context) {
@@ -173,8 +151,7 @@ void BuildRefitBlocks(StripeGroups& groups, const std::vector<GroupUser>& users,
     counts[index] += groups[group].added.GetRatings(user).size();
   }
   stripe.refit_user_rating_counts = Buffer::FromVector(std::move(counts));
-  stripe.refit = PackTrainedBlocks(
-      BuildBlocks(groups, users, &RatingGroup::refit, -FLT_MAX, FLT_MAX, context), context.summary);
+  stripe.refit = BuildBlocks(groups, users, &RatingGroup::refit, -FLT_MAX, FLT_MAX, context).table;
 }
 
 }  // namespace
@@ -199,7 +176,7 @@ BuiltStripe BuildStripe(uint32_t stripe, StripeGroups groups, const StripeContex
   }
   SortedBlocks blocks = BuildBlocks(groups, users, &RatingGroup::training, summary.min_value,
                                     summary.max_value, context);
-  result.data.training = PackTrainedBlocks(blocks, summary);
+  result.data.training = blocks.table;
   result.statistics.set_training_count(blocks.rating_count);
   result.statistics.set_largest_block_ratings(blocks.largest_block_ratings);
   if (context.keeps_known_items)
@@ -209,7 +186,7 @@ BuiltStripe BuildStripe(uint32_t stripe, StripeGroups groups, const StripeContex
     result.statistics.set_clipped_validation_count(ClipHeldOutValues(groups, summary));
   if (context.is_refit) BuildRefitBlocks(groups, users, context, result.data);
   blocks = BuildBlocks(groups, users, &RatingGroup::validation, -FLT_MAX, FLT_MAX, context);
-  result.data.validation = PackBlocks(blocks.table);
+  result.data.validation = blocks.table;
   result.statistics.set_validation_count(blocks.rating_count);
   result.statistics.set_stripe(stripe);
   return result;

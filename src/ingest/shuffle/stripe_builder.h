@@ -16,7 +16,6 @@ namespace dsgd::shuffle {
 // What the stripes of one segment share.
 struct StripeContext {
   const DatasetSummary& summary;  // With the value statistics.
-  ValueConverter converter;
   uint64_t user_hash_key;
   ItemPositions items;
   bool is_refit = false;

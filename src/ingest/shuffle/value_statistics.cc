@@ -181,49 +181,32 @@ std::vector<Bin> DecodeBins(const ValueBins& messages) {
 
 }  // namespace
 
-ValueConverter::ValueConverter(Objective objective)
-    : objective_(GetDefinition(objective)), is_identity_(!objective_.traits.transforms_values) {
-  for (size_t value = 0; value < table_.size(); ++value) {
-    table_[value] = objective_.ToStoredValue(static_cast<double>(value));
-  }
-}
-
-float ValueConverter::ConvertUntabulatedValue(float value) const {
-  return objective_.ToStoredValue(value);
-}
-
 proto::ingest::Totals CountValues(Objective objective, bool has_rating_weights,
                                   const RatingGroup& group) {
   const uint32_t value_mask = has_rating_weights ? ~kWeightCodeMask : UINT32_MAX;
-  const ValueConverter converter(objective);
   std::vector<Bin> bins(kBinCount);
-  // Most inputs have few distinct values, which a direct-mapped cache counts.
-  struct CountedValue {
-    uint32_t bits = 0;
-    uint32_t count = 0;
-  };
-  constexpr int kCacheBits = 12;
-  std::vector<CountedValue> cache(1 << kCacheBits);
-  proto::ingest::Totals totals;
-  const auto add_to_bin = [&](CountedValue value) {
-    if (value.count == 0) return;
-    if (!has_rating_weights && IsSmallValue(std::bit_cast<float>(value.bits)))
-      totals.set_small_value_count(totals.small_value_count() + value.count);
-    const auto bits =
-        std::bit_cast<uint32_t>(converter.ConvertValue(std::bit_cast<float>(value.bits)));
-    const uint64_t mantissa = bits & kMantissaMask;
-    const uint64_t sum = mantissa * value.count;
-    bins[bits >> kMantissaBits].Add({value.count, sum, Uint128{sum} * mantissa, bits, bits});
+  uint64_t small_value_count = 0;
+  std::array<float, 1024> chunk;
+  size_t size = 0;
+  const auto count_chunk = [&] {
+    const std::span values(chunk.data(), std::exchange(size, 0));
+    if (!has_rating_weights) small_value_count += std::ranges::count_if(values, IsSmallValue);
+    GetDefinition(objective).ToStoredValues(values);
+    for (const float value : values) {
+      const auto bits = std::bit_cast<uint32_t>(value);
+      const uint64_t mantissa = bits & kMantissaMask;
+      bins[bits >> kMantissaBits].Add({1, mantissa, mantissa * mantissa, bits, bits});
+    }
   };
   for (const uint32_t user : group.active_users) {
     for (const ItemValue& rating : group.training.GetRatings(user)) {
-      const auto bits = std::bit_cast<uint32_t>(rating.value) & value_mask;
-      CountedValue& cached = cache[bits * 0x9e3779b1 >> (32 - kCacheBits)];
-      if (cached.bits != bits) add_to_bin(std::exchange(cached, {bits, 0}));
-      ++cached.count;
+      chunk[size++] = std::bit_cast<float>(std::bit_cast<uint32_t>(rating.value) & value_mask);
+      if (size == chunk.size()) count_chunk();
     }
   }
-  std::ranges::for_each(cache, add_to_bin);
+  count_chunk();
+  proto::ingest::Totals totals;
+  totals.set_small_value_count(small_value_count);
   *totals.mutable_value_bins() = EncodeBins(bins);
   return totals;
 }

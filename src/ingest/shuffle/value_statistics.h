@@ -2,19 +2,12 @@
 // exponent, so the result does not depend on their order.
 #pragma once
 
-#include <algorithm>
-#include <array>
 #include <cfloat>
-#include <cmath>
 #include <vector>
 
 #include "ingest/shuffle/rating_group.h"
 #include "ingest/shuffle/shuffle.pb.h"
 #include "model/dataset.h"
-
-namespace dsgd {
-class ObjectiveDefinition;
-}
 
 namespace dsgd::shuffle {
 
@@ -23,26 +16,6 @@ using ValueBins = google::protobuf::RepeatedPtrField<proto::ingest::ValueBin>;
 inline constexpr double kMinOutlierGap = 10;
 // A nearer constant is more likely a weight, as of a purchase beside views, than a code.
 inline constexpr double kMinCodeGap = 20;
-
-// ToStoredValue, with a table for the small integers that most play counts are.
-class ValueConverter {
- public:
-  explicit ValueConverter(Objective objective);
-
-  float ConvertValue(float value) const {
-    if (is_identity_) return value;
-    const auto index =
-        static_cast<uint32_t>(std::min(static_cast<float>(table_.size() - 1), std::abs(value)));
-    return static_cast<float>(index) == value ? table_[index] : ConvertUntabulatedValue(value);
-  }
-
- private:
-  float ConvertUntabulatedValue(float value) const;
-
-  const ObjectiveDefinition& objective_;
-  const bool is_identity_;
-  std::array<float, 128> table_;
-};
 
 // Counts the stored values of the training ratings, without their weights.
 // Sets only value_bins and small_value_count.

@@ -38,7 +38,6 @@ struct ObjectiveTraits {
   RepeatedPairs repeated_pairs;
   bool has_dislikes;  // A negative value is a dislike, whose magnitude is its confidence.
   std::optional<float> default_value;  // Of a row without one. If empty, a value is required.
-  bool transforms_values;              // Whether ToStoredValue changes any value.
   bool clips_outliers;
   // The typical packed size of a compact item row, for the cost model.
   double packed_bits_per_factor;
@@ -107,8 +106,12 @@ class ObjectiveDefinition {
   double MergeValues(double sum, double weight) const {
     return traits.repeated_pairs == RepeatedPairs::kSum ? sum : sum / weight;
   }
-  // Returns the value that is stored for a pair with the merged `value`.
-  virtual float ToStoredValue(double value) const = 0;
+  // Replaces the merged values of pairs by those that are stored.
+  virtual void ToStoredValues(std::span<float> values) const = 0;
+  float ToStoredValue(float value) const {
+    ToStoredValues({&value, 1});
+    return value;
+  }
   // Whether a held-out pair with the merged `value` counts in the metrics.
   virtual bool IsEvaluatedValue(double value) const = 0;
   virtual ValueScale GetValueScale(const DatasetSummary& summary) const = 0;

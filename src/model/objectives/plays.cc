@@ -6,6 +6,7 @@
 #include <numbers>
 #include <numeric>
 
+#include "model/objectives/play_values.h"
 #include "model/refit.h"
 #include "model/schedule/hyperparameters.h"
 
@@ -16,26 +17,6 @@ constexpr double kRampEpochs = 4;
 // Each user has this many further plays of the mean item. A user who has played only rare items
 // then gets a ranking by popularity rather than by their noise.
 constexpr double kPriorPlays = 0.5;
-
-// Returns log(1 + value) for value >= 0. It uses only exactly rounded operations, because the last
-// bit of std::log1p depends on the C library and the CPU.
-double ComputeLog1p(double value) {
-  int exponent = 0;
-  double offset = value;  // 1 + value = 2^exponent * (1 + offset)
-  if (value > 0.4) {
-    const double fraction = std::frexp((1 + value) * std::numbers::sqrt2, &exponent);
-    offset = fraction * std::numbers::sqrt2 - 1;
-    --exponent;
-  }
-  // log(1 + offset) = 2 atanh(ratio), and |ratio| < 0.172.
-  const double ratio = offset / (2 + offset);
-  const double square = ratio * ratio;
-  double series = 0;
-  for (const double coefficient : {1. / 13, 1. / 11, 1. / 9, 1. / 7, 1. / 5, 1. / 3, 1.}) {
-    series = series * square + coefficient;
-  }
-  return exponent * std::numbers::ln2 + 2 * ratio * series;
-}
 
 // Returns alpha, the weight of the squared scores of all pairs. For the item of a typical play, all
 // pairs together then weigh a fixed multiple of its plays, so its scores do not saturate at 1.
@@ -180,10 +161,7 @@ void PlanRounding(const DatasetSummary& summary, double penalty_scale, SolverPar
 
 }  // namespace
 
-float PlaysObjective::ToStoredValue(double value) const {
-  const auto magnitude = static_cast<float>(std::sqrt(ComputeLog1p(std::abs(value))));
-  return value < 0 ? -magnitude : magnitude;
-}
+void PlaysObjective::ToStoredValues(std::span<float> values) const { ConvertPlayCounts(values); }
 
 // An item that was never played, or is disliked, is not relevant.
 bool PlaysObjective::IsEvaluatedValue(double value) const { return value > 0; }

@@ -14,14 +14,14 @@ class PlaysObjective final : public ObjectiveDefinition {
       .repeated_pairs = RepeatedPairs::kSum,
       .has_dislikes = true,
       .default_value = 1,
-      .transforms_values = true,
+
       .clips_outliers = false,
       .packed_bits_per_factor = 4.5,
       .packed_state_bytes = 9};
 
   PlaysObjective() : ObjectiveDefinition(kTraits) {}
 
-  float ToStoredValue(double value) const override;
+  void ToStoredValues(std::span<float> values) const override;
   bool IsEvaluatedValue(double value) const override;
   ValueScale GetValueScale(const DatasetSummary& summary) const override;
   DefaultOptions GetDefaultOptions(const DatasetSummary& summary) const override;

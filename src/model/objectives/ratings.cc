@@ -195,8 +195,6 @@ double GetObservationWeight(const FoldInWeights& weights) {
 
 }  // namespace
 
-float RatingsObjective::ToStoredValue(double value) const { return static_cast<float>(value); }
-
 bool RatingsObjective::IsEvaluatedValue(double /*value*/) const { return true; }
 
 ValueScale RatingsObjective::GetValueScale(const DatasetSummary& summary) const {

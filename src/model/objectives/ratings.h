@@ -14,14 +14,14 @@ class RatingsObjective final : public ObjectiveDefinition {
       .repeated_pairs = RepeatedPairs::kAverage,
       .has_dislikes = false,
       .default_value = std::nullopt,
-      .transforms_values = false,
+
       .clips_outliers = true,
       .packed_bits_per_factor = 6.8,
       .packed_state_bytes = 17};
 
   RatingsObjective() : ObjectiveDefinition(kTraits) {}
 
-  float ToStoredValue(double value) const override;
+  void ToStoredValues(std::span<float> /*values*/) const override {}
   bool IsEvaluatedValue(double value) const override;
   ValueScale GetValueScale(const DatasetSummary& summary) const override;
   DefaultOptions GetDefaultOptions(const DatasetSummary& summary) const override;

@@ -1,4 +1,8 @@
 #include <gtest/gtest.h>
+#include <hwy/targets.h>
+
+#include <cfloat>
+#include <set>
 
 #include "unit/model/expect_error.h"
 #include "unit/model/test_models.h"
@@ -115,6 +119,20 @@ TEST(DatasetTest, StoresLogarithmOfPlays) {
     EXPECT_FLOAT_EQ(GetDefinition(Objective::kPlays).ToStoredValue(plays),
                     std::sqrt(std::log1p(plays)));
   }
+}
+
+TEST(DatasetTest, StoresTheSamePlaysOnEveryTarget) {
+  std::vector<float> plays = {0, -0.0F, 0.4F, FLT_MAX, FLT_TRUE_MIN};
+  for (int power = -900; power < 900; ++power) plays.push_back(std::pow(-1.1F, power));
+  std::set<std::vector<float>> results;
+  for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    std::vector<float> values = plays;
+    GetDefinition(Objective::kPlays).ToStoredValues(values);
+    results.insert(values);
+  }
+  hwy::SetSupportedTargetsForTest(0);
+  EXPECT_EQ(results.size(), 1);
 }
 
 }  // namespace
