@@ -73,7 +73,6 @@ void AddTrainingCases(benchmark::Benchmark* cases) {
   cases->ArgsProduct({{400000}, {65536}, {1, 4}});
 }
 BENCHMARK_CAPTURE(MeasureTraining, ratings, std::nullopt)->Apply(AddTrainingCases);
-BENCHMARK_CAPTURE(MeasureTraining, plays_users, Side::kUsers)->Apply(AddTrainingCases);
 BENCHMARK_CAPTURE(MeasureTraining, plays_items, Side::kItems)->Apply(AddTrainingCases);
 
 // An iteration is one block. visit_block returns its number of ratings.
@@ -119,7 +118,6 @@ void AddLargeStripeCases(benchmark::Benchmark* cases) {
   cases->ArgName("stripes")->ArgsProduct({{4, 12, 43}})->Iterations(2048);
 }
 BENCHMARK_CAPTURE(MeasureLargeStripes, ratings, std::nullopt)->Apply(AddLargeStripeCases);
-BENCHMARK_CAPTURE(MeasureLargeStripes, plays_users, Side::kUsers)->Apply(AddLargeStripeCases);
 BENCHMARK_CAPTURE(MeasureLargeStripes, plays_items, Side::kItems)->Apply(AddLargeStripeCases);
 BENCHMARK(MeasureLargeStripeFetches)->Apply(AddLargeStripeCases);
 

@@ -62,7 +62,7 @@ class ScheduledPass final : public Pass {
     if (schedule_.has_head()) head_fitter_.emplace(options, summary, schedule_.head());
     if (!IsTraining() || !GetSolver()) return;
     if (GetSolver()->side == Side::kUsers) {
-      user_epoch_.emplace(*GetSolver(), IsRefit());
+      user_epoch_.emplace(*GetSolver(), summary.grid_size, IsRefit());
     } else {
       item_epoch_.emplace(*GetSolver(), IsRefit());
     }

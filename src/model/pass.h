@@ -85,7 +85,7 @@ class Pass {
   virtual const UserEpoch* GetUserEpoch() const { return nullptr; }
   virtual const ItemEpoch* GetItemEpoch() const { return nullptr; }
 
-  // Returns whether RunBlock writes no item row, and reads only their factors and squared bounds.
+  // Returns whether RunBlock writes no item row, and reads only their factors and packed_scalars.
   virtual bool ReadsOnlyItemFactors() const { return false; }
 
   // Completes the stripe's `statistics`, after the home column has returned.

@@ -5,6 +5,8 @@
 
 #include "engine/segment_engine.h"
 #include "fuzz/mutation.h"
+#include "model/epochs/users/item_table.h"
+#include "model/kernel/random_block.h"
 #include "model/rows/row_codec.h"
 #include "model/rows/row_math.h"
 #include "model/rows/row_rounding.h"
@@ -86,6 +88,21 @@ TEST(WireDecoderTest, EncodedRows) {
   RunMutations(20000, [&](Mutator& mutator) {
     const Buffer encoded = mutator.Mutate(valid.AsText());
     DecodeRows(layout, encoded.AsSpan<std::byte>(), indices, rows.mutable_data());
+  });
+}
+
+TEST(WireDecoderTest, PackedItems) {
+  const RowLayout layout(64);
+  const SolverParameters parameters{
+      .rank = layout.rank, .penalties = std::vector<float>(layout.rank, 1), .item_width_unit = 1};
+  const Buffer valid =
+      PackItems(parameters, CreateRandomRows(layout, 5, Side::kItems).AsSpan<std::byte>());
+  Buffer table = Buffer::Allocate(size_t{5} * layout.padded_rank);
+  RunMutations(20000, [&](Mutator& mutator) {
+    const Buffer packed = mutator.Mutate(valid.AsText());
+    const Buffer selected = SelectPackedItems(layout, packed, std::array{0U, 3U, 4U});
+    UnpackItems(layout, selected, 3, table.mutable_data());
+    UnpackItems(layout, packed, 5, table.mutable_data());
   });
 }
 

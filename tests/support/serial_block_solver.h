@@ -28,37 +28,13 @@ class BlockSolver {
       const auto run =
           TakeFirst(rest, std::ranges::equal_range(rest, rest[0].item, {}, &Rating::item).size());
       const size_t chunk_size = run.size() < kMinChunkedRunSize ? run.size() : kChunkSize;
-      squared_error += parameters_.side == Side::kUsers ? SolveUsers(run, chunk_size)
-                                                        : SolveItem(run, chunk_size);
+      squared_error += SolveItem(run, chunk_size);
     }
     return squared_error;
   }
 
  private:
   using Vector = std::vector<float>;
-
-  double SolveUsers(std::span<const Rating> run, size_t chunk_size) const {
-    const Vector item = ReadFactors(GetRow(layout_, items_, run[0].item));
-    const Vector inverse_penalties = InvertPenalties(parameters_.regularization);
-    Vector prior_direction = Multiply(parameters_.prior, inverse_penalties);
-    prior_direction.resize(layout_.padded_rank);
-    double squared_error = 0;
-    while (!run.empty()) {
-      float chunk_squared_error = 0;
-      for (const Rating& rating : TakeFirst(run, chunk_size)) {
-        const Row user = GetRow(layout_, users_, rating.user);
-        Vector factors = ReadFactors(user);
-        const float inverse_sqrt_count = user.state.GetInverseSqrtCount();
-        const float weight_scale = parameters_.learning_rate * inverse_sqrt_count;
-        chunk_squared_error += StepFactors(rating, weight_scale, item, inverse_penalties, factors);
-        AddScaled(GetWeight(rating) * weight_scale * (inverse_sqrt_count * inverse_sqrt_count),
-                  prior_direction, factors);
-        WriteFactors(factors, user);
-      }
-      squared_error += chunk_squared_error;
-    }
-    return squared_error;
-  }
 
   double SolveItem(std::span<const Rating> run, size_t chunk_size) const {
     const Row item = GetRow(layout_, items_, run[0].item);

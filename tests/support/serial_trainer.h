@@ -20,6 +20,7 @@
 #include "support/first_pass.h"
 #include "support/serial_block_solver.h"
 #include "support/serial_block_trainer.h"
+#include "support/serial_user_solver.h"
 
 namespace dsgd {
 namespace serial {
@@ -34,6 +35,8 @@ inline void FitUsers(const TrainingOptions& options, const DatasetSummary& summa
   for (const auto [column, item, head_index] : stripe.head_stops.AsSpan<HeadStop>()) {
     head_indices[{column, item}] = head_index;
   }
+  const auto& solver = fitter.GetPlan().solver;
+  if (solver) UserSolver(*solver).StartUsers(rows.users);
   for (uint32_t step = 0; step < summary.grid_size; ++step) {
     const uint32_t column = (stripe.index + summary.grid_size - step) % summary.grid_size;
     std::vector<BlockEntry> block(size_t{2} * stripe.training.GetRatingCount(column));
@@ -43,12 +46,13 @@ inline void FitUsers(const TrainingOptions& options, const DatasetSummary& summa
       if (entry != head_indices.end()) writer.Append(entry->second, user, value);
     }
     block.resize(writer.GetEnd() - block.data());
-    if (const auto& solver = fitter.GetPlan().solver) {
-      BlockSolver(*solver, rows, head_rows).Solve(block);
+    if (solver) {
+      UserSolver(*solver).SolveBlock(block, rows.users, head_rows.items);
     } else {
       BlockTrainer(fitter.GetPlan().kernel, rows, head_rows).Train(block);
     }
   }
+  if (solver) UserSolver(*solver).FinishUsers(rows.users);
 }
 
 // Runs the pass `spec` and returns its merged statistics.
@@ -71,6 +75,13 @@ inline std::string RunPass(const TrainingOptions& options, const DatasetSummary&
   for (size_t step = 0; spec.rotates && step < size; ++step) {
     for (size_t stripe = 0; stripe < size; ++stripe) {
       const size_t column = (stripe + size - step) % size;
+      if (const auto& solver = epoch.GetPlan().solver; solver && solver->side == Side::kUsers) {
+        const UserSolver user_solver(*solver);
+        user_solver.SolveBlock(stripes[stripe].training.DecodeBlock(column), rows[stripe].users,
+                               rows[column].items);
+        if (step + 1 == size) training_errors[stripe] = user_solver.FinishUsers(rows[stripe].users);
+        continue;
+      }
       if (const auto& solver = epoch.GetPlan().solver) {
         const double error = BlockSolver(*solver, rows[stripe], rows[column])
                                  .Solve(stripes[stripe].training.DecodeBlock(column));

@@ -7,6 +7,9 @@
 #include "base/json.h"
 #include "model/core/core_sample.h"
 #include "model/core/core_training.h"
+#include "model/epochs/users/item_table.h"
+#include "model/epochs/users/play_queue.h"
+#include "model/epochs/users/user_rows.h"
 
 namespace dsgd {
 namespace {
@@ -38,6 +41,20 @@ void CopyHomeRows(const RowLayout& layout, const StripeData& stripe, const Buffe
   }
 }
 
+// Calls visit(block) for the ratings of head items in each sub-epoch.
+void VisitHeadBlocks(const StripeData& stripe, uint32_t grid_size, const auto& visit) {
+  std::vector<BlockEntry> entries;
+  for (uint32_t sub_epoch = 0; sub_epoch < grid_size; ++sub_epoch) {
+    const uint32_t column = (stripe.index + grid_size - sub_epoch) % grid_size;
+    entries.resize(std::max(entries.size(), size_t{2} * stripe.training.GetRatingCount(column)));
+    BlockWriter writer(entries.data());
+    VisitHeadRatings(stripe, column, [&](uint32_t item, uint32_t user, float value) {
+      writer.Append(item, user, value);
+    });
+    visit(std::span(entries.data(), writer.GetEnd()));
+  }
+}
+
 }  // namespace
 
 HeadFitter::HeadFitter(const TrainingOptions& options, const DatasetSummary& summary,
@@ -52,6 +69,7 @@ HeadFitter::HeadFitter(const TrainingOptions& options, const DatasetSummary& sum
   plan_.solver->learning_rate = 1;  // The users have no earlier solution.
   plan_.solver->regularization =
       static_cast<float>(*ResolveOptions(options, summary, 0).regularization);
+  item_table_ = CreateItemTable(*plan_.solver, item_rows_.AsSpan<std::byte>());
 }
 
 void HeadFitter::PrepareRows(const StripeData& stripe, StripeRows& rows) const {
@@ -63,25 +81,26 @@ void HeadFitter::PrepareRows(const StripeData& stripe, StripeRows& rows) const {
 }
 
 void HeadFitter::FitUsers(const StripeData& stripe, StripeRows& rows) const {
-  Buffer item_rows = item_rows_;
-  if (!plan_.solver) item_rows.MakeUnique();  // Gradient steps write both sides.
   CallingThreadExecutor executor;
-  std::vector<BlockEntry> entries;
-  for (uint32_t sub_epoch = 0; sub_epoch < grid_size_; ++sub_epoch) {
-    const uint32_t column = (stripe.index + grid_size_ - sub_epoch) % grid_size_;
-    entries.resize(std::max(entries.size(), size_t{2} * stripe.training.GetRatingCount(column)));
-    BlockWriter writer(entries.data());
-    VisitHeadRatings(stripe, column, [&](uint32_t item, uint32_t user, float value) {
-      writer.Append(item, user, value);
+  const auto users = rows.users.AsMutableSpan<std::byte>();
+  if (!plan_.solver) {
+    Buffer item_rows = Buffer::CopyFrom(item_rows_.AsText());  // Gradient steps write both sides.
+    return VisitHeadBlocks(stripe, grid_size_, [&](std::span<const BlockEntry> block) {
+      TrainBlock(plan_.kernel, block, users.data(), item_rows.mutable_data(), executor);
     });
-    const std::span block(entries.data(), writer.GetEnd());
-    std::byte* const users = rows.users.mutable_data();
-    if (plan_.solver) {
-      SolveBlock(*plan_.solver, block, users, item_rows.mutable_data(), executor);
-    } else {
-      TrainBlock(plan_.kernel, block, users, item_rows.mutable_data(), executor);
-    }
   }
+  size_t rating_count = 0;
+  for (uint32_t column = 0; column < grid_size_; ++column) {
+    rating_count += stripe.training.GetRatingCount(column);
+  }
+  StartUserRows(*plan_.solver, users);
+  Buffer storage;
+  PlayQueue queue(*plan_.solver, users, rating_count, storage, executor);
+  VisitHeadBlocks(stripe, grid_size_, [&](std::span<const BlockEntry> block) {
+    queue.AddBlock(block, item_table_.data());
+  });
+  queue.Flush();
+  FinishUserRows(*plan_.solver, users);
 }
 
 }  // namespace dsgd

@@ -26,7 +26,8 @@ class HeadFitter {
   const RowLayout layout_;
   const Buffer item_rows_;
   const EpochParameters core_epoch_;
-  EpochPlan plan_;  // Its kernel points into core_epoch_.
+  EpochPlan plan_;     // Its kernel points into core_epoch_.
+  Buffer item_table_;  // For plays: item_rows_ as in model/epochs/users/item_table.h.
 };
 
 }  // namespace dsgd

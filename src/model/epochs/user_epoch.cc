@@ -3,56 +3,107 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/error.h"
-#include "model/epochs/solved_block.h"
+#include "model/epochs/users/item_table.h"
+#include "model/epochs/users/play_queue.h"
+#include "model/epochs/users/user_rows.h"
+#include "model/refit.h"
 #include "model/stripe_errors.h"
 
 namespace dsgd {
+namespace {
 
-UserEpoch::UserEpoch(SolverParameters parameters, bool is_refit)
-    : parameters_(std::move(parameters)), layout_(parameters_.rank), is_refit_(is_refit) {}
-
-Buffer UserEpoch::PackColumn(const Buffer& item_rows) const { return item_rows; }
-
-Buffer UserEpoch::SelectRows(const Buffer& packed, std::span<const uint32_t> item_indices) const {
-  Buffer selected = Buffer::Allocate(item_indices.size() * layout_.row_bytes);
-  std::byte* output = selected.mutable_data();
-  for (const uint32_t item : item_indices) {
-    const Buffer row = packed.Slice(item * layout_.row_bytes, layout_.row_bytes);
-    output = std::copy_n(row.data(), row.size(), output);
-  }
-  return selected;
+void VisitBlock(const StripeData& stripe, uint32_t column, bool is_refit, const auto& visit) {
+  if (is_refit) return visit(MergeRefitBlock(stripe, column));
+  visit(stripe.training.DecodeBlock(column));
 }
 
-size_t UserEpoch::GetTableRowBytes() const { return layout_.row_bytes; }
+}  // namespace
+
+UserEpoch::UserEpoch(SolverParameters parameters, uint32_t grid_size, bool is_refit)
+    : parameters_(std::move(parameters)),
+      layout_(parameters_.rank),
+      grid_size_(grid_size),
+      is_refit_(is_refit) {}
+
+Buffer UserEpoch::PackColumn(const Buffer& item_rows) const {
+  return PackItems(parameters_, item_rows.AsSpan<std::byte>());
+}
+
+Buffer UserEpoch::SelectRows(const Buffer& packed, std::span<const uint32_t> item_indices) const {
+  return SelectPackedItems(layout_, packed, item_indices);
+}
+
+size_t UserEpoch::GetTableRowBytes() const { return layout_.padded_rank; }
 
 void UserEpoch::UnpackRows(const Buffer& packed, size_t row_count, std::byte* table) const {
-  if (packed.size() != row_count * layout_.row_bytes) {
-    throw Error(ErrorCode::kCorruption, "{} bytes are not {} item rows", packed.size(), row_count);
-  }
-  std::copy_n(packed.data(), packed.size(), table);
+  UnpackItems(layout_, packed, row_count, table);
 }
 
 uint64_t UserEpoch::RunWave(const StripeData& stripe, std::span<const WaveColumn> columns,
                             std::byte* user_rows, std::string& statistics,
                             Executor& executor) const {
-  StripeErrors errors = StripeErrors::Read(statistics, 0);
-  uint64_t rating_count = 0;
-  for (const auto& [column, table, row_indices] : columns) {
-    const BlockLoss loss = SolveStripeBlock(parameters_, is_refit_, stripe, column, row_indices,
-                                            user_rows, const_cast<std::byte*>(table), executor);
-    errors.sums.training += loss.squared_error;
-    rating_count += loss.rating_count;
+  if (columns.empty()) return 0;
+  size_t max_play_count = 0;
+  for (const WaveColumn& column : columns) {
+    max_play_count += stripe.training.GetRatingCount(column.column);
+    if (is_refit_) max_play_count += stripe.refit.GetRatingCount(column.column);
   }
-  errors.Write(statistics);
-  return rating_count;
+  Buffer storage = TakeStorage();
+  PlayQueue queue(parameters_, GetUserBytes(stripe, user_rows), max_play_count, storage, executor);
+  for (const WaveColumn& column : columns) {
+    VisitBlock(stripe, column.column, is_refit_, [&](std::span<const BlockEntry> block) {
+      queue.AddBlock(block, column.table, column.row_indices);
+    });
+  }
+  queue.Flush();
+  ReturnStorage(std::move(storage));
+  FinishColumn(stripe, columns.back().column, user_rows, statistics);
+  return queue.GetSolvedCount();
 }
 
 uint64_t UserEpoch::RunBlock(const StripeData& stripe, uint32_t column, std::byte* user_rows,
                              std::byte* item_rows, std::string& statistics,
                              Executor& executor) const {
-  const WaveColumn wave{.column = column, .table = item_rows};
-  return RunWave(stripe, {&wave, 1}, user_rows, statistics, executor);
+  // Only the rows that the block reads are converted.
+  std::vector<std::byte> used_rows;
+  std::vector<uint32_t> row_indices;
+  VisitBlock(stripe, column, is_refit_, [&](std::span<const BlockEntry> block) {
+    VisitRatings(block, [&](uint32_t item, uint32_t /*user*/, float /*value*/) {
+      if (item < row_indices.size()) return;
+      row_indices.resize(item + size_t{1}, used_rows.size() / layout_.row_bytes);
+      const std::byte* const row = item_rows + item * layout_.row_bytes;
+      used_rows.insert(used_rows.end(), row, row + layout_.row_bytes);
+    });
+  });
+  const Buffer table = CreateItemTable(parameters_, used_rows);
+  const WaveColumn wave{column, table.data(), row_indices};
+  return UserEpoch::RunWave(stripe, {&wave, 1}, user_rows, statistics, executor);
+}
+
+void UserEpoch::FinishColumn(const StripeData& stripe, uint32_t column, std::byte* user_rows,
+                             std::string& statistics) const {
+  StripeErrors errors = StripeErrors::Read(statistics, 0);
+  if (column == (stripe.index + 1) % grid_size_) {
+    errors.sums.training += FinishUserRows(parameters_, GetUserBytes(stripe, user_rows));
+  }
+  errors.Write(statistics);
+}
+
+std::span<std::byte> UserEpoch::GetUserBytes(const StripeData& stripe, std::byte* user_rows) const {
+  return {user_rows, stripe.GetUserCount() * layout_.row_bytes};
+}
+
+Buffer UserEpoch::TakeStorage() const {
+  const std::lock_guard lock(mutex_);
+  if (spare_storage_.empty()) return {};
+  Buffer storage = std::move(spare_storage_.back());
+  spare_storage_.pop_back();
+  return storage;
+}
+
+void UserEpoch::ReturnStorage(Buffer storage) const {
+  const std::lock_guard lock(mutex_);
+  spare_storage_.push_back(std::move(storage));
 }
 
 }  // namespace dsgd

@@ -1,10 +1,16 @@
 // An epoch that solves the users. It only reads the item rows, so a stripe may take a wave of
 // consecutive sub-epochs at once. No result depends on where the waves end, or on the threads.
+//
+// User rows have a form of their own (model/epochs/users/user_rows.h) from Pass::BeginStripe until
+// the stripe's last sub-epoch. So every column must be run, even if its block is empty.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
+#include <mutex>
 #include <span>
+#include <string>
+#include <vector>
 
 #include "base/buffer.h"
 #include "base/executor.h"
@@ -25,7 +31,8 @@ struct WaveColumn {
 class UserEpoch {
  public:
   // With `is_refit`, the blocks are those of MergeRefitBlock.
-  UserEpoch(SolverParameters parameters, bool is_refit);
+  UserEpoch(SolverParameters parameters, uint32_t grid_size, bool is_refit);
+  virtual ~UserEpoch() = default;
 
   // Returns a home column's `item_rows`, as Pass::BeginStripe left them, in the form that travels.
   Buffer PackColumn(const Buffer& item_rows) const;
@@ -40,17 +47,29 @@ class UserEpoch {
 
   // Runs the stripe's blocks of `columns`, which are its next sub-epochs, and adds to `statistics`
   // as Pass::RunBlock does. Returns the number of ratings that it trained.
-  uint64_t RunWave(const StripeData& stripe, std::span<const WaveColumn> columns,
-                   std::byte* user_rows, std::string& statistics, Executor& executor) const;
+  virtual uint64_t RunWave(const StripeData& stripe, std::span<const WaveColumn> columns,
+                           std::byte* user_rows, std::string& statistics, Executor& executor) const;
 
   // As Pass::RunBlock, with the result of a wave of one column.
-  uint64_t RunBlock(const StripeData& stripe, uint32_t column, std::byte* user_rows,
-                    std::byte* item_rows, std::string& statistics, Executor& executor) const;
+  virtual uint64_t RunBlock(const StripeData& stripe, uint32_t column, std::byte* user_rows,
+                            std::byte* item_rows, std::string& statistics,
+                            Executor& executor) const;
 
  private:
+  // Adds the errors to `statistics`, if `column` is the stripe's last one.
+  void FinishColumn(const StripeData& stripe, uint32_t column, std::byte* user_rows,
+                    std::string& statistics) const;
+  std::span<std::byte> GetUserBytes(const StripeData& stripe, std::byte* user_rows) const;
+  // The storage of a PlayQueue is reused, because its page faults would cost a tenth of a wave.
+  Buffer TakeStorage() const;
+  void ReturnStorage(Buffer storage) const;
+
   const SolverParameters parameters_;
   const RowLayout layout_;
+  const uint32_t grid_size_;
   const bool is_refit_;
+  mutable std::mutex mutex_;
+  mutable std::vector<Buffer> spare_storage_;
 };
 
 }  // namespace dsgd

@@ -8,7 +8,6 @@
 #include <hwy/foreach_target.h>
 
 #include "model/kernel/item_solver-inl.h"
-#include "model/kernel/user_solver-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace dsgd::HWY_NAMESPACE {
@@ -20,9 +19,7 @@ BlockLoss SolveBlockOnTarget(const SolverParameters& parameters, std::span<const
     const SolverBlock<kPaddedRank> constants(parameters, block, user_rows);
     constants.PrefetchFirstUsers(block);
     RunReader reader(block, RowLayout(parameters.rank).row_bytes, item_rows);
-    return parameters.side == Side::kUsers
-               ? UserSolver<kPaddedRank>(parameters, constants).SolveRuns(reader, executor)
-               : ItemSolver<kPaddedRank>(parameters, constants).SolveRuns(reader, executor);
+    return ItemSolver<kPaddedRank>(parameters, constants).SolveRuns(reader, executor);
   });
 }
 

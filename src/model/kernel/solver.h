@@ -11,6 +11,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -70,6 +71,16 @@ struct SolverParameters {
   float squared_norm_spacing_scale = 0;
   float squared_step_spacing_scale = 0;
   float max_spacing_factor = 0;
+  // A user epoch reads an item with about log2(sqrt(n) / item_width_unit) bits per factor, but at
+  // least min_item_width and at most 7 (model/epochs/users/item_table.h).
+  float item_width_unit = 0;
+  uint32_t min_item_width = 2;
+
+  uint32_t GetItemWidth(const RowState& item) const {
+    const auto exponent =
+        std::bit_cast<uint32_t>(item.GetInverseSqrtCount() * item_width_unit) >> 23;
+    return std::max(127 - std::clamp(exponent, 120U, 127U), min_item_width);
+  }
 
   // Returns the part of the item's penalty_k that is the same for all k.
   float GetItemRegularization(const RowState& item) const {
@@ -83,7 +94,7 @@ struct SolverParameters {
   }
 };
 
-// Steps the rows of parameters.side, and returns the errors that it saw before each step.
+// Steps the item rows, and returns the errors that it saw before each step.
 BlockLoss SolveBlock(const SolverParameters& parameters, std::span<const BlockEntry> block,
                      std::byte* user_rows, std::byte* item_rows, Executor& executor);
 

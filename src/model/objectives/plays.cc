@@ -157,6 +157,12 @@ void PlanRounding(const DatasetSummary& summary, double penalty_scale, SolverPar
   solver.squared_step_spacing_scale =
       static_cast<float>(kStepSpacing * kStepSpacing * scale / penalty_scale);
   solver.max_spacing_factor = static_cast<float>(kMaxCoarsening * kMaxCoarsening / sqrt_count);
+  // For an item whose n is the geometric mean of that of a typical play's item and the mean n.
+  constexpr double kReferenceLevelCount = 16;
+  const double mean_count = static_cast<double>(summary.training_count) /
+                            static_cast<double>(std::max<uint64_t>(summary.item_count, 1));
+  solver.item_width_unit =
+      static_cast<float>(std::sqrt(sqrt_count * std::sqrt(mean_count)) / kReferenceLevelCount);
 }
 
 }  // namespace

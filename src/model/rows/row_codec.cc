@@ -47,9 +47,9 @@ constexpr size_t kPaddingBytes = sizeof(Block);
 // The fields of a RowState that are not about the bias.
 constexpr size_t kStepStateOffset = offsetof(RowState, packed_scalars);
 constexpr size_t kStepStateBytes = offsetof(RowState, bias_accumulator) - kStepStateOffset;
-// The squared bound, which is the upper half of packed_scalars.
-constexpr size_t kBoundBytes = sizeof(uint16_t);
-constexpr size_t kBoundOffset = kStepStateOffset + kBoundBytes;
+// The squared bound and the rating count.
+constexpr size_t kBoundBytes = sizeof(RowState::packed_scalars);
+constexpr size_t kBoundOffset = kStepStateOffset;
 
 // The constants that pack and unpack a block of factors of one width.
 struct alignas(sizeof(Block)) WidthTables {

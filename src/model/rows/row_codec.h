@@ -17,7 +17,7 @@
 
 namespace dsgd {
 
-// With kFactors, the fields of the RowState other than its squared bound may be decoded as 0.
+// With kFactors, the fields of the RowState other than packed_scalars may be decoded as 0.
 enum class RowContent : uint8_t { kAll, kFactors };
 
 // Returns the size of the output that EncodeRows needs; it may write beyond the encoding's end.

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <vector>
 
+#include "model/epochs/users/user_rows.h"
 #include "model/rows/row_math.h"
 #include "model/rows/row_rounding.h"
 #include "model/rows/row_transform.h"
@@ -72,6 +73,10 @@ void PrepareSolverRows(const SolverParameters& parameters, std::span<const float
   const bool has_self_terms = !parameters.self_weights.empty();
   RotateAndScaleRows(layout, rotation, has_self_terms ? 1 : 1 - parameters.learning_rate,
                      solves_users ? rows.users : rows.items);
+  // Rows of zeros are the same in both forms.
+  if (solves_users && parameters.learning_rate < 1) {
+    StartUserRows(parameters, rows.users.AsMutableSpan<std::byte>());
+  }
   if (!solves_users) UpdateItemCounts(parameters, rows.items);
   if (has_self_terms) SubtractSelfTerms(parameters, rows.items);
   // A solved item may travel before its first step, so it is rounded here too.

@@ -7,6 +7,9 @@
 
 #include "base/error.h"
 #include "base/thread_pool.h"
+#include "model/epochs/users/item_table.h"
+#include "model/epochs/users/play_queue.h"
+#include "model/epochs/users/user_rows.h"
 #include "model/kernel/kernel.h"
 #include "model/kernel/solver.h"
 #include "model/pass.h"
@@ -60,10 +63,18 @@ std::vector<float> TrainOneRating(uint32_t index, Objective objective) {
                 .item_penalties = penalties.data()},
                block, users, items, executor);
   } else {
-    for (const Side side : {Side::kUsers, Side::kItems}) {
-      SolveBlock({.side = side, .rank = kLayout.rank, .penalties = penalties, .regularization = 1},
-                 block, users, items, executor);
-    }
+    SolverParameters solver{.rank = kLayout.rank, .penalties = penalties, .regularization = 1};
+    const auto user = std::span(users + index * kLayout.row_bytes, kLayout.row_bytes);
+    const Buffer table =
+        CreateItemTable(solver, {items + index * kLayout.row_bytes, kLayout.row_bytes});
+    StartUserRows(solver, user);
+    Buffer storage;
+    PlayQueue queue(solver, shard.users.rows.AsMutableSpan<std::byte>(), 1, storage, executor);
+    queue.AddBlock(std::array{BlockEntry{.user_and_delta = index, .value = 3}}, table.data());
+    queue.Flush();
+    FinishUserRows(solver, user);
+    solver.side = Side::kItems;
+    SolveBlock(solver, block, users, items, executor);
   }
   std::vector<float> features(size_t{2} * kLayout.rank);
   std::array<float, 1> bias{};

@@ -114,15 +114,15 @@ TEST_F(RowCodecTest, SpendsOnlyTheBitsThatEachVectorNeeds) {
   }
 }
 
-TEST_F(RowCodecTest, FactorsAloneKeepTheirQuantum) {
+TEST_F(RowCodecTest, FactorsAloneKeepTheirQuantumAndCount) {
   const RowLayout layout(32);
   Bytes rows;
   AppendRow(layout, {8, -24}, {0, 0x40803E00, 2.5F, 0}, rows);
   const Bytes encoded = Encode(layout, rows, {0}, RowContent::kFactors);
-  EXPECT_EQ(encoded.size() + 6, Encode(layout, rows, {0}).size());
+  EXPECT_EQ(encoded.size() + 4, Encode(layout, rows, {0}).size());
   DecodeRows(layout, encoded, ListIndices(1), rows.data());
   Bytes expected;
-  AppendRow(layout, {8, -24}, {0, 0x40800000, 0, 0}, expected);
+  AppendRow(layout, {8, -24}, {0, 0x40803E00, 0, 0}, expected);
   EXPECT_EQ(rows, expected);
 }
 

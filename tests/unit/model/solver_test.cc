@@ -29,43 +29,37 @@ Buffer CreateRows(uint32_t count, float value) {
 }
 
 // Solves one row from `count` ratings of weight 2, and returns its factors.
-std::array<float, kLayout.padded_rank> SolveRow(Side side, uint32_t count, float fixed_factor) {
-  const bool solves_user = side == Side::kUsers;
+std::array<float, kLayout.padded_rank> SolveItem(uint32_t count, float fixed_factor) {
   std::vector<BlockEntry> block(count);
   BlockWriter writer(block.data());
-  for (uint32_t index = 0; index < count; ++index) {
-    writer.Append(solves_user ? index : 0, solves_user ? 0 : index, 2);
-  }
+  for (uint32_t index = 0; index < count; ++index) writer.Append(0, index, 2);
   Buffer solved = CreateRows(1, 0);
   Buffer fixed = CreateRows(count, fixed_factor);
-  SolverParameters parameters{.side = side,
+  SolverParameters parameters{.side = Side::kItems,
                               .rank = kLayout.rank,
                               .penalties = {1, 2, 3, 4},
                               .regularization = 0.5F,
                               .item_count_weight = 0.25F};
   parameters.penalties.resize(kLayout.padded_rank, 1);
   ThreadPool pool(2);
-  SolveBlock(parameters, block, (solves_user ? solved : fixed).mutable_data(),
-             (solves_user ? fixed : solved).mutable_data(), pool);
+  SolveBlock(parameters, block, fixed.mutable_data(), solved.mutable_data(), pool);
   std::array<float, kLayout.padded_rank> factors{};
   UnpackFactors(kLayout, solved.data(), factors.data());
   return factors;
 }
 
 TEST(SolverTest, OrthogonalRatingsGiveTheExactMinimum) {
-  const auto user = SolveRow(Side::kUsers, 4, 0.5F);
-  const auto item = SolveRow(Side::kItems, 4, 0.5F);
+  const auto item = SolveItem(4, 0.5F);
   for (size_t k = 0; k < kLayout.rank; ++k) {
     // The minimum of 2 (1 - 0.5 x)^2 + penalty x^2 is at 1 / (0.5 + penalty).
     const auto penalty = static_cast<double>(k + 1);
-    EXPECT_NEAR(user[k], 1 / (0.5 + 4 * (penalty + 0.5)), 1e-4);
     EXPECT_NEAR(item[k], 1 / (0.5 + penalty + 0.5 * (4 + 0.25 * 16)), 1e-4);
   }
 }
 
 TEST(SolverTest, HitItemNeverOvershootsItsTarget) {
   for (const size_t count : {kMinChunkedRunSize - 1, kMinChunkedRunSize, 3 * kLargeBatchSize}) {
-    const auto item = SolveRow(Side::kItems, static_cast<uint32_t>(count), 8);
+    const auto item = SolveItem(static_cast<uint32_t>(count), 8);
     for (size_t k = 0; k < kLayout.rank; ++k) EXPECT_NEAR(8 * item[k], 1, 1e-3) << count;
   }
 }
@@ -76,7 +70,7 @@ TEST(SolverTest, BlockEqualsItsRunsSolvedOneAtATime) {
   ThreadPool pool(2);
   for (const auto [user_count, run_size] :
        {std::array<uint32_t, 2>{3, 1}, {40, 3}, {5000, 1}, {5000, 40}, {20000, 5000}}) {
-    for (const Side side : {Side::kUsers, Side::kItems}) {
+    for (const Side side : {Side::kItems}) {
       const SolverParameters parameters{.side = side,
                                         .rank = kWideLayout.rank,
                                         .penalties = std::vector<float>(kWideLayout.rank, 2),

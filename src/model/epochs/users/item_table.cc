@@ -1,0 +1,287 @@
+#include "model/epochs/users/item_table.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <cstring>
+#include <vector>
+
+#include "base/simd_targets.h"
+#include "base/validation.h"
+
+#ifndef DSGD_ITEM_TABLE_TYPES
+#define DSGD_ITEM_TABLE_TYPES
+namespace dsgd {
+namespace {
+
+// Rows outside of these norms are packed as zeros. The longer ones have diverged.
+constexpr float kMinSquaredNorm = 0x1p-80F;
+constexpr float kMaxSquaredNorm = 0x1p60F;
+constexpr uint32_t kMaxItemHeader = std::bit_cast<uint32_t>(0x1p40F) << 1;
+
+// The rows of a packed form, whose size matches its headers.
+struct PackedItems {
+  uint32_t GetHeader(size_t row) const {
+    uint32_t header = 0;
+    std::memcpy(&header, headers + row * sizeof(header), sizeof(header));
+    return header;
+  }
+
+  size_t row_count;
+  const std::byte* headers;
+  const std::byte* planes;
+};
+
+// Writes a packed form with `row_count` rows.
+class PackedItemWriter {
+ public:
+  PackedItemWriter(const RowLayout& layout, size_t row_count, size_t plane_count)
+      : plane_bytes_(layout.padded_rank / 8),
+        packed_(Buffer::Allocate((row_count + 1) * sizeof(uint32_t) + plane_count * plane_bytes_)),
+        next_header_(packed_.AsMutableSpan<uint32_t>().data()),
+        next_plane_(packed_.mutable_data() + (row_count + 1) * sizeof(uint32_t)) {
+    *next_header_++ = static_cast<uint32_t>(row_count);
+  }
+
+  // Returns where the planes of the next row go.
+  std::byte* GetPlanes() const { return next_plane_; }
+  void FinishRow(uint32_t header) {
+    *next_header_++ = header;
+    next_plane_ += (header & kItemWidthMask) * plane_bytes_;
+  }
+  Buffer Finish() const { return packed_.Slice(0, next_plane_ - packed_.data()); }
+
+ private:
+  const size_t plane_bytes_;
+  Buffer packed_;
+  uint32_t* next_header_;
+  std::byte* next_plane_;
+};
+
+}  // namespace
+}  // namespace dsgd
+#endif
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "model/epochs/users/item_table.cc"
+#include <hwy/foreach_target.h>
+// foreach_target.h must come first.
+#include <hwy/cache_control.h>
+
+#include "model/epochs/users/whitening-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace dsgd::HWY_NAMESPACE {
+namespace {
+
+using LevelTag = hn::CappedTag<uint8_t, kGroupSize>;
+constexpr size_t kLevelLaneCount = hn::MaxLanes(LevelTag());
+
+// Returns the distance of two levels. Narrow rows clip their largest factors, with the spacing that
+// has the least error for a normal distribution.
+HWY_INLINE float ChooseSpacing(const float* factors, size_t size, float squared_norm,
+                               uint32_t width) {
+  constexpr std::array<float, 4> kNormalSpacings = {0, 1.596F, 0.996F, 0.586F};
+  if (width < kNormalSpacings.size()) {
+    return kNormalSpacings[width] * std::sqrt(squared_norm / static_cast<float>(size));
+  }
+  auto maxima = hn::Zero(FloatTag());
+  for (size_t k = 0; k < size; k += kPartLanes) {
+    maxima = hn::Max(maxima, hn::Abs(hn::LoadU(FloatTag(), factors + k)));
+  }
+  return 2 * hn::ReduceMax(FloatTag(), maxima) / static_cast<float>((1 << width) - 1);
+}
+
+// Writes the planes of the whitened `factors`, and returns their header.
+HWY_INLINE uint32_t PackRow(const float* factors, size_t size, uint32_t width, std::byte* planes) {
+  const float squared_norm = ComputeDotProduct(factors, factors, size);
+  const bool is_in_range = squared_norm >= kMinSquaredNorm && squared_norm <= kMaxSquaredNorm;
+  if (!is_in_range) return 0;
+  const auto inverse_spacing =
+      hn::Set(FloatTag(), 1 / ChooseSpacing(factors, size, squared_norm, width));
+  const int32_t max_code = (1 << width) - 1;
+  HWY_ALIGN uint8_t codes[kMaxRank];
+  HWY_ALIGN float levels[kMaxRank];
+  for (size_t k = 0; k < size; k += kPartLanes) {
+    const auto cells = hn::FloorInt(hn::Mul(hn::LoadU(FloatTag(), factors + k), inverse_spacing));
+    const auto code = hn::Clamp(hn::Add(cells, hn::Set(PairTag(), 1 << (width - 1))),
+                                hn::Zero(PairTag()), hn::Set(PairTag(), max_code));
+    const hn::Rebind<uint8_t, PairTag> code_tag;
+    hn::StoreU(hn::DemoteTo(code_tag, code), code_tag, codes + k);
+    const auto level = hn::Sub(hn::Add(code, code), hn::Set(PairTag(), max_code));
+    hn::Store(hn::ConvertTo(FloatTag(), level), FloatTag(), levels + k);
+  }
+  for (uint32_t plane = 0; plane < width; ++plane) {
+    for (size_t k = 0; k < size; k += kLevelLaneCount) {
+      const auto bit = hn::Set(LevelTag(), static_cast<uint8_t>(1 << plane));
+      hn::StoreMaskBits(LevelTag(), hn::TestBit(hn::Load(LevelTag(), codes + k), bit),
+                        reinterpret_cast<uint8_t*>(planes) + (plane * size + k) / 8);
+    }
+  }
+  // With this scale the error is orthogonal to the row, so coarse rows do not shrink.
+  const auto multiplier = static_cast<float>(kLevelMultipliers[width]);
+  const float scale = squared_norm / (ComputeDotProduct(factors, levels, size) * multiplier);
+  const float half_mean_square = ComputeDotProduct(levels, levels, size) *
+                                 (multiplier * multiplier) / static_cast<float>(2 * size);
+  const uint32_t scale_bits = (std::bit_cast<uint32_t>(scale) + (1U << 14)) >> 15;
+  return scale_bits << kItemScaleShift |
+         static_cast<uint32_t>(std::ceil(half_mean_square)) << kItemSquareShift | width;
+}
+
+Buffer PackItemsOnTarget(const SolverParameters& parameters, std::span<const std::byte> rows) {
+  const RowLayout layout(parameters.rank);
+  size_t plane_count = 0;
+  for (size_t offset = 0; offset < rows.size(); offset += layout.row_bytes) {
+    plane_count += parameters.GetItemWidth(layout.GetState(&rows[offset]));
+  }
+  PackedItemWriter writer(layout, rows.size() / layout.row_bytes, plane_count);
+  const std::vector<float> scales = ComputeInverseSqrtPenalties(parameters);
+  HWY_ALIGN float factors[kMaxRank];
+  for (size_t offset = 0; offset < rows.size(); offset += layout.row_bytes) {
+    WhitenRow(layout, &rows[offset], scales.data(), factors);
+    const uint32_t width = parameters.GetItemWidth(layout.GetState(&rows[offset]));
+    writer.FinishRow(PackRow(factors, layout.padded_rank, width, writer.GetPlanes()));
+  }
+  return writer.Finish();
+}
+
+HWY_INLINE hn::Mask<LevelTag> LoadBits(const std::byte* bits) {
+  uint8_t padded_bits[8]{};  // hn::LoadMaskBits may read as many.
+  std::memcpy(padded_bits, bits, kLevelLaneCount / 8);
+  return hn::LoadMaskBits(LevelTag(), padded_bits);
+}
+
+// Unpacks kSize factors of a row from index `first` on.
+template <size_t kSize>
+HWY_INLINE void UnpackLevels(uint32_t header, const std::byte* planes, size_t padded_rank,
+                             size_t first, std::byte* row) {
+  const uint32_t width = header & kItemWidthMask;
+  const int multiplier = kLevelMultipliers[width];
+  hn::Vec<LevelTag> levels[kSize / kLevelLaneCount];
+  DSGD_UNROLL for (auto& part : levels) {
+    part = hn::Set(LevelTag(), static_cast<uint8_t>((multiplier - (multiplier << width)) & ~1));
+  }
+  auto addend = hn::Set(LevelTag(), static_cast<uint8_t>(multiplier));
+  for (uint32_t plane = 0; plane < width; ++plane, planes += padded_rank / 8) {
+    addend = hn::Add(addend, addend);
+    DSGD_UNROLL for (size_t k = 0; k < kSize; k += kLevelLaneCount) {
+      auto& part = levels[k / kLevelLaneCount];
+      part = hn::MaskedAddOr(part, LoadBits(planes + (first + k) / 8), part, addend);
+    }
+  }
+  const uint32_t low_bits = first + kSize == padded_rank ? header : UINT32_MAX;
+  DSGD_UNROLL for (size_t k = 0; k < kSize; k += kLevelLaneCount) {
+    const auto even = levels[k / kLevelLaneCount];
+    auto part = hn::Or(even, hn::Set(LevelTag(), 1));
+    if (k + kGroupSize >= kSize) {
+      const auto* const bits = reinterpret_cast<const std::byte*>(&low_bits) + k % kGroupSize / 8;
+      part = hn::IfThenElse(LoadBits(bits), part, even);
+    }
+    // A table is far larger than the cache.
+    hn::Stream(part, LevelTag(), reinterpret_cast<uint8_t*>(row) + first + k);
+  }
+}
+
+void UnpackItemsOnTarget(RowLayout layout, PackedItems items, std::byte* table) {
+  VisitPaddedRank(layout.rank, [&]<uint32_t kPaddedRank>() HWY_ATTR {
+    constexpr size_t kSize = kPaddedRank == 0 ? kGroupSize : kPaddedRank;
+    const size_t padded_rank = kPaddedRank == 0 ? layout.padded_rank : kPaddedRank;
+    const std::byte* planes = items.planes;
+    for (size_t row = 0; row < items.row_count; ++row) {
+      const uint32_t header = items.GetHeader(row);
+      for (size_t first = 0; first < padded_rank; first += kSize) {
+        UnpackLevels<kSize>(header, planes, padded_rank, first, table + row * padded_rank);
+      }
+      planes += (header & kItemWidthMask) * padded_rank / 8;
+    }
+  });
+  hwy::FlushStream();
+}
+
+}  // namespace
+}  // namespace dsgd::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace dsgd {
+namespace {
+
+constexpr std::string_view kPackedSubject = "a packed column of items";
+
+PackedItems ParseItems(const RowLayout& layout, const Buffer& packed) {
+  uint32_t row_count = 0;
+  RequireValid(packed.size() >= sizeof(row_count), kPackedSubject, "size");
+  std::memcpy(&row_count, packed.data(), sizeof(row_count));
+  const size_t header_bytes = (size_t{row_count} + 1) * sizeof(uint32_t);
+  RequireValid(header_bytes <= packed.size(), kPackedSubject, "row count");
+  const PackedItems items{row_count, packed.data() + sizeof(row_count),
+                          packed.data() + header_bytes};
+  size_t plane_count = 0;
+  uint32_t invalid_count = 0;
+  for (size_t row = 0; row < row_count; ++row) {
+    plane_count += items.GetHeader(row) & kItemWidthMask;
+    invalid_count += items.GetHeader(row) > kMaxItemHeader ? 1 : 0;
+  }
+  RequireValid(invalid_count == 0, kPackedSubject, "scale");
+  RequireValid(packed.size() == header_bytes + plane_count * layout.padded_rank / 8, kPackedSubject,
+               "size");
+  return items;
+}
+
+}  // namespace
+
+HWY_EXPORT(PackItemsOnTarget);
+HWY_EXPORT(UnpackItemsOnTarget);
+
+Buffer PackItems(const SolverParameters& parameters, std::span<const std::byte> item_rows) {
+  return HWY_DYNAMIC_DISPATCH(PackItemsOnTarget)(parameters, item_rows);
+}
+
+Buffer SelectPackedItems(const RowLayout& layout, const Buffer& packed,
+                         std::span<const uint32_t> indices) {
+  const PackedItems items = ParseItems(layout, packed);
+  std::vector<uint32_t> first_planes(items.row_count + 1);
+  for (uint32_t row = 0, sum = 0; row < items.row_count; ++row) {
+    first_planes[row + 1] = sum += items.GetHeader(row) & kItemWidthMask;
+  }
+  size_t plane_count = 0;
+  for (const uint32_t row : indices) {
+    RequireValid(row < items.row_count, "a selection of items", "index");
+    plane_count += first_planes[row + 1] - first_planes[row];
+  }
+  // Most rows are copied with one length, which has no branch to mispredict.
+  constexpr size_t kCopyBytes = 64;
+  const size_t plane_bytes = layout.padded_rank / 8;
+  PackedItemWriter writer(layout, indices.size(), plane_count + kCopyBytes / plane_bytes + 1);
+  const std::byte* const end = packed.data() + packed.size();
+  for (const uint32_t row : indices) {
+    const uint32_t header = items.GetHeader(row);
+    const std::byte* const planes = items.planes + first_planes[row] * plane_bytes;
+    const size_t size = (header & kItemWidthMask) * plane_bytes;
+    if (size <= kCopyBytes && static_cast<size_t>(end - planes) >= kCopyBytes) [[likely]] {
+      std::memcpy(writer.GetPlanes(), planes, kCopyBytes);
+    } else {
+      std::memcpy(writer.GetPlanes(), planes, size);
+    }
+    writer.FinishRow(header);
+  }
+  return writer.Finish();
+}
+
+void UnpackItems(const RowLayout& layout, const Buffer& packed, size_t row_count,
+                 std::byte* table) {
+  const PackedItems items = ParseItems(layout, packed);
+  RequireValid(items.row_count == row_count, kPackedSubject, "row count");
+  HWY_DYNAMIC_DISPATCH(UnpackItemsOnTarget)(layout, items, table);
+}
+
+Buffer CreateItemTable(const SolverParameters& parameters, std::span<const std::byte> item_rows) {
+  const RowLayout layout(parameters.rank);
+  const size_t row_count = item_rows.size() / layout.row_bytes;
+  Buffer table = Buffer::Allocate(row_count * layout.padded_rank);
+  UnpackItems(layout, PackItems(parameters, item_rows), row_count, table.mutable_data());
+  return table;
+}
+
+}  // namespace dsgd
+#endif

@@ -1,0 +1,272 @@
+#include "model/epochs/users/user_batches.h"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+
+#include "base/simd_targets.h"
+#include "model/epochs/users/item_table.h"
+#include "model/epochs/users/user_rows.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "model/epochs/users/user_batches.cc"
+#include <hwy/foreach_target.h>
+
+#include "model/kernel/row_shape-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace dsgd::HWY_NAMESPACE {
+namespace {
+
+template <uint32_t kPaddedRank>
+class BatchSolver {
+ public:
+  BatchSolver(const SolverParameters& parameters, const UserBatches& batches, std::byte* user_rows)
+      : shape_{parameters.rank},
+        parameters_(parameters),
+        batches_(batches),
+        item_rows_(batches.item_rows.data()),
+        user_rows_(user_rows) {}
+
+  void SolveBatches() {
+    const std::span<const uint32_t> users = batches_.users;
+    const uint32_t* const first_plays = batches_.first_plays.data();
+    for (size_t first = 0; first < users.size(); first += kUserBatchSize) {
+      const auto batch =
+          users.subspan(first, std::min<size_t>(kUserBatchSize, users.size() - first));
+      LoadUsers(batch);
+      const auto next_users = users.subspan(first + batch.size());
+      for (const uint32_t user : next_users.first(std::min(batch.size(), next_users.size()))) {
+        shape_.PrefetchRowToL2(GetUserRow(user));
+      }
+      const uint32_t* const steps = &batches_.first_steps[first / kUserBatchSize];
+      for (uint32_t step = steps[0]; step < steps[1]; ++step) {
+        PrefetchItems(first_plays[step]);
+        StepUsers(first_plays[step], first_plays[step + 1] - first_plays[step]);
+      }
+      StoreUsers(batch);
+    }
+  }
+
+ private:
+  using Floats = hn::Vec<FloatTag>;
+  using WordTag = hn::RebindToUnsigned<FloatTag>;
+  using Words = hn::Vec<WordTag>;
+
+  static constexpr size_t kPrefetchDistance = 64;
+  static constexpr size_t kPrefetchBurstSize = 128;
+  static_assert(kPrefetchDistance + kPrefetchBurstSize <= kPlayPaddingCount);
+  // A step adds (level << 8) coefficient / 2^15 quanta.
+  static constexpr float kCoefficientScale = kFixedPointOne / 256;
+
+  HWY_INLINE size_t GetPaddedRank() const { return shape_.GetLayout().padded_rank; }
+  HWY_INLINE std::byte* GetUserRow(uint32_t user) const {
+    return user_rows_ + user * shape_.GetLayout().row_bytes;
+  }
+  HWY_INLINE std::byte* GetFactors(size_t slot) {
+    return factors_ + slot * GetPaddedRank() * sizeof(int16_t);
+  }
+
+  HWY_INLINE void LoadUsers(std::span<const uint32_t> users) {
+    for (size_t slot = 0; slot < users.size(); ++slot) {
+      const std::byte* const row = GetUserRow(users[slot]);
+      DSGD_FOR_EACH_GROUP StoreGroup(LoadGroup(row, index), GetFactors(slot), index);
+      const auto state = std::bit_cast<SolvedUserState>(shape_.GetLayout().GetState(row));
+      squared_errors_[slot] = state.squared_error;
+      packed_scalars_[slot] = state.packed_scalars;
+      weight_sums_[slot] = state.weight_sum;
+      squared_norms_[slot] = state.squared_norm;
+    }
+  }
+
+  HWY_INLINE void StoreUsers(std::span<const uint32_t> users) {
+    for (size_t slot = 0; slot < users.size(); ++slot) {
+      std::byte* const row = GetUserRow(users[slot]);
+      DSGD_FOR_EACH_GROUP StoreGroup(LoadGroup(GetFactors(slot), index), row, index);
+      shape_.GetLayout().GetState(row) = std::bit_cast<RowState>(SolvedUserState{
+          squared_errors_[slot], packed_scalars_[slot], weight_sums_[slot], squared_norms_[slot]});
+    }
+  }
+
+  // A prefetch that misses the TLB does not retire before its page walk ends, so only the walks of
+  // a burst overlap.
+  HWY_INLINE void PrefetchItems(size_t play) {
+    if (prefetched_count_ > play + kPrefetchDistance) return;
+    for (const std::byte* row : std::span(item_rows_ + prefetched_count_, kPrefetchBurstSize)) {
+      DSGD_UNROLL for (size_t offset = 0; offset < GetPaddedRank(); offset += kCacheLineBytes) {
+        __builtin_prefetch(row + offset);
+      }
+    }
+    prefetched_count_ += kPrefetchBurstSize;
+  }
+
+  HWY_INLINE Group LoadLevels(const std::byte* item, size_t index) const {
+    const hn::Rebind<int8_t, FactorTag> tag;
+    const auto* const source = reinterpret_cast<const int8_t*>(item) + index * kGroupSize;
+    const auto load = [&](size_t part) HWY_ATTR {
+      const auto levels = hn::LoadU(tag, source + part * 2 * kPartLanes);
+      const bool has_header = (index + 1) * kGroupSize == GetPaddedRank();
+      return hn::PromoteTo(FactorTag(), has_header ? hn::Or(levels, hn::Set(tag, 1)) : levels);
+    };
+    DSGD_RETURN_GROUP(load(part));
+  }
+
+  HWY_INLINE uint32_t LoadHeader(const std::byte* item) const {
+    const hn::CappedTag<int8_t, kGroupSize> tag;
+    const auto* const levels = reinterpret_cast<const int8_t*>(item) + GetPaddedRank() - kGroupSize;
+    uint64_t header = 0;
+    DSGD_UNROLL for (size_t first = 0; first < kGroupSize; first += hn::MaxLanes(tag)) {
+      header |= hn::BitsFromMask(tag, hn::TestBit(hn::LoadU(tag, levels + first), hn::Set(tag, 1)))
+                << first;
+    }
+    return static_cast<uint32_t>(header);
+  }
+
+  // Takes the next step of the first `user_count` users.
+  HWY_INLINE void StepUsers(size_t first_play, size_t user_count) {
+    const std::byte* const* const items = item_rows_ + first_play;
+    for (size_t slot = 0; slot < user_count; ++slot) {
+      const std::byte* const item = items[slot];
+      ProductAccumulator products;
+      DSGD_FOR_EACH_GROUP products.Add(LoadGroup(GetFactors(slot), index), LoadLevels(item, index));
+      product_sums_[slot] = products.Finish();
+      headers_[slot] = LoadHeader(item);
+    }
+    uint64_t rescaled_slots = 0;
+    for (size_t first = 0; first < user_count; first += kPartLanes) {
+      const auto is_active = hn::FirstN(FloatTag(), user_count - first);
+      const Floats values = hn::LoadU(FloatTag(), &batches_.values[first_play + first]);
+      rescaled_slots |= ComputeCoefficients(first, is_active, values) << first;
+    }
+    for (; rescaled_slots != 0; rescaled_slots &= rescaled_slots - 1) {
+      RescaleUser(std::countr_zero(rescaled_slots));
+    }
+    for (size_t slot = 0; slot < user_count; ++slot) {
+      const std::byte* const item = items[slot];
+      std::byte* const user = GetFactors(slot);
+      const Group coefficient = BroadcastCoefficient(coefficients_[slot]);
+      DSGD_FOR_EACH_GROUP {
+        Group direction = LoadLevels(item, index);
+        DSGD_UNROLL for (auto& part : direction.parts) part = hn::ShiftLeft<8>(part);
+        StoreGroup(AddGroups(LoadGroup(user, index), MultiplyGroups(direction, coefficient)), user,
+                   index);
+      }
+    }
+  }
+
+  // Returns the bits of RowState::GetQuantum.
+  HWY_INLINE static Words GetQuantumBits(Words packed_scalars) {
+    return hn::ShiftRight<1>(packed_scalars + hn::Set(WordTag(), RowState::kQuantumAddend)) &
+           hn::Set(WordTag(), RowState::kExponentMask);
+  }
+
+  // Updates the states of the slots from `first` on, and sets their coefficients_ and shifts_.
+  // Returns the mask of those whose range has grown.
+  HWY_INLINE uint64_t ComputeCoefficients(size_t first, hn::Mask<FloatTag> is_active,
+                                          Floats values) {
+    const auto set = [](float value) HWY_ATTR { return hn::Set(FloatTag(), value); };
+    const auto to_floats = [](Words bits) HWY_ATTR { return hn::BitCast(FloatTag(), bits); };
+    const auto add_to = [first](float* sums, Floats addend) HWY_ATTR {
+      const Floats result = hn::Load(FloatTag(), sums + first) + addend;
+      hn::Store(result, FloatTag(), sums + first);
+      return result;
+    };
+    const Words upper_half = hn::Set(WordTag(), RowState::kUpperHalf);
+    const Words headers = hn::Load(WordTag(), headers_ + first);
+    const Words scalars = hn::Load(WordTag(), packed_scalars_ + first);
+    const Words old_quantum = GetQuantumBits(scalars);
+
+    // An inactive slot takes a step of weight 0 towards a row of zeros.
+    const Floats scale =
+        hn::IfThenElseZero(is_active, to_floats(hn::ShiftRight<1>(headers & upper_half)));
+    const Floats weight =
+        hn::IfThenElseZero(is_active, (hn::Abs(values) - set(parameters_.value_offset)) *
+                                          set(parameters_.value_multiplier));
+    const auto half_mean_square = hn::ShiftRight<kItemSquareShift>(hn::AndNot(upper_half, headers));
+    const Floats gain = hn::ConvertTo(FloatTag(), hn::BitCast(PairTag(), half_mean_square)) *
+                        set(static_cast<float>(2 * GetPaddedRank())) * (scale * scale);
+    const Floats step_weight =
+        weight * (set(parameters_.learning_rate) * to_floats(hn::ShiftLeft<16>(scalars)));
+    const Floats step_size = step_weight / (set(1) + step_weight * gain);
+
+    const Floats score = hn::ConvertTo(FloatTag(), SumEachVector(product_sums_ + first)) *
+                         (scale * to_floats(old_quantum));
+    const Floats residual = hn::IfThenZeroElse(values < set(0), set(1)) - score;
+    const Floats step = residual * step_size;
+    add_to(squared_errors_, weight * residual * residual);
+    add_to(weight_sums_, weight);
+    const Floats squared_norm = add_to(squared_norms_, step * (score + score + step * gain));
+
+    // The range must exceed the new norm, and the coefficient must fit 16 bits. Positive floats
+    // have the order of their bits.
+    const Floats coefficient = step * (scale * set(kCoefficientScale));
+    const auto required_bound =
+        hn::Max(hn::BitCast(PairTag(), squared_norm),
+                hn::BitCast(PairTag(), coefficient * coefficient * set(1 + 0x1p-8F)));
+    const Words candidate =
+        hn::BitwiseIfThenElse(upper_half, hn::BitCast(WordTag(), required_bound), scalars);
+    const Words new_scalars = hn::BitCast(
+        WordTag(), hn::Max(hn::BitCast(PairTag(), scalars), hn::BitCast(PairTag(), candidate)));
+    hn::Store(new_scalars, WordTag(), packed_scalars_ + first);
+    const Words quantum = GetQuantumBits(new_scalars);
+    hn::Store(hn::ShiftRight<23>(quantum - old_quantum), WordTag(), shifts_ + first);
+
+    const Floats inverse_quantum =
+        to_floats(hn::Set(WordTag(), RowState::kInverseMinuend) - quantum);
+    const Words rounded =
+        hn::BitCast(WordTag(), coefficient * inverse_quantum + set(kRoundingAddend));
+    hn::Store(hn::BitwiseIfThenElse(upper_half, hn::ShiftLeft<16>(rounded), rounded), WordTag(),
+              coefficients_ + first);
+    return hn::BitsFromMask(WordTag(), quantum != old_quantum);
+  }
+
+  // Divides the factors by 2^shifts_[slot], and rounds them.
+  HWY_INLINE void RescaleUser(size_t slot) {
+    const Group multiplier =
+        BroadcastCoefficient((0x8000U >> std::min(shifts_[slot], 16U)) * 0x10001);
+    std::byte* const user = GetFactors(slot);
+    DSGD_FOR_EACH_GROUP StoreGroup(MultiplyGroups(LoadGroup(user, index), multiplier), user, index);
+  }
+
+  // By slot, the index of a user in its batch.
+  HWY_ALIGN std::byte factors_[kUserBatchSize * sizeof(typename RowShape<kPaddedRank>::Groups)];
+  ProductSums product_sums_[kUserBatchSize]{};
+  HWY_ALIGN float squared_errors_[kUserBatchSize]{};
+  HWY_ALIGN uint32_t packed_scalars_[kUserBatchSize]{};
+  HWY_ALIGN float weight_sums_[kUserBatchSize]{};
+  HWY_ALIGN float squared_norms_[kUserBatchSize]{};
+  HWY_ALIGN uint32_t headers_[kUserBatchSize]{};
+  HWY_ALIGN uint32_t shifts_[kUserBatchSize]{};
+  HWY_ALIGN Coefficient coefficients_[kUserBatchSize]{};
+
+  const RowShape<kPaddedRank> shape_;
+  const SolverParameters& parameters_;
+  const UserBatches& batches_;
+  const std::byte* const* const item_rows_;
+  std::byte* const user_rows_;
+  size_t prefetched_count_ = 0;
+};
+
+void SolveUserBatchesOnTarget(const SolverParameters& parameters, const UserBatches& batches,
+                              std::byte* user_rows) {
+  VisitPaddedRank(parameters.rank, [&]<uint32_t kPaddedRank>() HWY_ATTR {
+    BatchSolver<kPaddedRank>(parameters, batches, user_rows).SolveBatches();
+  });
+}
+
+}  // namespace
+}  // namespace dsgd::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace dsgd {
+
+HWY_EXPORT(SolveUserBatchesOnTarget);
+
+void SolveUserBatches(const SolverParameters& parameters, const UserBatches& batches,
+                      std::byte* user_rows) {
+  HWY_DYNAMIC_DISPATCH(SolveUserBatchesOnTarget)(parameters, batches, user_rows);
+}
+
+}  // namespace dsgd
+#endif

@@ -1,0 +1,357 @@
+#include "model/epochs/user_epoch.h"
+
+#include <gtest/gtest.h>
+
+#include "base/simd_targets.h"
+// Highway must see the target selection first.
+#include <hwy/targets.h>
+
+#include <cmath>
+#include <numeric>
+#include <random>
+#include <set>
+#include <vector>
+
+#include "base/thread_pool.h"
+#include "model/blocks/block_packer.h"
+#include "model/epochs/users/play_queue.h"
+#include "model/kernel/random_block.h"
+#include "model/options.h"
+#include "model/rows/row_math.h"
+#include "model/stripe_errors.h"
+#include "support/serial_user_solver.h"
+#include "unit/model/expect_error.h"
+
+namespace dsgd {
+namespace {
+
+constexpr uint32_t kGridSize = 4;
+constexpr std::array<uint32_t, kGridSize> kColumnOrder = {1, 0, 3, 2};  // That of stripe 1.
+
+SolverParameters CreateParameters(uint32_t rank) {
+  SolverParameters parameters{.rank = rank, .regularization = 0.5F};
+  for (uint32_t k = 0; k < PadToGroups(rank); ++k) {
+    parameters.penalties.push_back(20 / static_cast<float>(1 + k));
+    parameters.prior.push_back(k < rank ? 0.02F : 0);
+  }
+  return parameters;
+}
+
+// Returns rows with normal factors around a positive mean, and norms up to about `norm`.
+Buffer CreateRows(const RowLayout& layout, std::span<const uint64_t> rating_counts, float norm,
+                  std::mt19937_64& random) {
+  Buffer rows = Buffer::Allocate(rating_counts.size() * layout.row_bytes);
+  std::vector<float> factors(layout.padded_rank);
+  std::normal_distribution<float> normal(0.3F);
+  for (size_t index = 0; index < rating_counts.size(); ++index) {
+    const float scale = norm / std::sqrt(static_cast<float>(layout.rank << random() % 8));
+    for (size_t k = 0; k < layout.rank; ++k) factors[k] = scale * normal(random);
+    std::byte* const row = rows.mutable_data() + index * layout.row_bytes;
+    layout.GetState(row) = {};
+    layout.GetState(row).SetInverseSqrtCount(
+        1 / std::sqrt(static_cast<float>(std::max<uint64_t>(rating_counts[index], 1))));
+    PackFactors(layout, kSolverRangeSide, factors.data(), 1, row);
+  }
+  return rows;
+}
+
+std::vector<float> ReadRow(const RowLayout& layout, const Buffer& rows, size_t index) {
+  std::vector<float> factors(layout.padded_rank);
+  UnpackFactors(layout, rows.data() + index * layout.row_bytes, factors.data());
+  return factors;
+}
+
+struct EpochResult {
+  std::string users;
+  double squared_error;
+  bool operator==(const EpochResult&) const = default;
+};
+
+// One stripe, in which user u has `play_counts[u]` plays, and its columns.
+struct TestEpoch {
+  TestEpoch(SolverParameters solver, const std::vector<uint64_t>& play_counts, uint32_t column_size,
+            const std::vector<float>& values)
+      : parameters(std::move(solver)), layout(parameters.rank) {
+    std::mt19937_64 random;
+    std::vector<std::pair<uint32_t, uint32_t>> pairs;  // The item among all, and the user.
+    for (uint32_t user = 0; user < play_counts.size(); ++user) {
+      const uint64_t first = random() % (kGridSize * column_size);
+      for (uint64_t play = 0; play < play_counts[user]; ++play) {
+        pairs.emplace_back((first + play * 7919) % (kGridSize * column_size), user);
+      }
+    }
+    std::ranges::sort(pairs);
+    std::vector<BlockEntry> entries(2 * pairs.size());
+    std::vector<uint64_t> offsets = {0};
+    std::vector<uint64_t> item_counts(column_size);
+    for (auto pair = pairs.begin(); columns.size() < kGridSize;) {
+      BlockWriter writer(entries.data() + offsets.back());
+      for (; pair != pairs.end() && pair->first / column_size == columns.size(); ++pair) {
+        writer.Append(pair->first % column_size, pair->second, values[random() % values.size()]);
+      }
+      offsets.push_back(writer.GetEnd() - entries.data());
+      for (uint64_t& count : item_counts) count = uint64_t{1} << random() % 16;
+      columns.push_back(CreateRows(layout, item_counts, 1, random));
+      std::fill_n(columns.back().mutable_data(), 2 * layout.padded_rank, std::byte{0});
+    }
+    entries.resize(offsets.back());
+    stripe.index = 1;
+    stripe.training = PackBlocks({std::move(offsets), Buffer::FromVector(std::move(entries))});
+    stripe.user_rating_counts = Buffer::FromVector(play_counts);
+    initial_users = CreateRows(layout, play_counts, 1 - parameters.learning_rate, random);
+  }
+
+  EpochResult RunOracle() {
+    const serial::UserSolver solver(parameters);
+    Buffer users = Buffer::CopyFrom(initial_users.AsText());
+    solver.StartUsers(users);
+    for (const uint32_t column : kColumnOrder) {
+      solver.SolveBlock(stripe.training.DecodeBlock(column), users, columns[column]);
+    }
+    const double squared_error = solver.FinishUsers(users);
+    return {std::string(users.AsText()), squared_error};
+  }
+
+  // Calls RunBlock if `wave_size` is 0.
+  EpochResult RunWaves(size_t wave_size, size_t thread_count) {
+    const UserEpoch epoch(parameters, kGridSize, /*is_refit=*/false);
+    ThreadPool pool(thread_count);
+    Buffer users = Buffer::CopyFrom(initial_users.AsText());
+    StartUserRows(parameters, users.AsMutableSpan<std::byte>());
+    std::string statistics;
+    uint64_t play_count = 0;
+    std::vector<Buffer> tables;
+    std::vector<WaveColumn> wave;
+    for (const uint32_t column : kColumnOrder) {
+      const size_t row_count = columns[column].size() / layout.row_bytes;
+      Buffer& table = tables.emplace_back(Buffer::Allocate(row_count * epoch.GetTableRowBytes()));
+      epoch.UnpackRows(epoch.PackColumn(columns[column]), row_count, table.mutable_data());
+      wave.push_back({column, table.data()});
+      if (wave_size == 0) {
+        play_count += epoch.RunBlock(stripe, column, users.mutable_data(),
+                                     columns[column].mutable_data(), statistics, pool);
+      } else if (wave.size() == wave_size || column == kColumnOrder.back()) {
+        play_count +=
+            epoch.RunWave(stripe, std::exchange(wave, {}), users.mutable_data(), statistics, pool);
+      }
+    }
+    const auto counts = stripe.user_rating_counts.AsSpan<uint64_t>();
+    EXPECT_EQ(play_count, std::reduce(counts.begin(), counts.end()));
+    return {std::string(users.AsText()), StripeErrors::Read(statistics, 0).sums.training};
+  }
+
+  // Returns the users of the same steps in double precision, on the items before rounding.
+  std::vector<std::vector<double>> SolveUnrounded() const {
+    std::vector<std::vector<double>> users;
+    std::vector<double> weight_sums(stripe.GetUserCount());
+    for (size_t user = 0; user < stripe.GetUserCount(); ++user) {
+      const std::vector<float> factors = ReadRow(layout, initial_users, user);
+      users.emplace_back(factors.begin(), factors.end());
+    }
+    const auto get_penalty = [&](size_t k) {
+      return double{parameters.penalties[k]} + parameters.regularization;
+    };
+    const auto get_root = [&](size_t user) -> double {
+      return layout.GetState(initial_users.data() + user * layout.row_bytes).GetInverseSqrtCount();
+    };
+    for (const uint32_t column : kColumnOrder) {
+      for (const auto [item, user, value] :
+           serial::ListRatings(stripe.training.DecodeBlock(column))) {
+        const std::vector<float> factors = ReadRow(layout, columns[column], item);
+        double residual = GetPreference(value);
+        double gain = 0;
+        for (size_t k = 0; k < layout.rank; ++k) {
+          residual -= users[user][k] * factors[k];
+          gain += factors[k] / get_penalty(k) * factors[k];
+        }
+        const double weight = std::abs(value) * get_root(user) * parameters.learning_rate;
+        weight_sums[user] += weight * get_root(user) * get_root(user);
+        for (size_t k = 0; k < layout.rank; ++k) {
+          users[user][k] += residual * weight / (1 + weight * gain) * factors[k] / get_penalty(k);
+        }
+      }
+    }
+    for (size_t user = 0; user < users.size(); ++user) {
+      for (size_t k = 0; k < layout.rank; ++k) {
+        users[user][k] += weight_sums[user] * parameters.prior[k] / get_penalty(k);
+      }
+    }
+    return users;
+  }
+
+  // Returns each user's distance from SolveUnrounded, relative to its norm.
+  std::vector<double> MeasureErrors() {
+    const Buffer actual = Buffer::CopyFrom(RunWaves(kGridSize, 1).users);
+    std::vector<double> errors;
+    for (const std::vector<double>& expected : SolveUnrounded()) {
+      const std::vector<float> factors = ReadRow(layout, actual, errors.size());
+      double squared_distance = 0;
+      double squared_norm = 0;
+      for (size_t k = 0; k < factors.size(); ++k) {
+        squared_distance += (factors[k] - expected[k]) * (factors[k] - expected[k]);
+        squared_norm += expected[k] * expected[k];
+      }
+      errors.push_back(std::sqrt(squared_distance / squared_norm));
+    }
+    return errors;
+  }
+
+  SolverParameters parameters;
+  RowLayout layout;
+  StripeData stripe;
+  std::vector<Buffer> columns;  // The first row of each is zero.
+  Buffer initial_users;
+};
+
+std::vector<uint64_t> CreatePlayCounts(size_t user_count, uint64_t max_count) {
+  std::vector<uint64_t> counts(user_count);
+  for (size_t user = 0; user < user_count; ++user) counts[user] = max_count / (1 + user * 7 % 301);
+  return counts;
+}
+
+class UserEpochTest : public testing::Test {
+ protected:
+  ~UserEpochTest() override { hwy::SetSupportedTargetsForTest(0); }
+
+  static void ExpectOracleBitsOnEveryTarget(TestEpoch epoch) {
+    hwy::SetSupportedTargetsForTest(0);
+    const EpochResult expected = epoch.RunOracle();
+    EXPECT_GT(expected.squared_error, 0);
+    for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+      hwy::SetSupportedTargetsForTest(target);
+      EXPECT_TRUE(epoch.RunWaves(3, 1) == expected)
+          << hwy::TargetName(target) << ", rank " << epoch.layout.rank;
+    }
+  }
+};
+
+TEST_F(UserEpochTest, MatchesOracleAtEveryPaddedRankAndWidth) {
+  for (uint32_t rank = 1; rank <= kMaxRank; rank += rank < 130 ? 9 : 31) {
+    SolverParameters parameters = CreateParameters(rank > 1000 ? kMaxRank : rank);
+    parameters.item_width_unit = 0.7F;
+    parameters.min_item_width = 1;
+    parameters.learning_rate = rank % 2 == 0 ? 1 : 0.4F;
+    ExpectOracleBitsOnEveryTarget({parameters, CreatePlayCounts(40, 50), 20, {1, 2, -1, 0.5F}});
+  }
+}
+
+TEST_F(UserEpochTest, MatchesOracleWithExtremeWeightsAndPenalties) {
+  for (const float multiplier : {1e-12F, 1.0F, 1e12F}) {
+    for (const float regularization : {0.0F, 1e12F}) {
+      SolverParameters parameters = CreateParameters(40);
+      parameters.value_multiplier = multiplier;
+      parameters.regularization = regularization;
+      ExpectOracleBitsOnEveryTarget(
+          {parameters, CreatePlayCounts(70, 200), 60, {0, 1e-9F, 1, -9, 9}});
+    }
+  }
+}
+
+TEST_F(UserEpochTest, MatchesOracleWithAnyWavesAndThreads) {
+  std::vector<uint64_t> play_counts = CreatePlayCounts(5000, 600);
+  play_counts[1500] = 100'000;
+  play_counts[1501] = 0;
+  SolverParameters parameters = CreateParameters(32);
+  parameters.item_width_unit = 2;
+  TestEpoch epoch(parameters, play_counts, 25'000, {1, 2, -1});
+  const EpochResult expected = epoch.RunOracle();
+  for (const size_t wave_size : {0, 1, 2, 4}) {
+    EXPECT_TRUE(epoch.RunWaves(wave_size, 1 + wave_size) == expected) << wave_size;
+  }
+}
+
+TEST_F(UserEpochTest, FullQueueFlushesItselfWithinABlock) {
+  TestEpoch epoch(CreateParameters(8), CreatePlayCounts(3000, 600), 200, {1, 2});
+  Buffer users = Buffer::CopyFrom(epoch.initial_users.AsText());
+  const auto rows = users.AsMutableSpan<std::byte>();
+  StartUserRows(epoch.parameters, rows);
+  Buffer storage;
+  ThreadPool pool(1);
+  PlayQueue queue(epoch.parameters, rows, /*max_play_count=*/1000, storage, pool);
+  std::vector<Buffer> tables;
+  for (const uint32_t column : kColumnOrder) {
+    tables.push_back(CreateItemTable(epoch.parameters, epoch.columns[column].AsSpan<std::byte>()));
+    queue.AddBlock(epoch.stripe.training.DecodeBlock(column), tables.back().data());
+    EXPECT_GT(queue.GetSolvedCount(), 0);
+  }
+  queue.Flush();
+  const double squared_error = FinishUserRows(epoch.parameters, rows);
+  EXPECT_TRUE((EpochResult{std::string(users.AsText()), squared_error}) == epoch.RunOracle());
+}
+
+// Only the rounding to 7 and 16 bits may show, whatever the weights and the number of plays.
+TEST_F(UserEpochTest, UsersAreCloseToDoublePrecision) {
+  for (const uint32_t rank : {1, 20, 96, 128}) {
+    for (const float weight : {1e-6F, 1.0F, 30.0F}) {
+      SolverParameters parameters = CreateParameters(rank);
+      parameters.learning_rate = rank == 20 ? 0.5F : 1;
+      TestEpoch epoch(parameters, {1, 2, 10, 60, 1000, weight == 1 ? 100'000U : 3000},
+                      weight == 1 ? 25'000 : 1000, {weight, 2 * weight, 3 * weight, -weight});
+      const std::vector<double> errors = epoch.MeasureErrors();
+      for (size_t user = 0; user < errors.size(); ++user) {
+        // Each step rounds each factor, and the norm is at least half of the range.
+        const auto rounding_count = static_cast<double>(
+            epoch.stripe.user_rating_counts.AsSpan<uint64_t>()[user] * epoch.layout.padded_rank);
+        EXPECT_LT(errors[user], 0.02 + std::sqrt(rounding_count / 12) / (kFixedPointOne / 2))
+            << "rank " << rank << ", weight " << weight << ", user " << user;
+      }
+    }
+  }
+}
+
+TEST_F(UserEpochTest, UserWithAStepThatIsNotFiniteHasDiverged) {
+  SolverParameters parameters = CreateParameters(8);
+  parameters.value_multiplier = INFINITY;
+  TestEpoch epoch(parameters, {3, 0, 5}, 20, {1});
+  const Buffer users = Buffer::CopyFrom(epoch.RunWaves(4, 1).users);
+  EXPECT_EQ(CountDivergedRows(epoch.layout, users.data(), 3), 2);
+}
+
+TEST_F(UserEpochTest, PackedSizeFollowsTheRatingCounts) {
+  const RowLayout layout(128);
+  SolverParameters parameters = CreateParameters(layout.rank);
+  parameters.item_width_unit = 3;
+  const UserEpoch epoch(parameters, kGridSize, /*is_refit=*/false);
+  std::mt19937_64 random;
+  for (const auto [count, width] :
+       {std::array<uint64_t, 2>{1, 2}, {100, 2}, {200, 3}, {3000, 5}, {1'000'000'000, 7}}) {
+    EXPECT_EQ(epoch.PackColumn(CreateRows(layout, {&count, 1}, 1, random)).size(), 8 + 16 * width);
+  }
+}
+
+TEST_F(UserEpochTest, SelectedRowsEqualThoseRowsPackedAlone) {
+  SolverParameters parameters = CreateParameters(70);
+  parameters.item_width_unit = 1;
+  const TestEpoch data(parameters, {1}, 50, {1});
+  const UserEpoch epoch(parameters, kGridSize, /*is_refit=*/false);
+  const Buffer packed = epoch.PackColumn(data.columns[0]);
+  for (const std::vector<uint32_t>& indices :
+       {std::vector<uint32_t>{}, {0, 1, 2, 17, 30, 48, 49}}) {
+    std::string rows;
+    for (const uint32_t index : indices) {
+      rows += data.columns[0].Slice(index * data.layout.row_bytes, data.layout.row_bytes).AsText();
+    }
+    EXPECT_EQ(epoch.SelectRows(packed, indices).AsText(),
+              epoch.PackColumn(Buffer::CopyFrom(rows)).AsText());
+  }
+  ExpectError([&] { epoch.SelectRows(packed, std::array{50U}); }, ErrorCode::kCorruption);
+}
+
+TEST_F(UserEpochTest, UnpackRejectsWrongSizesAndScales) {
+  const RowLayout layout(32);
+  const UserEpoch epoch(CreateParameters(layout.rank), kGridSize, /*is_refit=*/false);
+  Buffer packed = epoch.PackColumn(CreateRandomRows(layout, 3, Side::kItems));
+  Buffer table = Buffer::Allocate(4 * epoch.GetTableRowBytes());
+  const auto expect_corruption = [&](const Buffer& input, size_t row_count) {
+    ExpectError([&] { epoch.UnpackRows(input, row_count, table.mutable_data()); },
+                ErrorCode::kCorruption);
+  };
+  for (size_t size = 0; size < packed.size(); ++size) expect_corruption(packed.Slice(0, size), 3);
+  expect_corruption(packed, 2);
+  expect_corruption(packed, 4);
+  packed.AsMutableSpan<uint32_t>()[1] |= 0xFF000000;
+  expect_corruption(packed, 3);
+}
+
+}  // namespace
+}  // namespace dsgd
