@@ -60,6 +60,7 @@ class TrainingOptions(SplitOptions, total=False):
     validation_fraction: float
     early_stopping: int
     refit: bool
+    validation_user_fraction: float
     warm_start: Location
 
 

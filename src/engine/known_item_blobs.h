@@ -2,7 +2,8 @@
 //
 // A segment has one blob of RouteItems and then one of StripePairs for each stripe. Blocks are
 // stored as they are, so saving them costs only a copy. Without keeps_known_items it has none of
-// those. Its last blob is SegmentData::trained_pairs, unless that is empty.
+// those. Its last blob is SegmentData::trained_pairs, unless that is empty. With a sampled holdout,
+// the saver makes that a ComparisonBlob.
 #pragma once
 
 #include <cstddef>

@@ -48,12 +48,14 @@ void VisitBuffers(Data& data, const Visitor& visit) {
     auto& table = stripe.untrained;
     for (auto* buffer : {&table.offsets, &table.entries, &table.value_coding}) visit(*buffer);
   }
-  if (!data.summary.refit) return;
+  if (!data.summary.refit && data.summary.holdout_user_fraction == 0) return;
   for (auto& stripe : data.stripes) {
     for (auto* buffer : {&stripe.refit.offsets, &stripe.refit.entries, &stripe.refit.value_coding,
-                         &stripe.refit_user_rating_counts, &stripe.refit_item_rating_counts}) {
+                         &stripe.refit_user_rating_counts}) {
       visit(*buffer);
     }
+    visit(data.summary.refit ? stripe.refit_item_rating_counts : stripe.earlier_item_rating_counts);
+    if (!data.summary.refit) visit(stripe.held_out_users);
   }
 }
 
@@ -98,6 +100,13 @@ void ValidateLayout(const SegmentData& data) {
                      (stripe.refit_user_rating_counts.size() == stripe.user_rating_counts.size() &&
                       stripe.refit_item_rating_counts.size() == stripe.item_rating_counts.size()),
                  kSegmentSubject, "number of refit counts");
+    if (data.summary.holdout_user_fraction == 0) continue;
+    const auto users = stripe.held_out_users.AsSpan<uint32_t>();
+    RequireValid(stripe.earlier_item_rating_counts.size() == stripe.item_rating_counts.size() &&
+                     stripe.refit_user_rating_counts.size() == users.size() * sizeof(uint64_t) &&
+                     std::ranges::is_sorted(users) &&
+                     (users.empty() || users.back() < stripe.GetUserCount()),
+                 kSegmentSubject, "list of held-out users");
   }
 }
 

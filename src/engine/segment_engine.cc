@@ -138,6 +138,7 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
     return segment_.EncodeShards(next, first_index, max_count);
   }
 
+  std::vector<Buffer> ListValidatedUsers() const { return segment_.ListValidatedUsers(); }
   std::vector<StripeRows> TakeRows() { return segment_.TakeRows(); }
 
   void TakeSnapshot(SnapshotCallback done) {
@@ -445,6 +446,10 @@ EngineUpdate SegmentEngine::TakeUpdate() { return state_->TakeUpdate(); }
 std::vector<Buffer> SegmentEngine::EncodeShards(const PassSpec& next, size_t first_index,
                                                 size_t max_count) {
   return state_->EncodeShards(next, first_index, max_count);
+}
+
+std::vector<Buffer> SegmentEngine::ListValidatedUsers() const {
+  return state_->ListValidatedUsers();
 }
 
 std::vector<StripeRows> SegmentEngine::TakeRows() { return state_->TakeRows(); }

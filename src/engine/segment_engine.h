@@ -127,6 +127,9 @@ class SegmentEngine {
   std::vector<Buffer> EncodeShards(const PassSpec& next, size_t first_index = 0,
                                    size_t max_count = SIZE_MAX);
 
+  // Returns StripeRows::validated_users by stripe. Call it between passes.
+  std::vector<Buffer> ListValidatedUsers() const;
+
   // Returns the rows by stripe. Call it between passes; no pass may start afterwards.
   std::vector<StripeRows> TakeRows();
 

@@ -11,7 +11,7 @@ namespace dsgd {
 namespace {
 
 constexpr uint32_t kSnapshotFormatVersion = 3;
-constexpr size_t kBuffersPerStripe = 5;
+constexpr size_t kBuffersPerStripe = 6;
 
 constexpr std::string_view kSnapshotSubject = "the snapshot";
 
@@ -63,7 +63,8 @@ std::vector<Buffer> SegmentState::EncodeSnapshot(
     const StripeRows& rows = stripe.rows;
     buffers.insert(buffers.end(),
                    {rows.users, rows.items, rows.best_users, rows.best_items,
-                    stripe.phase == StripePhase::kNotBegun ? Buffer() : stripe.packed_column});
+                    stripe.phase == StripePhase::kNotBegun ? Buffer() : stripe.packed_column,
+                    rows.validated_users});
   }
   for (uint32_t column = 0; column < visiting_columns_.size(); ++column) {
     if (visiting_columns_[column].empty()) continue;
@@ -93,7 +94,8 @@ void SegmentState::InstallSnapshot(std::vector<Buffer> snapshot) {
   for (uint32_t index = 0; index < stripes_.size(); ++index, next += kBuffersPerStripe) {
     InstallStripe(index, header.stripes(static_cast<int>(index)),
                   {AlignRows(std::move(next[0])), AlignRows(std::move(next[1])),
-                   AlignRows(std::move(next[2])), AlignRows(std::move(next[3]))});
+                   AlignRows(std::move(next[2])), AlignRows(std::move(next[3])),
+                   AlignRows(std::move(next[5]))});
     RequireValid(next[4].empty() || LendsSegment(GetSchedule()), kSnapshotSubject, "packed column");
     stripes_[index].packed_column = AlignRows(std::move(next[4]));
   }
@@ -126,9 +128,14 @@ void SegmentState::InstallStripe(uint32_t index, const proto::engine::StripeProg
                kSnapshotSubject, "ledger entry");
   if (is_begun || (spec_->index != 0 && !restores_rows_)) {
     const size_t row_bytes = GetRowBytes(options_);
-    RequireValid(rows.users.size() == data_->stripes[index].GetUserCount() * row_bytes &&
-                     rows.items.size() == data_->stripes[index].GetItemCount() * row_bytes,
-                 kSnapshotSubject, "number of rows");
+    const size_t user_bytes = data_->stripes[index].GetUserCount() * row_bytes;
+    const size_t copy_bytes =
+        data_->stripes[index].held_out_users.AsSpan<uint32_t>().size() * row_bytes;
+    RequireValid(
+        (rows.users.size() == user_bytes || rows.users.size() == user_bytes + copy_bytes) &&
+            (rows.validated_users.empty() || rows.validated_users.size() == copy_bytes) &&
+            rows.items.size() == data_->stripes[index].GetItemCount() * row_bytes,
+        kSnapshotSubject, "number of rows");
   }
   RequireValid((rows.best_users.empty() && rows.best_items.empty()) ||
                    (rows.best_users.size() == rows.users.size() &&

@@ -183,6 +183,13 @@ std::vector<Buffer> SegmentState::EncodeShards(const PassSpec& next, size_t firs
   return shards;
 }
 
+std::vector<Buffer> SegmentState::ListValidatedUsers() const {
+  std::vector<Buffer> rows;
+  rows.reserve(stripes_.size());
+  for (const Stripe& stripe : stripes_) rows.push_back(stripe.rows.validated_users);
+  return rows;
+}
+
 std::vector<StripeRows> SegmentState::TakeRows() {
   std::vector<StripeRows> rows;
   rows.reserve(stripes_.size());

@@ -61,6 +61,7 @@ class SegmentState {
   PassReport TakeReport();
 
   std::vector<Buffer> EncodeShards(const PassSpec& next, size_t first_index, size_t max_count);
+  std::vector<Buffer> ListValidatedUsers() const;
   std::vector<StripeRows> TakeRows();
 
   // A snapshot is taken in two calls, so that AddParcel may continue during the second. It shares

@@ -70,13 +70,19 @@ GateCheck CheckRegression(const QualityGate& gate, const DatasetSummary& dataset
   check.threshold = std::max(limit, std::min(noise, kMaxMetricDrop)) + allowance;
   const std::string message = fmt::format(
       "{} {:.6g} is more than {:.6g}% worse than the current version's {:.6g} (version {}, on the "
-      "same validation rows of {} users)",
+      "same {} of {} users)",
       GetGatedMetricName(objective), paired->value, 100 * limit, paired->previous_value, version,
-      paired->user_count);
+      paired->uses_compared_pairs ? "held-out pairs" : "validation rows", paired->user_count);
   check = DecideCheck(check, ComputeRelativeLoss(objective, paired->value, paired->previous_value),
                       message);
   if (check.outcome == CheckOutcome::kPassed && check.value > limit + allowance)
     check.message = message + ", but that is within noise; hold out more rows";
+  if (check.message.empty() && dataset.holdout_user_fraction > 0 && !paired->uses_compared_pairs) {
+    check.message = fmt::format(
+        "version {} has no sampled holdout, so the check regression used the validation rows, "
+        "which favor this job's model by up to about 10%; the next job's comparison is unbiased",
+        version);
+  }
   return check;
 }
 

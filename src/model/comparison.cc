@@ -2,12 +2,12 @@
 
 #include <algorithm>
 #include <cmath>
-#include <iterator>
 #include <utility>
 #include <vector>
 
 #include "base/proto.h"
 #include "model/comparison.pb.h"
+#include "model/held_out_users.h"
 #include "model/objectives/objective.h"
 #include "model/ranking.h"
 #include "model/ranking_bounds.h"
@@ -56,7 +56,8 @@ ModelComparison Summarize(const TrainingOptions& options, const schema::Comparis
                          .value = GetRatio(state.trained()),
                          .previous_value = GetRatio(state.previous()),
                          .regression_standard_error = ComputeStandardError(state.difference()),
-                         .known_pair_count = state.known_pair_count()};
+                         .known_pair_count = state.known_pair_count(),
+                         .uses_compared_pairs = state.uses_compared_pairs()};
   if (IsComparedByRanking(options)) return result;
   // From mean squared errors to their roots.
   result.value = std::sqrt(result.value);
@@ -123,16 +124,35 @@ std::vector<uint32_t> MatchItems(const StripeData& stripe, const Shard& previous
 
 // Returns the sampled pairs, with those that the previous model trained on as training pairs. They
 // would otherwise fill its first ranks, and be free hits where they are held out.
-std::vector<SampledPair> ListComparedPairs(const StripeData& stripe) {
+// With `uses_compared_pairs`, the validation pairs are instead those that both have held out.
+std::vector<SampledPair> JoinPairs(const StripeData& stripe, bool uses_compared_pairs) {
+  const auto previous_pairs = stripe.previous_pairs.AsSpan<SampledPair>();
+  auto previous = previous_pairs.begin();
   std::vector<SampledPair> pairs;
-  std::ranges::set_union(stripe.previous_pairs.AsSpan<SampledPair>(),
-                         stripe.sampled_pairs.AsSpan<SampledPair>(), std::back_inserter(pairs), {},
-                         &SampledPair::GetKey, &SampledPair::GetKey);
+  for (SampledPair pair : stripe.sampled_pairs.AsSpan<SampledPair>()) {
+    for (; previous != previous_pairs.end() && previous->GetKey() < pair.GetKey(); ++previous)
+      pairs.push_back(*previous);
+    const bool is_shared = previous != previous_pairs.end() && previous->GetKey() == pair.GetKey();
+    pair.is_validation = uses_compared_pairs
+                             ? is_shared && pair.is_compared && previous->is_compared
+                             : !is_shared && pair.is_validation;
+    previous += is_shared ? 1 : 0;
+    pairs.push_back(pair);
+  }
+  pairs.insert(pairs.end(), previous, previous_pairs.end());
   return pairs;
 }
 
-StripeData ReplaceSampledPairs(StripeData stripe, std::vector<SampledPair> pairs) {
+// Returns the stripe as the trained model ranks it: without the items whose count is 0.
+StripeData CreateRankedStripe(StripeData stripe, std::vector<SampledPair> pairs,
+                              const Shard& previous, bool uses_compared_pairs) {
   stripe.sampled_pairs = Buffer::FromVector(std::move(pairs));
+  if (!uses_compared_pairs) return CreateValidatedStripe(std::move(stripe));
+  const std::vector<uint32_t> previous_rows = MatchItems(stripe, previous);
+  stripe.item_rating_counts.MakeUnique();
+  for (size_t item = 0; uint64_t& count : stripe.item_rating_counts.AsMutableSpan<uint64_t>()) {
+    if (previous_rows[item++] == kNoRow) count = 0;
+  }
   return stripe;
 }
 
@@ -217,9 +237,7 @@ class ComparisonPass final : public Pass {
  private:
   void CollectUsers(const StripeData& stripe, const StripeRows& rows, const Shard& previous,
                     schema::Statistics& result) const {
-    const auto get_row = [](const RowLayout& layout, const Buffer& table, size_t index) {
-      return table.AsText().substr(index * layout.row_bytes, layout.row_bytes);
-    };
+    const size_t row_bytes = previous_layout_.row_bytes;
     schema::Statistics& previous_result = *result.mutable_previous_model();
     const IdColumn ids = IdColumn::Decode(stripe.user_ids);
     const IdColumn& previous_ids = previous.users.ids;
@@ -227,17 +245,18 @@ class ComparisonPass final : public Pass {
     for (const auto [slot, user] : stripe.sampled_users.AsSpan<SampledUser>()) {
       if (IsComparedByRanking(options_) && slot >= summary_.sampled_user_count) break;
       if (known_count == previous_ids.size() || previous_ids[known_count] != ids[user]) continue;
-      AddSampledRow(slot, get_row(previous_layout_, previous.users.rows, known_count++),
+      AddSampledRow(slot, previous.users.rows.Slice(known_count++ * row_bytes, row_bytes).AsText(),
                     previous_result);
-      AddSampledRow(slot, get_row(layout_, rows.users, user), result);
+      AddSampledRow(slot, GetValidatedRow(layout_, stripe, rows, user), result);
     }
     if (summary_.sampled_user_count == 0) return;
-    const std::vector<SampledPair> pairs = ListComparedPairs(stripe);
+    const std::vector<SampledPair> pairs = JoinPairs(stripe, state_.uses_compared_pairs());
     AddPopularItems(previous_layout_, summary_.grid_size, summary_.sampled_user_count,
                     SelectKnownItems(stripe, pairs, previous), previous.items.rows,
                     previous_result);
     AddPopularItems(layout_, summary_.grid_size, summary_.sampled_user_count,
-                    ReplaceSampledPairs(stripe, pairs), rows.items, result);
+                    CreateRankedStripe(stripe, pairs, previous, state_.uses_compared_pairs()),
+                    rows.items, result);
   }
 
   // Returns the pairs of the scored users, with the user's index among those as their slot.
@@ -254,8 +273,12 @@ class ComparisonPass final : public Pass {
 
   void RankItems(const StripeData& stripe, const StripeRows& rows, const Shard& previous,
                  schema::Statistics& result) const {
-    const std::vector<SampledPair> pairs = ListScoredPairs(ListComparedPairs(stripe));
-    *result.mutable_ranking() = ranker_.RankColumn(ReplaceSampledPairs(stripe, pairs), rows.items);
+    const std::vector<SampledPair> pairs =
+        ListScoredPairs(JoinPairs(stripe, state_.uses_compared_pairs()));
+    const StripeData ranked =
+        CreateRankedStripe(stripe, pairs, previous, state_.uses_compared_pairs());
+    *result.mutable_ranking() =
+        ranker_.RankColumn(ranked, rows.items, ranked.item_rating_counts.AsSpan<uint64_t>());
     schema::Ranking& ranking = *result.mutable_previous_model()->mutable_ranking();
     ranking =
         previous_ranker_.RankColumn(SelectKnownItems(stripe, pairs, previous), previous.items.rows);
@@ -276,7 +299,8 @@ class ComparisonPass final : public Pass {
     auto& errors = *result.mutable_user_errors();
     auto& previous_errors = *result.mutable_previous_model()->mutable_user_errors();
     for (auto* sums : {&counts, &errors, &previous_errors}) sums->resize(state_.slots_size(), 0);
-    for (const SampledPair& pair : ListScoredPairs(ListComparedPairs(stripe))) {
+    for (const SampledPair& pair :
+         ListScoredPairs(JoinPairs(stripe, /*uses_compared_pairs=*/false))) {
       if (!pair.is_validation || previous_items[pair.item] == kNoRow) continue;
       const auto compute_error = [&](double global_bias, double value_scale, double score) {
         const double error = (global_bias + value_scale * score - pair.value) / scale.value_scale;
@@ -310,10 +334,13 @@ std::unique_ptr<Pass> CreateComparisonPass(const TrainingOptions& options,
   return std::make_unique<ComparisonPass>(options, summary, spec);
 }
 
-PassSpec StartComparison(PassSpec gated_pass, uint32_t previous_rank, double previous_global_bias) {
+PassSpec StartComparison(PassSpec gated_pass, const ModelMetadata& previous,
+                         const DatasetSummary& summary) {
   schema::Comparison state;
-  state.set_previous_rank(previous_rank);
-  state.set_previous_global_bias(previous_global_bias);
+  state.set_previous_rank(previous.options.rank);
+  state.set_previous_global_bias(previous.global_bias);
+  state.set_uses_compared_pairs(summary.holdout_user_fraction > 0 &&
+                                previous.dataset.holdout_user_fraction > 0);
   gated_pass.is_final = gated_pass.is_refit = false;
   gated_pass.comparison = state.SerializeAsString();
   return gated_pass;
@@ -333,7 +360,7 @@ PassSpec ContinueComparison(const TrainingOptions& options, const DatasetSummary
   }
   PassSpec next = finished;
   ++next.index;
-  (options.refit ? next.is_refit : next.is_final) = state.slots().empty();
+  (summary.refit ? next.is_refit : next.is_final) = state.slots().empty();
   next.comparison = state.SerializeAsString();
   return next;
 }

@@ -6,6 +6,10 @@
 // home columns. So the previous model may have any rank and grid size. Users that it lacks are left
 // out, and for ratings so are items that it lacks. A pair that either model trained on is neither
 // scored nor ranked.
+//
+// The items of a sampled holdout have learned the held-out rows' days from other users. So two such
+// models are scored on the compared pairs instead (ingest/shuffle/holdout_sample.h), which are of
+// days that both have learned, and rank only the items that both have.
 #pragma once
 
 #include <cstdint>
@@ -14,6 +18,7 @@
 #include <string_view>
 
 #include "model/dataset.h"
+#include "model/metadata.h"
 #include "model/options.h"
 #include "model/pass.h"
 
@@ -26,10 +31,12 @@ struct ModelComparison {
   double previous_value = 0;
   double regression_standard_error = 0;  // Of their difference.
   uint64_t known_pair_count = 0;         // Scored pairs whose user and item the previous model has.
+  bool uses_compared_pairs = false;
 };
 
 // Returns the pass that replaces `gated_pass`: the final pass, or the first of a refit.
-PassSpec StartComparison(PassSpec gated_pass, uint32_t previous_rank, double previous_global_bias);
+PassSpec StartComparison(PassSpec gated_pass, const ModelMetadata& previous,
+                         const DatasetSummary& summary);
 
 inline bool IsComparisonPass(const PassSpec& spec) {
   return !spec.is_final && !spec.is_refit && !spec.comparison.empty();

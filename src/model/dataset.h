@@ -83,6 +83,9 @@ struct DatasetSummary {
   // The further ranked users of small groups. Their slots follow those of sampled_user_count.
   uint32_t group_sample_count = 0;
   std::string pair_sample;  // See gate/pair_sample.h. Empty before release 0.6.0.
+  // The share of the users in a sampled holdout (model/held_out_users.h), or 0 without one. With
+  // one, `refit` is empty, and the statistics above include the later rows of the other users.
+  double holdout_user_fraction = 0;
 };
 
 void to_json(Json& json, const DatasetSummary& summary);
@@ -109,7 +112,10 @@ struct SampledPair {
 
   uint32_t slot;
   uint32_t item;  // Index in the whole column.
-  uint32_t is_validation;
+  uint16_t is_validation;
+  // Set on a pair that counts as a training pair, but that the validated rows have not trained on
+  // (ingest/shuffle/holdout_sample.h).
+  uint16_t is_compared = 0;
   float value = 0;  // The stored value of a validation pair.
 };
 
@@ -154,6 +160,11 @@ struct StripeData {
   Buffer previous_pairs;
   // The items of a warm start's initial_shard. They stay until the end, also after a checkpoint.
   Buffer alignment_shard;
+  // Only with a sampled holdout. `refit` and refit_user_rating_counts then have all pairs of these
+  // users, who are numbered by their position here.
+  Buffer held_out_users;              // uint32_t[]: ascending user indices.
+  Buffer earlier_item_rating_counts;  // uint64_t[]: without any user's held-out rows.
+  BlockTable compared;                // Only during ingest.
 
   size_t GetUserCount() const { return user_rating_counts.size() / sizeof(uint64_t); }
   size_t GetItemCount() const { return item_rating_counts.size() / sizeof(uint64_t); }

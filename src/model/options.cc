@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "base/json_fields.h"
+#include "model/held_out_users.h"
 
 namespace dsgd {
 
@@ -32,6 +33,7 @@ void VisitFields(Options& options, const Visitor& visit) {
   visit("validation_fraction", options.validation_fraction);
   visit("early_stopping_epochs", options.early_stopping_epochs);
   visit("refit", options.refit);
+  visit("validation_user_fraction", options.validation_user_fraction);
   visit("outliers", options.outliers);
   visit("partitioning", options.partitioning);
   visit("rotation", options.rotation);
@@ -60,6 +62,13 @@ void ValidateOptions(const TrainingOptions& options) {
                 "validation_fraction must be at least 0 and less than 1, got {}",
                 options.validation_fraction);
   }
+  CheckRange<double>("validation_user_fraction", options.validation_user_fraction, 1e-9, 1);
+  if (options.validation_user_fraction.value_or(1) < 1 && !MaySampleHoldout(options)) {
+    throw Error(ErrorCode::kInvalidArgument,
+                "validation_user_fraction is {}, but a value below 1 needs the objective plays and "
+                "refit, without validation_fraction, early stopping or a core start",
+                *options.validation_user_fraction);
+  }
 }
 
 void to_json(Json& json, const TrainingOptions& options) {
@@ -71,6 +80,7 @@ void to_json(Json& json, const TrainingOptions& options) {
   if (!options.initialization) json.erase("initialization");
   if (!options.outliers) json.erase("outliers");
   if (!options.refit) json.erase("refit");
+  if (!options.validation_user_fraction) json.erase("validation_user_fraction");
   if (!options.is_objective_explicit) json.erase("objective");
 }
 

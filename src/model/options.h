@@ -78,6 +78,8 @@ struct TrainingOptions {
   // After validation and the quality gate, the held-out rows are trained too (model/refit.h).
   bool refit = false;
   std::optional<OutlierPolicy> outliers;
+  // With `refit`: the share of the users whose later rows are held out (model/held_out_users.h).
+  std::optional<double> validation_user_fraction;
 };
 
 // Throws kInvalidArgument, naming the option and its value, if one is out of range.

@@ -7,6 +7,7 @@
 #include "model/core/head_fitter.h"
 #include "model/epochs/item_epoch.h"
 #include "model/epochs/user_epoch.h"
+#include "model/held_out_users.h"
 #include "model/kernel/kernel.h"
 #include "model/linalg/alignment.h"
 #include "model/linalg/basis.h"
@@ -61,17 +62,21 @@ class ScheduledPass final : public Pass {
         ranker_(layout_, schedule_.sampled_users(), summary.item_id_type) {
     if (schedule_.has_head()) head_fitter_.emplace(options, summary, schedule_.head());
     if (!IsTraining() || !GetSolver()) return;
-    if (GetSolver()->side == Side::kUsers) {
-      user_epoch_.emplace(*GetSolver(), summary.grid_size, IsRefit());
+    if (SolvesUserCopies()) {
+      DSGD_CHECK(GetSolver()->side == Side::kUsers);
+      user_epoch_ = std::make_unique<FinalUserEpoch>(*GetSolver(), summary.grid_size);
+    } else if (GetSolver()->side == Side::kUsers) {
+      user_epoch_ = std::make_unique<UserEpoch>(*GetSolver(), summary.grid_size, IsRefit());
     } else {
       item_epoch_.emplace(*GetSolver(), IsRefit());
     }
   }
 
-  const UserEpoch* GetUserEpoch() const override { return user_epoch_ ? &*user_epoch_ : nullptr; }
+  const UserEpoch* GetUserEpoch() const override { return user_epoch_.get(); }
   const ItemEpoch* GetItemEpoch() const override { return item_epoch_ ? &*item_epoch_ : nullptr; }
 
   void BeginStripe(const StripeData& stripe, StripeRows& rows) const override {
+    CommitUserCopies(layout_, stripe, rows);
     if (schedule_.kind() == schema::PASS_KIND_RESTORE_BEST) return RestoreBestRows(rows);
     if (IsPreparingRefit()) {
       if (StartsFromTrainedRows(schedule_))
@@ -91,11 +96,16 @@ class ScheduledPass final : public Pass {
       head_fitter_->PrepareRows(stripe, rows);
       head_fitter_->FitUsers(stripe, rows);
     } else if (IsTraining() && GetSolver()) {
-      return PrepareSolverRows(*GetSolver(), schedule_.user_transform(), rows);
+      PrepareSolverRows(*GetSolver(), schedule_.user_transform(), rows);
+      if (SolvesUserCopies()) AppendUserCopies(layout_, stripe, rows);
+      return;
     } else if (!schedule_.user_transform().empty() &&
                schedule_.kind() != schema::PASS_KIND_EVALUATE) {
-      TransformRows(layout_, GetRangeSide(options_.objective, Side::kUsers),
-                    schedule_.user_transform(), rows.users);
+      rows.validated_users.MakeUnique();
+      for (Buffer* users : {&rows.users, &rows.validated_users}) {
+        TransformRows(layout_, GetRangeSide(options_.objective, Side::kUsers),
+                      schedule_.user_transform(), *users);
+      }
       TransformRows(layout_, Side::kItems, schedule_.item_transform(), rows.items);
     }
     if (IsTraining()) {
@@ -144,7 +154,7 @@ class ScheduledPass final : public Pass {
         AddFixedPoint(ToFixedPoint(errors.sums.training), errors.sums.fixed_point_training));
     result.set_validation_error(ToFixedPoint(errors.sums.validation));
     result.set_diverged_row_count(
-        CountDivergedRows(layout_, rows.users.data(), stripe.GetUserCount()) +
+        CountDivergedRows(layout_, rows.users.data(), rows.users.size() / layout_.row_bytes) +
         CountDivergedRows(layout_, rows.items.data(), stripe.GetItemCount()));
     if (GetSolver()) SumMeanItem(layout_, summary_, stripe, rows.items, result);
     if (NeedsGramians()) AddGramians(rows, result);
@@ -163,7 +173,8 @@ class ScheduledPass final : public Pass {
       result.set_mean_validation_error(ToFixedPoint(SumSquaredValidationValues(stripe)));
     }
     if (!errors.groups.empty()) WriteGroupErrors(stripe, errors.groups, result);
-    if (IsRanked() && (!IsRefit() || MayEndTraining())) AddRankingStatistics(data, rows, result);
+    if (IsRanked() && (!IsRefit() || MayEndTraining()))
+      AddRankingStatistics(CreateValidatedStripe(data), rows, result);
     statistics = result.SerializeAsString();
   }
 
@@ -193,7 +204,7 @@ class ScheduledPass final : public Pass {
 
   void ShareRowsWithShard(const Buffer& shard, StripeRows& rows) const override {
     const Shard decoded = Shard::Decode(shard);
-    rows = {decoded.users.rows, decoded.items.rows};
+    rows = {decoded.users.rows, decoded.items.rows, {}, {}, std::move(rows.validated_users)};
   }
 
  private:
@@ -202,6 +213,9 @@ class ScheduledPass final : public Pass {
   bool IsRefit() const { return dsgd::IsRefit(schedule_); }
   bool IsPreparingRefit() const { return schedule_.kind() == schema::PASS_KIND_PREPARE_REFIT; }
   bool IsRanked() const { return IsValidatedByRanking(options_.objective); }
+
+  bool HasSampledHoldout() const { return summary_.holdout_user_fraction > 0; }
+  bool SolvesUserCopies() const { return HasSampledHoldout() && IsTraining() && MayEndTraining(); }
 
   // Returns for how many groups this pass sums errors. The users without a group count as one.
   size_t CountErrorGroups() const {
@@ -273,12 +287,11 @@ class ScheduledPass final : public Pass {
                       result);
       }
       AddPopularItems(layout_, summary_.grid_size, user_count, stripe, rows.items, result);
-    } else if (schedule_.kind() == schema::PASS_KIND_EVALUATE && IsRefit()) {
+    } else if (schedule_.kind() == schema::PASS_KIND_EVALUATE && user_count > 0) {
       // Pairs with new items are not validated, so those items must not displace the others.
       *result.mutable_ranking() =
           ranker_.RankColumn(stripe, rows.items, stripe.item_rating_counts.AsSpan<uint64_t>());
-    } else if (schedule_.kind() == schema::PASS_KIND_EVALUATE) {
-      *result.mutable_ranking() = ranker_.RankColumn(stripe, rows.items);
+      if (IsRefit()) return;
       if (MayEndTraining()) result.set_ranked_users(stripe.ranked_users.AsText());
       // The baseline changes only with the sample.
       if (schedule_.ranked_user_count() != user_count) {
@@ -296,7 +309,7 @@ class ScheduledPass final : public Pass {
   const EpochParameters epoch_;
   mutable ScoreRanker ranker_;
   std::optional<HeadFitter> head_fitter_;
-  std::optional<UserEpoch> user_epoch_;
+  std::unique_ptr<UserEpoch> user_epoch_;
   std::optional<ItemEpoch> item_epoch_;
 };
 

@@ -59,6 +59,7 @@ struct StripeRows {
   // With early stopping: read-only copies of both from the end of the best epoch so far.
   Buffer best_users;
   Buffer best_items;
+  Buffer validated_users;  // After the last epoch of a sampled holdout (model/held_out_users.h).
 };
 
 // All methods are thread-safe for distinct rows. `executor` lets one call use several threads,

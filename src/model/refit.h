@@ -1,5 +1,6 @@
 // A refit trains a second model on the training and held-out pairs together
 // (journal/design/refit.md, journal/bugs/model/refit-quality.md).
+// Large jobs of plays need none (model/held_out_users.h).
 //
 // Ingest gives a row to every user and item of either part. A row without a training pair has the
 // rating count 0 until the refit, and its pairs are not validated.

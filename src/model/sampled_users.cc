@@ -12,9 +12,8 @@
 namespace dsgd {
 namespace {
 
-// On this many users, a loss of 2% in NDCG@10 is 3 to 5 standard errors of a paired comparison.
-constexpr uint64_t kRankedUserCount = 32768;
-// That is true of far fewer for RMSE. Up to this many rows travel without rounding.
+// An RMSE needs far fewer users than kRankedUserCount. Up to this many rows travel without
+// rounding.
 constexpr uint32_t kExactUserCount = 8192;
 
 constexpr uint64_t kTrainedPairBytes = 5;  // With an item id of 32 bits.

@@ -17,6 +17,8 @@ class SampledUsers;
 class Statistics;
 }  // namespace proto::model
 
+// On this many users, a loss of 2% in NDCG@10 is 3 to 5 standard errors of a paired comparison.
+inline constexpr uint64_t kRankedUserCount = 32768;
 // A ranked sample's pairs are stored a second time, and users with more pairs also vary less. So it
 // ends at this many pairs, unless it would have fewer than kMaxProgressUserCount users.
 inline constexpr uint64_t kMaxSampledPairCount = 4'000'000;

@@ -1,5 +1,5 @@
 // The groups of --user-groups, such as countries. They change what is reported and checked, and
-// never the model (journal/design/user-groups.md).
+// the model only by enlarging a sampled holdout (journal/design/user-groups.md).
 #pragma once
 
 #include <cstdint>

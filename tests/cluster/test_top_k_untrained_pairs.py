@@ -17,6 +17,7 @@ BY_FRACTION = "--validation-fraction=0.3"
         [BY_TIME],
         [BY_FRACTION, "--half-life=2d", "--min-item-pairs=3"],
         [BY_TIME, "--refit", "--half-life=2d"],
+        [BY_TIME, "--refit", "--validation-user-fraction=0.5", "--min-item-pairs=3"],
         [BY_FRACTION, "--validation={}/test"],
     ],
     ids=" ".join,

@@ -14,6 +14,7 @@
 #include "coordinator/run/ledger.h"
 #include "coordinator/run/worker_selection.h"
 #include "ingest/grid_size.h"
+#include "model/held_out_users.h"
 #include "model/schedule/warm_start.h"
 
 namespace dsgd {
@@ -52,6 +53,7 @@ std::string ComputeDatasetKey(const JobRunSpec& spec) {
     text += "previous";
     for (const Digest& shard : spec.gate.previous->ListBlobs()) text += shard.ToHex();
   }
+  if (MaySampleHoldout(spec.options)) text += "sampled holdout";
   if (spec.keeps_known_items) text += "known items";
   return Digest::Compute(text).ToHex();
 }

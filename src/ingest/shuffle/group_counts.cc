@@ -47,6 +47,8 @@ void MergeGroupCounts(const Totals& totals, Totals& sum) {
     entry.set_user_count(entry.user_count() + added.user_count());
     entry.set_training_count(entry.training_count() + added.training_count());
     entry.set_newest_user_count(entry.newest_user_count() + added.newest_user_count());
+    entry.set_holdout_candidate_count(entry.holdout_candidate_count() +
+                                      added.holdout_candidate_count());
     CheckGroupLimits(sum.groups().size(), name);
   }
 }

@@ -15,7 +15,8 @@ namespace dsgd::shuffle {
 namespace {
 
 // A piece is a sequence of rows, each preceded by a counted id whose count is
-// row_bytes * 8 + role * 2 + side. The row of a kPreviousPair is the user's slot.
+// row_bytes * 16 + role * 2 + side. The row of a kPreviousPair is the user's slot * 2 +
+// is_held_out.
 constexpr std::array<Side, 2> kSides = {Side::kUsers, Side::kItems};
 
 constexpr size_t kMaxBufferedRowBytes = 8 << 20;
@@ -56,8 +57,8 @@ void VisitShardRows(const Pieces& pieces, ShardRole role, const auto& visit) {
   for (const Buffer& piece : pieces) {
     for (ByteReader reader(piece.AsText()); !reader.IsAtEnd();) {
       const auto [id, tag] = reader.ReadCountedId();
-      if (tag / 2 % 4 != static_cast<size_t>(role)) break;  // All rows of a piece have one role.
-      visit(kSides[tag % 2], id, reader.ReadBytes(tag / 8));
+      if (tag / 2 % 8 != static_cast<size_t>(role)) break;  // All rows of a piece have one role.
+      visit(kSides[tag % 2], id, reader.ReadBytes(tag / 16));
     }
   }
 }
@@ -87,7 +88,7 @@ class RowSender {
     ByteWriter& stream =
         streams_[partition.GetPart(id, id.ComputeHash(GetHashKey(destinations_.seed, side)))];
     stream.AppendCountedId(
-        id, row.size() * 8 + static_cast<size_t>(role_) * 2 + static_cast<size_t>(side));
+        id, row.size() * 16 + static_cast<size_t>(role_) * 2 + static_cast<size_t>(side));
     stream.AppendBytes(row);
     buffered_bytes_ += sizeof(uint64_t) + id.text.size() + row.size();
     if (buffered_bytes_ >= kMaxBufferedRowBytes) Flush();
@@ -143,10 +144,10 @@ uint64_t SendPreviousPairs(const Buffer& blob, std::span<const uint64_t> sampled
                            const RowDestinations& destinations, const Outbox& outbox) {
   RowSender sender(ShardRole::kPreviousPair, destinations, outbox);
   const uint64_t max_user_hash =
-      VisitTrainedPairs(blob, [&](uint64_t user_hash, const IdView& item) {
+      VisitTrainedPairs(blob, [&](uint64_t user_hash, const IdView& item, bool is_held_out) {
         const auto user = std::ranges::lower_bound(sampled_hashes, user_hash);
         if (user == sampled_hashes.end() || *user != user_hash) return;
-        const auto slot = static_cast<uint32_t>(user - sampled_hashes.begin());
+        const auto slot = static_cast<uint32_t>((user - sampled_hashes.begin()) * 2 + is_held_out);
         sender.AddRow(Side::kItems, item, {reinterpret_cast<const char*>(&slot), sizeof(slot)});
       });
   sender.Flush();
@@ -163,7 +164,7 @@ Buffer CollectPreviousPairs(const Pieces& pieces, const StripeData& stripe, uint
         RequireValid(row.size() == sizeof(slot), kIngestSubject, "slot of a previous pair");
         std::memcpy(&slot, row.data(), sizeof(slot));
         if (const auto item = items.Find(id, id.ComputeHash(hash_key)))
-          pairs.push_back({slot, *item, 0});
+          pairs.push_back({slot / 2, *item, 0, slot % 2 != 0});
       });
   std::ranges::sort(pairs, {}, &SampledPair::GetKey);
   pairs.shrink_to_fit();

@@ -13,8 +13,8 @@
 namespace dsgd::shuffle {
 
 // The field of StripeData that the rows are for: initial_shard, previous_shard, alignment_shard or
-// previous_pairs.
-enum class ShardRole : uint8_t { kInitial, kPrevious, kAlignment, kPreviousPair };
+// previous_pairs. kValidated is for the users of previous_shard, from a ComparisonBlob.
+enum class ShardRole : uint8_t { kInitial, kPrevious, kAlignment, kPreviousPair, kValidated };
 
 struct RowDestinations {
   Grid grid;

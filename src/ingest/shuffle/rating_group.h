@@ -88,6 +88,7 @@ struct RatingGroup {
   // over all rows, and those of them that are not in `training`.
   UserRatings refit;
   UserRatings added;
+  UserRatings compared;  // See holdout_sample.h.
   // Distinct pairs of the training inputs, held-out ones included.
   uint64_t input_pair_count = 0;
   uint64_t evaluated_pair_count = 0;  // The pairs of `validation` that pass IsEvaluatedValue.

@@ -21,14 +21,29 @@ RefitStatistics MeasureRefitPairs(const StripeData& stripe, uint32_t grid_size, 
   for (uint32_t column = 0; column < grid_size; ++column) {
     result.set_changed_pair_count(result.changed_pair_count() +
                                   stripe.refit.GetRatingCount(column));
-    VisitRatings(MergeRefitBlock(stripe, column), [&](uint32_t, uint32_t, double value) {
+    const auto add_value = [&](uint32_t, uint32_t, double value) {
       magnitude_sum += has_dislikes ? std::abs(value) : value;
       square_sum += value * value;
-    });
+    };
+    if (stripe.refit.GetRatingCount(column) > 0) {
+      VisitRatings(MergeRefitBlock(stripe, column), add_value);
+    } else {
+      VisitRatings(stripe.training.DecodeBlock(column), add_value);
+    }
   }
   result.set_magnitude_sum(magnitude_sum);
   result.set_squared_value_sum(square_sum);
   return result;
+}
+
+RefitStatistics MeasureTrainingPairs(const StripeData& stripe, uint32_t grid_size,
+                                     bool has_dislikes) {
+  return MeasureRefitPairs({.user_rating_counts = stripe.user_rating_counts,
+                            .item_rating_counts = stripe.item_rating_counts,
+                            .training = stripe.training,
+                            .refit_user_rating_counts = stripe.user_rating_counts,
+                            .refit_item_rating_counts = stripe.item_rating_counts},
+                           grid_size, has_dislikes);
 }
 
 RefitSummary SummarizeRefit(std::span<const proto::ingest::StripeStatistics> stripes,

@@ -25,6 +25,10 @@ void SumCountPowers(const Buffer& user_counts, const Buffer& item_counts, auto& 
 proto::ingest::RefitStatistics MeasureRefitPairs(const StripeData& stripe, uint32_t grid_size,
                                                  bool has_dislikes);
 
+// The same for a stripe whose training pairs are final, as those of a sampled holdout are.
+proto::ingest::RefitStatistics MeasureTrainingPairs(const StripeData& stripe, uint32_t grid_size,
+                                                    bool has_dislikes);
+
 // `stripes` are in index order. `user_count` includes the new users.
 RefitSummary SummarizeRefit(std::span<const proto::ingest::StripeStatistics> stripes,
                             uint64_t user_count);

@@ -137,7 +137,8 @@ SampleSpec RoundContext::GetSampleSpec(const InputFacts& facts) const {
           user_count,
           IsRanked(),
           static_cast<uint32_t>(summary.groups.size()),
-          IsRanked() ? GetGroupSampleSize(user_count, summary.groups.size()) : 0};
+          IsRanked() ? GetGroupSampleSize(user_count, summary.groups.size()) : 0,
+          facts.holdout ? facts.holdout->max_uniform_hash : UINT64_MAX};
 }
 
 }  // namespace dsgd::shuffle

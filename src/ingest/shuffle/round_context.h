@@ -12,6 +12,7 @@
 #include "ingest/memory_estimate.h"
 #include "ingest/shuffle/bundle.h"
 #include "ingest/shuffle/charts.h"
+#include "ingest/shuffle/holdout_sample.h"
 #include "ingest/shuffle/outliers.h"
 #include "ingest/shuffle/rating_receiver.h"
 #include "ingest/shuffle/totals.h"
@@ -40,6 +41,7 @@ struct InputFacts {
   uint64_t content_digest = 0;
   uint64_t held_out_count = 0;
   bool moves_all_users = false;
+  std::optional<HoldoutSample> holdout;
   Charts charts;
   ValueBins value_bins;
   ValueClusters value_clusters;

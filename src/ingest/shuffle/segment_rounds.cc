@@ -9,6 +9,7 @@
 #include "ingest/shuffle/rounds.h"
 #include "ingest/shuffle/trained_pairs.h"
 #include "model/core/core_sample.h"
+#include "model/held_out_users.h"
 #include "model/objectives/objective.h"
 
 namespace dsgd::shuffle {
@@ -50,7 +51,8 @@ Buffer SampleTrainedPairs(const UserStripes& users, const DatasetSummary& summar
   const uint64_t max_user_hash = GetMaxTrainedUserHash(summary);
   std::vector<Buffer> parts(users.groups.size());
   context.RunParallel(parts.size(), [&](size_t index) {
-    parts[index] = EncodeTrainedPairs(users.groups[index], *users.item_table, max_user_hash);
+    parts[index] = EncodeTrainedPairs(users.groups[index], *users.item_table, max_user_hash,
+                                      summary.holdout_user_fraction > 0);
   });
   return JoinTrainedPairs(parts, max_user_hash);
 }
@@ -80,7 +82,7 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
       .summary = facts.summary,
       .user_hash_key = context.GetKey(Side::kUsers),
       .items = LocateItems(*previous.items, routes, context.executor),
-      .is_refit = context.spec.options.refit,
+      .is_refit = context.spec.options.refit && !facts.holdout,
       .clips_outliers = context.ClipsOutliers(),
       .is_new_item = FlagNewItems(*previous.items, routes),
       .objective = context.spec.options.objective,
@@ -93,10 +95,16 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
           ComputeItemHash(previous.users.item_table->GetId(item), context.spec.options.seed);
     });
   }
+  IndexUserGroups(previous.users, facts.summary, context);
+  if (facts.holdout) {
+    context.RunParallel(facts.layout.stripe_count, [&](size_t index) {
+      for (RatingGroup& group : previous.users.groups[index])
+        TrainUnsampledPairs(*facts.holdout, stripe_context.is_new_item, group);
+    });
+  }
   Buffer trained_pairs = context.spec.keeps_trained_pairs
                              ? SampleTrainedPairs(previous.users, facts.summary, context)
                              : Buffer();
-  IndexUserGroups(previous.users, facts.summary, context);
   if (context.HasUserSample() && facts.held_out_count > 0) {
     result.item_table = std::move(previous.users.item_table);
     result.stop_items = Array<uint32_t>(stop_count);
@@ -124,11 +132,18 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
     built.data.head_stops = routes.head_stops;
     built.data.new_items = Buffer::FromVector(std::move(home.new_items));
     built.data.item_rating_counts = Buffer::FromVector(std::move(home.rating_counts));
+    const bool has_dislikes = GetTraits(stripe_context.objective).has_dislikes;
+    if (facts.holdout) {
+      built.data.earlier_item_rating_counts = std::exchange(
+          built.data.item_rating_counts, Buffer::FromVector(std::move(home.refit_rating_counts)));
+      *built.statistics.mutable_refit() =
+          MeasureTrainingPairs(built.data, facts.layout.grid.size, has_dislikes);
+    }
     SumCountPowers(built.data.user_rating_counts, built.data.item_rating_counts, built.statistics);
     if (stripe_context.is_refit) {
       built.data.refit_item_rating_counts = Buffer::FromVector(std::move(home.refit_rating_counts));
-      *built.statistics.mutable_refit() = MeasureRefitPairs(
-          built.data, facts.layout.grid.size, GetTraits(stripe_context.objective).has_dislikes);
+      *built.statistics.mutable_refit() =
+          MeasureRefitPairs(built.data, facts.layout.grid.size, has_dislikes);
     }
     Totals totals;
     totals.set_head_item_count(routes.head_item_count);
@@ -149,7 +164,9 @@ SampledSegment SampleUsers(BuiltSegment previous, RoundContext& context, RoundIn
                         std::move(previous.segment)};
   InputFacts& facts = result.facts;
   SummarizeStripes(input.totals, facts.summary);
-  facts.summary.unknown_validation_count -= facts.summary.validation_count;
+  // A sampled holdout trains the pairs that it cannot validate.
+  facts.summary.unknown_validation_count =
+      facts.holdout ? 0 : facts.held_out_count - facts.summary.validation_count;
   const SampleCandidates sample =
       FinishSample(input.totals.sample_candidates(), context.GetSampleSpec(facts));
   for (const auto& user : sample) {
@@ -191,9 +208,18 @@ void SendShard(const SampledSegment& current, RoundContext& context, uint32_t in
   RowDestinations destinations{facts.layout.grid, *current.partitions.users,
                                *current.partitions.items, context.spec.options.seed};
   Totals totals;
-  if (IsTrainedPairBlob(encoded)) {
+  const auto is_sampled_user = [&](const IdView& id) {
+    return std::ranges::binary_search(current.sampled_hashes, ComputeSampleHash(id));
+  };
+  if (const auto blob = ComparisonBlob::Decode(encoded); IsTrainedPairBlob(blob.trained_pairs)) {
     totals.set_max_compared_user_hash(
-        SendPreviousPairs(encoded, current.sampled_hashes, destinations, outbox));
+        SendPreviousPairs(blob.trained_pairs, current.sampled_hashes, destinations, outbox));
+    if (facts.holdout && !blob.validated_users.empty()) {
+      totals.set_has_validated_users(true);
+      destinations.is_user_needed = is_sampled_user;
+      SendShardRows(Shard::Decode(blob.validated_users), ShardRole::kValidated, destinations,
+                    outbox);
+    }
     return context.AddTotals(totals);
   }
   // The rows travel without their format version.
@@ -217,9 +243,7 @@ void SendShard(const SampledSegment& current, RoundContext& context, uint32_t in
   if (index - context.spec.previous_shards.first_index < context.spec.previous_shards.count) {
     if (index == context.spec.previous_shards.first_index)
       totals.set_empty_previous_shard(empty_shard);
-    destinations.is_user_needed = [&](const IdView& id) {
-      return std::ranges::binary_search(current.sampled_hashes, ComputeSampleHash(id));
-    };
+    destinations.is_user_needed = is_sampled_user;
     SendShardRows(shard, ShardRole::kPrevious, destinations, outbox);
   }
   const uint32_t first_alignment_index =
@@ -247,6 +271,8 @@ IngestResult FinishSegment(SampledSegment previous, RoundContext& context, Round
     };
     if (context.spec.previous_shards.count > 0) {
       Shard shard = collect(ShardRole::kPrevious, input.totals.empty_previous_shard());
+      if (input.totals.has_validated_users())
+        shard.users = collect(ShardRole::kValidated, input.totals.empty_previous_shard()).users;
       KeepComparedUsers(input.totals.max_compared_user_hash(), shard);
       stripe.previous_shard = shard.Encode();
       stripe.previous_pairs =

@@ -154,6 +154,26 @@ void BuildRefitBlocks(StripeGroups& groups, const std::vector<GroupUser>& users,
   stripe.refit = BuildBlocks(groups, users, &RatingGroup::refit, -FLT_MAX, FLT_MAX, context).table;
 }
 
+// Sets the fields of `stripe` that a sampled holdout has for its users.
+void BuildHoldoutBlocks(StripeGroups& groups, const std::vector<GroupUser>& users,
+                        const StripeContext& context, StripeData& stripe) {
+  std::vector<GroupUser> held_out_users;
+  std::vector<uint32_t> indices;
+  std::vector<uint64_t> counts;
+  for (uint32_t index = 0; index < users.size(); ++index) {
+    const size_t count = groups[users[index].group].refit.GetRatings(users[index].user).size();
+    if (count == 0) continue;
+    held_out_users.push_back(users[index]);
+    indices.push_back(index);
+    counts.push_back(count);
+  }
+  stripe.held_out_users = Buffer::FromVector(std::move(indices));
+  stripe.refit_user_rating_counts = Buffer::FromVector(std::move(counts));
+  stripe.refit =
+      BuildBlocks(groups, held_out_users, &RatingGroup::refit, -FLT_MAX, FLT_MAX, context).table;
+  stripe.compared = BuildBlocks(groups, users, &RatingGroup::compared, 0, 0, context).table;
+}
+
 }  // namespace
 
 void CheckStripeUserCount(uint64_t user_count) {
@@ -174,8 +194,11 @@ BuiltStripe BuildStripe(uint32_t stripe, StripeGroups groups, const StripeContex
     for (const auto [group, user] : users) user_groups.push_back(groups[group].traits[user].group);
     result.data.user_groups = Buffer::FromVector(std::move(user_groups));
   }
-  SortedBlocks blocks = BuildBlocks(groups, users, &RatingGroup::training, summary.min_value,
-                                    summary.max_value, context);
+  // The summary's range lacks the later rows, which a sampled holdout trains.
+  const bool has_holdout = summary.holdout_user_fraction > 0;
+  SortedBlocks blocks =
+      BuildBlocks(groups, users, &RatingGroup::training, has_holdout ? -FLT_MAX : summary.min_value,
+                  has_holdout ? FLT_MAX : summary.max_value, context);
   result.data.training = blocks.table;
   result.statistics.set_training_count(blocks.rating_count);
   result.statistics.set_largest_block_ratings(blocks.largest_block_ratings);
@@ -185,6 +208,7 @@ BuiltStripe BuildStripe(uint32_t stripe, StripeGroups groups, const StripeContex
   if (context.clips_outliers)
     result.statistics.set_clipped_validation_count(ClipHeldOutValues(groups, summary));
   if (context.is_refit) BuildRefitBlocks(groups, users, context, result.data);
+  if (has_holdout) BuildHoldoutBlocks(groups, users, context, result.data);
   blocks = BuildBlocks(groups, users, &RatingGroup::validation, -FLT_MAX, FLT_MAX, context);
   result.data.validation = blocks.table;
   result.statistics.set_validation_count(blocks.rating_count);

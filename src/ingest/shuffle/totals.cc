@@ -48,6 +48,8 @@ void MergeTotals(const Totals& totals, Totals& sum) {
   sum.set_training_count(sum.training_count() + totals.training_count());
   sum.set_small_value_count(sum.small_value_count() + totals.small_value_count());
   sum.set_held_out_count(sum.held_out_count() + totals.held_out_count());
+  sum.set_holdout_candidate_count(sum.holdout_candidate_count() + totals.holdout_candidate_count());
+  sum.set_has_validated_users(sum.has_validated_users() || totals.has_validated_users());
   sum.set_overlapping_validation_pair_count(sum.overlapping_validation_pair_count() +
                                             totals.overlapping_validation_pair_count());
   MergeTimeBins(totals.time_bins(), *sum.mutable_time_bins());
@@ -128,9 +130,10 @@ void SummarizeStripes(const Totals& totals, DatasetSummary& summary) {
     summary.largest_block_ratings =
         std::max(summary.largest_block_ratings, stripe.largest_block_ratings());
   }
-  RequireValid(count == summary.training_count, kIngestSubject, "training count");
   summary.head_item_count = totals.head_item_count();
   if (stripes.front().has_refit()) summary.refit = SummarizeRefit(stripes, summary.user_count);
+  if (summary.holdout_user_fraction > 0) summary = GetPassSummary(summary, {.is_refit = true});
+  RequireValid(count == summary.training_count, kIngestSubject, "training count");
   summary.mean_sqrt_user_ratings =
       root_sum / static_cast<double>(ExcludeRefitRows(summary).user_count);
   summary.weighted_item_ratings = square_sum / static_cast<double>(count);

@@ -12,8 +12,8 @@ namespace dsgd::shuffle {
 namespace {
 
 // A blob is this prefix, a counted id that holds the bound, the users, and kPaddingBytes. A user is
-// its hash as an id that is counted with its pairs, and then the ids of its items. The prefix's
-// number also covers the encoding of ByteWriter.
+// its hash as an id that is counted with its pairs, and then the ids of its items, counted as 1 if
+// held out. The prefix's number also covers the encoding of ByteWriter.
 constexpr std::string_view kTrainedPairPrefix = "dsgd trained pairs 1";
 
 }  // namespace
@@ -25,7 +25,7 @@ uint64_t GetMaxTrainedUserHash(const DatasetSummary& summary) {
 }
 
 Buffer EncodeTrainedPairs(const StripeGroups& groups, const SharedIdTable& items,
-                          uint64_t max_user_hash) {
+                          uint64_t max_user_hash, bool has_sampled_holdout) {
   struct User {
     uint64_t hash;
     IdView id;
@@ -42,16 +42,17 @@ Buffer EncodeTrainedPairs(const StripeGroups& groups, const SharedIdTable& items
   }
   std::ranges::sort(users, {}, [](const User& user) { return std::pair(user.hash, user.id); });
   ByteWriter writer;
-  std::vector<IdView> item_ids;
+  std::vector<std::pair<IdView, bool>> item_ids;
   for (const User& user : users) {
     item_ids.clear();
     for (const UserRatings* pairs : {&user.group->training, &user.group->added}) {
       for (const ItemValue pair : pairs->GetRatings(user.index))
-        item_ids.push_back(items.GetId(pair.item));
+        item_ids.emplace_back(items.GetId(pair.item),
+                              has_sampled_holdout && pairs == &user.group->added);
     }
     std::ranges::sort(item_ids);
     writer.AppendCountedId(IdView::FromUnsigned(user.hash), item_ids.size());
-    for (const IdView& id : item_ids) writer.AppendCountedId(id, 0);
+    for (const auto& [id, is_held_out] : item_ids) writer.AppendCountedId(id, is_held_out ? 1 : 0);
   }
   return Buffer::CopyFrom(writer.GetBytes());
 }
@@ -72,7 +73,8 @@ Buffer JoinTrainedPairs(std::span<const Buffer> parts, uint64_t max_user_hash) {
 bool IsTrainedPairBlob(const Buffer& blob) { return blob.AsText().starts_with(kTrainedPairPrefix); }
 
 uint64_t VisitTrainedPairs(
-    const Buffer& blob, const std::function<void(uint64_t user_hash, const IdView& item)>& visit) {
+    const Buffer& blob,
+    const std::function<void(uint64_t user_hash, const IdView& item, bool is_held_out)>& visit) {
   RequireValid(IsTrainedPairBlob(blob) && blob.size() > kTrainedPairPrefix.size() + kPaddingBytes,
                "trained pairs", "header");
   std::string_view bytes = blob.AsText().substr(kTrainedPairPrefix.size());
@@ -81,8 +83,10 @@ uint64_t VisitTrainedPairs(
   const uint64_t max_user_hash = reader.ReadCountedId().id.bits;
   while (!reader.IsAtEnd()) {
     const auto [user, pair_count] = reader.ReadCountedId();
-    for (uint64_t index = 0; index < pair_count; ++index)
-      visit(user.bits, reader.ReadCountedId().id);
+    for (uint64_t index = 0; index < pair_count; ++index) {
+      const auto [item, count] = reader.ReadCountedId();
+      visit(user.bits, item, count != 0);
+    }
   }
   return max_user_hash;
 }

@@ -17,9 +17,10 @@ namespace dsgd::shuffle {
 // Returns the bound with which the blobs have about the size of EstimateTrainedPairBytes.
 uint64_t GetMaxTrainedUserHash(const DatasetSummary& summary);
 
-// Returns a stripe's part of the blob, which depends only on the set of its pairs.
+// Returns a stripe's part of the blob, which depends only on the set of its pairs. With
+// `has_sampled_holdout`, the added pairs are marked as held out from the validated rows.
 Buffer EncodeTrainedPairs(const StripeGroups& groups, const SharedIdTable& items,
-                          uint64_t max_user_hash);
+                          uint64_t max_user_hash, bool has_sampled_holdout);
 
 // Returns SegmentData::trained_pairs.
 Buffer JoinTrainedPairs(std::span<const Buffer> parts, uint64_t max_user_hash);
@@ -29,6 +30,7 @@ bool IsTrainedPairBlob(const Buffer& blob);
 
 // Calls `visit` for each pair, and returns the bound. Throws kCorruption.
 uint64_t VisitTrainedPairs(
-    const Buffer& blob, const std::function<void(uint64_t user_hash, const IdView& item)>& visit);
+    const Buffer& blob,
+    const std::function<void(uint64_t user_hash, const IdView& item, bool is_held_out)>& visit);
 
 }  // namespace dsgd::shuffle

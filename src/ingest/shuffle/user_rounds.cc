@@ -10,6 +10,7 @@
 #include "ingest/shuffle/rounds.h"
 #include "ingest/shuffle/time_histogram.h"
 #include "io/content_evidence.h"
+#include "model/held_out_users.h"
 #include "model/objectives/objective.h"
 
 namespace dsgd::shuffle {
@@ -93,6 +94,8 @@ void AddGroupTotals(const RatingGroup& group, const GroupedRatings& ratings,
   Totals totals =
       CountValues(context.spec.options.objective, ratings.facts.summary.has_rating_weights, group);
   CountGroupUsers(group, *ratings.item_table, totals);
+  if (MaySampleHoldout(context.spec.options))
+    CountHoldoutCandidates(group, *ratings.item_table, totals);
   totals.set_training_count(group.training.GetRatingCount());
   totals.set_held_out_count(group.evaluated_pair_count);
   totals.set_overlapping_validation_pair_count(group.overlapping_validation_pair_count);
@@ -170,6 +173,12 @@ GroupedRatings WeighUsers(GroupedRatings previous, RoundContext& context, RoundI
                 context.spec.options.validation_fraction, facts.summary.rating_count);
   }
   facts.summary.groups = SummarizeGroups(input.totals);
+  if (facts.summary.has_validation_time || context.spec.options.validation_user_fraction) {
+    facts.summary.holdout_user_fraction =
+        ChooseHoldoutFraction(context.spec.options, input.totals.holdout_candidate_count());
+  }
+  if (facts.summary.holdout_user_fraction > 0)
+    facts.holdout = HoldoutSample::Plan(facts.summary, input.totals);
   facts.value_bins = input.totals.value_bins();
   facts.summary.small_value_count = input.totals.small_value_count();
   if (context.ClipsOutliers()) {

@@ -12,7 +12,7 @@ namespace dsgd::shuffle {
 namespace {
 
 // A pair travels as its item's id, counted as slot * kPairRoleCount + role.
-enum PairRole : uint8_t { kTrainingPair, kValidationPair, kPairRoleCount };
+enum PairRole : uint8_t { kTrainingPair, kValidationPair, kComparedPair, kPairRoleCount };
 
 GroupIndex GetUserGroup(const StripeData& stripe, uint32_t user) {
   return stripe.user_groups.empty() ? 0 : stripe.user_groups.AsSpan<GroupIndex>()[user];
@@ -40,9 +40,11 @@ std::vector<ByteWriter> WriteSampledPairs(StripeData& stripe, const SampleSpec& 
   std::vector<uint32_t> indices(stripe.GetUserCount(), kNotSampled);
   for (uint32_t index = 0; const SampledUser& user : sampled_users) indices[user.user] = index++;
   std::vector<ChartPositions> positions(sampled_users.size());
-  for (const PairRole role : {kTrainingPair, kValidationPair}) {
+  for (const PairRole role : {kTrainingPair, kValidationPair, kComparedPair}) {
     if (role == kTrainingPair && !spec.includes_training_pairs) continue;
-    const BlockTable& table = role == kValidationPair ? stripe.validation : stripe.training;
+    const BlockTable& table = role == kValidationPair ? stripe.validation
+                              : role == kComparedPair ? stripe.compared
+                                                      : stripe.training;
     const auto role_positions =
         role == kValidationPair ? &ChartPositions::validation : &ChartPositions::training;
     for (uint32_t column = 0; column < spec.grid_size; ++column) {
@@ -127,6 +129,7 @@ SampleCandidates ListSampleCandidates(const StripeData& stripe, const SampleSpec
   for (const auto& [hash, user] : users) {
     proto::ingest::SampleCandidate candidate;
     candidate.set_group(GetUserGroup(stripe, user));
+    candidate.set_is_for_group(hash > spec.max_uniform_hash);
     if (!filter.SelectCandidate(candidate)) continue;
     candidate.set_hash(hash);
     candidate.set_stripe(stripe.index);
@@ -177,6 +180,7 @@ void SendSampledPairs(const SampleCandidates& sample, const SampleSpec& spec,
     std::vector<ByteWriter> columns =
         WriteSampledPairs(segment.stripes[stripe], spec, items, column_offsets);
     SendStripeStreams(segment.grid, columns, outbox);
+    segment.stripes[stripe].compared = {};
   });
 }
 
@@ -194,7 +198,8 @@ void CollectSampledPairs(const Pieces& pieces, StripeData& stripe, uint64_t seed
       RequireValid(item.has_value(), kIngestSubject, "sampled item");
       const auto value =
           static_cast<uint32_t>(role == kValidationPair ? reader.ReadInteger(sizeof(float)) : 0);
-      pairs.push_back({slot, *item, role, std::bit_cast<float>(value)});
+      pairs.push_back({slot, *item, role == kValidationPair, role == kComparedPair,
+                       std::bit_cast<float>(value)});
     }
   }
   std::ranges::sort(pairs, {}, &SampledPair::GetKey);

@@ -27,7 +27,8 @@ struct SampleSpec {
   uint32_t max_user_count = 0;
   bool includes_training_pairs = true;
   uint32_t group_count = 0;
-  uint32_t group_user_count = 0;  // The least for each group.
+  uint32_t group_user_count = 0;           // The least for each group.
+  uint64_t max_uniform_hash = UINT64_MAX;  // Users above it are sampled only for their group.
 };
 
 // What a segment needs to name and route the items of its pairs.

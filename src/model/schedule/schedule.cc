@@ -119,7 +119,7 @@ schema::PassKind StartSchedule(const TrainingOptions& options, const DatasetSumm
   schedule.clear_user_biases();
   schedule.clear_item_biases();
   schedule.set_has_core_start(resolved.initialization == Initialization::kCore);
-  if (options.refit)
+  if (summary.refit)
     schedule.set_refit_epoch_count(PlanRefit(options, summary, schedule).epochs_planned());
   if (schedule.has_core_start()) return schema::PASS_KIND_TRAIN_CORE;
   const bool has_discarded_rows = schedule.has_retained_share() && schedule.retained_share() == 0;
@@ -299,7 +299,9 @@ schema::PassKind PlanNextPass(const TrainingOptions& options, const DatasetSumma
   // The RMSE of a training pass lags the rows at its end, so it cannot select the best epoch.
   const bool evaluates_each_epoch =
       stops_early || (IsValidatedByRanking(options.objective) && !IsRefit(schedule));
-  if (finished == schema::PASS_KIND_TRAIN && HasValidation(options, summary) &&
+  // The pass after the last epoch of a sampled holdout also commits the copies of its users.
+  if (finished == schema::PASS_KIND_TRAIN &&
+      (HasValidation(options, summary) || summary.holdout_user_fraction > 0) &&
       (evaluates_each_epoch || !has_next_epoch)) {
     *schedule.mutable_sampled_users() = PlanRanking(layout, summary, statistics);
     return schema::PASS_KIND_EVALUATE;
@@ -310,7 +312,7 @@ schema::PassKind PlanNextPass(const TrainingOptions& options, const DatasetSumma
       RestoreBestSchedule(schedule);
       return schema::PASS_KIND_RESTORE_BEST;
     }
-    if (options.refit && !IsRefit(schedule)) return schema::PASS_KIND_PREPARE_REFIT;
+    if (summary.refit) return schema::PASS_KIND_PREPARE_REFIT;
     if (schedule.has_warm_start()) {
       PlanAlignment(layout, statistics, schedule);
       return schema::PASS_KIND_ALIGN;
@@ -362,7 +364,7 @@ PassSpec CreateFirstPass(const TrainingOptions& options, const DatasetSummary& s
                 "early_stopping_epochs is {}, but the job has no validation ratings",
                 options.early_stopping_epochs);
   }
-  if (options.refit && summary.refit.value().changed_pair_count == 0) {
+  if (summary.refit && summary.refit->changed_pair_count == 0) {
     throw Error(ErrorCode::kInvalidArgument,
                 "refit is set, but the job has no held-out rows to train");
   }

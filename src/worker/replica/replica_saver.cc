@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "engine/known_item_blobs.h"
+#include "model/held_out_users.h"
 
 namespace dsgd {
 
@@ -16,7 +17,16 @@ void ReplicaSaver::StartStep(const PassOrder& order, const std::shared_ptr<Segme
     context_.request_poll();
   };
   if (order.spec.is_final && CountKnownItemBlobs(data_) > 0 && known_item_digests_.empty()) {
-    step.encode_shards = std::bind_front(EncodeKnownItemBlobs, data_);
+    step.encode_shards = [data = data_, engine, rank = context_.options.rank](size_t first_index,
+                                                                              size_t max_count) {
+      std::vector<Buffer> blobs = EncodeKnownItemBlobs(data, first_index, max_count);
+      if (data.summary.holdout_user_fraction > 0 &&
+          first_index + blobs.size() == CountKnownItemBlobs(data)) {
+        blobs.back() = ComparisonBlob::Encode(data.trained_pairs, data.stripes,
+                                              engine->ListValidatedUsers(), rank);
+      }
+      return blobs;
+    };
     step.stripe_count = CountKnownItemBlobs(data_);
     step.queued_shard_count = std::make_shared<size_t>();
     step.has_write_timeout = false;
