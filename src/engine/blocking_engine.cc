@@ -30,7 +30,7 @@ std::string BlockingEngine::RunPass(const PassSpec& pass) {
     EngineUpdate update = engine_.TakeUpdate();
     if (update.error) throw *update.error;
     if (update.lent && pass.solved_side == Side::kUsers) {
-      engine_.AddWave(BuildWholeWave(*update.lent, parent_executor_));
+      engine_.AddWave(BuildWholeWave(update.lent, parent_executor_));
     } else if (update.lent) {
       std::vector<SolvedColumn> columns = RunWholeVisits(*update.lent, parent_executor_);
       update.lent.reset();  // Otherwise the engine would copy the rows that it changes.

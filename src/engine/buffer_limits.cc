@@ -29,4 +29,22 @@ uint32_t GetSubEpochWindow(const Grid& grid, uint64_t column_bytes) {
       minimum, std::min<uint64_t>(grid.size / 16, kMaxWindowBytes / (column_bytes + 1)));
 }
 
+WaveLimits GetWaveLimits(const DatasetSummary& summary, uint64_t epoch_bytes,
+                         uint64_t memory_bytes) {
+  // Each wave reads and writes the user rows. But the transfer of the first wave and the solution
+  // of the last one overlap with nothing.
+  constexpr uint64_t kPlaysPerUserAndWave = 8;
+  constexpr uint64_t kMaxPreferredWaveCount = 8;
+  constexpr uint64_t kMaxConcurrentWaveCount = 3;
+  const uint64_t preferred_count =
+      std::clamp<uint64_t>(summary.training_count / (summary.user_count * kPlaysPerUserAndWave + 1),
+                           1, kMaxPreferredWaveCount);
+  const uint64_t wave_bytes =
+      1 + std::clamp(memory_bytes / kMinConcurrentWaveCount, epoch_bytes / kMaxWavesPerEpoch,
+                     epoch_bytes / preferred_count);
+  return {wave_bytes,
+          static_cast<uint32_t>(std::clamp<uint64_t>(
+              memory_bytes / wave_bytes, kMinConcurrentWaveCount, kMaxConcurrentWaveCount))};
+}
+
 }  // namespace dsgd

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "engine/grid.h"
+#include "model/dataset.h"
 
 namespace dsgd {
 
@@ -19,6 +20,19 @@ uint32_t GetAcknowledgementStride(uint32_t window, uint32_t stripe_count);
 // Returns the lead, in sub-epochs, that a segment may always have over a destination, if its mean
 // column has `column_bytes`. Sent and received parcels take memory in proportion to it.
 uint32_t GetSubEpochWindow(const Grid& grid, uint64_t column_bytes);
+
+struct WaveLimits {
+  uint64_t wave_bytes = 0;
+  uint32_t wave_count = 0;  // That a worker fetches or runs at a time.
+};
+
+// A worker's waves may exceed its memory for them, so that each has this part of all columns.
+inline constexpr uint64_t kMaxWavesPerEpoch = 32;
+inline constexpr uint32_t kMinConcurrentWaveCount = 2;
+
+// A wave with every column would take `epoch_bytes`, and the worker has `memory_bytes` for waves.
+WaveLimits GetWaveLimits(const DatasetSummary& summary, uint64_t epoch_bytes,
+                         uint64_t memory_bytes);
 
 // Returns how many shards of a checkpoint a replica holds in memory at a time.
 inline uint32_t GetCheckpointBatchSize(uint32_t stripe_count) { return (stripe_count + 15) / 16; }

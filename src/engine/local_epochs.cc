@@ -3,25 +3,22 @@
 #include <utility>
 #include <vector>
 
+#include "engine/wave_planner.h"
 #include "model/epochs/item_epoch.h"
 
 namespace dsgd {
 
-std::shared_ptr<const Wave> BuildWholeWave(const LentSegment& lent, Executor& executor) {
-  const Grid& grid = lent.data->grid;
-  const UserEpoch& epoch = *lent.pass->GetUserEpoch();
-  const auto tables = std::make_shared<std::vector<Buffer>>(grid.size);
-  RunParallelFor(executor, grid.size, [&](size_t column) {
-    const size_t row_count = lent.data->GetColumnSize(column);
-    Buffer& table = (*tables)[column] = Buffer::Allocate(row_count * epoch.GetTableRowBytes());
-    epoch.UnpackRows(lent.stripes[column].packed_column, row_count, table.mutable_data());
+std::shared_ptr<const Wave> BuildWholeWave(const std::shared_ptr<const LentSegment>& lent,
+                                           Executor& executor) {
+  WavePlanner planner;
+  planner.SetSegments({lent});
+  const WavePlan plan = *planner.PlanWave(UINT64_MAX);
+  Buffer storage = Buffer::Allocate(plan.byte_count);
+  RunParallelFor(executor, plan.columns.size(), [&](size_t index) {
+    plan.FillColumn(index, lent->stripes[plan.columns[index].column].packed_column,
+                    storage.mutable_data());
   });
-  Wave wave{.end_sub_epochs = std::vector(grid.size, grid.size), .storage = tables};
-  for (uint32_t index = 0; index + 1 < 2 * grid.size; ++index) {
-    const uint32_t column = grid.GetColumn(grid.size - 1, index);
-    wave.columns.push_back({column, (*tables)[column].data()});
-  }
-  return std::make_shared<Wave>(std::move(wave));
+  return plan.CreateWave(0, storage);
 }
 
 std::vector<SolvedColumn> RunWholeVisits(const LentSegment& lent, Executor& executor) {

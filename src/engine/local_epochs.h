@@ -11,7 +11,8 @@
 namespace dsgd {
 
 // Returns one wave with all columns.
-std::shared_ptr<const Wave> BuildWholeWave(const LentSegment& lent, Executor& executor);
+std::shared_ptr<const Wave> BuildWholeWave(const std::shared_ptr<const LentSegment>& lent,
+                                           Executor& executor);
 
 // Trains each column in one visit of all stripes.
 std::vector<SolvedColumn> RunWholeVisits(const LentSegment& lent, Executor& executor);

@@ -107,7 +107,7 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
     for (uint32_t index = 0; index < stripe_count_; ++index) {
       queue_.SetSuppliedSubEpochCount(index, wave->end_sub_epochs[index]);
     }
-    waves_.push_back(std::move(wave));
+    if (!IsWaveFinished(*wave)) waves_.push_back(std::move(wave));
     SubmitTasksAndUnlock(lock);
   }
 
@@ -294,9 +294,10 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
     }
     queue_.Release(batch.index, phase, finished_sub_epochs);
     LendSegmentIfBegun();
+    batch.wave.reset();
     while (!waves_.empty() && IsWaveFinished(*waves_.front())) {
       waves_.pop_front();
-      has_update_ |= engine_options_.blocks_per_update > 0;  // The runner waits for its memory.
+      has_update_ |= engine_options_.blocks_per_update > 0;  // The runner waits for its storage.
     }
     if (IsProgressDue()) has_update_ = true;
   }

@@ -141,6 +141,9 @@ void SegmentState::FinishStripe(uint32_t index) {
   pass_->FinishStripe(data_->stripes[index], stripe.rows, stripe.statistics);
   AddToDigest(stripe.rows.users, stripe.summary.digest);
   AddToDigest(stripe.rows.items, stripe.summary.digest);
+  // One replica may have served it to all replicas of another segment.
+  if (GetSchedule() == PassSchedule::kWaves)
+    AddToDigest(stripe.packed_column, stripe.summary.digest);
   AddStatistics(std::exchange(stripe.statistics, {}));
   if (TrainsCore(*spec_, data_->stripes[index])) {
     AddStatistics(TrainCoreInEngine(options_, data_->summary, data_->stripes[index].core,

@@ -229,6 +229,18 @@ uint64_t CountFittingReplicas(const JobSize& size, uint64_t limit_bytes) {
          EstimateReplicaBytes(size);
 }
 
+// Such an epoch has no parcels and no checkpoint. A packed home column has under half of its bytes.
+uint64_t EstimateWaveMemory(const JobSize& size) {
+  const uint64_t stop_count = std::min(GetShare(size, size.rating_count), size.item_count);
+  const uint64_t byte_count =
+      EstimateTransitBytes(size, stop_count) + GetSegmentRowBytes(size) *
+                                                   GetCheckpointBatchSize(GetStripeCount(size)) /
+                                                   GetStripeCount(size);
+  const uint64_t packed_bytes =
+      GetShare(size, size.item_count) * GetRowBytes({.rank = size.rank}) / 2;
+  return byte_count - std::min(byte_count, packed_bytes);
+}
+
 SpareMemory EstimateSpareMemory(const JobSize& size, uint64_t limit_bytes) {
   const uint64_t row_bytes = GetSegmentRowBytes(size);
   const uint64_t required_bytes = EstimateReplicaBytes(size) + row_bytes;

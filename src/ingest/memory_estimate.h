@@ -39,6 +39,9 @@ struct SpareMemory {
   uint64_t parcel_bytes = 0;
 };
 
+// Returns the part of one replica's estimate that a user epoch may fill with waves.
+uint64_t EstimateWaveMemory(const JobSize& size);
+
 SpareMemory EstimateSpareMemory(const JobSize& size, uint64_t limit_bytes);
 
 }  // namespace dsgd

@@ -173,7 +173,13 @@ void TraceChecker::ObserveProgress(const std::string& name, const ProgressEvent&
   const auto sent = run.snapshot_generations.extract({event.segment, name});
   if (is_snapshot && sent && sent.mapped() < event.generation)
     record_.CountPath("snapshot installed in a later generation");
-  if (!pass.rotates || is_snapshot) return;
+  const bool has_waves = pass.solved_side == Side::kUsers;
+  if ((!pass.rotates && !has_waves) || is_snapshot) return;
+  if (has_waves && std::ranges::any_of(event.computed_sub_epochs, [&](uint32_t count) {
+        return count > 0 && count < run.grid.size;
+      })) {
+    record_.CountPath("user epoch in several waves");
+  }
   if (pass.trained_epoch > 0) {
     const uint64_t grid_size = history_.jobs.at(run.job_id).request.at("options").at("grid_size");
     run.started_sub_epochs =
@@ -301,6 +307,7 @@ void TraceChecker::ObserveCommand(const Packet& packet) {
   const Json& request = history_.jobs.at(runs_[GetRunOrder(command.run())].job_id).request;
   if (pass.solved_side == Side::kItems && request.contains("audit_fraction")) pass.rotates = false;
   auto& passes = runs_[GetRunOrder(command.run())].passes;
+  if (pass.solved_side == Side::kUsers) pass.rotates = false;
   const auto entry = passes.try_emplace(pass.index, pass).first;
   if (pass.index < passes.rbegin()->first) record_.CountPath("older pass released again");
   record_.Require(entry->second.parameters == pass.parameters,
@@ -340,8 +347,13 @@ void TraceChecker::ObservePeerMessage(const std::string& sender, const std::stri
   const Placement* placement = history_.FindPlacement(order, message.generation());
   if (placement == nullptr) return;
   const bool has_started = !runs_[order].passes.empty();
+  if (const std::optional<uint32_t> node = FindNode(*placement, receiver)) {
+    waves_.ObserveMessage(message, packet.attachments.size(), *node, *placement, runs_[order].grid,
+                          faults_.HasInjectedFault());
+  }
   if (const auto& progress = message.snapshot().progress(); progress.has_pass()) {
     record_.CountPath("snapshot sent");
+    CheckSnapshot(sender, message);
     runs_[order].snapshot_generations[{progress.segment(), receiver}] = message.generation();
     if (IsValidationPass(runs_[order].passes.at(progress.pass())) &&
         !message.snapshot().is_pass_finished()) {
@@ -382,6 +394,21 @@ void TraceChecker::ObservePeerMessage(const std::string& sender, const std::stri
   }
 }
 
+// A joiner repeats no block that its source had run, so it repeats none that every replica had.
+void TraceChecker::CheckSnapshot(const std::string& sender,
+                                 const proto::job::PeerMessage& message) {
+  const RunOrder order = GetRunOrder(message.run());
+  const proto::job::Progress& progress = message.snapshot().progress();
+  if (runs_[order].passes.at(progress.pass()).solved_side != Side::kUsers) return;
+  const Position& position = GetWorker(sender, order).replicas[progress.segment()].position;
+  for (int index = 0; index < progress.finished_sub_epochs_size(); ++index) {
+    const uint32_t count = progress.finished_sub_epochs(index);
+    record_.Require(count >= position.GetSubEpochs(progress.pass(), index),
+                    "P4: the snapshot from {} lacks blocks that it has run", sender);
+    if (count > 0 && count < runs_[order].grid.size) record_.CountPath("snapshot between waves");
+  }
+}
+
 void TraceChecker::ObserveDelivery(const Address& /*sender*/, const Address& receiver,
                                    Channel channel, Packet& packet) {
   if (channel == Channel::kHeartbeatReply &&
@@ -403,6 +430,10 @@ void TraceChecker::DeliverTraining(const std::string& receiver, Packet& packet) 
   const RunOrder order = GetRunOrder(message.run());
   Worker& worker = GetWorker(receiver, order);
   if (message.generation() >= worker.generation) DeliverProgress(receiver, message);
+  if (message.generation() < worker.generation && message.has_column_reply()) {
+    record_.CountPath("columns of an older generation");
+    for (Buffer& rows : packet.attachments) rows = Buffer::CopyFrom(std::string(rows.size(), 0x11));
+  }
   if (message.generation() < worker.generation) {
     if (message.snapshot().progress().has_pass())
       record_.CountPath("snapshot of an older generation");

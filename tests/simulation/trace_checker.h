@@ -14,6 +14,7 @@
 #include "simulation/fault_injector.h"
 #include "simulation/store_history.h"
 #include "simulation/visit_checker.h"
+#include "simulation/wave_checker.h"
 
 namespace dsgd {
 
@@ -114,6 +115,7 @@ class TraceChecker {
   void ObserveReport(const std::string& sender, const Packet& packet);
   void ObservePeerMessage(const std::string& sender, const std::string& receiver,
                           const Packet& packet);
+  void CheckSnapshot(const std::string& sender, const proto::job::PeerMessage& message);
   void DeliverProgress(const std::string& receiver, const proto::job::PeerMessage& message);
   void DeliverTraining(const std::string& receiver, Packet& packet);
   void CheckNewStandbys(const Placement& previous, const proto::run::RunState& state);
@@ -129,6 +131,7 @@ class TraceChecker {
   std::map<RunOrder, Run> runs_;
   std::map<std::string, RepeatBounds> repeat_bounds_;
   proto::run::RunState last_training_state_;
+  WaveChecker waves_{record_};
   std::set<size_t> insufficient_worker_counts_;
   std::map<std::string, TimePoint> heartbeat_reply_times_;
   TimePoint last_report_time_;

@@ -1,6 +1,7 @@
 #include "worker/replica/replica.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/background_release.h"
 #include "base/hash.h"
@@ -10,8 +11,8 @@
 namespace dsgd {
 namespace {
 
-SpareMemory EstimateSpareMemory(const ReplicaContext& context, const SegmentData& data,
-                                const Placement& placement) {
+JobSize GetReplicaJobSize(const ReplicaContext& context, const SegmentData& data,
+                          const Placement& placement) {
   // A worker of a small failure domain may hold more replicas than the job has reserved.
   const auto replica_count = static_cast<uint32_t>(std::ranges::count_if(
       std::views::iota(0, placement.segments_size()),
@@ -21,7 +22,7 @@ SpareMemory EstimateSpareMemory(const ReplicaContext& context, const SegmentData
   size.max_stripe_count = data.grid.GetMaxStripeCount();
   size.replicas_per_worker = std::max(context.replicas_per_worker, replica_count);
   size.keeps_known_items = data.keeps_known_items;
-  return dsgd::EstimateSpareMemory(size, context.memory_limit_bytes);
+  return size;
 }
 
 }  // namespace
@@ -30,11 +31,13 @@ Replica::Replica(const ReplicaContext& context, std::shared_ptr<SegmentData> dat
                  std::shared_ptr<const Placement> placement)
     : context_(context),
       data_(std::move(data)),
-      spare_memory_(EstimateSpareMemory(context, *data_, *placement)),
+      job_size_(GetReplicaJobSize(context, *data_, *placement)),
+      spare_memory_(EstimateSpareMemory(job_size_, context.memory_limit_bytes)),
       // Each update costs packets and wake-ups on other nodes
       // (journal/measurements/cluster-epoch.md).
       engine_options_{.blocks_per_update = GetColumnsPerUpdate(data_->grid) *
                                            static_cast<uint32_t>(data_->stripes.size()),
+                      .runs_waves = true,
                       .runs_visits = context.audit_fraction.has_value()},
       engine_(std::make_shared<SegmentEngine>(
           context.options, data_, context.executor,
@@ -105,6 +108,8 @@ void Replica::RecordPromotion() {
 }
 
 uint32_t Replica::GetOwnedSubEpochs(size_t stripe_index) const {
+  // In waves, no replica follows the owner.
+  if (schedule_ == PassSchedule::kWaves) return computed_sub_epochs_[stripe_index];
   return std::min(computed_sub_epochs_[stripe_index],
                   CountFinishedSubEpochs(owner_progress_, *pass_, stripe_index, data_->grid));
 }
@@ -174,6 +179,12 @@ uint32_t Replica::GetFinishedSubEpochs(uint32_t pass) const {
   return pass == pass_ ? std::ranges::min(finished_sub_epochs_) : 0;
 }
 
+uint64_t Replica::CountFinishedBlocks(uint32_t pass) const {
+  return pass == pass_
+             ? std::reduce(finished_sub_epochs_.begin(), finished_sub_epochs_.end(), uint64_t{0})
+             : 0;
+}
+
 proto::job::Progress Replica::DescribeProgress(const std::vector<uint32_t>& sub_epochs) const {
   proto::job::Progress progress;
   progress.set_segment(data_->segment);
@@ -215,7 +226,7 @@ void Replica::UpdateFinishedSubEpochs(const std::vector<uint32_t>& previous_sub_
     is_changed = true;
   }
   if (!is_changed) return;
-  is_progress_sent_ = false;
+  if (!LendsSegment(schedule_)) is_progress_sent_ = false;
   if (context_.on_progress) TraceProgress(previous_sub_epochs);
 }
 
@@ -320,7 +331,9 @@ void Replica::RecordOwner() {
 void Replica::UpdateSubEpochLimits(bool has_lease) {
   if (!pass_ || statistics_) return;
   // Flow control also limits the first stripe, or else columns would accumulate in the segment.
-  const uint32_t limit = LendsSegment(schedule_) ? data_->grid.size : sender_.GetSubEpochLimit();
+  uint32_t limit = LendsSegment(schedule_) ? data_->grid.size : sender_.GetSubEpochLimit();
+  // Training copies the rows that a snapshot shares. In the ring, the lag rule prevents that.
+  if (LendsSegment(schedule_) && !joining_nodes_.empty() && !spare_memory_.can_copy_rows) limit = 0;
   std::vector<uint32_t> limits(finished_sub_epochs_.size(), has_lease ? limit : 0);
   for (uint32_t index = 0; !LendsSegment(schedule_) && IsOwner() && index < limits.size();
        ++index) {

@@ -61,10 +61,13 @@ class Replica {
   // `entry` has the counts of SolvedColumn, and the workers that trained the column.
   void ReturnColumn(uint32_t index, Buffer packed, const proto::job::StripeEntry& entry);
 
+  uint64_t GetWaveMemoryBytes() const { return EstimateWaveMemory(job_size_); }
+
   // It is false from the installation of a snapshot until the lag rule holds for this replica.
   bool IsCaughtUp() const { return is_caught_up_; }
   // Returns the sub-epochs of `pass` that every stripe has finished.
   uint32_t GetFinishedSubEpochs(uint32_t pass) const;
+  uint64_t CountFinishedBlocks(uint32_t pass) const;
   // Returns the most sub-epochs that this replica lacked when an owner that it succeeded reported
   // its last block.
   uint32_t GetRepeatedSubEpochs() const { return repeated_sub_epochs_; }
@@ -98,6 +101,7 @@ class Replica {
 
   const ReplicaContext& context_;
   const std::shared_ptr<SegmentData> data_;
+  const JobSize job_size_;
   const SpareMemory spare_memory_;
   const EngineOptions engine_options_;
   std::shared_ptr<SegmentEngine> engine_;

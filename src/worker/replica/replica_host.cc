@@ -21,6 +21,12 @@ ReplicaHost::ReplicaHost(ReplicaHostContext context,
     // Not on Channel::kRepair, where a snapshot could wait behind ratings while parcels accumulate.
     Send(node, Channel::kTraining, std::move(batch));
   };
+  waves_.emplace(WaveContext{.loop = context_.replica.loop,
+                             .executor = context_.replica.executor,
+                             .local_node = context_.replica.local_node,
+                             .send = std::bind_front(&ReplicaHost::SendAndConfirm, this),
+                             .request_poll = context_.replica.request_poll,
+                             .on_failed = scope_.Bind(context_.replica.on_failed)});
 }
 
 ReplicaHost::~ReplicaHost() {
@@ -42,6 +48,7 @@ void ReplicaHost::SetPlacement(std::shared_ptr<const Placement> placement) {
     }
   }
   DisconnectFormerPeers();
+  waves_->SetPlacement(*placement_);
   for (uint32_t segment = 0; std::cmp_less(segment, placement_->segments_size()); ++segment) {
     if (const Member* member = FindMember(*placement_, segment, local_node)) {
       UpdateSlot(segment, *member);
@@ -190,6 +197,8 @@ void ReplicaHost::Receive(PeerBatch batch) {
     ReleaseInBackground(context_.replica.executor, std::move(batch.attachments));  // If rejected.
   } else if (message.generation() < placement_->generation()) {
     return;  // Fencing.
+  } else if (WaveRunner::IsWaveMessage(message)) {
+    waves_->Receive(std::move(batch));
   } else if (message.has_statistics()) {
     ReceiveStatistics(batch);
   } else if (message.has_visits()) {
@@ -416,17 +425,27 @@ void ReplicaHost::Poll() {
     }
     if (!batch.attachments.empty()) Send(node, Channel::kTraining, std::move(batch));
   }
+  if (order_) waves_->Poll(order_->spec, replicas);
 }
 
 void ReplicaHost::Send(uint32_t node, Channel channel, PeerBatch batch) {
+  SendAndConfirm(node, channel, std::move(batch), {});
+}
+
+void ReplicaHost::SendAndConfirm(uint32_t node, Channel channel, PeerBatch batch,
+                                 std::function<void()> on_delivered) {
   *batch.message.mutable_run() = context_.run;
   batch.message.set_generation(placement_->generation());
   batch.message.set_sender(context_.replica.local_node);
-  if (node == context_.replica.local_node) return Receive(std::move(batch));
+  if (node == context_.replica.local_node) {
+    if (on_delivered) context_.replica.loop.Post(std::move(on_delivered));
+    return Receive(std::move(batch));
+  }
   contacted_nodes_.insert(node);
   batch.message.set_load(loads_.MeasureLocalLoad());
   context_.network.Send(GetNode(*placement_, node).address(), channel,
-                        {batch.message.SerializeAsString(), std::move(batch.attachments)});
+                        {batch.message.SerializeAsString(), std::move(batch.attachments)},
+                        std::move(on_delivered));
 }
 
 void ReplicaHost::Disconnect(uint32_t node) {
@@ -439,6 +458,7 @@ void ReplicaHost::Disconnect(uint32_t node) {
 void ReplicaHost::DescribeReplicas(proto::job::WorkerStatus& status) const {
   std::optional<uint32_t> finished_sub_epochs;
   uint64_t grid_size = 0;
+  uint64_t block_count = 0;
   for (const auto& [segment, slot] : slots_) {
     proto::job::ReplicaStatus& replica = *status.add_replicas();
     replica.set_segment(segment);
@@ -448,12 +468,17 @@ void ReplicaHost::DescribeReplicas(proto::job::WorkerStatus& status) const {
     if (!slot.replica || !order_) continue;
     const uint32_t sub_epochs = slot.replica->GetFinishedSubEpochs(order_->spec.index);
     finished_sub_epochs = std::min(finished_sub_epochs.value_or(sub_epochs), sub_epochs);
+    block_count += slot.replica->CountFinishedBlocks(order_->spec.index);
     grid_size = slot.data->grid.size;
     status.set_stripe_count(status.stripe_count() + slot.data->grid.GetStripeCount(segment));
   }
   status.set_finished_sub_epochs(finished_sub_epochs.value_or(0));
-  if (order_ && status.finished_sub_epochs() > 0 && status.finished_sub_epochs() < grid_size) {
-    status.set_sub_epoch_index(order_->spec.index * grid_size + status.finished_sub_epochs());
+  // The slowest stripe advances by whole waves, but the mean follows the work.
+  const uint64_t sub_epochs = block_count > 0 && order_->spec.solved_side == Side::kUsers
+                                  ? block_count / status.stripe_count()
+                                  : status.finished_sub_epochs();
+  if (sub_epochs > 0 && sub_epochs < grid_size) {
+    status.set_sub_epoch_index(order_->spec.index * grid_size + sub_epochs);
   }
   status.set_repeated_sub_epochs(repeated_sub_epochs_);
   visits_.DescribeStatus(status);

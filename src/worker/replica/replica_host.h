@@ -17,6 +17,7 @@
 #include "worker/replica/segment_cache.h"
 #include "worker/replica/segment_fetcher.h"
 #include "worker/visits/visit_runner.h"
+#include "worker/waves/wave_runner.h"
 
 namespace dsgd {
 
@@ -97,6 +98,8 @@ class ReplicaHost {
   const Grid* FindGrid() const;
   void Poll();
   void Send(uint32_t node, Channel channel, PeerBatch batch);
+  void SendAndConfirm(uint32_t node, Channel channel, PeerBatch batch,
+                      std::function<void()> on_delivered);
   void Disconnect(uint32_t node);
 
   ReplicaHostContext context_;
@@ -106,6 +109,7 @@ class ReplicaHost {
   std::shared_ptr<const Placement> placement_;
   std::optional<PassOrder> order_;
   std::map<uint32_t, Slot> slots_;
+  std::optional<WaveRunner> waves_;  // Always set.
   std::deque<PeerBatch> early_batches_;
   std::set<uint32_t> contacted_nodes_;
   uint32_t repeated_sub_epochs_ = 0;
