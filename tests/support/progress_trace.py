@@ -112,7 +112,10 @@ def count_retrained_sub_epochs(events, grid_size):
         steps = zip(event["previous_steps"], event["finished_steps"], strict=True)
         for index, (start, end) in enumerate(steps):
             span = (event["generation"], event["pid"], offset + start, offset + end)
-            spans[event["segment"], index].append(span)
+            # Outside the ring a block is finished once every replica has run it, each at its own
+            # pace. So a new owner repeats only what it has run itself.
+            replica = None if event["rotates"] else event["pid"]
+            spans[event["segment"], index, replica].append(span)
     max_repeated_count = 0
     for stripe_spans in spans.values():
         finished_position = 0
