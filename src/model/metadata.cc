@@ -67,6 +67,7 @@ void to_json(Json& json, const ModelMetadata& metadata) {
           {"metrics", metadata.metrics},
           {"fold_in", metadata.fold_in}};
   if (!metadata.mean_item.empty()) json["mean_item"] = metadata.mean_item;
+  WriteOptional(json, "item_affinity", metadata.item_affinity);
   WriteOptional(json, "warm_start_share", metadata.warm_start_share);
   WriteOptional(json, "options_before_refit", metadata.options_before_refit);
   if (!metadata.input.empty()) json["input"] = metadata.input;
@@ -78,6 +79,7 @@ void from_json(const Json& json, ModelMetadata& metadata) {
     json.at("global_bias").get_to(metadata.global_bias);
     json.at("value_scale").get_to(metadata.value_scale);
     json.at("is_warm_start").get_to(metadata.is_warm_start);
+    ReadOptional(json, "item_affinity", metadata.item_affinity);
     ReadOptional(json, "warm_start_share", metadata.warm_start_share);
     json.at("options").get_to(metadata.options);
     ReadOptional(json, "options_before_refit", metadata.options_before_refit);

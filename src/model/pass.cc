@@ -16,6 +16,7 @@
 #include "model/refit.h"
 #include "model/report_statistics.h"
 #include "model/rows/initial_rows.h"
+#include "model/rows/perturbed_items.h"
 #include "model/rows/row_math.h"
 #include "model/rows/row_rounding.h"
 #include "model/rows/row_transform.h"
@@ -24,6 +25,7 @@
 #include "model/schedule/bias_sums.h"
 #include "model/schedule/early_stopping.h"
 #include "model/schedule/hyperparameters.h"
+#include "model/schedule/item_affinity.h"
 #include "model/schedule/mean_item.h"
 #include "model/schedule/statistics.h"
 #include "model/schedule/warm_start.h"
@@ -78,6 +80,14 @@ class ScheduledPass final : public Pass {
   void BeginStripe(const StripeData& stripe, StripeRows& rows) const override {
     CommitUserCopies(layout_, stripe, rows);
     if (schedule_.kind() == schema::PASS_KIND_RESTORE_BEST) return RestoreBestRows(rows);
+    if (schedule_.kind() == schema::PASS_KIND_PERTURB) {
+      return PerturbItems(options_, IsRefit() ? CreateRefitStripe(stripe) : stripe, schedule_,
+                          rows.items);
+    }
+    if (schedule_.warm_start().starts_from_items() && (is_first_ || IsPreparingRefit())) {
+      return StartFromItems(options_, IsRefit() ? CreateRefitStripe(stripe) : stripe, summary_,
+                            rows);
+    }
     if (IsPreparingRefit()) {
       if (StartsFromTrainedRows(schedule_))
         return RestartTrainedRows(options_, stripe, summary_, rows);
@@ -166,7 +176,10 @@ class ScheduledPass final : public Pass {
           SumBiases(layout_, rows.items, stripe.item_rating_counts, parameters.item_bias_penalty);
     }
     if (NeedsItemProduct()) MultiplyItemTables(layout_, stripe, rows.items, result);
-    if (is_first_ && schedule_.has_warm_start()) {
+    const bool starts_from_items = is_first_ && schedule_.warm_start().starts_from_items();
+    if (starts_from_items || (GetSolver() && IsTraining() && MayEndTraining())) {
+      SumItemAffinity(layout_, summary_.grid_size, stripe, rows.items, result);
+    } else if (is_first_ && schedule_.has_warm_start()) {
       MeasureInitialRows(options_, summary_, stripe, rows, result);
     }
     if (!IsRanked() && schedule_.kind() == schema::PASS_KIND_EVALUATE) {
@@ -226,6 +239,7 @@ class ScheduledPass final : public Pass {
   // Whether an epoch may follow whose basis depends on the rows at the end of this pass.
   bool NeedsGramians() const {
     return schedule_.kind() == schema::PASS_KIND_INITIALIZE ||
+           schedule_.kind() == schema::PASS_KIND_PERTURB ||
            (schedule_.kind() == schema::PASS_KIND_FIT_USERS && GetSolver()) ||
            (IsPreparingRefit() &&
             (StartsFromTrainedRows(schedule_) ||

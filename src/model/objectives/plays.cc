@@ -167,6 +167,27 @@ void PlanRounding(const DatasetSummary& summary, double penalty_scale, SolverPar
 
 }  // namespace
 
+bool SuitsPerturbation(const TrainingOptions& options, const DatasetSummary& summary) {
+  constexpr uint64_t kMinItemsPerDimension = 16;
+  return ExcludeRefitRows(summary).item_count >= kMinItemsPerDimension * options.rank &&
+         GetSparsity(summary) <= 0.5;
+}
+
+void ScalePerturbedItems(const TrainingOptions& options, const DatasetSummary& all_rows,
+                         proto::model::Schedule& schedule) {
+  // A user's mean penalty from all pairs, over that from the regularization.
+  constexpr double kPenaltyRatio = 2.5;
+  const DatasetSummary summary = ExcludeRefitRows(all_rows);
+  const double mean_penalty =
+      GetUnobservedWeight(summary) / summary.mean_sqrt_user_ratings *
+      std::accumulate(schedule.spectrum().begin(), schedule.spectrum().end(), 0.0) / options.rank;
+  const double squared_scale = kPenaltyRatio * GetDefaultRegularization(summary) / mean_penalty;
+  for (double& value : *schedule.mutable_spectrum()) value *= squared_scale;
+  for (float& value : *schedule.mutable_user_transform())
+    value *= static_cast<float>(std::sqrt(squared_scale));
+  *schedule.mutable_item_transform() = schedule.user_transform();
+}
+
 void PlaysObjective::ToStoredValues(std::span<float> values) const { ConvertPlayCounts(values); }
 
 // An item that was never played, or is disliked, is not relevant.
@@ -209,7 +230,8 @@ EpochPlan PlaysObjective::PlanEpoch(const TrainingOptions& options, const Datase
   const double epoch_count = std::min<double>(schedule.history_size(), *options.epochs - 1.0);
   const double progress =
       epoch_count + kRampEpochs * (schedule.has_core_start() ? 1 : schedule.warm_start().share());
-  if (schedule.warm_start().share() > 0 || epoch_count >= 2) {
+  const bool starts_from_items = schedule.warm_start().starts_from_items();
+  if ((schedule.warm_start().share() > 0 && !starts_from_items) || epoch_count >= 2) {
     // Otherwise the first solution of each side replaces its random rows.
     solver.learning_rate = static_cast<float>(std::min(*options.learning_rate, 1.0) *
                                               GetLearningRateShare(epoch_count));
@@ -220,6 +242,10 @@ EpochPlan PlaysObjective::PlanEpoch(const TrainingOptions& options, const Datase
   solver.value_multiplier = has_plays ? static_cast<float>(1 / summary.value_mean) : 1;
   solver.regularization =
       static_cast<float>(*options.regularization * GetRegularizationShare(progress));
+  // The features of perturbed items are new, as the dimensions of a cold start are during the ramp.
+  constexpr float kPerturbedShare = 0.8F;
+  const bool perturbs_items = schedule.warm_start().perturbs_items();
+  if (perturbs_items && solver.side == Side::kItems) solver.regularization *= kPerturbedShare;
   solver.item_count_weight = static_cast<float>(GetItemCountWeight(summary));
   solver.discounts_active_users = HasSparseUsers(summary);
   if (epoch_count >= 2) {
@@ -241,7 +267,7 @@ EpochPlan PlaysObjective::PlanEpoch(const TrainingOptions& options, const Datase
   std::fill(solver.penalties.begin() + options.rank, solver.penalties.end(), solver.penalties[0]);
   if (solver.side == Side::kUsers) {
     PlanPrior(schedule, solver);
-  } else if (HasSparseUsers(summary) && !schedule.previous_spectrum().empty()) {
+  } else if (HasSparseUsers(summary) && !schedule.previous_spectrum().empty() && !perturbs_items) {
     PlanSelfWeights(summary, schedule, *options.regularization / GetDefaultRegularization(summary),
                     solver);
   }

@@ -36,4 +36,13 @@ class PlaysObjective final : public ObjectiveDefinition {
                                      size_t item_count) const override;
 };
 
+// Returns whether one epoch recovers from perturbed items (model/rows/perturbed_items.h). With few
+// items per dimension or few plays per user, an item mostly finds its own perturbed row again.
+bool SuitsPerturbation(const TrainingOptions& options, const DatasetSummary& summary);
+
+// Scales the transforms and the spectrum of `schedule`, which follow from the Gramian of perturbed
+// items, so that the next epoch gives the items their usual size.
+void ScalePerturbedItems(const TrainingOptions& options, const DatasetSummary& summary,
+                         proto::model::Schedule& schedule);
+
 }  // namespace dsgd

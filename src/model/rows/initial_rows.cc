@@ -15,17 +15,6 @@
 namespace dsgd {
 namespace {
 
-// Fills factors[0, rank) with uniform values, 8 bits each, whose expected squared norm is norm^2.
-void DrawFactors(uint64_t key, uint32_t rank, float norm, float* factors) {
-  const float scale = norm * std::sqrt(3.0F / static_cast<float>(rank)) / 128;
-  uint8_t bytes[kMaxRank];
-  for (uint32_t word = 0; word * sizeof(uint64_t) < rank; ++word) {
-    const uint64_t bits = HashCounter(key, word);
-    std::memcpy(bytes + word * sizeof(bits), &bits, sizeof(bits));
-  }
-  for (uint32_t k = 0; k < rank; ++k) factors[k] = (static_cast<float>(bytes[k]) - 127.5F) * scale;
-}
-
 // The initial rows of one side of a stripe.
 class InitialTable {
  public:
@@ -41,7 +30,8 @@ class InitialTable {
             (side == Side::kUsers ? stripe.user_rating_counts : stripe.item_rating_counts)
                 .AsSpan<uint64_t>()) {}
 
-  Buffer CreateRows(const Shard& initial) const {
+  // Unless `draws_rows`, a row gets zeros if `initial` lacks it or it has no training pair.
+  Buffer CreateRows(const Shard& initial, bool draws_rows = true) const {
     const IdColumn& initial_ids = initial.GetTable(side_).ids;
     const float factor_scale = 1 / std::sqrt(initial.header.value_scale);
     Buffer rows = Buffer::Allocate(ids_.size() * layout_.row_bytes);
@@ -58,9 +48,12 @@ class InitialTable {
         state.bias /= initial.header.value_scale;
         state.factor_accumulator += values.warm_factor_accumulator;
         state.bias_accumulator += values.warm_bias_accumulator;
-      } else {
+        if (!draws_rows && rating_counts_[index] == 0) std::ranges::fill(factors, 0);
+      } else if (draws_rows) {
         DrawFactors(ids_[index].ComputeHash(key_), layout_.rank, values.factor_norm,
                     factors.data());
+      } else {
+        std::ranges::fill(factors, 0);
       }
       WriteRow(state, factors, rows.mutable_data() + index * layout_.row_bytes);
     }
@@ -140,9 +133,9 @@ class InitialTable {
   const std::span<const uint64_t> rating_counts_;
 };
 
-Shard DecodeInitialShard(const TrainingOptions& options, const StripeData& stripe) {
-  if (stripe.initial_shard.empty()) return {};
-  Shard shard = Shard::Decode(stripe.initial_shard);
+Shard DecodeInitialShard(const TrainingOptions& options, const Buffer& encoded) {
+  if (encoded.empty()) return {};
+  Shard shard = Shard::Decode(encoded);
   if (shard.header.rank != options.rank) {
     throw Error(ErrorCode::kInvalidArgument,
                 "the initial model has rank {}, but the job has rank {}", shard.header.rank,
@@ -153,11 +146,31 @@ Shard DecodeInitialShard(const TrainingOptions& options, const StripeData& strip
 
 }  // namespace
 
+void DrawFactors(uint64_t key, uint32_t rank, float norm, float* factors) {
+  const float scale = norm * std::sqrt(3.0F / static_cast<float>(rank)) / 128;
+  uint8_t bytes[kMaxRank];
+  for (uint32_t word = 0; word * sizeof(uint64_t) < rank; ++word) {
+    const uint64_t bits = HashCounter(key, word);
+    std::memcpy(bytes + word * sizeof(bits), &bits, sizeof(bits));
+  }
+  for (uint32_t k = 0; k < rank; ++k) factors[k] = (static_cast<float>(bytes[k]) - 127.5F) * scale;
+}
+
 StripeRows CreateInitialRows(const TrainingOptions& options, const StripeData& stripe,
                              const DatasetSummary& summary) {
-  const Shard initial = DecodeInitialShard(options, stripe);
+  const Shard initial = DecodeInitialShard(options, stripe.initial_shard);
   return {InitialTable(options, stripe, summary, Side::kUsers).CreateRows(initial),
           InitialTable(options, stripe, summary, Side::kItems).CreateRows(initial)};
+}
+
+void StartFromItems(const TrainingOptions& options, const StripeData& stripe,
+                    const DatasetSummary& summary, StripeRows& rows) {
+  rows = {};  // A refit frees the validated rows before it allocates the new ones.
+  rows.users =
+      InitialTable(options, stripe, summary, Side::kUsers).CreateRows({}, /*draws_rows=*/false);
+  rows.items =
+      InitialTable(options, stripe, summary, Side::kItems)
+          .CreateRows(DecodeInitialShard(options, stripe.alignment_shard), /*draws_rows=*/false);
 }
 
 void BlendWithRandomRows(const TrainingOptions& options, const StripeData& stripe,
@@ -176,7 +189,7 @@ void RestartTrainedRows(const TrainingOptions& options, const StripeData& stripe
 }
 
 StripeRows RestoreRows(const TrainingOptions& options, const StripeData& stripe) {
-  const Shard shard = DecodeInitialShard(options, stripe);
+  const Shard shard = DecodeInitialShard(options, stripe.initial_shard);
   if (shard.users.ids.size() != stripe.GetUserCount() ||
       shard.items.ids.size() != stripe.GetItemCount()) {
     throw Error(ErrorCode::kCorruption,

@@ -8,10 +8,18 @@
 
 namespace dsgd {
 
+// Fills factors[0, rank) with uniform values, 8 bits each, whose expected squared norm is norm^2.
+void DrawFactors(uint64_t key, uint32_t rank, float norm, float* factors);
+
 // Returns random rows, each a function of the seed and its id. Ids in stripe.initial_shard continue
 // from their rows there in normalized units, so scores follow a new mean or scale of the values.
 StripeRows CreateInitialRows(const TrainingOptions& options, const StripeData& stripe,
                              const DatasetSummary& summary);
+
+// Sets `rows` to the items of stripe.alignment_shard. All users, and the items without a row there
+// or without a training pair, get zeros.
+void StartFromItems(const TrainingOptions& options, const StripeData& stripe,
+                    const DatasetSummary& summary, StripeRows& rows);
 
 // Interpolates `rows`, with their step state, between their random rows at a `retained_share` of 0
 // and themselves at 1.

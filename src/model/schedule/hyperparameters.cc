@@ -7,6 +7,7 @@
 #include "model/refit.h"
 #include "model/rows/row.h"
 #include "model/rows/row_rounding.h"
+#include "model/schedule/warm_start.h"
 
 namespace dsgd {
 
@@ -14,11 +15,13 @@ TrainingOptions ResolveOptions(TrainingOptions options, const DatasetSummary& su
                                double warm_share) {
   const DefaultOptions defaults =
       GetDefinition(options.objective).GetDefaultOptions(ExcludeRefitRows(summary));
+  const bool starts_from_items = StartsFromItems(options);
   options.is_objective_explicit = true;
   options.grid_size = summary.grid_size;
   const bool has_core_start = summary.head_item_count > 0 && warm_share == 0 &&
                               options.initialization != Initialization::kRandom;
   options.initialization = has_core_start ? Initialization::kCore : Initialization::kRandom;
+  if (warm_share > 0 && starts_from_items) options.epochs = kEpochsFromItems;
   options.epochs = options.epochs.value_or(
       has_core_start
           ? defaults.epochs_after_core

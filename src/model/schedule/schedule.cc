@@ -10,12 +10,14 @@
 #include "base/proto.h"
 #include "model/linalg/alignment.h"
 #include "model/linalg/basis.h"
+#include "model/objectives/plays.h"
 #include "model/ranking.h"
 #include "model/ranking_bounds.h"
 #include "model/refit.h"
 #include "model/report_statistics.h"
 #include "model/schedule/early_stopping.h"
 #include "model/schedule/hyperparameters.h"
+#include "model/schedule/item_affinity.h"
 #include "model/schedule/mean_item.h"
 #include "model/schedule/statistics.h"
 #include "model/schedule/warm_start.h"
@@ -77,7 +79,8 @@ schema::Schedule PlanRefit(const TrainingOptions& options, const DatasetSummary&
                            const schema::Schedule& validated) {
   schema::Schedule refit;
   const bool keeps_rows =
-      StartsFromTrainedRows(validated) && MayRefitContinueTraining(options, summary);
+      validated.warm_start().starts_from_items() ||
+      (StartsFromTrainedRows(validated) && MayRefitContinueTraining(options, summary));
   if (keeps_rows) {
     refit.set_has_core_start(validated.has_core_start());
     refit.set_core_training_loss(validated.core_training_loss());
@@ -294,6 +297,15 @@ schema::PassKind PlanNextPass(const TrainingOptions& options, const DatasetSumma
   if (statistics.has_initial_errors() && DecideWarmShare(statistics, schedule)) {
     return StartSchedule(options, summary, schedule);
   }
+  if (finished == schema::PASS_KIND_PERTURB) {
+    ScalePerturbedItems(options, summary, schedule);
+  } else if (schedule.warm_start().starts_from_items() && schedule.history().empty()) {
+    if (!IsRefit(schedule) && !AcceptInitialItems(statistics, schedule))
+      return StartSchedule(options, summary, schedule);
+    if (schedule.warm_start().perturbs_items()) return schema::PASS_KIND_PERTURB;
+  }
+  if (!statistics.affinity_sums().empty())
+    schedule.set_item_affinity(ComputeItemAffinity(statistics).mean);
   if (stops_early && finished == schema::PASS_KIND_EVALUATE) UpdateBestEpoch(schedule);
   const bool has_next_epoch = HasNextEpoch(options, schedule);
   // The RMSE of a training pass lags the rows at its end, so it cannot select the best epoch.
@@ -456,7 +468,9 @@ ModelMetadata DescribeModel(const TrainingOptions& options, const DatasetSummary
           .dataset = trained,
           .metrics = DescribeProgress(options, spec),
           .fold_in = DescribeFoldIn(options, trained, GetBestSchedule(schedule)),
-          .mean_item = {schedule.mean_item().begin(), schedule.mean_item().end()}};
+          .mean_item = {schedule.mean_item().begin(), schedule.mean_item().end()},
+          .item_affinity = schedule.has_item_affinity() ? std::optional(schedule.item_affinity())
+                                                        : std::nullopt};
 }
 
 }  // namespace dsgd

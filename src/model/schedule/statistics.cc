@@ -50,6 +50,7 @@ void AddStatistics(const proto::model::Statistics& addend, proto::model::Statist
   AddSums(addend.user_gramian(), *sum.mutable_user_gramian());
   AddSums(addend.item_gramian(), *sum.mutable_item_gramian());
   AddSums(addend.mean_item_sums(), *sum.mutable_mean_item_sums());
+  AddSums(addend.affinity_sums(), *sum.mutable_affinity_sums());
   MergeSampledRows(addend, sum);
   MergeRankedUsers(addend, sum);
   AddSums(addend.group_errors(), *sum.mutable_group_errors());

@@ -7,8 +7,10 @@
 #include <vector>
 
 #include "base/error.h"
+#include "model/objectives/plays.h"
 #include "model/rows/row_scorer.h"
 #include "model/schedule/hyperparameters.h"
+#include "model/schedule/item_affinity.h"
 #include "model/schedule/statistics.h"
 #include "model/validation_leak.h"
 
@@ -64,14 +66,41 @@ void DiscardWarmStart(std::string_view cause, schema::Schedule& schedule) {
       fmt::format("training started from random rows, not from the warm-start model: {}", cause));
 }
 
+void WarnOfRotationOnly(std::string_view cause, schema::Schedule& schedule) {
+  schedule.add_warnings(fmt::format(
+      "training started from random rows, and only the rotation used the warm-start model: it {}",
+      cause));
+}
+
+std::string DescribeOptionChange(const ModelMetadata& metadata, const TrainingOptions& options) {
+  return fmt::format(
+      "had regularization {:.3g} and {} epochs at learning_rate {:.3g}, and this job has {:.3g}, "
+      "{} and {:.3g}",
+      metadata.options.regularization.value_or(0),
+      metadata.metrics.history.size() - metadata.metrics.epochs_before_refit.value_or(0),
+      metadata.options.learning_rate.value_or(0), *options.regularization, *options.epochs,
+      *options.learning_rate);
+}
+
 }  // namespace
 
+bool StartsFromItems(const TrainingOptions& options) {
+  return SolvesSides(options) && options.epochs == kEpochsFromItems && !options.initialization &&
+         options.early_stopping_epochs == 0;
+}
+
 // Solving epochs converge to the minimum of the loss, which can rank 10% worse than an early
-// iterate, and a chain of warm starts is one long run. So rows are continued only if the job has
-// too few epochs for a cold start.
+// iterate, and a chain of unperturbed warm starts is one long run. So both sides are continued only
+// if the job has too few epochs for a cold start, and cannot start from items.
 bool MayContinueTraining(const TrainingOptions& options) {
   constexpr uint32_t kMinColdEpochs = 5;
-  return !SolvesSides(options) || options.epochs.value_or(kMinColdEpochs) < kMinColdEpochs;
+  return !SolvesSides(options) ||
+         (options.epochs.value_or(kMinColdEpochs) < kMinColdEpochs && !StartsFromItems(options));
+}
+
+bool MayKeepInitialRows(const TrainingOptions& options, const DatasetSummary& summary) {
+  return StartsFromItems(options) ? options.epochs || SuitsPerturbation(options, summary)
+                                  : MayContinueTraining(options);
 }
 
 bool StartsFromTrainedRows(const schema::Schedule& schedule) {
@@ -115,23 +144,24 @@ void ReadWarmStart(const TrainingOptions& options, const DatasetSummary& summary
   const bool is_core_start_complete =
       SolvesSides(options) && cold.initialization == Initialization::kCore &&
       cold.epochs >= GetDefinition(options.objective).GetDefaultOptions(summary).epochs_after_core;
-  if (!MayContinueTraining(options) || is_core_start_complete) return;
-  if (const auto leak = FindValidationLeak(metadata, options, summary); !leak.empty()) {
-    schedule.add_warnings(fmt::format(
-        "training started from random rows, and only the rotation used the warm-start model: it {}",
-        leak));
-    return;
+  const bool starts_from_items = StartsFromItems(options);
+  if (is_core_start_complete || !MayKeepInitialRows(options, summary)) return;
+  if (const auto leak = FindValidationLeak(metadata, options, summary); !leak.empty())
+    return WarnOfRotationOnly(leak, schedule);
+  // For a job with few solving epochs, rows of any options are better than random ones.
+  const bool has_few_epochs = SolvesSides(options) && options.epochs;
+  if (!has_few_epochs && !HasComparableOptions(metadata, cold)) {
+    const std::string change = DescribeOptionChange(metadata, cold);
+    return starts_from_items ? WarnOfRotationOnly(change, schedule)
+                             : DiscardWarmStart("it " + change, schedule);
   }
-  schedule.mutable_warm_start()->set_share(1);
-  // For the few solving epochs of such a job, rows of any options are better than random ones.
-  if (SolvesSides(options) || HasComparableOptions(metadata, cold)) return;
-  DiscardWarmStart(fmt::format("it had regularization {:.3g} and {} epochs at learning_rate "
-                               "{:.3g}, and this job has {:.3g}, {} and {:.3g}",
-                               metadata.options.regularization.value_or(0),
-                               history.size() - metadata.metrics.epochs_before_refit.value_or(0),
-                               metadata.options.learning_rate.value_or(0), *cold.regularization,
-                               *cold.epochs, *cold.learning_rate),
-                   schedule);
+  if (starts_from_items && !has_few_epochs && !metadata.item_affinity)
+    return WarnOfRotationOnly("has no item_affinity, which releases up to 0.5.0 lack", schedule);
+  schema::WarmStart& warm_start = *schedule.mutable_warm_start();
+  warm_start.set_share(1);
+  warm_start.set_starts_from_items(starts_from_items);
+  warm_start.set_perturbs_items(starts_from_items && SuitsPerturbation(options, summary));
+  warm_start.set_item_affinity(metadata.item_affinity.value_or(0));
 }
 
 void MeasureInitialRows(const TrainingOptions& options, const DatasetSummary& summary,
@@ -175,6 +205,26 @@ bool DecideWarmShare(const schema::Statistics& statistics, schema::Schedule& sch
   }
   if (warm_start.share() < 1) schedule.set_retained_share(warm_start.share());
   return schedule.has_retained_share();
+}
+
+bool AcceptInitialItems(const schema::Statistics& statistics, schema::Schedule& schedule) {
+  constexpr double kMinRatio = 0.75;
+  // A model of noise fits this input as badly as its own.
+  constexpr double kMinAffinity = 0.02;
+  constexpr double kToleratedErrors = 3;
+  schema::WarmStart& warm_start = *schedule.mutable_warm_start();
+  const ItemAffinity affinity = ComputeItemAffinity(statistics);
+  const double expected = std::max(warm_start.item_affinity(), kMinAffinity);
+  if (affinity.mean + kToleratedErrors * affinity.standard_error >= kMinRatio * expected)
+    return true;
+  warm_start.set_share(0);
+  warm_start.set_starts_from_items(false);
+  warm_start.set_perturbs_items(false);
+  schedule.set_retained_share(0);
+  WarnOfRotationOnly(fmt::format("has items that fit this input {:.0f}% as well as its own",
+                                 100 * std::max(affinity.mean / expected, 0.0)),
+                     schedule);
+  return false;
 }
 
 }  // namespace dsgd

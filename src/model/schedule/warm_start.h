@@ -16,8 +16,18 @@ class Schedule;
 class Statistics;
 }  // namespace proto::model
 
-// Returns false if a warm start with `options` only aligns its model, and so needs no user rows.
+// They solve the users, the items and the users.
+inline constexpr uint32_t kEpochsFromItems = 3;
+
+// Returns whether a warm start with `options` keeps only the initial items, and trains
+// kEpochsFromItems after perturbing them (model/rows/perturbed_items.h). Its share is 0 or 1.
+bool StartsFromItems(const TrainingOptions& options);
+
+// Returns whether a warm start with `options` needs the initial user rows.
 bool MayContinueTraining(const TrainingOptions& options);
+
+// Returns false if a warm start only aligns its model, whatever the initial one is.
+bool MayKeepInitialRows(const TrainingOptions& options, const DatasetSummary& summary);
 
 // Returns whether the epochs of `schedule` follow a warm or core start.
 bool StartsFromTrainedRows(const proto::model::Schedule& schedule);
@@ -39,5 +49,10 @@ void MeasureInitialRows(const TrainingOptions& options, const DatasetSummary& su
 // Sets the share from the merged `statistics` of the first pass. Returns true
 // if the share is below 1: the schedule then starts again, with a pass that blends the rows.
 bool DecideWarmShare(const proto::model::Statistics& statistics, proto::model::Schedule& schedule);
+
+// For a start from items: returns whether their affinity in the merged `statistics` of the first
+// pass is near their model's own. If not, sets the share to 0, and the schedule must start again.
+bool AcceptInitialItems(const proto::model::Statistics& statistics,
+                        proto::model::Schedule& schedule);
 
 }  // namespace dsgd

@@ -1,0 +1,22 @@
+// The item rows from which a warm start of plays solves its users.
+//
+// Solving epochs are a subspace iteration. Each turns the dimensions towards the strongest tastes,
+// so a chain of nights would merge similar tastes and drop small markets. Adding random features of
+// an item's direction reverses that. Items of one taste get the same features, so unlike noise they
+// survive an epoch, and tastes that were merging get different ones. journal/design/warm-start.md
+// has the measurements.
+#pragma once
+
+#include "base/buffer.h"
+#include "model/dataset.h"
+#include "model/options.h"
+#include "model/training.pb.h"
+
+namespace dsgd {
+
+// Perturbs the `items` of StartFromItems. `schedule` has the eigenvectors and the spectrum of their
+// Gramian. Only the direction of a row matters, and a row of zeros gets a random one.
+void PerturbItems(const TrainingOptions& options, const StripeData& stripe,
+                  const proto::model::Schedule& schedule, Buffer& items);
+
+}  // namespace dsgd
