@@ -10,11 +10,13 @@
 #include "cli/shared_options.h"
 #include "ingest/memory_guard.h"
 #include "ingest/memory_limit.h"
+#include "ingest/spill_space.h"
 #include "io/factor_source.h"
 #include "io/model_writer.h"
 #include "local/local_training.h"
 #include "model/pass.h"
 #include "node/process_setup.h"
+#include "ranking/temporary_file.h"
 
 namespace dsgd {
 namespace {
@@ -34,6 +36,7 @@ struct TrainArguments {
 void TrainModel(const TrainArguments& arguments, JobStatus& status) {
   const ReleaseHandle heap_reservation = ReserveHeapInLargeSteps();
   SetProcessMemoryLimit(arguments.spec.memory_limit_bytes);
+  SetSpillSpace(GetTemporaryDirectory(), arguments.spec.memory_limit_bytes);
   const auto model_output =
       ModelOutput::Open(arguments.output_location, {.overwrites = arguments.overwrites});
   ThreadPool pool(arguments.thread_count);

@@ -32,6 +32,9 @@ struct IngestSpec {
            alignment_shard_count;
   }
 
+  // A job that lacks only the room for the replicas that failures add runs without those.
+  uint32_t GetRequiredReplicaCount() const { return std::min(replicas_per_worker, replica_count); }
+
   TrainingOptions options;
   std::shared_ptr<const InputSource> source;
   uint64_t max_skipped_rows = 0;
@@ -41,8 +44,8 @@ struct IngestSpec {
   // The arguments of PlanSegments. Without speeds, the segments are equal.
   std::vector<uint32_t> worker_speeds;
   uint32_t replica_count = 1;
-  // The job fails with the amount that it needs if this many segment replicas, or ingest itself,
-  // would exceed memory_limit_bytes on this worker.
+  // The job fails if the required replicas, or ingest itself, would exceed memory_limit_bytes on
+  // this worker. The error names the amount for this many replicas.
   uint32_t replicas_per_worker = 1;
   uint64_t memory_limit_bytes = UINT64_MAX;
   uint64_t held_bytes = 0;  // What the caller keeps of that limit during the whole job.

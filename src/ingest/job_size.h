@@ -57,6 +57,7 @@ struct JobSize {
   uint64_t thread_count = 1;  // Of one worker. Only ingest's memory depends on it.
   FetchedVersions fetched_versions;
   size_t group_count = 0;
+  bool has_initial_users = true;  // With is_warm_start. Otherwise only the items have initial rows.
 };
 
 // Returns the size of a job on one worker with one replica, without a warm start or a comparison.

@@ -29,6 +29,7 @@ constexpr uint64_t kRowMetadataBytes = 16;
 // Continuous values take about this many; small ones take at least 1 less.
 constexpr uint64_t kPackedBytesPerRating = 4;
 constexpr uint64_t kBufferBytes = 64 << 20;
+constexpr double kEncodedStripeCount = 16;  // At once, by one replica.
 constexpr uint64_t kRouteBytesPerStop = 2;
 
 uint64_t GetStripeCount(const JobSize& size) {
@@ -99,9 +100,10 @@ uint64_t ScaleCount(uint64_t count, double factor) {
   return static_cast<uint64_t>(static_cast<double>(count) * factor);
 }
 
+// Of one copy of a segment's ids.
 uint64_t EstimateIdTextBytes(const JobSize& size) {
-  return kIdCopyCount * (ScaleCount(GetShare(size, size.user_count), size.rows.user_text_bytes) +
-                         ScaleCount(GetShare(size, size.item_count), size.rows.item_text_bytes));
+  return ScaleCount(GetShare(size, size.user_count), size.rows.user_text_bytes) +
+         ScaleCount(GetShare(size, size.item_count), size.rows.item_text_bytes);
 }
 
 // Returns the pairs of one segment's refit tables. With weights, a held-out pair changes all pairs
@@ -122,7 +124,8 @@ uint64_t EstimateRefitBytes(const JobSize& size) {
              sizeof(uint64_t);
 }
 
-uint64_t EstimateIngestBytes(const JobSize& size) {
+// Leaves training_bytes 0.
+MemoryEstimate EstimateIngestMemory(const JobSize& size) {
   const RowShape& rows = size.rows;
   const uint64_t rating_count = GetShare(size, size.rating_count);
   // A weighted rating is logged as a value and a weight.
@@ -142,21 +145,27 @@ uint64_t EstimateIngestBytes(const JobSize& size) {
   const double log_bytes =
       kLogEntryBytes * term_count *
       std::min(rows.rows_per_pair * (1 + 1 / rows_per_run), double{kLogGrowthFactor});
-  // An item is in the worker's dictionary and in its list, of which another worker gets a copy.
+  // With one worker, its lists also carry the ids.
   const uint64_t item_bytes =
-      kIngestBytesPerItem + ScaleCount(size.worker_count > 1 ? 3 : 2, rows.item_text_bytes);
-  // Each rating of a user that moves to another worker carries its item's id.
-  const double moved_bytes = (size.moves_all_users ? 1 : kMovedUserShare) *
-                             (1 - 1.0 / size.worker_count) * rows.item_text_bytes;
+      kIngestBytesPerItem + ScaleCount(size.worker_count > 1 ? 1 : 2, rows.item_text_bytes);
+  // Each rating of a user that moves to another worker carries its item's id. Another grid than
+  // the predicted one shifts each end of a segment by up to a stripe.
+  const double moved_share = std::min(
+      1.0, kMovedUserShare + (size.moves_all_users ? 1.0 / static_cast<double>(stripe_count) : 0));
+  const double moved_bytes = moved_share * (1 - 1.0 / size.worker_count) * rows.item_text_bytes;
   // RatingGroup::refit and RatingGroup::added.
   const uint64_t refit_bytes = ScaleCount(
       EstimateChangedPairCount(size) + GetShare(size, size.refit_pair_count), kLogEntryBytes);
   // With a refit, a RatingGroup has four lists. Each large one ends in a partly used huge page.
   const uint64_t padding_bytes = 4 * std::min<uint64_t>(refit_bytes, stripe_count * kHugePageBytes);
-  return buffer_bytes + padding_bytes +
-         ScaleCount(rating_count, log_bytes + std::max(sort_bytes, kLogSlackBytes) + moved_bytes) +
-         refit_bytes + GetShare(size, size.user_count) * kIngestBytesPerUser +
-         EstimateIdTextBytes(size) + std::min(rating_count, size.item_count) * item_bytes;
+  const uint64_t spillable_bytes =
+      padding_bytes + ScaleCount(rating_count, log_bytes + std::max(sort_bytes, kLogSlackBytes)) +
+      refit_bytes;
+  return {.ingest_bytes = spillable_bytes + buffer_bytes + ScaleCount(rating_count, moved_bytes) +
+                          GetShare(size, size.user_count) * kIngestBytesPerUser +
+                          kIdCopyCount * EstimateIdTextBytes(size) +
+                          std::min(rating_count, size.item_count) * item_bytes,
+          .spillable_bytes = spillable_bytes};
 }
 
 // About half of the sample's ratings are of head items, and training holds those twice.
@@ -176,19 +185,24 @@ uint64_t EstimateReplicaBytes(const JobSize& size) {
   const uint64_t row_bytes = GetSegmentRowBytes(size) +
                              GetShare(size, size.user_count + size.item_count) * kRowMetadataBytes;
   const uint64_t checkpoint_bytes = row_bytes * GetCheckpointBatchSize(stripe_count) / stripe_count;
-  // The initial rows of a warm start are released before the best rows are first copied.
+  const uint64_t item_row_bytes =
+      GetShare(size, size.item_count) * GetRowBytes({.rank = size.rank});
+  // The initial users of a warm start are released before the best rows are first copied.
+  const bool has_second_rows = (size.is_warm_start && size.has_initial_users) || size.stops_early;
+  // The final shards copy the ids, and those of the stripes that are being encoded twice.
+  const uint64_t id_bytes = ScaleCount(
+      EstimateIdTextBytes(size),
+      kIdCopyCount - 1 + std::min(1.0, kEncodedStripeCount / static_cast<double>(stripe_count)));
   return ScaleCount(rating_count,
                     kPackedBytesPerRating - std::min(size.rows.small_value_share, 1.0)) +
-         stripe_count * size.grid_size * sizeof(uint64_t) +
-         row_bytes * (size.is_warm_start || size.stops_early ? 2 : 1) + checkpoint_bytes +
-         (size.is_warm_start ? GetShare(size, size.item_count) * GetRowBytes({.rank = size.rank})
-                             : 0) +
+         stripe_count * size.grid_size * sizeof(uint64_t) + row_bytes * (has_second_rows ? 2 : 1) +
+         checkpoint_bytes + (size.is_warm_start ? item_row_bytes : 0) +
          stop_count * kRouteBytesPerStop * (size.has_evaluation_routes ? 2 : 1) +
          (size.keeps_known_items ? stop_count * sizeof(uint64_t) : 0) +
          EstimateTransitBytes(size, stop_count) + EstimateSampleBytes(size) +
          GetShare(size, EstimateTrainedPairBytes(
                             size.rating_count, static_cast<uint64_t>(size.rows.item_text_bytes))) +
-         EstimateRefitBytes(size) + EstimateIdTextBytes(size);
+         EstimateRefitBytes(size) + id_bytes;
 }
 
 }  // namespace
@@ -207,7 +221,8 @@ uint64_t EstimateVersionShuffleBytes(const JobSize& size, double sampled_share) 
                size.worker_count > 1 ? kIngestNetworkBytes : kIngestBytesPerThread);
   return buffer_bytes + GetShare(size, size.rating_count) * kPackedBytesPerRating +
          GetShare(size, size.user_count + size.item_count) * kRowMetadataBytes +
-         EstimateIdTextBytes(size) + GetShare(size, versions.sent_bytes + sampled_bytes) +
+         kIdCopyCount * EstimateIdTextBytes(size) +
+         GetShare(size, versions.sent_bytes + sampled_bytes) +
          std::max(versions.task_bytes + outgoing_bytes, GetSegmentRowBytes(size));
 }
 
@@ -218,10 +233,14 @@ MemoryEstimate EstimateWorkerMemory(const JobSize& size) {
           ? 0
           : std::min(1.0, GetMaxSampleSize(size.ranks_users, size.user_count, size.rating_count) /
                               static_cast<double>(size.user_count));
-  return {.ingest_bytes =
-              std::max(EstimateIngestBytes(size), EstimateVersionShuffleBytes(size, sampled_share)),
-          .training_bytes =
-              EstimateReplicaBytes(size) * size.replicas_per_worker + EstimateCoreBytes(size)};
+  MemoryEstimate estimate = EstimateIngestMemory(size);
+  const uint64_t shuffle_bytes = EstimateVersionShuffleBytes(size, sampled_share);
+  estimate.ingest_bytes = std::max(estimate.ingest_bytes, shuffle_bytes);
+  estimate.spillable_bytes =
+      std::min(estimate.spillable_bytes, estimate.ingest_bytes - shuffle_bytes);
+  estimate.training_bytes =
+      EstimateReplicaBytes(size) * size.replicas_per_worker + EstimateCoreBytes(size);
+  return estimate;
 }
 
 uint64_t CountFittingReplicas(const JobSize& size, uint64_t limit_bytes) {

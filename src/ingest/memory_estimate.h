@@ -17,8 +17,15 @@ inline constexpr uint64_t kIdCopyCount = 3;
 struct MemoryEstimate {
   uint64_t GetPeakBytes() const { return std::max(ingest_bytes, training_bytes); }
 
+  // Returns the least limit at which the job runs. Up to half of ingest's memory may be on disk.
+  uint64_t GetRequiredBytes(bool can_spill) const {
+    const uint64_t spilled_bytes = can_spill ? std::min(spillable_bytes, ingest_bytes / 2) : 0;
+    return std::max(ingest_bytes - spilled_bytes, training_bytes);
+  }
+
   uint64_t ingest_bytes = 0;
-  uint64_t training_bytes = 0;  // Of all replicas.
+  uint64_t training_bytes = 0;   // Of all replicas.
+  uint64_t spillable_bytes = 0;  // Of ingest_bytes.
 };
 
 // Estimates the memory of a worker that has the largest segment.

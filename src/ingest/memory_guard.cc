@@ -14,6 +14,7 @@
 #include "base/huge_pages.h"
 #include "base/resident_size.h"
 #include "ingest/memory_limit.h"
+#include "ingest/spill_space.h"
 
 namespace dsgd {
 namespace {
@@ -105,6 +106,28 @@ void AllocateWithinLimit(size_t byte_count, const std::function<void*()>& alloca
   auto* const data = static_cast<volatile char*>(allocate());
   const size_t page_size = getpagesize();
   for (size_t offset = 0; offset < byte_count; offset += page_size) data[offset] = 0;
+}
+
+Buffer AllocateSpillableBuffer(size_t size, size_t resident_bytes, AccessPattern pattern) {
+  const MemoryGuard& guard = GetMemoryGuard();
+  Buffer buffer;
+  if (size >= kMinGuardedBytes && guard.IsEnabled() && HasSpillSpace()) {
+    // A buffer stays where it was allocated, so this part of the limit is left for those that a
+    // disk suits less or not at all.
+    const uint64_t reserve_bytes =
+        guard.limit_bytes / (pattern == AccessPattern::kSequential ? 3 : 8);
+    const uint64_t used_bytes = guard.MeasureUsedBytes();
+    const uint64_t live_bytes =
+        used_bytes - std::min<uint64_t>(used_bytes, GetHugePageCacheBytes());
+    if (!guard.IsWithinLimit(live_bytes + guard.transfer_bytes + resident_bytes + reserve_bytes))
+      buffer = TryAllocateSpilledBuffer(size);
+    if (!buffer.empty()) return buffer;
+  }
+  AllocateWithinLimit(resident_bytes, [&] {
+    buffer = AllocateScratchBuffer(size);
+    return buffer.mutable_data();
+  });
+  return buffer;
 }
 
 void CheckProcessMemory() {

@@ -8,6 +8,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/buffer.h"
 #include "base/release_handle.h"
 
 namespace dsgd {
@@ -37,7 +38,13 @@ void ReleaseFreePages();
 // release memory, and throws kResourceExhausted.
 void AllocateWithinLimit(size_t byte_count, const std::function<void*()>& allocate);
 
-// As above, for the memory that the process already has.
+// Returns a buffer of `size` bytes, of which the first `resident_bytes` are needed at once. Near
+// the limit it comes from the spill space (spill_space.h), which takes sequential ones first.
+// Otherwise this throws as AllocateWithinLimit does.
+enum class AccessPattern : uint8_t { kRandom, kSequential };
+Buffer AllocateSpillableBuffer(size_t size, size_t resident_bytes, AccessPattern pattern);
+
+// As AllocateWithinLimit, for the memory that the process already has.
 void CheckProcessMemory();
 
 // While the result exists, a thread that waits for memory calls `request_release`, which must not

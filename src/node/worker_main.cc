@@ -2,6 +2,7 @@
 
 #include "base/cpu_time.h"
 #include "ingest/memory_guard.h"
+#include "ingest/spill_space.h"
 #include "node/node_main.h"
 #include "node/node_runtime.h"
 #include "node/process_setup.h"
@@ -19,11 +20,11 @@ void RunWorkerNode(const NodeConfig& config) {
   SetProcessMemoryLimit(runtime.identity.memory_limit_bytes);
   // With its own threads, so that it never delays a blob: one for a write, and one for a read.
   ThreadPool segment_pool(2);
-  SegmentStore segments(
-      runtime.loop, runtime.blob_disk, segment_pool,
-      {config.segment_cache_bytes < 0 ? runtime.identity.memory_limit_bytes
-                                      : static_cast<uint64_t>(config.segment_cache_bytes),
-       DSGD_VERSION});
+  const uint64_t cache_bytes = config.segment_cache_bytes < 0
+                                   ? runtime.identity.memory_limit_bytes
+                                   : static_cast<uint64_t>(config.segment_cache_bytes);
+  SetSpillSpace(config.GetDataDirectory(), cache_bytes);
+  SegmentStore segments(runtime.loop, runtime.blob_disk, segment_pool, {cache_bytes, DSGD_VERSION});
   const Worker worker(
       {.loop = runtime.loop,
        .network = runtime.network,

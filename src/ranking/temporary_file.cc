@@ -25,9 +25,13 @@ bool TransferAll(Transfer transfer, int descriptor, uint64_t offset, std::span<B
 
 }  // namespace
 
-TemporaryFile::TemporaryFile() {
+std::string GetTemporaryDirectory() {
   const char* variable = std::getenv("TMPDIR");
-  const std::string directory = variable != nullptr && *variable != '\0' ? variable : "/tmp";
+  return variable != nullptr && *variable != '\0' ? variable : "/tmp";
+}
+
+TemporaryFile::TemporaryFile() {
+  const std::string directory = GetTemporaryDirectory();
   description_ = fmt::format("a temporary file in {} (TMPDIR)", directory);
   std::string path = directory + "/dsgd-XXXXXX";
   descriptor_ = mkostemp(path.data(), O_CLOEXEC);

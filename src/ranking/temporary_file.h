@@ -9,6 +9,9 @@
 
 namespace dsgd {
 
+// Returns $TMPDIR, or /tmp without it.
+std::string GetTemporaryDirectory();
+
 // Thread-safe. All methods throw if the file system fails or is full.
 class TemporaryFile {
  public:

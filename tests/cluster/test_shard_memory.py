@@ -120,6 +120,8 @@ def test_an_import_during_an_ingest_stays_within_the_limit(start_cluster, tmp_pa
     cluster = start_cluster(3, "--meta-nodes=1", "--threads=2")
     publication = ["--grid-size=2", "--publish", tmp_path / "m", "--wait"]
     cluster.run("submit", create_source(2_400_000), *OPTIONS, *publication)
+    for name in cluster.list_workers():  # The peak would count spilled pages as private ones.
+        cluster.update_config(name, segment_cache_bytes=0)
     set_memory_limit(cluster, limit_mib)
     job = ["synthetic:ratings=50000000", "--model=large", "--rank=8", "--epochs=1"]
     job_id = cluster.run_json("submit", *job)["job_id"]

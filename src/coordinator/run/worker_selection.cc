@@ -50,8 +50,8 @@ JobSize GetTrainingSize(const JobRunSpec& spec, const RunState& state) {
   size.worker_count =
       std::max<uint32_t>(state.placement().segments_size(), state.dataset().segment_count());
   size.max_stripe_count = state.dataset().max_stripe_count();
-  size.is_warm_start |=
-      state.has_resumed_checkpoint() && state.next_pass() <= state.resumed_checkpoint().pass();
+  if (state.has_resumed_checkpoint() && state.next_pass() <= state.resumed_checkpoint().pass())
+    size.is_warm_start = size.has_initial_users = true;
   return size;
 }
 
@@ -224,7 +224,7 @@ bool LacksMemoryForCheckpoint(const JobRunSpec& spec, const RunState& state,
                               const WorkerView& workers) {
   if (workers.CountExpectedWorkers() > 1 || state.summary_json().empty()) return false;
   JobSize size = AddJobProperties(spec, GetJobSize(ParseSummary(state), spec.options));
-  size.is_warm_start = true;
+  size.is_warm_start = size.has_initial_users = true;
   return CountFittingReplicas(size, workers.GetMinMemoryBytes()) == 0;
 }
 

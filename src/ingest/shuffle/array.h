@@ -16,14 +16,12 @@ template <typename T>
 class Array {
  public:
   Array() = default;
-  // Both throw as AllocateWithinLimit does. The values after `resident_count` are filled gradually.
-  explicit Array(size_t size) : Array(size, size) {}
-  Array(size_t size, size_t resident_count) {
-    AllocateWithinLimit(resident_count * sizeof(T), [&] {
-      buffer_ = AllocateScratchBuffer(size * sizeof(T));
-      return buffer_.mutable_data();
-    });
-  }
+  // Both are as AllocateSpillableBuffer. The values after `resident_count` are filled gradually.
+  explicit Array(size_t size, AccessPattern pattern = AccessPattern::kRandom)
+      : buffer_(AllocateSpillableBuffer(size * sizeof(T), size * sizeof(T), pattern)) {}
+  Array(size_t size, size_t resident_count)
+      : buffer_(AllocateSpillableBuffer(size * sizeof(T), resident_count * sizeof(T),
+                                        AccessPattern::kRandom)) {}
 
   static Array CreateZeroed(size_t size) {
     Array array(size);

@@ -22,7 +22,7 @@ void ChunkList::AddChunk(size_t min_count) {
   constexpr size_t kMinCount = 64;
   constexpr size_t kHugePageCount = kHugePageBytes / sizeof(ItemValue);
   const size_t count = size_ >= kHugePageCount / 4 ? kHugePageCount : std::max(size_, kMinCount);
-  chunks_.push_back({Array<ItemValue>(std::max(min_count, count))});
+  chunks_.push_back({Array<ItemValue>(std::max(min_count, count), AccessPattern::kSequential)});
 }
 
 void ChunkList::Splice(ChunkList other) {

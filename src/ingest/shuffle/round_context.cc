@@ -10,6 +10,7 @@
 #include "ingest/grid_size.h"
 #include "ingest/memory_guard.h"
 #include "ingest/memory_limit.h"
+#include "ingest/spill_space.h"
 #include "model/objectives/objective.h"
 #include "model/sampled_users.h"
 
@@ -87,10 +88,13 @@ void RoundContext::CheckMemory(const InputFacts& facts, uint64_t min_rating_coun
   JobSize size = DescribeJobSize(facts);
   size.rating_count = std::max(size.rating_count, min_rating_count);
   const MemoryEstimate estimate = EstimateWorkerMemory(size);
-  CheckMemoryLimit(estimate.GetPeakBytes() + spec.held_bytes, spec.memory_limit_bytes);
-  estimated_bytes_ = estimate.ingest_bytes;
+  estimated_bytes_ = std::min(estimate.ingest_bytes, spec.memory_limit_bytes);
+  size.replicas_per_worker = spec.GetRequiredReplicaCount();
+  CheckMemoryLimit(EstimateWorkerMemory(size).GetRequiredBytes(HasSpillSpace()) + spec.held_bytes,
+                   spec.memory_limit_bytes);
   // One replica must have room for a checkpoint's rows. Placement delays any others that do not.
   size.is_warm_start = spec.initial_shard_count > 0;
+  size.has_initial_users |= spec.resumes_checkpoint;
   size.replicas_per_worker = 1;
   CheckMemoryLimit(EstimateWorkerMemory(size).training_bytes, spec.memory_limit_bytes);
 }
@@ -100,15 +104,16 @@ void RoundContext::CheckReceivedMemory(RatingReceiver& receiver) {
   const PairStore& store = receiver.GetStore();
   // The margin exceeds the error of the estimated count.
   const JobSize segment = {.rating_count = store.EstimatePairCount() / 10 * 9,
-                           .replicas_per_worker = spec.replicas_per_worker};
+                           .replicas_per_worker = spec.GetRequiredReplicaCount()};
   // The ids are copied before CheckMemory knows their counts.
   const uint64_t id_copy_bytes = (kIdCopyCount - 1) * store.GetMinIdTextByteCount();
   const uint64_t received_bytes =
       store.GetByteCount() + receiver.GetQueuedByteCount() + id_copy_bytes;
   estimated_bytes_ =
       std::min(2 * received_bytes, spec.memory_limit_bytes);  // With their sorted copies.
-  CheckMemoryLimit(std::max(received_bytes, EstimateWorkerMemory(segment).training_bytes),
-                   spec.memory_limit_bytes);
+  const MemoryEstimate estimate = {received_bytes, EstimateWorkerMemory(segment).training_bytes,
+                                   store.GetByteCount()};
+  CheckMemoryLimit(estimate.GetRequiredBytes(HasSpillSpace()), spec.memory_limit_bytes);
 }
 
 void RoundContext::ReleaseFreeMemoryNearLimit() const {

@@ -118,8 +118,10 @@ uint64_t SegmentRestorer::EstimateTrainingBytes(const proto::job::Dataset& datas
   JobSize size = GetJobSize(summary, ParseOptions(definition_));
   size.worker_count = dataset.segment_count();
   size.max_stripe_count = dataset.max_stripe_count();
-  size.replicas_per_worker = definition_.replicas_per_worker();
+  size.replicas_per_worker =
+      std::min(definition_.replicas_per_worker(), definition_.replica_count());
   size.is_warm_start = definition_.initial_shards_size() > 0;
+  size.has_initial_users |= order_.resumes_checkpoint();
   size.previous_rank = definition_.previous_rank();
   size.keeps_known_items = definition_.keeps_known_items();
   return EstimateWorkerMemory(size).training_bytes;

@@ -545,6 +545,8 @@ TEST(IngestTest, RefusesJobThatExceedsMemoryLimit) {
   spec.memory_limit_bytes = 60'000'000;
   EXPECT_EQ(RunIngest(spec).summary.input_row_count, 50000);
   spec.replicas_per_worker = 3;
+  EXPECT_EQ(RunIngest(spec).summary.input_row_count, 50000);  // Two are only a reserve.
+  spec.replica_count = 3;
   ExpectFailure(spec, ErrorCode::kResourceExhausted, "MiB per worker");
 }
 

@@ -1,0 +1,24 @@
+// Memory that is backed by a local disk, for the arrays of an ingest that exceeds its memory limit
+// (journal/design/ingest-spill.md). The kernel writes its pages back and drops them when memory is
+// short, so a job that uses it is slower but is not killed.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+
+#include "base/buffer.h"
+
+namespace dsgd {
+
+// Lets this process have up to `max_bytes` in unnamed files of `directory`. It has no effect if
+// the directory is itself in memory. Call it before any thread allocates.
+void SetSpillSpace(std::filesystem::path directory, uint64_t max_bytes);
+
+// These are thread-safe.
+bool HasSpillSpace();
+// Returns an empty buffer if `size` exceeds the remaining budget, if less than a tenth of the file
+// system would stay free, or if the file system fails.
+Buffer TryAllocateSpilledBuffer(size_t size);
+
+}  // namespace dsgd
