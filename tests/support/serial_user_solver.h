@@ -118,7 +118,7 @@ class UserSolver {
     const float squared_norm = SumLaneProducts(factors, factors);
     if (squared_norm < 0x1p-80F) return {std::vector<int>(factors.size())};
 
-    const uint32_t width = parameters_.GetItemWidth(row.state);
+    const uint32_t width = GetItemWidth(parameters_, row.state);
     const auto size = static_cast<float>(factors.size());
     const auto max_level = static_cast<float>((1 << width) - 1);
     const auto [minimum, maximum] = std::ranges::minmax(factors);
@@ -130,7 +130,7 @@ class UserSolver {
       levels.push_back(
           std::clamp(2 * std::floor(factor * (1 / spacing)) + 1, -max_level, max_level));
     }
-    const auto multiplier = static_cast<float>(kLevelMultipliers[width]);
+    const float multiplier = width <= 3 ? 16 : 1;
     Item item;
     for (const float level : levels) item.levels.push_back(static_cast<int>(level * multiplier));
     const float scale = squared_norm / (SumLaneProducts(factors, levels) * multiplier);

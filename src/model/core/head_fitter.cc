@@ -94,8 +94,7 @@ void HeadFitter::FitUsers(const StripeData& stripe, StripeRows& rows) const {
     rating_count += stripe.training.GetRatingCount(column);
   }
   StartUserRows(*plan_.solver, users);
-  Buffer storage;
-  PlayQueue queue(*plan_.solver, users, rating_count, storage, executor);
+  PlayQueue queue(*plan_.solver, users, rating_count, executor);
   VisitHeadBlocks(stripe, grid_size_, [&](std::span<const BlockEntry> block) {
     queue.AddBlock(block, item_table_.data());
   });

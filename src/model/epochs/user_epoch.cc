@@ -1,7 +1,7 @@
 #include "model/epochs/user_epoch.h"
 
-#include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "model/epochs/users/item_table.h"
 #include "model/epochs/users/play_queue.h"
@@ -30,13 +30,13 @@ Buffer UserEpoch::PackColumn(const Buffer& item_rows) const {
 }
 
 Buffer UserEpoch::SelectRows(const Buffer& packed, std::span<const uint32_t> item_indices) const {
-  return SelectPackedItems(layout_, packed, item_indices);
+  return SelectPackedItems(parameters_, packed, item_indices);
 }
 
-size_t UserEpoch::GetTableRowBytes() const { return layout_.padded_rank; }
+size_t UserEpoch::GetTableRowBytes() const { return GetItemTableRowBytes(parameters_); }
 
 void UserEpoch::UnpackRows(const Buffer& packed, size_t row_count, std::byte* table) const {
-  UnpackItems(layout_, packed, row_count, table);
+  UnpackItems(parameters_, packed, row_count, table);
 }
 
 uint64_t UserEpoch::RunWave(const StripeData& stripe, std::span<const WaveColumn> columns,
@@ -48,15 +48,13 @@ uint64_t UserEpoch::RunWave(const StripeData& stripe, std::span<const WaveColumn
     max_play_count += stripe.training.GetRatingCount(column.column);
     if (is_refit_) max_play_count += stripe.refit.GetRatingCount(column.column);
   }
-  Buffer storage = TakeStorage();
-  PlayQueue queue(parameters_, GetUserBytes(stripe, user_rows), max_play_count, storage, executor);
+  PlayQueue queue(parameters_, GetUserBytes(stripe, user_rows), max_play_count, executor);
   for (const WaveColumn& column : columns) {
     VisitBlock(stripe, column.column, is_refit_, [&](std::span<const BlockEntry> block) {
       queue.AddBlock(block, column.table, column.row_indices);
     });
   }
   queue.Flush();
-  ReturnStorage(std::move(storage));
   FinishColumn(stripe, columns.back().column, user_rows, statistics);
   return queue.GetSolvedCount();
 }
@@ -91,19 +89,6 @@ void UserEpoch::FinishColumn(const StripeData& stripe, uint32_t column, std::byt
 
 std::span<std::byte> UserEpoch::GetUserBytes(const StripeData& stripe, std::byte* user_rows) const {
   return {user_rows, stripe.GetUserCount() * layout_.row_bytes};
-}
-
-Buffer UserEpoch::TakeStorage() const {
-  const std::lock_guard lock(mutex_);
-  if (spare_storage_.empty()) return {};
-  Buffer storage = std::move(spare_storage_.back());
-  spare_storage_.pop_back();
-  return storage;
-}
-
-void UserEpoch::ReturnStorage(Buffer storage) const {
-  const std::lock_guard lock(mutex_);
-  spare_storage_.push_back(std::move(storage));
 }
 
 }  // namespace dsgd

@@ -7,13 +7,12 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <mutex>
 #include <span>
 #include <string>
-#include <vector>
 
 #include "base/buffer.h"
 #include "base/executor.h"
+#include "base/huge_pages.h"
 #include "model/dataset.h"
 #include "model/kernel/solver.h"
 
@@ -60,16 +59,13 @@ class UserEpoch {
   void FinishColumn(const StripeData& stripe, uint32_t column, std::byte* user_rows,
                     std::string& statistics) const;
   std::span<std::byte> GetUserBytes(const StripeData& stripe, std::byte* user_rows) const;
-  // The storage of a PlayQueue is reused, because its page faults would cost a tenth of a wave.
-  Buffer TakeStorage() const;
-  void ReturnStorage(Buffer storage) const;
 
   const SolverParameters parameters_;
   const RowLayout layout_;
   const uint32_t grid_size_;
   const bool is_refit_;
-  mutable std::mutex mutex_;
-  mutable std::vector<Buffer> spare_storage_;
+  // Page faults in the memory of each PlayQueue would cost a tenth of a wave.
+  const ReleaseHandle page_cache_ = EnableHugePageCache();
 };
 
 }  // namespace dsgd

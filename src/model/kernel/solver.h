@@ -11,7 +11,6 @@
 #pragma once
 
 #include <algorithm>
-#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -71,16 +70,10 @@ struct SolverParameters {
   float squared_norm_spacing_scale = 0;
   float squared_step_spacing_scale = 0;
   float max_spacing_factor = 0;
-  // A user epoch reads an item with about log2(sqrt(n) / item_width_unit) bits per factor, but at
-  // least min_item_width and at most 7 (model/epochs/users/item_table.h).
+  // A user epoch reads a compact item with log2(sqrt(n) / item_width_unit) bits per factor, but at
+  // least min_item_width (model/epochs/users/item_table.h). The unit is 0 for full precision.
   float item_width_unit = 0;
   uint32_t min_item_width = 2;
-
-  uint32_t GetItemWidth(const RowState& item) const {
-    const auto exponent =
-        std::bit_cast<uint32_t>(item.GetInverseSqrtCount() * item_width_unit) >> 23;
-    return std::max(127 - std::clamp(exponent, 120U, 127U), min_item_width);
-  }
 
   // Returns the part of the item's penalty_k that is the same for all k.
   float GetItemRegularization(const RowState& item) const {

@@ -79,8 +79,8 @@ void PrepareSolverRows(const SolverParameters& parameters, std::span<const float
   }
   if (!solves_users) UpdateItemCounts(parameters, rows.items);
   if (has_self_terms) SubtractSelfTerms(parameters, rows.items);
-  // A solved item may travel before its first step, so it is rounded here too.
-  if (parameters.squared_norm_spacing_scale == 0) return;
+  // A solved item may travel before its first step, so it is rounded here.
+  if (solves_users || parameters.squared_norm_spacing_scale == 0) return;
   VisitRows(layout, rows.items, [&](std::byte* row, const RowState& state) {
     const float variance = state.GetSquaredBound() * parameters.GetSpacingFactor(state);
     RoundRowToNearest(layout, std::sqrt(parameters.squared_norm_spacing_scale * variance), row);

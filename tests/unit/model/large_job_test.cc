@@ -68,8 +68,7 @@ std::vector<float> TrainOneRating(uint32_t index, Objective objective) {
     const Buffer table =
         CreateItemTable(solver, {items + index * kLayout.row_bytes, kLayout.row_bytes});
     StartUserRows(solver, user);
-    Buffer storage;
-    PlayQueue queue(solver, shard.users.rows.AsMutableSpan<std::byte>(), 1, storage, executor);
+    PlayQueue queue(solver, shard.users.rows.AsMutableSpan<std::byte>(), 1, executor);
     queue.AddBlock(std::array{BlockEntry{.user_and_delta = index, .value = 3}}, table.data());
     queue.Flush();
     FinishUserRows(solver, user);

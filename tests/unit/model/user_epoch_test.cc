@@ -228,10 +228,12 @@ class UserEpochTest : public testing::Test {
 TEST_F(UserEpochTest, MatchesOracleAtEveryPaddedRankAndWidth) {
   for (uint32_t rank = 1; rank <= kMaxRank; rank += rank < 130 ? 9 : 31) {
     SolverParameters parameters = CreateParameters(rank > 1000 ? kMaxRank : rank);
-    parameters.item_width_unit = 0.7F;
     parameters.min_item_width = 1;
     parameters.learning_rate = rank % 2 == 0 ? 1 : 0.4F;
-    ExpectOracleBitsOnEveryTarget({parameters, CreatePlayCounts(40, 50), 20, {1, 2, -1, 0.5F}});
+    for (const float unit : {0.0F, 5.0F}) {
+      parameters.item_width_unit = unit;
+      ExpectOracleBitsOnEveryTarget({parameters, CreatePlayCounts(40, 50), 20, {1, 2, -1, 0.5F}});
+    }
   }
 }
 
@@ -265,9 +267,8 @@ TEST_F(UserEpochTest, FullQueueFlushesItselfWithinABlock) {
   Buffer users = Buffer::CopyFrom(epoch.initial_users.AsText());
   const auto rows = users.AsMutableSpan<std::byte>();
   StartUserRows(epoch.parameters, rows);
-  Buffer storage;
   ThreadPool pool(1);
-  PlayQueue queue(epoch.parameters, rows, /*max_play_count=*/1000, storage, pool);
+  PlayQueue queue(epoch.parameters, rows, /*max_play_count=*/1000, pool);
   std::vector<Buffer> tables;
   for (const uint32_t column : kColumnOrder) {
     tables.push_back(CreateItemTable(epoch.parameters, epoch.columns[column].AsSpan<std::byte>()));
@@ -299,6 +300,21 @@ TEST_F(UserEpochTest, UsersAreCloseToDoublePrecision) {
   }
 }
 
+// The limits are the errors of the best uniform quantizers of a normal distribution, with a margin.
+TEST_F(UserEpochTest, CompactItemsKeepTheirScaleAndDirection) {
+  for (const uint32_t rank : {70, 128, 200}) {
+    for (const auto& [width, max_error] : {std::pair{1U, 0.85}, {2U, 0.45}, {3U, 0.3}}) {
+      SolverParameters parameters = CreateParameters(rank);
+      parameters.item_width_unit = 1e6F;
+      parameters.min_item_width = width;
+      parameters.prior.assign(parameters.prior.size(), 0);
+      TestEpoch epoch(parameters, std::vector<uint64_t>(100, 2), 500, {0.1F});
+      const std::vector<double> errors = epoch.MeasureErrors();
+      EXPECT_LT(std::reduce(errors.begin(), errors.end()) / 100, max_error) << rank << " " << width;
+    }
+  }
+}
+
 TEST_F(UserEpochTest, UserWithAStepThatIsNotFiniteHasDiverged) {
   SolverParameters parameters = CreateParameters(8);
   parameters.value_multiplier = INFINITY;
@@ -314,7 +330,7 @@ TEST_F(UserEpochTest, PackedSizeFollowsTheRatingCounts) {
   const UserEpoch epoch(parameters, kGridSize, /*is_refit=*/false);
   std::mt19937_64 random;
   for (const auto [count, width] :
-       {std::array<uint64_t, 2>{1, 2}, {100, 2}, {200, 3}, {3000, 5}, {1'000'000'000, 7}}) {
+       {std::array<uint64_t, 2>{1, 2}, {100, 2}, {200, 3}, {1'000'000'000, 3}}) {
     EXPECT_EQ(epoch.PackColumn(CreateRows(layout, {&count, 1}, 1, random)).size(), 8 + 16 * width);
   }
 }
@@ -337,7 +353,7 @@ TEST_F(UserEpochTest, SelectedRowsEqualThoseRowsPackedAlone) {
   ExpectError([&] { epoch.SelectRows(packed, std::array{50U}); }, ErrorCode::kCorruption);
 }
 
-TEST_F(UserEpochTest, UnpackRejectsWrongSizesAndScales) {
+TEST_F(UserEpochTest, UnpackRejectsWrongSizesWidthsAndScales) {
   const RowLayout layout(32);
   const UserEpoch epoch(CreateParameters(layout.rank), kGridSize, /*is_refit=*/false);
   Buffer packed = epoch.PackColumn(CreateRandomRows(layout, 3, Side::kItems));
@@ -349,6 +365,11 @@ TEST_F(UserEpochTest, UnpackRejectsWrongSizesAndScales) {
   for (size_t size = 0; size < packed.size(); ++size) expect_corruption(packed.Slice(0, size), 3);
   expect_corruption(packed, 2);
   expect_corruption(packed, 4);
+  SolverParameters compact = CreateParameters(layout.rank);
+  compact.item_width_unit = 1;
+  expect_corruption(PackItems(compact, CreateRandomRows(layout, 3).AsSpan<std::byte>()), 3);
+  ExpectError([&] { UnpackItems(compact, packed, 3, table.mutable_data()); },
+              ErrorCode::kCorruption);
   packed.AsMutableSpan<uint32_t>()[1] |= 0xFF000000;
   expect_corruption(packed, 3);
 }

@@ -1,6 +1,7 @@
 #include "model/epochs/users/item_table.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cmath>
 #include <cstring>
@@ -77,12 +78,13 @@ namespace {
 using LevelTag = hn::CappedTag<uint8_t, kGroupSize>;
 constexpr size_t kLevelLaneCount = hn::MaxLanes(LevelTag());
 
-// Returns the distance of two levels. Narrow rows clip their largest factors, with the spacing that
-// has the least error for a normal distribution.
+// Returns the distance of two levels. Compact rows clip their largest factors, with the spacing
+// that has the least error for a normal distribution.
 HWY_INLINE float ChooseSpacing(const float* factors, size_t size, float squared_norm,
                                uint32_t width) {
-  constexpr std::array<float, 4> kNormalSpacings = {0, 1.596F, 0.996F, 0.586F};
-  if (width < kNormalSpacings.size()) {
+  constexpr std::array<float, kMaxCompactItemWidth + 1> kNormalSpacings = {0, 1.596F, 0.996F,
+                                                                           0.586F};
+  if (width <= kMaxCompactItemWidth) {
     return kNormalSpacings[width] * std::sqrt(squared_norm / static_cast<float>(size));
   }
   auto maxima = hn::Zero(FloatTag());
@@ -119,7 +121,7 @@ HWY_INLINE uint32_t PackRow(const float* factors, size_t size, uint32_t width, s
     }
   }
   // With this scale the error is orthogonal to the row, so coarse rows do not shrink.
-  const auto multiplier = static_cast<float>(kLevelMultipliers[width]);
+  const float multiplier = width <= kMaxCompactItemWidth ? kCompactLevelUnit : 1;
   const float scale = squared_norm / (ComputeDotProduct(factors, levels, size) * multiplier);
   const float half_mean_square = ComputeDotProduct(levels, levels, size) *
                                  (multiplier * multiplier) / static_cast<float>(2 * size);
@@ -132,65 +134,89 @@ Buffer PackItemsOnTarget(const SolverParameters& parameters, std::span<const std
   const RowLayout layout(parameters.rank);
   size_t plane_count = 0;
   for (size_t offset = 0; offset < rows.size(); offset += layout.row_bytes) {
-    plane_count += parameters.GetItemWidth(layout.GetState(&rows[offset]));
+    plane_count += GetItemWidth(parameters, layout.GetState(&rows[offset]));
   }
   PackedItemWriter writer(layout, rows.size() / layout.row_bytes, plane_count);
   const std::vector<float> scales = ComputeInverseSqrtPenalties(parameters);
   HWY_ALIGN float factors[kMaxRank];
   for (size_t offset = 0; offset < rows.size(); offset += layout.row_bytes) {
     WhitenRow(layout, &rows[offset], scales.data(), factors);
-    const uint32_t width = parameters.GetItemWidth(layout.GetState(&rows[offset]));
+    const uint32_t width = GetItemWidth(parameters, layout.GetState(&rows[offset]));
     writer.FinishRow(PackRow(factors, layout.padded_rank, width, writer.GetPlanes()));
   }
   return writer.Finish();
 }
 
-HWY_INLINE hn::Mask<LevelTag> LoadBits(const std::byte* bits) {
+// Returns one bit for each lane, from bit `first` on.
+template <typename Tag>
+HWY_INLINE hn::Mask<Tag> LoadBits(Tag tag, const void* bits, size_t first) {
   uint8_t padded_bits[8]{};  // hn::LoadMaskBits may read as many.
-  std::memcpy(padded_bits, bits, kLevelLaneCount / 8);
-  return hn::LoadMaskBits(LevelTag(), padded_bits);
+  std::memcpy(padded_bits, static_cast<const uint8_t*>(bits) + first / 8, hn::MaxLanes(tag) / 8);
+  return hn::LoadMaskBits(tag, padded_bits);
 }
 
-// Unpacks kSize factors of a row from index `first` on.
-template <size_t kSize>
-HWY_INLINE void UnpackLevels(uint32_t header, const std::byte* planes, size_t padded_rank,
-                             size_t first, std::byte* row) {
+// Stores the odd `levels` with the index `first` of `row`. A table is far larger than the cache.
+template <typename Tag>
+HWY_INLINE void StoreLevels(Tag tag, hn::Vec<Tag> levels, uint32_t header, size_t first,
+                            std::byte* row) {
+  if (first < kGroupSize) {
+    levels =
+        hn::MaskedSubOr(levels, hn::Not(LoadBits(tag, &header, first)), levels, hn::Set(tag, 1));
+  }
+  hn::Stream(levels, tag, reinterpret_cast<hn::TFromD<Tag>*>(row) + first);
+}
+
+HWY_INLINE void UnpackFullRow(uint32_t header, const std::byte* planes, size_t padded_rank,
+                              std::byte* row) {
+  DSGD_UNROLL for (size_t first = 0; first < padded_rank; first += kLevelLaneCount) {
+    auto levels = hn::Set(LevelTag(), static_cast<uint8_t>(1 - (1 << kFullItemWidth)));
+    if ((header & kItemWidthMask) != 0) {
+      DSGD_UNROLL for (size_t plane = 0; plane < kFullItemWidth; ++plane) {
+        levels = hn::MaskedAddOr(levels, LoadBits(LevelTag(), planes, plane * padded_rank + first),
+                                 levels, hn::Set(LevelTag(), static_cast<uint8_t>(2 << plane)));
+      }
+    }
+    StoreLevels(LevelTag(), levels, header, first, row);
+  }
+}
+
+HWY_INLINE void UnpackCompactRow(uint32_t header, const std::byte* planes, size_t padded_rank,
+                                 std::byte* row) {
+  const hn::RebindToUnsigned<FactorTag> tag;
   const uint32_t width = header & kItemWidthMask;
-  const int multiplier = kLevelMultipliers[width];
-  hn::Vec<LevelTag> levels[kSize / kLevelLaneCount];
-  DSGD_UNROLL for (auto& part : levels) {
-    part = hn::Set(LevelTag(), static_cast<uint8_t>((multiplier - (multiplier << width)) & ~1));
-  }
-  auto addend = hn::Set(LevelTag(), static_cast<uint8_t>(multiplier));
-  for (uint32_t plane = 0; plane < width; ++plane, planes += padded_rank / 8) {
-    addend = hn::Add(addend, addend);
-    DSGD_UNROLL for (size_t k = 0; k < kSize; k += kLevelLaneCount) {
-      auto& part = levels[k / kLevelLaneCount];
-      part = hn::MaskedAddOr(part, LoadBits(planes + (first + k) / 8), part, addend);
+  const uint32_t sign_bits = 15U << width & 15;
+  const size_t word_count = GetItemTableRowBytes(padded_rank, /*is_compact=*/true) / 2;
+  for (size_t first = 0; first < word_count; first += hn::MaxLanes(tag)) {
+    // A nibble starts at the lowest level. The highest bit of a code clears its sign.
+    auto words = hn::Set(tag, static_cast<uint16_t>((sign_bits | 1) * 0x1111));
+    for (uint32_t plane = 0; plane < width; ++plane) {
+      auto addend =
+          hn::Set(tag, static_cast<uint16_t>(plane + 1 == width ? -sign_bits : 2 << plane));
+      DSGD_UNROLL for (size_t group = 0; group < kGroupsPerCompactLine; ++group) {
+        const size_t k =
+            (first / kGroupSize * kGroupsPerCompactLine + group) * kGroupSize + first % kGroupSize;
+        if (k >= padded_rank) break;
+        words =
+            hn::MaskedAddOr(words, LoadBits(tag, planes, plane * padded_rank + k), words, addend);
+        addend = hn::ShiftLeft<4>(addend);
+      }
     }
-  }
-  const uint32_t low_bits = first + kSize == padded_rank ? header : UINT32_MAX;
-  DSGD_UNROLL for (size_t k = 0; k < kSize; k += kLevelLaneCount) {
-    const auto even = levels[k / kLevelLaneCount];
-    auto part = hn::Or(even, hn::Set(LevelTag(), 1));
-    if (k + kGroupSize >= kSize) {
-      const auto* const bits = reinterpret_cast<const std::byte*>(&low_bits) + k % kGroupSize / 8;
-      part = hn::IfThenElse(LoadBits(bits), part, even);
-    }
-    // A table is far larger than the cache.
-    hn::Stream(part, LevelTag(), reinterpret_cast<uint8_t*>(row) + first + k);
+    StoreLevels(tag, words, header, first, row);
   }
 }
 
-void UnpackItemsOnTarget(RowLayout layout, PackedItems items, std::byte* table) {
-  VisitPaddedRank(layout.rank, [&]<uint32_t kPaddedRank>() HWY_ATTR {
-    constexpr size_t kSize = kPaddedRank == 0 ? kGroupSize : kPaddedRank;
-    const size_t padded_rank = kPaddedRank == 0 ? layout.padded_rank : kPaddedRank;
+void UnpackItemsOnTarget(const SolverParameters& parameters, PackedItems items, std::byte* table) {
+  const bool is_compact = HasCompactItems(parameters);
+  VisitPaddedRank(parameters.rank, [&]<uint32_t kPaddedRank>() HWY_ATTR {
+    const size_t padded_rank = RowShape<kPaddedRank>{parameters.rank}.GetLayout().padded_rank;
     const std::byte* planes = items.planes;
-    for (size_t row = 0; row < items.row_count; ++row) {
-      const uint32_t header = items.GetHeader(row);
-      for (size_t first = 0; first < padded_rank; first += kSize) {
-        UnpackLevels<kSize>(header, planes, padded_rank, first, table + row * padded_rank);
+    for (size_t index = 0; index < items.row_count; ++index) {
+      const uint32_t header = items.GetHeader(index);
+      std::byte* const row = table + index * GetItemTableRowBytes(padded_rank, is_compact);
+      if (is_compact) {
+        UnpackCompactRow(header, planes, padded_rank, row);
+      } else {
+        UnpackFullRow(header, planes, padded_rank, row);
       }
       planes += (header & kItemWidthMask) * padded_rank / 8;
     }
@@ -208,7 +234,7 @@ namespace {
 
 constexpr std::string_view kPackedSubject = "a packed column of items";
 
-PackedItems ParseItems(const RowLayout& layout, const Buffer& packed) {
+PackedItems ParseItems(const SolverParameters& parameters, const Buffer& packed) {
   uint32_t row_count = 0;
   RequireValid(packed.size() >= sizeof(row_count), kPackedSubject, "size");
   std::memcpy(&row_count, packed.data(), sizeof(row_count));
@@ -218,13 +244,18 @@ PackedItems ParseItems(const RowLayout& layout, const Buffer& packed) {
                           packed.data() + header_bytes};
   size_t plane_count = 0;
   uint32_t invalid_count = 0;
+  const uint32_t max_width = HasCompactItems(parameters) ? kMaxCompactItemWidth : kFullItemWidth;
+  const uint32_t min_width = HasCompactItems(parameters) ? 1 : kFullItemWidth;
   for (size_t row = 0; row < row_count; ++row) {
-    plane_count += items.GetHeader(row) & kItemWidthMask;
-    invalid_count += items.GetHeader(row) > kMaxItemHeader ? 1 : 0;
+    const uint32_t header = items.GetHeader(row);
+    const uint32_t width = header & kItemWidthMask;
+    plane_count += width;
+    invalid_count += header > kMaxItemHeader ? 1 : 0;
+    invalid_count += (header == 0 ? min_width : width) - min_width > max_width - min_width ? 1 : 0;
   }
-  RequireValid(invalid_count == 0, kPackedSubject, "scale");
-  RequireValid(packed.size() == header_bytes + plane_count * layout.padded_rank / 8, kPackedSubject,
-               "size");
+  RequireValid(invalid_count == 0, kPackedSubject, "row header");
+  RequireValid(packed.size() == header_bytes + plane_count * PadToGroups(parameters.rank) / 8,
+               kPackedSubject, "size");
   return items;
 }
 
@@ -237,9 +268,10 @@ Buffer PackItems(const SolverParameters& parameters, std::span<const std::byte> 
   return HWY_DYNAMIC_DISPATCH(PackItemsOnTarget)(parameters, item_rows);
 }
 
-Buffer SelectPackedItems(const RowLayout& layout, const Buffer& packed,
+Buffer SelectPackedItems(const SolverParameters& parameters, const Buffer& packed,
                          std::span<const uint32_t> indices) {
-  const PackedItems items = ParseItems(layout, packed);
+  const RowLayout layout(parameters.rank);
+  const PackedItems items = ParseItems(parameters, packed);
   std::vector<uint32_t> first_planes(items.row_count + 1);
   for (uint32_t row = 0, sum = 0; row < items.row_count; ++row) {
     first_planes[row + 1] = sum += items.GetHeader(row) & kItemWidthMask;
@@ -268,18 +300,18 @@ Buffer SelectPackedItems(const RowLayout& layout, const Buffer& packed,
   return writer.Finish();
 }
 
-void UnpackItems(const RowLayout& layout, const Buffer& packed, size_t row_count,
+void UnpackItems(const SolverParameters& parameters, const Buffer& packed, size_t row_count,
                  std::byte* table) {
-  const PackedItems items = ParseItems(layout, packed);
+  const PackedItems items = ParseItems(parameters, packed);
   RequireValid(items.row_count == row_count, kPackedSubject, "row count");
-  HWY_DYNAMIC_DISPATCH(UnpackItemsOnTarget)(layout, items, table);
+  HWY_DYNAMIC_DISPATCH(UnpackItemsOnTarget)(parameters, items, table);
 }
 
 Buffer CreateItemTable(const SolverParameters& parameters, std::span<const std::byte> item_rows) {
   const RowLayout layout(parameters.rank);
   const size_t row_count = item_rows.size() / layout.row_bytes;
-  Buffer table = Buffer::Allocate(row_count * layout.padded_rank);
-  UnpackItems(layout, PackItems(parameters, item_rows), row_count, table.mutable_data());
+  Buffer table = Buffer::Allocate(row_count * GetItemTableRowBytes(parameters));
+  UnpackItems(parameters, PackItems(parameters, item_rows), row_count, table.mutable_data());
   return table;
 }
 

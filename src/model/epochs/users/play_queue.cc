@@ -3,8 +3,12 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <bit>
 #include <functional>
 #include <numeric>
+
+#include "base/huge_pages.h"
+#include "model/epochs/users/item_table.h"
 
 namespace dsgd {
 namespace {
@@ -50,8 +54,16 @@ void PlanSteps(std::span<uint32_t> counts, UserBatches& batches) {
 
 }  // namespace
 
+size_t EstimatePlayQueueBytes(size_t play_count, size_t user_count) {
+  const size_t queued_count = std::min(play_count, kMaxQueuedPlayCount);
+  const size_t bucket_count = user_count / PlayQueue::kBucketUserCount + 1;
+  // A sorted bucket is a second copy of its plays.
+  return (queued_count + queued_count / bucket_count + bucket_count * PlayQueue::kPageSize) *
+         sizeof(PlayQueue::Play);
+}
+
 PlayQueue::PlayQueue(const SolverParameters& parameters, std::span<std::byte> user_rows,
-                     size_t max_play_count, Buffer& storage, Executor& executor)
+                     size_t max_play_count, Executor& executor)
     : parameters_(parameters),
       layout_(parameters.rank),
       user_rows_(user_rows),
@@ -61,18 +73,14 @@ PlayQueue::PlayQueue(const SolverParameters& parameters, std::span<std::byte> us
   // Plays that exceed the limit are divided equally, as a small last part would be slow.
   const size_t part_count = max_play_count / kMaxQueuedPlayCount + 1;
   const size_t size = (max_play_count / part_count / kPageSize + cursors_.size() + 1) * kPageSize;
-  if (storage.size() < size * sizeof(Play)) {
-    storage = {};
-    storage = Buffer::Allocate(size * sizeof(Play));
-  }
-  storage_ = storage.AsMutableSpan<Play>().first(size);
+  storage_ = AllocateScratchBuffer(size * sizeof(Play));
 }
 
 void PlayQueue::AddBlock(std::span<const BlockEntry> block, const std::byte* table,
                          std::span<const uint32_t> row_indices) {
   constexpr uint64_t kAddressMultiplier = kBucketUserCount / kGroupSize;
   const uint64_t first_row = reinterpret_cast<uintptr_t>(table) * kAddressMultiplier;
-  const uint64_t row_stride = layout_.padded_rank * kAddressMultiplier;
+  const uint64_t row_stride = GetItemTableRowBytes(parameters_) * kAddressMultiplier;
   PageCursor* const cursors = cursors_.data();
   const auto add_plays = [&](const auto& get_row) {
     VisitRatings(block, [&](uint32_t item, uint32_t user, float value) {
@@ -85,12 +93,18 @@ void PlayQueue::AddBlock(std::span<const BlockEntry> block, const std::byte* tab
     });
   };
   if (row_indices.empty()) return add_plays([](uint32_t item) { return item; });
-  add_plays([row_indices](uint32_t item) { return row_indices[item]; });
+  add_plays([row_indices](uint32_t item) {
+    // A block reads only some of the cache lines, which the CPU does not prefetch by itself.
+    constexpr size_t kLookahead = 512;
+    __builtin_prefetch(&row_indices[std::min(item + kLookahead, row_indices.size() - 1)]);
+    return row_indices[item];
+  });
 }
 
 void PlayQueue::AddPage(size_t bucket) {
-  if ((page_count_ + 1) * kPageSize > storage_.size()) Flush();
-  Play* const page = &storage_[page_count_++ * kPageSize];
+  const auto plays = storage_.AsMutableSpan<Play>();
+  if ((page_count_ + 1) * kPageSize > plays.size()) Flush();
+  Play* const page = &plays[page_count_++ * kPageSize];
   pages_[bucket].push_back(page);
   cursors_[bucket] = {page, page + kPageSize};
 }

@@ -15,15 +15,18 @@
 
 namespace dsgd {
 
-// A queue flushes itself at this size. Its memory is 12 bytes per play.
+// A queue flushes itself at this size.
 inline constexpr size_t kMaxQueuedPlayCount = size_t{4} << 20;
+
+// Returns the memory of a queue for `play_count` plays of `user_count` users, with one thread.
+size_t EstimatePlayQueueBytes(size_t play_count, size_t user_count);
 
 class PlayQueue {
  public:
-  // `user_rows` have the form of model/epochs/users/user_rows.h. `storage` is scratch memory,
-  // which the queue enlarges for `max_play_count` plays if it must. All arguments must outlive it.
+  // `user_rows` have the form of model/epochs/users/user_rows.h. `max_play_count` only sizes the
+  // queue. All arguments must outlive it.
   PlayQueue(const SolverParameters& parameters, std::span<std::byte> user_rows,
-            size_t max_play_count, Buffer& storage, Executor& executor);
+            size_t max_play_count, Executor& executor);
 
   // Item i of `block` has the row `row_indices[i]` of `table` (model/epochs/users/item_table.h), or
   // row i if that is empty. The table must be valid until the next Flush.
@@ -37,6 +40,8 @@ class PlayQueue {
   uint64_t GetSolvedCount() const { return solved_count_; }
 
  private:
+  friend size_t EstimatePlayQueueBytes(size_t play_count, size_t user_count);
+
   // The plays of this many consecutive users form a bucket, which is sorted in the L2 cache.
   static constexpr uint32_t kBucketUserCount = 1024;
   static constexpr size_t kPageSize = 256;
@@ -64,7 +69,7 @@ class PlayQueue {
   Executor& executor_;
   std::vector<PageCursor> cursors_;        // By bucket.
   std::vector<std::vector<Play*>> pages_;  // By bucket.
-  std::span<Play> storage_;
+  Buffer storage_;
   size_t page_count_ = 0;
   std::atomic<uint64_t> solved_count_ = 0;
 };

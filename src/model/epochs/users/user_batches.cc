@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <bit>
-#include <cstring>
+#include <type_traits>
 
 #include "base/simd_targets.h"
 #include "model/epochs/users/item_table.h"
@@ -18,7 +18,7 @@ HWY_BEFORE_NAMESPACE();
 namespace dsgd::HWY_NAMESPACE {
 namespace {
 
-template <uint32_t kPaddedRank>
+template <uint32_t kPaddedRank, bool kIsCompact>
 class BatchSolver {
  public:
   BatchSolver(const SolverParameters& parameters, const UserBatches& batches, std::byte* user_rows)
@@ -28,19 +28,18 @@ class BatchSolver {
         item_rows_(batches.item_rows.data()),
         user_rows_(user_rows) {}
 
-  void SolveBatches() {
+  HWY_NOINLINE void SolveBatches() {
     const std::span<const uint32_t> users = batches_.users;
     const uint32_t* const first_plays = batches_.first_plays.data();
     for (size_t first = 0; first < users.size(); first += kUserBatchSize) {
       const auto batch =
           users.subspan(first, std::min<size_t>(kUserBatchSize, users.size() - first));
       LoadUsers(batch);
-      const auto next_users = users.subspan(first + batch.size());
-      for (const uint32_t user : next_users.first(std::min(batch.size(), next_users.size()))) {
-        shape_.PrefetchRowToL2(GetUserRow(user));
-      }
       const uint32_t* const steps = &batches_.first_steps[first / kUserBatchSize];
+      const size_t users_per_step = kUserBatchSize / (steps[1] - steps[0]) + 1;
+      const size_t prefetch_end = std::min(users.size(), first + size_t{3} * kUserBatchSize);
       for (uint32_t step = steps[0]; step < steps[1]; ++step) {
+        PrefetchUsers(std::min(prefetched_user_count_ + users_per_step, prefetch_end));
         PrefetchItems(first_plays[step]);
         StepUsers(first_plays[step], first_plays[step + 1] - first_plays[step]);
       }
@@ -56,7 +55,7 @@ class BatchSolver {
   static constexpr size_t kPrefetchDistance = 64;
   static constexpr size_t kPrefetchBurstSize = 128;
   static_assert(kPrefetchDistance + kPrefetchBurstSize <= kPlayPaddingCount);
-  // A step adds (level << 8) coefficient / 2^15 quanta.
+  // A direction is 256 times the factors over their scale.
   static constexpr float kCoefficientScale = kFixedPointOne / 256;
 
   HWY_INLINE size_t GetPaddedRank() const { return shape_.GetLayout().padded_rank; }
@@ -88,35 +87,63 @@ class BatchSolver {
     }
   }
 
+  // The CPU would drop most prefetches of a whole batch at once.
+  HWY_INLINE void PrefetchUsers(size_t end) {
+    for (; prefetched_user_count_ < end; ++prefetched_user_count_) {
+      shape_.PrefetchRow(GetUserRow(batches_.users[prefetched_user_count_]));
+    }
+  }
+
   // A prefetch that misses the TLB does not retire before its page walk ends, so only the walks of
   // a burst overlap.
   HWY_INLINE void PrefetchItems(size_t play) {
-    if (prefetched_count_ > play + kPrefetchDistance) return;
-    for (const std::byte* row : std::span(item_rows_ + prefetched_count_, kPrefetchBurstSize)) {
-      DSGD_UNROLL for (size_t offset = 0; offset < GetPaddedRank(); offset += kCacheLineBytes) {
+    if (prefetched_play_count_ > play + kPrefetchDistance) return;
+    for (const std::byte* row :
+         std::span(item_rows_ + prefetched_play_count_, kPrefetchBurstSize)) {
+      DSGD_UNROLL for (size_t offset = 0;
+                       offset < GetItemTableRowBytes(GetPaddedRank(), kIsCompact);
+                       offset += kCacheLineBytes) {
         __builtin_prefetch(row + offset);
       }
     }
-    prefetched_count_ += kPrefetchBurstSize;
+    prefetched_play_count_ += kPrefetchBurstSize;
   }
 
-  HWY_INLINE Group LoadLevels(const std::byte* item, size_t index) const {
-    const hn::Rebind<int8_t, FactorTag> tag;
-    const auto* const source = reinterpret_cast<const int8_t*>(item) + index * kGroupSize;
-    const auto load = [&](size_t part) HWY_ATTR {
-      const auto levels = hn::LoadU(tag, source + part * 2 * kPartLanes);
-      const bool has_header = (index + 1) * kGroupSize == GetPaddedRank();
-      return hn::PromoteTo(FactorTag(), has_header ? hn::Or(levels, hn::Set(tag, 1)) : levels);
+  // The lanes of a table's row.
+  using ItemLane = std::conditional_t<kIsCompact, int16_t, int8_t>;
+
+  // Returns the lanes of `item` from `first` on, with ones in place of the header.
+  HWY_INLINE static auto LoadItemLanes(const std::byte* item, size_t first) {
+    const hn::Rebind<ItemLane, FactorTag> tag;
+    const auto lanes = hn::LoadU(tag, reinterpret_cast<const ItemLane*>(item) + first);
+    return first < kGroupSize ? hn::Or(lanes, hn::Set(tag, 1)) : lanes;
+  }
+
+  // Returns a group's levels, either as they are or in the highest bits of each lane.
+  template <bool kIsDirection>
+  HWY_INLINE static Group LoadLevels(const std::byte* item, size_t index) {
+    const auto load = [&](size_t first) HWY_ATTR {
+      if constexpr (kIsCompact) {
+        const auto nibble = static_cast<int>(index % kGroupsPerCompactLine);
+        const auto words = LoadItemLanes(item, index / kGroupsPerCompactLine * kGroupSize + first);
+        const auto shifted = hn::ShiftLeftSame(words, 12 - 4 * nibble);
+        if (!kIsDirection) return hn::ShiftRight<12>(shifted);
+        return nibble == 0 ? shifted : hn::And(shifted, hn::Set(FactorTag(), -0x1000));
+      } else {
+        const auto levels =
+            hn::PromoteTo(FactorTag(), LoadItemLanes(item, index * kGroupSize + first));
+        return kIsDirection ? hn::ShiftLeft<8>(levels) : levels;
+      }
     };
-    DSGD_RETURN_GROUP(load(part));
+    DSGD_RETURN_GROUP(load(part * 2 * kPartLanes));
   }
 
-  HWY_INLINE uint32_t LoadHeader(const std::byte* item) const {
-    const hn::CappedTag<int8_t, kGroupSize> tag;
-    const auto* const levels = reinterpret_cast<const int8_t*>(item) + GetPaddedRank() - kGroupSize;
+  HWY_INLINE static uint32_t LoadHeader(const std::byte* item) {
+    const hn::CappedTag<ItemLane, kGroupSize> tag;
+    const auto* const lanes = reinterpret_cast<const ItemLane*>(item);
     uint64_t header = 0;
     DSGD_UNROLL for (size_t first = 0; first < kGroupSize; first += hn::MaxLanes(tag)) {
-      header |= hn::BitsFromMask(tag, hn::TestBit(hn::LoadU(tag, levels + first), hn::Set(tag, 1)))
+      header |= hn::BitsFromMask(tag, hn::TestBit(hn::LoadU(tag, lanes + first), hn::Set(tag, 1)))
                 << first;
     }
     return static_cast<uint32_t>(header);
@@ -128,7 +155,8 @@ class BatchSolver {
     for (size_t slot = 0; slot < user_count; ++slot) {
       const std::byte* const item = items[slot];
       ProductAccumulator products;
-      DSGD_FOR_EACH_GROUP products.Add(LoadGroup(GetFactors(slot), index), LoadLevels(item, index));
+      DSGD_FOR_EACH_GROUP products.Add(LoadGroup(GetFactors(slot), index),
+                                       LoadLevels<false>(item, index));
       product_sums_[slot] = products.Finish();
       headers_[slot] = LoadHeader(item);
     }
@@ -145,12 +173,10 @@ class BatchSolver {
       const std::byte* const item = items[slot];
       std::byte* const user = GetFactors(slot);
       const Group coefficient = BroadcastCoefficient(coefficients_[slot]);
-      DSGD_FOR_EACH_GROUP {
-        Group direction = LoadLevels(item, index);
-        DSGD_UNROLL for (auto& part : direction.parts) part = hn::ShiftLeft<8>(part);
-        StoreGroup(AddGroups(LoadGroup(user, index), MultiplyGroups(direction, coefficient)), user,
-                   index);
-      }
+      // All loads precede the stores, so that a compact row is loaded once.
+      typename RowShape<kPaddedRank>::Groups steps;
+      DSGD_FOR_EACH_GROUP steps[index] = MultiplyGroups(LoadLevels<true>(item, index), coefficient);
+      DSGD_FOR_EACH_GROUP StoreGroup(AddGroups(LoadGroup(user, index), steps[index]), user, index);
     }
   }
 
@@ -190,7 +216,7 @@ class BatchSolver {
     const Floats step_size = step_weight / (set(1) + step_weight * gain);
 
     const Floats score = hn::ConvertTo(FloatTag(), SumEachVector(product_sums_ + first)) *
-                         (scale * to_floats(old_quantum));
+                         (scale * to_floats(old_quantum) * set(kIsCompact ? kCompactLevelUnit : 1));
     const Floats residual = hn::IfThenZeroElse(values < set(0), set(1)) - score;
     const Floats step = residual * step_size;
     add_to(squared_errors_, weight * residual * residual);
@@ -244,13 +270,18 @@ class BatchSolver {
   const UserBatches& batches_;
   const std::byte* const* const item_rows_;
   std::byte* const user_rows_;
-  size_t prefetched_count_ = 0;
+  size_t prefetched_play_count_ = 0;
+  size_t prefetched_user_count_ = 0;
 };
 
 void SolveUserBatchesOnTarget(const SolverParameters& parameters, const UserBatches& batches,
                               std::byte* user_rows) {
   VisitPaddedRank(parameters.rank, [&]<uint32_t kPaddedRank>() HWY_ATTR {
-    BatchSolver<kPaddedRank>(parameters, batches, user_rows).SolveBatches();
+    if (HasCompactItems(parameters)) {
+      BatchSolver<kPaddedRank, true>(parameters, batches, user_rows).SolveBatches();
+    } else {
+      BatchSolver<kPaddedRank, false>(parameters, batches, user_rows).SolveBatches();
+    }
   });
 }
 
