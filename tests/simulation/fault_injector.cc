@@ -49,13 +49,14 @@ void FaultInjector::Start() {
   }
 }
 
-void FaultInjector::Signal(Trigger trigger, const std::string& name) {
+void FaultInjector::Signal(Trigger trigger, const std::string& name, double weight) {
   const auto fault = std::ranges::find(pending_faults_, trigger, &FaultPlan::trigger);
   if (fault == pending_faults_.end()) return;
   // Events at workers are more frequent in a larger cluster.
   const double scale =
       name.starts_with("worker") ? 4.0 / static_cast<double>(cluster_.worker_names.size()) : 1;
-  if (!simulator_.DrawBool(kFiringProbabilities[static_cast<size_t>(trigger)] * scale)) return;
+  if (!simulator_.DrawBool(kFiringProbabilities[static_cast<size_t>(trigger)] * scale * weight))
+    return;
   const Duration max_delay =
       trigger >= Trigger::kLeaderChange
           ? 1500ms

@@ -30,7 +30,7 @@ class FaultInjector {
     pending_faults_.clear();
   }
   // `name` is the node at which the event occurred, and the most likely target.
-  void Signal(Trigger trigger, const std::string& name);
+  void Signal(Trigger trigger, const std::string& name, double weight = 1);
 
   // For scripts: faults that start now and end after `duration`. A crash keeps the disk.
   void CrashFor(const std::string& name, Duration duration);

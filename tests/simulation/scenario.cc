@@ -126,8 +126,13 @@ void AddFaults(Simulator& simulator, uint64_t seed, Scenario& scenario) {
   }
   if (seed >= kFirstPreemptionSeed && mode >= 10)
     kinds.insert(kinds.end(), 2, FaultKind::kPreemption);
+  scenario.targets_item_epochs = seed >= kFirstPlaysSeed && seed % 4 > 0;
+  if (scenario.targets_item_epochs && mode >= 10)
+    kinds.insert(kinds.end(), {FaultKind::kCrash, FaultKind::kPause, FaultKind::kDrain});
   for (uint64_t count = 1 + simulator.DrawInteger(20); count > 0; --count) {
     scenario.faults.push_back({DrawElement(simulator, kinds), DrawTrigger(simulator)});
+    if (scenario.targets_item_epochs && simulator.DrawBool(0.7))
+      scenario.faults.back().trigger = Trigger::kMidPass;
   }
 }
 

@@ -129,8 +129,9 @@ struct Scenario {
   std::vector<JobPlan> jobs;
   std::map<std::string, std::shared_ptr<const InputSource>> inputs;  // By path.
   std::vector<FaultPlan> faults;
-  bool truncates_rows = false;  // kRowBitFlip removes a byte from the parcel instead.
-  bool limits_failures = true;  // A fault waits while it would be a third overlapping failure.
+  bool targets_item_epochs = false;  // Only visits signal Trigger::kMidPass.
+  bool truncates_rows = false;       // kRowBitFlip removes a byte from the parcel instead.
+  bool limits_failures = true;       // A fault waits while it would be a third overlapping failure.
 };
 
 template <typename Values>

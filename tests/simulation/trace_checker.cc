@@ -193,7 +193,7 @@ void TraceChecker::ObserveProgress(const std::string& name, const ProgressEvent&
         name, order, *placement, event.segment,
         {event.pass, {event.finished_sub_epochs.begin(), event.finished_sub_epochs.end()}});
   }
-  faults_.Signal(Trigger::kMidPass, name);
+  if (!cluster_.scenario.targets_item_epochs) faults_.Signal(Trigger::kMidPass, name);
 }
 
 void TraceChecker::CheckLease(const std::string& name) {
@@ -216,7 +216,7 @@ void TraceChecker::ObserveVisit(const std::string& name, const VisitEvent& event
       run.started_sub_epochs,
       (run.passes.at(event.pass).trained_epoch - 1) * event.grid.size + event.end_position);
   CheckLease(name);
-  faults_.Signal(Trigger::kMidPass, name);
+  faults_.Signal(Trigger::kMidPass, name, cluster_.scenario.targets_item_epochs ? 20 : 4);
 }
 
 RepeatBounds TraceChecker::GetRepeatBounds(const std::string& job_id) {

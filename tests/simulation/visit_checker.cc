@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <functional>
 
-#include "protocol/column_ledger.h"
-
 namespace dsgd {
 namespace {
 
@@ -59,10 +57,9 @@ void VisitChecker::ObserveEvent(const std::string& name, const VisitEvent& event
     record_.Require(IsInSync(placement, segment, node), "P3: {} trains segment {} without its rows",
                     name, segment);
   }
-  const Visit& visit =
-      epoch.visits.emplace_back(Visit{node, event.generation, event.column, event.position,
-                                      event.end_position, event.audit_end_position});
-  if (visit.audit_end_position > visit.end_position) record_.CountPath("audited visit");
+  Visit& visit = epoch.visits.emplace_back(
+      Visit{node, event.generation, event.column, event.position, event.end_position});
+  if (event.audit_end_position > event.end_position) record_.CountPath("audited visit");
   CheckWindow(run, epoch, placement, node);
   for (auto later = epoch.generations.upper_bound(event.generation);
        later != epoch.generations.end(); ++later) {
@@ -98,7 +95,7 @@ void VisitChecker::CheckWindow(const RunOrder& run, Epoch& epoch, const Placemen
   }
   uint32_t block_count = 0;
   for (const Visit& visit : epoch.visits) {
-    if (visit.node == node && visit.generation >= first_generation &&
+    if (visit.node == node && !visit.is_lost && visit.generation >= first_generation &&
         visit.end_position > epoch.finished_positions[visit.column]) {
       block_count += visit.end_position - visit.position;
     }
@@ -156,29 +153,20 @@ void VisitChecker::ObserveCut(const RunOrder& run, const proto::visit::ColumnInv
                     failure_count, position, finished_position - 1, column);
     finished_position = position;
   }
-  uint64_t previous_cut_generation = 0;
-  for (const auto& [number, other] : epoch.generations) {
-    if (other.has_cut && number < cut.generation()) previous_cut_generation = number;
-  }
-  for (const Visit& visit : epoch.visits) {
-    // An earlier visit has been charged to an earlier cut, unless that cut had it.
-    const auto& previous = epoch.generations[previous_cut_generation].cut;
-    const auto kept = previous.find(visit.column);
-    if (visit.generation < cut.generation() &&
-        (visit.generation >= previous_cut_generation ||
-         (kept != previous.end() && visit.end_position <= kept->second))) {
+  for (Visit& visit : epoch.visits) {
+    if (visit.generation < cut.generation() && !visit.is_lost)
       CountLoss(epoch, visit, cut.generation());
-    }
   }
 }
 
-void VisitChecker::CountLoss(Epoch& epoch, const Visit& visit, uint64_t cut_generation) {
+void VisitChecker::CountLoss(Epoch& epoch, Visit& visit, uint64_t cut_generation) {
   Generation& generation = epoch.generations.at(cut_generation);
   const auto entry = generation.cut.find(visit.column);
   const uint32_t position =
       std::max(visit.position, entry == generation.cut.end() ? 0 : entry->second);
   if (visit.end_position <= position) return;
   record_.CountPath("lost visit");
+  visit.is_lost = true;
   generation.lost_block_count += visit.end_position - position;
   record_.Require(!generation.is_tolerated || generation.lost_block_count <= epoch.grid_size,
                   "P4: generation {} repeats {} blocks, with a grid size of {}", cut_generation,

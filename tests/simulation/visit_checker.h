@@ -39,7 +39,7 @@ class VisitChecker {
     uint32_t column = 0;
     uint32_t position = 0;
     uint32_t end_position = 0;
-    uint32_t audit_end_position = 0;
+    bool is_lost = false;  // A cut lacks it.
   };
 
   struct Generation {
@@ -67,7 +67,7 @@ class VisitChecker {
                   uint32_t position);
   void CheckWindow(const RunOrder& run, Epoch& epoch, const Placement& placement, uint32_t node);
   // Charges `visit` to the first cut after its generation, if that lacks it.
-  void CountLoss(Epoch& epoch, const Visit& visit, uint64_t cut_generation);
+  void CountLoss(Epoch& epoch, Visit& visit, uint64_t cut_generation);
 
   const SimulatedCluster& cluster_;
   const StoreHistory& history_;

@@ -18,12 +18,13 @@ bool HasFinishedItsVisits(const Placement& current, const WorkerView& workers, u
 
 // A retiring node trains the segments that no staying one has.
 bool MayTrain(const Placement& current, uint32_t node) {
-  return std::ranges::any_of(std::views::iota(0, current.segments_size()), [&](int segment) {
-    return IsInSync(current, segment, node) &&
-           std::ranges::none_of(ListActiveNodes(current, segment), [&](uint32_t other) {
-             return IsInSync(current, segment, other) && !IsRetiring(current, other);
-           });
-  });
+  return IsRetiring(current, node) &&
+         std::ranges::any_of(std::views::iota(0, current.segments_size()), [&](int segment) {
+           return IsInSync(current, segment, node) &&
+                  std::ranges::none_of(ListActiveNodes(current, segment), [&](uint32_t other) {
+                    return IsInSync(current, segment, other) && !IsRetiring(current, other);
+                  });
+         });
 }
 
 // Returns whether the node has a replica that it can keep.
@@ -64,10 +65,12 @@ std::set<std::string> PlanVisitHandover(const Placement& current, const WorkerVi
     const proto::job::Node& worker = GetNode(current, node);
     if (workers.GetHealth(worker) > NodeHealth::kRetiring) continue;
     const bool is_finished = HasFinishedItsVisits(current, workers, node);
-    if (!is_finished && workers.IsLeaving(worker) && plan.unreachable_segments.empty())
+    const bool may_train = MayTrain(current, node);
+    // Whether the last trainer of a segment waits for a replacement is up to PlanSegmentHandover.
+    if (!is_finished && !may_train && workers.IsLeaving(worker) &&
+        plan.unreachable_segments.empty())
       awaited_workers.insert(worker.name());
-    if (!std::ranges::binary_search(next_participants, node) &&
-        (!is_finished || MayTrain(current, node)) &&
+    if (!std::ranges::binary_search(next_participants, node) && (!is_finished || may_train) &&
         KeepReplicas(current, workers, node, plan.next)) {
       retiring_nodes.insert(node);
     }

@@ -34,9 +34,10 @@ size_t VisitPlanner::GetMaxRunningCount() const {
   return std::clamp<size_t>(window_visit_count_ / 3, 2, parameters_.thread_count + 1);
 }
 
-uint32_t VisitPlanner::GetMaxActiveCount(uint32_t segment) const {
-  // A column that is away is in the windows of its last two trainers.
-  const uint32_t mean_count = window_visit_count_ / 2 + 1;
+uint32_t VisitPlanner::GetMaxActiveCount(uint32_t segment, const PeerLoads& loads) const {
+  // A column that is away is in the windows of its last two trainers. Further ones keep the threads
+  // busy, but need witnesses.
+  const uint32_t mean_count = window_visit_count_ / 2 + (loads.IsComputeBound() ? 2 : 0);
   const Grid& grid = parameters_.grid;
   return std::max(
       1U,
@@ -86,12 +87,13 @@ void VisitPlanner::PlanVisit(Visit& visit) const {
 uint32_t VisitPlanner::SelectTrainer(uint32_t column, uint32_t position, bool is_audited,
                                      const ColumnHolders& holders, const PeerLoads& loads) const {
   const uint32_t segment = GetSegment(column, position);
-  // A short detour costs bytes, so a trainer is bypassed only if it has a backlog.
-  const uint32_t tolerated_backlog = std::max(1U, window_visit_count_ / 3);
+  // A shorter visit costs bytes, so a trainer is bypassed only if it has a backlog.
+  const uint32_t tolerated_backlog =
+      loads.IsComputeBound() ? window_visit_count_ / 3 : window_visit_count_ / 2;
   const auto rank_trainer = [&](uint32_t node) {
     const PeerLoads::Peer peer = loads.GetPeer(node);
     const uint32_t backlog =
-        peer.unstarted_count - std::min(peer.unstarted_count, peer.undelivered_count);
+        peer.untrained_count - std::min(peer.untrained_count, peer.undelivered_count);
     // With the latest holders, the trainer should finish their visits without a witness.
     std::vector<uint32_t> nodes = {node};
     for (const ColumnHolder& holder : holders | std::views::take(parameters_.copy_count - 1)) {
@@ -101,7 +103,7 @@ uint32_t VisitPlanner::SelectTrainer(uint32_t column, uint32_t position, bool is
                       is_audited && node == parameters_.local_node, rule_.IsRetiring(node),
                       loads.stalled_nodes.contains(node), std::max(backlog, tolerated_backlog),
                       rule_.MeasureDeficit(nodes), -int64_t{GetReach(node, column, position)},
-                      peer.unstarted_count);
+                      peer.untrained_count);
   };
   return std::ranges::min(ListActiveNodes(*placement_, segment), {}, rank_trainer);
 }

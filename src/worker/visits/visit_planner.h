@@ -8,6 +8,7 @@
 #include <set>
 #include <vector>
 
+#include "base/event_loop.h"
 #include "engine/grid.h"
 #include "engine/visit_task.h"
 #include "worker/visits/copy_rule.h"
@@ -24,11 +25,11 @@ struct VisitParameters {
   uint64_t seed = 0;
 };
 
-// What a worker knows about the load of its peers.
+// What a worker knows about its own load and that of its peers.
 struct PeerLoads {
   struct Peer {
     uint32_t undelivered_count = 0;  // Of the states that it was sent.
-    uint32_t unstarted_count = 0;    // Of the columns that it was sent to train.
+    uint32_t untrained_count = 0;    // Of the columns that it was sent to train.
   };
 
   Peer GetPeer(uint32_t node) const {
@@ -36,8 +37,14 @@ struct PeerLoads {
     return peer == peers.end() ? Peer() : peer->second;
   }
 
+  bool IsComputeBound() const { return has_receipt && compute_time > link_time; }
+
   std::map<uint32_t, Peer> peers;
   std::set<uint32_t> stalled_nodes;  // They acknowledge nothing.
+  // The times for which this worker has had a running visit, and an undelivered state.
+  Duration compute_time{};
+  Duration link_time{};
+  bool has_receipt = false;  // Before the first, link_time says nothing.
 };
 
 // One instance serves one generation.
@@ -52,7 +59,7 @@ class VisitPlanner {
   uint32_t GetWindow() const { return window_; }
   size_t GetMaxRunningCount() const;
   // Returns how many of the home columns of `segment` may be away at a time.
-  uint32_t GetMaxActiveCount(uint32_t segment) const;
+  uint32_t GetMaxActiveCount(uint32_t segment, const PeerLoads& loads) const;
 
   uint32_t GetSegment(uint32_t column, uint32_t position) const;
   // Returns the position up to which `node` can train the column in one visit.

@@ -94,7 +94,7 @@ void VisitProtocol::ResumeColumn(uint32_t index) {
 void VisitProtocol::AdmitColumns(uint32_t segment) {
   Home& home = homes_.at(segment);
   while (!home.waiting_columns.empty() &&
-         home.active_count < planner_->GetMaxActiveCount(segment)) {
+         home.active_count < planner_->GetMaxActiveCount(segment, loads_)) {
     const uint32_t index = home.waiting_columns.front();
     home.waiting_columns.pop_front();
     ++home.active_count;
@@ -115,34 +115,36 @@ std::optional<Visit> VisitProtocol::StartVisit() {
     return std::nullopt;
   }
   queue_.pop_front();
-  running_[queued.column] = planner_->GetPlacement().generation();
+  running_[queued.column] = {static_cast<uint32_t>(planner_->GetPlacement().generation()),
+                             queued.sender};
   if (block_count > 0) unfinished_.push_back({queued.column, visit.end_position, block_count});
   unfinished_block_count_ += block_count;
   column.started_position = visit.end_position;
-  if (queued.sender == parameters_.local_node) {
-    --loads_.peers[queued.sender].unstarted_count;
-  } else {
-    NotifyNode(queued.sender, queued.column);
-    proto::visit::VisitMessage& message = messages_[queued.sender].message;
-    message.set_started_visit_count(message.started_visit_count() + 1);
-  }
+  NotifyNode(queued.sender, queued.column);
   return visit;
 }
 
 void VisitProtocol::FinishVisit(uint32_t column, VisitOutput output) {
-  const auto generation = static_cast<uint32_t>(running_.extract(column).mapped());
+  const auto [generation, sender] = running_.extract(column).mapped();
   ColumnState& state = output.state;
   if (state.position > columns_[column].state.position) {
     state.visits.insert(state.visits.end(), {state.position, parameters_.local_node, generation});
     StoreState(column, std::move(state));
   }
   if (!has_cut_) return;
+  if (sender == parameters_.local_node) {
+    --loads_.peers[sender].untrained_count;
+  } else {
+    proto::visit::VisitMessage& message = messages_[sender].message;
+    message.set_trained_column_count(message.trained_column_count() + 1);
+  }
   const ColumnHolders earlier_holders = columns_[column].holders;
   UpdateFinishedPosition(column);
   for (const ColumnHolder& holder : earlier_holders) {
     if (holder.position < columns_[column].finished_position) NotifyNode(holder.node, column);
   }
   RouteColumn(column, output.audit);
+  for (const auto& [segment, home] : homes_) AdmitColumns(segment);
 }
 
 void VisitProtocol::RouteColumn(uint32_t index, const std::optional<VisitAudit>& audit) {
@@ -157,7 +159,7 @@ void VisitProtocol::RouteColumn(uint32_t index, const std::optional<VisitAudit>&
   }
   const uint32_t trainer =
       planner_->SelectTrainer(index, position, audit.has_value(), column.holders, loads_);
-  ++loads_.peers[trainer].unstarted_count;
+  ++loads_.peers[trainer].untrained_count;
   if (trainer == parameters_.local_node) return queue_.push_back({index, trainer});
   proto::visit::ColumnState& message = SendState(trainer, index);
   message.set_is_for_trainer(true);
@@ -171,6 +173,12 @@ void VisitProtocol::RouteColumn(uint32_t index, const std::optional<VisitAudit>&
 bool VisitProtocol::HasUndeliveredStates() const {
   return std::ranges::any_of(loads_.peers,
                              [](const auto& peer) { return peer.second.undelivered_count > 0; });
+}
+
+void VisitProtocol::AdvanceTime(TimePoint now) {
+  const Duration elapsed = now - std::exchange(time_, now);
+  if (!running_.empty()) loads_.compute_time += elapsed;
+  if (HasUndeliveredStates()) loads_.link_time += elapsed;
 }
 
 void VisitProtocol::SetStalledNodes(std::set<uint32_t> nodes) {
@@ -240,10 +248,11 @@ void VisitProtocol::Receive(uint32_t sender, VisitBatch batch) {
                kSubject, "sender");
   RequireValid(std::cmp_equal(message.states_size(), batch.attachments.size()) &&
                    message.received_state_count() <= peer.undelivered_count &&
-                   message.started_visit_count() <= peer.unstarted_count,
+                   message.trained_column_count() <= peer.untrained_count,
                kSubject, "count");
   peer.undelivered_count -= message.received_state_count();
-  peer.unstarted_count -= message.started_visit_count();
+  loads_.has_receipt |= message.received_state_count() > 0;
+  peer.untrained_count -= message.trained_column_count();
   for (const proto::visit::ColumnHolders& notice : message.notices()) MergeHolders(notice);
   for (auto packed = batch.attachments.begin(); const auto& state : message.states()) {
     ReceiveState(sender, state, std::move(*packed++));

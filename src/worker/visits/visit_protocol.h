@@ -45,6 +45,8 @@ class VisitProtocol {
 
   // Takes a message of the current generation, in any order, after SetCut. Throws kCorruption.
   void Receive(uint32_t sender, VisitBatch batch);
+  // Call it before each other call that follows a wait. The time affects only choices.
+  void AdvanceTime(TimePoint now);
   // Columns and copies avoid these nodes.
   void SetStalledNodes(std::set<uint32_t> nodes);
 
@@ -81,6 +83,11 @@ class VisitProtocol {
     std::optional<VisitAudit> audit;
   };
 
+  struct RunningVisit {
+    uint32_t generation = 0;
+    uint32_t sender = 0;
+  };
+
   struct UnfinishedVisit {
     uint32_t column = 0;
     uint32_t end_position = 0;
@@ -110,9 +117,10 @@ class VisitProtocol {
   const VisitParameters parameters_;
   const std::function<void(uint32_t, const ColumnState&)> on_stored_;
   std::vector<Column> columns_;
-  std::map<uint32_t, uint64_t> running_;     // By column: the generation of its visit.
-  std::vector<UnfinishedVisit> unfinished_;  // Of all generations, the oldest first.
+  std::map<uint32_t, RunningVisit> running_;  // By column.
+  std::vector<UnfinishedVisit> unfinished_;   // Of all generations, the oldest first.
   uint32_t unfinished_block_count_ = 0;
+  TimePoint time_;
 
   // The current generation.
   std::optional<VisitPlanner> planner_;

@@ -34,7 +34,10 @@ void VisitRunner::Poll(const std::shared_ptr<const Placement>& placement,
       grid != nullptr && !active_segments_.empty()) {
     StartEpoch(*pass, *grid);
   }
-  if (epoch_) ExchangeInventory();
+  if (epoch_) {
+    epoch_->protocol->AdvanceTime(context_.loop.GetTime());
+    ExchangeInventory();
+  }
   DeliverMessages(pass);
   if (!epoch_) return;
 
@@ -136,6 +139,7 @@ void VisitRunner::StartVisit(Visit visit, const LentSegments& segments) {
   };
   const auto finish = [this, column, output](const std::optional<Error>& error) {
     if (error) return context_.on_failed(*error);
+    epoch_->protocol->AdvanceTime(context_.loop.GetTime());
     epoch_->protocol->FinishVisit(column, std::move(*output));
     context_.request_poll();
   };
@@ -165,7 +169,8 @@ void VisitRunner::SendMessages() {
     PeerBatch states{.attachments = std::move(batch.attachments)};
     states.message.mutable_visits()->set_pass(epoch_->pass);
     states.message.mutable_visits()->mutable_states()->Swap(batch.message.mutable_states());
-    if (!batch.message.notices().empty() || batch.message.received_state_count() > 0) {
+    if (!batch.message.notices().empty() || batch.message.received_state_count() > 0 ||
+        batch.message.trained_column_count() > 0) {
       PeerBatch notices;
       *notices.message.mutable_visits() = std::move(batch.message);
       send_(node, Channel::kProgress, std::move(notices));
