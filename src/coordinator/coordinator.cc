@@ -113,11 +113,16 @@ class Coordinator::State {
       return jobs.DescribeJob(job_id);
     });
     if (std::holds_alternative<Error>(result)) return Deliver(std::move(reply), std::move(result));
-    context.store.ReadPrefix(
-        GetLedgerPrefix(job_id),
-        scope_.Bind([this, reply = std::move(reply)](const KeyValueMap& entries) {
-          Respond(reply, [&] { return DescribeLedger(entries); });
-        }));
+    context.store.ReadPrefix(GetLedgerPrefix(job_id), scope_.Bind([this, reply = std::move(reply)](
+                                                                      const KeyValueMap& entries) {
+      const auto ledger = std::make_shared<CoordinatorResult>();
+      RunInBackground(
+          context.executor, context.loop,
+          [ledger, entries] { *ledger = CaptureResult([&] { return DescribeLedger(entries); }); },
+          scope_.Bind([this, reply, ledger](const std::optional<Error>&) {
+            Deliver(reply, std::move(*ledger));
+          }));
+    }));
   }
 
   void AddWaiter(const std::string& job_id, uint64_t revision, Duration timeout, Reply reply) {

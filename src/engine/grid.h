@@ -42,6 +42,13 @@ struct Grid {
     return count;
   }
 
+  // Returns the sub-epoch at which `column` leaves the segment that it visits in `sub_epoch`, or
+  // `size` if the epoch ends first.
+  uint32_t GetSegmentEnd(uint32_t column, uint32_t sub_epoch) const {
+    const uint32_t stripe = (column + sub_epoch) % size;
+    return std::min(size, sub_epoch + GetFirstStripe(GetSegment(stripe) + 1) - stripe);
+  }
+
   // Returns the sub-epochs from the last stripe of `source` to the first stripe of `destination`.
   uint32_t GetSubEpochGap(uint32_t source, uint32_t destination) const {
     return (GetFirstStripe(destination) + size - GetFirstStripe(source + 1)) % size + 1;

@@ -6,10 +6,10 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <vector>
 
 #include "base/buffer.h"
 #include "base/executor.h"
+#include "engine/column_ledger.h"
 #include "engine/lent_segment.h"
 
 namespace dsgd {
@@ -20,7 +20,7 @@ struct ColumnState {
   Buffer packed;        // Empty at position 0, which the replicas of its home have.
   uint64_t digest = 0;  // Of `packed`.
   uint64_t rating_count = 0;
-  std::vector<uint32_t> visits;  // As in proto::visit::ColumnState.
+  ColumnLedger ledger;
 };
 
 // What another worker has computed for the stripes before `end_position`.

@@ -581,8 +581,7 @@ void TraceChecker::CheckEpoch(const proto::run::EpochRecord& epoch, uint32_t pas
                   "P3: epoch {} is not that of pass {}", epoch.epoch(), pass);
   record_.Require(runs_[order].passes.at(pass).initialization_pass == epoch.initialization_pass(),
                   "P3: initialization pass {} is not pass {}", epoch.initialization_pass(), pass);
-  const bool has_visits = visits_.HasEpoch(order, pass);
-  if (has_visits) {
+  if (visits_.HasEpoch(order, pass)) {
     visits_.CheckLedger(order, pass, epoch);
     for (const uint32_t node : ListParticipants(placement)) {
       uint32_t& count =
@@ -601,7 +600,6 @@ void TraceChecker::CheckEpoch(const proto::run::EpochRecord& epoch, uint32_t pas
                       "P3: epoch {} commits before {} has finished it", epoch.epoch(),
                       GetNode(placement, node).name());
     }
-    if (has_visits) continue;
     if (entry.owners_size() > 1) record_.CountPath("ledger entry with several owners");
     uint64_t generation = 0;
     for (const proto::job::OwnerSpan& span : entry.owners()) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <functional>
 
+#include "coordinator/run/ledger.h"
+
 namespace dsgd {
 namespace {
 
@@ -186,17 +188,17 @@ void VisitChecker::CheckLedger(const RunOrder& run, uint32_t pass,
     visits.insert({visit.column, visit.position, visit.end_position, visit.node, visit.generation});
   }
   for (const proto::job::StripeEntry& entry : record.stripes()) {
-    const auto& spans = entry.owners();
-    record_.Require(!spans.empty() && spans[0].first_sub_epoch() == 0,
-                    "P3: the ledger lacks the first trainer of column {}", entry.stripe());
-    for (int index = 0; index < spans.size(); ++index) {
-      const uint32_t end_position =
-          index + 1 < spans.size() ? spans[index + 1].first_sub_epoch() : epoch.grid_size;
-      record_.Require(visits.contains({entry.stripe(), spans[index].first_sub_epoch(), end_position,
-                                       spans[index].node(), spans[index].generation()}),
+    const ColumnLedger ledger = ListVisits(record, entry);
+    uint32_t position = 0;
+    for (const LedgerVisit& visit : ledger) {
+      record_.Require(visits.contains({entry.stripe(), position, visit.end_position, visit.node,
+                                       visit.generation}),
                       "P3: the ledger names a visit of column {} that never ran", entry.stripe());
+      position = visit.end_position;
     }
-    if (!spans.empty() && spans.begin()->generation() != spans.rbegin()->generation())
+    record_.Require(position == epoch.grid_size, "P3: the ledger has {} blocks of column {}",
+                    position, entry.stripe());
+    if (position > 0 && ledger.front().generation != ledger.back().generation)
       record_.CountPath("column trained in several generations");
   }
   record_.CountPath("item epoch with visits");

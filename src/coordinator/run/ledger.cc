@@ -1,9 +1,12 @@
 #include "coordinator/run/ledger.h"
 
+#include <algorithm>
+#include <memory>
 #include <nlohmann/json.hpp>
 #include <utility>
 
 #include "base/proto.h"
+#include "base/validation.h"
 #include "coordinator/run/job_run.h"
 
 namespace dsgd {
@@ -29,12 +32,29 @@ Json DescribeStripe(const proto::run::EpochRecord& record, const proto::job::Str
           {"owners", std::move(owners)}};
 }
 
+// A large job has 100,000 visits per epoch, so they are arrays and not objects.
+Json DescribeVisits(const proto::run::EpochRecord& record, const proto::job::StripeEntry& entry) {
+  Json workers = Json::array();
+  Json generations = Json::array();
+  Json sub_epoch_counts = Json::array();
+  for (uint32_t position = 0; const LedgerVisit& visit : ListVisits(record, entry)) {
+    workers.push_back(record.node_names().at(visit.node));
+    generations.push_back(visit.generation);
+    sub_epoch_counts.push_back(visit.end_position - position);
+    position = visit.end_position;
+  }
+  return {{"workers", std::move(workers)},
+          {"generations", std::move(generations)},
+          {"sub_epoch_counts", std::move(sub_epoch_counts)}};
+}
+
 Json DescribeEpoch(const proto::run::EpochRecord& record) {
   Json stripes = Json::array();
   uint64_t block_count = 0;
   uint64_t rating_count = 0;
   for (const proto::job::StripeEntry& entry : record.stripes()) {
     stripes.push_back(DescribeStripe(record, entry));
+    if (!entry.visits().empty()) stripes.back()["visits"] = DescribeVisits(record, entry);
     block_count += entry.block_count();
     rating_count += entry.rating_count();
   }
@@ -80,6 +100,19 @@ std::string AuditEpoch(const proto::run::EpochRecord& record, const DatasetSumma
   if (stripe_count == summary.grid_size && rating_count == summary.training_count) return "";
   return fmt::format("{} of {} stripes trained {} of {} ratings", stripe_count, summary.grid_size,
                      rating_count, summary.training_count);
+}
+
+ColumnLedger ListVisits(const proto::run::EpochRecord& record,
+                        const proto::job::StripeEntry& entry) {
+  const auto& first_stripes = record.first_stripes();
+  RequireValid(first_stripes.size() > 1 && first_stripes[0] == 0 &&
+                   std::ranges::is_sorted(first_stripes) &&
+                   entry.stripe() < *first_stripes.rbegin(),
+               "the ledger", "grid");
+  const Grid grid{
+      *first_stripes.rbegin(), static_cast<uint32_t>(first_stripes.size() - 1),
+      std::make_shared<std::vector<uint32_t>>(first_stripes.begin(), first_stripes.end())};
+  return DecodeColumnLedger(grid, entry.stripe(), record.node_names_size(), entry.visits());
 }
 
 std::string GetLedgerPrefix(const std::string& job_id) {

@@ -6,6 +6,7 @@
 
 #include "base/json.h"
 #include "coordinator/run/run_state.pb.h"
+#include "engine/column_ledger.h"
 #include "model/dataset.h"
 
 namespace dsgd {
@@ -15,6 +16,10 @@ inline constexpr uint32_t kRunFormatVersion = 6;
 // Returns what is wrong, or nothing if every stripe trained every column once and the ratings add
 // up to the dataset's.
 std::string AuditEpoch(const proto::run::EpochRecord& record, const DatasetSummary& summary);
+
+// Returns the visits of the home column of `entry`, which is in `record`. Throws kCorruption.
+ColumnLedger ListVisits(const proto::run::EpochRecord& record,
+                        const proto::job::StripeEntry& entry);
 
 std::string GetLedgerKey(const std::string& job_id, uint32_t epoch);
 std::string GetInitializationLedgerKey(const std::string& job_id, uint32_t initialization_pass);

@@ -53,8 +53,17 @@ std::optional<PassOutcome> PassBarrier::GetOutcome(const Placement& placement,
                       GetNode(placement, owner).name(), GetNode(placement, node).name(), pass);
     }
     record.set_agreeing_replica_count(std::min(record.agreeing_replica_count(), replica_count));
+    record.add_first_stripes(record.stripes_size());
     record.mutable_stripes()->MergeFrom(owner_entry.report.stripes());
     if (IsRelayRoot(segment)) outcome.statistics.push_back(owner_entry.statistics);
+  }
+  record.add_first_stripes(record.stripes_size());
+  if (std::ranges::any_of(record.stripes(), &proto::job::StripeEntry::visits_size)) {
+    for (uint32_t node = 0; std::cmp_less(node, placement.nodes_size()); ++node) {
+      (*record.mutable_node_names())[node] = GetNode(placement, node).name();
+    }
+  } else {
+    record.clear_first_stripes();
   }
   for (const auto& entry : record.stripes()) {
     for (const auto& span : entry.owners()) {

@@ -307,13 +307,12 @@ void Replica::ReleaseUnneededData(const PassSpec& next) {
 }
 
 void Replica::ReturnColumn(uint32_t index, Buffer packed, const proto::job::StripeEntry& entry) {
-  *ledger_[index].mutable_owners() = entry.owners();
+  *ledger_[index].mutable_visits() = entry.visits();
   engine_->ReturnColumn(index, {std::move(packed), entry.block_count(),
                                 entry.distinct_column_count(), entry.rating_count()});
 }
 
 void Replica::RecordOwner() {
-  if (schedule_ == PassSchedule::kVisits) return;
   const uint32_t owner = GetOwner(*placement_, data_->segment);
   for (size_t index = 0; pass_ && index < ledger_.size(); ++index) {
     auto& spans = *ledger_[index].mutable_owners();

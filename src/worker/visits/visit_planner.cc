@@ -48,16 +48,10 @@ uint32_t VisitPlanner::GetSegment(uint32_t column, uint32_t position) const {
   return parameters_.grid.GetSegment((column + position) % parameters_.grid.size);
 }
 
-uint32_t VisitPlanner::GetSegmentEnd(uint32_t column, uint32_t position) const {
-  const Grid& grid = parameters_.grid;
-  const uint32_t stripe = (column + position) % grid.size;
-  return std::min(grid.size, position + grid.GetFirstStripe(grid.GetSegment(stripe) + 1) - stripe);
-}
-
 uint32_t VisitPlanner::GetReach(uint32_t node, uint32_t column, uint32_t position) const {
   const uint32_t limit = std::min(parameters_.grid.size, position + max_visit_length_);
   while (position < limit && IsInSync(*placement_, GetSegment(column, position), node)) {
-    position = GetSegmentEnd(column, position);
+    position = parameters_.grid.GetSegmentEnd(column, position);
   }
   return std::min(position, limit);
 }
@@ -77,11 +71,12 @@ void VisitPlanner::PlanVisit(Visit& visit) const {
   const uint32_t reach = GetReach(parameters_.local_node, column, visit.input.position);
   uint32_t end = visit.expected ? visit.expected->end_position : visit.input.position;
   while (end < reach && !IsAudited(column, GetSegment(column, end))) {
-    end = std::min(reach, GetSegmentEnd(column, end));
+    end = std::min(reach, parameters_.grid.GetSegmentEnd(column, end));
   }
   visit.end_position = end;
   visit.audit_end_position =
-      end < reach ? std::min(GetSegmentEnd(column, end), end + max_visit_length_) : end;
+      end < reach ? std::min(parameters_.grid.GetSegmentEnd(column, end), end + max_visit_length_)
+                  : end;
 }
 
 uint32_t VisitPlanner::SelectTrainer(uint32_t column, uint32_t position, bool is_audited,

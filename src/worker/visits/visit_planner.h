@@ -77,7 +77,6 @@ class VisitPlanner {
   std::optional<uint32_t> SelectWitness(std::vector<uint32_t> nodes, const PeerLoads& loads) const;
 
  private:
-  uint32_t GetSegmentEnd(uint32_t column, uint32_t position) const;
   bool IsAudited(uint32_t column, uint32_t segment) const;
 
   const VisitParameters parameters_;

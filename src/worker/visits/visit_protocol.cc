@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/validation.h"
-#include "protocol/column_ledger.h"
 
 namespace dsgd {
 namespace {
@@ -128,7 +127,7 @@ void VisitProtocol::FinishVisit(uint32_t column, VisitOutput output) {
   const auto [generation, sender] = running_.extract(column).mapped();
   ColumnState& state = output.state;
   if (state.position > columns_[column].state.position) {
-    state.visits.insert(state.visits.end(), {state.position, parameters_.local_node, generation});
+    state.ledger.push_back({state.position, parameters_.local_node, generation});
     StoreState(column, std::move(state));
   }
   if (!has_cut_) return;
@@ -233,7 +232,8 @@ proto::visit::ColumnState& VisitProtocol::SendState(uint32_t node, uint32_t inde
   message.set_position(state.position);
   message.set_digest(state.digest);
   message.set_rating_count(state.rating_count);
-  message.mutable_visits()->Assign(state.visits.begin(), state.visits.end());
+  const std::vector<int32_t> ledger = EncodeColumnLedger(parameters_.grid, index, state.ledger);
+  message.mutable_ledger()->Assign(ledger.begin(), ledger.end());
   batch.attachments.push_back(
       GetHolderPosition(column.holders, node) < state.position ? state.packed : Buffer());
   AddHolder(column.sent, {node, state.position});
@@ -263,15 +263,11 @@ void VisitProtocol::ReceiveState(uint32_t sender, const proto::visit::ColumnStat
                                  Buffer packed) {
   const uint32_t index = MergeHolders(message.holders());
   const Column& column = columns_[index];
-  ColumnState state{message.position(),
-                    std::move(packed),
-                    message.digest(),
-                    message.rating_count(),
-                    {message.visits().begin(), message.visits().end()}};
-  RequireValid(
-      state.position <= parameters_.grid.size &&
-          IsValidColumnLedger(state.visits, state.position, planner_->GetPlacement().nodes_size()),
-      kSubject, "ledger");
+  ColumnState state{message.position(), std::move(packed), message.digest(), message.rating_count(),
+                    DecodeColumnLedger(parameters_.grid, index,
+                                       planner_->GetPlacement().nodes_size(), message.ledger())};
+  RequireValid(state.position == (state.ledger.empty() ? 0 : state.ledger.back().end_position),
+               kSubject, "position");
   if (state.position > column.state.position && state.position >= column.finished_position) {
     RequireValid(!state.packed.empty() && !running_.contains(index), kSubject, "state");
     StoreState(index, std::move(state));

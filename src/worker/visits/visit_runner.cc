@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/column_ledger.h"
-
 namespace dsgd {
 namespace {
 
@@ -12,6 +10,22 @@ using namespace std::chrono_literals;
 
 // A peer that acknowledges nothing for this long is bypassed. A mistake costs only a few copies.
 constexpr Duration kBypassTimeout = 150ms;
+
+// The ledgers of an epoch must fit into one value of etcd, at up to 2 bytes for most numbers.
+constexpr size_t kMaxLedgerValueCount = 3'000'000;
+
+proto::job::StripeEntry DescribeColumn(const Grid& grid, uint32_t column,
+                                       const ColumnState& state) {
+  proto::job::StripeEntry entry;
+  // The visits of a ledger are consecutive, so their stripes are distinct.
+  entry.set_block_count(state.ledger.back().end_position);
+  entry.set_distinct_column_count(entry.block_count());
+  entry.set_rating_count(state.rating_count);
+  const std::vector<int32_t> values = EncodeColumnLedger(grid, column, state.ledger);
+  if (values.size() <= kMaxLedgerValueCount / grid.size)
+    entry.mutable_visits()->Assign(values.begin(), values.end());
+  return entry;
+}
 
 }  // namespace
 
@@ -157,9 +171,7 @@ void VisitRunner::ReturnColumns(Replica& replica) {
     if (index >= lent->stripes.size() || lent->stripes[index].is_solved) continue;
     const ColumnState& state = epoch_->protocol->GetState(column);
     VerifyColumn(column, state);
-    proto::job::StripeEntry entry = DescribeColumnLedger(state.visits);
-    entry.set_rating_count(state.rating_count);
-    replica.ReturnColumn(index, state.packed, entry);
+    replica.ReturnColumn(index, state.packed, DescribeColumn(epoch_->grid, column, state));
   }
 }
 
