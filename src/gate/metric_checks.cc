@@ -112,6 +112,40 @@ GateCheck CheckMetricDrop(const QualityGate& gate, double value, uint64_t user_c
                   gate.recent_metrics.size()));
 }
 
+// The items of a sampled holdout learn the newest rows from other users, also if those have wrong
+// ids, so its metric may not drop. The version has never seen them, so its metric does.
+GateCheck CheckNewestRows(const QualityGate& gate, const DatasetSummary& dataset,
+                          const std::optional<ModelComparison>& paired) {
+  // A version's metric falls with its age. Times may be dates, so this allows for one missed night.
+  constexpr RowTime kMaxAge = 2 * kMicrosecondsPerDay;
+  constexpr double kDefaultExpectedShare = 0.9;
+  GateCheck check{.name = "newest_rows", .threshold = kMaxMetricDrop};
+  if (!gate.previous) return SkipCheck(check, kNoVersionReason);
+  const uint64_t version = gate.previous->number;
+  const ModelMetadata& previous = gate.previous->metadata;
+  if (!paired || paired->validation_user_count == 0 || gate.recent_metrics.empty())
+    return SkipCheck(check, fmt::format("version {} has no comparable metric", version));
+  if (dataset.first_validation_time && previous.dataset.last_row_time &&
+      *dataset.first_validation_time - *previous.dataset.last_row_time > kMaxAge) {
+    return SkipCheck(check, fmt::format("the rows of version {} are over 2 days older", version));
+  }
+  // How much a job gains from the other users depends on the log, so the version's gain is used.
+  const char* name = GetGatedMetricName(gate.options.objective);
+  double share = kDefaultExpectedShare;
+  if (const TrainingProgress& metrics = previous.metrics; metrics.previous_version_ndcg) {
+    share = std::min(1.0, *metrics.previous_version_ndcg /
+                              std::max(metrics.validation.at(name), kMinReferenceMetric));
+  }
+  const double expected = share * ComputeMetricMedian(gate.recent_metrics);
+  check.threshold = GetMaxDrop(
+      gate, BoundMetricNoise(gate.options.objective, expected, paired->validation_user_count));
+  return DecideCheck(
+      check, ComputeRelativeLoss(gate.options.objective, paired->previous_validation, expected),
+      fmt::format("version {} has {} {:.6g} on this job's validation rows instead of about {:.6g}; "
+                  "check the newest rows of the input",
+                  version, name, paired->previous_validation, expected));
+}
+
 // Ratings on a reversed or shifted scale keep their pairs and the new model's RMSE. The version's
 // RMSE shows them, since unlike an NDCG it hardly changes with the version's age.
 GateCheck CheckRatingScale(const QualityGate& gate, const ModelComparison& paired) {
@@ -208,6 +242,8 @@ void AddMetricChecks(const QualityGate& gate, const DatasetSummary& dataset,
   if (gate.limits.max_regression) {
     checks.push_back(CheckRegression(gate, dataset, comparison));
     checks.push_back(CheckMetricDrop(gate, value, user_count));
+    if (dataset.holdout_user_fraction > 0)
+      checks.push_back(CheckNewestRows(gate, dataset, comparison));
     if (has_compared_ratings) checks.push_back(CheckRatingScale(gate, *comparison));
   }
   if (gate.limits.threshold) checks.push_back(CheckThreshold(gate, value));

@@ -58,6 +58,9 @@ ModelComparison Summarize(const TrainingOptions& options, const schema::Comparis
                          .regression_standard_error = ComputeStandardError(state.difference()),
                          .known_pair_count = state.known_pair_count(),
                          .uses_compared_pairs = state.uses_compared_pairs()};
+  result.validation_user_count = state.previous_validation().user_count();
+  if (result.validation_user_count > 0)
+    result.previous_validation = GetRatio(state.previous_validation());
   if (IsComparedByRanking(options)) return result;
   // From mean squared errors to their roots.
   result.value = std::sqrt(result.value);
@@ -95,11 +98,17 @@ void AddScores(const TrainingOptions& options, const DatasetSummary& summary,
   }
   const schema::Statistics& previous = statistics.previous_model();
   if (IsComparedByRanking(options)) {
-    const std::vector<float> values = ComputeUserNdcgs(statistics.ranking());
-    const std::vector<float> previous_values = ComputeUserNdcgs(previous.ranking());
-    for (int user = 0; user < state.slots_size(); ++user) {
-      add_user(values.at(user), previous_values.at(user),
-               statistics.ranking().relevant_counts(user) > 0 ? 1 : 0);
+    const Relevance relevance =
+        state.uses_compared_pairs() ? Relevance::kComparedPairs : Relevance::kAllItems;
+    const std::vector<RankingHits> hits = ListHits(statistics.ranking(), relevance);
+    const std::vector<RankingHits> previous_hits = ListHits(previous.ranking(), relevance);
+    for (size_t user = 0; user < hits.size(); ++user) {
+      add_user(hits[user].ComputeNdcg(kNdcgCutoff), previous_hits.at(user).ComputeNdcg(kNdcgCutoff),
+               hits[user].relevant_count > 0 ? 1 : 0);
+    }
+    for (const RankingHits& user : ListHits(previous.ranking(), Relevance::kAllItems)) {
+      if (user.relevant_count > 0)
+        AddUser(user.ComputeNdcg(kNdcgCutoff), 1, *state.mutable_previous_validation());
     }
     return;
   }
@@ -124,7 +133,7 @@ std::vector<uint32_t> MatchItems(const StripeData& stripe, const Shard& previous
 
 // Returns the sampled pairs, with those that the previous model trained on as training pairs. They
 // would otherwise fill its first ranks, and be free hits where they are held out.
-// With `uses_compared_pairs`, the validation pairs are instead those that both have held out.
+// With `uses_compared_pairs`, the compared pairs that both have held out are validation pairs too.
 std::vector<SampledPair> JoinPairs(const StripeData& stripe, bool uses_compared_pairs) {
   const auto previous_pairs = stripe.previous_pairs.AsSpan<SampledPair>();
   auto previous = previous_pairs.begin();
@@ -133,9 +142,9 @@ std::vector<SampledPair> JoinPairs(const StripeData& stripe, bool uses_compared_
     for (; previous != previous_pairs.end() && previous->GetKey() < pair.GetKey(); ++previous)
       pairs.push_back(*previous);
     const bool is_shared = previous != previous_pairs.end() && previous->GetKey() == pair.GetKey();
-    pair.is_validation = uses_compared_pairs
-                             ? is_shared && pair.is_compared && previous->is_compared
-                             : !is_shared && pair.is_validation;
+    pair.is_compared =
+        uses_compared_pairs && is_shared && pair.is_compared && previous->is_compared;
+    pair.is_validation = pair.is_compared || (pair.is_validation && !is_shared);
     previous += is_shared ? 1 : 0;
     pairs.push_back(pair);
   }
@@ -282,11 +291,11 @@ class ComparisonPass final : public Pass {
     schema::Ranking& ranking = *result.mutable_previous_model()->mutable_ranking();
     ranking =
         previous_ranker_.RankColumn(SelectKnownItems(stripe, pairs, previous), previous.items.rows);
-    auto& counts = *ranking.mutable_relevant_counts();
+    const auto& counts =
+        state_.uses_compared_pairs() ? ranking.compared_counts() : ranking.relevant_counts();
     result.mutable_user_pair_counts()->Assign(counts.begin(), counts.end());
     // A validation item that the previous model lacks is one that it fails to recommend.
-    std::ranges::fill(counts, 0);
-    for (const SampledPair& pair : pairs) counts[static_cast<int>(pair.slot)] += pair.is_validation;
+    *ranking.mutable_relevant_counts() = result.ranking().relevant_counts();
   }
 
   void SumErrors(const StripeData& stripe, const StripeRows& rows, const Shard& previous,

@@ -32,6 +32,9 @@ struct ModelComparison {
   double regression_standard_error = 0;  // Of their difference.
   uint64_t known_pair_count = 0;         // Scored pairs whose user and item the previous model has.
   bool uses_compared_pairs = false;
+  // For plays: the previous model's metric on the validation rows, and the users who have any.
+  double previous_validation = 0;
+  uint64_t validation_user_count = 0;
 };
 
 // Returns the pass that replaces `gated_pass`: the final pass, or the first of a refit.

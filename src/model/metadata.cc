@@ -36,6 +36,7 @@ void to_json(Json& json, const TrainingProgress& progress) {
   WriteOptional(json, "best_epoch", progress.best_epoch);
   WriteOptional(json, "epochs_before_refit", progress.epochs_before_refit);
   WriteOptional(json, "refit_validation", progress.refit_validation);
+  WriteOptional(json, "previous_version_ndcg_at_10", progress.previous_version_ndcg);
   WriteOptional(json, "popularity", progress.popularity);
   json.update(progress.report);
 }
@@ -52,6 +53,7 @@ void from_json(const Json& json, TrainingProgress& progress) {
   ReadOptional(json, "best_epoch", progress.best_epoch);
   ReadOptional(json, "epochs_before_refit", progress.epochs_before_refit);
   ReadOptional(json, "refit_validation", progress.refit_validation);
+  ReadOptional(json, "previous_version_ndcg_at_10", progress.previous_version_ndcg);
   ReadOptional(json, "popularity", progress.popularity);
   json.get_to(progress.report);
 }

@@ -33,6 +33,8 @@ struct TrainingProgress {
   std::optional<uint32_t> epochs_before_refit;  // Set once a refit has started.
   // Of the refitted model, on the same held-out pairs as `validation`. It has trained on them.
   std::optional<Metrics> refit_validation;
+  // With a sampled holdout and a comparison: the previous version's NDCG@10 on the validation rows.
+  std::optional<double> previous_version_ndcg;
   ValidationReport report;  // Of the last epoch whose model the job may keep. Its keys are inlined.
 };
 

@@ -20,9 +20,10 @@ constexpr size_t kPieceFactorCount = size_t{1} << 19;
 struct Candidate {
   double score;
   uint32_t row;  // In the ids of its ranking.
-  uint32_t slot : 30;
+  uint32_t slot : 29;
   uint32_t is_relevant : 1 = 0;
   uint32_t is_relevant_and_new : 1 = 0;
+  uint32_t is_compared : 1 = 0;
 };
 
 std::vector<Candidate> ReadCandidates(const Ranking& ranking) {
@@ -114,16 +115,20 @@ Ranking CreateRanking(const StripeData& stripe, size_t slot_count, RankingOrder 
   relevant_counts.resize(static_cast<int>(slot_count), 0);
   auto& new_item_counts = *ranking.mutable_new_item_counts();
   new_item_counts.resize(relevant_counts.size(), 0);
+  auto& compared_counts = *ranking.mutable_compared_counts();
   const auto get_slot = [](const Candidate& candidate) -> uint32_t { return candidate.slot; };
   for (const SampledPair& pair : stripe.sampled_pairs.AsSpan<SampledPair>()) {
     if (pair.slot >= slot_count) break;
     if (!pair.is_validation) continue;
-    ++relevant_counts[static_cast<int>(pair.slot)];
-    const bool is_new = std::ranges::binary_search(stripe.new_items.AsSpan<uint32_t>(), pair.item);
+    if (pair.is_compared) compared_counts.resize(relevant_counts.size(), 0);
+    ++(pair.is_compared ? compared_counts : relevant_counts)[static_cast<int>(pair.slot)];
+    const bool is_new = !pair.is_compared &&
+                        std::ranges::binary_search(stripe.new_items.AsSpan<uint32_t>(), pair.item);
     new_item_counts[static_cast<int>(pair.slot)] += is_new ? 1 : 0;
     for (Candidate& candidate : std::ranges::equal_range(best, pair.slot, {}, get_slot)) {
       if (candidate.row != pair.item) continue;
-      candidate.is_relevant = 1;
+      candidate.is_relevant = !pair.is_compared;
+      candidate.is_compared = pair.is_compared;
       candidate.is_relevant_and_new = is_new;
     }
   }
@@ -218,20 +223,26 @@ void MergeRanking(const Ranking& addend, Ranking& sum) {
   WriteCandidates(MergeCandidates(previous, added, order), order, sum);
   AddCounts(addend.relevant_counts(), *sum.mutable_relevant_counts());
   AddCounts(addend.new_item_counts(), *sum.mutable_new_item_counts());
+  AddCounts(addend.compared_counts(), *sum.mutable_compared_counts());
 }
 
 std::vector<RankingHits> ListHits(const Ranking& ranking, Relevance relevance) {
   const bool needs_new_items = relevance == Relevance::kNewItems;
+  const bool needs_compared = relevance == Relevance::kComparedPairs;
   std::vector<RankingHits> slots;
   const std::vector<Candidate> candidates = ReadCandidates(ranking);
   auto candidate = candidates.begin();
-  for (const uint64_t relevant_count :
-       needs_new_items ? ranking.new_item_counts() : ranking.relevant_counts()) {
+  for (const uint64_t relevant_count : needs_compared    ? ranking.compared_counts()
+                                       : needs_new_items ? ranking.new_item_counts()
+                                                         : ranking.relevant_counts()) {
     RankingHits hits{.relevant_count = relevant_count};
     for (size_t position = 0; candidate != candidates.end() && candidate->slot == slots.size();
-         ++position, ++candidate) {
-      if (needs_new_items ? candidate->is_relevant_and_new : candidate->is_relevant)
+         ++candidate) {
+      if (needs_compared ? candidate->is_relevant : candidate->is_compared) continue;
+      if (needs_new_items ? candidate->is_relevant_and_new
+                          : candidate->is_relevant || candidate->is_compared)
         hits.positions.push_back(position);
+      ++position;
     }
     slots.push_back(std::move(hits));
   }

@@ -49,15 +49,16 @@ proto::model::Ranking RankByPopularity(const StripeData& stripe,
 
 void MergeRanking(const proto::model::Ranking& addend, proto::model::Ranking& sum);
 
-enum class Relevance : uint8_t { kAllItems, kNewItems };
+enum class Relevance : uint8_t { kAllItems, kNewItems, kComparedPairs };
 
-// Returns by slot where the ranking has the user's validation items, or only the new ones.
+// Returns by slot where the ranking has the user's validation items, or only the new ones. Those
+// with SampledPair::is_compared are separate, and neither kind takes a position from the other.
 std::vector<RankingHits> ListHits(const proto::model::Ranking& ranking, Relevance relevance);
 
 // Returns the number of distinct items among the first kNdcgCutoff of the first `user_count` slots.
 size_t CountRecommendedItems(const proto::model::Ranking& ranking, uint32_t user_count);
 
-// Returns NDCG@10 by slot. It is 0 for a user without a validation pair.
+// Returns NDCG@10 of Relevance::kAllItems by slot. It is 0 for a user without a validation pair.
 std::vector<float> ComputeUserNdcgs(const proto::model::Ranking& ranking);
 
 // Averages over those of the first `max_user_count` slots that have a validation pair.

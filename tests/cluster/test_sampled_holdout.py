@@ -140,6 +140,7 @@ def test_a_chain_of_nights_is_gated_across_changes_of_the_method(model):
     for last_day in (8, 9):
         status, check = submit_night(model, rows, last_day, SAMPLE, f"--warm-start={model.name}")
         assert abs(check["value"]) < 0.05
+        assert abs(get_check(status, "newest_rows")["value"]) < 0.15
         assert status["comparison"]["user_count"] > 1200
         assert "sampled holdout" not in json.dumps(status["warnings"])
     status, check = submit_night(
@@ -152,14 +153,12 @@ def test_a_chain_of_nights_is_gated_across_changes_of_the_method(model):
     assert status["comparison"]["user_count"] > 7000
 
 
-@pytest.mark.parametrize(
-    "change_ids", [pytest.param(permute_ids, marks=pytest.mark.xfail(strict=True)), rename_ids]
-)
+@pytest.mark.parametrize("change_ids", [permute_ids, rename_ids])
 def test_damage_in_the_newest_day_is_found(model, change_ids):
     rows = create_genre_log(8000, 1000, 400_000, 7)
     submit_night(model, rows, 6, SAMPLE)
     is_newest = rows.time == rows.time.max()
     damaged = rows.assign(item_id=rows.item_id.mask(is_newest, change_ids(rows.item_id, 1)))
     options = [*list_nightly_options(7, 6), "--epochs=6", SAMPLE]
-    check_name = "metric_drop" if change_ids is permute_ids else "validation_rows"
+    check_name = "newest_rows" if change_ids is permute_ids else "validation_rows"
     model.expect_refusal(check_name, damaged, *options, rank=32)

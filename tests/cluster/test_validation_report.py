@@ -3,6 +3,7 @@
 import numpy as np
 import pandas as pd
 import pytest
+from support.gate_jobs import create_genre_log
 from support.local_cluster import run_dsgd, run_dsgd_json
 from support.markets import create_groups, create_market_log, format_day, list_night_options
 
@@ -145,3 +146,16 @@ def test_a_job_without_groups_or_times_prints_the_slices(tmp_path):
     for name in ("catalog_coverage", "light_users", "new_items", "recent_popularity"):
         assert f"\n{name} " in text
     assert "GROUP" not in text
+
+
+def test_a_metric_that_peaks_early_gets_a_warning(tmp_path):
+    create_genre_log(4000, 1000, 100_000, 1).to_parquet(tmp_path / "log")
+    job = ["train", tmp_path / "log", "--objective=plays", "--validation-fraction=0.2", "--rank=64"]
+
+    def list_peak_warnings(name, *options):
+        status = run_dsgd_json(*job, "--epochs=12", *options, "--output", tmp_path / name)
+        return [warning for warning in status["warnings"] if "peaked in epoch" in warning]
+
+    assert len(list_peak_warnings("overfitted", "--regularization=0.4")) == 1
+    assert not list_peak_warnings("stopped", "--regularization=0.4", "--early-stopping=2")
+    assert not list_peak_warnings("regularized", "--regularization=1.5")

@@ -5,7 +5,9 @@
 
 #include "engine/segment_engine.h"
 #include "fuzz/mutation.h"
+#include "ingest/shuffle/trained_pairs.h"
 #include "model/epochs/users/item_table.h"
+#include "model/held_out_users.h"
 #include "model/kernel/random_block.h"
 #include "model/rows/row_codec.h"
 #include "model/rows/row_math.h"
@@ -67,6 +69,25 @@ TEST(WireDecoderTest, Shard) {
       std::vector<float> features(biases.size() * shard.header.rank);
       shard.ReadFactors(side, 0, features, biases);
     }
+  });
+}
+
+TEST(WireDecoderTest, ComparisonBlob) {
+  IngestSpec spec = CreateIngestSpec();
+  spec.keeps_trained_pairs = true;
+  const auto segment = SimulatedIngest(spec, 0).Run()[0].segment;
+  StripeData stripe = segment->stripes[0];
+  stripe.held_out_users = Buffer::FromVector(std::vector<uint32_t>{0});
+  const Buffer row = Buffer::CopyFrom(std::string(GetRowBytes(kOptions), 0));
+  const Buffer valid =
+      ComparisonBlob::Encode(segment->trained_pairs, {&stripe, 1}, {&row, 1}, kOptions.rank);
+  EXPECT_EQ(ComparisonBlob::Decode(valid).trained_pairs.AsText(), segment->trained_pairs.AsText());
+  RunMutations(5000, [&](Mutator& mutator) {
+    const ComparisonBlob blob = ComparisonBlob::Decode(mutator.Mutate(valid.AsText()));
+    shuffle::VisitTrainedPairs(blob.trained_pairs, [](uint64_t, const IdView& item, bool) {
+      EXPECT_LE(item.ToText().size(), kMaxIdBytes);
+    });
+    ExpectReadableIds(Shard::Decode(blob.validated_users).users.ids);
   });
 }
 

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/script.h"
+#include "support/memory_input_source.h"
 
 namespace dsgd {
 namespace {
@@ -50,6 +51,40 @@ TEST(Refit, ResumesACheckpointOfItsEpochs) {
         EnableRefit(scenario);
         scenario.jobs.front().request.options.epochs = kEpochCount;
       });
+}
+
+void EnableSampledHoldout(Scenario& scenario) {
+  EnableRefit(scenario);
+  JobRequest& request = scenario.jobs.front().request;
+  request.options.objective = Objective::kPlays;
+  request.options.validation_fraction = 0;
+  request.options.validation_user_fraction = 0.5;
+  request.options.initialization.reset();
+  request.input.validation_inputs = {"/validation"};
+  std::vector<TestRating> ratings(1500);
+  for (uint64_t index = 0; index < ratings.size(); ++index) {
+    ratings[index] = {std::to_string(MixBits(index) % 80), std::to_string(MixBits(~index) % 90), 1};
+  }
+  const auto first_held_out = ratings.end() - 200;
+  scenario.inputs[request.input.inputs.front()] = std::make_shared<MemoryInputSource>(
+      std::vector(ratings.begin(), first_held_out), std::vector(first_held_out, ratings.end()), 97);
+}
+
+// The new replicas get snapshots with the users' copies, and later with their validated rows.
+TEST(Refit, ASampledHoldoutContinuesAfterACrashOfTwoReplicas) {
+  for (uint32_t epoch = 1; epoch <= kValidatedEpochCount; ++epoch) {
+    ExpectScriptToPass(
+        [epoch](Script& script) {
+          script.WaitForEpoch(epoch);
+          script.RunFor(script.cluster.simulator.DrawDuration(20ms));
+          const std::vector<std::string> members = script.ListMembers(2);
+          for (const std::string& name : {members[0], members[1]}) script.faults.CrashFor(name, 5s);
+          const Json status = script.WaitForJob();
+          EXPECT_EQ(status.at("epochs_committed"), kValidatedEpochCount);
+          EXPECT_EQ(status.at("attempt"), 1);
+        },
+        EnableSampledHoldout);
+  }
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/proto.h"
+#include "model/comparison.h"
 #include "model/linalg/alignment.h"
 #include "model/linalg/basis.h"
 #include "model/objectives/plays.h"
@@ -15,10 +16,12 @@
 #include "model/ranking_bounds.h"
 #include "model/refit.h"
 #include "model/report_statistics.h"
+#include "model/sampled_users.h"
 #include "model/schedule/early_stopping.h"
 #include "model/schedule/hyperparameters.h"
 #include "model/schedule/item_affinity.h"
 #include "model/schedule/mean_item.h"
+#include "model/schedule/metric_peak.h"
 #include "model/schedule/statistics.h"
 #include "model/schedule/warm_start.h"
 #include "model/training.pb.h"
@@ -233,6 +236,10 @@ void RecordMetrics(const TrainingOptions& options, const DatasetSummary& summary
     *record.mutable_ranking() =
         ComputeRankingMetrics(statistics.ranking(), summary.sampled_user_count);
     schedule.set_ranked_user_count(statistics.ranking().relevant_counts_size());
+    if (options.early_stopping_epochs == 0 && !IsRefit(schedule)) {
+      TrackMetricPeak(statistics.ranking(), CountRankedUsers(summary, /*may_be_kept=*/false),
+                      schedule);
+    }
   }
   if (statistics.has_popularity()) {
     *schedule.mutable_popularity() =
@@ -459,6 +466,11 @@ ModelMetadata DescribeModel(const TrainingOptions& options, const DatasetSummary
   if (schedule.has_refit_learning_rate() || schedule.has_refit_regularization()) {
     options_before_refit = ResolveOptions(options, summary, schedule.warm_start().share());
   }
+  TrainingProgress metrics = DescribeProgress(options, spec);
+  if (const auto comparison = GetComparison(options, spec);
+      comparison && summary.holdout_user_fraction > 0 && comparison->validation_user_count > 0) {
+    metrics.previous_version_ndcg = comparison->previous_validation;
+  }
   return {.global_bias = scale.global_bias,
           .value_scale = scale.value_scale,
           .is_warm_start = schedule.has_warm_start(),
@@ -466,7 +478,7 @@ ModelMetadata DescribeModel(const TrainingOptions& options, const DatasetSummary
           .options = DescribeOptions(options, summary, schedule),
           .options_before_refit = options_before_refit,
           .dataset = trained,
-          .metrics = DescribeProgress(options, spec),
+          .metrics = std::move(metrics),
           .fold_in = DescribeFoldIn(options, trained, GetBestSchedule(schedule)),
           .mean_item = {schedule.mean_item().begin(), schedule.mean_item().end()},
           .item_affinity = schedule.has_item_affinity() ? std::optional(schedule.item_affinity())

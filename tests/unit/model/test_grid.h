@@ -134,7 +134,7 @@ class TestGrid {
       users[rating.user % size].push_back({summary.sampled_user_count, user_indices_[rating.user]});
       slots[rating.user] = static_cast<int32_t>(summary.sampled_user_count++);
     }
-    for (const uint32_t is_validation : {0, 1}) {
+    for (const bool is_validation : {false, true}) {
       for (const TestRating& rating : is_validation ? data.validation : data.training) {
         if (slots[rating.user] < 0) continue;
         pairs[rating.item % size].push_back(
