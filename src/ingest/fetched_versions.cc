@@ -14,7 +14,7 @@ FetchedVersions EstimateFetchedVersions(const TrainingOptions& options,
                                         uint32_t worker_count) {
   FetchedVersions versions;
   uint64_t shard_bytes = 0;
-  uint64_t outgoing_bytes = 0;  // A shard that belongs to both versions is sent twice.
+  uint64_t outgoing_bytes = 0;
   const auto add_version = [&](const ModelMetadata& metadata, bool sends_users) {
     const StoredSize size(metadata);
     const uint64_t sent_bytes = size.item_bytes + (sends_users ? size.user_bytes : 0);
@@ -25,7 +25,8 @@ FetchedVersions EstimateFetchedVersions(const TrainingOptions& options,
   };
   if (warm_start) add_version(*warm_start, MayContinueTraining(options));
   if (baseline) {
-    add_version(*baseline, /*sends_users=*/false);
+    if (!warm_start || warm_start->digest != baseline->digest)
+      add_version(*baseline, /*sends_users=*/false);
     const DatasetSummary& dataset = baseline->dataset;
     const uint64_t pair_bytes = EstimateTrainedPairBytes(
         dataset.rating_count, dataset.item_text_bytes / std::max<uint64_t>(dataset.item_count, 1));

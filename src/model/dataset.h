@@ -145,7 +145,8 @@ struct StripeData {
   // of this stripe's user ids and item ids. Empty if training starts from random rows.
   Buffer initial_shard;
   // The rows of the model that the job is compared with, as a shard whose ids are a subsequence of
-  // the sampled users' ids, by slot, and of the item ids. Empty if there is none.
+  // the sampled users' ids, by slot, and of the item ids. Empty if there is none. If it is also the
+  // warm start, the comparison reads its items from alignment_shard, and they may be absent here.
   Buffer previous_shard;
   Buffer head_stops;  // HeadStop[], by (column, item). The stripes of a segment share it.
   Buffer core;        // An encoded CoreDataset, in the last stripe of the grid only.

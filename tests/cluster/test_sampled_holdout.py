@@ -153,6 +153,18 @@ def test_a_chain_of_nights_is_gated_across_changes_of_the_method(model):
     assert status["comparison"]["user_count"] > 7000
 
 
+def test_the_comparison_omits_the_day_that_the_version_held_out(model):
+    """Only the new model's validated rows know the genre that a user played on that day."""
+    rows = create_genre_log(8000, 1000, 400_000, 7)
+    genres = np.random.default_rng(1).integers(20, size=8000)
+    sessions = rows[rows.time == LAST_DAY]
+    sessions = sessions.assign(item_id=sessions.item_id // 100 * 20 + genres[sessions.user_id])
+    rows = pd.concat([rows, sessions, sessions.assign(item_id=sessions.item_id + 20)])
+    submit_night(model, rows, 6, SAMPLE)
+    check = submit_night(model, rows, 7, SAMPLE, expected_exit_code=None)[1]
+    assert check["value"] > -0.05
+
+
 @pytest.mark.parametrize("change_ids", [permute_ids, rename_ids])
 def test_damage_in_the_newest_day_is_found(model, change_ids):
     rows = create_genre_log(8000, 1000, 400_000, 7)

@@ -149,13 +149,19 @@ def test_a_job_without_groups_or_times_prints_the_slices(tmp_path):
 
 
 def test_a_metric_that_peaks_early_gets_a_warning(tmp_path):
-    create_genre_log(4000, 1000, 100_000, 1).to_parquet(tmp_path / "log")
-    job = ["train", tmp_path / "log", "--objective=plays", "--validation-fraction=0.2", "--rank=64"]
+    """Later epochs learn the genres, which predict only the first set of held-out rows."""
+    rows = create_genre_log(4000, 1000, 120_000, 1)
+    rows[20_000:].to_parquet(tmp_path / "training")
+    held_out = rows[:20_000]
+    held_out.to_parquet(tmp_path / "same")
+    held_out.assign(item_id=held_out.item_id.to_numpy()[::-1]).to_parquet(tmp_path / "changed")
 
     def list_peak_warnings(name, *options):
-        status = run_dsgd_json(*job, "--epochs=12", *options, "--output", tmp_path / name)
-        return [warning for warning in status["warnings"] if "peaked in epoch" in warning]
+        job = [tmp_path / "training", "--objective=plays", "--rank=32", "--epochs=8", *options]
+        job += ["--validation", tmp_path / name, "--output", tmp_path / "model", "--overwrite"]
+        return [text for text in run_dsgd_json("train", *job)["warnings"] if "peaked" in text]
 
-    assert len(list_peak_warnings("overfitted", "--regularization=0.4")) == 1
-    assert not list_peak_warnings("stopped", "--regularization=0.4", "--early-stopping=2")
-    assert not list_peak_warnings("regularized", "--regularization=1.5")
+    (warning,) = list_peak_warnings("changed")
+    assert "peaked in epoch 2 of 8" in warning
+    assert not list_peak_warnings("changed", "--early-stopping=2")
+    assert not list_peak_warnings("same")

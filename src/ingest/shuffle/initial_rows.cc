@@ -16,7 +16,7 @@ namespace {
 
 // A piece is a sequence of rows, each preceded by a counted id whose count is
 // row_bytes * 16 + role * 2 + side. The row of a kPreviousPair is the user's slot * 2 +
-// is_held_out.
+// is_compared.
 constexpr std::array<Side, 2> kSides = {Side::kUsers, Side::kItems};
 
 constexpr size_t kMaxBufferedRowBytes = 8 << 20;
@@ -114,6 +114,7 @@ void SendShardRows(const Shard& shard, ShardRole role, const RowDestinations& de
                    const Outbox& outbox) {
   RowSender sender(role, destinations, outbox);
   for (const Side side : kSides) {
+    if (side == Side::kItems && !destinations.needs_items) continue;
     const ShardTable& table = shard.GetTable(side);
     for (size_t index = 0; index < table.ids.size(); ++index) {
       const IdView id = table.ids[index];
@@ -144,10 +145,10 @@ uint64_t SendPreviousPairs(const Buffer& blob, std::span<const uint64_t> sampled
                            const RowDestinations& destinations, const Outbox& outbox) {
   RowSender sender(ShardRole::kPreviousPair, destinations, outbox);
   const uint64_t max_user_hash =
-      VisitTrainedPairs(blob, [&](uint64_t user_hash, const IdView& item, bool is_held_out) {
+      VisitTrainedPairs(blob, [&](uint64_t user_hash, const IdView& item, bool is_compared) {
         const auto user = std::ranges::lower_bound(sampled_hashes, user_hash);
         if (user == sampled_hashes.end() || *user != user_hash) return;
-        const auto slot = static_cast<uint32_t>((user - sampled_hashes.begin()) * 2 + is_held_out);
+        const auto slot = static_cast<uint32_t>((user - sampled_hashes.begin()) * 2 + is_compared);
         sender.AddRow(Side::kItems, item, {reinterpret_cast<const char*>(&slot), sizeof(slot)});
       });
   sender.Flush();

@@ -22,6 +22,7 @@ struct RowDestinations {
   const Partition& columns;
   uint64_t seed = 0;
   std::function<bool(const IdView&)> is_user_needed;  // Empty if all are.
+  bool needs_items = true;
 };
 
 // Sends each row of `shard` to the stripe that has its id if the id is in the input.

@@ -51,8 +51,7 @@ Buffer SampleTrainedPairs(const UserStripes& users, const DatasetSummary& summar
   const uint64_t max_user_hash = GetMaxTrainedUserHash(summary);
   std::vector<Buffer> parts(users.groups.size());
   context.RunParallel(parts.size(), [&](size_t index) {
-    parts[index] = EncodeTrainedPairs(users.groups[index], *users.item_table, max_user_hash,
-                                      summary.holdout_user_fraction > 0);
+    parts[index] = EncodeTrainedPairs(users.groups[index], *users.item_table, max_user_hash);
   });
   return JoinTrainedPairs(parts, max_user_hash);
 }
@@ -244,6 +243,7 @@ void SendShard(const SampledSegment& current, RoundContext& context, uint32_t in
     if (index == context.spec.previous_shards.first_index)
       totals.set_empty_previous_shard(empty_shard);
     destinations.is_user_needed = is_sampled_user;
+    destinations.needs_items = index >= context.spec.initial_shard_count;
     SendShardRows(shard, ShardRole::kPrevious, destinations, outbox);
   }
   const uint32_t first_alignment_index =

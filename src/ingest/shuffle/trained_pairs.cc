@@ -13,7 +13,7 @@ namespace {
 
 // A blob is this prefix, a counted id that holds the bound, the users, and kPaddingBytes. A user is
 // its hash as an id that is counted with its pairs, and then the ids of its items, counted as 1 if
-// held out. The prefix's number also covers the encoding of ByteWriter.
+// compared. The prefix's number also covers the encoding of ByteWriter.
 constexpr std::string_view kTrainedPairPrefix = "dsgd trained pairs 1";
 
 }  // namespace
@@ -25,7 +25,7 @@ uint64_t GetMaxTrainedUserHash(const DatasetSummary& summary) {
 }
 
 Buffer EncodeTrainedPairs(const StripeGroups& groups, const SharedIdTable& items,
-                          uint64_t max_user_hash, bool has_sampled_holdout) {
+                          uint64_t max_user_hash) {
   struct User {
     uint64_t hash;
     IdView id;
@@ -42,17 +42,20 @@ Buffer EncodeTrainedPairs(const StripeGroups& groups, const SharedIdTable& items
   }
   std::ranges::sort(users, {}, [](const User& user) { return std::pair(user.hash, user.id); });
   ByteWriter writer;
-  std::vector<std::pair<IdView, bool>> item_ids;
+  using MarkedItem = std::pair<IdView, bool>;
+  std::vector<MarkedItem> item_ids;
   for (const User& user : users) {
     item_ids.clear();
     for (const UserRatings* pairs : {&user.group->training, &user.group->added}) {
       for (const ItemValue pair : pairs->GetRatings(user.index))
-        item_ids.emplace_back(items.GetId(pair.item),
-                              has_sampled_holdout && pairs == &user.group->added);
+        item_ids.emplace_back(items.GetId(pair.item), false);
     }
     std::ranges::sort(item_ids);
+    for (const ItemValue pair : user.group->compared.GetRatings(user.index))
+      std::ranges::lower_bound(item_ids, items.GetId(pair.item), {}, &MarkedItem::first)->second =
+          true;
     writer.AppendCountedId(IdView::FromUnsigned(user.hash), item_ids.size());
-    for (const auto& [id, is_held_out] : item_ids) writer.AppendCountedId(id, is_held_out ? 1 : 0);
+    for (const auto& [id, is_compared] : item_ids) writer.AppendCountedId(id, is_compared ? 1 : 0);
   }
   return Buffer::CopyFrom(writer.GetBytes());
 }
@@ -74,7 +77,7 @@ bool IsTrainedPairBlob(const Buffer& blob) { return blob.AsText().starts_with(kT
 
 uint64_t VisitTrainedPairs(
     const Buffer& blob,
-    const std::function<void(uint64_t user_hash, const IdView& item, bool is_held_out)>& visit) {
+    const std::function<void(uint64_t user_hash, const IdView& item, bool is_compared)>& visit) {
   RequireValid(IsTrainedPairBlob(blob) && blob.size() > kTrainedPairPrefix.size() + kPaddingBytes,
                "trained pairs", "header");
   std::string_view bytes = blob.AsText().substr(kTrainedPairPrefix.size());

@@ -17,10 +17,10 @@ namespace dsgd::shuffle {
 // Returns the bound with which the blobs have about the size of EstimateTrainedPairBytes.
 uint64_t GetMaxTrainedUserHash(const DatasetSummary& summary);
 
-// Returns a stripe's part of the blob, which depends only on the set of its pairs. With
-// `has_sampled_holdout`, the added pairs are marked as held out from the validated rows.
+// Returns a stripe's part of the blob, which depends only on the set of its pairs. It marks
+// those of RatingGroup::compared.
 Buffer EncodeTrainedPairs(const StripeGroups& groups, const SharedIdTable& items,
-                          uint64_t max_user_hash, bool has_sampled_holdout);
+                          uint64_t max_user_hash);
 
 // Returns SegmentData::trained_pairs.
 Buffer JoinTrainedPairs(std::span<const Buffer> parts, uint64_t max_user_hash);
@@ -31,6 +31,6 @@ bool IsTrainedPairBlob(const Buffer& blob);
 // Calls `visit` for each pair, and returns the bound. Throws kCorruption.
 uint64_t VisitTrainedPairs(
     const Buffer& blob,
-    const std::function<void(uint64_t user_hash, const IdView& item, bool is_held_out)>& visit);
+    const std::function<void(uint64_t user_hash, const IdView& item, bool is_compared)>& visit);
 
 }  // namespace dsgd::shuffle

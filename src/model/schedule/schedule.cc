@@ -316,12 +316,16 @@ schema::PassKind PlanNextPass(const TrainingOptions& options, const DatasetSumma
   if (stops_early && finished == schema::PASS_KIND_EVALUATE) UpdateBestEpoch(schedule);
   const bool has_next_epoch = HasNextEpoch(options, schedule);
   // The RMSE of a training pass lags the rows at its end, so it cannot select the best epoch.
-  const bool evaluates_each_epoch =
-      stops_early || (IsValidatedByRanking(options.objective) && !IsRefit(schedule));
+  // A ranking costs a tenth of an epoch, so the large jobs with a sampled holdout skip those of
+  // item epochs.
+  const bool skips_ranking = summary.holdout_user_fraction > 0 &&
+                             (schedule.epochs_planned() - schedule.history_size()) % 2 == 1;
+  const bool evaluates_epoch = stops_early || (IsValidatedByRanking(options.objective) &&
+                                               !IsRefit(schedule) && !skips_ranking);
   // The pass after the last epoch of a sampled holdout also commits the copies of its users.
   if (finished == schema::PASS_KIND_TRAIN &&
       (HasValidation(options, summary) || summary.holdout_user_fraction > 0) &&
-      (evaluates_each_epoch || !has_next_epoch)) {
+      (evaluates_epoch || !has_next_epoch)) {
     *schedule.mutable_sampled_users() = PlanRanking(layout, summary, statistics);
     return schema::PASS_KIND_EVALUATE;
   }
