@@ -1,9 +1,8 @@
-// Speed of the training kernel and of the work between epochs, at rank 128.
+// Speed of the kernel of ratings and of the work between epochs, at rank 128.
 #include <benchmark/benchmark.h>
 
 #include <algorithm>
 #include <array>
-#include <optional>
 #include <utility>
 #include <vector>
 
@@ -12,7 +11,6 @@
 #include "large_stripes.h"
 #include "model/kernel/kernel.h"
 #include "model/kernel/random_block.h"
-#include "model/kernel/solver.h"
 #include "model/linalg/basis.h"
 #include "model/rows/row_math.h"
 #include "model/rows/row_transform.h"
@@ -22,44 +20,34 @@ namespace {
 
 constexpr RowLayout kLayout(128);
 
-// Without a `solved_side`, it takes gradient steps.
 class BlockRunner {
  public:
-  BlockRunner(std::optional<Side> solved_side, size_t thread_count, bool has_compact_items)
-      : is_solver_(solved_side.has_value()),
-        solver_{.side = solved_side.value_or(Side::kUsers),
-                .rank = kLayout.rank,
-                .penalties = std::vector<float>(kLayout.padded_rank, 0.01F),
-                .regularization = 1,
-                .squared_step_spacing_scale = has_compact_items ? 1e-5F : 0,
-                .max_spacing_factor = 1},
-        kernel_{.rank = kLayout.rank,
+  BlockRunner(size_t thread_count, bool has_compact_items)
+      : kernel_{.rank = kLayout.rank,
                 .learning_rate = 0.1F,
-                .user_penalties = solver_.penalties.data(),
-                .item_penalties = solver_.penalties.data(),
+                .user_penalties = penalties_.data(),
+                .item_penalties = penalties_.data(),
                 .spacing_scale = has_compact_items ? 0.01F : 0},
         pool_(thread_count) {}
 
   // Returns the number of ratings.
   int64_t RunBlock(std::span<const BlockEntry> block, std::byte* user_rows, std::byte* item_rows) {
-    const BlockLoss loss = is_solver_ ? SolveBlock(solver_, block, user_rows, item_rows, pool_)
-                                      : TrainBlock(kernel_, block, user_rows, item_rows, pool_);
+    const BlockLoss loss = TrainBlock(kernel_, block, user_rows, item_rows, pool_);
     return static_cast<int64_t>(loss.rating_count);
   }
 
  private:
-  const bool is_solver_;
-  const SolverParameters solver_;
+  const std::vector<float> penalties_ = std::vector<float>(kLayout.padded_rank, 0.01F);
   const KernelParameters kernel_;
   ThreadPool pool_;
 };
 
-void MeasureTraining(benchmark::State& state, std::optional<Side> solved_side) {
+void MeasureTraining(benchmark::State& state) {
   const auto [block, item_count] = CreateRandomBlock(1 << 20, static_cast<uint32_t>(state.range(0)),
                                                      static_cast<size_t>(state.range(1)));
   Buffer users = CreateRandomRows(kLayout, state.range(0));
   Buffer items = CreateRandomRows(kLayout, item_count, Side::kItems);
-  BlockRunner runner(solved_side, state.range(2), /*has_compact_items=*/false);
+  BlockRunner runner(state.range(2), /*has_compact_items=*/false);
   int64_t rating_count = 0;
   for ([[maybe_unused]] auto iteration : state) {
     rating_count += runner.RunBlock(block, users.mutable_data(), items.mutable_data());
@@ -72,8 +60,7 @@ void AddTrainingCases(benchmark::Benchmark* cases) {
   cases->ArgsProduct({{2000, 25000, 400000}, {1, 4, 64}, {1}});
   cases->ArgsProduct({{400000}, {65536}, {1, 4}});
 }
-BENCHMARK_CAPTURE(MeasureTraining, ratings, std::nullopt)->Apply(AddTrainingCases);
-BENCHMARK_CAPTURE(MeasureTraining, plays_items, Side::kItems)->Apply(AddTrainingCases);
+BENCHMARK(MeasureTraining)->Apply(AddTrainingCases);
 
 // An iteration is one block. visit_block returns its number of ratings.
 void VisitLargeStripes(benchmark::State& state, const auto& visit_block) {
@@ -85,8 +72,8 @@ void VisitLargeStripes(benchmark::State& state, const auto& visit_block) {
   state.SetItemsProcessed(rating_count);
 }
 
-void MeasureLargeStripes(benchmark::State& state, std::optional<Side> solved_side) {
-  BlockRunner runner(solved_side, /*thread_count=*/1, /*has_compact_items=*/true);
+void MeasureLargeStripes(benchmark::State& state) {
+  BlockRunner runner(/*thread_count=*/1, /*has_compact_items=*/true);
   VisitLargeStripes(state, [&](const LargeStripes::Block& block) {
     return runner.RunBlock(block.entries, block.user_rows, block.item_rows);
   });
@@ -117,8 +104,7 @@ void MeasureLargeStripeFetches(benchmark::State& state) {
 void AddLargeStripeCases(benchmark::Benchmark* cases) {
   cases->ArgName("stripes")->ArgsProduct({{4, 12, 43}})->Iterations(2048);
 }
-BENCHMARK_CAPTURE(MeasureLargeStripes, ratings, std::nullopt)->Apply(AddLargeStripeCases);
-BENCHMARK_CAPTURE(MeasureLargeStripes, plays_items, Side::kItems)->Apply(AddLargeStripeCases);
+BENCHMARK(MeasureLargeStripes)->Apply(AddLargeStripeCases);
 BENCHMARK(MeasureLargeStripeFetches)->Apply(AddLargeStripeCases);
 
 constexpr size_t kStripeRows = 25000;

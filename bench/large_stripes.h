@@ -16,6 +16,9 @@ namespace dsgd {
 
 class LargeStripes {
  public:
+  static constexpr uint32_t kStripeUserCount = 197'000;
+  static constexpr uint32_t kColumnItemCount = 29'000;
+
   struct Block {
     std::vector<BlockEntry> entries;
     std::byte* user_rows;
@@ -40,8 +43,6 @@ class LargeStripes {
   using Pairs = std::vector<std::pair<uint32_t, uint32_t>>;  // Item and user.
 
   static constexpr uint32_t kGridSize = 2048;
-  static constexpr uint32_t kStripeUserCount = 197'000;
-  static constexpr uint32_t kColumnItemCount = 29'000;
   static constexpr uint32_t kBlockRatingCount = 6000;
   static constexpr uint32_t kMinBlockCount = 1024;
 

@@ -25,7 +25,7 @@ class SpinningPass : public Pass {
     return 0;
   }
   void BeginStripe(const StripeData&, StripeRows&) const override {}
-  void FinishStripe(const StripeData&, const StripeRows&, std::string&) const override {}
+  void FinishStripe(const StripeData&, StripeRows&, std::string&) const override {}
   Buffer EncodeShard(const StripeData&, const StripeRows&) const override { return {}; }
   StripeRows RestoreStripe(const StripeData&) const override { return {}; }
 

@@ -6,12 +6,13 @@
 #include "base/validation.h"
 #include "engine/engine.pb.h"
 #include "engine/segment_state.h"
+#include "model/rows/row.h"
 
 namespace dsgd {
 namespace {
 
 constexpr uint32_t kSnapshotFormatVersion = 3;
-constexpr size_t kBuffersPerStripe = 6;
+constexpr size_t kBuffersPerStripe = 7;
 
 constexpr std::string_view kSnapshotSubject = "the snapshot";
 
@@ -64,7 +65,7 @@ std::vector<Buffer> SegmentState::EncodeSnapshot(
     buffers.insert(buffers.end(),
                    {rows.users, rows.items, rows.best_users, rows.best_items,
                     stripe.phase == StripePhase::kNotBegun ? Buffer() : stripe.packed_column,
-                    rows.validated_users});
+                    rows.validated_users, rows.user_whitening});
   }
   for (uint32_t column = 0; column < visiting_columns_.size(); ++column) {
     if (visiting_columns_[column].empty()) continue;
@@ -95,7 +96,7 @@ void SegmentState::InstallSnapshot(std::vector<Buffer> snapshot) {
     InstallStripe(index, header.stripes(static_cast<int>(index)),
                   {AlignRows(std::move(next[0])), AlignRows(std::move(next[1])),
                    AlignRows(std::move(next[2])), AlignRows(std::move(next[3])),
-                   AlignRows(std::move(next[5]))});
+                   AlignRows(std::move(next[5])), AlignRows(std::move(next[6]))});
     RequireValid(next[4].empty() || LendsSegment(GetSchedule()), kSnapshotSubject, "packed column");
     stripes_[index].packed_column = AlignRows(std::move(next[4]));
   }
@@ -141,6 +142,9 @@ void SegmentState::InstallStripe(uint32_t index, const proto::engine::StripeProg
                    (rows.best_users.size() == rows.users.size() &&
                     rows.best_items.size() == rows.items.size()),
                kSnapshotSubject, "number of best rows");
+  RequireValid(rows.user_whitening.empty() ||
+                   rows.user_whitening.size() == PadToGroups(options_.rank) * sizeof(float),
+               kSnapshotSubject, "user whitening");
   stripe.finished_sub_epochs = progress.finished_sub_epochs();
   stripe.summary = {.block_count = progress.block_count(),
                     .distinct_column_count = progress.distinct_column_count(),

@@ -7,6 +7,7 @@
 
 #include "base/proto.h"
 #include "model/comparison.pb.h"
+#include "model/epochs/items/user_planes.h"
 #include "model/held_out_users.h"
 #include "model/objectives/objective.h"
 #include "model/ranking.h"
@@ -209,7 +210,9 @@ class ComparisonPass final : public Pass {
         ranker_(layout_, state_.users(), summary.item_id_type),
         previous_ranker_(previous_layout_, state_.previous_users(), summary.item_id_type) {}
 
-  void BeginStripe(const StripeData& /*stripe*/, StripeRows& /*rows*/) const override {}
+  void BeginStripe(const StripeData& /*stripe*/, StripeRows& rows) const override {
+    JoinUserRows(layout_, rows);
+  }
 
   uint64_t RunBlock(const StripeData& /*stripe*/, uint32_t /*column*/, std::byte* /*user_rows*/,
                     std::byte* /*item_rows*/, std::string& /*statistics*/,
@@ -225,7 +228,7 @@ class ComparisonPass final : public Pass {
     throw Error(ErrorCode::kCorruption, "a comparison pass is not resumable");
   }
 
-  void FinishStripe(const StripeData& stripe, const StripeRows& rows,
+  void FinishStripe(const StripeData& stripe, StripeRows& rows,
                     std::string& statistics) const override {
     Shard previous = Shard::Decode(stripe.previous_shard);
     if (state_.is_warm_start_model()) previous.items = Shard::Decode(stripe.alignment_shard).items;

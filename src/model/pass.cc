@@ -6,6 +6,7 @@
 #include "model/comparison.h"
 #include "model/core/head_fitter.h"
 #include "model/epochs/item_epoch.h"
+#include "model/epochs/items/user_planes.h"
 #include "model/epochs/user_epoch.h"
 #include "model/held_out_users.h"
 #include "model/kernel/kernel.h"
@@ -78,6 +79,7 @@ class ScheduledPass final : public Pass {
   const ItemEpoch* GetItemEpoch() const override { return item_epoch_ ? &*item_epoch_ : nullptr; }
 
   void BeginStripe(const StripeData& stripe, StripeRows& rows) const override {
+    if (!SkipsUsers()) JoinUserRows(layout_, rows, /*keeps_factors=*/!DiscardsUsers());
     CommitUserCopies(layout_, stripe, rows);
     if (schedule_.kind() == schema::PASS_KIND_RESTORE_BEST) return RestoreBestRows(rows);
     if (schedule_.kind() == schema::PASS_KIND_PERTURB) {
@@ -105,7 +107,9 @@ class ScheduledPass final : public Pass {
     } else if (head_fitter_) {
       head_fitter_->PrepareRows(stripe, rows);
       head_fitter_->FitUsers(stripe, rows);
-    } else if (IsTraining() && GetSolver()) {
+    } else if (item_epoch_) {
+      return item_epoch_->BeginStripe(schedule_.user_transform(), rows);
+    } else if (user_epoch_) {
       PrepareSolverRows(*GetSolver(), schedule_.user_transform(), rows);
       if (SolvesUserCopies()) AppendUserCopies(layout_, stripe, rows);
       return;
@@ -129,8 +133,7 @@ class ScheduledPass final : public Pass {
                     Executor& executor) const override {
     if (user_epoch_)
       return user_epoch_->RunBlock(stripe, column, user_rows, item_rows, statistics, executor);
-    if (item_epoch_)
-      return item_epoch_->RunBlock(stripe, column, user_rows, item_rows, statistics, executor);
+    if (item_epoch_) return item_epoch_->RunBlock(stripe, column, user_rows, item_rows, statistics);
     const KernelParameters parameters = epoch_.GetSubEpochParameters(
         (stripe.index + summary_.grid_size - column) % summary_.grid_size);
     StripeErrors errors = StripeErrors::Read(statistics, CountErrorGroups());
@@ -155,16 +158,19 @@ class ScheduledPass final : public Pass {
     return loss.rating_count;
   }
 
-  void FinishStripe(const StripeData& data, const StripeRows& rows,
+  void FinishStripe(const StripeData& data, StripeRows& rows,
                     std::string& statistics) const override {
+    if (item_epoch_) item_epoch_->FinishStripe(rows);
     const StripeData stripe = IsRefit() ? CreateRefitStripe(data) : data;
     const StripeErrors errors = StripeErrors::Read(statistics, CountErrorGroups());
     schema::Statistics result;
     result.set_training_error(
         AddFixedPoint(ToFixedPoint(errors.sums.training), errors.sums.fixed_point_training));
     result.set_validation_error(ToFixedPoint(errors.sums.validation));
+    const size_t user_row_count =
+        rows.user_whitening.empty() ? rows.users.size() / layout_.row_bytes : 0;
     result.set_diverged_row_count(
-        CountDivergedRows(layout_, rows.users.data(), rows.users.size() / layout_.row_bytes) +
+        CountDivergedRows(layout_, rows.users.data(), user_row_count) +
         CountDivergedRows(layout_, rows.items.data(), stripe.GetItemCount()));
     if (GetSolver()) SumMeanItem(layout_, summary_, stripe, rows.items, result);
     if (NeedsGramians()) AddGramians(rows, result);
@@ -201,8 +207,10 @@ class ScheduledPass final : public Pass {
                                              schedule_.history_size()) -
                        discarded_epoch_count,
         .value_scale = GetDefinition(options_.objective).GetValueScale(summary_).value_scale};
+    StripeRows joined = rows;
+    JoinUserRows(layout_, joined);
     return Shard{header,
-                 {IdColumn::Decode(stripe.user_ids), rows.users},
+                 {IdColumn::Decode(stripe.user_ids), joined.users},
                  {IdColumn::Decode(stripe.item_ids), rows.items}}
         .Encode();
   }
@@ -229,6 +237,10 @@ class ScheduledPass final : public Pass {
 
   bool HasSampledHoldout() const { return summary_.holdout_user_fraction > 0; }
   bool SolvesUserCopies() const { return HasSampledHoldout() && IsTraining() && MayEndTraining(); }
+  bool SkipsUsers() const { return IsRanked() && schedule_.kind() == schema::PASS_KIND_EVALUATE; }
+  bool DiscardsUsers() const {
+    return user_epoch_ && GetSolver()->learning_rate == 1 && schedule_.best_epoch() == 0;
+  }
 
   // Returns for how many groups this pass sums errors. The users without a group count as one.
   size_t CountErrorGroups() const {
@@ -297,8 +309,7 @@ class ScheduledPass final : public Pass {
     if (IsTraining() && user_count > 0) {
       for (const auto [slot, user] : stripe.sampled_users.AsSpan<SampledUser>()) {
         if (slot >= user_count) break;
-        AddSampledRow(slot, rows.users.Slice(user * layout_.row_bytes, layout_.row_bytes).AsText(),
-                      result);
+        AddSampledRow(slot, ReadUserRow(layout_, rows, user).AsText(), result);
       }
       AddPopularItems(layout_, summary_.grid_size, user_count, stripe, rows.items, result);
     } else if (schedule_.kind() == schema::PASS_KIND_EVALUATE && user_count > 0) {

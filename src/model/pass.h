@@ -60,6 +60,9 @@ struct StripeRows {
   Buffer best_users;
   Buffer best_items;
   Buffer validated_users;  // After the last epoch of a sampled holdout (model/held_out_users.h).
+  // Not empty from an item epoch until a later pass needs the users, which meanwhile are not rows
+  // (model/epochs/items/user_planes.h).
+  Buffer user_whitening;
 };
 
 // All methods are thread-safe for distinct rows. `executor` lets one call use several threads,
@@ -89,8 +92,9 @@ class Pass {
   // Returns whether RunBlock writes no item row, and reads only their factors and packed_scalars.
   virtual bool ReadsOnlyItemFactors() const { return false; }
 
-  // Completes the stripe's `statistics`, after the home column has returned.
-  virtual void FinishStripe(const StripeData& stripe, const StripeRows& rows,
+  // Completes the stripe's `statistics`, after the home column has returned. It may replace
+  // rows.items.
+  virtual void FinishStripe(const StripeData& stripe, StripeRows& rows,
                             std::string& statistics) const = 0;
 
   // Returns the encoded shard (model/shard.h) of the rows at the start of this pass. If a job

@@ -6,6 +6,7 @@
 #include <array>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -18,8 +19,8 @@
 #include "model/schedule/schedule.h"
 #include "model/schedule/statistics.h"
 #include "support/first_pass.h"
-#include "support/serial_block_solver.h"
 #include "support/serial_block_trainer.h"
+#include "support/serial_item_solver.h"
 #include "support/serial_user_solver.h"
 
 namespace dsgd {
@@ -70,6 +71,8 @@ inline std::string RunPass(const TrainingOptions& options, const DatasetSummary&
       pass->BeginStripe(stripes[stripe], rows[stripe]);
     }
   }
+  std::optional<ItemSolver> item_solver;
+  if (pass->GetItemEpoch() != nullptr) item_solver.emplace(*epoch.GetPlan().solver);
   std::vector<double> training_errors(size);
   std::vector<double> validation_errors(size);
   for (size_t step = 0; spec.rotates && step < size; ++step) {
@@ -82,12 +85,9 @@ inline std::string RunPass(const TrainingOptions& options, const DatasetSummary&
         if (step + 1 == size) training_errors[stripe] = user_solver.FinishUsers(rows[stripe].users);
         continue;
       }
-      if (const auto& solver = epoch.GetPlan().solver) {
-        const double error = BlockSolver(*solver, rows[stripe], rows[column])
-                                 .Solve(stripes[stripe].training.DecodeBlock(column));
-        // The blocks of an item epoch are summed by column, in fixed point.
-        training_errors[stripe] +=
-            solver->side == Side::kItems ? FromFixedPoint(ToFixedPoint(error)) : error;
+      if (item_solver) {
+        training_errors[stripe] += FromFixedPoint(item_solver->Solve(
+            stripes[stripe].training.DecodeBlock(column), rows[stripe].users, rows[column].items));
         continue;
       }
       const KernelParameters parameters = epoch.GetSubEpochParameters(step);

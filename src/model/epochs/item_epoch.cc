@@ -1,101 +1,209 @@
 #include "model/epochs/item_epoch.h"
 
-#include <cstring>
-#include <numeric>
+#include <algorithm>
+#include <atomic>
+#include <memory>
 #include <utility>
 #include <vector>
 
 #include "base/error.h"
-#include "model/epochs/solved_block.h"
-#include "model/rows/row_codec.h"
+#include "base/thread_pool.h"
+#include "base/validation.h"
+#include "model/epochs/items/item_kernel.h"
+#include "model/epochs/items/item_ranges.h"
+#include "model/epochs/items/packed_column.h"
+#include "model/epochs/items/user_planes.h"
+#include "model/epochs/items/whitened_items.h"
+#include "model/refit.h"
 #include "model/schedule/statistics.h"
 #include "model/stripe_errors.h"
 
 namespace dsgd {
-
 namespace {
 
-// A packed column has this header, and then its encoded rows.
-struct ColumnHeader {
-  int64_t error = 0;
-  uint64_t row_count = 0;
-};
-
-std::vector<uint32_t> ListIndices(size_t count) {
-  std::vector<uint32_t> indices(count);
-  std::iota(indices.begin(), indices.end(), 0);
-  return indices;
-}
-
-Buffer JoinColumn(const RowLayout& layout, const Buffer& rows, int64_t error) {
-  const ColumnHeader header{error, rows.size() / layout.row_bytes};
-  Buffer packed = Buffer::Allocate(sizeof(header) + GetMaxEncodedBytes(layout, header.row_count));
-  std::memcpy(packed.mutable_data(), &header, sizeof(header));
-  const size_t size = EncodeRows(layout, rows.data(), ListIndices(header.row_count),
-                                 packed.mutable_data() + sizeof(header));
-  return Buffer::CopyFrom(packed.data(), sizeof(header) + size);
-}
-
-std::pair<Buffer, int64_t> SplitColumn(const RowLayout& layout, const Buffer& packed) {
-  ColumnHeader header;
-  std::memcpy(&header, packed.Slice(0, sizeof(header)).data(), sizeof(header));
-  if (header.row_count > packed.size()) {
-    throw Error(ErrorCode::kCorruption, "{} bytes are not {} item rows", packed.size(),
-                header.row_count);
-  }
-  Buffer rows = Buffer::Allocate(header.row_count * layout.row_bytes);
-  DecodeRows(layout, packed.AsSpan<std::byte>().subspan(sizeof(header)),
-             ListIndices(header.row_count), rows.mutable_data());
-  return {std::move(rows), header.error};
-}
-
-void AddError(int64_t error, std::string& statistics) {
+void AddColumnError(int64_t error, std::string& statistics) {
   StripeErrors errors = StripeErrors::Read(statistics, 0);
   errors.sums.fixed_point_training = AddFixedPoint(errors.sums.fixed_point_training, error);
   errors.Write(statistics);
 }
 
+// Trains one column on the stripes of a visit.
+class ColumnTrainer {
+ public:
+  ColumnTrainer(const ItemPlan& plan, bool is_refit, uint32_t column, std::byte* item_rows,
+                size_t item_count, std::vector<BlockRuns>& blocks)
+      : plan_(plan),
+        is_refit_(is_refit),
+        column_(column),
+        item_rows_(item_rows),
+        item_count_(item_count),
+        blocks_(blocks) {}
+
+  int64_t GetError() const { return error_; }
+  uint64_t GetRatingCount() const { return rating_count_; }
+
+  void TrainStripe(const VisitedStripe& stripe) {
+    BlockRuns& block = ReserveBlocks(1).front();
+    ReadBlock(stripe, block);
+    rating_count_ += block.GetRatings().size();
+    error_ = AddFixedPoint(
+        error_, SolveItemRuns(plan_, block, block.GetRuns(), stripe.user_rows, item_rows_));
+  }
+
+  // Threads decode the blocks of the first stripes, and then each train a range of the items on all
+  // of them. Returns the number of stripes that it trained.
+  size_t TrainStripesInParallel(std::span<const VisitedStripe> stripes, Executor& executor) {
+    // A decoded rating takes up to 18 bytes.
+    constexpr size_t kMaxDecodedRatings = 2 << 20;
+    size_t count = 0;
+    for (size_t size = 0; count < stripes.size() && size < kMaxDecodedRatings; ++count)
+      size += stripes[count].data->training.GetRatingCount(column_);
+    const std::span<BlockRuns> blocks = ReserveBlocks(count);
+    RunParallelFor(executor, count,
+                   [&](size_t index) { ReadBlock(stripes[index], blocks[index]); });
+    const auto count_ratings = [](const BlockRuns& block) { return block.GetRatings().size(); };
+    for (const BlockRuns& block : blocks) rating_count_ += count_ratings(block);
+    const std::vector<ItemRange> ranges = PlanItemRanges(
+        *std::ranges::max_element(blocks, {}, count_ratings), executor.GetThreadCount());
+    std::vector<int64_t> errors(ranges.size());
+    RunParallelFor(executor, ranges.size(), [&](size_t range) {
+      int64_t error = 0;
+      for (size_t index = 0; index < count; ++index) {
+        const auto runs = blocks[index].GetRuns(ranges[range].first, ranges[range].end);
+        error = AddFixedPoint(
+            error, SolveItemRuns(plan_, blocks[index], runs, stripes[index].user_rows, item_rows_));
+      }
+      errors[range] = error;
+    });
+    for (const int64_t error : errors) error_ = AddFixedPoint(error_, error);
+    return count;
+  }
+
+ private:
+  std::span<BlockRuns> ReserveBlocks(size_t count) {
+    if (blocks_.size() < count) blocks_.resize(count);
+    return {blocks_.data(), count};
+  }
+
+  void ReadBlock(const VisitedStripe& stripe, BlockRuns& block) const {
+    if (is_refit_) {
+      block.ReadBlock(MergeRefitBlock(*stripe.data, column_), stripe.item_indices);
+    } else {
+      block.ReadBlock(stripe.data->training.DecodeBlock(column_), stripe.item_indices);
+    }
+    RequireValid(block.GetRuns().empty() || block.GetRuns().back().item < item_count_,
+                 "a packed column", "number of rows");
+  }
+
+  const ItemPlan& plan_;
+  const bool is_refit_;
+  const uint32_t column_;
+  std::byte* const item_rows_;
+  const size_t item_count_;
+  std::vector<BlockRuns>& blocks_;
+  int64_t error_ = 0;
+  uint64_t rating_count_ = 0;
+};
+
+// Returns a flag that is set once `executor` has had a free thread. It is never set for a visit
+// that is too small to share.
+std::shared_ptr<const std::atomic<bool>> WatchForFreeThread(uint32_t column,
+                                                            std::span<const VisitedStripe> stripes,
+                                                            Executor& executor) {
+  constexpr size_t kMinSharedRatings = 16384;
+  size_t rating_count = 0;
+  for (size_t index = 0; index < stripes.size() && rating_count < kMinSharedRatings; ++index)
+    rating_count += stripes[index].data->training.GetRatingCount(column);
+  auto flag = std::make_shared<std::atomic<bool>>(false);
+  if (executor.GetThreadCount() > 1 && rating_count >= kMinSharedRatings)
+    executor.Submit([flag] { *flag = true; });
+  return flag;
+}
+
 }  // namespace
 
+struct ItemEpoch::Workspace {
+  ColumnCodec codec;
+  std::vector<BlockRuns> blocks;
+};
+
 ItemEpoch::ItemEpoch(SolverParameters parameters, bool is_refit)
-    : parameters_(std::move(parameters)), layout_(parameters_.rank), is_refit_(is_refit) {}
+    : plan_(std::move(parameters)), is_refit_(is_refit) {}
+
+ItemEpoch::~ItemEpoch() = default;
+
+std::shared_ptr<ItemEpoch::Workspace> ItemEpoch::AcquireWorkspace() const {
+  std::unique_ptr<Workspace> workspace;
+  if (const std::lock_guard lock(mutex_); !free_workspaces_.empty()) {
+    workspace = std::move(free_workspaces_.back());
+    free_workspaces_.pop_back();
+  }
+  if (!workspace) workspace = std::make_unique<Workspace>(Workspace{ColumnCodec(plan_.layout)});
+  return {workspace.release(), [this](Workspace* released) {
+            const std::lock_guard lock(mutex_);
+            free_workspaces_.emplace_back(released);
+          }};
+}
+
+void ItemEpoch::BeginStripe(std::span<const float> rotation, StripeRows& rows) const {
+  SplitUserRows(plan_, rotation, rows);
+  StartItemRows(plan_, rotation, rows.items);
+}
+
+void ItemEpoch::FinishStripe(StripeRows& rows) const { FinishItemRows(plan_, rows.items); }
 
 Buffer ItemEpoch::PackColumn(const Buffer& item_rows) const {
-  return JoinColumn(layout_, item_rows, 0);
+  ThreadPool executor(/*thread_count=*/0);
+  return AcquireWorkspace()->codec.Encode({.rows = item_rows}, executor);
 }
 
 VisitResult ItemEpoch::RunVisit(uint32_t column, const Buffer& packed,
                                 std::span<const VisitedStripe> stripes, Executor& executor) const {
-  auto [rows, error] = SplitColumn(layout_, packed);
-  uint64_t rating_count = 0;
-  for (const auto& [stripe, user_rows, item_indices] : stripes) {
-    const BlockLoss loss =
-        SolveStripeBlock(parameters_, is_refit_, *stripe, column, item_indices,
-                         const_cast<std::byte*>(user_rows), rows.mutable_data(), executor);
-    error = AddFixedPoint(error, ToFixedPoint(loss.squared_error));
-    rating_count += loss.rating_count;
+  // Ranges cost more CPU time than whole blocks, so they are used only if a thread is free.
+  const auto has_free_thread = WatchForFreeThread(column, stripes, executor);
+  const auto workspace = AcquireWorkspace();
+  ColumnCodec::Column state = workspace->codec.Decode(packed, executor);
+  ColumnTrainer trainer(plan_, is_refit_, column, state.rows.mutable_data(),
+                        state.rows.size() / plan_.layout.row_bytes, workspace->blocks);
+  for (size_t index = 0; index < stripes.size();) {
+    if (*has_free_thread) {
+      index += trainer.TrainStripesInParallel(stripes.subspan(index), executor);
+    } else {
+      trainer.TrainStripe(stripes[index++]);
+    }
   }
-  return {JoinColumn(layout_, rows, error), rating_count};
+  state.error = AddFixedPoint(state.error, trainer.GetError());
+  return {workspace->codec.Encode(state, executor), trainer.GetRatingCount()};
 }
 
 void ItemEpoch::UnpackColumn(const Buffer& packed, Buffer& item_rows,
                              std::string& statistics) const {
-  auto [rows, error] = SplitColumn(layout_, packed);
-  if (rows.size() != item_rows.size()) {
-    throw Error(ErrorCode::kCorruption, "a column has {} bytes of rows, expected {}", rows.size(),
-                item_rows.size());
+  ThreadPool executor(/*thread_count=*/0);
+  const auto workspace = AcquireWorkspace();
+  const ColumnCodec::Column state = workspace->codec.Decode(packed, executor);
+  if (state.rows.size() != item_rows.size()) {
+    throw Error(ErrorCode::kCorruption, "a column has {} bytes of rows, expected {}",
+                state.rows.size(), item_rows.size());
   }
-  item_rows = std::move(rows);
-  AddError(error, statistics);
+  item_rows.MakeUnique();
+  const RowLayout& layout = plan_.layout;
+  for (size_t offset = 0; offset < item_rows.size(); offset += layout.row_bytes) {
+    std::byte* const row = item_rows.mutable_data() + offset;
+    // Only the class of the rating count has travelled.
+    const float inverse_sqrt_count = layout.GetState(row).GetInverseSqrtCount();
+    std::copy_n(state.rows.data() + offset, layout.row_bytes, row);
+    layout.GetState(row).SetInverseSqrtCount(inverse_sqrt_count);
+  }
+  AddColumnError(state.error, statistics);
 }
 
 uint64_t ItemEpoch::RunBlock(const StripeData& stripe, uint32_t column, std::byte* user_rows,
-                             std::byte* item_rows, std::string& statistics,
-                             Executor& executor) const {
-  const BlockLoss loss =
-      SolveStripeBlock(parameters_, is_refit_, stripe, column, {}, user_rows, item_rows, executor);
-  AddError(ToFixedPoint(loss.squared_error), statistics);
-  return loss.rating_count;
+                             std::byte* item_rows, std::string& statistics) const {
+  const auto workspace = AcquireWorkspace();
+  ColumnTrainer trainer(plan_, is_refit_, column, item_rows, SIZE_MAX, workspace->blocks);
+  trainer.TrainStripe({.data = &stripe, .user_rows = user_rows});
+  AddColumnError(trainer.GetError(), statistics);
+  return trainer.GetRatingCount();
 }
 
 }  // namespace dsgd

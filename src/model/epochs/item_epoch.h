@@ -5,13 +5,18 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
+#include <mutex>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/buffer.h"
 #include "base/executor.h"
 #include "model/dataset.h"
+#include "model/epochs/items/item_plan.h"
 #include "model/kernel/solver.h"
+#include "model/pass.h"
 
 namespace dsgd {
 
@@ -33,6 +38,14 @@ class ItemEpoch {
  public:
   // With `is_refit`, the blocks are those of MergeRefitBlock.
   ItemEpoch(SolverParameters parameters, bool is_refit);
+  ~ItemEpoch();
+
+  // Multiplies the rows by `rotation`, which is padded_rank x padded_rank, and gives them the forms
+  // of model/epochs/items/user_planes.h and whitened_items.h.
+  void BeginStripe(std::span<const float> rotation, StripeRows& rows) const;
+  // Turns the items into ordinary rows. The users stay as they are, since visits may still read
+  // them.
+  void FinishStripe(StripeRows& rows) const;
 
   // Returns a home column's `item_rows`, as Pass::BeginStripe left them, in the form that travels.
   // That has the whole state of the column, with its sum of errors.
@@ -47,14 +60,19 @@ class ItemEpoch {
   // adds to its home stripe's `statistics`. Throws kCorruption.
   void UnpackColumn(const Buffer& packed, Buffer& item_rows, std::string& statistics) const;
 
-  // As Pass::RunBlock, with the rows and the total error of a visit to one stripe.
+  // As Pass::RunBlock, with the rows and the total error of a visit to one stripe, on one thread.
   uint64_t RunBlock(const StripeData& stripe, uint32_t column, std::byte* user_rows,
-                    std::byte* item_rows, std::string& statistics, Executor& executor) const;
+                    std::byte* item_rows, std::string& statistics) const;
 
  private:
-  const SolverParameters parameters_;
-  const RowLayout layout_;
+  struct Workspace;
+  // Returns a workspace that no other call uses, until the pointer is released.
+  std::shared_ptr<Workspace> AcquireWorkspace() const;
+
+  const ItemPlan plan_;
   const bool is_refit_;
+  mutable std::mutex mutex_;
+  mutable std::vector<std::unique_ptr<Workspace>> free_workspaces_;
 };
 
 }  // namespace dsgd

@@ -1,35 +1,25 @@
-// One pass of alternating least squares on one block, for a loss that includes the scores of all
-// pairs. journal/design/model-design.md defines the arithmetic, and
+// The constants of an epoch of alternating least squares (model/epochs/), for a loss that includes
+// the scores of all pairs. journal/design/model-design.md defines the arithmetic, and
 // journal/design/plays-optimizer.md has the measurements.
 //
 // An epoch solves the rows of one side, and only reads the other side. A solved row x minimizes
 //
 //   sum over its ratings w (preference - x.y)^2 + sum over k penalty_k x_k^2
 //
-// where y is the rating's other row. Starting from x = 0, each rating takes one exact coordinate
+// where y is the rating's other row. Starting from x = 0, each rating is part of one exact
 // step on the dual of that problem, so the row is complete after its last rating.
 #pragma once
 
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
-#include <span>
 #include <vector>
 
-#include "base/executor.h"
-#include "model/dataset.h"
-#include "model/kernel/kernel.h"
 #include "model/rows/row.h"
 
 namespace dsgd {
 
-// A run (the ratings of one item in a block) of at least this size is cut into batches of
-// kLargeBatchSize, and those into chunks of kChunkSize, which may run on different threads. Each
-// chunk steps its own copy of a solved item as if it were the whole batch, and the item takes the
-// mean of the copies.
-inline constexpr size_t kMinChunkedRunSize = 8 * kChunkSize;
-
-// The steps are in floating point, so the rows of both sides get their range as items do.
+// Between epochs, the rows of both sides get their range as items do.
 inline constexpr Side kSolverRangeSide = Side::kItems;
 
 // Returns the score that a rating is fitted to. A negative value is a dislike.
@@ -63,11 +53,8 @@ struct SolverParameters {
   // of its w, which acts like a fraction of a rating of the mean item.
   std::vector<float> prior;
 
-  // These round compact items (model/rows/row_rounding.h), or are 0. Before the epoch, the squared
-  // spacing is the first scale times the squared norm. After a solved item's run, it is the second
-  // times the run's size and the sum over k of penalties[k] / penalty_k^2, which is proportional to
-  // the variance of the run's steps. Both are multiplied by GetSpacingFactor.
-  float squared_norm_spacing_scale = 0;
+  // These round compact items after each step, or are 0. The squared spacing is this scale, times
+  // GetSpacingFactor, times a multiple of the variance of one rating's term.
   float squared_step_spacing_scale = 0;
   float max_spacing_factor = 0;
   // A user epoch reads a compact item with log2(sqrt(n) / item_width_unit) bits per factor, but at
@@ -86,9 +73,5 @@ struct SolverParameters {
     return std::min(item.GetInverseSqrtCount(), max_spacing_factor);
   }
 };
-
-// Steps the item rows, and returns the errors that it saw before each step.
-BlockLoss SolveBlock(const SolverParameters& parameters, std::span<const BlockEntry> block,
-                     std::byte* user_rows, std::byte* item_rows, Executor& executor);
 
 }  // namespace dsgd

@@ -146,14 +146,11 @@ double GetInitialScale(const DatasetSummary& summary, const SolverParameters& so
 
 // `penalty_scale` is the ratio of solver.penalties to the users' mean squared factors.
 void PlanRounding(const DatasetSummary& summary, double penalty_scale, SolverParameters& solver) {
-  // For the item of a typical play, in units of the root mean square of its factors and of its
-  // steps.
-  constexpr double kNormSpacing = 0.25;
+  // For the item of a typical play, in units of the root mean square of its steps.
   constexpr double kStepSpacing = 0.65;
   constexpr double kMaxCoarsening = 4;
   const double sqrt_count = std::sqrt(summary.weighted_item_ratings);
   const double scale = sqrt_count / solver.rank;
-  solver.squared_norm_spacing_scale = static_cast<float>(kNormSpacing * kNormSpacing * scale);
   solver.squared_step_spacing_scale =
       static_cast<float>(kStepSpacing * kStepSpacing * scale / penalty_scale);
   solver.max_spacing_factor = static_cast<float>(kMaxCoarsening * kMaxCoarsening / sqrt_count);

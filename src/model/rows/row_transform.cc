@@ -90,8 +90,8 @@ class FixedPointMatrix {
   std::vector<float> quanta_;
 };
 
-void TransformRowsOnTarget(RowLayout layout, Side side, std::span<const float> transform,
-                           std::span<std::byte> rows) {
+void VisitTransformedRowsOnTarget(RowLayout layout, std::span<const float> transform,
+                                  std::span<const std::byte> rows, const FactorVisitor& visit) {
   const FixedPointMatrix matrix(transform, layout.padded_rank);
   Buffer storage = Buffer::Allocate(kTransformTileRows * layout.padded_rank * sizeof(float));
   float* const products = storage.AsMutableSpan<float>().data();
@@ -105,7 +105,8 @@ void TransformRowsOnTarget(RowLayout layout, Side side, std::span<const float> t
     for (size_t column = 0; column < layout.padded_rank; column += kTransformTileColumns) {
       matrix.MultiplyTile(layout, tile_rows, column, products);
     }
-    PackFactors(layout, side, products, count, &rows[first * layout.row_bytes]);
+    for (size_t row = 0; row < count; ++row)
+      visit(first + row, products + row * layout.padded_rank);
   }
 }
 
@@ -116,13 +117,20 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace dsgd {
 
-HWY_EXPORT(TransformRowsOnTarget);
+HWY_EXPORT(VisitTransformedRowsOnTarget);
+
+void VisitTransformedRows(const RowLayout& layout, std::span<const float> transform,
+                          const Buffer& rows, const FactorVisitor& visit) {
+  DSGD_CHECK(transform.size() == size_t{layout.padded_rank} * layout.padded_rank);
+  HWY_DYNAMIC_DISPATCH(VisitTransformedRowsOnTarget)(layout, transform, rows.AsSpan<std::byte>(),
+                                                     visit);
+}
 
 void TransformRows(const RowLayout& layout, Side side, std::span<const float> transform,
                    Buffer& rows) {
-  DSGD_CHECK(transform.size() == size_t{layout.padded_rank} * layout.padded_rank);
-  HWY_DYNAMIC_DISPATCH(TransformRowsOnTarget)(layout, side, transform,
-                                              rows.AsMutableSpan<std::byte>());
+  VisitTransformedRows(layout, transform, rows, [&](size_t row, float* factors) {
+    PackFactors(layout, side, factors, 1, rows.mutable_data() + row * layout.row_bytes);
+  });
 }
 
 }  // namespace dsgd

@@ -2,12 +2,20 @@
 // set.
 #pragma once
 
+#include <functional>
 #include <span>
 
 #include "base/buffer.h"
 #include "model/rows/row.h"
 
 namespace dsgd {
+
+// It may overwrite the padded_rank `factors`, and the rows up to the index `row`.
+using FactorVisitor = std::function<void(size_t row, float* factors)>;
+
+// Visits the product of each row's factors and `transform`, by ascending row.
+void VisitTransformedRows(const RowLayout& layout, std::span<const float> transform,
+                          const Buffer& rows, const FactorVisitor& visit);
 
 // Multiplies each row's factors by `transform`, which is padded_rank x padded_rank, and gives the
 // row a new range.

@@ -1,4 +1,4 @@
-// Prepares the rows of a stripe for an epoch of model/kernel/solver.h.
+// Prepares the rows of a stripe for an epoch that solves the users.
 #pragma once
 
 #include <span>
@@ -8,7 +8,7 @@
 
 namespace dsgd {
 
-// Multiplies the rows by `rotation`, which is padded_rank x padded_rank, and scales and rounds them
+// Multiplies the rows by `rotation`, which is padded_rank x padded_rank, and scales them
 // as `parameters` say.
 void PrepareSolverRows(const SolverParameters& parameters, std::span<const float> rotation,
                        StripeRows& rows);

@@ -45,7 +45,7 @@ class HashingPass : public Pass {
     return rating_count;
   }
 
-  void FinishStripe(const StripeData&, const StripeRows&, std::string&) const override {}
+  void FinishStripe(const StripeData&, StripeRows&, std::string&) const override {}
 
   // The user rows, then the item rows.
   Buffer EncodeShard(const StripeData&, const StripeRows& rows) const override {

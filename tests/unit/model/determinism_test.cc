@@ -64,9 +64,8 @@ TEST_P(DeterminismTest, MatchesOracleAtMaximumRank) {
 TEST_P(DeterminismTest, MatchesOracleWithHitItems) {
   TestData data = GenerateData(GetParam(), 50, 20, 6);
   uint32_t item = 20;
-  for (const size_t run_size :
-       {kLongRunSize, kLongRunSize + kWindowSize, kMinChunkedRunSize - 1, kMinChunkedRunSize,
-        kLongRunSize + kLargeBatchSize + kChunkSize + 21, size_t{3}}) {
+  for (const size_t run_size : {kLongRunSize, kLongRunSize + kWindowSize, size_t{16}, size_t{17},
+                                kLongRunSize + kLargeBatchSize + kChunkSize + 21, size_t{3}}) {
     for (uint32_t user = 0; user < run_size; ++user) {
       data.training.push_back({user, item, static_cast<float>(1 + user % 5)});
     }
@@ -89,8 +88,7 @@ TEST_P(DeterminismTest, MatchesOracleWithJumpEntries) {
 
 TEST_F(KernelDeterminismTest, MatchesOracleWithDislikes) {
   TestData data = GenerateData(Objective::kPlays, 70, 40, 12);
-  for (uint32_t user = 0; user < 2 * kMinChunkedRunSize; ++user)
-    data.training.push_back({user, 40, 2});
+  for (uint32_t user = 0; user < 8192; ++user) data.training.push_back({user, 40, 2});
   for (size_t index = 0; index < data.training.size(); index += 7) data.training[index].value *= -1;
   ExpectOracleBitsOnEveryTarget({.objective = Objective::kPlays, .rank = 20, .epochs = 4},
                                 {Objective::kPlays, data, 2});

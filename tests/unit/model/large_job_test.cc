@@ -7,6 +7,9 @@
 
 #include "base/error.h"
 #include "base/thread_pool.h"
+#include "model/blocks/block_packer.h"
+#include "model/epochs/item_epoch.h"
+#include "model/epochs/items/user_planes.h"
 #include "model/epochs/users/item_table.h"
 #include "model/epochs/users/play_queue.h"
 #include "model/epochs/users/user_rows.h"
@@ -43,6 +46,30 @@ Buffer MapSparseRows(Side side, uint32_t index, float factor) {
   return rows;
 }
 
+// Converts only the rows that have `index`, since all others take no memory.
+void SolveSparseItem(const SolverParameters& solver, std::span<const BlockEntry> block,
+                     uint32_t index, Shard& shard) {
+  const size_t offset = index * kLayout.row_bytes;
+  StripeRows rows{Buffer::CopyFrom(shard.users.rows.data() + offset, kLayout.row_bytes),
+                  Buffer::CopyFrom(shard.items.rows.data() + offset, kLayout.row_bytes)};
+  std::vector<float> identity(size_t{kLayout.rank} * kLayout.rank);
+  for (size_t k = 0; k < kLayout.rank; ++k) identity[k * kLayout.rank + k] = 1;
+  const ItemEpoch epoch(solver, /*is_refit=*/false);
+  epoch.BeginStripe(identity, rows);
+  Buffer planes = MapSparseRows(Side::kUsers, index, 0);
+  std::copy_n(rows.users.data(), kLayout.rank,
+              planes.mutable_data() + GetHighBytesOffset(kLayout, index));
+  std::byte* const item = shard.items.rows.mutable_data() + offset;
+  std::copy_n(rows.items.data(), kLayout.row_bytes, item);
+  std::string statistics;
+  epoch.RunBlock({.training = PackBlocks(
+                      {{0, block.size()}, Buffer::CopyFrom(block.data(), block.size_bytes())})},
+                 0, planes.mutable_data(), shard.items.rows.mutable_data(), statistics);
+  rows.items = Buffer::CopyFrom(item, kLayout.row_bytes);
+  epoch.FinishStripe(rows);
+  std::copy_n(rows.items.data(), kLayout.row_bytes, item);
+}
+
 // Trains the rating of user `index` for item `index`, and returns the factors of both rows.
 std::vector<float> TrainOneRating(uint32_t index, Objective objective) {
   Shard shard{.header = kHeader,
@@ -73,7 +100,7 @@ std::vector<float> TrainOneRating(uint32_t index, Objective objective) {
     queue.Flush();
     FinishUserRows(solver, user);
     solver.side = Side::kItems;
-    SolveBlock(solver, block, users, items, executor);
+    SolveSparseItem(solver, block, index, shard);
   }
   std::vector<float> features(size_t{2} * kLayout.rank);
   std::array<float, 1> bias{};

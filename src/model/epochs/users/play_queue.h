@@ -10,6 +10,7 @@
 
 #include "base/buffer.h"
 #include "base/executor.h"
+#include "model/blocks/block_entry.h"
 #include "model/epochs/users/user_batches.h"
 #include "model/kernel/solver.h"
 

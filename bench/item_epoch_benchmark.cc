@@ -1,0 +1,149 @@
+// Speed of an item epoch at rank 128, in the shape of bench/large_stripes.h. The counter `pair` is
+// the CPU time of all threads per pair, and includes decoding the blocks and packing the column.
+#include <benchmark/benchmark.h>
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <vector>
+
+#include "base/thread_pool.h"
+#include "large_stripes.h"
+#include "model/blocks/block_packer.h"
+#include "model/epochs/item_epoch.h"
+#include "model/epochs/items/user_planes.h"
+
+namespace dsgd {
+namespace {
+
+constexpr RowLayout kLayout(128);
+constexpr float kGridSize = 2048;
+
+// The values of a job of that size whose users are those of CreateRandomRows.
+SolverParameters CreateParameters() {
+  constexpr float kTypicalItemCount = 2.5e6F;
+  constexpr float kPenaltyScale = 11 * kTypicalItemCount;
+  constexpr float kMeanSquaredFactor = 0.0013F;
+  const float sqrt_count = std::sqrt(kTypicalItemCount);
+  return {.side = Side::kItems,
+          .rank = kLayout.rank,
+          .value_multiplier = 1 / 1.5F,
+          .penalties = std::vector<float>(kLayout.rank, kPenaltyScale * kMeanSquaredFactor),
+          .regularization = 0.7F,
+          .item_count_weight = 0.06F,
+          .squared_step_spacing_scale = 0.42F * sqrt_count / kLayout.rank / kPenaltyScale,
+          .max_spacing_factor = 16 / sqrt_count};
+}
+
+std::vector<float> CreateIdentity() {
+  std::vector<float> identity(size_t{kLayout.rank} * kLayout.rank);
+  for (size_t k = 0; k < kLayout.rank; ++k) identity[k * kLayout.rank + k] = 1;
+  return identity;
+}
+
+// A worker's stripes, and columns that have had one visit.
+class LargeVisits {
+ public:
+  explicit LargeVisits(size_t stripe_count) : source_(kLayout, stripe_count), data_(stripe_count) {
+    const auto& blocks = source_.GetBlocks();
+    ThreadPool pool(GetAvailableCpuCount());
+    RunParallelFor(pool, stripe_count, [&](size_t stripe) {
+      UnpackedBlockTable table{.offsets = {0}};
+      std::vector<BlockEntry> entries;
+      for (size_t index = stripe; index < blocks.size(); index += stripe_count) {
+        entries.insert(entries.end(), blocks[index].entries.begin(), blocks[index].entries.end());
+        table.offsets.push_back(entries.size());
+      }
+      table.entries = Buffer::FromVector(std::move(entries));
+      data_[stripe].training = PackBlocks(table, /*value_spacing=*/0.125F);
+      StripeRows rows{.users = Buffer(nullptr, blocks[stripe].user_rows,
+                                      LargeStripes::kStripeUserCount * kLayout.row_bytes)};
+      epoch_.BeginStripe(CreateIdentity(), rows);
+    });
+    for (size_t stripe = 0; stripe < stripe_count; ++stripe)
+      stripes_.push_back({.data = &data_[stripe], .user_rows = blocks[stripe].user_rows});
+    columns_.resize(blocks.size() / stripe_count);
+    RunParallelFor(pool, columns_.size(), [&](size_t column) {
+      StripeRows rows{
+          .items = CreateItems(std::span(blocks).subspan(column * stripe_count, stripe_count))};
+      epoch_.BeginStripe(CreateIdentity(), rows);
+      columns_[column] = epoch_.PackColumn(rows.items);
+      columns_[column] = RunVisit(column, pool).packed;
+    });
+  }
+
+  VisitResult RunVisit(size_t index, Executor& executor) const {
+    const auto column = static_cast<uint32_t>(index % columns_.size());
+    return epoch_.RunVisit(column, columns_[column], stripes_, executor);
+  }
+
+ private:
+  static Buffer CreateItems(std::span<const LargeStripes::Block> blocks) {
+    std::vector<float> counts(LargeStripes::kColumnItemCount, 1);
+    for (const LargeStripes::Block& block : blocks) {
+      VisitRatings(block.entries, [&](uint32_t item, uint32_t, float) {
+        counts[item] += kGridSize / static_cast<float>(blocks.size());
+      });
+    }
+    Buffer items = CreateRandomRows(kLayout, counts.size(), Side::kItems);
+    for (size_t item = 0; item < counts.size(); ++item) {
+      RowState& state = kLayout.GetState(items.mutable_data() + item * kLayout.row_bytes);
+      state.bias_accumulator = 0;
+      state.SetInverseSqrtCount(1 / std::sqrt(counts[item]));
+    }
+    return items;
+  }
+
+  const ItemEpoch epoch_{CreateParameters(), /*is_refit=*/false};
+  const LargeStripes source_;
+  std::vector<StripeData> data_;
+  std::vector<VisitedStripe> stripes_;
+  std::vector<Buffer> columns_;
+};
+
+// A visit has 48 stripes on 128 workers, and about 150 (8 GB) on 40.
+void MeasureVisits(benchmark::State& state) {
+  static std::map<int64_t, LargeVisits> cache;
+  if (!cache.contains(state.range(0))) cache.clear();
+  const LargeVisits& visits = cache.try_emplace(state.range(0), state.range(0)).first->second;
+  ThreadPool pool(state.range(1));
+  double pair_count = 0;
+  for (size_t index = 0; [[maybe_unused]] auto iteration : state) {
+    const VisitResult result = visits.RunVisit(index++, pool);
+    pair_count += static_cast<double>(result.rating_count);
+    state.counters["item_bytes"] =
+        static_cast<double>(result.packed.size()) / LargeStripes::kColumnItemCount;
+  }
+  state.counters["pair"] = {pair_count, benchmark::Counter::kIsRate | benchmark::Counter::kInvert};
+}
+BENCHMARK(MeasureVisits)
+    ->ArgNames({"stripes", "threads"})
+    ->Args({48, 1})
+    ->Args({48, 4})
+    ->Args({48, 8})
+    ->Args({150, 1})
+    ->Args({150, 4})
+    ->Args({150, 8})
+    ->MeasureProcessCPUTime()
+    ->Iterations(100)
+    ->Unit(benchmark::kMillisecond);
+
+// The change of basis into planes, and back into rows.
+void MeasureUserPlanes(benchmark::State& state) {
+  const ItemEpoch epoch(CreateParameters(), /*is_refit=*/false);
+  StripeRows rows{.users = CreateRandomRows(kLayout, LargeStripes::kStripeUserCount)};
+  for ([[maybe_unused]] auto iteration : state) {
+    epoch.BeginStripe(CreateIdentity(), rows);
+    JoinUserRows(kLayout, rows, /*keeps_factors=*/state.range(0) != 0);
+  }
+  state.SetItemsProcessed(state.iterations() * LargeStripes::kStripeUserCount);
+}
+BENCHMARK(MeasureUserPlanes)
+    ->ArgName("keeps_factors")
+    ->DenseRange(0, 1)
+    ->Unit(benchmark::kMillisecond);
+
+}  // namespace
+}  // namespace dsgd
+
+BENCHMARK_MAIN();

@@ -1,0 +1,62 @@
+#include "model/epochs/items/item_plan.h"
+
+#include <cmath>
+#include <utility>
+
+namespace dsgd {
+namespace {
+
+float GetSingleRatingRegularization(const SolverParameters& parameters) {
+  RowState item{};
+  item.SetInverseSqrtCount(1);
+  return parameters.GetItemRegularization(item);
+}
+
+std::vector<float> ComputeItemEpochWhitening(const SolverParameters& parameters) {
+  std::vector<float> whitening = parameters.penalties;
+  const float regularization = GetSingleRatingRegularization(parameters);
+  for (float& value : whitening) value = 1 / std::sqrt(value + regularization);
+  return whitening;
+}
+
+// The ratings of a step do not see each other's effect, so an item takes many steps in an epoch.
+uint32_t GetMaxStepRatings(const RowState& item) {
+  constexpr float kMinStepCount = 32;
+  const float sqrt_count = 1 / item.GetInverseSqrtCount();
+  return static_cast<uint32_t>(std::clamp(sqrt_count * sqrt_count / kMinStepCount, 32.F, 32768.F));
+}
+
+}  // namespace
+
+ItemPlan::ItemPlan(SolverParameters solver)
+    : parameters(std::move(solver)),
+      layout(parameters.rank),
+      whitening(ComputeItemEpochWhitening(parameters)),
+      inverse_penalties_(Buffer::Allocate(sizeof(int16_t) * kClassCount * layout.padded_rank)) {
+  const std::vector<float>& penalties = parameters.penalties;
+  const float single_regularization = GetSingleRatingRegularization(parameters);
+  std::vector<float> inverses(layout.rank);
+  for (uint32_t index = 0; index < kClassCount; ++index) {
+    RowState item{};
+    SetClassIndex(index, item);
+    const float regularization = parameters.GetItemRegularization(item);
+    float step_variance = 0;
+    for (size_t k = 0; k < layout.rank; ++k) {
+      inverses[k] = (penalties[k] + single_regularization) / (penalties[k] + regularization);
+      step_variance += inverses[k] * penalties[k] / (penalties[k] + regularization);
+    }
+    const float scale = std::ranges::max(inverses) * (kFixedPointOne / (kFixedPointOne - 1));
+    const auto fixed_inverses = inverse_penalties_.AsMutableSpan<int16_t>().subspan(
+        size_t{index} * layout.padded_rank, layout.padded_rank);
+    std::ranges::fill(fixed_inverses, 0);
+    std::ranges::transform(inverses, fixed_inverses.begin(), [scale](float inverse) {
+      return static_cast<int16_t>(std::nearbyint(inverse / scale * kFixedPointOne));
+    });
+    classes_.push_back({scale,
+                        std::sqrt(parameters.squared_step_spacing_scale *
+                                  parameters.GetSpacingFactor(item) * step_variance),
+                        GetMaxStepRatings(item), fixed_inverses.data()});
+  }
+}
+
+}  // namespace dsgd
