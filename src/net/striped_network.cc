@@ -19,6 +19,9 @@ constexpr uint64_t kWindowBytes = 3 << 20;
 constexpr uint64_t kMinStripedBytes = StripedNetwork::kChunkBytes / 2;
 // Training packets up to this size overtake larger ones, and are reassembled in pooled buffers.
 constexpr uint64_t kMaxParcelBytes = 8 << 20;
+// Further peers get parcels over one connection each. Their number provides the parallel flows, and
+// six handshakes with each would occupy the event loop for seconds.
+constexpr size_t kMaxStripedPeerCount = 128;
 constexpr uint32_t kMaxBufferCount = 1 << 24;
 
 enum class Priority : uint8_t { kParcels, kSnapshots, kRatings };
@@ -62,8 +65,10 @@ void StripedNetwork::SetReceiver(Channel channel, Receiver receiver) {
 
 void StripedNetwork::Send(const Address& peer, Channel channel, Packet packet,
                           std::function<void()> on_delivered) {
-  if (!IsUnordered(channel) || CountBytes(packet.attachments) < kMinStripedBytes ||
-      peer == GetLocalAddress()) {
+  const uint64_t attached_bytes = CountBytes(packet.attachments);
+  if (!IsUnordered(channel) || attached_bytes < kMinStripedBytes || peer == GetLocalAddress() ||
+      (peers_.size() >= kMaxStripedPeerCount && !peers_.contains(peer) &&
+       GetPriority(channel, attached_bytes) == Priority::kParcels)) {
     return network_.Send(peer, channel, std::move(packet), std::move(on_delivered));
   }
   packet.attachments.push_back(Buffer::CopyFrom(packet.header));

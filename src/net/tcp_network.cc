@@ -43,7 +43,29 @@ struct TcpNetwork::State {
       std::erase_if(streams, [](const auto& entry) { return entry.second->IsIdle(); });
       for (const auto& [peer, stream] : streams) stream->CheckProgress();
     }
+    CloseExcessStreams();
     ScheduleTick();
+  }
+
+  void CloseExcessStreams() {
+    std::vector<size_t> channels = {static_cast<size_t>(Channel::kTraining),
+                                    static_cast<size_t>(Channel::kProgress)};
+    for (size_t index = kChannelCount - kSubflowCount; index < kChannelCount; ++index) {
+      channels.push_back(index);
+    }
+    size_t count = 0;
+    for (const size_t channel : channels) count += outbound_streams[channel].size();
+    if (count <= context.options.max_training_stream_count) return;
+    std::vector<std::tuple<Duration, size_t, Address>> unused;
+    for (const size_t channel : channels) {
+      for (const auto& [peer, stream] : outbound_streams[channel]) {
+        if (!stream->HasOutstandingPackets())
+          unused.emplace_back(stream->GetProgressAge(), channel, peer);
+      }
+    }
+    std::ranges::sort(unused, std::greater());
+    unused.resize(std::min(unused.size(), count - context.options.max_training_stream_count));
+    for (const auto& [age, channel, peer] : unused) outbound_streams[channel].erase(peer);
   }
 
   TransportContext context;

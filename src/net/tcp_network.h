@@ -27,6 +27,9 @@ struct TcpNetworkOptions {
   std::vector<Address> meta_addresses;
   // A stream without outstanding packets closes its connection after this time.
   Duration idle_timeout = std::chrono::seconds(30);
+  // Beyond this many streams among workers, those close at once, the longest unused ones first. In
+  // a user epoch, a worker talks to every third of the others or more.
+  size_t max_training_stream_count = 1536;
 };
 
 // Construct and destroy it on the loop thread or while the loop is not running, and never inside

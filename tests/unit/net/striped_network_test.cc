@@ -63,6 +63,21 @@ class StripedNetworkTest : public testing::Test {
   size_t delivered_count = 0;
 };
 
+TEST_F(StripedNetworkTest, StripesParcelsToABoundedNumberOfPeers) {
+  std::set<Address> striped_peers;
+  links.on_send = [&](const Address&, const Address& peer, Channel channel, Packet&) {
+    if (channel >= Channel::kFirstSubflow) striped_peers.insert(peer);
+  };
+  const Packet packet{.attachments = {Buffer::CopyFrom(std::string(kChunkBytes / 2, 'x'))}};
+  for (int index = 0; index < 200; ++index) {
+    sender->network.Send(std::to_string(index), Channel::kTraining, packet);
+  }
+  const std::string expected = SendPacket(Channel::kTraining, {kChunkBytes});
+  simulator.RunFor(1s);
+  EXPECT_THAT(receiver->received, testing::ElementsAre(expected));
+  EXPECT_THAT(striped_peers, testing::SizeIs(128));
+}
+
 TEST_F(StripedNetworkTest, DeliversEachPacketOnceOverAllSubflows) {
   std::set<Channel> channels;
   links.on_send = [&](const Address&, const Address&, Channel channel, Packet&) {

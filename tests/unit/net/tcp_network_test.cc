@@ -253,6 +253,19 @@ TEST_P(TcpNetworkTest, ClosesIdleConnections) {
   EXPECT_GE(proxy_->connection_count, 2);
 }
 
+TEST_P(TcpNetworkTest, ClosesUnusedStreamsBeyondTheLimit) {
+  TcpNetworkOptions options = MakeOptions();
+  options.idle_timeout = 1h;
+  options.max_training_stream_count = 1;
+  StartSender(options);
+  for (const Channel channel : {Channel::kBlobs, Channel::kProgress, Channel::kFirstSubflow}) {
+    sender_->Send(address_, channel, {"dropped by the receiver"});
+  }
+  SendSamples(10, 20);
+  ExpectAllDelivered();
+  RunUntil([&] { return proxy_->connection_count >= 4 && sender_->GetConnectionCount() == 2; });
+}
+
 TEST_P(TcpNetworkTest, AcknowledgesPacketsThatTheReceiverRejects) {
   receiver_->SetReceiver(kChannel, [&](const Address&, const Packet&) {
     RecordPackets(*receiver_);
