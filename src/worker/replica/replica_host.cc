@@ -89,7 +89,8 @@ void ReplicaHost::UpdateSlot(uint32_t segment, const Member& member) {
   slot.early_progress.clear();
   if (slot.replica) {
     slot.replica->SetPlacement(placement_);
-    repeated_sub_epochs_ = std::max(repeated_sub_epochs_, slot.replica->GetRepeatedSubEpochs());
+    repeated_sub_epochs_ =
+        std::max(repeated_sub_epochs_, slot.replica->GetRing().GetRepeatedSubEpochs());
   } else if (ingested_.contains(segment) && member.since_generation() == 1) {
     CreateFirstReplica(slot, ingested_.at(segment));
   } else if (member.stage() == Member::COPYING && !slot.data) {
@@ -289,7 +290,7 @@ void ReplicaHost::ReceiveTraining(PeerBatch batch) {
   for (const auto& progress : message.progress()) ReceiveProgress(message.sender(), progress);
   for (const auto& request : message.parcel_requests()) {
     if (Replica* replica = FindReplica(request.source())) {
-      replica->ReceiveParcelRequest(message.sender(), request);
+      replica->GetRing().ReceiveParcelRequest(message.sender(), request);
     }
   }
   auto attachment = batch.attachments.begin();
@@ -326,9 +327,9 @@ void ReplicaHost::ReceiveProgress(uint32_t node, const proto::job::Progress& pro
       throw Error(ErrorCode::kCorruption, "malformed progress of segment {}", progress.segment());
     }
     if (slot.replica) {
-      const bool was_caught_up = slot.replica->IsCaughtUp();
-      slot.replica->ReceiveProgress(node, progress);
-      if (slot.replica->IsCaughtUp() != was_caught_up) context_.on_replicas_changed();
+      const bool was_caught_up = slot.replica->GetRing().IsCaughtUp();
+      slot.replica->GetRing().ReceiveProgress(node, progress);
+      if (slot.replica->GetRing().IsCaughtUp() != was_caught_up) context_.on_replicas_changed();
     } else {
       slot.early_progress[{node, progress.segment()}] = progress;
     }
@@ -350,7 +351,7 @@ void ReplicaHost::InstallSnapshot(PeerBatch& batch) {
   auto order = replica->InstallSnapshot(batch.message.snapshot(), std::move(batch.attachments));
   if (order) SetPass(*std::move(order));
   for (const auto& [key, progress] : std::exchange(slot.early_progress, {})) {
-    replica->ReceiveProgress(key.first, progress);
+    replica->GetRing().ReceiveProgress(key.first, progress);
   }
   slot.replica = std::move(replica);
   context_.on_replicas_changed();
@@ -410,10 +411,11 @@ void ReplicaHost::Poll() {
   const std::vector<Replica*> replicas = ListReplicas();
   for (Replica* replica : replicas) replica->Poll(order_, has_lease, batches);
   visits_.Poll(placement_, order_, FindGrid(), replicas, has_lease);
-  const bool acknowledges = std::ranges::any_of(replicas, &Replica::IsAcknowledgementDue);
+  const bool acknowledges = std::ranges::any_of(
+      replicas, [](Replica* replica) { return replica->GetRing().IsAcknowledgementDue(); });
   for (Replica* replica : replicas) {
     if (acknowledges) replica->SendAcknowledgements(batches);
-    replica->FillBatches(batches);
+    replica->GetRing().FillBatches(batches);
   }
   for (auto& [node, batch] : batches) {
     // Owners wait for progress, so it does not queue behind rows.
@@ -463,12 +465,12 @@ void ReplicaHost::DescribeReplicas(proto::job::WorkerStatus& status) const {
     proto::job::ReplicaStatus& replica = *status.add_replicas();
     replica.set_segment(segment);
     replica.set_has_ratings(slot.data != nullptr);
-    replica.set_has_rows(slot.replica && slot.replica->IsCaughtUp());
+    replica.set_has_rows(slot.replica && slot.replica->GetRing().IsCaughtUp());
     replica.set_is_stored(context_.cache.IsDurable(segment));
     if (!slot.replica || !order_) continue;
-    const uint32_t sub_epochs = slot.replica->GetFinishedSubEpochs(order_->spec.index);
+    const uint32_t sub_epochs = slot.replica->GetRing().GetFinishedSubEpochs(order_->spec.index);
     finished_sub_epochs = std::min(finished_sub_epochs.value_or(sub_epochs), sub_epochs);
-    block_count += slot.replica->CountFinishedBlocks(order_->spec.index);
+    block_count += slot.replica->GetRing().CountFinishedBlocks(order_->spec.index);
     grid_size = slot.data->grid.size;
     status.set_stripe_count(status.stripe_count() + slot.data->grid.GetStripeCount(segment));
   }

@@ -1,8 +1,8 @@
-// How a new replica joins: the owner sends it a snapshot, and confirms when it has caught up.
-#include <algorithm>
-
+// How a new replica joins: the owner sends it a snapshot. RingMember confirms when it has caught
+// up.
 #include "base/background_release.h"
 #include "base/huge_pages.h"
+#include "base/validation.h"
 #include "worker/replica/replica.h"
 
 namespace dsgd {
@@ -10,8 +10,8 @@ namespace dsgd {
 void Replica::ReceiveSnapshotRequest(uint32_t node, uint64_t min_generation) {
   if (snapshot_generations_[node] < min_generation) {
     snapshot_requests_.insert(node);
-  } else if (spare_memory_.can_copy_rows) {  // Training copies the rows that the snapshot shares.
-    lag_rule_.ExemptJoiner(node);
+  } else {
+    ring_.ExemptJoiner(node);
   }
 }
 
@@ -21,12 +21,12 @@ void Replica::TakeSnapshot() {
     if (generation != placement_->generation()) return;  // The joiners will ask again.
     for (const uint32_t node : nodes) {
       context_.send_batch(node, EncodeSnapshot(engine_buffers));
-      if (!pass_) continue;
+      if (!ring_.GetPass()) continue;
       snapshot_generations_[node] = generation;
-      if (spare_memory_.can_copy_rows) lag_rule_.ExemptJoiner(node);
+      ring_.ExemptJoiner(node);
     }
   };
-  if (!pass_) return send({});
+  if (!ring_.GetPass()) return send({});
   is_taking_snapshot_ = true;
   auto finish = scope_.Bind([this, send](const std::vector<Buffer>& buffers, EngineUpdate update) {
     const bool has_failed = update.error.has_value();
@@ -45,16 +45,10 @@ void Replica::TakeSnapshot() {
 
 PeerBatch Replica::EncodeSnapshot(const std::vector<Buffer>& engine_buffers) const {
   PeerBatch batch;
-  proto::job::Snapshot& snapshot = *batch.message.mutable_snapshot();
-  *snapshot.mutable_progress() = DescribeProgress(computed_sub_epochs_);
-  if (!pass_) return batch;
-  snapshot.mutable_stripes()->Assign(ledger_.begin(), ledger_.end());
-  snapshot.set_is_pass_finished(statistics_.has_value());
-  for (const Parcel& parcel : sender_.ListParcels()) {
-    WriteParcel(*pass_, parcel, *snapshot.add_parcels(), batch.attachments);
-  }
+  ring_.EncodeSnapshot(batch);
+  if (!ring_.GetPass()) return batch;
   batch.attachments.push_back(encoded_spec_);
-  batch.attachments.push_back(statistics_.value_or(Buffer()));
+  batch.attachments.push_back(reporter_.EncodeSnapshot(*batch.message.mutable_snapshot()));
   // Once training has copied a stripe, the network holds the last reference to its former rows.
   const auto release = scope_.Bind([this](Buffer rows) {
     if (rows.size() >= kHugePageBytes) ReleaseInBackground(context_.executor, std::move(rows));
@@ -71,46 +65,18 @@ PeerBatch Replica::EncodeSnapshot(const std::vector<Buffer>& engine_buffers) con
 
 std::optional<PassOrder> Replica::InstallSnapshot(const proto::job::Snapshot& snapshot,
                                                   std::vector<Buffer> attachments) {
-  const proto::job::Progress& progress = snapshot.progress();
-  if (!progress.has_pass()) return std::nullopt;
-  is_caught_up_ = false;
-  if (attachments.size() < snapshot.parcels_size() + size_t{2} ||
-      std::cmp_not_equal(snapshot.stripes_size(), ledger_.size()) ||
-      std::cmp_not_equal(progress.finished_sub_epochs_size(), ledger_.size())) {
-    throw Error(ErrorCode::kCorruption, "malformed snapshot of segment {}", data_->segment);
-  }
-  pass_ = progress.pass();
-  rotates_ = progress.rotates();
-  computed_sub_epochs_.assign(progress.finished_sub_epochs().begin(),
-                              progress.finished_sub_epochs().end());
-  finished_sub_epochs_ = computed_sub_epochs_;
-  ledger_.assign(snapshot.stripes().begin(), snapshot.stripes().end());
-  sender_.StartPass(*pass_);
-  auto attachment = attachments.begin();
-  for (const auto& header : snapshot.parcels())
-    sender_.AddParcel(ReadParcel(header, *attachment++));
-  encoded_spec_ = attachment[0];
-  if (snapshot.is_pass_finished()) statistics_ = attachment[1];
-  attachments.erase(attachments.begin(), attachment + 2);
+  if (!snapshot.progress().has_pass()) return std::nullopt;
+  RequireValid(attachments.size() >= snapshot.parcels_size() + size_t{2}, "the snapshot",
+               "number of attachments");
+  const auto parcels_end = attachments.begin() + snapshot.parcels_size();
+  ring_.InstallSnapshot(snapshot, {attachments.begin(), parcels_end});
+  encoded_spec_ = parcels_end[0];
+  reporter_.InstallSnapshot(snapshot, parcels_end[1]);
+  attachments.erase(attachments.begin(), parcels_end + 2);
   engine_->InstallSnapshot(std::move(attachments));
-  if (context_.on_progress) TraceProgress(computed_sub_epochs_);
   PassOrder order{PassSpec::Decode(encoded_spec_), encoded_spec_};
   schedule_ = engine_options_.GetSchedule(order.spec);
   return order;
-}
-
-void Replica::ConfirmJoiners() {
-  std::erase_if(joining_nodes_, [this](uint32_t node) {
-    for (uint32_t index = 0; index < finished_sub_epochs_.size(); ++index) {
-      // Blocks that started while the joiner was exempt may still be running.
-      const uint32_t limit =
-          rotates_ ? std::max(finished_sub_epochs_[index], max_owner_limits_[index]) : 0;
-      if (!lag_rule_.AllowsLimit(node, pass_.value_or(0), index, limit)) return false;
-    }
-    caught_up_nodes_.push_back(node);
-    is_progress_sent_ = false;
-    return true;
-  });
 }
 
 }  // namespace dsgd

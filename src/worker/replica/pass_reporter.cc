@@ -1,0 +1,99 @@
+#include "worker/replica/pass_reporter.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/hash.h"
+#include "base/validation.h"
+#include "protocol/relay_tree.h"
+
+namespace dsgd {
+
+PassReporter::PassReporter(const ReplicaContext& context, const SegmentData& data)
+    : context_(context),
+      data_(data),
+      reducer_(context.loop, context.executor,
+               CountRelayChildren(data.segment, data.grid.segment_count),
+               [&context](const std::optional<Error>& error) {
+                 error ? context.on_failed(*error) : context.request_poll();
+               }),
+      ledger_(data.stripes.size()) {}
+
+void PassReporter::StartPass() {
+  std::ranges::fill(ledger_, proto::job::StripeEntry());
+  statistics_.reset();
+  is_reported_ = false;
+}
+
+void PassReporter::RecordOwner(const Placement& placement, uint32_t index, uint32_t sub_epoch) {
+  const uint32_t owner = GetOwner(placement, data_.segment);
+  auto& spans = *ledger_[index].mutable_owners();
+  sub_epoch = spans.empty() ? 0 : std::max(spans.rbegin()->first_sub_epoch(), sub_epoch);
+  if (!spans.empty() && (spans.rbegin()->node() == owner || sub_epoch == data_.grid.size)) return;
+  if (spans.empty() || spans.rbegin()->first_sub_epoch() < sub_epoch) spans.Add();
+  spans.rbegin()->set_first_sub_epoch(sub_epoch);
+  spans.rbegin()->set_node(owner);
+  spans.rbegin()->set_generation(placement.generation());
+}
+
+void PassReporter::RecordVisits(uint32_t index, const proto::job::StripeEntry& entry) {
+  *ledger_[index].mutable_visits() = entry.visits();
+}
+
+void PassReporter::FinishPass(const PassReport& report) {
+  statistics_ = Buffer::CopyFrom(report.statistics);
+  for (size_t index = 0; index < ledger_.size(); ++index) {
+    const StripeSummary& summary = report.stripes[index];
+    ledger_[index].set_stripe(summary.stripe);
+    ledger_[index].set_block_count(summary.block_count);
+    ledger_[index].set_distinct_column_count(summary.distinct_column_count);
+    ledger_[index].set_rating_count(summary.rating_count);
+    ledger_[index].set_digest(summary.digest);
+  }
+}
+
+void PassReporter::ReceiveStatistics(uint32_t segment, uint32_t pass, Buffer statistics) {
+  reducer_.AddChild(segment, pass, std::move(statistics));
+}
+
+void PassReporter::SendReport(const Placement& placement, uint32_t pass) {
+  if (!statistics_ || is_reported_) return;
+  const bool is_owner = GetOwner(placement, data_.segment) == context_.local_node;
+  std::vector<Buffer> attachments;
+  if (is_owner) {
+    const std::optional<Buffer> sum = reducer_.GetSum(pass, *statistics_);
+    if (!sum) return;
+    attachments.push_back(*sum);
+  }
+  if (is_owner && !IsRelayRoot(data_.segment)) {
+    PeerBatch batch{.attachments = std::exchange(attachments, {})};
+    batch.message.mutable_statistics()->set_segment(data_.segment);
+    batch.message.mutable_statistics()->set_pass(pass);
+    context_.send_batch(GetOwner(placement, GetRelayParent(data_.segment)), std::move(batch));
+  }
+  proto::job::Report report;
+  proto::job::PassReport& content = *report.mutable_pass_report();
+  content.set_generation(placement.generation());
+  content.set_pass(pass);
+  content.set_segment(data_.segment);
+  uint64_t digest = HashBytes(statistics_->data(), statistics_->size());
+  for (const auto& entry : ledger_) digest = HashCounter(digest, entry.digest());
+  content.set_digest(digest);
+  if (is_owner) content.mutable_stripes()->Assign(ledger_.begin(), ledger_.end());
+  context_.send_report(std::move(report), std::move(attachments));
+  is_reported_ = true;
+}
+
+Buffer PassReporter::EncodeSnapshot(proto::job::Snapshot& snapshot) const {
+  snapshot.mutable_stripes()->Assign(ledger_.begin(), ledger_.end());
+  snapshot.set_is_pass_finished(statistics_.has_value());
+  return statistics_.value_or(Buffer());
+}
+
+void PassReporter::InstallSnapshot(const proto::job::Snapshot& snapshot, Buffer statistics) {
+  RequireValid(std::cmp_equal(snapshot.stripes_size(), ledger_.size()), "the snapshot", "ledger");
+  ledger_.assign(snapshot.stripes().begin(), snapshot.stripes().end());
+  if (snapshot.is_pass_finished()) statistics_ = std::move(statistics);
+}
+
+}  // namespace dsgd
