@@ -122,7 +122,7 @@ target_link_options(dsgd PRIVATE LINKER:--as-needed)
 # A meta node runs the etcd that is beside its own executable.
 file(CREATE_LINK ${CMAKE_PREFIX_PATH}/bin/etcd ${PROJECT_BINARY_DIR}/etcd SYMBOLIC)
 
-dsgd_add_test(fuzz_test ${PROJECT_SOURCE_DIR}/tests/fuzz dsgd_client dsgd_coordinator)
+dsgd_add_test(fuzz_test ${PROJECT_SOURCE_DIR}/tests/fuzz dsgd_client dsgd_coordinator dsgd_worker)
 dsgd_link_fuzzer(fuzz_test)
 dsgd_add_test(simulation_test ${PROJECT_SOURCE_DIR}/tests/simulation dsgd_coordinator dsgd_worker dsgd_local
               dsgd_arrow_code)

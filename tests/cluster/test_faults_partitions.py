@@ -52,10 +52,12 @@ def test_worker_is_cut_off_in_one_direction(start_scenario, direction):
     scenario.check_promises(job_id)
 
 
-@pytest.mark.parametrize("one_way", [False, True])
-def test_link_between_two_workers_stays_broken(start_scenario, one_way):
+@pytest.mark.parametrize(
+    ("one_way", "objective"), [(False, "ratings"), (True, "ratings"), (True, "plays")]
+)
+def test_link_between_two_workers_stays_broken(start_scenario, one_way, objective):
     scenario = start_scenario(5, use_proxies=True)
-    job_id = scenario.start_training()
+    job_id = scenario.start_training(describe_job(objective=objective))
     scenario.cluster.partition(["worker-1"], ["worker-2"], one_way=one_way)
     scenario.check_promises(job_id)
 

@@ -55,17 +55,19 @@ def test_a_lagging_standby_is_promoted(start_scenario):
     scenario.check_promises(job_id)
 
 
-def test_two_of_three_workers_die(start_scenario):
+@pytest.mark.parametrize("objective", ["ratings", "plays"])
+def test_two_of_three_workers_die(start_scenario, objective):
     scenario = start_scenario(3)
-    job_id = scenario.start_training()
+    job_id = scenario.start_training(describe_job(objective=objective))
     scenario.cluster.kill("worker-0", "worker-2", wipe=True)
     scenario.check_promises(job_id)
     assert scenario.list_owners(job_id) == {"worker-1"}
 
 
-def test_paused_owner_wakes_after_its_replacement_started(start_scenario):
+@pytest.mark.parametrize("objective", ["ratings", "plays"])
+def test_paused_owner_wakes_after_its_replacement_started(start_scenario, objective):
     scenario = start_scenario()
-    job_id = scenario.start_training()
+    job_id = scenario.start_training(describe_job(objective=objective))
     scenario.cluster.pause("worker-2")
     scenario.wait_for_progress(job_id)
     resume_time = time.time()
@@ -93,11 +95,19 @@ def test_paused_owner_wakes_during_the_next_job(start_scenario):
     assert "worker-2" not in scenario.list_owners(first_job_id)
 
 
-@pytest.mark.parametrize("second_victim", ["worker-0", "worker-2", "worker-4"])
-def test_second_failure_during_repair(start_scenario, second_victim):
+@pytest.mark.parametrize(
+    ("second_victim", "objective"),
+    [
+        ("worker-0", "ratings"),
+        ("worker-2", "ratings"),
+        ("worker-4", "ratings"),
+        ("worker-2", "plays"),
+    ],
+)
+def test_second_failure_during_repair(start_scenario, second_victim, objective):
     """The second node to fail is the new standby, the promoted owner or a source of parcels."""
     scenario = start_scenario()
-    job_id = scenario.start_training()
+    job_id = scenario.start_training(describe_job(objective=objective))
     generation = scenario.get_job(job_id)["generation"]
     scenario.cluster.kill("worker-3", wipe=True)
     scenario.wait_for_status(job_id, lambda status: status["generation"] > generation)
@@ -180,10 +190,11 @@ def test_holders_die_during_an_export(start_scenario):
     scenario.check_promises(job_id)
 
 
-def test_workers_join_return_and_drain_during_a_job(start_scenario):
+@pytest.mark.parametrize("objective", ["ratings", "plays"])
+def test_workers_join_return_and_drain_during_a_job(start_scenario, objective):
     scenario = start_scenario(4)
     cluster = scenario.cluster
-    job_id = scenario.start_training(describe_job(500))
+    job_id = scenario.start_training(describe_job(500, objective))
     cluster.kill("worker-1", wipe=True)
     cluster.restart_node("worker-1")
     wait_for_segments(scenario, job_id, "worker-1")

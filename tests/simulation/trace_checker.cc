@@ -180,6 +180,8 @@ void TraceChecker::ObserveProgress(const std::string& name, const ProgressEvent&
       })) {
     record_.CountPath("user epoch in several waves");
   }
+  if (has_waves && std::ranges::min(event.computed_sub_epochs) == run.grid.size)
+    record_.CountPath("replica has run its last wave");
   if (pass.trained_epoch > 0) {
     const uint64_t grid_size = history_.jobs.at(run.job_id).request.at("options").at("grid_size");
     run.started_sub_epochs =
