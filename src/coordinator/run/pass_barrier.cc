@@ -10,13 +10,13 @@ namespace dsgd {
 
 void PassBarrier::AddReport(const Placement& placement, const std::string& node_name,
                             proto::job::PassReport report, Buffer statistics) {
-  const std::pair position(report.pass(), report.generation());
-  if (report.generation() != placement.generation() || position < pass_and_generation_ ||
+  const std::pair position(report.generation(), report.pass());
+  if (report.generation() != placement.generation() || position < generation_and_pass_ ||
       std::cmp_greater_equal(report.segment(), placement.segments_size())) {
     return;
   }
-  if (position > pass_and_generation_) {
-    pass_and_generation_ = position;
+  if (position > generation_and_pass_) {
+    generation_and_pass_ = position;
     entries_.clear();
     expected_count_ = 0;
     for (int segment = 0; segment < placement.segments_size(); ++segment) {
@@ -33,7 +33,7 @@ void PassBarrier::AddReport(const Placement& placement, const std::string& node_
 
 std::optional<PassOutcome> PassBarrier::GetOutcome(const Placement& placement,
                                                    uint32_t pass) const {
-  if (pass_and_generation_ != std::pair(pass, placement.generation()) ||
+  if (generation_and_pass_ != std::pair(placement.generation(), pass) ||
       entries_.size() < expected_count_) {
     return std::nullopt;
   }

@@ -36,7 +36,7 @@ class PassBarrier {
     Buffer statistics;
   };
 
-  std::pair<uint32_t, uint64_t> pass_and_generation_;
+  std::pair<uint64_t, uint32_t> generation_and_pass_;
   size_t expected_count_ = 0;
   std::map<std::pair<uint32_t, uint32_t>, Entry> entries_;  // By (segment, node).
 };
