@@ -29,7 +29,7 @@ void TrainOneUserEpoch(Scenario& scenario) {
 void WaitForFirstWave(Script& script, Duration link_delay) {
   script.WaitUntil([&] { return script.history.IsTraining(); }, "training");
   for (const std::string& name : script.cluster.worker_names) {
-    script.cluster.links.send_delays[name] = link_delay;
+    script.faults.DelayLinks(name, link_delay);
   }
   script.WaitUntil(
       [&] { return script.record.path_counts.contains("user epoch in several waves"); }, "a wave");

@@ -159,7 +159,7 @@ TEST(WavePlannerTest, AdjacentSegmentsPassOnlyTheirHomeColumnsTwice) {
   WavePlanner planner;
   planner.SetSegments({job.GetLentSegment(7), job.GetLentSegment(0), job.GetLentSegment(1)});
   std::vector<uint32_t> counts(grid.size);
-  while (const std::optional<WavePlan> plan = planner.PlanWave(planner.EstimateEpochBytes() / 5)) {
+  while (const std::optional<WavePlan> plan = planner.PlanWave(/*max_bytes=*/1)) {
     for (const WavePlan::Column& column : plan->columns) ++counts[column.column];
   }
   for (uint32_t column = 0; column < grid.size; ++column) {
