@@ -23,7 +23,7 @@ struct PassOutcome {
 class PassBarrier {
  public:
   // Ignores a report from another generation or from a node that is not an active member. A report
-  // of a later pass replaces all earlier ones.
+  // of a later generation, or of a later pass in the same one, replaces all earlier ones.
   void AddReport(const Placement& placement, const std::string& node_name,
                  proto::job::PassReport report, Buffer statistics);
 
