@@ -24,5 +24,7 @@ No leader knows which dead worker had a shard. So a job whose warm start or base
 | Wait until `--deadline` | Some worker of a spot fleet is always dead, so a lost version would be reported a day late |
 | **Wait for an hour, and let the jobs of other models pass after a minute** | Chosen. A job that has trained does not yield, since it would lose its checkpoint |
 
+Queued jobs that need the same versions continue the wait of the one that has just failed. Each used to wait its own 2 minutes, which the simulator found as a job that did not end.
+
 Holders that reach the meta nodes but no other worker are not absent. After 10 s without progress, a meta node copies their shards, and the ingest fetches them there.
 Failing the job after 90 s was built first, and dropped: the simulator rightly accepts no failure for a fault that ends.

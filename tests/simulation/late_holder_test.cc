@@ -79,7 +79,7 @@ TEST(LateHolder, TheJobFailsOnceTheyAreRemoved) {
           });
         }
         script.RunFor(5s);
-        EXPECT_EQ(ListFinalStates(script), (Names{"committed", "failed", "", "committed"}));
+        EXPECT_EQ(ListFinalStates(script), (Names{"committed", "failed", "failed", "committed"}));
       },
       AddLaterJobs, /*seed_count=*/1);
 }

@@ -437,6 +437,14 @@ std::vector<Digest> JobQueue::ListTrainedPairBlobs(const Job& job) const {
   return GetPinnedVersion(job.request.model, job.compared_version).known_items.trained_pair_blobs;
 }
 
+std::set<VersionId> JobQueue::ListSourceVersions(const Job& job) {
+  std::set<VersionId> versions;
+  if (const auto& source = job.request.warm_start)
+    versions.emplace(source->model, source->version.value_or(0));
+  if (job.compared_version) versions.emplace(job.request.model, *job.compared_version);
+  return versions;
+}
+
 void JobQueue::CreateRun(const std::string& stored_state) {
   finished_run_.reset();
   const Job& job = queue_.front();
@@ -450,6 +458,10 @@ void JobQueue::CreateRun(const std::string& stored_state) {
                   .reuses_segments = job.request.reuses_segments,
                   .gate = {job.request.quality_gate, job.request.options},
                   .keeps_known_items = job.request.publish_top_k > 0};
+  if (const auto wait = std::exchange(failed_wait_, std::nullopt);
+      wait && wait->versions == ListSourceVersions(job)) {
+    spec.shard_missing_since = wait->start_time;
+  }
   try {
     if (const auto& warm_start = job.request.warm_start) {
       const ModelVersion& source = GetPinnedVersion(warm_start->model, warm_start->version);
@@ -505,6 +517,8 @@ void JobQueue::UpdateVersionShards() {
 void JobQueue::HandleRunResult(const JobRunResult& result) {
   JobStatus status = GetStatus(queue_.front());
   finished_run_ = std::move(run_);
+  if (result.shard_missing_since)
+    failed_wait_ = {ListSourceVersions(queue_.front()), *result.shard_missing_since};
   if (result.error.empty()) return StoreModel(result, std::move(status));
   status.SetFailed(AppendWaitingReason(result.error.substr(0, kMaxErrorBytes), status));
   FinishJob(queue_.front(), status, {});
@@ -577,6 +591,7 @@ void JobQueue::FinishJob(const Job& job, const JobStatus& status, std::vector<Me
     on_job_finished_();
     finished_run_.reset();
     StartNextJob();
+    if (queue_.empty()) failed_wait_.reset();
   }));
 }
 

@@ -7,6 +7,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -64,6 +65,11 @@ class JobQueue {
   const JobRun* GetRun() const { return run_.get(); }
 
  private:
+  struct ShardWait {
+    std::set<VersionId> versions;
+    TimePoint start_time;
+  };
+
   struct Job {
     std::string id;
     uint64_t sequence = 0;
@@ -99,6 +105,8 @@ class JobQueue {
   const ModelVersion& GetPinnedVersion(const std::string& model,
                                        std::optional<uint64_t> number) const;
   std::vector<Digest> ListTrainedPairBlobs(const Job& job) const;
+  // Returns the versions whose shards a started job reads.
+  static std::set<VersionId> ListSourceVersions(const Job& job);
   void CreateRun(const std::string& stored_state);
   void UpdateVersionShards();
   void HandleRunResult(const JobRunResult& result);
@@ -124,6 +132,8 @@ class JobQueue {
   std::optional<TimePoint> trained_pairs_missing_since_;
   // A run that has reported its result. It cannot be destroyed inside that callback.
   std::unique_ptr<JobRun> finished_run_;
+  std::optional<ShardWait>
+      failed_wait_;          // Of the previous job, for JobRunSpec::shard_missing_since.
   CallbackScope run_scope_;  // Cancelled when the first job finishes.
   CallbackScope scope_;
 };

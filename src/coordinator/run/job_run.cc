@@ -100,7 +100,7 @@ class JobRun::State {
           checkpointer_.RecordBlobProgress(GetTime());
           if (checkpointer_.GetSavedPass()) ScheduleAdvance();
         })) {
-    CreateAttempt();
+    CreateAttempt(spec_->shard_missing_since);
     context_.membership.SetHandler(
         Topic::kJob,
         {[this](const NodeRecord& node) { HandleNodeChange(node); },
@@ -669,6 +669,7 @@ class JobRun::State {
 
   // The callback comes from the loop, since it may destroy this object.
   void Finish(JobRunResult result) {
+    if (AwaitsShard()) result.shard_missing_since = attempt_->controller.GetShardOutageStart();
     if (std::exchange(is_finished_, true)) return;
     CommitInBatches(context_.store, context_.speeds.RecordJob(context_.membership.GetNodes(),
                                                               monitor_.GetTrainingTotals()));

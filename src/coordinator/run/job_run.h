@@ -38,8 +38,9 @@ struct JobRunResult {
   ModelMetadata metadata;
   std::vector<std::vector<Digest>> known_item_blobs;  // By segment; as durable as the shards.
   std::string dataset_id;
-  std::vector<std::string> gate_warnings;   // They describe the job, so `metadata` omits them.
-  std::optional<std::string> gate_refusal;  // If set, the model is only a candidate.
+  std::vector<std::string> gate_warnings;        // They describe the job, so `metadata` omits them.
+  std::optional<std::string> gate_refusal;       // If set, the model is only a candidate.
+  std::optional<TimePoint> shard_missing_since;  // Set if the run was waiting for a shard.
 };
 
 // The current shards of the versions that a job reads. Restoring a version replaces some.

@@ -73,9 +73,9 @@ std::optional<AttemptStep> OutagePolicy::AwaitWorkers(const RunState& state, siz
   const bool awaits_checkpoint = worker_count > 0 && state.has_checkpoint() && !has_checkpoint;
   const Duration unreadable_time =
       MeasureBlockedTime(awaits_checkpoint, now, checkpoint_missing_since_);
-  MeasureBlockedTime(
-      awaits_checkpoint && (!blobs_.AreReadable(spec_.warm_start_shards) || LacksPreviousShard()),
-      now, shard_missing_since_);
+  MeasureBlockedTime((awaits_checkpoint || shard_missing_since_) &&
+                         (!blobs_.AreReadable(spec_.warm_start_shards) || LacksPreviousShard()),
+                     now, shard_missing_since_);
   const bool awaits_arrivals =
       AwaitArrivals(state, worker_count, worker_count > 0 && !lacks_memory, now);
   if (worker_count == 0 && blocked_time > kNoWorkerTimeout)

@@ -41,6 +41,9 @@ struct JobRunSpec {
   // The caller keeps its previous version referenced if it has max_regression.
   QualityGate gate;
   bool keeps_known_items = false;  // The final shards come with the blobs of KnownItems.
+  // Set if the previous job has just failed while it waited for the same versions' shards. The wait
+  // then continues, so that queued jobs do not each repeat it. A new leader starts it again.
+  std::optional<TimePoint> shard_missing_since;
 };
 
 // One moment on both clocks. Only unix_ms is comparable between leaders.
