@@ -20,8 +20,7 @@ constexpr uint64_t kUserHashKey = 0x8f3a61c5d2b7e049;
 uint32_t GetEntryHash(uint64_t entry) { return static_cast<uint32_t>(entry >> kDayBits); }
 
 // The bits of a float keep the order of the hashes, and 24 significant bits of the smallest ones.
-uint32_t HashSampledPair(const IdView& user, const IdView& item) {
-  const uint64_t hash = item.ComputeHash(user.ComputeHash(kUserHashKey));
+uint32_t ShortenHash(uint64_t hash) {
   return std::bit_cast<uint32_t>(static_cast<float>(static_cast<int64_t>(hash >> 1)));
 }
 
@@ -40,14 +39,25 @@ uint32_t GetMaxSampledHash(const PairSample& sample) {
 
 }  // namespace
 
+void HashSampledPairs(const RatingBatch& batch, std::vector<uint64_t>& hashes) {
+  hashes.resize(batch.values.size());
+  for (size_t row = 0; row < hashes.size(); ++row)
+    hashes[row] = batch.items[row].ComputeHash(batch.users[row].ComputeHash(kUserHashKey));
+}
+
 void PairSampler::AddRows(const RatingBatch& batch) {
-  for (size_t row = 0; row < batch.values.size(); ++row) {
-    const uint32_t hash = HashSampledPair(batch.users[row], batch.items[row]);
+  std::vector<uint64_t> hashes;
+  HashSampledPairs(batch, hashes);
+  AddRows(hashes, batch.times);
+}
+
+void PairSampler::AddRows(std::span<const uint64_t> hashes, std::span<const RowTime> times) {
+  for (size_t row = 0; row < hashes.size(); ++row) {
+    const uint32_t hash = ShortenHash(hashes[row]);
     if (hash > max_hash_) continue;
-    const int64_t day =
-        batch.times.empty()
-            ? kNoDay
-            : std::clamp<int64_t>(batch.times[row] / kMicrosecondsPerDay, 0, kNoDay - 1);
+    const int64_t day = times.empty()
+                            ? kNoDay
+                            : std::clamp<int64_t>(times[row] / kMicrosecondsPerDay, 0, kNoDay - 1);
     entries_.push_back(uint64_t{hash} << kDayBits | static_cast<uint64_t>(day));
     if (entries_.size() < 2 * kPairSampleSize) continue;
     CompactEntries(entries_);

@@ -22,9 +22,14 @@ inline constexpr size_t kPairSampleSize = 1024;
 
 using PairSample = std::vector<uint64_t>;  // Ascending. The entries are private to this file.
 
+// Sets `hashes` to a hash of each row's pair, which does not depend on a job's seed.
+void HashSampledPairs(const RatingBatch& batch, std::vector<uint64_t>& hashes);
+
 class PairSampler {
  public:
   void AddRows(const RatingBatch& batch);
+  // `times` is empty or like `hashes`, which are from HashSampledPairs.
+  void AddRows(std::span<const uint64_t> hashes, std::span<const RowTime> times);
   PairSample TakeSample();
 
  private:

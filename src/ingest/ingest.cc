@@ -129,6 +129,7 @@ class Ingest::State : public std::enable_shared_from_this<State> {
       pipeline_->DiscardRatings();
     }
     replacements_ = std::move(replacements);
+    requests_.clear();
     collective_.SetReplacements(replacements_);
     ScheduleAdvance();
     return true;
@@ -176,6 +177,7 @@ class Ingest::State : public std::enable_shared_from_this<State> {
           std::min(spec_.max_retained_bytes, pipeline_->GetSpareByteCount())) {
         StopRetaining();
       }
+      pipeline_->GetCache().CheckSnapshotMemory();
       reading_.bundles->SetUndeliveredByteCount(collective_.GetUndeliveredByteCount());
     } catch (...) {
       error_ = GetCurrentError();
@@ -222,8 +224,11 @@ class Ingest::State : public std::enable_shared_from_this<State> {
   // again.
   void AdvanceReading() {
     const uint32_t generation = collective_.GetGeneration();
-    if (std::exchange(reported_generation_, generation) != generation) {
-      requests_.clear();
+    if (spec_.cache && !std::exchange(has_started_loading_, true)) LoadSnapshot();
+    // The first request of a worker without an assignment has its offer.
+    if ((!spec_.cache || offer_ || listing_version_) &&
+        std::exchange(reported_generation_, generation) != generation &&
+        (generation > 0 || (offer_ && !listing_version_))) {
       RequestSplits(/*lists_held_splits=*/true);
     }
     if (spec_.worker_index == 0) DispatchSplits();
@@ -246,6 +251,20 @@ class Ingest::State : public std::enable_shared_from_this<State> {
     }
   }
 
+  // The plan takes the sources of a replaced worker as lost, so a replacement offers none.
+  void LoadSnapshot() {
+    const auto offer = Bind([this](std::vector<Buffer> buffers) {
+      try {
+        if (!listing_version_) offer_ = pipeline_->GetCache().OfferSnapshot(std::move(buffers));
+      } catch (...) {
+        error_ = GetCurrentError();
+      }
+    });
+    if (std::ranges::count(replacements_, spec_.worker_index) > 0)
+      return offer(std::vector<Buffer>());
+    callbacks_.load_snapshot(offer);
+  }
+
   void RequestSplits(bool lists_held_splits) {
     shuffle::SplitRequest request;
     request.set_worker(spec_.worker_index);
@@ -254,6 +273,7 @@ class Ingest::State : public std::enable_shared_from_this<State> {
       for (const Assignment::Split& split : splits_) request.add_held_splits(split.index());
       if (listing_ && std::ranges::count(replacements_, 0U) > 0)
         *request.mutable_listing() = *listing_;
+      if (offer_ && !listing_version_) *request.mutable_offer() = *offer_;
     }
     collective_.SendSplitRequest(Buffer::CopyFrom(request.SerializeAsString()));
     is_request_pending_ = true;
@@ -271,6 +291,12 @@ class Ingest::State : public std::enable_shared_from_this<State> {
       pipeline_->AcceptAssignment(assignment);
       if (collective_.GetGeneration() > 0) pipeline_->StopMerging();
       listing_version_ = assignment.listing_version();
+      if (spec_.cache) {
+        StartTask(reading_,
+                  [wait = CreateNetworkWaiter()](Pipeline& pipeline, const Outbox& outbox) {
+                    pipeline.SendCachedRows(wait, outbox);
+                  });
+      }
     }
     splits_.insert(splits_.end(), assignment.splits().begin(), assignment.splits().end());
     is_request_pending_ = false;
@@ -284,7 +310,7 @@ class Ingest::State : public std::enable_shared_from_this<State> {
     if (!has_started_listing_) ObtainListing();
     if (!dispatcher_) return;
     for (const auto& [worker, assignment] :
-         dispatcher_->DispatchSplits(collective_.GetGeneration(), std::exchange(requests_, {}))) {
+         dispatcher_->DispatchSplits(replacements_, std::exchange(requests_, {}))) {
       collective_.SendAssignment(worker, Buffer::CopyFrom(assignment.SerializeAsString()));
     }
   }
@@ -437,7 +463,7 @@ class Ingest::State : public std::enable_shared_from_this<State> {
     LogRound();
     if (round_ + 1 == pipeline_->GetRounds().size()) {
       phase_ = Phase::kFinished;
-      callbacks_.on_finished(pipeline_->TakeResult());
+      callbacks_.on_finished(pipeline_->TakeResult(replacements_));
       return;
     }
     const uint32_t finished = round_++;
@@ -474,6 +500,8 @@ class Ingest::State : public std::enable_shared_from_this<State> {
   std::vector<uint32_t> replacements_;
 
   TaskGroup reading_;
+  bool has_started_loading_ = false;
+  std::optional<shuffle::CacheOffer> offer_;
   bool has_started_listing_ = false;
   std::optional<shuffle::SplitDispatcher> dispatcher_;  // On worker 0.
   std::vector<shuffle::SplitRequest> requests_;  // Of this generation, until they are dispatched.
@@ -485,7 +513,7 @@ class Ingest::State : public std::enable_shared_from_this<State> {
   bool is_finishing_ = false;
   // The last generations in which the held splits were reported, the last assignment was received,
   // and all splits were read.
-  uint32_t reported_generation_ = 0;
+  std::optional<uint32_t> reported_generation_;
   std::optional<uint32_t> assigned_generation_;
   std::optional<uint32_t> ended_generation_;
 
@@ -502,10 +530,12 @@ class Ingest::State : public std::enable_shared_from_this<State> {
 };
 
 void Ingest::State::Start() {
-  // The bundles are released on the loop, since every other thread may be waiting for memory.
-  pressure_handler_ = AddMemoryPressureHandler([&loop = loop_, release = Bind([this] {
-                                                                 collective_.StopRetaining();
-                                                               })] { loop.Post(release); });
+  // The memory is released on the loop, since every other thread may be waiting for it.
+  const auto release = Bind([this] {
+    collective_.StopRetaining();
+    pipeline_->GetCache().DropSnapshot();
+  });
+  pressure_handler_ = AddMemoryPressureHandler([&loop = loop_, release] { loop.Post(release); });
   ScheduleAdvance();
 }
 

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,13 @@ struct PreviousShards {
   uint32_t first_index = 0;  // For IngestCallbacks::fetch_initial_shard.
   uint32_t count = 0;
   uint32_t rank = 0;
+};
+
+// Of the cache of partitions (journal/design/partition-cache.md).
+struct CacheSpec {
+  uint64_t capacity_bytes = 0;  // With 0, this worker makes no snapshot.
+  TimeWindow window;            // These two are those of the source.
+  std::optional<RowTime> half_life;
 };
 
 struct IngestSpec {
@@ -67,16 +75,22 @@ struct IngestSpec {
   // With a checkpoint: the shards of the job's warm start, which are the last fetched ones.
   uint32_t alignment_shard_count = 0;
   FetchedVersions fetched_versions;
+  std::optional<CacheSpec> cache;    // Set on all workers or on none.
   bool keeps_trained_pairs = false;  // Whether to set SegmentData::trained_pairs.
 };
 
 struct IngestResult {
   DatasetSummary summary;
   std::string fingerprint;
-  // A hash of the multiset of rows that were read, with their ids, values and roles.
+  // A hash of the multiset of rows that were read, with their ids, values, times and inputs.
   uint64_t content_digest = 0;
   // Segment worker_index; null on a worker beyond the grid's segment_count.
   std::shared_ptr<SegmentData> segment;
+  // The recorded rows of this worker's users (cache/snapshot.h). It may be empty.
+  std::vector<Buffer> snapshot;
+  // The recorded partitions of InputOptions::inputs that have rows, and those that were not read.
+  uint32_t partition_count = 0;
+  uint32_t reused_partition_count = 0;
 };
 
 // All are called on the event loop, and never inside a call to Ingest.
@@ -85,6 +99,9 @@ struct IngestCallbacks {
   // to O(sqrt(worker_count)) peers when worker_count is large.
   std::function<void(uint32_t worker, Packet packet, std::function<void()> on_delivered)> send;
   std::function<void(uint32_t shard, std::function<void(Buffer)> on_fetched)> fetch_initial_shard;
+  // With IngestSpec::cache. It delivers, in bounded time, the snapshot of an earlier ingest with
+  // the same seed and validation fraction, or no buffers. Their content must have been verified.
+  std::function<void(std::function<void(std::vector<Buffer>)> on_loaded)> load_snapshot;
   // The worker must keep this Ingest until all workers have finished, as it may still relay
   // or serve a replacement.
   std::function<void(IngestResult)> on_finished;

@@ -18,8 +18,10 @@ using proto::input::SplitDescriptor;
 
 // It clears what ingest applies to cached rows, so a new option is part of the key by default.
 std::string DescribeReadOptions(InputOptions options, Objective objective) {
-  options.inputs = options.validation_inputs = options.user_groups = {};
-  options.since = options.until = options.validation_after = options.half_life = std::nullopt;
+  for (auto* inputs : {&options.inputs, &options.validation_inputs, &options.user_groups})
+    inputs->clear();
+  for (auto* time : {&options.since, &options.until, &options.validation_after, &options.half_life})
+    time->reset();
   options.min_user_pairs = options.min_item_pairs = 0;
   options.ratings = {.neutral_rating = options.ratings.neutral_rating};
   return Json::array({options, options.is_value_optional, static_cast<int>(objective)})

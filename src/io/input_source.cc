@@ -73,8 +73,9 @@ void AppendSplits(const InputListing& other, void (SplitDescriptor::*set_flag)(b
 PairRules GetPairRules(const SourceSpec& spec) {
   const InputOptions& options = spec.options;
   PairRules rules = {ParseHalfLife(options), options.min_user_pairs, options.until.has_value()};
-  const TimeWindow window = rules.window = TimeWindow::FromOptions(options);
   if (!options.until && !options.validation_after) return rules;
+  const TimeWindow window = TimeWindow::FromOptions(options);
+  rules.validation_after = window.validation_after;
   if (IsValidatedByRanking(spec.objective)) {
     rules.recent_since =
         std::min(window.until, window.validation_after) - kRecentDayCount * kMicrosecondsPerDay;

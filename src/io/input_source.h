@@ -68,7 +68,7 @@ struct PairRules {
   std::optional<RowTime> recent_since;
   // With groups: the start of the last day before `until`, or else of the validation rows.
   std::optional<RowTime> newest_since;
-  TimeWindow window;  // The source applies it to the rows that it reads.
+  RowTime validation_after = INT64_MAX;  // The source applies it to the rows that it reads.
 };
 
 struct InputListing {

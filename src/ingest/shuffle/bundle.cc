@@ -49,6 +49,10 @@ void SendStripeStreams(const Grid& grid, std::span<const ByteWriter> streams,
   SendPieces(pieces, outbox);
 }
 
+uint32_t GetFirstKey(const Buffer& bundle) {
+  return LoadInteger(bundle.AsText().data(), kHeaderBytes) >> kSizeBits;
+}
+
 std::vector<Pieces> UnpackBundles(std::vector<Buffer> bundles, uint32_t first_key,
                                   uint32_t key_count) {
   std::vector<Pieces> pieces(key_count);

@@ -36,6 +36,9 @@ void SendPieces(const std::vector<OutgoingPiece>& pieces, const Outbox& outbox);
 // Sends each of `streams` that is not empty to the worker of the stripe with its index as the key.
 void SendStripeStreams(const Grid& grid, std::span<const ByteWriter> streams, const Outbox& outbox);
 
+// Returns 0 if `bundle` has no piece. It has at least kPaddingBytes.
+uint32_t GetFirstKey(const Buffer& bundle);
+
 // Returns the pieces of each key in [first_key, first_key + key_count). Throws kCorruption if a
 // bundle is malformed or has another key.
 std::vector<Pieces> UnpackBundles(std::vector<Buffer> bundles, uint32_t first_key,

@@ -38,6 +38,13 @@ inline void WriteInteger(char*& output, uint64_t value, size_t byte_count) {
   output += byte_count;
 }
 
+// Returns the first `byte_count` bytes at `input`, where 8 are readable. `byte_count` is at most 8.
+inline uint64_t LoadInteger(const char* input, size_t byte_count) {
+  uint64_t value = 0;
+  std::memcpy(&value, input, sizeof(value));
+  return value & ~(UINT64_MAX << 4 * byte_count << 4 * byte_count);
+}
+
 // Writes the payload of `id` and returns its code.
 [[gnu::always_inline]] inline uint32_t WriteId(char*& output, const IdView& id) {
   if (id.kind == IdKind::kText) {

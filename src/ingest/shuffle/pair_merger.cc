@@ -25,13 +25,16 @@ void AppendParts(uint32_t item, ExactSum& sum, GuardedVector<ItemValue>& parts) 
 PairMerger::PairMerger(Objective objective)
     : needs_weights_(GetTraits(objective).repeated_pairs != RepeatedPairs::kSum) {}
 
-// A stripe has below 2^30 rows and each enters at most two tables, so the bases do not overflow.
 int PairMerger::ResetTable(size_t row_count) {
   // A low load avoids mispredicted probes, as long as the table fits in the cache.
   constexpr size_t kMaxSparseSlotCount = 1 << 15;
   const size_t slot_count =
       std::bit_ceil(std::max(2 * row_count, std::min(32 * row_count, kMaxSparseSlotCount)) + 2);
   if (slots_.size() < slot_count) slots_.resize(slot_count);
+  if (next_base_ + row_count > UINT32_MAX) {
+    std::ranges::fill(slots_, 0);
+    next_base_ = 1;
+  }
   base_ = next_base_;
   next_base_ += static_cast<uint32_t>(row_count);
   return std::countr_zero(slot_count);

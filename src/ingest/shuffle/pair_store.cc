@@ -1,6 +1,7 @@
 #include "ingest/shuffle/pair_store.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "ingest/memory_estimate.h"
@@ -13,6 +14,13 @@ namespace {
 constexpr uint64_t kMinCompactionBytes = 16 << 10;
 constexpr size_t kSparePageBytes = 4 * kHugePageBytes;
 
+// Every thread needs each stripe's lock within a millisecond, and a new huge page can take several.
+// So the pages of later chunks are touched without it.
+void TouchSparePages() {
+  for (int count = 0; count < 2 && GetHugePageCacheBytes() < kSparePageBytes; ++count)
+    TryGrowHugePageCache(kHugePageBytes);
+}
+
 }  // namespace
 
 // What one thread at a time uses to add rows.
@@ -22,6 +30,7 @@ struct PairStore::Writer {
   std::vector<uint32_t> users;     // By run of the current batch.
   std::vector<uint32_t> items;     // By row.
   std::vector<RunBuffer> buffers;  // By stripe.
+  std::vector<RecordedRunBuffer> recorded_buffers;
 };
 
 HashKeys GetHashKeys(uint64_t seed) {
@@ -29,8 +38,9 @@ HashKeys GetHashKeys(uint64_t seed) {
 }
 
 PairStore::PairStore(uint32_t first_stripe, uint32_t stripe_count, const TrainingOptions& options,
-                     SharedIdTable& item_table)
+                     SharedIdTable& item_table, uint32_t partition_count)
     : first_stripe_(first_stripe),
+      partition_count_(partition_count),
       objective_(options.objective),
       keys_(GetHashKeys(options.seed)),
       hold_out_(options.validation_fraction),
@@ -42,7 +52,9 @@ PairStore::~PairStore() = default;
 std::unique_ptr<PairStore::Writer> PairStore::TakeWriter() {
   const std::lock_guard lock(writers_mutex_);
   if (idle_writers_.empty()) {
-    return std::make_unique<Writer>(Writer{.buffers = std::vector<RunBuffer>(stripes_.size())});
+    return std::make_unique<Writer>(
+        Writer{.buffers = std::vector<RunBuffer>(stripes_.size()),
+               .recorded_buffers = std::vector<RecordedRunBuffer>(stripes_.size())});
   }
   std::unique_ptr<Writer> writer = std::move(idle_writers_.back());
   idle_writers_.pop_back();
@@ -96,13 +108,7 @@ void PairStore::BufferRuns(const RowBatch& batch, Writer& writer) {
   const uint64_t max_hash = pair_counter_.GetMaxHash();
   const HoldOut hold_out = hold_out_;
   const uint32_t* user = writer.users.data();
-  for (const RowRun& run : batch.runs) {
-    const uint32_t stripe = run.stripe - first_stripe_;
-    RunBuffer& buffer = writer.buffers[stripe];
-    if (!buffer.HasRoom(run.row_count)) [[unlikely]] {
-      FlushBuffer(buffer, stripes_[stripe]);
-    }
-    ItemValue* output = buffer.AppendRun(*user++, run.user.payload, run.row_count);
+  const auto write_rows = [&](const RowRun& run, ItemValue* output) {
     const uint32_t* item = &writer.items[run.first_row];
     for (const HashedId& row : batch.GetRows(run)) {
       const uint64_t hash = HashPair(run, row);
@@ -111,9 +117,30 @@ void PairStore::BufferRuns(const RowBatch& batch, Writer& writer) {
       }
       *output++ = {*item++ * 2 + (hold_out.Contains(hash) ? 1 : 0), GetRowValue(row)};
     }
+  };
+  uint64_t entry_count = 0;
+  for (const RowRun& run : batch.runs) {
+    const uint32_t stripe = run.stripe - first_stripe_;
+    if (IsRecorded(run.user.payload)) {
+      const uint32_t partition = run.user.payload >> kRecordedPartitionShift;
+      RequireValid(partition < partition_count_, kIngestSubject, "partition");
+      std::array<ItemValue, kMaxRunLength> rows;
+      write_rows(run, rows.data());
+      RecordedRunBuffer& buffer = writer.recorded_buffers[stripe];
+      buffer.AppendRun(*user++, partition, std::span(rows).first(run.row_count),
+                       batch.GetTimes(run), time_origins_);
+      if (buffer.IsFull()) FlushRecordedRuns(buffer, stripes_[stripe]);
+      continue;
+    }
+    RunBuffer& buffer = writer.buffers[stripe];
+    if (!buffer.HasRoom(run.row_count)) [[unlikely]] {
+      FlushBuffer(buffer, stripes_[stripe]);
+    }
+    write_rows(run, buffer.AppendRun(*user++, run.user.payload, run.row_count));
+    entry_count += run.row_count + 1;
   }
   pair_counter_.AddRows(batch.CountValueRows(), sampled_hashes);
-  log_bytes_ += (batch.rows.size() + batch.runs.size()) * sizeof(ItemValue);
+  log_bytes_ += entry_count * sizeof(ItemValue);
 }
 
 void PairStore::FlushBuffer(RunBuffer& buffer, Stripe& stripe) {
@@ -126,18 +153,22 @@ void PairStore::FlushBuffer(RunBuffer& buffer, Stripe& stripe) {
       !std::exchange(stripe.is_compacting, true);
   lock.unlock();
   if (should_compact) CompactLog(stripe);
-  // Every thread needs each stripe's lock within a millisecond, and a new huge page can take
-  // several. So the pages of later chunks are touched here.
-  for (int count = 0; has_new_huge_page && count < 2 && GetHugePageCacheBytes() < kSparePageBytes;
-       ++count) {
-    TryGrowHugePageCache(kHugePageBytes);
-  }
+  if (has_new_huge_page) TouchSparePages();
+}
+
+void PairStore::FlushRecordedRuns(RecordedRunBuffer& buffer, Stripe& stripe) {
+  log_bytes_ += buffer.GetByteCount();
+  std::unique_lock lock(stripe.mutex);
+  const bool has_new_huge_page = stripe.recorded_log.TakeRuns(buffer);
+  lock.unlock();
+  if (has_new_huge_page) TouchSparePages();
 }
 
 void PairStore::Seal() {
   for (const std::unique_ptr<Writer>& writer : std::exchange(idle_writers_, {})) {
     for (size_t stripe = 0; stripe < stripes_.size(); ++stripe) {
       stripes_[stripe].log.TakeRuns(writer->buffers[stripe]);
+      stripes_[stripe].recorded_log.TakeRuns(writer->recorded_buffers[stripe]);
     }
   }
   users_.ReleaseSlots();
@@ -175,6 +206,15 @@ void PairStore::CompactLog(Stripe& stripe) {
   stripe.compacted_bytes = log.GetByteCount();
   stripe.log.Splice(std::move(log));
   stripe.is_compacting = false;
+}
+
+PairStore::StripeRows PairStore::TakeRows(size_t index) {
+  Stripe& stripe = stripes_[index];
+  StripeRows rows = {users_.CopyIds(std::exchange(stripe.users, {})),
+                     stripe.log.TakeSortedRows(stripe.user_count),
+                     std::exchange(stripe.recorded_log, {})};
+  rows.recorded.IndexRuns(stripe.user_count);
+  return rows;
 }
 
 RatingGroup PairStore::TakeGroup(size_t index, const GroupRules& rules) {

@@ -1,5 +1,7 @@
 #include "ingest/shuffle/pipeline.h"
 
+#include <algorithm>
+#include <iterator>
 #include <nlohmann/json.hpp>
 #include <utility>
 
@@ -84,8 +86,10 @@ void Pipeline::AcceptAssignment(const Assignment& assignment) {
     RequireValid(assignment.half_life() > 0, kIngestSubject, "half-life");
     facts.pair_rules.half_life = assignment.half_life();
   }
+  facts.pair_rules.validation_after = assignment.validation_after();
+  cache_.AcceptPlan(assignment.cache_plan(), facts);
   inbox_ = merged_inbox_ = CreateInbox();
-  sender_.emplace(context_.spec, facts.layout.grid, facts.pair_rules,
+  sender_.emplace(context_.spec, facts.layout.grid, facts.pair_rules, cache_.GetPlan(),
                   context_.spec.worker_count == 1 ? &inbox_->receiver->GetStore() : nullptr,
                   context_.executor);
   if (!assignment.has_distinct_pairs()) return;
@@ -97,7 +101,8 @@ std::shared_ptr<Pipeline::Inbox> Pipeline::CreateInbox() const {
   const Layout& layout = std::get<ReceivedRatings>(result_).facts.layout;
   auto inbox = std::make_shared<Inbox>(std::make_unique<SharedIdTable>());
   inbox->receiver = std::make_unique<RatingReceiver>(layout.first_stripe, layout.stripe_count,
-                                                     context_.spec.options, *inbox->item_table);
+                                                     context_.spec.options, *inbox->item_table,
+                                                     cache_.GetPlan().partitions_size());
   return inbox;
 }
 
@@ -112,7 +117,14 @@ RatingSender::BatchCallback Pipeline::CreateBatchCallback(const NetworkWaiter& w
 
 void Pipeline::ReadSplit(const Assignment::Split& split, const NetworkWaiter& wait_for_network,
                          const Outbox& outbox) {
-  const Totals totals = sender_->ReadSplit(split, CreateBatchCallback(wait_for_network), outbox);
+  AddReadTotals(sender_->ReadSplit(split, CreateBatchCallback(wait_for_network), outbox));
+}
+
+void Pipeline::SendCachedRows(const NetworkWaiter& wait_for_network, const Outbox& outbox) {
+  AddReadTotals(cache_.SendSources(CreateBatchCallback(wait_for_network), outbox));
+}
+
+void Pipeline::AddReadTotals(const Totals& totals) {
   const std::lock_guard lock(read_mutex_);
   MergeTotals(totals, read_totals_);
   context_.CheckSkippedRows(read_totals_);
@@ -122,6 +134,12 @@ Buffer Pipeline::FinishReading(const NetworkWaiter& wait_for_network, const Outb
   sender_->FlushCombinedPairs(CreateBatchCallback(wait_for_network), outbox);
   const std::lock_guard lock(read_mutex_);
   return Buffer::CopyFrom(read_totals_.SerializeAsString());
+}
+
+void Pipeline::PushRatings(std::vector<Buffer> bundles) {
+  std::ranges::copy_if(bundles, std::back_inserter(inbox_->snapshot_bundles), IsSnapshotBundle);
+  std::erase_if(bundles, IsSnapshotBundle);
+  inbox_->receiver->PushBundles(std::move(bundles));
 }
 
 void Pipeline::MergeQueuedRatings() {
@@ -163,6 +181,8 @@ void Pipeline::GroupReceivedRatings(RoundInput& input, const Outbox& outbox) {
   auto& received = std::get<ReceivedRatings>(result_);
   received.item_table = std::move(inbox_->item_table);
   received.receiver = std::move(inbox_->receiver);
+  received.cache = &cache_;
+  received.snapshot_bundles = std::move(inbox_->snapshot_bundles);
   Run<GroupRatings>(input, outbox);
 }
 
@@ -174,6 +194,12 @@ void Pipeline::SendInitialShard(uint32_t index, const Buffer& encoded, const Out
   };
   SendShard(std::get<SampledSegment>(result_), context_, index, encoded, guarded_outbox);
   context_.ReleaseFreeMemoryNearLimit();
+}
+
+IngestResult Pipeline::TakeResult(std::span<const uint32_t> replacements) {
+  auto result = std::get<IngestResult>(std::move(result_));
+  cache_.CompleteResult(replacements, result);
+  return result;
 }
 
 Buffer Pipeline::ReduceTotals(const std::vector<Buffer>& child_totals) {

@@ -31,6 +31,7 @@ class Pipeline {
 
   const IngestSpec& GetSpec() const { return context_.spec; }
   uint64_t GetSpareByteCount() const { return context_.GetSpareByteCount(); }
+  PartitionCache& GetCache() { return cache_; }
   std::span<const Round> GetRounds() const { return rounds_; }
 
   // The sending side of kReadRound. It continues during later rounds if a worker is replaced.
@@ -38,17 +39,16 @@ class Pipeline {
   void AcceptAssignment(const Assignment& assignment);
   // Waits briefly while too many bytes wait for the network. Returns whether sending may continue.
   using NetworkWaiter = std::function<bool()>;
-  // Both call MergeQueuedRatings between their batches. FinishReading sends what is buffered, and
+  // These call MergeQueuedRatings between their batches. FinishReading sends what is buffered, and
   // returns the encoded totals of all splits so far. More may follow.
   void ReadSplit(const Assignment::Split& split, const NetworkWaiter& wait_for_network,
                  const Outbox& outbox);
+  void SendCachedRows(const NetworkWaiter& wait_for_network, const Outbox& outbox);
   Buffer FinishReading(const NetworkWaiter& wait_for_network, const Outbox& outbox);
 
   // The receiving side of kReadRound, after AcceptAssignment. All but MergeQueuedRatings run on the
   // loop. That method does nothing after StopMerging, which precedes the next round.
-  void PushRatings(std::vector<Buffer> bundles) {
-    inbox_->receiver->PushBundles(std::move(bundles));
-  }
+  void PushRatings(std::vector<Buffer> bundles);
   bool HasQueuedRatings() const { return inbox_->receiver->GetQueuedByteCount() > 0; }
   void MergeQueuedRatings();
   void StopMerging();
@@ -65,16 +65,18 @@ class Pipeline {
   // Makes running and later work throw.
   void Cancel() { context_.Cancel(); }
 
-  IngestResult TakeResult() { return std::get<IngestResult>(std::move(result_)); }
+  IngestResult TakeResult(std::span<const uint32_t> replacements);
 
  private:
   struct Inbox {
     std::unique_ptr<SharedIdTable> item_table;
     std::unique_ptr<RatingReceiver> receiver;
+    std::vector<Buffer> snapshot_bundles;
   };
 
   std::shared_ptr<Inbox> CreateInbox() const;
   RatingSender::BatchCallback CreateBatchCallback(const NetworkWaiter& wait_for_network);
+  void AddReadTotals(const Totals& totals);
   void SumReadTotals(RoundInput& input, const Outbox& outbox);
   void GroupReceivedRatings(RoundInput& input, const Outbox& outbox);
   // Replaces the result by that of `kRound`, a function of rounds.h.
@@ -82,6 +84,7 @@ class Pipeline {
   void Run(RoundInput& input, const Outbox& outbox);
 
   RoundContext context_;
+  PartitionCache cache_{context_};
   std::vector<Round> rounds_;
   std::optional<RatingSender> sender_;
   std::shared_ptr<Inbox> inbox_;

@@ -255,4 +255,18 @@ RatingGroup BuildRatingGroup(IdColumn users, const SortedRows& rows, const Share
   return group;
 }
 
+RatingGroup BuildRatingGroup(const SharedIdTable& items, Objective objective,
+                             const GroupRules& rules,
+                             const std::function<void(const UserConsumer&)>& list_users) {
+  RatingGroup group;
+  GroupBuilder builder(items, objective, rules, group);
+  list_users([&](const IdView& user, std::span<const LoggedRow> rows) {
+    CheckStripeRatingCount(rows.size());
+    group.users.Append(user);
+    builder.AddUser(group.users.size() - 1, rows);
+  });
+  CheckStripeRatingCount(group.training.GetRatingCount() + group.validation.GetRatingCount());
+  return group;
+}
+
 }  // namespace dsgd::shuffle

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
@@ -119,5 +120,11 @@ struct GroupRules : PairRules {
 // Throws kInvalidInput if a merged value is not finite, or a user is in two groups.
 RatingGroup BuildRatingGroup(IdColumn users, const SortedRows& rows, const SharedIdTable& items,
                              Objective objective, const GroupRules& rules);
+
+// The same for the users that `list_users` passes to its argument, each once and with all its rows.
+using UserConsumer = std::function<void(const IdView& user, std::span<const LoggedRow> rows)>;
+RatingGroup BuildRatingGroup(const SharedIdTable& items, Objective objective,
+                             const GroupRules& rules,
+                             const std::function<void(const UserConsumer&)>& list_users);
 
 }  // namespace dsgd::shuffle

@@ -16,8 +16,8 @@ namespace dsgd::shuffle {
 class RatingReceiver {
  public:
   RatingReceiver(uint32_t first_stripe, uint32_t stripe_count, const TrainingOptions& options,
-                 SharedIdTable& item_table)
-      : store_(first_stripe, stripe_count, options, item_table) {}
+                 SharedIdTable& item_table, uint32_t partition_count = 0)
+      : store_(first_stripe, stripe_count, options, item_table, partition_count) {}
 
   // Takes constant time for each bundle, so it may run on the event loop.
   void PushBundles(std::vector<Buffer> bundles);

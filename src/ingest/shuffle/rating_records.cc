@@ -1,6 +1,8 @@
 #include "ingest/shuffle/rating_records.h"
 
 #include <cmath>
+#include <cstring>
+#include <functional>
 
 #include "ingest/shuffle/packed_rows.h"
 
@@ -63,6 +65,17 @@ char* WritePlainRows(std::span<const HashedId> rows, char* output) {
   return output;
 }
 
+// Sets the times of the last `row_count` rows.
+void ReadTimes(ByteReader& reader, size_t row_count, RowBatch& batch) {
+  const size_t time_count = reader.ReadTag();
+  RequireValid(time_count == 1 || time_count == row_count, kIngestSubject, "time count");
+  const std::string_view bytes = reader.ReadBytes(time_count * sizeof(RowTime));
+  if (batch.times.size() < batch.rows.size()) batch.times.resize(2 * batch.rows.size());
+  RowTime* const times = &batch.times[batch.rows.size() - row_count];
+  for (size_t row = 0; row < row_count; ++row)
+    std::memcpy(&times[row], &bytes[time_count == 1 ? 0 : row * sizeof(RowTime)], sizeof(RowTime));
+}
+
 }  // namespace
 
 RecordWriter::RecordWriter(const Grid& grid, const Outbox& outbox)
@@ -71,8 +84,12 @@ RecordWriter::RecordWriter(const Grid& grid, const Outbox& outbox)
       streams_(grid.size),
       flush_bytes_(std::max(kMinFlushBytes, grid.size * kMinMeanPieceBytes)) {}
 
-void RecordWriter::AppendRun(const RowRun& run, std::span<const HashedId> rows) {
-  size_t max_bytes = (rows.size() + 1) * kMaxFixedBytes + run.user.text_size;
+void RecordWriter::AppendRun(const RowRun& run, std::span<const HashedId> rows,
+                             std::span<const RowTime> times) {
+  if (!times.empty() && std::ranges::adjacent_find(times, std::not_equal_to()) == times.end())
+    times = times.first(1);
+  size_t max_bytes =
+      (rows.size() + 1) * kMaxFixedBytes + run.user.text_size + 1 + times.size_bytes();
   for (const HashedId& row : rows) max_bytes += row.text_size;
   ByteWriter& stream = streams_[run.stripe];
   char* const start = stream.Reserve(max_bytes);
@@ -82,7 +99,7 @@ void RecordWriter::AppendRun(const RowRun& run, std::span<const HashedId> rows) 
     tag |= kValueKindFlag;
     WriteInteger(output, value_kind, kValueKindBits / 8);
   }
-  const bool is_packed = ShouldPackRows(rows);
+  const bool is_packed = times.size() <= 1 && ShouldPackRows(rows);  // Packing reorders them.
   if (is_packed) tag |= kPackedRowsCode << kRowCountShift;
   if (!is_packed && run.row_count <= kMaxInlineRowCount) {
     tag |= uint32_t{run.row_count} << kRowCountShift;
@@ -91,6 +108,8 @@ void RecordWriter::AppendRun(const RowRun& run, std::span<const HashedId> rows) 
   }
   *start = static_cast<char>(tag);
   output = is_packed ? WritePackedRows(rows, output) : WritePlainRows(rows, output);
+  if (!times.empty()) WriteInteger(output, times.size(), 1);
+  for (const RowTime time : times) WriteInteger(output, time, sizeof(time));
   stream.Commit(output);
   buffered_bytes_ += static_cast<size_t>(output - start);
   if (buffered_bytes_ >= flush_bytes_) Flush();
@@ -118,14 +137,16 @@ void ReadRun(ByteReader& piece_reader, uint32_t stripe, HashKeys keys, RowBatch&
   if (is_packed) {
     piece_reader = reader;
     batch.rows.resize(batch.rows.size() + row_count);
-    return ReadPackedRows(piece_reader, keys.item, std::span(batch.rows).last(row_count));
+    ReadPackedRows(piece_reader, keys.item, std::span(batch.rows).last(row_count));
+  } else {
+    for (uint32_t row = 0; row < row_count; ++row) {
+      const uint32_t row_tag = reader.ReadTag();
+      const IdView item = reader.ReadId(row_tag & kIdCodeMask);
+      batch.AppendRow(item, item.ComputeHash(keys.item), ReadValue(reader, row_tag >> kIdCodeBits));
+    }
+    piece_reader = reader;
   }
-  for (uint32_t row = 0; row < row_count; ++row) {
-    const uint32_t row_tag = reader.ReadTag();
-    const IdView item = reader.ReadId(row_tag & kIdCodeMask);
-    batch.AppendRow(item, item.ComputeHash(keys.item), ReadValue(reader, row_tag >> kIdCodeBits));
-  }
-  piece_reader = reader;
+  if (HasRecordedTimes(value_kind)) ReadTimes(piece_reader, row_count, batch);
 }
 
 }  // namespace dsgd::shuffle

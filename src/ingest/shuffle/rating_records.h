@@ -2,7 +2,8 @@
 //
 // A piece is a sequence of runs. A run is a tag byte, the user, the value kind unless it is 0, the
 // row count unless the tag holds it, and the rows. A row is a tag byte, the item, and the value in
-// 0, 2 or 4 bytes. The tag may instead announce packed rows (packed_rows.h).
+// 0, 2 or 4 bytes. The tag may instead announce packed rows (packed_rows.h). A run with
+// HasRecordedTimes ends with the number of its times, which is 1 if all are equal, and the times.
 #pragma once
 
 #include <algorithm>
@@ -23,8 +24,9 @@ class RecordWriter {
  public:
   RecordWriter(const Grid& grid, const Outbox& outbox);
 
-  // `rows` are those of `run`, as in a RowBatch. Hashes are not used.
-  void AppendRun(const RowRun& run, std::span<const HashedId> rows);
+  // `rows` and `times` are those of `run`, as in a RowBatch. Hashes are not used.
+  void AppendRun(const RowRun& run, std::span<const HashedId> rows,
+                 std::span<const RowTime> times = {});
 
   // Appends any number of `rows`, which have a `value` and an `item` for get_item_id.
   template <typename Row, typename GetItemId>

@@ -1,16 +1,13 @@
 #include "ingest/shuffle/rating_sender.h"
 
 #include <algorithm>
-#include <array>
 #include <functional>
 #include <optional>
 #include <utility>
 
-#include "base/proto.h"
-#include "gate/pair_sample.h"
+#include "ingest/cache/partition_cache.h"
 #include "ingest/memory_limit.h"
 #include "ingest/shuffle/row_decay.h"
-#include "ingest/shuffle/time_histogram.h"
 #include "model/objectives/objective.h"
 
 namespace dsgd::shuffle {
@@ -23,14 +20,16 @@ struct UnsignedIds {
   std::span<const uint64_t> values;
 };
 
-// The role of a row in the content digest.
-enum Role : uint8_t { kTraining, kHeldOut, kValidationInput };
-constexpr int kRoleBits = 2;
-
-// Returns the time of the batch's first row in the order `precedes`, or `fallback` if it has no
-// times.
-RowTime FindExtremeTime(const RatingBatch& batch, auto precedes, RowTime fallback) {
-  return batch.times.empty() ? fallback : std::ranges::min(batch.times, precedes);
+RatingBatch SelectUsers(const RatingBatch& batch, const HashRanges& users, uint64_t hash_key) {
+  RatingBatch result;
+  for (size_t row = 0; row < batch.values.size(); ++row) {
+    if (!ContainsHash(users, batch.users[row].ComputeHash(hash_key))) continue;
+    result.users.Append(batch.users[row]);
+    result.items.Append(batch.items[row]);
+    result.values.push_back(batch.values[row]);
+    if (!batch.times.empty()) result.times.push_back(batch.times[row]);
+  }
+  return result;
 }
 
 // Returns a row of kNewestSeries for each run of one user's rows from `newest_since` on.
@@ -67,9 +66,7 @@ class RatingSender::SplitReader {
         keys_(GetHashKeys(sender.spec_.options.seed)),
         hold_out_(sender.spec_.options.validation_fraction),
         writer_(sender.grid_, outbox) {
-    if (!sender.rules_.half_life) return;
-    decay_.emplace(*sender.rules_.half_life);
-    training_times_.emplace(*sender.rules_.half_life);
+    if (sender.rules_.half_life) decay_.emplace(*sender.rules_.half_life);
   }
 
   void AddBatch(const RatingBatch& input, ValueKind value_kind) {
@@ -83,20 +80,34 @@ class RatingSender::SplitReader {
     AddTerms(input, value_kind, kWeightSum);
   }
 
-  // Returns the content digest and the bins of the training times.
-  proto::ingest::Totals Finish() {
-    writer_.Flush();
-    proto::ingest::Totals totals;
-    totals.set_content_digest(content_digest_);
-    if (training_times_) training_times_->WriteBins(*totals.mutable_time_bins());
-    return totals;
+  void RecordBatch(const RatingBatch& input, uint32_t partition) {
+    const ValueKind value_kind = kRecordedRows | (input.times.empty() ? 0 : kRecordedTimes) |
+                                 partition << kRecordedPartitionShift;
+    HashParts(input, value_kind, [&](std::span<const RowTime> times) {
+      batch_.times.assign(times.begin(), times.end());
+      if (sender_.local_store_ != nullptr) return sender_.local_store_->AddBatch(batch_);
+      for (const RowRun& run : batch_.runs)
+        writer_.AppendRun(run, batch_.GetRows(run), batch_.GetTimes(run));
+    });
   }
+
+  void Flush() { writer_.Flush(); }
 
  private:
   bool IsRefit() const { return sender_.spec_.options.refit; }
 
   // Without `decayed_term`, it adds whole rows that do not age.
   void AddTerms(const RatingBatch& input, ValueKind value_kind, std::optional<Term> decayed_term) {
+    HashParts(input, value_kind, [&](std::span<const RowTime> times) {
+      if (decayed_term) WeighRows(times, *decayed_term);
+      if (sender_.rules_.recent_since && !times.empty())
+        MarkRecentRows(times, *sender_.rules_.recent_since);
+      DistributeRuns();
+    });
+  }
+
+  // Fills batch_ with each part of `input` in turn, and calls `consume` with that part's times.
+  void HashParts(const RatingBatch& input, ValueKind value_kind, const auto& consume) {
     const size_t row_count = input.values.size();
     const size_t part_count = (row_count + kRowsPerBatch - 1) / kRowsPerBatch;
     for (size_t part = 0; part < part_count; ++part) {
@@ -108,11 +119,8 @@ class RatingSender::SplitReader {
       } else {
         HashRows(input.users, input.items, input.values, first, end, value_kind);
       }
-      if (decayed_term) WeighRows(std::span(input.times).subspan(first), *decayed_term);
-      if (sender_.rules_.recent_since && !input.times.empty())
-        MarkRecentRows(std::span(input.times).subspan(first), *sender_.rules_.recent_since);
-      DigestRows();
-      DistributeRuns();
+      const std::span times(input.times);
+      consume(times.empty() ? times : times.subspan(first, end - first));
     }
   }
 
@@ -165,15 +173,18 @@ class RatingSender::SplitReader {
 
   // Applies the half-life to the rows that will be trained.
   void WeighRows(std::span<const RowTime> times, Term term) {
+    RowTime time = times[0];
+    RowDecay::Weight time_weight = decay_->ComputeWeight(time);
     RefineValueKinds([&](const RowRun& run, uint32_t index) {
+      if (std::exchange(time, times[index]) != times[index])
+        time_weight = decay_->ComputeWeight(time);
       HashedId& row = batch_.rows[index];
-      RowDecay::WeighedRow weighed = {kTrainingSeries, term == kWeightSum ? 1 : GetRowValue(row)};
-      if (IsRefit() || !hold_out_.Contains(HashPair(run, row))) {
-        weighed = decay_->WeighRow(times[index], weighed.value);
-        if (term != kWeightSum) training_times_->AddRow(times[index]);
-      }
-      row.payload = std::bit_cast<uint32_t>(weighed.value);
-      return weighed.series | term;
+      const RowDecay::Weight weight = IsRefit() || !hold_out_.Contains(HashPair(run, row))
+                                          ? time_weight
+                                          : RowDecay::Weight{kTrainingSeries, 1};
+      row.payload =
+          std::bit_cast<uint32_t>(weight.Apply(term == kWeightSum ? 1 : GetRowValue(row)));
+      return weight.series | term;
     });
   }
 
@@ -184,40 +195,27 @@ class RatingSender::SplitReader {
     });
   }
 
-  void DigestRows() {
-    const bool has_peers = sender_.local_store_ == nullptr;
-    const uint64_t max_hash = has_peers ? sender_.read_pairs_.GetMaxHash() : 0;
+  void CountPairs() {
+    const uint64_t max_hash = sender_.read_pairs_.GetMaxHash();
     std::vector<uint64_t> sampled_hashes;
-    uint64_t digest = 0;
     for (const RowRun& run : batch_.runs) {
-      const bool is_validation = (run.user.payload & kValidationSeries) != 0;
+      // Rows of different series cannot be combined.
       const uint64_t series_key = MixBits(run.user.payload & ~kTermMask);
-      const uint64_t era_key =
-          MixBits(run.user.payload / kDecayedSeries);  // 0 without a half-life or ratings.
       for (const HashedId& row : batch_.GetRows(run)) {
-        const uint64_t hash = HashPair(run, row);
-        const Role role = is_validation              ? kValidationInput
-                          : hold_out_.Contains(hash) ? kHeldOut
-                                                     : kTraining;
-        digest += MixBits(hash + era_key + (uint64_t{row.payload} << kRoleBits | role));
-        // Rows of different series cannot be combined.
-        if (const uint64_t series_hash = hash + series_key; series_hash <= max_hash) [[unlikely]] {
-          sampled_hashes.push_back(uint64_t{series_hash});
+        if (const uint64_t hash = HashPair(run, row) + series_key; hash <= max_hash) [[unlikely]] {
+          sampled_hashes.push_back(uint64_t{hash});
         }
       }
     }
-    content_digest_ += digest;
-    if (has_peers) sender_.read_pairs_.AddRows(batch_.CountValueRows(), sampled_hashes);
+    sender_.read_pairs_.AddRows(batch_.CountValueRows(), sampled_hashes);
   }
 
   void DistributeRuns() {
-    if (sender_.local_store_ != nullptr) {
-      sender_.local_store_->AddBatch(batch_);
-    } else if (sender_.read_pairs_.HasRepeats()) {
-      sender_.CombineRows(batch_, before_batch_, outbox_);
-    } else {
-      for (const RowRun& run : batch_.runs) writer_.AppendRun(run, batch_.GetRows(run));
-    }
+    if (sender_.local_store_ != nullptr) return sender_.local_store_->AddBatch(batch_);
+    CountPairs();
+    if (sender_.read_pairs_.HasRepeats())
+      return sender_.CombineRows(batch_, before_batch_, outbox_);
+    for (const RowRun& run : batch_.runs) writer_.AppendRun(run, batch_.GetRows(run));
   }
 
   RatingSender& sender_;
@@ -229,69 +227,69 @@ class RatingSender::SplitReader {
   RowBatch batch_;
   std::optional<RowDecay> decay_;
   std::vector<RowRun> previous_runs_;
-  std::optional<TimeHistogram> training_times_;
-  uint64_t content_digest_ = 0;
 };
+
+SplitSummary RatingSender::ReadRows(const proto::ingest::Assignment::Split& split,
+                                    const BatchCallback& before_batch,
+                                    const std::function<void(const RatingBatch&)>& consume) const {
+  return spec_.source->ReadSplit(
+      {split.is_validation(), split.estimated_row_count(), split.source_descriptor()},
+      [&](const RatingBatch& batch) {
+        before_batch();
+        consume(batch);
+      });
+}
 
 proto::ingest::Totals RatingSender::ReadSplit(const proto::ingest::Assignment::Split& split,
                                               const BatchCallback& before_batch,
                                               const Outbox& outbox) {
+  if (split.has_partition()) return RecordSplit(split, before_batch, outbox);
   SplitReader reader(*this, before_batch, outbox);
-  std::array<uint64_t, 2> row_counts{};  // By is_validation.
-  TimeHistogram days(kMicrosecondsPerDay);
-  TimeHistogram rating_days(kMicrosecondsPerDay);
-  PairSampler pair_sampler;
-  RowTime first_validation_time = INT64_MAX;
-  RowTime last_row_time = INT64_MIN;
-  const SplitSummary summary = spec_.source->ReadSplit(
-      {split.is_validation(), split.estimated_row_count(), split.source_descriptor()},
-      [&](const RatingBatch& batch) {
-        before_batch();
-        if (batch.is_group) return reader.AddBatch(batch, kGroupSeries);
-        if (batch.is_neutral) return reader.AddBatch(batch, kNeutralSeries);
-        const bool is_validation = split.is_validation() || batch.is_validation;
-        row_counts[is_validation ? 1 : 0] += batch.values.size();
-        if (!split.is_validation()) {
-          (batch.is_rating ? rating_days : days).AddRows(batch.times);
-          pair_sampler.AddRows(batch);
-        }
-        if (rules_.newest_since)
-          reader.AddBatch(ListNewestUsers(batch, *rules_.newest_since), kNewestSeries);
-        if (is_validation && !batch.values.empty()) {
-          first_validation_time =
-              std::min(first_validation_time, FindExtremeTime(batch, std::less(), INT64_MIN));
-        }
-        // Ratings without times are training rows of every job, so none can validate on them.
-        const bool is_timeless_rating = batch.is_rating && batch.times.empty();
-        if ((spec_.options.refit || !is_validation) && !is_timeless_rating &&
-            !batch.values.empty()) {
-          last_row_time =
-              std::max(last_row_time, FindExtremeTime(batch, std::greater(), INT64_MAX));
-        }
-        reader.AddBatch(batch, (is_validation ? kValidationSeries : kTrainingSeries) |
-                                   (batch.is_rating ? kRatingSeries : 0));
-      });
-  proto::ingest::Totals totals = reader.Finish();
-  days.WriteBins(*totals.mutable_day_bins());
-  rating_days.WriteBins(*totals.mutable_rating_day_bins());
-  const PairSample pair_sample = pair_sampler.TakeSample();
-  totals.mutable_pair_sample()->Assign(pair_sample.begin(), pair_sample.end());
-  totals.set_first_validation_time(first_validation_time);
-  totals.set_last_row_time(last_row_time);
-  totals.set_skipped_row_count(summary.skipped_row_count);
-  totals.set_skip_reason(summary.first_skip_reason);
-  totals.set_has_float_users(summary.has_float_users);
-  totals.set_has_float_items(summary.has_float_items);
-  *totals.mutable_content_evidence() =
-      ParseProto<proto::input::ContentEvidence>(summary.content_evidence);
-  if (split.is_validation()) totals.mutable_content_evidence()->clear_unnamed_user_location();
-  totals.set_input_row_count(row_counts[0]);
-  totals.set_validation_row_count(row_counts[1]);
-  if (!split.is_validation()) {
-    totals.set_has_string_users(summary.has_string_users);
-    totals.set_has_string_items(summary.has_string_items);
-  }
-  return totals;
+  FactCollector facts(rules_, split.is_validation(), /*is_recorded=*/false);
+  RowOrigin origin = {split.is_validation()};
+  const SplitSummary summary = ReadRows(split, before_batch, [&](const RatingBatch& batch) {
+    facts.AddBatch(batch);
+    origin.is_rating |= batch.is_rating;
+    if (batch.is_group) return reader.AddBatch(batch, kGroupSeries);
+    if (batch.is_neutral) return reader.AddBatch(batch, kNeutralSeries);
+    if (rules_.newest_since)
+      reader.AddBatch(ListNewestUsers(batch, *rules_.newest_since), kNewestSeries);
+    const bool is_validation = split.is_validation() || batch.is_validation;
+    reader.AddBatch(batch, (is_validation ? kValidationSeries : kTrainingSeries) |
+                               (batch.is_rating ? kRatingSeries : 0));
+  });
+  reader.Flush();
+  return ComputeReadTotals(facts.Finish(summary), origin, rules_, spec_.options.refit);
+}
+
+// The totals of a partition come from its first source, or from whoever reads in its place.
+proto::ingest::Totals RatingSender::RecordSplit(const proto::ingest::Assignment::Split& split,
+                                                const BatchCallback& before_batch,
+                                                const Outbox& outbox) {
+  RequireValid(
+      std::cmp_less(split.partition(), plan_.partitions_size()) &&
+          (!split.has_lost_source() || std::cmp_less(split.lost_source(), plan_.sources_size())),
+      kIngestSubject, "partition of a split");
+  const CachePlan::Partition& partition = plan_.partitions(static_cast<int>(split.partition()));
+  const bool is_cached = !partition.sources().empty();
+  const bool sets_totals =
+      !is_cached || (split.has_lost_source() && split.lost_source() == partition.sources(0));
+  const HashRanges users = split.has_lost_source()
+                               ? HashRanges{HashRange::Parse(
+                                     plan_.sources(static_cast<int>(split.lost_source())).users())}
+                               : ListUncachedUsers(plan_, partition);
+  const uint64_t hash_key = GetHashKeys(spec_.options.seed).user;
+  SplitReader reader(*this, before_batch, outbox);
+  FactCollector facts(rules_, split.is_validation(), /*is_recorded=*/true);
+  const SplitSummary summary = ReadRows(split, before_batch, [&](const RatingBatch& batch) {
+    if (sets_totals) facts.AddBatch(batch);
+    if (!is_cached) return reader.RecordBatch(batch, split.partition());
+    reader.RecordBatch(SelectUsers(batch, users, hash_key), split.partition());
+  });
+  reader.Flush();
+  if (!sets_totals) return {};
+  return ComputePartitionTotals(facts.Finish(summary), plan_, split.partition(), rules_,
+                                spec_.options.refit);
 }
 
 // A full combiner takes no further writers, and its last writer sends it.

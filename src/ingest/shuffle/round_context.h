@@ -84,6 +84,8 @@ class RoundContext {
   void CheckReceivedMemory(RatingReceiver& receiver);
   // Returns the part of the memory limit that the last estimate for ingest leaves.
   uint64_t GetSpareByteCount() const { return spec.memory_limit_bytes - estimated_bytes_; }
+  // The same for the estimate of training.
+  uint64_t GetSpareTrainingByteCount() const { return spec.memory_limit_bytes - training_bytes_; }
   // The estimate counts only live data, so a job near the limit returns the heap's free pages.
   void ReleaseFreeMemoryNearLimit() const;
   void ReleaseFreeMemory(const InputFacts& facts);
@@ -110,6 +112,7 @@ class RoundContext {
  private:
   std::atomic<bool> is_cancelled_ = false;
   std::atomic<uint64_t> estimated_bytes_ = 0;
+  std::atomic<uint64_t> training_bytes_ = 0;
   std::mutex totals_mutex_;
   Totals totals_;
 };

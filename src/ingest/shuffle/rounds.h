@@ -13,6 +13,7 @@
 #include <optional>
 #include <vector>
 
+#include "ingest/cache/partition_cache.h"
 #include "ingest/shuffle/item_id_exchange.h"
 #include "ingest/shuffle/item_routes.h"
 #include "ingest/shuffle/partitioner.h"
@@ -26,6 +27,8 @@ struct ReceivedRatings {
   InputFacts facts;
   std::unique_ptr<SharedIdTable> item_table;
   std::unique_ptr<RatingReceiver> receiver;
+  PartitionCache* cache = nullptr;
+  std::vector<Buffer> snapshot_bundles;
 };
 
 // The state of item_id_exchange.h.

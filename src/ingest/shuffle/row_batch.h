@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "ingest/shuffle/id_table.h"
+#include "io/row_time.h"
 
 namespace dsgd::shuffle {
 
@@ -24,6 +25,8 @@ enum Term : uint8_t {
 inline constexpr ValueKind kTermMask = 3;
 inline constexpr ValueKind kTrainingSeries = 0;
 inline constexpr ValueKind kValidationSeries = 4;
+// Such a series has its era (row_decay.h), modulo 2^19, in the bits above this flag.
+inline constexpr ValueKind kDecayedSeries = 8;
 // The values of RatingGroup::refit, while their user moves to another group.
 inline constexpr ValueKind kRefitSeries = 16;
 // The rows of RatingBatch::is_neutral.
@@ -33,6 +36,19 @@ inline constexpr ValueKind kGroupSeries = 128;
 inline constexpr ValueKind kNewestSeries = 256;
 // A flag of any series: its rows are those of RatingBatch::is_rating.
 inline constexpr ValueKind kRatingSeries = 1 << (kValueKindBits - 1);
+
+// The rows of a recorded partition (cache/cache_plan.h) travel as they were read. Their value kind
+// has no series, but the partition and whether they have times.
+inline constexpr ValueKind kRecordedRows = 64;
+inline constexpr ValueKind kRecordedTimes = 128;
+inline constexpr int kRecordedPartitionShift = 8;
+
+inline bool IsRecorded(ValueKind kind) {
+  return (kind & (kRecordedRows | kDecayedSeries)) == kRecordedRows;
+}
+inline bool HasRecordedTimes(ValueKind kind) {
+  return IsRecorded(kind) && (kind & kRecordedTimes) != 0;
+}
 
 inline constexpr uint32_t kMaxRunLength = 255;
 // The arrays for this many rows stay in the L2 cache.
@@ -53,6 +69,10 @@ struct RowBatch {
   std::span<const HashedId> GetRows(const RowRun& run) const {
     return {rows.data() + run.first_row, run.row_count};
   }
+  std::span<const RowTime> GetTimes(const RowRun& run) const {
+    if (!HasRecordedTimes(run.user.payload)) return {};
+    return {times.data() + run.first_row, run.row_count};
+  }
   // Omits weights, since each belongs to another row and is no repeat of its pair.
   size_t CountValueRows() const {
     size_t count = 0;
@@ -67,6 +87,7 @@ struct RowBatch {
 
   std::vector<HashedId> rows;  // The item of each row. Its payload is the bits of the value.
   std::vector<RowRun> runs;
+  std::vector<RowTime> times;  // Like `rows`, for the runs with HasRecordedTimes.
 };
 
 inline float GetRowValue(const HashedId& row) { return std::bit_cast<float>(row.payload); }

@@ -43,9 +43,9 @@ ValueKind GetEraSeries(uint32_t era) { return era << kEraShift | kDecayedSeries;
 
 }  // namespace
 
-RowDecay::WeighedRow RowDecay::WeighRow(RowTime time, float value) const {
+RowDecay::Weight RowDecay::ComputeWeight(RowTime time) const {
   const auto [era, weight] = LocateTime(time, half_life_);
-  return {GetEraSeries(era), static_cast<float>(value * weight)};
+  return {GetEraSeries(era), weight};
 }
 
 EraScales::EraScales(RowTime half_life, RowTime end_time, std::span<const RowTime> outlier_times)

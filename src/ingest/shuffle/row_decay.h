@@ -16,20 +16,19 @@
 
 namespace dsgd::shuffle {
 
-// Such a series has its era, modulo 2^19, in the bits above this flag.
-inline constexpr ValueKind kDecayedSeries = 8;
-
 class RowDecay {
  public:
-  struct WeighedRow {
+  struct Weight {
+    float Apply(float value) const { return static_cast<float>(value * factor); }
+
     ValueKind series;
-    float value;
+    double factor;
   };
 
   // In microseconds, at least one hour.
   explicit RowDecay(RowTime half_life) : half_life_(half_life) {}
 
-  WeighedRow WeighRow(RowTime time, float value) const;
+  Weight ComputeWeight(RowTime time) const;
 
  private:
   RowTime half_life_;

@@ -14,6 +14,11 @@ constexpr size_t kMinDenseSlotCount = size_t{1} << 23;
 constexpr size_t kMaxSlotCount = size_t{1} << 30;
 constexpr size_t kMinTextChunkBytes = 2048;
 
+// Doubling a large table costs more than longer probes for its last, rare ids.
+size_t GetCapacity(size_t slot_count) {
+  return slot_count / 8 * (slot_count < kMinDenseSlotCount ? 5 : 7);
+}
+
 }  // namespace
 
 std::shared_lock<std::shared_mutex> SharedIdTable::LockShared() {
@@ -39,7 +44,13 @@ void SharedIdTable::ReserveIndices(Inserter& inserter) {
     ClearPendingPages();
     std::this_thread::sleep_for(std::chrono::microseconds(100));
   }
-  while (!TryReserveIndices(inserter)) Grow();
+  while (!TryReserveIndices(inserter)) Grow(std::max(kMinSlotCount, 2 * slots_.size()));
+}
+
+void SharedIdTable::Reserve(size_t id_count) {
+  size_t slot_count = kMinSlotCount;
+  while (GetCapacity(slot_count) < id_count) slot_count *= 2;
+  if (slot_count > slots_.size()) Grow(slot_count);
 }
 
 // The growing thread's exclusive lock waits for the pages that other threads are clearing.
@@ -53,16 +64,14 @@ void SharedIdTable::ClearPendingPages() {
   }
 }
 
-void SharedIdTable::Grow() {
-  if (slots_.size() == kMaxSlotCount) {
+void SharedIdTable::Grow(size_t slot_count) {
+  if (slot_count > kMaxSlotCount) {
     throw Error(ErrorCode::kInvalidArgument,
                 "one worker has over {} users or items, which is its limit; add workers",
                 entries_.size());
   }
-  Array<Slot> slots(std::max(kMinSlotCount, 2 * slots_.size()));
-  // Doubling a large table costs more than longer probes for its last, rare ids.
-  Array<Entry> entries(slots.size() / 8 * (slots.size() < kMinDenseSlotCount ? 5 : 7),
-                       entries_.size());
+  Array<Slot> slots(slot_count);
+  Array<Entry> entries(GetCapacity(slot_count), entries_.size());
   // The first touch of the new arrays takes seconds for a large table, so waiting threads share it.
   for (const Buffer& array :
        {slots.GetBuffer(), entries.GetBuffer().Slice(0, entries_.GetBuffer().size())}) {

@@ -94,6 +94,8 @@ class SharedIdTable {
   Label GetLabel(uint32_t index) const { return {entries_[index].number, entries_[index].group}; }
   double ComputeMeanTextBytes() const;
   IdColumn CopyIds(std::span<const uint32_t> indices) const;
+  // Makes room for `id_count` ids in all.
+  void Reserve(size_t id_count);
   // Frees what only InsertAll needs, which must not be called afterwards.
   void ReleaseSlots() { slots_ = {}; }
 
@@ -178,7 +180,7 @@ class SharedIdTable {
   bool TryReserveIndices(Inserter& inserter);
   void ReserveIndices(Inserter& inserter);
   void ClearPendingPages();
-  void Grow();
+  void Grow(size_t slot_count);
   uint64_t CreateWord(const HashedId& id, Inserter& inserter) {
     return id.kind == IdKind::kText ? CopyText(id.GetId().text, inserter) : id.word;
   }

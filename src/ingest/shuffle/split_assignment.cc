@@ -26,7 +26,7 @@ void CheckFingerprint(const std::string& fingerprint, const std::string& expecte
               fingerprint, expected_fingerprint);
 }
 
-Assignment CreateListing(const IngestSpec& spec) {
+Assignment CreateListing(const IngestSpec& spec, std::vector<ListedPartition>& partitions) {
   InputListing listing = spec.source->ListSplits();
   const bool may_have_changed = spec.earlier_release_listed_after_ms == 0 ||
                                 listing.changed_at_ms > spec.earlier_release_listed_after_ms;
@@ -42,6 +42,7 @@ Assignment CreateListing(const IngestSpec& spec) {
   common.set_has_until(listing.pair_rules.has_until);
   if (const auto time = listing.pair_rules.recent_since) common.set_recent_since(*time);
   if (const auto time = listing.pair_rules.newest_since) common.set_newest_since(*time);
+  common.set_validation_after(listing.pair_rules.validation_after);
   common.set_has_validation_time(listing.has_validation_time);
   common.mutable_warnings()->Assign(listing.warnings.begin(), listing.warnings.end());
   for (const InputSplit& split : listing.splits) {
@@ -53,6 +54,10 @@ Assignment CreateListing(const IngestSpec& spec) {
                                          split.estimated_row_count);
     }
   }
+  if (spec.cache) {
+    for (InputPartition& partition : listing.partitions)
+      partitions.push_back({std::move(partition)});
+  }
   std::ranges::stable_sort(listing.splits, std::greater(), &InputSplit::estimated_row_count);
   for (InputSplit& split : listing.splits) {
     Assignment::Split& listed = *common.add_all_splits();
@@ -60,6 +65,9 @@ Assignment CreateListing(const IngestSpec& spec) {
     listed.set_is_validation(split.is_validation);
     listed.set_estimated_row_count(split.estimated_row_count);
     listed.set_source_descriptor(std::move(split.descriptor));
+    if (!spec.cache || !split.partition) continue;
+    listed.set_partition(*split.partition);
+    partitions[*split.partition].estimated_row_count += split.estimated_row_count;
   }
   return common;
 }
@@ -67,29 +75,40 @@ Assignment CreateListing(const IngestSpec& spec) {
 }  // namespace
 
 SplitDispatcher::SplitDispatcher(const IngestSpec& spec, uint32_t thread_count)
-    : SplitDispatcher(spec, thread_count, CreateListing(spec)) {}
+    : SplitDispatcher(spec, thread_count, {}) {
+  common_ = CreateListing(spec, partitions_);
+  splits_.Swap(common_.mutable_all_splits());
+  if (!partitions_.empty()) plan_.reset();
+}
 
 SplitDispatcher::SplitDispatcher(const IngestSpec& spec, uint32_t thread_count, Assignment listing)
-    : speeds_(spec.worker_speeds), thread_count_(thread_count), common_(std::move(listing)) {
+    : speeds_(spec.worker_speeds),
+      thread_count_(thread_count),
+      memory_limit_bytes_(spec.memory_limit_bytes),
+      common_(std::move(listing)),
+      plan_(common_.cache_plan()) {
   splits_.Swap(common_.mutable_all_splits());
+  common_.clear_cache_plan();
+  ValidateCachePlan(*plan_, spec.worker_count);
   speeds_.resize(spec.worker_count);
 }
 
-SplitDispatcher::Replies SplitDispatcher::DispatchSplits(uint32_t generation,
+SplitDispatcher::Replies SplitDispatcher::DispatchSplits(std::span<const uint32_t> replacements,
                                                          std::span<const SplitRequest> requests) {
   Replies replies;
-  if (std::exchange(generation_, generation) != generation) {
-    is_finished_ = false;
-    unassigned_splits_ = CreateIndexSet(splits_.size());
-    unreported_workers_ = CreateIndexSet(generation == 0 ? 0 : speeds_.size());
-    if (generation == 0) DealFirstSplits(replies);
+  if (std::exchange(generation_, replacements.size()) != replacements.size()) {
+    is_dealt_ = is_finished_ = false;
+    held_splits_.clear();
+    offers_.clear();
+    unassigned_splits_.clear();
+    unreported_workers_ = CreateIndexSet(replacements.empty() && plan_ ? 0 : speeds_.size());
   }
   for (const SplitRequest& request : requests) {
     RequireValid(request.worker() < speeds_.size(), kIngestSubject, "requesting worker");
     if (unreported_workers_.erase(request.worker()) > 0) {
-      for (const uint32_t index : request.held_splits()) unassigned_splits_.erase(index);
-      if (unreported_workers_.empty()) DealFirstSplits(replies);
-    } else if (!unassigned_splits_.empty()) {
+      held_splits_.insert(request.held_splits().begin(), request.held_splits().end());
+      if (request.has_offer()) offers_[request.worker()] = request.offer();
+    } else if (!request.has_offer() && !unassigned_splits_.empty()) {
       Assignment& reply = replies.emplace_back(request.worker(), common_).second;
       for (size_t count = std::max<size_t>(request.thread_count(),
                                            unassigned_splits_.size() / (8 * speeds_.size()));
@@ -98,13 +117,50 @@ SplitDispatcher::Replies SplitDispatcher::DispatchSplits(uint32_t generation,
       }
     }
   }
-  if (unreported_workers_.empty() && unassigned_splits_.empty() &&
-      !std::exchange(is_finished_, true)) {
+  if (!unreported_workers_.empty()) return replies;
+  if (!std::exchange(is_dealt_, true)) {
+    if (!plan_) CreatePlan();
+    ListUnassignedSplits(replacements);
+    DealFirstSplits(replies);
+  }
+  if (unassigned_splits_.empty() && !std::exchange(is_finished_, true)) {
     for (uint32_t worker = 0; worker < speeds_.size(); ++worker) {
       replies.emplace_back(worker, common_).second.set_is_last(true);
     }
   }
   return replies;
+}
+
+// Workers cannot mix the splits of two plans.
+void SplitDispatcher::CreatePlan() {
+  PlannedCache planned = PlanCache(partitions_, offers_, speeds_.size(), memory_limit_bytes_);
+  for (Assignment::Split& split : splits_) {
+    if (!split.has_partition()) continue;
+    const std::optional<uint32_t> index = planned.indices[split.partition()];
+    index ? split.set_partition(*index) : split.clear_partition();
+  }
+  plan_ = std::move(planned.plan);
+  common_.set_listing_version(
+      Digest::Compute(common_.listing_version() + plan_->SerializeAsString()).ToHex());
+}
+
+void SplitDispatcher::ListUnassignedSplits(std::span<const uint32_t> replacements) {
+  std::vector<std::vector<uint32_t>> offsets;  // Of the indices of a split, by partition.
+  for (const CachePlan::Partition& partition : plan_->partitions()) {
+    offsets.emplace_back(ListUncachedUsers(*plan_, partition).empty() ? 0 : 1, 0);
+    for (const uint32_t source : partition.sources()) {
+      if (std::ranges::count(replacements, plan_->sources(static_cast<int>(source)).worker()) > 0)
+        offsets.back().push_back((source + 1) * splits_.size());
+    }
+  }
+  const std::vector<uint32_t> whole_split = {0};
+  for (const Assignment::Split& split : splits_) {
+    for (const uint32_t offset :
+         split.has_partition() ? offsets.at(split.partition()) : whole_split) {
+      if (!held_splits_.contains(split.index() + offset))
+        unassigned_splits_.insert(split.index() + offset);
+    }
+  }
 }
 
 void SplitDispatcher::DealFirstSplits(Replies& replies) {
@@ -122,6 +178,7 @@ void SplitDispatcher::DealFirstSplits(Replies& replies) {
                   worker);
   }
   for (uint32_t worker = 0; worker < speeds_.size(); ++worker) {
+    *assignments[worker].mutable_cache_plan() = *plan_;
     if (worker > 0 && worker <= kListingCopyCount)
       *assignments[worker].mutable_all_splits() = splits_;
     replies.emplace_back(worker, std::move(assignments[worker]));
@@ -130,7 +187,10 @@ void SplitDispatcher::DealFirstSplits(Replies& replies) {
 
 void SplitDispatcher::MoveNextSplit(Assignment& assignment) {
   const uint32_t index = unassigned_splits_.extract(unassigned_splits_.begin()).value();
-  *assignment.add_splits() = splits_[static_cast<int>(index)];
+  const auto count = static_cast<uint32_t>(splits_.size());
+  Assignment::Split& split = *assignment.add_splits() = splits_[static_cast<int>(index % count)];
+  split.set_index(index);
+  if (index >= count) split.set_lost_source(index / count - 1);
 }
 
 }  // namespace dsgd::shuffle

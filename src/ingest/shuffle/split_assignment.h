@@ -2,12 +2,14 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <set>
 #include <span>
 #include <utility>
 #include <vector>
 
+#include "ingest/cache/cache_plan.h"
 #include "ingest/ingest.h"
 #include "ingest/shuffle/shuffle.pb.h"
 
@@ -19,6 +21,10 @@ using proto::ingest::SplitRequest;
 // Runs on worker 0. It deals out two splits per thread at once, largest first, and the others on
 // request, so that all workers finish together whatever else they have to do. It keeps nothing from
 // one generation to the next: the workers report the splits that they hold.
+//
+// With a cache, it first waits for the workers' offers, and leaves out the splits that those cover.
+// If the worker of source s is replaced, split i of its partitions is read for its users, under the
+// index i + (s + 1) * split count.
 class SplitDispatcher {
  public:
   using Replies = std::vector<std::pair<uint32_t, Assignment>>;  // With their workers.
@@ -28,21 +34,31 @@ class SplitDispatcher {
   // Continues with the listing of an earlier dispatcher, which is an assignment with `all_splits`.
   SplitDispatcher(const IngestSpec& spec, uint32_t thread_count, Assignment listing);
 
-  // `requests` are those of `generation` since the last call. Throws kCorruption.
-  Replies DispatchSplits(uint32_t generation, std::span<const SplitRequest> requests);
+  // `replacements` are as in IngestSpec, and `requests` are those of their generation since the
+  // last call. Throws kCorruption.
+  Replies DispatchSplits(std::span<const uint32_t> replacements,
+                         std::span<const SplitRequest> requests);
 
  private:
+  void CreatePlan();
+  void ListUnassignedSplits(std::span<const uint32_t> replacements);
   void DealFirstSplits(Replies& replies);
   void MoveNextSplit(Assignment& assignment);
 
   std::vector<uint32_t> speeds_;  // By worker.
   uint32_t thread_count_;
-  Assignment common_;  // Without splits.
+  uint64_t memory_limit_bytes_;
+  Assignment common_;                        // Without splits and the plan.
+  std::vector<ListedPartition> partitions_;  // Empty without a cache.
+  std::map<uint32_t, CacheOffer> offers_;
+  std::optional<CachePlan> plan_;  // Until it is set, the splits refer to partitions_.
   google::protobuf::RepeatedPtrField<Assignment::Split> splits_;
 
   std::optional<uint32_t> generation_;
   std::set<uint32_t> unreported_workers_;
+  std::set<uint32_t> held_splits_;
   std::set<uint32_t> unassigned_splits_;
+  bool is_dealt_ = false;
   bool is_finished_ = false;
 };
 

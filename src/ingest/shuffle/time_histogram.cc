@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include "base/error.h"
@@ -76,46 +77,29 @@ std::string FormatRowTime(RowTime time) {
   return absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixMicros(time), absl::UTCTimeZone());
 }
 
-}  // namespace
-
-TimeHistogram::TimeHistogram(RowTime half_life)
-    : bin_width_(std::max(half_life, kMinTimeBinWidth)) {}
-
-void TimeHistogram::AddRows(std::span<const RowTime> times) {
-  for (size_t row = 0; row < times.size();) {
-    const int64_t index = GetBinIndex(times[row]);
-    const auto start = static_cast<uint64_t>(index) * static_cast<uint64_t>(bin_width_);
-    const size_t first_row = row;
-    RowTime newest_time = times[row];
-    for (++row;
-         row < times.size() && std::cmp_less(static_cast<uint64_t>(times[row]) - start, bin_width_);
-         ++row) {
-      newest_time = std::max(newest_time, times[row]);
-    }
-    Bin& bin = bins_[index];
-    bin = {bin.row_count + (row - first_row), std::max(bin.newest_time, newest_time)};
-  }
+void AddRowsToBin(uint64_t row_count, RowTime newest_time, proto::ingest::TimeBin& bin) {
+  if (bin.row_count() == 0 || newest_time > bin.newest_time()) bin.set_newest_time(newest_time);
+  bin.set_row_count(bin.row_count() + row_count);
 }
 
-void TimeHistogram::WriteBins(TimeBins& bins) const {
-  for (const auto& [index, bin] : bins_) {
-    bins[index].set_row_count(bin.row_count);
-    bins[index].set_newest_time(bin.newest_time);
-  }
+}  // namespace
+
+int64_t GetTimeBinIndex(RowTime time, RowTime half_life) {
+  const RowTime width = std::max(half_life, kMinTimeBinWidth);
+  return time / width - (time % width < 0 ? 1 : 0);
+}
+
+void AddTimeBinRows(uint64_t row_count, RowTime newest_time, RowTime half_life, TimeBins& bins) {
+  AddRowsToBin(row_count, newest_time, bins[GetTimeBinIndex(newest_time, half_life)]);
 }
 
 void MergeTimeBins(const TimeBins& bins, TimeBins& sum) {
-  for (const auto& [index, bin] : bins) {
-    proto::ingest::TimeBin& merged = sum[index];
-    if (merged.row_count() == 0 || bin.newest_time() > merged.newest_time()) {
-      merged.set_newest_time(bin.newest_time());
-    }
-    merged.set_row_count(merged.row_count() + bin.row_count());
-  }
+  for (const auto& [index, bin] : bins)
+    AddRowsToBin(bin.row_count(), bin.newest_time(), sum[index]);
 }
 
 LogEnd FindLogEnd(const TimeBins& bins, bool has_until) {
-  if (bins.empty()) return {};  // Every row is held out.
+  if (bins.empty()) return {};
   const std::vector<IndexedTimeBin> sorted = SortTimeBins(bins);
   uint64_t row_count = sorted.back().cumulative_count;
   const auto find_row = [&](uint64_t rank) {

@@ -1,11 +1,8 @@
 // Finds the time at which a log ends, although a few of its rows may have wrong, later times.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <cstdint>
 #include <optional>
-#include <span>
 #include <string>
 #include <utility>
 #include <vector>
@@ -18,29 +15,10 @@ namespace dsgd::shuffle {
 
 using TimeBins = google::protobuf::Map<int64_t, proto::ingest::TimeBin>;
 
-// Counts rows in bins of one half-life, or of one day if that is longer.
-class TimeHistogram {
- public:
-  explicit TimeHistogram(RowTime half_life);
-
-  void AddRow(RowTime time) { AddRows({&time, 1}); }
-  void AddRows(std::span<const RowTime> times);
-  void WriteBins(TimeBins& bins) const;
-
- private:
-  struct Bin {
-    uint64_t row_count = 0;
-    RowTime newest_time = INT64_MIN;
-  };
-
-  int64_t GetBinIndex(RowTime time) const {
-    return time / bin_width_ - (time % bin_width_ < 0 ? 1 : 0);
-  }
-
-  RowTime bin_width_;
-  absl::flat_hash_map<int64_t, Bin> bins_;
-};
-
+// A bin is one half-life, or one day if that is longer.
+int64_t GetTimeBinIndex(RowTime time, RowTime half_life);
+// The rows are all in the bin of `newest_time`.
+void AddTimeBinRows(uint64_t row_count, RowTime newest_time, RowTime half_life, TimeBins& bins);
 void MergeTimeBins(const TimeBins& bins, TimeBins& sum);
 
 struct LogEnd {

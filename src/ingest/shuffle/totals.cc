@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "gate/pair_sample.h"
+#include "ingest/cache/row_facts.h"
 #include "ingest/shuffle/byte_stream.h"
 #include "ingest/shuffle/charts.h"
 #include "ingest/shuffle/group_counts.h"
@@ -13,7 +13,6 @@
 #include "ingest/shuffle/refit_statistics.h"
 #include "ingest/shuffle/time_histogram.h"
 #include "ingest/shuffle/value_statistics.h"
-#include "io/content_evidence.h"
 #include "model/refit.h"
 
 namespace dsgd::shuffle {
@@ -32,18 +31,9 @@ void MergeTotals(const Totals& totals, Totals& sum) {
   }
   sum.set_input_row_count(sum.input_row_count() + totals.input_row_count());
   sum.set_validation_row_count(sum.validation_row_count() + totals.validation_row_count());
-  sum.set_skipped_row_count(sum.skipped_row_count() + totals.skipped_row_count());
-  if (!totals.skip_reason().empty() &&
-      (sum.skip_reason().empty() || totals.skip_reason() < sum.skip_reason())) {
-    sum.set_skip_reason(totals.skip_reason());
-  }
-  sum.set_has_string_users(sum.has_string_users() || totals.has_string_users());
-  sum.set_has_string_items(sum.has_string_items() || totals.has_string_items());
-  sum.set_has_float_users(sum.has_float_users() || totals.has_float_users());
-  sum.set_has_float_items(sum.has_float_items() || totals.has_float_items());
-  if (totals.has_content_evidence()) {
-    MergeContentEvidence(totals.content_evidence(), *sum.mutable_content_evidence());
-  }
+  MergeSplitFacts(totals, sum);
+  for (const auto& [index, facts] : totals.partitions())
+    MergeRowFacts(facts, (*sum.mutable_partitions())[index]);
   sum.set_rating_count(sum.rating_count() + totals.rating_count());
   sum.set_training_count(sum.training_count() + totals.training_count());
   sum.set_small_value_count(sum.small_value_count() + totals.small_value_count());
@@ -55,7 +45,6 @@ void MergeTotals(const Totals& totals, Totals& sum) {
   MergeTimeBins(totals.time_bins(), *sum.mutable_time_bins());
   MergeTimeBins(totals.day_bins(), *sum.mutable_day_bins());
   MergeTimeBins(totals.rating_day_bins(), *sum.mutable_rating_day_bins());
-  sum.set_content_digest(sum.content_digest() + totals.content_digest());
   if (totals.has_weights()) MergeRowWeights(totals.weights(), *sum.mutable_weights());
   MergeValueBins(totals.value_bins(), *sum.mutable_value_bins());
   MergeConcentrations(totals.concentrations(), *sum.mutable_concentrations());
@@ -66,10 +55,6 @@ void MergeTotals(const Totals& totals, Totals& sum) {
   MergeCountHistograms(totals.item_count_histogram(), *sum.mutable_item_count_histogram());
   sum.set_head_item_count(std::max(sum.head_item_count(), totals.head_item_count()));
   sum.mutable_sample_candidates()->MergeFrom(totals.sample_candidates());
-  if (!totals.pair_sample().empty()) {
-    const PairSample sample = MergePairSamples(sum.pair_sample(), totals.pair_sample());
-    sum.mutable_pair_sample()->Assign(sample.begin(), sample.end());
-  }
   if (!totals.empty_previous_shard().empty()) {
     sum.set_empty_previous_shard(totals.empty_previous_shard());
   }

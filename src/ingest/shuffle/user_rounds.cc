@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "gate/pair_sample.h"
+#include "ingest/cache/snapshot_merger.h"
 #include "ingest/shuffle/group_counts.h"
 #include "ingest/shuffle/rating_records.h"
 #include "ingest/shuffle/rounds.h"
@@ -110,6 +111,7 @@ GroupedRatings GroupRatings(ReceivedRatings previous, RoundContext& context, Rou
   facts.summary.input_row_count = input.totals.input_row_count();
   facts.summary.skipped_row_count = input.totals.skipped_row_count();
   facts.read_totals = input.totals;
+  facts.read_totals.clear_partitions();
   CheckTimeFormats(input.totals.content_evidence());
   CheckTrailers(input.totals.content_evidence());
   CheckRowCounts(input.totals, facts.summary.columns, facts.summary.has_validation_time);
@@ -139,10 +141,21 @@ GroupedRatings GroupRatings(ReceivedRatings previous, RoundContext& context, Rou
     if (end.outlier_count > 0) facts.summary.input_warnings.push_back(DescribeTimeOutliers(end));
   }
   result.groups.resize(facts.layout.stripe_count);
+  PartitionCache& cache = *previous.cache;
+  SnapshotsBySource sources = cache.TakeSources(std::move(previous.snapshot_bundles), input.totals);
+  std::optional<SnapshotMerger> merger;
+  if (!cache.GetPlan().partitions().empty() && facts.layout.stripe_count > 0) {
+    merger.emplace(cache.GetPlan(), std::move(sources), input.totals, facts, *result.item_table,
+                   context);
+  }
   context.RunParallel(facts.layout.stripe_count, [&](size_t index) {
-    result.groups[index] = receiver.GetStore().TakeGroup(index, rules);
+    PairStore& store = receiver.GetStore();
+    result.groups[index] =
+        merger ? merger->TakeGroup(index, store, rules) : store.TakeGroup(index, rules);
     AddPairCount(result.groups[index], context);
   });
+  if (const auto snapshot = merger ? merger->TakeSnapshot() : std::nullopt)
+    cache.KeepSnapshot(*snapshot);
   facts.local_item_text_bytes = result.item_table->ComputeMeanTextBytes();
   return result;
 }

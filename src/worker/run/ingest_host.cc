@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/json.h"
+#include "ingest/cache/snapshot.h"
 #include "model/pass.h"
 #include "model/schedule/warm_start.h"
 #include "worker/run/page_reserve.h"
@@ -15,6 +16,20 @@ namespace {
 // The bundles that a slot retains for replacements may take this part of the memory limit. They are
 // released before the rows of training are allocated (journal/design/recovery.md).
 constexpr uint64_t kRetainedMemoryDivisor = 8;
+// The same for the snapshot that a slot loads. It is released while the pairs are merged.
+constexpr uint64_t kSnapshotMemoryDivisor = 3;
+
+// The keys of the partitions cover the input and its options. This one covers the encoding, and
+// what ingest adds to a recorded row: the hash of its user, and whether its pair is held out.
+SnapshotLabel CreateSnapshotLabel(const IngestHostContext& context) {
+  SnapshotLabel label;
+  label.set_key(fmt::format("{} {} {}", shuffle::kSnapshotFormatVersion, context.options.seed,
+                            context.options.validation_fraction));
+  const auto input = ParseJsonText(context.definition.input_json()).get<InputOptions>();
+  label.set_inputs_digest(Digest::Compute(Json(input.inputs).dump()).ToHex());
+  label.set_model(context.definition.model());
+  return label;
+}
 
 // Returns the initial shards, followed by the previous model's unless they are the same, and
 // by the alignment shards.
@@ -104,6 +119,8 @@ IngestSpec IngestHost::CreateSpec(uint32_t index) const {
           .resumes_checkpoint = definition.restore().resumes_checkpoint(),
           .alignment_shard_count = alignment_count,
           .fetched_versions = {definition.fetched_sent_bytes(), definition.fetched_task_bytes()},
+          .cache = CacheSpec{context_.worker.segments.GetLimitBytes(),
+                             TimeWindow::FromOptions(input), ParseHalfLife(input)},
           .keeps_trained_pairs = true};
 }
 
@@ -124,6 +141,8 @@ void IngestHost::StartSlot(uint32_t index, const std::vector<uint32_t>& replacem
         },
         &context_.executor);
   };
+  callbacks.load_snapshot =
+      std::bind_front(&IngestHost::LoadSnapshot, this, spec.memory_limit_bytes);
   callbacks.on_finished = [this, &slot](IngestResult result) {
     slot.heap_reservation.reset();
     if (result.segment) {
@@ -132,6 +151,7 @@ void IngestHost::StartSlot(uint32_t index, const std::vector<uint32_t>& replacem
           context_.worker.link.GetIdentity().memory_limit_bytes, context_.executor);
     }
     slot.result = std::move(result);
+    StoreSnapshots();
     context_.on_state_changed();
   };
   callbacks.on_failed = [this, is_shared = assigned_count_ > 1](const Error& error) {
@@ -144,6 +164,27 @@ void IngestHost::StartSlot(uint32_t index, const std::vector<uint32_t>& replacem
     slot.heap_reservation = context_.worker.reserve_ingest_heap();
   slot.ingest = std::make_unique<Ingest>(std::move(spec), context_.worker.loop, context_.executor,
                                          std::move(callbacks));
+}
+
+void IngestHost::LoadSnapshot(uint64_t memory_limit_bytes,
+                              const SegmentStore::BufferCallback& on_loaded) {
+  const bool reuses_partitions = context_.definition.reuses_partitions();
+  context_.worker.segments.LoadSnapshot(
+      CreateSnapshotLabel(context_),
+      reuses_partitions ? memory_limit_bytes / kSnapshotMemoryDivisor : 0, on_loaded);
+}
+
+void IngestHost::SetDatasetId(std::string dataset_id) {
+  dataset_id_ = std::move(dataset_id);
+  StoreSnapshots();
+}
+
+void IngestHost::StoreSnapshots() {
+  for (auto& [index, slot] : slots_) {
+    if (dataset_id_.empty() || !slot.result || slot.result->snapshot.empty()) continue;
+    context_.worker.segments.StoreSnapshot(dataset_id_, index, CreateSnapshotLabel(context_),
+                                           std::exchange(slot.result->snapshot, {}));
+  }
 }
 
 void IngestHost::Send(uint32_t sender, uint32_t receiver, Packet packet,
@@ -195,6 +236,8 @@ void IngestHost::DescribeState(proto::job::WorkerStatus& status) const {
   status.set_ingest_state(Status::FINISHED);
   const IngestResult& result = *slots_.begin()->second.result;
   status.set_content_digest(result.content_digest);
+  status.set_partition_count(result.partition_count);
+  status.set_reused_partition_count(result.reused_partition_count);
   if (!placement_->segments().empty()) return;
   status.set_summary_json(Json(result.summary).dump());
   status.set_fingerprint(result.fingerprint);

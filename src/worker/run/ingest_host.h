@@ -8,6 +8,7 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "base/release_handle.h"
@@ -39,6 +40,8 @@ class IngestHost {
   // to it since the previous placement. It throws Error if the input cannot be opened.
   void SetPlacement(std::shared_ptr<const Placement> placement, std::optional<uint32_t> local_node,
                     bool starts_slots);
+  // The slots' snapshots are stored under this dataset. Call it once segments are placed.
+  void SetDatasetId(std::string dataset_id);
   // Throws kCorruption if the message is malformed.
   void Receive(PeerBatch batch);
 
@@ -60,6 +63,8 @@ class IngestHost {
 
   IngestSpec CreateSpec(uint32_t index) const;
   void StartSlot(uint32_t index, const std::vector<uint32_t>& replacements);
+  void LoadSnapshot(uint64_t memory_limit_bytes, const SegmentStore::BufferCallback& on_loaded);
+  void StoreSnapshots();
   void DisconnectFormerHosts(uint64_t previous_generation);
   void Send(uint32_t sender, uint32_t receiver, Packet packet, std::function<void()> on_delivered);
 
@@ -73,6 +78,7 @@ class IngestHost {
   bool is_abandoned_ = false;
   std::set<Address> peers_;
   std::vector<PeerBatch> early_batches_;  // Of later generations.
+  std::string dataset_id_;
 };
 
 }  // namespace dsgd

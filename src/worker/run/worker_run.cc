@@ -104,6 +104,7 @@ void WorkerRun::ReceiveCommand(const proto::job::Command& command, const Buffer&
   if (command.kind() == proto::job::Command::SET_PLACEMENT) {
     restorer_->SetDataset(command.dataset());
     SetPlacement(ParseProto<Placement>(body.AsText()));
+    if (ingest_ && !placement_->segments().empty()) ingest_->SetDatasetId(command.dataset().id());
   } else if (command.kind() == proto::job::Command::START_PASS) {
     SetPass(body, command.is_checkpoint());
   } else if (command.kind() == proto::job::Command::END_INGEST) {

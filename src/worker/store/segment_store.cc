@@ -14,6 +14,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr uint32_t kFirstSnapshotSegment = 1'000'000;
 constexpr Duration kTickInterval = 1s;
 constexpr uint64_t kTicksPerListing = 10;
 constexpr Duration kYieldInterval = 50ms;
@@ -29,6 +30,7 @@ SegmentStore::SegmentStore(EventLoop& loop, CacheEvictingDisk& disk, Executor& e
       disk_(disk),
       executor_(executor),
       options_(std::move(options)),
+      scan_deadline_(loop.GetTime() + kMinLoadTimeout),
       eviction_count_(disk.GetEvictionCount()) {
   ScanFiles();
   loop_.PostAfter(kTickInterval, scope_.Bind([this] { RunTick(); }));
@@ -39,7 +41,7 @@ std::vector<proto::job::StoredDataset> SegmentStore::ListDatasets(const std::str
   std::vector<proto::job::StoredDataset> datasets;
   for (const auto& [name, entry] : entries_) {
     const proto::job::Dataset& dataset = entry->manifest.dataset();
-    if (dataset.key() != key || entry->overdue_read_count > 0) continue;
+    if (entry->IsSnapshot() || dataset.key() != key || entry->overdue_read_count > 0) continue;
     if (datasets.empty() || datasets.back().dataset().id() != dataset.id()) {
       *datasets.emplace_back().mutable_dataset() = dataset;
     }
@@ -68,16 +70,33 @@ void SegmentStore::StoreSegment(const proto::job::Dataset& dataset,
     return other.manifest.dataset().key() == dataset.key() &&
            other.manifest.dataset().id() != dataset.id();
   });
-  auto entry = std::make_shared<Entry>();
-  entry->used_at_ms = loop_.GetUnixMilliseconds();
-  entry->buffers = data.Encode();
-  entry->manifest.set_release(options_.release);
-  *entry->manifest.mutable_dataset() = dataset;
-  *entry->manifest.mutable_segment() = segment;
-  entry->manifest.set_stored_at_ms(entry->used_at_ms);
-  PlanSegmentParts(entry->buffers, entry->manifest);
-  entry->byte_count = CountSegmentBytes(entry->manifest);
-  entries_[name] = std::move(entry);
+  SegmentManifest manifest;
+  *manifest.mutable_dataset() = dataset;
+  *manifest.mutable_segment() = segment;
+  AddEntry(name, std::move(manifest), data.Encode());
+}
+
+void SegmentStore::StoreSnapshot(const std::string& dataset_id, uint32_t slot,
+                                 const SnapshotLabel& label, std::vector<Buffer> buffers) {
+  ForgetEvictedEntries();
+  const std::string name = GetSegmentName(dataset_id, kFirstSnapshotSegment + slot);
+  if (options_.limit_bytes == 0 || entries_.contains(name)) return;
+  SegmentManifest manifest;
+  manifest.mutable_dataset()->set_id(dataset_id);
+  manifest.mutable_segment()->set_segment(kFirstSnapshotSegment + slot);
+  *manifest.mutable_snapshot() = label;
+  AddEntry(name, std::move(manifest), std::move(buffers));
+}
+
+void SegmentStore::AddEntry(const std::string& name, SegmentManifest manifest,
+                            std::vector<Buffer> buffers) {
+  manifest.set_release(options_.release);
+  manifest.set_stored_at_ms(loop_.GetUnixMilliseconds());
+  PlanSegmentParts(buffers, manifest);
+  entries_[name] = std::make_shared<Entry>(Entry{.manifest = manifest,
+                                                 .byte_count = CountSegmentBytes(manifest),
+                                                 .used_at_ms = manifest.stored_at_ms(),
+                                                 .buffers = std::move(buffers)});
   Advance();
 }
 
@@ -86,45 +105,82 @@ void SegmentStore::LoadSegment(const std::string& dataset_id, uint32_t segment,
   if (!HasSegment(dataset_id, segment)) {
     return loop_.Post([on_loaded = std::move(on_loaded)] { on_loaded(nullptr); });
   }
-  const std::string name = GetSegmentName(dataset_id, segment);
+  auto data = std::make_shared<std::shared_ptr<SegmentData>>();
+  LoadEntry(
+      GetSegmentName(dataset_id, segment),
+      [data](const std::vector<Buffer>& buffers) {
+        *data = std::make_shared<SegmentData>(SegmentData::Decode(buffers));
+      },
+      [data, on_loaded = std::move(on_loaded)](bool is_loaded) {
+        on_loaded(is_loaded ? std::move(*data) : nullptr);
+      });
+}
+
+void SegmentStore::LoadSnapshot(const SnapshotLabel& label, uint64_t max_bytes,
+                                BufferCallback on_loaded) {
+  if (!is_scanned_ && scan_deadline_ > loop_.GetTime()) {
+    return loop_.PostAfter(kYieldInterval,
+                           scope_.Bind([=, this] { LoadSnapshot(label, max_bytes, on_loaded); }));
+  }
+  ForgetEvictedEntries();
+  const auto rank_entry = [&](const auto& item) {
+    const Entry& entry = *item.second;
+    const SnapshotLabel& other = entry.manifest.snapshot();
+    return std::tuple(entry.IsSnapshot() && other.key() == label.key() &&
+                          entry.byte_count <= max_bytes && entry.overdue_read_count == 0,
+                      other.inputs_digest() == label.inputs_digest(),
+                      other.model() == label.model(), entry.manifest.stored_at_ms());
+  };
+  const auto best = std::ranges::max_element(entries_, {}, rank_entry);
+  const bool is_found = best != entries_.end() && std::get<0>(rank_entry(*best));
+  DropEntries([kept = is_found ? best->second.get() : nullptr](const Entry& entry) {
+    return entry.IsSnapshot() && !entry.buffers.empty() && &entry != kept;
+  });
+  if (!is_found) return loop_.Post([on_loaded = std::move(on_loaded)] { on_loaded({}); });
+  const auto result = std::make_shared<std::vector<Buffer>>();
+  LoadEntry(
+      best->first, [result](std::vector<Buffer> buffers) { *result = std::move(buffers); },
+      [result, on_loaded = std::move(on_loaded)](bool is_loaded) {
+        on_loaded(is_loaded ? std::move(*result) : std::vector<Buffer>());
+      });
+}
+
+void SegmentStore::LoadEntry(const std::string& name, const BufferCallback& decode,
+                             std::function<void(bool)> on_ended) {
   const EntryPointer entry = entries_.at(name);
   entry->used_at_ms = loop_.GetUnixMilliseconds();
   if (!entry->buffers.empty()) {
-    return loop_.Post([on_loaded = std::move(on_loaded), buffers = entry->buffers] {
-      on_loaded(std::make_shared<SegmentData>(SegmentData::Decode(buffers)));
+    return loop_.Post([decode, on_ended = std::move(on_ended), buffers = entry->buffers] {
+      decode(buffers);
+      on_ended(true);
     });
   }
   loading_bytes_ += entry->byte_count;
-  struct Load {
-    std::function<void(std::shared_ptr<SegmentData>)> on_loaded;  // Empty once it has been called.
-    std::shared_ptr<SegmentData> data;
-  };
-  const auto load = std::make_shared<Load>(Load{std::move(on_loaded)});
+  // Empty once it has been called.
+  const auto pending = std::make_shared<std::function<void(bool)>>(std::move(on_ended));
   const Duration timeout = std::max(
       entry->min_load_timeout,
       kMinLoadTimeout + std::chrono::milliseconds(loading_bytes_ / kMinLoadBytesPerMillisecond));
-  loop_.PostAfter(timeout, scope_.Bind([name, entry, load, timeout] {
-    if (!load->on_loaded) return;
+  loop_.PostAfter(timeout, scope_.Bind([name, entry, pending, timeout] {
+    if (!*pending) return;
     spdlog::warn("reading the stored segment {} takes over {:.0f} s", name, ToSeconds(timeout));
     ++entry->overdue_read_count;
     entry->min_load_timeout = 2 * timeout;
-    std::exchange(load->on_loaded, {})(nullptr);
+    std::exchange(*pending, {})(false);
   }));
   RunInBackground(
       executor_, loop_,
-      [&cache = disk_.GetCache(), manifest = entry->manifest, load] {
-        load->data =
-            std::make_shared<SegmentData>(SegmentData::Decode(ReadSegmentFiles(cache, manifest)));
+      [&cache = disk_.GetCache(), manifest = entry->manifest, decode] {
+        decode(ReadSegmentFiles(cache, manifest));
       },
-      scope_.Bind([this, name, entry, load](const std::optional<Error>& error) {
+      scope_.Bind([this, name, entry, pending](const std::optional<Error>& error) {
         loading_bytes_ -= entry->byte_count;
-        std::shared_ptr<SegmentData> data = std::move(load->data);
         if (error) {
           spdlog::warn("cannot load the stored segment {}: {}", name, error->what());
           if (IsCurrent(name, entry)) DropEntry(name);
           Advance();
         }
-        if (load->on_loaded) return std::exchange(load->on_loaded, {})(std::move(data));
+        if (*pending) return std::exchange(*pending, {})(!error);
         --entry->overdue_read_count;
       }));
 }
@@ -133,12 +189,28 @@ void SegmentStore::RetainDatasets(std::set<std::string> dataset_ids) {
   DropEntries(
       [&](const Entry& entry) { return !dataset_ids.contains(entry.manifest.dataset().id()); });
   retained_ids_ = std::move(dataset_ids);
+  DropReplacedSnapshots();
   Advance();
+}
+
+// The snapshot of a job that fails is deleted, so the previous one stays until the job has ended.
+void SegmentStore::DropReplacedSnapshots() {
+  if (!retained_ids_) return;
+  DropEntries([&](const Entry& entry) {
+    return entry.IsSnapshot() && std::ranges::any_of(entries_, [&](const auto& item) {
+             const SegmentManifest& other = item.second->manifest;
+             return item.second->buffers.empty() && retained_ids_->contains(other.dataset().id()) &&
+                    other.snapshot().key() == entry.manifest.snapshot().key() &&
+                    other.snapshot().model() == entry.manifest.snapshot().model() &&
+                    other.stored_at_ms() > entry.manifest.stored_at_ms();
+           });
+  });
 }
 
 void SegmentStore::CancelWrites(const std::string& kept_dataset_id) {
   DropEntries([&](const Entry& entry) {
-    return !entry.buffers.empty() && entry.manifest.dataset().id() != kept_dataset_id;
+    return !entry.buffers.empty() && !entry.IsSnapshot() &&
+           entry.manifest.dataset().id() != kept_dataset_id;
   });
   Advance();
 }
@@ -229,10 +301,10 @@ void SegmentStore::Advance() {
           if (!has_succeeded) pending_removals_.insert(names.begin(), names.end());
         });
   }
-  // An unfinished segment goes first, and then one that this worker owns.
+  // An unfinished entry goes first, then a snapshot, and then a segment that this worker owns.
   const auto next = std::ranges::max_element(entries_, {}, [](const auto& item) {
     const Entry& entry = *item.second;
-    return std::tuple(!entry.buffers.empty(), entry.is_admitted,
+    return std::tuple(!entry.buffers.empty(), entry.is_admitted, entry.IsSnapshot(),
                       entry.manifest.segment().was_owned());
   });
   if (!write_pause_.expired() || next == entries_.end() || next->second->buffers.empty()) return;
@@ -277,8 +349,9 @@ void SegmentStore::AdmitEntry(const std::string& name, uint64_t free_bytes) {
     return DropEntry(name);
   }
   entry->is_admitted = true;
-  while ((CountAdmittedBytes() > budget || CountDatasets() > kMaxDatasetCount) &&
-         DropOldestDataset(dataset_id)) {
+  while (CountDatasets(entry->IsSnapshot()) > kMaxDatasetCount)
+    DropOldestEntries(dataset_id, entry->IsSnapshot());
+  while (CountAdmittedBytes() > budget && DropOldestDataset(dataset_id)) {
   }
 }
 
@@ -295,6 +368,7 @@ void SegmentStore::WriteNextFile(const std::string& name, const EntryPointer& en
           if (!IsCurrent(name, entry)) return;
           if (!has_succeeded) return DropEntry(name);
           ReleaseInBackground(executor_, std::exchange(entry->buffers, {}));
+          DropReplacedSnapshots();
         });
   }
   const auto buffers =
@@ -329,15 +403,23 @@ uint64_t SegmentStore::CountAdmittedBytes() const {
   return byte_count;
 }
 
-size_t SegmentStore::CountDatasets() const {
+size_t SegmentStore::CountDatasets(bool has_snapshots) const {
   std::set<std::string> ids;
-  for (const auto& [name, entry] : entries_) ids.insert(entry->manifest.dataset().id());
+  for (const auto& [name, entry] : entries_) {
+    if (entry->IsSnapshot() == has_snapshots) ids.insert(entry->manifest.dataset().id());
+  }
   return ids.size();
 }
 
 bool SegmentStore::DropOldestDataset(const std::string& kept_dataset_id) {
+  return DropOldestEntries(kept_dataset_id, /*are_snapshots=*/false) ||
+         DropOldestEntries(kept_dataset_id, /*are_snapshots=*/true);
+}
+
+bool SegmentStore::DropOldestEntries(const std::string& kept_dataset_id, bool are_snapshots) {
   std::map<std::string, int64_t> use_times;
   for (const auto& [name, entry] : entries_) {
+    if (entry->IsSnapshot() != are_snapshots) continue;
     int64_t& time = use_times[entry->manifest.dataset().id()];
     time = std::max(time, entry->used_at_ms);
   }
@@ -345,7 +427,9 @@ bool SegmentStore::DropOldestDataset(const std::string& kept_dataset_id) {
   if (use_times.empty()) return false;
   const auto oldest =
       std::ranges::min_element(use_times, {}, [](const auto& item) { return item.second; });
-  DropEntries([&](const Entry& entry) { return entry.manifest.dataset().id() == oldest->first; });
+  DropEntries([&](const Entry& entry) {
+    return entry.IsSnapshot() == are_snapshots && entry.manifest.dataset().id() == oldest->first;
+  });
   return true;
 }
 

@@ -1,5 +1,5 @@
-// The segments on one worker's disk (journal/design/storage-design.md). They are a cache: any
-// failure only makes a segment unavailable.
+// The segments and the snapshots of partitions on one worker's disk
+// (journal/design/storage-design.md). They are a cache: any failure only makes one unavailable.
 #pragma once
 
 #include <cstdint>
@@ -19,6 +19,8 @@
 
 namespace dsgd {
 
+using proto::store::SnapshotLabel;
+
 struct SegmentStoreOptions {
   uint64_t limit_bytes = 0;
   std::string release;  // Segments of another release are deleted.
@@ -27,7 +29,7 @@ struct SegmentStoreOptions {
 // Runs on the event loop, with disk work on `executor`. `disk` must outlive the executor's tasks.
 class SegmentStore {
  public:
-  static constexpr size_t kMaxDatasetCount = 4;
+  static constexpr size_t kMaxDatasetCount = 4;  // And as many with snapshots.
 
   SegmentStore(EventLoop& loop, CacheEvictingDisk& disk, Executor& executor,
                SegmentStoreOptions options);
@@ -50,7 +52,18 @@ class SegmentStore {
   void LoadSegment(const std::string& dataset_id, uint32_t segment,
                    std::function<void(std::shared_ptr<SegmentData>)> on_loaded);
 
-  // Deletes the segments of all other datasets.
+  uint64_t GetLimitBytes() const { return options_.limit_bytes; }
+  // As StoreSegment, for the snapshot of ingest worker `slot`. It is written before any segment and
+  // evicted after them. Once it is durable and its dataset is retained, it replaces the older ones
+  // of the same key and model.
+  void StoreSnapshot(const std::string& dataset_id, uint32_t slot, const SnapshotLabel& label,
+                     std::vector<Buffer> buffers);
+  // As LoadSegment, for the best snapshot for `label` of up to `max_bytes`. It delivers no buffers
+  // if there is none, and drops the other unwritten snapshots.
+  using BufferCallback = std::function<void(std::vector<Buffer>)>;
+  void LoadSnapshot(const SnapshotLabel& label, uint64_t max_bytes, BufferCallback on_loaded);
+
+  // Deletes the segments and snapshots of all other datasets.
   void RetainDatasets(std::set<std::string> dataset_ids);
 
   // Frees the memory of unwritten segments of other datasets, by dropping them.
@@ -60,6 +73,8 @@ class SegmentStore {
 
  private:
   struct Entry {
+    bool IsSnapshot() const { return manifest.has_snapshot(); }
+
     SegmentManifest manifest;
     uint64_t byte_count = 0;
     int64_t used_at_ms = 0;
@@ -72,6 +87,11 @@ class SegmentStore {
   };
   using EntryPointer = std::shared_ptr<Entry>;
 
+  void AddEntry(const std::string& name, SegmentManifest manifest, std::vector<Buffer> buffers);
+  // `decode` runs on the executor unless the entry is unwritten. An Error from it drops the entry.
+  void LoadEntry(const std::string& name, const BufferCallback& decode,
+                 std::function<void(bool is_loaded)> on_ended);
+  void DropReplacedSnapshots();
   void RunDiskTask(std::function<void()> work, std::function<void(bool has_succeeded)> done);
   void ScanFiles();
   void FindUnknownFiles();
@@ -82,9 +102,11 @@ class SegmentStore {
   void WriteNextFile(const std::string& name, const EntryPointer& entry);
   bool IsCurrent(const std::string& name, const EntryPointer& entry) const;
   uint64_t CountAdmittedBytes() const;
-  size_t CountDatasets() const;
-  // Returns false if no other dataset than `kept_dataset_id` exists.
+  size_t CountDatasets(bool has_snapshots) const;
+  // Drops the segments of the least recently used dataset other than `kept_dataset_id`, or else its
+  // snapshots. Returns false if there is none.
   bool DropOldestDataset(const std::string& kept_dataset_id);
+  bool DropOldestEntries(const std::string& kept_dataset_id, bool are_snapshots);
   void DropEntries(const std::function<bool(const Entry&)>& should_drop);
   void DropEntry(const std::string& name);
   void ForgetEvictedEntries();
@@ -93,6 +115,7 @@ class SegmentStore {
   CacheEvictingDisk& disk_;
   Executor& executor_;
   const SegmentStoreOptions options_;
+  const TimePoint scan_deadline_;  // Until then, LoadSnapshot waits for the first scan.
   std::map<std::string, EntryPointer> entries_;  // By GetSegmentName.
   std::set<std::string> pending_removals_;
   std::optional<std::set<std::string>> retained_ids_;  // Applied to the result of a scan.

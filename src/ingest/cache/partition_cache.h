@@ -1,0 +1,64 @@
+// One worker's use of the cache of partitions during one ingest
+// (journal/design/partition-cache.md).
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "ingest/cache/row_facts.h"
+#include "ingest/cache/snapshot_transfer.h"
+#include "ingest/shuffle/round_context.h"
+
+namespace dsgd::shuffle {
+
+// The methods are listed in the order of their calls. They throw Error.
+class PartitionCache {
+ public:
+  explicit PartitionCache(RoundContext& context) : context_(context) {}
+
+  // On the loop, and only before AcceptPlan. `buffers` are those of a stored snapshot, or none.
+  CacheOffer OfferSnapshot(std::vector<Buffer> buffers);
+
+  // On the loop, and once.
+  void AcceptPlan(const CachePlan& plan, const InputFacts& facts);
+  const CachePlan& GetPlan() const { return plan_; }
+
+  // Sends the rows of this worker's sources. Returns the totals of the partitions whose first
+  // source is among them.
+  Totals SendSources(const std::function<void()>& before_send, const Outbox& outbox);
+
+  // `bundles` are all that passed IsSnapshotBundle. `totals` are those of all reading.
+  SnapshotsBySource TakeSources(std::vector<Buffer> bundles, const Totals& totals);
+
+  // These are thread-safe. Once it is dropped, no snapshot is kept.
+  void KeepSnapshot(const Snapshot& snapshot);
+  void DropSnapshot();
+  // Drops it unless it fits beside the estimates of ingest and training.
+  void CheckSnapshotMemory();
+
+  // Sets the snapshot and the counts of partitions.
+  void CompleteResult(std::span<const uint32_t> replacements, IngestResult& result);
+
+ private:
+  RoundContext& context_;
+  std::optional<Snapshot> offered_;
+  CachePlan plan_;
+  PairRules rules_;
+  Grid grid_;
+  SnapshotsBySource own_parts_;
+  std::vector<int> counted_partitions_;  // Those of InputOptions::inputs that have rows.
+  std::atomic<uint64_t> snapshot_bytes_ = 0;
+  std::mutex next_mutex_;
+  std::optional<std::vector<Buffer>> next_buffers_ = std::vector<Buffer>();
+};
+
+// Returns the totals of splits of the partition `index`, with their facts for the next snapshot.
+Totals ComputePartitionTotals(RowFacts facts, const CachePlan& plan, uint32_t index,
+                              const PairRules& rules, bool is_refit);
+
+}  // namespace dsgd::shuffle

@@ -1,0 +1,97 @@
+#include "ingest/cache/snapshot_transfer.h"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+#include "base/proto.h"
+#include "model/options.h"
+
+namespace dsgd::shuffle {
+namespace {
+
+// A bundle has one piece, whose key is above all stripes and names its source and its kind.
+enum PieceKind : uint8_t { kHeaderPiece, kItemChunkPiece, kBlockPiece, kPieceKindCount };
+constexpr uint32_t kFirstSnapshotKey = kMaxGridSize;
+
+ItemSet FindUsedItems(const Snapshot& part, Executor& executor) {
+  const RowFormat format(part.header);
+  ItemSet items(format.item_index_limit);
+  RunParallelFor(executor, part.blocks.size(), [&](size_t index) {
+    RecordedRows rows;
+    for (BlockReader reader(part.blocks[index]); reader.ReadUser(); rows.Clear()) {
+      reader.AppendUserRows(format, rows);
+      for (const RecordedRow& row : rows.GetRows()) items.Insert(row.item / 2);
+    }
+  });
+  return items;
+}
+
+void SendPart(Snapshot part, Executor& executor,
+              const std::function<void(PieceKind, std::string_view)>& send) {
+  for (SnapshotHeader::Partition& partition : *part.header.mutable_partitions())
+    partition.mutable_facts()->clear_pair_sample();
+  send(kHeaderPiece, part.header.SerializeAsString());
+  const ItemSet items = FindUsedItems(part, executor);
+  RunParallelFor(executor, part.item_chunks.size(), [&](size_t index) {
+    ItemChunkWriter writer;
+    for (const HashedId& item :
+         DecodeItemChunk(part.item_chunks[index], part.header.item_index_limit())) {
+      if (items.Contains(item.payload)) writer.AddItem(item.payload, item.GetId());
+    }
+    if (const auto chunk = writer.Finish()) send(kItemChunkPiece, chunk->AsText());
+  });
+  for (const Buffer& block : part.blocks) send(kBlockPiece, block.AsText());
+}
+
+}  // namespace
+
+SnapshotsBySource SendSnapshotParts(const Snapshot& snapshot, const CachePlan& plan,
+                                    const Grid& grid, uint32_t worker_index, Executor& executor,
+                                    const std::function<void()>& before_send,
+                                    const Outbox& outbox) {
+  SnapshotsBySource own_parts;
+  for (uint32_t source = 0; std::cmp_less(source, plan.sources_size()); ++source) {
+    const CachePlan::Source& planned = plan.sources(static_cast<int>(source));
+    if (planned.worker() != worker_index) continue;
+    for (uint32_t worker = 0; worker < grid.segment_count; ++worker) {
+      const HashRange users =
+          HashRange::Parse(planned.users())
+              .Intersect(HashRange::OfStripes(grid.GetFirstStripe(worker),
+                                              grid.GetStripeCount(worker), grid.size));
+      if (users.IsEmpty()) continue;
+      Snapshot part = snapshot;
+      std::erase_if(part.blocks, [&](const Buffer& block) {
+        return GetBlockUsers(block).Intersect(users).IsEmpty();
+      });
+      if (worker == worker_index) {
+        own_parts[source] = std::move(part);
+        continue;
+      }
+      SendPart(std::move(part), executor, [&](PieceKind kind, std::string_view bytes) {
+        before_send();
+        SendPieces({{worker, kFirstSnapshotKey + source * kPieceKindCount + kind, bytes}}, outbox);
+      });
+    }
+  }
+  return own_parts;
+}
+
+bool IsSnapshotBundle(const Buffer& bundle) { return GetFirstKey(bundle) >= kFirstSnapshotKey; }
+
+void AddSnapshotBundles(std::vector<Buffer> bundles, const CachePlan& plan,
+                        SnapshotsBySource& snapshots) {
+  std::vector<Pieces> pieces =
+      UnpackBundles(std::move(bundles), kFirstSnapshotKey, plan.sources_size() * kPieceKindCount);
+  for (uint32_t source = 0; std::cmp_less(source, plan.sources_size()); ++source) {
+    const std::span<Pieces> kinds =
+        std::span(pieces).subspan(size_t{source} * kPieceKindCount, kPieceKindCount);
+    if (std::ranges::all_of(kinds, std::ranges::empty)) continue;
+    RequireValid(kinds[kHeaderPiece].size() == 1 && !snapshots.contains(source), kSnapshotSubject,
+                 "header count");
+    snapshots[source] = {ParseProto<SnapshotHeader>(kinds[kHeaderPiece][0].AsText()),
+                         std::move(kinds[kItemChunkPiece]), std::move(kinds[kBlockPiece])};
+  }
+}
+
+}  // namespace dsgd::shuffle

@@ -1,0 +1,31 @@
+// Brings the parts of snapshots to the workers that have their users in this job. They are bundles
+// of kReadRound, so they are sent again or discarded with the rows when a worker is replaced.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "base/executor.h"
+#include "engine/grid.h"
+#include "ingest/cache/snapshot.h"
+#include "ingest/shuffle/bundle.h"
+
+namespace dsgd::shuffle {
+
+using SnapshotsBySource = std::map<uint32_t, Snapshot>;
+
+// Sends other workers the blocks that they need of this worker's sources, with the items of those
+// blocks. Returns the parts that stay. It calls `before_send` between bundles.
+SnapshotsBySource SendSnapshotParts(const Snapshot& snapshot, const CachePlan& plan,
+                                    const Grid& grid, uint32_t worker_index, Executor& executor,
+                                    const std::function<void()>& before_send, const Outbox& outbox);
+
+bool IsSnapshotBundle(const Buffer& bundle);
+
+// Throws kCorruption.
+void AddSnapshotBundles(std::vector<Buffer> bundles, const CachePlan& plan,
+                        SnapshotsBySource& snapshots);
+
+}  // namespace dsgd::shuffle
