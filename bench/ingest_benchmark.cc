@@ -1,5 +1,6 @@
 // Times ingest from the input to finished segments. All workers run in this process and pass
 // packets in memory, so the figures leave out the network but count its bytes.
+#include <absl/time/civil_time.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
@@ -11,6 +12,7 @@
 
 #include "base/proto.h"
 #include "base/thread_pool.h"
+#include "ingest/cache/snapshot.h"
 #include "ingest/ingest.h"
 #include "ingest/shuffle/shuffle.pb.h"
 #include "net/asio_event_loop.h"
@@ -25,6 +27,8 @@ struct BenchmarkOptions {
   uint32_t worker_count = 1;
   size_t thread_count = GetAvailableCpuCount();
   bool keeps_known_items = false;
+  int night_count = 0;
+  uint32_t rotation = 0;
 };
 
 struct Measurement {
@@ -43,7 +47,10 @@ void CountPacket(const Packet& packet, Measurement& measurement) {
   }
 }
 
-Measurement RunIngest(const BenchmarkOptions& options) {
+using Snapshots = std::vector<std::vector<Buffer>>;  // By worker.
+
+// Without `snapshots`, there is no cache.
+Measurement RunIngest(const BenchmarkOptions& options, Snapshots snapshots = {}) {
   AsioEventLoop loop;
   ThreadPool pool(options.thread_count);
   Measurement measurement = {.results = std::vector<IngestResult>(options.worker_count)};
@@ -72,6 +79,13 @@ Measurement RunIngest(const BenchmarkOptions& options) {
                        .worker_count = options.worker_count,
                        .worker_index = index,
                        .keeps_known_items = options.keeps_known_items};
+    if (!snapshots.empty()) {
+      spec.cache = {UINT64_MAX, TimeWindow::FromOptions(options.input),
+                    ParseHalfLife(options.input)};
+      callbacks.load_snapshot = [&, index](const auto& on_loaded) {
+        on_loaded(std::move(snapshots[(index + options.rotation) % snapshots.size()]));
+      };
+    }
     workers.push_back(std::make_unique<Ingest>(std::move(spec), loop, pool, std::move(callbacks)));
   }
   const TimePoint start = loop.GetTime();
@@ -132,11 +146,16 @@ double ConvertToSeconds(const timeval& time) {
   return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_usec) * 1e-6;
 }
 
-void PrintReport(const Measurement& measurement) {
+rusage GetUsage() {
   rusage usage;
   getrusage(RUSAGE_SELF, &usage);
-  const double user_seconds = ConvertToSeconds(usage.ru_utime);
-  const double system_seconds = ConvertToSeconds(usage.ru_stime);
+  return usage;
+}
+
+void PrintReport(const Measurement& measurement, const rusage& start = {}) {
+  const rusage usage = GetUsage();
+  const double user_seconds = ConvertToSeconds(usage.ru_utime) - ConvertToSeconds(start.ru_utime);
+  const double system_seconds = ConvertToSeconds(usage.ru_stime) - ConvertToSeconds(start.ru_stime);
   const DatasetSummary& summary = measurement.results[0].summary;
   const auto row_count = static_cast<double>(summary.input_row_count);
   const uint64_t checksum = ComputeChecksum(measurement.results);
@@ -157,6 +176,27 @@ void PrintReport(const Measurement& measurement) {
              row_count / 1e6 / (user_seconds + system_seconds));
 }
 
+// Each night moves the window by one day, and has the snapshots of the previous one.
+void RunNights(BenchmarkOptions options) {
+  Snapshots snapshots(options.worker_count);
+  for (int night = 0; night < options.night_count; ++night) {
+    const rusage start = GetUsage();
+    Measurement measurement = RunIngest(options, std::exchange(snapshots, {}));
+    PrintReport(measurement, start);
+    size_t byte_count = 0;
+    for (IngestResult& result : measurement.results)
+      byte_count += shuffle::CountBytes(snapshots.emplace_back(std::move(result.snapshot)));
+    fmt::print("{} partitions reused, {:.1f} MB of snapshots\n\n",
+               measurement.results[0].reused_partition_count,
+               static_cast<double>(byte_count) / 1e6);
+    InputOptions& input = options.input;
+    for (auto* bound : {&input.since, &input.until, &input.validation_after}) {
+      absl::CivilDay day;
+      if (*bound && absl::ParseCivilTime(**bound, &day)) *bound = absl::FormatCivilTime(day + 1);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace dsgd
 
@@ -169,6 +209,10 @@ int main(int argc, char** argv) {
   app.add_option("--grid-size", options.training.grid_size);
   app.add_option("--validation-fraction", options.training.validation_fraction);
   app.add_option("--time-column", options.input.time_column);
+  app.add_option("--since", options.input.since);
+  app.add_option("--until", options.input.until);
+  app.add_option("--nights", options.night_count, "Consecutive windows, with the cache");
+  app.add_option("--rotation", options.rotation, "Each night moves all workers this far");
   app.add_option("--half-life", options.input.half_life);
   app.add_option("--validation-after", options.input.validation_after);
   app.add_option("--min-item-pairs", options.input.min_item_pairs);
@@ -179,5 +223,6 @@ int main(int argc, char** argv) {
                         [&] { options.training.partitioning = dsgd::Partitioning::kEqualWidth; });
   app.add_flag_callback("--log-rounds", [] { spdlog::set_level(spdlog::level::debug); });
   CLI11_PARSE(app, argc, argv);
-  dsgd::PrintReport(dsgd::RunIngest(options));
+  if (options.night_count == 0) dsgd::PrintReport(dsgd::RunIngest(options));
+  dsgd::RunNights(options);
 }

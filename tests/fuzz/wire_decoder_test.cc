@@ -218,15 +218,18 @@ TEST_F(EngineDecoderTest, Snapshot) {
 }
 
 // A run may also stall, if a mutation moves a message to another round.
-void MutateIngestPackets(IngestSpec spec, size_t mutation_count) {
+void MutateIngestPackets(IngestSpec spec, size_t mutation_count,
+                         const std::vector<std::vector<Buffer>>& snapshots = {}) {
   spec.memory_limit_bytes = uint64_t{1} << 30;
   const std::vector<Buffer> initial_shards = TestModel(kOptions.rank, 2, 10).shards;
   size_t packet_count = 0;
   SimulatedIngest clean(spec, 0, initial_shards);
+  clean.snapshots = snapshots;
   clean.on_send = [&](Packet&) { ++packet_count; };
   clean.Run();
   RunMutations(mutation_count, [&](Mutator& mutator) {
     SimulatedIngest ingest(spec, 0, initial_shards);
+    ingest.snapshots = snapshots;
     ingest.on_send = [&, countdown = mutator.DrawIndex(packet_count)](Packet& packet) mutable {
       if (countdown-- != 0) return;
       if (mutator.DrawIndex(8) == 0) {
@@ -237,6 +240,42 @@ void MutateIngestPackets(IngestSpec spec, size_t mutation_count) {
     };
     ingest.simulator.RunFor(std::chrono::minutes(1));
     if (ingest.failure) throw *ingest.failure;
+  });
+}
+
+// A window of a generated log. Each of two workers has the other's snapshot of the previous window.
+struct CachedNight {
+  CachedNight() {
+    for (IngestResult& result : SimulatedIngest(CreateSpec("2027-01-01"), 0).Run())
+      snapshots.insert(snapshots.begin(), std::move(result.snapshot));
+  }
+
+  static IngestSpec CreateSpec(const std::string& first_day) {
+    const InputOptions input = {.inputs = {"synthetic:users=20,days=3,first_day=" + first_day},
+                                .time_column = "day"};
+    return {.options = kOptions,
+            .source = OpenInputSource(input, Objective::kPlays, {}),
+            .worker_count = 2,
+            .memory_limit_bytes = uint64_t{1} << 30,
+            .cache = CacheSpec{.capacity_bytes = 1}};
+  }
+
+  IngestSpec spec = CreateSpec("2027-01-02");
+  std::vector<std::vector<Buffer>> snapshots;
+};
+
+TEST(WireDecoderTest, IngestPacketsWithCache) {
+  const CachedNight night;
+  MutateIngestPackets(night.spec, 1000, night.snapshots);
+}
+
+TEST(WireDecoderTest, Snapshot) {
+  const CachedNight night;
+  RunMutations(1000, [&](Mutator& mutator) {
+    SimulatedIngest ingest(night.spec, 0);
+    ingest.snapshots = {night.snapshots[0], mutator.Mutate(night.snapshots[1])};
+    if (mutator.DrawIndex(2) == 0) std::swap(ingest.snapshots[0], ingest.snapshots[1]);
+    ingest.Run();
   });
 }
 

@@ -17,6 +17,8 @@ void CountRestorePaths(const proto::run::RunState& previous, const proto::run::R
   if (previous.restore().step() != RestoreOrder::LOAD) {
     if (is_restart && state.phase() == RunState::TRAINING)
       record.CountPath("restart with another ingest");
+    if (!is_restart && state.reused_partition_count() > 0)
+      record.CountPath("further job with cached partitions");
   } else if (state.phase() == RunState::INGESTING) {
     record.CountPath("stored segment fails to load");
   } else {

@@ -36,6 +36,46 @@ TEST(StoredSegments, ASweepSkipsIngestUnderAnyFaults) {
                                                              "standby with a stored segment"}));
 }
 
+// Three jobs on windows of a log that move by one day.
+void CreateNights(Scenario& scenario) {
+  scenario.jobs.resize(3, scenario.jobs.front());
+  for (size_t index = 0; index < scenario.jobs.size(); ++index) {
+    JobRequest& request = (scenario.jobs[index] = scenario.jobs.front()).request;
+    request.request_id = request.model = fmt::format("night-{}", index);
+    request.options.objective = Objective::kPlays;
+    request.options.validation_fraction = 0;
+    request.quality_gate.max_regression.reset();
+    request.input = {.inputs = {"synthetic:users=40,days=6,plays_per_day=3"},
+                     .time_column = "day",
+                     .since = fmt::format("2027-01-0{}", index + 1),
+                     .until = fmt::format("2027-01-0{}", index + 5),
+                     .validation_after = fmt::format("2027-01-0{}", index + 4),
+                     .half_life = "2d"};
+    const std::string path = "/" + request.model;
+    scenario.inputs[path] = OpenInputSource(request.input, Objective::kPlays, {});
+    request.input.inputs = {path};
+  }
+}
+
+TEST(StoredSegments, NightsReusePartitionsUnderAnyFaults) {
+  EXPECT_THAT(RunSeeds(CreateNights), testing::Contains("further job with cached partitions"));
+}
+
+TEST(StoredSegments, NightsReadWhatDamageAndCrashesHaveTakenFromTheCache) {
+  const auto set_faults = [](Scenario& scenario) {
+    CreateNights(scenario);
+    scenario.limits_failures = false;
+    scenario.max_disk_delay = 1ms;
+    scenario.faults = {{FaultKind::kDiskBitFlip, Trigger::kBarrier},
+                       {FaultKind::kDiskBitFlip, Trigger::kCheckpoint},
+                       {FaultKind::kCrash, Trigger::kIngest},
+                       {FaultKind::kStalledDisk, Trigger::kIngest},
+                       {FaultKind::kCrash, Trigger::kIngest},
+                       {FaultKind::kPowerCut, Trigger::kBarrier}};
+  };
+  EXPECT_THAT(RunSeeds(set_faults), testing::Contains("further job with cached partitions"));
+}
+
 TEST(StoredSegments, ARestartUsesWhatPowerCutsAndDamageHaveLeft) {
   const auto set_faults = [](Scenario& scenario) {
     scenario.limits_failures = false;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "io/input_partitions.h"
 #include "io/input_source.h"
 
 namespace dsgd {
@@ -32,8 +33,19 @@ class MemoryInputSource : public InputSource {
     for (const bool is_validation : {false, true}) {
       const size_t row_count = (is_validation ? validation_ : training_).size();
       for (size_t first = 0; first < row_count; first += split_row_count_) {
-        listing.splits.push_back(
-            {is_validation, std::min(split_row_count_, row_count - first), std::to_string(first)});
+        const size_t count = std::min(split_row_count_, row_count - first);
+        listing.splits.push_back({is_validation, count, std::to_string(first)});
+        // Every fourth split is in no partition, as a file without a version.
+        if (listing.splits.size() % 4 == 0 || listing.partitions.size() == kMaxPartitionCount)
+          continue;
+        std::string text = fmt::format("{} {}", is_validation, first);
+        for (const TestRating& row :
+             std::span(is_validation ? validation_ : training_).subspan(first, count)) {
+          text += fmt::format(" {} {} {}", row.user, row.item, row.value);
+        }
+        listing.splits.back().partition = listing.partitions.size();
+        listing.partitions.push_back(
+            {.key = Digest::Compute(text).ToHex(), .is_validation = is_validation});
       }
     }
     return listing;

@@ -14,7 +14,8 @@
 namespace dsgd {
 namespace {
 
-constexpr std::string_view kManifestSuffix = ".segment";
+constexpr std::string_view kSegmentSuffix = ".segment";
+constexpr std::string_view kSnapshotSuffix = ".snapshot";
 constexpr size_t kDigestTextBytes = 32;
 // Smaller buffers are copied into parts of about this size, to save files and syncs.
 constexpr uint64_t kMinPartBytes = 4 << 20;
@@ -47,8 +48,8 @@ std::string GetPartFileName(const std::string& name, int part_index) {
   return fmt::format("{}.{}", name, part_index);
 }
 
-std::string GetManifestFileName(const std::string& name) {
-  return std::string(name).append(kManifestSuffix);
+std::string GetManifestFileName(const SegmentManifest& manifest) {
+  return GetName(manifest).append(manifest.has_snapshot() ? kSnapshotSuffix : kSegmentSuffix);
 }
 
 void PlanSegmentParts(std::span<const Buffer> buffers, SegmentManifest& manifest) {
@@ -86,10 +87,10 @@ std::vector<SegmentManifest> ScanSegmentFiles(Disk& disk, const std::string& rel
   for (const FileEntry& file : files) unused_names.insert(file.name);
   std::vector<SegmentManifest> manifests;
   for (const FileEntry& file : files) {
-    if (!file.name.ends_with(kManifestSuffix)) continue;
+    if (!file.name.ends_with(kSegmentSuffix) && !file.name.ends_with(kSnapshotSuffix)) continue;
     try {
       SegmentManifest manifest = ReadManifest(disk, file.name);
-      std::set<std::string> names = {GetManifestFileName(GetName(manifest))};
+      std::set<std::string> names = {GetManifestFileName(manifest)};
       for (int index = 0; index < manifest.parts_size(); ++index) {
         names.insert(GetPartFileName(GetName(manifest), index));
       }

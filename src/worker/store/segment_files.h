@@ -1,7 +1,8 @@
 // The files of stored segments. These functions block, and throw kCorruption or the disk's error.
 //
-// A segment named NAME has the files NAME.0, NAME.1, ... and the manifest NAME.segment. Every read
-// verifies a digest, so a torn or damaged file can only make the segment unavailable.
+// A segment named NAME has the files NAME.0, NAME.1, ... and the manifest NAME.segment, or
+// NAME.snapshot. Every read verifies a digest, so a torn or damaged file can only make the segment
+// unavailable.
 #pragma once
 
 #include <cstdint>
@@ -20,7 +21,7 @@ using proto::store::SegmentPart;
 
 std::string GetSegmentName(const std::string& dataset_id, uint32_t segment);
 std::string GetPartFileName(const std::string& name, int part_index);
-std::string GetManifestFileName(const std::string& name);
+std::string GetManifestFileName(const SegmentManifest& manifest);
 
 // Adds parts without digests to `manifest`. A large buffer is a part of its own.
 void PlanSegmentParts(std::span<const Buffer> buffers, SegmentManifest& manifest);

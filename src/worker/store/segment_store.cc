@@ -359,8 +359,8 @@ void SegmentStore::WriteNextFile(const std::string& name, const EntryPointer& en
   const int index = entry->written_part_count;
   if (index == entry->manifest.parts_size()) {
     return RunDiskTask(
-        [&disk = disk_, name, manifest = entry->manifest, eviction_count = eviction_count_] {
-          disk.WriteCacheFile(GetManifestFileName(name), EncodeSegmentManifest(manifest),
+        [&disk = disk_, manifest = entry->manifest, eviction_count = eviction_count_] {
+          disk.WriteCacheFile(GetManifestFileName(manifest), EncodeSegmentManifest(manifest),
                               eviction_count);
           disk.GetCache().SyncDirectory();
         },

@@ -245,8 +245,8 @@ TEST(SplitDispatcherTest, GivesMostSplitsToTheWorkersThatAsk) {
   const auto dispatch = [&](uint32_t generation, uint32_t requester) {
     requests[requester].set_worker(requester);
     requests[requester].set_thread_count(1);
-    for (const auto& [worker, reply] :
-         dispatcher.DispatchSplits(std::vector<uint32_t>(generation, 1), {&requests[requester], 1})) {
+    for (const auto& [worker, reply] : dispatcher.DispatchSplits(
+             std::vector<uint32_t>(generation, 1), {&requests[requester], 1})) {
       for (const auto& split : reply.splits()) requests[worker].add_held_splits(split.index());
       finished_count += reply.is_last() ? 1 : 0;
     }

@@ -68,6 +68,7 @@ class SimulatedIngest {
   std::vector<IngestResult> results;
   size_t finished_count = 0;
   std::optional<Error> failure;
+  std::vector<std::vector<Buffer>> snapshots;  // What each worker loads, with IngestSpec::cache.
   // May change a packet before it is sent.
   std::function<void(Packet&)> on_send = [](Packet&) {};
 
@@ -83,6 +84,12 @@ class SimulatedIngest {
             .fetch_initial_shard =
                 [this, &worker](uint32_t shard, const std::function<void(Buffer)>& on_fetched) {
                   worker.process.Submit([=, this] { on_fetched(initial_shards_[shard]); });
+                },
+            .load_snapshot =
+                [this, &worker, index](const std::function<void(std::vector<Buffer>)>& on_loaded) {
+                  worker.process.Submit([=, this] {
+                    on_loaded(index < snapshots.size() ? snapshots[index] : std::vector<Buffer>());
+                  });
                 },
             .on_finished =
                 [this, index](IngestResult result) {

@@ -1,0 +1,189 @@
+"""A night reads only the partitions that are new or changed, and the cache changes no result."""
+
+import shutil
+import time
+
+import numpy as np
+import pandas as pd
+import pytest
+from support.local_cluster import run_dsgd_json, wait_until
+
+FIRST_DAY = pd.Timestamp("2027-01-01")
+DAY_COUNT = 9
+TRAINING = ["--rank=4", "--epochs=1", "--grid-size=12"]
+
+
+def format_day(index):
+    return (FIRST_DAY + pd.Timedelta(days=index)).date().isoformat()
+
+
+def create_rows(day, seed=0, row_count=1500):
+    random = np.random.default_rng([day, seed])
+    milliseconds = random.integers(0, 86_400_000, row_count)
+    return pd.DataFrame(
+        {
+            "user_id": [f"user-{user}" for user in random.integers(0, 200, row_count)],
+            "item_id": random.zipf(1.3, row_count) % 150 + day,
+            "value": random.integers(1, 6, row_count) * [1, 0.7][day % 2],
+            "time": FIRST_DAY + pd.Timedelta(days=day) + pd.to_timedelta(milliseconds, "ms"),
+        }
+    )
+
+
+def write_rows(rows, path):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    if path.suffix == ".csv":
+        rows.to_csv(path, index=False)
+    else:
+        rows.to_parquet(path)
+
+
+def write_log(directory, suffix="parquet", seed=0, name="day={}/part"):
+    for day in range(DAY_COUNT):
+        write_rows(create_rows(day, seed), directory / f"{name.format(format_day(day))}.{suffix}")
+    return directory
+
+
+def select_window(first_day, day_count=5, time_column="day"):
+    return [
+        f"--time-column={time_column}",
+        f"--since={format_day(first_day)}",
+        f"--until={format_day(first_day + day_count)}",
+        f"--validation-after={format_day(first_day + day_count - 1)}",
+    ]
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(3, "--meta-nodes", 1)
+
+
+@pytest.fixture
+def run_night(cluster, tmp_path):
+    """Returns a function that compares a job with `dsgd train`, and returns its reused count."""
+
+    def run(*options, submit_options=()):
+        # A file that has only just changed has no version.
+        newest_change = max(path.stat().st_ctime for path in tmp_path.glob("*/**/*.[cp]*"))
+        wait_until(lambda: time.time() > newest_change + 0.05)
+        output = ["--output", tmp_path / "expected", "--overwrite"]
+        expected = run_dsgd_json("train", *options, *TRAINING, *output)
+        job = ["--model=m", "--wait", "--max-shrinkage=1", "--allow-empty-days", *submit_options]
+        status = cluster.run_json("submit", *options, *TRAINING, *job)
+        reused_count = status["dataset"].pop("reused_partition_count")
+        assert expected["dataset"].pop("reused_partition_count") == 0
+        assert (status["digest"], status["dataset"]) == (expected["digest"], expected["dataset"])
+        return reused_count
+
+    return run
+
+
+def list_cache_files(cluster, name, pattern="*"):
+    return list((cluster.get_data_directory(name) / "segments").glob(f"*-100000?.{pattern}"))
+
+
+def wait_for_one_snapshot_per_worker(cluster):
+    for name in cluster.list_workers():
+        wait_until(lambda name=name: len(list_cache_files(cluster, name, "snapshot")) == 1)
+
+
+@pytest.mark.parametrize("suffix", ["parquet", "csv"])
+def test_nights_reuse_the_days_of_other_windows_and_options(run_night, tmp_path, suffix):
+    stars = write_log(tmp_path / "stars", suffix, seed=1)
+    groups = tmp_path / "groups" / "groups.csv"
+    write_rows(pd.DataFrame({"user_id": ["user-1", "user-2"], "group": ["DE", "FR"]}), groups)
+    job = [write_log(tmp_path / "plays", suffix), "--objective=plays", "--user-groups", groups]
+    job += ["--with-ratings", stars]
+    other_job = [*job, "--neutral-rating=2"]
+    job.append("--neutral-rating=3")
+    assert run_night(*job, *select_window(0), "--half-life=2d", "--refit") == 0
+    assert run_night(*job, *select_window(1), "--half-life=2d", "--refit") == 4
+    assert run_night(*job, *select_window(1, 7), "--half-life=5h", "--min-item-pairs=3") == 5
+    assert run_night(*other_job, *select_window(3), "--min-user-pairs=8") == 5
+    assert run_night(*job, *select_window(4), submit_options=["--force-ingest"]) == 0
+    assert run_night(*job, *select_window(3), "--value-column=none") == 0
+    assert run_night(*job, *select_window(4), "--seed=5") == 0
+
+
+def test_a_late_file_and_a_rewritten_or_deleted_day_are_noticed(run_night, tmp_path):
+    log = write_log(tmp_path / "plays")
+    job = [log, "--objective=plays", *select_window(0, 7), "--half-life=3d"]
+    assert run_night(*job) == 0
+    write_rows(create_rows(2, seed=1, row_count=10), log / f"day={format_day(2)}/late.parquet")
+    assert run_night(*job) == 6
+    write_rows(create_rows(3, seed=1), log / f"day={format_day(3)}/part.parquet")
+    assert run_night(*job) == 6
+    shutil.rmtree(log / f"day={format_day(0)}")
+    assert run_night(*job) == 6
+
+
+@pytest.mark.parametrize(
+    ("objective", "name"), [("plays", "day={}/part"), ("ratings", "{}"), ("plays", "{}/part")]
+)
+def test_times_may_be_finer_than_the_partitions(run_night, tmp_path, objective, name):
+    suffix = "csv" if objective == "ratings" else "parquet"
+    job = [write_log(tmp_path / "log", suffix, name=name), "--objective", objective]
+    assert run_night(*job, *select_window(0, time_column="time"), "--half-life=2d") == 0
+    assert run_night(*job, *select_window(1, time_column="time"), "--half-life=3h") == 4
+    # A bound within a day needs that day's rows, and so does the end of a half-life.
+    job += ["--time-column=time", f"--until={format_day(6)}", f"--since={format_day(1)}T12:00"]
+    assert run_night(*job) == 4
+    assert run_night(*job, f"--validation-after={format_day(5)}T06:00") == 4
+    assert 0 < run_night(*job, "--half-life=60h") < 5
+
+
+def test_files_without_times_are_reused_with_their_held_out_pairs(run_night, tmp_path):
+    log = write_log(tmp_path / "log", name="{}")
+    job = [log, "--value-column=value", "--validation-fraction"]
+    assert run_night(*job, 0.1) == 0
+    write_rows(create_rows(20), log / "new.parquet")
+    assert run_night(*job, 0.1, "--refit") == DAY_COUNT
+    assert run_night(*job, 0.2) == 0
+
+
+def test_a_generated_log_is_cached_by_day(cluster):
+    digests = []
+    for first_day, options, reused_count in [(0, [], 0), (1, [], 4), (1, ["--force-ingest"], 0)]:
+        log = f"synthetic:users=300,days=5,first_day={format_day(first_day)}"
+        job = [log, "--objective=plays", *select_window(first_day), *TRAINING, *options]
+        status = cluster.run_json("submit", *job, "--model=m", "--wait")
+        assert status["dataset"]["reused_partition_count"] == reused_count
+        digests.append(status["digest"])
+    assert digests[0] != digests[1] == digests[2]
+
+
+def test_the_cache_follows_restarts_damage_and_other_workers(cluster, run_night, tmp_path):
+    job = [write_log(tmp_path / "plays"), "--objective=plays", "--half-life=2d"]
+    run_night(*job, *select_window(0))
+    wait_for_one_snapshot_per_worker(cluster)
+    cluster.kill(*cluster.list_nodes())
+    cluster.worker_count = 4
+    cluster.start()
+    assert run_night(*job, *select_window(1)) == 4
+    for first_day, damage in [(2, lambda data: data[:-1] + b"?"), (3, lambda data: data[:100])]:
+        wait_for_one_snapshot_per_worker(cluster)
+        name = f"worker-{first_day}"
+        cluster.kill(name)
+        for part in list_cache_files(cluster, name, "0"):
+            part.write_bytes(damage(part.read_bytes()))
+        cluster.start()
+        assert run_night(*job, *select_window(first_day)) == 0
+        assert "does not match its digest" in cluster.read_log(name)
+    assert run_night(*job, *select_window(4)) == 4
+
+
+def test_a_failed_night_keeps_the_cache_and_model_delete_removes_it(cluster, run_night, tmp_path):
+    log = write_log(tmp_path / "plays", "csv")
+    job = [log, "--objective=plays"]
+    run_night(*job, *select_window(0))
+    malformed = log / f"day={format_day(5)}/malformed.csv"
+    malformed.write_text("user_id,item_id,value,time\nuser-1,1,many,2027-01-06\n")
+    failed = cluster.run(
+        "submit", *job, *select_window(1), "--model=m", "--wait", expected_exit_code=1
+    )
+    assert "is not a number" in failed.stderr
+    malformed.unlink()
+    assert run_night(*job, *select_window(1)) == 4
+    wait_for_one_snapshot_per_worker(cluster)
+    cluster.run("model", "delete", "m", "--all")
+    wait_until(lambda: not any(list_cache_files(cluster, name) for name in cluster.list_workers()))

@@ -1,0 +1,141 @@
+// Ingest gives the same segments with any snapshots as without a cache.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "ingest/cache/cache_plan.h"
+#include "ingest/cache/snapshot.h"
+#include "unit/ingest/decoded_dataset.h"
+#include "unit/ingest/simulated_ingest.h"
+
+namespace dsgd {
+namespace {
+
+using Snapshots = std::vector<std::vector<Buffer>>;
+
+constexpr const char* kLog = "synthetic:users=150,days=20";
+
+class PartitionCacheTest : public testing::Test {
+ protected:
+  // The window has five days from 2027-01-`first_day`.
+  static IngestSpec CreateSpec(int first_day, uint32_t worker_count, uint32_t grid_size = 12) {
+    const InputOptions input = {.inputs = {kLog},
+                                .time_column = "day",
+                                .since = fmt::format("2027-01-{:02}", first_day),
+                                .until = fmt::format("2027-01-{:02}", first_day + 5),
+                                .validation_after = fmt::format("2027-01-{:02}", first_day + 4),
+                                .half_life = fmt::format("{}h", 1 + 5 * first_day),
+                                .user_groups = {std::string(kLog) + ",split=groups"}};
+    return {.options = {.objective = Objective::kPlays, .grid_size = grid_size},
+            .source = OpenInputSource(input, Objective::kPlays, {}),
+            .worker_count = worker_count,
+            .max_retained_bytes = UINT64_MAX,
+            .cache = CacheSpec{UINT64_MAX, TimeWindow::FromOptions(input), ParseHalfLife(input)}};
+  }
+
+  static void ExpectUncachedResult(IngestSpec spec, const std::vector<IngestResult>& results) {
+    spec.cache.reset();
+    spec.worker_count = 1;
+    const std::vector<IngestResult> uncached = SimulatedIngest(spec, 0).Run();
+    const DecodedDataset expected = DecodeDataset(uncached);
+    const DecodedDataset actual = DecodeDataset(results);
+    EXPECT_EQ(actual.summary_json, expected.summary_json);
+    EXPECT_TRUE(actual.stripes == expected.stripes);
+    EXPECT_EQ(results[0].content_digest, uncached[0].content_digest);
+  }
+
+  // Returns the number of reused partitions.
+  uint32_t FinishNight(const IngestSpec& spec, SimulatedIngest& ingest) {
+    const std::vector<IngestResult> results = ingest.Run();
+    ExpectUncachedResult(spec, results);
+    snapshots.clear();
+    for (const IngestResult& result : results) snapshots.push_back(result.snapshot);
+    return results[0].reused_partition_count;
+  }
+
+  uint32_t RunNight(const IngestSpec& spec) {
+    SimulatedIngest ingest(spec, 0);
+    ingest.snapshots = snapshots;
+    return FinishNight(spec, ingest);
+  }
+
+  Snapshots snapshots;
+};
+
+TEST_F(PartitionCacheTest, ServesOtherWindowsGridsAndWorkers) {
+  EXPECT_EQ(RunNight(CreateSpec(1, 1)), 0);
+  EXPECT_EQ(RunNight(CreateSpec(2, 3)), 4);
+  EXPECT_EQ(RunNight(CreateSpec(4, 5, 7)), 3);
+  std::ranges::reverse(snapshots);
+  EXPECT_EQ(RunNight(CreateSpec(3, 9, 4)), 4);
+  snapshots.resize(4);
+  EXPECT_EQ(RunNight(CreateSpec(3, 4, 30)), 5);
+}
+
+TEST_F(PartitionCacheTest, ReadsForTheUsersOfMissingAndStaleSnapshots) {
+  RunNight(CreateSpec(1, 3));
+  const Snapshots stale = snapshots;
+  RunNight(CreateSpec(3, 4));
+  snapshots[1] = stale[1];
+  snapshots[2] = stale[0];
+  snapshots.push_back(stale[2]);
+  EXPECT_EQ(RunNight(CreateSpec(4, 5)), 2);  // The stale ones have days 4 and 5 of those users.
+  snapshots[0].clear();
+  EXPECT_EQ(RunNight(CreateSpec(5, 5)), 0);
+  EXPECT_EQ(RunNight(CreateSpec(6, 5)), 4);
+}
+
+TEST_F(PartitionCacheTest, HoldsNothingOfExpiredDays) {
+  for (int day = 1; day < 12; day += 2) RunNight(CreateSpec(day, 1));
+  const auto count_items = [&] {
+    const auto snapshot = shuffle::Snapshot::Decode(snapshots[0]);
+    return shuffle::DecodeItemChunk(snapshot.item_chunks.at(0), UINT32_MAX).size();
+  };
+  const size_t item_count = count_items();
+  const uint64_t block_bytes = shuffle::CountBytes(shuffle::Snapshot::Decode(snapshots[0]).blocks);
+  snapshots.clear();
+  RunNight(CreateSpec(11, 1));
+  EXPECT_EQ(count_items(), item_count);
+  EXPECT_EQ(shuffle::CountBytes(shuffle::Snapshot::Decode(snapshots[0]).blocks), block_bytes);
+}
+
+TEST_F(PartitionCacheTest, SurvivesReplacementsAtAnyTime) {
+  constexpr uint32_t kWorkerCount = 6;
+  RunNight(CreateSpec(1, kWorkerCount - 1));
+  const Snapshots first_snapshots = snapshots;
+  const IngestSpec spec = CreateSpec(2, kWorkerCount);
+  SimulatedIngest clean(spec, 0);
+  clean.snapshots = snapshots;
+  const TimePoint start = clean.simulator.GetTime();
+  clean.Run();
+  const Duration clean_time = clean.simulator.GetTime() - start;
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(seed);
+    SimulatedIngest ingest(spec, seed);
+    ingest.snapshots = first_snapshots;
+    Simulator& simulator = ingest.simulator;
+    for (uint64_t count = 1 + seed % 2; count > 0; --count) {
+      simulator.RunFor(simulator.DrawDuration(clean_time / (seed % 3 == 0 ? 1 : 5)));
+      ASSERT_TRUE(ingest.Replace(static_cast<uint32_t>(simulator.DrawInteger(kWorkerCount))));
+    }
+    FinishNight(spec, ingest);
+    if (seed % 10 == 0) {
+      EXPECT_EQ(RunNight(CreateSpec(3, kWorkerCount)), 4);
+    }
+  }
+}
+
+TEST(CachePlanTest, RecordsTheNewestPartitionsThatFitIntoMemory) {
+  const std::vector<shuffle::ListedPartition> partitions = {
+      {{.key = "c"}, 1000}, {{.key = "b"}, 1000}, {{.key = "a"}, 1000}};
+  std::map<uint32_t, shuffle::CacheOffer> offers = {{0, {}}};
+  const auto plan = [&] { return shuffle::PlanCache(partitions, offers, 1, 50'000).indices; };
+  EXPECT_THAT(plan(), testing::Each(std::nullopt));
+  offers[0].set_capacity_bytes(1);
+  EXPECT_THAT(plan(), testing::ElementsAre(0, 1, std::nullopt));
+  *offers[0].mutable_users() = shuffle::HashRange().ToProto();
+  offers[0].add_partition_keys("c");
+  EXPECT_THAT(plan(), testing::ElementsAre(0, 1, 2));
+}
+
+}  // namespace
+}  // namespace dsgd
