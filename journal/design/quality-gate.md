@@ -144,8 +144,8 @@ tastes and daily releases, and `--half-life=14d`. "By time" cuts ml-latest-small
 The last three were run only after the rules were final. The last two columns are calculated from the recorded checks.
 
 - **Wrong guess: no rule on bias is needed.** The version has trained on 7 days and the scored model on 6. On a log with three pairs per user that cost 7%. One
-  allowance remains, 1 - sqrt(pairs before the refit / pairs after it). It tends to 0 when a job holds out the last day of only a sample of users, although those
-  users' rows then still lack a day, so measure again with that change. Granting it to changed hyperparameters too would pass the model that is 8% worse. So an
+  allowance remains, 1 - sqrt(pairs before the refit / pairs after it). A [sampled holdout](single-training.md) needs none,
+  so only jobs that train twice get it. Granting it to changed hyperparameters too would pass the model that is 8% worse. So an
   equally good model of another rank can be refused in a window of a week, on the night of that change.
 - **Wrong guess: an RMSE's noise follows the number of rows.** That refused 2 of 21 nights of MovieLens by time, whose rows come from about 14 users.
 - **A regression within noise** passes with a warning, since refusing it costs the last column. Noise excuses at most 20%.

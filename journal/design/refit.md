@@ -55,7 +55,7 @@ another seed, 150,000 users and 90,000 tracks. 30Music is tested from 2015-01-14
 | MovieLens 10M, three months (RMSE, one seed) | .7517 | +0.75% | +0.15% |
 | With a half-life of 365d | .7527 | +0.70% | +0.02% |
 
-Options for training only once are in [a later entry](single-training.md).
+Large jobs of plays now [train once](single-training.md), and this entry applies to the others.
 
 ## The next gate
 

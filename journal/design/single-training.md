@@ -1,14 +1,14 @@
 # One training per night
 
-**Problem.** A job with `--refit` trains twice. At 100M plays it takes about twice as long as a job without validation, and the goal is 1.15.
-**State.** Neither design below is built. The first gives a model as good as the refit's, but with today's comparison it passes models that are up to 14% worse.
+**Problem.** A job with `--refit` trained twice. At 100M plays it took about twice as long as a job without validation, and the goal was 1.15.
+**Result.** Large jobs of plays hold out a sample of their users, and are compared on hashed pairs. [As built](#as-built) has the design and its measurements; the sections before it are the emulation that selected it.
 
 | Option | Epochs, against 8 without validation | Result |
 |---|---|---|
-| Train twice (today) | 16 | Kept |
+| Train twice | 16 | Kept for small logs, ratings, early stopping and core starts |
 | A. Hold out the last day of a sample of users, and solve their rows afterwards | 8, and a solution for the sample | The metric is up to 9% too high, and the previous version's is not |
 | A, compared on the sample's last two days | The same | The bias is larger |
-| A, compared on hashed pairs of the sample | The same | No bias beyond 1% on six of seven nights. **This is the design that remains** |
+| A, compared on hashed pairs of the sample | The same | No bias beyond 1% on six of seven nights. **Built** |
 | B. Repeat the last three epochs | 11 | Misses the goal, and a market that opens on the held-out day |
 
 ## Method
@@ -88,7 +88,7 @@ Next-day NDCG@10 of A over that of a model of all pairs, which is what a refit c
 | Items of the last 3 periods | .853 | .928 | .987 | .889 | .949 | 1.003 | No hits | .802 |
 | The same for all pairs and another seed | .926 | 1.009 | 1.009 | 1.017 | .986 | 1.129 | | .684 |
 
-New items lose the sample's share of their plays, and with a tenth that costs 5 to 15%. So the sample must be about 1% of the users, which for 32,768 needs over 3M.
+New items lose the sample's share of their plays, and with a tenth that costs 5 to 15%. So the built design holds out no pair of an item that is new on the last day, and at most 5% of the users.
 
 ## B: repeating three epochs
 
@@ -103,13 +103,60 @@ These figures are from an earlier float32 prototype at rank 128, which keeps the
 It was not built. It would bring back [a fixed bug](../bugs/model/refit-quality.md), and cost 1.4 to 1.5 times a job without validation (calculated). It also needs a copy of the items,
 and no later epoch of the validated model could be a checkpoint, since shards hold one set of rows.
 
-## What remains to build
+## As built
 
-1. With `--refit`, if 32,768 users are at most about 1% of all, ingest holds out only rows of the users with the smallest hashes: their last day, and a tenth of their other pairs by the
-   hash of the pair. The hashes have no seed, or two nights would not share pairs. The sample must be known before rows are merged into pairs, so it needs a threshold on the hash. Smaller inputs train twice.
-2. The last day gives the reported metric, `metric_drop` and the exponent. Earlier versions are no baseline for it, so this is another `ValidationMethod`.
-3. The hashed pairs give `regression`, with no allowance for the refit. A version must keep its sampled users' rows from before step 4, since the final ones have trained on those pairs.
-4. One more epoch solves only the sampled users, from the merged blocks that a refit has today. No item changes, so the gate has scored the committed items. An item that only sampled users played
-   on the last day needs a row too, so the threshold must exempt it or this epoch must solve it.
+| Decision | Why, and the alternative |
+|---|---|
+| Ingest merges pairs as for two trainings, and returns the unsampled ones to `training` when it builds the stripes | The sample's size needs the number of users with held-out pairs, and the exemption of new items needs their counts. Both are known only then. Cached days, charts and the items' earlier counts stay independent of the sample, so a trend can be taken from before the held-out day |
+| 5% of the users, falling to 1%; 4,096 to 32,768 with held-out pairs | At 3,800 users the comparison's noise is 1.3 to 2.3%, so 2.5 standard errors are about the usual limit of 5%. The benchmark night ranks 8,200, which is 3.2% |
+| The last epoch solves a copy of each sampled user, from zeros at the full learning rate | A further epoch would fetch the item table again. A fold-in at the home columns would sum 128 x 128 matrices per user. The copies exist only after the last checkpoint |
+| The validated rows are stored with the trained pairs | Shards, digests and restorations stay as they are |
+| One `ValidationMethod` for both holdouts | The sampled metric is 0 to 11% higher, and the threshold is 20%. A method of its own would skip `metric_drop` after each change |
+| A group adds at most a quarter of its users | Its items lose that share of one day. So `--user-groups` now changes the model |
 
-Not measured: both holdouts in one model, ratings, `--half-life`, chains of nights for false alarms, and any log of over 70,000 users.
+`bench/single_training.py`, rank 64, `--half-life 14d`, `--max-regression 0.05`. Events is `synthetic:users=200000` with 16 markets, and Drift has 100,000 users. The real logs are too small for the default, so they
+have `--validation-user-fraction 0.25`, and 150 to 700 compared users. Rows marked * were measured before the second fix below.
+
+| Log, window | Clean nights | Refused | `regression`: mean, deviation | Largest `metric_drop`, `newest_rows` |
+|---|---|---|---|---|
+| Events, 7 days * | 31 | 0 | -0.1%, 2.3% | 9%, 9% |
+| Events, 14 days, warm starts * | 15 | 0 | -0.3%, 1.3% | 8%, 8% |
+| Drift, 7 days | 21 | 0 | +0.7%, 1.7% | 8%, 11% |
+| 30Music, 14 periods | 16 | 0 | +2.1%, 2.6% | 25%, 37%, within their noise |
+| MovieLens, 26 periods | 15 | 0 | -0.5%, 1.8% | 31%, 31%, within their noise |
+
+Loss on the next day, and then `regression`, in percent. Bold ones were committed.
+
+| Change | Events, 14 days * | Drift * | 30Music | MovieLens |
+|---|---|---|---|---|
+| Rank 48 | 10, 11 | 6, 10 | 4, 12 | **1, 5** |
+| Rank 32 | 22, 26 | 16, 21 | 12, 25 | 3, 8 |
+| Regularization 0.1 | 14, 14 | **-4, -4** | 2, 6 | 12, 9 |
+| Regularization 0.2 | 10, 10 | **-4, -4** | **2, 4** | **8, 6** |
+| Regularization 1.5 | 8, 9 | 5, 9 | 4, 8 | 10, 12 |
+| Regularization 2 | 23, 27 | 10, 14 | 8, 16 | 14, 21 |
+| 4 epochs | 8, 8 | **-14, -17** | **7, 3** | **5, 4** |
+
+| Next-day NDCG@10 over that of two trainings | Events, 5% | Drift, 5% | 30Music, 25% | MovieLens, 25% |
+|---|---|---|---|---|
+| All users | .995 | .997 | .985 | .971 |
+| Two trainings with another seed | 1.004 | 1.005 | .979 | .984 |
+| Markets | .98 to 1.02 | | | |
+| New items | Almost no hits | | .94, another seed 1.33 | .83, another seed .98 |
+
+### What the emulation missed
+
+- **The model learns wrong ids.** With the newest day's items permuted, on a log of 6 days, the metric did not drop at all, since the other users teach the items the permutation. The check `newest_rows`
+  scores the previous version on that day, in the comparison's ranking. On Drift both methods now refuse from 20% of exchanged items. A group has only its own metric, which fell by 30% when all its items were permuted.
+- **The version's last day is not symmetric.** Its validated rows lack that day, and tonight's know the rest of each session. On 30Music that favored every night by 7.9%. Only pairs that both jobs held out as
+  earlier pairs are now compared. The remaining +2.1% there is against the new model; a large log with that bias would have more false alarms than these.
+
+### Cost
+
+**The goal of 1.15 is not reached.** A warm night of 100M plays (6 epochs, rank 128, one worker of 4 threads, one replica, a loaded host) took 76.2, 75.8 and 61.5 CPU seconds with validation and the gate,
+and 55.7, 53.0 and 52.2 without, alternating: 1.37, 1.43 and 1.18. In `dsgd train`, which has no comparison, validation added 10 to 42.8 CPU seconds. Of those, 2.1 sort each user's sums in `PairMerger::SumRows`
+because the held-out rows are a second series, and 1.1 sorted all items for the baseline of popularity.
+
+Of 99 CPU seconds of a cold benchmark night on one replica, the 8 rankings took about 8: 3.3 to index the items, 2.3 to scan them, and the rest per user and piece of a column. Sampling and merging in ingest took about 1.
+So a sampled holdout ranks only after user epochs, and a version that is also the warm start sends and replicates its items once, which saves about 430 MB per replica at 60M items on 40 workers (calculated).
+Not built: pieces in the order of norms, and dividing a ranking among the three replicas.

@@ -20,7 +20,7 @@ The limit of 256 groups bounds the status, the sample and the charts.
 ## Metrics
 
 - **Ratings:** the evaluating pass sums each group's errors over all validation pairs.
-- **Plays:** the uniform sample is unchanged, so the overall metric, early stopping and the model do not depend on the table. Each group's next users by hash
+- **Plays:** the uniform sample is unchanged, so the overall metric, early stopping and the model do not depend on the table, except with a [sampled holdout](single-training.md). Each group's next users by hash
   follow it, up to 2,048 per group and 65,536 in all. They are ranked only for a model that the job may keep.
 - **Recent pairs.** A copy of the last week's rows would add a quarter to the shuffle, and a series of their own would divide a pair's exact sum and change its
   bits. So a recent row has its own `Term`. Wrong first idea: a pair is recent if any of its rows is. An old item with one loyal listener was then new.

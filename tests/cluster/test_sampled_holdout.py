@@ -125,9 +125,9 @@ def test_a_small_group_gets_more_ranked_users(tmp_path):
     assert 800 < counts["large"] < 1050
 
 
-def submit_night(model, rows, last_day, *options, expected_exit_code=0):
+def submit_night(model, rows, last_day, *options, rank=32, expected_exit_code=0):
     night = [*list_nightly_options(last_day, 6), "--epochs=6", *options]
-    status = model.commit(rows, *night, rank=32, expected_exit_code=expected_exit_code)
+    status = model.commit(rows, *night, rank=rank, expected_exit_code=expected_exit_code)
     return status, get_check(status, "regression")
 
 
@@ -174,3 +174,18 @@ def test_damage_in_the_newest_day_is_found(model, change_ids):
     options = [*list_nightly_options(7, 6), "--epochs=6", SAMPLE]
     check_name = "newest_rows" if change_ids is permute_ids else "validation_rows"
     model.expect_refusal(check_name, damaged, *options, rank=32)
+
+
+def test_wrong_ids_in_the_newest_day_of_one_group_are_found(model, tmp_path):
+    large = create_genre_log(24_000, 1000, 600_000, 7)
+    small = create_genre_log(4000, 1000, 200_000, 7)
+    small[["user_id", "item_id"]] += 100_000
+    groups = pd.DataFrame({"user_id": small.user_id.unique(), "group": "small"})
+    groups.to_parquet(tmp_path / "groups")
+    options = ["--validation-user-fraction=0.1", f"--user-groups={tmp_path / 'groups'}"]
+    submit_night(model, pd.concat([large, small]), 6, *options, rank=64)
+    is_newest = small.time == small.time.max()
+    small["item_id"] = small.item_id.mask(is_newest, permute_ids(small.item_id, 1))
+    rows = pd.concat([large, small])
+    status = submit_night(model, rows, 7, *options, rank=64, expected_exit_code=1)[0]
+    assert get_check(status, "metric_drop:small")["outcome"] == "failed"

@@ -289,6 +289,12 @@ class Simulation {
       record_.Require(metadata.dataset.validation_count == 0, "P1: {} failed: {}", job_id, error);
       return record_.CountPath("gated job without validation rows");
     }
+    if (error.find("users have usable validation rows") != std::string::npos) {
+      const ModelMetadata metadata = TrainReference(job_id).metadata;
+      const std::string cause = fmt::format("only {} users", metadata.dataset.sampled_user_count);
+      record_.Require(error.find(cause) != std::string::npos, "P1: {} failed: {}", job_id, error);
+      return record_.CountPath("gated job with too few validation users");
+    }
     if (error.find("is worse than the threshold") != std::string::npos) {
       record_.Require(MissesThreshold(job_id, TrainReference(job_id)), "P1: {} failed: {}", job_id,
                       error);

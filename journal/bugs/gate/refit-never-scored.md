@@ -9,7 +9,7 @@ in that ranking, since their pairs are not validated and a new hit would displac
 
 **Limit.** The refitted model has trained on those pairs. On clean nights of 30Music, MovieLens and a generated log, that raised NDCG@10 by 37% or more (34 jobs) and lowered the RMSE by 17% or more (20 jobs).
 So the check has no false alarms there, but finds only a large loss. A refit that overfits passes: the test's damaged ratings fail at ranks 4 and 8, and pass at 16.
-[One training](../../design/single-training.md) would remove that limit.
+[One training](../../design/single-training.md) removes that limit for large jobs of plays.
 
 **Cost.** The pass ranks up to 32,768 users. `dsgd train --refit` of generated plays at rank 128, alternating on 6 CPUs of a busy machine:
 
