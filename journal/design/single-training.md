@@ -155,7 +155,7 @@ Loss on the next day, and then `regression`, in percent. Bold ones were committe
 
 **The goal of 1.15 is not reached.** A warm night of 100M plays (6 epochs, rank 128, one worker of 4 threads, one replica, a loaded host) took 76.2, 75.8 and 61.5 CPU seconds with validation and the gate,
 and 55.7, 53.0 and 52.2 without, alternating: 1.37, 1.43 and 1.18. In `dsgd train`, which has no comparison, validation added 10 to 42.8 CPU seconds. Of those, 2.1 sort each user's sums in `PairMerger::SumRows`
-because the held-out rows are a second series, and 1.1 sorted all items for the baseline of popularity.
+because the held-out rows are a second series, and 1.1 sorted all items for the baseline of popularity, which now sorts only the first ones. The ratios are from before that change.
 
 Of 99 CPU seconds of a cold benchmark night on one replica, the 8 rankings took about 8: 3.3 to index the items, 2.3 to scan them, and the rest per user and piece of a column. Sampling and merging in ingest took about 1.
 So a sampled holdout ranks only after user epochs, and a version that is also the warm start sends and replicates its items once, which saves about 430 MB per replica at 60M items on 40 workers (calculated).

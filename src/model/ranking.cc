@@ -199,8 +199,12 @@ Ranking RankByPopularity(const StripeData& stripe, const proto::model::SampledUs
                          IdType item_id_type) {
   const IdColumn ids = IdColumn::Decode(stripe.item_ids);
   const RankingOrder order{item_id_type, &ids};
-  const PopularityRanking popularity(stripe.item_rating_counts.AsSpan<uint64_t>(), order);
   const TrainingRows training(stripe, users.user_count(), 0, ids.size());
+  size_t max_excluded_count = 0;
+  for (uint32_t slot = 0; slot < users.user_count(); ++slot)
+    max_excluded_count = std::max(max_excluded_count, training.GetRows(slot).size());
+  const PopularityRanking popularity(stripe.item_rating_counts.AsSpan<uint64_t>(), order,
+                                     kRecallCutoff + max_excluded_count);
   std::vector<float> min_counts(users.min_rating_counts().begin(), users.min_rating_counts().end());
   min_counts.resize(users.user_count());
   std::vector<Candidate> best;

@@ -2,12 +2,18 @@
 
 namespace dsgd {
 
-PopularityRanking::PopularityRanking(std::span<const uint64_t> counts, RankingOrder order) {
+PopularityRanking::PopularityRanking(std::span<const uint64_t> counts, RankingOrder order,
+                                     size_t max_row_count) {
   rows_.reserve(counts.size());
   for (uint32_t row = 0; row < counts.size(); ++row) {
     rows_.push_back({static_cast<double>(counts[row]), row});
   }
-  std::ranges::sort(rows_, order);
+  if (max_row_count < rows_.size()) {
+    std::ranges::partial_sort(rows_, rows_.begin() + static_cast<ptrdiff_t>(max_row_count), order);
+    rows_.resize(max_row_count);
+  } else {
+    std::ranges::sort(rows_, order);
+  }
 }
 
 std::vector<ScoredRow> PopularityRanking::SelectRows(size_t top_k,

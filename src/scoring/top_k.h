@@ -134,8 +134,9 @@ class TopEntries {
 // Ranks items by a count that is the same for every user: the popularity baseline.
 class PopularityRanking {
  public:
-  // `counts` is by row of order.row_ids.
-  PopularityRanking(std::span<const uint64_t> counts, RankingOrder order);
+  // `counts` is by row of order.row_ids. Only the best `max_row_count` rows are kept.
+  PopularityRanking(std::span<const uint64_t> counts, RankingOrder order,
+                    size_t max_row_count = SIZE_MAX);
 
   // Returns the best `top_k` rows that are not among the ascending `excluded_rows`, and whose count
   // is at least `min_count`.
