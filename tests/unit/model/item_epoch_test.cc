@@ -330,6 +330,16 @@ TEST(ItemEpochTest, CodecKeepsExtremeFactorsWithinItsBound) {
   }
 }
 
+TEST(ItemEpochTest, CodecWrapsFactorsBeyondTheLimit) {
+  constexpr RowLayout kLayout(32);
+  std::vector<int16_t> row(kLayout.row_bytes / sizeof(int16_t));
+  std::fill_n(row.begin(), kLayout.rank, INT16_MAX);
+  std::vector<std::byte> encoded(GetMaxItemChunkBytes(kLayout, 1));
+  encoded.resize(EncodeItemChunk(kLayout, std::as_bytes(std::span(row)), encoded.data()));
+  DecodeItemChunk(kLayout, encoded, std::as_writable_bytes(std::span(row)));
+  EXPECT_EQ(std::ranges::count(row, -1), kLayout.rank);
+}
+
 TEST(ItemEpochTest, HitItemDoesNotUnbalanceTheOtherRanges) {
   std::vector<TestRating> ratings;
   for (uint32_t item = 0; item < 1000; ++item) {

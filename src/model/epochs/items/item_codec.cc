@@ -41,6 +41,13 @@ struct ItemRowHeader {
 };
 static_assert(ItemPlan::kClassCount == 1 << 9 && 21 + 31 - kDroppedWeightBits == 48);
 
+// A step whose floats overflow may exceed kItemFactorLimit, on which the size of a code relies.
+HWY_INLINE Group LoadLimitedGroup(const std::byte* row, size_t index) {
+  Group factors = LoadGroup(row, index);
+  DSGD_UNROLL for (auto& part : factors.parts) part = hn::ShiftRight<1>(hn::Add(part, part));
+  return factors;
+}
+
 template <uint32_t kPaddedRank>
 class ItemChunkEncoder {
  public:
@@ -54,7 +61,7 @@ class ItemChunkEncoder {
   HWY_INLINE void AppendRow(const std::byte* row) {
     auto bits = hn::Zero(FactorTag());
     DSGD_FOR_EACH_GROUP {
-      const Group factors = LoadGroup(row, index);
+      const Group factors = LoadLimitedGroup(row, index);
       DSGD_UNROLL for (const auto& part : factors.parts) bits = hn::Or(bits, part);
     }
     // Each lane has the bits below its lowest one, so their minimum has the common zeros.
@@ -97,7 +104,7 @@ class ItemChunkEncoder {
     uint32_t widths[RowShape<kPaddedRank>::kMaxGroupCount + 1];
     widths[CountGroups()] = 0;
     DSGD_FOR_EACH_GROUP {
-      numbers[index] = LoadGroup(row, index);
+      numbers[index] = LoadLimitedGroup(row, index);
       ProductAccumulator sums;
       DSGD_UNROLL for (auto& part : numbers[index].parts) {
         part = hn::ShiftRightSame(part, shift);

@@ -133,7 +133,7 @@ class ItemStepper {
   using FloatGroups = RowShape<kPaddedRank>::FloatGroups;
   static_assert(kStepWindowSize == kLaneCount);
 
-  static constexpr size_t kLongBatchSize = 4 * kLaneCount;
+  static constexpr size_t kLongBatchSize = 4 * kStepWindowSize;
   // The value of a unit of a window's sum, over the sum of the magnitudes of its coefficients.
   static constexpr float kSumUnit = 128 / kCoefficientSum;
 

@@ -45,13 +45,17 @@ Buffer ColumnCodec::Encode(const Column& column, Executor& executor) {
         output.Slice(0, EncodeItemChunk(layout_, rows.AsSpan<std::byte>(), output.mutable_data()));
   });
   std::vector<uint64_t> ends;
+  ends.reserve(chunks.size());
   size_t size = sizeof(header) + chunks.size() * sizeof(uint64_t);
   for (const Buffer& chunk : chunks) ends.push_back(size += chunk.size());
   Buffer packed = Buffer::Allocate(size);
   std::byte* output = packed.mutable_data();
   output = std::ranges::copy(std::as_bytes(std::span(&header, 1)), output).out;
-  output = std::ranges::copy(std::as_bytes(std::span(ends)), output).out;
-  for (const Buffer& chunk : chunks) output = std::copy_n(chunk.data(), chunk.size(), output);
+  std::ranges::copy(std::as_bytes(std::span(ends)), output);
+  RunParallelFor(executor, chunks.size(), [&](size_t chunk) {
+    std::ranges::copy_backward(chunks[chunk].AsSpan<std::byte>(),
+                               packed.mutable_data() + ends[chunk]);
+  });
   return packed;
 }
 
