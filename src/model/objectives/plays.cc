@@ -270,6 +270,10 @@ EpochPlan PlaysObjective::PlanEpoch(const TrainingOptions& options, const Datase
   }
   if (options.item_precision == ItemPrecision::kCompact) {
     PlanRounding(summary, alpha * static_cast<double>(summary.user_count), solver);
+    // A later item epoch would find each item's rounding error in its users, and amplify it.
+    const bool is_last =
+        static_cast<uint32_t>(schedule.history_size()) + 1 >= schedule.epochs_planned();
+    solver.min_item_width = is_last ? 1 : 2;
   }
   return {.solver = std::move(solver)};
 }

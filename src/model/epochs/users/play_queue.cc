@@ -114,12 +114,13 @@ void PlayQueue::VisitPlays(size_t bucket, const auto& visit) const {
   for (size_t index = 0; index < pages.size(); ++index) {
     const bool is_last = index + 1 == pages.size();
     const Play* const next_page = pages[is_last ? index : index + 1];
-    for (size_t offset = 0; offset < kPageSize * sizeof(Play); offset += 64) {
-      __builtin_prefetch(reinterpret_cast<const std::byte*>(next_page) + offset);
-    }
-    const Play* const end = is_last ? cursors_[bucket].next : pages[index] + kPageSize;
+    const Play* const page = pages[index];
+    const size_t size = is_last ? cursors_[bucket].next - page : kPageSize;
 #pragma GCC unroll 4
-    for (const Play* play = pages[index]; play != end; ++play) visit(*play);
+    for (size_t offset = 0; offset < size; ++offset) {
+      __builtin_prefetch(next_page + offset);
+      visit(page[offset]);
+    }
   }
 }
 
