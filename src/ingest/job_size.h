@@ -54,10 +54,11 @@ struct JobSize {
   std::optional<ItemPrecision> item_precision;  // As in TrainingOptions.
   bool has_rating_weights = false;              // As in DatasetSummary.
   uint64_t refit_pair_count = 0;                // The held-out pairs, if the job refits.
-  uint64_t thread_count = 1;  // Of one worker. Only ingest's memory depends on it.
+  uint64_t thread_count = 1;                    // Of one worker. Each thread sorts a stripe.
   FetchedVersions fetched_versions;
   size_t group_count = 0;
   bool has_initial_users = true;  // With is_warm_start. Otherwise only the items have initial rows.
+  bool has_user_epochs = false;   // As plays have.
 };
 
 // Returns the size of a job on one worker with one replica, without a warm start or a comparison.

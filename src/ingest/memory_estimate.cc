@@ -6,6 +6,7 @@
 #include "engine/buffer_limits.h"
 #include "model/core/core_sample.h"
 #include "model/dataset.h"
+#include "model/epochs/users/play_queue.h"
 #include "model/pass.h"
 #include "model/rows/row_rounding.h"
 #include "model/sampled_users.h"
@@ -178,6 +179,17 @@ uint64_t EstimateCoreBytes(const JobSize& size) {
          row_count * (GetRowBytes({.rank = size.rank}) + kRowMetadataBytes);
 }
 
+// Returns the bytes that do not grow with a worker's replicas.
+uint64_t EstimateSharedBytes(const JobSize& size) {
+  const uint64_t queue_count =
+      size.has_user_epochs
+          ? std::min(size.thread_count, GetStripeCount(size) * size.replicas_per_worker)
+          : 0;
+  return EstimateCoreBytes(size) +
+         queue_count * EstimatePlayQueueBytes(size.rating_count / size.grid_size,
+                                              size.user_count / size.grid_size);
+}
+
 uint64_t EstimateReplicaBytes(const JobSize& size) {
   const uint64_t rating_count = GetShare(size, size.rating_count);
   const uint64_t stop_count = std::min(rating_count, size.item_count);
@@ -239,12 +251,12 @@ MemoryEstimate EstimateWorkerMemory(const JobSize& size) {
   estimate.spillable_bytes =
       std::min(estimate.spillable_bytes, estimate.ingest_bytes - shuffle_bytes);
   estimate.training_bytes =
-      EstimateReplicaBytes(size) * size.replicas_per_worker + EstimateCoreBytes(size);
+      EstimateReplicaBytes(size) * size.replicas_per_worker + EstimateSharedBytes(size);
   return estimate;
 }
 
 uint64_t CountFittingReplicas(const JobSize& size, uint64_t limit_bytes) {
-  return (limit_bytes - std::min(limit_bytes, EstimateCoreBytes(size))) /
+  return (limit_bytes - std::min(limit_bytes, EstimateSharedBytes(size))) /
          EstimateReplicaBytes(size);
 }
 

@@ -335,6 +335,11 @@ TEST_F(UserEpochTest, PackedSizeFollowsTheRatingCounts) {
   }
 }
 
+TEST_F(UserEpochTest, QueueMemoryIsBounded) {
+  EXPECT_NEAR(EstimatePlayQueueBytes(1'000'000, 100'000), 12e6, 1e6);
+  EXPECT_LT(EstimatePlayQueueBytes(size_t{1} << 33, 200'000), size_t{50} << 20);
+}
+
 TEST_F(UserEpochTest, SelectedRowsEqualThoseRowsPackedAlone) {
   SolverParameters parameters = CreateParameters(70);
   parameters.item_width_unit = 1;
