@@ -1,5 +1,5 @@
 // Speed of a user epoch of plays at rank 128, for one worker's share of a job of 25B plays, 400M
-// users and 60M items at grid size 2,048 (journal/design/plays-kernel.md). It needs 9 GB of memory.
+// users and 60M items at grid size 2,048 (journal/design/plays-kernel.md). It needs 5 GB of memory.
 #include <benchmark/benchmark.h>
 
 #include <algorithm>

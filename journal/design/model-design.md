@@ -101,6 +101,7 @@ With flatter popularity or sparser users it can lose several percent ([journal](
 4. For plays, a solved row x starts at (1 - rate) times its factors. Each play in turn, with the other row y and the diagonal
    penalty M, adds M^-1 y v (1 - x.y) / (1 + v y.M^-1 y), where v = rate w. An item with 4,096 plays in a block forms the same
    mini-batches and chunks. Each chunk steps a copy of the item as if it were the whole mini-batch, and the item takes their mean.
+   Users take these steps in integers, on item rows of at most 7 bits per factor ([journal](plays-kernel.md)).
 
 A row holds 16-bit fixed-point factors, padded to a multiple of 32, and 16 bytes of scale, bias and step
 state: 272 bytes at rank 128. Each row has its own range, a power of two:
@@ -108,6 +109,7 @@ state: 272 bytes at rank 128. Each row has its own range, a power of two:
 | | Range | Step |
 |---|---|---|
 | User, for ratings | Set before each epoch: at least 4, and at least 1.4 times the norm. Factors saturate there | In integers. A decay below 1/32 is applied as 1/32 or 0, with the same mean |
+| User, for plays | Just above the largest norm so far in the epoch, and above its norm at the end | In integers |
 | Other rows | Just above the norm, set after each step | In single precision, then rounded |
 
 Dot products of ratings are exact integer sums. Floating-point code uses fused multiply-adds and a fixed reduction
@@ -128,9 +130,9 @@ generated ratings, instead of 272. RMSE rises by 0.01% on generated ratings and 
 0.2% on a set with rank 64 and little noise. On one
 machine, where bytes are free, an epoch is 3 to 12% slower ([journal](compact-rows.md)).
 
-For plays, the spacing follows each item's own scale: up to 0.65 of its typical step while it is solved, and 0.25 of its
-typical factor while it is read. Both are multiplied by the fourth root of (a typical play's n / the item's n), up to 4. Rows of
-1B generated plays travel in about 110 and 55 bytes in those two kinds of epoch, and 82 on average. On the [real sets](../../docs/model.md#real-plays), NDCG
+For plays, a solved item's spacing is up to 0.65 of its typical step, times the fourth root of (a typical play's n / the item's n), up to 4.
+Rows of 1B generated plays then travel in about 110 bytes. A user epoch does not round the stored items, but reads
+[copies with 1 to 3 bits per factor](plays-kernel.md), of about 36 bytes. On the [real sets](../../docs/model.md#real-plays), NDCG
 falls by at most 0.7%. Among only the MovieLens items with under 200 plays, recall falls by 2 to 6%; `--item-precision full`
 avoids that.
 

@@ -1,85 +1,102 @@
-# A faster kernel for plays
+# The kernel of user epochs
 
-**Status: a design with measurements. The product still has the kernel of [solver-kernel.md](solver-kernel.md).**
+**Problem.** A user epoch of plays only reads the items, but its kernel visited blocks in (item, user) order, and read and wrote a user row of
+five cache lines for every pair: 42 to 53 ns at rank 128 in the shape of a job of 25B plays, of which only fetching the rows took 13 to 24
+([solver-kernel.md](solver-kernel.md)). Every worker also received nearly all 60M item rows, in 55 bytes each. The goal was 12 ns per pair and
+fewer bytes, with bits that depend on no wave, thread or instruction set.
 
-**Problem.** An epoch of plays writes one side and only reads the other, but its kernel visits blocks in (item, user) order and fetches a
-user row of five cache lines for every pair. The goal is 12 ns per pair in place of 35, with the same memory and with bits that
-depend on no segment, thread or instruction set.
+**Result.** The time fell by a factor of 1.5 to 1.9, to 26 to 28 ns on a fully loaded machine, so the goal is missed. A row travels in 36 bytes, and in
+about 21 in the last epoch.
 
-Figures are CPU ns per pair at rank 128, on one thread of a shared Zen 5 virtual machine with a load average of 5 to 6. Several
-of these programs ran at once and shared the memory system. The three programs have different data, so only the rows of one table compare.
+## Design
 
-## The present kernel
+`src/model/epochs/users/` has the code, and `tests/support/serial_user_solver.h` the same definition in scalar code.
 
-| `kernel_benchmark --benchmark_filter=Large`, three runs | 4 stripes | 43 stripes |
+| Part | What it does | Why |
 |---|---|---|
-| Users | 31.8, 34.7, 37.4 | 51.9, 53.4, 52.2 |
-| Items | 37.1, 34.5, 38.8 | 43.6, 44.9, 50.7 |
-| Only fetching each user row | 13.0, 10.6, 26.6 | 19.3, 20.3, 24.3 |
+| Whitening | An item becomes z = H M^-1/2 y, and a user u = H M^1/2 x. M is the diagonal penalty, and H a Hadamard transform | A step is then u += c z. After H the factors are nearly normal, so one scale per row suffices |
+| Packed items | 32 bits for the scale, norm and width, then bit planes: 7 at full precision, and 1 to 3 for compact items | A row's size follows from its header, and decoding is one masked addition per plane and vector |
+| Table | A byte per factor at full precision, and 4 bits for compact items. Levels are odd, so their lowest bits hold the header | A compact row of rank 128 is one cache line, and 60M take 3.8 GB |
+| Play queue | Decodes a wave's blocks into buckets of 1,024 users. Each is sorted by user in the L2 cache, and its users by their number of plays | No second copy of the pairs is stored. A queue has at most 4M plays of 12 bytes |
+| Batches | 32 users take one step each: exact integer dot products, the coefficients in vectors, and 16-bit updates | Their rows stay in the L1 cache, and their latencies overlap |
 
-Fetching alone takes about the whole goal, or more. No change to the arithmetic can reach it while this order and row size stay.
+A user takes its plays in the order of the blocks, and its whole state is in its row after every step: the factors, the range, and its sums of errors and weights.
+So neither waves nor batches change a bit. The prior is added after the last play, and the errors are summed there, in the order of the users.
 
-## Options
+**Ranges.** The first design fixed a user's range from its sum of weights. That needs a further pass over the blocks, and leaves few bits to a user of short
+items. Instead, the squared norm follows from scalars that a step already has, |u|^2 + c (2 u.z + c |z|^2), and the row is halved when that reaches its range.
+Against the same steps in double precision, users of up to 3,000 plays differ by at most 1.6%, and those of 100,000 by 1.4 to 5.3%, which is the random walk of 16-bit rounding.
 
-An earlier prototype with AVX-512 intrinsics had 0.8M users, 49M pairs and 10.7M items. These are its own medians of five rounds.
-"Alone" adds one change to user-major order, and "without" omits it from the final design.
+**Widths.** A compact item has log2(16 sqrt(n / m)) bits per factor, rounded down, where m is the geometric mean of the mean item's n and a typical play's item's.
+It has at most 3, and at least 2, or 1 in the last epoch. At 25B plays, items get the third bit from about 8,000 plays, and keep the second in the last epoch from 2,000.
+The scale makes the error orthogonal to the row. The stored rows are not rounded.
 
-| Change | Users: alone | Users: without | Items: without |
+## Speed
+
+`user_epoch_benchmark` has three stripes of 197,000 users and 12M pairs, and 60M items with Zipf popularity. Figures are CPU ns at rank 128, on one thread of a shared
+Zen 5 virtual machine at a load average of 86 to 102 on 32 hardware threads. They include decoding, sorting, and zeroing and converting the users. No idle machine was measured.
+A loop of only the steps, on cached rows, took 8.0 under this load and 5.8 at a load of 5.
+
+| Three alternating runs | |
+|---|---|
+| The old kernel, without decoding | 49.5, 42.2, 50.4 per pair |
+| 1 wave | 34.0, 27.4, 30.9 |
+| 4 waves | 26.2, 28.1, 27.9 |
+| 16 waves | 28.7, 25.3, 30.6 |
+| `PackColumn` | 112, 117, 130 per row |
+| `SelectRows` | 5.3, 5.9, 6.3 |
+| `UnpackRows` | 6.8, 7.8, 9.2 |
+
+Of 29 ns with 4 waves, the steps took 12, waiting for item rows 6, filling the buckets 4, sorting them 4, decoding 1.3, and converting the users 0.8.
+The waiting is for page walks, as the host seems to map huge pages with small ones. The steps lose most to uneven activity: in the median bucket, a step has 15 of its 32 users.
+
+Small changes alternated by bucket within one process, because separate runs vary by 30%.
+
+| Change | Effect per pair |
+|---|---|
+| 4-bit table instead of 8-bit, with the next two changes (separate runs) | 34 to 37, then 28 |
+| Prefetching `row_indices`, of which a block reads scattered lines | That load had 47% of the time of filling the buckets |
+| Spreading the prefetches of the next users over the steps | -1.1. Most of a burst of 160 seems to be dropped |
+| Prefetching a bucket's next page while reading one | -0.5 |
+| Failed: spreading the prefetches of items over the steps | +10 (separate waves). Page walks overlap only in a burst |
+| Failed: fusing an update with the next dot product | +1.8 |
+| Failed: bursts of 64 to 2,048 items, and prefetching to L2 first | Within 0.5 |
+| Failed: buckets of 512, 2,048 or 4,096 users | Within the noise of separate runs |
+
+Not built: refilling the lanes of finished users, entries of 8 bytes, and a table in order of popularity, which gained 1 to 4% in a prototype.
+That prototype took 10.4 against 33.5 on a lightly loaded machine, but with the pairs stored in user order, at 8 bytes instead of 3. Its changes paid only together:
+alone, 8-bit rows gave 25.4, interleaved users 25.8, and integer steps 33.3.
+
+## Quality
+
+NDCG@20 relative to release 0.5.0 at full precision, with the item kernel of that release, as means over two or three seeds and the splits 30Music (random and by time), goodbooks, Gowalla, Yelp 2018 and
+Amazon books. "Tail" ranks only the less popular half of the items, and "light" the quarter of the users with the fewest plays. Another seed moves one set's figure by about 0.5%.
+
+| | All (lowest set) | Tail | Light |
 |---|---|---|---|
-| *The product* | 33.5 | | 32.3 |
-| User-major or item-major order, and nothing else | 29.7 | | 28.4 |
-| 8-bit rows on the side that is read | 25.4 | 17.7 | 17.3 |
-| 32 interleaved users | 25.8 | 28.5 | |
-| Integer steps | 33.3 | 16.0 | |
-| Rows prescaled by the penalties | 29.5 | 12.2 | 10.0 |
-| Prefetching | | 43.4 | 24.8 |
-| **All changes** | | **10.4** | **9.6** |
+| Full precision | 1.000 (1.000) | 1.000 | 1.000 |
+| Compact, release 0.5.0 | 0.996 (0.990) | 0.974 | 0.995 |
+| Compact, 2 to 7 bits | 0.997 (0.994) | 0.974 | 0.996 |
+| The same, with the stored rows still rounded | 0.994 (0.990) | 0.977 | 0.992 |
+| **Compact, at most 3 bits**, and at least 1 before the last epoch and 2 in it | 0.996 (0.992) | 0.979 | 0.997 |
+| 2 bits for every item | 0.995 (0.989) | 0.974 | 0.994 |
+| 1 bit for every item | 0.985 (0.976) | 0.959 | 0.986 |
+| 1 bit for every item, but 2 or 3 in the last epoch | 0.987 (0.977) | 0.965 | 0.987 |
 
-A repetition of its user epoch took 15.3 (12.7 to 16.5), and only fetching its rows 8.8. Against single precision, it lost 0.4% of NDCG@10 on
-Last.fm and 0.9% on ml-latest-small with both 16 and 8 bits, and 0.7% and 1.9% with 4 bits, which rules those out. Ordering the item table by
-popularity gained 1 to 4%. Sorting users by activity lost 0.9% of NDCG.
+The tail's loss hardly depends on the width, so it comes from the rounding in item epochs. Few items of these sets are light enough for the lower limit to matter.
 
-## Waves of columns
+The guess was that early epochs could be coarse and the last one must be precise. The opposite holds. On goodbooks, Gowalla and Yelp, 2 bits for every item gave 0.990,
+and 0.989 with 1 bit in the last epoch. Probably an item's rounding error enters all its users, where the next item epoch finds it as a signal. With 1 bit in all epochs,
+a scale that keeps the norm gave 0.980, and the one of least error 0.974, against 0.977.
 
-The prototype needs all item rows at once: 7.7 GB for 60M items. A **wave** is a range of consecutive sub-epochs whose item rows are resident together.
-An experiment on Highway solved 524,288 users of 64 plays against 8.4M random 8-bit rows with Zipf popularity, 32 users at a time. Every user had the
-same number of plays in each wave, so it omits padding, and also block decoding, row conversion, the prior and the loss.
+On `synthetic:users=400000,items=400000,days=28` with 16 markets and 8 epochs, one seed, relative to the old kernel at full precision:
 
-| Three rounds | 1 wave | 4 | 16 | 64 |
-|---|---|---|---|---|
-| AVX-512 | 14.5, 14.1, 16.6 | 8.9, 8.3, 8.4 | 14.1, 13.9, 14.2 | 20.2, 22.2, 22.7 |
-| The same, beside the three variants below | 15.6, 14.7, 15.7 | 13.3, 13.5, 10.4 | 14.2, 16.5, 16.0 | 26.2, 30.1, 25.1 |
-| AVX2 | 15.3, 18.5, 19.6 | 17.5, 17.8, 16.7 | 19.9, 20.2, 19.8 | 34.1, 29.8, 29.6 |
-| No prefetching | 70.1, 41.7, 36.4 | 36.8, 39.1, 41.2 | 38.0, 36.5, 37.2 | 35.2, 35.2, 35.7 |
-| 4,096 items, which stay in the cache | 8.8, 5.9, 5.8 | 7.4, 7.6, 7.4 | 10.6, 10.4, 9.6 | 24.2, 21.8, 18.1 |
-| Calculated: bytes of user rows read and written per pair | 8 | 32 | 128 | 512 |
-| Calculated: GB of 60M item rows per wave | 7.7 | 1.9 | 0.48 | 0.12 |
+| NDCG@10 | All | 8 large markets | 8 small markets |
+|---|---|---|---|
+| Full precision | 0.998 | 0.998 | 1.000 |
+| Compact, old kernel | 0.996 | 0.998 | 1.000 |
+| **Compact** | 0.997 | 0.993 | 0.996 |
+| The same with 1 bit for every item in the last epoch | 0.992 | 0.987 | 0.995 |
+| 1 bit for every item in all epochs | 0.969 | 0.960 | 0.988 |
 
-Four waves were no slower than one, probably because a smaller table misses the TLB less. With one play per user and wave most of the gain is lost,
-so a wave needs at least about four. The users were not prefetched.
-
-**Bits.** For 1,024 users, five Highway targets (SSE2 to AVX-512 with VNNI) with 1, 4 and 64 waves gave the rows of a scalar oracle, which shares only the
-formula of a step's coefficient. A dot product is an exact integer, and a user's whole state is its 16-bit row after every step. So only the order of
-a user's own plays matters, and neither the waves nor the other users of its batch do.
-
-**Roofline.** A pair takes about 30 vector instructions, or about 3 ns at four per cycle and 2.6 GHz; with cached rows it took 5.8. Fetching two random cache lines took
-5.5 to 8.8 in the prototype. Memory is thus the limit, and the experiment with four waves is within 1 to 2.5 times of it.
-
-## The design that remains
-
-None of this is built or measured.
-
-- **Order.** A user takes its plays in today's order, by sub-epoch and then item. The wave size is then a choice of each worker, from its free memory.
-- **Layout.** A second, user-major copy of the pairs would break the memory limit. Instead, decode a stripe's blocks of one wave and sort them stably by user into a buffer of the
-  thread. This must cost under about 3 ns per pair. Group users by their count in the wave, which changes no bit and avoids most padding.
-- **Rows in transit.** The home stripe rotates, prescales and rounds an item once per user epoch, with the scale and norm in 16 low bits. It keeps the 16-bit row, so nothing has to return.
-  The 128 bytes exceed the 55 of a [compact row](compact-rows.md) that is only read, and links are the next limit. So the codec must pack these bytes, and decode directly into the wave's table.
-- **Ranges.** A user's range is fixed before its first step, from its sum of weights, in place of a new one after each step.
-- **Item epochs.** The prototype's mini-batches span a segment, so its bits depend on the segments. They must end with the block, and an item must be rounded to its stored form there.
-  A large job has only three plays per run, so the prototype's 9.6 is optimistic. The alternative is fixed groups of stripes that no segment divides, which limits the number of workers.
-- **Memory of item epochs.** An 8-bit copy of the users adds 128 bytes to 272. At the learning rate 1, the next epoch starts them from zeros, so the copy could replace them.
-  Checkpoints, validation, early stopping and a last epoch that solves items still need the 16-bit rows.
-- **Engine.** `Pass::RunBlock` runs one block. With waves, a block is finished only when its wave is, and a promoted standby may repeat a wave, where P4 allows one sub-epoch.
-  This needs the replacement of the lag rule first.
-
-Quality by market and for tail items has not been measured with 8-bit rows.
+Single markets range from 0.96 to 1.02, and from 0.96 to 1.03 with the old compact rows. In a job of 25B plays, 30% of the plays are of items that have 1 bit in the last epoch, and no such job's quality was measured.
