@@ -71,8 +71,7 @@ uint64_t GetMaxSampledUserCount(const JobSize& size) {
                             GetMaxSampleSize(size.ranks_users, size.user_count, size.rating_count));
 }
 
-// Returns the bytes of the user sample and of the previous model's rows in one replica.
-uint64_t EstimateSampleBytes(const JobSize& size) {
+uint64_t CountSampledUsers(const JobSize& size) {
   if ((size.previous_rank == 0 && !size.ranks_users) || size.user_count == 0) return 0;
   uint64_t user_count = GetMaxSampledUserCount(size);
   if (size.ranks_users) {
@@ -80,21 +79,37 @@ uint64_t EstimateSampleBytes(const JobSize& size) {
         std::min(size.user_count,
                  user_count + size.group_count * GetGroupSampleSize(user_count, size.group_count));
   }
+  return user_count;
+}
+
+uint64_t GetPreviousRowBytes(const JobSize& size) {
+  return size.previous_rank == 0 ? 0
+                                 : GetRowBytes({.rank = size.previous_rank}) + kRowMetadataBytes;
+}
+
+// Returns the bytes that a replica needs only while it ranks the user sample.
+uint64_t EstimateRankingBytes(const JobSize& size) {
+  const uint64_t row_bytes = GetRowBytes({.rank = size.rank});
+  const uint64_t previous_row_bytes = GetPreviousRowBytes(size);
+  // A user's unpacked rows of both models, and the candidates of two rankings while they are
+  // merged.
+  const uint64_t user_bytes = 4 * std::max(row_bytes, previous_row_bytes) +
+                              2 * std::min(row_bytes, previous_row_bytes) + 2048;
+  return CountSampledUsers(size) * user_bytes;
+}
+
+// Returns the bytes of the user sample and of the previous model's rows in one replica.
+uint64_t EstimateSampleBytes(const JobSize& size) {
+  const uint64_t user_count = CountSampledUsers(size);
+  if (user_count == 0) return 0;
   uint64_t pair_count = size.rating_count / size.user_count * user_count;
   if (size.ranks_users) {
     // The users with validation pairs may be the most active ones.
     pair_count = std::max(pair_count, std::min(size.rating_count, kMaxSampledPairCount));
   }
   if (size.previous_rank > 0) pair_count += std::min(size.rating_count, kMaxSampledPairCount);
-  const uint64_t row_bytes = GetRowBytes({.rank = size.rank});
-  const uint64_t previous_row_bytes =
-      size.previous_rank == 0 ? 0 : GetRowBytes({.rank = size.previous_rank}) + kRowMetadataBytes;
-  // A user's unpacked rows of both models, and the candidates of two rankings while they are
-  // merged.
-  const uint64_t user_bytes = 4 * std::max(row_bytes, previous_row_bytes) +
-                              2 * std::min(row_bytes, previous_row_bytes) + 2048;
-  return user_count * user_bytes + GetShare(size, pair_count) * sizeof(SampledPair) +
-         GetShare(size, user_count + size.item_count) * previous_row_bytes;
+  return EstimateRankingBytes(size) + GetShare(size, pair_count) * sizeof(SampledPair) +
+         GetShare(size, user_count + size.item_count) * GetPreviousRowBytes(size);
 }
 
 uint64_t ScaleCount(uint64_t count, double factor) {
@@ -185,9 +200,11 @@ uint64_t EstimateSharedBytes(const JobSize& size) {
       size.has_user_epochs
           ? std::min(size.thread_count, GetStripeCount(size) * size.replicas_per_worker)
           : 0;
-  return EstimateCoreBytes(size) +
-         queue_count * EstimatePlayQueueBytes(size.rating_count / size.grid_size,
-                                              size.user_count / size.grid_size);
+  const uint64_t queue_bytes =
+      queue_count *
+      EstimatePlayQueueBytes(size.rating_count / size.grid_size, size.user_count / size.grid_size);
+  // No pass both trains and ranks.
+  return EstimateCoreBytes(size) + queue_bytes - std::min(queue_bytes, EstimateRankingBytes(size));
 }
 
 uint64_t EstimateReplicaBytes(const JobSize& size) {
