@@ -62,7 +62,7 @@ StripeData CreateStripe(uint32_t seed) {
   });
   // The users' activity is log-logistic, as in generated data.
   const auto draw_activity = CreateSampler(generator, 1 << 16, [](double share) {
-    return static_cast<size_t>(4 * std::min(std::pow(1 / share - 1, 1 / 1.6), 400.0) + 0.5);
+    return std::lround(4 * std::min(std::pow(1 / share - 1, 1 / 1.6), 400.0));
   });
   std::vector<uint32_t> users;
   for (uint32_t user = 0; user < kStripeUserCount; ++user) {
@@ -112,6 +112,7 @@ void ReportTime(benchmark::State& state, const char* name, uint64_t count) {
 void MeasureUserWaves(benchmark::State& state) {
   static const std::vector<StripeData> stripes = [] {
     std::vector<StripeData> result;
+    result.reserve(kStripeCount);
     for (uint32_t seed = 0; seed < kStripeCount; ++seed) result.push_back(CreateStripe(seed));
     return result;
   }();
@@ -136,6 +137,7 @@ void MeasureUserWaves(benchmark::State& state) {
     for (StripeRows& stripe : rows) PrepareSolverRows(CreateParameters(), rotation, stripe);
     for (uint32_t first = 0; first < kGridSize; first += wave_size) {
       std::vector<WaveColumn> columns;
+      columns.reserve(wave_size);
       for (size_t index = 0; index < wave_size; ++index) {
         columns.push_back(
             {static_cast<uint32_t>((kGridSize - first - index) % kGridSize),

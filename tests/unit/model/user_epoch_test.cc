@@ -75,9 +75,9 @@ struct TestEpoch {
     std::mt19937_64 random;
     std::vector<std::pair<uint32_t, uint32_t>> pairs;  // The item among all, and the user.
     for (uint32_t user = 0; user < play_counts.size(); ++user) {
-      const uint64_t first = random() % (kGridSize * column_size);
+      const uint64_t first = random() % (uint64_t{kGridSize} * column_size);
       for (uint64_t play = 0; play < play_counts[user]; ++play) {
-        pairs.emplace_back((first + play * 7919) % (kGridSize * column_size), user);
+        pairs.emplace_back((first + play * 7919) % (uint64_t{kGridSize} * column_size), user);
       }
     }
     std::ranges::sort(pairs);
