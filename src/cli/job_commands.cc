@@ -149,7 +149,7 @@ void AddSubmitCommand(CLI::App& app) {
                           "Share of an item epoch's blocks that a second replica repeats", request)
       ->check(CLI::Range(0.0, 1.0));
   job.add_option("--warm-start", arguments->warm_start,
-                 "Align with NAME or NAME@VERSION; ratings also start from its rows");
+                 "Start from NAME or NAME@VERSION in fewer epochs, and align with it");
   AddRequestField<double>(job, "--deadline", "/deadline_seconds",
                           "Fail the job this many seconds after submission", request);
   AddRequestField<double>(job, "--checkpoint-interval", "/checkpoint_interval_seconds",

@@ -83,8 +83,8 @@ class ScheduledPass final : public Pass {
     CommitUserCopies(layout_, stripe, rows);
     if (schedule_.kind() == schema::PASS_KIND_RESTORE_BEST) return RestoreBestRows(rows);
     if (schedule_.kind() == schema::PASS_KIND_PERTURB) {
-      return PerturbItems(options_, IsRefit() ? CreateRefitStripe(stripe) : stripe, schedule_,
-                          rows.items);
+      return PerturbItems(options_, IsRefit() ? CreateRefitStripe(stripe) : stripe, summary_,
+                          schedule_, rows.items);
     }
     if (schedule_.warm_start().starts_from_items() && (is_first_ || IsPreparingRefit())) {
       return StartFromItems(options_, IsRefit() ? CreateRefitStripe(stripe) : stripe, summary_,

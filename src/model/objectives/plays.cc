@@ -9,6 +9,7 @@
 #include "model/objectives/play_values.h"
 #include "model/refit.h"
 #include "model/schedule/hyperparameters.h"
+#include "model/schedule/warm_start.h"
 
 namespace dsgd {
 namespace {
@@ -239,10 +240,14 @@ EpochPlan PlaysObjective::PlanEpoch(const TrainingOptions& options, const Datase
   solver.value_multiplier = has_plays ? static_cast<float>(1 / summary.value_mean) : 1;
   solver.regularization =
       static_cast<float>(*options.regularization * GetRegularizationShare(progress));
-  // The features of perturbed items are new, as the dimensions of a cold start are during the ramp.
-  constexpr float kPerturbedShare = 0.8F;
-  const bool perturbs_items = schedule.warm_start().perturbs_items();
-  if (perturbs_items && solver.side == Side::kItems) solver.regularization *= kPerturbedShare;
+  if (starts_from_items) {
+    // The features of perturbed items are weak at first, like dimensions during the ramp.
+    constexpr float kItemRegularizationShare = 0.8F;
+    // Further epochs at the full rate would undo the perturbation.
+    constexpr float kLaterLearningRateShare = 0.6F;
+    if (solver.side == Side::kItems) solver.regularization *= kItemRegularizationShare;
+    if (epoch_count >= kEpochsFromItems) solver.learning_rate *= kLaterLearningRateShare;
+  }
   solver.item_count_weight = static_cast<float>(GetItemCountWeight(summary));
   solver.discounts_active_users = HasSparseUsers(summary);
   if (epoch_count >= 2) {
@@ -264,7 +269,9 @@ EpochPlan PlaysObjective::PlanEpoch(const TrainingOptions& options, const Datase
   std::fill(solver.penalties.begin() + options.rank, solver.penalties.end(), solver.penalties[0]);
   if (solver.side == Side::kUsers) {
     PlanPrior(schedule, solver);
-  } else if (HasSparseUsers(summary) && !schedule.previous_spectrum().empty() && !perturbs_items) {
+  } else if (HasSparseUsers(summary) && !schedule.previous_spectrum().empty() &&
+             !(starts_from_items && epoch_count < 2)) {
+    // The self term of a perturbed item is mostly its features, which are meant to stay.
     PlanSelfWeights(summary, schedule, *options.regularization / GetDefaultRegularization(summary),
                     solver);
   }

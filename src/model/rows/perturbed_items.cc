@@ -28,78 +28,95 @@ float ComputeNorm(std::span<const float> factors) {
 // Returns a triangle wave with the period 1, the mean 0 and the variance 1 / 3.
 float ComputeWave(float phase) { return std::abs(4 * (phase - std::floor(phase)) - 2) - 1; }
 
-// Returns the transform after which the Gramian is about the identity.
-std::vector<float> CreateWhitening(const RowLayout& layout, const schema::Schedule& schedule) {
+// Returns the transform after which the Gramian is about `mean_variance` times the identity.
+std::vector<float> CreateWhitening(const RowLayout& layout, const schema::Schedule& schedule,
+                                   double mean_variance) {
   // It limits the gain of a dimension that the initial model does not use.
   constexpr double kRelativeRidge = 0.02;
-  const auto& spectrum = schedule.spectrum();
   std::vector<float> transform(schedule.item_transform().begin(), schedule.item_transform().end());
-  if (std::cmp_not_equal(spectrum.size(), layout.rank) ||
-      transform.size() != size_t{layout.padded_rank} * layout.padded_rank) {
-    throw Error(ErrorCode::kCorruption, "the pass has no basis for rank {}", layout.rank);
-  }
-  const double mean = std::accumulate(spectrum.begin(), spectrum.end(), 0.0) / layout.rank;
   for (size_t row = 0; row < layout.rank; ++row) {
     for (size_t k = 0; k < layout.rank; ++k) {
-      const double variance = spectrum[static_cast<int>(k)] / mean + kRelativeRidge;
-      transform[row * layout.padded_rank + k] *= static_cast<float>(1 / std::sqrt(variance));
+      const double variance = schedule.spectrum(static_cast<int>(k)) / mean_variance;
+      transform[row * layout.padded_rank + k] *=
+          static_cast<float>(1 / std::sqrt(variance + kRelativeRidge));
     }
   }
   return transform;
 }
 
-// Returns a transform that gives a row of norm 1 factors of variance 1.
-std::vector<float> DrawProjection(const RowLayout& layout, uint64_t key) {
-  std::vector<float> transform(size_t{layout.padded_rank} * layout.padded_rank);
-  for (size_t row = 0; row < layout.rank; ++row) {
-    DrawFactors(HashCounter(key, row), layout.rank, std::sqrt(static_cast<float>(layout.rank)),
-                &transform[row * layout.padded_rank]);
+// Random features of a direction: a wave along each of `rank` random axes.
+struct RandomFeatures {
+  RandomFeatures(const RowLayout& layout, uint64_t key)
+      : projection(size_t{layout.padded_rank} * layout.padded_rank), phases(layout.rank) {
+    // Periods per radian. The features of two items have the correlation 1 / 2 at a cosine of 0.83.
+    constexpr float kFrequency = 0.32F;
+    const auto rank = static_cast<float>(layout.rank);
+    for (size_t row = 0; row < layout.rank; ++row) {
+      DrawFactors(HashCounter(key, row), layout.rank, kFrequency * std::sqrt(rank),
+                  &projection[row * layout.padded_rank]);
+    }
+    DrawFactors(HashCounter(key, layout.rank), layout.rank, std::sqrt(rank / 12), phases.data());
   }
-  return transform;
+
+  std::vector<float> projection;  // Turns a row of norm 1 into periods.
+  std::vector<float> phases;      // Uniform over one period.
+};
+
+// Returns the norm of the features, relative to that of the direction. A flat `spectrum` shows that
+// tastes compete for the dimensions. With a steep one, the weak dimensions have little to lose.
+float GetFeatureNorm(std::span<const double> spectrum, uint32_t epoch_count) {
+  const double max_norm = 0.6 + 0.2 * epoch_count;
+  constexpr double kNormPerQuartileRatio = 2;
+  const double quartile_ratio = spectrum[spectrum.size() * 3 / 4] / spectrum[spectrum.size() / 4];
+  return static_cast<float>(std::min(kNormPerQuartileRatio * quartile_ratio, max_norm));
 }
 
 }  // namespace
 
 void PerturbItems(const TrainingOptions& options, const StripeData& stripe,
-                  const schema::Schedule& schedule, Buffer& items) {
-  // The norm of the features, relative to that of the direction.
-  constexpr float kFeatureNorm = 1.2F;
-  // Periods per radian. The features of two items have the correlation 1 / 2 at a cosine of 0.83.
-  constexpr float kFrequency = 0.32F;
-  // A new item's random row only has to separate a new market from the others.
-  constexpr float kNewItemNorm = 0.3F;
+                  const DatasetSummary& summary, const schema::Schedule& schedule, Buffer& items) {
   const RowLayout layout(options.rank);
-  TransformRows(layout, kSolverRangeSide, CreateWhitening(layout, schedule), items);
+  const std::span<const double> spectrum = schedule.spectrum();
+  if (spectrum.size() != layout.rank ||
+      std::cmp_not_equal(schedule.item_transform_size(), layout.padded_rank * layout.padded_rank)) {
+    throw Error(ErrorCode::kCorruption, "the pass has no basis for rank {}", layout.rank);
+  }
+  const double trace = std::accumulate(spectrum.begin(), spectrum.end(), 0.0);
+  TransformRows(layout, kSolverRangeSide, CreateWhitening(layout, schedule, trace / layout.rank),
+                items);
   // Each night of a chain has the same seed, but other features.
-  const uint64_t key = HashCounter(options.seed, std::bit_cast<uint64_t>(schedule.spectrum(0)));
+  const uint64_t key = HashCounter(options.seed, std::bit_cast<uint64_t>(spectrum[0]));
+  const RandomFeatures features(layout, key);
   Buffer projected_items = Buffer::CopyFrom(items.AsText());
-  TransformRows(layout, kSolverRangeSide, DrawProjection(layout, key), projected_items);
-  std::vector<float> phases(layout.rank);
-  DrawFactors(HashCounter(key, layout.rank), layout.rank,
-              std::sqrt(static_cast<float>(layout.rank) / 12), phases.data());
-  const float amplitude = kFeatureNorm * std::sqrt(3 / static_cast<float>(layout.rank));
+  TransformRows(layout, kSolverRangeSide, features.projection, projected_items);
+  const float amplitude = GetFeatureNorm(spectrum, schedule.epochs_planned()) *
+                          std::sqrt(3 / static_cast<float>(layout.rank));
+  // A new item's random row only has to separate a new market from the others.
+  constexpr double kNewItemNormShare = 0.09;
+  const auto new_item_norm = static_cast<float>(
+      kNewItemNormShare * std::sqrt(trace / static_cast<double>(summary.item_count)));
 
   const IdColumn ids = IdColumn::Decode(stripe.item_ids);
   const auto counts = stripe.item_rating_counts.AsSpan<uint64_t>();
   std::vector<float> factors(layout.padded_rank);
-  std::vector<float> projected(layout.padded_rank);
+  std::vector<float> periods(layout.padded_rank);
   for (size_t item = 0; item < ids.size(); ++item) {
     if (counts[item] == 0) continue;
-    std::byte* const row = items.mutable_data() + item * layout.row_bytes;
-    UnpackFactors(layout, row, factors.data());
-    float target_norm = std::sqrt(std::sqrt(std::sqrt(static_cast<float>(counts[item]))));
-    if (const float norm = ComputeNorm(factors); norm > 0) {
-      UnpackFactors(layout, projected_items.data() + item * layout.row_bytes, projected.data(),
-                    kFrequency / norm);
+    const size_t offset = item * layout.row_bytes;
+    UnpackFactors(layout, items.data() + offset, factors.data());
+    float norm = ComputeNorm(factors);
+    if (norm > 0) {
+      UnpackFactors(layout, projected_items.data() + offset, periods.data(), 1 / norm);
       for (size_t k = 0; k < layout.rank; ++k)
-        factors[k] = factors[k] / norm + amplitude * ComputeWave(projected[k] + phases[k]);
+        factors[k] = factors[k] / norm + amplitude * ComputeWave(periods[k] + features.phases[k]);
     } else {
       DrawFactors(ids[item].ComputeHash(key), layout.rank, 1, factors.data());
-      target_norm *= kNewItemNorm;
+      norm = new_item_norm;
     }
-    const float scale = target_norm / std::max(ComputeNorm(factors), 1e-6F);
+    // The root lets rising items and small markets catch up with the hits.
+    const float scale = std::sqrt(norm) / std::max(ComputeNorm(factors), 1e-6F);
     for (float& factor : factors) factor *= scale;
-    PackFactors(layout, kSolverRangeSide, factors.data(), 1, row);
+    PackFactors(layout, kSolverRangeSide, factors.data(), 1, items.mutable_data() + offset);
   }
 }
 

@@ -3,7 +3,7 @@
 // Solving epochs are a subspace iteration. Each turns the dimensions towards the strongest tastes,
 // so a chain of nights would merge similar tastes and drop small markets. Adding random features of
 // an item's direction reverses that. Items of one taste get the same features, so unlike noise they
-// survive an epoch, and tastes that were merging get different ones. journal/design/warm-start.md
+// survive an epoch, and tastes that were merging get different ones. journal/design/warm-nights.md
 // has the measurements.
 #pragma once
 
@@ -15,8 +15,9 @@
 namespace dsgd {
 
 // Perturbs the `items` of StartFromItems. `schedule` has the eigenvectors and the spectrum of their
-// Gramian. Only the direction of a row matters, and a row of zeros gets a random one.
+// Gramian. A row of zeros gets a random direction. The result has an arbitrary scale.
 void PerturbItems(const TrainingOptions& options, const StripeData& stripe,
-                  const proto::model::Schedule& schedule, Buffer& items);
+                  const DatasetSummary& summary, const proto::model::Schedule& schedule,
+                  Buffer& items);
 
 }  // namespace dsgd

@@ -15,13 +15,16 @@ TrainingOptions ResolveOptions(TrainingOptions options, const DatasetSummary& su
                                double warm_share) {
   const DefaultOptions defaults =
       GetDefinition(options.objective).GetDefaultOptions(ExcludeRefitRows(summary));
-  const bool starts_from_items = StartsFromItems(options);
+  const bool starts_from_items = warm_share > 0 && StartsFromItems(options, summary);
   options.is_objective_explicit = true;
   options.grid_size = summary.grid_size;
   const bool has_core_start = summary.head_item_count > 0 && warm_share == 0 &&
                               options.initialization != Initialization::kRandom;
   options.initialization = has_core_start ? Initialization::kCore : Initialization::kRandom;
-  if (warm_share > 0 && starts_from_items) options.epochs = kEpochsFromItems;
+  // A cold start of small data averages several solutions, which three epochs do not match.
+  constexpr uint32_t kMinAveragingEpochs = 10;
+  if (starts_from_items && !options.epochs)
+    options.epochs = kEpochsFromItems + (defaults.epochs >= kMinAveragingEpochs ? 2 : 0);
   options.epochs = options.epochs.value_or(
       has_core_start
           ? defaults.epochs_after_core

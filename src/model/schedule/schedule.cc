@@ -6,6 +6,7 @@
 #include <array>
 #include <cmath>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "base/proto.h"
 #include "model/comparison.h"
@@ -307,9 +308,9 @@ schema::PassKind PlanNextPass(const TrainingOptions& options, const DatasetSumma
   if (finished == schema::PASS_KIND_PERTURB) {
     ScalePerturbedItems(options, summary, schedule);
   } else if (schedule.warm_start().starts_from_items() && schedule.history().empty()) {
-    if (!IsRefit(schedule) && !AcceptInitialItems(statistics, schedule))
-      return StartSchedule(options, summary, schedule);
-    if (schedule.warm_start().perturbs_items()) return schema::PASS_KIND_PERTURB;
+    return IsRefit(schedule) || AcceptInitialItems(options, statistics, schedule)
+               ? schema::PASS_KIND_PERTURB
+               : StartSchedule(options, summary, schedule);
   }
   if (!statistics.affinity_sums().empty())
     schedule.set_item_affinity(ComputeItemAffinity(statistics).mean);
@@ -317,9 +318,11 @@ schema::PassKind PlanNextPass(const TrainingOptions& options, const DatasetSumma
   const bool has_next_epoch = HasNextEpoch(options, schedule);
   // The RMSE of a training pass lags the rows at its end, so it cannot select the best epoch.
   // A ranking costs a tenth of an epoch, so the large jobs with a sampled holdout skip those of
-  // item epochs.
-  const bool skips_ranking = summary.holdout_user_fraction > 0 &&
-                             (schedule.epochs_planned() - schedule.history_size()) % 2 == 1;
+  // item epochs. Perturbed items, and the users solved from them, say nothing about the model.
+  const bool skips_ranking = (summary.holdout_user_fraction > 0 &&
+                              (schedule.epochs_planned() - schedule.history_size()) % 2 == 1) ||
+                             (schedule.warm_start().starts_from_items() &&
+                              std::cmp_less(schedule.history_size(), kEpochsFromItems));
   const bool evaluates_epoch = stops_early || (IsValidatedByRanking(options.objective) &&
                                                !IsRefit(schedule) && !skips_ranking);
   // The pass after the last epoch of a sampled holdout also commits the copies of its users.

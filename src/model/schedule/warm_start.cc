@@ -84,23 +84,18 @@ std::string DescribeOptionChange(const ModelMetadata& metadata, const TrainingOp
 
 }  // namespace
 
-bool StartsFromItems(const TrainingOptions& options) {
-  return SolvesSides(options) && options.epochs == kEpochsFromItems && !options.initialization &&
-         options.early_stopping_epochs == 0;
+bool StartsFromItems(const TrainingOptions& options, const DatasetSummary& summary) {
+  return SolvesSides(options) && options.epochs.value_or(kEpochsFromItems) == kEpochsFromItems &&
+         !options.initialization && options.early_stopping_epochs == 0 &&
+         SuitsPerturbation(options, summary);
 }
 
 // Solving epochs converge to the minimum of the loss, which can rank 10% worse than an early
 // iterate, and a chain of unperturbed warm starts is one long run. So both sides are continued only
-// if the job has too few epochs for a cold start, and cannot start from items.
+// if the job has too few epochs for a cold start.
 bool MayContinueTraining(const TrainingOptions& options) {
   constexpr uint32_t kMinColdEpochs = 5;
-  return !SolvesSides(options) ||
-         (options.epochs.value_or(kMinColdEpochs) < kMinColdEpochs && !StartsFromItems(options));
-}
-
-bool MayKeepInitialRows(const TrainingOptions& options, const DatasetSummary& summary) {
-  return StartsFromItems(options) ? options.epochs || SuitsPerturbation(options, summary)
-                                  : MayContinueTraining(options);
+  return !SolvesSides(options) || options.epochs.value_or(kMinColdEpochs) < kMinColdEpochs;
 }
 
 bool StartsFromTrainedRows(const schema::Schedule& schedule) {
@@ -144,8 +139,8 @@ void ReadWarmStart(const TrainingOptions& options, const DatasetSummary& summary
   const bool is_core_start_complete =
       SolvesSides(options) && cold.initialization == Initialization::kCore &&
       cold.epochs >= GetDefinition(options.objective).GetDefaultOptions(summary).epochs_after_core;
-  const bool starts_from_items = StartsFromItems(options);
-  if (is_core_start_complete || !MayKeepInitialRows(options, summary)) return;
+  const bool starts_from_items = StartsFromItems(options, summary);
+  if (!starts_from_items && (!MayContinueTraining(options) || is_core_start_complete)) return;
   if (const auto leak = FindValidationLeak(metadata, options, summary); !leak.empty())
     return WarnOfRotationOnly(leak, schedule);
   // For a job with few solving epochs, rows of any options are better than random ones.
@@ -160,7 +155,6 @@ void ReadWarmStart(const TrainingOptions& options, const DatasetSummary& summary
   schema::WarmStart& warm_start = *schedule.mutable_warm_start();
   warm_start.set_share(1);
   warm_start.set_starts_from_items(starts_from_items);
-  warm_start.set_perturbs_items(starts_from_items && SuitsPerturbation(options, summary));
   warm_start.set_item_affinity(metadata.item_affinity.value_or(0));
 }
 
@@ -207,7 +201,8 @@ bool DecideWarmShare(const schema::Statistics& statistics, schema::Schedule& sch
   return schedule.has_retained_share();
 }
 
-bool AcceptInitialItems(const schema::Statistics& statistics, schema::Schedule& schedule) {
+bool AcceptInitialItems(const TrainingOptions& options, const schema::Statistics& statistics,
+                        schema::Schedule& schedule) {
   constexpr double kMinRatio = 0.75;
   // A model of noise fits this input as badly as its own.
   constexpr double kMinAffinity = 0.02;
@@ -217,13 +212,18 @@ bool AcceptInitialItems(const schema::Statistics& statistics, schema::Schedule& 
   const double expected = std::max(warm_start.item_affinity(), kMinAffinity);
   if (affinity.mean + kToleratedErrors * affinity.standard_error >= kMinRatio * expected)
     return true;
+  const std::string cause = fmt::format("has items that fit this input {:.0f}% as well as its own",
+                                        100 * std::max(affinity.mean / expected, 0.0));
+  // Perturbed items are at worst random ones, so a restart gains only by its further epochs.
+  if (options.epochs) {
+    schedule.add_warnings(fmt::format("the warm-start model {}, so {} epochs may be too few", cause,
+                                      *options.epochs));
+    return true;
+  }
   warm_start.set_share(0);
   warm_start.set_starts_from_items(false);
-  warm_start.set_perturbs_items(false);
   schedule.set_retained_share(0);
-  WarnOfRotationOnly(fmt::format("has items that fit this input {:.0f}% as well as its own",
-                                 100 * std::max(affinity.mean / expected, 0.0)),
-                     schedule);
+  WarnOfRotationOnly(cause, schedule);
   return false;
 }
 

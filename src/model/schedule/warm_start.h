@@ -1,7 +1,8 @@
-// Decides how much of an initial model a job keeps. With a `share` of 1, training continues from
-// its rows for a third of the epochs. A lower share moves the rows towards random ones and trains
-// longer, and 0 trains as a cold start does. The result is then aligned with the initial model
-// (model/linalg/alignment.h). journal/design/warm-start.md has the measurements.
+// Decides how much of an initial model a job keeps. With a `share` of 1, ratings continue from its
+// rows for a third of the epochs. A lower share moves the rows towards random ones and trains
+// longer, and 0 trains as a cold start does. Plays usually keep only the items (StartsFromItems).
+// The result is then aligned with the initial model (model/linalg/alignment.h).
+// journal/design/warm-start.md and warm-nights.md have the measurements.
 #pragma once
 
 #include "model/dataset.h"
@@ -16,18 +17,15 @@ class Schedule;
 class Statistics;
 }  // namespace proto::model
 
-// They solve the users, the items and the users.
+// They solve the users, the items and the users. Small inputs have two more.
 inline constexpr uint32_t kEpochsFromItems = 3;
 
-// Returns whether a warm start with `options` keeps only the initial items, and trains
-// kEpochsFromItems after perturbing them (model/rows/perturbed_items.h). Its share is 0 or 1.
-bool StartsFromItems(const TrainingOptions& options);
+// Returns whether a warm start keeps only the initial items, and perturbs them
+// (model/rows/perturbed_items.h). Its share is 0 or 1.
+bool StartsFromItems(const TrainingOptions& options, const DatasetSummary& summary);
 
 // Returns whether a warm start with `options` needs the initial user rows.
 bool MayContinueTraining(const TrainingOptions& options);
-
-// Returns false if a warm start only aligns its model, whatever the initial one is.
-bool MayKeepInitialRows(const TrainingOptions& options, const DatasetSummary& summary);
 
 // Returns whether the epochs of `schedule` follow a warm or core start.
 bool StartsFromTrainedRows(const proto::model::Schedule& schedule);
@@ -50,9 +48,9 @@ void MeasureInitialRows(const TrainingOptions& options, const DatasetSummary& su
 // if the share is below 1: the schedule then starts again, with a pass that blends the rows.
 bool DecideWarmShare(const proto::model::Statistics& statistics, proto::model::Schedule& schedule);
 
-// For a start from items: returns whether their affinity in the merged `statistics` of the first
-// pass is near their model's own. If not, sets the share to 0, and the schedule must start again.
-bool AcceptInitialItems(const proto::model::Statistics& statistics,
+// Compares the affinity of the initial items, in the merged `statistics` of the first pass, with
+// their model's own. Returns false if the schedule must start again, with a share of 0.
+bool AcceptInitialItems(const TrainingOptions& options, const proto::model::Statistics& statistics,
                         proto::model::Schedule& schedule);
 
 }  // namespace dsgd

@@ -1,6 +1,8 @@
 // Test data with a planted signal, and models in exported form.
 #pragma once
 
+#include <array>
+#include <cmath>
 #include <map>
 #include <numeric>
 #include <random>
@@ -97,6 +99,19 @@ inline TestModel TrainModel(const TrainingOptions& options, const TestGrid& grid
                       thread_count);
   Json metadata = trainer.RunToEnd();
   return {trainer.EncodeShards(), std::move(metadata)};
+}
+
+inline double ComputeItemCosine(const TestModel& left, const TestModel& right) {
+  std::array<double, 3> sums{};
+  for (const auto& [id, row] : left.items) {
+    for (size_t k = 0; k < row.features.size(); ++k) {
+      const float other = right.items.at(id).features[k];
+      sums[0] += row.features[k] * other;
+      sums[1] += row.features[k] * row.features[k];
+      sums[2] += other * other;
+    }
+  }
+  return sums[0] / std::sqrt(sums[1] * sums[2]);
 }
 
 inline std::string ComputeDigest(const std::vector<Buffer>& shards) {

@@ -21,19 +21,6 @@ TestData ScaleValues(TestData data, float scale, float offset) {
 }
 
 // Returns the cosine between the item factors of `left` and the same rows of `right`.
-double ComputeItemCosine(const TestModel& left, const TestModel& right) {
-  std::array<double, 3> sums{};
-  for (const auto& [id, row] : left.items) {
-    for (size_t k = 0; k < row.features.size(); ++k) {
-      const float other = right.items.at(id).features[k];
-      sums[0] += row.features[k] * other;
-      sums[1] += row.features[k] * row.features[k];
-      sums[2] += other * other;
-    }
-  }
-  return sums[0] / std::sqrt(sums[1] * sums[2]);
-}
-
 TEST(TrainingTest, RatingsApproachNoiseFloorOnEveryValueScale) {
   const TestData original = GenerateData(kRatings, 500, 200, 60);
   for (const auto& [scale, offset] :

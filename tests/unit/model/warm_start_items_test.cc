@@ -6,6 +6,8 @@
 #include <random>
 #include <set>
 
+#include "model/schedule/hyperparameters.h"
+#include "model/schedule/warm_start.h"
 #include "unit/model/test_models.h"
 
 namespace dsgd {
@@ -13,8 +15,7 @@ namespace {
 
 constexpr uint32_t kTasteCount = 60;
 constexpr uint32_t kItemCount = 20 * kTasteCount;
-constexpr TrainingOptions kColdOptions{.objective = Objective::kPlays, .rank = 16};
-constexpr TrainingOptions kWarmOptions{.objective = Objective::kPlays, .rank = 16, .epochs = 3};
+constexpr TrainingOptions kOptions{.objective = Objective::kPlays, .rank = 16};
 
 // There are more tastes than dimensions, and they have unequal sizes. Each user has two.
 TestData GenerateTastes() {
@@ -39,20 +40,22 @@ TestData GenerateTastes() {
 
 class WarmStartItemsTest : public testing::Test {
  protected:
-  static TestModel TrainCold(const TestData& data, const TrainingOptions& options = kColdOptions) {
+  static TestModel TrainCold(const TestData& data, const TrainingOptions& options = kOptions) {
     return TrainModel(options, {Objective::kPlays, data, 3});
   }
 
-  TestModel TrainWarm(const TestModel& initial,
-                      const TrainingOptions& options = kWarmOptions) const {
+  TestModel TrainWarm(const TestModel& initial, const TrainingOptions& options = kOptions) const {
     return TrainModel(options, AddInitialShards(grid_, initial.shards), 1, initial.metadata);
   }
 
-  // Returns the cold model with each item's row moved to another item.
-  TestModel CreateUnrelatedModel() const {
+  // Returns a model of data in which the first `item_count` ids are shuffled.
+  TestModel CreateDamagedModel(uint32_t item_count) const {
     TestData data{data_.training, {}};
-    for (TestRating& rating : data.training)
-      rating.item = rating.item % 20 * kTasteCount + rating.item / 20;
+    const uint32_t items_per_taste = item_count / kTasteCount;
+    for (TestRating& pair : data.training) {
+      if (pair.item < item_count)
+        pair.item = pair.item % kTasteCount * items_per_taste + pair.item / kTasteCount;
+    }
     return TrainCold(data);
   }
 
@@ -72,17 +75,31 @@ class WarmStartItemsTest : public testing::Test {
 
   const TestData data_ = GenerateTastes();
   const TestGrid grid_{Objective::kPlays, data_, 3};
-  const TestModel cold_ = TrainModel(kColdOptions, grid_);
+  const TestModel cold_ = TrainModel(kOptions, grid_);
 };
 
 TEST_F(WarmStartItemsTest, AChainWithOneSeedKeepsTheQualityOfAColdStart) {
-  TestModel model = cold_;
-  for (int night = 0; night < 10; ++night) {
-    model = TrainWarm(model);
-    EXPECT_EQ(model.metadata["metrics"]["epochs_committed"], 3);
-    EXPECT_EQ(model.metadata["warm_start_share"], 1);
-    EXPECT_GT(GetNdcg(model), 0.97 * GetNdcg(cold_)) << night;
+  TrainingOptions options = kOptions;
+  for (const std::optional<uint32_t> epochs : {std::optional<uint32_t>(), std::optional(3U)}) {
+    options.epochs = epochs;
+    TestModel model = cold_;
+    for (int night = 0; night < 8; ++night) {
+      model = TrainWarm(model, options);
+      EXPECT_EQ(model.metadata["metrics"]["epochs_committed"], epochs.value_or(5));
+      EXPECT_EQ(model.metadata["warm_start_share"], 1);
+      EXPECT_GT(GetNdcg(model), 0.97 * GetNdcg(cold_)) << night;
+    }
   }
+}
+
+TEST_F(WarmStartItemsTest, LargeInputsPlanThreeEpochs) {
+  DatasetSummary summary = grid_.summary;
+  summary.training_count = 25'000'000'000;
+  Json metadata = cold_.metadata;
+  metadata["options"]["regularization"] = *ResolveOptions(kOptions, summary, 0).regularization;
+  const PassSpec first = CreateFirstPassFromJson(kOptions, summary, metadata);
+  EXPECT_EQ(DescribeProgress(kOptions, first).epochs_planned, 3);
+  EXPECT_FALSE(MayContinueTraining(kOptions));
 }
 
 TEST_F(WarmStartItemsTest, OnlyTheExportedItemsMatter) {
@@ -102,20 +119,92 @@ TEST_F(WarmStartItemsTest, OnlyTheExportedItemsMatter) {
 TEST_F(WarmStartItemsTest, ResumesFromEveryPass) {
   const TestGrid grid = AddInitialShards(grid_, cold_.shards);
   const std::string expected = ComputeDigest(TrainWarm(cold_).shards);
-  TestTrainer trainer(kWarmOptions, grid,
-                      CreateFirstPassFromJson(kWarmOptions, grid.summary, cold_.metadata));
+  TestTrainer trainer(kOptions, grid,
+                      CreateFirstPassFromJson(kOptions, grid.summary, cold_.metadata));
   while (!trainer.spec.is_final) {
     trainer.RunPass();
-    TestTrainer resumed(kWarmOptions, AddInitialShards(grid, trainer.EncodeShards()), trainer.spec);
+    TestTrainer resumed(kOptions, AddInitialShards(grid, trainer.EncodeShards()), trainer.spec);
     resumed.RunToEnd();
     EXPECT_EQ(ComputeDigest(resumed.EncodeShards()), expected);
   }
 }
 
-TEST_F(WarmStartItemsTest, UnrelatedItemsGiveAColdStart) {
-  const TestModel model = TrainWarm(CreateUnrelatedModel());
-  ExpectColdScores(model, TrainCold(data_, kWarmOptions));
-  EXPECT_THAT(GetWarnings(model), testing::HasSubstr("has items that fit this input"));
+TEST_F(WarmStartItemsTest, ItemsThatDoNotFitGiveAColdStart) {
+  TestData sample{data_.training, {}};
+  std::erase_if(sample.training,
+                [](const TestRating& pair) { return HashCounter(pair.user, pair.item) % 20 > 0; });
+  for (TestModel initial :
+       {CreateDamagedModel(kItemCount), CreateDamagedModel(kItemCount / 2), TrainCold(sample)}) {
+    initial.metadata["options"] = cold_.metadata["options"];
+    const TestModel model = TrainWarm(initial);
+    ExpectColdScores(model, cold_);
+    EXPECT_THAT(GetWarnings(model), testing::HasSubstr("has items that fit this input"));
+  }
+}
+
+TEST_F(WarmStartItemsTest, ThreeExplicitEpochsRecoverFromUnrelatedItems) {
+  TrainingOptions options = kOptions;
+  options.epochs = 3;
+  TestModel model = TrainWarm(CreateDamagedModel(kItemCount), options);
+  EXPECT_THAT(GetWarnings(model), testing::HasSubstr("3 epochs may be too few"));
+  for (int night = 0; night < 2; ++night) model = TrainWarm(model, options);
+  EXPECT_GT(GetNdcg(model), 0.97 * GetNdcg(cold_));
+}
+
+TEST_F(WarmStartItemsTest, UndetectedDamageDoesNotPersist) {
+  TestModel damaged = CreateDamagedModel(kItemCount / 2);
+  damaged.metadata["item_affinity"] = 0;
+  const TestModel first = TrainWarm(damaged);
+  ASSERT_EQ(first.metadata["warm_start_share"], 1);
+  EXPECT_GT(GetNdcg(TrainWarm(first)), 0.97 * GetNdcg(cold_));
+}
+
+TEST_F(WarmStartItemsTest, AModelOfOtherOptionsOrAnOlderReleaseGivesAColdStart) {
+  TestModel older = cold_;
+  older.metadata.erase("item_affinity");
+  TrainingOptions options = kOptions;
+  options.epochs = 2;
+  for (const auto& [initial, cause] : {std::pair{older, "has no item_affinity"},
+                                       std::pair{TrainCold(data_, options), "and 2 epochs"}}) {
+    const TestModel model = TrainWarm(initial);
+    ExpectColdScores(model, cold_);
+    EXPECT_THAT(GetWarnings(model), testing::HasSubstr(cause));
+    EXPECT_EQ(TrainWarm(model).metadata["warm_start_share"], 1);
+  }
+}
+
+TEST_F(WarmStartItemsTest, FewItemsPerDimensionAreNotPerturbed) {
+  TrainingOptions options = kOptions;
+  options.rank = 96;
+  options.epochs = 6;
+  const TestModel cold = TrainCold(data_, options);
+  options.epochs.reset();
+  const PassSpec first = CreateFirstPassFromJson(options, grid_.summary, cold.metadata);
+  EXPECT_EQ(DescribeProgress(options, first).epochs_planned,
+            cold_.metadata["metrics"]["epochs_planned"]);
+  EXPECT_THAT(DescribeProgress(options, first).warnings, testing::IsEmpty());
+  options.epochs = 3;
+  EXPECT_GT(ComputeItemCosine(cold, TrainWarm(cold, options)), 0.97);
+}
+
+TEST_F(WarmStartItemsTest, ANewMarketIsLearnedInThreeNights) {
+  // Its users play only its items, so rows of zeros would stay zeros.
+  TestData today = data_;
+  for (uint32_t user = 4000; user < 4200; ++user) {
+    for (uint32_t index = 0; index < 20; ++index) {
+      const uint32_t item = kItemCount + (user + index * index) % 41;
+      (index < 16 ? today.training : today.validation).push_back({user, item, 1});
+    }
+  }
+  const TestGrid grid(Objective::kPlays, today, 3);
+  TestModel model = cold_;
+  for (int night = 0; night < 3; ++night) {
+    model = TrainModel(kOptions, AddInitialShards(grid, model.shards), 1, model.metadata);
+    ASSERT_EQ(model.metadata["warm_start_share"], 1);
+  }
+  const TestRating& pair = today.validation.back();
+  EXPECT_GT(model.ComputeScore(pair.user, pair.item),
+            0.8 * TrainModel(kOptions, grid).ComputeScore(pair.user, pair.item));
 }
 
 }  // namespace
