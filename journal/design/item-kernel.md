@@ -65,7 +65,8 @@ The header has 6 bytes in place of 9, and an item without a play so far has 2 by
 the squared spacing in place of a sixth, which is worth half a bit. The first version had a linear hash and one offset per factor. The difference of two dithers was then nearly constant,
 the errors added up coherently, and with equal steps their variance was 25 times that under the present hashes.
 
-**Early epochs.** During the ramp of the regularization, an epoch that two later item epochs replace doubles the spacing, which saves about 16 bytes. The table doubles it in more epochs than that.
+**Early epochs (not in the product).** Doubling the spacing saves about 16 bytes (calculated). "The variant" below does so during the ramp of the regularization, in epochs that two later item epochs
+replace. It lost nothing measurable, but was not measured with the present widths of a user epoch's items.
 
 ## Quality
 
@@ -77,9 +78,9 @@ NDCG@20 over that of 0.5.0. In parentheses, the same among only the rarest items
 | Both new kernels, defaults | 1.000 (.999) | 1.000 (.994) | .999 (.999) | 1.000 (.998) | .998 (1.000) | 1.000 (1.000) |
 | The first row, compact at d = 2,048, with a plain dither | 1.001 (1.031) | 1.006 (1.140) | .999 (.998) | .999 (1.007) | 1.004 (1.005) | 1.000 (.982) |
 | Both new kernels, compact at d = 256, one seed | | | 1.001 (1.004) | | 1.002 (.987) | .999 (1.012) |
-| The final code, compact at d = 2,048 | 1.001 (1.040) | | | | .999 (1.008) | .998 (.999) |
+| The variant, compact at d = 2,048 | 1.001 (1.040) | | | | .999 (1.008) | .998 (.999) |
 | At d = 256, twice the spacing in all item epochs but the last | | | .999 (1.002) | | .992 (.974) | 1.000 (1.003) |
 | And another 1.4 times in all | | | 1.003 (1.001) | | 1.009 (.959) | .999 (1.012) |
 
 On `synthetic:users=100000,days=28` (compact, d = 256, twice the spacing in all item epochs but the last, two seeds), NDCG@10 on the last day is 1.006 of 0.5.0's, and 1.001 to 1.028 in the ten largest markets.
-On 100M generated plays with 8 epochs from random rows at d = 512, the final code has .0887 against .0889.
+On 100M generated plays with 8 epochs from random rows at d = 512, the variant has .0887 against .0889.
