@@ -99,9 +99,8 @@ With flatter popularity or sparser users it can lose several percent ([journal](
 3. Once an item has 1,024 ratings in a block at the end of a window, its other ratings there form
    mini-batches of 32,768. Threads share them in chunks of 512, whose gradients are added in order.
 4. For plays, a solved row x starts at (1 - rate) times its factors. Each play in turn, with the other row y and the diagonal
-   penalty M, adds M^-1 y v (1 - x.y) / (1 + v y.M^-1 y), where v = rate w. An item with 4,096 plays in a block forms the same
-   mini-batches and chunks. Each chunk steps a copy of the item as if it were the whole mini-batch, and the item takes their mean.
-   Users take these steps in integers, on item rows of at most 7 bits per factor ([journal](plays-kernel.md)).
+   penalty M, adds M^-1 y v (1 - x.y) / (1 + v y.M^-1 y), where v = rate w. Users take these steps in integers, on item rows of at most 7 bits per factor ([journal](plays-kernel.md)).
+   An item takes its plays of a block in one step with an exact line search, or in several if they are over 32 and over a 32nd of its n ([journal](item-kernel.md)).
 
 A row holds 16-bit fixed-point factors, padded to a multiple of 32, and 16 bytes of scale, bias and step
 state: 272 bytes at rank 128. Each row has its own range, a power of two:
@@ -110,6 +109,7 @@ state: 272 bytes at rank 128. Each row has its own range, a power of two:
 |---|---|---|
 | User, for ratings | Set before each epoch: at least 4, and at least 1.4 times the norm. Factors saturate there | In integers. A decay below 1/32 is applied as 1/32 or 0, with the same mean |
 | User, for plays | Just above the largest norm so far in the epoch, and above its norm at the end | In integers |
+| Item, while an epoch of plays solves it | At least twice its largest whitened factor | In integers, or in single precision for over 16 plays |
 | Other rows | Just above the norm, set after each step | In single precision, then rounded |
 
 Dot products of ratings are exact integer sums. Floating-point code uses fused multiply-adds and a fixed reduction
@@ -131,7 +131,7 @@ generated ratings, instead of 272. RMSE rises by 0.01% on generated ratings and 
 machine, where bytes are free, an epoch is 3 to 12% slower ([journal](compact-rows.md)).
 
 For plays, a solved item's spacing is up to 0.65 of its typical step, times the fourth root of (a typical play's n / the item's n), up to 4.
-Rows of 1B generated plays then travel in about 110 bytes. A user epoch does not round the stored items, but reads
+It travels in a [Rice code](item-kernel.md#bytes). A user epoch does not round the stored items, but reads
 [copies with 1 to 3 bits per factor](plays-kernel.md), of about 36 bytes. On the [real sets](../../docs/model.md#real-plays), NDCG
 falls by at most 0.7%. Among only the MovieLens items with under 200 plays, recall falls by 2 to 6%; `--item-precision full`
 avoids that.

@@ -1,6 +1,6 @@
 # The kernels on large stripes
 
-The kernel for the users of plays has since been [replaced](plays-kernel.md).
+The kernels for the [users](plays-kernel.md) and the [items](item-kernel.md) of plays have since been replaced.
 
 **Problem.** With 25B plays on 48 machines of 8 cores, an epoch took about 120 ns of user time per update, and the solver led
 the profile. It takes 30 ns with its rows in the cache. At d = 2,048 a stripe has 197,000 users (53 MB), a block has 6,000
