@@ -88,7 +88,8 @@ void VisitRunner::FollowPlacement(const std::shared_ptr<const Placement>& placem
 }
 
 void VisitRunner::StartEpoch(uint32_t pass, const Grid& grid) {
-  Epoch& epoch = epoch_.emplace();
+  epoch_ = std::make_unique<Epoch>();
+  Epoch& epoch = *epoch_;
   epoch.pass = pass;
   epoch.grid = grid;
   const auto on_stored = [this](uint32_t column, const ColumnState& state) {

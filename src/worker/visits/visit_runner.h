@@ -68,7 +68,7 @@ class VisitRunner {
   std::shared_ptr<const Placement> placement_;
   std::vector<uint32_t> in_sync_segments_;
   std::vector<uint32_t> active_segments_;
-  std::optional<Epoch> epoch_;
+  std::unique_ptr<Epoch> epoch_;
   std::vector<PeerBatch> inbox_;
   proto::visit::ColumnInventory cut_;  // The newest.
   bool is_inventory_sent_ = false;
