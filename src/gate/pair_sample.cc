@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/hash.h"
+#include "base/short_text.h"
 
 namespace dsgd {
 namespace {
@@ -41,8 +42,15 @@ uint32_t GetMaxSampledHash(const PairSample& sample) {
 
 void HashSampledPairs(const RatingBatch& batch, std::vector<uint64_t>& hashes) {
   hashes.resize(batch.values.size());
-  for (size_t row = 0; row < hashes.size(); ++row)
-    hashes[row] = batch.items[row].ComputeHash(batch.users[row].ComputeHash(kUserHashKey));
+  uint64_t user_hash = 0;
+  for (size_t row = 0; row < hashes.size(); ++row) {
+    const IdView user = batch.users[row];
+    // A user's rows are often consecutive.
+    if (row == 0 || user.kind != IdKind::kText ||
+        !AreEqualTexts(user.text, batch.users[row - 1].text))
+      user_hash = user.ComputeHash(kUserHashKey);
+    hashes[row] = batch.items[row].ComputeHash(user_hash);
+  }
 }
 
 void PairSampler::AddRows(const RatingBatch& batch) {

@@ -112,38 +112,24 @@ std::vector<HashedId> DecodeItemChunk(const Buffer& chunk, uint32_t index_limit)
   return items;
 }
 
-// Repeats are frequent and irregular, so no branch depends on them.
 void BlockWriter::GroupRows(std::span<const RecordedRow> rows) {
-  // A low load avoids mispredicted probes, as long as the table fits in the cache.
-  constexpr size_t kMaxSparseSlotCount = 1 << 12;
-  constexpr uint32_t kNoItem = UINT32_MAX;
-  const size_t slot_count =
-      std::bit_ceil(std::max(2 * rows.size(), std::min(8 * rows.size(), kMaxSparseSlotCount)));
-  const int shift = 64 - std::countr_zero(slot_count);
-  slots_.assign(slot_count, {kNoItem, 0});
   offsets_.assign(rows.size(), 0);
   if (row_pairs_.size() < rows.size()) {
     row_pairs_.resize(rows.size());
-    order_.resize(rows.size() + 1);
+    sorted_rows_.resize(rows.size() + 1);
   }
-  Slot* const slots = slots_.data();
   uint32_t* const offsets = offsets_.data();
-  uint32_t* const row_pairs = row_pairs_.data();
-  uint32_t pair_count = 0;
-  for (size_t row = 0; row < rows.size(); ++row) {
-    const uint32_t item = rows[row].item;
-    size_t position = item * 0x9e3779b97f4a7c15 >> shift;
-    while (std::min(slots[position].item ^ item, ~slots[position].item) != 0)
-      position = (position + 1) & (slot_count - 1);
-    const uint32_t is_new = slots[position].item >> 31;
-    const uint32_t pair = slots[position].pair | (pair_count & (0 - is_new));
-    pair_count += is_new;
-    slots[position] = {item, pair};
-    row_pairs[row] = pair;
+  uint32_t* row_pair = row_pairs_.data();
+  const uint32_t pair_count = index_.IndexRows(rows, [&](const RecordedRow& row, uint32_t pair) {
+    items_.PrefetchWord(row.item / 2);
+    *row_pair++ = pair;
     ++offsets[pair];
-  }
+  });
   std::exclusive_scan(offsets, offsets + pair_count, offsets, 0U);
-  for (uint32_t row = 0; row < rows.size(); ++row) order_[offsets[row_pairs[row]]++] = row;
+  RecordedRow* const sorted_rows = sorted_rows_.data();
+  row_pair = row_pairs_.data();
+  for (const RecordedRow& row : rows) sorted_rows[offsets[*row_pair++]++] = row;
+  sorted_rows[rows.size()].item = UINT32_MAX;
 }
 
 void BlockWriter::AddUser(const IdView& user, uint64_t hash, std::span<const RecordedRow> rows) {
@@ -154,11 +140,11 @@ void BlockWriter::AddUser(const IdView& user, uint64_t hash, std::span<const Rec
   const uint32_t item_bytes = format_.item_bytes;
   const uint32_t tag_bytes = format_.tag_bytes;
   const RowFormat::Partition* const partitions = format_.partitions.data();
-  const uint32_t* const order = order_.data();
+  const RecordedRow* const sorted_rows = sorted_rows_.data();
   uint32_t is_first = 1;
   for (size_t index = 0; index < rows.size(); ++index) {
-    const RecordedRow row = rows[order[index]];
-    const uint32_t is_last = index + 1 == rows.size() || rows[order[index + 1]].item != row.item;
+    const RecordedRow row = sorted_rows[index];
+    const uint32_t is_last = sorted_rows[index + 1].item != row.item ? 1 : 0;
     items_.Insert(row.item / 2);
     WriteInteger(output, row.item, item_bytes & (0 - std::exchange(is_first, is_last)));
     WriteInteger(output, row.partition * 2 + is_last, tag_bytes);

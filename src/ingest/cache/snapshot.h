@@ -19,6 +19,7 @@
 #include "ingest/cache/cache_plan.h"
 #include "ingest/cache/recorded_log.h"
 #include "ingest/shuffle/byte_stream.h"
+#include "ingest/shuffle/pair_index.h"
 #include "ingest/shuffle/shared_id_table.h"
 
 namespace dsgd::shuffle {
@@ -65,6 +66,7 @@ class ItemSet {
     if (!Contains(index))
       words_[index / 64].fetch_or(uint64_t{1} << index % 64, std::memory_order_relaxed);
   }
+  void PrefetchWord(uint32_t index) const { __builtin_prefetch(&words_[index / 64]); }
   bool Contains(uint32_t index) const {
     return (words_[index / 64].load(std::memory_order_relaxed) >> index % 64 & 1) != 0;
   }
@@ -98,12 +100,7 @@ class BlockWriter {
   std::vector<Buffer> Finish();
 
  private:
-  struct Slot {
-    uint32_t item;
-    uint32_t pair;
-  };
-
-  // Sets order_ to the indices of `rows`, with those of one item adjacent.
+  // Sets sorted_rows_ to `rows`, with those of one item adjacent, and a row of no item.
   void GroupRows(std::span<const RecordedRow> rows);
   void EndBlock();
 
@@ -113,10 +110,10 @@ class BlockWriter {
   HashRange users_;
   std::vector<Buffer> blocks_;
   ByteWriter pair_bytes_;
-  GuardedVector<Slot> slots_;
+  PairIndex index_;
   GuardedVector<uint32_t> row_pairs_;
-  GuardedVector<uint32_t> offsets_;  // In order_, by pair.
-  GuardedVector<uint32_t> order_;
+  GuardedVector<uint32_t> offsets_;  // In sorted_rows_, by pair.
+  GuardedVector<RecordedRow> sorted_rows_;
 };
 
 HashRange GetBlockUsers(const Buffer& block);

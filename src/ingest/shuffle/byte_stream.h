@@ -11,6 +11,7 @@
 
 #include "base/error.h"
 #include "base/id.h"
+#include "base/short_text.h"
 #include "base/validation.h"
 
 namespace dsgd::shuffle {
@@ -49,7 +50,7 @@ inline uint64_t LoadInteger(const char* input, size_t byte_count) {
 [[gnu::always_inline]] inline uint32_t WriteId(char*& output, const IdView& id) {
   if (id.kind == IdKind::kText) {
     WriteInteger(output, id.text.size(), GetIdPayloadBytes(kTextIdCode));
-    output = std::copy(id.text.begin(), id.text.end(), output);
+    output = CopyShortText(id.text, output);
     return kTextIdCode;
   }
   static constexpr std::array<uint8_t, 8> kCodeByTopByte = {0, 0, 1, 2, 3, 4, 5, 5};

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/id.h"
+#include "base/short_text.h"
 #include "ingest/shuffle/array.h"
 
 namespace dsgd::shuffle {
@@ -30,24 +31,6 @@ struct HashedId {
   uint16_t text_size;
   IdKind kind;
 };
-
-// For typical ids, three overlapping chunks are faster than a call of memcmp.
-[[gnu::always_inline]] inline bool AreEqualTexts(std::string_view left, std::string_view right) {
-  using Chunk = uint64_t __attribute__((vector_size(16)));
-  const size_t size = left.size();
-  if (size != right.size() || size < sizeof(Chunk) || size > 3 * sizeof(Chunk))
-    return left == right;
-  const auto compare_chunks = [&](size_t offset) {
-    Chunk left_chunk;
-    Chunk right_chunk;
-    std::memcpy(&left_chunk, &left[offset], sizeof(Chunk));
-    std::memcpy(&right_chunk, &right[offset], sizeof(Chunk));
-    return left_chunk ^ right_chunk;
-  };
-  const size_t last = size - sizeof(Chunk);
-  const Chunk differences = compare_chunks(0) | compare_chunks(last / 2) | compare_chunks(last);
-  return (differences[0] | differences[1]) == 0;
-}
 
 // Numbers distinct ids in order of insertion. Every `hash` is IdView::ComputeHash with one key.
 class IdTable {

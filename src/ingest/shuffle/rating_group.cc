@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "ingest/shuffle/pair_merger.h"
+#include "ingest/shuffle/plain_pairs.h"
 #include "ingest/shuffle/rating_weights.h"
 #include "model/objectives/objective.h"
 #include "model/user_groups.h"
@@ -39,6 +40,7 @@ class GroupBuilder {
         objective_(GetDefinition(objective)),
         rules_(rules),
         group_(group),
+        sums_values_(GetTraits(objective).repeated_pairs == RepeatedPairs::kSum),
         merger_(objective) {}
 
   void AddUser(uint32_t user, std::span<const LoggedRow> rows) {
@@ -59,7 +61,9 @@ class GroupBuilder {
         AddInputPair(row.item, row.value, row.value_kind == kRecentRow);
       group_.input_pair_count += rows.size();
     } else {
-      std::span<const PairSum> sums = merger_.SumRows(rows);
+      const PlainPairSummer::Result plain =
+          sums_values_ ? plain_summer_.SumRows(rows) : PlainPairSummer::Result{.other_rows = rows};
+      std::span<const PairSum> sums = merger_.SumRows(plain.other_rows);
       if (rules_.era_scales) {
         user_scale_ = rules_.has_rating_weights ? rules_.era_scales->ComputeRelativeScale(sums)
                                                 : rules_.era_scales->ComputeUserScale(sums);
@@ -71,6 +75,7 @@ class GroupBuilder {
         AddPair(sums.first(count));
         sums = sums.subspan(count);
       }
+      AddPlainPairs(plain.series, plain.pairs);
     }
     if (std::cmp_less(training_end_ - training_.data() + std::ssize(added_),
                       rules_.min_user_pairs)) {
@@ -193,6 +198,30 @@ class GroupBuilder {
       decays_.push_back(SumDecays(sums, kValidationSeries));
   }
 
+  // It gives the result of AddPair for each.
+  void AddPlainPairs(ValueKind series, std::span<const PlainPair> pairs) {
+    if (pairs.empty()) return;
+    if (training_scale_ != user_scale_) {
+      const double scale = ComputeScale(series, user_scale_);
+      for (const PlainPair& pair : pairs)
+        AddRefitPair(pair.item, {true, 0 + pair.sum * scale}, /*has_input_rows=*/true);
+    }
+    const double scale = ComputeScale(series, training_scale_);
+    ItemValue* const training = training_.data();
+    ItemValue* end = training_end_;
+    uint32_t recent_count = group_.traits.back().recent_count;
+    for (const PlainPair& pair : pairs) {
+      // A recent pair takes the place of the first older one, without a branch.
+      ItemValue* const target = end - ((end - training - recent_count) & (pair.has_old_row - 1));
+      *end++ = *target;
+      *target = {pair.item / 2, static_cast<float>(0 + pair.sum * scale)};
+      recent_count += 1 - pair.has_old_row;
+    }
+    training_end_ = end;
+    group_.traits.back().recent_count = recent_count;
+    group_.input_pair_count += pairs.size();
+  }
+
   void AddRefitPair(uint32_t logged_item, const RoleSums& sums, bool has_input_rows) {
     refit_.push_back({logged_item / 2, MergeSums(logged_item, sums)});
     if (!has_input_rows || IsHeldOut(logged_item)) added_.push_back(refit_.back());
@@ -226,7 +255,9 @@ class GroupBuilder {
   const ObjectiveDefinition& objective_;
   const GroupRules& rules_;
   RatingGroup& group_;
+  const bool sums_values_;
   PairMerger merger_;
+  PlainPairSummer plain_summer_;
   // The current user and its ratings.
   uint32_t user_ = 0;
   GuardedVector<LoggedRow> pair_rows_;

@@ -131,10 +131,11 @@ class RatingSender::SplitReader {
     batch_.rows.resize(end - first);
     HashedId* const rows = batch_.rows.data();
     const HashKeys keys = keys_;
+    const bool hashes_items = !IsRecorded(value_kind) || sender_.local_store_ != nullptr;
     for (size_t row = first; row < end; ++row) {
       const IdView item = items[row];
-      rows[row - first] =
-          HashedId::Create(item, item.ComputeHash(keys.item), std::bit_cast<uint32_t>(values[row]));
+      rows[row - first] = HashedId::Create(item, hashes_items ? item.ComputeHash(keys.item) : 0,
+                                           std::bit_cast<uint32_t>(values[row]));
     }
     batch_.runs.clear();
     for (size_t row = first; row < end;) {

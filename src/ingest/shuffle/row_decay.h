@@ -61,7 +61,7 @@ class EraScales {
 
  private:
   // Returns nothing for an undecayed series or a later era than the log's end.
-  std::optional<uint32_t> GetAge(ValueKind series) const;
+  [[gnu::always_inline]] inline std::optional<uint32_t> GetAge(ValueKind series) const;
 
   uint32_t end_era_;
   double end_scale_;
