@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
+#include <numeric>
 #include <utility>
 
 #include "base/median.h"
@@ -15,6 +16,9 @@ constexpr const char* kSpeedsKey = "catalog/speeds";
 constexpr double kSpeedScale = 100;  // Node.speed of one median CPU.
 // A measured speed within this factor of the median may be noise.
 constexpr double kSpeedTolerance = 1.25;
+// Moving every worker's cached partitions takes about this part of a large night
+// (journal/design/partition-cache.md).
+constexpr double kMaxShareRatio = 1.15;
 // A job in which a worker was busy for this long weighs as much as all earlier ones.
 constexpr double kPriorSeconds = 10;
 constexpr double kMinFactor = 0.25;
@@ -54,31 +58,55 @@ std::vector<double> ComputeNominalSpeeds(const std::vector<const NodeRecord*>& w
   return speeds;
 }
 
-}  // namespace
+using Factors = std::map<std::string, double>;
 
-WorkerSpeeds::WorkerSpeeds(const KeyValueMap& snapshot) {
-  LoadRecords(snapshot, kSpeedsKey,
-              [this](const Json& record) { record.at("factors").get_to(factors_); });
+double GetFactor(const Factors& factors, const std::string& name) {
+  const auto entry = factors.find(name);
+  return entry != factors.end() ? entry->second : 1;
 }
 
-double WorkerSpeeds::GetFactor(const std::string& name) const {
-  const auto entry = factors_.find(name);
-  return entry != factors_.end() ? entry->second : 1;
-}
-
-std::vector<uint32_t> WorkerSpeeds::RateWorkers(
-    const std::vector<const NodeRecord*>& workers) const {
+std::vector<uint32_t> ComputeSpeeds(const Factors& factors,
+                                    const std::vector<const NodeRecord*>& workers) {
   if (workers.empty()) return {};
   const bool has_slow_worker = std::ranges::any_of(workers, [&](const NodeRecord* worker) {
-    return GetFactor(worker->identity.name) <= 1 / kSpeedTolerance;
+    return GetFactor(factors, worker->identity.name) <= 1 / kSpeedTolerance;
   });
   std::vector<uint32_t> speeds;
   for (const double speed : ComputeNominalSpeeds(workers)) {
-    const double factor = has_slow_worker ? GetFactor(workers[speeds.size()]->identity.name) : 1;
+    const double factor =
+        has_slow_worker ? GetFactor(factors, workers[speeds.size()]->identity.name) : 1;
     speeds.push_back(static_cast<uint32_t>(std::lround(speed * factor)));
   }
   if (std::ranges::min(speeds) == 0) std::ranges::fill(speeds, 0);
   return speeds;
+}
+
+}  // namespace
+
+WorkerSpeeds::WorkerSpeeds(const KeyValueMap& snapshot) {
+  LoadRecords(snapshot, kSpeedsKey, [this](const Json& record) {
+    record.at("factors").get_to(factors_);
+    planned_factors_ = record.value("planned_factors", factors_);
+  });
+}
+
+std::vector<uint32_t> WorkerSpeeds::RateWorkers(
+    const std::vector<const NodeRecord*>& workers) const {
+  return ComputeSpeeds(planned_factors_, workers);
+}
+
+// Some worker's share of the speeds must have changed by over kMaxShareRatio.
+bool WorkerSpeeds::ShouldReplan(const std::vector<const NodeRecord*>& workers) const {
+  const std::vector<uint32_t> planned = ComputeSpeeds(planned_factors_, workers);
+  const std::vector<uint32_t> learned = ComputeSpeeds(factors_, workers);
+  const double planned_sum = std::reduce(planned.begin(), planned.end(), 0.0);
+  const double learned_sum = std::reduce(learned.begin(), learned.end(), 0.0);
+  for (size_t index = 0; index < workers.size(); ++index) {
+    const double left = planned[index] * learned_sum;
+    const double right = learned[index] * planned_sum;
+    if (std::max(left, right) >= kMaxShareRatio * std::min(left, right)) return true;
+  }
+  return false;
 }
 
 // A part of a worker's time does not shrink with its segments. The next job shows that as a lower
@@ -117,12 +145,22 @@ std::vector<MetaWrite> WorkerSpeeds::RecordJob(const std::map<std::string, NodeR
     const std::string& name = workers[index]->identity.name;
     const HostTotals& total = host_totals.at(workers[index]->identity.GetHostId());
     const double weight = 1 / (1 + kPriorSeconds * total.worker_count / total.busy_seconds);
-    factors[name] = std::clamp(
-        std::pow(GetFactor(name), 1 - weight) * std::pow(rates[index] / median_rate, weight),
-        kMinFactor, kMaxFactor);
+    factors[name] = std::clamp(std::pow(GetFactor(factors_, name), 1 - weight) *
+                                   std::pow(rates[index] / median_rate, weight),
+                               kMinFactor, kMaxFactor);
   }
   factors_ = std::move(factors);
-  return {{kSpeedsKey, EncodeRecord({{"factors", factors_}})}};
+  for (const auto& [name, node] : nodes) {
+    if (factors_.contains(name) && std::ranges::count(workers, &node) == 0 &&
+        node.identity.capacity.cpu_count > 0) {
+      workers.push_back(&node);
+    }
+  }
+  std::erase_if(planned_factors_,
+                [&](const auto& entry) { return !factors_.contains(entry.first); });
+  if (ShouldReplan(workers)) planned_factors_ = factors_;
+  return {
+      {kSpeedsKey, EncodeRecord({{"factors", factors_}, {"planned_factors", planned_factors_}})}};
 }
 
 }  // namespace dsgd

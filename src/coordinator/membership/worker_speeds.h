@@ -22,7 +22,8 @@ class WorkerSpeeds {
  public:
   explicit WorkerSpeeds(const KeyValueMap& snapshot);
 
-  // Returns Node.speed for each of `workers`. All are 0 if any is unknown.
+  // Returns Node.speed for each of `workers`. All are 0 if any is unknown. They follow the learned
+  // speeds only in steps, since any change moves cached partitions and shards between workers.
   std::vector<uint32_t> RateWorkers(const std::vector<const NodeRecord*>& workers) const;
 
   // Learns from one job, with one factor for all workers of a host, and forgets the workers that
@@ -31,10 +32,11 @@ class WorkerSpeeds {
                                    const TrainingTotalsByWorker& totals);
 
  private:
-  double GetFactor(const std::string& name) const;
+  bool ShouldReplan(const std::vector<const NodeRecord*>& workers) const;
 
   // By name: the speed in earlier jobs, over the speed that the worker's processors suggest.
   std::map<std::string, double> factors_;
+  std::map<std::string, double> planned_factors_;  // Those at the last step.
 };
 
 }  // namespace dsgd

@@ -94,6 +94,13 @@ TEST_F(RingOrderTest, SimilarSpeedsInEarlierJobsCountAsEqual) {
   EXPECT_THAT(DescribeRing(), ElementsAre("0:100", "1:100", "2:100"));
 }
 
+TEST_F(RingOrderTest, SmallChangesOfUnequalSpeedsKeepTheOrderAndTheSpeeds) {
+  for (int count = 0; count < 4; ++count) AddWorker(1, 10);
+  RunJob(10'000, {500, 1000, 1000, 1050});
+  RunJob(10'000, {540, 950, 1080, 1000});
+  EXPECT_THAT(DescribeRing(), ElementsAre("3:105", "1:100", "2:100", "0:50"));
+}
+
 TEST_F(RingOrderTest, AWorkerThatWasLeftOutIsTriedAgain) {
   for (int count = 0; count < 3; ++count) AddWorker(1, 10);
   RunJob(10'000, {10, 1000, 1000});
