@@ -114,7 +114,9 @@ IdColumn SharedIdTable::CopyIds(std::span<const uint32_t> indices) const {
   for (size_t position = 0; position < indices.size(); ++position) {
     if (position + 2 * kPrefetchDistance < indices.size()) {
       __builtin_prefetch(&entries_[indices[position + 2 * kPrefetchDistance]]);
-      __builtin_prefetch(GetId(indices[position + kPrefetchDistance]).text.data());
+      const std::string_view text = GetId(indices[position + kPrefetchDistance]).text;
+      __builtin_prefetch(text.data());
+      __builtin_prefetch(text.data() + text.size());
     }
     ids.Append(GetId(indices[position]));
   }

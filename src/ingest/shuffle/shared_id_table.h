@@ -1,6 +1,7 @@
 // A dictionary that all threads of a worker fill at once.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <cstring>
@@ -102,6 +103,7 @@ class SharedIdTable {
  private:
   static constexpr size_t kBytesPerId = 48;  // At a high load, without its text.
   static constexpr size_t kPrefetchDistance = 24;
+  static constexpr size_t kPrefetchedSlotCount = 3;
   static constexpr int kKindBits = 2;
   static constexpr uint32_t kKindMask = 3;
   static constexpr uint32_t kClaimedTag = 1 << kKindBits;
@@ -126,15 +128,26 @@ class SharedIdTable {
 
   // It probes from the low bits, because the ids of one table often share the high ones.
   struct Slots {
-    void PrefetchSlot(const HashedId& id) const { __builtin_prefetch(&data[id.hash & mask]); }
+    void PrefetchSlot(const HashedId& id) const {
+      __builtin_prefetch(&data[id.hash & mask]);
+      __builtin_prefetch(&data[(id.hash + kPrefetchedSlotCount - 1) & mask]);
+    }
 
+    // It searches without branches, which would be mispredicted for every displaced id.
     [[gnu::always_inline]] void PrefetchText(const HashedId& id) const {
       if (id.kind != IdKind::kText) return;
-      // A search beyond the first slot would cost more in mispredicted branches than it saves.
-      Slot& slot = data[id.hash & mask];
-      if ((slot.LoadTag() & kKindMask) != GetKindTag(IdKind::kText)) return;
-      __builtin_prefetch(GetText(slot.word).data());
-      __builtin_prefetch(GetText(slot.word).data() + id.text_size - 1);
+      static constexpr Slot kFreeSlot = {};
+      uint64_t word = 0;
+      for (size_t distance = 0; distance < kPrefetchedSlotCount; ++distance) {
+        Slot& slot = data[(id.hash + distance) & mask];
+        const std::array<const Slot*, 2> choices = {&kFreeSlot, &slot};
+        const Slot& text_slot = *choices[(slot.LoadTag() & kKindMask) == GetKindTag(IdKind::kText)];
+        word |= text_slot.word & -uint64_t{text_slot.hash == static_cast<uint32_t>(id.hash)};
+      }
+      // A prefetch of the address 0 would walk the page tables.
+      const auto address = static_cast<uintptr_t>(word == 0 ? id.word : word >> kTextSizeBits);
+      __builtin_prefetch(std::bit_cast<const char*>(address));
+      __builtin_prefetch(std::bit_cast<const char*>(address + id.text_size - 1));
     }
 
     // Sets `number` if it finds `id`, and otherwise `free_slot`.

@@ -18,6 +18,7 @@
 #include <numeric>
 #include <span>
 
+#include "base/short_text.h"
 #include "io/csv_id.h"
 #include "io/sources/file_system.h"
 #include "io/sources/row_collector.h"
@@ -49,19 +50,6 @@ bool IsAscii(std::string_view text) {
   }
   for (const char character : text) bits |= character;
   return bits < 0x80;
-}
-
-// For typical ids, three overlapping chunks are faster than a call of memcpy.
-void CopyShortText(parquet::ByteArray value, char* output) {
-  constexpr uint32_t kChunkBytes = 16;
-  if (value.len < kChunkBytes || value.len > 3 * kChunkBytes) {
-    std::copy_n(reinterpret_cast<const char*>(value.ptr), value.len, output);
-    return;
-  }
-  const uint32_t last = value.len - kChunkBytes;
-  std::memcpy(output, value.ptr, kChunkBytes);
-  std::memcpy(output + last / 2, value.ptr + last / 2, kChunkBytes);
-  std::memcpy(output + last, value.ptr + last, kChunkBytes);
 }
 
 }  // namespace
@@ -221,7 +209,7 @@ bool ParquetColumn::TryAppendTexts(std::span<const parquet::ByteArray> values) {
   uint32_t offset = std::exchange(text_size_, end);
   for (const parquet::ByteArray value : values) {
     *slot++ = {offset, value.len};
-    CopyShortText(value, text + offset);
+    CopyShortText(std::string_view(value), text + offset);
     offset += value.len;
   }
   return true;

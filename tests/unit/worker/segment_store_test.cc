@@ -224,5 +224,59 @@ TEST_F(SegmentStoreTest, RetentionAppliesToFilesThatAreNotScannedYet) {
   EXPECT_TRUE(TryLoadSegment("b"));
 }
 
+class SnapshotStoreTest : public SegmentStoreTest {
+ protected:
+  static SnapshotLabel CreateLabel(const std::string& model, const std::string& key = "key") {
+    SnapshotLabel label;
+    label.set_key(key);
+    label.set_model(model);
+    return label;
+  }
+
+  void StoreSnapshot(const std::string& id, const std::string& model) {
+    process->store.StoreSnapshot(id, 0, CreateLabel(model), {Buffer::CopyFrom(id)});
+    simulator.RunFor(100ms);
+  }
+
+  // Returns the id of the snapshot's dataset, or "" if none loads.
+  std::string LoadSnapshot(const SnapshotLabel& label) {
+    std::optional<std::string> id;
+    process->store.LoadSnapshot(label, UINT64_MAX, [&](const std::vector<Buffer>& buffers) {
+      id = buffers.empty() ? "" : buffers[0].AsText();
+    });
+    simulator.RunFor(100ms);
+    return id.value();
+  }
+};
+
+TEST_F(SnapshotStoreTest, PrefersTheNewestOfTheSameModelAndNeedsTheSameKey) {
+  StoreSnapshot("a", "music");
+  StoreSnapshot("b", "video");
+  RestartAfterPowerCut();
+  EXPECT_EQ(LoadSnapshot(CreateLabel("music")), "a");
+  EXPECT_EQ(LoadSnapshot(CreateLabel("books")), "b");
+  EXPECT_EQ(LoadSnapshot(CreateLabel("music", "other key")), "");
+}
+
+TEST_F(SnapshotStoreTest, ReplacesThePreviousOneOnlyWhenItsJobHasSucceeded) {
+  StoreSnapshot("a", "music");
+  StoreSnapshot("failed", "music");
+  process->store.RetainDatasets({"a"});
+  EXPECT_EQ(LoadSnapshot(CreateLabel("music")), "a");
+  StoreSnapshot("b", "music");
+  process->store.RetainDatasets({"a", "b"});
+  process->store.RetainDatasets({"a"});
+  EXPECT_EQ(LoadSnapshot(CreateLabel("music")), "");
+  EXPECT_EQ(disk.GetUsedBytes(), 0);
+}
+
+TEST_F(SnapshotStoreTest, OutlastsTheSegmentsOfASweep) {
+  StoreSnapshot("a", "music");
+  StoreSegment("a");
+  for (const std::string id : {"b", "c", "d", "e", "f"}) StoreSegment(id);
+  EXPECT_FALSE(TryLoadSegment("a"));
+  EXPECT_EQ(LoadSnapshot(CreateLabel("music")), "a");
+}
+
 }  // namespace
 }  // namespace dsgd
