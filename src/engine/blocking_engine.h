@@ -7,6 +7,7 @@
 
 #include "base/blocking_executor.h"
 #include "engine/segment_engine.h"
+#include "engine/wave_planner.h"
 
 namespace dsgd {
 
@@ -22,7 +23,11 @@ class BlockingEngine {
   std::vector<StripeRows> TakeRows() { return engine_.TakeRows(); }
 
  private:
+  // Returns the finished sub-epochs after the next wave, or nothing if no wave remains.
+  std::vector<uint32_t> StartWave(WavePlanner& planner, Buffer& storage);
+
   const uint32_t grid_size_;
+  const uint64_t row_bytes_;  // Of all users and items.
   const bool uses_barriers_;
   Executor& parent_executor_;
   const std::shared_ptr<BlockingExecutor> executor_;

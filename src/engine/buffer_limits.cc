@@ -47,4 +47,11 @@ WaveLimits GetWaveLimits(const DatasetSummary& summary, uint64_t epoch_bytes,
               memory_bytes / wave_bytes, kMinConcurrentWaveCount, kMaxConcurrentWaveCount))};
 }
 
+// It takes the memory of one batch of shards. All threads wait at the end of a wave, so there are
+// few.
+uint64_t GetLocalWaveBytes(uint64_t epoch_bytes, uint64_t row_bytes) {
+  constexpr uint64_t kMinWaveBytes = 16 << 20;
+  return std::max({kMinWaveBytes, row_bytes / 16, epoch_bytes / 6});
+}
+
 }  // namespace dsgd

@@ -34,6 +34,9 @@ inline constexpr uint32_t kMinConcurrentWaveCount = 2;
 WaveLimits GetWaveLimits(const DatasetSummary& summary, uint64_t epoch_bytes,
                          uint64_t memory_bytes);
 
+// Returns the size of a wave in one process, whose users and items have `row_bytes`.
+uint64_t GetLocalWaveBytes(uint64_t epoch_bytes, uint64_t row_bytes);
+
 // Returns how many shards of a checkpoint a replica holds in memory at a time.
 inline uint32_t GetCheckpointBatchSize(uint32_t stripe_count) { return (stripe_count + 15) / 16; }
 

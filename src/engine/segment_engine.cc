@@ -184,8 +184,15 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
   // No stripe can be running then, because its further work depends on the runner.
   void LendSegmentIfBegun() {
     if (is_lent_ || !LendsSegment(segment_.GetSchedule()) || !queue_.HaveAllBegun()) return;
+    is_lent_ = true;
+    if (segment_.SolvesColumns()) {
+      for (uint32_t index = 0; index < stripe_count_; ++index) {
+        queue_.SetSuppliedSubEpochCount(index, grid_.size);
+      }
+      return;
+    }
     update_.lent = segment_.LendSegment();
-    is_lent_ = has_update_ = true;
+    has_update_ = true;
   }
 
   bool IsWaveFinished(const Wave& wave) const {
@@ -297,7 +304,7 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
     batch.wave.reset();
     while (!waves_.empty() && IsWaveFinished(*waves_.front())) {
       waves_.pop_front();
-      has_update_ |= engine_options_.blocks_per_update > 0;  // The runner waits for its storage.
+      has_update_ = true;  // The runner waits for its storage.
     }
     if (IsProgressDue()) has_update_ = true;
   }
@@ -331,6 +338,7 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
           row_bytes_ * segment_.RunWave(batch.index, *batch.wave, batch.sub_epoch_bound);
       return;
     } else {
+      if (segment_.SolvesColumns()) segment_.SolveColumn(batch.index);
       if (batch.column) segment_.UnpackColumn(batch.index, *std::move(batch.column));
       segment_.FinishStripe(batch.index);
     }

@@ -63,12 +63,16 @@ using PassFactory = std::function<decltype(Pass::Create)>;
 
 struct EngineOptions {
   // Finished blocks and their parcels are an update once there are this many, or the engine is
-  // idle. With 0, only parcels, a lent segment, a report and an error are updates.
+  // idle. With 0, only parcels, a lent segment, the end of a wave, a report and an error are
+  // updates.
   uint32_t blocks_per_update = 1;
   PassFactory create_pass = Pass::Create;
   // Otherwise the ring runs such an epoch, with the same result.
   bool runs_waves = false;
   bool runs_visits = false;
+  // With runs_visits, in a grid of one segment: the engine lends nothing, and solves each column in
+  // one visit of all stripes. So only the running columns are packed.
+  bool solves_columns = false;
 
   PassSchedule GetSchedule(const PassSpec& spec) const {
     if (runs_waves && spec.solved_side == Side::kUsers) return PassSchedule::kWaves;

@@ -67,7 +67,7 @@ void SegmentState::BeginStripe(uint32_t index) {
   pass_->BeginStripe(data_->stripes[index], stripe.rows);
   if (GetSchedule() == PassSchedule::kWaves) {
     stripe.packed_column = pass_->GetUserEpoch()->PackColumn(stripe.rows.items);
-  } else if (GetSchedule() == PassSchedule::kVisits) {
+  } else if (GetSchedule() == PassSchedule::kVisits && !SolvesColumns()) {
     stripe.packed_column = pass_->GetItemEpoch()->PackColumn(stripe.rows.items);
   }
   stripe.visited_columns.assign((data_->grid.size + 63) / 64, 0);
@@ -111,6 +111,20 @@ void SegmentState::RecordBlock(uint32_t index, uint32_t column) {
   ++stripe.summary.block_count;
   stripe.visited_columns[column / 64] |= uint64_t{1} << (column % 64);
   ++stripe.finished_sub_epochs;
+}
+
+void SegmentState::SolveColumn(uint32_t index) {
+  const uint32_t grid_size = data_->grid.size;
+  std::vector<VisitedStripe> stripes;
+  for (uint32_t position = 0; position < grid_size; ++position) {
+    const uint32_t stripe = (index + position) % grid_size;
+    stripes.push_back({&data_->stripes[stripe], stripes_[stripe].rows.users.data()});
+  }
+  const ItemEpoch& epoch = *pass_->GetItemEpoch();
+  VisitResult result =
+      epoch.RunVisit(index, epoch.PackColumn(stripes_[index].rows.items), stripes, executor_);
+  UnpackColumn(index, {std::move(result.packed), grid_size, grid_size, result.rating_count});
+  stripes_[index].packed_column = {};
 }
 
 void SegmentState::UnpackColumn(uint32_t index, SolvedColumn column) {

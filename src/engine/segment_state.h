@@ -39,6 +39,9 @@ class SegmentState {
   bool HasPass() const { return spec_.has_value(); }
   PassSchedule GetSchedule() const { return engine_options_.GetSchedule(*spec_); }
   bool IsRotating() const { return GetSchedule() == PassSchedule::kRing; }
+  bool SolvesColumns() const {
+    return engine_options_.solves_columns && GetSchedule() == PassSchedule::kVisits;
+  }
   StripePhase GetPhase(uint32_t index) const { return stripes_[index].phase; }
   uint32_t GetFinishedSubEpochs(uint32_t index) const {
     return stripes_[index].finished_sub_epochs;
@@ -51,6 +54,7 @@ class SegmentState {
   // Runs the stripe's blocks of `wave` below `sub_epoch_bound`. Returns the ratings that it
   // trained.
   uint64_t RunWave(uint32_t index, const Wave& wave, uint32_t sub_epoch_bound);
+  void SolveColumn(uint32_t index);  // After every stripe has begun.
   void UnpackColumn(uint32_t index, SolvedColumn column);
   void FinishStripe(uint32_t index);
 

@@ -48,10 +48,12 @@ uint64_t GetSegmentRowBytes(const JobSize& size) {
 }
 
 // Returns the bytes of one replica's visiting columns and parcels, if `stop_count` rows visit it.
+// Outside the ring, packed columns and waves take that memory.
 uint64_t EstimateTransitBytes(const JobSize& size, uint64_t stop_count) {
   const Grid grid{size.grid_size, std::min(size.grid_size, size.worker_count)};
-  if (grid.segment_count == 1) return 0;
   const uint64_t row_bytes = GetRowBytes({.rank = size.rank});
+  // A user epoch packs a row into about an eighth of its bytes.
+  if (grid.segment_count == 1) return size.has_user_epochs ? size.item_count * row_bytes / 6 : 0;
   const uint64_t column_bytes = stop_count * row_bytes / grid.size;
   const uint64_t lead =
       std::min(grid.size, GetSubEpochWindow(grid, column_bytes) + kMinAcknowledgementStride);
@@ -277,7 +279,8 @@ uint64_t CountFittingReplicas(const JobSize& size, uint64_t limit_bytes) {
          EstimateReplicaBytes(size);
 }
 
-// Such an epoch has no parcels and no checkpoint. A packed home column has under half of its bytes.
+// Such an epoch has no parcels and no checkpoint. A packed home column has under a quarter of its
+// bytes.
 uint64_t EstimateWaveMemory(const JobSize& size) {
   const uint64_t stop_count = std::min(GetShare(size, size.rating_count), size.item_count);
   const uint64_t byte_count =
@@ -285,7 +288,7 @@ uint64_t EstimateWaveMemory(const JobSize& size) {
                                                    GetCheckpointBatchSize(GetStripeCount(size)) /
                                                    GetStripeCount(size);
   const uint64_t packed_bytes =
-      GetShare(size, size.item_count) * GetRowBytes({.rank = size.rank}) / 2;
+      GetShare(size, size.item_count) * GetRowBytes({.rank = size.rank}) / 4;
   return byte_count - std::min(byte_count, packed_bytes);
 }
 
