@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 #include <tuple>
 #include <utility>
 
@@ -18,10 +19,11 @@ using namespace std::chrono_literals;
 constexpr uint64_t kMaxBytesPerServer = 16 << 20;
 constexpr uint64_t kMaxOutstandingBytes = 96 << 20;
 
-constexpr Duration kInitialReplyTime = 100ms;
+constexpr Duration kInitialReplyTime = 1s;
 constexpr Duration kMinReplyTimeout = 20ms;
-constexpr int kReplyTimeoutFactor = 3;
-constexpr int kReplyTimeSampleCount = 8;  // Of the moving average.
+constexpr int kReplyTimeDecayCount = 8;  // Each reply lowers the longest time by this part.
+// If more servers are late, the cause is probably this worker's link, which repeats would load.
+constexpr size_t kMaxLateServerCount = 2;
 
 }  // namespace
 
@@ -57,8 +59,8 @@ void ColumnFetcher::ReceiveReply(PeerBatch reply) {
   RequireValid(std::cmp_equal(reply.attachments.size(), pending->fetch.request.columns_size()),
                "a column reply", "number of columns");
   const Duration reply_time = context_.loop.GetTime() - request.mapped().sent_at;
-  const Duration mean = mean_reply_time_.value_or(reply_time);
-  mean_reply_time_ = mean + (reply_time - mean) / kReplyTimeSampleCount;
+  const Duration previous = max_reply_time_.value_or(reply_time);
+  max_reply_time_ = std::max(reply_time, previous - previous / kReplyTimeDecayCount);
   for (const uint32_t other : pending->nodes) {
     if (other != node) unsent_cancellations_[other].push_back(id);
   }
@@ -68,7 +70,7 @@ void ColumnFetcher::ReceiveReply(PeerBatch reply) {
 }
 
 Duration ColumnFetcher::GetReplyTimeout() const {
-  return kMinReplyTimeout + kReplyTimeoutFactor * mean_reply_time_.value_or(kInitialReplyTime);
+  return kMinReplyTimeout + 2 * max_reply_time_.value_or(kInitialReplyTime);
 }
 
 // Among nearly equal servers it prefers the previous one, and then the last standby, which also
@@ -91,15 +93,26 @@ std::optional<uint32_t> ColumnFetcher::ChooseServer(const PendingFetch& pending)
   });
 }
 
+size_t ColumnFetcher::CountAwaitedServers() const {
+  std::set<uint32_t> nodes;
+  for (const PendingFetch& pending : fetches_) {
+    if (!pending.nodes.empty()) nodes.insert(pending.nodes.front());
+    if (nodes.size() > kMaxLateServerCount) break;
+  }
+  return nodes.size();
+}
+
 void ColumnFetcher::Poll() {
   PeerBatches batches;
   const TimePoint now = context_.loop.GetTime();
   std::optional<TimePoint> next_timeout;
+  const bool may_repeat = CountAwaitedServers() <= kMaxLateServerCount;
   uint64_t byte_count = 0;
   for (PendingFetch& pending : fetches_) {
     if (byte_count >= kMaxOutstandingBytes) break;
     const ColumnFetch& fetch = pending.fetch;
-    const bool is_due = pending.nodes.empty() || now >= pending.requested_at + GetReplyTimeout();
+    const bool is_due =
+        pending.nodes.empty() || (may_repeat && now >= pending.requested_at + GetReplyTimeout());
     if (const std::optional<uint32_t> node = is_due ? ChooseServer(pending) : std::nullopt) {
       *batches[*node].message.add_column_requests() = fetch.request;
       Server& server = servers_[last_server_ = *node];

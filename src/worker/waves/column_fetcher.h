@@ -25,8 +25,8 @@ struct ColumnFetch {
 };
 
 // A request goes to the replica with the least outstanding bytes, so a slow one is asked for less.
-// If its reply takes several times as long as usual, it goes to a further replica, and the first
-// reply cancels the others.
+// If its reply takes twice as long as any recent one, and few servers are awaited, it goes to a
+// further replica. The first reply cancels the others.
 class ColumnFetcher {
  public:
   explicit ColumnFetcher(const WaveContext& context) : context_(context) {}
@@ -57,6 +57,7 @@ class ColumnFetcher {
   };
 
   std::optional<uint32_t> ChooseServer(const PendingFetch& pending);
+  size_t CountAwaitedServers() const;  // It stops counting once there are too many to bypass.
   Duration GetReplyTimeout() const;
   void ScheduleTimeout(TimePoint time);
 
@@ -67,7 +68,7 @@ class ColumnFetcher {
   std::map<uint32_t, std::vector<uint64_t>> unsent_cancellations_;  // By node.
   uint64_t fetch_count_ = 0;
   uint32_t last_server_ = 0;
-  std::optional<Duration> mean_reply_time_;
+  std::optional<Duration> max_reply_time_;  // Of the recent replies.
   bool is_timeout_scheduled_ = false;
   CallbackScope scope_;
 };
