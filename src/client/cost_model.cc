@@ -21,6 +21,12 @@ constexpr double kUpdateSeconds = 65e-9;        // One rating at rank 128.
 constexpr double kRowSeconds = 0.5e-6;          // One row's Gramian term and change of basis.
 constexpr double kDiskBytesPerSecond = 1.5e9;
 constexpr double kReceivedByteSeconds = 35e-9;  // Receiving, decoding, encoding and sending it.
+// The epochs of plays, at rank 128 (journal/design/waves.md).
+constexpr double kUserPlaySeconds = 20e-9;
+constexpr double kItemPlaySeconds = 35e-9;
+constexpr double kPulledRowBytes = 37;
+constexpr double kVisitingRowBytes = 85;
+constexpr double kColumnByteSeconds = 8e-9;  // Sending and receiving it.
 constexpr double kPhaseSeconds = 0.05;  // Coordination of ingest, of an epoch or of the commit.
 constexpr double kVersionCopyCount = 3;
 // The item of popularity rank r has ratings in proportion to 1 / (r + kZipfOffset).
@@ -57,10 +63,51 @@ double EstimateSentRowBytes(const JobShape& job) {
   const ObjectiveTraits& traits = GetTraits(job.objective);
   // After a core start, gradient steps round the items more coarsely.
   constexpr double kCoreSavedBits = 1;
-  const bool is_coarse =
-      job.size.has_core && !job.size.is_warm_start && !traits.kernel.has_all_pairs_penalty;
+  const bool is_coarse = job.size.has_core && !job.size.is_warm_start;
   const double factor_bits = traits.packed_bits_per_factor - (is_coarse ? kCoreSavedBits : 0);
   return layout.padded_rank * factor_bits / 8 + traits.packed_state_bytes;
+}
+
+// The mean epoch of one worker.
+struct EpochCost {
+  double received_bytes = 0;
+  double seconds = 0;
+};
+
+// Transfer overlaps training.
+EpochCost OverlapTransfer(const JobShape& job, double received_bytes, double cpu_seconds) {
+  return {received_bytes, std::max(cpu_seconds / job.threads_per_worker,
+                                   received_bytes / job.link_bytes_per_second)};
+}
+
+// Every replica solves its users, from the rows that its worker does not hold. One replica trains
+// each block of an item epoch: a column stops once per run of replicas, and then at its homes.
+EpochCost EstimateSolvingEpoch(const JobShape& job, double rating_count, double row_seconds) {
+  const JobSize& size = job.size;
+  const double rank_factor = size.rank / 128.0;
+  const double replica_count = size.replicas_per_worker;
+  const double home_share = replica_count / size.worker_count;
+  const double user_bytes =
+      EstimateReceivedRows(size) * (1 - home_share) * kPulledRowBytes * rank_factor;
+  const double item_bytes = size.worker_count == 1 ? 0
+                                                   : static_cast<double>(size.item_count) *
+                                                         (1 / replica_count + home_share) *
+                                                         kVisitingRowBytes * rank_factor;
+  const auto estimate = [&](double byte_count, double play_seconds) {
+    return OverlapTransfer(job, byte_count,
+                           rating_count * play_seconds * rank_factor + row_seconds * replica_count +
+                               byte_count * kColumnByteSeconds);
+  };
+  const EpochCost users = estimate(user_bytes, kUserPlaySeconds * replica_count);
+  const EpochCost items = estimate(item_bytes, kItemPlaySeconds);
+  return {(users.received_bytes + items.received_bytes) / 2, (users.seconds + items.seconds) / 2};
+}
+
+EpochCost EstimateRingEpoch(const JobShape& job, double update_seconds) {
+  const double received_bytes = EstimateReceivedRows(job.size) * EstimateSentRowBytes(job);
+  return OverlapTransfer(
+      job, received_bytes,
+      update_seconds * job.size.replicas_per_worker + received_bytes * kReceivedByteSeconds);
 }
 
 // Returns the CPU time of a core start on the worker that trains the core. `update_seconds` is that
@@ -91,24 +138,25 @@ CostEstimate EstimateCost(const JobShape& job) {
   const double row_count = static_cast<double>(size.user_count + size.item_count) * share;
   const double replica_count = size.replicas_per_worker;
 
+  const bool solves_sides = GetTraits(job.objective).kernel.has_all_pairs_penalty;
+  const double row_seconds = row_count * kRowSeconds * rank_factor * rank_factor;
   const double update_seconds =
-      (rating_count * kUpdateSeconds + row_count * kRowSeconds * rank_factor) * rank_factor;
-  const double received_bytes = EstimateReceivedRows(size) * EstimateSentRowBytes(job);
-  const double cpu_seconds = update_seconds * replica_count + received_bytes * kReceivedByteSeconds;
-  // Transfer overlaps training.
-  const double epoch_seconds =
-      std::max(cpu_seconds / job.threads_per_worker, received_bytes / job.link_bytes_per_second);
+      rating_count * rank_factor *
+          (solves_sides ? (kUserPlaySeconds + kItemPlaySeconds) / 2 : kUpdateSeconds) +
+      row_seconds;
+  const EpochCost epoch = solves_sides ? EstimateSolvingEpoch(job, rating_count, row_seconds)
+                                       : EstimateRingEpoch(job, update_seconds);
   const int hop_count = (size.worker_count > 1) + (size.worker_count > kMaxWorkersForOneHop);
   const double shuffled_bytes = rating_count * (hop_count * kShuffledBytesPerRating +
                                                 (replica_count - 1) * kSegmentBytesPerRating);
   // Each replica writes its own copy; only the missing ones cross the network.
   const double shard_bytes = row_count * row_bytes;
   const double copied_bytes = shard_bytes * (kVersionCopyCount - replica_count);
-  return {.training_bytes_sent = received_bytes * size.worker_count * job.epochs,
+  return {.training_bytes_sent = epoch.received_bytes * size.worker_count * job.epochs,
           .ingest_seconds = kPhaseSeconds +
                             rating_count / kIngestedRatingsPerSecond / job.threads_per_worker +
                             shuffled_bytes / job.link_bytes_per_second,
-          .train_seconds = (kPhaseSeconds + epoch_seconds) * job.epochs +
+          .train_seconds = (kPhaseSeconds + epoch.seconds) * job.epochs +
                            EstimateCoreSeconds(size, update_seconds) / job.threads_per_worker,
           .commit_seconds = kPhaseSeconds + shard_bytes * kVersionCopyCount / kDiskBytesPerSecond +
                             copied_bytes / job.link_bytes_per_second};
