@@ -134,9 +134,11 @@ void ColumnFetcher::Poll() {
 }
 
 void ColumnFetcher::ScheduleTimeout(TimePoint time) {
-  if (std::exchange(is_timeout_scheduled_, true)) return;
+  if (scheduled_timeout_ && *scheduled_timeout_ <= time) return;
+  scheduled_timeout_ = time;
+  scope_.CancelAll();
   context_.loop.PostAfter(time - context_.loop.GetTime(), scope_.Bind([this] {
-    is_timeout_scheduled_ = false;
+    scheduled_timeout_.reset();
     context_.request_poll();
   }));
 }

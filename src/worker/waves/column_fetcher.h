@@ -69,7 +69,7 @@ class ColumnFetcher {
   uint64_t fetch_count_ = 0;
   uint32_t last_server_ = 0;
   std::optional<Duration> max_reply_time_;  // Of the recent replies.
-  bool is_timeout_scheduled_ = false;
+  std::optional<TimePoint> scheduled_timeout_;
   CallbackScope scope_;
 };
 
