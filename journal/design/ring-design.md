@@ -1,6 +1,7 @@
 # Design of the ring
 
-How a job moves rows and replicates its state. [Architecture](../../docs/architecture.md) defines the terms.
+How a job moves rows and replicates its state. [Architecture](../../docs/architecture.md) defines the terms. The ring runs the passes of
+ratings. The epochs of plays share its placement, generations and joins, but move rows in [waves](waves.md) and visits.
 
 ## A job
 
