@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <string_view>
 
@@ -14,7 +15,7 @@
 namespace dsgd {
 namespace {
 
-constexpr uint32_t kFormatVersion = 8;
+constexpr uint32_t kFormatVersion = 9;
 
 // Calls visit(buffer) for each buffer of `data`, in the order of the encoding.
 template <typename Data, typename Visitor>
@@ -26,13 +27,26 @@ void VisitBuffers(Data& data, const Visitor& visit) {
     visit(routes->arrival_counts);
   }
   for (auto& stripe : data.stripes) {
-    for (auto* buffer :
-         {&stripe.user_ids, &stripe.user_rating_counts, &stripe.item_ids,
-          &stripe.item_rating_counts, &stripe.training.offsets, &stripe.training.entries,
-          &stripe.training.value_coding, &stripe.validation.offsets, &stripe.validation.entries,
-          &stripe.validation.value_coding, &stripe.sampled_users, &stripe.sampled_pairs,
-          &stripe.initial_shard, &stripe.previous_shard, &stripe.previous_pairs,
-          &stripe.alignment_shard, &stripe.ranked_users, &stripe.new_items, &stripe.user_groups}) {
+    for (auto* buffer : {&stripe.user_ids,
+                         &stripe.user_rating_counts,
+                         &stripe.item_ids,
+                         &stripe.item_rating_counts,
+                         &stripe.training.offsets,
+                         &stripe.training.entries,
+                         &stripe.training.value_coding,
+                         &stripe.validation.offsets,
+                         &stripe.validation.entries,
+                         &stripe.validation.value_coding,
+                         &stripe.sampled_users,
+                         &stripe.sampled_pairs,
+                         &stripe.initial_shard,
+                         &stripe.previous_user_shard,
+                         &stripe.previous_item_shard,
+                         &stripe.previous_pairs,
+                         &stripe.alignment_shard,
+                         &stripe.ranked_users,
+                         &stripe.new_items,
+                         &stripe.user_groups}) {
       visit(*buffer);
     }
   }
@@ -167,12 +181,23 @@ std::vector<Buffer> SegmentData::Encode() const {
   header.set_next_hop_mask(next_hop_mask);
   header.set_summary_json(Json(summary).dump());
   for (const StripeData& stripe : stripes) header.add_training_counts(stripe.training_count);
-  std::vector<Buffer> buffers = {Buffer::CopyFrom(header.SerializeAsString())};
-  VisitBuffers(*this, [&](const Buffer& buffer) { buffers.push_back(buffer); });
+  std::vector<Buffer> buffers(1);
+  std::map<std::pair<const std::byte*, size_t>, uint32_t> indices;
+  VisitBuffers(*this, [&](const Buffer& buffer) {
+    const auto index = static_cast<uint32_t>(buffers.size());
+    buffers.push_back(buffer);
+    if (buffer.empty()) return;
+    const auto [source, is_new] = indices.try_emplace({buffer.data(), buffer.size()}, index);
+    if (is_new) return;
+    header.add_alias_indices(index);
+    header.add_source_indices(source->second);
+    buffers.back() = {};
+  });
+  buffers[0] = Buffer::CopyFrom(header.SerializeAsString());
   return buffers;
 }
 
-SegmentData SegmentData::Decode(const std::vector<Buffer>& buffers) {
+SegmentData SegmentData::Decode(std::vector<Buffer> buffers) {
   RequireValid(!buffers.empty(), kSegmentSubject, "number of buffers");
   const auto header = ParseProto<proto::engine::SegmentHeader>(buffers[0].AsText());
   RequireValid(header.format_version() == kFormatVersion, kSegmentSubject, "format version");
@@ -201,6 +226,14 @@ SegmentData SegmentData::Decode(const std::vector<Buffer>& buffers) {
       kSegmentSubject, "number of stripes");
   for (const uint64_t training_count : header.training_counts()) {
     data.stripes.push_back({.index = stripe++, .training_count = training_count});
+  }
+  RequireValid(header.alias_indices_size() == header.source_indices_size(), kSegmentSubject,
+               "number of aliases");
+  for (int index = 0; index < header.alias_indices_size(); ++index) {
+    const uint32_t alias = header.alias_indices(index);
+    RequireValid(header.source_indices(index) < alias && alias < buffers.size(), kSegmentSubject,
+                 "alias");
+    buffers[alias] = buffers[header.source_indices(index)];
   }
   size_t next_index = 1;
   VisitBuffers(data, [&](Buffer& buffer) {

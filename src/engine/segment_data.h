@@ -50,7 +50,7 @@ struct SegmentData {
   // The first buffer describes the others, which are shared and not copied. Decode throws
   // kCorruption; it validates the layout and does not read the ratings.
   std::vector<Buffer> Encode() const;
-  static SegmentData Decode(const std::vector<Buffer>& buffers);
+  static SegmentData Decode(std::vector<Buffer> buffers);
 
   // Sets the hop masks and the arrival counts, so that no event loop has to read the routes.
   void SummarizeRoutes();

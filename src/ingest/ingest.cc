@@ -417,12 +417,12 @@ class Ingest::State : public std::enable_shared_from_this<State> {
     // The estimate includes one shard.
     const uint64_t max_extra_count =
         pipeline_->GetSpareByteCount() / 2 / (spec_.fetched_versions.task_bytes + 1);
-    for (; next_shard_ < spec_.GetFetchedShardCount() && CanStartTask(round_tasks_) &&
-           round_tasks_.running_count <= max_extra_count;
-         next_shard_ += spec_.worker_count) {
-      FetchShard(next_shard_);
+    if (!own_shards_) own_shards_ = pipeline_->ListOwnShards();
+    while (started_shard_count_ < own_shards_->size() && CanStartTask(round_tasks_) &&
+           round_tasks_.running_count <= max_extra_count) {
+      FetchShard((*own_shards_)[started_shard_count_++]);
     }
-    return next_shard_ >= spec_.GetFetchedShardCount() && round_tasks_.running_count == 0;
+    return started_shard_count_ == own_shards_->size() && round_tasks_.running_count == 0;
   }
 
   void FetchShard(uint32_t shard) {
@@ -522,7 +522,8 @@ class Ingest::State : public std::enable_shared_from_this<State> {
   TimePoint round_start_ = loop_.GetTime();
   TimePoint tasks_end_;
   Phase phase_ = Phase::kReading;
-  uint32_t next_shard_ = spec_.worker_index;
+  std::optional<std::vector<uint32_t>> own_shards_;
+  size_t started_shard_count_ = 0;
 
   std::optional<Error> error_;
   bool is_advance_scheduled_ = false;

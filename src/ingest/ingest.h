@@ -40,6 +40,10 @@ struct IngestSpec {
            alignment_shard_count;
   }
 
+  // Whether the version of the comparison is also that of the warm start.
+  bool ComparesWithInitialShards() const {
+    return initial_shard_count > 0 && previous_shards.count > 0 && previous_shards.first_index == 0;
+  }
   // A job that lacks only the room for the replicas that failures add runs without those.
   uint32_t GetRequiredReplicaCount() const { return std::min(replicas_per_worker, replica_count); }
 

@@ -230,8 +230,8 @@ class ComparisonPass final : public Pass {
 
   void FinishStripe(const StripeData& stripe, StripeRows& rows,
                     std::string& statistics) const override {
-    Shard previous = Shard::Decode(stripe.previous_shard);
-    if (state_.is_warm_start_model()) previous.items = Shard::Decode(stripe.alignment_shard).items;
+    Shard previous = Shard::Decode(stripe.previous_item_shard);
+    previous.users = Shard::Decode(stripe.previous_user_shard).users;
     if (previous.header.rank != state_.previous_rank()) {
       throw Error(ErrorCode::kCorruption, "a shard of the previous model has rank {}, expected {}",
                   previous.header.rank, state_.previous_rank());
@@ -348,9 +348,8 @@ std::unique_ptr<Pass> CreateComparisonPass(const TrainingOptions& options,
 }
 
 PassSpec StartComparison(PassSpec gated_pass, const ModelMetadata& previous,
-                         const DatasetSummary& summary, bool is_warm_start_model) {
+                         const DatasetSummary& summary) {
   schema::Comparison state;
-  state.set_is_warm_start_model(is_warm_start_model);
   state.set_previous_rank(previous.options.rank);
   state.set_previous_global_bias(previous.global_bias);
   state.set_uses_compared_pairs(summary.holdout_user_fraction > 0 &&

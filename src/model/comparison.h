@@ -38,9 +38,8 @@ struct ModelComparison {
 };
 
 // Returns the pass that replaces `gated_pass`: the final pass, or the first of a refit.
-// `is_warm_start_model` says whether `previous` is also the job's warm start.
 PassSpec StartComparison(PassSpec gated_pass, const ModelMetadata& previous,
-                         const DatasetSummary& summary, bool is_warm_start_model);
+                         const DatasetSummary& summary);
 
 inline bool IsComparisonPass(const PassSpec& spec) {
   return !spec.is_final && !spec.is_refit && !spec.comparison.empty();

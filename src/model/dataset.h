@@ -144,10 +144,10 @@ struct StripeData {
   // The rows of a warm start or checkpoint, as a shard (model/shard.h) whose ids are a subsequence
   // of this stripe's user ids and item ids. Empty if training starts from random rows.
   Buffer initial_shard;
-  // The rows of the model that the job is compared with, as a shard whose ids are a subsequence of
-  // the sampled users' ids, by slot, and of the item ids. Empty if there is none. If it is also the
-  // warm start, the comparison reads its items from alignment_shard, and they may be absent here.
-  Buffer previous_shard;
+  // The rows of the model that the job is compared with, as shards whose ids are a subsequence of
+  // the sampled users' ids, by slot, and of the item ids. Empty if there is none.
+  Buffer previous_user_shard;
+  Buffer previous_item_shard;
   Buffer head_stops;  // HeadStop[], by (column, item). The stripes of a segment share it.
   Buffer core;        // An encoded CoreDataset, in the last stripe of the grid only.
   // Only for a refit: the pairs that it adds to `training` or whose values it replaces, and the
@@ -157,7 +157,7 @@ struct StripeData {
   Buffer refit_item_rating_counts;
   // With SegmentData::keeps_known_items: the known pairs that `training` lacks, with the value 0.
   BlockTable untrained;
-  // Only with previous_shard: like sampled_pairs, for the pairs that its model trained on.
+  // Only with a previous model: like sampled_pairs, for the pairs that its model trained on.
   Buffer previous_pairs;
   // The items of a warm start's initial_shard. They stay until the end, also after a checkpoint.
   Buffer alignment_shard;

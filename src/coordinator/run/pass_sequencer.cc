@@ -134,8 +134,7 @@ PassSpec PlanNextPass(const JobRunSpec& spec, const DatasetSummary& summary,
   next.comparison = finished.spec.comparison;
   if (!IsGatedPass(next) || finished.spec.is_refit || !spec.gate.NeedsComparison()) return next;
   const ModelMetadata& previous = spec.gate.previous->metadata;
-  return StartComparison(std::move(next), previous, summary,
-                         spec.warm_start_shards == spec.gate.previous->shards);
+  return StartComparison(std::move(next), previous, summary);
 }
 
 RunState CommitPass(RunState state, const TrainingOptions& options, const PassSpec& finished,

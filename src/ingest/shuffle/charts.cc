@@ -118,15 +118,18 @@ void MergeCharts(const Charts& charts, Charts& sum) {
     MergeChart(charts[group], group < sum.size() ? sum[group] : *sum.Add());
 }
 
-ChartIndex::ChartIndex(const Charts& charts) {
+ChartIndex::ChartIndex(const Charts& charts,
+                       const std::function<std::optional<uint32_t>(const IdView&)>& find_stop) {
   for (int group = 0; group < charts.size(); ++group) {
-    for (uint32_t position = 0; const std::string& id : charts[group].ids())
-      positions_[{static_cast<GroupIndex>(group), IdView::FromText(id)}] = position++;
+    for (int position = 0; position < charts[group].ids_size(); ++position) {
+      if (const auto stop = find_stop(IdView::FromText(charts[group].ids(position))))
+        positions_[{static_cast<GroupIndex>(group), *stop}] = position;
+    }
   }
 }
 
-std::optional<uint32_t> ChartIndex::FindPosition(GroupIndex group, IdView item) const {
-  const auto entry = positions_.find({group, item});
+std::optional<uint32_t> ChartIndex::FindPosition(GroupIndex group, uint32_t stop) const {
+  const auto entry = positions_.find(std::pair(group, stop));
   return entry == positions_.end() ? std::nullopt : std::optional(entry->second);
 }
 

@@ -7,6 +7,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 #include <utility>
@@ -38,18 +39,15 @@ void MergeCharts(const Charts& charts, Charts& sum);
 
 class ChartIndex {
  public:
-  // It borrows the ids of `charts`.
-  explicit ChartIndex(const Charts& charts);
+  ChartIndex() = default;
+  // `find_stop` returns an item's index in the segment's routes, if the segment has rated it.
+  ChartIndex(const Charts& charts,
+             const std::function<std::optional<uint32_t>(const IdView&)>& find_stop);
 
-  std::optional<uint32_t> FindPosition(GroupIndex group, IdView item) const;
+  std::optional<uint32_t> FindPosition(GroupIndex group, uint32_t stop) const;
 
  private:
-  using Key = std::pair<GroupIndex, IdView>;
-  struct KeyHash {
-    size_t operator()(const Key& key) const { return key.second.ComputeHash(MixBits(key.first)); }
-  };
-
-  absl::flat_hash_map<Key, uint32_t, KeyHash> positions_;
+  absl::flat_hash_map<std::pair<GroupIndex, uint32_t>, uint32_t> positions_;
 };
 
 // The positions of one user's pairs in the chart.

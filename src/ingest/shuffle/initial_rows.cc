@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -128,17 +129,22 @@ void SendShardRows(const Shard& shard, ShardRole role, const RowDestinations& de
 
 Shard CollectShardRows(const Pieces& pieces, ShardRole role, ShardHeader header,
                        const StripeData& stripe, uint64_t seed) {
-  std::array<RowMatcher, 2> sides = {
-      RowMatcher(ListNeededUsers(stripe, role), GetHashKey(seed, Side::kUsers)),
-      RowMatcher(IdColumn::Decode(stripe.item_ids), GetHashKey(seed, Side::kItems))};
+  // Indexing the ids takes longer than matching their rows, so a side without rows is skipped.
+  std::array<std::optional<RowMatcher>, 2> sides;
   VisitShardRows(pieces, role, [&](Side side, const IdView& id, std::string_view row) {
     RequireValid(row.size() == header.row_bytes, kIngestSubject, "row size of an initial shard");
-    sides[static_cast<size_t>(side)].AddRow(id, row);
+    std::optional<RowMatcher>& matcher = sides[static_cast<size_t>(side)];
+    if (!matcher) {
+      matcher.emplace(
+          side == Side::kUsers ? ListNeededUsers(stripe, role) : IdColumn::Decode(stripe.item_ids),
+          GetHashKey(seed, side));
+    }
+    matcher->AddRow(id, row);
   });
   header.stripe = stripe.index;
   return {.header = header,
-          .users = sides[0].BuildTable(header.row_bytes),
-          .items = sides[1].BuildTable(header.row_bytes)};
+          .users = sides[0] ? sides[0]->BuildTable(header.row_bytes) : ShardTable(),
+          .items = sides[1] ? sides[1]->BuildTable(header.row_bytes) : ShardTable()};
 }
 
 uint64_t SendPreviousPairs(const Buffer& blob, std::span<const uint64_t> sampled_hashes,
@@ -167,7 +173,7 @@ Buffer CollectPreviousPairs(const Pieces& pieces, const StripeData& stripe, uint
         if (const auto item = items.Find(id, id.ComputeHash(hash_key)))
           pairs.push_back({slot / 2, *item, 0, slot % 2 != 0});
       });
-  std::ranges::sort(pairs, {}, &SampledPair::GetKey);
+  std::ranges::sort(pairs, {}, [](const SampledPair& pair) { return pair.GetKey(); });
   pairs.shrink_to_fit();
   return Buffer::FromVector(std::move(pairs));
 }

@@ -12,8 +12,8 @@
 
 namespace dsgd::shuffle {
 
-// The field of StripeData that the rows are for: initial_shard, previous_shard, alignment_shard or
-// previous_pairs. kValidated is for the users of previous_shard, from a ComparisonBlob.
+// The field of StripeData that the rows are for: initial_shard, the previous shards,
+// alignment_shard or previous_pairs. kValidated is for previous_user_shard, from a ComparisonBlob.
 enum class ShardRole : uint8_t { kInitial, kPrevious, kAlignment, kPreviousPair, kValidated };
 
 struct RowDestinations {

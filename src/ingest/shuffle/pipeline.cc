@@ -9,6 +9,7 @@
 #include "base/json.h"
 #include "base/proto.h"
 #include "ingest/memory_guard.h"
+#include "ingest/shuffle/shard_assignment.h"
 #include "model/objectives/objective.h"
 
 namespace dsgd::shuffle {
@@ -184,6 +185,10 @@ void Pipeline::GroupReceivedRatings(RoundInput& input, const Outbox& outbox) {
   received.cache = &cache_;
   received.snapshot_bundles = std::move(inbox_->snapshot_bundles);
   Run<GroupRatings>(input, outbox);
+}
+
+std::vector<uint32_t> Pipeline::ListOwnShards() const {
+  return shuffle::ListOwnShards(context_.spec, std::get<SampledSegment>(result_).facts.layout.grid);
 }
 
 void Pipeline::SendInitialShard(uint32_t index, const Buffer& encoded, const Outbox& outbox) {

@@ -101,10 +101,6 @@ class RoundContext {
   bool HasEvaluationRoutes(const InputFacts& facts) const {
     return !IsRanked() && facts.held_out_count > 0;
   }
-  // Whether this worker has stripes or sends the rows of a shard.
-  bool NeedsPartitions(const InputFacts& facts) const {
-    return facts.layout.stripe_count > 0 || spec.worker_index < spec.GetFetchedShardCount();
-  }
 
   const IngestSpec spec;
   Executor& executor;

@@ -160,10 +160,7 @@ struct Partitions {
 struct BuiltSegment {
   InputFacts facts;
   Partitions partitions;
-  // Both are empty unless the job samples users. The second has each rated stop's index in the
-  // first.
-  std::unique_ptr<SharedIdTable> item_table;
-  Array<uint32_t> stop_items;
+  ChartIndex charts;
   SegmentData segment;
 };
 

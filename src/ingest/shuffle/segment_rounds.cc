@@ -25,15 +25,33 @@ void SendCoreParts(const SegmentData& segment, RoundContext& context, const Outb
   });
 }
 
-// Calls visit(stop, item) in parallel, with the dictionary index of each rated stop.
-void VisitRatedStops(const SegmentItems& items, const SegmentRoutes& routes, RoundContext& context,
-                     const auto& visit) {
+// Returns SegmentData::item_hashes.
+Buffer HashRatedStops(const SharedIdTable& item_table, const SegmentItems& items,
+                      const SegmentRoutes& routes, RoundContext& context) {
+  auto hashes = Array<uint64_t>::CreateZeroed(routes.routes.offsets.AsSpan<uint64_t>().back());
   context.RunParallel(routes.stops.size(), [&](size_t bucket) {
-    for (auto item = items.GetBucket(bucket).begin(); const uint32_t stop : routes.stops[bucket]) {
-      if (stop != kNoStop) visit(stop, *item);
-      ++item;
+    const IdColumn ids = item_table.CopyIds(items.GetBucket(bucket));
+    for (size_t index = 0; index < ids.size(); ++index) {
+      if (const uint32_t stop = routes.stops[bucket][index]; stop != kNoStop)
+        hashes[stop] = ComputeItemHash(ids[index], context.spec.options.seed);
     }
   });
+  return hashes.GetBuffer();
+}
+
+// Returns the stop of an item that the segment has rated.
+std::optional<uint32_t> FindRatedStop(const IdView& id, const SharedIdTable& item_table,
+                                      const SegmentItems& items, const SegmentRoutes& routes,
+                                      uint64_t hash_key) {
+  const uint64_t hash = id.ComputeHash(hash_key);
+  const size_t bucket = ReduceToRange(hash, routes.stops.size());
+  const std::span<const uint32_t> indices = items.GetBucket(bucket);
+  const auto entry = std::ranges::lower_bound(indices, std::pair(hash, id), {}, [&](uint32_t item) {
+    return std::pair(item_table.GetId(item).ComputeHash(hash_key), item_table.GetId(item));
+  });
+  if (entry == indices.end() || item_table.GetId(*entry) != id) return std::nullopt;
+  const uint32_t stop = routes.stops[bucket][entry - indices.begin()];
+  return stop != kNoStop ? std::optional(stop) : std::nullopt;
 }
 
 // Returns StripeContext::is_new_item.
@@ -86,14 +104,13 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
       .is_new_item = FlagNewItems(*previous.items, routes),
       .objective = context.spec.options.objective,
       .keeps_known_items = context.spec.keeps_known_items};
-  const uint64_t stop_count = routes.routes.offsets.AsSpan<uint64_t>().back();
-  std::vector<uint64_t> item_hashes(context.spec.keeps_known_items ? stop_count : 0);
-  if (!item_hashes.empty()) {
-    VisitRatedStops(*previous.items, routes, context, [&](uint32_t stop, uint32_t item) {
-      item_hashes[stop] =
-          ComputeItemHash(previous.users.item_table->GetId(item), context.spec.options.seed);
-    });
-  }
+  const SharedIdTable& item_table = *previous.users.item_table;
+  const Buffer item_hashes = context.spec.keeps_known_items
+                                 ? HashRatedStops(item_table, *previous.items, routes, context)
+                                 : Buffer();
+  result.charts = ChartIndex(facts.charts, [&](const IdView& id) {
+    return FindRatedStop(id, item_table, *previous.items, routes, context.GetKey(Side::kItems));
+  });
   IndexUserGroups(previous.users, facts.summary, context);
   if (facts.holdout) {
     context.RunParallel(facts.layout.stripe_count, [&](size_t index) {
@@ -104,12 +121,6 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
   Buffer trained_pairs = context.spec.keeps_trained_pairs
                              ? SampleTrainedPairs(previous.users, facts.summary, context)
                              : Buffer();
-  if (context.HasUserSample() && facts.held_out_count > 0) {
-    result.item_table = std::move(previous.users.item_table);
-    result.stop_items = Array<uint32_t>(stop_count);
-    VisitRatedStops(*previous.items, routes, context,
-                    [&](uint32_t stop, uint32_t item) { result.stop_items[stop] = item; });
-  }
   routes.stops = {};
   previous.items.reset();
   previous.users.item_table.reset();
@@ -118,7 +129,7 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
                     .routes = routes.routes,
                     .evaluation_routes = routes.evaluation_routes,
                     .keeps_known_items = context.spec.keeps_known_items,
-                    .item_hashes = Buffer::FromVector(std::move(item_hashes))};
+                    .item_hashes = item_hashes};
   result.segment.trained_pairs = std::move(trained_pairs);
   result.segment.column_items = std::move(routes.column_items);
   result.segment.SummarizeRoutes();
@@ -177,11 +188,8 @@ SampledSegment SampleUsers(BuiltSegment previous, RoundContext& context, RoundIn
   }
   if (facts.summary.head_item_count > 0) SendCoreParts(result.segment, context, outbox);
   if (!sample.empty() && facts.layout.stripe_count > 0) {
-    RequireValid(previous.item_table != nullptr, kIngestSubject, "sample without held-out rows");
-    SendSampledPairs(sample, context.GetSampleSpec(facts),
-                     {*previous.item_table, previous.stop_items, *result.partitions.items,
-                      ChartIndex(facts.charts)},
-                     result.segment, context.executor, outbox);
+    SendSampledPairs(sample, context.GetSampleSpec(facts), previous.charts, result.segment,
+                     context.executor, outbox);
   }
   return result;
 }
@@ -195,7 +203,7 @@ SampledSegment CollectSample(SampledSegment previous, RoundContext& context, Rou
   context.RunParallel(facts.layout.stripe_count, [&](size_t index) {
     StripeData& stripe = result.segment.stripes[index];
     if (stripe.index + 1 == facts.layout.grid.size) stripe.core = JoinCoreParts(pieces.back());
-    CollectSampledPairs(pieces[index], stripe, context.spec.options.seed);
+    CollectSampledPairs(pieces[index], stripe);
   });
   return result;
 }
@@ -243,7 +251,7 @@ void SendShard(const SampledSegment& current, RoundContext& context, uint32_t in
     if (index == context.spec.previous_shards.first_index)
       totals.set_empty_previous_shard(empty_shard);
     destinations.is_user_needed = is_sampled_user;
-    destinations.needs_items = index >= context.spec.initial_shard_count;
+    destinations.needs_items = !context.spec.ComparesWithInitialShards();
     SendShardRows(shard, ShardRole::kPrevious, destinations, outbox);
   }
   const uint32_t first_alignment_index =
@@ -269,12 +277,17 @@ IngestResult FinishSegment(SampledSegment previous, RoundContext& context, Round
                               Shard::Decode(Buffer::CopyFrom(empty_shard)).header, stripe,
                               context.spec.options.seed);
     };
+    const auto encode_items = [](const Shard& shard) {
+      return Shard{.header = shard.header, .items = shard.items}.Encode();
+    };
     if (context.spec.previous_shards.count > 0) {
       Shard shard = collect(ShardRole::kPrevious, input.totals.empty_previous_shard());
       if (input.totals.has_validated_users())
         shard.users = collect(ShardRole::kValidated, input.totals.empty_previous_shard()).users;
       KeepComparedUsers(input.totals.max_compared_user_hash(), shard);
-      stripe.previous_shard = shard.Encode();
+      stripe.previous_item_shard = encode_items(shard);
+      shard.items = {};
+      stripe.previous_user_shard = shard.Encode();
       stripe.previous_pairs =
           CollectPreviousPairs(pieces[index], stripe, context.spec.options.seed);
     }
@@ -285,10 +298,12 @@ IngestResult FinishSegment(SampledSegment previous, RoundContext& context, Round
           collect(ShardRole::kAlignment, input.totals.empty_alignment_shard()).Encode();
     }
     pieces[index].clear();
-    if (!context.spec.resumes_checkpoint) {
-      stripe.alignment_shard = Shard{.header = initial.header, .items = initial.items}.Encode();
-    }
     stripe.initial_shard = initial.Encode();
+    if (context.spec.resumes_checkpoint && !context.spec.ComparesWithInitialShards()) return;
+    // The fields share one buffer, also in the segment's encoding.
+    const Buffer items = initial.users.rows.empty() ? stripe.initial_shard : encode_items(initial);
+    if (!context.spec.resumes_checkpoint) stripe.alignment_shard = items;
+    if (context.spec.ComparesWithInitialShards()) stripe.previous_item_shard = items;
   });
   previous.partitions = {};
   previous.segment.summary = facts.summary;

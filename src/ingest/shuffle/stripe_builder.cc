@@ -73,7 +73,10 @@ SortedBlocks BuildBlocks(StripeGroups& groups, const std::vector<GroupUser>& use
     for (float& value : values) value = clip_value(value);
   };
   // Rounding would erase the weights.
-  const float spacing = is_trained && !has_weights ? GetValueSpacing(summary.value_stddev) : 0;
+  const float spacing =
+      is_trained && !has_weights
+          ? GetValueSpacing(summary.value_stddev, GetTraits(context.objective).value_fraction_bits)
+          : 0;
   SortedBlocks result = SortBlocks(ratings, context.items, convert_values, spacing);
   for (RatingGroup& group : groups) group.*role = {};
   return result;

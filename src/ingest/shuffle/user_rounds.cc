@@ -249,7 +249,7 @@ PlacedUsers MoveUsers(GroupedRatings previous, RoundContext& context, RoundInput
   users.max_rating_count = weights.max_rating_count();
   CheckStripeUserCount(facts.summary.user_count / facts.layout.grid.size);
   context.CheckMemory(facts);
-  if (!context.NeedsPartitions(facts) && previous.groups.empty()) return result;
+  if (facts.layout.stripe_count == 0 && previous.groups.empty()) return result;
   users.partition.emplace(weights, facts.layout.grid.size, context.GetKey(Side::kUsers),
                           context.spec.options.partitioning);
   users.groups.resize(facts.layout.stripe_count);

@@ -1,7 +1,7 @@
 #include "ingest/shuffle/user_sample.h"
 
 #include <algorithm>
-#include <bit>
+#include <iterator>
 #include <tuple>
 #include <utility>
 
@@ -11,8 +11,18 @@
 namespace dsgd::shuffle {
 namespace {
 
-// A pair travels as its item's id, counted as slot * kPairRoleCount + role.
-enum PairRole : uint8_t { kTrainingPair, kValidationPair, kComparedPair, kPairRoleCount };
+enum PairRole : uint8_t { kTrainingPair, kValidationPair, kComparedPair };
+
+// A stripe's pairs, whose items are those of its blocks.
+struct StripePairs {
+  std::span<const SampledPair> GetColumn(size_t column) const {
+    if (offsets.empty()) return {};
+    return {pairs.data() + offsets[column], pairs.data() + offsets[column + 1]};
+  }
+
+  std::vector<SampledPair> pairs;
+  std::vector<size_t> offsets;  // By column.
+};
 
 GroupIndex GetUserGroup(const StripeData& stripe, uint32_t user) {
   return stripe.user_groups.empty() ? 0 : stripe.user_groups.AsSpan<GroupIndex>()[user];
@@ -29,38 +39,41 @@ Buffer ListRankedUsers(const StripeData& stripe, std::span<const ChartPositions>
   return Buffer::FromVector(std::move(users));
 }
 
-// Returns the pairs of the stripe's sampled users, by column, and sets stripe.ranked_users.
-std::vector<ByteWriter> WriteSampledPairs(StripeData& stripe, const SampleSpec& spec,
-                                          const SampledItems& items,
-                                          std::span<const uint64_t> column_offsets) {
-  std::vector<ByteWriter> columns(spec.grid_size);
+// Returns the pairs of the stripe's sampled users, and sets stripe.ranked_users.
+StripePairs ListSampledPairs(StripeData& stripe, const SampleSpec& spec, const ChartIndex& charts,
+                             std::span<const uint64_t> column_offsets) {
   const auto sampled_users = stripe.sampled_users.AsSpan<SampledUser>();
-  if (sampled_users.empty()) return columns;
-  constexpr uint32_t kNotSampled = UINT32_MAX;
-  std::vector<uint32_t> indices(stripe.GetUserCount(), kNotSampled);
-  for (uint32_t index = 0; const SampledUser& user : sampled_users) indices[user.user] = index++;
+  if (sampled_users.empty()) return {};
+  std::vector<uint64_t> is_sampled(CountBitmapWords(stripe.GetUserCount()));  // It fits the cache.
+  std::vector<uint32_t> indices(stripe.GetUserCount());
+  for (uint32_t index = 0; const auto [slot, user] : sampled_users) {
+    is_sampled[user / 64] |= uint64_t{1} << user % 64;
+    indices[user] = index++;
+  }
   std::vector<ChartPositions> positions(sampled_users.size());
-  for (const PairRole role : {kTrainingPair, kValidationPair, kComparedPair}) {
-    if (role == kTrainingPair && !spec.includes_training_pairs) continue;
-    const BlockTable& table = role == kValidationPair ? stripe.validation
-                              : role == kComparedPair ? stripe.compared
-                                                      : stripe.training;
-    const auto role_positions =
-        role == kValidationPair ? &ChartPositions::validation : &ChartPositions::training;
-    for (uint32_t column = 0; column < spec.grid_size; ++column) {
+  StripePairs result = {.offsets = {0}};
+  for (uint32_t column = 0; column < spec.grid_size; ++column) {
+    for (const PairRole role : {kTrainingPair, kValidationPair, kComparedPair}) {
+      if (role == kTrainingPair && !spec.includes_training_pairs) continue;
+      const bool is_validation = role == kValidationPair;
+      const BlockTable& table = is_validation           ? stripe.validation
+                                : role == kComparedPair ? stripe.compared
+                                                        : stripe.training;
       VisitRatings(table.DecodeBlock(column), [&](uint32_t item, uint32_t user, float value) {
+        if ((is_sampled[user / 64] >> user % 64 & 1) == 0) return;
         const uint32_t index = indices[user];
-        if (index == kNotSampled) return;
-        const IdView id = items.dictionary.GetId(items.stop_items[column_offsets[column] + item]);
-        columns[column].AppendCountedId(id, sampled_users[index].slot * kPairRoleCount + role);
-        if (role == kValidationPair) columns[column].AppendUint32(std::bit_cast<uint32_t>(value));
-        if (const auto position = items.charts.FindPosition(GetUserGroup(stripe, user), id))
-          (positions[index].*role_positions).push_back(*position);
+        result.pairs.push_back({sampled_users[index].slot, item, is_validation,
+                                role == kComparedPair, is_validation ? value : 0});
+        const auto stop = static_cast<uint32_t>(column_offsets[column] + item);
+        if (const auto position = charts.FindPosition(GetUserGroup(stripe, user), stop))
+          (is_validation ? positions[index].validation : positions[index].training)
+              .push_back(*position);
       });
     }
+    result.offsets.push_back(result.pairs.size());
   }
   if (spec.includes_training_pairs) stripe.ranked_users = ListRankedUsers(stripe, positions);
-  return columns;
+  return result;
 }
 
 // Decides about users in ascending order of hash.
@@ -172,37 +185,43 @@ SampleCandidates FinishSample(SampleCandidates candidates, SampleSpec spec) {
 }
 
 void SendSampledPairs(const SampleCandidates& sample, const SampleSpec& spec,
-                      const SampledItems& items, SegmentData& segment, Executor& executor,
+                      const ChartIndex& charts, SegmentData& segment, Executor& executor,
                       const Outbox& outbox) {
   AssignSlots(sample, segment);
   const auto column_offsets = segment.routes.offsets.AsSpan<uint64_t>();
-  RunParallelFor(executor, segment.stripes.size(), [&](size_t stripe) {
-    std::vector<ByteWriter> columns =
-        WriteSampledPairs(segment.stripes[stripe], spec, items, column_offsets);
-    SendStripeStreams(segment.grid, columns, outbox);
-    segment.stripes[stripe].compared = {};
+  std::vector<StripePairs> stripes(segment.stripes.size());
+  RunParallelFor(executor, stripes.size(), [&](size_t index) {
+    stripes[index] = ListSampledPairs(segment.stripes[index], spec, charts, column_offsets);
+    segment.stripes[index].compared = {};
+  });
+  RunParallelFor(executor, spec.grid_size, [&](size_t index) {
+    const auto column = static_cast<uint32_t>(index);
+    std::vector<SampledPair> pairs;
+    for (const StripePairs& stripe : stripes)
+      std::ranges::copy(stripe.GetColumn(column), std::back_inserter(pairs));
+    if (pairs.empty()) return;
+    const std::vector<uint32_t> items = ListBitmapItems(segment.column_items.GetBitmap(column));
+    for (SampledPair& pair : pairs) {
+      RequireValid(pair.item < items.size(), kIngestSubject, "bitmap of a column");
+      pair.item = items[pair.item];
+    }
+    const Buffer bytes = Buffer::FromVector(std::move(pairs));
+    SendPieces({{segment.grid.GetSegment(column), column, bytes.AsText()}}, outbox);
   });
 }
 
-void CollectSampledPairs(const Pieces& pieces, StripeData& stripe, uint64_t seed) {
+void CollectSampledPairs(const Pieces& pieces, StripeData& stripe) {
   if (pieces.empty()) return;
-  const uint64_t hash_key = GetHashKey(seed, Side::kItems);
-  const IdTable items = IndexIds(IdColumn::Decode(stripe.item_ids), hash_key);
   std::vector<SampledPair> pairs;
   for (const Buffer& piece : pieces) {
-    for (ByteReader reader(piece.AsText()); !reader.IsAtEnd();) {
-      const auto [id, slot_and_role] = reader.ReadCountedId();
-      const auto item = items.Find(id, id.ComputeHash(hash_key));
-      const auto slot = static_cast<uint32_t>(slot_and_role / kPairRoleCount);
-      const auto role = static_cast<uint32_t>(slot_and_role % kPairRoleCount);
-      RequireValid(item.has_value(), kIngestSubject, "sampled item");
-      const auto value =
-          static_cast<uint32_t>(role == kValidationPair ? reader.ReadInteger(sizeof(float)) : 0);
-      pairs.push_back({slot, *item, role == kValidationPair, role == kComparedPair,
-                       std::bit_cast<float>(value)});
+    RequireValid(piece.size() % sizeof(SampledPair) == 0, kIngestSubject, "size of sampled pairs");
+    for (const SampledPair& pair : piece.AsSpan<SampledPair>()) {
+      RequireValid(pair.item < stripe.GetItemCount(), kIngestSubject, "sampled item");
+      pairs.push_back(pair);
     }
   }
-  std::ranges::sort(pairs, {}, &SampledPair::GetKey);
+  std::ranges::sort(pairs, {}, [](const SampledPair& pair) { return pair.GetKey(); });
+  pairs.shrink_to_fit();
   stripe.sampled_pairs = Buffer::FromVector(std::move(pairs));
 }
 

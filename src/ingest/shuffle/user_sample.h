@@ -31,14 +31,6 @@ struct SampleSpec {
   uint64_t max_uniform_hash = UINT64_MAX;  // Users above it are sampled only for their group.
 };
 
-// What a segment needs to name and route the items of its pairs.
-struct SampledItems {
-  const SharedIdTable& dictionary;
-  const Array<uint32_t>& stop_items;  // The dictionary index of each rated stop.
-  const Partition& columns;
-  ChartIndex charts;
-};
-
 // Returns the stripe's users that have validation pairs and may be in the sample.
 SampleCandidates ListSampleCandidates(const StripeData& stripe, const SampleSpec& spec);
 
@@ -52,10 +44,10 @@ SampleCandidates FinishSample(SampleCandidates candidates, SampleSpec spec);
 // Sets the sampled and ranked users of each stripe, and sends their pairs to the items' home
 // columns.
 void SendSampledPairs(const SampleCandidates& sample, const SampleSpec& spec,
-                      const SampledItems& items, SegmentData& segment, Executor& executor,
+                      const ChartIndex& charts, SegmentData& segment, Executor& executor,
                       const Outbox& outbox);
 
 // Sets stripe.sampled_pairs from the pieces sent to one home column.
-void CollectSampledPairs(const Pieces& pieces, StripeData& stripe, uint64_t seed);
+void CollectSampledPairs(const Pieces& pieces, StripeData& stripe);
 
 }  // namespace dsgd::shuffle

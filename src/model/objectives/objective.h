@@ -39,6 +39,8 @@ struct ObjectiveTraits {
   bool has_dislikes;  // A negative value is a dislike, whose magnitude is its confidence.
   std::optional<float> default_value;  // Of a row without one. If empty, a value is required.
   bool clips_outliers;
+  // Continuous training values are rounded to 2^-value_fraction_bits of their standard deviation.
+  int value_fraction_bits;
   // The typical packed size of a compact item row, for the cost model.
   double packed_bits_per_factor;
   double packed_state_bytes;

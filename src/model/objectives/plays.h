@@ -16,6 +16,7 @@ class PlaysObjective final : public ObjectiveDefinition {
       .default_value = 1,
 
       .clips_outliers = false,
+      .value_fraction_bits = 3,
       .packed_bits_per_factor = 4.5,
       .packed_state_bytes = 9};
 

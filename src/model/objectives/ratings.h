@@ -16,6 +16,7 @@ class RatingsObjective final : public ObjectiveDefinition {
       .default_value = std::nullopt,
 
       .clips_outliers = true,
+      .value_fraction_bits = 8,
       .packed_bits_per_factor = 6.8,
       .packed_state_bytes = 17};
 

@@ -11,6 +11,7 @@
 
 #include "base/thread_pool.h"
 #include "decoded_dataset.h"
+#include "ingest/shuffle/shard_assignment.h"
 #include "model/objectives/objective.h"
 #include "model/pass.h"
 #include "model/shard.h"
@@ -490,6 +491,35 @@ TEST(IngestTest, MatchesInitialRowsById) {
       }
     }
   }
+}
+
+TEST(IngestTest, HoldsTheItemRowsOfAWarmStartAndAComparisonOnce) {
+  std::vector<std::string> ids;
+  for (uint64_t number = 0; number < 200; ++number) ids.push_back(CreateId(number, 0));
+  const Buffer shard = CreateShard(0, ids);
+  IngestSpec spec = CreateSpec(GenerateRatings({2000, 200, 200}, 1),
+                               {.grid_size = 2, .validation_fraction = 0.2});
+  spec.needs_initial_users = false;
+  spec.previous_shards = {.first_index = 0, .count = 1, .rank = 128};
+  const SegmentData segment = *SimulatedIngest(spec, 0, {shard}).Run()[0].segment;
+  const std::vector<Buffer> buffers = segment.Encode();
+  for (const StripeData& stripe : SegmentData::Decode(buffers).stripes) {
+    const Shard items = Shard::Decode(stripe.previous_item_shard);
+    EXPECT_EQ(items.items.ids.size(), stripe.GetItemCount());
+    EXPECT_EQ(stripe.initial_shard.data(), stripe.previous_item_shard.data());
+    EXPECT_EQ(stripe.alignment_shard.data(), stripe.previous_item_shard.data());
+    EXPECT_EQ(std::ranges::count(buffers, stripe.initial_shard.AsText(), &Buffer::AsText), 1);
+  }
+}
+
+TEST(IngestTest, WorkersReadTheShardsOfTheirOwnStripes) {
+  // A checkpoint of 6 stripes, and a warm start of 3 that it is aligned with.
+  IngestSpec spec = {.initial_shard_count = 6, .alignment_shard_count = 3};
+  spec.previous_shards.first_index = 6;
+  std::vector<std::vector<uint32_t>> shards;
+  for (; spec.worker_index < 4; ++spec.worker_index)
+    shards.push_back(shuffle::ListOwnShards(spec, {.size = 6, .segment_count = 3}));
+  EXPECT_EQ(shards, decltype(shards)({{0, 1, 6}, {2, 3, 7}, {4, 5, 8}, {}}));
 }
 
 TEST(IngestTest, FailsWithTheCause) {

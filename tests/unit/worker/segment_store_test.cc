@@ -23,7 +23,7 @@ SegmentData CreateSegment(uint32_t segment) {
   data.stripes.push_back({.index = segment,
                           .user_ids = Buffer::CopyFrom("ids"),
                           .initial_shard = Buffer::CopyFrom(std::string(kSegmentBytes, 'x')),
-                          .previous_shard = Buffer::CopyFrom("rows")});
+                          .previous_item_shard = Buffer::CopyFrom("rows")});
   return data;
 }
 
