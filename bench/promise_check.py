@@ -396,8 +396,8 @@ def summarize_run(scenario: FaultScenario, faults: RandomFaults) -> dict[str, An
     for job in scenario.cluster.run_json("job", "list"):
         events = scenario.trace.list_events(job["job_id"])
         owners = defaultdict(set)
-        for event in events:
-            if event["is_owner"]:
+        for event in events + scenario.trace.list_visit_events(job["job_id"]):
+            if event.get("is_owner"):
                 owners[event["segment"]].add(event["pid"])
             for name, start_time, end_time in faults.silent_intervals:
                 is_in_interval = event["worker"] == name and start_time < event["time"] < end_time

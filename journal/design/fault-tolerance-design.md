@@ -35,7 +35,7 @@ A forced recovery that loses a write may reuse a version number.
 Each segment of the ring has one owner in each generation of the placement, and workers reject packets
 of older generations. Before an epoch commits, the coordinator checks that each stripe trained each
 column once, that the ratings add up and that the replicas' digests agree. `dsgd job ledger JOB --json`
-prints that record, with the owner of every sub-epoch.
+prints that record, with the owner of every sub-epoch. In an item epoch with `--audit-fraction` the record is by column, and names the trainer of every [visit](visits.md).
 
 **Limit.** An epoch that fails the check is not committed, and the job restarts from its checkpoint. With
 `--replicas 1` there is no second digest to compare. The ledgers of the last 100 jobs are kept.
@@ -46,6 +46,7 @@ Two standbys recompute each segment, and its owner starts no sub-epoch before th
 the previous one. So a promoted standby is at most one sub-epoch behind ([the rules](ring-design.md#replication)).
 `max_sub_epochs_repeated` counts what it lacked when the old owner reported its last block. New standbys are built while
 training continues. A meta node that returns [catches up before it votes](metadata-design.md#catching-up-before-voting).
+Such an item epoch has no computing standbys. There, two failures repeat [at most d blocks in total](visits.md).
 A failure during ingest, or before the first standbys have their ratings, [costs that worker's part](ingest-design.md#lost-workers).
 
 If no replica of a segment is reachable, the job keeps its epochs and waits, and `waiting_reason` names the
@@ -176,6 +177,7 @@ readers use the CLI. Faults are triggered by observed progress.
 | File | Faults |
 |---|---|
 | `test_faults_workers.py` | Two workers killed with their disks: adjacent ones, two of three, and during ingest, repair, commit or export. A paused owner that wakes in the same or the next job. Join, return and drain. All replicas of a segment lost. A disk that refuses writes. Flipped bytes on disks and on a link |
+| `test_faults_item_epochs.py` | In an item epoch: two workers killed, a paused one that wakes, the leader with a worker, SIGTERM for all holders of a column |
 | `test_faults_input.py` | One worker or all get EIO, a read that hangs, a worker with little memory |
 | `test_stored_segments.py` | With the input deleted: all nodes killed, with one disk lost and one damaged; the holders of a segment absent. An input edited between two jobs |
 | `test_faults_meta.py` | The leader and a worker killed in each phase. Two meta nodes killed right after an acknowledgement. Returns with old and empty disks. A paused leader. All nodes killed, with four disks lost or one meta node missing |

@@ -68,6 +68,7 @@ class JobOptions(TrainingOptions, total=False):
     """Options of a cluster job."""
 
     replicas: int
+    audit_fraction: float
     deadline: float
     checkpoint_interval: float
     force_ingest: bool

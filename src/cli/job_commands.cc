@@ -146,7 +146,9 @@ void AddSubmitCommand(CLI::App& app) {
                             "Copies of each segment during training (default: 3)", request)
       ->check(CLI::Range(1, 3));
   AddRequestField<double>(job, "--audit-fraction", "/audit_fraction",
-                          "Share of an item epoch's blocks that a second replica repeats", request)
+                          "Train each block of an item epoch once, and repeat this share on a "
+                          "second replica (default: every replica trains it)",
+                          request)
       ->check(CLI::Range(0.0, 1.0));
   job.add_option("--warm-start", arguments->warm_start,
                  "Start from NAME or NAME@VERSION in fewer epochs, and align with it");

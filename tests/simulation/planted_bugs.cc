@@ -29,7 +29,7 @@ BugPlanter::BugPlanter(PlantedBug bug, SimulatedCluster& cluster, TraceChecker& 
 void BugPlanter::ChangeDelivery(const Address& receiver, Channel channel, Packet& packet) {
   if ((channel == Channel::kTraining || channel == Channel::kProgress) &&
       (bug_ == PlantedBug::kNoFencing || bug_ == PlantedBug::kNoLagRule ||
-       bug_ == PlantedBug::kNoColumnOrder)) {
+       bug_ == PlantedBug::kNoColumnOrder || bug_ == PlantedBug::kNoThirdCopy)) {
     ChangePeerMessage(receiver, packet);
   } else if (channel == Channel::kToCoordinator && bug_ == PlantedBug::kNoDigestComparison) {
     ChangeHeaders(packet, std::bind_front(&BugPlanter::ChangeReport, this));
@@ -43,6 +43,13 @@ void BugPlanter::ChangePeerMessage(const Address& receiver, Packet& packet) {
   if (bug_ == PlantedBug::kNoFencing) {
     message.set_generation(
         std::max(message.generation(), trace_.GetGeneration(receiver, GetRunOrder(message.run()))));
+  } else if (bug_ == PlantedBug::kNoThirdCopy) {
+    if (!message.has_visits()) return;
+    for (proto::visit::ColumnHolders& notice : *message.mutable_visits()->mutable_notices()) {
+      if (notice.positions().empty()) continue;
+      notice.add_nodes((message.sender() + 1) % 4);
+      notice.add_positions(notice.positions(0));
+    }
   } else {
     // The first stripe's count stays, because it also acknowledges rows.
     for (proto::job::Progress& progress : *message.mutable_progress()) {

@@ -11,6 +11,7 @@ enum class PlantedBug : uint8_t {
   kNoFencing,      // A packet of an older generation arrives with the receiver's generation.
   kNoLagRule,      // Standbys claim to have finished all but their first stripe.
   kNoColumnOrder,  // Owners make the same claim.
+  kNoThirdCopy,    // The notices of an item epoch name a holder that has no copy.
   kNoFsync,
   kNoLease,             // Heartbeat replies extend the lease by an hour.
   kNoDigestComparison,  // Every replica reports the digests that the first one reported.

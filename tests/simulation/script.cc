@@ -13,6 +13,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kWaitTimeout = 5min;
 
+}  // namespace
+
 void SimplifyScenario(Scenario& scenario) {
   scenario.worker_count = scenario.domain_count = 6;
   scenario.max_task_delay = 2ms;
@@ -33,8 +35,6 @@ void SimplifyScenario(Scenario& scenario) {
   job.request.input.min_item_pairs = 0;
   job.request.quality_gate = {};
 }
-
-}  // namespace
 
 void Script::WaitUntil(const std::function<bool()>& is_reached,
                        const std::string& description) const {

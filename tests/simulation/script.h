@@ -38,6 +38,9 @@ struct Script {
   SimulationRecord& record;
 };
 
+// Leaves six workers, one job and no fault.
+void SimplifyScenario(Scenario& scenario);
+
 // Runs `script` under several seeds, which vary the delays and the ratings, on six workers with one
 // job and no other fault. Expects every promise to hold.
 void ExpectScriptToPass(const std::function<void(Script&)>& script,

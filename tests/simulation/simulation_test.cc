@@ -304,16 +304,24 @@ void UseOneLongPass(Scenario& scenario) {
   scenario.jobs[0].request.quality_gate = {};
 }
 
+void UseItemEpochs(Scenario& scenario) {
+  UseOneLongPass(scenario);
+  scenario.worker_count = 4;
+  scenario.jobs[0].request.options.objective = Objective::kPlays;
+  scenario.jobs[0].request.options.epochs = 2;
+}
+
 // Slow links between the workers make the pass outlast the lease.
-void CutOffWorkersInTheFirstPass(Script& script) {
+template <auto kCallback>
+void CutOffWorkersAtTheFirstEvent(Script& script) {
   bool has_started = false;
-  auto on_progress = std::exchange(script.cluster.on_progress, nullptr);
-  script.cluster.on_progress = [&](const std::string& name, const ProgressEvent& event) {
+  auto on_event = std::exchange(script.cluster.*kCallback, nullptr);
+  script.cluster.*kCallback = [&](const std::string& name, const auto& event) {
     has_started = true;
-    on_progress(name, event);
+    on_event(name, event);
   };
   script.WaitUntil([&] { return has_started; }, "the first block");
-  script.cluster.on_progress = std::move(on_progress);
+  script.cluster.*kCallback = std::move(on_event);
   const Duration max_delay =
       std::exchange(script.cluster.links.max_delay, std::chrono::milliseconds(300));
   constexpr std::chrono::seconds kDuration(6);
@@ -330,10 +338,15 @@ INSTANTIATE_TEST_SUITE_P(
         PlantedCase{"NoLagRule", PlantedBug::kNoLagRule, "^P4: .* more than one sub-epoch ahead"},
         PlantedCase{"NoColumnOrder", PlantedBug::kNoColumnOrder,
                     "^P3: the owner .* trains a column"},
+        PlantedCase{"NoThirdCopy", PlantedBug::kNoThirdCopy, "^P4: .* unfinished blocks",
+                    UseItemEpochs},
+        PlantedCase{"NoLeaseInAnItemEpoch", PlantedBug::kNoLease,
+                    "^P5: .* after it last heard a leader", UseItemEpochs,
+                    CutOffWorkersAtTheFirstEvent<&SimulatedCluster::on_visit>},
         PlantedCase{"NoFsync", PlantedBug::kNoFsync,
                     "^P2: a version commits with 0 durable copies"},
         PlantedCase{"NoLease", PlantedBug::kNoLease, "^P5: .* after it last heard a leader",
-                    UseOneLongPass, CutOffWorkersInTheFirstPass},
+                    UseOneLongPass, CutOffWorkersAtTheFirstEvent<&SimulatedCluster::on_progress>},
         PlantedCase{"NoDigestComparison", PlantedBug::kNoDigestComparison,
                     "^P6: the model|diverged",
                     ReplaceFaults({{FaultKind::kRowBitFlip, Trigger::kMidPass}})},

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
 #include "base/proto.h"
 #include "engine/grid.h"
 #include "protocol/payload_stream.h"
@@ -306,10 +307,10 @@ void TraceChecker::ObserveCommand(const Packet& packet) {
   }
   if (command.kind() != proto::job::Command::START_PASS) return;
   PassSpec pass = PassSpec::Decode(packet.attachments.at(0));
-  const Json& request = history_.jobs.at(runs_[GetRunOrder(command.run())].job_id).request;
-  if (pass.solved_side == Side::kItems && request.contains("audit_fraction")) pass.rotates = false;
   auto& passes = runs_[GetRunOrder(command.run())].passes;
-  if (pass.solved_side == Side::kUsers) pass.rotates = false;
+  const Json& request = history_.jobs.at(runs_[GetRunOrder(command.run())].job_id).request;
+  if (pass.solved_side == Side::kUsers || (pass.solved_side && request.contains("audit_fraction")))
+    pass.rotates = false;
   const auto entry = passes.try_emplace(pass.index, pass).first;
   if (pass.index < passes.rbegin()->first) record_.CountPath("older pass released again");
   record_.Require(entry->second.parameters == pass.parameters,
@@ -446,10 +447,7 @@ void TraceChecker::DeliverTraining(const std::string& receiver, Packet& packet) 
     return;
   }
   if (!message.parcels().empty()) faults_.CorruptRows(packet.attachments.front());
-  if (const auto& states = message.visits().states();
-      !states.empty() && states[0].is_for_trainer() && !packet.attachments.front().empty()) {
-    faults_.CorruptRows(packet.attachments.front());
-  }
+  if (!message.visits().states().empty()) CorruptColumn(message, packet);
   if (message.generation() > worker.generation)
     return record_.CountPath("packet of a newer generation");
   if (const auto& progress = message.snapshot().progress(); progress.has_pass()) {
@@ -458,6 +456,19 @@ void TraceChecker::DeliverTraining(const std::string& receiver, Packet& packet) 
     Position& position = worker.replicas[progress.segment()].position;
     if (!position.pass) position = Position::Read(progress);
   }
+}
+
+// An audit must find the change even without the digest that travels with the column.
+void TraceChecker::CorruptColumn(proto::job::PeerMessage message, Packet& packet) {
+  proto::visit::ColumnState& state = *message.mutable_visits()->mutable_states(0);
+  Buffer& packed = packet.attachments.front();
+  if (!state.is_for_trainer() || packed.empty()) return;
+  faults_.CorruptRows(packed);
+  const uint64_t digest = HashBytes(packed.data(), packed.size());
+  if (!state.has_audit() || digest == state.digest()) return;
+  record_.CountPath("audited column changed with its digest");
+  state.set_digest(digest);
+  packet.header = message.SerializeAsString();
 }
 
 void TraceChecker::DeliverProgress(const std::string& receiver,
@@ -484,6 +495,7 @@ void TraceChecker::DeliverProgress(const std::string& receiver,
 }
 
 void TraceChecker::ObserveChange(const StoreChange& change) {
+  visits_.ObserveFailures();
   if (change.version != nullptr) {
     // A worker that still has a replica has reported the repeats that it knows of.
     const Placement& placement = last_training_state_.placement();

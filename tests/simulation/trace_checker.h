@@ -116,6 +116,7 @@ class TraceChecker {
   void ObservePeerMessage(const std::string& sender, const std::string& receiver,
                           const Packet& packet);
   void CheckSnapshot(const std::string& sender, const proto::job::PeerMessage& message);
+  void CorruptColumn(proto::job::PeerMessage message, Packet& packet);
   void DeliverProgress(const std::string& receiver, const proto::job::PeerMessage& message);
   void DeliverTraining(const std::string& receiver, Packet& packet);
   void CheckNewStandbys(const Placement& previous, const proto::run::RunState& state);

@@ -122,6 +122,12 @@ void VisitChecker::ObserveInventory(const std::string& name, const RunOrder& run
   }
 }
 
+void VisitChecker::ObserveFailures() {
+  has_excess_failures_ |=
+      history_.IsTraining() && failures_.CountWorkerFailures() + failures_.CountExcludedPeers() >=
+                                   failures_.GetExpectedReplicaCount();
+}
+
 void VisitChecker::ObserveCut(const RunOrder& run, const proto::visit::ColumnInventory& cut) {
   Epoch& epoch = epochs_[{run, cut.pass()}];
   std::map<uint32_t, uint32_t> positions;
@@ -138,6 +144,8 @@ void VisitChecker::ObserveCut(const RunOrder& run, const proto::visit::ColumnInv
   }
   generation.cut = generation.frontiers = positions;
   generation.known_lost_block_count = known_lost_block_count;
+  ObserveFailures();
+  const bool had_excess_failures = std::exchange(has_excess_failures_, false);
   if (epoch.visits.empty()) return;
   record_.CountPath("cut in the middle of an item epoch");
   // A deposed leader may find a cut after the job has moved on.
@@ -145,7 +153,7 @@ void VisitChecker::ObserveCut(const RunOrder& run, const proto::visit::ColumnInv
       history_.IsTraining() && GetRunOrder(history_.state.run()) == run &&
       epoch.generations.upper_bound(cut.generation()) == epoch.generations.end();
   const size_t failure_count = failures_.CountWorkerFailures() + failures_.CountExcludedPeers();
-  generation.is_tolerated = is_current && failure_count < failures_.GetExpectedReplicaCount();
+  generation.is_tolerated = is_current && !had_excess_failures;
   for (auto& [column, finished_position] : epoch.finished_positions) {
     const uint32_t position = positions[column];
     if (!is_current || position >= finished_position) continue;

@@ -23,6 +23,8 @@ class VisitChecker {
   void ObserveInventory(const std::string& name, const RunOrder& run,
                         const proto::visit::ColumnInventory& inventory);
   void ObserveCut(const RunOrder& run, const proto::visit::ColumnInventory& cut);
+  // Call it at each transaction, before FailureTracker forgets the failures that it repairs.
+  void ObserveFailures();
   // Compares the committed ledger with the visits that ran.
   void CheckLedger(const RunOrder& run, uint32_t pass, const proto::run::EpochRecord& record);
 
@@ -74,6 +76,7 @@ class VisitChecker {
   const FailureTracker& failures_;
   SimulationRecord& record_;
   std::map<std::pair<RunOrder, uint32_t>, Epoch> epochs_;  // By run and pass.
+  bool has_excess_failures_ = false;                       // At some time since the previous cut.
 };
 
 }  // namespace dsgd

@@ -16,6 +16,7 @@ from support.progress_trace import (
     list_first_passes,
     list_replica_holders,
 )
+from support.visit_trace import check_repeated_blocks, check_single_trainers
 
 SUBMITTER_COUNT = 2
 READER_COUNT = 2
@@ -176,6 +177,8 @@ class FaultScenario:
             for event in events:
                 event["standbys"] = [name for name in event["standbys"] if name != untraced_worker]
             check_single_owners(events)
+            visit_events = self.trace.list_visit_events(job["job_id"])
+            check_single_trainers(visit_events)
             if restarted and job["job_id"] == job_id:
                 assert list_first_passes(events)[-1] > 0, "the job did not use its checkpoint"
             elif job["job_id"] not in interrupted_job_ids:
@@ -183,6 +186,8 @@ class FaultScenario:
                 assert count_repeated_sub_epochs(events, job["grid_size"]) <= 1, f"P4: {job}"
                 assert count_unreplicated_sub_epochs(events) <= 1, f"P4: {job}"
                 assert job["max_sub_epochs_repeated"] <= 1, f"P4: {job}"
+                if untraced_worker is None:
+                    check_repeated_blocks(visit_events, ledger, job["grid_size"])
         for job in model_jobs:
             export = self.history.export_model("--version", job["version"])
             reference = train_reference(self.history.requests[job["request_id"]])

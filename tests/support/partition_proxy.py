@@ -64,6 +64,11 @@ class PartitionProxy:
         for peer in peers:
             self._shapes[name, peer], self._shapes[peer, name] = sent, received
 
+    def shape_sender(self, name, peers, sent):
+        """Applies one LinkShape to all that `name` sends to `peers`."""
+        for peer in peers:
+            self._shapes[name, peer] = sent
+
     def flip_byte(self, source, target):
         """Corrupts the next large chunk that `source` sends to `target`.
 

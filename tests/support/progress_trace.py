@@ -11,11 +11,17 @@ class ProgressTrace:
         self.directory = directory
         self._offsets = defaultdict(int)
         self._events = defaultdict(list)  # By job, in the order of each worker's file.
+        self._visit_events = defaultdict(list)
         self._newest_passes = {}
 
     def list_events(self, job_id):
         self._read_new_events()
         return self._events[job_id]
+
+    def list_visit_events(self, job_id):
+        for event in self._read_lines("*.jsonl.visits"):
+            self._visit_events[event["job_id"]].append(event)
+        return self._visit_events[job_id]
 
     def get_newest_pass(self, job_id):
         """Returns the highest pass in which a block has finished, or -1."""
@@ -23,17 +29,20 @@ class ProgressTrace:
         return self._newest_passes.get(job_id, -1)
 
     def _read_new_events(self):
-        for path in self.directory.glob("*.jsonl"):
+        for event in self._read_lines("*.jsonl"):
+            job_id = event["job_id"]
+            self._events[job_id].append(event)
+            self._newest_passes[job_id] = max(self._newest_passes.get(job_id, 0), event["pass"])
+
+    def _read_lines(self, pattern):
+        for path in self.directory.glob(pattern):
             with path.open("rb") as file:
                 file.seek(self._offsets[path])
                 text = file.read()
             text = text[: text.rfind(b"\n") + 1]
             self._offsets[path] += len(text)
             for line in text.splitlines():
-                event = json.loads(line) | {"worker": path.stem}
-                job_id = event["job_id"]
-                self._events[job_id].append(event)
-                self._newest_passes[job_id] = max(self._newest_passes.get(job_id, 0), event["pass"])
+                yield json.loads(line) | {"worker": path.name.partition(".jsonl")[0]}
 
 
 def list_first_passes(events):

@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <random>
+#include <set>
 #include <vector>
 
 #include "worker/visits/visit_protocol.h"
@@ -70,6 +71,7 @@ class VisitCluster {
     for (Worker& worker : workers) {
       worker.protocol->SetPlacement(shared_placement);
       worker.protocol->GetInventory();
+      worker.protocol->SetStalledNodes(stalled_nodes);
       worker.protocol->SetCut({});
     }
     for (uint32_t index = 0; index < workers.size(); ++index) Poll(index);
@@ -92,6 +94,7 @@ class VisitCluster {
 
   Placement placement;
   std::vector<Worker> workers;
+  std::set<uint32_t> stalled_nodes;  // As the workers are told. They still answer.
   std::function<void(uint32_t worker, uint32_t column, const ColumnState&)> on_stored;
   std::function<void(uint32_t worker, const Visit&)> on_visit;
   // The states that crossed a link.

@@ -27,8 +27,9 @@ struct JobRequest {
   InputOptions input;
   TrainingOptions options;
   uint32_t replica_count = 3;
-  // The share of an item epoch's blocks that a second replica repeats. Without it, the ring runs
-  // item epochs (journal/design/visits.md).
+  // With it, an item epoch trains each block once, and a second replica repeats this share. That
+  // halves its CPU time, and from 16 workers saves bytes. It is off because the eviction of three
+  // workers at once may then repeat more than a sub-epoch (journal/design/visits.md).
   std::optional<double> audit_fraction;
   double checkpoint_interval_seconds = 300;
   bool reuses_segments = true;          // Those that an earlier job stored for the same input.

@@ -10,6 +10,9 @@ namespace dsgd {
 namespace {
 
 constexpr std::string_view kSubject = "a message of an item epoch";
+// An inventory has the progress of this many columns that have left, in case all their holders are
+// lost. So its size does not grow with the visits.
+constexpr size_t kRememberedColumnCount = 32;
 
 }  // namespace
 
@@ -65,8 +68,7 @@ void VisitProtocol::ResumeColumn(uint32_t index) {
   RequireValid(GetHolderPosition(column.holders, local_node) == column.state.position, kSubject,
                "cut");
   const uint32_t position = column.holders.empty() ? 0 : column.holders.front().position;
-  repeated_block_count_ +=
-      std::max(std::exchange(column.started_position, position), position) - position;
+  repeated_block_count_ += std::max(std::exchange(column.started_position, 0), position) - position;
   const uint32_t segment = parameters_.grid.GetSegment(index);
   if (GetOwner(planner_->GetPlacement(), segment) == local_node) {
     Home& home = homes_[segment];
@@ -303,6 +305,15 @@ void VisitProtocol::StoreState(uint32_t index, ColumnState state) {
   }
 }
 
+void VisitProtocol::DropState(uint32_t index) {
+  columns_[index].state = {};
+  dropped_columns_.push_back(index);
+  if (dropped_columns_.size() <= kRememberedColumnCount) return;
+  Column& oldest = columns_[dropped_columns_.front()];
+  dropped_columns_.pop_front();
+  if (oldest.state.position == 0) oldest.started_position = 0;
+}
+
 uint32_t VisitProtocol::MergeHolders(const proto::visit::ColumnHolders& message) {
   const uint32_t grid_size = parameters_.grid.size;
   RequireValid(message.column() < grid_size && message.started_position() <= grid_size &&
@@ -331,7 +342,7 @@ void VisitProtocol::UpdateFinishedPosition(uint32_t index) {
     unfinished_block_count_ -= visit.block_count;
     return true;
   });
-  if (column.state.position < position) column.state = {};
+  if (column.state.position > 0 && column.state.position < position) DropState(index);
   // The later holders may not know its witnesses, so it tells them when they can drop their copies.
   std::erase_if(column.sent, [&](const ColumnHolder& holder) {
     if (holder.position >= position) return false;

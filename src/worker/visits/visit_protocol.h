@@ -108,6 +108,7 @@ class VisitProtocol {
   void MakeRoom(uint32_t block_count);
   void ReceiveState(uint32_t sender, const proto::visit::ColumnState& message, Buffer packed);
   void StoreState(uint32_t index, ColumnState state);
+  void DropState(uint32_t index);
   // Returns the column's index.
   uint32_t MergeHolders(const proto::visit::ColumnHolders& message);
   void UpdateFinishedPosition(uint32_t index);
@@ -120,6 +121,7 @@ class VisitProtocol {
   std::map<uint32_t, RunningVisit> running_;  // By column.
   std::vector<UnfinishedVisit> unfinished_;   // Of all generations, the oldest first.
   uint32_t unfinished_block_count_ = 0;
+  std::deque<uint32_t> dropped_columns_;  // The latest.
   TimePoint time_;
 
   // The current generation.

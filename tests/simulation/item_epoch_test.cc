@@ -1,0 +1,143 @@
+// Faults in the middle of an item epoch. VisitChecker checks P3 and P4.
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "simulation/script.h"
+#include "simulation/simulation.h"
+
+namespace dsgd {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint32_t kWorkerCount = 12;
+constexpr uint32_t kGridSize = 48;
+
+void UsePlays(Scenario& scenario) {
+  scenario.worker_count = scenario.domain_count = kWorkerCount;
+  scenario.cpu_counts.clear();
+  TrainingOptions& options = scenario.jobs[0].request.options;
+  options.objective = Objective::kPlays;
+  options.epochs = 4;
+  options.grid_size = kGridSize;
+}
+
+// The epoch outlasts the eviction of a worker.
+void UseSlowItemEpochs(Scenario& scenario) {
+  SimplifyScenario(scenario);
+  UsePlays(scenario);
+  scenario.max_task_delay = 100ms;
+}
+
+// Returns the last three trainers of the first column that has had four, as the last one starts.
+std::vector<std::string> WaitForHolders(Script& script) {
+  std::map<uint32_t, std::vector<std::string>> trainers;
+  std::vector<std::string> holders;
+  auto on_visit = std::exchange(script.cluster.on_visit, nullptr);
+  script.cluster.on_visit = [&](const std::string& name, const VisitEvent& event) {
+    on_visit(name, event);
+    std::vector<std::string>& names = trainers[event.column];
+    if (event.is_visit && std::ranges::count(names, name) == 0) names.push_back(name);
+    if (names.size() == 4 && holders.empty()) holders.assign(names.begin() + 1, names.end());
+  };
+  script.WaitUntil([&] { return !holders.empty(); }, "a column's fourth visit");
+  script.cluster.on_visit = std::move(on_visit);
+  return holders;
+}
+
+uint64_t CountPath(const Script& script, const std::string& path) {
+  return script.record.path_counts[path];
+}
+
+TEST(ItemEpochTest, TwoConsecutiveTrainersOfAColumnCrash) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        const std::vector<std::string> holders = WaitForHolders(script);
+        script.faults.CrashFor(holders[1], 20s);
+        script.faults.CrashFor(holders[2], 20s);
+        const Json status = script.WaitForJob();
+        EXPECT_EQ(status["attempt"], 1);
+        EXPECT_LE(status["max_sub_epochs_repeated"], 1);
+        EXPECT_GT(CountPath(script, "lost visit"), 0);
+      },
+      UsePlays);
+}
+
+TEST(ItemEpochTest, AColumnStartsAgainAfterTheLossOfAllItsHolders) {
+  uint64_t count = 0;
+  ExpectScriptToPass(
+      [&](Script& script) {
+        for (const std::string& name : WaitForHolders(script)) script.faults.CrashFor(name, 20s);
+        script.WaitForJob();
+        count += CountPath(script, "finished visit lost beyond the tolerated failures");
+      },
+      UsePlays);
+  EXPECT_GT(count, 0);
+}
+
+TEST(ItemEpochTest, ThePreemptionOfAllHoldersOfAColumnRepeatsNothing) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        for (const std::string& name : WaitForHolders(script)) script.faults.PreemptFor(name, 60s);
+        EXPECT_EQ(script.WaitForJob()["attempt"], 1);
+        EXPECT_GT(CountPath(script, "cut in the middle of an item epoch"), 0);
+        EXPECT_EQ(CountPath(script, "lost visit"), 0);
+      },
+      UsePlays);
+}
+
+// The simulator counts this partition as one failure, and the ring repeats at most a sub-epoch.
+TEST(ItemEpochTest, ExpectedFailureALeaderThatLosesAllHoldersOfAColumnRepeatsNoFinishedBlock) {
+  EXPECT_NONFATAL_FAILURE(
+      {
+        const auto run_script = [](Script& script) {
+          const std::vector<std::string> holders = WaitForHolders(script);
+          script.faults.CutOffMetaNodeFor(script.cluster.GetLeaderName(), holders, 10s);
+        };
+        std::vector<std::string> violations;
+        for (uint64_t seed = 0; seed < 40 && violations.empty(); ++seed) {
+          violations =
+              RunSimulation(
+                  {.seed = seed, .change_scenario = UseSlowItemEpochs, .run_script = run_script})
+                  .violations;
+        }
+        EXPECT_THAT(violations, testing::IsEmpty());
+      },
+      "P4: ");
+}
+
+TEST(ItemEpochTest, TheLossOfARackLosesNoFinishedVisit) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        const std::string domain =
+            script.cluster.nodes.at(WaitForHolders(script).back()).identity.failure_domain;
+        for (const std::string& name : script.cluster.worker_names) {
+          if (script.cluster.nodes.at(name).identity.failure_domain == domain)
+            script.faults.CrashFor(name, 20s);
+        }
+        EXPECT_EQ(script.WaitForJob()["attempt"], 1);
+        EXPECT_GT(CountPath(script, "lost visit"), 0);
+        EXPECT_EQ(CountPath(script, "finished visit lost beyond the tolerated failures"), 0);
+      },
+      [](Scenario& scenario) {
+        UsePlays(scenario);
+        scenario.domain_count = 3;
+      });
+}
+
+TEST(ItemEpochTest, RandomFaultsKeepEveryPromise) {
+  std::set<std::string> missing_paths = {"lost visit", "column trained in several generations",
+                                         "audited column changed with its digest"};
+  for (uint64_t index = 0; index < 30 || (index < 1000 && !missing_paths.empty()); ++index) {
+    const SimulationRecord record = RunSimulation({.seed = kFirstPlaysSeed + index});
+    ASSERT_THAT(record.violations, testing::IsEmpty()) << "seed " << kFirstPlaysSeed + index;
+    for (const auto& [path, count] : record.path_counts) missing_paths.erase(path);
+  }
+  EXPECT_THAT(missing_paths, testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace dsgd

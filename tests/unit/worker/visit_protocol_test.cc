@@ -1,0 +1,129 @@
+#include "worker/visits/visit_protocol.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "support/visit_cluster.h"
+
+namespace dsgd {
+namespace {
+
+// The links are the limit, as on 40 machines with 150 MB/s.
+const VisitClusterShape kShape{.worker_count = 24, .grid_size = 240, .block_seconds = 1e-4};
+
+class VisitProtocolTest : public testing::TestWithParam<std::tuple<uint32_t, uint32_t, double>> {};
+
+TEST_P(VisitProtocolTest, TrainsEachBlockOnceAndKeepsOnlyFinalColumns) {
+  const auto [worker_count, replica_count, audit_fraction] = GetParam();
+  constexpr uint32_t kGridSize = 41;
+  for (const double column_seconds : {1e-6, 1e-2}) {
+    VisitCluster cluster({.worker_count = worker_count,
+                          .grid_size = kGridSize,
+                          .replica_count = replica_count,
+                          .audit_fraction = audit_fraction,
+                          .block_seconds = 1e-3,
+                          .column_seconds = column_seconds});
+    cluster.RunEpoch();
+    uint64_t block_count = 0;
+    for (uint32_t worker = 0; worker < worker_count; ++worker) {
+      block_count += cluster.workers[worker].block_count;
+      EXPECT_EQ(cluster.CountStates(worker), 0);
+      EXPECT_FALSE(cluster.workers[worker].protocol->HasUnfinishedWork());
+    }
+    EXPECT_EQ(block_count, kGridSize * kGridSize);
+    for (uint32_t column = 0; column < kGridSize; ++column) {
+      const uint32_t home = Grid{kGridSize, worker_count}.GetSegment(column);
+      for (const uint32_t node : ListActiveNodes(cluster.placement, home)) {
+        EXPECT_EQ(cluster.workers[node].protocol->GetState(column).position, kGridSize);
+      }
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Shapes, VisitProtocolTest,
+                         testing::Combine(testing::Values(1, 2, 3, 4, 7, 20, 41),
+                                          testing::Values(1, 2, 3), testing::Values(0, 0.2, 1)));
+
+TEST(VisitScheduleTest, BusyLinksCarryFewWitnessCopiesAndWorkersKeepFewStates) {
+  VisitCluster cluster(kShape);
+  uint32_t max_state_count = 0;
+  cluster.on_visit = [&](uint32_t worker, const Visit&) {
+    max_state_count = std::max(max_state_count, cluster.CountStates(worker));
+  };
+  cluster.RunEpoch();
+  EXPECT_LT(cluster.trainer_copy_count, 1.1 * kShape.grid_size * kShape.worker_count / 3);
+  EXPECT_LT(cluster.witness_copy_count, cluster.trainer_copy_count / 8);
+  EXPECT_LT(max_state_count, 24);
+}
+
+TEST(VisitScheduleTest, AnInventoryDoesNotGrowWithTheVisits) {
+  VisitCluster cluster({.worker_count = 60, .grid_size = 600});
+  cluster.RunEpoch();
+  cluster.placement.set_generation(2);
+  VisitProtocol& protocol = *cluster.workers[0].protocol;
+  protocol.SetPlacement(std::make_shared<const Placement>(cluster.placement));
+  // It has visited 200 columns, of which 30 are its own.
+  EXPECT_LT(protocol.GetInventory()->columns_size(), 90);
+}
+
+TEST(VisitScheduleTest, ASlowWorkerTrainsLess) {
+  VisitClusterShape shape = kShape;
+  shape.column_seconds = 1e-5;
+  const double clean_seconds = VisitCluster(shape).RunEpoch();
+  shape.get_slowdown = [](uint32_t worker, double) { return worker == 5 ? 4 : 1; };
+  VisitCluster cluster(shape);
+  EXPECT_LT(cluster.RunEpoch(), 1.8 * clean_seconds);
+  EXPECT_LT(cluster.workers[5].block_count, cluster.workers[17].block_count / 2);
+}
+
+TEST(VisitScheduleTest, ARetiringWorkerTrainsNothing) {
+  VisitCluster cluster(kShape);
+  cluster.placement.add_retiring_nodes(5);
+  cluster.RunEpoch();
+  EXPECT_EQ(cluster.workers[5].block_count, 0);
+  EXPECT_EQ(cluster.workers[5].protocol->GetState(50).position, kShape.grid_size);
+}
+
+// Every third worker is in the same domain, and those are a column's usual trainers.
+TEST(VisitScheduleTest, AStateIsDroppedOnlyAfterLaterOnesAreInThreeDomains) {
+  VisitClusterShape shape = kShape;
+  shape.domain_count = 3;
+  VisitCluster cluster(shape);
+  std::map<uint32_t, std::map<uint32_t, uint32_t>> positions;  // By column and domain.
+  cluster.on_stored = [&](uint32_t worker, uint32_t column, const ColumnState& state) {
+    positions[column][worker % 3] = state.position;
+    std::set<uint32_t> domains;
+    for (uint32_t other = 0; other < shape.worker_count; ++other) {
+      if (cluster.workers[other].protocol->GetState(column).position > 0) domains.insert(other % 3);
+    }
+    EXPECT_EQ(domains.size(), positions[column].size());
+  };
+  cluster.RunEpoch();
+  EXPECT_EQ(positions[0].size(), 3);
+}
+
+TEST(VisitScheduleTest, AStalledWorkerGetsNoColumnAndNoWitnessCopy) {
+  VisitCluster cluster(kShape);
+  cluster.stalled_nodes = {5};
+  cluster.on_stored = [&](uint32_t worker, uint32_t, const ColumnState& state) {
+    EXPECT_TRUE(worker != 5 || state.position == kShape.grid_size);
+  };
+  cluster.RunEpoch();
+  EXPECT_EQ(cluster.workers[5].block_count, 0);
+}
+
+TEST(ColumnLedgerTest, RegularVisitsTakeAFewValues) {
+  const Grid grid{2048, 300};
+  ColumnLedger ledger;
+  for (uint32_t segment = 0; segment < 300; segment += 3) {
+    ledger.push_back({grid.GetFirstStripe(segment + 3), segment, 4});
+  }
+  EXPECT_EQ(EncodeColumnLedger(grid, 0, ledger).size(), 9);
+  ledger[50] = {ledger[50].end_position - 2, 7, 5};
+  EXPECT_EQ(DecodeColumnLedger(grid, 0, 300, EncodeColumnLedger(grid, 0, ledger)), ledger);
+}
+
+}  // namespace
+}  // namespace dsgd
