@@ -40,6 +40,7 @@ void CheckSampledMemory(const IngestSpec& spec, size_t thread_count) {
   size.thread_count = thread_count;
   size.is_warm_start = spec.initial_shard_count > 0;
   size.previous_rank = spec.previous_shards.rank;
+  size.compares_with_warm_start = spec.ComparesWithInitialShards();
   size.fetched_versions = spec.fetched_versions;
   size.keeps_known_items = spec.keeps_known_items;
   const uint64_t bytes = EstimateWorkerMemory(size).GetPeakBytes() + spec.held_bytes;

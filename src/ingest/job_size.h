@@ -57,6 +57,8 @@ struct JobSize {
   uint64_t thread_count = 1;                    // Of one worker. Each thread sorts a stripe.
   FetchedVersions fetched_versions;
   size_t group_count = 0;
+  bool has_coarse_values = false;         // Stored values take as few bits as small ones.
+  bool compares_with_warm_start = false;  // The two then share their item rows.
   bool has_initial_users = true;  // With is_warm_start. Otherwise only the items have initial rows.
   bool has_user_epochs = false;   // As plays have.
 };

@@ -220,14 +220,19 @@ uint64_t EstimateReplicaBytes(const JobSize& size) {
       GetShare(size, size.item_count) * GetRowBytes({.rank = size.rank});
   // The initial users of a warm start are released before the best rows are first copied.
   const bool has_second_rows = (size.is_warm_start && size.has_initial_users) || size.stops_early;
-  // The final shards copy the ids, and those of the stripes that are being encoded twice.
-  const uint64_t id_bytes = ScaleCount(
-      EstimateIdTextBytes(size),
-      kIdCopyCount - 1 + std::min(1.0, kEncodedStripeCount / static_cast<double>(stripe_count)));
-  return ScaleCount(rating_count,
-                    kPackedBytesPerRating - std::min(size.rows.small_value_share, 1.0)) +
+  const uint64_t rating_bytes = ScaleCount(
+      rating_count, kPackedBytesPerRating -
+                        (size.has_coarse_values ? 1 : std::min(size.rows.small_value_share, 1.0)));
+  // The final shards copy the ids, and those of the stripes that are being encoded twice. By then
+  // the ratings are released, unless the version keeps them.
+  const uint64_t id_bytes = EstimateIdTextBytes(size);
+  const uint64_t id_copy_bytes = ScaleCount(
+      id_bytes, 1 + std::min(1.0, kEncodedStripeCount / static_cast<double>(stripe_count)));
+  return (size.keeps_known_items ? rating_bytes + id_copy_bytes
+                                 : std::max(rating_bytes, id_copy_bytes)) +
          stripe_count * size.grid_size * sizeof(uint64_t) + row_bytes * (has_second_rows ? 2 : 1) +
-         checkpoint_bytes + (size.is_warm_start ? item_row_bytes : 0) +
+         checkpoint_bytes +
+         (size.is_warm_start && !size.compares_with_warm_start ? item_row_bytes : 0) +
          stop_count * kRouteBytesPerStop * (size.has_evaluation_routes ? 2 : 1) +
          (size.keeps_known_items ? stop_count * sizeof(uint64_t) : 0) +
          EstimateTransitBytes(size, stop_count) + EstimateSampleBytes(size) +

@@ -40,6 +40,8 @@ void OmitSlowWorkers(std::vector<Node>& workers) {
 JobSize AddJobProperties(const JobRunSpec& spec, JobSize size) {
   size.is_warm_start = !spec.warm_start_shards.empty();
   if (spec.gate.NeedsComparison()) size.previous_rank = spec.gate.previous->metadata.options.rank;
+  size.compares_with_warm_start =
+      spec.gate.NeedsComparison() && spec.warm_start_shards == spec.gate.previous->shards;
   size.keeps_known_items = spec.keeps_known_items;
   return size;
 }

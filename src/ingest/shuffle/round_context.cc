@@ -69,6 +69,7 @@ JobSize RoundContext::DescribeJobSize(const InputFacts& facts) const {
   size.is_warm_start = spec.initial_shard_count > 0 && spec.expected_fingerprint.empty();
   size.thread_count = executor.GetThreadCount();
   size.previous_rank = spec.previous_shards.rank;
+  size.compares_with_warm_start = spec.ComparesWithInitialShards();
   size.fetched_versions = spec.fetched_versions;
   size.moves_all_users = facts.moves_all_users;
   size.keeps_known_items = spec.keeps_known_items;

@@ -61,6 +61,23 @@ TEST(MemoryEstimateTest, LargeJobFitsOn48MachinesOf32GigabytesWithoutCopiesOfIts
   EXPECT_TRUE(EstimateSpareMemory(size, 2 * kLimitBytes).can_copy_rows);
 }
 
+TEST(MemoryEstimateTest, LargeNightWithTextIdsRunsOn40MachinesOf32Gigabytes) {
+  JobSize size = GetJobSize({.grid_size = 2048,
+                             .training_count = 25'000'000'000,
+                             .validation_count = 400'000'000,
+                             .user_count = 400'000'000,
+                             .item_count = 60'000'000,
+                             .user_text_bytes = 36 * 400'000'000ULL,
+                             .item_text_bytes = 22 * 60'000'000ULL},
+                            {.objective = Objective::kPlays, .refit = true});
+  size.worker_count = 40;
+  size.thread_count = 8;
+  size.replicas_per_worker = 3;
+  size.previous_rank = size.rank;
+  size.is_warm_start = size.compares_with_warm_start = size.moves_all_users = true;
+  EXPECT_LT(EstimateWorkerMemory(size).GetPeakBytes(), 24'000'000'000);
+}
+
 TEST(MemoryEstimateTest, StepWindowShrinksForLargeColumnsButCoversTheStripes) {
   EXPECT_EQ(GetSubEpochWindow({2048, 64}, 100'000), 128);
   EXPECT_EQ(GetSubEpochWindow({2048, 64}, 2'000'000), 67);
