@@ -10,7 +10,7 @@ ratings: not on the number of workers or threads, the file order, the splits or 
 |---|---|
 | Grid size d | `--grid-size`, or a multiple of 16 that grows with the distinct pairs: 16 for 1M, 64 for 20M to 100M, 416 for 2B, 2048 for 25B. It is below 16 only under 1,024 pairs. |
 | Repeated pairs | Averaged (ratings) or summed (plays), exactly, and then rounded to float32. |
-| Stored values | Exact if a stripe has at most 4,096 distinct ones. Otherwise training values are rounded to a grid of at most 1/256 of their standard deviation; zero and signs are kept. Validation values are always exact. With a half-life, a rating has 18 significant bits and its weight 3. A rating then takes 1 to 4 bytes ([journal](packed-ratings.md)). |
+| Stored values | Exact if a stripe has at most 4,096 distinct ones. Otherwise training values are rounded to a grid of at most 1/256 of their standard deviation, or 1/8 for plays; zero and signs are kept. Validation values are always exact. With a half-life, a rating has 18 significant bits and its weight 3. A rating then takes 1 to 4 bytes ([journal](packed-ratings.md)). |
 | Stripes and columns | A row with more than 1/64 of a part's ratings goes to the lightest part. The others go by seeded hash, in 64 buckets per part; a full part passes buckets to the lightest. An item's cost also counts the stripes that it can visit. |
 | Indices | Ascending (seeded hash, id) within a stripe or column. Ids are compared, so equal hashes never merge two ids. |
 | Validation | A hash of (seed, user, item) selects the held-out fraction. Without a [refit](../../docs/model.md#refit), validation inputs change nothing that is trained. Pairs whose user or item has no training rating are dropped and counted in `unknown_validation_count`, and pairs that are also training pairs in `overlapping_validation_pair_count`. Pairs with 0 plays are dropped too. A pair that is both held out and in a validation input takes its value from that input. |
@@ -32,18 +32,20 @@ maximum of that many Poisson counts. It is an estimate, so the largest block can
 |---|---|---|
 | 0 | Worker 0 lists the input, and assigns splits as the workers ask for them. Read splits and send each row by user hash, to a grid predicted from the estimated row count. Receivers replace ids by indices and merge repeated pairs as rows arrive. | Exchange |
 | 1 | Sum the row counts. | Reduction |
-| 2 | Give each pair its final value and role, and count the values. This fixes d. | Reduction |
-| 3 | Weigh users, and send the items of possible [outliers](model-design.md#objectives). | Reduction, exchange (ratings) |
-| 4 | Move the users whose stripe differs from their hash; all of them if d was predicted wrongly. | Exchange |
-| 5 | Send each segment's item counts to the worker of the item's hash range. | Exchange |
-| 6 | Sum the counts and weigh items. | Reduction |
-| 7 | Assign columns, select the head and send each segment its stops. | Exchange |
-| 8 | Build routes, and sort and pack the blocks. | Reduction |
-| 9 | Send the pairs of sampled users to the items' home columns, and the core to the last stripe. | Exchange |
-| 10 | Fetch initial shards and send their rows. | Exchange, reduction (warm start) |
-| 11 | Assemble initial shards. | None |
+| 2 | Give each pair its final value and role, and count the pairs. This fixes d. | Reduction |
+| 3 to 5 | Offer hashes of the text ids of items, request each id from one worker, and [send it once](item-id-exchange.md). | Exchanges |
+| 6 | Verify the offers, and count the values. | Reduction |
+| 7 | Weigh users, and send the items of possible [outliers](model-design.md#objectives). | Reduction, exchange |
+| 8 | Move the users whose stripe differs from their hash. Only those that change their worker are sent. | Exchange |
+| 9 | Send each segment's item counts to the worker of the item's hash range. | Exchange |
+| 10 | Sum the counts and weigh items. | Reduction |
+| 11 | Assign columns, select the head and send each segment its stops. | Exchange |
+| 12 | Build routes, and sort and pack the blocks. | Reduction |
+| 13 | Send the pairs of sampled users to the items' home columns, and the core to the last stripe. | Exchange |
+| 14 | Read the stored shards of the worker's own stripes, and send their rows. | Exchange, reduction (warm start) |
+| 15 | Assemble initial shards. | None |
 
-`--min-item-pairs` adds three rounds after round 2, which count the items as rounds 5 and 6 do and drop the rare ones.
+`--min-item-pairs` adds three rounds after round 6, which count the items as rounds 9 and 10 do and drop the rare ones. [Their costs](ingest-rounds.md) are mostly bytes on the links.
 
 Up to 80 workers exchange data directly. More form about sqrt(workers) groups and send through a relay in the
 destination's group, which doubles the bytes and keeps each of 1,000 workers within 75 destinations. Reductions use a tree
@@ -77,7 +79,7 @@ input. Otherwise a pair is sent once for each time that this memory fills. A rea
 - A worker holds at most about 940M users and as many items.
 - One thread builds a stripe, so a worker with fewer stripes than threads leaves some idle after reading.
 - Memory is estimated (`src/ingest/memory_estimate.h`) while receiving and before each large allocation, and for
-  `synthetic:` before reading. A job that does not fit fails once a worker's distinct pairs show it. The error and
+  `synthetic:` before reading. A job near the limit [spills to disk](ingest-spill.md). One that still does not fit fails once a worker's distinct pairs show it. The error and
   `--dry-run` give the amount from a sample of the input, with its id lengths and repeats. The sample misses repeats
   that are further apart than its 16 splits, and then overstates the amount. The estimate covers ingest's buffers, ratings, ids, rows, routes, parcels, checkpoints and the initial rows of a
   warm start. It reserves room for the replicas that two failures add to a worker: one with 11 or more workers, and

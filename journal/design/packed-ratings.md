@@ -12,7 +12,7 @@ each, whatever the block's size. Its header has 6 bytes. Fixed-width item deltas
 would set their width, about 5 bits where the bitmap takes 2.
 
 A stripe with at most 4,096 distinct values stores a table of them, which is exact. Other training values are rounded to
-a power of two of at most 1/256 of their standard deviation, after outliers are clipped. Validation values stay exact.
+a power of two of at most 1/256 of their standard deviation, or [1/8 for plays](ingest-rounds.md#rounding-of-play-values), after outliers are clipped. Validation values stay exact.
 
 | Rejected without building | Why |
 |---|---|
