@@ -46,6 +46,7 @@ std::vector<uint32_t> SelectListedItems(const Pieces& pieces, std::span<const ui
 void CountGroupedItems(GroupedRatings& ratings, RoundContext& context) {
   if (ratings.items) return;
   std::vector<const RatingGroup*> groups;
+  groups.reserve(ratings.groups.size());
   for (const RatingGroup& group : ratings.groups) groups.push_back(&group);
   ratings.items.emplace(*ratings.item_table, groups, ratings.facts.layout.grid.size,
                         context.GetKey(Side::kItems), context.executor);

@@ -11,7 +11,8 @@ std::vector<uint32_t> ListOwnShards(const IngestSpec& spec, const Grid& grid) {
   for (const uint32_t end :
        std::set{spec.initial_shard_count, count - spec.alignment_shard_count, count}) {
     for (uint32_t index = first; index < end; ++index) {
-      const uint64_t stripe = (2 * uint64_t{index - first} + 1) * grid.size / (2 * (end - first));
+      const uint64_t stripe =
+          (2 * uint64_t{index - first} + 1) * grid.size / (2 * uint64_t{end - first});
       if (grid.GetSegment(static_cast<uint32_t>(stripe)) == spec.worker_index)
         shards.push_back(index);
     }

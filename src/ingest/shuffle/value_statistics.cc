@@ -195,7 +195,7 @@ proto::ingest::Totals CountValues(Objective objective, bool has_rating_weights,
     for (const float value : values) {
       const auto bits = std::bit_cast<uint32_t>(value);
       const uint64_t mantissa = bits & kMantissaMask;
-      bins[bits >> kMantissaBits].Add({1, mantissa, mantissa * mantissa, bits, bits});
+      bins[bits >> kMantissaBits].Add({1, mantissa, Uint128{mantissa} * mantissa, bits, bits});
     }
   };
   for (const uint32_t user : group.active_users) {

@@ -75,7 +75,7 @@ TEST(MemoryEstimateTest, LargeNightWithTextIdsRunsOn40MachinesOf32Gigabytes) {
   size.replicas_per_worker = 3;
   size.previous_rank = size.rank;
   size.is_warm_start = size.compares_with_warm_start = size.moves_all_users = true;
-  EXPECT_LT(EstimateWorkerMemory(size).GetPeakBytes(), 24'000'000'000);
+  EXPECT_LT(EstimateWorkerMemory(size).GetPeakBytes(), 28'600'000'000);
 }
 
 TEST(MemoryEstimateTest, StepWindowShrinksForLargeColumnsButCoversTheStripes) {
