@@ -34,3 +34,8 @@ The machine had free memory, so the page cache kept the spilled pages, and the t
 
 Placement already gives a worker only the replicas that fit. So a job is now admitted if its own replicas fit. After two crashes it then continues with one or two
 replicas of some segments until workers return, and a third crash restarts it from its checkpoint. Errors and `--dry-run` name the amount with the reserve, and without spilling.
+
+## Accuracy of the estimate
+
+60M plays on 12 workers, two of which were killed after the first epoch (`bench/worker_memory.py --crash`, one run): the estimate is 272 MB. The largest worker's private memory peaked at 140 MB in ingest,
+191 in training and 247 after the crashes. For a night of 25B pairs with text ids on 40 workers, the estimate is 24 GB for three replicas, so machines of 32 GB run it without the reserve.
