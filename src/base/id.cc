@@ -28,6 +28,8 @@ void ReadBytes(Buffer& input, uint64_t count, Container& target) {
 }  // namespace
 
 IdView IdView::FromText(std::string_view text) {
+  constexpr size_t kMaxIntegerBytes = 20;
+  if (text.size() > kMaxIntegerBytes) return {IdKind::kText, 0, text};
   if (text.starts_with('-')) {
     int64_t value = 0;
     if (!text.starts_with("-0") && ParseWholeText(text, value)) return FromSigned(value);
@@ -68,7 +70,7 @@ void IdColumn::AppendWithKind(const IdView& id) {
     throw Error(ErrorCode::kInvalidInput, "an id of {} bytes exceeds the limit of {}",
                 id.text.size(), kMaxIdBytes);
   }
-  kinds_.resize(values_.size(), IdKind::kUnsigned);
+  if (kinds_.empty()) kinds_.resize(values_.size(), IdKind::kUnsigned);
   kinds_.push_back(id.kind);
   values_.push_back(id.kind == IdKind::kText ? text_.size() << kLengthBits | id.text.size()
                                              : id.bits);

@@ -16,8 +16,8 @@ std::string_view RemoveZeroFraction(std::string_view text) {
 }
 
 bool IsNullMarker(std::string_view text) {
-  constexpr std::array<std::string_view, 10> kMarkers = {"NA",  "N/A",  "#N/A", "<NA>", "NaN",
-                                                         "nan", "null", "NULL", "None", "\\N"};
+  static constexpr std::array<std::string_view, 10> kMarkers = {
+      "NA", "N/A", "#N/A", "<NA>", "NaN", "nan", "null", "NULL", "None", "\\N"};
   return text.size() <= 4 && std::ranges::count(kMarkers, text) > 0;
 }
 

@@ -26,12 +26,14 @@ class CsvIdParser {
   explicit CsvIdParser(bool is_numeric) : is_numeric_(is_numeric) {}
 
   IdView ParseId(const CsvField& field) {
-    const IdView id = IdView::FromText(field.text);
+    // With a single result, the caller's is built in place. A copy would stall store forwarding.
+    IdView id = IdView::FromText(field.text);
     if (id.kind != IdKind::kText || !is_numeric_ || field.is_quoted) return id;
     const IdView integer = IdView::FromText(RemoveZeroFraction(field.text));
     if (integer.kind == IdKind::kText || IsRoundedFloat(field.text)) return id;
     has_removed_fraction_ = true;
-    return integer;
+    id = integer;
+    return id;
   }
 
   bool DetectRoundedFloat(const CsvField& field) const {
