@@ -178,7 +178,6 @@ class Ingest::State : public std::enable_shared_from_this<State> {
           std::min(spec_.max_retained_bytes, pipeline_->GetSpareByteCount())) {
         StopRetaining();
       }
-      pipeline_->GetCache().CheckSnapshotMemory();
       reading_.bundles->SetUndeliveredByteCount(collective_.GetUndeliveredByteCount());
     } catch (...) {
       error_ = GetCurrentError();

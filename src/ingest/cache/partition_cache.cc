@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 namespace dsgd::shuffle {
@@ -28,6 +29,9 @@ void PartitionCache::AcceptPlan(const CachePlan& plan, const InputFacts& facts) 
   plan_ = plan;
   rules_ = facts.pair_rules;
   grid_ = facts.layout.grid;
+  if (!plan.partitions().empty() && facts.layout.stripe_count > 0 &&
+      context_.spec.cache->capacity_bytes > 0)
+    next_.emplace();
 }
 
 Totals PartitionCache::SendSources(const std::function<void()>& before_send, const Outbox& outbox) {
@@ -69,26 +73,25 @@ SnapshotsBySource PartitionCache::TakeSources(std::vector<Buffer> bundles, const
   return std::exchange(own_parts_, {});
 }
 
-void PartitionCache::KeepSnapshot(const Snapshot& snapshot) {
+bool PartitionCache::IsKeepingSnapshot() {
   const std::lock_guard lock(next_mutex_);
-  if (next_buffers_) next_buffers_ = snapshot.Encode();
-  snapshot_bytes_ = next_buffers_ ? CountBytes(*next_buffers_) : 0;
+  return next_.has_value();
 }
 
-void PartitionCache::CheckSnapshotMemory() {
-  if (snapshot_bytes_ >
-      std::min(context_.GetSpareByteCount(), context_.GetSpareTrainingByteCount()))
-    DropSnapshot();
+void PartitionCache::KeepBlocks(std::vector<Buffer> blocks) {
+  const std::lock_guard lock(next_mutex_);
+  if (next_) std::ranges::move(blocks, std::back_inserter(next_->blocks));
+}
+
+void PartitionCache::KeepDictionary(SnapshotHeader header, std::vector<Buffer> item_chunks) {
+  const std::lock_guard lock(next_mutex_);
+  if (next_) next_ = Snapshot{std::move(header), std::move(item_chunks), std::move(next_->blocks)};
 }
 
 void PartitionCache::DropSnapshot() {
   const std::lock_guard lock(next_mutex_);
-  if (snapshot_bytes_ > 0) {
-    spdlog::warn("the partitions are not cached: the job leaves no memory for their {} bytes",
-                 snapshot_bytes_.load());
-  }
-  next_buffers_.reset();
-  snapshot_bytes_ = 0;
+  if (next_) spdlog::warn("the partitions are not cached: the job leaves no memory for them");
+  next_.reset();
 }
 
 void PartitionCache::CompleteResult(std::span<const uint32_t> replacements, IngestResult& result) {
@@ -101,9 +104,11 @@ void PartitionCache::CompleteResult(std::span<const uint32_t> replacements, Inge
     return ListUncachedUsers(plan_, partition).empty() &&
            std::ranges::none_of(partition.sources(), is_lost);
   });
-  const std::lock_guard lock(next_mutex_);
-  result.snapshot = std::exchange(next_buffers_, std::nullopt).value_or(std::vector<Buffer>());
-  snapshot_bytes_ = 0;
+  if (!next_) return;
+  std::vector<Buffer> buffers = next_->Encode();
+  if (CountBytes(buffers) > context_.GetSpareTrainingByteCount()) return DropSnapshot();
+  result.snapshot = std::move(buffers);
+  next_.reset();
 }
 
 Totals ComputePartitionTotals(RowFacts facts, const CachePlan& plan, uint32_t index,

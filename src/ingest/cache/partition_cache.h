@@ -2,7 +2,6 @@
 // (journal/design/partition-cache.md).
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <mutex>
@@ -35,13 +34,14 @@ class PartitionCache {
   // `bundles` are all that passed IsSnapshotBundle. `totals` are those of all reading.
   SnapshotsBySource TakeSources(std::vector<Buffer> bundles, const Totals& totals);
 
-  // These are thread-safe. Once it is dropped, no snapshot is kept.
-  void KeepSnapshot(const Snapshot& snapshot);
+  // These are thread-safe, and build the next snapshot. Once it is dropped, they keep nothing.
+  bool IsKeepingSnapshot();
+  void KeepBlocks(std::vector<Buffer> blocks);
+  void KeepDictionary(SnapshotHeader header, std::vector<Buffer> item_chunks);
   void DropSnapshot();
-  // Drops it unless it fits beside the estimates of ingest and training.
-  void CheckSnapshotMemory();
 
-  // Sets the snapshot and the counts of partitions.
+  // Sets the counts of partitions, and the snapshot if it fits beside the replicas until it is
+  // written.
   void CompleteResult(std::span<const uint32_t> replacements, IngestResult& result);
 
  private:
@@ -52,9 +52,8 @@ class PartitionCache {
   Grid grid_;
   SnapshotsBySource own_parts_;
   std::vector<int> counted_partitions_;  // Those of InputOptions::inputs that have rows.
-  std::atomic<uint64_t> snapshot_bytes_ = 0;
   std::mutex next_mutex_;
-  std::optional<std::vector<Buffer>> next_buffers_ = std::vector<Buffer>();
+  std::optional<Snapshot> next_;
 };
 
 // Returns the totals of splits of the partition `index`, with their facts for the next snapshot.

@@ -69,9 +69,9 @@ bool RecordedLog::TakeRuns(RecordedRunBuffer& buffer) {
   if (runs.empty()) return false;
   const size_t required_bytes = runs.size() + kPaddingBytes;
   if (chunks_.empty() || chunks_.back().size + required_bytes > chunks_.back().bytes.size()) {
-    chunks_.push_back(
-        {Array<char>(byte_count_ >= kHugePageBytes / 4 ? kHugePageBytes
-                                                       : std::max(byte_count_, required_bytes))});
+    const size_t size =
+        byte_count_ >= kHugePageBytes / 4 ? kHugePageBytes : std::max(byte_count_, required_bytes);
+    chunks_.push_back({Array<char>(size, AccessPattern::kSequential)});
   }
   Chunk& chunk = chunks_.back();
   std::ranges::copy(runs, chunk.bytes.data() + chunk.size);

@@ -18,12 +18,9 @@ constexpr size_t kBlockBytes = size_t{4} << 20;
 
 uint32_t GetByteWidth(uint64_t max_value) { return (std::bit_width(max_value) + 7U) / 8; }
 
+// A snapshot is optional, so it is dropped under memory pressure instead of failing the job.
 Buffer CopyWithPadding(std::string_view bytes) {
-  Buffer buffer;
-  AllocateWithinLimit(bytes.size() + kPaddingBytes, [&] {
-    buffer = Buffer::Allocate(bytes.size() + kPaddingBytes);
-    return buffer.mutable_data();
-  });
+  Buffer buffer = Buffer::Allocate(bytes.size() + kPaddingBytes);
   std::fill_n(std::ranges::copy(bytes, buffer.AsMutableSpan<char>().data()).out, kPaddingBytes, 0);
   return buffer;
 }

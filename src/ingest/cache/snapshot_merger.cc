@@ -1,10 +1,8 @@
 #include "ingest/cache/snapshot_merger.h"
 
 #include <algorithm>
-#include <iterator>
 #include <map>
 #include <string_view>
-#include <tuple>
 #include <utility>
 
 namespace dsgd::shuffle {
@@ -64,27 +62,29 @@ class SnapshotMerger::CachedUsers {
   uint64_t hash_ = 0;
 };
 
-SnapshotMerger::SnapshotMerger(const CachePlan& plan, SnapshotsBySource snapshots,
+SnapshotMerger::SnapshotMerger(PartitionCache& cache, SnapshotsBySource snapshots,
                                const Totals& totals, const InputFacts& facts,
                                SharedIdTable& item_table, RoundContext& context)
-    : item_table_(item_table),
+    : cache_(cache),
+      item_table_(item_table),
       context_(context),
       layout_(facts.layout),
       blocks_(layout_.stripe_count) {
+  const CachePlan& plan = cache.GetPlan();
   for (auto& [index, snapshot] : snapshots) AddSource(index, plan, std::move(snapshot));
-  *next_.header.mutable_users() =
+  *next_header_.mutable_users() =
       HashRange::OfStripes(layout_.first_stripe, layout_.stripe_count, layout_.grid.size).ToProto();
-  next_.header.set_item_index_limit(item_table.GetIndexLimit());
+  next_header_.set_item_index_limit(item_table.GetIndexLimit());
   for (const CachePlan::Partition& planned : plan.partitions()) {
-    const auto entry = totals.partitions().find(next_.header.partitions_size());
+    const auto entry = totals.partitions().find(next_header_.partitions_size());
     RequireValid(entry != totals.partitions().end(), kIngestSubject, "set of partitions");
-    SnapshotHeader::Partition& partition = *next_.header.add_partitions();
+    SnapshotHeader::Partition& partition = *next_header_.add_partitions();
     partition.set_key(planned.key());
     *partition.mutable_facts() = entry->second;
   }
-  next_format_.emplace(next_.header);
-  weigher_.emplace(plan, next_.header, facts.pair_rules, context.spec.options);
-  if (context.spec.cache->capacity_bytes > 0) used_items_.emplace(item_table.GetIndexLimit());
+  next_format_.emplace(next_header_);
+  weigher_.emplace(plan, next_header_, facts.pair_rules, context.spec.options);
+  used_items_.emplace(item_table.GetIndexLimit());
 }
 
 void SnapshotMerger::AddSource(uint32_t index, const CachePlan& plan, Snapshot snapshot) {
@@ -143,7 +143,7 @@ RatingGroup SnapshotMerger::TakeGroup(size_t index, PairStore& store, const Grou
                      HashRange::OfStripes(layout_.first_stripe + index, 1, layout_.grid.size),
                      hash_key);
   std::optional<BlockWriter> writer;
-  if (used_items_) writer.emplace(*next_format_, *used_items_);
+  if (cache_.IsKeepingSnapshot()) writer.emplace(*next_format_, *used_items_);
   RecordedRows rows;
   RowScratch<LoggedRow> logged;
   RatingGroup group = BuildRatingGroup(
@@ -174,29 +174,24 @@ RatingGroup SnapshotMerger::TakeGroup(size_t index, PairStore& store, const Grou
           if (is_cached) has_cached_user = cached.ReadUser();
         }
       });
-  if (!writer) return group;
-  std::vector<Buffer> blocks = writer->Finish();
-  const std::lock_guard lock(next_mutex_);
-  std::ranges::move(blocks, std::back_inserter(next_.blocks));
+  if (writer) cache_.KeepBlocks(writer->Finish());
   return group;
 }
 
-std::optional<Snapshot> SnapshotMerger::TakeSnapshot() {
-  if (!used_items_) return std::nullopt;
-  const uint32_t index_limit = next_.header.item_index_limit();
-  std::vector<std::optional<Buffer>> chunks(index_limit / kItemsPerChunk + 1);
+void SnapshotMerger::FinishSnapshot() {
+  if (!cache_.IsKeepingSnapshot()) return;
+  const uint32_t index_limit = next_header_.item_index_limit();
+  std::vector<Buffer> chunks(index_limit / kItemsPerChunk + 1);
   context_.RunParallel(chunks.size(), [&](size_t chunk) {
     ItemChunkWriter writer;
     const auto first = static_cast<uint32_t>(chunk * kItemsPerChunk);
     for (uint32_t item = first; item < std::min(index_limit, first + kItemsPerChunk); ++item) {
       if (used_items_->Contains(item)) writer.AddItem(item, item_table_.GetId(item));
     }
-    chunks[chunk] = writer.Finish();
+    chunks[chunk] = writer.Finish().value_or(Buffer());
   });
-  for (std::optional<Buffer>& chunk : chunks) {
-    if (chunk) next_.item_chunks.push_back(*std::move(chunk));
-  }
-  return std::move(next_);
+  std::erase_if(chunks, std::mem_fn(&Buffer::empty));
+  cache_.KeepDictionary(next_header_, std::move(chunks));
 }
 
 }  // namespace dsgd::shuffle

@@ -4,12 +4,11 @@
 
 #include <cstdint>
 #include <deque>
-#include <mutex>
 #include <optional>
 #include <vector>
 
+#include "ingest/cache/partition_cache.h"
 #include "ingest/cache/row_weigher.h"
-#include "ingest/cache/snapshot_transfer.h"
 #include "ingest/shuffle/pair_store.h"
 #include "ingest/shuffle/round_context.h"
 
@@ -20,14 +19,14 @@ class SnapshotMerger {
  public:
   // `totals` are those of all reading. It adds the items of `snapshots` to `item_table`. The
   // references must outlive it.
-  SnapshotMerger(const CachePlan& plan, SnapshotsBySource snapshots, const Totals& totals,
+  SnapshotMerger(PartitionCache& cache, SnapshotsBySource snapshots, const Totals& totals,
                  const InputFacts& facts, SharedIdTable& item_table, RoundContext& context);
 
   // Empties own stripe `index` of the sealed `store`. Different stripes may be taken concurrently.
   RatingGroup TakeGroup(size_t index, PairStore& store, const GroupRules& rules);
 
-  // It follows all groups. Returns nothing if the worker has no capacity for a snapshot.
-  std::optional<Snapshot> TakeSnapshot();
+  // It follows all groups.
+  void FinishSnapshot();
 
  private:
   static constexpr uint32_t kNoIndex = UINT32_MAX;
@@ -46,16 +45,16 @@ class SnapshotMerger {
 
   void AddSource(uint32_t index, const CachePlan& plan, Snapshot snapshot);
 
+  PartitionCache& cache_;
   SharedIdTable& item_table_;
   RoundContext& context_;
   const Layout layout_;
   std::deque<Source> sources_;
   std::vector<std::vector<Block>> blocks_;  // By own stripe, in ascending order of hashes.
-  Snapshot next_;
+  SnapshotHeader next_header_;
   std::optional<RowFormat> next_format_;
   std::optional<RecordedRowWeigher> weigher_;
   std::optional<ItemSet> used_items_;
-  std::mutex next_mutex_;
 };
 
 }  // namespace dsgd::shuffle

@@ -89,11 +89,12 @@ void RoundContext::CheckMemory(const InputFacts& facts, uint64_t min_rating_coun
   JobSize size = DescribeJobSize(facts);
   size.rating_count = std::max(size.rating_count, min_rating_count);
   const MemoryEstimate estimate = EstimateWorkerMemory(size);
-  training_bytes_ = std::min(estimate.training_bytes, spec.memory_limit_bytes);
   estimated_bytes_ = std::min(estimate.ingest_bytes, spec.memory_limit_bytes);
   size.replicas_per_worker = spec.GetRequiredReplicaCount();
-  CheckMemoryLimit(EstimateWorkerMemory(size).GetRequiredBytes(HasSpillSpace()) + spec.held_bytes,
+  const MemoryEstimate required = EstimateWorkerMemory(size);
+  CheckMemoryLimit(required.GetRequiredBytes(HasSpillSpace()) + spec.held_bytes,
                    spec.memory_limit_bytes);
+  training_bytes_ = required.training_bytes;
   // One replica must have room for a checkpoint's rows. Placement delays any others that do not.
   size.is_warm_start = spec.initial_shard_count > 0;
   size.has_initial_users |= spec.resumes_checkpoint;

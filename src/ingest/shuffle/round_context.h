@@ -84,7 +84,7 @@ class RoundContext {
   void CheckReceivedMemory(RatingReceiver& receiver);
   // Returns the part of the memory limit that the last estimate for ingest leaves.
   uint64_t GetSpareByteCount() const { return spec.memory_limit_bytes - estimated_bytes_; }
-  // The same for the estimate of training.
+  // The same for the estimate of training, without the replicas that failures add.
   uint64_t GetSpareTrainingByteCount() const { return spec.memory_limit_bytes - training_bytes_; }
   // The estimate counts only live data, so a job near the limit returns the heap's free pages.
   void ReleaseFreeMemoryNearLimit() const;

@@ -145,8 +145,7 @@ GroupedRatings GroupRatings(ReceivedRatings previous, RoundContext& context, Rou
   SnapshotsBySource sources = cache.TakeSources(std::move(previous.snapshot_bundles), input.totals);
   std::optional<SnapshotMerger> merger;
   if (!cache.GetPlan().partitions().empty() && facts.layout.stripe_count > 0) {
-    merger.emplace(cache.GetPlan(), std::move(sources), input.totals, facts, *result.item_table,
-                   context);
+    merger.emplace(cache, std::move(sources), input.totals, facts, *result.item_table, context);
   }
   context.RunParallel(facts.layout.stripe_count, [&](size_t index) {
     PairStore& store = receiver.GetStore();
@@ -154,8 +153,7 @@ GroupedRatings GroupRatings(ReceivedRatings previous, RoundContext& context, Rou
         merger ? merger->TakeGroup(index, store, rules) : store.TakeGroup(index, rules);
     AddPairCount(result.groups[index], context);
   });
-  if (const auto snapshot = merger ? merger->TakeSnapshot() : std::nullopt)
-    cache.KeepSnapshot(*snapshot);
+  if (merger) merger->FinishSnapshot();
   facts.local_item_text_bytes = result.item_table->ComputeMeanTextBytes();
   return result;
 }
