@@ -64,7 +64,7 @@ machine, so it must stay up for that long.
 
 ## Repeated pairs
 
-Memory follows the distinct pairs, in any row order. A worker has one dictionary of users and one of items, and a log of
+Rows that enter the [cache of partitions](partition-cache.md) are kept as they were read. For the others, memory follows the distinct pairs, in any row order. A worker has one dictionary of users and one of items, and a log of
 indices for each stripe. Once rows outnumber pairs by 20%, a log is compacted whenever it has grown fourfold. Sums are
 exact (`exact_sum.h`), so they do not depend on when that happens.
 

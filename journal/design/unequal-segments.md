@@ -43,6 +43,8 @@ The own gain is the 5% of training. On the 64 hosts a second job with equal segm
 the first. We had guessed 20%; by then busy workers already left the sending of rows to their co-replicas. The gain of dropping the
 noisy rates was not measured by itself.
 
+Planned speeds follow the learned ones in steps of 15%, which keeps [cached partitions](partition-cache.md) where they are.
+
 Not built: a start-up benchmark on uncached rows explains a quarter of the variance for 100 MB per thread. Swapping the slowest
 workers of an ingest for spares has a weak predictor and spares of unknown speed.
 
