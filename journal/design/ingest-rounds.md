@@ -69,3 +69,9 @@ No value becomes 0, so the spacing is also the least weight of a very old play. 
 | Copy beside the first passes | None while those passes also wait for the link | A crash would repeat finished work |
 | Compress ids and routes, and pack the item rows, in the copies | 1.2 GB, or 8 s | The next step. Parts are sliced on the event loop, so this needs tasks |
 | Known items by their index in the whole column | 0.7 GB with `--publish-top-k` | It changes a stored format |
+
+## A night on a local cluster
+
+`bench/nightly_job.py` on 100M events, with 4 workers of one core and the cache of partitions: the second night's ingest took 8.5 and 10.2 s in two runs, of which 4.0 and 5.1 s were the copies.
+68% of the CPU time of those was the kernel clearing new pages for the replicas' rows and data, and 3% was `memmove`. The virtual machine returns free pages to its host, so each job pays for them again.
+The commit took 1.3 s, with a flat profile.
