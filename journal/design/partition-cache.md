@@ -40,13 +40,13 @@ weighs the rows, and encodes the next snapshot, in one pass over each user. Ids 
 ## Measurements
 
 `dsgd generate --days 30 --users 560000 --items 2000000`: 94M plays and 37M pairs in a window, in Parquet with text ids. The options are
-a night's. Four workers with one thread each share four CPUs of a Zen 5 VM whose load average was about 100, so times vary by a third.
+a night's. Four workers with one thread each share four CPUs of a Zen 5 VM whose load average was 40 to 130, so times vary by a third.
 
 | Ingest seconds on a cluster, with the copies to the standbys, alternating | Runs |
 |---|---|
-| Release 0.5.0 | CLUSTER_BASE |
-| Cold, which also makes the snapshots | CLUSTER_COLD |
-| A night | CLUSTER_NIGHT |
+| Release 0.5.0 | 23.4, 18.6, 16.1 |
+| Cold, which also makes the snapshots | 13.9, 10.4, 10.4 |
+| A night | 6.0, 4.8, 6.2 |
 | DuckDB 1.5.1, only the decayed sum of the same pairs, on the same CPUs | 9.4, 9.8, 9.9 |
 
 | `ingest_benchmark --nights 2 --workers 4`, one run each | CPU seconds, cold | A night |
@@ -57,6 +57,7 @@ a night's. Four workers with one thread each share four CPUs of a Zen 5 VM whose
 | The text of displaced ids is prefetched | 26.5 to 29.4 | 12.5 |
 | The same with every worker's range moved (`--rotation 1`) | | 14.2 |
 
+The goals were a half and a quarter of 0.5.0. The cold runs took 0.56 to 0.64 of it and the nights 0.26 to 0.38, with the gains of the later rounds included.
 The prefetch is within the noise here. It took `PairStore::IndexIds` from 15.5% to 13.7% of a CSV log's profile. The snapshots have 389 MB. Round 0
 sends 2,144 MB cold, against 1,572 MB with a combiner, 77 MB in a night, and 465 MB if every range moves.
 
