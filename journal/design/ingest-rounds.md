@@ -38,7 +38,7 @@ That is 65M pairs, with the large shape's ratio of items to pairs per worker. Ti
 | Sampled pairs travel as indices, so the dictionary is freed before the stripes are built. Measured together with the sampled holdout | 8.5 MB instead of 59, and 0.09 s instead of 0.64 | 2.4 |
 | Continuous play values are rounded to at most an eighth of their standard deviation | Training blocks take 2.89 bytes per pair instead of 3.44 | |
 | The warm start, the alignment and the comparison share one buffer of item rows, also in a segment's encoding | A third of those bytes. Not timed | |
-| A worker reads the shards of its own stripes, instead of every n-th one | Not timed | |
+| A worker reads the shards of its own stripes, instead of every n-th one | Not timed. A version that is only compared with is still dealt out in turn: ranges over its shards and its small blobs of pairs gave one of two workers both shards | |
 
 The first two left the benchmark's checksum unchanged.
 

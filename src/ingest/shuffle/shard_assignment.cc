@@ -1,22 +1,22 @@
 #include "ingest/shuffle/shard_assignment.h"
 
-#include <set>
-
 namespace dsgd::shuffle {
 
 std::vector<uint32_t> ListOwnShards(const IngestSpec& spec, const Grid& grid) {
   const uint32_t count = spec.GetFetchedShardCount();
+  const uint32_t first_alignment_index = count - spec.alignment_shard_count;
+  const auto get_owner = [&](uint64_t shard, uint64_t shard_count) {
+    return grid.GetSegment(static_cast<uint32_t>((2 * shard + 1) * grid.size / (2 * shard_count)));
+  };
+  const auto get_worker = [&](uint32_t index) {
+    if (index < spec.initial_shard_count) return get_owner(index, spec.initial_shard_count);
+    if (index >= first_alignment_index)
+      return get_owner(index - first_alignment_index, spec.alignment_shard_count);
+    return (index - spec.initial_shard_count) % grid.segment_count;
+  };
   std::vector<uint32_t> shards;
-  uint32_t first = 0;
-  for (const uint32_t end :
-       std::set{spec.initial_shard_count, count - spec.alignment_shard_count, count}) {
-    for (uint32_t index = first; index < end; ++index) {
-      const uint64_t stripe =
-          (2 * uint64_t{index - first} + 1) * grid.size / (2 * uint64_t{end - first});
-      if (grid.GetSegment(static_cast<uint32_t>(stripe)) == spec.worker_index)
-        shards.push_back(index);
-    }
-    first = end;
+  for (uint32_t index = 0; index < count; ++index) {
+    if (get_worker(index) == spec.worker_index) shards.push_back(index);
   }
   return shards;
 }

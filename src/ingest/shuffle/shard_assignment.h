@@ -9,9 +9,10 @@
 
 namespace dsgd::shuffle {
 
-// Returns the ascending indices that the worker of `spec` fetches. Of each version, those are the
-// shards at its own part of the grid. If the workers have kept their order, those shards are on its
-// disk and hold mostly its own rows.
+// Returns the ascending indices that the worker of `spec` fetches. Of a warm start or checkpoint,
+// those are the shards at its own part of the grid. If the workers have kept their order, those are
+// on its disk and hold mostly its own rows. The other blobs of a comparison are dealt out in turn,
+// since only their content tells its large shards from its small blobs of pairs.
 std::vector<uint32_t> ListOwnShards(const IngestSpec& spec, const Grid& grid);
 
 }  // namespace dsgd::shuffle

@@ -520,6 +520,9 @@ TEST(IngestTest, WorkersReadTheShardsOfTheirOwnStripes) {
   for (; spec.worker_index < 4; ++spec.worker_index)
     shards.push_back(shuffle::ListOwnShards(spec, {.size = 6, .segment_count = 3}));
   EXPECT_EQ(shards, decltype(shards)({{0, 1, 6}, {2, 3, 7}, {4, 5, 8}, {}}));
+  // Two shards of a comparison, and its two blobs of pairs.
+  EXPECT_THAT(shuffle::ListOwnShards({.previous_shards = {.count = 4}}, {2, 2}),
+              testing::ElementsAre(0, 2));
 }
 
 TEST(IngestTest, FailsWithTheCause) {
