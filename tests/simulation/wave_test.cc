@@ -13,9 +13,9 @@ constexpr Duration kLinkDelay = 150ms;
 
 // Its users have enough plays for eight waves.
 void TrainOneUserEpoch(Scenario& scenario) {
-  std::vector<TestRating> plays;
-  for (uint64_t index = 0; index < 4000; ++index) {
-    plays.push_back({std::to_string(index % 40), std::to_string(MixBits(index) % 2000), 1});
+  std::vector<TestRating> plays(4000);
+  for (uint64_t index = 0; index < plays.size(); ++index) {
+    plays[index] = {std::to_string(index % 40), std::to_string(MixBits(index) % 2000), 1};
   }
   JobRequest& request = scenario.jobs[0].request;
   scenario.inputs[request.input.inputs.front()] =

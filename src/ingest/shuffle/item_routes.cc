@@ -305,6 +305,7 @@ class RouteBuilder {
 
   void JoinBitmaps() {
     std::vector<std::string_view> parts;
+    parts.reserve(replies_.size());
     for (const Pieces& pieces : replies_)
       parts.push_back(Reply(pieces, has_evaluation_routes_).bitmap);
     result_.column_items = JoinBucketBitmaps(parts, grid_.size);
