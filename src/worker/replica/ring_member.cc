@@ -97,6 +97,9 @@ void RingMember::RecordPromotion() {
   is_taking_over_ = rotates_;
   for (size_t index = 0; is_taking_over_ && index < finished_sub_epochs_.size(); ++index) {
     finished_sub_epochs_[index] = GetOwnedSubEpochs(index);
+    // The earlier owner may have got this far without waiting for an exempt joiner.
+    max_owner_limits_[index] = std::max(max_owner_limits_[index],
+                                        std::min(computed_sub_epochs_[index] + 1, data_.grid.size));
   }
 }
 

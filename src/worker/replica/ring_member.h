@@ -102,7 +102,7 @@ class RingMember {
   // sub-epochs only as the lag rule allows them; otherwise the two are equal.
   std::vector<uint32_t> finished_sub_epochs_;
   bool is_taking_over_ = false;             // It was promoted during this pass.
-  std::vector<uint32_t> max_owner_limits_;  // Its highest limits while it was the owner.
+  std::vector<uint32_t> max_owner_limits_;  // The highest of it and earlier owners.
 
   // The current generation.
   std::set<uint32_t> joining_nodes_;  // On the owner; they move to caught_up_nodes_.
