@@ -8,6 +8,7 @@
 
 #include "model/objectives/play_values.h"
 #include "model/refit.h"
+#include "model/rows/perturbed_items.h"
 #include "model/schedule/hyperparameters.h"
 #include "model/schedule/warm_start.h"
 
@@ -256,7 +257,9 @@ EpochPlan PlaysObjective::PlanEpoch(const TrainingOptions& options, const Datase
     solver.count_per_squared_weight =
         static_cast<float>(mean_divisor / (1 + deviation * deviation));
   }
-  const double alpha = GetUnobservedWeight(summary);
+  const double alpha =
+      GetUnobservedWeight(summary) /
+      (starts_from_items && solver.side == Side::kItems ? GetTasteCompetition(summary) : 1);
   solver.penalties = ScalePenalties(
       schedule.spectrum(),
       solver.side == Side::kUsers ? alpha / summary.mean_sqrt_user_ratings : alpha, options.rank);

@@ -73,6 +73,13 @@ float GetFeatureNorm(std::span<const double> spectrum, uint32_t epoch_count) {
 
 }  // namespace
 
+double GetTasteCompetition(const DatasetSummary& summary) {
+  constexpr double kNeutralPairCount = 8e7;
+  constexpr double kMaxFactor = 1.8;
+  return std::clamp(std::sqrt(static_cast<double>(summary.training_count) / kNeutralPairCount), 1.0,
+                    kMaxFactor);
+}
+
 void PerturbItems(const TrainingOptions& options, const StripeData& stripe,
                   const DatasetSummary& summary, const schema::Schedule& schedule, Buffer& items) {
   const RowLayout layout(options.rank);
@@ -89,8 +96,9 @@ void PerturbItems(const TrainingOptions& options, const StripeData& stripe,
   const RandomFeatures features(layout, key);
   Buffer projected_items = Buffer::CopyFrom(items.AsText());
   TransformRows(layout, kSolverRangeSide, features.projection, projected_items);
-  const float amplitude = GetFeatureNorm(spectrum, schedule.epochs_planned()) *
-                          std::sqrt(3 / static_cast<float>(layout.rank));
+  const float amplitude =
+      GetFeatureNorm(spectrum, schedule.epochs_planned()) *
+      static_cast<float>(GetTasteCompetition(summary) * std::sqrt(3.0 / layout.rank));
   // A new item's random row only has to separate a new market from the others.
   constexpr double kNewItemNormShare = 0.09;
   const auto new_item_norm = static_cast<float>(

@@ -14,6 +14,10 @@
 
 namespace dsgd {
 
+// Returns a factor from 1 that grows with the input, whose tastes then merge faster. It multiplies
+// the features, and divides the penalty on all pairs while the items are solved.
+double GetTasteCompetition(const DatasetSummary& summary);
+
 // Perturbs the `items` of StartFromItems. `schedule` has the eigenvectors and the spectrum of their
 // Gramian. A row of zeros gets a random direction. The result has an arbitrary scale.
 void PerturbItems(const TrainingOptions& options, const StripeData& stripe,
