@@ -60,7 +60,7 @@ side with 262,144 rows or more, the Gramian samples the rows with fewer than 1,0
 |---|---|---|
 | `--epochs` after a [core start](#core-start) | 3 | 2 |
 | `--epochs` from random rows | 13 / (N / 1M)^(1/4), from 5 to 20: 13 at 1M ratings, 5 from 23M | That plus 1.6, rounded down to an even number: 14 at 1M plays, 6 from 17M. 8 from 4B, where 6 do not converge |
-| `--epochs` with `--warm-start` | a third of the above | the same as without |
+| `--epochs` with `--warm-start` | a third of the above | 3; 5 where a cold start has 10 or more |
 | `--learning-rate` | 2 | 1, the maximum |
 | `--regularization` | 1 | About 0.7; up to 1.5 with few plays per user or few items |
 
@@ -157,14 +157,13 @@ A model that is worse than predicting the mean, or than ranking by popularity, i
 A warm start needs the same rank and objective. Its model is rotated to be as close as possible to the initial one, so their
 embeddings can be compared. A version and its exported directory give the same result.
 
-**Plays** train as in a cold start, and are then rotated. Continuing from last night's rows would make the nights one long run,
-which ranks up to 14% worse ([journal](warm-start.md)). Only a job with too few `--epochs` for a cold start continues: fewer than 5,
-or than 2 with a core start.
+**Plays** keep only the initial items, add random features of their directions, and solve the users, the items and the users
+([journal](warm-nights.md)). With few items or sparse users they train as in a cold start.
 
 **Ratings** continue from the initial rows, matched by id, with steps as small as late in a full run. New ids start from
 random rows, and a new mean or scale of the values costs nothing.
 
-Before it continues, a job measures how much error the initial factors remove from its own pairs, relative to their own last epoch.
+Before it continues from both sides, a job measures how much error the initial factors remove from its own pairs, relative to their own last epoch.
 From 90% it keeps them whole. Below that it keeps only `warm_start_share` (in `model.json`) of each row and trains longer, and from 40%
 down it starts cold, with a warning. So does a job whose initial model had a clearly different `--regularization` or far fewer steps.
 

@@ -50,7 +50,7 @@ and most nights started again. Twice the step for new rows alone changed their R
 ## Sliding windows of plays
 
 **Problem.** On a generated log of 150,000 users whose tastes drift, with a window of 8 days, the tenth warm start of release 0.3.0 had
-NDCG@10 .0589 on the next day, and a cold start .0668 (`bench/sliding_window_quality.py`).
+NDCG@10 .0589 on the next day, and a cold start .0668.
 
 **Cause.** It is not the drift. A chain of warm starts is one long run at the full rate, and the minimum of the loss ranks worse than an
 early iterate: a long cold start loses as much. A float32 prototype on a third of that log, on the sixth night:
@@ -65,7 +65,7 @@ early iterate: a long cold start loses as much. A float32 prototype on a third o
 
 Adding a trace of the old users to the random rows of a cold start lost 1.5 to 3.8% by the fourth night, and up to 4% on 30Music.
 
-**Decision.** Plays train cold and are then rotated. The tenth night has the cold start's .0668, and its recall@100 of .372 on new
+**Decision** (since replaced for most inputs by [warm nights](warm-nights.md)). Plays train cold and are then rotated. The tenth night has the cold start's .0668, and its recall@100 of .372 on new
 items (0.3.0: .350). A large job has a core start and two epochs either way; a small one now takes three times the epochs. The median
 cosine of an item between two nights falls from 0.99 to 0.96 on that log; the prototype had 0.82 on the smaller one.
 
