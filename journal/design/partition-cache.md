@@ -23,7 +23,8 @@ weighs the rows, and encodes the next snapshot, in one pass over each user. Ids 
 - **Memory.** Recorded rows are neither combined nor compacted, so the plan records the newest partitions that fit into half of the memory,
   and the others take the ordinary path. Later jobs add them. The next snapshot is dropped under memory pressure.
 - **Storage.** A snapshot is an entry of the [segment store](stored-segments.md), under its job's dataset. It is written after ingest and
-  before the segments, evicted after them, and replaces the previous one when its job has succeeded.
+  before the segments, evicted after them, and replaces the previous one when its job has succeeded. It is then read into the page cache, which
+  direct writes bypass, so the next job does not wait for the disk if the memory has stayed free.
 - **Speeds.** Ranges follow the [workers' speeds](unequal-segments.md), and so does their order. Planned speeds now change only when a worker's
   share is off by 15%. Moving 4 GB at 150 MB/s takes that part of a night of 180 s; the threshold is calculated, not tuned.
 

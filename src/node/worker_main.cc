@@ -24,7 +24,10 @@ void RunWorkerNode(const NodeConfig& config) {
                                    ? runtime.identity.memory_limit_bytes
                                    : static_cast<uint64_t>(config.segment_cache_bytes);
   SetSpillSpace(config.GetDataDirectory(), cache_bytes);
-  SegmentStore segments(runtime.loop, runtime.blob_disk, segment_pool, {cache_bytes, DSGD_VERSION});
+  const auto prefetch_file = [directory = config.GetDataDirectory() / "segments"](
+                                 const std::string& name) { PosixDisk(directory).ReadFile(name); };
+  SegmentStore segments(runtime.loop, runtime.blob_disk, segment_pool,
+                        {cache_bytes, DSGD_VERSION, prefetch_file});
   const Worker worker(
       {.loop = runtime.loop,
        .network = runtime.network,

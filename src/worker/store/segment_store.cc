@@ -156,6 +156,7 @@ void SegmentStore::LoadEntry(const std::string& name, const BufferCallback& deco
     });
   }
   loading_bytes_ += entry->byte_count;
+  entry->prefetched_part_count = 0;  // A load empties the page cache.
   // Empty once it has been called.
   const auto pending = std::make_shared<std::function<void(bool)>>(std::move(on_ended));
   const Duration timeout = std::max(
@@ -307,7 +308,8 @@ void SegmentStore::Advance() {
     return std::tuple(!entry.buffers.empty(), entry.is_admitted, entry.IsSnapshot(),
                       entry.manifest.segment().was_owned());
   });
-  if (!write_pause_.expired() || next == entries_.end() || next->second->buffers.empty()) return;
+  if (!write_pause_.expired() || next == entries_.end()) return;
+  if (next->second->buffers.empty()) return PrefetchNewestSnapshot();
   if (!next->second->is_admitted) {
     MeasureFreeSpace([this, name = next->first](uint64_t free_bytes) {
       if (entries_.contains(name) && !entries_.at(name)->is_admitted) AdmitEntry(name, free_bytes);
@@ -321,6 +323,22 @@ void SegmentStore::Advance() {
   } else {
     WriteNextFile(next->first, next->second);
   }
+}
+
+// The next job waits for this snapshot, while the disk and the memory are idle between jobs. A
+// dataset is retained once its job has ended.
+void SegmentStore::PrefetchNewestSnapshot() {
+  const auto& [name, entry] = *std::ranges::max_element(entries_, {}, [](const auto& item) {
+    return std::pair(item.second->IsSnapshot(), item.second->manifest.stored_at_ms());
+  });
+  if (!options_.prefetch_file || !entry->IsSnapshot() || !retained_ids_ ||
+      !retained_ids_->contains(entry->manifest.dataset().id()) ||
+      entry->prefetched_part_count == entry->manifest.parts_size()) {
+    return;
+  }
+  RunDiskTask(std::bind_front(options_.prefetch_file,
+                              GetPartFileName(name, entry->prefetched_part_count++)),
+              [](bool /*has_succeeded*/) {});
 }
 
 // A failure counts as no free space.

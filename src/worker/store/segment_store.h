@@ -24,6 +24,8 @@ using proto::store::SnapshotLabel;
 struct SegmentStoreOptions {
   uint64_t limit_bytes = 0;
   std::string release;  // Segments of another release are deleted.
+  // Brings a file into the page cache, on the executor. May be empty.
+  std::function<void(const std::string& file_name)> prefetch_file;
 };
 
 // Runs on the event loop, with disk work on `executor`. `disk` must outlive the executor's tasks.
@@ -81,6 +83,7 @@ class SegmentStore {
     std::vector<Buffer> buffers;  // Empty once the segment is durable.
     bool is_admitted = false;     // Its space is accounted for.
     int written_part_count = 0;
+    int prefetched_part_count = 0;
     size_t written_buffer_count = 0;
     int overdue_read_count = 0;  // Reads that have timed out and not ended.
     Duration min_load_timeout{};
@@ -92,6 +95,7 @@ class SegmentStore {
   void LoadEntry(const std::string& name, const BufferCallback& decode,
                  std::function<void(bool is_loaded)> on_ended);
   void DropReplacedSnapshots();
+  void PrefetchNewestSnapshot();
   void RunDiskTask(std::function<void()> work, std::function<void(bool has_succeeded)> done);
   void ScanFiles();
   void FindUnknownFiles();

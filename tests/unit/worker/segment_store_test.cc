@@ -270,6 +270,18 @@ TEST_F(SnapshotStoreTest, ReplacesThePreviousOneOnlyWhenItsJobHasSucceeded) {
   EXPECT_EQ(disk.GetUsedBytes(), 0);
 }
 
+TEST_F(SnapshotStoreTest, PrefetchesTheNewestOneOnceItsJobHasEnded) {
+  std::vector<std::string> file_names;
+  options.prefetch_file = [&](const std::string& name) { file_names.push_back(name); };
+  RestartAfterPowerCut();
+  StoreSnapshot("a", "video");
+  StoreSnapshot("b", "music");
+  EXPECT_EQ(file_names.size(), 0);
+  process->store.RetainDatasets({"a", "b"});
+  simulator.RunFor(5s);
+  EXPECT_EQ(file_names, std::vector<std::string>{"b-1000000.0"});
+}
+
 TEST_F(SnapshotStoreTest, OutlastsTheSegmentsOfASweep) {
   StoreSnapshot("a", "music");
   StoreSegment("a");
