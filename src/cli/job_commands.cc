@@ -158,7 +158,7 @@ void AddSubmitCommand(CLI::App& app) {
                           "Seconds between disk checkpoints", request);
   job.add_flag_callback(
       "--force-ingest", [&request] { request["force_ingest"] = true; },
-      "Read the input even if the workers have its segments from an earlier job");
+      "Read the whole input, even the partitions or segments that the workers have cached");
   AddRequestField<double>(job, "--quality-threshold", "/quality_gate/threshold",
                           "Fail if the validation RMSE is above, or NDCG@10 below, this", request);
   AddRequestField<double>(job, "--max-regression", "/quality_gate/max_regression",
