@@ -22,7 +22,7 @@ TestData GenerateTastes() {
   std::mt19937 random(7);
   const auto draw_taste = [&] {
     const uint32_t first = random() % kTasteCount;
-    return std::min<uint32_t>(first, random() % (2 * kTasteCount));
+    return std::min<uint32_t>(first, random() % (uint64_t{2} * kTasteCount));
   };
   TestData data;
   for (uint32_t user = 0; user < 4000; ++user) {
