@@ -37,7 +37,8 @@ class Log:
         """Return the NDCG of each slice, the epochs and the seconds of training."""
         next_day = FIRST_DAY + np.timedelta64(night + self.window_days, "D")
         status = run_json(
-            *(self.dsgd, "train", *self.inputs, "--objective=plays", "--time-column=day"),
+            self.dsgd,
+            *("train", *self.inputs, "--objective=plays", "--time-column=day"),
             *("--since", FIRST_DAY + np.timedelta64(night, "D"), "--validation-after", next_day),
             *("--until", next_day + np.timedelta64(1, "D"), "--progress=none"),
             *("--output", model, "--overwrite", *options),

@@ -65,7 +65,7 @@ The guess was that a large job gains most, since its cold start still improves a
 | 2.5 | 0.4 | 1.03 | 1.07 | .90 |
 
 Frequency, norms, regularization, the scale of the start and five epochs each moved it by 2% or less. So from 80M pairs on, a rises and that alpha falls by sqrt(pairs / 80M), up to 1.8.
-On a window of seed 11, the last three of six repeated nights then have 1.004 of eight cold epochs, light users 1.00 and the worst market .96. A first warm night there has a cosine of only .73. That log has 800,000 items, compact rows and a full holdout.
+On a window of seed 11, the last three of six repeated nights then have 1.004 of eight cold epochs, light users 1.00 and the worst market .96. A chain on moving windows has 1.005 on its second night (worst market .92), but cosines of only .73 and .69. That log has 800,000 items, compact rows and a full holdout.
 Before this change, a job of 2B events and 6M items with a sampled holdout had .0139 on its cold night and .0122 on the next, warm one.
 **No real log of that size was available.** On four small ones, 0.6 times that alpha costs 1 to 2%, and 0.4 times 3 to 5%. Nothing above 487M pairs was measured.
 
