@@ -82,6 +82,7 @@ A peer that acknowledges nothing for 150 ms gets no further columns, but those t
 
 Links are fast in the first three columns, so witnesses are used freely; with the capped links, visits sent 34, 36 and 60 MB, and the ring 26, 43 and 104.
 With one of four workers at half speed, the ring took 1.67 to 2.37 s instead of 1.21 to 1.48, and visits 0.79 to 0.92 s instead of 0.62 to 0.64.
+On 8 workers, an epoch with one crash took 2.2 and 1.5 s, and with two 2.3 and 1.7 s (worse of two runs), so both lose about the second that the detection takes.
 
 ## Tests
 
@@ -97,7 +98,19 @@ and three of four aim their faults at item epochs. `tests/support/visit_trace.py
 Of the seeds 300,000 to 309,999, 6,024 had a cut in the middle of an item epoch, and 2,804 lost a visit. Three met a refusal of the gate that the checks did not yet expect, and one the fault below.
 The checks were wrong twice: they kept lost visits in a worker's window, and forgot a failure whose repair preceded its cut.
 
+**The open fault.** A leader that is cut off from some workers evicts them all, which is one failure. In seed 309,873 they and a crashed worker were all holders of a column, so it started again.
+At worst that repeats the columns that are away, about 3% of an epoch on 40 workers (calculated). Waiting for the workers would take far longer.
+
+They still reach their peers, so one attempt let each owner ask them for later states of its home columns before its inventory. That passed 40 seeds of the scripted fault, but in about
+3,000 random seeds, 15 jobs hung with a new replica that never joined and one restarted. The suspect is the disconnection after a request, which may drop the packets of a worker that is joining again. It was removed.
+
 ## Why it is not the default
 
-A leader that is cut off from some workers evicts them all. That is one failure, and the ring repeats at most a sub-epoch after it. Here three evicted workers may be all holders of a column,
-which then starts again: at worst the columns that are away, about 3% of an epoch on 40 workers. The model and the attempt stay the same. Waiting for the workers would keep the bound, but would take far longer than the repeated work.
+Besides that fault: on [16 separate machines](../measurements/epochs-on-machines.md) visits were no faster than the ring, since the window of 2.7 visits was full most of the time. These might enlarge it within P4; none is built:
+
+| Idea | Expected effect |
+|---|---|
+| Charge blocks as they run, not the whole visit at its start, and fill the rest of the window with a shorter visit | 2.7 visits instead of 2 on 16 workers |
+| Send a column in ranges of items, while later ranges train | A hop takes the longer of training and transfer, not their sum. Ranges are independent, so the window can count fractions of blocks |
+| Count a visit with two holders only against that pair | Two failures lose both workers' single copies and the visits that they share. In a ring those go one way, so d/3 and 2d/3 suffice: a third more |
+| Send witness copies at once | A visit finishes after one hop instead of two, for twice the bytes |

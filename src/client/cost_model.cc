@@ -80,8 +80,16 @@ EpochCost OverlapTransfer(const JobShape& job, double received_bytes, double cpu
                                    received_bytes / job.link_bytes_per_second)};
 }
 
-// Every replica solves its users, from the rows that its worker does not hold. One replica trains
-// each block of an item epoch: a column stops once per run of replicas, and then at its homes.
+EpochCost EstimateRingEpoch(const JobShape& job, double update_seconds) {
+  const double received_bytes = EstimateReceivedRows(job.size) * EstimateSentRowBytes(job);
+  return OverlapTransfer(
+      job, received_bytes,
+      update_seconds * job.size.replicas_per_worker + received_bytes * kReceivedByteSeconds);
+}
+
+// Every replica solves its users, from the rows that its worker does not hold. With visits, one
+// replica trains each block of an item epoch: a column stops once per run of replicas, and then at
+// its homes.
 EpochCost EstimateSolvingEpoch(const JobShape& job, double rating_count, double row_seconds) {
   const JobSize& size = job.size;
   const double rank_factor = size.rank / 128.0;
@@ -99,15 +107,11 @@ EpochCost EstimateSolvingEpoch(const JobShape& job, double rating_count, double 
                                byte_count * kColumnByteSeconds);
   };
   const EpochCost users = estimate(user_bytes, kUserPlaySeconds * replica_count);
-  const EpochCost items = estimate(item_bytes, kItemPlaySeconds);
+  const EpochCost items =
+      job.runs_visits
+          ? estimate(item_bytes, kItemPlaySeconds)
+          : EstimateRingEpoch(job, rating_count * kItemPlaySeconds * rank_factor + row_seconds);
   return {(users.received_bytes + items.received_bytes) / 2, (users.seconds + items.seconds) / 2};
-}
-
-EpochCost EstimateRingEpoch(const JobShape& job, double update_seconds) {
-  const double received_bytes = EstimateReceivedRows(job.size) * EstimateSentRowBytes(job);
-  return OverlapTransfer(
-      job, received_bytes,
-      update_seconds * job.size.replicas_per_worker + received_bytes * kReceivedByteSeconds);
 }
 
 // Returns the CPU time of a core start on the worker that trains the core. `update_seconds` is that

@@ -28,8 +28,9 @@ struct JobRequest {
   TrainingOptions options;
   uint32_t replica_count = 3;
   // With it, an item epoch trains each block once, and a second replica repeats this share. That
-  // halves its CPU time, and from 16 workers saves bytes. It is off because the eviction of three
-  // workers at once may then repeat more than a sub-epoch (journal/design/visits.md).
+  // halves its CPU time, and from 16 workers saves bytes. It is off because on 16 machines the
+  // workers then wait instead, and three evictions at once may repeat more than a sub-epoch. Use it
+  // where bytes or cores are scarce (journal/design/visits.md).
   std::optional<double> audit_fraction;
   double checkpoint_interval_seconds = 300;
   bool reuses_segments = true;          // Those that an earlier job stored for the same input.

@@ -31,15 +31,18 @@ TEST(CostModelTest, CompactItemsAtLeastHalveTheTraffic) {
   EXPECT_LT(EstimateCost(job).training_bytes_sent, ratings_bytes);
 }
 
-TEST(CostModelTest, StandbysOfPlaysLowerTheBytesAndCostLessThanTheOwner) {
+TEST(CostModelTest, WithVisitsStandbysOfPlaysLowerTheBytesAndCostLessThanTheOwner) {
   JobShape job{.size = {25'000'000'000, 400'000'000, 60'000'000, 128, 2048, 40, 1},
                .objective = Objective::kPlays,
-               .link_bytes_per_second = 1e12};
+               .link_bytes_per_second = 1e12,
+               .runs_visits = true};
   const CostEstimate single = EstimateCost(job);
   job.size.replicas_per_worker = 3;
   const CostEstimate replicated = EstimateCost(job);
   EXPECT_LT(replicated.training_bytes_sent, single.training_bytes_sent);
   EXPECT_LT(replicated.train_seconds, 2 * single.train_seconds);
+  job.runs_visits = false;
+  EXPECT_GT(EstimateCost(job).training_bytes_sent, 1.4 * replicated.training_bytes_sent);
 }
 
 }  // namespace
