@@ -143,7 +143,7 @@ def main() -> None:
         log.train_night(0, warm_model, *cold_options)
         shutil.copytree(warm_model, cold_model)
         rotated = run_chain(log, cold_model, 1, "--initialization=random", *cold_options)
-        warm = run_chain(log, warm_model, arguments.nights)
+        warm = run_chain(log, warm_model, arguments.nights, "--initialization=perturbed")
         nights = arguments.measured_nights or list(warm.index)
         print_table(
             warm, run_cold_starts(log, cold_model, nights, *cold_options), arguments.new_group

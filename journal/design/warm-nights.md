@@ -7,6 +7,9 @@ is a random projection of all of them, and the limit keeps only the strongest.
 **The bar.** Over 14 nights on logs that were not used for tuning: a mean next-day NDCG@10 of 0.99 of a cold start's, 0.95 for each market, for light users and for new items,
 a new market learned in three nights, and comparable embeddings. All figures below are ratios to cold starts on the same windows.
 
+**Decision.** The schedule misses that bar for new items on two logs (.93, .83), for a market at 487M pairs (.92, within two standard errors), and there for the cosine too (.69).
+So it needs `--initialization perturbed`. It was the default for a few commits.
+
 **Logs.** Tuning: 30Music, Yelp, the first half of MovieLens 10M, `spectrum` and `clusters` pairs, event logs of seed 1, and "drift", a generated log of 50,000 users with 800 changing styles.
 Drift and `spectrum` got four small markets, two of which open on night 5. Real logs are cut into 40 equal days, by time if they have one; a day of MovieLens is then several weeks.
 

@@ -56,7 +56,7 @@ class TrainingOptions(SplitOptions, total=False):
     regularization: float
     outliers: Literal["clip", "keep"]
     item_precision: Literal["full", "compact"]
-    initialization: Literal["core", "random"]
+    initialization: Literal["core", "random", "perturbed"]
     validation_fraction: float
     early_stopping: int
     refit: bool

@@ -151,7 +151,7 @@ void AddSubmitCommand(CLI::App& app) {
                           request)
       ->check(CLI::Range(0.0, 1.0));
   job.add_option("--warm-start", arguments->warm_start,
-                 "Start from NAME or NAME@VERSION in fewer epochs, and align with it");
+                 "Align with NAME or NAME@VERSION; ratings also start from its rows");
   AddRequestField<double>(job, "--deadline", "/deadline_seconds",
                           "Fail the job this many seconds after submission", request);
   AddRequestField<double>(job, "--checkpoint-interval", "/checkpoint_interval_seconds",

@@ -95,7 +95,7 @@ void AddTrainCommand(CLI::App& app) {
       ->required();
   AddOverwriteFlag(command, arguments->overwrites);
   command.add_option("--warm-start", arguments->warm_start_location,
-                     "Start from this model directory in fewer epochs, and align with it");
+                     "Align with this model directory; ratings also start from its rows");
   AddAllowUnverifiedFlag(command, arguments->allows_unverified);
   command
       .add_option("--memory-limit", arguments->spec.memory_limit_bytes,

@@ -22,13 +22,20 @@ enum class Partitioning : uint8_t {
 // (model/rows/row_rounding.h).
 enum class ItemPrecision : uint8_t { kFull, kCompact };
 
-// How a cold start gets the rows for its first epoch.
+// How a job gets the rows for its first epoch.
 enum class Initialization : uint8_t {
   // From the trained core of the data (model/core/). It about halves the training time from 200M
   // pairs on, but does not train users whose items are outside the head, so it suits only data
   // with a single market (journal/bugs/model/core-start-markets.md).
   kCore,
   kRandom,
+  // A warm start of plays begins with the initial items, and trains 3 epochs instead of 6 or 8; any
+  // other job starts from random rows. It is not the default, since large models' vectors then keep
+  // a
+  // cosine of only 0.7 between nights, and small markets and new items lost up to 8%. It suits
+  // nights
+  // whose time matters more (journal/design/warm-nights.md).
+  kPerturbed,
 };
 
 // What happens to ratings that are far from all others (ingest/shuffle/outliers.h).

@@ -1,4 +1,4 @@
-"""Nights of plays with `--warm-start` train fewer epochs, at the quality of a cold start."""
+"""Nights with `--initialization perturbed` train fewer epochs, at a cold start's quality."""
 
 import json
 
@@ -11,6 +11,7 @@ LOG = "synthetic:users=20000,days=13,first_day=2027-01-01"
 def list_night_options(night):
     return [
         *(LOG, "--objective=plays", "--rank=16", "--time-column=day"),
+        "--initialization=perturbed",
         *(f"--since=2027-01-{1 + night:02}", f"--validation-after=2027-01-{11 + night}"),
         f"--until=2027-01-{12 + night}",
     ]
@@ -35,5 +36,6 @@ def test_a_version_and_its_export_give_the_same_short_night(shared_cluster, tmp_
     assert from_export["digest"] == warm["digest"]
     assert json.loads((tmp_path / "warm/model.json").read_text())["warm_start_share"] == 1
     expected = run_dsgd_json(*local, tmp_path / "cold")
+    assert expected["epochs_committed"] == cold["epochs_committed"]
     for key in ["validation"] + ["refit_validation"] * len(refit):
         assert warm[key]["ndcg_at_10"] > 0.93 * expected[key]["ndcg_at_10"]

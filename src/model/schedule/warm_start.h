@@ -1,6 +1,6 @@
 // Decides how much of an initial model a job keeps. With a `share` of 1, ratings continue from its
 // rows for a third of the epochs. A lower share moves the rows towards random ones and trains
-// longer, and 0 trains as a cold start does. Plays usually keep only the items (StartsFromItems).
+// longer, and 0 trains as a cold start does. Plays may keep only the items (StartsFromItems).
 // The result is then aligned with the initial model (model/linalg/alignment.h).
 // journal/design/warm-start.md and warm-nights.md have the measurements.
 #pragma once

@@ -15,7 +15,8 @@ namespace {
 
 constexpr uint32_t kTasteCount = 60;
 constexpr uint32_t kItemCount = 20 * kTasteCount;
-constexpr TrainingOptions kOptions{.objective = Objective::kPlays, .rank = 16};
+constexpr TrainingOptions kOptions{
+    .objective = Objective::kPlays, .rank = 16, .initialization = Initialization::kPerturbed};
 
 // There are more tastes than dimensions, and they have unequal sizes. Each user has two.
 TestData GenerateTastes() {
