@@ -14,8 +14,9 @@
 namespace dsgd {
 namespace {
 
-constexpr size_t kMaxSampledSplitCount = 16;
-constexpr size_t kMaxSampledValidationSplitCount = 4;
+constexpr size_t kSampledChunkCount = 16;
+constexpr size_t kSampledValidationChunkCount = 4;
+constexpr size_t kMaxSplitsPerChunk = 8;  // Of small splits, each of which costs requests.
 constexpr uint64_t kRowsPerChunk = 1 << 20;
 constexpr size_t kMaxKeyCount = 1 << 16;
 constexpr uint64_t kHashKey = MixBits(1);
@@ -115,10 +116,18 @@ class Sampler {
  public:
   explicit Sampler(const InputSource& source) : source_(source) {}
 
-  // Reads a random split of each of `max_count` equal ranges, and about as many chunks. Evenly
+  // Reads about `chunk_count` chunks, from a random split of each of some equal ranges. Evenly
   // spaced ones could hold the same users of partitions that are sorted by user.
-  void AddSplits(const std::vector<InputSplit>& splits, size_t max_count) {
-    const size_t count = std::min(splits.size(), max_count);
+  void AddSplits(const std::vector<InputSplit>& splits, size_t chunk_count) {
+    double total_row_count = 0;
+    for (const InputSplit& split : splits) {
+      total_row_count += static_cast<double>(split.estimated_row_count);
+    }
+    const uint64_t max_row_count = kRowsPerChunk * chunk_count;
+    const auto fitting_count = static_cast<size_t>(
+        static_cast<double>(splits.size() * max_row_count) / std::max(1.0, total_row_count));
+    const size_t count = std::min(
+        splits.size(), std::clamp(fitting_count, chunk_count, kMaxSplitsPerChunk * chunk_count));
     double listed_row_count = 0;
     RowCounts row_counts{};
     for (size_t index = 0; index < count; ++index) {
@@ -126,12 +135,9 @@ class Sampler {
       const size_t range_size = (index + 1) * splits.size() / count - first;
       const InputSplit& split = splits[first + HashCounter(kHashKey, index) % range_size];
       listed_row_count += static_cast<double>(split.estimated_row_count);
-      const RowCounts split_counts = AddSplit(split, kRowsPerChunk * max_count / count);
+      const RowCounts split_counts =
+          AddSplit(split, std::max(kRowsPerChunk, max_row_count / count));
       std::ranges::transform(row_counts, split_counts, row_counts.begin(), std::plus());
-    }
-    double total_row_count = 0;
-    for (const InputSplit& split : splits) {
-      total_row_count += static_cast<double>(split.estimated_row_count);
     }
     const double scale = listed_row_count > 0 ? total_row_count / listed_row_count : 1;
     for (size_t role = 0; role < samples_.size(); ++role) {
@@ -201,8 +207,8 @@ InputEstimate SampleInput(const InputSource& source) {
     (split.is_validation ? validation_splits : training_splits).push_back(std::move(split));
   }
   Sampler sampler(source);
-  sampler.AddSplits(training_splits, kMaxSampledSplitCount);
-  sampler.AddSplits(validation_splits, kMaxSampledValidationSplitCount);
+  sampler.AddSplits(training_splits, kSampledChunkCount);
+  sampler.AddSplits(validation_splits, kSampledValidationChunkCount);
   InputEstimate estimate = sampler.Extrapolate();
   estimate.rows.has_half_life = listing.pair_rules.half_life.has_value();
   if (estimate.rows.has_half_life) estimate.rows.small_value_share = 0;

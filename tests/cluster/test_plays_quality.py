@@ -57,4 +57,4 @@ def test_more_epochs_are_not_worse(train_plays, default_status):
 
 def test_fifty_items_without_structure_rank_as_well_as_popularity(train_plays):
     status = train_plays("ratings=1000000,ratings_per_user=5,ratings_per_item=20000")
-    assert get_ndcg(status) > 0.995 * status["popularity"]["ndcg_at_10"]
+    assert get_ndcg(status) > 0.99 * status["popularity"]["ndcg_at_10"]

@@ -107,4 +107,4 @@ def test_dry_run_counts_the_users_of_sorted_partitions(shared_cluster, tmp_path)
             rows = "".join(f"{user},{user % 50 + day}\n" for user in users)
             (tmp_path / f"{day:02}-{part}.csv").write_text("user_id,item_id\n" + rows)
     job = ["submit", tmp_path, "--objective", "plays", "--model", "sorted", "--dry-run"]
-    assert 8000 / 2 < shared_cluster.run_json(*job)["user_count"] < 8000 * 2  # From 16 files.
+    assert shared_cluster.run_json(*job)["user_count"] == pytest.approx(8000, rel=0.05)

@@ -13,4 +13,6 @@
 | The same for users and items | Their upper bound is far off (calculated: 17 times for users), so they keep the lower one |
 | **A random split of each sixteenth** | Chosen. If the ranges of sorted partitions are so many that no two sampled splits share users, the users are now overestimated, by up to the number of days |
 
+The mean first overstated a small log by a third, since only 16 of its many small splits were read. Now up to 128 are, within the same number of rows.
+
 **Tests.** The `test_dry_run_*` cases of `tests/cluster/test_synthetic_event_log.py`.
