@@ -446,7 +446,8 @@ void TraceChecker::DeliverTraining(const std::string& receiver, Packet& packet) 
       std::fill_n(rows.mutable_data(), rows.size(), std::byte{0x11});
     return;
   }
-  if (!message.parcels().empty()) faults_.CorruptRows(packet.attachments.front());
+  if (!message.parcels().empty() || (message.has_column_reply() && !packet.attachments.empty()))
+    faults_.CorruptRows(packet.attachments.front());
   if (!message.visits().states().empty()) CorruptColumn(message, packet);
   if (message.generation() > worker.generation)
     return record_.CountPath("packet of a newer generation");
