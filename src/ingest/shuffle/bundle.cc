@@ -50,7 +50,7 @@ void SendStripeStreams(const Grid& grid, std::span<const ByteWriter> streams,
 }
 
 uint32_t GetFirstKey(const Buffer& bundle) {
-  return LoadInteger(bundle.AsText().data(), kHeaderBytes) >> kSizeBits;
+  return LoadInteger(reinterpret_cast<const char*>(bundle.data()), kHeaderBytes) >> kSizeBits;
 }
 
 std::vector<Pieces> UnpackBundles(std::vector<Buffer> bundles, uint32_t first_key,

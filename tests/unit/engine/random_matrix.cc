@@ -149,6 +149,7 @@ std::vector<std::shared_ptr<const SegmentData>> RandomMatrix::BuildSegments(
           BuildStripe(grid.GetFirstStripe(data.segment) + index, list.items_by_column));
     }
     std::vector<uint32_t> column_sizes;
+    column_sizes.reserve(item_rating_counts_.size());
     for (const auto& counts : item_rating_counts_) column_sizes.push_back(counts.size());
     data.column_items = ColumnItems::Allocate(std::move(column_sizes));
     for (uint32_t column = 0; column < grid.size; ++column) {

@@ -495,6 +495,7 @@ TEST(IngestTest, MatchesInitialRowsById) {
 
 TEST(IngestTest, HoldsTheItemRowsOfAWarmStartAndAComparisonOnce) {
   std::vector<std::string> ids;
+  ids.reserve(200);
   for (uint64_t number = 0; number < 200; ++number) ids.push_back(CreateId(number, 0));
   const Buffer shard = CreateShard(0, ids);
   IngestSpec spec = CreateSpec(GenerateRatings({2000, 200, 200}, 1),

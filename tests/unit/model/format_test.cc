@@ -123,7 +123,8 @@ TEST(DatasetTest, StoresLogarithmOfPlays) {
 
 TEST(DatasetTest, StoresTheSamePlaysOnEveryTarget) {
   std::vector<float> plays = {0, -0.0F, 0.4F, FLT_MAX, FLT_TRUE_MIN};
-  for (int power = -900; power < 900; ++power) plays.push_back(std::pow(-1.1F, power));
+  for (int power = -900; power < 900; ++power)
+    plays.push_back(static_cast<float>(std::pow(-1.1F, power)));
   std::set<std::vector<float>> results;
   for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
     hwy::SetSupportedTargetsForTest(target);
