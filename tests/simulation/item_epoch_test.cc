@@ -19,6 +19,7 @@ constexpr uint32_t kGridSize = 48;
 void UsePlays(Scenario& scenario) {
   scenario.worker_count = scenario.domain_count = kWorkerCount;
   scenario.cpu_counts.clear();
+  scenario.jobs[0].request.audit_fraction = scenario.jobs[0].request.audit_fraction.value_or(0.01);
   TrainingOptions& options = scenario.jobs[0].request.options;
   options.objective = Objective::kPlays;
   options.epochs = 4;

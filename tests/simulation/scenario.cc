@@ -64,6 +64,7 @@ void AddJob(Simulator& simulator, uint64_t seed, Scenario& scenario) {
   if (simulator.DrawBool(0.5)) options.item_precision = ItemPrecision::kCompact;
   request.replica_count = simulator.DrawBool(0.85) ? 3 : 1 + simulator.DrawInteger(2);
   request.audit_fraction = std::array{0.0, 0.01, 0.2, 0.2, 1.0}[options.seed / 7 % 5];
+  if (seed < kFirstPlaysSeed && options.seed / 35 % 3 > 0) request.audit_fraction.reset();
   request.checkpoint_interval_seconds = DrawElement(simulator, std::array{0.0, 0.0, 0.2, 60.0});
 
   const uint64_t rating_count = DrawElement(simulator, std::array{60, 300, 1000});

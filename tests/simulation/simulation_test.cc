@@ -307,6 +307,7 @@ void UseOneLongPass(Scenario& scenario) {
 void UseItemEpochs(Scenario& scenario) {
   UseOneLongPass(scenario);
   scenario.worker_count = 4;
+  scenario.jobs[0].request.audit_fraction = 0.01;
   scenario.jobs[0].request.options.objective = Objective::kPlays;
   scenario.jobs[0].request.options.epochs = 2;
 }
