@@ -21,7 +21,9 @@ weighs the rows, and encodes the next snapshot, in one pass over each user. Ids 
 - **Moved ranges.** A source sends the blocks that another worker needs, with only their items. They are bundles of round 0, so the
   recovery of that round applies. If a source's worker is replaced, its partitions are read again for its users.
 - **Memory.** Recorded rows are neither combined nor compacted, so the plan records the newest partitions that fit into half of the memory,
-  and the others take the ordinary path. Later jobs add them. The next snapshot is dropped under memory pressure.
+  and the others take the ordinary path. Later jobs add them. The next snapshot is dropped under memory pressure. A user's rows are
+  processed in slices: whole, a guest id's took 200 bytes each and failed a job that fits without the cache. If recorded rows still exceed
+  a worker's memory, the job ingests again without the cache, and so does every later night with that skew.
 - **Storage.** A snapshot is an entry of the [segment store](stored-segments.md), under its job's dataset. It is written after ingest and
   before the segments, evicted after them, and replaces the previous one when its job has succeeded. It is then read into the page cache, which
   direct writes bypass, so the next job does not wait for the disk if the memory has stayed free.

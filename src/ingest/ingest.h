@@ -32,6 +32,7 @@ struct CacheSpec {
   uint64_t capacity_bytes = 0;  // With 0, this worker makes no snapshot.
   TimeWindow window;            // These two are those of the source.
   std::optional<RowTime> half_life;
+  bool declines_recording = false;  // No worker then uses the cache.
 };
 
 struct IngestSpec {
@@ -106,6 +107,9 @@ struct IngestCallbacks {
   // With IngestSpec::cache. It delivers, in bounded time, the snapshot of an earlier ingest with
   // the same seed and validation fraction, or no buffers. Their content must have been verified.
   std::function<void(std::function<void(std::vector<Buffer>)> on_loaded)> load_snapshot;
+  // May be empty. It replaces on_failed if the recorded rows, which are not compacted, may be why
+  // this worker lacks memory. An ingest with CacheSpec::declines_recording may then succeed.
+  std::function<void()> on_recording_failed;
   // The worker must keep this Ingest until all workers have finished, as it may still relay
   // or serve a replacement.
   std::function<void(IngestResult)> on_finished;

@@ -187,3 +187,16 @@ def test_a_failed_night_keeps_the_cache_and_model_delete_removes_it(cluster, run
     wait_for_one_snapshot_per_worker(cluster)
     cluster.run("model", "delete", "m", "--all")
     wait_until(lambda: not any(list_cache_files(cluster, name) for name in cluster.list_workers()))
+
+
+def test_a_job_whose_rows_crowd_one_worker_ingests_again_without_the_cache(start_cluster, tmp_path):
+    cluster = start_cluster(8, "--meta-nodes", 1, "--threads", 1, "--memory-limit", "96MiB")
+    # The guest's rows alternate with another user's, which makes each a run of its own.
+    index = np.arange(3_000_000)
+    rows = pd.DataFrame({"user_id": np.where(index % 2, 0, index % 64), "item_id": index % 101})
+    for day in range(DAY_COUNT):
+        write_rows(rows, tmp_path / "log" / f"day={format_day(day)}" / "part.parquet")
+    job = [tmp_path / "log", "--objective=plays", "--time-column=day", *TRAINING]
+    expected = run_dsgd_json("train", *job, "--output", tmp_path / "expected")
+    status = cluster.run_json("submit", *job, "--model=m", "--wait")
+    assert (status["digest"], status["attempt"]) == (expected["digest"], 2)

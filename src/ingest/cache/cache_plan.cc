@@ -96,6 +96,8 @@ bool ContainsHash(const HashRanges& ranges, uint64_t hash) {
 PlannedCache PlanCache(std::span<const ListedPartition> partitions,
                        const std::map<uint32_t, CacheOffer>& offers, uint32_t worker_count,
                        uint64_t memory_limit_bytes) {
+  if (std::ranges::any_of(offers, [](auto& entry) { return entry.second.declines_recording(); }))
+    return {.indices = std::vector<std::optional<uint32_t>>(partitions.size())};
   PlannedCache result;
   const std::vector<RankedOffer> ranked = RankOffers(partitions, offers);
   const std::vector<const RankedOffer*> source_offers = AddSources(ranked, result.plan);

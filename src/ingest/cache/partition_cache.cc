@@ -12,6 +12,7 @@ CacheOffer PartitionCache::OfferSnapshot(std::vector<Buffer> buffers) {
   const CacheSpec& spec = *context_.spec.cache;
   CacheOffer offer;
   offer.set_capacity_bytes(spec.capacity_bytes);
+  offer.set_declines_recording(spec.declines_recording);
   if (buffers.empty()) return offer;
   offer.set_byte_count(CountBytes(buffers));
   offered_ = Snapshot::Decode(std::move(buffers));

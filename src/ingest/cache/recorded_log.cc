@@ -117,24 +117,22 @@ void RecordedLog::PrefetchUserRows(uint32_t user) const {
   }
 }
 
-void RecordedLog::AppendUserRows(uint32_t user, const TimeOrigins& origins,
-                                 RecordedRows& rows) const {
-  for (uint32_t index = offsets_[user]; index < offsets_[user + 1]; ++index) {
-    const RunHeader header = RunHeader::Load(runs_[index]);
-    const char* input = runs_[index] + kRunHeaderBytes;
-    const RowTime origin = origins.GetOrigin(header.partition);
-    const size_t row_bytes = header.GetRowBytes();
-    RecordedRow* output = rows.Reserve(header.row_count);
-    for (size_t count = header.row_count; count > 0; --count) {
-      ItemValue pair;
-      std::memcpy(&pair, input, sizeof(pair));
-      input += row_bytes;
-      const uint64_t distance = LoadInteger(input - header.time_bytes, header.time_bytes);
-      *output++ = {pair.item, header.has_values != 0 ? pair.value : 1,
-                   DecodeDistance(distance, origin), static_cast<uint32_t>(header.partition)};
-    }
-    rows.Commit(output);
+void RecordedLog::AppendRunRows(uint32_t run, const TimeOrigins& origins,
+                                RecordedRows& rows) const {
+  const RunHeader header = RunHeader::Load(runs_[run]);
+  const char* input = runs_[run] + kRunHeaderBytes;
+  const RowTime origin = origins.GetOrigin(header.partition);
+  const size_t row_bytes = header.GetRowBytes();
+  RecordedRow* output = rows.Reserve(header.row_count);
+  for (size_t count = header.row_count; count > 0; --count) {
+    ItemValue pair;
+    std::memcpy(&pair, input, sizeof(pair));
+    input += row_bytes;
+    const uint64_t distance = LoadInteger(input - header.time_bytes, header.time_bytes);
+    *output++ = {pair.item, header.has_values != 0 ? pair.value : 1,
+                 DecodeDistance(distance, origin), static_cast<uint32_t>(header.partition)};
   }
+  rows.Commit(output);
 }
 
 }  // namespace dsgd::shuffle

@@ -5,6 +5,7 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <ranges>
 #include <span>
 #include <vector>
 
@@ -89,7 +90,11 @@ class RecordedLog {
 
   // It follows the last TakeRuns. Throws kCorruption unless the users are below `user_count`.
   void IndexRuns(size_t user_count);
-  void AppendUserRows(uint32_t user, const TimeOrigins& origins, RecordedRows& rows) const;
+  // Returns the indices of the user's runs.
+  auto GetUserRuns(uint32_t user) const {
+    return std::views::iota(offsets_[user], offsets_[user + 1]);
+  }
+  void AppendRunRows(uint32_t run, const TimeOrigins& origins, RecordedRows& rows) const;
   void PrefetchUserRows(uint32_t user) const;
 
  private:

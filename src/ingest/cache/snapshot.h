@@ -3,10 +3,10 @@
 //
 // A chunk is the index of its first item, and counted ids: each item, and the indices that are
 // skipped before it. A block is the first and the last hash of its users, and the users in
-// ascending (hash, id) order. A user is an id, counted with the bytes of the pairs that follow.
-// A pair is its item, as in a RatingLog, and an entry for each row: the partition with a flag for
-// the pair's last entry, the time and the value. RowFormat has the widths. Chunks and blocks end
-// with kPaddingBytes. Decoders throw kCorruption.
+// ascending (hash, id) order; one with many rows has several consecutive records. A user is an id,
+// counted with the bytes of the pairs that follow. A pair is its item, as in a RatingLog, and an
+// entry for each row: the partition with a flag for the pair's last entry, the time and the value.
+// RowFormat has the widths. Chunks and blocks end with kPaddingBytes. Decoders throw kCorruption.
 #pragma once
 
 #include <atomic>
@@ -95,7 +95,7 @@ class BlockWriter {
   // Both must outlive it. It adds the items of the rows to `items`.
   BlockWriter(const RowFormat& format, ItemSet& items) : format_(format), items_(items) {}
 
-  // The users ascend. `rows` are in any order, and not empty.
+  // The users ascend, and one may be added repeatedly. `rows` are in any order, and not empty.
   void AddUser(const IdView& user, uint64_t hash, std::span<const RecordedRow> rows);
   std::vector<Buffer> Finish();
 

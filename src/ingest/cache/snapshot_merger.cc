@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <string>
 #include <string_view>
 #include <utility>
 
@@ -10,9 +11,77 @@ namespace {
 
 constexpr uint32_t kItemsPerChunk = 1 << 15;
 
+// Passes one user's rows on in slices, so that memory follows the pairs of a user with very many
+// rows, such as a guest id.
+class UserSlicer {
+ public:
+  // `writer` may be null. It and `weigher` must outlive this object.
+  UserSlicer(const RecordedRowWeigher& weigher, BlockWriter* writer, Objective objective)
+      : weigher_(weigher), writer_(writer), merger_(objective) {}
+
+  void StartUser(uint64_t hash, const IdView& id) {
+    text_ = id.text;
+    user_ = {hash, {id.kind, id.bits, text_}};
+    logged_.Clear();
+    compacted_count_ = 0;
+  }
+  const std::pair<uint64_t, IdView>& GetUser() const { return user_; }
+
+  void AddLoggedRows(std::span<const LoggedRow> rows) {
+    logged_.Commit(std::ranges::copy(rows, logged_.Reserve(rows.size())).out);
+  }
+  // Returns the rows to append a run or a record to.
+  RecordedRows& GetSlice() {
+    if (slice_.GetRows().size() < kRowsPerSlice) return slice_;
+    EndSlice();
+    if (logged_.GetRows().size() > 2 * compacted_count_) CompactLoggedRows();
+    return slice_;
+  }
+  // The result is valid until the next user starts.
+  std::span<const LoggedRow> FinishUser() {
+    EndSlice();
+    return logged_.GetRows();
+  }
+
+ private:
+  static constexpr size_t kRowsPerSlice = 1 << 14;
+
+  // A slice may have a whole record more than its size, but records must not grow from job to job.
+  void EndSlice() {
+    for (std::span<const RecordedRow> rows = slice_.GetRows(); !rows.empty();) {
+      const auto record = rows.first(std::min(rows.size(), kRowsPerSlice));
+      if (writer_ != nullptr) writer_->AddUser(user_.second, user_.first, record);
+      weigher_.AppendLoggedRows(record, logged_);
+      rows = rows.subspan(record.size());
+    }
+    slice_.Clear();
+  }
+
+  void CompactLoggedRows() {
+    RowScratch<LoggedRow> rows = std::exchange(logged_, {});
+    merger_.CompactRows(rows.GetRows(),
+                        [&](ValueKind value_kind, std::span<const ItemValue> terms) {
+                          LoggedRow* output = logged_.Reserve(terms.size());
+                          for (const ItemValue term : terms)
+                            *output++ = {term.item, term.value, value_kind};
+                          logged_.Commit(output);
+                        });
+    compacted_count_ = logged_.GetRows().size();
+  }
+
+  const RecordedRowWeigher& weigher_;
+  BlockWriter* const writer_;
+  PairMerger merger_;
+  std::string text_;
+  std::pair<uint64_t, IdView> user_;
+  RecordedRows slice_;
+  RowScratch<LoggedRow> logged_;
+  size_t compacted_count_ = 0;
+};
+
 }  // namespace
 
-// The users of one stripe's blocks, in ascending (hash, id) order. It releases each block after
+// The records of one stripe's blocks, in ascending (hash, id) order. It releases each block after
 // use.
 class SnapshotMerger::CachedUsers {
  public:
@@ -34,15 +103,16 @@ class SnapshotMerger::CachedUsers {
 
   std::pair<uint64_t, IdView> GetUser() const { return {hash_, reader_->GetUser()}; }
 
-  // `rows` is empty.
-  void ReadRows(RecordedRows& rows) const {
+  void AppendRows(RecordedRows& rows) const {
+    const size_t first = rows.GetRows().size();
     const Source& source = *blocks_[index_].source;
     reader_->AppendUserRows(source.format, rows);
     const uint32_t* const items = source.items.data();
     const uint32_t* const partitions = source.partitions.data();
-    for (const RecordedRow& row : rows.GetRows()) __builtin_prefetch(&items[row.item / 2]);
-    RecordedRow* output = rows.GetRows().data();
-    for (RecordedRow row : rows.GetRows()) {
+    const std::span<RecordedRow> added = rows.GetRows().subspan(first);
+    for (const RecordedRow& row : added) __builtin_prefetch(&items[row.item / 2]);
+    RecordedRow* output = added.data();
+    for (RecordedRow row : added) {
       const uint32_t item = items[row.item / 2];
       RequireValid(item != kNoIndex, kSnapshotSubject, "item of a pair");
       row.item = item * 2 + row.item % 2;
@@ -144,10 +214,10 @@ RatingGroup SnapshotMerger::TakeGroup(size_t index, PairStore& store, const Grou
                      hash_key);
   std::optional<BlockWriter> writer;
   if (cache_.IsKeepingSnapshot()) writer.emplace(*next_format_, *used_items_);
-  RecordedRows rows;
-  RowScratch<LoggedRow> logged;
-  RatingGroup group = BuildRatingGroup(
-      item_table_, context_.spec.options.objective, rules, [&](const UserConsumer& add_user) {
+  const Objective objective = context_.spec.options.objective;
+  UserSlicer slicer(*weigher_, writer ? &*writer : nullptr, objective);
+  RatingGroup group =
+      BuildRatingGroup(item_table_, objective, rules, [&](const UserConsumer& add_user) {
         bool has_cached_user = cached.ReadUser();
         for (size_t position = 0; position < order.size() || has_cached_user;) {
           std::optional<std::pair<uint64_t, IdView>> user;
@@ -156,22 +226,20 @@ RatingGroup SnapshotMerger::TakeGroup(size_t index, PairStore& store, const Grou
             user = {id.ComputeHash(hash_key), id};
           }
           const bool is_received = user && (!has_cached_user || *user <= cached.GetUser());
-          const bool is_cached = has_cached_user && (!user || cached.GetUser() <= *user);
           const auto [hash, id] = is_received ? *user : cached.GetUser();
-          rows.Clear();
-          logged.Clear();
-          if (is_cached) cached.ReadRows(rows);
+          slicer.StartUser(hash, id);
+          for (; has_cached_user && cached.GetUser() == slicer.GetUser();
+               has_cached_user = cached.ReadUser())
+            cached.AppendRows(slicer.GetSlice());
           if (is_received) {
-            if (position + 1 < order.size())
-              received.recorded.PrefetchUserRows(order[position + 1]);
-            const std::span<const LoggedRow> others = received.logged.GetRows(order[position]);
-            logged.Commit(std::ranges::copy(others, logged.Reserve(others.size())).out);
-            received.recorded.AppendUserRows(order[position++], store.GetTimeOrigins(), rows);
+            const uint32_t number = order[position++];
+            if (position < order.size()) received.recorded.PrefetchUserRows(order[position]);
+            slicer.AddLoggedRows(received.logged.GetRows(number));
+            for (const uint32_t run : received.recorded.GetUserRuns(number))
+              received.recorded.AppendRunRows(run, store.GetTimeOrigins(), slicer.GetSlice());
           }
-          if (writer && !rows.GetRows().empty()) writer->AddUser(id, hash, rows.GetRows());
-          weigher_->AppendLoggedRows(rows.GetRows(), logged);
-          if (!logged.GetRows().empty()) add_user(id, logged.GetRows());
-          if (is_cached) has_cached_user = cached.ReadUser();
+          if (const auto rows = slicer.FinishUser(); !rows.empty())
+            add_user(slicer.GetUser().second, rows);
         }
       });
   if (writer) cache_.KeepBlocks(writer->Finish());

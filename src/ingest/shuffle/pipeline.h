@@ -31,6 +31,7 @@ class Pipeline {
 
   const IngestSpec& GetSpec() const { return context_.spec; }
   uint64_t GetSpareByteCount() const { return context_.GetSpareByteCount(); }
+  bool HasRecordedManyRows() const { return context_.HasRecordedManyRows(); }
   PartitionCache& GetCache() { return cache_; }
   std::span<const Round> GetRounds() const { return rounds_; }
 

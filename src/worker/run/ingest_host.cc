@@ -120,7 +120,8 @@ IngestSpec IngestHost::CreateSpec(uint32_t index) const {
           .alignment_shard_count = alignment_count,
           .fetched_versions = {definition.fetched_sent_bytes(), definition.fetched_task_bytes()},
           .cache = CacheSpec{context_.worker.segments.GetLimitBytes(),
-                             TimeWindow::FromOptions(input), ParseHalfLife(input)},
+                             TimeWindow::FromOptions(input), ParseHalfLife(input),
+                             context_.worker.segments.HasDeclinedRecording(definition.job_id())},
           .keeps_trained_pairs = true};
 }
 
@@ -143,6 +144,13 @@ void IngestHost::StartSlot(uint32_t index, const std::vector<uint32_t>& replacem
   };
   callbacks.load_snapshot =
       std::bind_front(&IngestHost::LoadSnapshot, this, spec.memory_limit_bytes);
+  callbacks.on_recording_failed = [this] {
+    context_.worker.segments.DeclineRecording(context_.definition.job_id());
+    context_.on_failed(
+        Error(ErrorCode::kConflict,
+              "the rows for the cache of partitions do not fit into memory, so ingest "
+              "starts again without it"));
+  };
   callbacks.on_finished = [this, &slot](IngestResult result) {
     slot.heap_reservation.reset();
     if (result.segment) {

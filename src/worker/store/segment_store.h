@@ -65,6 +65,10 @@ class SegmentStore {
   using BufferCallback = std::function<void(std::vector<Buffer>)>;
   void LoadSnapshot(const SnapshotLabel& label, uint64_t max_bytes, BufferCallback on_loaded);
 
+  // Remembers, for its later attempts, the last job whose recorded rows did not fit into memory.
+  void DeclineRecording(std::string job_id) { declined_job_id_ = std::move(job_id); }
+  bool HasDeclinedRecording(const std::string& job_id) const { return declined_job_id_ == job_id; }
+
   // Deletes the segments and snapshots of all other datasets.
   void RetainDatasets(std::set<std::string> dataset_ids);
 
@@ -123,6 +127,7 @@ class SegmentStore {
   std::map<std::string, EntryPointer> entries_;  // By GetSegmentName.
   std::set<std::string> pending_removals_;
   std::optional<std::set<std::string>> retained_ids_;  // Applied to the result of a scan.
+  std::optional<std::string> declined_job_id_;
   uint64_t eviction_count_;
   uint64_t loading_bytes_ = 0;
   uint64_t tick_count_ = 0;

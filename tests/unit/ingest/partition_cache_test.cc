@@ -4,6 +4,7 @@
 
 #include "ingest/cache/cache_plan.h"
 #include "ingest/cache/snapshot.h"
+#include "support/memory_input_source.h"
 #include "unit/ingest/decoded_dataset.h"
 #include "unit/ingest/simulated_ingest.h"
 
@@ -96,6 +97,33 @@ TEST_F(PartitionCacheTest, HoldsNothingOfExpiredDays) {
   RunNight(CreateSpec(11, 1));
   EXPECT_EQ(count_items(), item_count);
   EXPECT_EQ(shuffle::CountBytes(shuffle::Snapshot::Decode(snapshots[0]).blocks), block_bytes);
+}
+
+TEST_F(PartitionCacheTest, DividesAUserWithManyRowsIntoBoundedRecords) {
+  std::vector<TestRating> rows = {{"first", "1", 1}, {"second", "2", 1}};
+  for (uint64_t row = 0; row < 100'000; ++row)
+    rows.push_back(
+        {"guest", std::to_string(MixBits(row) % 300), 0.1F * static_cast<float>(row % 9)});
+  for (const Objective objective : {Objective::kPlays, Objective::kRatings}) {
+    snapshots.clear();
+    for (const size_t row_count : {70'000, 100'000}) {
+      const std::vector<TestRating> first_rows(rows.data(), rows.data() + row_count);
+      const uint32_t reused_count =
+          RunNight({.options = {.objective = objective, .grid_size = 2, .validation_fraction = 0.1},
+                    .source = std::make_shared<MemoryInputSource>(
+                        first_rows, std::vector<TestRating>(), 10'000),
+                    .cache = CacheSpec{UINT64_MAX}});
+      EXPECT_EQ(reused_count, row_count == 70'000 ? 0 : 6);
+    }
+    const auto snapshot = shuffle::Snapshot::Decode(snapshots[0]);
+    for (const Buffer& block : snapshot.blocks) {
+      for (shuffle::BlockReader reader(block); reader.ReadUser();) {
+        shuffle::RecordedRows record;
+        reader.AppendUserRows(shuffle::RowFormat(snapshot.header), record);
+        EXPECT_LT(record.GetRows().size(), 20'000);
+      }
+    }
+  }
 }
 
 TEST_F(PartitionCacheTest, SurvivesReplacementsAtAnyTime) {
