@@ -76,5 +76,6 @@ digits in long ids, it takes 1.37 to 1.70 s against 1.69 to 2.00 s (three altern
 ## What remains
 
 - A lost snapshot costs a read and a parse of every partition, although only its users' rows are sent.
+- A worker that ran two slots offers only one of their snapshots, so the night after a crash in ingest may read everything again.
 - A job reads and rewrites the whole snapshot. At 150 MB/s the read alone would take 27 s, unless the page cache has it. Separate disks were not measured.
 - Cold traffic follows the rows, so it is higher than before for logs with many repeats.
