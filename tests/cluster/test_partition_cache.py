@@ -191,12 +191,13 @@ def test_a_failed_night_keeps_the_cache_and_model_delete_removes_it(cluster, run
 
 def test_a_job_whose_rows_crowd_one_worker_ingests_again_without_the_cache(start_cluster, tmp_path):
     cluster = start_cluster(8, "--meta-nodes", 1, "--threads", 1, "--memory-limit", "96MiB")
-    # The guest's rows alternate with another user's, which makes each a run of its own.
+    # With their values and times, the guest's rows take over twice the limit, so they cannot spill.
     index = np.arange(3_000_000)
-    rows = pd.DataFrame({"user_id": np.where(index % 2, 0, index % 64), "item_id": index % 101})
+    rows = pd.DataFrame({"user_id": np.where(index % 16, 0, index % 640), "item_id": index % 101})
     for day in range(DAY_COUNT):
-        write_rows(rows, tmp_path / "log" / f"day={format_day(day)}" / "part.parquet")
-    job = [tmp_path / "log", "--objective=plays", "--time-column=day", *TRAINING]
+        times = FIRST_DAY + pd.Timedelta(days=day) + pd.to_timedelta(index % 997 * 80, "s")
+        write_rows(rows.assign(value=0.5, time=times), tmp_path / "log" / f"{day}.parquet")
+    job = [tmp_path / "log", "--objective=plays", "--time-column=time", *TRAINING]
     expected = run_dsgd_json("train", *job, "--output", tmp_path / "expected")
     status = cluster.run_json("submit", *job, "--model=m", "--wait")
     assert (status["digest"], status["attempt"]) == (expected["digest"], 2)
