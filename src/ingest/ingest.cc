@@ -196,7 +196,7 @@ class Ingest::State : public std::enable_shared_from_this<State> {
 
   void ReportFailure() {
     if (error_->GetCode() != ErrorCode::kResourceExhausted) return callbacks_.on_failed(*error_);
-    if (callbacks_.on_recording_failed && pipeline_->HasRecordedManyRows())
+    if (callbacks_.on_recording_failed && pipeline_->RecordsManyRows())
       return callbacks_.on_recording_failed();
     RunInBackground(
         executor_, loop_,

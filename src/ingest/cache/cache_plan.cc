@@ -11,8 +11,6 @@
 namespace dsgd::shuffle {
 namespace {
 
-// A recorded row takes 5 to 16 bytes in a RecordedLog, which is not compacted.
-constexpr uint64_t kRecordedRowBytes = 12;
 constexpr uint64_t kMemoryDivisor = 2;
 
 // Returns the parts of `range` that are not in `taken`.

@@ -16,6 +16,9 @@ namespace dsgd::shuffle {
 using proto::ingest::CacheOffer;
 using proto::ingest::CachePlan;
 
+// A recorded row takes 5 to 16 bytes in a RecordedLog, which is not compacted.
+inline constexpr uint64_t kRecordedRowBytes = 12;
+
 // Hashes of users. Both bounds are included.
 struct HashRange {
   static HashRange Parse(const proto::ingest::HashRange& range) {

@@ -157,7 +157,7 @@ void PairStore::FlushBuffer(RunBuffer& buffer, Stripe& stripe) {
 }
 
 void PairStore::FlushRecordedRuns(RecordedRunBuffer& buffer, Stripe& stripe) {
-  recorded_bytes_ += buffer.GetByteCount();
+  log_bytes_ += buffer.GetByteCount();
   std::unique_lock lock(stripe.mutex);
   const bool has_new_huge_page = stripe.recorded_log.TakeRuns(buffer);
   lock.unlock();

@@ -41,9 +41,8 @@ class PairStore {
   uint64_t EstimatePairCount() const { return pair_counter_.EstimatePairCount(); }
   // Of the logs and the dictionaries.
   uint64_t GetByteCount() const {
-    return log_bytes_ + recorded_bytes_ + users_.GetByteCount() + item_table_.GetByteCount();
+    return log_bytes_ + users_.GetByteCount() + item_table_.GetByteCount();
   }
-  uint64_t GetRecordedByteCount() const { return recorded_bytes_; }
   uint64_t GetMinIdTextByteCount() const {
     return users_.GetMinTextByteCount() + item_table_.GetMinTextByteCount();
   }
@@ -89,7 +88,6 @@ class PairStore {
   PairCounter pair_counter_;
   SharedIdTable users_;  // Their labels are a number within the stripe, and the stripe.
   std::atomic<uint64_t> log_bytes_ = 0;
-  std::atomic<uint64_t> recorded_bytes_ = 0;
   std::mutex writers_mutex_;
   std::vector<std::unique_ptr<Writer>> idle_writers_;
 };

@@ -89,6 +89,9 @@ void Pipeline::AcceptAssignment(const Assignment& assignment) {
   }
   facts.pair_rules.validation_after = assignment.validation_after();
   cache_.AcceptPlan(assignment.cache_plan(), facts);
+  records_many_rows_ = !cache_.GetPlan().partitions().empty() &&
+                       assignment.estimated_training_rows() >
+                           context_.spec.memory_limit_bytes / 8 / kRecordedRowBytes;
   inbox_ = merged_inbox_ = CreateInbox();
   sender_.emplace(context_.spec, facts.layout.grid, facts.pair_rules, cache_.GetPlan(),
                   context_.spec.worker_count == 1 ? &inbox_->receiver->GetStore() : nullptr,

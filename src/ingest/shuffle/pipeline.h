@@ -31,7 +31,8 @@ class Pipeline {
 
   const IngestSpec& GetSpec() const { return context_.spec; }
   uint64_t GetSpareByteCount() const { return context_.GetSpareByteCount(); }
-  bool HasRecordedManyRows() const { return context_.HasRecordedManyRows(); }
+  // Whether the recorded rows could fill an eighth of the memory limit, if all came to one worker.
+  bool RecordsManyRows() const { return records_many_rows_; }
   PartitionCache& GetCache() { return cache_; }
   std::span<const Round> GetRounds() const { return rounds_; }
 
@@ -88,6 +89,7 @@ class Pipeline {
 
   RoundContext context_;
   PartitionCache cache_{context_};
+  bool records_many_rows_ = false;
   std::vector<Round> rounds_;
   std::optional<RatingSender> sender_;
   std::shared_ptr<Inbox> inbox_;

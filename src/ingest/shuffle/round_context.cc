@@ -105,7 +105,6 @@ void RoundContext::CheckMemory(const InputFacts& facts, uint64_t min_rating_coun
 void RoundContext::CheckReceivedMemory(RatingReceiver& receiver) {
   ThrowIfCancelled();
   const PairStore& store = receiver.GetStore();
-  recorded_bytes_ = store.GetRecordedByteCount();
   // The margin exceeds the error of the estimated count.
   const JobSize segment = {.rating_count = store.EstimatePairCount() / 10 * 9,
                            .replicas_per_worker = spec.GetRequiredReplicaCount()};

@@ -84,9 +84,7 @@ class RoundContext {
   void CheckReceivedMemory(RatingReceiver& receiver);
   // Returns the part of the memory limit that the last estimate for ingest leaves.
   uint64_t GetSpareByteCount() const { return spec.memory_limit_bytes - estimated_bytes_; }
-  // Whether recorded rows have taken over an eighth of the memory limit.
-  bool HasRecordedManyRows() const { return recorded_bytes_ > spec.memory_limit_bytes / 8; }
-  // As GetSpareByteCount, for the estimate of training, without the replicas that failures add.
+  // The same for the estimate of training, without the replicas that failures add.
   uint64_t GetSpareTrainingByteCount() const { return spec.memory_limit_bytes - training_bytes_; }
   // The estimate counts only live data, so a job near the limit returns the heap's free pages.
   void ReleaseFreeMemoryNearLimit() const;
@@ -111,7 +109,6 @@ class RoundContext {
   std::atomic<bool> is_cancelled_ = false;
   std::atomic<uint64_t> estimated_bytes_ = 0;
   std::atomic<uint64_t> training_bytes_ = 0;
-  std::atomic<uint64_t> recorded_bytes_ = 0;
   std::mutex totals_mutex_;
   Totals totals_;
 };
