@@ -181,7 +181,9 @@ class ScheduledPass final : public Pass {
       *result.mutable_item_biases() =
           SumBiases(layout_, rows.items, stripe.item_rating_counts, parameters.item_bias_penalty);
     }
-    if (NeedsItemProduct()) MultiplyItemTables(layout_, stripe, rows.items, result);
+    if (NeedsItemProduct())
+      MultiplyItemTables(layout_, stripe, rows.items, GetGramianStride(summary_.item_count),
+                         result);
     const bool starts_from_items = is_first_ && schedule_.warm_start().starts_from_items();
     if (starts_from_items || (GetSolver() && IsTraining() && MayEndTraining())) {
       SumItemAffinity(layout_, summary_.grid_size, stripe, rows.items, result);

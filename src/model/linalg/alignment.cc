@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <numeric>
+#include <span>
 #include <vector>
 
 #include "base/error.h"
@@ -32,7 +34,7 @@ Matrix FindClosestRotation(const Matrix& product) {
 }  // namespace
 
 void MultiplyItemTables(const RowLayout& layout, const StripeData& stripe, const Buffer& item_rows,
-                        proto::model::Statistics& statistics) {
+                        size_t stride, proto::model::Statistics& statistics) {
   const Shard initial = Shard::Decode(stripe.alignment_shard);
   const size_t rank = layout.rank;
   if (initial.header.rank != rank) {
@@ -40,21 +42,39 @@ void MultiplyItemTables(const RowLayout& layout, const StripeData& stripe, const
                 initial.header.rank, rank);
   }
   const IdColumn ids = IdColumn::Decode(stripe.item_ids);
-  std::vector<float> factors(layout.padded_rank);
-  std::vector<float> initial_factors(rank);
-  std::vector<float> sums(rank * rank);
-  for (size_t item = 0, row = 0; item < ids.size() && row < initial.items.ids.size(); ++item) {
-    if (ids[item] != initial.items.ids[row]) continue;
-    float bias = 0;
-    initial.ReadFactors(Side::kItems, row++, initial_factors, {&bias, 1});
-    UnpackFactors(layout, item_rows.data() + item * layout.row_bytes, factors.data(),
-                  1 / std::sqrt(initial.header.value_scale));
-    for (size_t left = 0; left < rank; ++left) {
-      const float factor = factors[left];
-      for (size_t k = 0; k < rank; ++k) sums[left * rank + k] += factor * initial_factors[k];
+  constexpr size_t kTileRows = 256;  // Summed in single precision, and then in double precision.
+  const size_t width = layout.padded_rank;
+  std::vector<float> tile(kTileRows * width);
+  std::vector<float> initial_tile(kTileRows * width);
+  std::vector<float> product(width * width);
+  std::vector<double> sums(width * width);
+  for (size_t item = 0, row = 0; item < ids.size() && row < initial.items.ids.size();) {
+    size_t count = 0;
+    for (; item < ids.size() && row < initial.items.ids.size() && count < kTileRows; ++item) {
+      if (ids[item] != initial.items.ids[row]) continue;
+      const size_t initial_row = row++;
+      const std::byte* const item_row = item_rows.data() + item * layout.row_bytes;
+      const size_t weight = GetSampleWeight(layout.GetState(item_row), item, stride);
+      if (weight == 0) continue;
+      float bias = 0;
+      initial.ReadFactors(Side::kItems, initial_row, {&initial_tile[count * width], rank},
+                          {&bias, 1});
+      UnpackFactors(layout, item_row, &tile[count++ * width],
+                    static_cast<float>(weight) / std::sqrt(initial.header.value_scale));
     }
+    MultiplyMatrices({.row_count = width,
+                      .inner_count = count,
+                      .column_count = width,
+                      .left = tile.data(),
+                      .is_left_transposed = true,
+                      .right = initial_tile.data(),
+                      .output = product.data()});
+    std::ranges::transform(sums, product, sums.begin(), std::plus());
   }
-  for (const float sum : sums) statistics.add_item_product(ToFixedPoint(sum));
+  for (size_t left = 0; left < rank; ++left) {
+    for (const double sum : std::span(sums).subspan(left * width, rank))
+      statistics.add_item_product(ToFixedPoint(sum));
+  }
 }
 
 void PlanAlignment(const RowLayout& layout, const proto::model::Statistics& statistics,

@@ -10,9 +10,9 @@
 namespace dsgd {
 
 // Sets statistics.item_product() to the transpose of `item_rows`, the stripe's home column, times
-// the same items in stripe.alignment_shard.
+// the same items in stripe.alignment_shard. Items are sampled with GetSampleWeight and `stride`.
 void MultiplyItemTables(const RowLayout& layout, const StripeData& stripe, const Buffer& item_rows,
-                        proto::model::Statistics& statistics);
+                        size_t stride, proto::model::Statistics& statistics);
 
 // Sets both transforms of `schedule` to the rotation that follows from the merged `statistics`.
 void PlanAlignment(const RowLayout& layout, const proto::model::Statistics& statistics,

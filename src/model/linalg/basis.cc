@@ -93,6 +93,11 @@ size_t GetGramianStride(uint64_t row_count) {
   return std::clamp<uint64_t>(row_count / kMinSampleRows, 1, kMaxStride);
 }
 
+size_t GetSampleWeight(const RowState& state, size_t index, size_t stride) {
+  if (state.GetInverseSqrtCount() <= kHeavyInverseSqrtCount) return 1;
+  return index % stride == 0 ? stride : 0;
+}
+
 std::vector<int64_t> SumGramian(const RowLayout& layout, const Buffer& rows, double mean_sqrt_count,
                                 size_t stride) {
   constexpr size_t kTileRows = 256;  // Summed in single precision, and then in double precision.
@@ -107,11 +112,11 @@ std::vector<int64_t> SumGramian(const RowLayout& layout, const Buffer& rows, dou
     for (; index < row_count && count < kTileRows; ++index) {
       const std::byte* row = rows.data() + index * layout.row_bytes;
       const float inverse_sqrt_count = layout.GetState(row).GetInverseSqrtCount();
-      const bool is_heavy = inverse_sqrt_count <= kHeavyInverseSqrtCount;
-      if (!is_heavy && index % stride != 0) continue;
+      const size_t sample_weight = GetSampleWeight(layout.GetState(row), index, stride);
+      if (sample_weight == 0) continue;
       const double inverse_weight =
           (mean_sqrt_count > 0 ? inverse_sqrt_count * mean_sqrt_count : 1) /
-          static_cast<double>(is_heavy ? 1 : stride);
+          static_cast<double>(sample_weight);
       UnpackFactors(layout, row, &tile[count++ * width],
                     static_cast<float>(1 / std::sqrt(inverse_weight)));
     }

@@ -16,9 +16,13 @@ namespace dsgd {
 // Returns the `stride` of SumGramian for a side with `row_count` rows in all stripes together.
 size_t GetGramianStride(uint64_t row_count);
 
+// Returns how often row `index` counts in a sampled sum. Of the rows with fewer than 1,024 ratings,
+// every stride-th one counts `stride` times and the others do not count.
+size_t GetSampleWeight(const RowState& state, size_t index, size_t stride);
+
 // Returns the lower triangle of the sum of row^T row, in fixed point. With a positive
-// `mean_sqrt_count`, each row has the weight sqrt(its rating count) / mean_sqrt_count. Rows with
-// fewer than 1,024 ratings are sampled: every stride-th one counts `stride` times.
+// `mean_sqrt_count`, each row has the weight sqrt(its rating count) / mean_sqrt_count. Rows are
+// sampled with GetSampleWeight.
 std::vector<int64_t> SumGramian(const RowLayout& layout, const Buffer& rows, double mean_sqrt_count,
                                 size_t stride = 1);
 
