@@ -139,6 +139,7 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
   }
 
   std::vector<Buffer> ListValidatedUsers() const { return segment_.ListValidatedUsers(); }
+  std::vector<Buffer> ListItemRows() const { return segment_.ListItemRows(); }
   std::vector<StripeRows> TakeRows() { return segment_.TakeRows(); }
 
   void TakeSnapshot(SnapshotCallback done) {
@@ -460,6 +461,8 @@ std::vector<Buffer> SegmentEngine::EncodeShards(const PassSpec& next, size_t fir
 std::vector<Buffer> SegmentEngine::ListValidatedUsers() const {
   return state_->ListValidatedUsers();
 }
+
+std::vector<Buffer> SegmentEngine::ListItemRows() const { return state_->ListItemRows(); }
 
 std::vector<StripeRows> SegmentEngine::TakeRows() { return state_->TakeRows(); }
 

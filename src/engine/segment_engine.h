@@ -73,6 +73,8 @@ struct EngineOptions {
   // With runs_visits, in a grid of one segment: the engine lends nothing, and solves each column in
   // one visit of all stripes. So only the running columns are packed.
   bool solves_columns = false;
+  // Otherwise the report lacks the results of Pass::RankStripe, and the caller adds them.
+  bool ranks_stripes = true;
 
   PassSchedule GetSchedule(const PassSpec& spec) const {
     if (runs_waves && spec.solved_side == Side::kUsers) return PassSchedule::kWaves;
@@ -133,6 +135,9 @@ class SegmentEngine {
 
   // Returns StripeRows::validated_users by stripe. Call it between passes.
   std::vector<Buffer> ListValidatedUsers() const;
+
+  // Returns the home columns by stripe. Call it between passes. Later passes do not change them.
+  std::vector<Buffer> ListItemRows() const;
 
   // Returns the rows by stripe. Call it between passes; no pass may start afterwards.
   std::vector<StripeRows> TakeRows();

@@ -47,7 +47,7 @@ std::vector<Buffer> SegmentState::EncodeSnapshot(
   header.set_segment(data_->segment);
   if (spec_) header.set_pass_spec(spec_->Encode().AsText());
   header.set_restores_rows(restores_rows_);
-  if (!statistics_sums_.empty()) header.set_merged_statistics(SumStatistics());
+  if (!statistics_sum_.empty()) header.set_merged_statistics(statistics_sum_.ComputeTotal());
 
   std::vector<Buffer> buffers(1);
   for (const Stripe& stripe : stripes_) {
@@ -89,7 +89,7 @@ void SegmentState::InstallSnapshot(std::vector<Buffer> snapshot) {
   if (!header.has_pass_spec()) return;
   spec_ = PassSpec::Decode(Buffer::CopyFrom(header.pass_spec()));
   restores_rows_ = header.restores_rows();
-  if (header.has_merged_statistics()) AddStatistics(header.merged_statistics());
+  if (header.has_merged_statistics()) statistics_sum_.Add(header.merged_statistics());
 
   auto next = snapshot.begin() + 1;
   for (uint32_t index = 0; index < stripes_.size(); ++index, next += kBuffersPerStripe) {

@@ -1,10 +1,7 @@
 #include "engine/segment_state.h"
 
 #include <algorithm>
-#include <array>
 #include <bit>
-#include <ranges>
-#include <string_view>
 #include <utility>
 
 #include "base/error.h"
@@ -158,18 +155,20 @@ void SegmentState::FinishStripe(uint32_t index) {
   // One replica may have served it to all replicas of another segment.
   if (GetSchedule() == PassSchedule::kWaves)
     AddToDigest(stripe.packed_column, stripe.summary.digest);
-  AddStatistics(std::exchange(stripe.statistics, {}));
+  statistics_sum_.Add(std::exchange(stripe.statistics, {}));
+  if (spec_->ranks_items && engine_options_.ranks_stripes)
+    statistics_sum_.Add(pass_->RankStripe(data_->stripes[index], stripe.rows.items));
   if (TrainsCore(*spec_, data_->stripes[index])) {
-    AddStatistics(TrainCoreInEngine(options_, data_->summary, data_->stripes[index].core,
-                                    executor_.GetHostExecutor()));
+    statistics_sum_.Add(TrainCoreInEngine(options_, data_->summary, data_->stripes[index].core,
+                                          executor_.GetHostExecutor()));
   }
   stripe.finished_sub_epochs = data_->grid.size;
   stripe.phase = StripePhase::kFinished;
 }
 
 PassReport SegmentState::TakeReport() {
-  PassReport report{.statistics = SumStatistics()};
-  statistics_sums_.clear();
+  PassReport report{.statistics = statistics_sum_.ComputeTotal()};
+  statistics_sum_.clear();
   for (uint32_t index = 0; index < stripes_.size(); ++index) {
     StripeSummary& summary = report.stripes.emplace_back(stripes_[index].summary);
     summary.stripe = first_stripe_ + index;
@@ -207,6 +206,13 @@ std::vector<Buffer> SegmentState::ListValidatedUsers() const {
   return rows;
 }
 
+std::vector<Buffer> SegmentState::ListItemRows() const {
+  std::vector<Buffer> rows;
+  rows.reserve(stripes_.size());
+  for (const Stripe& stripe : stripes_) rows.push_back(stripe.rows.items);
+  return rows;
+}
+
 std::vector<StripeRows> SegmentState::TakeRows() {
   std::vector<StripeRows> rows;
   rows.reserve(stripes_.size());
@@ -238,27 +244,6 @@ void SegmentState::SendColumn(uint32_t sub_epoch, std::vector<Parcel>& parcels) 
     AddToDigest(parcels[index].rows, stripes_.back().summary.digest);
   }
   visiting_columns_[column] = {};
-}
-
-// Merges outside the lock, so that stripes that finish together merge in parallel. Only sums of
-// similar size are merged, so that a large one is not parsed again for every stripe.
-void SegmentState::AddStatistics(std::string statistics) {
-  std::unique_lock lock(statistics_mutex_);
-  while (!statistics_sums_.empty() && statistics_sums_.begin()->first <= 2 * statistics.size()) {
-    const auto other = statistics_sums_.extract(statistics_sums_.begin());
-    lock.unlock();
-    statistics = MergeStatistics(std::array<std::string_view, 2>{statistics, other.mapped()});
-    lock.lock();
-  }
-  const size_t size = statistics.size();
-  statistics_sums_.emplace(size, std::move(statistics));
-}
-
-std::string SegmentState::SumStatistics() const {
-  const auto sums = statistics_sums_ | std::views::values;
-  return sums.size() == 1
-             ? sums.front()
-             : MergeStatistics(std::vector<std::string_view>(sums.begin(), sums.end()));
 }
 
 }  // namespace dsgd

@@ -2,9 +2,7 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
@@ -14,6 +12,7 @@
 #include "engine/parcel_router.h"
 #include "engine/segment_data.h"
 #include "engine/segment_engine.h"
+#include "engine/statistics_sum.h"
 #include "engine/stripe_queue.h"
 #include "model/pass.h"
 
@@ -66,6 +65,7 @@ class SegmentState {
 
   std::vector<Buffer> EncodeShards(const PassSpec& next, size_t first_index, size_t max_count);
   std::vector<Buffer> ListValidatedUsers() const;
+  std::vector<Buffer> ListItemRows() const;
   std::vector<StripeRows> TakeRows();
 
   // A snapshot is taken in two calls, so that AddParcel may continue during the second. It shares
@@ -92,8 +92,6 @@ class SegmentState {
   void ReceiveColumn(uint32_t sub_epoch);
   void SendColumn(uint32_t sub_epoch, std::vector<Parcel>& parcels);
   void RecordBlock(uint32_t index, uint32_t column);
-  void AddStatistics(std::string statistics);
-  std::string SumStatistics() const;
   void InstallStripe(uint32_t index, const proto::engine::StripeProgress& progress,
                      StripeRows rows);
 
@@ -110,8 +108,7 @@ class SegmentState {
   std::vector<Stripe> stripes_;
   std::vector<Buffer> visiting_columns_;  // By column; empty unless it is inside the segment.
 
-  std::mutex statistics_mutex_;
-  std::multimap<size_t, std::string> statistics_sums_;  // Of the finished stripes, by size.
+  StatisticsSum statistics_sum_;  // Of the finished stripes.
 };
 
 }  // namespace dsgd

@@ -230,24 +230,32 @@ class ComparisonPass final : public Pass {
 
   void FinishStripe(const StripeData& stripe, StripeRows& rows,
                     std::string& statistics) const override {
+    schema::Statistics result;
+    if (state_.slots().empty()) {
+      CollectUsers(stripe, rows, DecodePreviousRows(stripe), result);
+    } else if (!IsComparedByRanking(options_)) {
+      SumErrors(stripe, rows, DecodePreviousRows(stripe), result);
+    }
+    statistics = result.SerializeAsString();
+  }
+
+  std::string RankStripe(const StripeData& stripe, const Buffer& item_rows) const override {
+    schema::Statistics result;
+    RankItems(stripe, item_rows, DecodePreviousRows(stripe), result);
+    return result.SerializeAsString();
+  }
+
+ private:
+  Shard DecodePreviousRows(const StripeData& stripe) const {
     Shard previous = Shard::Decode(stripe.previous_item_shard);
     previous.users = Shard::Decode(stripe.previous_user_shard).users;
     if (previous.header.rank != state_.previous_rank()) {
       throw Error(ErrorCode::kCorruption, "a shard of the previous model has rank {}, expected {}",
                   previous.header.rank, state_.previous_rank());
     }
-    schema::Statistics result;
-    if (state_.slots().empty()) {
-      CollectUsers(stripe, rows, previous, result);
-    } else if (IsComparedByRanking(options_)) {
-      RankItems(stripe, rows, previous, result);
-    } else {
-      SumErrors(stripe, rows, previous, result);
-    }
-    statistics = result.SerializeAsString();
+    return previous;
   }
 
- private:
   void CollectUsers(const StripeData& stripe, const StripeRows& rows, const Shard& previous,
                     schema::Statistics& result) const {
     const size_t row_bytes = previous_layout_.row_bytes;
@@ -284,14 +292,14 @@ class ComparisonPass final : public Pass {
     return pairs;
   }
 
-  void RankItems(const StripeData& stripe, const StripeRows& rows, const Shard& previous,
+  void RankItems(const StripeData& stripe, const Buffer& item_rows, const Shard& previous,
                  schema::Statistics& result) const {
     const std::vector<SampledPair> pairs =
         ListScoredPairs(JoinPairs(stripe, state_.uses_compared_pairs()));
     const StripeData ranked =
         CreateRankedStripe(stripe, pairs, previous, state_.uses_compared_pairs());
     *result.mutable_ranking() =
-        ranker_.RankColumn(ranked, rows.items, ranked.item_rating_counts.AsSpan<uint64_t>());
+        ranker_.RankColumn(ranked, item_rows, ranked.item_rating_counts.AsSpan<uint64_t>());
     schema::Ranking& ranking = *result.mutable_previous_model()->mutable_ranking();
     ranking =
         previous_ranker_.RankColumn(SelectKnownItems(stripe, pairs, previous), previous.items.rows);
@@ -374,6 +382,7 @@ PassSpec ContinueComparison(const TrainingOptions& options, const DatasetSummary
   PassSpec next = finished;
   ++next.index;
   (summary.refit ? next.is_refit : next.is_final) = state.slots().empty();
+  next.ranks_items = IsComparedByRanking(options) && !state.slots().empty();
   next.comparison = state.SerializeAsString();
   return next;
 }

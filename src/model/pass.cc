@@ -194,9 +194,26 @@ class ScheduledPass final : public Pass {
       result.set_mean_validation_error(ToFixedPoint(SumSquaredValidationValues(stripe)));
     }
     if (!errors.groups.empty()) WriteGroupErrors(stripe, errors.groups, result);
-    if (IsRanked() && (!IsRefit() || MayEndTraining()))
-      AddRankingStatistics(CreateValidatedStripe(data), rows, result);
+    if (IsRanked() && IsTraining() && (!IsRefit() || MayEndTraining()))
+      AddRankingInput(CreateValidatedStripe(data), rows, result);
     statistics = result.SerializeAsString();
+  }
+
+  std::string RankStripe(const StripeData& data, const Buffer& item_rows) const override {
+    const StripeData stripe = CreateValidatedStripe(data);
+    const uint32_t user_count = CountRankedUsers(summary_, MayEndTraining());
+    schema::Statistics result;
+    // Pairs with new items are not validated, so those items must not displace the others.
+    *result.mutable_ranking() =
+        ranker_.RankColumn(stripe, item_rows, stripe.item_rating_counts.AsSpan<uint64_t>());
+    if (IsRefit()) return result.SerializeAsString();
+    if (MayEndTraining()) result.set_ranked_users(stripe.ranked_users.AsText());
+    // The baseline changes only with the sample.
+    if (schedule_.ranked_user_count() != user_count) {
+      *result.mutable_popularity() =
+          RankByPopularity(stripe, schedule_.sampled_users(), summary_.item_id_type);
+    }
+    return result.SerializeAsString();
   }
 
   Buffer EncodeShard(const StripeData& stripe, const StripeRows& rows) const override {
@@ -305,27 +322,16 @@ class ScheduledPass final : public Pass {
     }
   }
 
-  void AddRankingStatistics(const StripeData& stripe, const StripeRows& rows,
-                            schema::Statistics& result) const {
+  // Adds what the ranking in the next pass needs.
+  void AddRankingInput(const StripeData& stripe, const StripeRows& rows,
+                       schema::Statistics& result) const {
     const uint32_t user_count = CountRankedUsers(summary_, MayEndTraining());
-    if (IsTraining() && user_count > 0) {
-      for (const auto [slot, user] : stripe.sampled_users.AsSpan<SampledUser>()) {
-        if (slot >= user_count) break;
-        AddSampledRow(slot, ReadUserRow(layout_, rows, user).AsText(), result);
-      }
-      AddPopularItems(layout_, summary_.grid_size, user_count, stripe, rows.items, result);
-    } else if (schedule_.kind() == schema::PASS_KIND_EVALUATE && user_count > 0) {
-      // Pairs with new items are not validated, so those items must not displace the others.
-      *result.mutable_ranking() =
-          ranker_.RankColumn(stripe, rows.items, stripe.item_rating_counts.AsSpan<uint64_t>());
-      if (IsRefit()) return;
-      if (MayEndTraining()) result.set_ranked_users(stripe.ranked_users.AsText());
-      // The baseline changes only with the sample.
-      if (schedule_.ranked_user_count() != user_count) {
-        *result.mutable_popularity() =
-            RankByPopularity(stripe, schedule_.sampled_users(), summary_.item_id_type);
-      }
+    if (user_count == 0) return;
+    for (const auto [slot, user] : stripe.sampled_users.AsSpan<SampledUser>()) {
+      if (slot >= user_count) break;
+      AddSampledRow(slot, ReadUserRow(layout_, rows, user).AsText(), result);
     }
+    AddPopularItems(layout_, summary_.grid_size, user_count, stripe, rows.items, result);
   }
 
   const schema::Schedule schedule_;
@@ -353,6 +359,7 @@ Buffer PassSpec::Encode() const {
   message.set_is_resumable(is_resumable);
   message.set_is_refit(is_refit);
   if (solved_side) message.set_solves_users(solved_side == Side::kUsers);
+  message.set_ranks_items(ranks_items);
   message.set_comparison(comparison);
   message.set_initialization_pass(initialization_pass);
   return Buffer::CopyFrom(message.SerializeAsString());
@@ -375,7 +382,8 @@ PassSpec PassSpec::Decode(const Buffer& encoded) {
           message.is_refit(),
           message.has_solves_users()
               ? std::optional(message.solves_users() ? Side::kUsers : Side::kItems)
-              : std::nullopt};
+              : std::nullopt,
+          message.ranks_items()};
 }
 
 size_t GetRowBytes(const TrainingOptions& options) { return RowLayout(options.rank).row_bytes; }

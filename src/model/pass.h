@@ -1,6 +1,7 @@
 // What one pass computes. Training is a sequence of passes, each of which visits every stripe:
 //
-//   BeginStripe, then RunBlock once per column (if the pass rotates), then FinishStripe.
+//   BeginStripe, then RunBlock once per column (if the pass rotates), then FinishStripe, then
+//   RankStripe (if the pass ranks items).
 //
 // The engine decides when and where these calls run. This module defines their results.
 #pragma once
@@ -46,6 +47,7 @@ struct PassSpec {
   bool is_refit = false;             // The pass follows the quality gate in a job that refits.
   // Set in an epoch that writes the rows of only this side (Pass::GetUserEpoch, GetItemEpoch).
   std::optional<Side> solved_side;
+  bool ranks_items = false;  // Whether RankStripe is called.
 };
 
 // Returns the bytes of a row: the factors, the bias and the adaptive step state. Rows hold no
@@ -96,6 +98,12 @@ class Pass {
   // rows.items.
   virtual void FinishStripe(const StripeData& stripe, StripeRows& rows,
                             std::string& statistics) const = 0;
+
+  // Returns further statistics, from the home column after FinishStripe. It changes no row, so one
+  // replica is enough. One result depends on the earlier calls, but the merge of all does not.
+  virtual std::string RankStripe(const StripeData& /*stripe*/, const Buffer& /*item_rows*/) const {
+    return {};
+  }
 
   // Returns the encoded shard (model/shard.h) of the rows at the start of this pass. If a job
   // resumes at this pass, the shard arrives as StripeData::initial_shard and RestoreStripe turns it

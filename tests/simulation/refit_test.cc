@@ -87,5 +87,21 @@ TEST(Refit, ASampledHoldoutContinuesAfterACrashOfTwoReplicas) {
   }
 }
 
+// Only an owner ranks, so a promoted standby must rank a pass that it has finished before.
+TEST(Refit, RanksAllItemsAfterACrashOfAnOwnerInTheLastPass) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        const proto::run::RunState& state = script.history.state;
+        script.WaitUntil([&] { return state.epochs_committed() == kValidatedEpochCount; },
+                         "the last epoch");
+        script.RunFor(script.cluster.simulator.DrawDuration(5ms));
+        script.faults.CrashFor(script.ListMembers(2).front(), 5s);
+        const Json status = script.WaitForJob();
+        EXPECT_GT(status.at("validation").at("recall_at_20"), 0);
+        EXPECT_EQ(status.at("attempt"), 1);
+      },
+      EnableSampledHoldout);
+}
+
 }  // namespace
 }  // namespace dsgd

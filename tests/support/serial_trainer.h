@@ -122,6 +122,9 @@ inline std::string RunPass(const TrainingOptions& options, const DatasetSummary&
     statistics.set_validation_error(ToFixedPoint(validation_errors[stripe]));
     encoded = statistics.SerializeAsString();
     merged = MergeStatistics(std::array<std::string_view, 2>{merged, encoded});
+    if (!spec.ranks_items) continue;
+    encoded = pass->RankStripe(stripes[stripe], rows[stripe].items);
+    merged = MergeStatistics(std::array<std::string_view, 2>{merged, encoded});
   }
   return merged;
 }

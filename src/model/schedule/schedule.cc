@@ -69,7 +69,9 @@ PassSpec CreatePass(const TrainingOptions& options, const DatasetSummary& summar
       .parameters = schedule.SerializeAsString(),
       .is_resumable = is_training && CountEpochsSinceBest(schedule) == 0,
       .initialization_pass = GetInitializationPass(kind),
-      .is_refit = IsRefit(schedule)};
+      .is_refit = IsRefit(schedule),
+      .ranks_items = kind == schema::PASS_KIND_EVALUATE &&
+                     IsValidatedByRanking(options.objective) && HasValidation(options, summary)};
   if (!is_training) return spec;
   const EpochParameters epoch(GetScheduleOptions(options, schedule), GetPassSummary(summary, spec),
                               schedule);

@@ -56,12 +56,14 @@ void PassReporter::ReceiveStatistics(uint32_t segment, uint32_t pass, Buffer sta
   reducer_.AddChild(segment, pass, std::move(statistics));
 }
 
-void PassReporter::SendReport(const Placement& placement, uint32_t pass) {
+void PassReporter::SendReport(const Placement& placement, uint32_t pass,
+                              const std::optional<Buffer>& ranked_statistics) {
   if (!statistics_ || is_reported_) return;
   const bool is_owner = GetOwner(placement, data_.segment) == context_.local_node;
   std::vector<Buffer> attachments;
   if (is_owner) {
-    const std::optional<Buffer> sum = reducer_.GetSum(pass, *statistics_);
+    const std::optional<Buffer> sum =
+        reducer_.GetSum(pass, ranked_statistics.value_or(*statistics_));
     if (!sum) return;
     attachments.push_back(*sum);
   }

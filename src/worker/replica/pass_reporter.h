@@ -23,10 +23,13 @@ class PassReporter {
   void RecordVisits(uint32_t index, const proto::job::StripeEntry& entry);
   void FinishPass(const PassReport& report);
   bool IsPassFinished() const { return statistics_.has_value(); }
+  const Buffer& GetStatistics() const { return statistics_.value(); }
 
   void ReceiveStatistics(uint32_t segment, uint32_t pass, Buffer statistics);
-  // Reports the finished pass, once after each FinishPass and each ResendReport.
-  void SendReport(const Placement& placement, uint32_t pass);
+  // Reports the finished pass, once after each FinishPass and each ResendReport. An owner sends
+  // `ranked_statistics`, if set, instead of those that the replicas compare.
+  void SendReport(const Placement& placement, uint32_t pass,
+                  const std::optional<Buffer>& ranked_statistics);
   void ResendReport() { is_reported_ = false; }
 
   // The first returns the attachment that the second takes. The second throws kCorruption.

@@ -35,7 +35,8 @@ Replica::Replica(const ReplicaContext& context, std::shared_ptr<SegmentData> dat
       engine_options_{.blocks_per_update = GetColumnsPerUpdate(data_->grid) *
                                            static_cast<uint32_t>(data_->stripes.size()),
                       .runs_waves = true,
-                      .runs_visits = context.audit_fraction.has_value()},
+                      .runs_visits = context.audit_fraction.has_value(),
+                      .ranks_stripes = false},
       engine_(std::make_shared<SegmentEngine>(
           context.options, data_, context.executor,
           [&loop = context.loop, poll = context.request_poll] { loop.Post(poll); },
@@ -85,8 +86,20 @@ void Replica::Poll(const std::optional<PassOrder>& order, bool has_lease, PeerBa
   ring_.RenewLease();
   UpdateSubEpochLimits(has_lease);
   ring_.SendUpdates(batches);
-  if (ring_.GetPass()) reporter_.SendReport(*placement_, *ring_.GetPass());
+  SendPassReport();
   saver_->SendReport();
+}
+
+void Replica::SendPassReport() {
+  if (!ring_.GetPass() || !reporter_.IsPassFinished()) return;
+  if (!ranks_items_ || GetOwner(*placement_, data_->segment) != context_.local_node)
+    return reporter_.SendReport(*placement_, *ring_.GetPass(), std::nullopt);
+  if (!ranker_ && !IsEngineBusy()) {
+    ranker_.emplace(context_, *data_, encoded_spec_, engine_->ListItemRows(),
+                    reporter_.GetStatistics());
+  }
+  if (ranker_ && ranker_->GetStatistics())
+    reporter_.SendReport(*placement_, *ring_.GetPass(), ranker_->GetStatistics());
 }
 
 void Replica::SendAcknowledgements(PeerBatches& batches) {
@@ -106,6 +119,8 @@ void Replica::ApplyUpdate(EngineUpdate update) {
 void Replica::StartPass(const PassOrder& order) {
   schedule_ = engine_options_.GetSchedule(order.spec);
   encoded_spec_ = order.encoded_spec;
+  ranks_items_ = order.spec.ranks_items;
+  ranker_.reset();
   sub_epoch_limits_.clear();
   ring_.StartPass(order.spec.index, schedule_ == PassSchedule::kRing);
   reporter_.StartPass();

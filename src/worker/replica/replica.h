@@ -17,6 +17,7 @@
 #include "worker/replica/pass_reporter.h"
 #include "worker/replica/replica_saver.h"
 #include "worker/replica/ring_member.h"
+#include "worker/replica/segment_ranker.h"
 
 namespace dsgd {
 
@@ -67,6 +68,7 @@ class Replica {
   void ReleaseUnneededData(const PassSpec& next);
   void RecordOwner();
   void UpdateSubEpochLimits(bool has_lease);
+  void SendPassReport();
   void TakeSnapshot();
   PeerBatch EncodeSnapshot(const std::vector<Buffer>& engine_buffers) const;
 
@@ -84,6 +86,8 @@ class Replica {
   // The current pass.
   PassSchedule schedule_ = PassSchedule::kNone;  // Until the next pass is ordered.
   Buffer encoded_spec_;
+  bool ranks_items_ = false;
+  std::optional<SegmentRanker> ranker_;
   std::shared_ptr<const LentSegment> lent_;
   std::vector<uint32_t> sub_epoch_limits_;
   std::vector<std::pair<uint32_t, Parcel>> early_parcels_;  // With their later pass.

@@ -76,6 +76,7 @@ std::optional<PassOrder> Replica::InstallSnapshot(const proto::job::Snapshot& sn
   engine_->InstallSnapshot(std::move(attachments));
   PassOrder order{PassSpec::Decode(encoded_spec_), encoded_spec_};
   schedule_ = engine_options_.GetSchedule(order.spec);
+  ranks_items_ = order.spec.ranks_items;
   return order;
 }
 

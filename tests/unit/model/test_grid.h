@@ -186,6 +186,8 @@ class TestTrainer {
     }
     RunParallelFor(pool_, size, [&](size_t index) {
       pass->FinishStripe(grid_.stripes[index], rows_[index], statistics[index]);
+      if (spec.ranks_items)
+        statistics[index] += pass->RankStripe(grid_.stripes[index], rows_[index].items);
     });
     const std::vector<std::string_view> views(statistics.begin(), statistics.end());
     spec = PassSpec::Decode(
