@@ -26,6 +26,21 @@ void UnpackFactorsOnTarget(RowLayout layout, const std::byte* row, float* factor
   }
 }
 
+void AddFactorsOnTarget(RowLayout layout, const std::byte* row, double* sums, float scale) {
+  const hn::Repartition<double, FloatTag> sum_tag;
+  const hn::Rebind<float, decltype(sum_tag)> float_tag;
+  const hn::Rebind<int32_t, decltype(sum_tag)> integer_tag;
+  const hn::Rebind<int16_t, decltype(sum_tag)> factor_tag;
+  const auto multiplier = hn::Set(float_tag, layout.GetState(row).GetQuantum() * scale);
+  for (size_t k = 0; k < layout.padded_rank; k += hn::MaxLanes(sum_tag)) {
+    const auto integers = hn::PromoteTo(
+        integer_tag, hn::LoadU(factor_tag, reinterpret_cast<const int16_t*>(row) + k));
+    const auto factors = hn::Mul(hn::ConvertTo(float_tag, integers), multiplier);
+    hn::StoreU(hn::Add(hn::LoadU(sum_tag, sums + k), hn::PromoteTo(sum_tag, factors)), sum_tag,
+               sums + k);
+  }
+}
+
 // Rounds `factors` to the range that the state of `row` gives.
 HWY_INLINE void RoundFactorsOnTarget(RowLayout layout, const float* factors, std::byte* row) {
   const float multiplier = layout.GetState(row).GetInverseQuantum();
@@ -96,12 +111,17 @@ HWY_AFTER_NAMESPACE();
 namespace dsgd {
 
 HWY_EXPORT(UnpackFactorsOnTarget);
+HWY_EXPORT(AddFactorsOnTarget);
 HWY_EXPORT(RoundFactorsOnTarget);
 HWY_EXPORT(PackFactorsOnTarget);
 HWY_EXPORT(MultiplyMatricesOnTarget);
 
 void UnpackFactors(const RowLayout& layout, const std::byte* row, float* factors, float scale) {
   HWY_DYNAMIC_DISPATCH(UnpackFactorsOnTarget)(layout, row, factors, scale);
+}
+
+void AddFactors(const RowLayout& layout, const std::byte* row, double* sums, float scale) {
+  HWY_DYNAMIC_DISPATCH(AddFactorsOnTarget)(layout, row, sums, scale);
 }
 
 void PackFactors(const RowLayout& layout, Side side, const float* factors, size_t count,

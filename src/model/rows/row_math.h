@@ -11,6 +11,9 @@ namespace dsgd {
 // Writes the layout.padded_rank factors of `row`, times `scale`.
 void UnpackFactors(const RowLayout& layout, const std::byte* row, float* factors, float scale = 1);
 
+// Adds the output of UnpackFactors to layout.padded_rank `sums`.
+void AddFactors(const RowLayout& layout, const std::byte* row, double* sums, float scale);
+
 // Sets the factors and the bound of `count` rows from a matrix with layout.padded_rank columns.
 void PackFactors(const RowLayout& layout, Side side, const float* factors, size_t count,
                  std::byte* rows);

@@ -16,13 +16,12 @@ constexpr double kMeanItemScale = 1 << 20;
 void SumMeanItem(const RowLayout& layout, const DatasetSummary& summary, const StripeData& stripe,
                  const Buffer& item_rows, proto::model::Statistics& statistics) {
   const auto counts = stripe.item_rating_counts.AsSpan<uint64_t>();
-  std::vector<float> factors(layout.padded_rank);
-  std::vector<double> sums(layout.rank);
+  std::vector<double> sums(layout.padded_rank);
   for (size_t item = 0; item < counts.size(); ++item) {
-    UnpackFactors(layout, item_rows.data() + item * layout.row_bytes, factors.data(),
-                  static_cast<float>(counts[item]));
-    for (size_t k = 0; k < sums.size(); ++k) sums[k] += factors[k];
+    AddFactors(layout, item_rows.data() + item * layout.row_bytes, sums.data(),
+               static_cast<float>(counts[item]));
   }
+  sums.resize(layout.rank);
   const double scale = kMeanItemScale / static_cast<double>(summary.training_count);
   for (const double sum : sums) statistics.add_mean_item_sums(ToFixedPoint(sum * scale));
 }
