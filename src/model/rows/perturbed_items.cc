@@ -15,6 +15,7 @@
 #include "model/rows/initial_rows.h"
 #include "model/rows/row_math.h"
 #include "model/rows/row_transform.h"
+#include "scoring/score.h"
 
 namespace dsgd {
 namespace {
@@ -22,11 +23,27 @@ namespace {
 namespace schema = proto::model;
 
 float ComputeNorm(std::span<const float> factors) {
-  return std::sqrt(std::inner_product(factors.begin(), factors.end(), factors.begin(), 0.0F));
+  return std::sqrt(ComputeDot(factors, factors));
 }
 
 // Returns a triangle wave with the period 1, the mean 0 and the variance 1 / 3.
-float ComputeWave(float phase) { return std::abs(4 * (phase - std::floor(phase)) - 2) - 1; }
+float ComputeWave(float phase) {
+  constexpr float kRoundingAddend = 0x1.8p23F;  // Unlike std::round, it is vectorized.
+  return 1 - 4 * std::abs(phase - ((phase + kRoundingAddend) - kRoundingAddend));
+}
+
+// Adds the waves to a row that has the norm 1 after it is multiplied by `inverse_norm`. The inner
+// loop has a constant length, so the compiler vectorizes it.
+void AddWaves(size_t padded_rank, const float* __restrict periods, const float* __restrict phases,
+              float inverse_norm, float amplitude, float* __restrict factors) {
+  for (size_t first = 0; first < padded_rank; first += kGroupSize) {
+    for (size_t lane = 0; lane < kGroupSize; ++lane) {
+      const size_t k = first + lane;
+      factors[k] = factors[k] * inverse_norm +
+                   amplitude * ComputeWave(periods[k] * inverse_norm + phases[k]);
+    }
+  }
+}
 
 // Returns the transform after which the Gramian is about `mean_variance` times the identity.
 std::vector<float> CreateWhitening(const RowLayout& layout, const schema::Schedule& schedule,
@@ -47,7 +64,8 @@ std::vector<float> CreateWhitening(const RowLayout& layout, const schema::Schedu
 // Random features of a direction: a wave along each of `rank` random axes.
 struct RandomFeatures {
   RandomFeatures(const RowLayout& layout, uint64_t key)
-      : projection(size_t{layout.padded_rank} * layout.padded_rank), phases(layout.rank) {
+      : projection(size_t{layout.padded_rank} * layout.padded_rank),
+        phases(layout.padded_rank, 0.25F) {
     // Periods per radian. The features of two items have the correlation 1 / 2 at a cosine of 0.83.
     constexpr float kFrequency = 0.32F;
     const auto rank = static_cast<float>(layout.rank);
@@ -59,7 +77,7 @@ struct RandomFeatures {
   }
 
   std::vector<float> projection;  // Turns a row of norm 1 into periods.
-  std::vector<float> phases;      // Uniform over one period.
+  std::vector<float> phases;      // Uniform over one period. The wave of the padding is 0.
 };
 
 // Returns the norm of the features, relative to that of the direction. A flat `spectrum` shows that
@@ -94,8 +112,6 @@ void PerturbItems(const TrainingOptions& options, const StripeData& stripe,
   // Each night of a chain has the same seed, but other features.
   const uint64_t key = HashCounter(options.seed, std::bit_cast<uint64_t>(spectrum[0]));
   const RandomFeatures features(layout, key);
-  Buffer projected_items = Buffer::CopyFrom(items.AsText());
-  TransformRows(layout, kSolverRangeSide, features.projection, projected_items);
   const float amplitude =
       GetFeatureNorm(spectrum, schedule.epochs_planned()) *
       static_cast<float>(GetTasteCompetition(summary) * std::sqrt(3.0 / layout.rank));
@@ -107,25 +123,25 @@ void PerturbItems(const TrainingOptions& options, const StripeData& stripe,
   const IdColumn ids = IdColumn::Decode(stripe.item_ids);
   const auto counts = stripe.item_rating_counts.AsSpan<uint64_t>();
   std::vector<float> factors(layout.padded_rank);
-  std::vector<float> periods(layout.padded_rank);
-  for (size_t item = 0; item < ids.size(); ++item) {
-    if (counts[item] == 0) continue;
+  VisitTransformedRows(layout, features.projection, items, [&](size_t item, const float* periods) {
+    if (counts[item] == 0) return;
     const size_t offset = item * layout.row_bytes;
     UnpackFactors(layout, items.data() + offset, factors.data());
     float norm = ComputeNorm(factors);
     if (norm > 0) {
-      UnpackFactors(layout, projected_items.data() + offset, periods.data(), 1 / norm);
-      for (size_t k = 0; k < layout.rank; ++k)
-        factors[k] = factors[k] / norm + amplitude * ComputeWave(periods[k] + features.phases[k]);
+      AddWaves(layout.padded_rank, periods, features.phases.data(), 1 / norm, amplitude,
+               factors.data());
     } else {
       DrawFactors(ids[item].ComputeHash(key), layout.rank, 1, factors.data());
       norm = new_item_norm;
     }
     // The root lets rising items and small markets catch up with the hits.
     const float scale = std::sqrt(norm) / std::max(ComputeNorm(factors), 1e-6F);
-    for (float& factor : factors) factor *= scale;
+    for (size_t first = 0; first < factors.size(); first += kGroupSize) {
+      for (float& factor : std::span(factors).subspan(first).first<kGroupSize>()) factor *= scale;
+    }
     PackFactors(layout, kSolverRangeSide, factors.data(), 1, items.mutable_data() + offset);
-  }
+  });
 }
 
 }  // namespace dsgd
