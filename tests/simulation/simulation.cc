@@ -248,6 +248,11 @@ class Simulation {
     const StoredVersion& version = history_.versions.at({status.at("model"), status.at("version")});
     record_.Require(status.at("digest") == reference.digest && HasModel(version, reference),
                     "P6: the model of {} differs from a fault-free run", job_id);
+    const Metrics metrics = reference.metadata.get<ModelMetadata>().metrics.validation;
+    for (const auto& [name, value] : metrics) {
+      record_.Require(status.at("validation").at(name) == value,
+                      "P6: the {} of {} differs from a fault-free run", name, job_id);
+    }
     const RepeatBounds bounds = trace_.GetRepeatBounds(job_id);
     const uint64_t repeat_count = status.at("max_sub_epochs_repeated");
     record_.Require(repeat_count >= bounds.min && repeat_count <= bounds.max,
