@@ -1,6 +1,7 @@
 """A worker stays within its memory limit, or the job is refused before it exceeds it."""
 
 import re
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import numpy as np
@@ -50,7 +51,8 @@ def test_ingest_of_one_block_stays_within_the_named_amount(start_cluster):
     assert status["state"] == "committed"
 
 
-def test_a_skewed_job_is_refused_before_it_exceeds_the_limit(start_cluster, tmp_path):
+@pytest.mark.parametrize("uses_disk", [False, True])
+def test_a_skewed_job_is_refused_before_it_exceeds_the_limit(start_cluster, tmp_path, uses_disk):
     row_count, limit_mib = 12_000_000, 400
     generator = np.random.default_rng(0)
     users = generator.integers(1, 100_000, row_count) * (generator.random(row_count) < 0.25)
@@ -59,8 +61,25 @@ def test_a_skewed_job_is_refused_before_it_exceeds_the_limit(start_cluster, tmp_
     rows.to_parquet(tmp_path / "plays.parquet")
     cluster = start_cluster(3, "--meta-nodes=1", "--threads=2", f"--memory-limit={limit_mib}MiB")
     job = [tmp_path / "plays.parquet", "--objective=plays", "--model=m", "--rank=8", "--epochs=1"]
-    assert get_required_mebibytes(run_job(cluster, job)) > limit_mib
-    assert get_peak_mebibytes(cluster, cluster.list_workers()) < limit_mib + PROCESS_MIB
+    if not uses_disk:
+        cluster.stop()
+        for name in cluster.list_nodes("worker"):
+            cluster.update_config(name, segment_cache_bytes=0)
+        cluster.start()
+    names = cluster.list_workers()
+    paths = [Path(f"/proc/{cluster.get_process(name).pid}/status") for name in names]
+    peak_mib = 0
+    with ThreadPoolExecutor() as executor:
+        result = executor.submit(run_job, cluster, job)
+        # The kernel's own peak includes spilled pages, so private memory is also sampled.
+        while wait([result], timeout=0.003).not_done:
+            for path in paths:
+                peak_mib = max(
+                    peak_mib, int(path.read_text().split("RssAnon:")[1].split()[0]) // 1024
+                )
+    assert get_required_mebibytes(result.result()) > limit_mib
+    assert peak_mib < limit_mib + PROCESS_MIB
+    assert uses_disk or get_peak_mebibytes(cluster, names) < limit_mib + PROCESS_MIB
 
 
 @pytest.mark.parametrize(("worker_count", "stride"), [(9, 2), (1, 1)])
