@@ -100,6 +100,7 @@ class BatchSolver {
     if (prefetched_play_count_ > play + kPrefetchDistance) return;
     for (const std::byte* row :
          std::span(item_rows_ + prefetched_play_count_, kPrefetchBurstSize)) {
+      if (row == nullptr) break;  // The padding after the last play.
       DSGD_UNROLL for (size_t offset = 0;
                        offset < GetItemTableRowBytes(GetPaddedRank(), kIsCompact);
                        offset += kCacheLineBytes) {
