@@ -16,7 +16,6 @@ namespace {
 
 constexpr size_t kSampledChunkCount = 16;
 constexpr size_t kSampledValidationChunkCount = 4;
-constexpr size_t kMaxSplitsPerChunk = 8;  // Of small splits, each of which costs requests.
 constexpr uint64_t kRowsPerChunk = 1 << 20;
 constexpr size_t kMaxKeyCount = 1 << 16;
 constexpr uint64_t kHashKey = MixBits(1);
@@ -114,7 +113,8 @@ struct RowSample {
 
 class Sampler {
  public:
-  explicit Sampler(const InputSource& source) : source_(source) {}
+  Sampler(const InputSource& source, size_t max_splits_per_chunk)
+      : source_(source), max_splits_per_chunk_(max_splits_per_chunk) {}
 
   // Reads about `chunk_count` chunks, from a random split of each of some equal ranges. Evenly
   // spaced ones could hold the same users of partitions that are sorted by user.
@@ -127,7 +127,7 @@ class Sampler {
     const auto fitting_count = static_cast<size_t>(
         static_cast<double>(splits.size() * max_row_count) / std::max(1.0, total_row_count));
     const size_t count = std::min(
-        splits.size(), std::clamp(fitting_count, chunk_count, kMaxSplitsPerChunk * chunk_count));
+        splits.size(), std::clamp(fitting_count, chunk_count, max_splits_per_chunk_ * chunk_count));
     double listed_row_count = 0;
     RowCounts row_counts{};
     for (size_t index = 0; index < count; ++index) {
@@ -193,20 +193,21 @@ class Sampler {
   }
 
   const InputSource& source_;
+  const size_t max_splits_per_chunk_;
   std::array<RowSample, 2> samples_;  // Training, then validation.
   uint32_t chunk_ = 0;
 };
 
 }  // namespace
 
-InputEstimate SampleInput(const InputSource& source) {
+InputEstimate SampleInput(const InputSource& source, size_t max_splits_per_chunk) {
   std::vector<InputSplit> training_splits;
   std::vector<InputSplit> validation_splits;
   InputListing listing = source.ListSplits();
   for (InputSplit& split : listing.splits) {
     (split.is_validation ? validation_splits : training_splits).push_back(std::move(split));
   }
-  Sampler sampler(source);
+  Sampler sampler(source, max_splits_per_chunk);
   sampler.AddSplits(training_splits, kSampledChunkCount);
   sampler.AddSplits(validation_splits, kSampledValidationChunkCount);
   InputEstimate estimate = sampler.Extrapolate();

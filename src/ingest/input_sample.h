@@ -27,7 +27,8 @@ struct InputEstimate {
 // Reads at most about 20M rows, in bounded memory. The distinct counts are within about 1% if that
 // is the whole input. Otherwise they are extrapolated, and the users and items tend to be low for a
 // long tail.
-InputEstimate SampleInput(const InputSource& source);
+// Each of its 20 chunks of 1M rows may come from up to `max_splits_per_chunk` small splits.
+InputEstimate SampleInput(const InputSource& source, size_t max_splits_per_chunk = 1);
 
 // Returns the size of a job on this input, with one replica per worker and no warm start.
 JobSize GetJobSize(const InputEstimate& input, const TrainingOptions& options,

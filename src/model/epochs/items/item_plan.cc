@@ -50,7 +50,9 @@ ItemPlan::ItemPlan(SolverParameters solver)
         size_t{index} * layout.padded_rank, layout.padded_rank);
     std::ranges::fill(fixed_inverses, 0);
     std::ranges::transform(inverses, fixed_inverses.begin(), [scale](float inverse) {
-      return static_cast<int16_t>(std::nearbyint(inverse / scale * kFixedPointOne));
+      // Only the penalties of a damaged or diverged schedule give a value out of range, or NaN.
+      const float value = std::nearbyint(inverse / scale * kFixedPointOne);
+      return static_cast<int16_t>(value >= 0 && value < kFixedPointOne ? value : 0);
     });
     classes_.push_back({scale,
                         std::sqrt(parameters.squared_step_spacing_scale *
