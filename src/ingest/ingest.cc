@@ -456,9 +456,9 @@ class Ingest::State : public std::enable_shared_from_this<State> {
   }
 
   void LogRound() const {
-    spdlog::debug("ingest round {} took {:.3f} s, its own tasks {:.3f} s on worker {}", round_,
-                  ToSeconds(loop_.GetTime() - round_start_), ToSeconds(tasks_end_ - round_start_),
-                  spec_.worker_index);
+    spdlog::debug("ingest round {} took {:.3f} s, its own tasks {:.3f} s on worker {}",
+                  GetRound().name, ToSeconds(loop_.GetTime() - round_start_),
+                  ToSeconds(tasks_end_ - round_start_), spec_.worker_index);
   }
 
   void FinishRound() {

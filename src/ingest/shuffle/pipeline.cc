@@ -31,32 +31,38 @@ Pipeline::Pipeline(IngestSpec spec, Executor& executor) : context_(std::move(spe
   const bool clips_outliers = GetTraits(context_.spec.options.objective).clips_outliers;
   const bool is_ranked = context_.IsRanked();
   rounds_ = {
-      {.run = nullptr, .has_exchange = true},  // kReadRound
-      {.run = &Pipeline::SumReadTotals, .has_reduction = true},
-      {.run = &Pipeline::GroupReceivedRatings, .has_reduction = true},
-      {.run = &Pipeline::Run<OfferItemIds>, .has_exchange = true},
-      {.run = &Pipeline::Run<RequestItemIds>, .has_exchange = true},
-      {.run = &Pipeline::Run<SendItemIds>, .has_exchange = true},
-      {.run = &Pipeline::Run<VerifyItemIds>, .has_reduction = true},
+      {.name = "Read", .run = nullptr, .has_exchange = true},  // kReadRound
+      {.name = "SumReadTotals", .run = &Pipeline::SumReadTotals, .has_reduction = true},
+      {.name = "GroupReceivedRatings",
+       .run = &Pipeline::GroupReceivedRatings,
+       .has_reduction = true},
+      {.name = "OfferItemIds", .run = &Pipeline::Run<OfferItemIds>, .has_exchange = true},
+      {.name = "RequestItemIds", .run = &Pipeline::Run<RequestItemIds>, .has_exchange = true},
+      {.name = "SendItemIds", .run = &Pipeline::Run<SendItemIds>, .has_exchange = true},
+      {.name = "VerifyItemIds", .run = &Pipeline::Run<VerifyItemIds>, .has_reduction = true},
   };
   const std::initializer_list<Round> filter_rounds = {
-      {.run = &Pipeline::Run<CountItemPairs>, .has_exchange = true},
-      {.run = &Pipeline::Run<FindRareItems>, .has_exchange = true},
-      {.run = &Pipeline::Run<DropRarePairs>, .has_reduction = true},
+      {.name = "CountItemPairs", .run = &Pipeline::Run<CountItemPairs>, .has_exchange = true},
+      {.name = "FindRareItems", .run = &Pipeline::Run<FindRareItems>, .has_exchange = true},
+      {.name = "DropRarePairs", .run = &Pipeline::Run<DropRarePairs>, .has_reduction = true},
   };
   if (context_.FiltersItems()) rounds_.insert(rounds_.end(), filter_rounds);
   const std::initializer_list<Round> later_rounds = {
-      {.run = &Pipeline::Run<WeighUsers>,
+      {.name = "WeighUsers",
+       .run = &Pipeline::Run<WeighUsers>,
        .has_exchange = clips_outliers || is_ranked,
        .has_reduction = true},
-      {.run = &Pipeline::Run<MoveUsers>, .has_exchange = true, .has_reduction = is_ranked},
-      {.run = &Pipeline::Run<ListItems>, .has_exchange = true},
-      {.run = &Pipeline::Run<WeighItems>, .has_reduction = true},
-      {.run = &Pipeline::Run<RouteItems>, .has_exchange = true},
-      {.run = &Pipeline::Run<BuildStripes>, .has_reduction = true},
-      {.run = &Pipeline::Run<SampleUsers>, .has_exchange = true},
-      {&Pipeline::Run<CollectSample>, has_shards, has_shards, has_shards},
-      {.run = &Pipeline::Run<FinishSegment>},
+      {.name = "MoveUsers",
+       .run = &Pipeline::Run<MoveUsers>,
+       .has_exchange = true,
+       .has_reduction = is_ranked},
+      {.name = "ListItems", .run = &Pipeline::Run<ListItems>, .has_exchange = true},
+      {.name = "WeighItems", .run = &Pipeline::Run<WeighItems>, .has_reduction = true},
+      {.name = "RouteItems", .run = &Pipeline::Run<RouteItems>, .has_exchange = true},
+      {.name = "BuildStripes", .run = &Pipeline::Run<BuildStripes>, .has_reduction = true},
+      {.name = "SampleUsers", .run = &Pipeline::Run<SampleUsers>, .has_exchange = true},
+      {"CollectSample", &Pipeline::Run<CollectSample>, has_shards, has_shards, has_shards},
+      {.name = "FinishSegment", .run = &Pipeline::Run<FinishSegment>},
   };
   rounds_.insert(rounds_.end(), later_rounds);
 }

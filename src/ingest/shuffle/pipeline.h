@@ -21,6 +21,7 @@ namespace dsgd::shuffle {
 class Pipeline {
  public:
   struct Round {
+    std::string_view name;
     void (Pipeline::*run)(RoundInput& input, const Outbox& outbox);
     bool has_exchange = false;
     bool has_reduction = false;

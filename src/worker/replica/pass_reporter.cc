@@ -1,5 +1,7 @@
 #include "worker/replica/pass_reporter.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -41,6 +43,7 @@ void PassReporter::RecordVisits(uint32_t index, const proto::job::StripeEntry& e
 }
 
 void PassReporter::FinishPass(const PassReport& report) {
+  spdlog::debug("finished the pass on segment {}", data_.segment);
   statistics_ = Buffer::CopyFrom(report.statistics);
   for (size_t index = 0; index < ledger_.size(); ++index) {
     const StripeSummary& summary = report.stripes[index];

@@ -1,5 +1,7 @@
 #include "worker/replica/segment_fetcher.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <numeric>
 #include <ranges>
@@ -101,6 +103,7 @@ void SegmentFetcher::AcceptPart(uint32_t node, const RatingsPart& part) {
   for (size_t index = 0; index < targets.size(); ++index) {
     UnpackWords(part.slices[index], targets[index].AsMutableSpan<std::byte>());
   }
+  if (missing_parts_.empty()) spdlog::debug("finished copying a segment");
 }
 
 }  // namespace dsgd

@@ -1,5 +1,7 @@
 #include "worker/replica/segment_ranker.h"
 
+#include <spdlog/spdlog.h>
+
 #include <string>
 #include <utility>
 
@@ -31,6 +33,7 @@ SegmentRanker::SegmentRanker(const ReplicaContext& context, const SegmentData& d
   RunInBackground(context.executor, context.loop, std::move(rank_stripes),
                   scope_.Bind([this, &context, total](const std::optional<Error>& error) {
                     if (error) return context.on_failed(*error);
+                    spdlog::debug("finished ranking");
                     statistics_ = *total;
                     context.request_poll();
                   }));

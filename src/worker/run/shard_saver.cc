@@ -80,7 +80,7 @@ void ShardSaver::StoreShard(const Digest& digest, Buffer shard) {
   ++*context_.queued_shard_count;
   context_.store_blob(digest, std::move(shard),
                       [queued_count = context_.queued_shard_count, continue_saving] {
-                        --*queued_count;
+                        if (--*queued_count == 0) spdlog::debug("finished writing shards");
                         continue_saving();
                       });
 }
