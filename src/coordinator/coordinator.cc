@@ -5,15 +5,16 @@
 #include <utility>
 
 #include "blob/blob_directory.h"
-#include "coordinator/api/cluster_overview.h"
 #include "coordinator/catalog/catalog_guard.h"
 #include "coordinator/catalog/dataset_retention.h"
-#include "coordinator/catalog/job_queue.h"
 #include "coordinator/catalog/version_catalog.h"
+#include "coordinator/health/resignation_policy.h"
+#include "coordinator/jobs/job_queue.h"
+#include "coordinator/jobs/job_run.h"
 #include "coordinator/membership/membership.h"
-#include "coordinator/membership/node_registry.h"
-#include "coordinator/membership/resignation_policy.h"
-#include "coordinator/run/job_run.h"
+#include "coordinator/node_registry.h"
+#include "coordinator/records/cluster_overview.h"
+#include "coordinator/run/ledger.h"
 
 namespace dsgd {
 namespace {

@@ -13,9 +13,9 @@
 #include "base/event_loop.h"
 #include "base/executor.h"
 #include "base/json.h"
-#include "coordinator/api/job_request.h"
 #include "coordinator/membership/relay_groups.h"
-#include "coordinator/transfer/transfer_request.h"
+#include "coordinator/records/job_request.h"
+#include "coordinator/records/transfer_request.h"
 #include "meta/meta_store.h"
 #include "net/network.h"
 

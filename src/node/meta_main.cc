@@ -1,4 +1,4 @@
-#include "coordinator/coordinator_service.h"
+#include "coordinator/api/coordinator_service.h"
 #include "meta/meta_service.h"
 #include "net/address.h"
 #include "node/node_main.h"

@@ -4,8 +4,8 @@
 #include <cstring>
 #include <nlohmann/json.hpp>
 
-#include "coordinator/api/job_request.h"
-#include "coordinator/api/request_fields.h"
+#include "coordinator/records/job_request.h"
+#include "coordinator/records/request_fields.h"
 #include "fuzz/mutation.h"
 #include "io/synthetic/synthetic_spec.h"
 #include "meta/etcd_wal.h"

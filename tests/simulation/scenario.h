@@ -9,8 +9,8 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/api/job_request.h"
 #include "coordinator/membership/relay_groups.h"
+#include "coordinator/records/job_request.h"
 #include "io/input_source.h"
 #include "support/simulation/simulator.h"
 

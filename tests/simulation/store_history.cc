@@ -3,7 +3,7 @@
 #include <set>
 
 #include "base/proto.h"
-#include "coordinator/run/job_run.h"
+#include "coordinator/jobs/job_run.h"
 
 namespace dsgd {
 namespace {

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "base/release_handle.h"
-#include "coordinator/api/request_fields.h"
+#include "coordinator/records/request_fields.h"
 #include "io/location.h"
 #include "io/shared_output.h"
 #include "io/synthetic/synthetic_spec.h"

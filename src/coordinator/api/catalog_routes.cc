@@ -3,7 +3,7 @@
 #include <memory>
 #include <utility>
 
-#include "coordinator/api/request_fields.h"
+#include "coordinator/records/request_fields.h"
 #include "protocol/follower_error.h"
 
 namespace dsgd {

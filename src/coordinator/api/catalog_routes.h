@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "coordinator/api/coordinator_gateway.h"
-#include "coordinator/catalog/catalog_term.h"
+#include "coordinator/catalog_term.h"
 #include "net/http_server.h"
 
 namespace dsgd {

@@ -3,7 +3,7 @@
 #include <optional>
 #include <string>
 
-#include "coordinator/api/cluster_overview.h"
+#include "coordinator/records/cluster_overview.h"
 
 namespace dsgd {
 

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "base/timestamp.h"
-#include "coordinator/catalog/stored_record.h"
+#include "coordinator/records/stored_record.h"
 
 namespace dsgd {
 namespace {

@@ -13,7 +13,7 @@
 #include "base/release_handle.h"
 #include "blob/blob_directory.h"
 #include "coordinator/catalog/model_version.h"
-#include "coordinator/transfer/transfer_request.h"
+#include "coordinator/records/transfer_request.h"
 #include "meta/meta_store.h"
 
 namespace dsgd {

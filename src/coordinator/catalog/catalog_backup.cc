@@ -6,8 +6,8 @@
 
 #include "base/error.h"
 #include "base/hash.h"
-#include "coordinator/api/request_fields.h"
 #include "coordinator/catalog/catalog_identity.h"
+#include "coordinator/records/request_fields.h"
 
 namespace dsgd {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "base/error.h"
 #include "base/number_parser.h"
-#include "coordinator/catalog/stored_record.h"
+#include "coordinator/records/stored_record.h"
 #include "net/credentials.h"
 #include "protocol/catalog_binding.h"
 

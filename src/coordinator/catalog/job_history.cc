@@ -6,8 +6,8 @@
 #include <utility>
 
 #include "base/error.h"
-#include "coordinator/catalog/stored_record.h"
-#include "coordinator/run/job_run.h"
+#include "coordinator/records/job_keys.h"
+#include "coordinator/records/stored_record.h"
 
 namespace dsgd {
 namespace {

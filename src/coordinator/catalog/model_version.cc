@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/timestamp.h"
-#include "coordinator/catalog/stored_record.h"
+#include "coordinator/records/stored_record.h"
 
 namespace dsgd {
 

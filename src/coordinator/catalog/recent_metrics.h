@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
-#include "coordinator/api/job_request.h"
 #include "coordinator/catalog/version_catalog.h"
+#include "coordinator/records/job_request.h"
 #include "gate/group_baseline.h"
 
 namespace dsgd {

@@ -7,9 +7,9 @@
 #include <cstring>
 #include <ranges>
 
-#include "coordinator/api/request_fields.h"
 #include "coordinator/catalog/catalog_identity.h"
-#include "coordinator/catalog/stored_record.h"
+#include "coordinator/records/request_fields.h"
+#include "coordinator/records/stored_record.h"
 #include "io/model_verification.h"
 #include "model/shard.h"
 

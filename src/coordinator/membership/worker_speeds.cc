@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "base/median.h"
-#include "coordinator/catalog/stored_record.h"
+#include "coordinator/records/stored_record.h"
 
 namespace dsgd {
 namespace {

@@ -7,7 +7,6 @@
 
 #include "base/proto.h"
 #include "base/validation.h"
-#include "coordinator/run/job_run.h"
 
 namespace dsgd {
 namespace {
@@ -113,10 +112,6 @@ ColumnLedger ListVisits(const proto::run::EpochRecord& record,
       *first_stripes.rbegin(), static_cast<uint32_t>(first_stripes.size() - 1),
       std::make_shared<std::vector<uint32_t>>(first_stripes.begin(), first_stripes.end())};
   return DecodeColumnLedger(grid, entry.stripe(), record.node_names_size(), entry.visits());
-}
-
-std::string GetLedgerPrefix(const std::string& job_id) {
-  return fmt::format("{}ledgers/{}/", kArchivePrefix, job_id);
 }
 
 std::string GetLedgerKey(const std::string& job_id, uint32_t epoch) {

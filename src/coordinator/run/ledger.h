@@ -5,8 +5,10 @@
 #include <string>
 
 #include "base/json.h"
+#include "coordinator/records/job_keys.h"
 #include "coordinator/run/run_state.pb.h"
 #include "engine/column_ledger.h"
+#include "meta/meta_store.h"
 #include "model/dataset.h"
 
 namespace dsgd {
@@ -23,5 +25,8 @@ ColumnLedger ListVisits(const proto::run::EpochRecord& record,
 
 std::string GetLedgerKey(const std::string& job_id, uint32_t epoch);
 std::string GetInitializationLedgerKey(const std::string& job_id, uint32_t initialization_pass);
+
+// Returns the output of `dsgd job ledger` from the keys under GetLedgerPrefix: {"epochs": [...]}.
+Json DescribeLedger(const KeyValueMap& entries);
 
 }  // namespace dsgd

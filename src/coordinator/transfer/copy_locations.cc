@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "coordinator/catalog/stored_record.h"
+#include "coordinator/records/stored_record.h"
 
 namespace dsgd {
 namespace {

@@ -12,8 +12,8 @@
 
 #include "base/release_handle.h"
 #include "blob/blob_directory.h"
+#include "coordinator/records/transfer_request.h"
 #include "coordinator/transfer/ranking_plan.h"
-#include "coordinator/transfer/transfer_request.h"
 #include "io/factor_source.h"
 #include "model/stored_size.h"
 #include "protocol/membership_view.h"

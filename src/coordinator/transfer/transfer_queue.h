@@ -16,9 +16,9 @@
 #include "base/json.h"
 #include "coordinator/catalog/version_catalog.h"
 #include "coordinator/membership/membership.h"
+#include "coordinator/records/transfer_request.h"
 #include "coordinator/transfer/location_checker.h"
 #include "coordinator/transfer/transfer_attempt.h"
-#include "coordinator/transfer/transfer_request.h"
 #include "coordinator/transfer/version_restorer.h"
 
 namespace dsgd {

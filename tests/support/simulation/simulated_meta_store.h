@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-#include "coordinator/catalog/required_manifests.h"
+#include "coordinator/jobs/required_manifests.h"
 #include "meta/meta_store.h"
 #include "support/simulation/simulator.h"
 

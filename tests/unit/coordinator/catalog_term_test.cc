@@ -1,4 +1,4 @@
-#include "coordinator/catalog/catalog_term.h"
+#include "coordinator/catalog_term.h"
 
 #include <gmock/gmock.h>
 

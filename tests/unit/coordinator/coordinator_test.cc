@@ -5,7 +5,7 @@
 
 #include "coordinator/catalog/catalog_identity.h"
 #include "coordinator/catalog/job_history.h"
-#include "coordinator/catalog/job_queue.h"
+#include "coordinator/jobs/job_queue.h"
 #include "unit/coordinator/storage_cluster.h"
 
 namespace dsgd {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "coordinator/membership/worker_monitor.h"
+#include "coordinator/health/worker_monitor.h"
 #include "unit/coordinator/storage_cluster.h"
 
 namespace dsgd {

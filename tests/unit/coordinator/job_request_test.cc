@@ -1,11 +1,11 @@
-#include "coordinator/api/job_request.h"
+#include "coordinator/records/job_request.h"
 
 #include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
-#include "coordinator/api/request_fields.h"
+#include "coordinator/records/request_fields.h"
 
 namespace dsgd {
 namespace {

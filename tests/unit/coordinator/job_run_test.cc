@@ -1,11 +1,11 @@
-#include "coordinator/run/job_run.h"
+#include "coordinator/jobs/job_run.h"
 
 #include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
 
-#include "coordinator/catalog/waiting_reason.h"
-#include "coordinator/membership/ring_order.h"
+#include "coordinator/membership/waiting_reason.h"
+#include "coordinator/run/ring_order.h"
 #include "unit/coordinator/storage_cluster.h"
 
 namespace dsgd {

@@ -5,7 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "coordinator/run/job_run.h"
+#include "coordinator/run/ledger.h"
 
 namespace dsgd {
 namespace {

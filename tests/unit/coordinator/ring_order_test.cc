@@ -1,4 +1,4 @@
-#include "coordinator/membership/ring_order.h"
+#include "coordinator/run/ring_order.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>

@@ -1,4 +1,4 @@
-#include "coordinator/membership/straggler_detector.h"
+#include "coordinator/health/straggler_detector.h"
 
 #include <gmock/gmock.h>
 

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/api/cluster_overview.h"
+#include "coordinator/records/cluster_overview.h"
 
 namespace dsgd {
 

@@ -1,4 +1,4 @@
-#include "coordinator/coordinator_service.h"
+#include "coordinator/api/coordinator_service.h"
 
 #include <spdlog/spdlog.h>
 
@@ -12,7 +12,7 @@
 #include "coordinator/api/metrics.h"
 #include "coordinator/api/page/assets.h"
 #include "coordinator/api/page/status_page.h"
-#include "coordinator/api/request_fields.h"
+#include "coordinator/records/request_fields.h"
 
 namespace dsgd {
 namespace {

@@ -1,4 +1,4 @@
-#include "coordinator/catalog/catalog_term.h"
+#include "coordinator/catalog_term.h"
 
 #include <spdlog/spdlog.h>
 
@@ -6,8 +6,8 @@
 #include <utility>
 
 #include "base/timestamp.h"
-#include "coordinator/catalog/required_manifests.h"
-#include "coordinator/catalog/stored_record.h"
+#include "coordinator/jobs/required_manifests.h"
+#include "coordinator/records/stored_record.h"
 
 namespace dsgd {
 namespace {

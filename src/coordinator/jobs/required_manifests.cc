@@ -1,9 +1,9 @@
-#include "coordinator/catalog/required_manifests.h"
+#include "coordinator/jobs/required_manifests.h"
 
 #include <memory>
 
-#include "coordinator/catalog/job_queue.h"
 #include "coordinator/catalog/version_catalog.h"
+#include "coordinator/jobs/job_queue.h"
 
 namespace dsgd {
 

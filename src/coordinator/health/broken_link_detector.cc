@@ -1,4 +1,4 @@
-#include "coordinator/membership/broken_link_detector.h"
+#include "coordinator/health/broken_link_detector.h"
 
 #include <spdlog/spdlog.h>
 

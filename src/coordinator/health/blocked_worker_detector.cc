@@ -1,4 +1,4 @@
-#include "coordinator/membership/blocked_worker_detector.h"
+#include "coordinator/health/blocked_worker_detector.h"
 
 #include <spdlog/spdlog.h>
 

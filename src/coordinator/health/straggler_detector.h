@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/membership/usage_window.h"
+#include "coordinator/health/usage_window.h"
 #include "coordinator/membership/worker_speeds.h"
 
 namespace dsgd {

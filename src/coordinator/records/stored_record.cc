@@ -1,4 +1,4 @@
-#include "coordinator/catalog/stored_record.h"
+#include "coordinator/records/stored_record.h"
 
 #include <algorithm>
 #include <span>

@@ -1,11 +1,11 @@
-#include "coordinator/membership/resignation_policy.h"
+#include "coordinator/health/resignation_policy.h"
 
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <utility>
 
-#include "coordinator/catalog/stored_record.h"
+#include "coordinator/records/stored_record.h"
 #include "coordinator/run/placement_policy.h"
 
 namespace dsgd {

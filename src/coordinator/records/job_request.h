@@ -6,7 +6,7 @@
 #include <string>
 
 #include "base/json.h"
-#include "coordinator/transfer/transfer_request.h"
+#include "coordinator/records/transfer_request.h"
 #include "gate/quality_gate.h"
 #include "io/input_options.h"
 #include "model/options.h"

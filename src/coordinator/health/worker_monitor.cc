@@ -1,4 +1,4 @@
-#include "coordinator/membership/worker_monitor.h"
+#include "coordinator/health/worker_monitor.h"
 
 #include <spdlog/spdlog.h>
 
@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "base/median.h"
-#include "coordinator/membership/ring_order.h"
+#include "coordinator/run/ring_order.h"
 #include "coordinator/run/worker_selection.h"
 #include "protocol/relay_tree.h"
 

@@ -8,27 +8,14 @@
 #include <vector>
 
 #include "base/event_loop.h"
-#include "base/executor.h"
 #include "base/hash.h"
-#include "base/json.h"
-#include "blob/blob_directory.h"
-#include "coordinator/membership/membership.h"
-#include "coordinator/membership/worker_speeds.h"
+#include "coordinator/membership/coordinator_context.h"
+#include "coordinator/records/job_keys.h"
 #include "coordinator/run/run_state.h"
-#include "meta/meta_store.h"
 #include "model/metadata.h"
 #include "protocol/job_status.h"
 
 namespace dsgd {
-
-struct CoordinatorContext {
-  EventLoop& loop;
-  Executor& executor;
-  MetaStore& store;
-  Membership& membership;
-  BlobDirectory& blobs;
-  WorkerSpeeds& speeds;
-};
 
 struct JobRunResult {
   std::string error;  // Empty on success.
@@ -113,11 +100,5 @@ class JobRun {
 // Makes the workers drop every run so far. Call it only after the job's end has committed: until
 // then, the next leader continues the job and needs their state.
 void ReleaseWorkers(const CoordinatorContext& context);
-
-std::string GetRunKey(const std::string& job_id);
-std::string GetLedgerPrefix(const std::string& job_id);
-
-// Returns the output of `dsgd job ledger` from the keys under GetLedgerPrefix: {"epochs": [...]}.
-Json DescribeLedger(const KeyValueMap& entries);
 
 }  // namespace dsgd

@@ -12,10 +12,10 @@
 #include <vector>
 
 #include "base/json.h"
-#include "coordinator/api/job_request.h"
 #include "coordinator/catalog/job_history.h"
 #include "coordinator/catalog/version_catalog.h"
-#include "coordinator/run/job_run.h"
+#include "coordinator/jobs/job_run.h"
+#include "coordinator/records/job_request.h"
 #include "coordinator/transfer/transfer_queue.h"
 
 namespace dsgd {

@@ -1,4 +1,4 @@
-#include "coordinator/catalog/job_queue.h"
+#include "coordinator/jobs/job_queue.h"
 
 #include <spdlog/spdlog.h>
 
@@ -6,13 +6,13 @@
 #include <map>
 #include <utility>
 
-#include "coordinator/api/job_view.h"
-#include "coordinator/api/request_fields.h"
 #include "coordinator/catalog/catalog_identity.h"
 #include "coordinator/catalog/recent_metrics.h"
-#include "coordinator/catalog/stored_record.h"
 #include "coordinator/catalog/unique_id.h"
-#include "coordinator/catalog/waiting_reason.h"
+#include "coordinator/membership/waiting_reason.h"
+#include "coordinator/records/job_view.h"
+#include "coordinator/records/request_fields.h"
+#include "coordinator/records/stored_record.h"
 #include "coordinator/run/run_state.h"
 
 namespace dsgd {

@@ -1,4 +1,4 @@
-#include "coordinator/run/job_run.h"
+#include "coordinator/jobs/job_run.h"
 
 #include <spdlog/spdlog.h>
 
@@ -8,15 +8,15 @@
 #include <utility>
 
 #include "base/proto.h"
-#include "coordinator/catalog/stored_record.h"
-#include "coordinator/catalog/waiting_reason.h"
-#include "coordinator/membership/ring_order.h"
-#include "coordinator/membership/worker_monitor.h"
+#include "coordinator/health/worker_monitor.h"
+#include "coordinator/membership/waiting_reason.h"
+#include "coordinator/records/stored_record.h"
 #include "coordinator/run/attempt_controller.h"
 #include "coordinator/run/attempt_state.h"
 #include "coordinator/run/checkpointer.h"
 #include "coordinator/run/cut_collector.h"
 #include "coordinator/run/pass_sequencer.h"
+#include "coordinator/run/ring_order.h"
 #include "coordinator/run/run_commands.h"
 #include "coordinator/run/run_status.h"
 #include "coordinator/run/worker_selection.h"
@@ -787,7 +787,5 @@ void ReleaseWorkers(const CoordinatorContext& context) {
   command.mutable_run()->set_sequence(context.membership.TakeSequenceNumber());
   context.membership.SendToWorkers(Topic::kJob, {command.SerializeAsString()});
 }
-
-std::string GetRunKey(const std::string& job_id) { return "runs/" + job_id; }
 
 }  // namespace dsgd

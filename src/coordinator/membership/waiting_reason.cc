@@ -1,4 +1,4 @@
-#include "coordinator/catalog/waiting_reason.h"
+#include "coordinator/membership/waiting_reason.h"
 
 #include <fmt/format.h>
 

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/json.h"
-#include "coordinator/api/job_view.h"
+#include "coordinator/records/job_view.h"
 
 namespace dsgd {
 

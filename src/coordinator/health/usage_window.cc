@@ -1,4 +1,4 @@
-#include "coordinator/membership/usage_window.h"
+#include "coordinator/health/usage_window.h"
 
 #include <algorithm>
 #include <cmath>

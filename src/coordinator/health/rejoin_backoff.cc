@@ -1,4 +1,4 @@
-#include "coordinator/membership/rejoin_backoff.h"
+#include "coordinator/health/rejoin_backoff.h"
 
 #include <algorithm>
 

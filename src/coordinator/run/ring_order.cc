@@ -1,4 +1,4 @@
-#include "coordinator/membership/ring_order.h"
+#include "coordinator/run/ring_order.h"
 
 #include <algorithm>
 #include <list>

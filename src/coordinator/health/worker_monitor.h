@@ -9,11 +9,11 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/membership/blocked_worker_detector.h"
-#include "coordinator/membership/broken_link_detector.h"
+#include "coordinator/health/blocked_worker_detector.h"
+#include "coordinator/health/broken_link_detector.h"
+#include "coordinator/health/rejoin_backoff.h"
+#include "coordinator/health/straggler_detector.h"
 #include "coordinator/membership/membership.h"
-#include "coordinator/membership/rejoin_backoff.h"
-#include "coordinator/membership/straggler_detector.h"
 #include "coordinator/run/worker_view.h"
 #include "protocol/job.pb.h"
 

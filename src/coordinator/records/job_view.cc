@@ -1,4 +1,4 @@
-#include "coordinator/api/job_view.h"
+#include "coordinator/records/job_view.h"
 
 #include <algorithm>
 #include <cmath>
@@ -6,7 +6,7 @@
 
 #include "base/error.h"
 #include "base/timestamp.h"
-#include "coordinator/catalog/stored_record.h"
+#include "coordinator/records/stored_record.h"
 
 namespace dsgd {
 namespace {

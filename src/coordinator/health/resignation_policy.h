@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/run/job_run.h"
+#include "coordinator/membership/coordinator_context.h"
 
 namespace dsgd {
 

@@ -1,4 +1,4 @@
-#include "coordinator/membership/node_registry.h"
+#include "coordinator/node_registry.h"
 
 #include <spdlog/spdlog.h>
 
@@ -8,8 +8,8 @@
 #include <utility>
 
 #include "base/timestamp.h"
-#include "coordinator/catalog/stored_record.h"
-#include "coordinator/membership/ring_order.h"
+#include "coordinator/records/stored_record.h"
+#include "coordinator/run/ring_order.h"
 #include "coordinator/run/worker_view.h"
 
 namespace dsgd {

@@ -1,4 +1,4 @@
-#include "coordinator/api/request_fields.h"
+#include "coordinator/records/request_fields.h"
 
 #include <absl/strings/ascii.h>
 #include <fmt/ranges.h>

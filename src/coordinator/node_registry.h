@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/json.h"
-#include "coordinator/run/job_run.h"
+#include "coordinator/jobs/job_run.h"
 
 namespace dsgd {
 

@@ -1,9 +1,9 @@
-#include "coordinator/api/job_request.h"
+#include "coordinator/records/job_request.h"
 
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
-#include "coordinator/api/request_fields.h"
+#include "coordinator/records/request_fields.h"
 #include "io/input_source.h"
 
 namespace dsgd {

@@ -9,7 +9,7 @@
 #include "base/event_loop.h"
 #include "base/executor.h"
 #include "coordinator/api/coordinator_gateway.h"
-#include "coordinator/catalog/catalog_term.h"
+#include "coordinator/catalog_term.h"
 #include "io/input_source.h"
 #include "meta/meta_store.h"
 #include "net/http_client.h"
