@@ -1,6 +1,7 @@
 // Times ingest from the input to finished segments. All workers run in this process and pass
 // packets in memory, so the figures leave out the network but count its bytes.
 #include <absl/time/civil_time.h>
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
@@ -78,7 +79,8 @@ Measurement RunIngest(const BenchmarkOptions& options, Snapshots snapshots = {})
                        .min_item_pairs = options.input.min_item_pairs,
                        .worker_count = options.worker_count,
                        .worker_index = index,
-                       .keeps_known_items = options.keeps_known_items};
+                       .keeps_known_items = options.keeps_known_items,
+                       .keeps_trained_pairs = true};
     if (!snapshots.empty()) {
       spec.cache = {UINT64_MAX, TimeWindow::FromOptions(options.input),
                     ParseHalfLife(options.input)};
@@ -213,6 +215,7 @@ int main(int argc, char** argv) {
   app.add_option("--until", options.input.until);
   app.add_option("--nights", options.night_count, "Consecutive windows, with the cache");
   app.add_option("--rotation", options.rotation, "Each night moves all workers this far");
+  app.add_option("--user-groups", options.input.user_groups);
   app.add_option("--half-life", options.input.half_life);
   app.add_option("--validation-after", options.input.validation_after);
   app.add_option("--min-item-pairs", options.input.min_item_pairs);
@@ -223,6 +226,9 @@ int main(int argc, char** argv) {
                         [&] { options.training.partitioning = dsgd::Partitioning::kEqualWidth; });
   app.add_flag_callback("--log-rounds", [] { spdlog::set_level(spdlog::level::debug); });
   CLI11_PARSE(app, argc, argv);
+  // As ReserveHeapInLargeSteps does on a worker.
+  mallopt(M_TOP_PAD, 64 << 20);
+  mallopt(M_MMAP_THRESHOLD, 32 << 20);
   if (options.night_count == 0) dsgd::PrintReport(dsgd::RunIngest(options));
   dsgd::RunNights(options);
 }

@@ -47,7 +47,7 @@ maximum of that many Poisson counts. It is an estimate, so the largest block can
 
 `--min-item-pairs` adds three rounds after round 6, which count the items as rounds 9 and 10 do and drop the rare ones. [Their costs](ingest-rounds.md) are mostly bytes on the links.
 
-Up to 80 workers exchange data directly. More form about sqrt(workers) groups and send through a relay in the
+Up to 256 workers exchange data directly. More form about sqrt(workers) groups and send through a relay in the
 destination's group, which doubles the bytes and keeps each of 1,000 workers within 75 destinations. Reductions use a tree
 of degree 8, and their largest value is a table of 64 d weights plus the heavy rows.
 

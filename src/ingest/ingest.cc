@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/background_release.h"
+#include "base/cpu_time.h"
 #include "base/huge_pages.h"
 #include "base/proto.h"
 #include "ingest/input_sample.h"
@@ -110,7 +111,7 @@ class Ingest::State : public std::enable_shared_from_this<State> {
         pipeline_(std::make_shared<Pipeline>(std::move(spec), executor)),
         spec_(pipeline_->GetSpec()),
         collective_(spec_.worker_count, spec_.worker_index, pipeline_->GetRounds().size(),
-                    spec_.replacements),
+                    spec_.max_direct_worker_count, spec_.replacements),
         replacements_(spec_.replacements) {}
 
   void Start();
@@ -456,9 +457,11 @@ class Ingest::State : public std::enable_shared_from_this<State> {
   }
 
   void LogRound() const {
-    spdlog::debug("ingest round {} took {:.3f} s, its own tasks {:.3f} s on worker {}",
-                  GetRound().name, ToSeconds(loop_.GetTime() - round_start_),
-                  ToSeconds(tasks_end_ - round_start_), spec_.worker_index);
+    spdlog::debug(
+        "ingest round {} took {:.3f} s, its own tasks {:.3f} s on worker {}, "
+        "whose process has used {:.3f} CPU seconds",
+        GetRound().name, ToSeconds(loop_.GetTime() - round_start_),
+        ToSeconds(tasks_end_ - round_start_), spec_.worker_index, ToSeconds(GetProcessCpuTime()));
   }
 
   void FinishRound() {

@@ -27,12 +27,11 @@ constexpr uint64_t kMaxWaitingBytes = 12 << 20;
 }  // namespace
 
 Collective::Collective(uint32_t worker_count, uint32_t worker_index, uint32_t round_count,
-                       std::span<const uint32_t> replacements)
+                       uint32_t max_direct_count, std::span<const uint32_t> replacements)
     : worker_count_(worker_count),
       worker_index_(worker_index),
-      group_count_(worker_count <= kMaxDirectWorkerCount
-                       ? 1
-                       : static_cast<uint32_t>(std::sqrt(worker_count))),
+      group_count_(
+          worker_count <= max_direct_count ? 1 : static_cast<uint32_t>(std::sqrt(worker_count))),
       group_(GetGroup(worker_index)),
       replaced_in_(worker_count),
       source_replaced_in_(worker_count),

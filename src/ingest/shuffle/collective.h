@@ -19,7 +19,7 @@ inline constexpr uint32_t kReadRound = 0;
 
 // The communication of one worker, in numbered rounds that may overlap. Not thread-safe.
 //
-// Up to kMaxDirectWorkerCount workers exchange bundles directly, each as its own relay. More are
+// Up to max_direct_count workers exchange bundles directly, each as its own relay. More are
 // divided into about sqrt(worker_count) groups, and a bundle goes through a relay in the group of
 // its destination. The bundles of one round, relay and destination are a stream.
 //
@@ -28,8 +28,6 @@ inline constexpr uint32_t kReadRound = 0;
 // unless it is complete, and its sources send their retained bundles again.
 class Collective {
  public:
-  static constexpr uint32_t kMaxDirectWorkerCount = 80;
-
   struct Transmission {
     uint32_t peer = 0;
     Packet packet;
@@ -39,7 +37,7 @@ class Collective {
 
   // `replacements` lists the workers that have been replaced so far, in order.
   Collective(uint32_t worker_count, uint32_t worker_index, uint32_t round_count,
-             std::span<const uint32_t> replacements = {});
+             uint32_t max_direct_count, std::span<const uint32_t> replacements = {});
 
   uint32_t GetGeneration() const { return generation_; }
   // `replacements` extends the previous list by other workers than this one. Requires CanResend().

@@ -325,7 +325,7 @@ TEST(PartitionTest, BalancesZipfCountsBeyond32Bits) {
 }
 
 TEST(CollectiveTest, CombinesSmallBundles) {
-  Collective collective(2, 0, 4);
+  Collective collective(2, 0, 4, 80);
   collective.TakeTransmissions();
   size_t packet_count = 0;
   for (int bundle = 0; bundle < 100; ++bundle) {
@@ -345,9 +345,9 @@ TEST(CollectiveTest, RejectsMalformedPackets) {
     entry.set_kind(kind);
     entry.set_round(round);
     entry.set_destination(destination);
-    Collective(3, 1, 4).Receive(
-        sender, {header.SerializeAsString(),
-                 std::vector(attachment_count, Buffer::CopyFrom(std::string(64, '\0')))});
+    Collective(3, 1, 4, 80)
+        .Receive(sender, {header.SerializeAsString(),
+                          std::vector(attachment_count, Buffer::CopyFrom(std::string(64, '\0')))});
   };
   EXPECT_NO_THROW(receive(0, PacketHeader::BUNDLE, 3, 1, 1));
   EXPECT_THROW(receive(3, PacketHeader::BUNDLE, 3, 1, 1), Error);
@@ -356,7 +356,7 @@ TEST(CollectiveTest, RejectsMalformedPackets) {
   EXPECT_THROW(receive(0, PacketHeader::BUNDLE, 3, 1, 2), Error);
   EXPECT_THROW(receive(0, PacketHeader::KIND_UNSPECIFIED, 3, 1, 1), Error);
   EXPECT_THROW(receive(2, PacketHeader::GLOBAL_TOTALS, 3, 1, 1), Error);
-  EXPECT_THROW(Collective(3, 1, 4).Receive(0, {"\xff\xff"}), Error);
+  EXPECT_THROW(Collective(3, 1, 4, 80).Receive(0, {"\xff\xff"}), Error);
 }
 
 // Random bytes are decoded as some ratings or rejected; a sanitizer build checks the reads.

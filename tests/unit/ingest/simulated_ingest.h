@@ -19,6 +19,7 @@ class SimulatedIngest {
   SimulatedIngest(IngestSpec spec, uint64_t seed, std::vector<Buffer> initial_shards = {})
       : simulator(seed), results(spec.worker_count), initial_shards_(std::move(initial_shards)) {
     spec.initial_shard_count = initial_shards_.size();
+    spec.max_direct_worker_count = 80;  // So that small clusters exercise the relays.
     spec_ = spec;
     for (spec.worker_index = 0; spec.worker_index < spec.worker_count; ++spec.worker_index) {
       Worker& worker = *workers.emplace_back(std::make_unique<Worker>(links, spec.worker_index));
