@@ -114,7 +114,7 @@ class JobRun::State {
   const RunState& GetState() const { return state_; }
 
   bool HoldsMemory() const {
-    return state_.phase() != RunState::WAITING && !IsListingSegments(state_);
+    return GetPhase(state_) != RunPhase::kWaiting && !IsListingSegments(state_);
   }
   bool IsAllocating() const {
     return is_starting_attempt_ ||
@@ -181,19 +181,19 @@ class JobRun::State {
   }
 
   bool CanYield() const {
-    return !is_finished_ && AwaitsShard() && !state_.elapsed_ms().contains(RunState::TRAIN) &&
+    return !is_finished_ && AwaitsShard() && !HasTrained(state_) &&
            GetTime() - attempt_->controller.GetShardOutageStart().value_or(GetTime()) > kYieldDelay;
   }
 
   bool IsRebuildingReplicas() const {
-    return state_.phase() == RunState::TRAINING && state_.timer() != RunState::INGEST &&
-           !checkpointer_.IsModelStored() && !checkpointer_.IsCommitStalled(GetTime()) &&
+    return !IsBeforeTraining(state_) && !checkpointer_.IsModelStored() &&
+           !checkpointer_.IsCommitStalled(GetTime()) &&
            (has_unplanned_node_change_ || attempt_->controller.IsRebuildingReplicas());
   }
 
   // Stored final shards do not end it, since only a replica can name them to the next leader.
   bool IsHandingOver(const std::string& name) const {
-    return state_.phase() == RunState::TRAINING &&
+    return HasPlacedSegments(state_) &&
            (has_unplanned_node_change_ || attempt_->controller.IsHandingOver(name));
   }
 
@@ -265,7 +265,7 @@ class JobRun::State {
 
   // It is false once the attempt trains.
   bool IsCheckpointIsolated() const {
-    return HoldsMemory() && state_.timer() == RunState::INGEST && state_.has_resumed_checkpoint() &&
+    return HoldsMemory() && IsBeforeTraining(state_) && state_.has_resumed_checkpoint() &&
            !SelectIsolatedBlobs(
                 ListCheckpointBlobs(state_.resumed_checkpoint(), /*includes_pass=*/true))
                 .empty();
@@ -290,7 +290,7 @@ class JobRun::State {
   }
 
   ProgressEstimate EstimateProgress() const {
-    if (state_.timer() == RunState::INGEST) return {};
+    if (IsBeforeTraining(state_)) return {};
     TrainingProgress progress;
     if (!state_.progress_json().empty()) ParseJsonText(state_.progress_json()).get_to(progress);
     const double remaining_epochs = 1.0 * progress.epochs_planned - state_.epochs_committed();
@@ -306,7 +306,7 @@ class JobRun::State {
     if (is_finished_) return;
     RecordTransferOverlap();
     monitor_.UpdateBackoffs();
-    if (state_.phase() != RunState::WAITING) {
+    if (GetPhase(state_) != RunPhase::kWaiting) {
       monitor_.DetectBrokenLinks(state_.placement());
       // No other worker could fetch a shard that has no readable copy.
       if (AwaitsShard() || IsCheckpointIsolated()) monitor_.ForgetBlockedWorkers();
@@ -315,8 +315,7 @@ class JobRun::State {
     }
     // The first pass waits for every worker of the placement. A job that waits for more workers
     // holds no memory, so its exclusions expire.
-    if (HoldsMemory() && state_.timer() == RunState::INGEST)
-      monitor_.ExtendLinkExclusions(kTickInterval);
+    if (HoldsMemory() && IsBeforeTraining(state_)) monitor_.ExtendLinkExclusions(kTickInterval);
     is_placement_stale_ |= GetTime() >= replanning_due_at_;
     if (is_placement_stale_) {
       replanning_due_at_ = GetTime() + kReplanningIntervalPerNode * state_.placement().nodes_size();
@@ -342,7 +341,7 @@ class JobRun::State {
 
   void ReceiveReport(const NodeRecord& node, const Packet& packet) {
     auto report = ParseProto<proto::job::Report>(packet.header);
-    if (state_.phase() == RunState::WAITING ||
+    if (GetPhase(state_) == RunPhase::kWaiting ||
         GetRunOrder(report.run()) != GetRunOrder(state_.run())) {
       return;
     }
@@ -365,7 +364,7 @@ class JobRun::State {
     } else if (report.has_corruption()) {
       attempt_->reported_end = {
           fmt::format("a replica on {} is damaged: {}", name, report.corruption()),
-          /*is_stall=*/true};
+          AttemptEnd::kStall};
     } else if (report.has_conflict()) {
       attempt_->reported_end = {report.conflict()};
     } else if (report.has_failure() && !failure_) {
@@ -374,13 +373,12 @@ class JobRun::State {
                (state_.transfer_bytes() > 0 || attempt_->has_overlapped_transfer)) {
       attempt_->reported_end = {
           .reason = fmt::format("it does not fit beside a transfer on {}", name),
-          .awaits_transfers = true};
+          .cause = AttemptEnd::kTransferMemory};
     } else if (report.has_memory_failure() && state_.placement().nodes(0).speed() > 0 &&
                !state_.requires_equal_segments()) {
       attempt_->reported_end = {
           .reason = fmt::format("unequal segments or spares do not fit on {}", name),
-          .requires_equal_segments = true,
-          .discards_dataset = true};
+          .cause = AttemptEnd::kUnequalSegments};
     } else if (report.has_memory_failure() && !monitor_.HasLittleMemory(node)) {
       RecordMemoryFailure(report.memory_failure());
     } else if (report.has_memory_failure() || report.has_local_failure()) {
@@ -390,7 +388,7 @@ class JobRun::State {
   }
 
   bool HasSlotSince(const NodeRecord& node, uint64_t generation) const {
-    return state_.timer() == RunState::INGEST &&
+    return IsBeforeTraining(state_) &&
            std::ranges::any_of(ListSlotHosts(state_.placement()), [&](const SlotHost& host) {
              return host.since_generation <= generation &&
                     GetNode(state_.placement(), host.node).incarnation() ==
@@ -413,7 +411,7 @@ class JobRun::State {
     const uint32_t worker_count = state_.healthy_worker_count();
     if (monitor_.ListHealthyWorkers().size() > worker_count ||
         (monitor_.MayGainWorkers() && !state_.has_worker_wait_expired())) {
-      attempt_->reported_end = {.reason = reason, .needs_more_workers = true};
+      attempt_->reported_end = {.reason = reason, .cause = AttemptEnd::kTooFewWorkers};
     } else if (!failure_) {
       failure_ = {reason};
     }
@@ -465,16 +463,16 @@ class JobRun::State {
                              kMinCheckpointFetchTimeout, kProgressTimeout);
     if (stalled_time > fetch_timeout && IsCheckpointIsolated()) {
       return Apply(AttemptEnd{.reason = "only excluded workers have a shard of the checkpoint",
-                              .discards_checkpoint = true});
+                              .cause = AttemptEnd::kLostCheckpoint});
     }
     if (stalled_time > kBlobRelayDelay) RelayIsolatedBlobs();
-    if ((state_.phase() == RunState::INGESTING || attempt_->controller.IsIngesting()) &&
+    if ((GetPhase(state_) == RunPhase::kIngesting || attempt_->controller.IsIngesting()) &&
         stalled_time > kProgressTimeout) {
       return Apply(AttemptEnd{
           fmt::format("ingest made no progress for {:.0f} s", ToSeconds(kProgressTimeout)),
-          /*is_stall=*/true});
+          AttemptEnd::kStall});
     }
-    if (state_.phase() != RunState::TRAINING) return;
+    if (!HasPlacedSegments(state_)) return;
     PassSequencer& passes = attempt_->passes;
     if (checkpointer_.PollCommitProgress(GetTime()) || attempt_->controller.IsAwaitingSegments())
       passes.RecordProgress(GetTime());
@@ -534,23 +532,24 @@ class JobRun::State {
     if (const auto* failure = std::get_if<JobFailure>(&next)) return Apply(*failure);
     auto& state = std::get<RunState>(next);
     state.set_earlier_bytes_sent(attempt_->counters.GetBytesSent(state_));
-    CommitState(std::move(state), {}, [this, awaits_transfers = step.awaits_transfers] {
-      has_yielded_to_transfer_ |= awaits_transfers;
-      CreateAttempt();
-      checkpointer_.ResetToState(state_);
-      is_placement_stale_ = true;
-      Broadcast(MakeCommand(state_, Command::RELEASE));
-    });
+    CommitState(std::move(state), {},
+                [this, awaits_transfers = step.cause == AttemptEnd::kTransferMemory] {
+                  has_yielded_to_transfer_ |= awaits_transfers;
+                  CreateAttempt();
+                  checkpointer_.ResetToState(state_);
+                  is_placement_stale_ = true;
+                  Broadcast(MakeCommand(state_, Command::RELEASE));
+                });
   }
 
   void Apply(NewPlacement step) {
     // A transfer that has started during ingest keeps its memory.
     if (const uint64_t transfer_bytes = GetActiveTransferBytes();
-        transfer_bytes > 0 && state_.phase() == RunState::INGESTING &&
+        transfer_bytes > 0 && GetPhase(state_) == RunPhase::kIngesting &&
         transfer_bytes <= GetTransferBudget(state_) &&
         transfer_bytes > GetTransferBudget(step.state)) {
       return Apply(AttemptEnd{.reason = "its training does not fit beside a transfer",
-                              .awaits_transfers = true});
+                              .cause = AttemptEnd::kTransferMemory});
     }
     const Placement& next = step.state.placement();
     for (const auto& move :
@@ -692,7 +691,7 @@ class JobRun::State {
 
   // Returns everything that a worker with a new session needs.
   std::vector<Packet> MakeRunCommands() {
-    if (state_.phase() == RunState::WAITING) return {};
+    if (GetPhase(state_) == RunPhase::kWaiting) return {};
     if (state_commands_.empty()) state_commands_ = MakeStateCommands(*spec_, state_);
     std::vector<Packet> commands = state_commands_;
     if (!attempt_->cuts.GetCut().empty()) commands.push_back(MakeCutCommand());

@@ -54,13 +54,13 @@ AttemptStep AttemptController::PlanStep(const RunState& state, bool are_replicas
 
 AttemptStep AttemptController::SelectStep(const RunState& state, bool are_replicas_needed,
                                           Instant now) {
-  if (state.phase() == RunState::WAITING) return StartAttempt(state, now);
+  if (GetPhase(state) == RunPhase::kWaiting) return StartAttempt(state, now);
   is_ingesting_ = false;
   const bool is_loading =
-      state.timer() == RunState::INGEST && state.restore().step() == proto::job::RestoreOrder::LOAD;
+      IsBeforeTraining(state) && state.restore().step() == proto::job::RestoreOrder::LOAD;
   if ((IsListingSegments(state) || is_loading) && HasReadableFallback(state, blobs_))
     return AttemptEnd{"a newer checkpoint has become readable"};
-  if (state.phase() == RunState::INGESTING) {
+  if (GetPhase(state) == RunPhase::kIngesting) {
     waiting_reason_ = SlotPlanner(state.placement(), workers_).DescribeStalledRead();
     if (state.placement().generation() > 0) return AwaitIngest(state, now.time);
     auto step = PlanRestoreStep(spec_, state, workers_, blobs_, now.time - created_at_);
@@ -68,7 +68,7 @@ AttemptStep AttemptController::SelectStep(const RunState& state, bool are_replic
     auto* owners = std::get_if<NewPlacement>(&*step);
     return owners != nullptr ? PlaceStandbys(std::move(owners->state)) : *std::move(step);
   }
-  if (state.timer() == RunState::INGEST) {
+  if (IsBeforeTraining(state)) {
     if (AttemptStep step = AwaitIngest(state, now.time); step.index() > 0) return step;
   }
   return UpdatePlacement(state, are_replicas_needed, now);
@@ -112,7 +112,7 @@ AttemptStep AttemptController::AwaitIngest(const RunState& state, TimePoint now)
     }
   }
   // After a loss, each segment is copied as soon as it is built, since further losses may follow.
-  if (state.phase() == RunState::INGESTING &&
+  if (GetPhase(state) == RunPhase::kIngesting &&
       finished.size() >= (placement.slot_moves().empty() ? slots.GetSlotCount() : 1)) {
     return PlaceStandbys(RecordIngestResult(spec_, state, workers_, *finished.front()));
   }
@@ -134,7 +134,7 @@ std::optional<AttemptEnd> AttemptController::CheckForStraggler(const RunState& s
       std::ranges::find_if(nodes, [&](const Node& node) { return workers_.IsSlow(node); });
   if (slow == nodes.end()) return std::nullopt;
   return AttemptEnd{.reason = fmt::format("worker {} is slow", slow->name()),
-                    .discards_dataset = true};
+                    .cause = AttemptEnd::kStraggler};
 }
 
 // The first standbys are built like any later one.
@@ -151,7 +151,7 @@ PlacementPlan AttemptController::PlanNextPlacement(const RunState& state,
   const Placement& placement = state.placement();
   const std::vector<NodeHealth> health = workers_.ListHealth(placement);
   const SlotPlanner slots(placement, workers_);
-  const bool may_build = state.timer() == RunState::INGEST;
+  const bool may_build = IsBeforeTraining(state);
   const std::vector<uint64_t> capacities = ListReplicaCapacities(spec_, state, workers_);
   return PlanPlacement(
       {.current = placement,
@@ -204,7 +204,7 @@ AttemptStep AttemptController::UpdatePlacement(const RunState& state, bool are_r
   }
   handover_workers_ = PlanSegmentHandover(state.placement(), workers_, blobs_, plan);
   if (spec_.audit_fraction && spec_.options.objective == Objective::kPlays &&
-      state.timer() != RunState::INGEST) {
+      !IsBeforeTraining(state)) {
     handover_workers_.merge(PlanVisitHandover(state.placement(), workers_, plan));
   }
   plan.is_changed |= is_reassigned;
@@ -216,7 +216,7 @@ AttemptStep AttemptController::UpdatePlacement(const RunState& state, bool are_r
   if (std::exchange(observed_pass_, state.next_pass()) != state.next_pass())
     outages_.RecordProgress();
   outages_.RecordBlocked(has_unreachable_segment, now.time);
-  if (state.timer() == RunState::INGEST) {
+  if (IsBeforeTraining(state)) {
     is_replicated_ = HasEverySegmentBeenReplicated(state) ||
                      (!is_ingesting_ && !plan.is_changed && !plan.has_unfinished_member &&
                       !has_unreachable_segment && plan.retaining_segments.empty());
@@ -233,7 +233,7 @@ AttemptStep AttemptController::UpdatePlacement(const RunState& state, bool are_r
   Duration batch_time =
       std::max(kRepairBatchTime, kRepairBatchTimePerNode * plan.next.nodes_size());
   // The first pass waits for the slowest copy, so a generation for the faster ones saves no time.
-  if (state.timer() == RunState::INGEST && state.placement().slot_moves().empty()) {
+  if (IsBeforeTraining(state) && state.placement().slot_moves().empty()) {
     batch_time = std::max(batch_time, (now.time - created_at_) / kFirstReplicationBatchDivisor);
   }
   if (!plan.removes_failed_member && plan.has_waiting_member &&

@@ -69,18 +69,19 @@ RunState RecordIngestResult(const JobRunSpec& spec, const RunState& state,
 
 std::variant<RunState, JobFailure> EndAttempt(RunState state, const AttemptEnd& end,
                                               uint32_t uncommitted_sub_epochs, int64_t unix_ms) {
-  state.set_stall_count(state.stall_count() + (end.is_stall ? 1 : 0));
+  state.set_stall_count(state.stall_count() + (end.cause == AttemptEnd::kStall ? 1 : 0));
   if (state.stall_count() > kMaxStallCount || state.attempt() >= kMaxAttemptCount) {
     return JobFailure{
         fmt::format("gave up after {} attempts; in the last, {}", state.attempt(), end.reason)};
   }
   state.set_phase(RunState::WAITING);
   state.clear_ring();
-  if (end.requires_equal_segments) state.set_requires_equal_segments(true);
-  if (end.awaits_transfers) state.set_awaits_transfers(true);
-  if (end.discards_dataset) state.clear_dataset();
-  if (end.discards_checkpoint) state.clear_checkpoint();
-  if (end.needs_more_workers) {
+  if (end.cause == AttemptEnd::kUnequalSegments) state.set_requires_equal_segments(true);
+  if (end.cause == AttemptEnd::kTransferMemory) state.set_awaits_transfers(true);
+  if (end.cause == AttemptEnd::kStraggler || end.cause == AttemptEnd::kUnequalSegments)
+    state.clear_dataset();
+  if (end.cause == AttemptEnd::kLostCheckpoint) state.clear_checkpoint();
+  if (end.cause == AttemptEnd::kTooFewWorkers) {
     state.set_insufficient_worker_count(
         std::max(state.insufficient_worker_count(), state.healthy_worker_count()));
   }

@@ -19,7 +19,7 @@ constexpr Duration kCommitStallTimeout = 30s;  // Until the job's status has a w
 Checkpointer::Checkpointer(BlobView& blobs, double interval_seconds, const RunState& state,
                            TimePoint now)
     : blobs_(blobs), interval_seconds_(interval_seconds), checkpointed_at_(now) {
-  if (state.phase() == RunState::TRAINING) deletion_suspension_ = blobs_.SuspendDeletion();
+  if (HasPlacedSegments(state)) deletion_suspension_ = blobs_.SuspendDeletion();
   ResetToState(state);
 }
 
@@ -33,7 +33,7 @@ void Checkpointer::ResetToState(const RunState& state) {
           ? blobs_.AddCheckpointReference(ListCheckpointBlobs(state.fallback_checkpoint(), true))
           : ReleaseHandle();
   collector_.reset();
-  if (state.phase() == RunState::TRAINING) return;
+  if (HasPlacedSegments(state)) return;
   reports_.clear();
   deletion_suspension_ = {};
 }
@@ -71,7 +71,7 @@ std::optional<AttemptEnd> Checkpointer::ApplyReports(uint32_t pass) {
     if (collector_ && !collector_->AddReport(worker, report)) {
       end = {fmt::format("the shards of segment {} on {} differ from another replica's",
                          report.segment(), worker),
-             /*is_stall=*/true};
+             AttemptEnd::kStall};
     }
     return report.pass() <= pass;
   });

@@ -227,7 +227,7 @@ AttemptStep OutagePolicy::AwaitSegments(const RunState& state,
   const double slowdown = std::max(
       1.0, static_cast<double>(placement.segments_size()) / static_cast<double>(worker_count));
   double timeout = std::ceil(ToSeconds(repeated_time) * slowdown);
-  if (state.timer() == RunState::INGEST) {
+  if (IsBeforeTraining(state)) {
     timeout = ToSeconds(repeated_time);
   } else if (has_ended_segment) {
     timeout = ToSeconds(kRecoveryTimeout);  // A firewall may refuse connections too.

@@ -48,13 +48,13 @@ std::optional<AttemptEnd> PassSequencer::CheckProgress(TimePoint now) const {
   const char* cause = pass_ && pass_->spec.is_final ? "the shards did not reach three disks"
                                                     : "training made no progress";
   return AttemptEnd{fmt::format("{} for {:.0f} s", cause, ToSeconds(kProgressTimeout)),
-                    /*is_stall=*/true};
+                    AttemptEnd::kStall};
 }
 
 // A PassSpec can exceed etcd's value limit, so the workers hold it. They hold next_pass or, if the
 // leader that committed it failed before releasing it, the pass before, which they report again.
 RecoveryStep PassSequencer::RecoverPass(const RunState& state, bool is_replicated, Instant now) {
-  if (IsAtFirstPass(state) && state.timer() != RunState::TRAIN) {
+  if (IsAtFirstPass(state) && IsBeforeTraining(state)) {
     if (!is_replicated) return {};  // P4 must hold from the first block on.
     TrainingStart start{state};
     start.state.clear_fallback_checkpoint();
@@ -107,7 +107,7 @@ BarrierStep PassSequencer::CheckBarrier(const RunState& state) const {
     outcome->mismatch = AuditEpoch(record, GetPassSummary(ParseSummary(state), spec));
     writes.push_back({GetLedgerKey(spec_.job_id, spec.trained_epoch), record.SerializeAsString()});
   }
-  if (!outcome->mismatch.empty()) return AttemptEnd{outcome->mismatch, /*is_stall=*/true};
+  if (!outcome->mismatch.empty()) return AttemptEnd{outcome->mismatch, AttemptEnd::kStall};
   return FinishedPass{spec, std::move(outcome->statistics), std::move(writes)};
 }
 

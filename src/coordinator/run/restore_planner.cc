@@ -124,7 +124,8 @@ class RestorePlanner {
         !has_unlisted_worker_ && nodes_.size() >= std::max<size_t>(state_.dataset().worker_count(),
                                                                    workers_.CountExpectedWorkers());
     std::optional<AttemptStep> retiring_load = PlanLoadOnRetiringWorkers();
-    if (!HasTrained() || (has_every_list && !retiring_load) || step_time_ > kMissingWorkerTimeout) {
+    if (!HasTrained(state_) || (has_every_list && !retiring_load) ||
+        step_time_ > kMissingWorkerTimeout) {
       return StartStep(RestoreOrder::INGEST);
     }
     if (state_.restore().step() == RestoreOrder::LIST) {
@@ -179,7 +180,6 @@ class RestorePlanner {
   }
 
  private:
-  bool HasTrained() const { return state_.elapsed_ms().contains(RunState::TRAIN); }
   const Node& GetFirstNode() const { return state_.placement().nodes(0); }
   // Returns null until the first node has listed the input.
   const InputState* FindInput() const {
@@ -241,7 +241,7 @@ class RestorePlanner {
     next.mutable_placement()->mutable_nodes()->Assign(nodes_.begin(), nodes_.end());
     if (step != RestoreOrder::INGEST) return next;
     *next.mutable_placement() = PlaceIngest(PredictGridSize());
-    if (!HasTrained()) {  // Nothing depends on the earlier listing yet.
+    if (!HasTrained(state_)) {  // Nothing depends on the earlier listing yet.
       next.clear_fingerprint();
       next.clear_content_digest();
     }

@@ -28,7 +28,7 @@ proto::job::RunDefinition DefineRun(const JobRunSpec& spec, const RunState& stat
       spec.replica_count, node_count,
       GetMaxWorkersPerHost({placement.nodes().begin(), placement.nodes().begin() + node_count})));
   definition.mutable_restore()->set_resumes_checkpoint(state.restore().resumes_checkpoint());
-  if (state.timer() != RunState::INGEST || ListSlotHosts(placement).empty()) return definition;
+  if (!IsBeforeTraining(state) || ListSlotHosts(placement).empty()) return definition;
   if (placement.generation() == 0) *definition.mutable_restore() = state.restore();
   definition.set_input_json(Json(spec.input).dump());
   definition.set_model(spec.model);
@@ -74,8 +74,7 @@ std::vector<Packet> MakeStateCommands(const JobRunSpec& spec, const RunState& st
   std::vector<Packet> commands = {MakeCommand(
       state, Command::START, Buffer::CopyFrom(DefineRun(spec, state).SerializeAsString()))};
   if (state.placement().generation() > 0) commands.push_back(MakePlacementCommand(state));
-  if (state.timer() != RunState::INGEST)
-    commands.push_back(MakeCommand(state, Command::END_INGEST));
+  if (!IsBeforeTraining(state)) commands.push_back(MakeCommand(state, Command::END_INGEST));
   return commands;
 }
 

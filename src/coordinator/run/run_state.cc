@@ -61,6 +61,17 @@ std::string EncodeRunState(RunState state) {
   return state.SerializeAsString();
 }
 
+RunPhase GetPhase(const RunState& state) {
+  if (state.phase() == RunState::WAITING) return RunPhase::kWaiting;
+  if (state.phase() == RunState::INGESTING) return RunPhase::kIngesting;
+  if (state.timer() == RunState::INGEST) return RunPhase::kReplicating;
+  return state.timer() == RunState::COMMIT ? RunPhase::kCommitting : RunPhase::kTraining;
+}
+
+bool HasTrained(const RunState& state) {
+  return !IsBeforeTraining(state) || state.elapsed_ms().contains(RunState::TRAIN);
+}
+
 DatasetSummary ParseSummary(const RunState& state) {
   if (state.summary_json().empty()) return {};
   return ParseJsonText(state.summary_json()).get<DatasetSummary>();

@@ -52,15 +52,30 @@ struct Instant {
   int64_t unix_ms = 0;
 };
 
+// The phases of an attempt, in order.
+enum class RunPhase : uint8_t {
+  kWaiting,      // No attempt has started, or the last one has ended.
+  kIngesting,    // Or listing or loading stored segments.
+  kReplicating,  // The first standbys are built. A lost segment is still ingested again.
+  kTraining,
+  kCommitting,
+};
+
 // Two steps that every part may return.
 struct AttemptEnd {
+  enum Cause : uint8_t {
+    kLoss,            // Of a worker or a blob, or another change of the cluster.
+    kStall,           // No node failure explains it. Only a few of those are retried.
+    kStraggler,       // The next attempt builds other segments.
+    kLostCheckpoint,  // The workers could not fetch it.
+    // In these three, the job does not fit into memory.
+    kUnequalSegments,
+    kTooFewWorkers,
+    kTransferMemory,
+  };
+
   std::string reason;
-  bool is_stall = false;  // The cause is not a node failure. Only a few of those are retried.
-  bool requires_equal_segments = false;
-  bool discards_dataset = false;     // The next attempt is to build other segments.
-  bool discards_checkpoint = false;  // The workers could not fetch it.
-  bool needs_more_workers = false;   // The job does not fit into the memory of this attempt's.
-  bool awaits_transfers = false;     // As in RunState.
+  Cause cause = kLoss;
 };
 struct JobFailure {
   std::string reason;
@@ -100,6 +115,18 @@ class BlobView {
 // A run of an earlier release starts again from its input. Throws kConflict for a newer release.
 RunState DecodeRunState(const std::string& encoded);
 std::string EncodeRunState(RunState state);
+
+RunPhase GetPhase(const RunState& state);
+// Whether this attempt has yet to start its first pass.
+inline bool IsBeforeTraining(const RunState& state) {
+  return GetPhase(state) < RunPhase::kTraining;
+}
+// Whether the attempt's segments have owners.
+inline bool HasPlacedSegments(const RunState& state) {
+  return GetPhase(state) >= RunPhase::kReplicating;
+}
+// Whether any attempt of the job has started to train.
+bool HasTrained(const RunState& state);
 
 // Returns an empty summary before the first ingest has ended.
 DatasetSummary ParseSummary(const RunState& state);

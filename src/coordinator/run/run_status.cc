@@ -99,8 +99,8 @@ JobStatus DescribeRun(const RunState& state, const WorkerView& workers,
                            ? 0
                            : std::ranges::min(segments | std::views::transform(CountInSyncMembers)),
       .checkpoint_epoch = state.checkpoint().epoch_count(),
-      .has_skipped_ingest = state.phase() == RunState::TRAINING &&
-                            state.restore().step() == proto::job::RestoreOrder::LOAD,
+      .has_skipped_ingest =
+          HasPlacedSegments(state) && state.restore().step() == proto::job::RestoreOrder::LOAD,
       .stored_copy_count = CountStoredCopies(state.placement(), workers),
       .retained_train_seconds = static_cast<double>(GetRetainedTrainingMs(state, unix_ms)) / 1e3,
       .workers = ListWorkerProgress(state.placement(), workers, pass, summary.grid_size)};
@@ -119,7 +119,7 @@ size_t CountUnderReplicatedSegments(const RunState& state, const WorkerView& wor
 std::vector<std::string> ListRing(const RunState& state) {
   std::vector<std::string> names;
   for (const uint32_t node : state.ring()) names.push_back(GetNode(state.placement(), node).name());
-  if (state.phase() == RunState::INGESTING) {
+  if (GetPhase(state) == RunPhase::kIngesting) {
     for (const auto& node : state.placement().nodes()) names.push_back(node.name());
   }
   return names;
@@ -127,12 +127,12 @@ std::vector<std::string> ListRing(const RunState& state) {
 
 bool IsWorkerInUse(const RunState& state, const std::string& name) {
   // Until a restart has loaded its segments or begun to ingest, any worker may store the last copy.
-  const bool is_restoring = state.phase() == RunState::WAITING ||
-                            (state.phase() == RunState::INGESTING &&
+  const bool is_restoring = GetPhase(state) == RunPhase::kWaiting ||
+                            (GetPhase(state) == RunPhase::kIngesting &&
                              state.restore().step() != proto::job::RestoreOrder::INGEST);
   if (state.has_dataset() && is_restoring) return true;
   const Placement& placement = state.placement();
-  if (state.phase() == RunState::INGESTING) {
+  if (GetPhase(state) == RunPhase::kIngesting) {
     return std::ranges::count(placement.nodes(), name, &proto::job::Node::name) > 0;
   }
   return std::ranges::any_of(placement.segments(), [&](const auto& segment) {

@@ -111,7 +111,8 @@ std::variant<std::monostate, Placement, AttemptEnd> SlotPlanner::MoveLostSlots()
     const bool is_endless = next.slot_moves_size() >= kMaxSlotMoveCount;
     if (slot_count > 1 || (slot_count == 1 && ++shared_count > kToleratedFailureCount) ||
         is_endless) {
-      return AttemptEnd{fmt::format("worker {} was lost during ingest", name), is_endless};
+      return AttemptEnd{fmt::format("worker {} was lost during ingest", name),
+                        is_endless ? AttemptEnd::kStall : AttemptEnd::kLoss};
     }
     proto::job::SlotMove& move = *next.add_slot_moves();
     move.set_slot(slot);

@@ -174,7 +174,7 @@ TEST_F(AttemptControllerTest, OnlyTheLossOfAllReplicasOfANeededSegmentEndsTheAtt
   SetHealth({0, 1}, NodeHealth::kGone);
   EXPECT_TRUE(std::holds_alternative<NewPlacement>(PlanStep()));
   SetHealth({2}, NodeHealth::kGone);
-  EXPECT_FALSE(std::get<AttemptEnd>(PlanStep()).is_stall);
+  EXPECT_EQ(std::get<AttemptEnd>(PlanStep()).cause, AttemptEnd::kLoss);
   are_replicas_needed = false;
   EXPECT_FALSE(std::holds_alternative<AttemptEnd>(PlanStep()));
 }
@@ -199,7 +199,7 @@ TEST_F(AttemptControllerTest, AnUnreachableSegmentIsAwaitedAsLongAsARestartWould
             "no replica of segment 2 is reachable (worker-0, worker-1, worker-2); after 1200 s the "
             "job restarts from epoch 0");
   EXPECT_TRUE(IsWaiting(PlanStepAfter(20min)));
-  EXPECT_FALSE(std::get<AttemptEnd>(PlanStepAfter(1s)).is_stall);
+  EXPECT_EQ(std::get<AttemptEnd>(PlanStepAfter(1s)).cause, AttemptEnd::kLoss);
 }
 
 TEST_F(AttemptControllerTest, AReadableCheckpointShortensTheWaitToItsMinimum) {
@@ -266,7 +266,7 @@ TEST_F(AttemptControllerTest, SparesTakeThePositionsOfTwoNeighboursWithoutAFourt
 }
 
 TEST_F(AttemptControllerTest, TheFourthStallFailsTheJob) {
-  const AttemptEnd stall{"no progress", /*is_stall=*/true};
+  const AttemptEnd stall{"no progress", AttemptEnd::kStall};
   for (int count = 0; count < 3; ++count)
     state = std::get<RunState>(EndAttempt(state, stall, 0, 0));
   EXPECT_TRUE(std::holds_alternative<RunState>(EndAttempt(state, {}, 0, 0)));

@@ -5,8 +5,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "coordinator/run/ledger.h"
-
 namespace dsgd {
 namespace {
 

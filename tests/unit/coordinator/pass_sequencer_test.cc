@@ -88,7 +88,7 @@ TEST_F(PassSequencerTest, AResumedAttemptFetchesThePassOfItsCheckpoint) {
   blobs.are_readable = false;
   EXPECT_EQ(std::get<PassRequest>(RecoverPass()).pass_digest, digest);
   now += 31s;
-  EXPECT_FALSE(std::get<AttemptEnd>(RecoverPass()).is_stall);
+  EXPECT_EQ(std::get<AttemptEnd>(RecoverPass()).cause, AttemptEnd::kLoss);
 }
 
 TEST_F(PassSequencerTest, AnEpochNeedsEqualDigestsAndEveryRating) {
@@ -102,7 +102,7 @@ TEST_F(PassSequencerTest, AnEpochNeedsEqualDigestsAndEveryRating) {
   EXPECT_EQ(std::get<FinishedPass>(sequencer.CheckBarrier(state)).writes.at(0).key,
             GetLedgerKey("job", 1));
   ReportPass("worker-0", 7, kRatingCount - 1);
-  EXPECT_TRUE(std::get<AttemptEnd>(sequencer.CheckBarrier(state)).is_stall);
+  EXPECT_EQ(std::get<AttemptEnd>(sequencer.CheckBarrier(state)).cause, AttemptEnd::kStall);
 }
 
 TEST_F(PassSequencerTest, OnlyAFinishedSubEpochIsProgress) {
