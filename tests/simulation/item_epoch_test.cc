@@ -1,6 +1,5 @@
 // Faults in the middle of an item epoch. VisitChecker checks P3 and P4.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -28,7 +27,6 @@ void UsePlays(Scenario& scenario) {
 
 // The epoch outlasts the eviction of a worker.
 void UseSlowItemEpochs(Scenario& scenario) {
-  SimplifyScenario(scenario);
   UsePlays(scenario);
   scenario.max_task_delay = 100ms;
 }
@@ -90,24 +88,21 @@ TEST(ItemEpochTest, ThePreemptionOfAllHoldersOfAColumnRepeatsNothing) {
       UsePlays);
 }
 
-// The simulator counts this partition as one failure, and the ring repeats at most a sub-epoch.
-TEST(ItemEpochTest, ExpectedFailureALeaderThatLosesAllHoldersOfAColumnRepeatsNoFinishedBlock) {
-  EXPECT_NONFATAL_FAILURE(
-      {
-        const auto run_script = [](Script& script) {
-          const std::vector<std::string> holders = WaitForHolders(script);
+// The partition is one failure, and the crash a second.
+TEST(ItemEpochTest, ALeaderThatLosesHoldersOfAColumnRepeatsNoFinishedBlock) {
+  for (const bool has_crash : {false, true}) {
+    ExpectScriptToPass(
+        [&](Script& script) {
+          std::vector<std::string> holders = WaitForHolders(script);
+          if (has_crash) {
+            script.faults.CrashFor(holders.back(), 20s);
+            holders.pop_back();
+          }
           script.faults.CutOffMetaNodeFor(script.cluster.GetLeaderName(), holders, 10s);
-        };
-        std::vector<std::string> violations;
-        for (uint64_t seed = 0; seed < 40 && violations.empty(); ++seed) {
-          violations =
-              RunSimulation(
-                  {.seed = seed, .change_scenario = UseSlowItemEpochs, .run_script = run_script})
-                  .violations;
-        }
-        EXPECT_THAT(violations, testing::IsEmpty());
-      },
-      "P4: ");
+          EXPECT_EQ(script.WaitForJob()["attempt"], 1);
+        },
+        UseSlowItemEpochs, /*seed_count=*/10);
+  }
 }
 
 TEST(ItemEpochTest, TheLossOfARackLosesNoFinishedVisit) {

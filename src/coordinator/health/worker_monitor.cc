@@ -171,6 +171,12 @@ NodeHealth WorkerMonitor::GetHealth(const Node& node) const {
              : NodeHealth::kRetiring;
 }
 
+bool WorkerMonitor::IsCutOff(const Node& node) const {
+  const auto entry = membership_.GetNodes().find(node.name());
+  return (entry == membership_.GetNodes().end() || !entry->second.is_live) &&
+         GetHealth(node) == NodeHealth::kUnreachable && membership_.MayOthersReach(node.address());
+}
+
 ReplicaContent WorkerMonitor::GetContent(const Node& node, uint32_t segment,
                                          const Member& member) const {
   const Status* status = FindStatus(node);

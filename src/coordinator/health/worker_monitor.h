@@ -53,6 +53,7 @@ class WorkerMonitor final : public WorkerView {
   bool IsRefusing(const Node& node) const override {
     return membership_.IsAnnouncementRefused(node.address());
   }
+  bool IsCutOff(const Node& node) const override;
   Duration GetEarlierSilence(const Node& node) const override {
     return membership_.GetEarlierSilence(node.name());
   }

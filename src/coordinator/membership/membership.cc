@@ -142,7 +142,7 @@ Duration Membership::GetEarlierSilence(const std::string& name) const {
 }
 
 bool Membership::IsAnnouncementRefused(const Address& address) const {
-  if (lacks_most_meta_nodes_ || probe_results_.IsResponding(address, loop_.GetTime())) return false;
+  if (MayOthersReach(address)) return false;
   const auto refusal = refusal_times_.find(address);
   return refusal != refusal_times_.end() && loop_.GetTime() - refusal->second < kRefusalLifetime;
 }
@@ -185,7 +185,7 @@ bool Membership::HasDied(const NodeIdentity& node) const {
   const auto record = nodes_.find(node.name);
   const TimePoint since = record != nodes_.end() ? record->second.session_ended_at : started_at_;
   return is_settled_ && IsKnownDead(node.name) && loop_.GetTime() - since > kIsolationDelay &&
-         !lacks_most_meta_nodes_ && !probe_results_.IsResponding(node.address, loop_.GetTime());
+         !MayOthersReach(node.address);
 }
 
 void Membership::SetDraining(const std::string& name, bool is_draining) {

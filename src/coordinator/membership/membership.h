@@ -89,6 +89,10 @@ class Membership final : public MembershipView {
     is_handing_over_ = std::move(is_handing_over);
     confirm_leadership_ = std::move(confirm_leadership);
   }
+  // Whether another meta node reaches the worker at `address`, or too few of them can be asked.
+  bool MayOthersReach(const Address& address) const {
+    return lacks_most_meta_nodes_ || probe_results_.IsResponding(address, loop_.GetTime());
+  }
   // Whether the host at `address` refuses the term's announcement, since the node's process has
   // ended. A firewall refuses too, so it is false if another meta node may reach the node.
   bool IsAnnouncementRefused(const Address& address) const;

@@ -203,9 +203,12 @@ AttemptStep AttemptController::UpdatePlacement(const RunState& state, bool are_r
     plan = PlanNextPlacement(next);
   }
   handover_workers_ = PlanSegmentHandover(state.placement(), workers_, blobs_, plan);
+  std::optional<AttemptWait> cut_off_wait;
   if (spec_.audit_fraction && spec_.options.objective == Objective::kPlays &&
       !IsBeforeTraining(state)) {
     handover_workers_.merge(PlanVisitHandover(state.placement(), workers_, plan));
+    // Any three workers may be all holders of a column, so one failure may drop only one.
+    cut_off_wait = outages_.AwaitCutOffWorkers(state.placement(), plan.next, now.time);
   }
   plan.is_changed |= is_reassigned;
   plan.removes_failed_member |= is_reassigned;
@@ -229,6 +232,7 @@ AttemptStep AttemptController::UpdatePlacement(const RunState& state, bool are_r
     if (!are_replicas_needed) return {};
     return outages_.AwaitSegments(state, plan.unreachable_segments, now);
   }
+  if (cut_off_wait && are_replicas_needed) return *std::move(cut_off_wait);
   if (!plan.is_changed || outages_.AreWorkersReconnecting(state.placement(), now.time)) return {};
   Duration batch_time =
       std::max(kRepairBatchTime, kRepairBatchTimePerNode * plan.next.nodes_size());

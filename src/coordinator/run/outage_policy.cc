@@ -146,6 +146,25 @@ std::optional<AttemptWait> OutagePolicy::AwaitReplacements(const PlacementPlan& 
       plan.retaining_segments.front(), ToSeconds(timeout), fmt::join(names, ", "))};
 }
 
+std::optional<AttemptWait> OutagePolicy::AwaitCutOffWorkers(const Placement& current,
+                                                            const Placement& next, TimePoint now) {
+  std::set<std::string> names;
+  for (const Node& node : current.nodes()) {
+    if (workers_.IsCutOff(node)) names.insert(node.name());
+  }
+  const auto is_dropped = [&, kept = ListParticipants(next)](uint32_t node) {
+    return workers_.IsCutOff(GetNode(current, node)) && !std::ranges::binary_search(kept, node);
+  };
+  const bool is_blocked =
+      names.size() > 1 && std::ranges::any_of(ListParticipants(current), is_dropped);
+  if (MeasureBlockedTime(is_blocked, now, cut_off_since_) > kRecoveryTimeout || !is_blocked)
+    return std::nullopt;
+  return AttemptWait{
+      fmt::format("the leader does not reach {}, but other meta nodes may; the job waits up to "
+                  "{:.0f} s for them or another leader",
+                  fmt::join(names, ", "), ToSeconds(kRecoveryTimeout))};
+}
+
 bool OutagePolicy::AreWorkersReconnecting(const Placement& placement, TimePoint now) const {
   if (!segments_awaited_at_ || now - *segments_awaited_at_ > kReconnectionTimeout) return false;
   const auto is_silent = [&](uint32_t index) {

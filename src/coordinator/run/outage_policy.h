@@ -35,6 +35,10 @@ class OutagePolicy {
                             Instant now);
   // Returns nothing unless `plan` retains unreachable replicas and may continue to.
   std::optional<AttemptWait> AwaitReplacements(const PlacementPlan& plan, TimePoint now);
+  // Returns nothing unless `next` drops a participant of `current` that is one of several cut-off
+  // workers. This leader is then the one that has failed, and ResignationPolicy replaces it.
+  std::optional<AttemptWait> AwaitCutOffWorkers(const Placement& current, const Placement& next,
+                                                TimePoint now);
   // Whether segments have just become reachable again, and many of their workers are yet to follow.
   bool AreWorkersReconnecting(const Placement& placement, TimePoint now) const;
 
@@ -54,6 +58,7 @@ class OutagePolicy {
   std::optional<TimePoint> blocked_since_;
   std::optional<TimePoint> startable_since_;
   std::optional<TimePoint> retaining_since_;
+  std::optional<TimePoint> cut_off_since_;
   std::optional<TimePoint> segments_awaited_at_;
   bool has_lacked_workers_ = false;
 };

@@ -30,6 +30,8 @@ class WorkerView {
   }
   // Whether the node's host answers that no process listens at its address.
   virtual bool IsRefusing(const Node& node) const = 0;
+  // Whether the node has no session, although another meta node may reach it.
+  virtual bool IsCutOff(const Node& node) const = 0;
   // As Membership::GetEarlierSilence.
   virtual Duration GetEarlierSilence(const Node& node) const = 0;
   // Returns the memory limit of a node that is healthy or retiring.

@@ -62,6 +62,7 @@ class FakeWorkers final : public WorkerView {
     return ListHealthyWorkers().size() < CountExpectedWorkers();
   }
   TimePoint GetLastSessionChange() const override { return {}; }
+  bool IsCutOff(const Node&) const override { return false; }
   bool IsRefusing(const Node& node) const override {
     return processes[node.incarnation()].is_refusing;
   }
